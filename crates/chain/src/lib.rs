@@ -1,0 +1,1 @@
+//! The chain interface and the simulated chain.

@@ -1,0 +1,1 @@
+//! Scripts, the fleet, faults and the audit.

@@ -1,0 +1,1 @@
+//! Noise over TCP, framing and limits.

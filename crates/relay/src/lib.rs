@@ -1,0 +1,1 @@
+//! Relays: held payments, mailboxes and trunks.

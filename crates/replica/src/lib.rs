@@ -1,0 +1,1 @@
+//! A key-value state replicated by Raft.

@@ -1,0 +1,1 @@
+//! Watchtowers: records, watching and penalties.

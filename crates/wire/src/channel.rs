@@ -1,0 +1,193 @@
+//! Locks, and the messages that open and update a channel.
+
+use bitcoin::OutPoint;
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::{Signature, VerifyKey};
+use crate::{Amount, Height, PaymentHash, Preimage, RevocationHash, RevocationSecret, StateNumber};
+
+/// The host proposes every update and pays the channel's chain fees. It is the relay in a
+/// phone's channel, and the relay with the lower number on a trunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Side {
+    Host,
+    Guest,
+}
+
+impl Side {
+    pub fn other(self) -> Side {
+        match self {
+            Side::Host => Side::Guest,
+            Side::Guest => Side::Host,
+        }
+    }
+}
+
+/// One value for each side.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sides<T> {
+    pub host: T,
+    pub guest: T,
+}
+
+impl<T> Sides<T> {
+    pub fn from_fn(mut value: impl FnMut(Side) -> T) -> Self {
+        Self { host: value(Side::Host), guest: value(Side::Guest) }
+    }
+}
+
+impl<T> std::ops::Index<Side> for Sides<T> {
+    type Output = T;
+
+    fn index(&self, side: Side) -> &T {
+        match side {
+            Side::Host => &self.host,
+            Side::Guest => &self.guest,
+        }
+    }
+}
+
+impl<T> std::ops::IndexMut<Side> for Sides<T> {
+    fn index_mut(&mut self, side: Side) -> &mut T {
+        match side {
+            Side::Host => &mut self.host,
+            Side::Guest => &mut self.guest,
+        }
+    }
+}
+
+/// A lock on one payment: a hold in a phone's channel (always offered by the phone, fee
+/// included), or a trunk lock. Its timeouts follow from `expiry`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lock {
+    pub hash: PaymentHash,
+    pub amount: Amount,
+    pub expiry: Height,
+    pub offered_by: Side,
+}
+
+/// A batch of payments that a relay offers its phone, to be taken whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimLock {
+    pub hashes: Vec<PaymentHash>,
+    pub amount: Amount,
+    pub timeout: Height,
+    /// Blocks after the commitment in which only the payee can spend the lock.
+    pub window: u16,
+}
+
+impl ClaimLock {
+    pub fn payee_deadline(&self) -> Height {
+        crate::deadlines::payee_deadline(self.timeout, self.window)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClaimEnd {
+    Settled,
+    Cancelled,
+}
+
+/// What one update does. Removals apply before additions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changes {
+    /// Locks that go to their receiver.
+    pub settled: Vec<Preimage>,
+    /// Locks that go back to the side that offered them.
+    pub returned: Vec<PaymentHash>,
+    pub added: Vec<Lock>,
+    /// Present exactly when the previous state has a claim lock: it lives in one state only.
+    pub claim_end: Option<ClaimEnd>,
+    pub claim: Option<ClaimLock>,
+}
+
+/// One side's signatures on the splits of the host's and the guest's commitment.
+pub type SplitSignatures = Sides<Signature>;
+
+/// What the receiver needs to publish its own commitment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitmentSignatures {
+    pub commitment: Signature,
+    /// Present exactly when the state has a claim lock.
+    pub second_stage: Option<Signature>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    /// Revokes the sender's commitment before the one being agreed.
+    pub secret: RevocationSecret,
+    /// For the sender's commitment after the one being agreed.
+    pub next_hash: RevocationHash,
+}
+
+/// One side's next contribution to the update that leads to `state`.
+///
+/// A side sends each part as soon as it may: its split signatures once it knows the changes, its
+/// commitment signatures once it holds the other's split signatures (or no split exists), and its
+/// revocation once it holds the other's commitment signatures. Repeats are harmless.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    pub state: StateNumber,
+    /// From the host only. Once sent, it stands until the update completes.
+    pub changes: Option<Changes>,
+    pub splits: Option<SplitSignatures>,
+    pub commitment: Option<CommitmentSignatures>,
+    pub revocation: Option<Revocation>,
+}
+
+/// The guest's split signatures for the update that it expects, which save a round trip if it
+/// guessed right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Presigned {
+    /// The first bytes of the expected host commitment's txid.
+    pub guess: [u8; 8],
+    pub splits: SplitSignatures,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChannelKind {
+    Phone,
+    /// `in_flight_cap` bounds the locked value of both directions together; each may use half.
+    Trunk {
+        in_flight_cap: Amount,
+    },
+}
+
+/// A plain output: Taproot, with `key` as its output key, untweaked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coin {
+    pub outpoint: OutPoint,
+    pub amount: Amount,
+    pub key: VerifyKey,
+}
+
+/// What one side brings to a new channel.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contribution {
+    pub balance: Amount,
+    /// Made for this channel alone.
+    pub channel_key: VerifyKey,
+    /// For states 0 and 1.
+    pub revocation_hashes: [RevocationHash; 2],
+    pub coins: Vec<Coin>,
+    pub change_key: VerifyKey,
+}
+
+/// The three messages that open a channel. The host signs the funding last, and broadcasts it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Open {
+    Request {
+        kind: ChannelKind,
+        guest: Contribution,
+        host_balance: Amount,
+    },
+    Accept {
+        host: Contribution,
+        commitment: Signature,
+    },
+    /// `coins` has one signature for each of the guest's coins.
+    Fund {
+        commitment: Signature,
+        coins: Vec<Signature>,
+    },
+}

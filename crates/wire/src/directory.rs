@@ -1,0 +1,154 @@
+//! The signed list of a network's relays, towers and parameters.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use crate::config::{FileError, read_toml};
+use crate::crypto::{DhPublic, SignKey, Signature, VerifyKey, digest};
+use crate::deadlines::MIN_CLAIM_WINDOW_BLOCKS;
+use crate::{Amount, GroupId, RelayId, Tag, TowerId, codec};
+
+pub const DIRECTORY_VERSION: u8 = 1;
+pub const MAX_GROUP_TOWERS: usize = 5;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Directory {
+    /// The key that signs this directory. It also names the network.
+    pub authority: VerifyKey,
+    /// `host:port` of the chain.
+    pub chain: String,
+    pub block_ms: u64,
+    /// D: blocks before a commitment's publisher can take its own money.
+    pub penalty_window: u16,
+    /// In order of id, from 0.
+    pub relays: Vec<RelayEntry>,
+    /// In order of id, from 0.
+    pub towers: Vec<TowerEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelayEntry {
+    pub id: RelayId,
+    pub link_key: DhPublic,
+    pub identity_key: VerifyKey,
+    /// `host:port` of each replica. Only the leader answers.
+    pub addresses: Vec<String>,
+    pub fee: FeeRate,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TowerEntry {
+    pub id: TowerId,
+    pub group: GroupId,
+    pub link_key: DhPublic,
+    pub address: String,
+}
+
+/// What a relay charges its own phones for a delivered payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FeeRate {
+    pub base: u32,
+    pub parts_per_million: u32,
+}
+
+impl FeeRate {
+    pub fn on(&self, amount: Amount) -> Amount {
+        let share = u128::from(amount) * u128::from(self.parts_per_million) / 1_000_000;
+        Amount::try_from(share + u128::from(self.base)).unwrap_or(Amount::MAX)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SignedDirectory {
+    version: u8,
+    signature: Signature,
+    directory: Directory,
+}
+
+impl Directory {
+    /// Reads a directory file and checks its signature. With `authority`, only that signer will do.
+    pub fn read(path: &Path, authority: Option<&VerifyKey>) -> Result<Self, FileError> {
+        let SignedDirectory { version, signature, directory } = read_toml(path)?;
+        let fail = |cause: &str| Err(FileError::new(path, cause));
+        if version != DIRECTORY_VERSION {
+            return fail(&format!("directory version {version} is not supported"));
+        }
+        if authority.is_some_and(|expected| *expected != directory.authority) {
+            return fail("the directory belongs to another network");
+        }
+        if !directory.authority.verifies(directory.digest(), &signature) {
+            return fail("the directory was changed after it was signed");
+        }
+        directory.check().map_err(|cause| FileError::new(path, cause))?;
+        Ok(directory)
+    }
+
+    /// The text of a directory file.
+    pub fn signed_toml(&self, authority: &SignKey) -> String {
+        let signature = authority.sign(self.digest());
+        let signed =
+            SignedDirectory { version: DIRECTORY_VERSION, signature, directory: self.clone() };
+        toml::to_string(&signed).expect("a directory is valid TOML")
+    }
+
+    pub fn relay(&self, id: RelayId) -> Option<&RelayEntry> {
+        self.relays.get(usize::from(id.0))
+    }
+
+    pub fn tower(&self, id: TowerId) -> Option<&TowerEntry> {
+        self.towers.get(usize::from(id.0))
+    }
+
+    /// A group's towers, in order of id.
+    pub fn group(&self, group: GroupId) -> impl Iterator<Item = &TowerEntry> {
+        self.towers.iter().filter(move |tower| tower.group == group)
+    }
+
+    /// Groups are numbered from 0.
+    pub fn group_count(&self) -> u16 {
+        self.towers.iter().map(|tower| tower.group.0 + 1).max().unwrap_or(0)
+    }
+
+    /// The acknowledgements that a phone needs: two, or one from a development group of one.
+    pub fn quorum(&self, group: GroupId) -> usize {
+        self.group(group).count().min(2)
+    }
+
+    /// Where a new channel keeps its records.
+    pub fn home_group(&self, tag: &Tag) -> GroupId {
+        GroupId(u16::from_le_bytes([tag.0[0], tag.0[1]]) % self.group_count())
+    }
+
+    fn digest(&self) -> [u8; 32] {
+        digest("directory", &[&codec::encode_versioned(DIRECTORY_VERSION, self)])
+    }
+
+    fn check(&self) -> Result<(), String> {
+        let numbered =
+            |ids: Vec<u16>| !ids.is_empty() && ids.iter().copied().eq((0..).take(ids.len()));
+        if !numbered(self.relays.iter().map(|relay| relay.id.0).collect()) {
+            return Err("relays must be numbered from 0, in order".into());
+        }
+        if !numbered(self.towers.iter().map(|tower| tower.id.0).collect()) {
+            return Err("towers must be numbered from 0, in order".into());
+        }
+        let groups: BTreeSet<_> = self.towers.iter().map(|tower| tower.group).collect();
+        if !numbered(groups.iter().map(|group| group.0).collect()) {
+            return Err("tower groups must be numbered from 0".into());
+        }
+        if let Some(group) = groups.iter().find(|&&id| self.group(id).count() > MAX_GROUP_TOWERS) {
+            return Err(format!("{group} has more than {MAX_GROUP_TOWERS} towers"));
+        }
+        if u32::from(self.penalty_window) < MIN_CLAIM_WINDOW_BLOCKS {
+            return Err(format!("penalty_window is below {MIN_CLAIM_WINDOW_BLOCKS} blocks"));
+        }
+        Ok(())
+    }
+}

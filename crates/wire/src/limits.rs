@@ -1,0 +1,26 @@
+//! The bounds that both ends of a link enforce.
+
+use crate::Amount;
+
+/// Sent in every handshake. Nodes with different versions refuse each other.
+pub const PROTOCOL_VERSION: u8 = 1;
+
+/// The largest frame between a phone and a server.
+pub const MAX_PHONE_FRAME_BYTES: usize = 256 * 1024;
+/// The largest frame between two servers.
+pub const MAX_SERVER_FRAME_BYTES: usize = 4 * 1024 * 1024;
+
+/// All the money that the chain can hold.
+pub const MAX_AMOUNT: Amount = 21_000_000 * 100_000_000;
+pub const MAX_MEMO_BYTES: usize = 140;
+
+/// Script's stack limit makes a lock of about twice this size unclaimable.
+pub const MAX_CLAIM_HASHES: usize = 500;
+/// Payments that one phone can have held at once.
+pub const MAX_HOLDS: usize = 8192;
+/// Locks in flight on one trunk, in each direction.
+pub const MAX_TRUNK_LOCKS: usize = 2048;
+/// Entries in any one list of a message.
+pub const MAX_BATCH: usize = 500;
+/// Payments waiting for one phone.
+pub const MAX_MAILBOX: usize = 100_000;
