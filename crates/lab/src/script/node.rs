@@ -1,0 +1,107 @@
+//! The names of a cluster's processes.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::{RelayId, TowerId};
+
+use super::json::quote;
+
+/// One process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Node {
+    Chain,
+    Tower(TowerId),
+    Replica(RelayId, u8),
+}
+
+/// What an event can name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Target {
+    Node(Node),
+    /// All of the relay's replicas.
+    Relay(RelayId),
+    /// The replica that serves at that moment.
+    Leader(RelayId),
+}
+
+impl Target {
+    /// The processes that this can mean: for `Leader`, all the candidates.
+    pub fn nodes(self, replicas: u8) -> Vec<Node> {
+        match self {
+            Self::Node(node) => vec![node],
+            Self::Relay(relay) | Self::Leader(relay) => {
+                (0..replicas).map(|replica| Node::Replica(relay, replica)).collect()
+            }
+        }
+    }
+}
+
+impl From<Node> for Target {
+    fn from(node: Node) -> Self {
+        Self::Node(node)
+    }
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Chain => f.write_str("chain"),
+            Self::Tower(tower) => tower.fmt(f),
+            Self::Replica(relay, replica) => write!(f, "{relay}.{replica}"),
+        }
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(node) => node.fmt(f),
+            Self::Relay(relay) => relay.fmt(f),
+            Self::Leader(relay) => write!(f, "{relay}.leader"),
+        }
+    }
+}
+
+impl FromStr for Target {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        parse_target(&name.trim().to_ascii_lowercase()).ok_or_else(|| {
+            let examples = "chain, tower-7, relay-3, relay-3.0 or relay-3.leader";
+            format!("unknown node {}; names look like {examples}", quote(name))
+        })
+    }
+}
+
+fn parse_target(name: &str) -> Option<Target> {
+    if name == "chain" {
+        return Some(Node::Chain.into());
+    }
+    if let Some(number) = name.strip_prefix("tower-") {
+        return Some(Node::Tower(TowerId(number.parse().ok()?)).into());
+    }
+    let rest = name.strip_prefix("relay-")?;
+    let relay = |number: &str| number.parse().ok().map(RelayId);
+    Some(match rest.split_once('.') {
+        None => Target::Relay(relay(rest)?),
+        Some((number, "leader")) => Target::Leader(relay(number)?),
+        Some((number, replica)) => Node::Replica(relay(number)?, replica.parse().ok()?).into(),
+    })
+}
+
+impl TryFrom<String> for Target {
+    type Error = String;
+
+    fn try_from(name: String) -> Result<Self, String> {
+        name.parse()
+    }
+}
+
+impl From<Target> for String {
+    fn from(target: Target) -> Self {
+        target.to_string()
+    }
+}

@@ -1,0 +1,140 @@
+//! A script's first line: the cluster and its phones.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::deadlines::MIN_CLAIM_WINDOW_BLOCKS;
+use tallyfern_wire::limits::MAX_AMOUNT;
+use tallyfern_wire::{Amount, RelayId};
+
+use super::json::{Fields, within};
+use super::{Node, Phone, Target};
+
+const MAX_PHONES: u32 = 100_000_000;
+const MAX_RELAYS: u16 = 1000;
+const MAX_TOWERS: u16 = 3000;
+pub(super) const MAX_DELAY_MS: u32 = 3_600_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct World {
+    pub phones: u32,
+    pub relays: u16,
+    /// Processes for each relay: 1 or 3.
+    pub replicas: u8,
+    pub towers: u16,
+    pub block_ms: u64,
+    pub block_txs: u32,
+    pub penalty_window: u16,
+    pub phone_balance: Amount,
+    pub phone_inbound: Amount,
+    /// All that a relay owns outside its phones' channels. `None` means plenty.
+    pub relay_funds: Option<Amount>,
+    pub rtt_ms: u32,
+    /// Older records, for other channels, that each tower holds at the start.
+    pub tower_history: u64,
+    pub seed: u64,
+}
+
+impl World {
+    /// The defaults for all but the number of phones.
+    pub fn new(phones: u32) -> Self {
+        Self {
+            phones,
+            relays: 4,
+            replicas: 3,
+            towers: 6,
+            block_ms: 2000,
+            block_txs: 2000,
+            penalty_window: 1800,
+            phone_balance: 1_000_000,
+            phone_inbound: 1_000_000,
+            relay_funds: None,
+            rtt_ms: 0,
+            tower_history: 0,
+            seed: 0,
+        }
+    }
+
+    pub fn relay_of(&self, phone: Phone) -> RelayId {
+        RelayId((phone % u32::from(self.relays)) as u16)
+    }
+
+    /// A script's first line.
+    pub fn to_line(&self) -> String {
+        format!(r#"{{"world":{}}}"#, serde_json::to_string(self).expect("plain numbers"))
+    }
+
+    /// The world, and the keys in its line that mean nothing here.
+    pub(super) fn parse(text: &str) -> Result<(Self, Vec<String>), String> {
+        let mut line = Fields::parse(text)?;
+        let mut keys: Fields = line
+            .optional("world")?
+            .ok_or(r#"the first line must be the world, such as {"world": {"phones": 1000}}"#)?;
+        let usual = Self::new(keys.required("phones")?);
+        let world = Self {
+            phones: usual.phones,
+            relays: keys.optional("relays")?.unwrap_or(usual.relays),
+            replicas: keys.optional("replicas")?.unwrap_or(usual.replicas),
+            towers: keys.optional("towers")?.unwrap_or(usual.towers),
+            block_ms: keys.optional("block_ms")?.unwrap_or(usual.block_ms),
+            block_txs: keys.optional("block_txs")?.unwrap_or(usual.block_txs),
+            penalty_window: keys.optional("penalty_window")?.unwrap_or(usual.penalty_window),
+            phone_balance: keys.optional("phone_balance")?.unwrap_or(usual.phone_balance),
+            phone_inbound: keys.optional("phone_inbound")?.unwrap_or(usual.phone_inbound),
+            relay_funds: keys.optional("relay_funds")?,
+            rtt_ms: keys.optional("rtt_ms")?.unwrap_or(usual.rtt_ms),
+            tower_history: keys.optional("tower_history")?.unwrap_or(usual.tower_history),
+            seed: keys.optional("seed")?.unwrap_or(usual.seed),
+        };
+        world.check()?;
+        Ok((world, [keys.unknown_keys()?, line.unknown_keys()?].concat()))
+    }
+
+    /// Says which value is out of range.
+    pub fn check(&self) -> Result<(), String> {
+        within("phones", self.phones, 1..=MAX_PHONES)?;
+        within("relays", self.relays, 1..=MAX_RELAYS)?;
+        if ![1, 3].contains(&self.replicas) {
+            return Err(format!("`replicas` is {}, but must be 1 or 3", self.replicas));
+        }
+        within("towers", self.towers, 1..=MAX_TOWERS)?;
+        within("block_ms", self.block_ms, 1..=MAX_DELAY_MS.into())?;
+        within("block_txs", self.block_txs, 1..=u32::MAX)?;
+        let windows = MIN_CLAIM_WINDOW_BLOCKS..=u16::MAX.into();
+        within("penalty_window", self.penalty_window.into(), windows)?;
+        within("rtt_ms", self.rtt_ms, 0..=MAX_DELAY_MS)?;
+        let channel = u128::from(self.phone_balance) + u128::from(self.phone_inbound);
+        let total = channel * u128::from(self.phones)
+            + u128::from(self.relay_funds.unwrap_or(0)) * u128::from(self.relays);
+        if total > MAX_AMOUNT.into() {
+            return Err(format!(
+                "`phone_balance`, `phone_inbound` and `relay_funds` add up to {total}, \
+                 but the chain holds at most {MAX_AMOUNT}"
+            ));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_phone(&self, phone: Phone) -> Result<(), String> {
+        if phone < self.phones {
+            return Ok(());
+        }
+        Err(format!("unknown phone {phone}; the world has phones 0 to {}", self.phones - 1))
+    }
+
+    pub(crate) fn check_target(&self, target: Target) -> Result<(), String> {
+        let (kind, count) = match target {
+            Target::Node(Node::Tower(tower)) if tower.0 >= self.towers => ("towers", self.towers),
+            Target::Node(Node::Replica(relay, _))
+            | Target::Relay(relay)
+            | Target::Leader(relay)
+                if relay.0 >= self.relays =>
+            {
+                ("relays", self.relays)
+            }
+            Target::Node(Node::Replica(_, replica)) if replica >= self.replicas => {
+                ("replicas", self.replicas.into())
+            }
+            _ => return Ok(()),
+        };
+        Err(format!("unknown node {target}; the world has {kind} 0 to {}", count - 1))
+    }
+}
