@@ -1,1 +1,20 @@
-//! Noise over TCP, framing and limits.
+//! Noise over TCP, framing and limits. See `docs/links.md`.
+
+mod connection;
+mod dial;
+mod event;
+mod framing;
+mod limits;
+mod listen;
+mod noise;
+mod outbox;
+mod socket;
+mod switchboard;
+mod timers;
+
+pub use dial::Dial;
+pub use event::{CloseCause, ConnectionId, Event, LinkId};
+pub use limits::{Limits, MAX_HELLO_BYTES, MAX_PENDING_HANDSHAKES};
+pub use listen::ListenError;
+pub use socket::Traffic;
+pub use switchboard::Switchboard;

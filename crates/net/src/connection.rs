@@ -1,0 +1,172 @@
+//! A connection after its handshake.
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use snow::{HandshakeState, StatelessTransportState};
+
+use crate::framing::{put_payload, put_record, take_frame, take_record};
+use crate::noise::{MAX_MESSAGE_BYTES, TAG_BYTES};
+use crate::outbox::{Ending, Outbox};
+use crate::socket::{Reader, Socket, Writer};
+use crate::timers::{next_beat, patiently};
+use crate::{CloseCause, ConnectionId, Event, Switchboard};
+
+/// How long a closed connection may take to hand over its last frames.
+pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_PAYLOAD_BYTES: usize = MAX_MESSAGE_BYTES - TAG_BYTES;
+const MAX_WRITE_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
+
+pub struct Connection {
+    pub id: ConnectionId,
+    pub outbox: Arc<Outbox>,
+    pub switchboard: Switchboard,
+}
+
+/// What a handshake leaves.
+pub struct Session {
+    socket: Socket,
+    ciphers: StatelessTransportState,
+    /// Opened, but not yet delivered as frames.
+    stream: BytesMut,
+    /// Sealed, but not yet written.
+    unwritten: Vec<u8>,
+}
+
+impl Session {
+    pub fn new(
+        socket: Socket,
+        handshake: HandshakeState,
+        stream: BytesMut,
+        unwritten: Vec<u8>,
+    ) -> Box<Self> {
+        let ciphers = handshake.into_stateless_transport_mode().expect("both messages have passed");
+        Box::new(Self { socket, ciphers, stream, unwritten })
+    }
+}
+
+impl Connection {
+    /// Carries frames until the connection ends, and tells the owner unless the owner ended it.
+    pub async fn run(&self, handshake: Result<Box<Session>, CloseCause>) {
+        let cause = match handshake {
+            Ok(session) => self.carry(session).await,
+            Err(cause) => Some(cause),
+        };
+        if self.switchboard.forget(self.id).is_some()
+            && let Some(cause) = cause
+        {
+            self.switchboard.report(Event::Closed { connection: self.id, cause }).await;
+        }
+    }
+
+    async fn carry(&self, mut session: Box<Session>) -> Option<CloseCause> {
+        let Session { socket: Socket { reader, writer }, ciphers, stream, unwritten } =
+            &mut *session;
+        let reading = async {
+            let ending = tokio::select! {
+                biased;
+                ending = self.outbox.ending() => ending,
+                Err(cause) = self.read_frames(reader, ciphers, stream) => Ending::Fail(cause),
+            };
+            if let Ending::Close = ending {
+                // The peer closes once it has read our FIN, and so all before it.
+                patiently(CLOSE_TIMEOUT, reader.discard_until_closed()).await;
+            }
+            ending
+        };
+        let writing = async {
+            // The reader meets a broken socket too, after the frames that arrived before the break.
+            let _ = self.write_frames(writer, ciphers, std::mem::take(unwritten)).await;
+            pending().await
+        };
+        let ending = tokio::select! {
+            biased;
+            ending = writing => ending,
+            ending = reading => ending,
+        };
+        match ending {
+            Ending::Close => None,
+            Ending::Abandon => {
+                self.switchboard.park(session.socket.reader, self.outbox.limits.idle_timeout);
+                None
+            }
+            Ending::Fail(cause) => Some(cause),
+        }
+    }
+
+    async fn read_frames(
+        &self,
+        reader: &mut Reader,
+        ciphers: &StatelessTransportState,
+        stream: &mut BytesMut,
+    ) -> Result<Infallible, CloseCause> {
+        let limits = &self.outbox.limits;
+        let mut nonce = 0;
+        loop {
+            while let Some(bytes) = take_frame(stream, limits.max_frame_bytes)? {
+                self.switchboard.report(Event::Frame { connection: self.id, bytes }).await;
+            }
+            if stream.is_empty() {
+                *stream = BytesMut::new();
+            }
+            if let Some(message) = take_record(&mut reader.received) {
+                put_payload(stream, &message, |sealed, out| {
+                    ciphers.read_message(nonce, sealed, out)
+                })?;
+                nonce += 1;
+            } else {
+                // Only this wait counts as silence: time spent on a full event queue is our own.
+                let filled = patiently(limits.idle_timeout, reader.fill()).await;
+                filled.ok_or(CloseCause::IdleTimeout)??;
+            }
+        }
+    }
+
+    async fn write_frames(
+        &self,
+        writer: &mut Writer,
+        ciphers: &StatelessTransportState,
+        mut unwritten: Vec<u8>,
+    ) -> Result<(), CloseCause> {
+        let mut nonce = 0;
+        loop {
+            writer.write(&std::mem::take(&mut unwritten)).await?;
+            let taken = tokio::select! {
+                biased;
+                taken = self.outbox.take(MAX_WRITE_BYTES) => taken,
+                () = self.keep_alive_due() => Ok(BytesMut::new()),
+            };
+            let stream = match taken {
+                Ok(stream) => stream,
+                Err(Ending::Close) => break,
+                Err(Ending::Abandon | Ending::Fail(_)) => return Ok(()),
+            };
+            let keep_alive = stream.is_empty().then_some(&[][..]);
+            for payload in stream.chunks(MAX_PAYLOAD_BYTES).chain(keep_alive) {
+                put_record(&mut unwritten, payload.len() + TAG_BYTES, |out| {
+                    ciphers.write_message(nonce, payload, out)
+                })
+                .expect("the payload fits, and 64-bit nonces do not run out");
+                nonce += 1;
+            }
+        }
+        writer.finish();
+        Ok(())
+    }
+
+    async fn keep_alive_due(&self) {
+        match self.outbox.limits.keep_alive {
+            Some(period) => next_beat(self.switchboard.epoch(), period).await,
+            None => pending().await,
+        }
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.switchboard.retire();
+    }
+}

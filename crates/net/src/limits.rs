@@ -1,0 +1,56 @@
+//! The bounds on a connection.
+
+use std::time::Duration;
+
+use tallyfern_wire::limits::{MAX_PHONE_FRAME_BYTES, MAX_SERVER_FRAME_BYTES};
+
+use crate::noise::{MAX_MESSAGE_BYTES, MESSAGE_1_OVERHEAD_BYTES};
+
+/// A hello must fit in Noise message 1.
+pub const MAX_HELLO_BYTES: usize = MAX_MESSAGE_BYTES - MESSAGE_1_OVERHEAD_BYTES;
+
+/// Sockets of one listener whose hello has not yet reached the owner.
+pub const MAX_PENDING_HANDSHAKES: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Limits {
+    /// In either direction.
+    pub max_frame_bytes: usize,
+    /// Counts a listener's connections that have these very limits, so that phones cannot crowd
+    /// out servers. Dials are not counted.
+    pub max_connections: usize,
+    /// Unsent bytes of one connection.
+    pub max_queued_bytes: usize,
+    /// From a dial to its answer, or from `Accepted` to the owner's first frame.
+    pub handshake_timeout: Duration,
+    /// With nothing received.
+    pub idle_timeout: Duration,
+    /// How often to show life when there is nothing to send.
+    pub keep_alive: Option<Duration>,
+}
+
+impl Limits {
+    /// No keep-alives, since a phone pays for every byte: its wallet pings when it needs to.
+    pub const fn phones() -> Self {
+        Self {
+            max_frame_bytes: MAX_PHONE_FRAME_BYTES,
+            max_connections: 17_000,
+            max_queued_bytes: 8 * MAX_PHONE_FRAME_BYTES,
+            handshake_timeout: Duration::from_secs(15),
+            idle_timeout: Duration::from_secs(90),
+            keep_alive: None,
+        }
+    }
+
+    /// Notices a hung or cut-off peer in a second.
+    pub const fn servers() -> Self {
+        Self {
+            max_frame_bytes: MAX_SERVER_FRAME_BYTES,
+            max_connections: 1024,
+            max_queued_bytes: 16 * MAX_SERVER_FRAME_BYTES,
+            handshake_timeout: Duration::from_secs(3),
+            idle_timeout: Duration::from_secs(1),
+            keep_alive: Some(Duration::from_millis(250)),
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! Inbound connections.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::BytesMut;
+use snow::HandshakeState;
+use tallyfern_wire::crypto::{DhKey, DhPublic};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::{sleep, timeout};
+
+use crate::connection::{Connection, Session};
+use crate::framing::{Opening, put_payload, put_record};
+use crate::noise::{self, MAX_MESSAGE_BYTES, MESSAGE_2_OVERHEAD_BYTES};
+use crate::outbox::Ending;
+use crate::socket::Socket;
+use crate::timers::patiently;
+use crate::{CloseCause, Event, Limits, MAX_PENDING_HANDSHAKES, Switchboard};
+
+/// The kernel lowers this to its own limit.
+const BACKLOG: u32 = 65_535;
+/// For message 1, before which the peer and so its limits are unknown.
+const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+/// Replaces `HELLO_TIMEOUT` while others wait for a place. Message 1 travels right behind TCP's
+/// own handshake, so this need not cover a round trip.
+const CROWDED_HELLO_TIMEOUT: Duration = Duration::from_millis(250);
+const RETRY_PAUSE: Duration = Duration::from_millis(25);
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot listen on {address:?}: {cause}")]
+pub struct ListenError {
+    pub address: String,
+    pub cause: io::Error,
+}
+
+pub async fn bind(address: &str) -> io::Result<TcpListener> {
+    let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+type LimitsFor = Box<dyn Fn(&DhPublic) -> Option<Limits> + Send + Sync>;
+
+pub struct Listener {
+    switchboard: Switchboard,
+    key: Arc<DhKey>,
+    limits_for: LimitsFor,
+    pending: Arc<Semaphore>,
+    crowded: Notify,
+    seats: Mutex<HashMap<Limits, Arc<Semaphore>>>,
+}
+
+/// A peer whose message 1 is authentic and for which there is room.
+struct Admitted {
+    handshake: HandshakeState,
+    peer: DhPublic,
+    hello: Vec<u8>,
+    limits: Limits,
+    seat: OwnedSemaphorePermit,
+}
+
+impl Listener {
+    pub fn new(switchboard: Switchboard, key: Arc<DhKey>, limits_for: LimitsFor) -> Arc<Self> {
+        let pending = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
+        let (crowded, seats) = Default::default();
+        Arc::new(Self { switchboard, key, limits_for, pending, crowded, seats })
+    }
+
+    pub async fn accept_all(self: Arc<Self>, socket: TcpListener) {
+        let mut failing = false;
+        loop {
+            match socket.accept().await {
+                Ok((stream, _)) if self.switchboard.is_accepting() => {
+                    failing = false;
+                    let place = self.pending_place().await;
+                    tokio::spawn(self.clone().serve(stream, place));
+                }
+                Ok((stream, _)) => drop(stream.set_zero_linger()),
+                Err(error) => {
+                    if !std::mem::replace(&mut failing, true) {
+                        tracing::warn!(%error, "cannot accept connections for now");
+                    }
+                    // Usually file descriptors have run out, and dawdlers hold some.
+                    self.crowded.notify_waiters();
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    /// Makes room at the cost of those who dawdle, never of the newcomer.
+    async fn pending_place(&self) -> OwnedSemaphorePermit {
+        loop {
+            if self.pending.available_permits() == 0 {
+                self.crowded.notify_waiters();
+            }
+            if let Ok(Ok(place)) = timeout(RETRY_PAUSE, self.pending.clone().acquire_owned()).await
+            {
+                return place;
+            }
+        }
+    }
+
+    async fn serve(self: Arc<Self>, stream: TcpStream, place: OwnedSemaphorePermit) {
+        // Boxed, so that an idle connection does not keep the room that its handshake needed.
+        let Some((connection, session, _seat)) = Box::pin(self.shake_hands(stream, place)).await
+        else {
+            return;
+        };
+        connection.run(session).await;
+    }
+
+    async fn shake_hands(
+        &self,
+        stream: TcpStream,
+        place: OwnedSemaphorePermit,
+    ) -> Option<(Connection, Result<Box<Session>, CloseCause>, OwnedSemaphorePermit)> {
+        let mut socket = Socket::new(stream, self.switchboard.meter()).ok()?;
+        let admitted = match self.read_message_1(&mut socket).await? {
+            Ok(message) if self.switchboard.is_accepting() => self.admit(&message),
+            Err(CloseCause::VersionMismatch { .. }) => Err(Opening::OtherVersion),
+            Ok(_) | Err(_) => return None,
+        };
+        let Admitted { handshake, peer, hello, limits, seat } = match admitted {
+            Ok(admitted) => admitted,
+            Err(refusal) => {
+                socket.writer.write(&refusal.start()).await.ok()?;
+                return None;
+            }
+        };
+        let connection = self.switchboard.register(limits);
+        self.switchboard.report(Event::Accepted { connection: connection.id, peer, hello }).await;
+        drop(place);
+        let session = answer(&connection, socket, handshake).await;
+        Some((connection, session, seat))
+    }
+
+    async fn read_message_1(&self, socket: &mut Socket) -> Option<Result<BytesMut, CloseCause>> {
+        let crowded_out = async {
+            patiently(CROWDED_HELLO_TIMEOUT, std::future::pending::<()>()).await;
+            self.crowded.notified().await;
+        };
+        tokio::select! {
+            biased;
+            read = patiently(HELLO_TIMEOUT, socket.reader.read_opening(Opening::Message1)) => read,
+            () = crowded_out => None,
+        }
+    }
+
+    fn admit(&self, message: &[u8]) -> Result<Admitted, Opening> {
+        let mut handshake = noise::responder(&self.key);
+        let mut hello = BytesMut::new();
+        put_payload(&mut hello, message, |sealed, out| handshake.read_message(sealed, out))
+            .map_err(|_| Opening::WrongKey)?;
+        let peer = handshake.get_remote_static().and_then(|key| key.try_into().ok());
+        let peer = DhPublic(peer.expect("message 1 carries a static key"));
+        let limits = (self.limits_for)(&peer).ok_or(Opening::NotAdmitted)?;
+        let mut seats = self.seats.lock().expect("no holder panics");
+        let seats = seats.entry(limits).or_insert_with(|| {
+            Arc::new(Semaphore::new(limits.max_connections.min(Semaphore::MAX_PERMITS)))
+        });
+        let seat = seats.clone().try_acquire_owned().map_err(|_| Opening::Busy)?;
+        Ok(Admitted { handshake, peer, hello: hello.into(), limits, seat })
+    }
+}
+
+/// Waits for the owner's first frame, and seals as much of it as fits into message 2.
+async fn answer(
+    connection: &Connection,
+    mut socket: Socket,
+    mut handshake: HandshakeState,
+) -> Result<Box<Session>, CloseCause> {
+    let Connection { outbox, switchboard, .. } = connection;
+    let first = tokio::select! {
+        biased;
+        first = patiently(
+            outbox.limits.handshake_timeout,
+            outbox.take(MAX_MESSAGE_BYTES - MESSAGE_2_OVERHEAD_BYTES),
+        ) => first.ok_or(CloseCause::HandshakeTimeout)?,
+        // The dialler has no keys yet with which to say more.
+        filled = socket.reader.fill() => return Err(filled.err().unwrap_or(CloseCause::Corrupt)),
+    };
+    let payload = match first {
+        Ok(payload) => payload,
+        Err(Ending::Fail(cause)) => return Err(cause),
+        Err(Ending::Close) => return Err(CloseCause::PeerClosed),
+        Err(Ending::Abandon) => {
+            switchboard.park(socket.reader, outbox.limits.handshake_timeout);
+            return Err(CloseCause::PeerClosed);
+        }
+    };
+    let mut opening = Opening::Message2.start();
+    put_record(&mut opening, MESSAGE_2_OVERHEAD_BYTES + payload.len(), |out| {
+        handshake.write_message(&payload, out)
+    })
+    .map_err(|_| CloseCause::Corrupt)?;
+    Ok(Session::new(socket, handshake, BytesMut::new(), opening))
+}

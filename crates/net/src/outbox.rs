@@ -1,0 +1,99 @@
+//! What the owner has asked of one connection: frames to send, and how to end.
+
+use std::sync::{Mutex, MutexGuard};
+
+use bytes::BytesMut;
+use tokio::sync::Notify;
+
+use crate::framing::{put_frame, take_front};
+use crate::{CloseCause, Limits};
+
+#[derive(Clone)]
+pub enum Ending {
+    Close,
+    Abandon,
+    Fail(CloseCause),
+}
+
+#[derive(Default)]
+struct Queue {
+    stream: BytesMut,
+    ending: Option<Ending>,
+}
+
+pub struct Outbox {
+    pub limits: Limits,
+    queue: Mutex<Queue>,
+    writable: Notify,
+    ended: Notify,
+}
+
+impl Outbox {
+    pub fn new(limits: Limits) -> Self {
+        Self { limits, queue: Mutex::default(), writable: Notify::new(), ended: Notify::new() }
+    }
+
+    fn queue(&self) -> MutexGuard<'_, Queue> {
+        self.queue.lock().expect("no holder panics")
+    }
+
+    pub fn push(&self, frame: &[u8]) {
+        let mut queue = self.queue();
+        if queue.ending.is_some() {
+            return;
+        }
+        let limit_bytes = self.limits.max_queued_bytes;
+        let queued = put_frame(&mut queue.stream, frame, self.limits.max_frame_bytes);
+        match queued {
+            Err(cause) => self.end_locked(queue, Ending::Fail(cause)),
+            Ok(()) if queue.stream.len() > limit_bytes => {
+                self.end_locked(queue, Ending::Fail(CloseCause::QueueFull { limit_bytes }));
+            }
+            Ok(()) => {
+                drop(queue);
+                self.writable.notify_one();
+            }
+        }
+    }
+
+    /// The first ending stands.
+    pub fn end(&self, ending: Ending) {
+        self.end_locked(self.queue(), ending);
+    }
+
+    fn end_locked(&self, mut queue: MutexGuard<Queue>, ending: Ending) {
+        if !matches!(queue.ending.get_or_insert(ending), Ending::Close) {
+            queue.stream = BytesMut::new();
+        }
+        drop(queue);
+        self.writable.notify_one();
+        self.ended.notify_one();
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue().stream.is_empty()
+    }
+
+    /// Waits for up to `max_bytes` of frames, or for the ending once none are left.
+    pub async fn take(&self, max_bytes: usize) -> Result<BytesMut, Ending> {
+        loop {
+            match &mut *self.queue() {
+                Queue { stream, .. } if !stream.is_empty() => {
+                    return Ok(take_front(stream, max_bytes));
+                }
+                Queue { ending: Some(ending), .. } => return Err(ending.clone()),
+                Queue { ending: None, .. } => {}
+            }
+            self.writable.notified().await;
+        }
+    }
+
+    pub async fn ending(&self) -> Ending {
+        loop {
+            if let Some(ending) = self.queue().ending.clone() {
+                return ending;
+            }
+            self.ended.notified().await;
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! The owner's handle on all of its connections.
+
+use std::collections::{HashMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use tallyfern_wire::crypto::{DhKey, DhPublic};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, mpsc};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, timeout};
+
+use crate::connection::{CLOSE_TIMEOUT, Connection};
+use crate::listen::{self, Listener};
+use crate::outbox::{Ending, Outbox};
+use crate::socket::{Meter, Reader};
+use crate::{ConnectionId, Dial, Event, Limits, LinkId, ListenError, Traffic, dial};
+
+const MAX_QUEUED_EVENTS: usize = 1024;
+/// Abandoned sockets still hold a file descriptor and a port.
+const MAX_ABANDONED: usize = 2048;
+
+/// Listens, dials and carries frames. No method but the `async` ones blocks, and all work from any
+/// thread. Dropping the receiver of its events closes everything.
+#[derive(Clone)]
+pub struct Switchboard(Arc<Shared>);
+
+struct Shared {
+    runtime: Handle,
+    events: mpsc::Sender<Event>,
+    accepting: AtomicBool,
+    meter: Arc<Meter>,
+    epoch: Instant,
+    table: Mutex<Table>,
+    none_running: Notify,
+}
+
+#[derive(Default)]
+struct Table {
+    last_id: u64,
+    /// The connections that the owner has neither ended nor been told the end of.
+    open: HashMap<ConnectionId, Arc<Outbox>>,
+    /// Those, and the ones that are still flushing.
+    running: usize,
+    /// Each link's latest connection.
+    links: HashMap<LinkId, Option<ConnectionId>>,
+    abandoned: VecDeque<AbortHandle>,
+}
+
+impl Table {
+    fn next_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+}
+
+impl Switchboard {
+    /// Call it inside the Tokio runtime that is to do the work. While the queue of events is full,
+    /// sockets are not read.
+    pub fn new() -> (Self, mpsc::Receiver<Event>) {
+        let (events, receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
+        let switchboard = Self(Arc::new(Shared {
+            runtime: Handle::current(),
+            events,
+            accepting: AtomicBool::new(true),
+            meter: Arc::default(),
+            epoch: Instant::now(),
+            table: Mutex::default(),
+            none_running: Notify::new(),
+        }));
+        let orphan = switchboard.clone();
+        tokio::spawn(async move {
+            orphan.0.events.closed().await;
+            orphan.close_all();
+        });
+        (switchboard, receiver)
+    }
+
+    /// Admits the peers for which `limits_for` has limits. Returns the address that was bound.
+    pub async fn listen(
+        &self,
+        address: &str,
+        key: Arc<DhKey>,
+        limits_for: impl Fn(&DhPublic) -> Option<Limits> + Send + Sync + 'static,
+    ) -> Result<SocketAddr, ListenError> {
+        let explain = |cause| ListenError { address: address.into(), cause };
+        let socket = listen::bind(address).await.map_err(explain)?;
+        let bound = socket.local_addr().map_err(explain)?;
+        let listener = Listener::new(self.clone(), key, Box::new(limits_for));
+        let events = self.0.events.clone();
+        self.0.runtime.spawn(async move {
+            tokio::select! {
+                () = listener.accept_all(socket) => {}
+                () = events.closed() => {}
+            }
+        });
+        Ok(bound)
+    }
+
+    /// While false, every listener closes new sockets at once, with no cryptography. Starts true.
+    pub fn set_accepting(&self, accepting: bool) {
+        self.0.accepting.store(accepting, Relaxed);
+    }
+
+    /// Asks all addresses at once; the first authentic answer wins. Frames sent meanwhile wait.
+    pub fn dial(&self, dial: Dial) -> ConnectionId {
+        let connection = self.register(dial.limits);
+        let id = connection.id;
+        self.0.runtime.spawn(dial::dial_once(connection, Box::new(dial)));
+        id
+    }
+
+    /// Dials until it succeeds, and again whenever the connection ends, even by `close`. Each
+    /// success is an [`Event::Dialled`]; failed attempts make no event.
+    pub fn keep_dialling(&self, dial: Dial) -> LinkId {
+        let mut table = self.table();
+        let link = LinkId(table.next_id());
+        table.links.insert(link, None);
+        drop(table);
+        self.0.runtime.spawn(dial::keep_dialling(self.clone(), link, dial));
+        link
+    }
+
+    /// Ends a link, and closes its connection.
+    pub fn stop_dialling(&self, link: LinkId) {
+        let latest = self.table().links.remove(&link).flatten();
+        if let Some(connection) = latest {
+            self.close(connection);
+        }
+    }
+
+    /// Does nothing if the connection has ended. A frame past a limit ends it.
+    pub fn send(&self, connection: ConnectionId, frame: Vec<u8>) {
+        let outbox = self.table().open.get(&connection).cloned();
+        if let Some(outbox) = outbox {
+            outbox.push(&frame);
+        }
+    }
+
+    /// Closes once the frames sent so far are delivered, or after five seconds.
+    pub fn close(&self, connection: ConnectionId) {
+        self.end(connection, Ending::Close);
+    }
+
+    /// Falls silent and tells the peer nothing, like a phone that has lost coverage.
+    pub fn abandon(&self, connection: ConnectionId) {
+        self.end(connection, Ending::Abandon);
+    }
+
+    /// Closes every connection and ends every link. Listeners stay.
+    pub fn close_all(&self) {
+        let mut table = self.table();
+        table.links.clear();
+        let open = std::mem::take(&mut table.open);
+        drop(table);
+        open.values().for_each(|outbox| outbox.end(Ending::Close));
+    }
+
+    /// Stops accepting, closes everything and waits until that is done. Without it, a process that
+    /// exits may lose its last frames.
+    pub async fn shut_down(&self) {
+        self.set_accepting(false);
+        self.close_all();
+        let none_running = self.0.none_running.notified();
+        if self.table().running > 0 {
+            // An owner that waits here reads no events, and a connection may be waiting to add one.
+            let _ = timeout(CLOSE_TIMEOUT, none_running).await;
+        }
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        self.0.meter.traffic()
+    }
+
+    fn end(&self, connection: ConnectionId, ending: Ending) {
+        if let Some(outbox) = self.forget(connection) {
+            outbox.end(ending);
+        }
+    }
+
+    fn table(&self) -> MutexGuard<'_, Table> {
+        self.0.table.lock().expect("no holder panics")
+    }
+}
+
+/// What the tasks behind connections need.
+impl Switchboard {
+    pub(crate) fn register(&self, limits: Limits) -> Connection {
+        self.register_in(&mut self.table(), limits)
+    }
+
+    /// `None` if the link has been ended.
+    pub(crate) fn register_on_link(&self, link: LinkId, limits: Limits) -> Option<Connection> {
+        let mut table = self.table();
+        table.links.get(&link)?;
+        let connection = self.register_in(&mut table, limits);
+        table.links.insert(link, Some(connection.id));
+        Some(connection)
+    }
+
+    fn register_in(&self, table: &mut Table, limits: Limits) -> Connection {
+        let (id, outbox) = (ConnectionId(table.next_id()), Arc::new(Outbox::new(limits)));
+        table.open.insert(id, outbox.clone());
+        table.running += 1;
+        Connection { id, outbox, switchboard: self.clone() }
+    }
+
+    /// Whoever gets the outbox has ended the connection: the owner, or the connection itself.
+    pub(crate) fn forget(&self, connection: ConnectionId) -> Option<Arc<Outbox>> {
+        self.table().open.remove(&connection)
+    }
+
+    pub(crate) fn retire(&self) {
+        let mut table = self.table();
+        table.running -= 1;
+        if table.running == 0 {
+            self.0.none_running.notify_waiters();
+        }
+    }
+
+    /// Keeps an abandoned socket open until the peer gives up, which should take `peer_timeout`.
+    pub(crate) fn park(&self, mut reader: Reader, peer_timeout: Duration) {
+        let parked = self.0.runtime.spawn(async move {
+            let _ = timeout(peer_timeout.saturating_mul(2), reader.discard_until_closed()).await;
+        });
+        let mut table = self.table();
+        table.abandoned.push_back(parked.abort_handle());
+        let overflow = table.abandoned.len() > MAX_ABANDONED;
+        if let Some(oldest) = table.abandoned.pop_front_if(|_| overflow) {
+            oldest.abort();
+        }
+    }
+
+    pub(crate) async fn report(&self, event: Event) {
+        if self.0.events.send(event).await.is_err() {
+            self.close_all();
+        }
+    }
+
+    pub(crate) fn has_link(&self, link: LinkId) -> bool {
+        self.table().links.contains_key(&link)
+    }
+
+    pub(crate) fn is_accepting(&self) -> bool {
+        self.0.accepting.load(Relaxed)
+    }
+
+    pub(crate) fn meter(&self) -> &Arc<Meter> {
+        &self.0.meter
+    }
+
+    pub(crate) fn epoch(&self) -> Instant {
+        self.0.epoch
+    }
+}

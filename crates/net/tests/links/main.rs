@@ -1,0 +1,4 @@
+//! Switchboards on real loopback sockets.
+
+mod frames;
+mod rig;
