@@ -1,0 +1,86 @@
+//! What the host's reserve pays for. Both sides build transactions from these numbers, so
+//! changing one changes the protocol.
+
+use tallyfern_wire::Amount;
+use tallyfern_wire::chain::USUAL_FEE_RATE;
+use tallyfern_wire::channel::ChannelKind;
+use tallyfern_wire::limits::MAX_TRUNK_LOCKS;
+
+/// What pre-signed transactions with a deadline pay without a child.
+pub(crate) const PREPAID_FEE_RATE: Amount = 2 * USUAL_FEE_RATE;
+
+// Upper bounds on sizes.
+pub(crate) const FRAME_VBYTES: u64 = 13;
+pub(crate) const OUTPUT_VBYTES: u64 = 43;
+pub(crate) const COIN_INPUT_VBYTES: u64 = 58;
+const COMMITMENT_VBYTES: u64 = 212;
+const SECOND_STAGE_VBYTES: u64 = 190;
+const SPLIT_VBYTES: u64 = 180;
+const PREIMAGE_VBYTES: u64 = 18;
+
+/// What a tower may spend on one penalty or claim: over 60 times the usual fee of a plain penalty,
+/// and more than the usual fee of the largest claim.
+pub const BUDGET: Amount = 12_000 * USUAL_FEE_RATE;
+/// Added to a lock's output, so that a lock of any amount is worth taking at the usual rate.
+pub(crate) const LOCK_SPEND_FEE: Amount = 160 * USUAL_FEE_RATE;
+
+/// The part of a channel's capacity that the host sets aside for chain fees. What a close does not
+/// use returns to the host.
+pub const fn reserve(kind: ChannelKind) -> Amount {
+    match kind {
+        // One budget for the vault, which a split uses instead, and one for the claim lock.
+        ChannelKind::Phone => commitment_fee(2) + 2 * BUDGET,
+        ChannelKind::Trunk { .. } => {
+            let locks = 2 * MAX_TRUNK_LOCKS as u64;
+            commitment_fee(locks) + locks * LOCK_SPEND_FEE + BUDGET
+        }
+    }
+}
+
+/// `extra_outputs` are those beyond the vault, the other side's balance and the anchor.
+pub(crate) const fn commitment_fee(extra_outputs: u64) -> Amount {
+    (COMMITMENT_VBYTES + extra_outputs * OUTPUT_VBYTES) * PREPAID_FEE_RATE
+}
+
+/// The host's second stage shows no preimages.
+pub(crate) const HOST_SECOND_STAGE_FEE: Amount = SECOND_STAGE_VBYTES * PREPAID_FEE_RATE;
+
+pub(crate) fn guest_second_stage_fee(preimages: usize) -> Amount {
+    let vbytes = SECOND_STAGE_VBYTES + preimages as u64 * PREIMAGE_VBYTES;
+    (vbytes * PREPAID_FEE_RATE).min(BUDGET)
+}
+
+/// How a split is paid for. It has no deadline, so it pays the usual rate.
+#[derive(Clone, Copy)]
+pub(crate) struct SplitFees {
+    /// All that the reserve puts in.
+    pub from_reserve: Amount,
+    /// What the reserve adds to each hold's output, while it can afford to for all of them.
+    pub lock_spend_fee: Amount,
+    /// What is left for the holds to pay between them, when there are hundreds.
+    pub from_holds: Amount,
+}
+
+impl SplitFees {
+    pub fn new(holds: usize) -> Self {
+        let holds = holds as u64;
+        let fee = (SPLIT_VBYTES + holds * OUTPUT_VBYTES) * USUAL_FEE_RATE;
+        let affordable = fee + holds * LOCK_SPEND_FEE <= BUDGET;
+        let lock_spend_fee = if affordable { LOCK_SPEND_FEE } else { 0 };
+        Self {
+            from_reserve: fee.min(BUDGET) + holds * lock_spend_fee,
+            lock_spend_fee,
+            from_holds: fee.saturating_sub(BUDGET),
+        }
+    }
+
+    /// The output of a hold of `amount`, among holds that add up to `total`.
+    pub fn hold_value(&self, amount: Amount, total: Amount) -> Amount {
+        if self.from_holds == 0 {
+            return amount + self.lock_spend_fee;
+        }
+        let share =
+            (u128::from(amount) * u128::from(self.from_holds)).div_ceil(total.max(1).into());
+        amount.saturating_sub(share.try_into().unwrap_or(Amount::MAX))
+    }
+}

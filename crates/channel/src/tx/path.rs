@@ -1,0 +1,101 @@
+//! One way to spend an output: its digest, its signature and its witness.
+
+use std::sync::LazyLock;
+
+use bitcoin::hashes::Hash;
+use bitcoin::key::TapTweak;
+use bitcoin::secp256k1::XOnlyPublicKey;
+use bitcoin::sighash::{Prevouts, SighashCache};
+use bitcoin::taproot::{LeafVersion, TAPROOT_LEAF_TAPSCRIPT};
+use bitcoin::transaction::Version;
+use bitcoin::{
+    OutPoint, Script, ScriptBuf, Sequence, TapLeafHash, TapNodeHash, TapSighashType, Transaction,
+    TxIn, TxOut, Witness, absolute,
+};
+use tallyfern_wire::Amount;
+use tallyfern_wire::channel::Sides;
+use tallyfern_wire::crypto::{SECP, Signature};
+
+/// BIP 341's point with no known secret, which rules out key-path spends.
+static UNSPENDABLE: LazyLock<XOnlyPublicKey> = LazyLock::new(|| {
+    "50929b74c1a04954b78b4b6035e97a5e078a5a0f28ec96d547bfee9ace803ac0".parse().expect("a point")
+});
+
+/// A script, and the proof that an output commits to it.
+#[derive(Clone, Debug)]
+pub(crate) struct Path {
+    pub script: ScriptBuf,
+    pub script_pubkey: ScriptBuf,
+    /// Taproot's control block, or `None` for P2WSH.
+    pub control: Option<Vec<u8>>,
+}
+
+impl Path {
+    pub fn p2wsh(script: ScriptBuf) -> Self {
+        Self { script_pubkey: script.to_p2wsh(), script, control: None }
+    }
+
+    /// Costs one Taproot tweak. `siblings` run from the leaf to the root.
+    pub fn taproot(script: ScriptBuf, siblings: &[TapNodeHash]) -> Self {
+        let root = siblings.iter().copied().fold(leaf_node(&script), TapNodeHash::from_node_hashes);
+        let (key, parity) = UNSPENDABLE.tap_tweak(&SECP, Some(root));
+        let mut control = vec![TAPROOT_LEAF_TAPSCRIPT | parity.to_u8()];
+        control.extend(UNSPENDABLE.serialize());
+        control.extend(siblings.iter().flat_map(|node| node.to_byte_array()));
+        Self { script, script_pubkey: ScriptBuf::new_p2tr_tweaked(key), control: Some(control) }
+    }
+
+    pub fn output(&self, value: Amount) -> TxOut {
+        output(value, self.script_pubkey.clone())
+    }
+
+    /// What both sides sign when this Taproot path, holding `value`, is the only input of `tx`.
+    pub fn joint_digest(&self, tx: &Transaction, value: Amount) -> [u8; 32] {
+        let spent = [self.output(value)];
+        let (spent, leaf) = (Prevouts::All(&spent), leaf_hash(&self.script));
+        SighashCache::new(tx)
+            .taproot_script_spend_signature_hash(0, &spent, leaf, TapSighashType::Default)
+            .expect("the transaction has one input")
+            .to_byte_array()
+    }
+
+    /// For a leaf that ends in a 2-of-2, after it has taken `secrets` in order.
+    pub fn joint_witness(&self, signatures: &Sides<Signature>, secrets: &[[u8; 32]]) -> Witness {
+        self.witness(&[&signatures.guest.0, &signatures.host.0], secrets)
+    }
+
+    /// The script takes `secrets` in order, and then `signatures` from the last to the first.
+    pub fn witness(&self, signatures: &[&[u8]], secrets: &[[u8; 32]]) -> Witness {
+        let mut witness = Witness::from_slice(signatures);
+        secrets.iter().rev().for_each(|secret| witness.push(secret));
+        if secrets.is_empty() && self.control.is_none() {
+            // Every P2WSH script here picks its branch by the size of this item.
+            witness.push([]);
+        }
+        witness.push(&self.script);
+        self.control.iter().for_each(|control| witness.push(control));
+        witness
+    }
+}
+
+pub(crate) fn leaf_hash(script: &Script) -> TapLeafHash {
+    TapLeafHash::from_script(script, LeafVersion::TapScript)
+}
+
+pub(crate) fn leaf_node(script: &Script) -> TapNodeHash {
+    leaf_hash(script).into()
+}
+
+pub(crate) fn output(value: Amount, script_pubkey: ScriptBuf) -> TxOut {
+    TxOut { value: bitcoin::Amount::from_sat(value), script_pubkey }
+}
+
+/// An input that can confirm no sooner than `delay_blocks` after its output.
+pub(crate) fn input(previous_output: OutPoint, delay_blocks: u16) -> TxIn {
+    TxIn { previous_output, sequence: Sequence::from_height(delay_blocks), ..TxIn::default() }
+}
+
+pub(crate) fn transaction(lock_time: u32, input: Vec<TxIn>, output: Vec<TxOut>) -> Transaction {
+    let lock_time = absolute::LockTime::from_consensus(lock_time);
+    Transaction { version: Version::TWO, lock_time, input, output }
+}

@@ -1,0 +1,187 @@
+//! Every script of a channel.
+//!
+//! An output that one signature spends is P2WSH, which costs a hash to build where Taproot costs
+//! a curve operation. Outputs with a 2-of-2 path or hundreds of hashes are Taproot.
+
+use bitcoin::opcodes::all::*;
+use bitcoin::script::Builder;
+use bitcoin::{ScriptBuf, TapNodeHash, TxOut};
+use tallyfern_wire::channel::{ChannelKind, ClaimLock, Lock, Side, Sides};
+use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::deadlines::{hold_timeout, trunk_timeout};
+use tallyfern_wire::{Height, RevocationHash};
+
+use super::path::{Path, leaf_node, output};
+
+/// What every script of one channel is made from.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Scripts {
+    pub keys: Sides<VerifyKey>,
+    pub penalty_window: u16,
+}
+
+/// When an output may be spent without its secret.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Wait {
+    /// The spend's lock time: it can confirm in the block after this one. Zero for none.
+    pub until: Height,
+    /// Blocks from the output's confirmation to the spend's. Zero for none.
+    pub blocks: u16,
+}
+
+/// The same as `wire::chain::coin_script`, without parsing a key that is known to be good.
+pub(crate) fn pay_to(key: &VerifyKey) -> ScriptBuf {
+    Builder::new().push_int(1).push_slice(key.0).into_script()
+}
+
+/// Keyless, so that a tower can bump what a phone handed it.
+pub(crate) fn anchor() -> TxOut {
+    output(0, ScriptBuf::new_p2a())
+}
+
+pub(crate) fn funding_leaf(keys: &Sides<VerifyKey>) -> ScriptBuf {
+    both_sign(Builder::new(), keys)
+}
+
+impl Scripts {
+    pub fn pay_to(&self, side: Side) -> ScriptBuf {
+        pay_to(&self.keys[side])
+    }
+
+    pub fn penalty_wait(&self) -> Wait {
+        Wait { until: 0, blocks: self.penalty_window }
+    }
+
+    /// A vault without holds, or the output of a second stage. The secret picks the branch.
+    pub fn revocable(&self, publisher: Side, revocation: &RevocationHash) -> Path {
+        Path::p2wsh(self.secret_or_wait(&revocation.0, publisher.other(), self.penalty_wait()))
+    }
+
+    /// The path from a vault with holds to its split.
+    pub fn vault_split(&self, publisher: Side, revocation: &RevocationHash) -> Path {
+        Path::taproot(self.split_leaf(), &[leaf_node(&self.penalty_leaf(publisher, revocation))])
+    }
+
+    pub fn lock_wait(&self, kind: ChannelKind, lock: &Lock) -> Wait {
+        match kind {
+            ChannelKind::Phone => Wait {
+                until: hold_timeout(lock.expiry, self.penalty_window),
+                blocks: self.penalty_window,
+            },
+            ChannelKind::Trunk { .. } => Wait { until: trunk_timeout(lock.expiry), blocks: 0 },
+        }
+    }
+
+    /// A hold or a trunk lock. The preimage picks the branch.
+    pub fn lock(&self, kind: ChannelKind, lock: &Lock) -> ScriptBuf {
+        self.secret_or_wait(&lock.hash.0, lock.offered_by.other(), self.lock_wait(kind, lock))
+    }
+
+    /// The leaves of a claim lock. The publisher's own leaf needs both signatures, which forces it
+    /// through the second stage.
+    pub fn claim(
+        &self,
+        publisher: Side,
+        revocation: &RevocationHash,
+        claim: &ClaimLock,
+    ) -> ClaimLeaves {
+        let end = |builder, taker: Side| match taker == publisher {
+            true => both_sign(builder, &self.keys),
+            false => one_signs(builder, &self.keys[taker]),
+        };
+        let preimages = claim.hashes.iter().fold(Builder::new(), |all, hash| reveal(all, &hash.0));
+        ClaimLeaves {
+            success: end(preimages, Side::Guest),
+            timeout: end(wait_for(Builder::new(), claim_wait(claim)), Side::Host),
+            penalty: leaf_node(&self.penalty_leaf(publisher, revocation)),
+        }
+    }
+
+    fn split_leaf(&self) -> ScriptBuf {
+        both_sign(wait_for(Builder::new(), self.penalty_wait()), &self.keys)
+    }
+
+    fn penalty_leaf(&self, publisher: Side, revocation: &RevocationHash) -> ScriptBuf {
+        one_signs(reveal(Builder::new(), &revocation.0), &self.keys[publisher.other()])
+    }
+
+    /// `taker` with the preimage of `hash`, or the other side after `wait`. A top item of 32 bytes
+    /// must be the preimage, so a witness always shows which branch it took.
+    fn secret_or_wait(&self, hash: &[u8; 32], taker: Side, wait: Wait) -> ScriptBuf {
+        let with_secret = Builder::from(Vec::with_capacity(128))
+            .push_opcode(OP_SIZE)
+            .push_int(32)
+            .push_opcode(OP_EQUAL)
+            .push_opcode(OP_IF)
+            .push_opcode(OP_SHA256)
+            .push_slice(hash)
+            .push_opcode(OP_EQUALVERIFY)
+            .push_slice(even_key(&self.keys[taker]));
+        wait_for(with_secret.push_opcode(OP_ELSE).push_opcode(OP_DROP), wait)
+            .push_slice(even_key(&self.keys[taker.other()]))
+            .push_opcode(OP_ENDIF)
+            .push_opcode(OP_CHECKSIG)
+            .into_script()
+    }
+}
+
+pub(crate) fn claim_wait(claim: &ClaimLock) -> Wait {
+    Wait { until: claim.timeout, blocks: claim.window }
+}
+
+/// The tree ((success, timeout), penalty).
+pub(crate) struct ClaimLeaves {
+    success: ScriptBuf,
+    timeout: ScriptBuf,
+    penalty: TapNodeHash,
+}
+
+impl ClaimLeaves {
+    /// All that a penalty needs to know of the lock.
+    pub fn hint(&self) -> TapNodeHash {
+        TapNodeHash::from_node_hashes(leaf_node(&self.success), leaf_node(&self.timeout))
+    }
+
+    /// The guest's success or the host's timeout.
+    pub fn path_of(self, taker: Side) -> Path {
+        let (own, other) = match taker {
+            Side::Guest => (self.success, self.timeout),
+            Side::Host => (self.timeout, self.success),
+        };
+        Path::taproot(own, &[leaf_node(&other), self.penalty])
+    }
+}
+
+/// A BIP 340 key as ECDSA wants it.
+pub(crate) fn even_key(key: &VerifyKey) -> [u8; 33] {
+    let mut compressed = [2; 33];
+    compressed[1..].copy_from_slice(&key.0);
+    compressed
+}
+
+fn reveal(builder: Builder, hash: &[u8; 32]) -> Builder {
+    builder
+        .push_opcode(OP_SIZE)
+        .push_int(32)
+        .push_opcode(OP_EQUALVERIFY)
+        .push_opcode(OP_SHA256)
+        .push_slice(hash)
+        .push_opcode(OP_EQUALVERIFY)
+}
+
+fn wait_for(mut builder: Builder, wait: Wait) -> Builder {
+    for (operand, check) in [(wait.until, OP_CLTV), (wait.blocks.into(), OP_CSV)] {
+        if operand > 0 {
+            builder = builder.push_int(operand.into()).push_opcode(check).push_opcode(OP_DROP);
+        }
+    }
+    builder
+}
+
+fn one_signs(builder: Builder, key: &VerifyKey) -> ScriptBuf {
+    builder.push_slice(key.0).push_opcode(OP_CHECKSIG).into_script()
+}
+
+fn both_sign(builder: Builder, keys: &Sides<VerifyKey>) -> ScriptBuf {
+    one_signs(builder.push_slice(keys.host.0).push_opcode(OP_CHECKSIGVERIFY), &keys.guest)
+}
