@@ -1,7 +1,8 @@
 //! Facts about the chain, as protocol logic takes them.
 
 use bitcoin::key::TweakedPublicKey;
-use bitcoin::{ScriptBuf, Transaction};
+use bitcoin::opcodes::all::{OP_CHECKSIG, OP_CHECKSIGVERIFY, OP_PUSHBYTES_32};
+use bitcoin::{OutPoint, Script, ScriptBuf, Transaction, TxIn};
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::VerifyKey;
@@ -25,7 +26,37 @@ pub enum OutputStatus {
     Spent(Spend),
 }
 
+/// An unspent output that pays to one key's [`coin_script`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Coin {
+    pub outpoint: OutPoint,
+    pub amount: Amount,
+}
+
 /// The script of a plain coin, or `None` if `key` is not on the curve.
 pub fn coin_script(key: &VerifyKey) -> Option<ScriptBuf> {
     key.point().map(TweakedPublicKey::dangerous_assume_tweaked).map(ScriptBuf::new_p2tr_tweaked)
+}
+
+/// The top byte of a commitment's lock time. The rest holds half of its masked state number.
+pub const COMMITMENT_LOCK_TIME_MARK: u8 = 0x20;
+/// The top byte of a commitment's sequence. The rest holds the other half.
+pub const COMMITMENT_SEQUENCE_MARK: u8 = 0x80;
+
+/// Whether `tx` spends a funding-shaped leaf and carries a commitment's marks.
+pub fn is_commitment(tx: &Transaction) -> bool {
+    tx.lock_time.to_consensus_u32().to_be_bytes()[0] == COMMITMENT_LOCK_TIME_MARK
+        && tx.input.iter().any(|input| {
+            input.sequence.0.to_be_bytes()[0] == COMMITMENT_SEQUENCE_MARK
+                && funding_leaf(input).is_some()
+        })
+}
+
+/// The Taproot leaf that `input` spends, if it is `<key> CHECKSIGVERIFY <key> CHECKSIG`.
+/// An annex does not hide it.
+pub fn funding_leaf(input: &TxIn) -> Option<&Script> {
+    let leaf = input.witness.taproot_leaf_script()?.script;
+    let bytes: &[u8; 68] = leaf.as_bytes().try_into().ok()?;
+    let shape = [OP_PUSHBYTES_32, OP_CHECKSIGVERIFY, OP_PUSHBYTES_32, OP_CHECKSIG];
+    ([bytes[0], bytes[33], bytes[34], bytes[67]] == shape.map(|op| op.to_u8())).then_some(leaf)
 }
