@@ -1,0 +1,73 @@
+//! Blocks, and what a follower hears of them.
+
+use std::sync::Arc;
+
+use bitcoin::hashes::Hash;
+use bitcoin::{BlockHash, Transaction};
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::Height;
+
+/// Past every commitment's lock time (below 0x2100_0000), so that those are final from the start.
+const GENESIS_TIME: u32 = 1_700_000_000;
+/// Chain time follows height, not a clock, so that runs repeat and mining ahead moves time too.
+const BLOCK_INTERVAL_S: u32 = 2;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Block {
+    pub height: Height,
+    pub hash: BlockHash,
+    pub parent: BlockHash,
+    /// Unix seconds, as lock times count them.
+    pub time: u32,
+    /// Parents come before their children. The faucet's transactions are `is_coinbase`.
+    pub txs: Vec<Transaction>,
+}
+
+impl Block {
+    pub(crate) fn after(parent: Cursor, hash: BlockHash, txs: Vec<Transaction>) -> Self {
+        let height = parent.height + 1;
+        Self { height, hash, parent: parent.hash, time: time_at(height), txs }
+    }
+
+    pub fn cursor(&self) -> Cursor {
+        Cursor { height: self.height, hash: self.hash }
+    }
+}
+
+/// Names one block, on whichever branch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub height: Height,
+    pub hash: BlockHash,
+}
+
+impl Cursor {
+    /// The empty block 0, which every chain shares.
+    pub fn genesis() -> Self {
+        Self { height: 0, hash: BlockHash::all_zeros() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ChainEvent {
+    Connected(Arc<Block>),
+    /// Blocks above `to` are undone.
+    Rewound {
+        to: Cursor,
+    },
+    /// Nothing newer exists. Repeated about each second while connected.
+    AtTip {
+        height: Height,
+    },
+    /// The link is lost. It reconnects by itself.
+    Lost,
+}
+
+fn time_at(height: Height) -> u32 {
+    GENESIS_TIME.saturating_add(height.saturating_mul(BLOCK_INTERVAL_S))
+}
+
+/// The median time of the eleven blocks that end at `height` (BIP 113).
+pub(crate) fn median_time(height: Height) -> u32 {
+    time_at(if height < 10 { height.div_ceil(2) } else { height - 5 })
+}

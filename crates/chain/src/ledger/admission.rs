@@ -1,0 +1,272 @@
+//! How offered transactions get in. Script checks are a step apart, so that a server can run
+//! them on every core while the ledger does other work: `screen`, `check_scripts`, `admit`.
+
+use std::collections::{BTreeSet, HashMap};
+
+use bitcoin::{OutPoint, Transaction, Txid};
+use tallyfern_wire::Amount;
+use tallyfern_wire::chain::{USUAL_FEE_RATE, is_commitment};
+
+use super::Ledger;
+use super::mempool::{Arrival, Bid};
+use super::records::Output;
+use super::rules::{self, Offer};
+use crate::{Rejection, Store};
+
+/// Bounds the work that one mempool transaction can cause.
+pub const MAX_ANCESTORS: usize = 100;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Route {
+    Mempool,
+    /// Into the next block, whatever it pays and whatever it conflicts with in the mempool.
+    Forced,
+}
+
+/// Transactions, parents first, that get in together or not at all.
+pub(crate) type Package = Result<Vec<Offer>, Rejection>;
+
+pub(crate) fn package(txs: Vec<Transaction>) -> Package {
+    rules::check_package(&txs)?;
+    Ok(txs.into_iter().map(Offer::new).collect())
+}
+
+/// A transaction that is new to the ledger and breaks no rule, scripts aside.
+struct Candidate {
+    offer: Offer,
+    spent: Vec<Output>,
+    bid: Bid,
+}
+
+/// A package that waits for its script checks.
+pub(crate) struct Screened {
+    offers: Vec<Offer>,
+    candidates: Vec<Candidate>,
+}
+
+/// A package whose scripts pass. An outpoint names its output for good, so they always will.
+pub(crate) struct Verified {
+    offers: Vec<Offer>,
+    /// Those that were new at screening. The others' witnesses are unchecked.
+    checked: Vec<Txid>,
+}
+
+impl Screened {
+    pub fn check_scripts(self) -> Result<Verified, Rejection> {
+        for Candidate { offer, spent, .. } in &self.candidates {
+            rules::check_scripts(offer, spent)?;
+        }
+        let checked = self.candidates.iter().map(|candidate| candidate.offer.txid).collect();
+        Ok(Verified { offers: self.offers, checked })
+    }
+}
+
+/// Transactions that are not in the ledger yet, but that later ones may spend from.
+type Earlier = HashMap<Txid, Offer>;
+
+impl<S: Store> Ledger<S> {
+    /// Turns away all that it can without running a script. A package may spend from earlier ones.
+    pub(crate) fn screen(
+        &self,
+        packages: Vec<Package>,
+        route: Route,
+    ) -> Vec<Result<Screened, Rejection>> {
+        let mut earlier = Earlier::new();
+        let screen = |package: Package| {
+            let offers = package?;
+            let candidates = self.candidates(&offers, &mut earlier)?;
+            if route == Route::Mempool {
+                self.check_policy(&candidates)?;
+            }
+            Ok(Screened { offers, candidates })
+        };
+        packages.into_iter().map(screen).collect()
+    }
+
+    pub(crate) fn admit(
+        &mut self,
+        packages: Vec<Result<Verified, Rejection>>,
+        route: Route,
+    ) -> Vec<Result<(), Rejection>> {
+        let results = packages.into_iter().map(|package| self.admit_one(package?, route)).collect();
+        self.store_promises();
+        results
+    }
+
+    /// Judges the package again, as the ledger may have changed while its scripts ran.
+    fn admit_one(&mut self, package: Verified, route: Route) -> Result<(), Rejection> {
+        if package.checked.is_empty() && route == Route::Mempool {
+            return Ok(());
+        }
+        let candidates = self.candidates(&package.offers, &mut Earlier::new())?;
+        for Candidate { offer, spent, .. } in &candidates {
+            if !package.checked.contains(&offer.txid) {
+                rules::check_scripts(offer, spent)?;
+            }
+        }
+        match route {
+            Route::Mempool => self.enter_mempool(candidates),
+            Route::Forced => {
+                self.check_room_to_promise()?;
+                package.offers.into_iter().try_for_each(|offer| self.promise(offer))
+            }
+        }
+    }
+
+    /// Into the mempool, with no fee asked, for a transaction that conflicts with nothing there
+    /// and whose scripts are known to pass.
+    pub(super) fn readmit(&mut self, offer: Offer) {
+        if let Ok(candidate) = self.candidate(offer, &Earlier::new())
+            && self.conflicts(&candidate.offer).is_empty()
+        {
+            self.mempool.insert(candidate.offer, candidate.bid);
+        }
+    }
+
+    pub(super) fn check_room_to_promise(&self) -> Result<(), Rejection> {
+        let full = self.promised.memory_bytes > self.params.max_mempool_bytes;
+        if full { Err(Rejection::MempoolFull) } else { Ok(()) }
+    }
+
+    pub(super) fn knows(&self, txid: Txid) -> bool {
+        self.in_mempool(txid) || self.height_of(txid).is_some()
+    }
+
+    fn candidates(
+        &self,
+        offers: &[Offer],
+        earlier: &mut Earlier,
+    ) -> Result<Vec<Candidate>, Rejection> {
+        let mut candidates = Vec::new();
+        for offer in offers.iter().filter(|offer| !self.knows(offer.txid)) {
+            candidates.push(self.candidate(offer.clone(), earlier)?);
+            earlier.insert(offer.txid, offer.clone());
+        }
+        Ok(candidates)
+    }
+
+    fn candidate(&self, offer: Offer, earlier: &Earlier) -> Result<Candidate, Rejection> {
+        let tx = &offer.tx;
+        let spent = tx.input.iter().map(|input| self.spendable(input.previous_output, earlier));
+        let spent = spent.collect::<Result<Vec<_>, _>>()?;
+        let fee = rules::fee(tx, &spent)?.into();
+        rules::check_locks(tx, &spent, self.height())?;
+        let bid = Bid { fee, vbytes: offer.vbytes, slots: rules::slots(tx, &spent) };
+        Ok(Candidate { offer, spent, bid })
+    }
+
+    /// An unconfirmed output counts as being in the next block.
+    fn spendable(&self, outpoint: OutPoint, earlier: &Earlier) -> Result<Output, Rejection> {
+        let output = match earlier.get(&outpoint.txid).or_else(|| self.unconfirmed(outpoint.txid)) {
+            Some(Offer { tx, .. }) => tx.output.get(outpoint.vout as usize).map(|out| Output {
+                out: out.clone(),
+                height: self.height() + 1,
+                of_commitment: is_commitment(tx),
+                spender: None,
+            }),
+            None => self.history().output(outpoint),
+        };
+        let output = output.ok_or(Rejection::MissingInput(outpoint))?;
+        if output.spender.is_some() || self.promised.spends(outpoint) {
+            return Err(Rejection::AlreadySpent(outpoint));
+        }
+        Ok(output)
+    }
+
+    fn conflicts(&self, offer: &Offer) -> BTreeSet<Arrival> {
+        let inputs = offer.tx.input.iter();
+        inputs.filter_map(|input| self.mempool.spender(input.previous_output)).collect()
+    }
+
+    /// The mempool's terms. Returns what the package would replace.
+    fn check_policy(&self, package: &[Candidate]) -> Result<BTreeSet<Arrival>, Rejection> {
+        let (mut whole, block_txs) = (Bid::default(), self.params.block_txs);
+        let (mut parents, mut conflicts) = (BTreeSet::new(), BTreeSet::new());
+        for (place, Candidate { offer, bid, .. }) in package.iter().enumerate().rev() {
+            if bid.slots > block_txs.into() {
+                return Err(Rejection::TooManySlots { slots: bid.slots, block_txs });
+            }
+            whole += *bid;
+            // Only a child can make up for a transaction that pays too little.
+            let mut later_inputs =
+                package[place + 1..].iter().flat_map(|later| &later.offer.tx.input);
+            let has_child = later_inputs.any(|input| input.previous_output.txid == offer.txid);
+            let paying = if has_child { whole } else { *bid };
+            let required = paying.vbytes * USUAL_FEE_RATE;
+            if paying.fee < required.into() {
+                return Err(Rejection::FeeTooLow { fee: clamp(paying.fee), required });
+            }
+            parents.extend(self.mempool.parents_of(offer));
+            conflicts.extend(self.conflicts(offer));
+        }
+        if self.mempool.with_ancestors(parents).len() + package.len() > MAX_ANCESTORS + 1 {
+            return Err(Rejection::TooManyAncestors { limit: MAX_ANCESTORS });
+        }
+        self.check_replacement(package, whole, &conflicts)?;
+        Ok(conflicts)
+    }
+
+    /// A replacement beats each conflict's rate, and pays for all that goes and for its own size.
+    fn check_replacement(
+        &self,
+        package: &[Candidate],
+        whole: Bid,
+        conflicts: &BTreeSet<Arrival>,
+    ) -> Result<(), Rejection> {
+        let Some(&first) = conflicts.first() else { return Ok(()) };
+        let replaced = self.mempool.with_descendants(conflicts.clone());
+        for input in package.iter().flat_map(|candidate| &candidate.offer.tx.input) {
+            let parent = self.mempool.arrival(input.previous_output.txid);
+            if parent.is_some_and(|parent| replaced.contains(&parent)) {
+                return Err(Rejection::SpendsReplaced(input.previous_output));
+            }
+        }
+        let bid = |&arrival: &Arrival| self.mempool.entry(arrival).own;
+        let vbytes = u128::from(whole.vbytes);
+        let lost_fees: u128 = replaced.iter().map(|arrival| bid(arrival).fee).sum();
+        let to_beat =
+            conflicts.iter().map(bid).map(|old| old.fee * vbytes / u128::from(old.vbytes) + 1);
+        let required = to_beat.fold(lost_fees + vbytes * u128::from(USUAL_FEE_RATE), u128::max);
+        if whole.fee < required {
+            let conflict = self.mempool.entry(first).offer.txid;
+            let (fee, required) = (clamp(whole.fee), clamp(required));
+            return Err(Rejection::ReplacementTooCheap { conflict, fee, required });
+        }
+        Ok(())
+    }
+
+    fn enter_mempool(&mut self, package: Vec<Candidate>) -> Result<(), Rejection> {
+        let conflicts = self.check_policy(&package)?;
+        self.mempool.evict(conflicts);
+        let txids: Vec<_> = package.iter().map(|candidate| candidate.offer.txid).collect();
+        for Candidate { offer, bid, .. } in package {
+            self.mempool.insert(offer, bid);
+        }
+        self.mempool.trim(self.params.max_mempool_bytes);
+        let kept: BTreeSet<_> =
+            txids.iter().filter_map(|&txid| self.mempool.arrival(txid)).collect();
+        if kept.len() < txids.len() {
+            self.mempool.evict(kept);
+            return Err(Rejection::MempoolFull);
+        }
+        Ok(())
+    }
+
+    /// Puts a valid transaction in the next block, with its ancestors from the mempool.
+    fn promise(&mut self, offer: Offer) -> Result<(), Rejection> {
+        if !self.knows(offer.txid) {
+            self.mempool.evict(self.conflicts(&offer));
+            // What it just evicted may have been its own ancestor.
+            let Candidate { offer, bid, .. } = self.candidate(offer.clone(), &Earlier::new())?;
+            self.mempool.insert(offer, bid);
+        }
+        for offer in self.mempool.take(self.mempool.arrival(offer.txid).into_iter().collect()) {
+            self.promised.push(offer);
+        }
+        Ok(())
+    }
+}
+
+fn clamp(fee: u128) -> Amount {
+    fee.try_into().unwrap_or(Amount::MAX)
+}

@@ -1,0 +1,73 @@
+//! Coins from nothing.
+
+use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, absolute, transaction};
+use tallyfern_wire::chain::{Coin, coin_script};
+use tallyfern_wire::crypto::{VerifyKey, digest};
+use tallyfern_wire::limits::MAX_AMOUNT;
+use tallyfern_wire::{Amount, codec};
+
+use super::Ledger;
+use super::rules::{self, Offer};
+use crate::{Refusal, Store};
+
+pub const MAX_FAUCET_OUTPUTS: usize = 10_000;
+
+/// The same id with the same grants names the same coins, so a request can be sent again.
+pub type FaucetId = [u8; 32];
+
+impl<S: Store> Ledger<S> {
+    /// New plain coins, confirmed in the next block and spendable at once.
+    pub fn faucet(&mut self, grants: &[(VerifyKey, Amount)]) -> Result<Vec<Coin>, Refusal> {
+        self.faucet_once(self.fresh_faucet_id(), grants)
+    }
+
+    /// As [`Self::faucet`], but a repeat returns the first call's coins and makes no more.
+    pub fn faucet_once(
+        &mut self,
+        id: FaucetId,
+        grants: &[(VerifyKey, Amount)],
+    ) -> Result<Vec<Coin>, Refusal> {
+        Refusal::unless_within("faucet outputs", grants.len() as u64, MAX_FAUCET_OUTPUTS as u64)?;
+        let output = |&(key, amount): &(VerifyKey, Amount)| {
+            Refusal::unless_within("a coin's amount", amount, MAX_AMOUNT)?;
+            let script = coin_script(&key);
+            Ok(pay(script.ok_or_else(|| Refusal(format!("{key} is not a valid key")))?, amount))
+        };
+        let txid = self.mint(id, grants.iter().map(output).collect::<Result<_, Refusal>>()?)?;
+        self.store_promises();
+        let coin = |(vout, &(_, amount))| Coin { outpoint: OutPoint::new(txid, vout), amount };
+        Ok((0..).zip(grants).map(coin).collect())
+    }
+
+    /// A new output with any script, confirmed in the next block and spendable at once.
+    pub fn fund(&mut self, script: ScriptBuf, amount: Amount) -> Result<OutPoint, Refusal> {
+        let txid = self.mint(self.fresh_faucet_id(), vec![pay(script, amount)])?;
+        self.store_promises();
+        Ok(OutPoint::new(txid, 0))
+    }
+
+    pub(super) fn fresh_faucet_id(&self) -> FaucetId {
+        digest("faucet", &[&codec::encode(&(self.tip, self.promised.offers.len()))])
+    }
+
+    pub(super) fn mint(&mut self, id: FaucetId, output: Vec<TxOut>) -> Result<Txid, Refusal> {
+        rules::total(&output)?;
+        let script_sig = ScriptBuf::builder().push_slice(id).into_script();
+        let offer = Offer::new(transaction(TxIn { script_sig, ..TxIn::default() }, output));
+        let txid = offer.txid;
+        if !self.knows(txid) {
+            self.check_room_to_promise()?;
+            self.promised.push(offer);
+        }
+        Ok(txid)
+    }
+}
+
+pub(super) fn pay(script_pubkey: ScriptBuf, amount: Amount) -> TxOut {
+    TxOut { value: bitcoin::Amount::from_sat(amount), script_pubkey }
+}
+
+pub(super) fn transaction(input: TxIn, output: Vec<TxOut>) -> Transaction {
+    let (version, lock_time) = (transaction::Version::TWO, absolute::LockTime::ZERO);
+    Transaction { version, lock_time, input: vec![input], output }
+}

@@ -1,0 +1,176 @@
+//! The chain and its mempool. No clock, no randomness and no I/O of its own: the same calls give
+//! the same blocks.
+
+pub(crate) mod admission;
+mod faucet;
+mod flood;
+mod mempool;
+mod mining;
+mod promised;
+pub(crate) mod records;
+pub(crate) mod rules;
+mod update;
+
+use std::sync::Arc;
+
+use bitcoin::{OutPoint, Transaction, Txid};
+use tallyfern_wire::chain::{Coin, OutputStatus};
+use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::{Amount, Height};
+
+pub use admission::MAX_ANCESTORS;
+use admission::Route;
+pub use faucet::{FaucetId, MAX_FAUCET_OUTPUTS};
+pub use flood::MAX_FLOOD_TXS;
+pub use mining::MAX_REORG_DEPTH;
+use records::History;
+pub use records::MAX_COINS;
+use rules::Offer;
+pub use rules::{MAX_PACKAGE_TXS, MAX_WEIGHT};
+
+use crate::block::median_time;
+use crate::{Block, ChainEvent, Cursor, MemoryStore, Rejection, Store};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Params {
+    /// A block's slots.
+    pub block_txs: u32,
+    pub max_mempool_bytes: u64,
+}
+
+impl Default for Params {
+    fn default() -> Self {
+        Self { block_txs: 2000, max_mempool_bytes: 300 << 20 }
+    }
+}
+
+#[derive(Clone)]
+pub struct Ledger<S = MemoryStore> {
+    store: S,
+    params: Params,
+    tip: records::Tip,
+    mempool: mempool::Mempool,
+    promised: promised::Promised,
+    floods: Vec<flood::Flood>,
+}
+
+impl Ledger {
+    /// A chain in memory, at height 0.
+    pub fn new(params: Params) -> Self {
+        Self::open(MemoryStore::default(), params)
+    }
+}
+
+impl Default for Ledger {
+    fn default() -> Self {
+        Self::new(Params::default())
+    }
+}
+
+impl<S: Store> Ledger<S> {
+    /// Carries on from `store`, with an empty mempool. It reads no history.
+    pub fn open(store: S, params: Params) -> Self {
+        let mut promised = promised::Promised::default();
+        History(&store).promised().into_iter().for_each(|tx| promised.push(Offer::new(tx)));
+        promised.stored = promised.offers.len();
+        let tip = History(&store).tip();
+        Self { store, params, tip, mempool: Default::default(), promised, floods: Vec::new() }
+    }
+
+    /// What would survive a crash.
+    pub fn store(&self) -> &S {
+        &self.store
+    }
+
+    pub fn set_block_txs(&mut self, block_txs: u32) {
+        self.params.block_txs = block_txs;
+    }
+
+    /// Offers one transaction to the mempool. One that is already there, or in the chain, is Ok.
+    pub fn submit(&mut self, tx: Transaction) -> Result<(), Rejection> {
+        self.submit_package(vec![tx])
+    }
+
+    /// Offers transactions, parents first, that get in together or not at all. A child may pay
+    /// for its parents.
+    pub fn submit_package(&mut self, package: Vec<Transaction>) -> Result<(), Rejection> {
+        self.offer(package, Route::Mempool)
+    }
+
+    /// Puts a valid transaction in the next block, outside its cap, whatever fee it pays.
+    pub fn force(&mut self, tx: Transaction) -> Result<(), Rejection> {
+        self.offer(vec![tx], Route::Forced)
+    }
+
+    fn offer(&mut self, package: Vec<Transaction>, route: Route) -> Result<(), Rejection> {
+        let screened = self.screen(vec![admission::package(package)], route);
+        let verified = screened.into_iter().map(|package| package?.check_scripts()).collect();
+        self.admit(verified, route).into_iter().collect()
+    }
+
+    pub fn tip(&self) -> Cursor {
+        self.tip.cursor
+    }
+
+    pub fn height(&self) -> Height {
+        self.tip.cursor.height
+    }
+
+    /// A lock time in seconds has passed when it is below this.
+    pub fn median_time(&self) -> u32 {
+        median_time(self.height())
+    }
+
+    /// Blocks count from 1.
+    pub fn block(&self, height: Height) -> Option<Block> {
+        self.history().block_after(self.history().cursor_at(height.checked_sub(1)?)?)
+    }
+
+    /// What a follower at `cursor` would hear: a rewind if need be, each block, then `AtTip`.
+    pub fn events_after(&self, cursor: Cursor) -> impl Iterator<Item = ChainEvent> {
+        let history = self.history();
+        let to = history.fork_point(cursor);
+        let first = history.block_after(to);
+        let blocks = std::iter::successors(first, move |block| history.block_after(block.cursor()));
+        let rewound = (to != cursor).then_some(ChainEvent::Rewound { to });
+        let connected = blocks.map(|block| ChainEvent::Connected(Arc::new(block)));
+        rewound.into_iter().chain(connected).chain([ChainEvent::AtTip { height: self.height() }])
+    }
+
+    pub fn output(&self, outpoint: OutPoint) -> OutputStatus {
+        self.history().status(outpoint)
+    }
+
+    /// Up to [`MAX_COINS`] of the key's confirmed, unspent plain coins.
+    pub fn coins(&self, key: &VerifyKey) -> Vec<Coin> {
+        self.history().coins(key)
+    }
+
+    /// The height at which a transaction confirmed.
+    pub fn height_of(&self, txid: Txid) -> Option<Height> {
+        self.history().height_of(txid)
+    }
+
+    /// The rate, for each virtual byte, that would get into the next block if it were mined now.
+    pub fn fee_rate(&self) -> Amount {
+        self.mempool.fee_rate(self.params.block_txs.into())
+    }
+
+    /// Counts those promised a place in the next block too.
+    pub fn mempool_len(&self) -> usize {
+        self.mempool.len() + self.promised.offers.len()
+    }
+
+    pub fn in_mempool(&self, txid: Txid) -> bool {
+        self.unconfirmed(txid).is_some()
+    }
+
+    fn unconfirmed(&self, txid: Txid) -> Option<&Offer> {
+        let waiting = self.mempool.arrival(txid).map(|arrival| &self.mempool.entry(arrival).offer);
+        waiting.or_else(|| self.promised.get(txid))
+    }
+
+    fn history(&self) -> History<'_, S> {
+        History(&self.store)
+    }
+}
