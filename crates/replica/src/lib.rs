@@ -1,1 +1,38 @@
-//! A key-value state replicated by Raft.
+//! A key-value state replicated by Raft. See `docs/replication.md`.
+
+mod batch;
+mod error;
+mod layout;
+mod state;
+pub mod store;
+
+use std::path::PathBuf;
+
+use tallyfern_wire::crypto::Secret;
+
+pub use batch::{Batch, Change, MAX_BATCH_BYTES, MAX_KEY_BYTES};
+pub use error::Error;
+pub use layout::Identity;
+pub use state::StateView;
+pub use store::Bytes;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This replica's place in `addresses`.
+    pub index: usize,
+    /// The Raft address of each replica: 1 or 3.
+    pub addresses: Vec<String>,
+    pub data_dir: PathBuf,
+    /// Shared by the group.
+    pub key: Secret,
+}
+
+#[derive(Debug)]
+pub enum Event {
+    /// This replica leads and has applied all of earlier terms. `state` is a consistent view of it.
+    Leading { term: u64, state: StateView },
+    /// All proposals of `term` up to `sequence` are durable on a majority.
+    Committed { term: u64, sequence: u64 },
+    /// This replica no longer leads. A proposal not reported as committed may or may not survive.
+    Deposed,
+}

@@ -1,0 +1,32 @@
+use std::path::PathBuf;
+
+/// Why a replica cannot start or go on. Each message says what to do.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("bad replica configuration: {0}")]
+    Config(String),
+    #[error("cannot listen for the other replicas: {0}")]
+    Listen(String),
+    #[error("another process is using {}: stop it, or choose another data folder", .0.display())]
+    Locked(PathBuf),
+    #[error("the data folder belongs to {0}: check the data folder and the configuration")]
+    Foreign(String),
+    #[error(
+        "the data folder has format version {found}, and this release reads version {supported}: \
+         run the release that wrote it"
+    )]
+    Version { found: u8, supported: u8 },
+    #[error(
+        "the data folder is damaged ({0}): if the other two replicas are sound, move the folder \
+         away and start this replica again, and it will copy their state"
+    )]
+    Damaged(String),
+    #[error("storage failed ({0}): check the disk's space, permissions and health, then restart")]
+    Io(#[from] std::io::Error),
+}
+
+impl Error {
+    pub(crate) fn damaged(cause: impl ToString) -> Self {
+        Self::Damaged(cause.to_string())
+    }
+}

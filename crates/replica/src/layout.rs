@@ -1,0 +1,85 @@
+//! What a replica keeps in its store, and under which keys.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::codec::{self, DecodeError};
+
+use crate::store::View;
+use crate::{Batch, Error};
+
+/// Covers the keys below, the header and the encoding of batches.
+const FORMAT_VERSION: u8 = 1;
+
+const HEADER_KEY: &[u8] = b"h";
+const LOG: u8 = b'l';
+const STATE: u8 = b's';
+pub(crate) const PREFIX_BYTES: usize = 9;
+
+/// A place in the log. The greater of two logs' last positions is the more up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// Whose data a store holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// Anything that differs between groups.
+    pub group: [u8; 8],
+    pub index: usize,
+    /// How many replicas the group has: 1 or 3.
+    pub size: usize,
+}
+
+/// Describes the rest of the store, and is part of every write.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub identity: Identity,
+    pub term: u64,
+    pub vote: u64,
+    /// The log holds the entries after `compacted`, through `last`.
+    pub compacted: Position,
+    pub applied: Position,
+    pub last: Position,
+    /// Which copy of the state is live. A snapshot is received into a new copy beside it.
+    pub live_copy: u64,
+    pub newest_copy: u64,
+    /// Copies below this one, except the live one, have been deleted.
+    pub swept_below: u64,
+}
+
+impl Header {
+    pub fn read(view: &dyn View) -> Result<Option<Self>, Error> {
+        let Some(bytes) = view.get(HEADER_KEY)? else { return Ok(None) };
+        codec::decode_versioned(FORMAT_VERSION, &bytes).map(Some).map_err(|error| match error {
+            DecodeError::Version { found, supported } => Error::Version { found, supported },
+            error => Error::damaged(error),
+        })
+    }
+
+    /// The stored header if it is this replica's, or a new one for an empty store.
+    pub fn open(view: &dyn View, identity: Identity) -> Result<Self, Error> {
+        let header = Self::read(view)?.unwrap_or(Self { identity, ..Self::default() });
+        let Identity { group, index, size } = header.identity;
+        if group != identity.group {
+            Err(Error::Foreign("a group with another key".into()))
+        } else if header.identity != identity {
+            Err(Error::Foreign(format!("the replica with index {index} in a group of {size}")))
+        } else {
+            Ok(header)
+        }
+    }
+
+    pub fn write(&self, batch: &mut Batch) {
+        batch.push((HEADER_KEY, Some(&codec::encode_versioned(FORMAT_VERSION, self))));
+    }
+}
+
+/// Holds the entry's term, then its batch.
+pub(crate) fn log_key(index: u64) -> Vec<u8> {
+    [&[LOG][..], &index.to_be_bytes()].concat()
+}
+
+pub(crate) fn state_key(copy: u64, key: &[u8]) -> Vec<u8> {
+    [&[STATE][..], &copy.to_be_bytes(), key].concat()
+}

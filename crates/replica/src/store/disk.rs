@@ -1,0 +1,135 @@
+//! The store on a disk: one fjall keyspace, so that a lost journal tail is just an older store.
+
+use std::collections::HashSet;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use fjall::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy};
+use fjall::{
+    AbstractTree, CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable,
+};
+
+use super::{Bytes, Pairs, Store, View};
+use crate::{Batch, Error};
+
+const MEMTABLE_BYTES: u64 = 16 << 20;
+const CACHE_BYTES: u64 = 4 << 20;
+const JOURNAL_BYTES: u64 = 64 << 20;
+/// The state is read by long scans, which large blocks make faster.
+const BLOCK_BYTES: u32 = 32 << 10;
+
+/// Each write adds a numbered mark and deletes the one before. fjall skips the rest of a damaged
+/// journal without a word and goes on with the next, and such a hole leaves a second mark.
+/// No other key may begin with this byte.
+const MARK: u8 = 0;
+
+/// Takes one writer at a time.
+pub struct DiskStore {
+    database: Database,
+    keyspace: Keyspace,
+    last_mark: AtomicU64,
+}
+
+impl DiskStore {
+    pub fn open(folder: &Path) -> Result<Self, Error> {
+        let database = Database::builder(folder)
+            .worker_threads(1)
+            .cache_size(CACHE_BYTES)
+            .max_journaling_size(JOURNAL_BYTES)
+            .journal_compression(CompressionType::None)
+            .open()
+            .map_err(|error| match error {
+                fjall::Error::Locked => Error::Locked(folder.to_owned()),
+                error => error.into(),
+            })?;
+        let keyspace = database.keyspace("replica", || {
+            KeyspaceCreateOptions::default()
+                // `write` rotates memtables. Left to fjall, every write past the limit queues a
+                // request, and a lone worker that finds its own queue full waits for ever.
+                .max_memtable_size(u64::MAX)
+                .data_block_size_policy(BlockSizePolicy::all(BLOCK_BYTES))
+                .data_block_compression_policy(CompressionPolicy::disabled())
+                .filter_policy(FilterPolicy::disabled())
+        })?;
+        let last_mark = AtomicU64::new(only_mark(&keyspace)?);
+        Ok(Self { database, keyspace, last_mark })
+    }
+}
+
+fn mark_key(number: u64) -> Vec<u8> {
+    [&[MARK][..], &number.to_be_bytes()].concat()
+}
+
+fn only_mark(keyspace: &Keyspace) -> Result<u64, Error> {
+    let marks = keyspace.prefix([MARK]).take(2).map(|mark| mark.key());
+    match &marks.collect::<Result<Vec<_>, _>>()?[..] {
+        [] if keyspace.is_empty()? => Ok(0),
+        [only] => Ok(u64::from_be_bytes(only[1..].try_into().map_err(Error::damaged)?)),
+        _ => Err(Error::damaged("writes are missing from the middle of its history")),
+    }
+}
+
+impl Store for DiskStore {
+    fn write(&self, batch: &Batch, sync: bool) -> Result<(), Error> {
+        let changes: Vec<_> = batch.iter().collect();
+        let mut writes = self.database.batch();
+        // fjall gives a whole batch one sequence number, so only a key's last change may go in.
+        let mut seen = HashSet::with_capacity(changes.len());
+        for (key, value) in changes.into_iter().rev().filter(|(key, _)| seen.insert(*key)) {
+            match value {
+                Some(value) => writes.insert(&self.keyspace, key, value),
+                None => writes.remove(&self.keyspace, key),
+            }
+        }
+        let previous = self.last_mark.fetch_add(1, Ordering::Relaxed);
+        writes.remove(&self.keyspace, mark_key(previous));
+        writes.insert(&self.keyspace, mark_key(previous + 1), []);
+        let mode = if sync { PersistMode::SyncData } else { PersistMode::Buffer };
+        writes.durability(Some(mode)).commit()?;
+        if self.keyspace.tree.active_memtable().size() > MEMTABLE_BYTES {
+            self.keyspace.rotate_memtable()?;
+        }
+        Ok(())
+    }
+
+    fn view(&self) -> Box<dyn View> {
+        Box::new(DiskView { snapshot: self.database.snapshot(), keyspace: self.keyspace.clone() })
+    }
+}
+
+struct DiskView {
+    snapshot: fjall::Snapshot,
+    keyspace: Keyspace,
+}
+
+impl View for DiskView {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Error> {
+        Ok(self.snapshot.get(&self.keyspace, key)?.map(Bytes::new))
+    }
+
+    fn range(&self, start: Vec<u8>, end: Vec<u8>) -> Pairs<'_> {
+        Box::new(self.snapshot.range(&self.keyspace, start..end).map(|pair| {
+            let (key, value) = pair.into_inner()?;
+            Ok((Bytes::new(key), Bytes::new(value)))
+        }))
+    }
+}
+
+impl From<fjall::Error> for Error {
+    fn from(error: fjall::Error) -> Self {
+        use std::io::ErrorKind::{AlreadyExists, NotFound};
+        match error {
+            // The system's own refusals, except those that mean a file has gone astray.
+            fjall::Error::Io(cause) | fjall::Error::Storage(fjall::LsmError::Io(cause))
+                if cause.raw_os_error().is_some()
+                    && !matches!(cause.kind(), NotFound | AlreadyExists) =>
+            {
+                Self::Io(cause)
+            }
+            fjall::Error::Poisoned => {
+                Self::Io(std::io::Error::other("a background flush or compaction failed"))
+            }
+            error => Self::damaged(error),
+        }
+    }
+}
