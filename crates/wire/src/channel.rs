@@ -96,20 +96,29 @@ pub struct Changes {
     /// Locks that go back to the side that offered them.
     pub returned: Vec<PaymentHash>,
     pub added: Vec<Lock>,
-    /// Present exactly when the previous state has a claim lock: it lives in one state only.
+    /// Present exactly when the previous state has claim locks: they live in one state only.
     pub claim_end: Option<ClaimEnd>,
-    pub claim: Option<ClaimLock>,
+    pub claims: Vec<ClaimLock>,
+    pub repaid: Vec<Repayment>,
+}
+
+/// Money that one side hands the other outright, because payment `hash` left it on the wrong side.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Repayment {
+    pub hash: PaymentHash,
+    pub amount: Amount,
+    pub by: Side,
 }
 
 /// One side's signatures on the splits of the host's and the guest's commitment.
 pub type SplitSignatures = Sides<Signature>;
 
 /// What the receiver needs to publish its own commitment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitmentSignatures {
     pub commitment: Signature,
-    /// Present exactly when the state has a claim lock.
-    pub second_stage: Option<Signature>,
+    /// One for each claim lock, in order.
+    pub second_stages: Vec<Signature>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,8 @@ pub enum DecodeError {
     Malformed(#[from] postcard::Error),
     #[error("{0} unexpected bytes after the data")]
     Trailing(usize),
+    #[error("more than {0} messages in one frame")]
+    TooMany(usize),
     #[error("stored data has format version {found}, and this release reads version {supported}")]
     Version { found: u8, supported: u8 },
 }
@@ -40,7 +42,7 @@ pub fn decode_versioned<T: DeserializeOwned>(
     }
 }
 
-fn append<T: Serialize + ?Sized>(value: &T, bytes: Vec<u8>) -> Vec<u8> {
+pub(crate) fn append<T: Serialize + ?Sized>(value: &T, bytes: Vec<u8>) -> Vec<u8> {
     postcard::to_extend(value, bytes).expect("our types have known lengths")
 }
 

@@ -7,7 +7,14 @@ pub mod config;
 pub mod crypto;
 pub mod deadlines;
 pub mod directory;
+pub mod envelope;
+pub mod frame;
 mod ids;
+pub mod invoice;
 pub mod limits;
+pub mod payment;
+pub mod peer;
+pub mod phone;
+pub mod tower;
 
 pub use ids::*;

@@ -10,12 +10,18 @@ pub const MAX_PHONE_FRAME_BYTES: usize = 256 * 1024;
 /// The largest frame between two servers.
 pub const MAX_SERVER_FRAME_BYTES: usize = 4 * 1024 * 1024;
 
+/// Messages in one frame.
+pub const MAX_FRAME_MESSAGES: usize = 4096;
+
 /// All the money that the chain can hold.
 pub const MAX_AMOUNT: Amount = 21_000_000 * 100_000_000;
 pub const MAX_MEMO_BYTES: usize = 140;
 
-/// Script's stack limit makes a lock of about twice this size unclaimable.
+/// In all the claim locks of one state. Script's stack limit makes a lock of about twice this size
+/// unclaimable.
 pub const MAX_CLAIM_HASHES: usize = 500;
+/// Payments of different urgency need different windows, and so different locks.
+pub const MAX_CLAIM_LOCKS: usize = 4;
 /// Payments that one phone can have held at once.
 pub const MAX_HOLDS: usize = 8192;
 /// Locks in flight on one trunk, in each direction.

@@ -1,0 +1,243 @@
+//! Sealing between a phone and its towers, through a relay that can neither read nor forge.
+//!
+//! A tower that has stored an envelope also gives the relay a share. A quorum of shares opens the
+//! gated reveal that came with the envelope, so the relay learns the preimages no sooner than the
+//! phone would have sent them, but a round trip earlier.
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::{DhKey, DhPublic, Nonce, Secret, sha256};
+use crate::ids::byte_string;
+use crate::{Height, Preimage, StateNumber, Tag, codec};
+
+/// The most records in one envelope.
+pub const MAX_ENVELOPE_RECORDS: usize = 64;
+/// The longest sealed body: the largest claim record, and every other record a large penalty.
+pub const MAX_ENVELOPE_BYTES: usize = 80 * 1024;
+
+/// Every key here seals one message.
+const ONLY_MESSAGE: Nonce = [0; 12];
+
+byte_string!(
+    /// Fresh for each question, so that an old answer cannot be replayed.
+    public Challenge,
+    16
+);
+byte_string!(
+    /// A sealed 32-byte key.
+    public WrappedKey,
+    48
+);
+byte_string!(secret Share, 32);
+byte_string!(secret Mac, 16);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RecordKind {
+    Penalty,
+    /// Refused from the payee's deadline on.
+    Claim {
+        deadline: Height,
+    },
+}
+
+/// Encrypted under its commitment's txid, so a tower reads it only once that is published.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub state: StateNumber,
+    pub kind: RecordKind,
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Finding {
+    /// The height is fresh, the funding is unspent at it, and every uploaded record is on disk.
+    Good,
+    /// The funding is spent.
+    Spent,
+    /// The claim record's deadline has come.
+    Late,
+    /// The tower's view of the chain is not fresh, or it is refilling its disk.
+    Behind,
+    /// A quota or the disk is full.
+    Full,
+    /// The ticket or the envelope is not valid, or a different record is already stored.
+    Denied,
+}
+
+/// A tower's answer, which only it and the phone can make.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attestation {
+    pub height: Height,
+    pub finding: Finding,
+    mac: Mac,
+}
+
+/// What an attestation answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Subject([u8; 32]);
+
+impl Subject {
+    pub fn of_challenge(challenge: &Challenge) -> Self {
+        let mut bytes = [0; 32];
+        bytes[..16].copy_from_slice(&challenge.0);
+        Self(bytes)
+    }
+
+    pub fn of_body(body: &[u8]) -> Self {
+        Self(sha256(body))
+    }
+}
+
+/// Shared by one channel's uploader and one tower.
+#[derive(Clone, Copy, Debug)]
+pub struct PairKey(Secret);
+
+impl PairKey {
+    /// From either end. `None` if `other` is of low order.
+    pub fn new(own: &DhKey, other: &DhPublic, tag: &Tag) -> Option<Self> {
+        Some(Self(own.agree(other)?.derive("tower pair key", &[&tag.0])))
+    }
+
+    pub fn attest(&self, subject: &Subject, height: Height, finding: Finding) -> Attestation {
+        let context = [&subject.0[..], &height.to_le_bytes(), &[finding as u8]];
+        let mac = *self.0.derive("attestation", &context).0.first_chunk().expect("a key is longer");
+        Attestation { height, finding, mac: Mac(mac) }
+    }
+
+    #[must_use]
+    pub fn verifies(&self, subject: &Subject, attestation: &Attestation) -> bool {
+        let expected = self.attest(subject, attestation.height, attestation.finding).mac;
+        aws_lc_rs::constant_time::verify_slices_are_equal(&expected.0, &attestation.mac.0).is_ok()
+    }
+
+    pub fn share(&self, subject: &Subject) -> Share {
+        Share(self.0.derive("share", &[&subject.0]).0)
+    }
+
+    /// The records of an envelope whose body is `subject`, if the uploader sealed them.
+    pub fn open(&self, subject: &Subject, key: &WrappedKey, body: &[u8]) -> Option<Vec<Record>> {
+        if body.len() > MAX_ENVELOPE_BYTES {
+            return None;
+        }
+        let plain = unwrap(self.wrapping_key(subject), key)?.open(ONLY_MESSAGE, &[], body)?;
+        let records: Vec<Record> = codec::decode(&plain).ok()?;
+        (records.len() <= MAX_ENVELOPE_RECORDS).then_some(records)
+    }
+
+    /// Bound to the body, so that a tower that learns the body's key cannot write for the phone.
+    fn wrapping_key(&self, subject: &Subject) -> Secret {
+        self.0.derive("wrapping key", &[&subject.0])
+    }
+}
+
+fn wrap(under: Secret, key: Secret) -> WrappedKey {
+    let sealed = under.seal(ONLY_MESSAGE, &[], key.0.to_vec());
+    WrappedKey(sealed.try_into().expect("a key and a tag"))
+}
+
+fn unwrap(under: Secret, key: &WrappedKey) -> Option<Secret> {
+    under.open(ONLY_MESSAGE, &[], &key.0)?.try_into().ok().map(Secret)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Envelope {
+    #[serde(with = "serde_bytes")]
+    pub body: Vec<u8>,
+    /// For each tower of the group, in order.
+    pub keys: Vec<WrappedKey>,
+}
+
+impl Envelope {
+    /// `fresh` must never have sealed anything else.
+    pub fn seal(fresh: Secret, records: &[Record], towers: &[PairKey]) -> (Self, Subject) {
+        let body = fresh.seal(ONLY_MESSAGE, &[], codec::encode(records));
+        let subject = Subject::of_body(&body);
+        let keys = towers.iter().map(|tower| wrap(tower.wrapping_key(&subject), fresh)).collect();
+        (Self { body, keys }, subject)
+    }
+}
+
+/// Preimages that open with the shares of any two towers of a group, or of its only one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatedReveal {
+    #[serde(with = "serde_bytes")]
+    sealed: Vec<u8>,
+    /// For each of `quorums`, in order.
+    keys: Vec<WrappedKey>,
+}
+
+fn quorums(towers: usize) -> impl Iterator<Item = (usize, usize)> {
+    let pairs = (0..towers).flat_map(|second| (0..second).map(move |first| (first, second)));
+    pairs.chain((towers == 1).then_some((0, 0)))
+}
+
+fn gate_key(first: &Share, second: &Share) -> Secret {
+    Secret(first.0).derive("gate key", &[&second.0])
+}
+
+impl GatedReveal {
+    /// `fresh` must never have sealed anything else, the envelope included.
+    pub fn seal(fresh: Secret, preimages: &[Preimage], shares: &[Share]) -> Self {
+        let keys = quorums(shares.len())
+            .map(|(first, second)| wrap(gate_key(&shares[first], &shares[second]), fresh));
+        Self {
+            sealed: fresh.seal(ONLY_MESSAGE, &[], codec::encode(preimages)),
+            keys: keys.collect(),
+        }
+    }
+
+    /// `shares` has a place for each tower of the group, in order.
+    pub fn open(&self, shares: &[Option<Share>]) -> Option<Vec<Preimage>> {
+        let key = quorums(shares.len()).zip(&self.keys).find_map(|((first, second), key)| {
+            unwrap(gate_key(&shares[first]?, &shares[second]?), key)
+        })?;
+        codec::decode(&key.open(ONLY_MESSAGE, &[], &self.sealed)?).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pair_keys() -> Vec<PairKey> {
+        let uploader = DhKey::new(Secret([9; 32]));
+        let tower = |seed| Secret([seed; 32]).link_key();
+        (1..=3)
+            .map(|n| PairKey::new(&tower(n), &uploader.public(), &Tag([1; 16])).unwrap())
+            .collect()
+    }
+
+    #[test]
+    fn a_tower_opens_its_own_copy_and_cannot_write_another_body_for_its_neighbour() {
+        let towers = pair_keys();
+        let records = [Record { state: 4, kind: RecordKind::Penalty, bytes: vec![7; 96] }];
+        let (envelope, subject) = Envelope::seal(Secret([5; 32]), &records, &towers);
+        let open = |tower: usize, key: usize, body: &[u8]| {
+            towers[tower].open(&Subject::of_body(body), &envelope.keys[key], body)
+        };
+        assert_eq!(open(1, 1, &envelope.body).unwrap(), records);
+        assert_eq!(open(1, 0, &envelope.body), None);
+        let (forged, _) = Envelope::seal(Secret([5; 32]), &[], &towers[..1]);
+        assert_eq!(open(1, 1, &forged.body), None);
+
+        let mut attestation = towers[0].attest(&subject, 10, Finding::Spent);
+        assert!(towers[0].verifies(&subject, &attestation));
+        assert!(!towers[1].verifies(&subject, &attestation));
+        attestation.finding = Finding::Good;
+        assert!(!towers[0].verifies(&subject, &attestation));
+    }
+
+    #[test]
+    fn a_reveal_opens_with_any_two_shares_and_never_with_one() {
+        let subject = Subject::of_body(b"body");
+        let shares: Vec<_> = pair_keys().iter().map(|tower| tower.share(&subject)).collect();
+        let preimages = vec![Preimage([3; 32])];
+        let reveal = GatedReveal::seal(Secret([6; 32]), &preimages, &shares);
+        for held in 0..8u8 {
+            let known: Vec<_> = (0..3).map(|n| (held >> n & 1 == 1).then_some(shares[n])).collect();
+            assert_eq!(reveal.open(&known), (held.count_ones() >= 2).then(|| preimages.clone()));
+        }
+        assert_eq!(reveal.open(&[Some(shares[0]); 3]), None);
+    }
+}

@@ -1,0 +1,165 @@
+//! The static invoice: a signed, reusable string that says whom to pay, and through which relay.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bitcoin::bech32::primitives::decode::CheckedHrpstring;
+use bitcoin::bech32::{self, Bech32m, Hrp};
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::{DhKey, DhPublic, Secret, Signature, VerifyKey, digest};
+use crate::directory::Directory;
+use crate::{PhoneId, RelayId, codec};
+
+const PREFIX: &str = "tally";
+const VERSION: u8 = 1;
+/// Well above any invoice, with room for stray spaces.
+const MAX_TEXT_BYTES: usize = 2048;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invoice {
+    pub payee: Payee,
+    signature: Signature,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payee {
+    /// The first bytes of the directory's authority.
+    network: [u8; 4],
+    pub relay: RelayId,
+    pub phone: PhoneId,
+    /// Payers agree the payment secret with this key.
+    pub payment_key: DhPublic,
+    pub identity_key: VerifyKey,
+}
+
+#[derive(Clone, Debug, thiserror::Error, PartialEq, Eq)]
+pub enum InvoiceError {
+    #[error("this is not an invoice: invoices start with {PREFIX}1")]
+    NotAnInvoice,
+    #[error("the invoice has a character that no invoice has: {0:?}")]
+    Character(char),
+    #[error("the invoice is mistyped or cut short: its checksum does not match")]
+    Checksum,
+    #[error("the invoice cannot be read: {0}")]
+    Unreadable(String),
+    #[error("the invoice is not signed by its payee")]
+    Signature,
+    #[error("the invoice belongs to another network")]
+    Network,
+    #[error("the invoice names {0}, which is not in the directory")]
+    UnknownRelay(RelayId),
+}
+
+impl Secret {
+    /// The key behind a phone's invoice.
+    pub fn payment_key(&self) -> DhKey {
+        DhKey::new(self.derive("payment key", &[]))
+    }
+}
+
+impl Payee {
+    fn digest(&self) -> [u8; 32] {
+        digest("invoice", &[&codec::encode_versioned(VERSION, self)])
+    }
+
+    pub fn check_network(&self, directory: &Directory) -> Result<(), InvoiceError> {
+        if self.network != network(directory) {
+            return Err(InvoiceError::Network);
+        }
+        directory.relay(self.relay).map(drop).ok_or(InvoiceError::UnknownRelay(self.relay))
+    }
+}
+
+fn network(directory: &Directory) -> [u8; 4] {
+    *directory.authority.0.first_chunk().expect("a key is longer")
+}
+
+impl Invoice {
+    pub fn new(directory: &Directory, relay: RelayId, seed: &Secret) -> Self {
+        let identity = seed.identity_key();
+        let payee = Payee {
+            network: network(directory),
+            relay,
+            phone: seed.link_key().public(),
+            payment_key: seed.payment_key().public(),
+            identity_key: identity.public(),
+        };
+        Self { payee, signature: identity.sign(payee.digest()) }
+    }
+}
+
+impl fmt::Display for Invoice {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let bytes = codec::encode_versioned(VERSION, self);
+        bech32::encode_to_fmt::<Bech32m, _>(f, Hrp::parse_unchecked(PREFIX), &bytes)
+            .map_err(|_| fmt::Error)
+    }
+}
+
+/// Takes either letter case, and ignores spaces and line breaks.
+impl FromStr for Invoice {
+    type Err = InvoiceError;
+
+    fn from_str(text: &str) -> Result<Self, InvoiceError> {
+        if text.len() > MAX_TEXT_BYTES {
+            return Err(InvoiceError::Unreadable(format!("it is over {MAX_TEXT_BYTES} bytes")));
+        }
+        let is_blank = |character: char| character.is_whitespace() || character == '\u{feff}';
+        let text = text.replace(is_blank, "").to_ascii_lowercase();
+        let data = text.strip_prefix(PREFIX).and_then(|rest| rest.strip_prefix('1'));
+        let data = data.ok_or(InvoiceError::NotAnInvoice)?;
+        if let Some(stray) = data.chars().find(|&c| bech32::Fe32::from_char(c).is_err()) {
+            return Err(InvoiceError::Character(stray));
+        }
+        let checked = CheckedHrpstring::new::<Bech32m>(&text).or(Err(InvoiceError::Checksum))?;
+        let bytes: Vec<u8> = checked.byte_iter().collect();
+        let invoice: Invoice = codec::decode_versioned(VERSION, &bytes)
+            .map_err(|error| InvoiceError::Unreadable(error.to_string()))?;
+        let signed =
+            invoice.payee.identity_key.verifies(invoice.payee.digest(), &invoice.signature);
+        if signed { Ok(invoice) } else { Err(InvoiceError::Signature) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn directory(authority: u8) -> Directory {
+        Directory {
+            authority: VerifyKey([authority; 32]),
+            chain: String::new(),
+            block_ms: 2000,
+            penalty_window: 1800,
+            relays: Vec::new(),
+            towers: Vec::new(),
+        }
+    }
+
+    fn invoice() -> Invoice {
+        Invoice::new(&directory(1), RelayId(3), &Secret([7; 32]))
+    }
+
+    #[test]
+    fn an_invoice_reads_back_however_it_was_copied() {
+        let text = invoice().to_string();
+        let wrapped = format!("\u{feff} {}\r\n{} ", text[..50].to_uppercase(), &text[50..]);
+        assert_eq!(wrapped.parse(), Ok(invoice()));
+    }
+
+    #[test]
+    fn each_kind_of_damage_is_named() {
+        let text = invoice().to_string();
+        let error = |text: &str| text.parse::<Invoice>().unwrap_err();
+        assert_eq!(error("lnbc1qqq"), InvoiceError::NotAnInvoice);
+        assert_eq!(error(&text[..text.len() - 1]), InvoiceError::Checksum);
+        assert_eq!(error(&format!("{text}o")), InvoiceError::Character('o'));
+        let mut moved = invoice();
+        moved.payee.relay = RelayId(4);
+        assert_eq!(error(&moved.to_string()), InvoiceError::Signature);
+        let payee = invoice().payee;
+        assert_eq!(payee.check_network(&directory(2)), Err(InvoiceError::Network));
+        assert_eq!(payee.check_network(&directory(1)), Err(InvoiceError::UnknownRelay(RelayId(3))));
+    }
+}

@@ -1,0 +1,155 @@
+//! The payment secret, what derives from it, and the sealed words that travel with a payment.
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::{DhKey, DhPublic, Nonce, SEAL_OVERHEAD_BYTES, Secret};
+use crate::invoice::Payee;
+use crate::limits::MAX_MEMO_BYTES;
+use crate::{Amount, Height, PaymentHash, PhoneId, Preimage, RefundHash, ReleaseToken, codec};
+
+/// The payee's id and the refund hash, the longest memo with its length, and two seals.
+const MAX_NOTICE_BYTES: usize = 64 + MAX_MEMO_BYTES + 2 + 2 * SEAL_OVERHEAD_BYTES;
+
+/// Known to the two phones only.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PaymentSecret(Secret);
+
+/// What the payee is to get, and until when. Relays pass it on in the clear; both seals cover it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Face {
+    pub hash: PaymentHash,
+    pub amount: Amount,
+    pub expiry: Height,
+}
+
+/// What only the payee reads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    pub refund_hash: RefundHash,
+    pub memo: String,
+}
+
+/// The payee's id and the sealed note, sealed again to the payee's relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    ephemeral: DhPublic,
+    #[serde(with = "serde_bytes")]
+    sealed: Vec<u8>,
+}
+
+/// A payment as it waits in the payee's mailbox.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Letter {
+    pub face: Face,
+    ephemeral: DhPublic,
+    #[serde(with = "serde_bytes")]
+    note: Vec<u8>,
+}
+
+impl Face {
+    /// A payment that is offered again differs only in its expiry.
+    fn nonce(&self) -> Nonce {
+        let mut nonce = Nonce::default();
+        nonce[..4].copy_from_slice(&self.expiry.to_le_bytes());
+        nonce
+    }
+
+    fn seal(&self, key: Secret, plain: Vec<u8>) -> Vec<u8> {
+        key.seal(self.nonce(), &codec::encode(self), plain)
+    }
+
+    fn open(&self, key: Secret, sealed: &[u8]) -> Option<Vec<u8>> {
+        key.open(self.nonce(), &codec::encode(self), sealed)
+    }
+}
+
+impl PaymentSecret {
+    /// `None` if the invoice's key is of low order.
+    pub fn for_payer(ephemeral: &DhKey, payee: &Payee) -> Option<Self> {
+        Some(Self::new(ephemeral.agree(&payee.payment_key)?, &ephemeral.public()))
+    }
+
+    fn new(shared: Secret, ephemeral: &DhPublic) -> Self {
+        Self(shared.derive("payment secret", &[&ephemeral.0]))
+    }
+
+    pub fn preimage(&self) -> Preimage {
+        Preimage(self.0.derive("preimage", &[]).0)
+    }
+
+    pub fn release_token(&self) -> ReleaseToken {
+        ReleaseToken(self.0.derive("release token", &[]).0)
+    }
+
+    fn note_key(&self) -> Secret {
+        self.0.derive("note key", &[])
+    }
+}
+
+fn notice_key(shared: Secret, ephemeral: &DhPublic) -> Secret {
+    shared.derive("notice key", &[&ephemeral.0])
+}
+
+impl Notice {
+    /// `None` if the relay's key is of low order.
+    pub fn seal(
+        ephemeral: &DhKey,
+        secret: &PaymentSecret,
+        (relay_key, payee): (&DhPublic, &PhoneId),
+        face: &Face,
+        note: &Note,
+    ) -> Option<Self> {
+        let key = notice_key(ephemeral.agree(relay_key)?, &ephemeral.public());
+        let note = face.seal(secret.note_key(), codec::encode(note));
+        let sealed = face.seal(key, [&payee.0[..], &note].concat());
+        Some(Self { ephemeral: ephemeral.public(), sealed })
+    }
+
+    pub fn is_within_limit(&self) -> bool {
+        self.sealed.len() <= MAX_NOTICE_BYTES
+    }
+
+    pub fn open(&self, relay_key: &DhKey, face: Face) -> Option<(PhoneId, Letter)> {
+        let key = notice_key(relay_key.agree(&self.ephemeral)?, &self.ephemeral);
+        let plain = face.open(key, &self.sealed).filter(|_| self.is_within_limit())?;
+        let (payee, note) = plain.split_first_chunk()?;
+        Some((DhPublic(*payee), Letter { face, ephemeral: self.ephemeral, note: note.to_vec() }))
+    }
+}
+
+impl Letter {
+    /// `None` unless the payer wrote this very face for this payee.
+    pub fn open(&self, payment_key: &DhKey) -> Option<(PaymentSecret, Note)> {
+        let secret = PaymentSecret::new(payment_key.agree(&self.ephemeral)?, &self.ephemeral);
+        let note: Note = codec::decode(&self.face.open(secret.note_key(), &self.note)?).ok()?;
+        let sound = secret.preimage().hash() == self.face.hash && note.memo.len() <= MAX_MEMO_BYTES;
+        sound.then_some((secret, note))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RefundToken;
+
+    #[test]
+    fn a_note_reaches_its_payee_only_with_its_face_unchanged() {
+        let (relay, payee) = (Secret([1; 32]).link_key(), Secret([2; 32]).payment_key());
+        let (ephemeral, phone) = (DhKey::new(Secret([3; 32])), DhPublic([4; 32]));
+        let shared = ephemeral.agree(&payee.public()).unwrap();
+        let secret = PaymentSecret::new(shared, &ephemeral.public());
+        let face = Face { hash: secret.preimage().hash(), amount: 500, expiry: 900 };
+        let memo = "x".repeat(MAX_MEMO_BYTES);
+        let note = Note { refund_hash: RefundToken([5; 32]).hash(), memo };
+        let to = (&relay.public(), &phone);
+        let notice = Notice::seal(&ephemeral, &secret, to, &face, &note).unwrap();
+
+        assert_eq!(notice.open(&relay, Face { amount: 499, ..face }), None);
+        let (addressee, mut letter) = notice.open(&relay, face).unwrap();
+        assert_eq!(addressee, phone);
+        assert_eq!(letter.open(&relay), None);
+        assert_eq!(letter.open(&payee), Some((secret, note)));
+        letter.face.amount -= 1;
+        assert_eq!(letter.open(&payee), None);
+    }
+}

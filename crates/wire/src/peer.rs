@@ -1,0 +1,45 @@
+//! What two relays say to each other.
+//!
+//! The relay with the lower number dials, with an empty hello. The other's first frame is empty.
+//! Each then starts with a `Sync`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::channel::{Lock, Open, Repayment, Step};
+use crate::payment::{Face, Notice};
+use crate::phone::{Release, Verdict};
+use crate::{PaymentHash, Preimage, StateNumber, Tag};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToPeer {
+    /// The last complete state of each trunk that the sender has not resolved to close.
+    Sync(Vec<(Tag, StateNumber)>),
+    Open(Box<Open>),
+    Step(Tag, Box<Step>),
+    /// From a trunk's guest. It binds the guest to sign an update that grants it.
+    Wish(Tag, Wish),
+    /// Sent until `NoticeTaken` or `NoticeRefused`.
+    Notice(Face, Box<Notice>),
+    NoticeTaken(PaymentHash),
+    /// The notice does not open, names no phone of this relay, or meets a full mailbox.
+    NoticeRefused(PaymentHash),
+    Release(Release),
+    /// No trunk lock will follow this release.
+    ReleaseRefused(PaymentHash),
+    /// The payee has revealed. Sent until `Verdict` or `AwaitToken`.
+    Claimed(Preimage),
+    /// A refund's verdict is sent until `VerdictTaken`.
+    Verdict(PaymentHash, Verdict),
+    /// The payment was refunded. Its verdict follows when the payer hands out the token.
+    AwaitToken(PaymentHash),
+    VerdictTaken(PaymentHash),
+}
+
+/// A change that one side wants in a trunk's next update.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wish {
+    Add(Lock),
+    Settle(Preimage),
+    Return(PaymentHash),
+    Repay(Repayment),
+}

@@ -1,0 +1,69 @@
+//! What towers are asked, by a relay for its phone or by the phone itself, and what they answer.
+//!
+//! The asker dials with an empty hello, the tower's first frame is empty, and every later frame is
+//! a run of messages.
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::{DhPublic, SignKey, Signature, digest};
+use crate::directory::Directory;
+use crate::envelope::{Attestation, Challenge, Share, WrappedKey};
+use crate::{RelayId, Tag};
+
+/// A relay's word that `uploader` may store records for channel `tag`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    pub relay: RelayId,
+    pub tag: Tag,
+    /// Made for this channel alone.
+    pub uploader: DhPublic,
+    signature: Signature,
+}
+
+impl Ticket {
+    pub fn new(relay: RelayId, identity: &SignKey, tag: Tag, uploader: DhPublic) -> Self {
+        Self { relay, tag, uploader, signature: identity.sign(Self::digest(&tag, &uploader)) }
+    }
+
+    #[must_use]
+    pub fn is_valid(&self, directory: &Directory) -> bool {
+        let digest = Self::digest(&self.tag, &self.uploader);
+        let relay = directory.relay(self.relay);
+        relay.is_some_and(|relay| relay.identity_key.verifies(digest, &self.signature))
+    }
+
+    fn digest(tag: &Tag, uploader: &DhPublic) -> [u8; 32] {
+        digest("ticket", &[&tag.0, &uploader.0])
+    }
+}
+
+/// Chosen by the asker and echoed by the tower.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestId {
+    /// Tells a relay's phones apart.
+    pub session: u64,
+    /// The phone's own count.
+    pub number: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToTower {
+    /// Asks for the height, and whether the funding is unspent. Stores nothing.
+    Ask { request: RequestId, tag: Tag, uploader: DhPublic, challenge: Challenge },
+    /// An envelope's body, with the key that was wrapped for this tower.
+    Upload {
+        request: RequestId,
+        ticket: Box<Ticket>,
+        key: WrappedKey,
+        #[serde(with = "serde_bytes")]
+        body: Vec<u8>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FromTower {
+    pub request: RequestId,
+    pub attestation: Attestation,
+    /// Only for an upload, and only with `Finding::Good`.
+    pub share: Option<Share>,
+}
