@@ -83,7 +83,6 @@ impl Connection {
             pending().await
         };
         let ending = tokio::select! {
-            biased;
             ending = writing => ending,
             ending = reading => ending,
         };

@@ -81,6 +81,7 @@ impl Listener {
                     tokio::spawn(self.clone().serve(stream, place));
                 }
                 Ok((stream, _)) => drop(stream.set_zero_linger()),
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
                 Err(error) => {
                     if !std::mem::replace(&mut failing, true) {
                         tracing::warn!(%error, "cannot accept connections for now");

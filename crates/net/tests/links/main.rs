@@ -1,4 +1,8 @@
 //! Switchboards on real loopback sockets.
 
+mod bad_input;
+mod dialling;
 mod frames;
+mod liveness;
+mod raw;
 mod rig;

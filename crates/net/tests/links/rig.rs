@@ -98,3 +98,10 @@ pub async fn pair(client_limits: Limits, server_limits: Limits) -> Pair {
 pub async fn phone_pair() -> Pair {
     pair(Limits::phones(), Limits::phones()).await
 }
+
+pub async fn stay_quiet(nodes: &mut [Node], time: Duration) {
+    tokio::time::sleep(time).await;
+    for node in nodes {
+        assert_eq!(node.events.try_recv().ok(), None);
+    }
+}
