@@ -1,5 +1,6 @@
 //! Channel transactions, updates and on-chain resolution.
 
+pub mod records;
 mod state;
 pub mod tx;
 

@@ -17,6 +17,8 @@ pub struct Terms {
     pub capacity: Amount,
     /// Checked to be distinct points on the curve when the channel opens.
     pub keys: Sides<VerifyKey>,
+    /// The funding output's Taproot key. It follows from `keys`, but at the cost of a tweak.
+    pub funding_key: VerifyKey,
     pub penalty_window: u16,
 }
 
@@ -28,7 +30,8 @@ pub struct State {
     pub balances: Sides<Amount>,
     /// Holds or trunk locks, by the channel's kind, in order of hash.
     pub locks: Vec<Lock>,
-    pub claim: Option<ClaimLock>,
+    /// Only in a phone's channel. Off chain they end together; on chain each has its own fate.
+    pub claims: Vec<ClaimLock>,
     /// For each side's own commitment.
     pub revocation_hashes: Sides<RevocationHash>,
 }

@@ -2,6 +2,7 @@
 
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Txid};
+use tallyfern_wire::chain::{COMMITMENT_LOCK_TIME_MARK, COMMITMENT_SEQUENCE_MARK};
 use tallyfern_wire::channel::{ChannelKind, ClaimLock, Side, Sides};
 use tallyfern_wire::crypto::{Signature, VerifyKey};
 use tallyfern_wire::{Amount, StateNumber};
@@ -11,8 +12,8 @@ use super::fees::{
     guest_second_stage_fee, reserve,
 };
 use super::funding::{channel_digest, funding_path};
-use super::path::{Path, input, output, transaction};
-use super::scripts::{Wait, anchor, claim_wait};
+use super::path::{Path, input, joint_digest, output, transaction};
+use super::scripts::{Wait, anchor, claim_wait, funding_leaf};
 use crate::{State, Terms};
 
 // A commitment's outputs. Even an empty one is there, so that each has a fixed place.
@@ -20,40 +21,33 @@ pub(crate) const VAULT: u32 = 0;
 /// A split and a second stage have their anchor here too.
 pub(crate) const ANCHOR: u32 = 1;
 pub(crate) const OTHER_BALANCE: u32 = 2;
-pub(crate) const CLAIM: u32 = 3;
-pub(crate) const CLAIM_HINT: u32 = 4;
-pub(crate) const FIRST_TRUNK_LOCK: u32 = 3;
+/// Trunk locks, or claim locks, each followed by its hint.
+pub(crate) const FIRST_LOCK: u32 = 3;
 /// In a split, after the publisher's balance and the anchor.
 pub(crate) const FIRST_HOLD: u32 = 2;
 
-/// Top bytes that make the lock time a moment long past, and switch the relative lock off.
-const LOCK_TIME_MARK: u32 = 0x20 << 24;
-const SEQUENCE_MARK: u32 = 0x80 << 24;
+/// These make the lock time a moment long past, and switch the relative lock off.
+const LOCK_TIME_MARK: u32 = (COMMITMENT_LOCK_TIME_MARK as u32) << 24;
+const SEQUENCE_MARK: u32 = (COMMITMENT_SEQUENCE_MARK as u32) << 24;
 const LOW_24_BITS: u32 = (1 << 24) - 1;
 
-/// A transaction with one input, which both sides sign.
+/// A split or a second stage: one input, which both sides sign.
 #[derive(Clone, Debug)]
 pub(crate) struct Joint {
     pub tx: Transaction,
     path: Path,
-    value: Amount,
+    pub value: Amount,
 }
 
 impl Joint {
     pub fn digest(&self) -> [u8; 32] {
-        self.path.joint_digest(&self.tx, self.value)
+        joint_digest(&self.tx, self.path.output(self.value), &self.path.script)
     }
 
     pub fn signed(&self, signatures: &Sides<Signature>, preimages: &[[u8; 32]]) -> Transaction {
         let mut tx = self.tx.clone();
         tx.input[0].witness = self.path.joint_witness(signatures, preimages);
         tx
-    }
-
-    /// Spends `value` at `outpoint` through `path`, once `wait` is over.
-    fn new(outpoint: OutPoint, value: Amount, path: Path, wait: Wait, outputs: Vec<TxOut>) -> Self {
-        let tx = transaction(wait.until, vec![input(outpoint, wait.blocks)], outputs);
-        Self { tx, path, value }
     }
 }
 
@@ -64,15 +58,16 @@ impl Joint {
 #[derive(Clone, Debug)]
 pub struct Commitment {
     txid: Txid,
-    pub(crate) joint: Joint,
+    pub(crate) tx: Transaction,
+    funding: TxOut,
+    keys: Sides<VerifyKey>,
     pub(crate) split: Option<Joint>,
-    pub(crate) second_stage: Option<Joint>,
+    pub(crate) second_stages: Vec<Joint>,
 }
 
 /// What the two commitments of a state have in common.
 #[derive(Clone)]
 struct Shared {
-    funding: Path,
     input: TxIn,
     lock_time: u32,
     /// In the commitment on a trunk, and in the split otherwise.
@@ -95,7 +90,6 @@ impl Shared {
         let masked = state.number ^ number_mask(&terms.keys, terms.funding);
         let sequence = Sequence(SEQUENCE_MARK | ((masked >> 24) as u32 & LOW_24_BITS));
         Self {
-            funding: funding_path(&terms.keys),
             input: TxIn { sequence, ..input(terms.funding, 0) },
             lock_time: LOCK_TIME_MARK | (masked as u32 & LOW_24_BITS),
             locks: locks.collect(),
@@ -109,8 +103,7 @@ impl Commitment {
         Self::build(terms, state, publisher, Shared::new(terms, state))
     }
 
-    /// Both commitments of a state, by publisher. Cheaper than two calls of `new`: the funding
-    /// key is tweaked once, and each lock's script is hashed once.
+    /// Both commitments of a state, by publisher. Each lock's script is built and hashed once.
     pub fn pair(terms: &Terms, state: &State) -> Sides<Self> {
         let shared = Shared::new(terms, state);
         Sides {
@@ -125,7 +118,7 @@ impl Commitment {
 
     /// Like the other digests, computed at each call.
     pub fn digest(&self) -> [u8; 32] {
-        self.joint.digest()
+        joint_digest(&self.tx, self.funding.clone(), &funding_leaf(&self.keys))
     }
 
     /// Present exactly when the state has holds.
@@ -133,13 +126,15 @@ impl Commitment {
         self.split.as_ref().map(Joint::digest)
     }
 
-    /// Present exactly when the state has a claim lock.
-    pub fn second_stage_digest(&self) -> Option<[u8; 32]> {
-        self.second_stage.as_ref().map(Joint::digest)
+    /// One for each claim lock, in order.
+    pub fn second_stage_digests(&self) -> Vec<[u8; 32]> {
+        self.second_stages.iter().map(Joint::digest).collect()
     }
 
     pub fn signed(&self, signatures: Sides<Signature>) -> Transaction {
-        self.joint.signed(&signatures, &[])
+        let mut tx = self.tx.clone();
+        tx.input[0].witness = funding_path(&self.keys).joint_witness(&signatures, &[]);
+        tx
     }
 
     fn build(terms: &Terms, state: &State, publisher: Side, shared: Shared) -> Self {
@@ -149,10 +144,11 @@ impl Commitment {
             ChannelKind::Trunk { .. } => (Vec::new(), shared.locks),
         };
         let for_split = if holds.is_empty() { 0 } else { SplitFees::new(holds.len()).from_reserve };
-        let for_claim = state.claim.as_ref().map_or(0, |claim| claim_fees(claim, publisher));
+        let for_claims: Amount =
+            state.claims.iter().map(|claim| claim_fees(claim, publisher)).sum();
         let trunk_lock_count = trunk_locks.len() as u64;
-        let fee = commitment_fee(trunk_lock_count + if state.claim.is_some() { 2 } else { 0 });
-        let spent = fee + for_split + for_claim + trunk_lock_count * LOCK_SPEND_FEE;
+        let fee = commitment_fee(trunk_lock_count + 2 * state.claims.len() as u64);
+        let spent = fee + for_split + for_claims + trunk_lock_count * LOCK_SPEND_FEE;
         let mut balances = state.balances;
         balances.host += reserve(terms.kind).saturating_sub(spent);
 
@@ -166,13 +162,15 @@ impl Commitment {
         let other = output(balances[publisher.other()], scripts.pay_to(publisher.other()));
         let mut outputs = vec![vault.output(vault_value), anchor(), other];
         outputs.extend(trunk_locks);
-        let claim = state.claim.as_ref().map(|claim| {
+        let mut claims = Vec::new();
+        for claim in &state.claims {
             let leaves = scripts.claim(publisher, revocation, claim);
             let hint = ScriptBuf::new_op_return(leaves.hint().to_byte_array());
-            let path = leaves.path_of(publisher);
-            outputs.extend([path.output(claim.amount + for_claim), output(0, hint)]);
-            (claim, path)
-        });
+            let (path, value) =
+                (leaves.path_of(publisher), claim.amount + claim_fees(claim, publisher));
+            outputs.extend([path.output(value), output(0, hint)]);
+            claims.push((claim, path, value));
+        }
         let tx = transaction(shared.lock_time, vec![shared.input], outputs);
         let txid = tx.compute_txid();
 
@@ -180,21 +178,35 @@ impl Commitment {
             let mut outputs =
                 vec![output(balances[publisher], scripts.pay_to(publisher)), anchor()];
             outputs.extend(holds);
-            let at = OutPoint::new(txid, VAULT);
-            Joint::new(at, vault_value, vault, scripts.penalty_wait(), outputs)
+            let vault_input = input(OutPoint::new(txid, VAULT), terms.penalty_window);
+            Joint {
+                tx: transaction(0, vec![vault_input], outputs),
+                path: vault,
+                value: vault_value,
+            }
         });
-        let second_stage = claim.map(|(claim, path)| {
-            let value = claim.amount + for_claim;
-            let (fee, wait) = match publisher {
-                Side::Host => (HOST_SECOND_STAGE_FEE, claim_wait(claim)),
-                Side::Guest => (for_claim, Wait::default()),
+        let second_stages = claims.into_iter().enumerate().map(|(at, (claim, path, value))| {
+            let (left, wait) = match publisher {
+                Side::Host => (value - HOST_SECOND_STAGE_FEE, claim_wait(claim)),
+                Side::Guest => (claim.amount, Wait::default()),
             };
-            let revocable = scripts.revocable(publisher, revocation).output(value - fee);
-            Joint::new(OutPoint::new(txid, CLAIM), value, path, wait, vec![revocable, anchor()])
+            let revocable = scripts.revocable(publisher, revocation).output(left);
+            let tx = second_stage(OutPoint::new(txid, claim_index(at)), wait, revocable);
+            Joint { tx, path, value }
         });
-        let joint = Joint { tx, path: shared.funding, value: terms.capacity };
-        Self { txid, joint, split, second_stage }
+        let funding = output(terms.capacity, terms.funding_script());
+        Self { txid, tx, funding, keys: terms.keys, split, second_stages: second_stages.collect() }
     }
+}
+
+/// Where a commitment has the claim lock that is number `at` in its state.
+pub(crate) fn claim_index(at: usize) -> u32 {
+    FIRST_LOCK + 2 * at as u32
+}
+
+/// Moves a claim lock to a revocable output, which sits where a commitment has its vault.
+pub(crate) fn second_stage(claim: OutPoint, wait: Wait, revocable: TxOut) -> Transaction {
+    transaction(wait.until, vec![input(claim, wait.blocks)], vec![revocable, anchor()])
 }
 
 /// What the reserve adds to a claim lock: the towers' budget, or the phone's prepaid second stage.

@@ -4,7 +4,7 @@
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::channel::ChannelKind;
-use tallyfern_wire::limits::MAX_TRUNK_LOCKS;
+use tallyfern_wire::limits::{MAX_CLAIM_LOCKS, MAX_TRUNK_LOCKS};
 
 /// What pre-signed transactions with a deadline pay without a child.
 pub(crate) const PREPAID_FEE_RATE: Amount = 2 * USUAL_FEE_RATE;
@@ -28,8 +28,11 @@ pub(crate) const LOCK_SPEND_FEE: Amount = 160 * USUAL_FEE_RATE;
 /// use returns to the host.
 pub const fn reserve(kind: ChannelKind) -> Amount {
     match kind {
-        // One budget for the vault, which a split uses instead, and one for the claim lock.
-        ChannelKind::Phone => commitment_fee(2) + 2 * BUDGET,
+        ChannelKind::Phone => {
+            // One budget for the vault, which a split uses instead, and one for each claim lock.
+            let claims = MAX_CLAIM_LOCKS as u64;
+            commitment_fee(2 * claims) + (1 + claims) * BUDGET
+        }
         ChannelKind::Trunk { .. } => {
             let locks = 2 * MAX_TRUNK_LOCKS as u64;
             commitment_fee(locks) + locks * LOCK_SPEND_FEE + BUDGET

@@ -72,11 +72,14 @@ impl Funding {
             change.extend((left > 0).then(|| output(left, pay_to(&sides[side].change_key))));
         }
         let capacity = sides.host.balance + sides.guest.balance + reserve(kind);
-        let outputs = [vec![funding_path(&keys).output(capacity)], change].concat();
+        let channel = funding_path(&keys).output(capacity);
+        let funding_key =
+            VerifyKey(*channel.script_pubkey.as_bytes().last_chunk().expect("Taproot"));
+        let outputs = [vec![channel], change].concat();
         let tx = transaction(0, coins().map(|coin| input(coin.outpoint, 0)).collect(), outputs);
         let funding = OutPoint::new(tx.compute_txid(), 0);
         Ok(Self {
-            terms: Terms { kind, funding, capacity, keys, penalty_window },
+            terms: Terms { kind, funding, capacity, keys, funding_key, penalty_window },
             tx,
             spent: coins().map(|coin| output(coin.amount, pay_to(&coin.key))).collect(),
             host_coins: sides.host.coins.len(),
@@ -164,7 +167,7 @@ impl Terms {
 
     /// The funding output's `script_pubkey`.
     pub fn funding_script(&self) -> ScriptBuf {
-        funding_path(&self.keys).script_pubkey
+        pay_to(&self.funding_key)
     }
 
     pub(crate) fn scripts(&self) -> Scripts {

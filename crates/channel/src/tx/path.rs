@@ -49,16 +49,6 @@ impl Path {
         output(value, self.script_pubkey.clone())
     }
 
-    /// What both sides sign when this Taproot path, holding `value`, is the only input of `tx`.
-    pub fn joint_digest(&self, tx: &Transaction, value: Amount) -> [u8; 32] {
-        let spent = [self.output(value)];
-        let (spent, leaf) = (Prevouts::All(&spent), leaf_hash(&self.script));
-        SighashCache::new(tx)
-            .taproot_script_spend_signature_hash(0, &spent, leaf, TapSighashType::Default)
-            .expect("the transaction has one input")
-            .to_byte_array()
-    }
-
     /// For a leaf that ends in a 2-of-2, after it has taken `secrets` in order.
     pub fn joint_witness(&self, signatures: &Sides<Signature>, secrets: &[[u8; 32]]) -> Witness {
         self.witness(&[&signatures.guest.0, &signatures.host.0], secrets)
@@ -76,6 +66,15 @@ impl Path {
         self.control.iter().for_each(|control| witness.push(control));
         witness
     }
+}
+
+/// What both sides sign when `tx` has one input, which spends `spent` through `leaf`.
+pub(crate) fn joint_digest(tx: &Transaction, spent: TxOut, leaf: &Script) -> [u8; 32] {
+    let (spent, leaf) = (Prevouts::All(&[spent]), leaf_hash(leaf));
+    SighashCache::new(tx)
+        .taproot_script_spend_signature_hash(0, &spent, leaf, TapSighashType::Default)
+        .expect("the transaction has one input")
+        .to_byte_array()
 }
 
 pub(crate) fn leaf_hash(script: &Script) -> TapLeafHash {

@@ -62,6 +62,19 @@ impl Scripts {
         Path::taproot(self.split_leaf(), &[leaf_node(&self.penalty_leaf(publisher, revocation))])
     }
 
+    pub fn vault_penalty(&self, publisher: Side, revocation: &RevocationHash) -> Path {
+        Path::taproot(self.penalty_leaf(publisher, revocation), &[leaf_node(&self.split_leaf())])
+    }
+
+    pub fn claim_penalty(
+        &self,
+        publisher: Side,
+        revocation: &RevocationHash,
+        hint: TapNodeHash,
+    ) -> Path {
+        Path::taproot(self.penalty_leaf(publisher, revocation), &[hint])
+    }
+
     pub fn lock_wait(&self, kind: ChannelKind, lock: &Lock) -> Wait {
         match kind {
             ChannelKind::Phone => Wait {

@@ -1,0 +1,33 @@
+//! What a phone leaves with its towers, and what a tower does with it.
+//!
+//! A record has no MAC: a tower that can decrypt it checks its signatures against the commitment.
+
+mod claim;
+mod penalty;
+mod remedy;
+
+use bitcoin::Txid;
+use bitcoin::hashes::Hash;
+use chacha20::ChaCha20;
+use chacha20::cipher::{KeyIvInit, StreamCipher};
+use tallyfern_wire::crypto::digest;
+
+pub use crate::tx::published::{funding_tag, state_number};
+pub use claim::{MAX_CLAIM_RECORD_BYTES, claim_record};
+pub use penalty::{penalty_record, penalty_record_bytes};
+pub use remedy::{Plan, Remedy};
+
+/// Encrypts or decrypts. One key only ever meets one text, since signatures are deterministic.
+/// `purpose` names the kind and the format's version: any other opens as junk.
+fn apply_cipher(commitment: Txid, purpose: &str, mut bytes: Vec<u8>) -> Vec<u8> {
+    let key = digest(purpose, &[commitment.as_byte_array()]);
+    ChaCha20::new(&key.into(), &[0; 12].into()).apply_keystream(&mut bytes);
+    bytes
+}
+
+/// Takes a field off the front of a record.
+fn field<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    let (field, rest) = bytes.split_first_chunk()?;
+    *bytes = rest;
+    Some(*field)
+}

@@ -1,0 +1,134 @@
+//! An opened record, and what to do with it at each block.
+
+use bitcoin::{OutPoint, ScriptBuf, Transaction};
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::envelope::RecordKind;
+use tallyfern_wire::{Amount, Height};
+
+use super::{claim, penalty};
+use crate::tx::ChainView;
+use crate::tx::bidding::{Urgency, together_or_apart};
+use crate::tx::path::output;
+use crate::tx::published::{Outline, secrets_shown};
+use crate::tx::scripts::Wait;
+use crate::tx::sweep::{Presigned, TopUp, join, vbytes};
+
+/// All that a tower needs to get a victim its money from one published commitment.
+///
+/// Every valid record of one kind gives the same remedy. Where there are both kinds, use only the
+/// penalty: it takes the claim lock too, and shows no preimages.
+#[derive(Clone)]
+pub struct Remedy {
+    kind: RecordKind,
+    parts: Vec<Part>,
+    /// Gets the budget that fees do not use.
+    change: ScriptBuf,
+}
+
+/// One output to take.
+#[derive(Clone)]
+pub(super) struct Part {
+    pub spend: Presigned,
+    /// Until the publisher can take it.
+    pub wait: Wait,
+    /// Takes over from a claim lock's penalty if the cheater moves that lock first.
+    pub second_stage: Option<Box<Part>>,
+}
+
+/// What a remedy asks for at one tip.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Plan {
+    /// To broadcast now, each by itself. They are the same at every tower that adds no coin.
+    pub offers: Vec<Transaction>,
+    /// The last block in which the most urgent offer is sure to win.
+    pub deadline: Option<Height>,
+    /// The size of coin that would let an offer meet the going rate, if the budget no longer does.
+    pub coin_wanted: Option<Amount>,
+    /// Once nothing is left to take, the height of the last spend. A reorg can undo it.
+    pub finished: Option<Height>,
+    /// Whether the publisher got away with an output.
+    pub missed: bool,
+}
+
+impl Remedy {
+    /// `None` if the record is not for this signed commitment, or would not work.
+    pub fn new(
+        commitment: &Transaction,
+        kind: RecordKind,
+        record: &[u8],
+        penalty_window: u16,
+    ) -> Option<Self> {
+        let outline = Outline::read_signed(commitment, penalty_window)?;
+        let (parts, change) = match kind {
+            RecordKind::Penalty => (penalty::open(&outline, record)?, outline.pay_to_other()),
+            // Publishing a current state is no offence, so the host gets its budget back.
+            RecordKind::Claim { .. } => {
+                (claim::open(&outline, record)?, outline.scripts.pay_to(Side::Host))
+            }
+        };
+        Some(Self { kind, parts, change })
+    }
+
+    pub fn kind(&self) -> RecordKind {
+        self.kind
+    }
+
+    /// The outputs whose spends `plan` needs. They never change, and some may never exist.
+    pub fn watch(&self) -> Vec<OutPoint> {
+        let stages = self.parts.iter().filter_map(|part| part.second_stage.as_deref());
+        self.parts.iter().chain(stages).map(|part| part.spend.take.outpoint).collect()
+    }
+
+    /// `published` is the height of the commitment.
+    pub fn plan(&self, published: Height, mut chain: ChainView) -> Plan {
+        let (mut plan, mut open, mut last_spend) = (Plan::default(), Vec::new(), published);
+        let mut outputs: Vec<_> = self.parts.iter().rev().map(|part| (part, published)).collect();
+        while let Some((part, confirmed)) = outputs.pop() {
+            let take = &part.spend.take;
+            let Some(spend) = chain.spends.spend(&take.outpoint) else {
+                open.push((&part.spend, part.wait.window(confirmed)));
+                continue;
+            };
+            last_spend = last_spend.max(spend.height);
+            if secrets_shown(&spend.tx, take.outpoint).first() == take.secrets.first() {
+                continue;
+            }
+            let (stage, txid) = (part.second_stage.as_deref(), spend.tx.compute_txid());
+            match stage.filter(|stage| stage.spend.take.outpoint.txid == txid) {
+                Some(stage) => outputs.push((stage, spend.height)),
+                None => plan.missed = true,
+            }
+        }
+        plan.finished = open.is_empty().then_some(last_spend);
+        plan.deadline = open.iter().map(|(_, window)| window.deadline).min();
+        if self.kind == RecordKind::Penalty {
+            for (parts, window) in together_or_apart(open, chain.tip) {
+                self.offer(&parts, Urgency::Patient(window), &mut chain, &mut plan);
+            }
+        } else {
+            // Apart, so that a large lock cannot use up the budget of an urgent one.
+            open.sort_by_key(|(_, window)| window.deadline);
+            for (part, window) in open {
+                self.offer(&[part], Urgency::Race(window), &mut chain, &mut plan);
+            }
+        }
+        plan
+    }
+
+    fn offer(
+        &self,
+        parts: &[&Presigned],
+        urgency: Urgency,
+        chain: &mut ChainView,
+        plan: &mut Plan,
+    ) {
+        let budget = parts.iter().map(|part| part.budget()).sum();
+        let vbytes = vbytes(parts.iter().map(|part| &part.take), parts.len() + 1);
+        let bid = urgency.bid(vbytes, budget, chain);
+        if bid.shortfall > 0 {
+            plan.coin_wanted = plan.coin_wanted.or(Some(TopUp::cost(bid.shortfall, chain)));
+        }
+        let change = (bid.fee < budget).then(|| output(budget - bid.fee, self.change.clone()));
+        plan.offers.push(join(parts, change, TopUp::take(bid.shortfall, chain)));
+    }
+}
