@@ -1,0 +1,112 @@
+//! Turning pages of blocks into events. The follower asks for each page, so a slow one costs the
+//! server nothing and a restarted server needs no memory of it.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::{BlockHash, Transaction, consensus};
+use serde::de::DeserializeOwned;
+use tallyfern_wire::codec;
+use tokio::sync::mpsc;
+
+use super::{ask, connect};
+use crate::protocol::{CHAIN, Link, Page, Part, Position, Request, invalid};
+use crate::{Block, ChainEvent, Cursor};
+
+/// Small, as a block can be large and a queued `AtTip` grows stale.
+const QUEUED_EVENTS: usize = 32;
+/// The server answers within about a second.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
+const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+
+struct Follower {
+    events: mpsc::Sender<ChainEvent>,
+    cursor: Option<Cursor>,
+    partial: Option<(BlockHash, Vec<Transaction>)>,
+    /// `Lost` is said once for each outage.
+    lost: bool,
+}
+
+pub(super) fn spawn(address: String, from: Option<Cursor>) -> mpsc::Receiver<ChainEvent> {
+    let (events, receiver) = mpsc::channel(QUEUED_EVENTS);
+    let follower = Follower { events: events.clone(), cursor: from, partial: None, lost: false };
+    tokio::spawn(async move {
+        tokio::select! {
+            () = events.closed() => {}
+            () = follower.run(&address) => {}
+        }
+    });
+    receiver
+}
+
+impl Follower {
+    async fn run(mut self, address: &str) {
+        loop {
+            let Err(error) = self.read_pages(address).await;
+            if !self.lost {
+                tracing::warn!(address, %error, "lost the chain; reconnecting");
+                self.tell(ChainEvent::Lost).await;
+            }
+            tokio::time::sleep(RECONNECT_DELAY).await;
+        }
+    }
+
+    async fn read_pages(&mut self, address: &str) -> io::Result<Infallible> {
+        let mut link = connect(address, &CHAIN).await?;
+        // Asking first spares a follower that is up to date the wait for its first `AtTip`.
+        let tip: Cursor = request(&mut link, Request::Tip).await?;
+        let mut cursor = *self.cursor.get_or_insert(tip);
+        let mut at_tip = cursor == tip;
+        loop {
+            if at_tip {
+                self.tell(ChainEvent::AtTip { height: cursor.height }).await;
+            }
+            let partial = self.partial.as_ref().map(|(hash, txs)| (*hash, txs.len() as u32));
+            let position = Position { after: cursor, partial };
+            let page = request(&mut link, Request::Blocks(position)).await?;
+            at_tip = matches!(page, Page::Parts { at_tip: true, .. });
+            match page {
+                Page::Rewind { to } => {
+                    (cursor, self.cursor, self.partial) = (to, Some(to), None);
+                    self.tell(ChainEvent::Rewound { to }).await;
+                }
+                Page::Parts { parts, .. } => {
+                    for part in parts {
+                        if let Some(block) = self.assemble(cursor, &part)? {
+                            cursor = block.cursor();
+                            self.cursor = Some(cursor);
+                            self.tell(ChainEvent::Connected(Arc::new(block))).await;
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    fn assemble(&mut self, parent: Cursor, part: &Part) -> io::Result<Option<Block>> {
+        let mut txs = self.partial.take().map(|(_, txs)| txs).unwrap_or_default();
+        // The server starts over if a reorg has replaced the block that was half read.
+        txs.truncate(part.first_tx as usize);
+        for bytes in &part.txs {
+            txs.push(consensus::deserialize(bytes).map_err(invalid)?);
+        }
+        if part.ends_block {
+            return Ok(Some(Block::after(parent, part.hash, txs)));
+        }
+        self.partial = Some((part.hash, txs));
+        Ok(None)
+    }
+
+    async fn tell(&mut self, event: ChainEvent) {
+        self.lost = event == ChainEvent::Lost;
+        // A dropped receiver ends the whole task.
+        self.events.send(event).await.ok();
+    }
+}
+
+async fn request<T: DeserializeOwned>(link: &mut Link, request: Request) -> io::Result<T> {
+    let frame = codec::encode(&request);
+    tokio::time::timeout(PAGE_TIMEOUT, ask(link, &frame)).await??.map_err(invalid)
+}

@@ -1,0 +1,179 @@
+//! The narrow interface through which nodes reach the chain.
+
+mod control;
+mod follow;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::{OutPoint, Transaction};
+use serde::de::DeserializeOwned;
+use tallyfern_wire::chain::{Coin, OutputStatus};
+use tallyfern_wire::crypto::{Secret, VerifyKey};
+use tallyfern_wire::{Amount, codec};
+use tokio::net::TcpStream;
+use tokio::sync::{Mutex, Semaphore, mpsc};
+
+pub use control::ChainControl;
+
+use crate::ledger::rules::check_package_size;
+use crate::protocol::{BATCH_BYTES, CHAIN, Link, MAX_REQUEST_ITEMS, Request, Service, invalid};
+use crate::{ChainEvent, Cursor, FaucetId, MAX_FAUCET_OUTPUTS, Refusal, Rejection};
+
+/// Long enough for a broadcast to wait its turn behind every tower's during a mass breach.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_LINKS: usize = 8;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ChainError {
+    /// The request may or may not have been carried out.
+    #[error("no answer from the chain at {address}: {cause}")]
+    Unreachable { address: String, cause: io::Error },
+    #[error("the chain refused: {0}")]
+    Refused(#[from] Refusal),
+}
+
+/// Cheap to clone. It connects when first used, and again whenever it must.
+#[derive(Clone)]
+pub struct ChainClient(Arc<Pool>);
+
+struct Pool {
+    address: String,
+    idle: Mutex<Vec<Link>>,
+    links: Semaphore,
+}
+
+impl ChainClient {
+    pub fn new(address: impl Into<String>) -> Self {
+        let (address, links) = (address.into(), Semaphore::new(MAX_LINKS));
+        Self(Arc::new(Pool { address, idle: Mutex::default(), links }))
+    }
+
+    pub async fn tip(&self) -> Result<Cursor, ChainError> {
+        self.call(&Request::Tip).await
+    }
+
+    /// One status for each outpoint. A long list takes several requests, and a block may come
+    /// between two of them.
+    pub async fn outputs(&self, outpoints: &[OutPoint]) -> Result<Vec<OutputStatus>, ChainError> {
+        let mut statuses = Vec::with_capacity(outpoints.len());
+        while statuses.len() < outpoints.len() {
+            let asked = outpoints[statuses.len()..].iter().take(MAX_REQUEST_ITEMS);
+            let request = Request::Outputs(asked.copied().collect());
+            statuses.extend(self.call::<Vec<OutputStatus>>(&request).await?);
+        }
+        Ok(statuses)
+    }
+
+    /// Offers any number of packages, in order, and gives one result for each. A package lists
+    /// parents first and gets in whole or not at all. What the chain already has is Ok.
+    pub async fn broadcast(
+        &self,
+        packages: Vec<Vec<Transaction>>,
+    ) -> Result<Vec<Result<(), Rejection>>, ChainError> {
+        // An oversized package would not fit a frame, and must not take the others down with it.
+        let sizes: Vec<_> = packages.iter().map(|package| check_package_size(package)).collect();
+        let mut unsent =
+            packages.into_iter().zip(&sizes).filter(|(_, size)| size.is_ok()).peekable();
+        let mut answers = Vec::new();
+        while unsent.peek().is_some() {
+            let (mut batch, mut bytes) = (Vec::new(), 0);
+            while batch.len() < MAX_REQUEST_ITEMS
+                && bytes < BATCH_BYTES
+                && let Some((package, _)) = unsent.next()
+            {
+                bytes += package.iter().map(Transaction::total_size).sum::<usize>();
+                batch.push(package);
+            }
+            answers
+                .extend(self.call::<Vec<Result<(), Rejection>>>(&Request::Broadcast(batch)).await?);
+        }
+        let mut answers = answers.into_iter();
+        let results = sizes.iter().map(|size| match size {
+            Ok(()) => answers.next(),
+            Err(rejection) => Some(Err(rejection.clone())),
+        });
+        Ok(results.collect::<Option<_>>().ok_or(Refusal("the answer is too short".into()))?)
+    }
+
+    /// Up to [`crate::MAX_COINS`] of the key's confirmed, unspent plain coins.
+    pub async fn coins(&self, key: &VerifyKey) -> Result<Vec<Coin>, ChainError> {
+        self.call(&Request::Coins(*key)).await
+    }
+
+    /// The rate, for each virtual byte, that would get into the next block if it were mined now.
+    pub async fn fee_rate(&self) -> Result<Amount, ChainError> {
+        self.call(&Request::FeeRate).await
+    }
+
+    /// New coins, in the order asked. They are spendable at once and confirm in the next block,
+    /// even if the chain restarts first.
+    pub async fn faucet(&self, grants: Vec<(VerifyKey, Amount)>) -> Result<Vec<Coin>, ChainError> {
+        self.faucet_once(Secret::random().0, grants).await
+    }
+
+    /// As [`Self::faucet`], but safe to repeat after an error: the same `id` and grants give the
+    /// same coins, made once.
+    pub async fn faucet_once(
+        &self,
+        id: FaucetId,
+        grants: Vec<(VerifyKey, Amount)>,
+    ) -> Result<Vec<Coin>, ChainError> {
+        Refusal::unless_within("faucet outputs", grants.len() as u64, MAX_FAUCET_OUTPUTS as u64)?;
+        self.call(&Request::Faucet(id, grants)).await
+    }
+
+    /// Every block after `from` (`None`: after the tip at first contact), in order, until the
+    /// receiver is dropped. A cursor from another chain is rewound to [`Cursor::genesis`].
+    /// Must be called within a Tokio runtime.
+    pub fn follow(&self, from: Option<Cursor>) -> mpsc::Receiver<ChainEvent> {
+        follow::spawn(self.0.address.clone(), from)
+    }
+
+    async fn call<T: DeserializeOwned>(&self, request: &Request) -> Result<T, ChainError> {
+        let (pool, frame) = (&self.0, codec::encode(request));
+        let attempt = async {
+            let _permit = pool.links.acquire().await;
+            loop {
+                let idle = pool.idle.lock().await.pop();
+                let reused = idle.is_some();
+                let mut link = match idle {
+                    Some(link) => link,
+                    None => connect(&pool.address, &CHAIN).await?,
+                };
+                match ask(&mut link, &frame).await {
+                    Ok(answer) => {
+                        pool.idle.lock().await.push(link);
+                        return Ok(answer);
+                    }
+                    // It may have died while idle, and every request is safe to repeat.
+                    Err(_) if reused => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        };
+        answer_within(REQUEST_TIMEOUT, &pool.address, attempt).await
+    }
+}
+
+async fn connect(address: &str, service: &Service) -> io::Result<Link> {
+    let greeted = async { Link::greet(TcpStream::connect(address).await?, service).await };
+    tokio::time::timeout(CONNECT_TIMEOUT, greeted).await?
+}
+
+async fn ask<T: DeserializeOwned>(link: &mut Link, frame: &[u8]) -> io::Result<Result<T, Refusal>> {
+    link.send(frame).await?;
+    codec::decode(&link.receive().await?).map_err(invalid)
+}
+
+async fn answer_within<T>(
+    limit: Duration,
+    address: &str,
+    attempt: impl Future<Output = io::Result<Result<T, Refusal>>>,
+) -> Result<T, ChainError> {
+    let outcome =
+        tokio::time::timeout(limit, attempt).await.unwrap_or_else(|late| Err(late.into()));
+    Ok(outcome.map_err(|cause| ChainError::Unreachable { address: address.into(), cause })??)
+}

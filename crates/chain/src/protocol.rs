@@ -1,0 +1,137 @@
+//! What client and server say over TCP: a greeting each way, then one answer to each request.
+//! A frame is a big-endian `u32` length and a postcard value. An answer is `Result<_, Refusal>`.
+
+use std::io::{Error, ErrorKind, Result};
+
+use bitcoin::{BlockHash, OutPoint, Transaction};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use tallyfern_wire::Amount;
+use tallyfern_wire::crypto::VerifyKey;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufStream};
+use tokio::net::TcpStream;
+
+use crate::{Cursor, FaucetId};
+
+const VERSION: u8 = 1;
+
+/// The outpoints or packages in one request.
+pub const MAX_REQUEST_ITEMS: usize = 1000;
+/// A list is cut once it has this much. With one more transaction it still fits a frame.
+pub const BATCH_BYTES: usize = 1 << 20;
+
+/// One of the server's two ports.
+pub struct Service {
+    name: &'static str,
+    magic: [u8; 7],
+    pub max_frame_bytes: usize,
+}
+
+pub const CHAIN: Service = Service { name: "chain", magic: *b"TFCHAIN", max_frame_bytes: 8 << 20 };
+/// A mass breach is one request, so that no block can split it.
+pub const CONTROL: Service =
+    Service { name: "chain control", magic: *b"TFMINER", max_frame_bytes: 256 << 20 };
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    Tip,
+    /// Answered for as many of the first as fit a batch.
+    Outputs(Vec<OutPoint>),
+    Broadcast(Vec<Vec<Transaction>>),
+    Coins(VerifyKey),
+    FeeRate,
+    Faucet(FaucetId, Vec<(VerifyKey, Amount)>),
+    /// At the tip, the answer waits up to a second for a block.
+    Blocks(Position),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum ControlRequest {
+    Mine { blocks: u32 },
+    Force(Vec<Transaction>),
+    Flood { txs: u32, blocks: u32, fee_multiple: f64 },
+    Reorg { depth: u32 },
+    SetBlockMs(Option<u64>),
+    SetBlockTxs(u32),
+    MempoolLen,
+}
+
+/// How far a follower has read.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub after: Cursor,
+    /// The next block, and how many of its transactions the follower holds.
+    pub partial: Option<(BlockHash, u32)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Page {
+    Rewind { to: Cursor },
+    Parts { parts: Vec<Part>, at_tip: bool },
+}
+
+/// A block, or a stretch of a large one.
+#[derive(Serialize, Deserialize)]
+pub struct Part {
+    pub hash: BlockHash,
+    pub first_tx: u32,
+    /// As Bitcoin encodes them.
+    pub txs: Vec<ByteBuf>,
+    pub ends_block: bool,
+}
+
+pub struct Link {
+    stream: BufStream<TcpStream>,
+    max_frame_bytes: usize,
+}
+
+impl Link {
+    /// Both ends greet in the same way.
+    pub async fn greet(stream: TcpStream, service: &Service) -> Result<Self> {
+        stream.set_nodelay(true)?;
+        let mut stream = BufStream::new(stream);
+        stream.write_all(&service.magic).await?;
+        stream.write_u8(VERSION).await?;
+        stream.flush().await?;
+        let mut greeting = [0; 8];
+        stream.read_exact(&mut greeting).await?;
+        let [magic @ .., version] = greeting;
+        if magic != service.magic {
+            return Err(invalid(format!("the peer does not speak the {} protocol", service.name)));
+        }
+        if version != VERSION {
+            return Err(invalid(format!("the peer speaks version {version}, not {VERSION}")));
+        }
+        Ok(Self { stream, max_frame_bytes: service.max_frame_bytes })
+    }
+
+    pub async fn send(&mut self, frame: &[u8]) -> Result<()> {
+        self.check_length(frame.len())?;
+        self.stream.write_u32(frame.len() as u32).await?;
+        self.stream.write_all(frame).await?;
+        self.stream.flush().await
+    }
+
+    pub async fn receive(&mut self) -> Result<Vec<u8>> {
+        let length = self.stream.read_u32().await?;
+        self.check_length(length as usize)?;
+        // Grows as bytes arrive, so that a length alone reserves no memory.
+        let mut frame = Vec::new();
+        if (&mut self.stream).take(length.into()).read_to_end(&mut frame).await? < length as usize {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        Ok(frame)
+    }
+
+    fn check_length(&self, bytes: usize) -> Result<()> {
+        let limit = self.max_frame_bytes;
+        if bytes > limit {
+            return Err(invalid(format!("a frame of {bytes} bytes is over the limit of {limit}")));
+        }
+        Ok(())
+    }
+}
+
+pub fn invalid(cause: impl ToString) -> Error {
+    Error::new(ErrorKind::InvalidData, cause.to_string())
+}

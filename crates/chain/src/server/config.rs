@@ -1,0 +1,81 @@
+//! The chain's TOML file.
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::config::{FileError, read_toml};
+
+use crate::{Params, Refusal};
+
+const MAX_BLOCK_MS: u64 = 24 * 60 * 60 * 1000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Where nodes connect, as `host:port`.
+    pub listen: String,
+    /// Where [`crate::ChainControl`] connects. Whoever reaches it can rewrite the chain.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub control: Option<String>,
+    pub data_dir: PathBuf,
+    #[serde(default = "default_block_ms")]
+    pub block_ms: u64,
+    #[serde(default = "default_block_txs")]
+    pub block_txs: u32,
+    #[serde(default = "default_max_mempool_mib")]
+    pub max_mempool_mib: u32,
+}
+
+fn default_block_ms() -> u64 {
+    2000
+}
+
+fn default_block_txs() -> u32 {
+    Params::default().block_txs
+}
+
+fn default_max_mempool_mib() -> u32 {
+    (Params::default().max_mempool_bytes >> 20) as u32
+}
+
+impl Config {
+    /// The defaults, with no control address.
+    pub fn new(listen: impl Into<String>, data_dir: impl Into<PathBuf>) -> Self {
+        Self {
+            listen: listen.into(),
+            control: None,
+            data_dir: data_dir.into(),
+            block_ms: default_block_ms(),
+            block_txs: default_block_txs(),
+            max_mempool_mib: default_max_mempool_mib(),
+        }
+    }
+
+    /// A relative `data_dir` counts from the file's folder.
+    pub fn read(path: impl AsRef<Path>) -> Result<Self, FileError> {
+        let path = path.as_ref();
+        let mut config: Self = read_toml(path)?;
+        config.check().map_err(|cause| FileError::new(path, cause))?;
+        config.data_dir = path.with_file_name("").join(&config.data_dir);
+        Ok(config)
+    }
+
+    pub(super) fn check(&self) -> Result<(), Refusal> {
+        check_block_ms(self.block_ms)?;
+        check_block_txs(self.block_txs)?;
+        Refusal::unless_within("max_mempool_mib", self.max_mempool_mib.into(), u32::MAX.into())
+    }
+
+    pub(super) fn params(&self) -> Params {
+        let max_mempool_bytes = u64::from(self.max_mempool_mib) << 20;
+        Params { block_txs: self.block_txs, max_mempool_bytes }
+    }
+}
+
+pub(super) fn check_block_ms(block_ms: u64) -> Result<(), Refusal> {
+    Refusal::unless_within("block_ms", block_ms, MAX_BLOCK_MS)
+}
+
+pub(super) fn check_block_txs(block_txs: u32) -> Result<(), Refusal> {
+    Refusal::unless_within("block_txs", block_txs.into(), u32::MAX.into())
+}

@@ -1,0 +1,144 @@
+//! The ledger's records in fjall. Outputs stay on disk, so memory and restart time do not grow
+//! with them.
+
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Context, bail, ensure};
+use fjall::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot};
+use tallyfern_wire::codec;
+
+use crate::ledger::records::History;
+use crate::{Block, Cursor, Read, Store, Writes};
+
+const FOLDER: &str = "ledger";
+const FORMAT_KEY: &[u8] = b"v";
+const FORMAT_VERSION: u8 = 1;
+const CACHE_BYTES: u64 = 64 << 20;
+/// These two bound what a restart replays.
+const MEMTABLE_BYTES: u64 = 32 << 20;
+const JOURNAL_BYTES: u64 = 64 << 20;
+
+/// The records as they were after one durable write.
+#[derive(Clone)]
+pub(super) struct DiskView {
+    snapshot: Snapshot,
+    records: Keyspace,
+    failure: Arc<OnceLock<String>>,
+}
+
+pub(super) struct DiskStore {
+    pub view: DiskView,
+    database: Database,
+}
+
+impl DiskStore {
+    pub fn open(data_dir: &Path) -> anyhow::Result<Self> {
+        let context = || format!("cannot open the chain's data in {}", data_dir.display());
+        Self::open_folder(&data_dir.join(FOLDER)).with_context(context)
+    }
+
+    fn open_folder(folder: &Path) -> anyhow::Result<Self> {
+        let builder = Database::builder(folder).cache_size(CACHE_BYTES);
+        let database = match builder.max_journaling_size(JOURNAL_BYTES).open() {
+            Err(fjall::Error::Locked) => bail!("another process is using it"),
+            Err(fjall::Error::Io(error)) => bail!(error),
+            opened => opened?,
+        };
+        // Nearly every read is of a random outpoint, and needs filters and indexes at hand.
+        let records = database.keyspace("records", || {
+            KeyspaceCreateOptions::default()
+                .max_memtable_size(MEMTABLE_BYTES)
+                .filter_block_pinning_policy(PinningPolicy::all(true))
+                .index_block_pinning_policy(PinningPolicy::all(true))
+                .filter_block_partitioning_policy(PartitioningPolicy::all(false))
+                .index_block_partitioning_policy(PartitioningPolicy::all(false))
+                .data_block_compression_policy(CompressionPolicy::disabled())
+        })?;
+        let view = DiskView { snapshot: database.snapshot(), records, failure: Arc::default() };
+        let mut store = Self { view, database };
+        match store.get(FORMAT_KEY) {
+            Some(format) => codec::decode_versioned(FORMAT_VERSION, &format)?,
+            None => store.commit([(FORMAT_KEY.into(), Some(vec![FORMAT_VERSION]))].into()),
+        }
+        store.view.check()?;
+        Ok(store)
+    }
+}
+
+impl DiskView {
+    /// Whatever was read or written since a failure must not be passed on.
+    pub fn check(&self) -> anyhow::Result<()> {
+        match self.failure.get() {
+            Some(cause) => bail!("the chain's storage failed: {cause}"),
+            None => Ok(()),
+        }
+    }
+
+    fn succeeded<T>(&self, outcome: fjall::Result<T>) -> Option<T> {
+        outcome.map_err(|error| self.report_damage(&error)).ok()
+    }
+}
+
+impl Read for DiskView {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        Some(self.succeeded(self.snapshot.get(&self.records, key))??.to_vec())
+    }
+
+    fn range(&self, from: Vec<u8>, to: Vec<u8>) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
+        let entries = self.snapshot.range(&self.records, from..to);
+        let entries = entries.map_while(|entry| self.succeeded(entry.into_inner()));
+        entries.map(|(key, value)| (key.to_vec(), value.to_vec()))
+    }
+
+    fn report_damage(&self, cause: &dyn std::fmt::Display) {
+        self.failure.get_or_init(|| cause.to_string());
+    }
+}
+
+impl Read for DiskStore {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.view.get(key)
+    }
+
+    fn range(&self, from: Vec<u8>, to: Vec<u8>) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
+        self.view.range(from, to)
+    }
+
+    fn report_damage(&self, cause: &dyn std::fmt::Display) {
+        self.view.report_damage(cause);
+    }
+}
+
+impl Store for DiskStore {
+    fn commit(&mut self, writes: Writes) {
+        if self.view.check().is_err() {
+            return;
+        }
+        let mut batch = self.database.batch().durability(Some(PersistMode::SyncAll));
+        for (key, value) in writes {
+            match value {
+                Some(value) => batch.insert(&self.view.records, key, value),
+                None => batch.remove(&self.view.records, key),
+            }
+        }
+        if self.view.succeeded(batch.commit()).is_some() {
+            self.view.snapshot = self.database.snapshot();
+        }
+    }
+}
+
+/// Every block from 1 to the tip, read from the `data_dir` of a chain that has stopped.
+pub fn read_blocks(
+    data_dir: &Path,
+) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Block>> + use<>> {
+    ensure!(data_dir.join(FOLDER).is_dir(), "{} holds no chain", data_dir.display());
+    let store = DiskStore::open(data_dir)?;
+    let mut last = Some(Cursor::genesis());
+    Ok(std::iter::from_fn(move || {
+        let block = History(&store).block_after(last?);
+        last = block.as_ref().map(Block::cursor);
+        store.view.check().map(|()| block).transpose()
+    }))
+}

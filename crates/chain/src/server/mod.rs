@@ -1,0 +1,144 @@
+//! The chain as a process: a ledger on disk, a miner on a timer, and two ports.
+
+mod config;
+mod disk;
+mod node;
+mod pages;
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
+use tallyfern_wire::codec;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+pub use config::Config;
+pub use disk::read_blocks;
+use node::{Answer, Node};
+
+use crate::protocol::{CHAIN, CONTROL, Link, Service, invalid};
+
+/// On each port.
+const MAX_CONNECTIONS: usize = 4096;
+const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
+/// For the next request to arrive, and for an answer to be read.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Accepting fails while file descriptors are short, and must not spin.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Serves until the disk fails. It is safe to kill at any moment.
+pub async fn run(config: Config) -> Result<()> {
+    let mut server = Server::start(config).await?;
+    Err(server.failures.recv().await.context("the chain's tasks ended")?)
+}
+
+/// A chain inside this process. It stops when dropped.
+pub struct Server {
+    address: SocketAddr,
+    control_address: Option<SocketAddr>,
+    tasks: JoinSet<()>,
+    failures: mpsc::Receiver<anyhow::Error>,
+}
+
+impl Server {
+    pub async fn start(config: Config) -> Result<Self> {
+        config.check()?;
+        let listener = listen(&config.listen).await?;
+        let control = match &config.control {
+            Some(address) => Some(listen(address).await?),
+            None => None,
+        };
+        let address = listener.local_addr()?;
+        let control_address = control.as_ref().map(TcpListener::local_addr).transpose()?;
+        let (failed, failures) = mpsc::channel(1);
+        let node =
+            Arc::new(tokio::task::spawn_blocking(move || Node::open(&config, failed)).await??);
+        tracing::info!(%address, height = node.tip().height, "the chain is up");
+
+        let mut tasks = JoinSet::new();
+        tasks.spawn(accept(listener, &CHAIN, node.clone(), Node::answer));
+        if let Some(control) = control {
+            tasks.spawn(accept(control, &CONTROL, node.clone(), Node::obey));
+        }
+        tasks.spawn(async move {
+            if let Err(failure) = node.clone().mine_on_time().await {
+                node.failures.try_send(failure).ok();
+            }
+        });
+        Ok(Self { address, control_address, tasks, failures })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn control_address(&self) -> Option<SocketAddr> {
+        self.control_address
+    }
+
+    /// Returns once the ports and the data folder are free. It saves nothing that a kill would not.
+    pub async fn stop(mut self) {
+        self.tasks.shutdown().await;
+        while self.failures.recv().await.is_some() {}
+    }
+}
+
+async fn listen(address: &str) -> Result<TcpListener> {
+    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address:?}"))
+}
+
+async fn accept<R, F>(
+    listener: TcpListener,
+    service: &'static Service,
+    node: Arc<Node>,
+    handle: fn(Arc<Node>, R) -> F,
+) where
+    R: DeserializeOwned + Send + 'static,
+    F: Future<Output = Result<Answer>> + Send + 'static,
+{
+    let mut connections = JoinSet::new();
+    loop {
+        let accepted = listener.accept().await;
+        while connections.try_join_next().is_some() {}
+        match accepted {
+            Ok((_, peer)) if connections.len() >= MAX_CONNECTIONS => {
+                tracing::warn!(%peer, limit = MAX_CONNECTIONS, "too many connections");
+            }
+            Ok((stream, peer)) => {
+                let node = node.clone();
+                connections.spawn(async move {
+                    let Err(error) = converse(stream, service, node, handle).await;
+                    tracing::debug!(%peer, %error, "connection ended");
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+async fn converse<R: DeserializeOwned, F: Future<Output = Result<Answer>>>(
+    stream: TcpStream,
+    service: &Service,
+    node: Arc<Node>,
+    handle: fn(Arc<Node>, R) -> F,
+) -> io::Result<Infallible> {
+    let mut link = timeout(GREETING_TIMEOUT, Link::greet(stream, service)).await??;
+    loop {
+        let request = codec::decode(&timeout(IDLE_TIMEOUT, link.receive()).await??);
+        let answer = handle(node.clone(), request.map_err(invalid)?).await.map_err(|failure| {
+            node.failures.try_send(failure).ok();
+            io::Error::other("the server has failed")
+        })?;
+        timeout(IDLE_TIMEOUT, link.send(&answer)).await??;
+    }
+}

@@ -1,0 +1,234 @@
+//! What the server's tasks share, and what they do with each request.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use bitcoin::{OutPoint, Transaction};
+use rayon::prelude::*;
+use serde::Serialize;
+use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::codec;
+use tokio::sync::{Mutex, mpsc, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
+
+use super::config::{Config, check_block_ms, check_block_txs};
+use super::disk::{DiskStore, DiskView};
+use super::pages::{PageCache, page};
+use crate::ledger::admission::{self, Route};
+use crate::ledger::records::History;
+use crate::protocol::{BATCH_BYTES, ControlRequest, MAX_REQUEST_ITEMS, Position, Request};
+use crate::{Cursor, Ledger, Refusal, Rejection};
+
+const TIP_WAIT: Duration = Duration::from_secs(1);
+const MAX_MINED_BLOCKS: u64 = 1_000_000;
+
+pub(super) type Answer = Arc<Vec<u8>>;
+
+/// The chain as of its last durable block. Reading it takes no lock.
+#[derive(Clone)]
+struct Published {
+    tip: Cursor,
+    view: DiskView,
+}
+
+/// An error from any of its calls is a failure of the server, not of a request.
+pub(super) struct Node {
+    ledger: Mutex<Ledger<DiskStore>>,
+    published: watch::Sender<Published>,
+    /// Broadcasts take turns, so that three towers' copies of a penalty cost one script check.
+    broadcast_turn: Mutex<()>,
+    block_ms: watch::Sender<Option<u64>>,
+    pages: PageCache,
+    /// The last field, so that its channel closes only once the disk is free.
+    pub failures: mpsc::Sender<anyhow::Error>,
+}
+
+impl Node {
+    pub fn open(config: &Config, failures: mpsc::Sender<anyhow::Error>) -> Result<Self> {
+        let ledger = Ledger::open(DiskStore::open(&config.data_dir)?, config.params());
+        let view = ledger.store().view.clone();
+        view.check()?;
+        Ok(Self {
+            published: watch::Sender::new(Published { tip: ledger.tip(), view }),
+            ledger: Mutex::new(ledger),
+            broadcast_turn: Mutex::default(),
+            block_ms: watch::Sender::new(Some(config.block_ms)),
+            pages: PageCache::default(),
+            failures,
+        })
+    }
+
+    pub fn tip(&self) -> Cursor {
+        self.published.borrow().tip
+    }
+
+    pub async fn answer(self: Arc<Self>, request: Request) -> Result<Answer> {
+        let items = match &request {
+            Request::Outputs(outpoints) => outpoints.len(),
+            Request::Broadcast(packages) => packages.len(),
+            _ => 1,
+        };
+        let allowed =
+            Refusal::unless_within("a list's length", items as u64, MAX_REQUEST_ITEMS as u64);
+        if allowed.is_err() {
+            return Ok(encode(allowed));
+        }
+        let published = self.published.borrow().clone();
+        Ok(match request {
+            Request::Tip => ok(published.tip),
+            Request::Outputs(outpoints) => {
+                self.read(published.view, move |view| ok(statuses(view, &outpoints))).await?
+            }
+            Request::Coins(key) => {
+                self.read(published.view, move |view| ok(History(view).coins(&key))).await?
+            }
+            Request::Broadcast(packages) => {
+                let _turn = self.broadcast_turn.lock().await;
+                ok(self.offer(packages, Route::Mempool).await?)
+            }
+            Request::FeeRate => ok(self.with_ledger(|ledger| ledger.fee_rate()).await?),
+            Request::Faucet(id, grants) => {
+                encode(self.with_ledger(move |ledger| ledger.faucet_once(id, &grants)).await?)
+            }
+            Request::Blocks(position) => self.next_page(position).await?,
+        })
+    }
+
+    pub async fn obey(self: Arc<Self>, request: ControlRequest) -> Result<Answer> {
+        Ok(match request {
+            ControlRequest::Mine { blocks } => encode(self.mine(blocks).await?),
+            ControlRequest::Force(txs) => {
+                ok(self.offer(txs.into_iter().map(|tx| vec![tx]).collect(), Route::Forced).await?)
+            }
+            ControlRequest::Flood { txs, blocks, fee_multiple } => encode(
+                self.with_ledger(move |ledger| ledger.flood(txs, blocks, fee_multiple)).await?,
+            ),
+            ControlRequest::Reorg { depth } => {
+                encode(self.with_ledger(move |ledger| ledger.reorg(depth)).await?)
+            }
+            ControlRequest::SetBlockMs(block_ms) => {
+                // Under the lock, so that no timed block follows the answer to a pause.
+                let _ledger = self.ledger.lock().await;
+                let valid = block_ms.map_or(Ok(()), check_block_ms);
+                encode(valid.map(|()| self.block_ms.send_modify(|value| *value = block_ms)))
+            }
+            ControlRequest::SetBlockTxs(block_txs) => {
+                let mut ledger = self.ledger.lock().await;
+                encode(check_block_txs(block_txs).map(|()| ledger.set_block_txs(block_txs)))
+            }
+            ControlRequest::MempoolLen => ok(self.ledger.lock().await.mempool_len()),
+        })
+    }
+
+    pub async fn mine_on_time(self: Arc<Self>) -> Result<()> {
+        let mut setting = self.block_ms.subscribe();
+        loop {
+            let block_ms = setting.wait_for(Option::is_some).await?.unwrap_or_default();
+            let period = Duration::from_millis(block_ms);
+            let mut ticks = interval_at(Instant::now() + period, period);
+            // A chain that was stopped for a while must not spend its nodes' deadlines in a burst.
+            ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            loop {
+                tokio::select! {
+                    _ = setting.changed() => break,
+                    _ = ticks.tick() => {}
+                }
+                let setting = setting.clone();
+                let due = move || setting.has_changed().is_ok_and(|changed| !changed);
+                self.with_ledger(move |ledger| due().then(|| ledger.mine(1))).await?;
+            }
+        }
+    }
+
+    async fn mine(self: &Arc<Self>, mut blocks: u32) -> Result<Result<Cursor, Refusal>> {
+        let allowed = Refusal::unless_within("blocks", blocks.max(1).into(), MAX_MINED_BLOCKS);
+        while allowed.is_ok() && blocks > 0 {
+            blocks -= self.with_ledger(move |ledger| ledger.mine_some(blocks)).await?;
+        }
+        Ok(allowed.map(|()| self.tip()))
+    }
+
+    /// Hashes and script checks run on every core, with the ledger unlocked.
+    async fn offer(
+        self: &Arc<Self>,
+        packages: Vec<Vec<Transaction>>,
+        route: Route,
+    ) -> Result<Vec<Result<(), Rejection>>> {
+        let packages = in_parallel(packages, admission::package).await?;
+        let screened = self.with_ledger(move |ledger| ledger.screen(packages, route)).await?;
+        let verified = in_parallel(screened, |package| package?.check_scripts()).await?;
+        self.with_ledger(move |ledger| ledger.admit(verified, route)).await
+    }
+
+    async fn next_page(self: &Arc<Self>, position: Position) -> Result<Answer> {
+        let mut news = self.published.subscribe();
+        timeout(TIP_WAIT, news.wait_for(|published| published.tip != position.after)).await.ok();
+        let Published { tip, view } = news.borrow().clone();
+        let read = || self.read(view, move |view| ok(page(view, tip, position)));
+        self.pages.slot(position, tip).get_or_try_init(read).await.cloned()
+    }
+
+    /// The lock is fair, so neither mining nor requests can starve the other.
+    async fn with_ledger<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&mut Ledger<DiskStore>) -> T + Send + 'static,
+    ) -> Result<T> {
+        let node = self.clone();
+        spawn_blocking(move || {
+            let mut ledger = node.ledger.blocking_lock();
+            let outcome = work(&mut ledger);
+            let (tip, view) = (ledger.tip(), &ledger.store().view);
+            view.check()?;
+            if tip != node.tip() {
+                node.published.send_replace(Published { tip, view: view.clone() });
+            }
+            Ok(outcome)
+        })
+        .await?
+    }
+
+    async fn read(
+        self: &Arc<Self>,
+        view: DiskView,
+        work: impl FnOnce(&DiskView) -> Answer + Send + 'static,
+    ) -> Result<Answer> {
+        let node = self.clone();
+        spawn_blocking(move || {
+            let answer = work(&view);
+            let checked = view.check();
+            // The node outlives every view, so that a stopped server has let go of its disk.
+            drop((view, node));
+            checked.map(|()| answer)
+        })
+        .await?
+    }
+}
+
+async fn in_parallel<T: Send + 'static, U: Send + 'static>(
+    items: Vec<T>,
+    work: fn(T) -> U,
+) -> Result<Vec<U>> {
+    Ok(spawn_blocking(move || items.into_par_iter().map(work).collect()).await?)
+}
+
+fn statuses(view: &DiskView, outpoints: &[OutPoint]) -> Vec<OutputStatus> {
+    let mut bytes = 0;
+    let next = |&outpoint| {
+        let status = (bytes < BATCH_BYTES).then(|| History(view).status(outpoint))?;
+        if let OutputStatus::Spent(spend) = &status {
+            bytes += spend.tx.total_size();
+        }
+        Some(status)
+    };
+    outpoints.iter().map_while(next).collect()
+}
+
+fn ok(value: impl Serialize) -> Answer {
+    encode(Ok(value))
+}
+
+fn encode(outcome: Result<impl Serialize, Refusal>) -> Answer {
+    Arc::new(codec::encode(&outcome))
+}

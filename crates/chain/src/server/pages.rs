@@ -1,0 +1,64 @@
+//! Blocks for followers, a bounded page at a time.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use serde_bytes::ByteBuf;
+use tokio::sync::OnceCell;
+
+use crate::ledger::records::History;
+use crate::protocol::{BATCH_BYTES, Page, Part, Position};
+use crate::{Cursor, Read};
+
+/// What a part takes beside its transactions, at most.
+const PART_BYTES: usize = 48;
+/// Enough for followers that are spread over one very large block.
+const CACHED_PAGES: usize = 64;
+
+pub(super) fn page(store: &impl Read, tip: Cursor, position: Position) -> Page {
+    let history = History(store);
+    let to = history.fork_point(position.after);
+    if to != position.after {
+        return Page::Rewind { to };
+    }
+    let (mut parts, mut bytes, mut height) = (Vec::new(), 0, to.height);
+    for header in history.headers_after(to.height) {
+        let resumed = position.partial.filter(|&(hash, _)| hash == header.hash);
+        let first_tx = resumed.map_or(0, |(_, held)| held.min(header.txs));
+        let mut txs = Vec::new();
+        bytes += PART_BYTES;
+        for tx in history.encoded_txs(height + 1, first_tx..header.txs) {
+            bytes += tx.len();
+            txs.push(ByteBuf::from(tx));
+            if bytes >= BATCH_BYTES {
+                break;
+            }
+        }
+        let ends_block = first_tx + txs.len() as u32 == header.txs;
+        parts.push(Part { hash: header.hash, first_tx, txs, ends_block });
+        height += u32::from(ends_block);
+        if bytes >= BATCH_BYTES {
+            break;
+        }
+    }
+    Page::Parts { parts, at_tip: height == tip.height }
+}
+
+type Slot = Arc<OnceCell<Arc<Vec<u8>>>>;
+
+/// Followers at the tip all ask for the same page, which is read and encoded once.
+#[derive(Default)]
+pub(super) struct PageCache(Mutex<VecDeque<((Position, Cursor), Slot)>>);
+
+impl PageCache {
+    pub fn slot(&self, position: Position, tip: Cursor) -> Slot {
+        let mut slots = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, slot)) = slots.iter().find(|(key, _)| *key == (position, tip)) {
+            return slot.clone();
+        }
+        let slot = Slot::default();
+        slots.truncate(CACHED_PAGES - 1);
+        slots.push_front(((position, tip), slot.clone()));
+        slot
+    }
+}
