@@ -74,28 +74,26 @@ impl ChainClient {
         packages: Vec<Vec<Transaction>>,
     ) -> Result<Vec<Result<(), Rejection>>, ChainError> {
         // An oversized package would not fit a frame, and must not take the others down with it.
-        let sizes: Vec<_> = packages.iter().map(|package| check_package_size(package)).collect();
-        let mut unsent =
-            packages.into_iter().zip(&sizes).filter(|(_, size)| size.is_ok()).peekable();
-        let mut answers = Vec::new();
-        while unsent.peek().is_some() {
-            let (mut batch, mut bytes) = (Vec::new(), 0);
+        let mut results: Vec<_> = packages.iter().map(|txs| check_package_size(txs)).collect();
+        let mut unsent = packages.into_iter().enumerate();
+        loop {
+            let (mut places, mut batch, mut bytes) = (Vec::new(), Vec::new(), 0);
             while batch.len() < MAX_REQUEST_ITEMS
                 && bytes < BATCH_BYTES
-                && let Some((package, _)) = unsent.next()
+                && let Some((place, package)) = unsent.find(|(place, _)| results[*place].is_ok())
             {
                 bytes += package.iter().map(Transaction::total_size).sum::<usize>();
+                places.push(place);
                 batch.push(package);
             }
-            answers
-                .extend(self.call::<Vec<Result<(), Rejection>>>(&Request::Broadcast(batch)).await?);
+            if batch.is_empty() {
+                return Ok(results);
+            }
+            let answers: Vec<Result<(), Rejection>> = self.call(&Request::Broadcast(batch)).await?;
+            for (place, answer) in places.into_iter().zip(answers) {
+                results[place] = answer;
+            }
         }
-        let mut answers = answers.into_iter();
-        let results = sizes.iter().map(|size| match size {
-            Ok(()) => answers.next(),
-            Err(rejection) => Some(Err(rejection.clone())),
-        });
-        Ok(results.collect::<Option<_>>().ok_or(Refusal("the answer is too short".into()))?)
     }
 
     /// Up to [`crate::MAX_COINS`] of the key's confirmed, unspent plain coins.

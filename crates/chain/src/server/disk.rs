@@ -142,3 +142,22 @@ pub fn read_blocks(
         store.view.check().map(|()| block).transpose()
     }))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Config, Server};
+
+    async fn complaint_about(key: &[u8], value: &[u8]) -> String {
+        let folder = tempfile::tempdir().unwrap();
+        DiskStore::open(folder.path()).unwrap().commit([(key.into(), Some(value.into()))].into());
+        let started = Server::start(Config::new("127.0.0.1:0", folder.path())).await;
+        format!("{:#}", started.err().unwrap())
+    }
+
+    #[tokio::test]
+    async fn another_format_or_a_damaged_record_stops_the_server() {
+        assert!(complaint_about(FORMAT_KEY, &[2]).await.contains("format version 2"));
+        assert!(complaint_about(b"t", &[0xff]).await.contains("storage failed: malformed"));
+    }
+}

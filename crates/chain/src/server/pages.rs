@@ -62,3 +62,31 @@ impl PageCache {
         slot
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::ScriptBuf;
+
+    use super::*;
+    use crate::Ledger;
+
+    #[test]
+    fn a_half_read_block_is_resumed_unless_a_reorg_replaced_it() {
+        let mut ledger = Ledger::default();
+        for _ in 0..3 {
+            ledger.fund(ScriptBuf::from_bytes(vec![0; BATCH_BYTES / 2]), 1).unwrap();
+        }
+        let hash = ledger.mine(1).hash;
+        let read = |ledger: &Ledger, partial| {
+            let position = Position { after: Cursor::genesis(), partial };
+            let Page::Parts { parts, at_tip } = page(ledger.store(), ledger.tip(), position) else {
+                panic!("genesis is on every branch");
+            };
+            (parts[0].first_tx, parts[0].txs.len(), at_tip)
+        };
+        assert_eq!(read(&ledger, None), (0, 2, false));
+        assert_eq!(read(&ledger, Some((hash, 2))), (2, 1, true));
+        ledger.reorg(1).unwrap();
+        assert_eq!(read(&ledger, Some((hash, 2))), (0, 0, true));
+    }
+}

@@ -1,0 +1,7 @@
+//! The chain through its public interface.
+
+mod blocks;
+mod mempool;
+mod rules;
+mod server;
+mod txs;
