@@ -1,7 +1,22 @@
 //! Channel transactions, updates and on-chain resolution.
 
+mod changes;
+mod channel;
+mod keys;
+mod open;
 pub mod records;
+mod shachain;
+mod signing;
 mod state;
 pub mod tx;
 
+pub use changes::require;
+pub use channel::{Channel, Completed, Progress};
+pub use keys::ChannelKeys;
+pub use open::{Acceptor, Applicant, Funded, OpenError, Stake};
 pub use state::{LiveState, State, Terms};
+
+/// The other side broke the protocol. It costs that side its connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Violation(pub &'static str);

@@ -34,6 +34,9 @@ pub const DEFAULT_EXPIRY_BLOCKS: Height = 43_200;
 /// The longest that a relay holds a payment: 30 days.
 pub const MAX_EXPIRY_BLOCKS: Height = 30 * DEFAULT_EXPIRY_BLOCKS;
 
+/// Lock times from 500 million on mean seconds. This leaves room for every delay that is added.
+pub const MAX_HEIGHT: Height = 400_000_000;
+
 /// The last height at which a release is taken. A payment still held is refunded after it.
 pub fn cutoff(expiry: Height) -> Height {
     expiry.saturating_sub(CUTOFF_BLOCKS)

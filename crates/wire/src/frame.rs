@@ -5,8 +5,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::codec::{self, DecodeError};
 use crate::limits::MAX_FRAME_MESSAGES;
 
-/// A frame takes no further message once it is this long, which keeps it under every link's limit.
-const FULL_FRAME_BYTES: usize = 60_000;
+/// A frame takes no further message once it is this long, so that a slow link still shows progress.
+const FULL_FRAME_BYTES: usize = 8192;
 
 /// Packs messages into as few frames as the limits allow.
 #[derive(Debug, Default)]

@@ -96,6 +96,9 @@ pub enum ToPhone {
     },
     OpenRefused(String),
     Step(Box<Step>),
+    /// The last secret that the phone revealed, for one that seems behind. It proves to a wallet
+    /// with old storage that it must not publish (R8).
+    LastRevoked(StateNumber, RevocationSecret),
     /// The holds of this state are irrevocable and replicated.
     Saved(StateNumber),
     Rejected(PaymentHash, Rejection),
@@ -117,8 +120,6 @@ pub enum ChannelStatus {
     Funding,
     /// With the relay's last complete state.
     Open(StateNumber),
-    /// The phone's storage is old. Its own secret for the state that it calls current proves it.
-    Ahead(RevocationSecret),
     Closing,
 }
 

@@ -1,0 +1,261 @@
+//! One side of a channel, and the exchange of steps that moves it to the next state.
+//!
+//! Only the host proposes, and a proposal stands until it completes. So updates never collide,
+//! and no signed state is ever abandoned (R10).
+
+use std::sync::OnceLock;
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::channel::{Changes, Presigned, Revocation, Side, Sides, Step};
+use tallyfern_wire::{RevocationHash, RevocationSecret, StateNumber};
+
+use crate::shachain::RevealedSecrets;
+use crate::signing::Digests;
+use crate::{ChannelKeys, LiveState, State, Terms, Violation, require};
+
+/// Store it after every call that changes it, before any step that the call returned is sent (R7).
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Channel {
+    terms: Terms,
+    side: Side,
+    keys: ChannelKeys,
+    /// Signed by both sides, which have revoked all before it.
+    current: LiveState,
+    pending: Option<Box<Pending>>,
+    their_secrets: RevealedSecrets,
+    /// For their commitment after `current`.
+    their_next_hash: RevocationHash,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Pending {
+    changes: Changes,
+    next: LiveState,
+    #[serde(skip)]
+    digests: OnceLock<Digests>,
+}
+
+/// What a step from the other side led to.
+#[derive(Debug, Default)]
+pub struct Progress {
+    pub reply: Option<Step>,
+    pub completed: Option<Completed>,
+}
+
+/// A finished update: its additions are now irrevocable, and its removals gone.
+#[derive(Debug)]
+pub struct Completed {
+    pub changes: Changes,
+    /// The state before, and the secret with which the other side revoked it.
+    pub revoked: State,
+    pub secret: RevocationSecret,
+}
+
+/// How far this side may go with its parts of an update.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Turn {
+    Unproposed,
+    Splits,
+    Commitment,
+    Revocation,
+}
+
+impl Pending {
+    fn digests(&self, terms: &Terms) -> &Digests {
+        self.digests.get_or_init(|| Digests::new(terms, &self.next.state))
+    }
+
+    fn turn(&self, terms: &Terms) -> Turn {
+        if self.next.their_commitment.is_some() {
+            Turn::Revocation
+        } else if self.next.their_splits.is_some() || !self.digests(terms).has_splits() {
+            // R9: without their split signatures, they could hold the vault hostage.
+            Turn::Commitment
+        } else {
+            Turn::Splits
+        }
+    }
+}
+
+impl Channel {
+    pub(crate) fn new(
+        terms: Terms,
+        side: Side,
+        keys: ChannelKeys,
+        current: LiveState,
+        their_next_hash: RevocationHash,
+    ) -> Self {
+        let their_secrets = RevealedSecrets::default();
+        Self { terms, side, keys, current, pending: None, their_secrets, their_next_hash }
+    }
+
+    pub fn terms(&self) -> &Terms {
+        &self.terms
+    }
+
+    pub fn side(&self) -> Side {
+        self.side
+    }
+
+    pub fn keys(&self) -> &ChannelKeys {
+        &self.keys
+    }
+
+    /// The last complete state.
+    pub fn state(&self) -> &State {
+        &self.current.state
+    }
+
+    /// What the update under way does.
+    pub fn pending_changes(&self) -> Option<&Changes> {
+        self.pending.as_ref().map(|pending| &pending.changes)
+    }
+
+    /// The state that the update under way leads to, or else the last complete one.
+    pub fn newest_state(&self) -> &State {
+        self.pending.as_ref().map_or(self.state(), |pending| &pending.next.state)
+    }
+
+    /// The states that the other side has not revoked, oldest first.
+    pub fn live_states(&self) -> impl Iterator<Item = &LiveState> {
+        [&self.current].into_iter().chain(self.pending.as_ref().map(|pending| &pending.next))
+    }
+
+    /// The one state that this side can publish: signed by the other, and not revoked by this one.
+    pub fn publishable(&self) -> &LiveState {
+        let signed = self.live_states().filter(|live| live.their_commitment.is_some());
+        signed.last().expect("the current state is signed")
+    }
+
+    pub fn their_secret(&self, state: StateNumber) -> Option<RevocationSecret> {
+        self.their_secrets.get(state)
+    }
+
+    /// Starts an update, on the host, when none is under way.
+    /// `presigned` saves a round trip if the guest guessed these very changes.
+    pub fn propose(
+        &mut self,
+        changes: Changes,
+        presigned: Option<&Presigned>,
+    ) -> Result<Step, Violation> {
+        require(self.side == Side::Host && self.pending.is_none(), "a proposal out of turn")?;
+        let mut pending = self.begin(changes)?;
+        let digests = pending.digests(&self.terms);
+        let usable = presigned.filter(|presigned| {
+            presigned.guess == digests.guess
+                && digests.check_splits(&self.terms.keys.guest, &presigned.splits).is_ok()
+        });
+        pending.next.their_splits = usable.map(|presigned| presigned.splits);
+        let step = self.parts_after(Turn::Unproposed, &pending).expect("a proposal has a part");
+        self.pending = Some(pending);
+        Ok(step)
+    }
+
+    /// The guest's split signatures for the update that it expects next. They commit it to nothing.
+    pub fn presign(&self, expected: Changes) -> Option<Presigned> {
+        let pending = self.pending.is_none().then(|| self.begin(expected).ok())??;
+        let digests = pending.digests(&self.terms);
+        Some(Presigned { guess: digests.guess, splits: digests.sign_splits(self.keys.signer())? })
+    }
+
+    /// Takes the other side's step. The guest's `approve` sees a new proposal before it is signed.
+    /// A refused step changes nothing.
+    pub fn receive(
+        &mut self,
+        step: Step,
+        approve: impl FnOnce(&Changes) -> Result<(), Violation>,
+    ) -> Result<Progress, Violation> {
+        if step.state <= self.state().number {
+            return Ok(Progress::default());
+        }
+        require(step.state == self.state().number + 1, "a step skips a state")?;
+        let (mut pending, before) = match (&self.pending, step.changes) {
+            (Some(pending), _) => (pending.clone(), pending.turn(&self.terms)),
+            (None, Some(changes)) if self.side == Side::Guest => {
+                let pending = self.begin(changes)?;
+                approve(&pending.changes)?;
+                (pending, Turn::Unproposed)
+            }
+            (None, _) => return Err(Violation("a step for an update that was not proposed")),
+        };
+        let their_key = &self.terms.keys[self.side.other()];
+        if let (None, Some(splits)) = (&pending.next.their_splits, step.splits) {
+            pending.digests(&self.terms).check_splits(their_key, &splits)?;
+            pending.next.their_splits = Some(splits);
+        }
+        if let (None, Some(signatures)) = (&pending.next.their_commitment, step.commitment) {
+            require(pending.turn(&self.terms) == Turn::Commitment, "a commitment before splits")?;
+            pending.digests(&self.terms).check_commitment(their_key, self.side, &signatures)?;
+            pending.next.their_commitment = Some(signatures);
+        }
+        let reply = self.parts_after(before, &pending);
+        let Some(revocation) = step.revocation else {
+            self.pending = Some(pending);
+            return Ok(Progress { reply, completed: None });
+        };
+        Ok(Progress { reply, completed: Some(self.complete(*pending, revocation)?) })
+    }
+
+    /// All that a peer whose last complete state is `their_state` may have missed.
+    pub fn resume(&self, their_state: StateNumber) -> Vec<Step> {
+        let state = self.state().number;
+        let missed = (state.checked_sub(1) == Some(their_state)).then(|| Step {
+            state,
+            changes: None,
+            splits: None,
+            commitment: None,
+            revocation: Some(self.revocation_for(state)),
+        });
+        let pending = self.pending.iter().filter(|_| their_state <= state);
+        missed
+            .into_iter()
+            .chain(pending.flat_map(|p| self.parts_after(Turn::Unproposed, p)))
+            .collect()
+    }
+
+    fn begin(&self, changes: Changes) -> Result<Box<Pending>, Violation> {
+        let own_hash = self.keys.revocation_secret(self.state().number + 1).hash();
+        let hashes =
+            Sides::from_fn(|side| if side == self.side { own_hash } else { self.their_next_hash });
+        let state = self.state().after(&self.terms, &changes, hashes)?;
+        let next = LiveState { state, their_splits: None, their_commitment: None };
+        Ok(Box::new(Pending { changes, next, digests: OnceLock::new() }))
+    }
+
+    /// This side's parts that have become due since `before`.
+    fn parts_after(&self, before: Turn, pending: &Pending) -> Option<Step> {
+        let now = pending.turn(&self.terms);
+        let (digests, key) = (pending.digests(&self.terms), self.keys.signer());
+        let due = |turn| before < turn && turn <= now;
+        // Whoever has signed a commitment holds the splits already, and the changes too.
+        let introducing = due(Turn::Splits) && now < Turn::Revocation;
+        let state = pending.next.state.number;
+        (before < now).then(|| Step {
+            state,
+            changes: (introducing && self.side == Side::Host).then(|| pending.changes.clone()),
+            splits: introducing.then(|| digests.sign_splits(key)).flatten(),
+            commitment: due(Turn::Commitment)
+                .then(|| digests.sign_commitment(key, self.side.other())),
+            revocation: due(Turn::Revocation).then(|| self.revocation_for(state)),
+        })
+    }
+
+    fn revocation_for(&self, agreed: StateNumber) -> Revocation {
+        Revocation {
+            secret: self.keys.revocation_secret(agreed - 1),
+            next_hash: self.keys.revocation_secret(agreed + 1).hash(),
+        }
+    }
+
+    fn complete(&mut self, pending: Pending, given: Revocation) -> Result<Completed, Violation> {
+        require(pending.next.their_commitment.is_some(), "a revocation before a commitment")?;
+        let expected = self.state().revocation_hashes[self.side.other()];
+        require(given.secret.hash() == expected, "a revocation secret is wrong")?;
+        let chained = self.their_secrets.push(given.secret);
+        require(chained.is_ok(), "revocation secrets are not from one seed")?;
+        self.their_next_hash = given.next_hash;
+        self.pending = None;
+        let revoked = std::mem::replace(&mut self.current, pending.next).state;
+        Ok(Completed { changes: pending.changes, revoked, secret: given.secret })
+    }
+}

@@ -1,0 +1,42 @@
+//! One side's secrets for one channel.
+
+use std::sync::OnceLock;
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::crypto::{Secret, SignKey};
+use tallyfern_wire::{RevocationSecret, StateNumber};
+
+use crate::shachain;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ChannelKeys {
+    seed: Secret,
+    /// Costs a curve multiplication, which loading thousands of idle channels should not pay.
+    #[serde(skip)]
+    signer: OnceLock<SignKey>,
+}
+
+impl ChannelKeys {
+    /// `seed` must never have served another funded channel.
+    pub fn new(seed: Secret) -> Self {
+        Self { seed, signer: OnceLock::new() }
+    }
+
+    /// Owns everything that the channel pays this side.
+    pub fn signing_secret(&self) -> Secret {
+        self.seed.derive("channel key", &[])
+    }
+
+    pub fn signer(&self) -> &SignKey {
+        self.signer.get_or_init(|| SignKey::new(self.signing_secret()))
+    }
+
+    pub fn revocation_secret(&self, state: StateNumber) -> RevocationSecret {
+        shachain::secret(&self.seed.derive("shachain seed", &[]), state)
+    }
+
+    /// Names the channel's records at towers, and nothing else.
+    pub fn uploader_secret(&self) -> Secret {
+        self.seed.derive("uploader key", &[])
+    }
+}

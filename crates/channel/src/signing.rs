@@ -1,0 +1,71 @@
+//! Making and checking one side's signatures on a state.
+
+use bitcoin::hashes::Hash;
+use tallyfern_wire::channel::{CommitmentSignatures, Side, Sides, SplitSignatures};
+use tallyfern_wire::crypto::{SignKey, Signature, VerifyKey};
+
+use crate::tx::Commitment;
+use crate::{State, Terms, Violation, require};
+
+type Digest = [u8; 32];
+
+/// All that is signed for one state, by publisher.
+#[derive(Clone, Debug)]
+pub(crate) struct Digests {
+    /// Names the state in a `Presigned`.
+    pub guess: [u8; 8],
+    commitments: Sides<Digest>,
+    second_stages: Sides<Vec<Digest>>,
+    splits: Option<Sides<Digest>>,
+}
+
+impl Digests {
+    pub fn new(terms: &Terms, state: &State) -> Self {
+        let pair = Commitment::pair(terms, state);
+        let splits = pair.host.split_digest().zip(pair.guest.split_digest());
+        Self {
+            guess: *pair.host.txid().as_byte_array().first_chunk().expect("a txid is longer"),
+            commitments: Sides::from_fn(|side| pair[side].digest()),
+            second_stages: Sides::from_fn(|side| pair[side].second_stage_digests()),
+            splits: splits.map(|(host, guest)| Sides { host, guest }),
+        }
+    }
+
+    pub fn has_splits(&self) -> bool {
+        self.splits.is_some()
+    }
+
+    pub fn sign_splits(&self, key: &SignKey) -> Option<SplitSignatures> {
+        self.splits.map(|digests| Sides::from_fn(|side| key.sign(digests[side])))
+    }
+
+    pub fn sign_commitment(&self, key: &SignKey, publisher: Side) -> CommitmentSignatures {
+        CommitmentSignatures {
+            commitment: key.sign(self.commitments[publisher]),
+            second_stages: self.second_stages[publisher].iter().map(|&d| key.sign(d)).collect(),
+        }
+    }
+
+    pub fn check_splits(&self, key: &VerifyKey, given: &SplitSignatures) -> Result<(), Violation> {
+        let digests = self.splits.ok_or(Violation("split signatures for a state without holds"))?;
+        let valid = all_verify(key, &[digests.host, digests.guest], &[given.host, given.guest]);
+        require(valid, "a split signature is wrong")
+    }
+
+    pub fn check_commitment(
+        &self,
+        key: &VerifyKey,
+        publisher: Side,
+        given: &CommitmentSignatures,
+    ) -> Result<(), Violation> {
+        let valid = key.verifies(self.commitments[publisher], &given.commitment);
+        require(valid, "a commitment signature is wrong")?;
+        let valid = all_verify(key, &self.second_stages[publisher], &given.second_stages);
+        require(valid, "a second stage signature is wrong or missing")
+    }
+}
+
+fn all_verify(key: &VerifyKey, digests: &[Digest], signatures: &[Signature]) -> bool {
+    digests.len() == signatures.len()
+        && digests.iter().zip(signatures).all(|(&digest, given)| key.verifies(digest, given))
+}
