@@ -1,4 +1,7 @@
 //! Scripts, the fleet, faults and the audit.
 
+pub mod audit;
+pub mod generate;
 pub mod history;
+pub mod report;
 pub mod script;

@@ -1,0 +1,215 @@
+//! What the cluster could and could not do at each moment, by the history's `fault` lines.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyfern_wire::deadlines::SETTLE_BLOCKS;
+use tallyfern_wire::{RelayId, TowerId};
+
+use super::time::{Moment, NEVER};
+use crate::history::{Fault, FaultOp};
+use crate::script::{Millis, Node, RunHeight, Target, World};
+
+/// A relay that loses its leader serves again within this time.
+const ELECTION_MS: Millis = 2000;
+/// After an outage: time to restart, read the chain to the tip and elect a leader.
+const RECOVERY_MS: Millis = 10_000;
+/// A link that is this slow counts as cut.
+const LONG_DELAY_MS: u32 = 1000;
+const TOWERS_PER_GROUP: u16 = 3;
+
+#[derive(Clone, Default)]
+struct Cluster {
+    killed: BTreeSet<Node>,
+    paused: BTreeSet<Node>,
+    /// Restarted replicas that cannot vote until they have heard from both others (R17).
+    recovering: BTreeSet<Node>,
+    sides: BTreeMap<Node, usize>,
+    long_delays: BTreeSet<Vec<Node>>,
+}
+
+fn relay_of(node: Node) -> Option<RelayId> {
+    if let Node::Replica(relay, _) = node { Some(relay) } else { None }
+}
+
+fn expand(targets: &[Target], world: &World) -> Vec<Node> {
+    targets.iter().flat_map(|target| target.nodes(world.replicas)).collect()
+}
+
+impl Cluster {
+    fn apply(&mut self, fault: &Fault, world: &World) {
+        let nodes = expand(&fault.nodes, world);
+        match fault.op {
+            FaultOp::Kill => {
+                self.paused.retain(|node| !nodes.contains(node));
+                self.killed.extend(nodes);
+            }
+            FaultOp::Pause => self.paused.extend(nodes.iter().filter(|n| !self.killed.contains(n))),
+            FaultOp::Resume => self.paused.retain(|node| !nodes.contains(node)),
+            FaultOp::Start => {
+                let restarted = nodes.into_iter().filter(|node| self.killed.remove(node));
+                self.recovering.extend(restarted.filter(|&node| relay_of(node).is_some()));
+            }
+            // Without `sides`, any two of the nodes may have been apart.
+            FaultOp::Partition if fault.sides.is_empty() => {
+                self.sides = nodes.into_iter().zip(0..).collect();
+            }
+            FaultOp::Partition => {
+                let members = |(side, targets): (usize, &Vec<Target>)| {
+                    expand(targets, world).into_iter().map(move |node| (node, side))
+                };
+                self.sides = fault.sides.iter().enumerate().rev().flat_map(members).collect();
+            }
+            FaultOp::Heal => self.sides.clear(),
+            FaultOp::Delay if fault.ms.is_some_and(|ms| ms < LONG_DELAY_MS) => {
+                self.long_delays.remove(&nodes);
+            }
+            FaultOp::Delay => _ = self.long_delays.insert(nodes),
+            _ => {}
+        }
+        let mut recovering = std::mem::take(&mut self.recovering);
+        recovering.retain(|&node| {
+            let group = relay_of(node).map(|relay| Target::Relay(relay).nodes(world.replicas));
+            !group.iter().flatten().all(|&other| self.can_talk(node, other))
+        });
+        self.recovering = recovering;
+    }
+
+    fn runs(&self, node: Node) -> bool {
+        !self.killed.contains(&node) && !self.paused.contains(&node)
+    }
+
+    fn can_talk(&self, a: Node, b: Node) -> bool {
+        let apart = self.sides.get(&a).zip(self.sides.get(&b)).is_some_and(|(a, b)| a != b);
+        // A delay between a relay and something else leaves the relay's own links alone.
+        let own_link = relay_of(a).is_some() && relay_of(a) == relay_of(b);
+        let slows = |nodes: &Vec<Node>| {
+            nodes.contains(&a)
+                && nodes.contains(&b)
+                && (!own_link || nodes.iter().all(|&node| relay_of(node) == relay_of(a)))
+        };
+        self.runs(a) && self.runs(b) && (a == b || !apart && !self.long_delays.iter().any(slows))
+    }
+
+    /// The replicas that could lead: each reaches the chain and a majority.
+    fn leaders(&self, relay: RelayId, world: &World) -> Vec<Node> {
+        let mut voters = Target::Relay(relay).nodes(world.replicas);
+        voters.retain(|node| !self.recovering.contains(node));
+        let can_lead = |&node: &Node| {
+            let votes = voters.iter().filter(|&&voter| self.can_talk(node, voter)).count();
+            2 * votes > usize::from(world.replicas) && self.can_talk(node, Node::Chain)
+        };
+        voters.iter().copied().filter(can_lead).collect()
+    }
+
+    fn watches(&self, tower: TowerId) -> bool {
+        self.can_talk(Node::Tower(tower), Node::Chain)
+    }
+
+    fn can_deliver(&self, relays: [RelayId; 2], world: &World) -> bool {
+        let [payers, payees] = relays.map(|relay| self.leaders(relay, world));
+        let linked = relays[0] == relays[1]
+            || payers.iter().all(|&a| payees.iter().all(|&b| self.can_talk(a, b)));
+        // With more towers up than there are groups, some group has two, whatever the grouping.
+        let needed = (world.towers.div_ceil(TOWERS_PER_GROUP) + 1).min(world.towers);
+        let watching = (0..world.towers).filter(|&tower| self.watches(TowerId(tower))).count();
+        !payers.is_empty() && !payees.is_empty() && linked && watching >= needed.into()
+    }
+}
+
+/// The time from one fault line to the next.
+struct Period {
+    from: Moment,
+    until: Moment,
+    cluster: Cluster,
+    /// Relays that may have lost their leader at `from`.
+    shaken: Vec<RelayId>,
+}
+
+pub struct Faults {
+    world: World,
+    periods: Vec<Period>,
+}
+
+impl Faults {
+    pub fn new(world: &World, mut lines: Vec<(Moment, Fault)>) -> Self {
+        lines.sort_by_key(|(at, _)| at.t);
+        let mut periods = Vec::new();
+        let from = Moment { t: -NEVER.t, height: -NEVER.height };
+        let mut now = Period { from, until: NEVER, cluster: Cluster::default(), shaken: vec![] };
+        for (at, fault) in lines {
+            let mut cluster = now.cluster.clone();
+            cluster.apply(&fault, world);
+            let mut shaken = Vec::new();
+            if matches!(fault.op, FaultOp::Kill | FaultOp::Pause | FaultOp::Partition) {
+                shaken.extend(expand(&fault.nodes, world).into_iter().filter_map(relay_of));
+            }
+            periods.push(Period { until: at, ..now });
+            now = Period { from: at, until: NEVER, cluster, shaken };
+        }
+        periods.push(now);
+        Self { world: world.clone(), periods }
+    }
+
+    fn blocks(&self, ms: Millis) -> RunHeight {
+        (ms as u64).div_ceil(self.world.block_ms) as RunHeight
+    }
+
+    /// The periods that touch the range, on the scale that `scale` picks.
+    fn during(
+        &self,
+        scale: fn(Moment) -> i64,
+        from: i64,
+        until: i64,
+    ) -> impl Iterator<Item = &Period> {
+        let first = self.periods.partition_point(|period| scale(period.until) < from);
+        self.periods[first..].iter().take_while(move |period| scale(period.from) <= until)
+    }
+
+    /// Whether the relay was out, recovering or electing a leader while the chain was at `height`.
+    pub fn could_not_commit(&self, relay: RelayId, height: RunHeight) -> bool {
+        self.during(|at| at.height, height - self.blocks(RECOVERY_MS), height).any(|period| {
+            let electing = period.shaken.contains(&relay)
+                && height <= period.from.height + self.blocks(ELECTION_MS);
+            electing || period.cluster.leaders(relay, &self.world).is_empty()
+        })
+    }
+
+    /// The first time in the range from which the relays could deliver for `length_ms` unbroken.
+    pub fn could_deliver_for(
+        &self,
+        relays: [RelayId; 2],
+        (from_t, until_t): (Millis, Millis),
+        length_ms: Millis,
+    ) -> Option<Millis> {
+        let mut clear_t = from_t;
+        for period in self.during(|at| at.t, from_t - RECOVERY_MS, until_t) {
+            if period.from.t >= clear_t + length_ms {
+                break;
+            }
+            if !period.cluster.can_deliver(relays, &self.world) {
+                clear_t = clear_t.max(period.until.t + RECOVERY_MS);
+            }
+        }
+        (clear_t + length_ms <= until_t).then_some(clear_t)
+    }
+
+    pub fn tower_could_punish(&self, tower: TowerId, published: RunHeight) -> bool {
+        self.worked_in_window(published, |cluster| cluster.watches(tower))
+    }
+
+    pub fn relay_could_punish(&self, relay: RelayId, published: RunHeight) -> bool {
+        self.worked_in_window(published, |cluster| !cluster.leaders(relay, &self.world).is_empty())
+    }
+
+    /// Whether a node worked for long enough within the penalty window to get a penalty confirmed.
+    fn worked_in_window(&self, published: RunHeight, works: impl Fn(&Cluster) -> bool) -> bool {
+        let last = published + RunHeight::from(self.world.penalty_window);
+        let mut ready = published;
+        self.during(|at| at.height, published, last).any(|period| {
+            if !works(&period.cluster) {
+                ready = period.until.height + self.blocks(RECOVERY_MS);
+            }
+            ready + RunHeight::from(SETTLE_BLOCKS) <= period.until.height.min(last)
+        })
+    }
+}

@@ -1,0 +1,359 @@
+//! A script and its history, joined into one small entry for each payment and each phone.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fmt;
+use std::io::BufRead;
+
+use anyhow::Context;
+use bitcoin::Txid;
+use tallyfern_wire::{Amount, Height, RelayId, StateNumber, TowerId};
+
+use super::faults::Faults;
+use super::time::{Clock, Coverage, Edge, Moment};
+use super::{Kind, Violations};
+use crate::history::{self, Balance, Channel, Event, Fault, Publisher};
+use crate::script::{self, Millis, PaymentId, Phone, RunHeight, World};
+
+/// The 30 s promise is for links at least this good.
+const MAX_RTT_MS: u32 = 2000;
+const MIN_KBIT_S: u32 = 8;
+
+/// Ten million of these are normal, so heights take 32 bits.
+pub struct Payment {
+    pub id: PaymentId,
+    pub from: Phone,
+    pub to: Phone,
+    pub amount: Amount,
+    pub tap_t: Millis,
+    pub expires_at: Option<i32>,
+    pub saved: Option<Saved>,
+    pub received_t: Option<Millis>,
+    pub outcome: Option<Outcome>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Saved {
+    pub t: Millis,
+    pub fee: Amount,
+    pub expiry: i32,
+    pub cutoff: i32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Rejected,
+    Delivered { decided: i32 },
+    Refunded { decided: i32 },
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Rejected => "rejected",
+            Self::Delivered { .. } => "delivered",
+            Self::Refunded { .. } => "refunded",
+        })
+    }
+}
+
+impl fmt::Display for Payment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "payment {}", self.id)
+    }
+}
+
+#[derive(Default)]
+pub struct PhoneRecord {
+    /// What its `received` lines add up to.
+    pub received: i128,
+    pub balance: Option<Box<Balance>>,
+    /// When the script first told it to close or cheat, or its commitment first confirmed.
+    pub closing_t: Option<Millis>,
+    pub cheated: bool,
+    pub restarts_t: Vec<Millis>,
+    /// Each change in whether its wakes have a link good enough for the 30 s promise.
+    pub poor_link_from_t: Vec<(Millis, bool)>,
+}
+
+impl PhoneRecord {
+    pub fn had_poor_link(&self, t: Millis) -> bool {
+        let changes = self.poor_link_from_t.iter().take_while(|&&(from_t, _)| from_t <= t);
+        changes.last().is_some_and(|&(_, poor)| poor)
+    }
+}
+
+/// A commitment. Ordered, so that findings come in the same order every time.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CloseId {
+    pub phone: Option<Phone>,
+    trunk: String,
+    pub state: StateNumber,
+}
+
+impl CloseId {
+    fn new(channel: Channel, state: StateNumber) -> Self {
+        match channel {
+            Channel::Phone(phone) => Self { phone: Some(phone), trunk: String::new(), state },
+            Channel::Trunk(name) => {
+                let trunk = name.as_str().map_or_else(|| name.to_string(), str::to_owned);
+                Self { phone: None, trunk, state }
+            }
+        }
+    }
+}
+
+impl fmt::Display for CloseId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.phone {
+            Some(phone) => write!(f, "phone {phone}")?,
+            None => write!(f, "trunk {}", script::json::quote(&self.trunk))?,
+        }
+        write!(f, ", state {}", self.state)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Published {
+    pub at: Moment,
+    pub txid: Option<Txid>,
+    pub by: Publisher,
+    pub revoked: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Penalized {
+    pub at: Moment,
+    pub txid: Option<Txid>,
+}
+
+pub struct Record {
+    pub world: World,
+    pub base_height: Option<Height>,
+    /// When scripted time ended.
+    pub drain_t: Millis,
+    /// In order of id.
+    pub payments: Vec<Payment>,
+    /// The phones that the script or the history names.
+    pub phones: HashMap<Phone, PhoneRecord>,
+    pub breaches_t: HashMap<RelayId, Millis>,
+    pub acks: HashMap<(Phone, StateNumber), Vec<TowerId>>,
+    /// Also by txid, as a phone's next channel counts its states from 0 again. A reorg repeats
+    /// lines, and the last one counts.
+    pub published: BTreeMap<(CloseId, Option<Txid>), Published>,
+    pub penalized: BTreeMap<CloseId, Vec<Penalized>>,
+    pub coverage: Coverage,
+    pub clock: Clock,
+    pub faults: Faults,
+}
+
+/// What can be used only once all of it is sorted.
+#[derive(Default)]
+struct Unsorted {
+    edges: Vec<Edge>,
+    faults: Vec<(Moment, Fault)>,
+    drain_t: Option<Millis>,
+}
+
+impl Record {
+    pub fn read(
+        script: script::Reader<impl BufRead>,
+        history: history::Reader<impl BufRead>,
+        found: &mut Violations,
+    ) -> anyhow::Result<Self> {
+        let world = script.world().clone();
+        let mut record = Self {
+            faults: Faults::new(&world, Vec::new()),
+            world,
+            base_height: None,
+            drain_t: 0,
+            payments: Vec::new(),
+            phones: HashMap::new(),
+            breaches_t: HashMap::new(),
+            acks: HashMap::new(),
+            published: BTreeMap::new(),
+            penalized: BTreeMap::new(),
+            coverage: Coverage::default(),
+            clock: Clock::default(),
+        };
+        for line in script {
+            record.add_scripted(line.context(script::FILE_NAME)?);
+        }
+        record.payments.sort_unstable_by_key(|payment| payment.id);
+        if let Some(twins) = record.payments.windows(2).find(|pair| pair[0].id == pair[1].id) {
+            anyhow::bail!("{}: payment id {} is used twice", script::FILE_NAME, twins[0].id);
+        }
+        let mut unsorted = Unsorted::default();
+        for line in history {
+            record.add_seen(line.context(history::FILE_NAME)?, &mut unsorted, found);
+        }
+        match unsorted.drain_t {
+            Some(t) => record.drain_t = t,
+            None => found.add(Kind::BadHistory, "the run", "no `drain` line: it did not finish"),
+        }
+        record.coverage = Coverage::new(unsorted.edges);
+        record.faults = Faults::new(&record.world, unsorted.faults);
+        Ok(record)
+    }
+
+    pub fn commitments(&self, close: &CloseId) -> impl Iterator<Item = &Published> {
+        let from = self.published.range((close.clone(), None)..);
+        from.take_while(move |((other, _), _)| other == close).map(|(_, published)| published)
+    }
+
+    /// In order of phone.
+    pub fn sorted_phones(&self) -> Vec<(Phone, &PhoneRecord)> {
+        let mut phones: Vec<_> = self.phones.iter().map(|(&phone, seen)| (phone, seen)).collect();
+        phones.sort_unstable_by_key(|&(phone, _)| phone);
+        phones
+    }
+
+    fn phone(&mut self, phone: Phone) -> &mut PhoneRecord {
+        self.phones.entry(phone).or_default()
+    }
+
+    fn note_closing(&mut self, phone: Phone, t: Millis) {
+        let closing_t = &mut self.phone(phone).closing_t;
+        *closing_t = Some(closing_t.map_or(t, |earlier| earlier.min(t)));
+    }
+
+    fn add_scripted(&mut self, script::Line { t, event }: script::Line) {
+        use script::Event::*;
+        event.phones().for_each(|phone| _ = self.phone(phone));
+        match event {
+            Pay(script::Pay { id, from, to, amount, expires_at, .. }) => {
+                self.payments.push(Payment {
+                    id,
+                    from,
+                    to,
+                    amount,
+                    tap_t: t,
+                    expires_at: expires_at.map(narrow),
+                    saved: None,
+                    received_t: None,
+                    outcome: None,
+                });
+            }
+            Wake { phone, rtt_ms, kbit_s, .. } => {
+                let poor = rtt_ms.unwrap_or(self.world.rtt_ms) > MAX_RTT_MS
+                    || kbit_s.is_some_and(|rate| rate < MIN_KBIT_S);
+                let changes = &mut self.phone(phone).poor_link_from_t;
+                if poor != changes.last().is_some_and(|&(_, was_poor)| was_poor) {
+                    changes.push((t, poor));
+                }
+            }
+            Restart { phone, .. } => self.phone(phone).restarts_t.push(t),
+            Close { phone } => self.note_closing(phone, t),
+            Cheat { phone } => {
+                self.note_closing(phone, t);
+                self.phone(phone).cheated = true;
+            }
+            Breach { relay, .. } => _ = self.breaches_t.entry(relay).or_insert(t),
+            End => self.drain_t = t,
+            _ => {}
+        }
+    }
+
+    fn add_seen(&mut self, line: history::Line, unsorted: &mut Unsorted, found: &mut Violations) {
+        let at = Moment { t: line.t, height: line.height };
+        // A confirmation carries its block's height, and may be written long after that block.
+        if !matches!(line.event, Event::Published { .. } | Event::Penalized { .. }) {
+            self.clock.observe(at);
+        }
+        match line.event {
+            Event::Start { base_height } => self.base_height = Some(base_height),
+            Event::Online { phone } => unsorted.edges.push(Edge { phone, online: true, at }),
+            Event::Offline { phone } => unsorted.edges.push(Edge { phone, online: false, at }),
+            Event::Rejected { id, .. } => self.add_outcome(id, Outcome::Rejected, found),
+            Event::Saved { id, expiry, cutoff, fee } => {
+                let saved = Saved { t: at.t, fee, expiry: narrow(expiry), cutoff: narrow(cutoff) };
+                self.add_saved(id, saved, found);
+            }
+            Event::Received { id, phone, amount } => {
+                self.phone(phone).received += i128::from(amount);
+                self.add_received(id, (phone, amount), at.t, found);
+            }
+            Event::Delivered { id, decided } => {
+                self.add_outcome(id, Outcome::Delivered { decided: narrow(decided) }, found);
+            }
+            Event::Refunded { id, decided } => {
+                self.add_outcome(id, Outcome::Refunded { decided: narrow(decided) }, found);
+            }
+            Event::TowerAck { phone, state, tower } => {
+                self.acks.entry((phone, state)).or_default().push(tower);
+            }
+            Event::Published { channel, by, state, revoked, txid } => {
+                let close = CloseId::new(channel, state);
+                if let Some(phone) = close.phone {
+                    self.note_closing(phone, at.t);
+                }
+                let new = Published { at, txid, by, revoked };
+                let known = self.published.entry((close, txid)).or_insert(new);
+                if known.at.t < at.t {
+                    *known = new;
+                }
+            }
+            Event::Penalized { channel, state, txid } => {
+                let close = CloseId::new(channel, state);
+                self.penalized.entry(close).or_default().push(Penalized { at, txid });
+            }
+            Event::Fault(fault) => unsorted.faults.push((at, fault)),
+            Event::Balance(balance) => {
+                let phone = balance.phone;
+                if self.phone(phone).balance.replace(Box::new(balance)).is_some() {
+                    found.add(Kind::BadHistory, format_args!("phone {phone}"), "two balances");
+                }
+            }
+            Event::Drain => unsorted.drain_t = Some(at.t),
+        }
+    }
+
+    fn payment(&mut self, id: PaymentId, found: &mut Violations) -> Option<&mut Payment> {
+        let at = self.payments.binary_search_by_key(&id, |payment| payment.id).ok();
+        if at.is_none() {
+            found.add(Kind::BadHistory, format_args!("payment {id}"), "it is not in the script");
+        }
+        self.payments.get_mut(at?)
+    }
+
+    /// A wallet may say `saved` again after a restart, but not with other terms.
+    fn add_saved(&mut self, id: PaymentId, saved: Saved, found: &mut Violations) {
+        let Some(payment) = self.payment(id, found) else { return };
+        let known = payment.saved.get_or_insert(saved);
+        known.t = known.t.min(saved.t);
+        if *known != (Saved { t: known.t, ..saved }) {
+            found.add(Kind::BadHistory, payment, "saved twice, with different terms");
+        }
+    }
+
+    fn add_received(
+        &mut self,
+        id: PaymentId,
+        (phone, amount): (Phone, Amount),
+        t: Millis,
+        found: &mut Violations,
+    ) {
+        let Some(payment) = self.payment(id, found) else { return };
+        if payment.received_t.replace(t).is_some() {
+            found.add(Kind::ReceivedTwice, &payment, format_args!("again, by phone {phone}"));
+        }
+        if (phone, amount) != (payment.to, payment.amount) {
+            let (to, due) = (payment.to, payment.amount);
+            let cause = format_args!("phone {phone} received {amount}, not phone {to} {due}");
+            found.add(Kind::WrongPayeeOrAmount, &payment, cause);
+        }
+    }
+
+    fn add_outcome(&mut self, id: PaymentId, outcome: Outcome, found: &mut Violations) {
+        let Some(payment) = self.payment(id, found) else { return };
+        match payment.outcome {
+            Some(first) => {
+                found.add(Kind::TwoOutcomes, payment, format_args!("{first} and {outcome}"));
+            }
+            None => payment.outcome = Some(outcome),
+        }
+    }
+}
+
+fn narrow(height: RunHeight) -> i32 {
+    i32::try_from(height).expect("the readers take 32-bit heights")
+}

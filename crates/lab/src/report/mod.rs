@@ -1,0 +1,154 @@
+//! A run's figures: `report.json`, and a summary for people.
+
+mod percentiles;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+pub use percentiles::Percentiles;
+
+use crate::audit::{self, Audit, Counts, Record, Violations};
+use crate::script::{Millis, World};
+
+/// The report in a run's folder.
+pub const FILE_NAME: &str = "report.json";
+const VERSION: u8 = 1;
+
+/// A sum over all the processes of each role.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ByRole {
+    pub relay: f64,
+    pub tower: f64,
+    pub chain: f64,
+    pub phones: f64,
+}
+
+/// What the runner measures and a history does not show.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Measured {
+    /// In scripted time only.
+    pub cpu_s: ByRole,
+    pub peak_rss_mb: ByRole,
+    /// Each stored copy counts.
+    pub tower_updates: u64,
+    pub tower_disk_bytes: u64,
+    pub phone_bytes: u64,
+    pub script_lag_ms: Percentiles,
+    /// More keys for the report. They must not repeat its own.
+    #[serde(flatten)]
+    pub extra: BTreeMap<String, serde_json::Value>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub version: u8,
+    pub world: World,
+    #[serde(flatten)]
+    pub counts: Counts,
+    pub violations: u64,
+    pub violations_by_kind: Violations,
+    pub chain_checked: bool,
+    pub scripted_s: f64,
+    /// Counted when the payee has the money: the payer may sleep for an hour before it hears.
+    pub delivered_per_s: f64,
+    pub delivered_in_drain: u64,
+    pub wake_to_paid_ms: Percentiles,
+    /// Only the payments that were waiting when the payee woke, whose wait includes connecting.
+    pub held_wake_to_paid_ms: Percentiles,
+    /// In units of the world's `rtt_ms`, if that is not 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wake_to_paid_round_trips: Option<Percentiles>,
+    pub pay_to_saved_ms: Percentiles,
+    #[serde(flatten)]
+    pub measured: Measured,
+}
+
+/// Audits a run's folder and writes its report there.
+pub fn write(dir: &Path, measured: &Measured) -> anyhow::Result<Report> {
+    let report = Report::new(&audit::audit(dir)?, measured);
+    let path = dir.join(FILE_NAME);
+    std::fs::write(&path, serde_json::to_string_pretty(&report)? + "\n")
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(report)
+}
+
+impl Report {
+    pub fn new(audit: &Audit, measured: &Measured) -> Self {
+        let record = &audit.record;
+        let scripted_s = record.drain_t as f64 / 1000.0;
+        let wake_to_paid_ms = Percentiles::of(waits_to_paid(record).map(|wait| wait.ms as f64));
+        let held = waits_to_paid(record).filter(|wait| wait.was_held);
+        let received_t = || record.payments.iter().filter_map(|payment| payment.received_t);
+        let in_time = received_t().filter(|t| (0..record.drain_t).contains(t)).count();
+        let rtt_ms = record.world.rtt_ms;
+        Self {
+            version: VERSION,
+            world: record.world.clone(),
+            counts: audit.counts.clone(),
+            violations: audit.violations(),
+            violations_by_kind: audit.found.clone(),
+            chain_checked: audit.chain_checked,
+            scripted_s,
+            delivered_per_s: if in_time == 0 { 0.0 } else { in_time as f64 / scripted_s },
+            delivered_in_drain: received_t().filter(|&t| t >= record.drain_t).count() as u64,
+            wake_to_paid_ms,
+            held_wake_to_paid_ms: Percentiles::of(held.map(|wait| wait.ms as f64)),
+            wake_to_paid_round_trips: (rtt_ms > 0)
+                .then(|| wake_to_paid_ms.in_units_of(rtt_ms.into())),
+            pay_to_saved_ms: Percentiles::of(waits_to_saved_ms(record).map(|ms| ms as f64)),
+            measured: measured.clone(),
+        }
+    }
+}
+
+struct WaitToPaid {
+    ms: Millis,
+    was_held: bool,
+}
+
+fn waits_to_paid(record: &Record) -> impl Iterator<Item = WaitToPaid> {
+    record.payments.iter().filter_map(|payment| {
+        let paid_t = payment.received_t.filter(|t| (0..record.drain_t).contains(t))?;
+        let woke_t = record.coverage.start_before(payment.to, paid_t)?;
+        let saved_t = payment.saved?.t;
+        // A payer on a slow link can hear `saved` after the payee has the money.
+        Some(WaitToPaid { ms: (paid_t - woke_t.max(saved_t)).max(0), was_held: saved_t <= woke_t })
+    })
+}
+
+fn waits_to_saved_ms(record: &Record) -> impl Iterator<Item = Millis> {
+    record.payments.iter().filter(|payment| payment.tap_t >= 0).filter_map(|payment| {
+        let saved_t = payment.saved.filter(|saved| saved.t < record.drain_t)?.t;
+        let woke_t = record.coverage.start_before(payment.from, saved_t)?;
+        Some((saved_t - woke_t.max(payment.tap_t)).max(0))
+    })
+}
+
+impl fmt::Display for ByRole {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { relay, tower, chain, phones } = self;
+        write!(f, "relays {relay:.1}, towers {tower:.1}, chain {chain:.1}, phones {phones:.1}")
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.counts)?;
+        let Self { delivered_per_s, scripted_s, delivered_in_drain, measured, .. } = self;
+        write!(f, "delivered     {delivered_per_s:.1}/s for {scripted_s:.0} s, ")?;
+        writeln!(f, "and {delivered_in_drain} in the drain")?;
+        writeln!(f, "wake to paid  ms: {}", self.wake_to_paid_ms)?;
+        if let Some(round_trips) = &self.wake_to_paid_round_trips {
+            writeln!(f, "              round trips: {round_trips:.1}")?;
+        }
+        writeln!(f, "pay to saved  ms: {}", self.pay_to_saved_ms)?;
+        writeln!(f, "script lag    ms: {}", measured.script_lag_ms)?;
+        writeln!(f, "CPU           s: {}", measured.cpu_s)?;
+        writeln!(f, "peak memory   MB: {}", measured.peak_rss_mb)?;
+        audit::write_verdict(f, &self.violations_by_kind, self.chain_checked)
+    }
+}

@@ -1,0 +1,160 @@
+//! Planted faults in payments and balances.
+
+use serde_json::json;
+use tallyfern_lab::audit::Kind::*;
+
+use crate::run::{Run, at, balance};
+
+#[test]
+fn an_honest_run_is_clean() {
+    Run::clean().finds(&[]);
+    let counts = Run::clean().audit().counts;
+    assert_eq!((counts.payments, counts.delivered, counts.refunded, counts.rejected), (3, 1, 1, 1));
+}
+
+#[test]
+fn every_payment_has_exactly_one_outcome() {
+    Run::clean().without(json!({"ev": "rejected"})).finds(&[NoOutcome]);
+    Run::clean().repeat(json!({"ev": "delivered"})).finds(&[TwoOutcomes]);
+    let also = at(302.0, json!({"ev": "refunded", "id": 1, "decided": 100}));
+    Run::clean().with(also).finds(&[TwoOutcomes]);
+}
+
+#[test]
+fn a_saved_payment_is_never_lost() {
+    let lost = Run::clean().without(json!({"ev": "refunded"}));
+    lost.finds(&[SavedThenLost]);
+    lost.with(at(9.0, json!({"ev": "rejected", "id": 2, "reason": ""}))).finds(&[SavedThenLost]);
+}
+
+#[test]
+fn money_is_received_once_by_its_payee_in_full() {
+    let received = || json!({"ev": "received"});
+    Run::clean().repeat(received()).finds(&[ReceivedTwice, WrongBalance]);
+    for wrong in [json!({"phone": 2}), json!({"amount": 99})] {
+        Run::clean().edit(received(), wrong).finds(&[WrongPayeeOrAmount, WrongBalance]);
+    }
+}
+
+#[test]
+fn received_and_delivered_go_together() {
+    let refunded = json!({"ev": "refunded", "decided": 100});
+    let both = Run::clean().edit(json!({"ev": "delivered"}), refunded);
+    both.finds(&[ReceivedNotDelivered, WrongBalance]);
+    let gift = at(11.0, json!({"ev": "received", "id": 3, "phone": 1, "amount": 5000}));
+    Run::clean().with(gift).finds(&[ReceivedNotDelivered, WrongBalance]);
+    let unpaid = Run::clean().without(json!({"ev": "received"}));
+    unpaid.finds(&[DeliveredNotReceived, Missed, WrongBalance]);
+}
+
+#[test]
+fn only_an_outage_at_the_expiry_excuses_a_late_outcome() {
+    let decided = |height| Run::clean().edit(json!({"ev": "refunded"}), json!({"decided": height}));
+    decided(42).finds(&[]);
+    let late = || decided(60);
+    late().finds(&[DecidedLate]);
+    late().outage(&["relay-0"], 20.0, 118.0).finds(&[]);
+    late().outage(&["relay-0.0", "relay-0.2"], 20.0, 118.0).finds(&[]);
+    late().fault(20.0, "pause", &["relay-0"]).fault(118.0, "resume", &["relay-0"]).finds(&[]);
+    late().outage(&["relay-0.0"], 20.0, 118.0).finds(&[DecidedLate]);
+    late().outage(&["relay-1"], 20.0, 118.0).finds(&[DecidedLate]);
+    late().outage(&["relay-0"], 20.0, 30.0).finds(&[DecidedLate]);
+    late().outage(&["relay-0"], 100.0, 118.0).finds(&[DecidedLate]);
+    // A restarted replica cannot vote while another is dead.
+    late().outage(&["relay-0.0"], 20.0, 118.0).outage(&["relay-0.1"], 30.0, 31.0).finds(&[]);
+
+    let split = |sides| {
+        let line = json!({"ev": "fault", "op": "partition", "nodes": [], "sides": sides});
+        late().with(at(20.0, line)).fault(118.0, "heal", &[])
+    };
+    split(json!([["relay-0"], ["chain"]])).finds(&[]);
+    split(json!([["relay-0.0"], ["relay-0.1"], ["relay-0.2"]])).finds(&[]);
+    split(json!([["relay-0.0"], ["relay-0.1", "relay-0.2", "chain"]])).finds(&[DecidedLate]);
+}
+
+#[test]
+fn a_payee_who_first_wakes_past_the_cutoff_is_not_paid() {
+    let cutoff = |height| Run::clean().edit(json!({"ev": "saved"}), json!({"cutoff": height}));
+    cutoff(5).finds(&[]);
+    cutoff(4).finds(&[DeliveredPastCutoff]);
+    // Coverage before the payer could have locked does not count.
+    let early = |ev| json!({"ev": ev, "phone": 1});
+    let run = cutoff(4).with(at(1.0, early("online"))).with(at(2.0, early("offline")));
+    run.finds(&[DeliveredPastCutoff]);
+}
+
+#[test]
+fn a_refund_before_the_cutoff_needs_a_closed_channel() {
+    let early = || Run::clean().edit(json!({"ev": "refunded"}), json!({"decided": 8}));
+    early().finds(&[RefundedEarly]);
+    early().scripted(json!({"t": 9000, "op": "close", "phone": 2})).finds(&[]);
+    early().scripted(json!({"t": 99_000, "op": "close", "phone": 2})).finds(&[RefundedEarly]);
+}
+
+/// The payee has coverage from 10 s to 70 s.
+fn paid_at(s: f64) -> Run {
+    Run::clean().edit(json!({"ev": "received"}), at(s, json!({})))
+}
+
+#[test]
+fn thirty_seconds_of_coverage_before_the_cutoff_get_a_payee_paid() {
+    paid_at(40.0).finds(&[]);
+    paid_at(40.1).finds(&[Missed]);
+    paid_at(69.0).edit(json!({"ev": "saved"}), json!({"cutoff": 18})).finds(&[]);
+    paid_at(69.0).edit(json!({"ev": "saved"}), at(45.0, json!({}))).finds(&[]);
+    let blink = |ev| at(39.0, json!({"ev": ev, "phone": 1}));
+    paid_at(68.0).with(blink("offline")).with(blink("online")).finds(&[]);
+}
+
+#[test]
+fn a_miss_is_counted_but_excused_if_faults_left_no_clear_thirty_seconds() {
+    let towers = ["tower-0", "tower-1", "tower-3", "tower-4"];
+    for nodes in [&["relay-0"][..], &["relay-1"], &["chain"], &towers] {
+        let audit = paid_at(69.0).outage(nodes, 20.0, 35.0).audit();
+        assert_eq!((audit.counts.missed, audit.violations()), (1, 0), "{nodes:?}");
+        paid_at(69.0).outage(nodes, 20.0, 21.0).finds(&[Missed]);
+        paid_at(69.0).outage(nodes, 45.0, 60.0).finds(&[Missed]);
+    }
+    paid_at(69.0).outage(&["relay-0.0", "relay-1.2", "tower-0"], 5.0, 60.0).finds(&[Missed]);
+    paid_at(69.0).fault(5.0, "partition", &["relay-0", "relay-1"]).finds(&[]);
+    let delay =
+        |ms| json!({"ev": "fault", "op": "delay", "nodes": ["relay-0", "relay-1"], "ms": ms});
+    paid_at(69.0).with(at(5.0, delay(20_000))).finds(&[]);
+    paid_at(69.0).with(at(5.0, delay(100))).finds(&[Missed]);
+    let wake = json!({"t": 10_000, "op": "wake", "phone": 1, "rtt_ms": 9000});
+    paid_at(69.0).scripted(wake).finds(&[]);
+    paid_at(69.0).scripted(json!({"t": 39_500, "op": "restart", "phone": 1})).finds(&[]);
+    paid_at(69.0).scripted(json!({"t": 12_000, "op": "restart", "phone": 1})).finds(&[Missed]);
+}
+
+#[test]
+fn every_named_phone_has_a_balance_that_adds_up() {
+    let idle = || json!({"ev": "balance", "phone": 2});
+    Run::clean().without(idle()).finds(&[WrongBalance]);
+    Run::clean().edit(idle(), json!({"channel": 999})).finds(&[WrongBalance]);
+    Run::clean().edit(idle(), json!({"channel": u64::MAX, "onchain": 1001})).finds(&[WrongBalance]);
+    Run::clean().edit(idle(), json!({"channel": 990, "penalty": -10})).finds(&[WrongBalance]);
+    Run::clean().edit(idle(), json!({"channel": 0, "onchain": 900, "chain_fees": 100})).finds(&[]);
+    Run::clean().edit(json!({"ev": "saved"}), json!({"fee": 3})).finds(&[WrongBalance]);
+}
+
+#[test]
+fn a_history_that_does_not_fit_its_script_fails() {
+    let stranger = at(9.0, json!({"ev": "refunded", "id": 9, "decided": 1}));
+    Run::clean().with(stranger).finds(&[BadHistory]);
+    Run::clean().with(balance(4, 1000)).finds(&[BadHistory]);
+    Run::clean().repeat(json!({"ev": "balance"})).finds(&[BadHistory]);
+    Run::clean().without(json!({"ev": "drain"})).finds(&[BadHistory]);
+    let again = Run::clean().repeat(json!({"ev": "saved", "id": 2}));
+    again.finds(&[]);
+    again.edit(json!({"ev": "saved", "id": 2}), json!({"expiry": 43})).finds(&[BadHistory]);
+}
+
+#[test]
+fn a_flood_of_violations_is_counted_in_full_and_listed_in_part() {
+    let pay = |id| json!({"t": 0, "op": "pay", "id": id, "from": 0, "to": 1, "amount": 1});
+    let audit = (10..510).fold(Run::clean(), |run, id| run.scripted(pay(id))).audit();
+    let shown = audit.to_string();
+    assert_eq!(audit.violations(), 500);
+    assert!(shown.contains("payment 10: never saved") && shown.lines().count() < 20, "{shown}");
+}

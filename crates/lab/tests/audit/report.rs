@@ -1,0 +1,54 @@
+//! The figures of a run's folder.
+
+use serde_json::{Value, json};
+use tallyfern_lab::audit::audit;
+use tallyfern_lab::report::{self, Measured, Percentiles, Report};
+
+use crate::run::{Run, at, text};
+
+#[test]
+fn a_folder_gets_a_report_with_every_key_of_the_contract() {
+    let dir = tempfile::tempdir().unwrap();
+    assert!(format!("{:#}", audit(dir.path()).err().unwrap()).contains("script.jsonl"));
+    let mut run = Run::clean();
+    run.script[0]["world"]["rtt_ms"] = json!(100);
+    std::fs::write(dir.path().join("script.jsonl"), text(&run.script)).unwrap();
+    std::fs::write(dir.path().join("history.jsonl"), text(&run.history)).unwrap();
+    let extra = [("set_up_s".to_owned(), json!(3))].into();
+    let measured = Measured { tower_updates: 9, extra, ..Measured::default() };
+    let summary = report::write(dir.path(), &measured).unwrap().to_string();
+    assert!(summary.contains("1 delivered") && summary.contains("clean (history only"));
+
+    let written = std::fs::read(dir.path().join("report.json")).unwrap();
+    let report: Value = serde_json::from_slice(&written).unwrap();
+    let expected = json!({
+        "/payments": 3, "/delivered": 1, "/refunded": 1, "/rejected": 1, "/force_closes": 0,
+        "/violations": 0, "/missed": 0, "/delivered_in_drain": 0, "/wake_to_paid_ms/p999": 600,
+        "/wake_to_paid_round_trips/p99": 6, "/pay_to_saved_ms/p50": 400, "/pay_to_saved_ms/max": 500,
+        "/cpu_s/relay": 0, "/peak_rss_mb/phones": 0, "/tower_updates": 9, "/tower_disk_bytes": 0,
+        "/phone_bytes": 0, "/script_lag_ms/p99": 0, "/set_up_s": 3,
+    });
+    for (key, value) in expected.as_object().unwrap() {
+        assert_eq!(report.pointer(key).and_then(Value::as_f64), value.as_f64(), "{key}");
+    }
+    assert!((report["delivered_per_s"].as_f64().unwrap() * 300.0 - 1.0).abs() < 1e-9);
+}
+
+#[test]
+fn waits_start_at_saved_if_that_is_later_and_leave_out_the_drain() {
+    let moved = |ev, s| {
+        let run = Run::clean().edit(json!({"ev": ev}), at(s, json!({})));
+        Report::new(&run.audit(), &Measured::default())
+    };
+    let awake = moved("saved", 10.4);
+    assert_eq!((awake.wake_to_paid_ms.max, awake.held_wake_to_paid_ms.count), (200.0, 0));
+    let drained = moved("received", 301.0);
+    assert_eq!((drained.wake_to_paid_ms.count, drained.delivered_in_drain), (0, 1));
+    assert_eq!(drained.delivered_per_s, 0.0);
+}
+
+#[test]
+fn percentiles_go_by_nearest_rank() {
+    let Percentiles { p50, p99, p999, max, .. } = Percentiles::of((1..=2000).rev().map(f64::from));
+    assert_eq!([p50, p99, p999, max], [1000.0, 1980.0, 1998.0, 2000.0]);
+}
