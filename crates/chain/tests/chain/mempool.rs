@@ -194,7 +194,8 @@ fn churn(seed: u64) -> Ledger {
         let outputs = [output(&tx, 0), output(&tx, 1)];
         match random.random_range(0..20) {
             0 => _ = ledger.reorg(random.random_range(1..4)),
-            1 => _ = ledger.mine(1),
+            // More blocks are mined than undone, or few would be left to check.
+            5..10 => _ = ledger.mine(1),
             2 | 3 => known.extend(
                 ledger.fund(anyone(), COIN).map(|outpoint| Coin { outpoint, amount: COIN }),
             ),
