@@ -1,0 +1,38 @@
+//! `chain`, `relay` and `tower`: one node from its config file.
+
+use std::num::NonZeroU8;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::Args;
+use tracing::level_filters::LevelFilter;
+
+use crate::process;
+
+#[derive(Args)]
+pub struct Options {
+    /// The node's TOML file. Relative paths in it count from its folder.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Threads that serve connections.
+    #[arg(long, env = "TALLYFERN_THREADS", default_value = "2")]
+    threads: NonZeroU8,
+}
+
+pub fn chain(options: &Options) -> anyhow::Result<ExitCode> {
+    serve(options, tallyfern_chain::run(tallyfern_chain::Config::read(&options.config)?))
+}
+
+/// No signal is handled: all that a node has acknowledged is on disk, so any end is a clean one.
+fn serve(
+    options: &Options,
+    node: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<ExitCode> {
+    process::start_logging(LevelFilter::INFO);
+    process::raise_open_file_limit()?;
+    let runtime = process::runtime(options.threads.into())?;
+    let outcome = runtime.block_on(node);
+    // A failed node must exit even if one of its threads is stuck on the disk.
+    runtime.shutdown_background();
+    outcome.map(|()| ExitCode::SUCCESS)
+}

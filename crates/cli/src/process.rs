@@ -1,0 +1,30 @@
+//! What a long-running command sets up first.
+
+use std::io::{self, IsTerminal};
+use std::num::NonZeroUsize;
+
+use anyhow::Context;
+use tokio::runtime::{Builder, Runtime};
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::EnvFilter;
+
+/// Logs to standard error at `level`, unless `RUST_LOG` says otherwise.
+pub fn start_logging(level: LevelFilter) {
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::builder().with_default_directive(level.into()).from_env_lossy())
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        // Its report of a closed standard error would panic.
+        .log_internal_errors(false)
+        .init();
+}
+
+/// Every phone is a socket, and the usual soft limit is 1,024.
+pub fn raise_open_file_limit() -> anyhow::Result<()> {
+    rlimit::increase_nofile_limit(u64::MAX).map(drop).context("cannot raise the open-file limit")
+}
+
+pub fn runtime(threads: NonZeroUsize) -> anyhow::Result<Runtime> {
+    let runtime = Builder::new_multi_thread().worker_threads(threads.get()).enable_all().build();
+    runtime.context("cannot start threads")
+}
