@@ -5,8 +5,8 @@ use std::path::PathBuf;
 pub enum Error {
     #[error("bad replica configuration: {0}")]
     Config(String),
-    #[error("cannot listen for the other replicas: {0}")]
-    Listen(String),
+    #[error("the replica's address is unusable: {0}")]
+    Listen(#[from] tallyfern_net::ListenError),
     #[error("another process is using {}: stop it, or choose another data folder", .0.display())]
     Locked(PathBuf),
     #[error("the data folder belongs to {0}: check the data folder and the configuration")]

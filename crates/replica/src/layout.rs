@@ -31,6 +31,19 @@ pub struct Identity {
     pub size: usize,
 }
 
+impl Identity {
+    pub(crate) fn check(self) -> Result<(), Error> {
+        let Self { index, size, .. } = self;
+        if size != 1 && size != 3 {
+            Err(Error::Config(format!("a group needs 1 or 3 addresses, not {size}")))
+        } else if index >= size {
+            Err(Error::Config(format!("the index is {index}, but must be below {size}")))
+        } else {
+            Ok(())
+        }
+    }
+}
+
 /// Describes the rest of the store, and is part of every write.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Header {

@@ -1,8 +1,10 @@
 //! A key-value state replicated by Raft. See `docs/replication.md`.
 
 mod batch;
+mod driver;
 mod error;
 mod layout;
+mod machine;
 mod state;
 pub mod store;
 
@@ -11,8 +13,10 @@ use std::path::PathBuf;
 use tallyfern_wire::crypto::Secret;
 
 pub use batch::{Batch, Change, MAX_BATCH_BYTES, MAX_KEY_BYTES};
+pub use driver::Replica;
 pub use error::Error;
 pub use layout::Identity;
+pub use machine::{Machine, Output, TICK, Tuning, Write};
 pub use state::StateView;
 pub use store::Bytes;
 

@@ -2,42 +2,31 @@
 
 use std::sync::Arc;
 
-use crate::layout::{Header, PREFIX_BYTES, Position, state_key};
+use crate::layout::{Header, PREFIX_BYTES, state_key};
 use crate::store::{Bytes, Store, View};
 use crate::{Error, MAX_KEY_BYTES};
 
 /// The state at one moment. Drop it soon: it keeps overwritten values on the disk.
 #[derive(Clone)]
-pub struct StateView {
-    view: Arc<dyn View>,
-    copy: u64,
-    pub(crate) applied: Position,
-}
+pub struct StateView(Arc<dyn View>);
+
+type Pair = Result<(Bytes, Bytes), Error>;
 
 impl StateView {
     /// What the replica that owns `store` has applied. It need not be running.
-    pub fn of(store: &dyn Store) -> Result<Self, Error> {
-        let view = store.view();
-        let header = Header::read(&*view)?.unwrap_or_default();
-        Ok(Self::new(view, &header))
-    }
-
-    pub(crate) fn new(view: Box<dyn View>, header: &Header) -> Self {
-        Self { view: view.into(), copy: header.live_copy, applied: header.applied }
+    pub fn of(store: &dyn Store) -> Self {
+        Self(store.view().into())
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Error> {
         if key.len() > MAX_KEY_BYTES {
             return Ok(None);
         }
-        self.view.get(&state_key(self.copy, key))
+        self.0.get(&state_key(self.header()?.live_copy, key))
     }
 
     /// The keys that begin with `prefix`, in order, and their values.
-    pub fn scan<'a>(
-        &'a self,
-        prefix: &[u8],
-    ) -> impl Iterator<Item = Result<(Bytes, Bytes), Error>> + use<'a> {
+    pub fn scan<'a>(&'a self, prefix: &[u8]) -> impl Iterator<Item = Pair> + use<'a> {
         let prefix = &prefix[..prefix.len().min(MAX_KEY_BYTES + 1)];
         self.scan_from(prefix, prefix)
     }
@@ -46,15 +35,22 @@ impl StateView {
         &'a self,
         prefix: &[u8],
         start: &[u8],
-    ) -> impl Iterator<Item = Result<(Bytes, Bytes), Error>> + use<'a> {
-        let end = state_key(self.copy, &[prefix, &[u8::MAX; MAX_KEY_BYTES + 1]].concat());
-        let pairs = self.view.range(state_key(self.copy, start), end);
+    ) -> impl Iterator<Item = Pair> + use<'a> {
+        let end = [prefix, &[u8::MAX; MAX_KEY_BYTES + 1]].concat();
+        let pairs = match self.header().map(|header| header.live_copy) {
+            Ok(copy) => self.0.range(state_key(copy, start), state_key(copy, &end)),
+            Err(error) => Box::new(std::iter::once(Err(error))),
+        };
         pairs.map(|pair| pair.map(|(key, value)| (key.skip(PREFIX_BYTES), value)))
+    }
+
+    pub(crate) fn header(&self) -> Result<Header, Error> {
+        Ok(Header::read(&*self.0)?.unwrap_or_default())
     }
 }
 
 impl std::fmt::Debug for StateView {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "StateView(through entry {})", self.applied.index)
+        f.write_str("StateView")
     }
 }

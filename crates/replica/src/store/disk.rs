@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard};
 
 use fjall::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy};
 use fjall::{
@@ -28,6 +29,9 @@ pub struct DiskStore {
     database: Database,
     keyspace: Keyspace,
     last_mark: AtomicU64,
+    /// Taken between writes. One taken during a write could show part of it, as fjall's background
+    /// work also advances the visible sequence number.
+    snapshot: Mutex<fjall::Snapshot>,
 }
 
 impl DiskStore {
@@ -52,7 +56,12 @@ impl DiskStore {
                 .filter_policy(FilterPolicy::disabled())
         })?;
         let last_mark = AtomicU64::new(only_mark(&keyspace)?);
-        Ok(Self { database, keyspace, last_mark })
+        let snapshot = Mutex::new(database.snapshot());
+        Ok(Self { database, keyspace, last_mark, snapshot })
+    }
+
+    fn snapshot(&self) -> MutexGuard<'_, fjall::Snapshot> {
+        self.snapshot.lock().expect("no holder panics")
     }
 }
 
@@ -86,6 +95,7 @@ impl Store for DiskStore {
         writes.insert(&self.keyspace, mark_key(previous + 1), []);
         let mode = if sync { PersistMode::SyncData } else { PersistMode::Buffer };
         writes.durability(Some(mode)).commit()?;
+        *self.snapshot() = self.database.snapshot();
         if self.keyspace.tree.active_memtable().size() > MEMTABLE_BYTES {
             self.keyspace.rotate_memtable()?;
         }
@@ -93,7 +103,7 @@ impl Store for DiskStore {
     }
 
     fn view(&self) -> Box<dyn View> {
-        Box::new(DiskView { snapshot: self.database.snapshot(), keyspace: self.keyspace.clone() })
+        Box::new(DiskView { snapshot: self.snapshot().clone(), keyspace: self.keyspace.clone() })
     }
 }
 

@@ -1,0 +1,141 @@
+//! Connections to the other replicas. Only holders of the group's key get past the handshake.
+//!
+//! Either side dials when a pair has no connection, and a connection carries both directions, so a
+//! replica that comes back at a new address is reached without restarting the others.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard};
+use tallyfern_wire::crypto::DhKey;
+use tokio::sync::mpsc::Receiver;
+use tokio::time::Instant;
+
+use crate::{Config, Error, MAX_BATCH_BYTES, Machine};
+
+const REDIAL_AFTER: Duration = Duration::from_millis(100);
+const LIMITS: Limits = Limits {
+    max_frame_bytes: MAX_BATCH_BYTES + (1 << 20),
+    max_connections: 32,
+    max_queued_bytes: 4 * MAX_BATCH_BYTES,
+    handshake_timeout: Duration::from_secs(2),
+    idle_timeout: Duration::from_secs(3),
+    keep_alive: Some(Duration::from_secs(1)),
+};
+
+struct Peer {
+    dial: Dial,
+    redial_at: Instant,
+    /// The connection to send on. A frame has arrived on it, so its handshake was no replay.
+    current: Option<ConnectionId>,
+}
+
+struct Connection {
+    peer: usize,
+    is_dialled: bool,
+    is_proven: bool,
+}
+
+pub(super) struct Links {
+    index: usize,
+    switchboard: Switchboard,
+    peers: BTreeMap<usize, Peer>,
+    connections: BTreeMap<ConnectionId, Connection>,
+}
+
+/// Names the version of the messages too, so that releases which differ in it never connect.
+fn link_key(config: &Config, index: usize) -> DhKey {
+    DhKey::new(config.key.derive("replica link key, version 1", &[&[index as u8]]))
+}
+
+impl Links {
+    pub async fn listen(config: &Config) -> Result<(Self, Receiver<Event>), Error> {
+        let (switchboard, events) = Switchboard::new();
+        let own_key = Arc::new(link_key(config, config.index));
+        let mut peers = BTreeMap::new();
+        for (index, address) in config.addresses.iter().enumerate() {
+            let dial = Dial {
+                addresses: vec![address.clone()],
+                own_key: own_key.clone(),
+                peer_key: link_key(config, index).public(),
+                hello: Vec::new(),
+                limits: LIMITS,
+            };
+            peers.insert(index, Peer { dial, redial_at: Instant::now(), current: None });
+        }
+        peers.remove(&config.index);
+        if !peers.is_empty() {
+            let keys: Vec<_> = peers.values().map(|peer| peer.dial.peer_key).collect();
+            let limits_for = move |key: &_| keys.contains(key).then_some(LIMITS);
+            let listening =
+                switchboard.listen(&config.addresses[config.index], own_key, limits_for);
+            listening.await?;
+        }
+        Ok((Self { index: config.index, switchboard, peers, connections: BTreeMap::new() }, events))
+    }
+
+    pub fn dial_missing(&mut self) {
+        for (&index, peer) in &self.peers {
+            let is_dialling = self.connections.values().any(|it| it.peer == index && it.is_dialled);
+            if peer.current.is_none() && !is_dialling && peer.redial_at <= Instant::now() {
+                let connection = Connection { peer: index, is_dialled: true, is_proven: false };
+                self.connections.insert(self.switchboard.dial(peer.dial.clone()), connection);
+            }
+        }
+    }
+
+    /// With no connection the frame is dropped, and the machine sends it again in time.
+    pub fn send(&self, peer: usize, frame: Vec<u8>) {
+        if let Some(connection) = self.peers[&peer].current {
+            self.switchboard.send(connection, frame);
+        }
+    }
+
+    pub fn handle(&mut self, event: Event, machine: &mut Machine) -> Result<(), Error> {
+        match event {
+            Event::Accepted { connection, peer: key, .. } => {
+                if let Some((&peer, _)) = self.peers.iter().find(|(_, it)| it.dial.peer_key == key)
+                {
+                    let accepted = Connection { peer, is_dialled: false, is_proven: false };
+                    self.connections.insert(connection, accepted);
+                    self.switchboard.send(connection, Vec::new());
+                }
+            }
+            Event::Frame { connection, bytes } => {
+                if let Some(peer) = self.heard_on(connection).filter(|_| !bytes.is_empty()) {
+                    machine.receive(peer, &bytes)?;
+                }
+            }
+            Event::Closed { connection, cause } => {
+                let Some(closed) = self.connections.remove(&connection) else { return Ok(()) };
+                let peer = self.peers.get_mut(&closed.peer).expect("connections are to peers");
+                peer.redial_at = Instant::now() + REDIAL_AFTER;
+                if peer.current == Some(connection) {
+                    tracing::info!(peer = closed.peer, %cause, "lost the link to a replica");
+                    let mut others = self.connections.iter();
+                    let spare = others.rfind(|(_, it)| it.peer == closed.peer && it.is_proven);
+                    peer.current = spare.map(|(&id, _)| id);
+                    machine.link_closed(closed.peer);
+                }
+            }
+            Event::Dialled { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn heard_on(&mut self, id: ConnectionId) -> Option<usize> {
+        let connection = self.connections.get_mut(&id)?;
+        let is_new = !std::mem::replace(&mut connection.is_proven, true);
+        if is_new && connection.is_dialled {
+            // Proves the connection to the other side.
+            self.switchboard.send(id, Vec::new());
+        }
+        // If both dialled at once the lower index chooses, so that TCP's acknowledgements can ride
+        // on answers.
+        if is_new || connection.peer < self.index {
+            self.peers.get_mut(&connection.peer)?.current = Some(id);
+        }
+        Some(connection.peer)
+    }
+}

@@ -1,0 +1,65 @@
+//! When to stand for election, and when to stand down.
+
+use std::time::Duration;
+
+use raft::StateRole;
+
+use super::{Machine, raft_id};
+
+/// How often `Machine::tick` is called.
+pub const TICK: Duration = Duration::from_millis(50);
+pub(super) const HEARTBEAT_TICKS: usize = 3;
+/// How long a follower stays loyal to a silent leader, and a leader waits to hear a majority.
+pub(super) const ELECTION_TICKS: usize = 12;
+/// Replicas stand in turn rather than at random, so that a simulation repeats. Their ticks are not
+/// in step, so turns one tick apart could coincide.
+const TURN_TICKS: usize = 2;
+const MAX_WRITE_TICKS: u64 = 100;
+const MAX_PATIENCE: u64 = 8;
+
+pub(super) fn timeout_ticks(index: usize) -> usize {
+    ELECTION_TICKS + 1 + TURN_TICKS * index
+}
+
+impl Machine {
+    pub(super) fn tick_raft(&mut self) {
+        let is_syncing = self.last_sync().is_some();
+        let write_ticks = self.write_started_tick.map_or(0, |started| self.ticks - started);
+        let raft = &mut self.node.raft;
+        if raft.leader_id != raft::INVALID_ID {
+            self.patience = 1;
+        }
+        match raft.state {
+            StateRole::Leader if write_ticks > MAX_WRITE_TICKS && self.peers.len() > 1 => {
+                self.resign("its disk does not respond");
+            }
+            StateRole::Leader => drop(raft.tick()),
+            // Time spent on its own disk is not the silence of others.
+            _ if is_syncing => {}
+            _ if self.recovery.is_some() => raft.election_elapsed += 1,
+            // Each vote takes an fsync, so slow disks need a longer wait than the usual one.
+            StateRole::Candidate if !self.ticks.is_multiple_of(self.patience) => {}
+            StateRole::Candidate => {
+                if raft.tick() {
+                    self.patience = (2 * self.patience).min(MAX_PATIENCE);
+                }
+            }
+            StateRole::Follower | StateRole::PreCandidate => drop(raft.tick()),
+        }
+    }
+
+    /// The link to `peer` has closed. This only saves time: silence has the same effect.
+    pub fn link_closed(&mut self, peer: usize) {
+        self.abort_transfer(peer);
+        self.node.report_unreachable(raft_id(peer));
+        if self.node.raft.leader_id == raft_id(peer) {
+            self.hasten_election();
+        }
+    }
+
+    /// Harmless if there is a leader after all: those who hear it ignore the pre-vote.
+    pub(super) fn hasten_election(&mut self) {
+        self.node.raft.leader_id = raft::INVALID_ID;
+        self.node.raft.election_elapsed = ELECTION_TICKS;
+    }
+}

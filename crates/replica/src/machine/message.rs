@@ -1,0 +1,54 @@
+//! What replicas say to each other.
+
+use serde::{Deserialize, Serialize};
+
+use crate::layout::Position;
+
+/// A *run* is one life of a replica's process, named by a random number. What a replica said in
+/// one run may be gone from its disk in the next, so a message is good for one pair of runs only.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Envelope {
+    pub from_run: u64,
+    pub to_run: u64,
+    pub body: Body,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Body {
+    Raft {
+        #[serde(with = "serde_bytes")]
+        protobuf: Vec<u8>,
+        /// From a leader: every replica holds the log up to here.
+        settled_index: u64,
+    },
+    /// Asks for a `Status`.
+    Query,
+    Status(Status),
+    Chunk(Chunk),
+    ChunkStored(ChunkId),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Status {
+    pub term: u64,
+    pub last: Position,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ChunkId {
+    /// The sender's term.
+    pub term: u64,
+    /// The last entry that the snapshot reflects.
+    pub snapshot: Position,
+    pub number: u32,
+}
+
+/// Part of a snapshot.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Chunk {
+    pub id: ChunkId,
+    /// An encoded batch of puts.
+    #[serde(with = "serde_bytes")]
+    pub pairs: Vec<u8>,
+    pub is_last: bool,
+}

@@ -1,0 +1,348 @@
+//! One replica's logic. It reads its store, but writes, sends and times nothing itself.
+
+mod election;
+mod leading;
+mod log;
+mod message;
+mod recovery;
+mod transfer;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use protobuf::Message as _;
+use raft::eraftpb::{Message, MessageType};
+use raft::{Progress, RawNode, StateRole};
+use tallyfern_wire::codec;
+
+pub use election::TICK;
+use election::{ELECTION_TICKS, HEARTBEAT_TICKS, timeout_ticks};
+use leading::Leadership;
+use log::Log;
+use message::{Body, ChunkId, Envelope};
+use recovery::Recovery;
+
+use crate::layout::Position;
+use crate::store::Store;
+use crate::{Batch, Error, Event, Identity};
+
+const MAX_MESSAGES_IN_FLIGHT: usize = 32;
+const MAX_UNCOMMITTED_BYTES: u64 = 512 << 20;
+/// A follower whose disk is this far behind drops new entries; the leader sends them again.
+const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
+
+/// Sizes that a simulation shrinks to meet compaction and snapshots early.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// How much log is kept for a replica that is down or behind.
+    pub max_log_bytes: usize,
+    /// Proposals, entries and snapshot pairs are bundled up to this size.
+    pub message_bytes: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self { max_log_bytes: 256 << 20, message_bytes: 512 << 10 }
+    }
+}
+
+/// A frame for the replica with this index. It may be lost, repeated or reordered.
+type Frame = (usize, Vec<u8>);
+
+pub struct Output {
+    pub frames: Vec<Frame>,
+    /// Pass it to `Store::write`, then call `Machine::written`. No other comes until then.
+    pub write: Option<Write>,
+}
+
+pub struct Write {
+    pub batch: Batch,
+    pub sync: bool,
+}
+
+/// What waits for one synced write.
+#[derive(Default)]
+struct Sync {
+    ready_number: u64,
+    frames: Vec<Frame>,
+}
+
+#[derive(Default)]
+struct Peer {
+    run: u64,
+    transfer: Option<transfer::Outgoing>,
+}
+
+/// Give it any number of inputs, then call `poll` and take its events. After an error, drop it.
+pub struct Machine {
+    node: RawNode<Log>,
+    index: usize,
+    run: u64,
+    tuning: Tuning,
+    /// By index; this replica's own place is unused.
+    peers: Vec<Peer>,
+    recovery: Option<Recovery>,
+    leadership: Option<Leadership>,
+    /// The chunk that continues the snapshot being received.
+    next_chunk: Option<ChunkId>,
+    /// Every replica holds the log up to here, as far as the leader knows.
+    settled_index: u64,
+    ticks: u64,
+    /// A candidate counts one tick in this many.
+    patience: u64,
+    /// Set by each tick: work that needs no fsync waits for that or for a synced write.
+    chores_due: bool,
+    write_started_tick: Option<u64>,
+    current_sync: Option<Sync>,
+    next_sync: Option<Sync>,
+    frames: Vec<Frame>,
+    events: VecDeque<Event>,
+}
+
+/// Raft reserves 0.
+fn raft_id(index: usize) -> u64 {
+    index as u64 + 1
+}
+
+impl Machine {
+    /// `run` must be a fresh random number at every start.
+    pub fn new(
+        identity: Identity,
+        store: Arc<dyn Store>,
+        run: u64,
+        tuning: Tuning,
+    ) -> Result<Self, Error> {
+        identity.check()?;
+        let Identity { index, size, .. } = identity;
+        let log = Log::open(store, identity)?;
+        let config = raft::Config {
+            id: raft_id(index),
+            applied: log.applied().index,
+            heartbeat_tick: HEARTBEAT_TICKS,
+            election_tick: ELECTION_TICKS,
+            min_election_tick: timeout_ticks(index),
+            max_election_tick: timeout_ticks(index) + 1,
+            pre_vote: true,
+            check_quorum: true,
+            // Followers learn of commits from the next entry or heartbeat.
+            skip_bcast_commit: true,
+            max_size_per_msg: tuning.message_bytes as u64,
+            max_inflight_msgs: MAX_MESSAGES_IN_FLIGHT,
+            max_uncommitted_size: MAX_UNCOMMITTED_BYTES,
+            ..raft::Config::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let mut node = RawNode::new(&config, log, &logger).map_err(Error::damaged)?;
+        if size == 1 {
+            node.campaign().map_err(Error::damaged)?;
+        }
+        Ok(Self {
+            node,
+            index,
+            run,
+            tuning,
+            peers: (0..size).map(|_| Peer::default()).collect(),
+            recovery: (size > 1).then(Recovery::default),
+            leadership: None,
+            next_chunk: None,
+            settled_index: 0,
+            ticks: 0,
+            patience: 1,
+            chores_due: false,
+            write_started_tick: None,
+            current_sync: None,
+            next_sync: None,
+            frames: Vec::new(),
+            events: VecDeque::new(),
+        })
+    }
+
+    /// Call it every `TICK`. After a stall call it once, not for each tick missed.
+    pub fn tick(&mut self) {
+        self.ticks += 1;
+        self.chores_due = true;
+        self.tick_raft();
+        self.tick_recovery();
+        self.tick_transfers();
+    }
+
+    /// `frame` must be known to come from replica `peer`: Raft's decoder is not safe on hostile input.
+    pub fn receive(&mut self, peer: usize, frame: &[u8]) -> Result<(), Error> {
+        let is_peer = self.others().any(|other| other == peer);
+        let Some(Envelope { from_run, to_run, body }) =
+            codec::decode(frame).ok().filter(|_| is_peer)
+        else {
+            tracing::warn!(peer, "dropped a malformed message from a replica");
+            return Ok(());
+        };
+        if from_run != self.peers[peer].run {
+            self.meet_run(peer, from_run)?;
+        }
+        match body {
+            Body::Status(status) if to_run == self.run => self.receive_status(peer, status),
+            Body::Status(_) => {}
+            Body::Query => self.send_status(peer),
+            // The answer tells the sender of this run.
+            _ if to_run != self.run => self.send_status(peer),
+            Body::Raft { protobuf, settled_index } => {
+                self.receive_raft(peer, protobuf, settled_index)
+            }
+            Body::Chunk(chunk) => self.receive_chunk(peer, chunk)?,
+            Body::ChunkStored(id) => self.chunk_stored(peer, id)?,
+        }
+        Ok(())
+    }
+
+    /// The write that `poll` gave has been made.
+    pub fn written(&mut self) {
+        self.write_started_tick.take().expect("a write is under way");
+        self.node.mut_store().finish_write();
+        if let Some(Sync { ready_number, frames }) = self.current_sync.take() {
+            self.node.on_persist_ready(ready_number);
+            self.frames.extend(frames);
+        }
+        self.node.advance_apply_to(self.node.store().stored().applied.index);
+    }
+
+    pub fn poll(&mut self) -> Result<Output, Error> {
+        self.submit_gathered();
+        self.advance()?;
+        self.report_progress();
+        self.finish_recovery_if_due();
+        let write = self.next_write()?;
+        Ok(Output { frames: std::mem::take(&mut self.frames), write })
+    }
+
+    fn others(&self) -> impl Iterator<Item = usize> + use<> {
+        let own = self.index;
+        (0..self.peers.len()).filter(move |&index| index != own)
+    }
+
+    /// The peer has restarted, perhaps with an older log than it has acknowledged.
+    fn meet_run(&mut self, peer: usize, run: u64) -> Result<(), Error> {
+        // What Raft has queued on the strength of those acknowledgements goes to the old run.
+        self.advance()?;
+        self.link_closed(peer);
+        self.peers[peer].run = run;
+        let next_index = self.node.raft.raft_log.last_index() + 1;
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(peer)) {
+            let recent_active = progress.recent_active;
+            *progress =
+                Progress { recent_active, ..Progress::new(next_index, MAX_MESSAGES_IN_FLIGHT) };
+        }
+        Ok(())
+    }
+
+    fn receive_raft(&mut self, peer: usize, protobuf: Vec<u8>, settled_index: u64) {
+        let message = Message::parse_from_carllerche_bytes(&protobuf.into()).ok();
+        let Some(message) = message.filter(|message| message.from == raft_id(peer)) else {
+            return tracing::warn!(peer, "dropped a malformed Raft message");
+        };
+        let is_swamped = self.node.store().unwritten_bytes() > MAX_UNWRITTEN_BYTES;
+        let is_admitted = self.recovery.as_ref().is_none_or(|it| it.admits(&message));
+        if is_admitted && (message.entries.is_empty() || !is_swamped) {
+            self.step(message);
+            if self.node.raft.leader_id == raft_id(peer) {
+                self.settled_index = settled_index;
+            }
+        }
+    }
+
+    fn step(&mut self, message: Message) {
+        if let Err(error) = self.node.step(message) {
+            tracing::warn!(%error, "Raft refused a message");
+        }
+    }
+
+    /// Turns what Raft has decided into unwritten changes and frames.
+    fn advance(&mut self) -> Result<(), Error> {
+        while self.node.has_ready() {
+            let mut ready = self.node.ready();
+            let log = self.node.mut_store();
+            if !ready.snapshot().is_empty() {
+                let metadata = ready.snapshot().get_metadata();
+                tracing::info!(entry = metadata.index, "received a snapshot");
+                log.install_incoming(Position { term: metadata.term, index: metadata.index });
+            }
+            if let Some(hard_state) = ready.hs() {
+                log.set_vote(hard_state.term, hard_state.vote);
+            }
+            ready.take_entries().into_iter().for_each(|entry| log.append(entry));
+            ready.committed_entries().iter().try_for_each(|entry| log.apply(entry))?;
+            ready.read_states().iter().for_each(|read| self.confirm_check(&read.request_ctx));
+            if ready.must_sync() {
+                self.next_sync.get_or_insert_default();
+            }
+            let (number, at_once, once_stored) =
+                (ready.number(), ready.take_messages(), ready.take_persisted_messages());
+            self.node.advance_append_async(ready);
+            match self.last_sync() {
+                Some(sync) => sync.ready_number = number,
+                None => self.node.on_persist_ready(number),
+            }
+            at_once.iter().try_for_each(|message| self.send_raft(message, false))?;
+            once_stored.iter().try_for_each(|message| self.send_raft(message, true))?;
+        }
+        self.node.store().check_reads()
+    }
+
+    /// The write after which all that has happened so far is durable, unless it is already.
+    fn last_sync(&mut self) -> Option<&mut Sync> {
+        self.next_sync.as_mut().or(self.current_sync.as_mut())
+    }
+
+    fn next_write(&mut self) -> Result<Option<Write>, Error> {
+        let is_due = self.next_sync.is_some() || self.chores_due || self.is_taking_over();
+        if !is_due || self.write_started_tick.is_some() {
+            return Ok(None);
+        }
+        if self.node.raft.state == StateRole::Leader {
+            let matched = self.node.raft.prs().iter().map(|(_, progress)| progress.matched);
+            self.settled_index = matched.min().unwrap_or(0);
+        }
+        let log = self.node.mut_store();
+        log.compact(self.settled_index, self.tuning.max_log_bytes);
+        if std::mem::take(&mut self.chores_due) {
+            log.sweep()?;
+        }
+        self.current_sync = self.next_sync.take();
+        let sync = self.current_sync.is_some();
+        if !sync && log.is_written() {
+            return Ok(None);
+        }
+        self.write_started_tick = Some(self.ticks);
+        Ok(Some(Write { batch: log.take_write(), sync }))
+    }
+
+    fn send_raft(&mut self, message: &Message, once_stored: bool) -> Result<(), Error> {
+        let peer = message.to as usize - 1;
+        if message.msg_type == MessageType::MsgSnapshot {
+            return self.start_transfer(peer);
+        }
+        let protobuf = message.write_to_bytes().expect("Raft's messages have no required fields");
+        let body = Body::Raft { protobuf, settled_index: self.settled_index };
+        // An answer to a heartbeat promises nothing, and a slow disk must not look like a dead link.
+        if once_stored && message.msg_type != MessageType::MsgHeartbeatResponse {
+            self.send_once_stored(peer, body);
+        } else {
+            self.send(peer, body);
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, peer: usize, body: Body) {
+        self.frames.push(self.frame(peer, body));
+    }
+
+    fn send_once_stored(&mut self, peer: usize, body: Body) {
+        let frame = self.frame(peer, body);
+        match self.last_sync() {
+            Some(sync) => sync.frames.push(frame),
+            None => self.frames.push(frame),
+        }
+    }
+
+    fn frame(&self, peer: usize, body: Body) -> Frame {
+        (peer, codec::encode(&Envelope { from_run: self.run, to_run: self.peers[peer].run, body }))
+    }
+}

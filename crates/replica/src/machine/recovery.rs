@@ -1,0 +1,100 @@
+//! R17: a replica cannot tell that its own disk is old, so at every start it asks the other two.
+//!
+//! Whatever it promised in an earlier run, one of them knows: a vote was for a candidate that had
+//! stored the term, and an entry came from a leader, or went to a follower, that stored it too.
+
+use raft::eraftpb::{Message, MessageType};
+
+use super::message::{Body, Status};
+use super::{ELECTION_TICKS, Machine};
+use crate::layout::Position;
+
+const QUERY_EVERY_TICKS: u64 = 2;
+
+#[derive(Default)]
+pub(super) struct Recovery {
+    /// The latest answer of each replica.
+    answers: [Option<Status>; 3],
+    /// Known once both others have answered.
+    goal: Option<Goal>,
+}
+
+#[derive(Clone, Copy)]
+struct Goal {
+    /// The highest term in which this replica may have voted.
+    term: u64,
+    /// The end of the most up-to-date log, which holds all that it may have helped to commit.
+    last: Position,
+}
+
+impl Recovery {
+    /// Until then the replica takes no part in Raft: it could follow a leader that it helped depose.
+    pub fn has_heard_both(&self) -> bool {
+        self.goal.is_some()
+    }
+
+    /// It votes as if it already held the log that it lacks. That lets the holder of that log
+    /// become leader and send it, even when all three have restarted.
+    pub fn admits(&self, message: &Message) -> bool {
+        use MessageType::{MsgRequestPreVote, MsgRequestVote};
+        let asks_for_vote = matches!(message.msg_type, MsgRequestPreVote | MsgRequestVote);
+        let candidate = Position { term: message.log_term, index: message.index };
+        self.goal.is_some_and(|goal| !asks_for_vote || candidate >= goal.last)
+    }
+}
+
+impl Machine {
+    /// True from each start of a replica in a group of three until its disk holds all that it may
+    /// have promised before. The group survives the loss of a disk only while no other replica
+    /// that lost one is still recovering.
+    pub fn is_recovering(&self) -> bool {
+        self.recovery.is_some()
+    }
+
+    pub(super) fn tick_recovery(&mut self) {
+        let Some(recovery) = &self.recovery else { return };
+        // With no leader it asks again, as the log that it waits for may have been overwritten.
+        let stuck = !recovery.has_heard_both() || self.node.raft.election_elapsed > ELECTION_TICKS;
+        if stuck && self.ticks.is_multiple_of(QUERY_EVERY_TICKS) {
+            self.others().for_each(|peer| self.send(peer, Body::Query));
+        }
+    }
+
+    pub(super) fn send_status(&mut self, peer: usize) {
+        let raft = &self.node.raft;
+        let last = Position { term: raft.raft_log.last_term(), index: raft.raft_log.last_index() };
+        self.send(peer, Body::Status(Status { term: raft.term, last }));
+    }
+
+    pub(super) fn receive_status(&mut self, peer: usize, status: Status) {
+        let Some(recovery) = &mut self.recovery else { return };
+        recovery.answers[peer] = Some(status);
+        let mut answers = recovery.answers.iter().flatten();
+        let (Some(one), Some(other)) = (answers.next(), answers.next()) else { return };
+        let last = one.last.max(other.last);
+        if let Some(goal) = &mut recovery.goal {
+            goal.last = last;
+            return;
+        }
+        let raft = &mut self.node.raft;
+        let term = raft.term.max(one.term).max(other.term);
+        raft.become_follower(term, raft::INVALID_ID);
+        if raft.vote == raft::INVALID_ID {
+            raft.vote = raft.id;
+        }
+        recovery.goal = Some(Goal { term, last });
+    }
+
+    pub(super) fn finish_recovery_if_due(&mut self) {
+        let Some(Recovery { goal: Some(goal), .. }) = self.recovery else { return };
+        let stored = self.node.store().stored();
+        let has_voted = stored.vote != raft::INVALID_ID;
+        if stored.last >= goal.last && (stored.term, has_voted) >= (goal.term, true) {
+            tracing::info!(term = stored.term, entry = stored.last.index, "replica recovered");
+            self.recovery = None;
+            if self.node.raft.leader_id == raft::INVALID_ID {
+                self.hasten_election();
+            }
+        }
+    }
+}

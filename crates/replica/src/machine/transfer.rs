@@ -1,0 +1,149 @@
+//! Sending the whole state, one chunk at a time, to a replica that the log no longer reaches.
+
+use raft::eraftpb::{Message, MessageType};
+use raft::{ProgressState, SnapshotStatus, StateRole};
+
+use super::message::{Body, Chunk, ChunkId};
+use super::{Machine, raft_id};
+use crate::{Batch, Error, StateView};
+
+const RESEND_AFTER_TICKS: u32 = 20;
+const GIVE_UP_AFTER_TICKS: u32 = 200;
+
+pub(super) struct Outgoing {
+    state: StateView,
+    /// Sent and not yet stored.
+    chunk: Chunk,
+    /// Where the chunk after it starts.
+    next_key: Vec<u8>,
+    waited_ticks: u32,
+}
+
+/// The leader's side.
+impl Machine {
+    pub(super) fn start_transfer(&mut self, peer: usize) -> Result<(), Error> {
+        let state = self.node.store().state();
+        let snapshot = state.header()?.applied;
+        let id = ChunkId { term: self.node.raft.term, snapshot, number: 0 };
+        tracing::info!(peer, entry = id.snapshot.index, "sending a snapshot");
+        if let Some(progress) = self.awaiting_snapshot(peer) {
+            progress.pending_snapshot = id.snapshot.index;
+            self.send_chunk(peer, state, id, &[])?;
+        }
+        Ok(())
+    }
+
+    fn awaiting_snapshot(&mut self, peer: usize) -> Option<&mut raft::Progress> {
+        let progress = self.node.raft.mut_prs().get_mut(raft_id(peer));
+        progress.filter(|progress| progress.state == ProgressState::Snapshot)
+    }
+
+    fn send_chunk(
+        &mut self,
+        peer: usize,
+        state: StateView,
+        id: ChunkId,
+        start: &[u8],
+    ) -> Result<(), Error> {
+        let (mut pairs, mut next_key) = (Batch::default(), None);
+        for pair in state.scan_from(&[], start) {
+            let (key, value) = pair?;
+            if !pairs.is_empty() && pairs.bytes() + value.len() > self.tuning.message_bytes {
+                next_key = Some(key.to_vec());
+                break;
+            }
+            pairs.push((&key, Some(&value)));
+        }
+        let chunk = Chunk { id, pairs: pairs.into_encoded(), is_last: next_key.is_none() };
+        self.send(peer, Body::Chunk(chunk.clone()));
+        let next_key = next_key.unwrap_or_default();
+        self.peers[peer].transfer = Some(Outgoing { state, chunk, next_key, waited_ticks: 0 });
+        Ok(())
+    }
+
+    pub(super) fn chunk_stored(&mut self, peer: usize, id: ChunkId) -> Result<(), Error> {
+        let term = self.node.raft.term;
+        let sent = self.peers[peer].transfer.take_if(|it| it.chunk.id == id && id.term == term);
+        match sent {
+            Some(sent) if sent.chunk.is_last => {
+                self.node.report_snapshot(raft_id(peer), SnapshotStatus::Finish);
+            }
+            Some(Outgoing { state, next_key, .. }) => {
+                self.send_chunk(peer, state, ChunkId { number: id.number + 1, ..id }, &next_key)?;
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn abort_transfer(&mut self, peer: usize) {
+        self.peers[peer].transfer = None;
+        self.node.report_snapshot(raft_id(peer), SnapshotStatus::Failure);
+    }
+
+    pub(super) fn tick_transfers(&mut self) {
+        for peer in self.others() {
+            let is_wanted = self.awaiting_snapshot(peer).is_some();
+            let Some(transfer) = &mut self.peers[peer].transfer else { continue };
+            transfer.waited_ticks += 1;
+            if !is_wanted || transfer.waited_ticks >= GIVE_UP_AFTER_TICKS {
+                self.abort_transfer(peer);
+            } else if transfer.waited_ticks.is_multiple_of(RESEND_AFTER_TICKS) {
+                let chunk = transfer.chunk.clone();
+                self.send(peer, Body::Chunk(chunk));
+            }
+        }
+        let (term, committed) = (self.node.raft.term, self.node.raft.raft_log.committed);
+        if self.next_chunk.is_some_and(|it| it.term < term || it.snapshot.index <= committed) {
+            self.abandon_incoming();
+        }
+    }
+}
+
+/// The follower's side.
+impl Machine {
+    pub(super) fn receive_chunk(&mut self, peer: usize, chunk: Chunk) -> Result<(), Error> {
+        let (raft, id) = (&self.node.raft, chunk.id);
+        let may_follow = self.recovery.as_ref().is_none_or(|it| it.has_heard_both());
+        if !may_follow || id.term != raft.term || raft.state != StateRole::Follower {
+            return Ok(());
+        }
+        if id.snapshot.index > raft.raft_log.committed {
+            let same_snapshot = |it: &ChunkId| (it.term, it.snapshot) == (id.term, id.snapshot);
+            let expected = self.next_chunk.filter(same_snapshot).map_or(0, |it| it.number);
+            if id.number > expected {
+                return Ok(());
+            } else if id.number == expected {
+                self.store_chunk(peer, &chunk)?;
+            }
+        }
+        self.send_once_stored(peer, Body::ChunkStored(id));
+        Ok(())
+    }
+
+    fn store_chunk(&mut self, peer: usize, chunk: &Chunk) -> Result<(), Error> {
+        let id = chunk.id;
+        if id.number == 0 {
+            self.abandon_incoming();
+        }
+        self.node.mut_store().receive_pairs(&chunk.pairs)?;
+        self.next_chunk = Some(ChunkId { number: id.number + 1, ..id });
+        self.next_sync.get_or_insert_default();
+        if chunk.is_last {
+            let mut message = Message::default();
+            (message.from, message.to) = (raft_id(peer), self.node.raft.id);
+            (message.msg_type, message.term) = (MessageType::MsgSnapshot, id.term);
+            message.set_snapshot(self.node.store().describe_snapshot(id.snapshot));
+            self.step(message);
+            // Installs the snapshot, unless Raft finds that the log already reaches it.
+            self.advance()?;
+            self.abandon_incoming();
+        }
+        Ok(())
+    }
+
+    fn abandon_incoming(&mut self) {
+        self.next_chunk = None;
+        self.node.mut_store().abandon_incoming();
+    }
+}
