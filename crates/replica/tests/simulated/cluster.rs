@@ -1,0 +1,300 @@
+//! Three machines on a simulated network and disks, and the checks on what they report.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::{DefaultHasher, Hash};
+use std::sync::Arc;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tallyfern_replica::store::{MemoryStore, Store};
+use tallyfern_replica::{Batch, Event, Identity, Machine, StateView, TICK, Tuning, Write};
+
+type Contents = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// Every batch writes its serial number here, which says whose history a state claims to be.
+const SERIAL_KEY: &[u8] = b"serial";
+const TUNING: Tuning = Tuning { max_log_bytes: 16 << 10, message_bytes: 100 };
+
+#[derive(Clone, Copy)]
+pub struct Conditions {
+    pub loss: f64,
+    pub max_delay_ms: u64,
+    /// The chance that a frame comes a second time, up to seconds later.
+    pub echo: f64,
+    pub write_ms: (u64, u64),
+    /// The chance that a leader proposes in a given millisecond.
+    pub load: f64,
+}
+
+pub const CALM: Conditions =
+    Conditions { loss: 0.0, max_delay_ms: 1, echo: 0.0, write_ms: (1, 2), load: 0.05 };
+
+/// A proposed batch, in the tree of all histories.
+struct Proposal {
+    parent: usize,
+    state: Contents,
+}
+
+struct Leader {
+    term: u64,
+    sequence: u64,
+    serial: usize,
+    /// For each unconfirmed sequence number: its serial, and the newest term when it was proposed.
+    waiting: VecDeque<(u64, usize, u64)>,
+}
+
+pub struct Process {
+    pub machine: Machine,
+    next_tick_ms: u64,
+    pub paused_until_ms: u64,
+    write: Option<(u64, Write)>,
+    leader: Option<Leader>,
+}
+
+pub struct Cluster {
+    pub random: ChaCha8Rng,
+    pub now_ms: u64,
+    pub conditions: Conditions,
+    /// Whether frames are lost, by sender and receiver.
+    pub cut: [[bool; 3]; 3],
+    pub stores: [Arc<MemoryStore>; 3],
+    pub processes: [Option<Process>; 3],
+    /// By arrival time and order of sending: sender, receiver and bytes.
+    network: BTreeMap<(u64, u64), (usize, usize, Vec<u8>)>,
+    proposals: Vec<Proposal>,
+    /// For each term, the last serial that it reported as committed or found on taking over.
+    decided: BTreeMap<u64, usize>,
+    pub commits: u64,
+    pub frames: u64,
+    pub syncs: u64,
+    pub trace: DefaultHasher,
+}
+
+impl Cluster {
+    pub fn new(seed: u64) -> Self {
+        let mut cluster = Self {
+            random: ChaCha8Rng::seed_from_u64(seed),
+            now_ms: 0,
+            conditions: CALM,
+            cut: Default::default(),
+            stores: Default::default(),
+            processes: Default::default(),
+            network: BTreeMap::new(),
+            proposals: vec![Proposal { parent: 0, state: Contents::new() }],
+            decided: BTreeMap::new(),
+            commits: 0,
+            frames: 0,
+            syncs: 0,
+            trace: DefaultHasher::new(),
+        };
+        (0..3).for_each(|index| cluster.start(index));
+        cluster
+    }
+
+    pub fn start(&mut self, index: usize) {
+        let identity = Identity { group: [0; 8], index, size: 3 };
+        let (store, run) = (self.stores[index].clone(), self.random.random());
+        self.processes[index].get_or_insert_with(|| Process {
+            machine: Machine::new(identity, store, run, TUNING).unwrap(),
+            next_tick_ms: self.now_ms + run % 50,
+            paused_until_ms: 0,
+            write: None,
+            leader: None,
+        });
+    }
+
+    /// Cuts the power. The write under way may have reached the disk or not.
+    pub fn crash(&mut self, index: usize) {
+        if let Some(Process { write: Some((_, write)), .. }) = self.processes[index].take() {
+            self.stores[index].write(&write.batch, false).unwrap();
+        }
+        self.stores[index].crash(self.random.random_range(0..3));
+    }
+
+    pub fn close_links(&mut self, index: usize) {
+        for (other, process) in self.processes.iter_mut().enumerate() {
+            if let Some(process) = process.as_mut().filter(|_| other != index) {
+                process.machine.link_closed(index);
+            }
+        }
+    }
+
+    pub fn isolate(&mut self, index: usize) {
+        (0..3).for_each(|other| (self.cut[index][other], self.cut[other][index]) = (true, true));
+    }
+
+    pub fn believes_it_leads(&self, index: usize) -> bool {
+        self.processes[index].as_ref().is_some_and(|process| process.leader.is_some())
+    }
+
+    pub fn leader(&self) -> Option<usize> {
+        (0..3).find(|&index| self.believes_it_leads(index))
+    }
+
+    pub fn has_recovered(&self, index: usize) -> bool {
+        self.processes[index].as_ref().is_some_and(|process| !process.machine.is_recovering())
+    }
+
+    pub fn newest_term(&self) -> u64 {
+        self.decided.last_key_value().map_or(0, |(&term, _)| term)
+    }
+
+    /// Whether every store has applied the newest decided batch, and nothing after it.
+    pub fn has_converged(&self) -> bool {
+        let newest = self.decided.values().next_back().copied();
+        self.stores.iter().all(|store| Some(self.serial_of(&StateView::of(&**store))) == newest)
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        (0..duration_ms).for_each(|_| self.step());
+    }
+
+    /// Whether `is_reached` came true within that much simulated time.
+    #[must_use]
+    pub fn reaches(&mut self, within_ms: u64, is_reached: impl Fn(&Self) -> bool) -> bool {
+        (0..within_ms).any(|_| {
+            self.step();
+            is_reached(self)
+        })
+    }
+
+    /// One millisecond.
+    fn step(&mut self) {
+        self.now_ms += 1;
+        while let Some(due) = self.network.first_entry().filter(|it| it.key().0 <= self.now_ms) {
+            let ((_, order), (from, to, frame)) = due.remove_entry();
+            match self.processes[to].as_mut().filter(|_| !self.cut[from][to]) {
+                Some(process) if process.paused_until_ms > self.now_ms => {
+                    self.network.insert((process.paused_until_ms, order), (from, to, frame));
+                }
+                Some(process) => process.machine.receive(from, &frame).unwrap(),
+                None => {}
+            }
+        }
+        for index in 0..3 {
+            let awake = self.processes[index].take_if(|it| it.paused_until_ms <= self.now_ms);
+            if let Some(mut process) = awake {
+                self.run_process(index, &mut process);
+                self.processes[index] = Some(process);
+            }
+        }
+    }
+
+    fn run_process(&mut self, index: usize, process: &mut Process) {
+        if process.next_tick_ms <= self.now_ms {
+            process.next_tick_ms = self.now_ms + TICK.as_millis() as u64;
+            process.machine.tick();
+        }
+        if let Some((_, write)) = process.write.take_if(|(done_ms, _)| *done_ms <= self.now_ms) {
+            self.stores[index].write(&write.batch, write.sync).unwrap();
+            self.syncs += u64::from(write.sync);
+            process.machine.written();
+        }
+        if process.leader.is_some() && self.random.random_bool(self.conditions.load) {
+            for _ in 0..self.random.random_range(1..3) {
+                let is_check = self.random.random_bool(0.3);
+                self.propose(process, is_check);
+            }
+        }
+        let output = process.machine.poll().unwrap();
+        if let Some(write) = output.write {
+            let (least_ms, most_ms) = self.conditions.write_ms;
+            let write_ms =
+                if write.sync { self.random.random_range(least_ms..=most_ms) } else { 1 };
+            process.write = Some((self.now_ms + write_ms, write));
+        }
+        output.frames.into_iter().for_each(|(to, frame)| self.send(index, to, frame));
+        while let Some(event) = process.machine.next_event() {
+            self.check(&mut process.leader, event);
+        }
+    }
+
+    fn send(&mut self, from: usize, to: usize, frame: Vec<u8>) {
+        (self.now_ms, to, &frame).hash(&mut self.trace);
+        let Conditions { loss, max_delay_ms, echo, .. } = self.conditions;
+        for (chance, max_delay_ms) in [(1.0 - loss, max_delay_ms), (echo, 3000)] {
+            if self.random.random_bool(chance) {
+                self.frames += 1;
+                let arrival_ms = self.now_ms + self.random.random_range(1..=max_delay_ms);
+                self.network.insert((arrival_ms, self.frames), (from, to, frame.clone()));
+            }
+        }
+    }
+
+    pub fn propose_on_leader(&mut self, is_check: bool) {
+        let index = self.leader().unwrap();
+        let mut process = self.processes[index].take().unwrap();
+        self.propose(&mut process, is_check);
+        self.processes[index] = Some(process);
+    }
+
+    fn propose(&mut self, process: &mut Process, is_check: bool) {
+        let leader = process.leader.as_mut().unwrap();
+        let mut batch = Batch::default();
+        if !is_check {
+            let parent = std::mem::replace(&mut leader.serial, self.proposals.len());
+            let (mut state, serial) = (self.proposals[parent].state.clone(), leader.serial);
+            for key in [SERIAL_KEY.to_vec(), vec![self.random.random_range(0..24)]] {
+                state.insert(key.clone(), serial.to_be_bytes().into());
+                batch.put(key, serial.to_be_bytes().into());
+            }
+            let deleted = vec![self.random.random_range(0..48)];
+            state.remove(&deleted);
+            batch.delete(deleted);
+            self.proposals.push(Proposal { parent, state });
+        }
+        leader.sequence += 1;
+        leader.waiting.push_back((leader.sequence, leader.serial, self.newest_term()));
+        process.machine.propose(leader.term, leader.sequence, batch);
+    }
+}
+
+/// The checks.
+impl Cluster {
+    fn check(&mut self, leader: &mut Option<Leader>, event: Event) {
+        match event {
+            Event::Leading { term, state } => {
+                let serial = self.serial_of(&state);
+                assert!(!self.decided.contains_key(&term), "two leaders in term {term}");
+                self.decide(term, serial);
+                let new = Leader { term, sequence: 0, serial, waiting: VecDeque::new() };
+                assert!(leader.replace(new).is_none(), "led twice without being deposed");
+            }
+            Event::Committed { term, sequence } => {
+                let leader = leader.as_mut().filter(|it| it.term == term).expect("not its term");
+                let done = leader.waiting.iter().position(|it| it.0 == sequence).expect("unknown");
+                let (_, serial, newest_term) = leader.waiting.drain(..=done).next_back().unwrap();
+                assert_eq!(newest_term, term, "confirmed a proposal made after it was replaced");
+                self.decide(term, serial);
+                self.commits += 1;
+            }
+            Event::Deposed => assert!(leader.take().is_some(), "deposed without leading"),
+        }
+    }
+
+    /// All that is decided lies on one line of history, in the order of the terms.
+    fn decide(&mut self, term: u64, serial: usize) {
+        let before = self.decided.range(..=term).next_back().map_or(0, |(_, &serial)| serial);
+        let after = self.decided.range(term + 1..).next().map_or(serial, |(_, &serial)| serial);
+        let is_in_line = self.descends(serial, before) && self.descends(after, serial);
+        assert!(is_in_line, "a committed batch is missing from a later leader's state");
+        self.decided.insert(term, serial);
+    }
+
+    fn descends(&self, mut serial: usize, ancestor: usize) -> bool {
+        while serial > ancestor {
+            serial = self.proposals[serial].parent;
+        }
+        serial == ancestor
+    }
+
+    /// Checks that the state is exactly the result of the history that it names.
+    fn serial_of(&self, state: &StateView) -> usize {
+        let pairs = state.scan(&[]).map(Result::unwrap);
+        let found: Contents = pairs.map(|(key, value)| (key.to_vec(), value.to_vec())).collect();
+        let serial = found.get(SERIAL_KEY).map_or([0; 8], |bytes| bytes[..].try_into().unwrap());
+        let serial = usize::from_be_bytes(serial);
+        assert_eq!(found, self.proposals[serial].state, "a state is not what its history gives");
+        serial
+    }
+}
