@@ -2,6 +2,7 @@
 
 mod changes;
 mod channel;
+pub mod closing;
 mod keys;
 mod open;
 pub mod records;

@@ -1,6 +1,7 @@
 //! What to pay for a transaction now. A function of the chain alone, so that towers agree.
 
 use tallyfern_wire::chain::USUAL_FEE_RATE;
+use tallyfern_wire::deadlines::CONFIRM_BLOCKS;
 use tallyfern_wire::{Amount, Height};
 
 use super::ChainView;
@@ -73,6 +74,13 @@ impl Urgency {
 /// Rounded up to a power of two, so that nodes with slightly different reports bid the same.
 pub(crate) fn going_rate(chain: &ChainView) -> Amount {
     chain.fee_rate.clamp(USUAL_FEE_RATE, MAX_FEE_RATE).next_power_of_two()
+}
+
+impl Window {
+    /// For a timeout, which races a late preimage from its first block.
+    pub fn at_once(from: Height) -> Self {
+        Self { from, deadline: from.saturating_add(CONFIRM_BLOCKS) }
+    }
 }
 
 impl Wait {

@@ -1,0 +1,91 @@
+//! Commitments whose state is no longer kept.
+
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::{Amount, Height, RevocationSecret};
+
+use super::Fate;
+use super::resolver::{Allowance, Resolver, worth_taking};
+use crate::tx::bidding::{Urgency, together_or_apart};
+use crate::tx::commitment::VAULT;
+use crate::tx::published::{Outline, secrets_shown};
+use crate::tx::sweep::Take;
+
+impl Resolver<'_> {
+    /// Takes the vault, the claim locks and their second stages, knowing only `secret`. A trunk's
+    /// old locks are left: its vault is worth more than they are (R11).
+    pub(super) fn punish(
+        &mut self,
+        outline: &Outline,
+        height: Height,
+        secret: &RevocationSecret,
+        vault: Take,
+    ) {
+        let mut open = Vec::new();
+        let fate = self.punish_revocable(vault, height, &mut open);
+        self.set_every_fate(fate);
+        for claim in (0..outline.claim_count()).filter_map(|at| outline.claim_penalty(at, secret)) {
+            let Some(spend) = self.spend(claim.outpoint) else {
+                open.push((claim, height));
+                continue;
+            };
+            // Its second stage is the publisher's only way to spend a claim lock.
+            match outline.second_stage_penalty(&spend.tx, secret) {
+                Some(staged) => {
+                    self.punish_revocable(staged, spend.height, &mut open);
+                }
+                None => self.penalized(outline.publisher, claim.value),
+            }
+        }
+        let wait = self.scripts.penalty_wait();
+        let open = open.iter().map(|(take, confirmed)| (take, wait.window(*confirmed))).collect();
+        for (takes, window) in together_or_apart(open, self.chain.tip) {
+            self.offer_sweep(&takes, Urgency::Patient(window), Allowance::Spent(0));
+        }
+    }
+
+    /// A vault or a second stage's output. It joins `open` if it is still there to take.
+    fn punish_revocable(
+        &mut self,
+        take: Take,
+        confirmed: Height,
+        open: &mut Vec<(Take, Height)>,
+    ) -> Fate {
+        let height = match self.spend(take.outpoint) {
+            Some(spend) if secrets_shown(&spend.tx, take.outpoint).is_empty() => {
+                return Fate::Stolen { height: spend.height };
+            }
+            Some(spend) => spend.height,
+            None if worth_taking(&take) => {
+                open.push((take, confirmed));
+                return Fate::Open;
+            }
+            None => confirmed,
+        };
+        self.penalized(self.closing.side.other(), take.value);
+        Fate::Penalized { height }
+    }
+
+    /// This side's own revoked commitment, or one that it has no record of. It can only look on.
+    pub(super) fn follow_forgotten(&mut self, outline: &Outline, height: Height) {
+        let vault = outline.outpoint(VAULT);
+        let Some(spend) = self.spend(vault) else {
+            return self.wait_for_them(self.scripts.penalty_wait().first_tip(height));
+        };
+        if secrets_shown(&spend.tx, vault).is_empty() {
+            self.wins(outline.publisher, outline.value(VAULT));
+        } else {
+            self.penalized(outline.publisher, outline.value(VAULT));
+            self.set_every_fate(Fate::Penalized { height: spend.height });
+        }
+    }
+
+    /// A penalty took `value` from `publisher`.
+    pub(super) fn penalized(&mut self, publisher: Side, value: Amount) {
+        if publisher == self.closing.side {
+            self.out.penalty_suffered += value;
+        } else {
+            self.out.penalty_taken += value;
+        }
+        self.wins(publisher.other(), value);
+    }
+}

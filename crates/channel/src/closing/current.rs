@@ -1,0 +1,121 @@
+//! A commitment of a live state: its vault, and its split if it has holds.
+
+use bitcoin::OutPoint;
+use tallyfern_wire::channel::{ChannelKind, Side};
+use tallyfern_wire::{Amount, Height};
+
+use super::Fate;
+use super::locks::LockOutputs;
+use super::resolver::{Allowance, Resolver, worth_taking};
+use crate::LiveState;
+use crate::tx::Commitment;
+use crate::tx::bidding::Urgency;
+use crate::tx::commitment::{FIRST_HOLD, FIRST_LOCK, Joint, VAULT};
+use crate::tx::fees::{LOCK_SPEND_FEE, SplitFees};
+use crate::tx::published::{Outline, secrets_shown};
+use crate::tx::sweep::Take;
+
+/// A published commitment, and the state that it was built from.
+#[derive(Clone, Copy)]
+pub(super) struct Current<'a> {
+    pub outline: &'a Outline<'a>,
+    pub height: Height,
+    pub live: &'a LiveState,
+}
+
+impl Resolver<'_> {
+    /// The most urgent outputs come first, since there is only one fee coin.
+    pub(super) fn follow_live(
+        &mut self,
+        outline: &Outline,
+        height: Height,
+        live: &LiveState,
+        commitment: &Commitment,
+    ) {
+        let current = Current { outline, height, live };
+        self.set_every_fate(Fate::Absent);
+        self.out.locks.extend(live.state.locks.iter().map(|lock| (lock.hash, Fate::Open)));
+        for (at, stage) in commitment.second_stages.iter().enumerate() {
+            self.follow_claim(current, at, stage);
+        }
+        if let ChannelKind::Trunk { .. } = self.closing.terms.kind {
+            let locks = &live.state.locks;
+            self.wins(Side::Host, locks.len() as u64 * LOCK_SPEND_FEE);
+            let (tx, first, allowance) = (outline.tx, FIRST_LOCK, LOCK_SPEND_FEE);
+            self.follow_locks(locks, LockOutputs { tx, height, first, allowance });
+        }
+        match &commitment.split {
+            Some(split) => self.follow_split(current, split),
+            None => {
+                self.follow_revocable(
+                    current,
+                    outline.outpoint(VAULT),
+                    outline.value(VAULT),
+                    height,
+                );
+            }
+        }
+    }
+
+    /// The publisher sweeps a plain vault or a second stage's output after the penalty window.
+    /// Returns the height of a penalty that came first.
+    pub(super) fn follow_revocable(
+        &mut self,
+        current: Current,
+        outpoint: OutPoint,
+        value: Amount,
+        confirmed: Height,
+    ) -> Option<Height> {
+        let publisher = current.outline.publisher;
+        if publisher != self.closing.side {
+            return None;
+        }
+        let path =
+            self.scripts.revocable(publisher, &current.live.state.revocation_hashes[publisher]);
+        let take =
+            Take { outpoint, value, path, secrets: Vec::new(), wait: self.scripts.penalty_wait() };
+        match self.spend(outpoint) {
+            Some(spend) if !secrets_shown(&spend.tx, outpoint).is_empty() => {
+                self.penalized(publisher, value);
+                return Some(spend.height);
+            }
+            None if worth_taking(&take) => {
+                let from = take.wait.first_tip(confirmed);
+                if self.reached(from) {
+                    self.offer_sweep(&[&take], Urgency::None { from }, Allowance::Spent(0));
+                }
+            }
+            _ => self.wins(publisher, value),
+        }
+        None
+    }
+
+    /// Either side publishes the split, so that neither can hold the vault hostage (R9).
+    fn follow_split(&mut self, Current { outline, height, live }: Current, split: &Joint) {
+        let (publisher, holds, vault) =
+            (outline.publisher, &live.state.locks, outline.outpoint(VAULT));
+        let Some(spend) = self.spend(vault) else {
+            self.wait();
+            if let Some(theirs) = live.their_splits
+                && self.reached(self.scripts.penalty_wait().first_tip(height))
+            {
+                let signatures = self.countersign(split.digest(), theirs[publisher]);
+                self.offer_prepaid(split.signed(&signatures, &[]), split.value);
+            }
+            return;
+        };
+        if !secrets_shown(&spend.tx, vault).is_empty() {
+            self.penalized(publisher, split.value);
+            let fate = Fate::Penalized { height: spend.height };
+            return self.out.locks.extend(holds.iter().map(|hold| (hold.hash, fate)));
+        }
+        let fees = SplitFees::new(holds.len());
+        self.wins(Side::Host, fees.from_reserve);
+        self.wins(publisher, split.tx.output[0].value.to_sat());
+        let (first, allowance) = (FIRST_HOLD, fees.lock_spend_fee);
+        self.follow_locks(
+            holds,
+            LockOutputs { tx: &split.tx, height: spend.height, first, allowance },
+        );
+    }
+}

@@ -1,0 +1,139 @@
+//! Holds in a split, and trunk locks in a commitment.
+
+use bitcoin::{OutPoint, Transaction};
+use tallyfern_wire::chain::Spend;
+use tallyfern_wire::channel::{ChannelKind, Lock};
+use tallyfern_wire::{Amount, Height, PaymentHash, Preimage};
+
+use super::resolver::{Allowance, Resolver, worth_taking};
+use super::{Fate, HoldChoice};
+use crate::tx::bidding::{Urgency, Window};
+use crate::tx::path::Path;
+use crate::tx::published::secrets_shown;
+use crate::tx::scripts::Wait;
+use crate::tx::sweep::Take;
+
+/// Neighbours share a transaction, and so a block slot. The groups are fixed, so that a new
+/// preimage replaces only one transaction; and small, as checking one is quadratic in its inputs.
+const LOCKS_PER_SWEEP: usize = 64;
+
+/// Where a state's locks are on chain.
+#[derive(Clone, Copy)]
+pub(super) struct LockOutputs<'a> {
+    pub tx: &'a Transaction,
+    pub height: Height,
+    pub first: u32,
+    /// What each has from the reserve.
+    pub allowance: Amount,
+}
+
+/// Spends in one group go in one transaction.
+#[derive(Default)]
+struct Groups {
+    /// The other side has no rival spend yet, so it cannot hold these up.
+    successes: Vec<(Take, Window)>,
+    late_successes: Vec<(Take, Window)>,
+    timeouts: Vec<(Take, Window)>,
+}
+
+impl Resolver<'_> {
+    pub(super) fn follow_locks(&mut self, locks: &[Lock], outputs: LockOutputs) {
+        let txid = outputs.tx.compute_txid();
+        let mut places = (outputs.first..).map(|vout| OutPoint::new(txid, vout));
+        for neighbours in locks.chunks(LOCKS_PER_SWEEP) {
+            let mut groups = Groups::default();
+            for (lock, outpoint) in neighbours.iter().zip(&mut places) {
+                match self.spend(outpoint) {
+                    Some(spend) => self.lock_spent(lock, outpoint, spend),
+                    None => self.take_lock(lock, outpoint, outputs, &mut groups),
+                }
+            }
+            self.offer_group(&groups.successes, outputs.allowance);
+            for contested in [groups.late_successes, groups.timeouts] {
+                self.offer_group(&contested, outputs.allowance);
+                // A rival spend of one lock, stuck in the mempool, would keep the whole group out.
+                let overdue = contested.iter().filter(|(_, window)| self.chain.tip > window.from);
+                if self.is_trunk() && contested.len() > 1 {
+                    for alone in overdue.collect::<Vec<_>>() {
+                        self.offer_group(std::slice::from_ref(alone), outputs.allowance);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Guards against a caller's wrong answer, which would make a whole group invalid.
+    pub(super) fn preimage(&self, hash: &PaymentHash) -> Option<Preimage> {
+        (self.closing.preimage)(hash).filter(|preimage| preimage.hash() == *hash)
+    }
+
+    fn is_trunk(&self) -> bool {
+        self.closing.terms.kind != ChannelKind::Phone
+    }
+
+    fn lock_spent(&mut self, lock: &Lock, outpoint: OutPoint, spend: &Spend) {
+        let (height, shown) = (spend.height, secrets_shown(&spend.tx, outpoint));
+        let (fate, taker) = match shown.first().copied().map(Preimage) {
+            Some(preimage) => (Fate::Succeeded { preimage, height }, lock.offered_by.other()),
+            None => (Fate::TimedOut { height }, lock.offered_by),
+        };
+        self.out.locks.insert(lock.hash, fate);
+        self.wins(taker, lock.amount);
+    }
+
+    fn take_lock(
+        &mut self,
+        lock: &Lock,
+        outpoint: OutPoint,
+        outputs: LockOutputs,
+        groups: &mut Groups,
+    ) {
+        match if self.is_trunk() { HoldChoice::Take } else { (self.closing.hold)(lock) } {
+            HoldChoice::Take => {}
+            HoldChoice::Leave => return,
+            HoldChoice::Wait => return self.wait(),
+        }
+        let (kind, side) = (self.closing.terms.kind, self.closing.side);
+        let wait = self.scripts.lock_wait(kind, lock);
+        let timeout = wait.first_tip(outputs.height);
+        let (secrets, wait, window, group) = if lock.offered_by == side {
+            if !self.reached(timeout) {
+                return;
+            }
+            (Vec::new(), wait, Window::at_once(timeout), &mut groups.timeouts)
+        } else {
+            let Some(preimage) = self.preimage(&lock.hash) else {
+                return self.wait_for_them(timeout);
+            };
+            let late = self.chain.tip >= timeout;
+            let group = if late { &mut groups.late_successes } else { &mut groups.successes };
+            (vec![preimage.0], Wait::default(), wait.window(outputs.height), group)
+        };
+        let value = outputs.tx.output[outpoint.vout as usize].value.to_sat();
+        let take = Take {
+            outpoint,
+            value,
+            path: Path::p2wsh(self.scripts.lock(kind, lock)),
+            secrets,
+            wait,
+        };
+        if worth_taking(&take) {
+            group.push((take, window));
+        } else {
+            self.wins(side, lock.amount);
+        }
+    }
+
+    fn offer_group(&mut self, group: &[(Take, Window)], allowance: Amount) {
+        let Some((first, window)) = group.iter().min_by_key(|(_, window)| window.deadline) else {
+            return;
+        };
+        let urgency = match (self.is_trunk(), first.secrets.is_empty()) {
+            (true, _) => Urgency::Race(*window),
+            (false, false) => Urgency::Patient(*window),
+            (false, true) => Urgency::None { from: window.from },
+        };
+        let takes: Vec<_> = group.iter().map(|(take, _)| take).collect();
+        self.offer_sweep(&takes, urgency, Allowance::Spent(allowance * takes.len() as u64));
+    }
+}

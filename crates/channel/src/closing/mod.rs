@@ -1,0 +1,135 @@
+//! Takes a channel from the decision to close, or the spend of its funding, to its last coin.
+//!
+//! [`Closing::resolve`] keeps nothing between calls, so restarts and reorgs need no handling.
+
+mod breach;
+mod claims;
+mod current;
+mod locks;
+mod resolver;
+
+use std::collections::BTreeMap;
+
+use bitcoin::{OutPoint, Transaction, Txid};
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::channel::{Coin, Lock, Side};
+use tallyfern_wire::crypto::SignKey;
+use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RevocationSecret, StateNumber};
+
+use crate::tx::ChainView;
+use crate::{LiveState, Terms};
+
+/// What one side knows of a channel that is ending.
+#[derive(Clone, Copy)]
+pub struct Closing<'a> {
+    pub terms: &'a Terms,
+    pub side: Side,
+    pub key: &'a SignKey,
+    pub live: &'a [LiveState],
+    /// Whether to publish the newest signed commitment while the funding is unspent. Once this has
+    /// been true, the side must never revoke that commitment.
+    pub publish: bool,
+    /// The other side's secret for a state that it has revoked.
+    pub their_secret: &'a dyn Fn(StateNumber) -> Option<RevocationSecret>,
+    /// Preimages that may be shown on chain. A payee withholds those that R4 forbids.
+    pub preimage: &'a dyn Fn(&PaymentHash) -> Option<Preimage>,
+    pub hold: &'a dyn Fn(&Lock) -> HoldChoice,
+}
+
+/// What a side wants with a hold. The relay's record decides, and the chain only moves money (R3).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HoldChoice {
+    /// The relay takes it with the preimage; the phone takes it back when it times out.
+    Take,
+    /// It is the other side's, and is not waited for.
+    Leave,
+    /// Not decided yet.
+    Wait,
+}
+
+/// What to do at one tip, and all that has happened up to it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Resolution {
+    /// Outputs whose spends matter. When one is new to the caller and already spent, the rest of
+    /// this resolution is out of date: resolve again.
+    pub watch: Vec<OutPoint>,
+    /// To broadcast now, each a transaction or a parent and its child. Some may lose to a rival in
+    /// the mempool, which needs no handling.
+    pub packages: Vec<Vec<Transaction>>,
+    /// The size of fee coin that would let a package meet the going rate, if it cannot by itself.
+    pub coin_wanted: Option<Amount>,
+    /// The next tip at which to resolve again, even if no spend and no knowledge is new.
+    pub wake_at: Option<Height>,
+    /// `None` while the funding is unspent.
+    pub ending: Option<Ending>,
+    /// The holds or trunk locks of every live state.
+    pub locks: BTreeMap<PaymentHash, Fate>,
+    /// The payments in the claim locks of every live state.
+    pub claims: BTreeMap<PaymentHash, Fate>,
+    /// Confirmed payouts to this side's channel key, whether or not it has spent them since.
+    pub coins: Vec<Coin>,
+    /// By how much `coins` falls short of what this side has won, the host's reserve included.
+    /// What fee coins paid is not counted.
+    pub chain_fees: Amount,
+    /// The value of the outputs that this side took by penalty, before fees.
+    pub penalty_taken: Amount,
+    /// The value of those that the other side took by penalty.
+    pub penalty_suffered: Amount,
+    /// The height of the last watched spend. Only a reorg to below it can change the outcome.
+    pub last_spend: Option<Height>,
+    /// Nothing is left to take or to learn, and the last spend is final.
+    pub done: bool,
+}
+
+/// The spend of the funding output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ending {
+    pub txid: Txid,
+    pub height: Height,
+    /// `None` for a friendly close or a splice.
+    pub commitment: Option<Published>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Published {
+    pub by: Side,
+    pub state: StateNumber,
+    pub standing: Standing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    Live,
+    Revoked,
+    /// This side has lost data, and can take only what the commitment pays it outright.
+    Unknown,
+}
+
+/// What the chain has done with a lock. A height may not be final yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    Open,
+    Succeeded {
+        preimage: Preimage,
+        height: Height,
+    },
+    TimedOut {
+        height: Height,
+    },
+    /// A revoked commitment was published, and its victim has the money.
+    Penalized {
+        height: Height,
+    },
+    /// A revoked commitment was published, and its publisher got away with the vault.
+    Stolen {
+        height: Height,
+    },
+    /// Not in what ended the channel: it was added later, or removed before.
+    Absent,
+}
+
+impl Closing<'_> {
+    pub fn resolve(&self, chain: ChainView) -> Resolution {
+        resolver::Resolver::new(*self, chain).run()
+    }
+}

@@ -1,0 +1,222 @@
+//! The walk from the funding output, and the bookkeeping that all its branches share.
+
+use std::collections::BTreeSet;
+
+use bitcoin::{OutPoint, Transaction};
+use tallyfern_wire::chain::{Spend, USUAL_FEE_RATE};
+use tallyfern_wire::channel::{Coin, Side, Sides};
+use tallyfern_wire::crypto::Signature;
+use tallyfern_wire::deadlines::{FINALITY_BLOCKS, is_final};
+use tallyfern_wire::{Amount, Height};
+
+use super::{Closing, Ending, Fate, Published, Resolution, Standing};
+use crate::tx::bidding::Urgency;
+use crate::tx::commitment::OTHER_BALANCE;
+use crate::tx::path::output;
+use crate::tx::published::Outline;
+use crate::tx::scripts::Scripts;
+use crate::tx::sweep::{Take, TopUp, child, child_shortfall, sweep, vbytes};
+use crate::tx::{ChainView, Commitment};
+
+/// What the reserve put into some outputs to pay for their spend.
+#[derive(Clone, Copy)]
+pub(super) enum Allowance {
+    /// Too little to be worth change: it all goes to the fee.
+    Spent(Amount),
+    /// What the fee leaves of it goes back to the host.
+    Returned(Amount),
+}
+
+pub(super) struct Resolver<'a> {
+    pub closing: Closing<'a>,
+    pub chain: ChainView<'a>,
+    pub scripts: Scripts,
+    pub out: Resolution,
+    /// What this side's coins would add up to if the chain were free.
+    won: Amount,
+    /// The first input of each transaction whose payouts are counted.
+    counted: BTreeSet<OutPoint>,
+    waiting: bool,
+}
+
+impl<'a> Resolver<'a> {
+    pub fn new(closing: Closing<'a>, chain: ChainView<'a>) -> Self {
+        let mut out = Resolution::default();
+        for state in closing.live.iter().map(|live| &live.state) {
+            out.locks.extend(state.locks.iter().map(|lock| (lock.hash, Fate::Open)));
+            let claimed = state.claims.iter().flat_map(|claim| &claim.hashes);
+            out.claims.extend(claimed.map(|&hash| (hash, Fate::Open)));
+        }
+        let scripts = closing.terms.scripts();
+        Self { closing, chain, scripts, out, won: 0, counted: BTreeSet::new(), waiting: false }
+    }
+
+    pub fn run(mut self) -> Resolution {
+        match self.spend(self.closing.terms.funding) {
+            Some(spend) => {
+                let commitment = self.follow(spend);
+                let (txid, height) = (spend.tx.compute_txid(), spend.height);
+                self.out.ending = Some(Ending { txid, height, commitment });
+            }
+            None => self.publish(),
+        }
+        if let Some(height) = self.out.last_spend.filter(|&at| !is_final(at, self.chain.tip)) {
+            self.wake_at(height + FINALITY_BLOCKS);
+        }
+        let received = self.out.coins.iter().map(|coin| coin.amount).sum();
+        self.out.chain_fees = self.won.saturating_sub(received);
+        self.out.done = !self.waiting;
+        self.out
+    }
+
+    fn publish(&mut self) {
+        self.wait();
+        let Closing { terms, side, live, publish, .. } = self.closing;
+        let signed =
+            live.iter().filter_map(|live| Some((&live.state, live.their_commitment.as_ref()?)));
+        if let Some((state, theirs)) =
+            signed.max_by_key(|(state, _)| state.number).filter(|_| publish)
+        {
+            let commitment = Commitment::new(terms, state, side);
+            let signatures = self.countersign(commitment.digest(), theirs.commitment);
+            self.offer_prepaid(commitment.signed(signatures), terms.capacity);
+        }
+    }
+
+    fn follow(&mut self, spend: &Spend) -> Option<Published> {
+        let Closing { terms, side, live, their_secret, .. } = self.closing;
+        let Some(outline) = Outline::read(&spend.tx, self.scripts) else {
+            self.set_every_fate(Fate::Absent);
+            return None;
+        };
+        let (by, state) = (outline.publisher, outline.number);
+        let paid_out: Amount = spend.tx.output.iter().map(|output| output.value.to_sat()).sum();
+        self.wins(Side::Host, terms.capacity.saturating_sub(paid_out));
+        self.wins(by.other(), outline.value(OTHER_BALANCE));
+
+        let secret = (by != side).then(|| their_secret(state)).flatten();
+        let penalty = secret.and_then(|secret| Some((secret, outline.vault_penalty(&secret)?)));
+        if let Some((secret, vault)) = penalty {
+            self.punish(&outline, spend.height, &secret, vault);
+            return Some(Published { by, state, standing: Standing::Revoked });
+        }
+        let known = live.iter().filter(|live| live.state.number == state);
+        let mut known = known.map(|live| (live, Commitment::new(terms, &live.state, by)));
+        let standing = match known.find(|(_, commitment)| commitment.txid() == outline.txid) {
+            Some((live, commitment)) => {
+                self.follow_live(&outline, spend.height, live, &commitment);
+                Standing::Live
+            }
+            None => {
+                self.follow_forgotten(&outline, spend.height);
+                let old = by == side && live.iter().all(|live| live.state.number > state);
+                if old { Standing::Revoked } else { Standing::Unknown }
+            }
+        };
+        Some(Published { by, state, standing })
+    }
+
+    /// Watches `outpoint`, and counts what its spend pays this side.
+    pub fn spend(&mut self, outpoint: OutPoint) -> Option<&'a Spend> {
+        self.out.watch.push(outpoint);
+        let spend = self.chain.spends.spend(&outpoint)?;
+        self.out.last_spend = self.out.last_spend.max(Some(spend.height));
+        if self.counted.insert(spend.tx.input.first()?.previous_output) {
+            let (side, txid) = (self.closing.side, spend.tx.compute_txid());
+            let (key, script) = (self.scripts.keys[side], self.scripts.pay_to(side));
+            for (vout, output) in (0..).zip(&spend.tx.output) {
+                let (outpoint, amount) = (OutPoint::new(txid, vout), output.value.to_sat());
+                if output.script_pubkey == script && amount > 0 {
+                    self.out.coins.push(Coin { outpoint, amount, key });
+                }
+            }
+        }
+        Some(spend)
+    }
+
+    /// `amount` is now `side`'s, or has been spent on fees that `side` bears.
+    pub fn wins(&mut self, side: Side, amount: Amount) {
+        if side == self.closing.side {
+            self.won += amount;
+        }
+    }
+
+    pub fn set_every_fate(&mut self, fate: Fate) {
+        self.out
+            .locks
+            .values_mut()
+            .chain(self.out.claims.values_mut())
+            .for_each(|each| *each = fate);
+    }
+
+    /// Not done until a spend appears or the caller learns something.
+    pub fn wait(&mut self) {
+        self.waiting = true;
+    }
+
+    /// Whether the tip has reached `height`. If not, waits for it.
+    pub fn reached(&mut self, height: Height) -> bool {
+        if self.chain.tip < height {
+            self.wake_at(height);
+        }
+        self.chain.tip >= height
+    }
+
+    /// Waits for a spend that is up to the other side, but for only one penalty window past
+    /// `due`, since that side may be gone for good.
+    pub fn wait_for_them(&mut self, due: Height) {
+        self.reached(due.saturating_add(self.scripts.penalty_window.into()));
+    }
+
+    fn wake_at(&mut self, height: Height) {
+        self.wait();
+        self.out.wake_at = Some(self.out.wake_at.map_or(height, |earlier| earlier.min(height)));
+    }
+
+    pub fn countersign(&self, digest: [u8; 32], theirs: Signature) -> Sides<Signature> {
+        let mut signatures = Sides { host: theirs, guest: theirs };
+        signatures[self.closing.side] = self.closing.key.sign(digest);
+        signatures
+    }
+
+    /// Offers a commitment, split or second stage that spends `value`, with a child if it needs one.
+    pub fn offer_prepaid(&mut self, tx: Transaction, value: Amount) {
+        let top_up = self.top_up(child_shortfall(&tx, value, &self.chain));
+        let child = top_up.map(|top_up| child(&tx, top_up));
+        self.offer([tx].into_iter().chain(child).collect());
+    }
+
+    /// Offers one transaction that takes `takes` for this side.
+    pub fn offer_sweep(&mut self, takes: &[&Take], urgency: Urgency, allowance: Allowance) {
+        let value = takes.iter().map(|take| take.value).sum();
+        let (Allowance::Spent(prepaid) | Allowance::Returned(prepaid)) = allowance;
+        let with_change = matches!(allowance, Allowance::Returned(_));
+        let vbytes = vbytes(takes.iter().copied(), 1 + usize::from(with_change));
+        let bid = urgency.bid(vbytes, value, &self.chain);
+        let mine = self.scripts.pay_to(self.closing.side);
+        let mut outputs = vec![output(value - bid.fee.max(prepaid), mine)];
+        if with_change && bid.fee < prepaid {
+            outputs.push(output(prepaid - bid.fee, self.scripts.pay_to(Side::Host)));
+        }
+        let top_up = self.top_up(bid.shortfall);
+        self.offer(vec![sweep(takes, outputs, self.closing.key, top_up)]);
+    }
+
+    fn top_up(&mut self, shortfall: Amount) -> Option<TopUp<'a>> {
+        if shortfall > 0 {
+            self.out.coin_wanted.get_or_insert(TopUp::cost(shortfall, &self.chain));
+        }
+        TopUp::take(shortfall, &mut self.chain)
+    }
+
+    fn offer(&mut self, package: Vec<Transaction>) {
+        self.out.packages.push(package);
+        self.wake_at(self.chain.tip + 1);
+    }
+}
+
+/// Whether an output pays for a transaction of its own at the usual rate. One that does not is
+/// left where it is, and counted as fees.
+pub(super) fn worth_taking(take: &Take) -> bool {
+    take.value > vbytes([take], 1) * USUAL_FEE_RATE
+}
