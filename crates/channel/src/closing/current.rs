@@ -1,7 +1,7 @@
 //! A commitment of a live state: its vault, and its split if it has holds.
 
 use bitcoin::OutPoint;
-use tallyfern_wire::channel::{ChannelKind, Side};
+use tallyfern_wire::channel::Side;
 use tallyfern_wire::{Amount, Height};
 
 use super::Fate;
@@ -38,11 +38,9 @@ impl Resolver<'_> {
         for (at, stage) in commitment.second_stages.iter().enumerate() {
             self.follow_claim(current, at, stage);
         }
-        if let ChannelKind::Trunk { .. } = self.closing.terms.kind {
-            let locks = &live.state.locks;
-            self.wins(Side::Host, locks.len() as u64 * LOCK_SPEND_FEE);
+        if self.is_trunk() {
             let (tx, first, allowance) = (outline.tx, FIRST_LOCK, LOCK_SPEND_FEE);
-            self.follow_locks(locks, LockOutputs { tx, height, first, allowance });
+            self.follow_locks(&live.state.locks, LockOutputs { tx, height, first, allowance });
         }
         match &commitment.split {
             Some(split) => self.follow_split(current, split),

@@ -2,7 +2,7 @@
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_wire::chain::Spend;
-use tallyfern_wire::channel::{ChannelKind, Lock};
+use tallyfern_wire::channel::Lock;
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage};
 
 use super::resolver::{Allowance, Resolver, worth_taking};
@@ -65,10 +65,6 @@ impl Resolver<'_> {
     /// Guards against a caller's wrong answer, which would make a whole group invalid.
     pub(super) fn preimage(&self, hash: &PaymentHash) -> Option<Preimage> {
         (self.closing.preimage)(hash).filter(|preimage| preimage.hash() == *hash)
-    }
-
-    fn is_trunk(&self) -> bool {
-        self.closing.terms.kind != ChannelKind::Phone
     }
 
     fn lock_spent(&mut self, lock: &Lock, outpoint: OutPoint, spend: &Spend) {

@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_wire::chain::{Spend, USUAL_FEE_RATE};
-use tallyfern_wire::channel::{Coin, Side, Sides};
+use tallyfern_wire::channel::{ChannelKind, Coin, Side, Sides};
 use tallyfern_wire::crypto::Signature;
 use tallyfern_wire::deadlines::{FINALITY_BLOCKS, is_final};
 use tallyfern_wire::{Amount, Height};
 
 use super::{Closing, Ending, Fate, Published, Resolution, Standing};
 use crate::tx::bidding::Urgency;
-use crate::tx::commitment::OTHER_BALANCE;
+use crate::tx::commitment::{FIRST_LOCK, OTHER_BALANCE};
+use crate::tx::fees::LOCK_SPEND_FEE;
 use crate::tx::path::output;
 use crate::tx::published::Outline;
 use crate::tx::scripts::Scripts;
@@ -92,6 +93,10 @@ impl<'a> Resolver<'a> {
         let (by, state) = (outline.publisher, outline.number);
         let paid_out: Amount = spend.tx.output.iter().map(|output| output.value.to_sat()).sum();
         self.wins(Side::Host, terms.capacity.saturating_sub(paid_out));
+        if self.is_trunk() {
+            let locks = spend.tx.output.len() as u64 - u64::from(FIRST_LOCK);
+            self.wins(Side::Host, locks * LOCK_SPEND_FEE);
+        }
         self.wins(by.other(), outline.value(OTHER_BALANCE));
 
         let secret = (by != side).then(|| their_secret(state)).flatten();
@@ -114,6 +119,10 @@ impl<'a> Resolver<'a> {
             }
         };
         Some(Published { by, state, standing })
+    }
+
+    pub fn is_trunk(&self) -> bool {
+        self.closing.terms.kind != ChannelKind::Phone
     }
 
     /// Watches `outpoint`, and counts what its spend pays this side.
@@ -192,7 +201,10 @@ impl<'a> Resolver<'a> {
         let (Allowance::Spent(prepaid) | Allowance::Returned(prepaid)) = allowance;
         let with_change = matches!(allowance, Allowance::Returned(_));
         let vbytes = vbytes(takes.iter().copied(), 1 + usize::from(with_change));
-        let bid = urgency.bid(vbytes, value, &self.chain);
+        // A phone touches its own money only when the going rate has outrun the relay's budget.
+        let mut bid = urgency.bid(vbytes, if with_change { prepaid } else { value }, &self.chain);
+        let own_money = bid.shortfall.min(value - bid.fee);
+        (bid.fee, bid.shortfall) = (bid.fee + own_money, bid.shortfall - own_money);
         let mine = self.scripts.pay_to(self.closing.side);
         let mut outputs = vec![output(value - bid.fee.max(prepaid), mine)];
         if with_change && bid.fee < prepaid {

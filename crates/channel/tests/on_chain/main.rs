@@ -1,0 +1,8 @@
+//! Channel transactions on a chain that checks them with Bitcoin Core's script interpreter.
+
+mod breaches;
+mod closes;
+mod funding;
+mod scripts;
+mod towers;
+mod world;
