@@ -12,6 +12,8 @@ use std::io::{BufWriter, Write};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use tallyfern_wire::Amount;
+use tallyfern_wire::limits::MAX_AMOUNT;
 
 pub use options::{FaultKind, Options};
 
@@ -53,7 +55,9 @@ pub fn write(options: &Options, out: impl Write) -> anyhow::Result<()> {
 
 fn world(options: &Options) -> World {
     let usual = World::new(options.phones);
-    let inbound = || usual.phone_inbound.max(traffic::room_needed(options));
+    // Every phone gets the busiest one's room, and the chain's money must also do for the relays.
+    let affordable = MAX_AMOUNT / 2 / Amount::from(options.phones);
+    let inbound = || traffic::room_needed(options).min(affordable).max(usual.phone_inbound);
     World {
         relays: options.relays,
         replicas: options.replicas,
