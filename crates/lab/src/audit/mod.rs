@@ -50,11 +50,19 @@ pub struct Audit {
     pub(crate) record: Record,
 }
 
-/// Audits a run's folder. An error means that a file cannot be read, not that a promise was broken.
+/// Audits a run's folder, whose chain must have stopped.
+/// An error means that a file cannot be read, not that a promise was broken.
 pub fn audit(dir: &Path) -> anyhow::Result<Audit> {
     let script = script::Reader::open(&dir.join(script::FILE_NAME)).context(script::FILE_NAME)?;
     let history = history::Reader::open(&dir.join(history::FILE_NAME))?;
-    Audit::of_history(script, history)
+    let audit = Audit::of_history(script, history)?;
+    let chain_dir = dir.join(CHAIN_DIR);
+    if !chain_dir.exists() {
+        return Ok(audit);
+    }
+    tallyfern_chain::read_blocks(&chain_dir)
+        .and_then(|blocks| audit.with_chain(blocks))
+        .with_context(|| format!("cannot read {}", chain_dir.display()))
 }
 
 impl Audit {

@@ -308,7 +308,11 @@ impl Record {
     }
 
     fn payment(&mut self, id: PaymentId, found: &mut Violations) -> Option<&mut Payment> {
-        let at = self.payments.binary_search_by_key(&id, |payment| payment.id).ok();
+        // Most scripts count their ids up by one, and a search of millions misses the cache.
+        let guess = self.payments.first().map(|first| id.abs_diff(first.id) as usize);
+        let at = guess
+            .filter(|&at| self.payments.get(at).is_some_and(|payment| payment.id == id))
+            .or_else(|| self.payments.binary_search_by_key(&id, |payment| payment.id).ok());
         if at.is_none() {
             found.add(Kind::BadHistory, format_args!("payment {id}"), "it is not in the script");
         }
