@@ -1,6 +1,7 @@
 //! Scripts, the fleet, faults and the audit.
 
 pub mod audit;
+pub mod cluster;
 pub mod generate;
 pub mod history;
 pub mod report;

@@ -1,0 +1,240 @@
+//! A cluster's files: its plan, the directory and each node's config.
+
+use std::fs;
+use std::io::Write;
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::config::read_toml;
+use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, TowerEntry};
+
+use super::Shape;
+use super::ports::Reservations;
+use super::proxy::Proxies;
+use crate::audit::CHAIN_DIR;
+use crate::script::Node;
+
+const PLAN_VERSION: u8 = 1;
+const FEE: FeeRate = FeeRate { base: 1, parts_per_million: 1000 };
+
+/// All that is needed to start the same cluster again.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Plan {
+    version: u8,
+    pub shape: Shape,
+    /// In the order of [`Shape::nodes`].
+    pub addresses: Vec<Addresses>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Addresses {
+    pub public: SocketAddr,
+    /// The chain's control port, or a replica's Raft port.
+    pub private: Option<SocketAddr>,
+}
+
+impl Plan {
+    pub fn new(shape: Shape, ports: &mut Reservations) -> anyhow::Result<Self> {
+        let mut addresses = Vec::new();
+        for node in shape.nodes() {
+            let private = (!matches!(node, Node::Tower(_))).then(|| ports.any()).transpose()?;
+            addresses.push(Addresses { public: ports.any()?, private });
+        }
+        Ok(Self { version: PLAN_VERSION, shape, addresses })
+    }
+
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let plan: Self = read_toml(path)?;
+        let name = path.display();
+        ensure!(plan.version == PLAN_VERSION, "{name}: version {} is not supported", plan.version);
+        let nodes = plan.shape.nodes();
+        let fits = |(node, at): (&Node, &Addresses)| {
+            at.private.is_some() != matches!(node, Node::Tower(_))
+        };
+        let complete = nodes.len() == plan.addresses.len();
+        ensure!(
+            complete && nodes.iter().zip(&plan.addresses).all(fits),
+            "{name}: the addresses do not match the nodes"
+        );
+        Ok(plan)
+    }
+
+    pub fn public(&self, node: Node) -> SocketAddr {
+        self.addresses_of(node).public
+    }
+
+    pub fn private(&self, node: Node) -> SocketAddr {
+        self.addresses_of(node).private.expect("only towers have none")
+    }
+
+    fn addresses_of(&self, node: Node) -> Addresses {
+        let (towers, replicas) = (usize::from(self.shape.towers), usize::from(self.shape.replicas));
+        self.addresses[match node {
+            Node::Chain => 0,
+            Node::Tower(tower) => 1 + usize::from(tower.0),
+            Node::Replica(relay, replica) => {
+                1 + towers + usize::from(relay.0) * replicas + usize::from(replica)
+            }
+        }]
+    }
+
+    pub fn directory(&self) -> Directory {
+        let shape = &self.shape;
+        let relay = |id| RelayEntry {
+            id,
+            link_key: shape.relay_seed(id).link_key().public(),
+            identity_key: shape.relay_seed(id).identity_key().public(),
+            addresses: shape.replicas_of(id).map(|node| self.public(node).to_string()).collect(),
+            fee: FEE,
+        };
+        let tower = |id| TowerEntry {
+            id,
+            group: shape.group_of(id),
+            link_key: shape.tower_seed(id).link_key().public(),
+            address: self.public(Node::Tower(id)).to_string(),
+        };
+        Directory {
+            authority: shape.authority().public(),
+            chain: self.public(Node::Chain).to_string(),
+            block_ms: shape.block_ms,
+            penalty_window: shape.penalty_window,
+            relays: shape.relay_ids().map(relay).collect(),
+            towers: shape.tower_ids().map(tower).collect(),
+        }
+    }
+}
+
+/// Where everything lies in a cluster's folder.
+#[derive(Clone)]
+pub struct Folder(pub PathBuf);
+
+impl Folder {
+    /// Written last, so a folder that has it is complete.
+    pub fn plan(&self) -> PathBuf {
+        self.0.join("cluster.toml")
+    }
+
+    /// The signed directory that phones use.
+    pub fn directory(&self) -> PathBuf {
+        self.0.join("directory.toml")
+    }
+
+    pub fn config(&self, node: Node) -> PathBuf {
+        self.0.join(format!("config/{node}.toml"))
+    }
+
+    pub fn log(&self, node: Node) -> PathBuf {
+        self.0.join(format!("logs/{node}.log"))
+    }
+
+    pub fn data(&self, node: Node) -> PathBuf {
+        self.0.join(data_name(node))
+    }
+
+    pub fn snapshot(&self, node: Node) -> PathBuf {
+        self.0.join(format!("snapshots/{node}"))
+    }
+
+    /// All that a cluster may put in its folder.
+    pub const CONTENTS: [&str; 7] =
+        ["directory.toml", "config", "logs", "data", "snapshots", CHAIN_DIR, "cluster.toml"];
+
+    pub(super) fn write(
+        &self,
+        plan: &Plan,
+        directory: &Directory,
+        proxies: &Proxies,
+    ) -> anyhow::Result<()> {
+        for name in ["config", "logs", "data"] {
+            let path = self.0.join(name);
+            fs::create_dir_all(&path)
+                .with_context(|| format!("cannot create {}", path.display()))?;
+        }
+        let authority = plan.shape.authority();
+        write_file(&self.directory(), &directory.signed_toml(&authority), PUBLIC)?;
+        for node in plan.shape.nodes() {
+            let route = |to: &str| proxies.route(node, to);
+            let mut directory_path = PathBuf::from("../directory.toml");
+            let seen = rerouted(directory, route);
+            if seen != *directory {
+                directory_path = format!("{node}.directory.toml").into();
+                let path = self.config(node).with_file_name(&directory_path);
+                write_file(&path, &seen.signed_toml(&authority), PUBLIC)?;
+            }
+            write_file(&self.config(node), &config(plan, node, directory_path, route)?, SECRET)?;
+        }
+        write_file(&self.plan(), &toml::to_string(plan)?, SECRET)
+    }
+}
+
+fn data_name(node: Node) -> String {
+    if node == Node::Chain { CHAIN_DIR.into() } else { format!("data/{node}") }
+}
+
+fn rerouted(directory: &Directory, route: impl Fn(&str) -> String) -> Directory {
+    let mut seen = directory.clone();
+    let relays = seen.relays.iter_mut().flat_map(|relay| &mut relay.addresses);
+    let towers = seen.towers.iter_mut().map(|tower| &mut tower.address);
+    relays.chain(towers).chain([&mut seen.chain]).for_each(|address| *address = route(address));
+    seen
+}
+
+fn config(
+    plan: &Plan,
+    node: Node,
+    directory: PathBuf,
+    route: impl Fn(&str) -> String,
+) -> anyhow::Result<String> {
+    let shape = &plan.shape;
+    let (listen, data_dir) = (plan.public(node).to_string(), format!("../{}", data_name(node)));
+    let directory = directory.to_string_lossy().into_owned();
+    Ok(match node {
+        Node::Chain => toml::to_string(&tallyfern_chain::Config {
+            control: Some(plan.private(node).to_string()),
+            block_ms: shape.block_ms,
+            block_txs: shape.block_txs,
+            ..tallyfern_chain::Config::new(listen, data_dir)
+        })?,
+        Node::Tower(id) => {
+            let (seed, id) = (toml::Value::try_from(shape.tower_seed(id))?, i64::from(id.0));
+            toml::to_string(&toml::toml! {
+                id = id
+                listen = listen
+                directory = directory
+                data_dir = data_dir
+                seed = seed
+            })?
+        }
+        Node::Replica(id, replica) => {
+            let raft = |peer| route(&plan.private(peer).to_string());
+            let raft_addresses: Vec<_> = shape.replicas_of(id).map(raft).collect();
+            let (seed, id) = (toml::Value::try_from(shape.relay_seed(id))?, id.0);
+            let trunk_balance = i64::try_from(shape.budget()?.trunk_balance)?;
+            let (id, replica) = (i64::from(id), i64::from(replica));
+            toml::to_string(&toml::toml! {
+                id = id
+                replica = replica
+                listen = listen
+                raft_addresses = raft_addresses
+                directory = directory
+                data_dir = data_dir
+                seed = seed
+                trunk_balance = trunk_balance
+            })?
+        }
+    })
+}
+
+const PUBLIC: u32 = 0o644;
+const SECRET: u32 = 0o600;
+
+fn write_file(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
+    let file = fs::File::options().write(true).create(true).truncate(true).mode(mode).open(path);
+    file.and_then(|mut file| file.write_all(text.as_bytes()))
+        .with_context(|| format!("cannot write {}", path.display()))
+}

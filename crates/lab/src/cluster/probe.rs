@@ -1,0 +1,50 @@
+//! Asking servers, as a stranger would, whether they serve.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyfern_net::{Dial, Event, Limits, Switchboard};
+use tallyfern_wire::codec;
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::phone::Hello;
+
+use super::Cluster;
+use crate::script::Node;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A hello that names no channel, so that it displaces no session.
+pub(crate) fn strangers_hello() -> Vec<u8> {
+    codec::encode(&Hello { attempt: 0, channel: None, question: None })
+}
+
+impl Cluster {
+    /// The first of these towers or replicas to complete a handshake. Only a leader does.
+    pub(super) async fn first_to_answer(&self, nodes: &[Node]) -> Option<Node> {
+        let (switchboard, mut events) = Switchboard::new();
+        let own_key = Arc::new(Secret::random().link_key());
+        let limits = Limits { handshake_timeout: PROBE_TIMEOUT, ..Limits::phones() };
+        let mut asked = HashMap::new();
+        for &node in nodes {
+            let (peer_key, hello) = match node {
+                Node::Tower(tower) => (self.directory.tower(tower)?.link_key, Vec::new()),
+                Node::Replica(relay, _) => {
+                    (self.directory.relay(relay)?.link_key, strangers_hello())
+                }
+                Node::Chain => continue,
+            };
+            let addresses = vec![self.plan.public(node).to_string()];
+            let dial = Dial { addresses, own_key: own_key.clone(), peer_key, hello, limits };
+            asked.insert(switchboard.dial(dial), node);
+        }
+        while !asked.is_empty() {
+            match events.recv().await? {
+                Event::Frame { connection, .. } => return asked.remove(&connection),
+                Event::Closed { connection, .. } => drop(asked.remove(&connection)),
+                Event::Accepted { .. } | Event::Dialled { .. } => {}
+            }
+        }
+        None
+    }
+}

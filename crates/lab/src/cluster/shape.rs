@@ -1,0 +1,158 @@
+//! What a cluster is made of, and all that follows from that alone.
+
+use anyhow::ensure;
+use serde::{Deserialize, Serialize};
+use tallyfern_channel::tx::{MAX_FUNDING_COINS, host_cost};
+use tallyfern_wire::channel::ChannelKind;
+use tallyfern_wire::crypto::{Secret, SignKey};
+use tallyfern_wire::limits::MAX_AMOUNT;
+use tallyfern_wire::{Amount, GroupId, RelayId, TowerId};
+
+use crate::script::{Node, Phone, World};
+
+const GROUP_TOWERS: u16 = 3;
+const PLENTY_FOR_A_TRUNK: Amount = 100_000_000_000;
+/// Coins for each peer: one opens the trunk, and the rest replace or refill it.
+pub(super) const TRUNK_COINS: u64 = 3;
+/// A trunk with less than this on each side carries too little to be of use.
+const MIN_TRUNK_BALANCE: Amount = 10_000_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Shape {
+    pub relays: u16,
+    pub replicas: u8,
+    pub towers: u16,
+    pub block_ms: u64,
+    pub block_txs: u32,
+    pub penalty_window: u16,
+    /// All that a relay owns outside its phones' channels. `None` means plenty.
+    pub relay_funds: Option<Amount>,
+    /// Every key of the cluster comes from it.
+    pub secret: Secret,
+}
+
+/// How a relay's own money is divided.
+pub(super) struct Budget {
+    pub trunk_balance: Amount,
+    pub coins: Vec<Amount>,
+}
+
+impl Shape {
+    /// The keys come from the world's `seed`, so they protect nothing.
+    pub fn of(world: &World) -> Self {
+        Self {
+            relays: world.relays,
+            replicas: world.replicas,
+            towers: world.towers,
+            block_ms: world.block_ms,
+            block_txs: world.block_txs,
+            penalty_window: world.penalty_window,
+            relay_funds: world.relay_funds,
+            secret: Secret([0; 32]).derive("lab", &[&world.seed.to_le_bytes()]),
+        }
+    }
+
+    /// The chain, the towers and then the relays' replicas.
+    pub fn nodes(&self) -> Vec<Node> {
+        let replicas = self.relay_ids().flat_map(|relay| self.replicas_of(relay));
+        [Node::Chain].into_iter().chain(self.tower_ids().map(Node::Tower)).chain(replicas).collect()
+    }
+
+    pub fn relay_ids(&self) -> impl Iterator<Item = RelayId> + use<> {
+        (0..self.relays).map(RelayId)
+    }
+
+    pub fn tower_ids(&self) -> impl Iterator<Item = TowerId> + use<> {
+        (0..self.towers).map(TowerId)
+    }
+
+    pub fn replicas_of(&self, relay: RelayId) -> impl Iterator<Item = Node> + use<> {
+        (0..self.replicas).map(move |replica| Node::Replica(relay, replica))
+    }
+
+    /// Towers 0 to 2 are group 0, and so on. The one or two left over join the first groups.
+    pub fn group_of(&self, tower: TowerId) -> GroupId {
+        let groups = (self.towers / GROUP_TOWERS).max(1);
+        let left_over = tower.0.checked_sub(groups * GROUP_TOWERS);
+        GroupId(left_over.map_or(tower.0 / GROUP_TOWERS, |place| place % groups))
+    }
+
+    pub fn authority(&self) -> SignKey {
+        self.secret.derive("authority", &[]).identity_key()
+    }
+
+    pub fn relay_seed(&self, relay: RelayId) -> Secret {
+        self.secret.derive("relay", &[&relay.0.to_le_bytes()])
+    }
+
+    pub fn tower_seed(&self, tower: TowerId) -> Secret {
+        self.secret.derive("tower", &[&tower.0.to_le_bytes()])
+    }
+
+    pub fn phone_seed(&self, phone: Phone) -> Secret {
+        self.secret.derive("phone", &[&phone.to_le_bytes()])
+    }
+
+    /// Whether `from` ever dials `to`.
+    pub(super) fn dials(&self, from: Node, to: Node) -> bool {
+        match (from, to) {
+            (Node::Chain, _) | (Node::Tower(_), Node::Replica(..)) => false,
+            (Node::Tower(a), Node::Tower(b)) => a != b && self.group_of(a) == self.group_of(b),
+            _ => from != to,
+        }
+    }
+
+    pub(super) fn budget(&self) -> anyhow::Result<Budget> {
+        let peers = u64::from(self.relays.saturating_sub(1));
+        let overhead = host_cost(ChannelKind::Trunk { in_flight_cap: 0 }, 0, 2 * MAX_FUNDING_COINS);
+        let plenty = (PLENTY_FOR_A_TRUNK + overhead) * TRUNK_COINS * peers;
+        let affordable = MAX_AMOUNT / 4 / u64::from(self.relays.max(1));
+        let funds = self.relay_funds.unwrap_or(plenty.min(affordable));
+        if peers == 0 {
+            let coins = Some(funds).into_iter().filter(|&funds| funds > 0).collect();
+            return Ok(Budget { trunk_balance: PLENTY_FOR_A_TRUNK, coins });
+        }
+        let needed = (overhead + overhead) * peers;
+        ensure!(
+            funds >= needed,
+            "`relay_funds` is {funds}, but a relay needs {needed} to open a trunk to each other relay"
+        );
+        // A poor relay is better off with one useful trunk than with spares.
+        let each = (funds / peers / (MIN_TRUNK_BALANCE + overhead)).clamp(1, TRUNK_COINS);
+        let coin = funds / peers / each;
+        let mut coins = vec![coin; (peers * each) as usize];
+        coins[0] += funds - coin * peers * each;
+        Ok(Budget { trunk_balance: (coin - overhead).min(PLENTY_FOR_A_TRUNK), coins })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn group_sizes(towers: u16) -> Vec<usize> {
+        let shape = Shape::of(&World { towers, ..World::new(1) });
+        let size = |group| shape.tower_ids().filter(|&id| shape.group_of(id).0 == group).count();
+        (0..towers).map(size).take_while(|&size| size > 0).collect()
+    }
+
+    #[test]
+    fn towers_form_groups_of_three_and_the_remainder_is_spread() {
+        assert_eq!(group_sizes(1), [1]);
+        assert_eq!(group_sizes(2), [2]);
+        assert_eq!(group_sizes(5), [5]);
+        assert_eq!(group_sizes(8), [4, 4]);
+        assert_eq!(group_sizes(10), [4, 3, 3]);
+    }
+
+    #[test]
+    fn a_relay_gets_exactly_its_funds_and_too_little_is_refused() {
+        let budget =
+            |funds| Shape::of(&World { relay_funds: Some(funds), ..World::new(1) }).budget();
+        for funds in [7_000_001, 50_000_000, 1_000_000_007] {
+            assert_eq!(budget(funds).unwrap().coins.iter().sum::<Amount>(), funds);
+        }
+        assert!(budget(1000).err().unwrap().to_string().contains("`relay_funds` is 1000"));
+    }
+}
