@@ -7,6 +7,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use bitcoin::{OutPoint, Txid};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use tallyfern_wire::{Amount, Height, StateNumber, TowerId};
 
 use crate::script::json::{self, Fields, Lines};
@@ -92,7 +93,7 @@ pub enum Event {
 pub enum Channel {
     Phone(Phone),
     /// Any value that names the trunk, such as `"0-3"`.
-    Trunk(serde_json::Value),
+    Trunk(Value),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,6 +123,22 @@ impl Fault {
     pub fn new(op: FaultOp, nodes: impl IntoIterator<Item = impl Into<Target>>) -> Self {
         let nodes = nodes.into_iter().map(Into::into).collect();
         Self { op, nodes, sides: Vec::new(), ms: None, disk: None }
+    }
+
+    fn parse(keys: &mut Fields) -> Result<Self, String> {
+        // The contract leaves the shape of `nodes` open: another tool may list a partition's sides
+        // there, or phones.
+        let nodes: Vec<Value> = keys.optional("nodes")?.unwrap_or_default();
+        let servers =
+            |names: &[Value]| names.iter().filter_map(|name| name.as_str()?.parse().ok()).collect();
+        let nested = || nodes.iter().filter_map(|side| Some(servers(side.as_array()?))).collect();
+        Ok(Self {
+            op: keys.choice("op")?.ok_or("`op` is missing")?,
+            nodes: servers(&nodes),
+            sides: keys.optional("sides")?.unwrap_or_else(nested),
+            ms: keys.optional("ms")?,
+            disk: keys.choice("disk")?,
+        })
     }
 }
 
@@ -227,13 +244,7 @@ impl Event {
                 state: keys.required("state")?,
                 txid: keys.optional("txid")?,
             },
-            "fault" => Self::Fault(Fault {
-                op: keys.choice("op")?.ok_or("`op` is missing")?,
-                nodes: keys.optional("nodes")?.unwrap_or_default(),
-                sides: keys.optional("sides")?.unwrap_or_default(),
-                ms: keys.optional("ms")?,
-                disk: keys.choice("disk")?,
-            }),
+            "fault" => Self::Fault(Fault::parse(keys)?),
             "balance" => Self::Balance(Balance {
                 phone: keys.required("phone")?,
                 channel: keys.required("channel")?,

@@ -141,7 +141,8 @@ impl Faults {
             cluster.apply(&fault, world);
             let mut shaken = Vec::new();
             if matches!(fault.op, FaultOp::Kill | FaultOp::Pause | FaultOp::Partition) {
-                shaken.extend(expand(&fault.nodes, world).into_iter().filter_map(relay_of));
+                let named = [fault.nodes, fault.sides.concat()].concat();
+                shaken.extend(expand(&named, world).into_iter().filter_map(relay_of));
             }
             periods.push(Period { until: at, ..now });
             now = Period { from: at, until: NEVER, cluster, shaken };

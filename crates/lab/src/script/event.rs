@@ -8,11 +8,11 @@ use super::world::MAX_DELAY_MS;
 use super::{Millis, PaymentId, Phone, RunHeight, Target, World};
 
 const MAX_FLOOD_TXS: u32 = 1_000_000;
-const MAX_FLOOD_FEE: u64 = 1_000_000;
+const MAX_FLOOD_FEE: f64 = 1_000_000.0;
 const MAX_REORG_DEPTH: u32 = 100_000;
 
 /// Serializes to a line of a script.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Line {
     /// Negative only for a `pay` that is locked during set-up.
     pub t: Millis,
@@ -20,7 +20,7 @@ pub struct Line {
     pub event: Event,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(tag = "op", rename_all = "snake_case")]
 pub enum Event {
     Wake {
@@ -87,7 +87,7 @@ pub enum Event {
     Flood {
         txs: u32,
         blocks: u32,
-        fee: u64,
+        fee: f64,
     },
     Reorg {
         depth: u32,
@@ -240,7 +240,7 @@ impl Event {
             Self::Breach { relay, .. } => world.check_target(Target::Relay(relay)),
             Self::Flood { txs, fee, .. } => {
                 within("txs", txs, 0..=MAX_FLOOD_TXS)?;
-                within("fee", fee, 1..=MAX_FLOOD_FEE).map(drop)
+                within("fee", fee, 0.0..=MAX_FLOOD_FEE).map(drop)
             }
             Self::Reorg { depth } => within("depth", depth, 0..=MAX_REORG_DEPTH).map(drop),
             _ => Ok(()),

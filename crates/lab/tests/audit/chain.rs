@@ -4,8 +4,9 @@ use bitcoin::absolute::LockTime;
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness};
 use serde_json::json;
-use tallyfern_chain::{Block, Cursor};
-use tallyfern_lab::audit::Kind;
+use tallyfern_chain::{Block, ChainClient, ChainControl, Config, Cursor, Server};
+use tallyfern_lab::audit::{CHAIN_DIR, Kind, audit};
+use tallyfern_wire::crypto::VerifyKey;
 
 use crate::closes::breached;
 use crate::run::{Run, at};
@@ -126,4 +127,24 @@ fn coins_are_unspent_and_add_up() {
     let more = json!({"onchain": 1901, "penalty": 901});
     let run = chain.history().edit(json!({"ev": "balance", "phone": 1}), more);
     chain.objects(&run, Some("worth 1900, not 1901"));
+}
+
+#[tokio::test]
+async fn a_folder_is_audited_against_its_chains_own_files() {
+    let dir = tempfile::tempdir().unwrap();
+    let config = Config::new("127.0.0.1:0", dir.path().join(CHAIN_DIR));
+    let control = Some("127.0.0.1:0".into());
+    let server = Server::start(Config { control, ..config }).await.unwrap();
+    let key = VerifyKey(bitcoin::secp256k1::constants::GENERATOR_X);
+    let client = ChainClient::new(server.address().to_string());
+    let coin = client.faucet(vec![(key, 1000)]).await.unwrap()[0].outpoint;
+    ChainControl::new(server.control_address().unwrap().to_string()).mine(1).await.unwrap();
+    server.stop().await;
+
+    for (onchain, violations) in [(1000, 0), (999, 1)] {
+        let holdings = json!({"channel": 1000 - onchain, "onchain": onchain, "coins": [coin]});
+        Run::clean().edit(json!({"ev": "balance", "phone": 2}), holdings).save_in(dir.path());
+        let audit = audit(dir.path()).unwrap();
+        assert_eq!((audit.chain_checked, audit.violations()), (true, violations), "{audit}");
+    }
 }

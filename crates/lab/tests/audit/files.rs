@@ -25,7 +25,7 @@ const EVERY_EVENT: &str = r#"{"t":-5,"op":"pay","id":-1,"from":0,"to":1,"amount"
 {"t":0,"op":"breach","relay":2,"channels":9,"spread":true}
 {"t":0,"op":"cheat","phone":1}
 {"t":0,"op":"close","phone":1}
-{"t":0,"op":"flood","txs":100,"blocks":3,"fee":50}
+{"t":0,"op":"flood","txs":100,"blocks":3,"fee":2.5}
 {"t":0,"op":"reorg","depth":2}
 {"t":1,"op":"end"}"#;
 

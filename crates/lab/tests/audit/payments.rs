@@ -64,10 +64,13 @@ fn only_an_outage_at_the_expiry_excuses_a_late_outcome() {
     late().outage(&["relay-0.0"], 20.0, 118.0).outage(&["relay-0.1"], 30.0, 31.0).finds(&[]);
 
     let split = |sides| {
-        let line = json!({"ev": "fault", "op": "partition", "nodes": [], "sides": sides});
+        let line = json!({"ev": "fault", "op": "partition", "nodes": sides});
         late().with(at(20.0, line)).fault(118.0, "heal", &[])
     };
     split(json!([["relay-0"], ["chain"]])).finds(&[]);
+    let sides =
+        json!({"nodes": ["relay-0", "chain"], "sides": [["relay-0", "chain"], ["relay-1"]]});
+    split(json!([])).edit(json!({"op": "partition"}), sides).finds(&[DecidedLate]);
     split(json!([["relay-0.0"], ["relay-0.1"], ["relay-0.2"]])).finds(&[]);
     split(json!([["relay-0.0"], ["relay-0.1", "relay-0.2", "chain"]])).finds(&[DecidedLate]);
 }

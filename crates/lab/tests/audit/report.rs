@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use tallyfern_lab::audit::audit;
 use tallyfern_lab::report::{self, Measured, Percentiles, Report};
 
-use crate::run::{Run, at, text};
+use crate::run::{Run, at};
 
 #[test]
 fn a_folder_gets_a_report_with_every_key_of_the_contract() {
@@ -12,8 +12,7 @@ fn a_folder_gets_a_report_with_every_key_of_the_contract() {
     assert!(format!("{:#}", audit(dir.path()).err().unwrap()).contains("script.jsonl"));
     let mut run = Run::clean();
     run.script[0]["world"]["rtt_ms"] = json!(100);
-    std::fs::write(dir.path().join("script.jsonl"), text(&run.script)).unwrap();
-    std::fs::write(dir.path().join("history.jsonl"), text(&run.history)).unwrap();
+    run.save_in(dir.path());
     let extra = [("set_up_s".to_owned(), json!(3))].into();
     let measured = Measured { tower_updates: 9, extra, ..Measured::default() };
     let summary = report::write(dir.path(), &measured).unwrap().to_string();

@@ -1,5 +1,7 @@
 //! A small honest run, in the contract's keys alone, in which tests plant faults.
 
+use std::path::Path;
+
 use serde_json::{Value, json};
 use tallyfern_lab::audit::{Audit, Kind};
 use tallyfern_lab::{history, script};
@@ -98,6 +100,11 @@ impl Run {
         let at = self.find(&pattern);
         self.history[at].as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
         self
+    }
+
+    pub fn save_in(&self, dir: &Path) {
+        std::fs::write(dir.join("script.jsonl"), text(&self.script)).unwrap();
+        std::fs::write(dir.join("history.jsonl"), text(&self.history)).unwrap();
     }
 
     pub fn audit(&self) -> Audit {
