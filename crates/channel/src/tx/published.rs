@@ -13,7 +13,8 @@ use super::path::Path;
 use super::scripts::{Scripts, Wait, pay_to};
 use super::sweep::Take;
 
-/// The tag of the channel that `tx` ends, if it spends a funding-shaped output.
+/// The tag of the channel that `tx` ends, if it spends a funding-shaped output. Only the first
+/// such input counts, so whatever both sides sign must have the funding output as its first input.
 pub fn funding_tag(tx: &Transaction) -> Option<Tag> {
     tx.input.iter().find_map(|input| Some(tag(&funding_keys(input)?, input.previous_output)))
 }
