@@ -201,14 +201,7 @@ fn every_penalty_needs_the_secret_and_the_victims_key() {
 #[test]
 fn a_tower_cannot_shave_or_redirect_a_payout() {
     for kind in [Penalty, CLAIM] {
-        let (mut ledger, channel) = open(Phone);
-        let state = channel.state(10, vec![], vec![claim(0..1, 5000)]);
-        let record = match kind {
-            Penalty => channel.penalty_record(&state, Guest),
-            _ => channel.claim_record(&state, 0..1).unwrap(),
-        };
-        let tower = channel.tower(&mut ledger, &state, kind, &record);
-        ledger.mine(1);
+        let (mut ledger, channel, tower) = claim_lock_published(kind);
         let offer = tower.plan(&ledger).offers.remove(0);
         check(&ledger, &channel, Guest, &offer);
         for at in 0..offer.input.len() {

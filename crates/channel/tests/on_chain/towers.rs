@@ -173,14 +173,7 @@ fn a_mass_breach_fills_every_slot_and_penalties_do_not_bid_against_each_other() 
 #[test]
 fn the_budget_beats_a_flood_at_fifty_times_the_usual_fee() {
     for kind in [Penalty, CLAIM] {
-        let (mut ledger, channel) = open(Phone);
-        let state = channel.state(10, vec![], vec![claim(0..1, 5000)]);
-        let record = match kind {
-            Penalty => channel.penalty_record(&state, Guest),
-            _ => channel.claim_record(&state, 0..1).unwrap(),
-        };
-        let tower = channel.tower(&mut ledger, &state, kind, &record);
-        ledger.mine(1);
+        let (mut ledger, _, tower) = claim_lock_published(kind);
         ledger.set_block_txs(4);
         ledger.flood(8, 100, 50.0).unwrap();
         let deadline = tower.plan(&ledger).deadline;

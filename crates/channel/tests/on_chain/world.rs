@@ -309,3 +309,16 @@ pub fn received(resolution: &Resolution) -> Amount {
 pub fn won(resolution: &Resolution) -> Amount {
     received(resolution) + resolution.chain_fees
 }
+
+/// The host has published a state with one claim lock, and a tower has a record of `kind` for it.
+pub fn claim_lock_published(kind: RecordKind) -> (Ledger, Channel, Tower) {
+    let (mut ledger, channel) = open(ChannelKind::Phone);
+    let state = channel.state(10, vec![], vec![claim(0..1, 5000)]);
+    let record = match kind {
+        RecordKind::Penalty => channel.penalty_record(&state, Side::Guest),
+        RecordKind::Claim { .. } => channel.claim_record(&state, 0..1).unwrap(),
+    };
+    let tower = channel.tower(&mut ledger, &state, kind, &record);
+    ledger.mine(1);
+    (ledger, channel, tower)
+}
