@@ -1,1 +1,25 @@
-//! Watchtowers: records, watching and penalties.
+//! Watchtowers: records, watching and penalties. `docs/towers.md` is the manual.
+//!
+//! [`Tower`] is all the logic, with no I/O but reads of its [`Store`]. [`run`] drives one on real
+//! sockets and a real disk.
+
+mod archive;
+mod config;
+mod desk;
+mod driver;
+mod freshness;
+mod prefill;
+mod repair;
+mod stats;
+mod store;
+mod tower;
+mod watch;
+
+pub use archive::Quotas;
+pub use config::Config;
+pub use driver::{Server, run};
+pub use prefill::prefill;
+pub use stats::Stats;
+pub use store::{Entries, MemoryStore, Store, StoreError, Writes};
+pub use tower::{Input, Output, Settings, Tower};
+pub use watch::{ChainAnswer, ChainRequest, Round, Survey};

@@ -1,0 +1,126 @@
+//! Funding spends: noting them, undoing them, and clearing out the channels that they closed.
+
+use bitcoin::{Transaction, TxIn, consensus};
+use serde::{Deserialize, Serialize};
+use tallyfern_chain::{Block, Cursor};
+use tallyfern_channel::records::{funding_tag, state_number};
+use tallyfern_wire::chain::funding_leaf;
+use tallyfern_wire::{Height, StateNumber, Tag, codec};
+
+use super::{Archive, keys};
+use crate::store::{Result, Store, StoreError};
+
+/// An idle tower saves its place this often, so that a restart rereads no more blocks.
+const CHECKPOINT_BLOCKS: Height = 256;
+/// What one step of clearing deletes.
+const CLEARING_BYTES: usize = 128 << 10;
+
+/// Kept for ever for every funding-shaped spend (R13).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Spent {
+    pub height: Height,
+    /// Its records are gone, or going.
+    pub buried: bool,
+}
+
+/// A funding spend that is not yet buried.
+pub(crate) struct Closing {
+    pub height: Height,
+    pub tag: Tag,
+    /// `None` for a friendly close.
+    pub commitment: Option<Transaction>,
+}
+
+impl<S: Store> Archive<S> {
+    pub fn spent(&mut self, tag: &Tag) -> Result<Option<Spent>> {
+        let read = || match self.staged.get(&keys::spent(tag))? {
+            Some(row) => Ok(Some(codec::decode(&row)?)),
+            None => Ok(None),
+        };
+        self.spent.try_get_or_insert(*tag, read).copied()
+    }
+
+    pub fn closing(&self, height: Height, tag: Tag) -> Result<Option<Closing>> {
+        let row = self.staged.get(&keys::closing(height, &tag))?;
+        row.map(|row| read_closing((height, tag), &row)).transpose()
+    }
+
+    pub fn closings_from(&self, height: Height) -> impl Iterator<Item = Result<Closing>> {
+        self.staged.range(keys::closings_from(height)).map(|entry| {
+            let (key, row) = entry?;
+            read_closing(keys::closing_place(&key)?, &row)
+        })
+    }
+
+    pub fn connect(&mut self, block: &Block) -> Vec<Closing> {
+        let (mut closings, height) = (Vec::new(), block.height);
+        for tx in &block.txs {
+            for tag in tx.input.iter().filter_map(|input| input_tag(tx, input)) {
+                let commitment = state_number(tx).map(|_| tx.clone());
+                let row = commitment.as_ref().map(consensus::serialize).unwrap_or_default();
+                self.staged.put(keys::closing(height, &tag), row);
+                self.set_spent(&tag, Some(Spent { height, buried: false }));
+                closings.push(Closing { height, tag, commitment });
+            }
+        }
+        self.totals.cursor = block.cursor();
+        if height.is_multiple_of(CHECKPOINT_BLOCKS) {
+            self.stage_totals();
+        }
+        closings
+    }
+
+    /// Returns the tags that are unspent again.
+    pub fn rewind(&mut self, to: Cursor) -> Result<Vec<Tag>> {
+        let undone = self.staged.range(keys::closings_from(to.height.saturating_add(1)));
+        let undone: Vec<_> =
+            undone.map(|entry| keys::closing_place(&entry?.0)).collect::<Result<_>>()?;
+        for (height, tag) in &undone {
+            self.staged.delete(keys::closing(*height, tag));
+            self.set_spent(tag, None);
+        }
+        self.totals.cursor = to;
+        self.stage_totals();
+        Ok(undone.into_iter().map(|(_, tag)| tag).collect())
+    }
+
+    /// Deletes some of a buried channel's records, from state `from` of its first shelf on.
+    /// Returns where to go on, or `None` once only the spent tag is left.
+    pub fn clear(&mut self, tag: &Tag, from: StateNumber) -> Result<Option<StateNumber>> {
+        let Some(Spent { height, .. }) = self.spent(tag)? else { return Ok(None) };
+        self.set_spent(tag, Some(Spent { height, buried: true }));
+        let Some((name, shelf)) = self.shelves_of(tag).next().transpose()? else {
+            // Last, so that a restart finds the channel again until all of it is gone.
+            self.staged.delete(keys::closing(height, tag));
+            return Ok(None);
+        };
+        let page = self.page(&shelf, from, &mut { CLEARING_BYTES })?;
+        for record in &page.records {
+            self.staged.delete(keys::record(shelf.id, record.kind, record.state));
+        }
+        if page.resume.is_none() {
+            self.save_shelf(&name, Some(&shelf), None);
+        }
+        Ok(Some(page.resume.unwrap_or(0)))
+    }
+
+    fn set_spent(&mut self, tag: &Tag, spent: Option<Spent>) {
+        self.spent.put(*tag, spent);
+        match spent {
+            Some(spent) => self.staged.put(keys::spent(tag), codec::encode(&spent)),
+            None => self.staged.delete(keys::spent(tag)),
+        }
+    }
+}
+
+/// One transaction can close several channels, so each input is looked at alone.
+fn input_tag(tx: &Transaction, input: &TxIn) -> Option<Tag> {
+    funding_leaf(input)?;
+    funding_tag(&Transaction { input: vec![input.clone()], output: Vec::new(), ..*tx })
+}
+
+fn read_closing((height, tag): (Height, Tag), row: &[u8]) -> Result<Closing> {
+    let commitment = (!row.is_empty()).then(|| consensus::deserialize(row)).transpose();
+    let commitment = commitment.map_err(|error| StoreError::Damaged(error.to_string()))?;
+    Ok(Closing { height, tag, commitment })
+}

@@ -1,0 +1,130 @@
+//! All that a tower keeps: records, on a shelf for each tag and uploader, and spent tags.
+
+mod closings;
+pub(crate) mod keys;
+mod records;
+mod shelf;
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+pub(crate) use closings::{Closing, Spent};
+use lru::LruCache;
+pub(crate) use records::{Filed, Page};
+use serde::{Deserialize, Serialize};
+pub(crate) use shelf::{Shelf, ShelfName, Summary};
+use tallyfern_chain::Cursor;
+use tallyfern_wire::{RelayId, Tag, codec};
+
+use crate::store::{Result, Staged, Store, Writes};
+
+const FORMAT_VERSION: u8 = 1;
+/// Twice a tower's share of two million phones.
+pub(crate) const CACHED_CHANNELS: NonZeroUsize = NonZeroUsize::new(200_000).unwrap();
+
+/// In bytes of disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Quotas {
+    pub ticket_bytes: u64,
+    pub relay_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+impl Quotas {
+    pub const UNLIMITED: Self =
+        Self { ticket_bytes: u64::MAX, relay_bytes: u64::MAX, disk_bytes: u64::MAX };
+}
+
+/// Written with every batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Totals {
+    /// The last block whose funding spends are stored.
+    pub cursor: Cursor,
+    next_shelf_id: u64,
+    pub records: u64,
+    /// Since the store was made, whether or not they are still here.
+    pub records_added: u64,
+    pub bytes: u64,
+    relay_bytes: BTreeMap<RelayId, u64>,
+}
+
+impl Totals {
+    pub fn is_new(&self) -> bool {
+        self.next_shelf_id == 0
+    }
+}
+
+/// Whether the disk can take more, whatever the quotas say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DiskState {
+    Sound,
+    Low,
+    /// For good. What was not written stays in memory, so watching goes on.
+    Failed,
+}
+
+pub(crate) struct Archive<S> {
+    staged: Staged<S>,
+    pub totals: Totals,
+    pub disk: DiskState,
+    quotas: Quotas,
+    shelves: LruCache<ShelfName, Shelf>,
+    spent: LruCache<Tag, Option<Spent>>,
+    /// Shelves that have gained records since the owner last took this list.
+    pub grown: Vec<ShelfName>,
+}
+
+impl<S: Store> Archive<S> {
+    pub fn open(store: S, quotas: Quotas) -> Result<Self> {
+        let totals = match store.get(keys::TOTALS)? {
+            Some(bytes) => codec::decode_versioned(FORMAT_VERSION, &bytes)?,
+            None => Totals {
+                cursor: Cursor::genesis(),
+                next_shelf_id: 0,
+                records: 0,
+                records_added: 0,
+                bytes: 0,
+                relay_bytes: BTreeMap::new(),
+            },
+        };
+        Ok(Self {
+            staged: Staged::new(store),
+            totals,
+            disk: DiskState::Sound,
+            quotas,
+            shelves: LruCache::new(CACHED_CHANNELS),
+            spent: LruCache::new(CACHED_CHANNELS),
+            grown: Vec::new(),
+        })
+    }
+
+    /// The next batch to make durable, unless there is none or one is on its way.
+    pub fn take_batch(&mut self) -> Option<Arc<Writes>> {
+        self.staged.is_ready_to_write().then(|| {
+            self.stage_totals();
+            self.staged.start_writing()
+        })
+    }
+
+    pub fn finish_batch(&mut self) {
+        self.staged.finish_writing();
+    }
+
+    /// A mark that `is_durable` accepts once all that is staged now has been written.
+    pub fn mark(&self) -> u64 {
+        self.staged.staged_batches()
+    }
+
+    pub fn is_durable(&self, mark: u64) -> bool {
+        self.staged.written_batches() >= mark
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.disk != DiskState::Failed && self.staged.is_congested()
+    }
+
+    fn stage_totals(&mut self) {
+        self.staged.put(keys::TOTALS.into(), codec::encode_versioned(FORMAT_VERSION, &self.totals));
+    }
+}

@@ -1,0 +1,97 @@
+//! A tower's TOML file.
+
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::config::{FileError, read_toml};
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::{Height, TowerId};
+
+use crate::{Quotas, Settings};
+
+/// Years of a busy merchant's updates.
+const DEFAULT_TICKET_BYTES: u64 = 1 << 30;
+/// A relay may use this many times its even share, but never over half if there are others.
+const RELAY_SHARES: u64 = 4;
+/// Added to the penalty window: far deeper than any reorg.
+const DEFAULT_EXTRA_BURY_BLOCKS: Height = 2000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub id: TowerId,
+    /// `host:port`.
+    pub listen: String,
+    /// The signed directory file.
+    pub directory: PathBuf,
+    pub data_dir: PathBuf,
+    pub seed: Secret,
+    /// All records together. By default half of the file system.
+    pub max_disk_mib: Option<NonZeroU32>,
+    pub max_relay_mib: Option<NonZeroU32>,
+    pub max_ticket_mib: Option<NonZeroU32>,
+    /// No less than the penalty window.
+    pub bury_blocks: Option<Height>,
+}
+
+impl Config {
+    /// With the default limits.
+    pub fn new(
+        id: TowerId,
+        listen: impl Into<String>,
+        directory: impl Into<PathBuf>,
+        data_dir: impl Into<PathBuf>,
+        seed: Secret,
+    ) -> Self {
+        Self {
+            id,
+            listen: listen.into(),
+            directory: directory.into(),
+            data_dir: data_dir.into(),
+            seed,
+            max_disk_mib: None,
+            max_relay_mib: None,
+            max_ticket_mib: None,
+            bury_blocks: None,
+        }
+    }
+
+    /// Relative paths count from the file's folder.
+    pub fn read(path: impl AsRef<Path>) -> Result<Self, FileError> {
+        let mut config: Self = read_toml(path.as_ref())?;
+        for relative in [&mut config.directory, &mut config.data_dir] {
+            *relative = path.as_ref().with_file_name("").join(&relative);
+        }
+        Ok(config)
+    }
+
+    /// Checks the config against its directory, and makes the data folder.
+    pub(crate) fn settings(&self) -> Result<Settings> {
+        let (id, file) = (self.id, self.directory.display());
+        let directory = Arc::new(Directory::read(&self.directory, None)?);
+        let entry = directory.tower(id).with_context(|| format!("{file} has no {id}"))?;
+        let own_key = self.seed.link_key().public();
+        ensure!(entry.link_key == own_key, "the seed is not that of {id} in {file}");
+        let window = Height::from(directory.penalty_window);
+        let bury_blocks = self.bury_blocks.unwrap_or(window + DEFAULT_EXTRA_BURY_BLOCKS);
+        ensure!(bury_blocks >= window, "bury_blocks is below the penalty window of {window}");
+
+        let file_system_bytes = std::fs::create_dir_all(&self.data_dir)
+            .and_then(|()| fs4::total_space(&self.data_dir))
+            .with_context(|| format!("cannot use the data folder {}", self.data_dir.display()))?;
+        let bytes = |mib: Option<NonZeroU32>| mib.map(|mib| u64::from(mib.get()) << 20);
+        let disk_bytes = bytes(self.max_disk_mib).unwrap_or(file_system_bytes / 2);
+        let relays = directory.relays.len() as u64;
+        let relay_share = (disk_bytes / relays * RELAY_SHARES).min(disk_bytes / relays.min(2));
+        let quotas = Quotas {
+            disk_bytes,
+            relay_bytes: bytes(self.max_relay_mib).unwrap_or(relay_share),
+            ticket_bytes: bytes(self.max_ticket_mib).unwrap_or(DEFAULT_TICKET_BYTES),
+        };
+        Ok(Settings { id, seed: self.seed, directory, quotas, bury_blocks })
+    }
+}

@@ -1,0 +1,142 @@
+//! A tower on real sockets and a real disk.
+
+mod chain;
+mod salvage;
+mod shift;
+mod upkeep;
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use shift::{Ending, Shift};
+use tallyfern_net::{Dial, Event, Limits, Switchboard};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{JoinHandle, spawn_blocking};
+
+use crate::store::DiskStore;
+use crate::tower::Role;
+use crate::{Config, Settings, StoreError, Tower};
+
+/// Serves until an error that it cannot get over. It is safe to kill at any moment.
+pub async fn run(config: Config) -> Result<()> {
+    let Server { task, stop: _running, .. } = Server::start(config).await?;
+    task.await?
+}
+
+/// A tower inside this process. It stops when dropped.
+pub struct Server {
+    address: SocketAddr,
+    stop: oneshot::Sender<()>,
+    task: JoinHandle<Result<()>>,
+}
+
+/// What outlasts the reopening of a store.
+struct Post {
+    settings: Settings,
+    data_dir: PathBuf,
+    switchboard: Switchboard,
+    links: mpsc::Receiver<Event>,
+    stopped: oneshot::Receiver<()>,
+}
+
+impl Server {
+    pub async fn start(config: Config) -> Result<Self> {
+        let settings = config.settings()?;
+        let opened = open(&settings, &config.data_dir, false).await?;
+        let (switchboard, links) = Switchboard::new();
+        let roles = settings.clone();
+        let limits_for = move |key: &_| match roles.role_of(key) {
+            Role::Phone => Some(Limits::phones()),
+            Role::Relay | Role::Mate => Some(Limits::servers()),
+        };
+        let link_key = Arc::new(settings.seed.link_key());
+        let address = switchboard.listen(&config.listen, link_key, limits_for).await?;
+        let records = opened.0.stats().records;
+        tracing::info!(id = %settings.id, %address, records, "the tower is up");
+        let (stop, stopped) = oneshot::channel();
+        let post = Post { settings, data_dir: config.data_dir, switchboard, links, stopped };
+        Ok(Self { address, stop, task: tokio::spawn(post.serve(opened)) })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Returns once the port and the data folder are free, with the error if it had failed.
+    pub async fn stop(self) -> Result<()> {
+        drop(self.stop);
+        self.task.await?
+    }
+}
+
+impl Post {
+    async fn serve(mut self, mut opened: (Tower<DiskStore>, DiskStore)) -> Result<()> {
+        loop {
+            self.dial_mates();
+            let damaged = match Shift::work(&mut self, opened).await {
+                Ok(Ending::Stopped) => {
+                    self.switchboard.shut_down().await;
+                    return Ok(());
+                }
+                Ok(Ending::Reopen) => false,
+                Err(error @ StoreError::Damaged(_)) => {
+                    tracing::error!(%error, "starting a new store");
+                    true
+                }
+                Err(error) => return Err(error).context(unusable(&self.data_dir)),
+            };
+            // Askers send again on a new link, and mates list everything again.
+            self.switchboard.close_all();
+            opened = open(&self.settings, &self.data_dir, damaged).await?;
+        }
+    }
+
+    fn dial_mates(&self) {
+        let own_key = Arc::new(self.settings.seed.link_key());
+        for mate in self.settings.mates() {
+            self.switchboard.keep_dialling(Dial {
+                addresses: vec![mate.address.clone()],
+                own_key: own_key.clone(),
+                peer_key: mate.link_key,
+                hello: Vec::new(),
+                limits: Limits::servers(),
+            });
+        }
+    }
+}
+
+pub(crate) fn store_folder(data_dir: &Path) -> PathBuf {
+    data_dir.join("store")
+}
+
+/// A damaged store is set aside, never deleted, and a new one takes its place.
+async fn open(
+    settings: &Settings,
+    data_dir: &Path,
+    known_damaged: bool,
+) -> Result<(Tower<DiskStore>, DiskStore)> {
+    let (settings, folder) = (settings.clone(), data_dir.to_owned());
+    let opening = spawn_blocking(move || {
+        let attempt = || {
+            let store = DiskStore::open(&store_folder(&folder))?;
+            Ok((Tower::open(settings.clone(), store.clone())?, store))
+        };
+        if !known_damaged {
+            match attempt() {
+                Err(error @ StoreError::Damaged(_)) => {
+                    tracing::error!(%error, "starting a new store");
+                }
+                outcome => return outcome,
+            }
+        }
+        salvage::set_aside(&folder)?;
+        attempt()
+    });
+    opening.await?.context(unusable(data_dir))
+}
+
+fn unusable(data_dir: &Path) -> String {
+    format!("cannot use the data folder {}", data_dir.display())
+}

@@ -1,0 +1,80 @@
+//! Chores around the store: the stats file, free space, checksums and dead space.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use tokio::sync::watch;
+use tokio::task::{JoinSet, spawn_blocking};
+
+use super::shift::Reports;
+use crate::store::{DiskStore, Result};
+use crate::{Input, Stats};
+
+/// Room for a compaction, so that the tower refuses records before the disk refuses a write.
+const RESERVED_BYTES: u64 = 512 << 20;
+/// At two chores a second, a year's records are read in about three days.
+const SCRUB_BYTES: usize = 512 << 10;
+const SCRUB_PAUSE: Duration = Duration::from_secs(60 * 60);
+
+struct Chores {
+    store: DiskStore,
+    data_dir: PathBuf,
+    written_stats: Option<Stats>,
+    scrubbed_to: Vec<u8>,
+    scrub_from: Instant,
+}
+
+/// Does the chores at each new value of `stats`, until its sender is dropped.
+pub(super) async fn run(
+    store: DiskStore,
+    data_dir: PathBuf,
+    mut stats: watch::Receiver<Stats>,
+    reports: Reports,
+) {
+    let (scrubbed_to, scrub_from) = (Vec::new(), Instant::now());
+    let mut chores = Chores { store, data_dir, written_stats: None, scrubbed_to, scrub_from };
+    let (mut compaction, mut compacted_at_bytes, mut was_low) = (JoinSet::new(), None, false);
+    while stats.changed().await.is_ok() {
+        let latest = *stats.borrow_and_update();
+        let turn = spawn_blocking(move || (chores.turn(latest), chores));
+        let Ok((free_bytes, returned)) = turn.await else { break };
+        chores = returned;
+        let spare_bytes = free_bytes.as_ref().map_or(0, |free| free.saturating_sub(RESERVED_BYTES));
+        let low = spare_bytes == 0;
+        if free_bytes.is_ok() && std::mem::replace(&mut was_low, low) != low {
+            tracing::warn!(refusing_records = low, "the disk's free space crossed its reserve");
+        }
+        reports.send(free_bytes.map(|_| Input::DiskSpace { low })).await.ok();
+
+        if let Some(Ok(Err(error))) = compaction.try_join_next() {
+            tracing::warn!(%error, "could not reclaim dead space");
+        }
+        // It writes the live records anew before it frees the old tables.
+        let fits = latest.bytes < spare_bytes + RESERVED_BYTES / 2;
+        let is_new = compacted_at_bytes != Some(latest.bytes);
+        if compaction.is_empty() && fits && is_new && chores.store.is_wasteful(latest.bytes) {
+            let store = chores.store.clone();
+            compacted_at_bytes = Some(latest.bytes);
+            compaction.spawn_blocking(move || store.compact());
+        }
+    }
+    compaction.join_all().await;
+}
+
+impl Chores {
+    /// Returns the disk's free bytes.
+    fn turn(&mut self, stats: Stats) -> Result<u64> {
+        // A full disk must not stop the tower, and the file is only for onlookers.
+        if self.written_stats != Some(stats) && stats.write(&self.data_dir).is_ok() {
+            self.written_stats = Some(stats);
+        }
+        if Instant::now() >= self.scrub_from {
+            self.scrubbed_to =
+                self.store.scrub(&self.scrubbed_to, SCRUB_BYTES)?.unwrap_or_default();
+            if self.scrubbed_to.is_empty() {
+                self.scrub_from = Instant::now() + SCRUB_PAUSE;
+            }
+        }
+        Ok(fs4::available_space(&self.data_dir)?)
+    }
+}

@@ -1,0 +1,43 @@
+//! How the towers of a group copy from each other.
+//!
+//! Each tower dials its mates and pulls. A mate lists a summary of every shelf once, and from then
+//! on only of those that grow. Records move only where two summaries differ.
+
+mod puller;
+mod supplier;
+
+pub(crate) use puller::Puller;
+use serde::{Deserialize, Serialize};
+pub(crate) use supplier::Supplier;
+use tallyfern_wire::{RelayId, StateNumber};
+
+use crate::archive::{Page, ShelfName, Summary};
+
+/// In one listing or fetch. This and the page size bound how long copying holds up uploads.
+const MAX_SHELVES: usize = 256;
+pub(crate) const PAGE_BYTES: usize = 128 << 10;
+
+/// One to a frame, and one at a time.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ToMate {
+    List,
+    /// Each shelf's records from a state on.
+    Fetch(Vec<(ShelfName, StateNumber)>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum FromMate {
+    Listing {
+        shelves: Vec<(ShelfName, Summary)>,
+        more: bool,
+    },
+    /// For the first shelves of a fetch, in order. `None` for one that has gone.
+    Copies(Vec<Option<Copies>>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Copies {
+    relay: RelayId,
+    summary: Summary,
+    page: Page,
+}

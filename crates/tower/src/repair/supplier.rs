@@ -1,0 +1,93 @@
+//! The side of a link that is copied from.
+
+use std::collections::BTreeSet;
+
+use tallyfern_wire::StateNumber;
+
+use super::{Copies, FromMate, MAX_SHELVES, PAGE_BYTES, ToMate};
+use crate::archive::{Archive, CACHED_CHANNELS, ShelfName};
+use crate::store::{Result, Store};
+
+/// Everything is listed again this often, for a mate that had no room the last time.
+const SWEEP_INTERVAL_MS: u64 = 60 * 60 * 1000;
+
+pub(crate) struct Supplier {
+    sweep: Sweep,
+    grown: BTreeSet<ShelfName>,
+}
+
+/// A pass over all shelves.
+enum Sweep {
+    After(Option<ShelfName>),
+    Ended { at_ms: u64 },
+}
+
+impl Supplier {
+    pub fn new() -> Self {
+        Self { sweep: Sweep::After(None), grown: BTreeSet::new() }
+    }
+
+    pub fn note_growth(&mut self, name: ShelfName) {
+        self.grown.insert(name);
+        if self.grown.len() > CACHED_CHANNELS.get() {
+            *self = Self::new();
+        }
+    }
+
+    pub fn answer<S: Store>(
+        &mut self,
+        archive: &mut Archive<S>,
+        now_ms: u64,
+        request: ToMate,
+    ) -> Result<FromMate> {
+        match request {
+            ToMate::List => self.list(archive, now_ms),
+            ToMate::Fetch(wants) => copy(archive, wants),
+        }
+    }
+
+    fn list<S: Store>(&mut self, archive: &mut Archive<S>, now_ms: u64) -> Result<FromMate> {
+        if matches!(self.sweep, Sweep::Ended { at_ms } if now_ms >= at_ms + SWEEP_INTERVAL_MS) {
+            self.sweep = Sweep::After(None);
+        }
+        let mut shelves = Vec::new();
+        // Half at most, so that steady uploads cannot keep a sweep from ending.
+        while shelves.len() < MAX_SHELVES / 2
+            && let Some(name) = self.grown.pop_first()
+        {
+            shelves.extend(archive.shelf(&name)?.map(|shelf| (name, shelf.summary)));
+        }
+        let mut more = shelves.len() == MAX_SHELVES / 2;
+        if let Sweep::After(last) = self.sweep {
+            for entry in archive.shelves_after(last.as_ref()).take(MAX_SHELVES - shelves.len()) {
+                shelves.push(entry.map(|(name, shelf)| (name, shelf.summary))?);
+            }
+            self.sweep = match shelves.get(MAX_SHELVES - 1) {
+                Some(&(last, _)) => Sweep::After(Some(last)),
+                None => Sweep::Ended { at_ms: now_ms },
+            };
+            more |= shelves.len() == MAX_SHELVES;
+        }
+        Ok(FromMate::Listing { shelves, more })
+    }
+}
+
+fn copy<S: Store>(
+    archive: &mut Archive<S>,
+    wants: Vec<(ShelfName, StateNumber)>,
+) -> Result<FromMate> {
+    let (mut copies, mut budget_bytes) = (Vec::new(), PAGE_BYTES);
+    for (name, from) in wants.into_iter().take(MAX_SHELVES) {
+        copies.push(match archive.shelf(&name)? {
+            Some(shelf) => {
+                let page = archive.page(&shelf, from, &mut budget_bytes)?;
+                Some(Copies { relay: shelf.relay, summary: shelf.summary, page })
+            }
+            None => None,
+        });
+        if budget_bytes == 0 {
+            break;
+        }
+    }
+    Ok(FromMate::Copies(copies))
+}

@@ -1,0 +1,185 @@
+//! The store on a disk: a large keyspace that is only added to, and a small busy one.
+
+use std::io::ErrorKind;
+use std::ops::{Bound, Range};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use fjall::config::{CompressionPolicy, FilterPolicy, PartitioningPolicy, PinningPolicy};
+use fjall::{
+    AbstractTree, CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode,
+};
+
+use super::{Entries, Result, Store, StoreError, Writes};
+
+/// Keys that begin with this byte go to the large keyspace.
+pub(crate) const BULK_PREFIX: u8 = b'P';
+/// In each keyspace, every write replaces one numbered key that begins with this byte. fjall skips
+/// the rest of a damaged journal in silence, which leaves two of them or two that differ.
+const STAMP_PREFIX: u8 = b'#';
+
+const MEMTABLE_BYTES: u64 = 16 << 20;
+const CACHE_BYTES: u64 = 32 << 20;
+const JOURNAL_BYTES: u64 = 64 << 20;
+/// Less dead space than this is not worth a rewrite.
+const NEGLIGIBLE_BYTES: u64 = 1 << 20;
+
+#[derive(Clone)]
+pub(crate) struct DiskStore {
+    database: Database,
+    bulk: Keyspace,
+    index: Keyspace,
+    stamp: Arc<AtomicU64>,
+}
+
+impl DiskStore {
+    pub fn open(folder: &Path) -> Result<Self> {
+        let store = Self::open_unchecked(folder)?;
+        match (stamps(&store.bulk)?.as_slice(), stamps(&store.index)?.as_slice()) {
+            ([], []) => {}
+            ([bulk], [index]) if bulk == index => store.stamp.store(*bulk, Ordering::Relaxed),
+            _ => return Err(StoreError::Damaged("some of its writes are missing".into())),
+        }
+        // A killed process can leave a write that reads back but was never synced.
+        store.database.persist(PersistMode::SyncAll)?;
+        Ok(store)
+    }
+
+    /// For reading what is left of a damaged store.
+    pub fn open_unchecked(folder: &Path) -> Result<Self> {
+        // With more workers, fjall's first one spins for as long as the others are compacting.
+        let builder = Database::builder(folder).worker_threads(1).cache_size(CACHE_BYTES);
+        let builder = builder.max_journaling_size(JOURNAL_BYTES);
+        let database = builder.journal_compression(CompressionType::None).open()?;
+        let bulk = database.keyspace("penalties", || {
+            // Whole filters and indexes would make memory grow with history.
+            shared_options()
+                .filter_policy(FilterPolicy::disabled())
+                .index_block_partitioning_policy(PartitioningPolicy::all(true))
+        })?;
+        let index = database.keyspace("index", || {
+            shared_options()
+                .filter_block_pinning_policy(PinningPolicy::all(true))
+                .index_block_pinning_policy(PinningPolicy::all(true))
+        })?;
+        Ok(Self { database, bulk, index, stamp: Arc::default() })
+    }
+
+    /// Adds `entries`, which are sorted and all bulk, far faster than `write` would.
+    pub fn load_bulk(&self, entries: impl Iterator<Item = (Vec<u8>, Vec<u8>)>) -> Result<()> {
+        let mut ingestion = self.bulk.start_ingestion()?;
+        for (key, value) in entries {
+            ingestion.write(key, value)?;
+        }
+        Ok(ingestion.finish()?)
+    }
+
+    /// Reads about `bytes` of the large keyspace, which checks its checksums. Returns where to go
+    /// on, or `None` at the end.
+    pub fn scrub(&self, after: &[u8], mut bytes: usize) -> Result<Option<Vec<u8>>> {
+        for entry in self.bulk.range::<&[u8], _>((Bound::Excluded(after), Bound::Unbounded)) {
+            let (key, value) = entry.into_inner()?;
+            match bytes.checked_sub(key.len() + value.len()) {
+                Some(left) => bytes = left,
+                None => return Ok(Some(key.to_vec())),
+            }
+        }
+        Ok(None)
+    }
+
+    /// New writes push deleted records out of the tables by themselves, but a quiet tower, or one
+    /// that is full, has none.
+    pub fn is_wasteful(&self, live_bytes: u64) -> bool {
+        self.bulk.disk_space() > live_bytes + live_bytes / 2 + NEGLIGIBLE_BYTES
+    }
+
+    pub fn flush(&self) -> Result<()> {
+        self.index.rotate_memtable_and_wait()?;
+        Ok(self.bulk.rotate_memtable_and_wait()?)
+    }
+
+    pub fn compact(&self) -> Result<()> {
+        self.flush()?;
+        self.bulk.major_compact()?;
+        // The replaced tables go at the next rotation, and only a write makes one possible.
+        self.bulk.remove([BULK_PREFIX])?;
+        Ok(self.bulk.rotate_memtable_and_wait()?)
+    }
+
+    fn keyspace(&self, key: &[u8]) -> &Keyspace {
+        if key.first() == Some(&BULK_PREFIX) { &self.bulk } else { &self.index }
+    }
+}
+
+fn shared_options() -> KeyspaceCreateOptions {
+    // Records are ciphertext. `write` rotates the memtables, as fjall would queue a request for
+    // each write past its limit, and its lone worker deadlocks when that queue is full.
+    let options = KeyspaceCreateOptions::default().max_memtable_size(u64::MAX);
+    options.data_block_compression_policy(CompressionPolicy::disabled())
+}
+
+fn stamp_key(stamp: u64) -> Vec<u8> {
+    // Inverted, so that the live stamp sorts before the tombstones of earlier ones.
+    [&[STAMP_PREFIX][..], &(!stamp).to_be_bytes()].concat()
+}
+
+fn stamps(keyspace: &Keyspace) -> Result<Vec<u64>> {
+    let read = |entry: fjall::Guard| match entry.key()?.last_chunk() {
+        Some(&bytes) => Ok(!u64::from_be_bytes(bytes)),
+        None => Err(StoreError::Damaged("a key is too short".into())),
+    };
+    keyspace.prefix([STAMP_PREFIX]).take(2).map(read).collect()
+}
+
+impl Store for DiskStore {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        Ok(self.keyspace(key).get(key)?.map(|value| value.to_vec()))
+    }
+
+    fn range(&self, keys: Range<Vec<u8>>) -> Entries<'_> {
+        Box::new(self.keyspace(&keys.start).range(keys).map(|entry| {
+            let (key, value) = entry.into_inner()?;
+            Ok((key.to_vec(), value.to_vec()))
+        }))
+    }
+
+    fn write(&self, writes: &Writes) -> Result<()> {
+        let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
+        for (key, change) in writes {
+            match change {
+                Some(value) => batch.insert(self.keyspace(key), &key[..], &value[..]),
+                None => batch.remove(self.keyspace(key), &key[..]),
+            }
+        }
+        let (both, stamp) = ([&self.bulk, &self.index], self.stamp.fetch_add(1, Ordering::Relaxed));
+        for keyspace in both {
+            // Weak, as a stamp is written once: the pair then vanishes at the first flush.
+            batch.remove_weak(keyspace, stamp_key(stamp));
+            batch.insert(keyspace, stamp_key(stamp + 1), []);
+        }
+        batch.commit()?;
+        // Together, since a journal can go only when both have been flushed past it.
+        if both.iter().any(|keyspace| keyspace.tree.active_memtable().size() > MEMTABLE_BYTES) {
+            both.iter().try_for_each(|keyspace| keyspace.rotate_memtable().map(drop))?;
+        }
+        Ok(())
+    }
+}
+
+impl From<fjall::Error> for StoreError {
+    fn from(error: fjall::Error) -> Self {
+        use fjall::Error::{Io, Locked, Poisoned, Storage};
+        let is_lost_file = |kind| matches!(kind, ErrorKind::NotFound | ErrorKind::AlreadyExists);
+        match error {
+            Locked => Self::Locked,
+            Poisoned => Self::Io(std::io::Error::other("an earlier write or compaction failed")),
+            Io(cause) | Storage(fjall::LsmError::Io(cause))
+                if cause.raw_os_error().is_some() && !is_lost_file(cause.kind()) =>
+            {
+                Self::Io(cause)
+            }
+            other => Self::Damaged(other.to_string()),
+        }
+    }
+}

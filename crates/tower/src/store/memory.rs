@@ -1,0 +1,55 @@
+//! The store of tests and simulators.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use super::{Entries, Result, Store, Writes};
+
+type Map = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// Clones share their contents, as handles to one disk do.
+#[derive(Clone, Default)]
+pub struct MemoryStore(Arc<Mutex<Map>>);
+
+impl MemoryStore {
+    /// A copy that later writes do not change.
+    pub fn backup(&self) -> Self {
+        Self(Arc::new(Mutex::new(self.contents())))
+    }
+
+    pub fn contents(&self) -> Map {
+        self.map().clone()
+    }
+
+    fn map(&self) -> MutexGuard<'_, Map> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+impl Store for MemoryStore {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        Ok(self.map().get(key).cloned())
+    }
+
+    fn range(&self, mut keys: Range<Vec<u8>>) -> Entries<'_> {
+        Box::new(std::iter::from_fn(move || {
+            let map = self.map();
+            let (key, value) = map.range(keys.clone()).next()?;
+            keys.start = [key, &[0][..]].concat();
+            Some(Ok((key.clone(), value.clone())))
+        }))
+    }
+
+    fn write(&self, writes: &Writes) -> Result<()> {
+        let mut map = self.map();
+        for (key, change) in writes.clone() {
+            if let Some(value) = change {
+                map.insert(key, value);
+            } else {
+                map.remove(&key);
+            }
+        }
+        Ok(())
+    }
+}

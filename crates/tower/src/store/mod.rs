@@ -1,0 +1,48 @@
+//! An ordered map that survives crashes.
+
+mod disk;
+mod memory;
+mod staged;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+pub(crate) use disk::{BULK_PREFIX, DiskStore};
+pub use memory::MemoryStore;
+pub(crate) use staged::Staged;
+use tallyfern_wire::codec::DecodeError;
+
+/// Applied together or not at all. `None` deletes.
+pub type Writes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+pub type Entries<'a> = Box<dyn Iterator<Item = Result<(Vec<u8>, Vec<u8>)>> + 'a>;
+pub(crate) type Result<T> = std::result::Result<T, StoreError>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("the stored data is damaged: {0}")]
+    Damaged(String),
+    #[error("another tower is using it")]
+    Locked,
+    #[error(transparent)]
+    Version(DecodeError),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+impl From<DecodeError> for StoreError {
+    fn from(error: DecodeError) -> Self {
+        match error {
+            DecodeError::Version { .. } => Self::Version(error),
+            error => Self::Damaged(error.to_string()),
+        }
+    }
+}
+
+/// The tower only reads. Its driver writes, through another handle to the same store.
+pub trait Store {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>>;
+    /// In order. Both ends begin with the same byte.
+    fn range(&self, keys: Range<Vec<u8>>) -> Entries<'_>;
+    /// Durable when it returns. One call at a time.
+    fn write(&self, writes: &Writes) -> Result<()>;
+}

@@ -1,0 +1,306 @@
+//! A whole tower, with no clock, socket or write of its own.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tallyfern_chain::{ChainEvent, Cursor};
+use tallyfern_net::{ConnectionId, Event};
+use tallyfern_wire::crypto::{DhPublic, Secret};
+use tallyfern_wire::directory::{Directory, TowerEntry};
+use tallyfern_wire::envelope::Record;
+use tallyfern_wire::frame::{self, Frames};
+use tallyfern_wire::{Height, RelayId, Tag, TowerId, codec};
+
+use crate::Stats;
+use crate::archive::{Archive, DiskState, Quotas, ShelfName};
+use crate::desk::Desk;
+use crate::freshness::Freshness;
+use crate::repair::{Puller, Supplier};
+use crate::store::{Result, Store, Writes};
+use crate::watch::{ChainAnswer, ChainRequest, Round, Watch};
+
+/// Each can cost a key agreement and a signature check. A phone that asks more is cut off.
+const PHONE_REQUESTS_PER_SECOND: usize = 64;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub id: TowerId,
+    pub seed: Secret,
+    pub directory: Arc<Directory>,
+    pub quotas: Quotas,
+    /// A channel's records go once its last spend is this deep.
+    pub bury_blocks: Height,
+}
+
+impl Settings {
+    /// The other towers of the group. The driver keeps a link dialled to each.
+    pub fn mates(&self) -> impl Iterator<Item = &TowerEntry> {
+        let group = self.directory.tower(self.id).map(|own| self.directory.group(own.group));
+        group.into_iter().flatten().filter(|tower| tower.id != self.id)
+    }
+
+    pub(crate) fn role_of(&self, key: &DhPublic) -> Role {
+        if self.directory.relays.iter().any(|relay| relay.link_key == *key) {
+            Role::Relay
+        } else if self.mates().any(|mate| mate.link_key == *key) {
+            Role::Mate
+        } else {
+            Role::Phone
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    Relay,
+    Mate,
+    Phone,
+}
+
+#[derive(Debug)]
+pub enum Input {
+    /// Hold these back while [`Tower::is_congested`].
+    Link(Event),
+    /// From following the chain after [`Tower::cursor`].
+    Chain(ChainEvent),
+    ChainAnswer(Round, ChainAnswer),
+    /// The last [`Output::Write`] is durable.
+    Written,
+    /// From here on the tower answers uploads with `Full`, and goes on watching.
+    WriteFailed,
+    DiskSpace {
+        low: bool,
+    },
+    /// Records that this tower once stored, from what is left of a damaged store.
+    Salvaged {
+        tag: Tag,
+        uploader: DhPublic,
+        relay: RelayId,
+        records: Vec<Record>,
+    },
+}
+
+#[derive(Debug)]
+pub enum Output {
+    Send(ConnectionId, Vec<u8>),
+    Close(ConnectionId),
+    /// For [`Store::write`]. No other comes until this one is answered.
+    Write(Arc<Writes>),
+    /// Must be answered, if only with [`ChainAnswer::Failed`].
+    AskChain(Round, ChainRequest),
+}
+
+enum Asker {
+    Relay,
+    Phone { second: u64, requests: usize },
+}
+
+/// Give it each input with [`Self::handle`], call [`Self::step`] after that and at least once a
+/// second, and carry out what [`Self::take_outputs`] returns. After an error, drop it.
+pub struct Tower<S> {
+    settings: Settings,
+    archive: Archive<S>,
+    freshness: Freshness,
+    /// Whether the cursor has moved since the watch last heard of a tip.
+    moved: bool,
+    desk: Desk,
+    watch: Watch,
+    askers: BTreeMap<ConnectionId, Asker>,
+    suppliers: BTreeMap<ConnectionId, Supplier>,
+    pullers: BTreeMap<ConnectionId, Puller>,
+    outputs: Vec<Output>,
+}
+
+impl<S: Store> Tower<S> {
+    pub fn open(settings: Settings, store: S) -> Result<Self> {
+        let Settings { seed, directory, .. } = &settings;
+        let archive = Archive::open(store, settings.quotas)?;
+        let window = directory.penalty_window;
+        Ok(Self {
+            watch: Watch::open(&archive, window, settings.bury_blocks, seed.coin_key())?,
+            desk: Desk::new(directory.clone(), seed.link_key()),
+            settings,
+            archive,
+            freshness: Freshness::default(),
+            moved: true,
+            askers: BTreeMap::new(),
+            suppliers: BTreeMap::new(),
+            pullers: BTreeMap::new(),
+            outputs: Vec::new(),
+        })
+    }
+
+    /// The last block that it has read.
+    pub fn cursor(&self) -> Cursor {
+        self.archive.totals.cursor
+    }
+
+    /// Whether the disk has fallen behind.
+    pub fn is_congested(&self) -> bool {
+        self.archive.is_congested() || self.desk.is_congested()
+    }
+
+    pub fn stats(&self) -> Stats {
+        let totals = &self.archive.totals;
+        Stats {
+            records: totals.records,
+            records_added: totals.records_added,
+            bytes: totals.bytes,
+            height: totals.cursor.height,
+            open_cases: self.watch.open_cases() as u64,
+            unexamined_closings: self.watch.unexamined() as u64,
+        }
+    }
+
+    /// `now_ms` is from any clock that never goes back.
+    pub fn handle(&mut self, now_ms: u64, input: Input) -> Result<()> {
+        match input {
+            Input::Link(event) => self.handle_link(now_ms, event)?,
+            Input::Chain(event) => self.handle_chain(now_ms, event)?,
+            Input::ChainAnswer(round, answer) => {
+                self.watch.hear(round, answer, self.archive.totals.cursor.height);
+            }
+            Input::Written => self.archive.finish_batch(),
+            Input::WriteFailed => self.archive.disk = DiskState::Failed,
+            Input::DiskSpace { .. } if self.archive.disk == DiskState::Failed => {}
+            Input::DiskSpace { low } => {
+                self.archive.disk = if low { DiskState::Low } else { DiskState::Sound };
+            }
+            Input::Salvaged { tag, uploader, relay, records } => {
+                self.archive.file(&ShelfName { tag, uploader }, relay, &records)?;
+            }
+        }
+        self.desk.release(&mut self.archive, self.freshness.is_fresh(now_ms))?;
+        self.spread_growth()
+    }
+
+    /// Does a few milliseconds of background work. If it returns true, call it again soon.
+    pub fn step(&mut self, now_ms: u64) -> Result<bool> {
+        if !self.archive.is_congested() && self.archive.disk == DiskState::Sound {
+            for (&connection, puller) in &mut self.pullers {
+                let request = puller.next_request(now_ms).map(|request| codec::encode(&request));
+                self.outputs.extend(request.map(|frame| Output::Send(connection, frame)));
+            }
+        }
+        Ok(self.freshness.is_fresh(now_ms) && self.watch.step(&mut self.archive)?)
+    }
+
+    pub fn take_outputs(&mut self) -> Vec<Output> {
+        let mut outputs = Vec::from_iter(self.archive.take_batch().map(Output::Write));
+        outputs.append(&mut self.outputs);
+        let mut answers = BTreeMap::<_, Frames>::new();
+        for (connection, answer) in self.desk.answers.drain(..) {
+            answers.entry(connection).or_default().push(&answer);
+        }
+        answers.retain(|connection, _| self.askers.contains_key(connection));
+        for (connection, mut frames) in answers {
+            outputs.extend(frames.take().map(|frame| Output::Send(connection, frame)));
+        }
+        let requests = self.watch.requests.drain(..);
+        outputs.extend(requests.map(|(round, request)| Output::AskChain(round, request)));
+        outputs
+    }
+
+    fn handle_chain(&mut self, now_ms: u64, event: ChainEvent) -> Result<()> {
+        match event {
+            ChainEvent::Connected(block) => {
+                self.moved = true;
+                for closing in self.archive.connect(&block) {
+                    self.watch.note_closing(&closing);
+                }
+            }
+            ChainEvent::Rewound { to } => {
+                self.moved = true;
+                self.freshness.lose(now_ms);
+                self.watch.rewind(to.height, &self.archive.rewind(to)?);
+            }
+            ChainEvent::AtTip { .. } => {
+                self.freshness.hear_at_tip(now_ms);
+                if std::mem::take(&mut self.moved) {
+                    self.watch.note_new_tip(self.cursor().height);
+                }
+            }
+            ChainEvent::Lost => {
+                // A chain that restarts has forgotten its mempool.
+                self.moved = true;
+                self.freshness.lose(now_ms);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_link(&mut self, now_ms: u64, event: Event) -> Result<()> {
+        match event {
+            Event::Accepted { connection, peer, .. } => {
+                match self.settings.role_of(&peer) {
+                    Role::Mate => drop(self.suppliers.insert(connection, Supplier::new())),
+                    Role::Relay => drop(self.askers.insert(connection, Asker::Relay)),
+                    Role::Phone => {
+                        self.askers.insert(connection, Asker::Phone { second: 0, requests: 0 });
+                    }
+                }
+                self.outputs.push(Output::Send(connection, Vec::new()));
+            }
+            Event::Dialled { connection, .. } => {
+                self.pullers.insert(connection, Puller::default());
+            }
+            // The answer to a dial.
+            Event::Frame { bytes, .. } if bytes.is_empty() => {}
+            Event::Frame { connection, bytes } => {
+                if !self.handle_frame(now_ms, connection, &bytes)? {
+                    tracing::debug!(?connection, "closing a link that sent nonsense or too much");
+                    self.forget(connection);
+                    self.outputs.push(Output::Close(connection));
+                }
+            }
+            Event::Closed { connection, .. } => self.forget(connection),
+        }
+        Ok(())
+    }
+
+    /// Returns whether the connection may go on.
+    fn handle_frame(&mut self, now_ms: u64, from: ConnectionId, bytes: &[u8]) -> Result<bool> {
+        if let Some(asker) = self.askers.get_mut(&from) {
+            let Ok(messages) = frame::messages(bytes) else { return Ok(false) };
+            if let Asker::Phone { second, requests } = asker {
+                let earlier = if *second == now_ms / 1000 { *requests } else { 0 };
+                (*second, *requests) = (now_ms / 1000, earlier + messages.len());
+                if *requests > PHONE_REQUESTS_PER_SECOND {
+                    return Ok(false);
+                }
+            }
+            let fresh = self.freshness.is_fresh(now_ms);
+            for message in messages {
+                self.desk.handle(&mut self.archive, fresh, from, message)?;
+            }
+        } else if let Some(supplier) = self.suppliers.get_mut(&from) {
+            let Ok(request) = codec::decode(bytes) else { return Ok(false) };
+            let answer = supplier.answer(&mut self.archive, now_ms, request)?;
+            self.outputs.push(Output::Send(from, codec::encode(&answer)));
+        } else if let Some(puller) = self.pullers.get_mut(&from) {
+            let Ok(answer) = codec::decode(bytes) else { return Ok(false) };
+            puller.hear(&mut self.archive, now_ms, answer)?;
+        }
+        Ok(true)
+    }
+
+    fn forget(&mut self, connection: ConnectionId) {
+        self.askers.remove(&connection);
+        self.suppliers.remove(&connection);
+        self.pullers.remove(&connection);
+    }
+
+    /// Tells the mates of new records, and the watch of those for channels that have closed (R15).
+    fn spread_growth(&mut self) -> Result<()> {
+        while let Some(name) = self.archive.grown.pop() {
+            self.suppliers.values_mut().for_each(|supplier| supplier.note_growth(name));
+            if self.archive.spent(&name.tag)?.is_some() {
+                self.watch.reexamine(name.tag);
+            }
+        }
+        for (name, record) in self.desk.homeless.drain(..) {
+            self.watch.try_record(&mut self.archive, name.tag, &record)?;
+        }
+        Ok(())
+    }
+}

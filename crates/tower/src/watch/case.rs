@@ -1,0 +1,140 @@
+//! One published commitment that the tower has a remedy for.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::OutPoint;
+use tallyfern_chain::Rejection;
+use tallyfern_channel::records::{Plan, Remedy};
+use tallyfern_channel::tx::{ChainView, FeeCoin};
+use tallyfern_wire::chain::{Coin, Spend};
+use tallyfern_wire::crypto::{SignKey, VerifyKey};
+use tallyfern_wire::deadlines::CONFIRM_BLOCKS;
+use tallyfern_wire::envelope::RecordKind;
+use tallyfern_wire::{Amount, Height, channel};
+
+pub(super) struct Case {
+    pub published: Height,
+    pub remedy: Remedy,
+    /// The tip at its last offer.
+    offered: Height,
+    deadline: Height,
+    /// Kept to the end, since a transaction that spends it may still be in the mempool.
+    pub coin: Option<Coin>,
+    rival: Option<Rival>,
+}
+
+/// Another spend in the mempool, which the last offers were too cheap to replace.
+#[derive(Clone, Copy)]
+struct Rival {
+    since: Height,
+    rate_to_replace: Amount,
+}
+
+/// Claims come first. Then whatever has waited longest, so that none starves when a round takes
+/// longer than a block, and then the nearest deadline.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank {
+    is_penalty: bool,
+    offered: Height,
+    deadline: Height,
+}
+
+/// The tower's own coins.
+pub(super) struct Purse {
+    key: SignKey,
+    /// Listing costs the chain, so it is done only in an emergency, and once a block.
+    listed: Option<Height>,
+    wanted: bool,
+    confirmed: BTreeSet<Coin>,
+    free: BTreeSet<(Amount, OutPoint)>,
+}
+
+impl Case {
+    pub fn new(published: Height, remedy: Remedy) -> Self {
+        Self { published, remedy, offered: 0, deadline: published, coin: None, rival: None }
+    }
+
+    pub fn is_penalty(&self) -> bool {
+        self.remedy.kind() == RecordKind::Penalty
+    }
+
+    pub fn rank(&self) -> Rank {
+        Rank { is_penalty: self.is_penalty(), offered: self.offered, deadline: self.deadline }
+    }
+
+    pub fn plan(
+        &mut self,
+        spends: &BTreeMap<OutPoint, Spend>,
+        tip: Height,
+        going_rate: Amount,
+        purse: &mut Purse,
+    ) -> Plan {
+        let fee_rate = self.rate_to_unpin(tip, going_rate).unwrap_or(going_rate);
+        let chain = ChainView { spends, tip, fee_rate, fee_coin: None };
+        let mut plan = self.remedy.plan(self.published, chain);
+        if let Some(coin) = plan.coin_wanted.and_then(|amount| purse.lend(self.coin, amount)) {
+            self.coin = Some(coin);
+            let (Coin { outpoint, amount }, key) = (coin, &purse.key);
+            let coin = channel::Coin { outpoint, amount, key: key.public() };
+            let fee_coin = Some(FeeCoin { coin, key });
+            plan = self.remedy.plan(self.published, ChainView { fee_coin, ..chain });
+        }
+        (self.offered, self.deadline) = (tip, plan.deadline.unwrap_or(self.deadline));
+        plan
+    }
+
+    /// `None` if every offer was taken.
+    pub fn note_refusal(&mut self, refused: Option<(u64, &Rejection)>, tip: Height) {
+        self.rival = match refused {
+            Some((vbytes, Rejection::ReplacementTooCheap { required, .. })) => Some(Rival {
+                since: self.rival.map_or(tip, |rival| rival.since),
+                rate_to_replace: required.div_ceil(vbytes),
+            }),
+            _ => None,
+        };
+    }
+
+    /// A tower bids under twice the going rate, and a higher bid would confirm at once. So a rival
+    /// that is dearer than that to replace, and yet lingers, is not a tower's: it is a large
+    /// transaction at a low rate, made to keep the remedy out.
+    fn rate_to_unpin(&self, tip: Height, going_rate: Amount) -> Option<Amount> {
+        let Rival { since, rate_to_replace } = self.rival?;
+        let lingers = tip >= since.saturating_add(CONFIRM_BLOCKS);
+        (lingers && rate_to_replace / 2 > going_rate).then_some(rate_to_replace)
+    }
+}
+
+impl Purse {
+    pub fn new(key: SignKey) -> Self {
+        let (confirmed, free) = Default::default();
+        Self { key, listed: None, wanted: false, confirmed, free }
+    }
+
+    /// The key whose coins to list now, if it is time to.
+    pub fn key_to_list(&mut self, tip: Height, claims_open: bool) -> Option<VerifyKey> {
+        // A claim's window can be too short to spend a block on finding out that it needs a coin.
+        let due = (self.wanted || claims_open) && self.listed != Some(tip);
+        due.then(|| {
+            (self.listed, self.wanted) = (Some(tip), false);
+            self.key.public()
+        })
+    }
+
+    pub fn list(&mut self, coins: Vec<Coin>, lent: impl Iterator<Item = Coin>) {
+        self.free = coins.iter().map(|coin| (coin.amount, coin.outpoint)).collect();
+        self.confirmed = coins.into_iter().collect();
+        for coin in lent {
+            self.free.remove(&(coin.amount, coin.outpoint));
+        }
+    }
+
+    /// The coin that a case holds if that will do, or else the smallest free one that will.
+    fn lend(&mut self, held: Option<Coin>, amount: Amount) -> Option<Coin> {
+        self.wanted = true;
+        held.filter(|coin| coin.amount >= amount && self.confirmed.contains(coin)).or_else(|| {
+            let smallest = (amount, OutPoint { vout: 0, ..OutPoint::null() });
+            let (amount, outpoint) = self.free.extract_if(smallest.., |_| true).next()?;
+            Some(Coin { outpoint, amount })
+        })
+    }
+}

@@ -1,0 +1,216 @@
+//! What follows a funding spend: finding a remedy, offering it at every block, and burial (R16).
+//!
+//! Nothing here is stored. It is all found again from the closings and the chain, which is what
+//! makes a restart, a reorg and a long absence the same thing.
+
+mod case;
+mod rounds;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::Transaction;
+use case::{Case, Purse, Rank};
+use rounds::Stage;
+pub use rounds::{ChainAnswer, ChainRequest, Round, Survey};
+use tallyfern_channel::records::{Remedy, state_number};
+use tallyfern_wire::crypto::SignKey;
+use tallyfern_wire::envelope::{Record, RecordKind};
+use tallyfern_wire::{Height, StateNumber, Tag};
+
+use crate::archive::keys::CLAIMS;
+use crate::archive::{Archive, Closing, DiskState};
+use crate::store::{Result, Store};
+
+/// Closings examined in one step: a few milliseconds, so that uploads hardly wait.
+const EXAMINED_PER_STEP: usize = 32;
+
+pub(crate) struct Watch {
+    penalty_window: u16,
+    bury_blocks: Height,
+    /// Those with more outputs first, as they have claim locks. Then the oldest.
+    unexamined: BTreeSet<(Reverse<usize>, Height, Tag)>,
+    cases: BTreeMap<Tag, Case>,
+    /// Cases that are yet to be offered at this tip.
+    due: BTreeSet<(Rank, Tag)>,
+    /// Closings with nothing left to do, by the height of the last spend that they led to.
+    resting: BTreeSet<(Height, Tag)>,
+    /// With the state from which to go on deleting.
+    clearing: BTreeMap<Tag, StateNumber>,
+    rounds: BTreeMap<Round, Stage>,
+    next_round: Round,
+    purse: Purse,
+    pub requests: Vec<(Round, ChainRequest)>,
+}
+
+impl Watch {
+    pub fn open<S: Store>(
+        archive: &Archive<S>,
+        penalty_window: u16,
+        bury_blocks: Height,
+        coin_key: SignKey,
+    ) -> Result<Self> {
+        let mut watch = Self {
+            penalty_window,
+            bury_blocks,
+            unexamined: BTreeSet::new(),
+            cases: BTreeMap::new(),
+            due: BTreeSet::new(),
+            resting: BTreeSet::new(),
+            clearing: BTreeMap::new(),
+            rounds: BTreeMap::new(),
+            next_round: Round(0),
+            purse: Purse::new(coin_key),
+            requests: Vec::new(),
+        };
+        for closing in archive.closings_from(0) {
+            watch.note_closing(&closing?);
+        }
+        Ok(watch)
+    }
+
+    pub fn open_cases(&self) -> usize {
+        self.cases.len()
+    }
+
+    pub fn unexamined(&self) -> usize {
+        self.unexamined.len()
+    }
+
+    pub fn note_closing(&mut self, closing: &Closing) {
+        let outputs = closing.commitment.as_ref().map_or(0, |tx| tx.output.len());
+        self.unexamined.insert((Reverse(outputs), closing.height, closing.tag));
+    }
+
+    /// Looks at a closing again, and soon.
+    pub fn reexamine(&mut self, tag: Tag) {
+        self.unexamined.insert((Reverse(usize::MAX), 0, tag));
+    }
+
+    pub fn rewind(&mut self, to: Height, unspent: &[Tag]) {
+        for tag in unspent {
+            self.cases.remove(tag);
+            self.clearing.remove(tag);
+        }
+        let undone = self.resting.split_off(&(to.saturating_add(1), Tag([0; 16])));
+        undone.into_iter().for_each(|(_, tag)| self.reexamine(tag));
+        // Their answers may be from the old branch.
+        self.rounds.clear();
+    }
+
+    /// Makes every case due. Those whose rest is over get a last look before they are buried.
+    pub fn note_new_tip(&mut self, tip: Height) {
+        self.due = self.cases.iter().map(|(&tag, case)| (case.rank(), tag)).collect();
+        while let Some(&(height, tag)) = self.resting.first()
+            && self.is_deep(height, tip)
+        {
+            self.resting.pop_first();
+            self.unexamined.insert((Reverse(0), height, tag));
+        }
+    }
+
+    /// Acts on a penalty record that is in no shelf.
+    pub fn try_record<S: Store>(
+        &mut self,
+        archive: &mut Archive<S>,
+        tag: Tag,
+        record: &Record,
+    ) -> Result<()> {
+        if let Some(Closing { height, commitment: Some(tx), .. }) = closing_of(archive, tag)?
+            && state_number(&tx) == Some(record.state)
+            && !self.cases.get(&tag).is_some_and(Case::is_penalty)
+            && let Some(remedy) = Remedy::new(&tx, record.kind, &record.bytes, self.penalty_window)
+        {
+            self.open_case(tag, Case::new(height, remedy));
+        }
+        Ok(())
+    }
+
+    /// Does a bounded amount of work, and says whether it did any. Only for a fresh tip (R6).
+    pub fn step<S: Store>(&mut self, archive: &mut Archive<S>) -> Result<bool> {
+        let examining = !self.unexamined.is_empty();
+        for _ in 0..EXAMINED_PER_STEP {
+            let Some((_, _, tag)) = self.unexamined.pop_first() else { break };
+            self.examine(archive, tag)?;
+        }
+        let started = self.start_round(archive.totals.cursor.height);
+        Ok(examining || started || self.clear_some(archive)?)
+    }
+
+    fn examine<S: Store>(&mut self, archive: &mut Archive<S>, tag: Tag) -> Result<()> {
+        let Some(Closing { height, commitment, .. }) = closing_of(archive, tag)? else {
+            return Ok(());
+        };
+        let known = self.cases.get(&tag).map(Case::is_penalty);
+        let remedy = match commitment {
+            Some(tx) if known != Some(true) => self.find_remedy(archive, &tag, &tx)?,
+            _ => None,
+        };
+        match (remedy.map(|remedy| Case::new(height, remedy)), known) {
+            (Some(case), known) if known.is_none() || case.is_penalty() => {
+                self.open_case(tag, case);
+            }
+            (None, None) => self.rest(tag, height, archive.totals.cursor.height),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Tries every uploader (R14). Penalties first: one takes the claim locks too, and shows no
+    /// preimages.
+    fn find_remedy<S: Store>(
+        &self,
+        archive: &Archive<S>,
+        tag: &Tag,
+        commitment: &Transaction,
+    ) -> Result<Option<Remedy>> {
+        let shelves: Vec<_> = archive.shelves_of(tag).collect::<Result<_>>()?;
+        let Some(state) = state_number(commitment) else { return Ok(None) };
+        for kind in [RecordKind::Penalty, CLAIMS] {
+            for (_, shelf) in &shelves {
+                let remedy = archive.record(shelf, kind, state)?.and_then(|record| {
+                    Remedy::new(commitment, record.kind, &record.bytes, self.penalty_window)
+                });
+                if remedy.is_some() {
+                    return Ok(remedy);
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn open_case(&mut self, tag: Tag, case: Case) {
+        self.clearing.remove(&tag);
+        self.due.insert((case.rank(), tag));
+        self.cases.insert(tag, case);
+    }
+
+    /// `last_spend` is the height of the last thing that the closing led to.
+    fn rest(&mut self, tag: Tag, last_spend: Height, tip: Height) {
+        if self.is_deep(last_spend, tip) {
+            self.clearing.entry(tag).or_insert(0);
+        } else {
+            self.resting.insert((last_spend, tag));
+        }
+    }
+
+    fn is_deep(&self, height: Height, tip: Height) -> bool {
+        tip.saturating_sub(height) >= self.bury_blocks
+    }
+
+    fn clear_some<S: Store>(&mut self, archive: &mut Archive<S>) -> Result<bool> {
+        if archive.is_congested() || archive.disk == DiskState::Failed {
+            return Ok(false);
+        }
+        let Some((tag, from)) = self.clearing.pop_first() else { return Ok(false) };
+        self.clearing.extend(archive.clear(&tag, from)?.map(|resume| (tag, resume)));
+        Ok(true)
+    }
+}
+
+fn closing_of<S: Store>(archive: &mut Archive<S>, tag: Tag) -> Result<Option<Closing>> {
+    match archive.spent(&tag)? {
+        Some(spent) => archive.closing(spent.height, tag),
+        None => Ok(None),
+    }
+}

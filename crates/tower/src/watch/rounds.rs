@@ -1,0 +1,148 @@
+//! A round takes some due cases, asks the chain what has become of their outputs, and offers what
+//! is left to take. It watches outpoints, since anyone can rewrap a tower's transaction.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{OutPoint, Transaction};
+use tallyfern_chain::Rejection;
+use tallyfern_wire::chain::{Coin, OutputStatus};
+use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::{Amount, Height, Tag};
+
+use super::Watch;
+
+const CASES_PER_ROUND: usize = 256;
+const MAX_ROUNDS: usize = 4;
+
+/// Pairs a request with its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Round(pub(super) u64);
+
+#[derive(Clone, Debug)]
+pub enum ChainRequest {
+    Survey {
+        outpoints: Vec<OutPoint>,
+        coins_of: Option<VerifyKey>,
+    },
+    /// Each is a package by itself.
+    Broadcast(Vec<Transaction>),
+}
+
+#[derive(Clone, Debug)]
+pub enum ChainAnswer {
+    Survey(Survey),
+    /// One for each transaction.
+    Broadcast(Vec<Result<(), Rejection>>),
+    /// The cases come up again at the next block.
+    Failed,
+}
+
+#[derive(Clone, Debug)]
+pub struct Survey {
+    /// One for each outpoint.
+    pub statuses: Vec<OutputStatus>,
+    pub fee_rate: Amount,
+    /// If they were asked for.
+    pub coins: Option<Vec<Coin>>,
+}
+
+pub(super) enum Stage {
+    /// A case whose remedy has changed since then has other outpoints.
+    Surveying(Vec<(Tag, Vec<OutPoint>)>),
+    /// Each transaction's case and virtual size.
+    Offering(Vec<(Tag, u64)>),
+}
+
+impl Watch {
+    pub(super) fn start_round(&mut self, tip: Height) -> bool {
+        // While cases are still being opened, a fuller round is worth a few milliseconds' wait.
+        let filling = !self.unexamined.is_empty() && !self.rounds.is_empty();
+        let enough = if filling { CASES_PER_ROUND } else { 1 };
+        if self.rounds.len() >= MAX_ROUNDS || self.due.len() < enough {
+            return false;
+        }
+        let (mut watched, mut claims_open) = (Vec::new(), false);
+        while watched.len() < CASES_PER_ROUND
+            && let Some((_, tag)) = self.due.pop_first()
+        {
+            if let Some(case) = self.cases.get(&tag) {
+                claims_open |= !case.is_penalty();
+                watched.push((tag, case.remedy.watch()));
+            }
+        }
+        let outpoints = watched.iter().flat_map(|(_, outpoints)| outpoints).copied().collect();
+        let coins_of = self.purse.key_to_list(tip, claims_open);
+        self.request(Stage::Surveying(watched), ChainRequest::Survey { outpoints, coins_of });
+        true
+    }
+
+    pub fn hear(&mut self, round: Round, answer: ChainAnswer, tip: Height) {
+        match (self.rounds.remove(&round), answer) {
+            (Some(Stage::Surveying(watched)), ChainAnswer::Survey(survey)) => {
+                self.offer(watched, survey, tip);
+            }
+            (Some(Stage::Offering(offers)), ChainAnswer::Broadcast(results)) => {
+                self.note_results(&offers, &results, tip);
+            }
+            _ => {}
+        }
+    }
+
+    fn offer(&mut self, watched: Vec<(Tag, Vec<OutPoint>)>, survey: Survey, tip: Height) {
+        if let Some(coins) = survey.coins {
+            self.purse.list(coins, self.cases.values().filter_map(|case| case.coin));
+        }
+        let (mut statuses, mut offers, mut txs) = (survey.statuses.into_iter(), vec![], vec![]);
+        for (tag, outpoints) in watched {
+            let spend = |(&outpoint, status)| match status {
+                OutputStatus::Spent(spend) => Some((outpoint, spend)),
+                _ => None,
+            };
+            let spends: BTreeMap<_, _> =
+                outpoints.iter().zip(&mut statuses).filter_map(spend).collect();
+            let case = self.cases.get_mut(&tag).filter(|case| case.remedy.watch() == outpoints);
+            let Some(case) = case else { continue };
+            let plan = case.plan(&spends, tip, survey.fee_rate, &mut self.purse);
+            // A spend in a block that the tower has not read could be undone without a word.
+            if let Some(last_spend) = plan.finished.filter(|&height| height <= tip) {
+                if plan.missed && !self.is_deep(last_spend, tip) {
+                    tracing::warn!(%tag, "a commitment's publisher took an output first");
+                }
+                self.cases.remove(&tag);
+                self.rest(tag, last_spend, tip);
+            }
+            offers.extend(plan.offers.iter().map(|tx| (tag, tx.vsize() as u64)));
+            txs.extend(plan.offers);
+        }
+        if !txs.is_empty() {
+            self.request(Stage::Offering(offers), ChainRequest::Broadcast(txs));
+        }
+    }
+
+    fn note_results(
+        &mut self,
+        offers: &[(Tag, u64)],
+        results: &[Result<(), Rejection>],
+        tip: Height,
+    ) {
+        let mut refusals = BTreeMap::new();
+        for (&(tag, vbytes), result) in offers.iter().zip(results) {
+            let refusal = refusals.entry(tag).or_insert(None);
+            if let Err(rejection) = result {
+                tracing::debug!(%tag, %rejection, "an offer was not taken");
+                refusal.get_or_insert((vbytes, rejection));
+            }
+        }
+        for (tag, refusal) in refusals {
+            if let Some(case) = self.cases.get_mut(&tag) {
+                case.note_refusal(refusal, tip);
+            }
+        }
+    }
+
+    fn request(&mut self, stage: Stage, request: ChainRequest) {
+        self.next_round.0 += 1;
+        self.rounds.insert(self.next_round, stage);
+        self.requests.push((self.next_round, request));
+    }
+}
