@@ -1,1 +1,23 @@
 //! The phone's wallet.
+//!
+//! [`Wallet`] is the logic alone: inputs in, and a [`Turn`] of writes, outputs and events out.
+
+mod account;
+mod closing;
+mod io;
+mod link;
+mod opening;
+mod paying;
+mod payment;
+mod receiving;
+mod session;
+mod towers;
+mod update;
+mod wallet;
+
+pub use closing::{CloseError, CloseReport};
+pub use io::*;
+pub use opening::{OpenError, Opening};
+pub use paying::{Order, PayError};
+pub use payment::{Direction, Expiry, Incoming, IncomingStage, Outgoing, OutgoingStage, Payment};
+pub use wallet::{Balance, Setup, Wallet};

@@ -31,6 +31,8 @@ const _: () = assert!(CLAIM_TIMEOUT_BLOCKS == 15 && CUTOFF_BLOCKS == 30);
 
 /// Blocks from locking to expiry when the payer does not choose: 24 hours.
 pub const DEFAULT_EXPIRY_BLOCKS: Height = 43_200;
+/// The shortest life of a payment: it is saved no later than its cutoff.
+pub const MIN_EXPIRY_BLOCKS: Height = CUTOFF_BLOCKS;
 /// The longest that a relay holds a payment: 30 days.
 pub const MAX_EXPIRY_BLOCKS: Height = 30 * DEFAULT_EXPIRY_BLOCKS;
 

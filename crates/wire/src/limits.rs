@@ -28,5 +28,7 @@ pub const MAX_HOLDS: usize = 8192;
 pub const MAX_TRUNK_LOCKS: usize = 2048;
 /// Entries in any one list of a message.
 pub const MAX_BATCH: usize = 500;
+/// Unclaimed letters that a relay shows its phone at once. The rest follow as these are claimed.
+pub const MAX_ANNOUNCED_LETTERS: usize = 2 * MAX_CLAIM_HASHES;
 /// Payments waiting for one phone.
 pub const MAX_MAILBOX: usize = 100_000;

@@ -75,6 +75,8 @@ pub enum ToRelay {
     Reveal(Vec<Preimage>),
     /// The phone will not reveal for the claim locks of this state.
     CancelClaims(StateNumber),
+    /// For a pending payment whose channel has ended.
+    AskVerdict(PaymentHash),
     /// The phone has stored this verdict.
     VerdictStored(PaymentHash),
     /// The phone has stored the outcome of a payment whose channel has ended.
@@ -104,7 +106,12 @@ pub enum ToPhone {
     Rejected(PaymentHash, Rejection),
     Outcome(Outcome),
     Letter(Box<Letter>),
+    /// The letter has passed its cutoff.
+    LetterWithdrawn(PaymentHash),
     Verdict(PaymentHash, Verdict),
+    /// The relay never got the preimage, so no verdict will come.
+    Unclaimed(PaymentHash),
+    TokenStored(PaymentHash),
     Attestation {
         request: u32,
         tower: TowerId,

@@ -1,0 +1,145 @@
+//! What goes into the wallet, and what comes out.
+
+use std::sync::Arc;
+
+use bitcoin::{OutPoint, Transaction};
+use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::crypto::{DhKey, DhPublic};
+use tallyfern_wire::phone::Rejection;
+use tallyfern_wire::{Amount, Height, PaymentHash, StateNumber, TowerId};
+
+use crate::Payment;
+
+/// One connection, named by the wallet. Never reused while the wallet runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+#[derive(Debug)]
+pub enum Input {
+    /// Coverage starts.
+    Online,
+    /// Coverage ends. The wallet forgets its links and its question to the chain, and says no more.
+    Offline,
+    Frame {
+        link: LinkId,
+        bytes: Vec<u8>,
+    },
+    /// The link ended, or its dial failed.
+    Closed {
+        link: LinkId,
+    },
+    /// The answer to `Output::AskChain`, or `None` if the chain could not be reached.
+    Chain(Option<ChainAnswer>),
+}
+
+pub enum Output {
+    /// Try all addresses at once. `hello` rides in the handshake.
+    Dial {
+        link: LinkId,
+        addresses: Vec<String>,
+        own_key: Arc<DhKey>,
+        peer_key: DhPublic,
+        hello: Vec<u8>,
+    },
+    Send {
+        link: LinkId,
+        bytes: Vec<u8>,
+    },
+    Close {
+        link: LinkId,
+    },
+    /// At most one is unanswered at a time.
+    AskChain(ChainQuery),
+}
+
+/// Broadcast first, then read the tip, then the outputs.
+#[derive(Clone, Debug, Default)]
+pub struct ChainQuery {
+    /// Packages. One that the chain refuses is no failure.
+    pub broadcast: Vec<Vec<Transaction>>,
+    pub outputs: Vec<OutPoint>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ChainAnswer {
+    pub tip: Height,
+    pub fee_rate: Amount,
+    /// In the order asked.
+    pub outputs: Vec<OutputStatus>,
+}
+
+/// Store `account` and `payments` atomically and durably. Only then act on the rest (R7).
+#[derive(Default)]
+pub struct Turn {
+    /// Replaces the stored account.
+    pub account: Option<Vec<u8>>,
+    /// Each replaces the stored payment with its number.
+    pub payments: Vec<Payment>,
+    pub outputs: Vec<Output>,
+    pub events: Vec<Event>,
+    /// Poll again by this time, even with no input.
+    pub wake_at_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The channel's funding is final.
+    Opened,
+    /// The relay would not open the channel. No money moved, and `open` may be called again.
+    OpenRefused(String),
+    /// The payment is in the outbox, and goes out with the next coverage.
+    Queued {
+        id: u64,
+        amount: Amount,
+        fee: Amount,
+    },
+    /// No money moved.
+    Rejected {
+        id: u64,
+        reason: Rejection,
+    },
+    /// The relay holds the payment. The payee can take it up to `cutoff`.
+    Saved {
+        id: u64,
+        hash: PaymentHash,
+        expiry: Height,
+        cutoff: Height,
+        fee: Amount,
+    },
+    /// `decided` is the height at which the relay recorded it.
+    Delivered {
+        id: u64,
+        decided: Height,
+    },
+    Refunded {
+        id: u64,
+        decided: Height,
+    },
+    /// A payment is being claimed. It cannot be spent yet.
+    Pending {
+        hash: PaymentHash,
+        amount: Amount,
+        memo: String,
+    },
+    Received {
+        hash: PaymentHash,
+        amount: Amount,
+        memo: String,
+    },
+    /// A pending payment went back to its payer.
+    Lapsed {
+        hash: PaymentHash,
+        amount: Amount,
+    },
+    /// `tower` can punish the relay for publishing `state`.
+    TowerAck {
+        state: StateNumber,
+        tower: TowerId,
+    },
+    /// The channel takes no more payments.
+    Closing,
+    /// All that the channel owed this phone is on chain.
+    Closed,
+    /// Something that the user or the log should know. The wallet carries on.
+    Trouble(String),
+}

@@ -1,0 +1,331 @@
+//! The payer's side: from the outbox to delivered or refunded.
+
+use tallyfern_wire::channel::Changes;
+use tallyfern_wire::crypto::DhKey;
+use tallyfern_wire::deadlines::{self, MAX_EXPIRY_BLOCKS};
+use tallyfern_wire::invoice::{Invoice, InvoiceError};
+use tallyfern_wire::limits::{MAX_AMOUNT, MAX_BATCH, MAX_HOLDS, MAX_MEMO_BYTES};
+use tallyfern_wire::payment::{Face, Note, Notice, PaymentSecret};
+use tallyfern_wire::phone::{Ending, Offer, Outcome, Rejection, ToRelay};
+use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RefundToken, StateNumber};
+
+use crate::account::Phase;
+use crate::update::MAX_OWED_RECORDS;
+use crate::{Event, Expiry, Outgoing, OutgoingStage, Wallet};
+
+#[derive(Clone, Debug)]
+pub struct Order {
+    /// The caller's name for the payment. An open payment with this id is not made again.
+    pub id: u64,
+    pub invoice: Invoice,
+    pub amount: Amount,
+    pub memo: String,
+    pub expiry: Expiry,
+}
+
+#[derive(Clone, Debug, thiserror::Error, PartialEq, Eq)]
+pub enum PayError {
+    #[error(transparent)]
+    Invoice(#[from] InvoiceError),
+    #[error("the invoice's keys are not valid")]
+    Keys,
+    #[error("the amount must be from 1 to {MAX_AMOUNT}")]
+    Amount,
+    #[error("the memo is over {MAX_MEMO_BYTES} bytes")]
+    Memo,
+    #[error(
+        "the expiry must be from {} to {MAX_EXPIRY_BLOCKS} blocks",
+        deadlines::MIN_EXPIRY_BLOCKS
+    )]
+    Expiry,
+    #[error(
+        "too little money: the payment needs {needed} with its fee, and {spendable} can be spent"
+    )]
+    Funds { needed: Amount, spendable: Amount },
+    #[error("{MAX_HOLDS} payments are unfinished already")]
+    TooMany,
+    #[error("this wallet has no open channel")]
+    NoChannel,
+}
+
+impl Wallet {
+    /// The relay's fee for a delivered payment. A refund returns it.
+    pub fn fee(&self, amount: Amount) -> Amount {
+        self.relay_entry().fee.on(amount)
+    }
+
+    /// Puts a payment into the outbox. It needs no coverage.
+    pub fn pay(&mut self, order: Order) -> Result<(), PayError> {
+        let Order { id, invoice: Invoice { payee, .. }, amount, memo, expiry } = order;
+        if self.outgoing.iter().any(|sent| sent.id == id) {
+            return Ok(());
+        }
+        payee.check_network(&self.setup.directory)?;
+        let (fee, spendable) = (self.fee(amount), self.balance().spendable);
+        let lifetimes = deadlines::MIN_EXPIRY_BLOCKS..=MAX_EXPIRY_BLOCKS;
+        let needed = amount.saturating_add(fee);
+        let checks = [
+            ((1..=MAX_AMOUNT).contains(&amount), PayError::Amount),
+            (memo.len() <= MAX_MEMO_BYTES, PayError::Memo),
+            (!matches!(expiry, Expiry::After(n) if !lifetimes.contains(&n)), PayError::Expiry),
+            (self.account.usable_home().is_some(), PayError::NoChannel),
+            (needed <= spendable, PayError::Funds { needed, spendable }),
+            (self.outgoing.len() < MAX_HOLDS, PayError::TooMany),
+        ];
+        checks.into_iter().try_for_each(|(passed, error)| passed.then_some(()).ok_or(error))?;
+        let ephemeral = self.draw();
+        let secret =
+            PaymentSecret::for_payer(&DhKey::new(ephemeral), &payee).ok_or(PayError::Keys)?;
+        let face = Face { hash: secret.preimage().hash(), amount, expiry: 0 };
+        let payment = Outgoing {
+            id,
+            payee,
+            face,
+            fee,
+            memo,
+            stage: OutgoingStage::Queued,
+            wanted_expiry: expiry,
+            ephemeral,
+            secret,
+            outcome: None,
+            returned_after: None,
+            safe: false,
+        };
+        self.outgoing.add(face.hash, self.account.take_number(), payment);
+        self.emit(Event::Queued { id, amount, fee });
+        Ok(())
+    }
+
+    pub(crate) fn offer_payments(&mut self) {
+        let (Some(session), Some(home)) = (self.trading_session(), self.account.usable_home())
+        else {
+            return;
+        };
+        let state = home.channel.newest_state();
+        let unproposed = |sent: &Outgoing| {
+            sent.stage == OutgoingStage::Queued
+                && sent.returned_after.is_none()
+                && state.lock(&sent.face.hash).is_none()
+        };
+        let (offered, waiting): (Vec<_>, Vec<_>) = (self.outgoing.select(unproposed).into_iter())
+            .partition(|hash| session.offered.contains(hash));
+        // New payments wait while towers are out, so that claims and refunds never have to.
+        let height = self.height().filter(|_| home.owed.len() < MAX_OWED_RECORDS / 2);
+        if let Some(height) = height.filter(|_| !waiting.is_empty()) {
+            let total = |hash: &PaymentHash| self.outgoing.get(hash).map_or(0, Outgoing::total);
+            let promised = self.held_back() + offered.iter().map(total).sum::<Amount>();
+            let mut funds = state.balances.guest.saturating_sub(promised);
+            let affordable = |hash: &&PaymentHash| {
+                funds.checked_sub(total(hash)).map(|left| funds = left).is_some()
+            };
+            let room = MAX_BATCH.saturating_sub(offered.len());
+            let chosen: Vec<_> =
+                waiting.iter().take(room).take_while(affordable).copied().collect();
+            chosen.into_iter().for_each(|hash| self.offer(hash, height.low));
+        }
+        self.presign();
+    }
+
+    fn offer(&mut self, hash: PaymentHash, height: Height) {
+        let refund_hash = self.refund_token(&hash).hash();
+        let sent = self.outgoing.edit(&hash).expect("it was just selected");
+        sent.face.expiry = match sent.wanted_expiry {
+            Expiry::After(blocks) => height.saturating_add(blocks),
+            Expiry::At(expiry) => expiry.max(1),
+        };
+        let note = Note { refund_hash, memo: sent.memo.clone() };
+        let notice = self.setup.directory.relay(sent.payee.relay).and_then(|relay| {
+            let to = (&relay.link_key, &sent.payee.phone);
+            Notice::seal(&DhKey::new(sent.ephemeral), &sent.secret, to, &sent.face, &note)
+        });
+        let Some(notice) = notice else { return self.reject(&hash, Rejection::UnknownRelay) };
+        let release_hash = sent.secret.release_token().hash();
+        let offer = Offer {
+            face: sent.face,
+            fee: sent.fee,
+            release_hash,
+            payee_relay: sent.payee.relay,
+            notice,
+        };
+        self.say(&ToRelay::Offer(Box::new(offer)));
+        self.talk().offered.insert(hash);
+        self.talk().can_presign = true;
+    }
+
+    /// Guesses that the relay's next update resolves every told hold and adds every offered one.
+    fn presign(&mut self) {
+        if !std::mem::take(&mut self.talk().can_presign) {
+            return;
+        }
+        let (Some(session), Some(channel)) = (self.session(), self.channel()) else { return };
+        let mut expected = Changes::default();
+        for sent in self.outgoing.iter() {
+            match (channel.state().lock(&sent.face.hash), sent.outcome.map(|told| told.ending)) {
+                (Some(_), Some(Ending::Delivered(preimage))) => expected.settled.push(preimage),
+                (Some(_), Some(_)) => expected.returned.push(sent.face.hash),
+                (None, _) if session.offered.contains(&sent.face.hash) => {
+                    expected.added.push(sent.hold())
+                }
+                _ => {}
+            }
+        }
+        // Letters bring claim locks, which the phone cannot foresee.
+        if let Some(presigned) =
+            session.letters.is_empty().then(|| channel.presign(expected)).flatten()
+        {
+            self.say(&ToRelay::Presigned(Box::new(presigned)));
+        }
+    }
+
+    pub(crate) fn on_saved(&mut self, state: StateNumber) {
+        let live = self.channel().and_then(|channel| {
+            channel.live_states().map(|live| &live.state).filter(|live| live.number <= state).last()
+        });
+        let Some(live) = live else { return };
+        let saved = self.outgoing.select(|sent| {
+            sent.stage == OutgoingStage::Queued
+                && sent.outcome.is_none()
+                && live.lock(&sent.face.hash).is_some()
+        });
+        saved.iter().for_each(|hash| self.mark_saved(hash));
+    }
+
+    fn mark_saved(&mut self, hash: &PaymentHash) {
+        let queued = self.outgoing.edit(hash).filter(|sent| sent.stage == OutgoingStage::Queued);
+        let Some(sent) = queued else { return };
+        sent.stage = OutgoingStage::Saved;
+        let (id, fee, expiry) = (sent.id, sent.fee, sent.face.expiry);
+        self.emit(Event::Saved { id, hash: *hash, expiry, cutoff: deadlines::cutoff(expiry), fee });
+    }
+
+    pub(crate) fn on_rejected(&mut self, hash: PaymentHash, reason: Rejection) {
+        if !self.is_locked(&hash) && self.talk().offered.remove(&hash) {
+            self.reject(&hash, reason);
+        }
+    }
+
+    /// Whether a state that either side could publish, unrevoked, has this hold.
+    pub(crate) fn is_locked(&self, hash: &PaymentHash) -> bool {
+        let mut states = self.channel().into_iter().flat_map(|channel| channel.live_states());
+        states.any(|live| live.state.lock(hash).is_some())
+    }
+
+    pub(crate) fn reject(&mut self, hash: &PaymentHash, reason: Rejection) {
+        let Some(sent) = self.outgoing.edit(hash) else { return };
+        sent.stage = OutgoingStage::Rejected(reason);
+        let id = sent.id;
+        self.outgoing.finish(hash);
+        self.emit(Event::Rejected { id, reason });
+    }
+
+    pub(crate) fn on_outcome(&mut self, outcome: Outcome) {
+        let hash = outcome.ending.hash();
+        let is_open = self.account.home.as_ref().is_some_and(|home| home.phase == Phase::Open);
+        if !is_open && !matches!(outcome.ending, Ending::RefundedInDoubt(_)) {
+            self.say(&ToRelay::OutcomeStored(hash));
+        }
+        let is_locked = self.is_locked(&hash);
+        let Some(sent) = self.outgoing.edit(&hash) else { return };
+        match (sent.stage, outcome.ending) {
+            (OutgoingStage::Refunded { .. }, _) => self.hand_out_token(hash),
+            (OutgoingStage::Delivered { .. }, _) => {}
+            (_, Ending::Delivered(preimage)) => {
+                self.show_delivered(&preimage, outcome.decided);
+                if !is_open || !is_locked {
+                    self.outgoing.finish(&hash);
+                }
+            }
+            _ => {
+                sent.outcome = Some(outcome);
+                self.show_refunded(&hash);
+            }
+        }
+        if !self.talk().welcomed {
+            self.talk().told.insert(hash);
+        }
+        self.talk().can_presign = true;
+    }
+
+    /// The preimage is the proof, so this need not wait for the hold to be gone.
+    pub(crate) fn show_delivered(&mut self, preimage: &Preimage, decided: Height) {
+        let hash = preimage.hash();
+        self.mark_saved(&hash);
+        let Some(sent) = self.outgoing.edit(&hash).filter(|sent| sent.is_undecided()) else {
+            return;
+        };
+        sent.stage = OutgoingStage::Delivered { decided };
+        sent.outcome = Some(Outcome { ending: Ending::Delivered(*preimage), decided });
+        let id = sent.id;
+        self.emit(Event::Delivered { id, decided });
+    }
+
+    pub(crate) fn on_hold_taken(&mut self, preimage: &Preimage) {
+        self.show_delivered(preimage, self.height().map_or(0, |height| height.high));
+        self.outgoing.finish(&preimage.hash());
+    }
+
+    pub(crate) fn on_hold_returned(&mut self, hash: &PaymentHash, last_state: StateNumber) {
+        let decided = self.height().map_or(0, |height| height.high);
+        let Some(sent) = self.outgoing.edit(hash) else { return };
+        if !sent.is_undecided() {
+            return self.outgoing.finish(hash);
+        }
+        sent.returned_after = Some(last_state);
+        sent.outcome.get_or_insert(Outcome { ending: Ending::Refunded(*hash), decided });
+    }
+
+    /// R5: a returned hold is safe once towers can punish every state that has it.
+    pub(crate) fn on_states_covered(&mut self, through: StateNumber) {
+        let safe = self.outgoing.select(|sent| {
+            sent.is_undecided() && sent.returned_after.is_some_and(|state| state <= through)
+        });
+        safe.iter().for_each(|hash| self.on_money_safe(hash));
+    }
+
+    pub(crate) fn on_money_safe(&mut self, hash: &PaymentHash) {
+        self.outgoing.edit(hash).expect("it was just selected").safe = true;
+        self.show_refunded(hash);
+    }
+
+    /// Does nothing until both the money is safe and the relay has told the outcome (R3, R5).
+    fn show_refunded(&mut self, hash: &PaymentHash) {
+        let Some(sent) = self.outgoing.get(hash).filter(|sent| sent.safe) else { return };
+        let (Some(Outcome { ending, decided }), id) = (sent.outcome, sent.id) else { return };
+        if sent.stage == OutgoingStage::Queued && matches!(ending, Ending::NeverSaved(_)) {
+            return self.reject(hash, Rejection::Lapsed);
+        }
+        self.mark_saved(hash);
+        self.outgoing.edit(hash).expect("it is open").stage = OutgoingStage::Refunded { decided };
+        self.emit(Event::Refunded { id, decided });
+        if matches!(ending, Ending::RefundedInDoubt(_)) {
+            self.hand_out_token(*hash);
+        } else {
+            self.outgoing.finish(hash);
+        }
+    }
+
+    fn hand_out_token(&mut self, hash: PaymentHash) {
+        self.say(&ToRelay::RefundToken(hash, self.refund_token(&hash)));
+    }
+
+    pub(crate) fn on_token_stored(&mut self, hash: &PaymentHash) {
+        if self
+            .outgoing
+            .get(hash)
+            .is_some_and(|sent| matches!(sent.stage, OutgoingStage::Refunded { .. }))
+        {
+            self.outgoing.finish(hash);
+        }
+    }
+
+    /// The greeting names every refund whose token the relay still wants.
+    pub(crate) fn finish_untold_refunds(&mut self) {
+        let told = std::mem::take(&mut self.talk().told);
+        let untold = self.outgoing.select(|sent| !told.contains(&sent.face.hash));
+        untold.iter().for_each(|hash| self.on_token_stored(hash));
+    }
+
+    fn refund_token(&self, hash: &PaymentHash) -> RefundToken {
+        RefundToken(self.setup.seed.derive("refund token", &[&hash.0]).0)
+    }
+}

@@ -1,0 +1,185 @@
+//! The payee's side: from a letter to received.
+
+use std::collections::BTreeSet;
+
+use tallyfern_channel::{Violation, require};
+use tallyfern_wire::channel::ClaimLock;
+use tallyfern_wire::deadlines::{self, MAX_EXPIRY_BLOCKS};
+use tallyfern_wire::limits::MAX_ANNOUNCED_LETTERS;
+use tallyfern_wire::payment::{Face, Letter, Note, PaymentSecret};
+use tallyfern_wire::phone::{Release, ToRelay, Verdict};
+use tallyfern_wire::{Amount, Height, PaymentHash};
+
+use crate::account::Claims;
+use crate::{Event, Incoming, IncomingStage, Wallet};
+
+/// R5: with no refund token for 30 days, the payee keeps the money.
+const TOKEN_WAIT_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
+
+pub(crate) struct OpenLetter {
+    face: Face,
+    secret: PaymentSecret,
+    note: Note,
+}
+
+impl Wallet {
+    pub(crate) fn on_letter(&mut self, letter: &Letter) -> Result<(), Violation> {
+        let (face, seed) = (letter.face, self.setup.seed);
+        if self.incoming.get(&face.hash).is_some() {
+            return Ok(());
+        }
+        let session = self.talk();
+        require(session.letters.len() < 2 * MAX_ANNOUNCED_LETTERS, "too many letters at once")?;
+        let key = session.payment_key.get_or_insert_with(|| seed.payment_key());
+        let Some((secret, note)) = letter.open(key) else {
+            self.say(&ToRelay::Decline(face.hash));
+            return Ok(());
+        };
+        if session.letters.insert(face.hash, OpenLetter { face, secret, note }).is_none() {
+            session.unreleased.push(face.hash);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_letter_withdrawn(&mut self, hash: &PaymentHash) {
+        self.talk().letters.remove(hash);
+    }
+
+    /// Only while towers answer, as a claim that they cannot guard would tie up the relays.
+    pub(crate) fn release_letters(&mut self) {
+        if self.trading_session().is_none() || self.height().is_none() {
+            return;
+        }
+        let session = self.talk();
+        for hash in std::mem::take(&mut session.unreleased) {
+            if let Some(letter) = session.letters.get(&hash) {
+                let token = letter.secret.release_token();
+                session.frames.push(&ToRelay::Release(Release { hash, token }));
+            }
+        }
+    }
+
+    /// Reveals or cancels, for all the claim locks of the current state together.
+    pub(crate) fn decide_claims(&mut self) {
+        let (Some(session), Some(home)) = (self.trading_session(), self.account.usable_home())
+        else {
+            return;
+        };
+        let state = home.channel.state();
+        let number = state.number;
+        if state.claims.is_empty() || home.channel.pending_changes().is_some() {
+            return;
+        }
+        match (home.claims, self.height()) {
+            _ if session.answered == Some(number) => {}
+            (Claims::Untouched, None) | (Claims::Sent, _) => {}
+            (Claims::Untouched, Some(height)) => {
+                let hashes: Vec<_> = state.claimed_hashes().copied().collect();
+                let distinct = hashes.iter().collect::<BTreeSet<_>>().len() == hashes.len();
+                if distinct && state.claims.iter().all(|claim| self.is_fair(claim, height.high)) {
+                    return self.reveal(&hashes);
+                }
+                // In case the fault is in this phone's reckoning of the height.
+                self.forget_height();
+                self.talk().answered = Some(number);
+                self.say(&ToRelay::CancelClaims(number));
+            }
+            (Claims::Guarded, _) => {
+                self.talk().answered = Some(number);
+                self.say(&ToRelay::Reveal(self.claimed_preimages()));
+            }
+        }
+    }
+
+    /// R4: the full amount, time to reveal, and half the window that each note would get alone.
+    fn is_fair(&self, claim: &ClaimLock, height: Height) -> bool {
+        let letters = &self.session().expect("claims are decided in a session").letters;
+        let penalty_window = self.setup.directory.penalty_window;
+        let total = claim.hashes.iter().try_fold(0, |sum: Amount, hash| {
+            let face = letters.get(hash)?.face;
+            let timeout = deadlines::claim_timeout(face.expiry);
+            let alone = deadlines::claim_window(timeout, height, penalty_window);
+            (claim.timeout <= timeout && claim.window >= alone / 2).then_some(())?;
+            sum.checked_add(face.amount)
+        });
+        total == Some(claim.amount) && height < claim.payee_deadline()
+    }
+
+    /// Storing the payments comes first; `consult_towers` then sends the preimages.
+    fn reveal(&mut self, hashes: &[PaymentHash]) {
+        self.account.edit_home().claims = Claims::Sent;
+        for &hash in hashes {
+            let letter = self.talk().letters.remove(&hash).expect("the claim was found fair");
+            let OpenLetter { face, secret, note: Note { refund_hash, memo } } = letter;
+            self.emit(Event::Pending { hash, amount: face.amount, memo: memo.clone() });
+            let (stage, preimage) = (IncomingStage::Pending, secret.preimage());
+            let payment = Incoming { face, memo, stage, preimage, refund_hash, settled: false };
+            self.incoming.add(hash, self.account.take_number(), payment);
+        }
+    }
+
+    pub(crate) fn on_verdict(
+        &mut self,
+        hash: PaymentHash,
+        verdict: Verdict,
+    ) -> Result<(), Violation> {
+        match (verdict, self.incoming.get(&hash)) {
+            (Verdict::Refunded(token), Some(got)) if got.stage != IncomingStage::Received => {
+                require(token.hash() == got.refund_hash, "a refund token is forged")?;
+                self.show_lapsed(&hash);
+                if self.account.usable_home().is_some() {
+                    self.offer_repayment(hash);
+                    return Ok(());
+                }
+                self.incoming.finish(&hash);
+            }
+            (Verdict::Refunded(_), _) => {}
+            (Verdict::Delivered, _) => self.show_received(&hash),
+        }
+        self.say(&ToRelay::VerdictStored(hash));
+        Ok(())
+    }
+
+    pub(crate) fn show_received(&mut self, hash: &PaymentHash) {
+        let pending = self.incoming.edit(hash).filter(|got| got.stage == IncomingStage::Pending);
+        let Some(got) = pending else { return };
+        got.stage = IncomingStage::Received;
+        let event =
+            Event::Received { hash: *hash, amount: got.face.amount, memo: got.memo.clone() };
+        if got.settled {
+            self.incoming.finish(hash);
+        }
+        self.emit(event);
+    }
+
+    pub(crate) fn show_lapsed(&mut self, hash: &PaymentHash) {
+        let pending = self.incoming.edit(hash).filter(|got| got.stage == IncomingStage::Pending);
+        let Some(got) = pending else { return };
+        got.stage = IncomingStage::Lapsed;
+        let amount = got.face.amount;
+        self.emit(Event::Lapsed { hash: *hash, amount });
+    }
+
+    pub(crate) fn on_claim_settled(&mut self, hash: &PaymentHash) {
+        let Some(got) = self.incoming.edit(hash) else { return };
+        got.settled = true;
+        match got.stage {
+            IncomingStage::Pending => {}
+            IncomingStage::Received => self.incoming.finish(hash),
+            IncomingStage::Lapsed => self.offer_repayment(*hash),
+        }
+    }
+
+    fn offer_repayment(&mut self, hash: PaymentHash) {
+        if self.incoming.get(&hash).is_some_and(|got| got.settled) {
+            self.say(&ToRelay::Repay(hash));
+        }
+    }
+
+    pub(crate) fn keep_unclaimed_money(&mut self, height: Height) {
+        let unclaimed = |got: &Incoming| {
+            got.settled && height >= got.face.expiry.saturating_add(TOKEN_WAIT_BLOCKS)
+        };
+        self.incoming.select(unclaimed).iter().for_each(|hash| self.show_received(hash));
+    }
+}

@@ -1,0 +1,366 @@
+//! Getting the height from towers, and the phone's records onto them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tallyfern_channel::records;
+use tallyfern_wire::crypto::DhKey;
+use tallyfern_wire::envelope::{
+    Attestation, Challenge, Envelope, Finding, GatedReveal, PairKey, Record, RecordKind, Subject,
+};
+use tallyfern_wire::phone::{Question, ToRelay, Upload};
+use tallyfern_wire::tower::{FromTower, RequestId, ToTower};
+use tallyfern_wire::{GroupId, Height, Preimage, StateNumber, TowerId, codec, frame};
+
+use crate::account::{Claims, Home};
+use crate::{Event, LinkId, Output, Wallet};
+
+/// Between answers the phone counts blocks by its clock. Towers enforce the deadline themselves.
+const HEIGHT_LIFETIME_MS: u64 = 60_000;
+const MAX_REQUESTS: usize = 8;
+/// When every route has failed this often, the phone pauses between tries.
+const QUICK_FAILURES: u32 = 8;
+const PAUSE_MS: u64 = 2000;
+
+#[derive(Default)]
+pub(crate) struct Towers {
+    route: Route,
+    failures: u32,
+    not_before_ms: u64,
+    uploader: Option<Arc<DhKey>>,
+    pair_keys: BTreeMap<TowerId, PairKey>,
+    links: BTreeMap<TowerId, LinkId>,
+    requests: BTreeMap<u32, Request>,
+    next_request: u32,
+    height: Option<(Heights, u64)>,
+}
+
+/// The lowest and highest of a quorum's answers. Each use takes the one that is safe for it.
+#[derive(Clone, Copy)]
+pub(crate) struct Heights {
+    pub low: Height,
+    pub high: Height,
+}
+
+/// Counts through the ways to a quorum: two groups through the relay, the same two directly,
+/// then the next two.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Route(u32);
+
+impl Route {
+    fn is_direct(self) -> bool {
+        self.0 % 4 >= 2
+    }
+
+    fn group(self, home: GroupId, groups: u16) -> GroupId {
+        let offset = self.0 / 4 * 2 + self.0 % 2;
+        GroupId(((u32::from(home.0) + offset) % u32::from(groups)) as u16)
+    }
+}
+
+struct Request {
+    route: Route,
+    group: GroupId,
+    subject: Subject,
+    errand: Errand,
+    /// `None` once the phone has stopped waiting. A late quorum still counts.
+    give_up_at_ms: Option<u64>,
+    answers: BTreeMap<TowerId, Attestation>,
+}
+
+/// What a request carries. A question carries nothing.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Errand {
+    /// The first and last state of its penalty records.
+    penalties: Option<(StateNumber, StateNumber)>,
+    claim: Option<StateNumber>,
+}
+
+impl Wallet {
+    fn towers(&mut self) -> &mut Towers {
+        &mut self.covered().towers
+    }
+
+    pub(crate) fn height(&self) -> Option<Heights> {
+        let (Heights { low, high }, at_ms) = self.coverage.as_ref()?.towers.height?;
+        let age_ms = self.now_ms.saturating_sub(at_ms);
+        let blocks = (age_ms / self.setup.directory.block_ms.max(1)) as Height;
+        (age_ms < 2 * HEIGHT_LIFETIME_MS)
+            .then(|| Heights { low: low.saturating_add(blocks), high: high.saturating_add(blocks) })
+    }
+
+    pub(crate) fn forget_height(&mut self) {
+        self.towers().height = None;
+    }
+
+    /// The question that rides on the hello. What earlier sessions asked will not be answered.
+    pub(crate) fn first_question(&mut self) -> Option<Question> {
+        self.account.usable_home()?;
+        let towers = self.towers();
+        towers.requests.retain(|_, request| request.route.is_direct());
+        if towers.route.is_direct() {
+            towers.route = Route::default();
+        }
+        let question = self.new_question();
+        // The link's own patience covers the dial.
+        self.towers().requests.get_mut(&question.request)?.give_up_at_ms = Some(u64::MAX);
+        Some(question)
+    }
+
+    /// The relay's welcome waits a moment for the towers, so without a quorum one is not coming.
+    pub(crate) fn give_up_first_question(&mut self) {
+        let mut requests = self.towers().requests.iter();
+        if let Some((&number, _)) = requests.find(|(_, sent)| sent.give_up_at_ms == Some(u64::MAX))
+        {
+            self.give_up(number);
+        }
+    }
+
+    pub(crate) fn consult_towers(&mut self) {
+        let waits =
+            self.towers().requests.iter().filter_map(|(&n, sent)| Some((n, sent.give_up_at_ms?)));
+        for (number, at_ms) in waits.filter(|&(_, at_ms)| at_ms != u64::MAX).collect::<Vec<_>>() {
+            if self.is_due(at_ms) {
+                self.give_up(number);
+            }
+        }
+        let Some(errand) = self.account.usable_home().map(errand_of) else { return };
+        let is_question = errand == Errand::default();
+        let towers = self.towers();
+        let mut waiting = towers.requests.values().filter(|sent| sent.give_up_at_ms.is_some());
+        let covers = |sent: &Request| {
+            (errand.penalties.is_none()
+                || sent.errand.penalties.map(|p| p.1) == errand.penalties.map(|p| p.1))
+                && (errand.claim.is_none() || sent.errand.claim == errand.claim)
+        };
+        if waiting.any(covers) {
+            return;
+        }
+        let stale_at_ms = towers.height.map_or(0, |(_, at_ms)| at_ms + HEIGHT_LIFETIME_MS);
+        let due_ms = towers.not_before_ms.max(if is_question { stale_at_ms } else { 0 });
+        let has_relay = self.trading_session().is_some();
+        // With the relay out of reach, owed records still go to the towers directly.
+        let can_go = has_relay || (!is_question && self.covered().link.failures > 2);
+        if !can_go || !self.is_due(due_ms) {
+            return;
+        }
+        while !has_relay && !self.towers().route.is_direct() {
+            self.towers().route.0 += 1;
+        }
+        if is_question { self.ask() } else { self.upload(errand) }
+    }
+
+    fn new_question(&mut self) -> Question {
+        let challenge = Challenge(*self.draw().0.first_chunk().expect("a secret is longer"));
+        let (request, group) =
+            self.register(Subject::of_challenge(&challenge), Errand::default(), 0);
+        Question { request, group, challenge }
+    }
+
+    fn ask(&mut self) {
+        let question @ Question { request, group, challenge } = self.new_question();
+        if !self.towers().route.is_direct() {
+            return self.say(&ToRelay::Ask(question));
+        }
+        let ticket = self.home().ticket;
+        let (tag, uploader) = (ticket.tag, ticket.uploader);
+        self.send_direct(group, request, |request, _| ToTower::Ask {
+            request,
+            tag,
+            uploader,
+            challenge,
+        });
+    }
+
+    /// R4: the claim record travels with every penalty record that is owed.
+    fn upload(&mut self, errand: Errand) {
+        let home = self.home();
+        let (ticket, mut records) = (home.ticket, home.owed.clone());
+        let preimages = errand.claim.map(|_| self.claimed_preimages());
+        records.extend(preimages.as_ref().map(|preimages| claim_record(self.home(), preimages)));
+        let group = self.route_group();
+        let members: Vec<_> = self.setup.directory.group(group).map(|tower| tower.id).collect();
+        let keys: Vec<_> = members.into_iter().filter_map(|tower| self.pair_key(tower)).collect();
+        let (envelope, subject) = Envelope::seal(self.draw(), &records, &keys);
+        let (request, _) = self.register(subject, errand, envelope.body.len() as u64);
+        if self.towers().route.is_direct() {
+            return self.send_direct(group, request, |request, place| ToTower::Upload {
+                request,
+                ticket: Box::new(ticket),
+                key: envelope.keys[place],
+                body: envelope.body.clone(),
+            });
+        }
+        let shares: Vec<_> = keys.iter().map(|key| key.share(&subject)).collect();
+        let reveal = preimages.map(|preimages| GatedReveal::seal(self.draw(), &preimages, &shares));
+        self.say(&ToRelay::Upload(Box::new(Upload { request, group, envelope, reveal })));
+    }
+
+    pub(crate) fn claimed_preimages(&self) -> Vec<Preimage> {
+        let hashes = self.home().channel.state().claimed_hashes();
+        hashes.filter_map(|hash| self.incoming.get(hash)).map(|got| got.preimage).collect()
+    }
+
+    fn home(&self) -> &Home {
+        self.account.home.as_ref().expect("towers are consulted for a channel")
+    }
+
+    fn route_group(&mut self) -> GroupId {
+        let directory = &self.setup.directory;
+        let (home, groups) =
+            (directory.home_group(&self.home().ticket.tag), directory.group_count());
+        self.towers().route.group(home, groups)
+    }
+
+    fn register(&mut self, subject: Subject, errand: Errand, bytes: u64) -> (u32, GroupId) {
+        let (group, route) = (self.route_group(), self.towers().route);
+        // A direct upload sends a copy to each tower, and may have to dial first.
+        let (round_trips, copies) = if route.is_direct() { (4, 3) } else { (2, 1) };
+        let wait_ms = self.patience_ms(round_trips) + copies * bytes / crate::link::BYTES_PER_MS;
+        let (give_up_at_ms, answers) = (Some(self.now_ms + wait_ms), BTreeMap::new());
+        self.is_due(self.now_ms + wait_ms);
+        let towers = self.towers();
+        if towers.requests.len() == MAX_REQUESTS {
+            towers.requests.pop_first();
+        }
+        towers.next_request += 1;
+        let request = Request { route, group, subject, errand, give_up_at_ms, answers };
+        towers.requests.insert(towers.next_request, request);
+        (towers.next_request, group)
+    }
+
+    fn give_up(&mut self, number: u32) {
+        let now_ms = self.now_ms;
+        let towers = self.towers();
+        let Some(request) = towers.requests.get_mut(&number) else { return };
+        if request.give_up_at_ms.take().is_some() && request.route == towers.route {
+            towers.route.0 += 1;
+            towers.failures += 1;
+            if towers.failures >= QUICK_FAILURES {
+                towers.not_before_ms = now_ms + PAUSE_MS;
+            }
+        }
+    }
+
+    fn uploader(&mut self) -> Arc<DhKey> {
+        let secret = self.home().channel.keys().uploader_secret();
+        self.towers().uploader.get_or_insert_with(|| DhKey::new(secret).into()).clone()
+    }
+
+    fn pair_key(&mut self, tower: TowerId) -> Option<PairKey> {
+        if let Some(key) = self.towers().pair_keys.get(&tower) {
+            return Some(*key);
+        }
+        let tower_key = self.setup.directory.tower(tower)?.link_key;
+        let key = PairKey::new(&self.uploader(), &tower_key, &self.home().ticket.tag)?;
+        self.towers().pair_keys.insert(tower, key);
+        Some(key)
+    }
+
+    fn send_direct(
+        &mut self,
+        group: GroupId,
+        number: u32,
+        message: impl Fn(RequestId, usize) -> ToTower,
+    ) {
+        for (place, tower) in self.setup.directory.clone().group(group).enumerate() {
+            if !self.towers().links.contains_key(&tower.id) {
+                let (link, own_key) = (self.new_link(), self.uploader());
+                let (addresses, peer_key) = (vec![tower.address.clone()], tower.link_key);
+                self.output(Output::Dial { link, addresses, own_key, peer_key, hello: Vec::new() });
+                self.towers().links.insert(tower.id, link);
+            }
+            let bytes = codec::encode(&message(RequestId { session: 0, number }, place));
+            let link = self.towers().links[&tower.id];
+            self.output(Output::Send { link, bytes });
+        }
+    }
+
+    pub(crate) fn on_tower_closed(&mut self, link: LinkId) {
+        self.towers().links.retain(|_, open| *open != link);
+    }
+
+    pub(crate) fn on_tower_frame(&mut self, link: LinkId, bytes: &[u8]) {
+        let tower = self.towers().links.iter().find(|(_, open)| **open == link).map(|(id, _)| *id);
+        let (Some(tower), Ok(answers)) = (tower, frame::messages::<FromTower>(bytes)) else {
+            return;
+        };
+        for answer in answers {
+            self.on_attestation(answer.request.number, tower, &answer.attestation);
+        }
+    }
+
+    pub(crate) fn on_attestation(
+        &mut self,
+        number: u32,
+        tower: TowerId,
+        attestation: &Attestation,
+    ) {
+        let asked = self.towers().requests.get(&number).map(|sent| (sent.group, sent.subject));
+        let Some((group, subject)) = asked else { return };
+        let directory = &self.setup.directory;
+        let (size, quorum) = (directory.group(group).count(), directory.quorum(group));
+        let genuine = directory.tower(tower).is_some_and(|entry| entry.group == group)
+            && self.pair_key(tower).is_some_and(|key| key.verifies(&subject, attestation));
+        if !genuine {
+            return;
+        }
+        let request = self.towers().requests.get_mut(&number).expect("it was just found");
+        request.answers.insert(tower, *attestation);
+        let good =
+            request.answers.values().filter(|answer| answer.finding == Finding::Good).count();
+        if good >= quorum {
+            let request = self.towers().requests.remove(&number).expect("it was just found");
+            self.on_quorum(&request);
+        } else if request.answers.len() - good > size - quorum {
+            self.give_up(number);
+        }
+        if attestation.finding == Finding::Spent {
+            self.suspect_close();
+        }
+    }
+
+    fn on_quorum(&mut self, request: &Request) {
+        let good = || request.answers.iter().filter(|(_, answer)| answer.finding == Finding::Good);
+        let heights = || good().map(|(_, answer)| answer.height);
+        let (low, high) = (heights().min().unwrap_or(0), heights().max().unwrap_or(0));
+        let now_ms = self.now_ms;
+        let towers = self.towers();
+        towers.height = Some((Heights { low, high }, now_ms));
+        (towers.route, towers.failures, towers.not_before_ms) = (request.route, 0, 0);
+        if let Some((first, last)) = request.errand.penalties {
+            self.account.edit_home().owed.retain(|record| record.state > last);
+            for (state, (&tower, _)) in
+                (first..=last).flat_map(|state| good().map(move |t| (state, t)))
+            {
+                self.emit(Event::TowerAck { state, tower });
+            }
+            self.on_states_covered(last);
+        }
+        if request.errand.claim == Some(self.home().channel.state().number) {
+            self.account.edit_home().claims = Claims::Guarded;
+            // A relay that passed the acknowledgements on has opened the gate already.
+            if let Some(session) = self.session_mut().filter(|_| !request.route.is_direct()) {
+                session.answered = request.errand.claim;
+            }
+        }
+        self.keep_unclaimed_money(low);
+    }
+}
+
+fn errand_of(home: &Home) -> Errand {
+    let state = |record: &Record| record.state;
+    Errand {
+        penalties: home.owed.first().map(state).zip(home.owed.last().map(state)),
+        claim: (home.claims == Claims::Sent && home.channel.pending_changes().is_none())
+            .then(|| home.channel.state().number),
+    }
+}
+
+fn claim_record(home: &Home, preimages: &[Preimage]) -> Record {
+    let (channel, state) = (&home.channel, home.channel.state());
+    let bytes = records::claim_record(channel.terms(), state, channel.keys().signer(), preimages);
+    let deadline = state.claims.iter().map(|claim| claim.payee_deadline()).min().unwrap_or(0);
+    let bytes = bytes.expect("revealed payments stay open until they are settled");
+    Record { state: state.number, kind: RecordKind::Claim { deadline }, bytes }
+}

@@ -1,0 +1,246 @@
+//! The wallet's state, and the order in which a turn visits its parts.
+
+use std::sync::Arc;
+
+use tallyfern_channel::Channel;
+use tallyfern_wire::codec::DecodeError;
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::directory::{Directory, RelayEntry};
+use tallyfern_wire::invoice::Invoice;
+use tallyfern_wire::{Amount, RelayId};
+
+use crate::account::{Phase, StoredAccount};
+use crate::closing::ChainWatch;
+use crate::link::RelayLink;
+use crate::payment::Book;
+use crate::towers::Towers;
+use crate::{
+    Direction, Event, Incoming, IncomingStage, Input, LinkId, Outgoing, Output, Payment, Turn,
+};
+
+#[derive(Clone)]
+pub struct Setup {
+    pub directory: Arc<Directory>,
+    pub seed: Secret,
+    /// Random, and never used for another start.
+    pub entropy: Secret,
+}
+
+pub struct Wallet {
+    pub(crate) setup: Setup,
+    pub(crate) account: StoredAccount,
+    pub(crate) outgoing: Book<Outgoing>,
+    pub(crate) incoming: Book<Incoming>,
+    pub(crate) coverage: Option<Box<Coverage>>,
+    pub(crate) now_ms: u64,
+    /// The last round trip to the relay.
+    pub(crate) rtt_ms: u64,
+    pub(crate) last_attempt: u64,
+    draws: u64,
+    pub(crate) turn: Turn,
+}
+
+/// What lasts only while the phone has coverage.
+#[derive(Default)]
+pub(crate) struct Coverage {
+    pub link: RelayLink,
+    pub towers: Towers,
+    pub chain: ChainWatch,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Balance {
+    /// What a new payment can use.
+    pub spendable: Amount,
+    /// Payments that are queued or held, with their fees.
+    pub sending: Amount,
+    /// Claimed, but not yet known to be delivered.
+    pub pending: Amount,
+    /// What the last complete commitment pays this phone, while the channel is open.
+    pub channel: Amount,
+    /// What a closed channel has paid out so far.
+    pub on_chain: Amount,
+}
+
+/// A guess that serves until the first answer from the relay.
+const FIRST_RTT_MS: u64 = 500;
+
+impl Wallet {
+    /// `relay` must be in the directory.
+    pub fn new(setup: Setup, relay: RelayId) -> Self {
+        Self::with_account(setup, StoredAccount::new(relay))
+    }
+
+    pub fn restore(
+        setup: Setup,
+        account: &[u8],
+        open_payments: Vec<Payment>,
+    ) -> Result<Self, DecodeError> {
+        let mut wallet = Self::with_account(setup, StoredAccount::decode(account)?);
+        for Payment { number, direction, .. } in open_payments {
+            match direction {
+                Direction::Outgoing(sent) => wallet.outgoing.load(sent.face.hash, number, *sent),
+                Direction::Incoming(got) => wallet.incoming.load(got.face.hash, number, got),
+            }
+        }
+        Ok(wallet)
+    }
+
+    fn with_account(setup: Setup, account: StoredAccount) -> Self {
+        Self {
+            setup,
+            account,
+            outgoing: Book::default(),
+            incoming: Book::default(),
+            coverage: None,
+            now_ms: 0,
+            rtt_ms: FIRST_RTT_MS,
+            last_attempt: 0,
+            draws: 0,
+            turn: Turn::default(),
+        }
+    }
+
+    pub fn relay(&self) -> RelayId {
+        self.account.relay
+    }
+
+    pub fn invoice(&self) -> Invoice {
+        Invoice::new(&self.setup.directory, self.account.relay, &self.setup.seed)
+    }
+
+    /// The channel, from the moment when its funding is final.
+    pub fn channel(&self) -> Option<&Channel> {
+        self.account.home.as_ref().map(|home| &home.channel)
+    }
+
+    pub fn balance(&self) -> Balance {
+        let sent = self.outgoing.iter().filter(|payment| payment.is_undecided());
+        let pending = self.incoming.iter().filter(|got| got.stage == IncomingStage::Pending);
+        let mut balance = Balance {
+            sending: sent.map(Outgoing::total).sum(),
+            pending: pending.map(|payment| payment.face.amount).sum(),
+            on_chain: self.close_report().map_or(0, |report| report.on_chain()),
+            ..Balance::default()
+        };
+        if let Some(home) = self.account.home.as_ref().filter(|home| home.phase == Phase::Open) {
+            let state = home.channel.state();
+            let unsettled = |got: &&Incoming| got.stage == IncomingStage::Received && !got.settled;
+            let coming: Amount =
+                self.incoming.iter().filter(unsettled).map(|got| got.face.amount).sum();
+            let unlocked =
+                |sent: &&Outgoing| sent.is_undecided() && state.lock(&sent.face.hash).is_none();
+            let going: Amount = self.outgoing.iter().filter(unlocked).map(Outgoing::total).sum();
+            balance.channel = state.balances.guest;
+            balance.spendable = (balance.channel + coming).saturating_sub(going + self.held_back());
+        }
+        balance
+    }
+
+    /// Money in the channel's balance that may have to go back to its payer (R5).
+    pub(crate) fn held_back(&self) -> Amount {
+        let doubtful = |got: &&Incoming| got.settled && got.stage != IncomingStage::Received;
+        self.incoming.iter().filter(doubtful).map(|got| got.face.amount).sum()
+    }
+
+    /// Whether no payment, update, tower record, opening or close is unfinished.
+    pub fn is_settled(&self) -> bool {
+        self.outgoing.len() + self.incoming.len() == 0
+            && self.account.opening.is_none()
+            && !self.is_closing()
+            && !self.has_channel_work()
+    }
+
+    /// Whether the phone is online and has done all that it can do now.
+    pub fn is_synced(&self) -> bool {
+        self.session().is_some_and(|session| session.welcomed && session.is_quiet())
+            && self.account.opening.is_none()
+            && !self.has_channel_work()
+            && !self.has_payment_work()
+            && self.has_read_chain()
+    }
+
+    fn has_channel_work(&self) -> bool {
+        self.account.usable_home().is_some_and(|home| {
+            home.channel.pending_changes().is_some()
+                || !home.channel.state().claims.is_empty()
+                || !home.owed.is_empty()
+        })
+    }
+
+    fn has_payment_work(&self) -> bool {
+        let moving =
+            |sent: &Outgoing| sent.outcome.is_some() || sent.stage == crate::OutgoingStage::Queued;
+        self.account.usable_home().is_some()
+            && (self.incoming.len() > 0 || self.outgoing.iter().any(moving))
+    }
+
+    /// `now_ms` counts from the Unix epoch. Call `poll` after one input or several.
+    pub fn handle(&mut self, now_ms: u64, input: Input) {
+        self.now_ms = now_ms;
+        match input {
+            Input::Online => drop(self.coverage.get_or_insert_default()),
+            Input::Offline => self.coverage = None,
+            _ if self.coverage.is_none() => {}
+            Input::Frame { link, bytes } if self.is_relay_link(link) => self.on_relay_frame(&bytes),
+            Input::Frame { link, bytes } => self.on_tower_frame(link, &bytes),
+            Input::Closed { link } if self.is_relay_link(link) => self.lose_link(),
+            Input::Closed { link } => self.on_tower_closed(link),
+            Input::Chain(answer) => self.on_chain_answer(answer),
+        }
+    }
+
+    /// Does all that is due. Call it after `handle`, `open`, `pay` and `close`, and at `wake_at_ms`.
+    pub fn poll(&mut self, now_ms: u64) -> Turn {
+        self.now_ms = now_ms;
+        if self.coverage.is_some() {
+            self.keep_link();
+            self.decide_claims();
+            self.consult_towers();
+            self.release_letters();
+            self.offer_payments();
+            self.watch_chain();
+            self.flush_link();
+        }
+        let mut turn = std::mem::take(&mut self.turn);
+        turn.account = self.account.take_write();
+        self.outgoing.take_writes(|sent| Direction::Outgoing(Box::new(sent)), &mut turn.payments);
+        self.incoming.take_writes(Direction::Incoming, &mut turn.payments);
+        turn
+    }
+
+    pub(crate) fn covered(&mut self) -> &mut Coverage {
+        self.coverage.as_mut().expect("only inputs and polls under coverage get here")
+    }
+
+    pub(crate) fn relay_entry(&self) -> &RelayEntry {
+        self.setup.directory.relay(self.account.relay).expect("relays keep their numbers")
+    }
+
+    /// A secret that this wallet has never drawn before, even if its storage is old.
+    pub(crate) fn draw(&mut self) -> Secret {
+        self.draws += 1;
+        self.setup.seed.derive("draw", &[&self.setup.entropy.0, &self.draws.to_le_bytes()])
+    }
+
+    pub(crate) fn new_link(&mut self) -> LinkId {
+        self.draws += 1;
+        LinkId(self.draws)
+    }
+
+    /// Whether `at_ms` has come. If not, the wallet asks to be polled then.
+    pub(crate) fn is_due(&mut self, at_ms: u64) -> bool {
+        if at_ms > self.now_ms {
+            self.turn.wake_at_ms = Some(self.turn.wake_at_ms.map_or(at_ms, |ms| ms.min(at_ms)));
+        }
+        at_ms <= self.now_ms
+    }
+
+    pub(crate) fn output(&mut self, output: Output) {
+        self.turn.outputs.push(output);
+    }
+
+    pub(crate) fn emit(&mut self, event: Event) {
+        self.turn.events.push(event);
+    }
+}
