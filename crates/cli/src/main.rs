@@ -1,9 +1,12 @@
 //! The `tallyfern` command.
 
 mod lab;
+mod local;
 mod node;
 mod process;
 mod terminal;
+mod up;
+mod wallet;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -20,8 +23,14 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a cluster on this machine until Ctrl-C. It keeps its data for the next time.
+    Up(up::Options),
+    /// Be a phone: make a wallet, pay and get paid.
+    Wallet(wallet::Options),
     /// Run the simulated chain.
     Chain(node::Options),
+    /// Run one watchtower.
+    Tower(node::Options),
     /// Write a churn script to standard output.
     #[command(after_help = "Example:\n  tallyfern generate --phones 1000 --rate 40 > day.jsonl")]
     Generate(tallyfern_lab::generate::Options),
@@ -44,7 +53,10 @@ impl Command {
 
     fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Up(options) => up::run(&options),
+            Self::Wallet(options) => wallet::run(&options),
             Self::Chain(options) => node::chain(&options),
+            Self::Tower(options) => node::tower(&options),
             Self::Generate(options) => lab::generate(&options),
             Self::Audit { dir } => lab::audit(&dir),
         }

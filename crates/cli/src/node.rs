@@ -23,6 +23,10 @@ pub fn chain(options: &Options) -> anyhow::Result<ExitCode> {
     serve(options, tallyfern_chain::run(tallyfern_chain::Config::read(&options.config)?))
 }
 
+pub fn tower(options: &Options) -> anyhow::Result<ExitCode> {
+    serve(options, tallyfern_tower::run(tallyfern_tower::Config::read(&options.config)?))
+}
+
 /// No signal is handled: all that a node has acknowledged is on disk, so any end is a clean one.
 fn serve(
     options: &Options,

@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 
 use anyhow::Context;
 use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
@@ -27,4 +28,22 @@ pub fn raise_open_file_limit() -> anyhow::Result<()> {
 pub fn runtime(threads: NonZeroUsize) -> anyhow::Result<Runtime> {
     let runtime = Builder::new_multi_thread().worker_threads(threads.get()).enable_all().build();
     runtime.context("cannot start threads")
+}
+
+/// Runs `work` until it ends, or drops it at Ctrl-C or SIGTERM and gives `None`.
+pub fn unless_stopped<T>(work: impl Future<Output = T>) -> anyhow::Result<Option<T>> {
+    let runtime = runtime(NonZeroUsize::MIN)?;
+    let outcome = runtime.block_on(async {
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        tokio::select! {
+            biased;
+            _ = interrupt.recv() => Ok(None),
+            _ = terminate.recv() => Ok(None),
+            done = work => Ok(Some(done)),
+        }
+    });
+    // A name lookup that is under way must not hold up the exit.
+    runtime.shutdown_background();
+    outcome
 }

@@ -2,6 +2,9 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::path::Path;
+
+use tallyfern_wire::Amount;
 
 /// A line on standard output. A reader that has gone away must not cut a payment short.
 pub fn say(line: impl Display) -> io::Result<()> {
@@ -14,4 +17,53 @@ pub fn say(line: impl Display) -> io::Result<()> {
 /// A line on standard error, whose own failure has nowhere to go.
 pub fn warn(line: impl Display) {
     let _ = writeln!(io::stderr(), "{line}");
+}
+
+/// Other people's text, with whatever could steer a terminal or reorder a line spelled out.
+pub fn harmless(text: &str) -> String {
+    escape_steering(text, |character| character.escape_default().collect())
+}
+
+pub fn escape_steering(text: &str, escape: impl Fn(char) -> String) -> String {
+    let steers = |character: char| {
+        character.is_control()
+            || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+    };
+    let show = |character| if steers(character) { escape(character) } else { character.into() };
+    text.chars().map(show).collect()
+}
+
+/// A path that can be pasted into a shell.
+pub fn shell_word(path: &Path) -> String {
+    let text = path.to_string_lossy();
+    shlex::try_quote(&text).unwrap_or_default().into_owned()
+}
+
+/// "1 relay", "2 relays".
+pub fn count(number: impl Into<u64>, thing: &str) -> String {
+    let number = number.into();
+    format!("{number} {thing}{}", if number == 1 { "" } else { "s" })
+}
+
+/// With commas between thousands.
+pub fn money(amount: Amount) -> String {
+    let digits = amount.to_string();
+    let groups = digits.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy);
+    groups.collect::<Vec<_>>().join(",")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_memo_keeps_its_letters_and_loses_its_power_over_the_terminal() {
+        assert_eq!(harmless("chai \"मसाला\" ☕"), "chai \"मसाला\" ☕");
+        assert_eq!(harmless("a\n\x1b[2J\u{9b}\u{202e}b"), r"a\n\u{1b}[2J\u{9b}\u{202e}b");
+    }
+
+    #[test]
+    fn money_is_grouped_from_the_right() {
+        assert_eq!([0, 999, 1000, 12_345_678].map(money), ["0", "999", "1,000", "12,345,678"]);
+    }
 }

@@ -1,6 +1,7 @@
 //! The phone's wallet.
 //!
 //! [`Wallet`] is the logic alone: inputs in, and a [`Turn`] of writes, outputs and events out.
+//! [`phone::Phone`] runs it on a disk and a network.
 
 mod account;
 mod closing;
@@ -9,6 +10,7 @@ mod link;
 mod opening;
 mod paying;
 mod payment;
+pub mod phone;
 mod receiving;
 mod session;
 mod towers;

@@ -1,0 +1,53 @@
+//! The cluster on this machine that `up` and `demo` run.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Context;
+use tallyfern_lab::cluster::{Cluster, Shape};
+use tallyfern_wire::{Amount, RelayId};
+
+/// Opening a channel ties up one of its relay's coins for a block.
+const HOSTING_COINS: usize = 256;
+/// The room to receive that one of those coins can give a channel.
+const HOSTING_ROOM: Amount = 10_000_000;
+const POLL_PAUSE: Duration = Duration::from_millis(50);
+
+pub async fn create(dir: &Path, shape: Shape) -> anyhow::Result<Cluster> {
+    Cluster::create(dir, shape, &this_program()?).await
+}
+
+pub fn open(dir: &Path) -> anyhow::Result<Cluster> {
+    Cluster::open(dir, &this_program()?)
+}
+
+fn this_program() -> anyhow::Result<std::path::PathBuf> {
+    std::env::current_exe().context("cannot find this program's own file")
+}
+
+/// Returns once phones can open channels, and pay across relays. Safe to repeat.
+pub async fn fund(cluster: &Cluster) -> anyhow::Result<()> {
+    let funded = async {
+        let height = cluster.chain().tip().await?.height;
+        for relay in cluster.shape().relay_ids() {
+            let missing = missing_coins(cluster, relay).await?;
+            cluster.fund_hosting(&format!("at {height}"), relay, missing, HOSTING_ROOM).await?;
+        }
+        let granted_by = cluster.chain().tip().await?.height;
+        cluster.fund().await?;
+        while cluster.chain().tip().await?.height <= granted_by {
+            tokio::time::sleep(POLL_PAUSE).await;
+        }
+        Ok(())
+    };
+    cluster.unless_a_node_exits(funded).await
+}
+
+async fn missing_coins(cluster: &Cluster, relay: RelayId) -> anyhow::Result<usize> {
+    let coins =
+        cluster.chain().coins(&cluster.shape().relay_seed(relay).coin_key().public()).await?;
+    // Larger coins are for trunks, and smaller ones are change.
+    let for_hosting = HOSTING_ROOM..2 * HOSTING_ROOM;
+    let left = coins.iter().filter(|coin| for_hosting.contains(&coin.amount)).count();
+    Ok(HOSTING_COINS.saturating_sub(left))
+}

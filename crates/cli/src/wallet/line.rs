@@ -1,0 +1,291 @@
+//! All that the wallet commands print, in words or as JSON.
+
+use std::fmt;
+use std::time::{Duration, UNIX_EPOCH};
+
+use serde::Serialize;
+use tallyfern_wallet::phone::{Entry, Status};
+use tallyfern_wallet::{Balance, Direction, Event, IncomingStage, OutgoingStage, Wallet};
+use tallyfern_wire::{Amount, Height, PaymentHash, RelayId};
+
+use crate::terminal::{harmless, money};
+
+/// The end of the year 9999, past which a date cannot be printed.
+const LAST_DATE_MS: u64 = 253_402_300_799_000;
+
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Line {
+    Opening {
+        wallet: String,
+        relay: RelayId,
+        resumed: bool,
+    },
+    Opened,
+    Invoice {
+        invoice: String,
+    },
+    Queued {
+        id: u64,
+        amount: Amount,
+        fee: Amount,
+    },
+    /// The order's id was used before.
+    Repeated {
+        id: u64,
+        status: &'static str,
+    },
+    /// The command ends with the payment still in the outbox.
+    Waiting {
+        id: u64,
+        cause: String,
+    },
+    Rejected {
+        id: u64,
+        reason: String,
+    },
+    Saved {
+        id: u64,
+        hash: PaymentHash,
+        fee: Amount,
+        cutoff: Height,
+        expiry: Height,
+    },
+    Delivered {
+        id: u64,
+        decided: Height,
+    },
+    Refunded {
+        id: u64,
+        decided: Height,
+    },
+    Pending {
+        hash: PaymentHash,
+        amount: Amount,
+        memo: String,
+    },
+    Received {
+        hash: PaymentHash,
+        amount: Amount,
+        memo: String,
+    },
+    Lapsed {
+        hash: PaymentHash,
+        amount: Amount,
+    },
+    Closing,
+    Published {
+        height: Height,
+        penalty_window: u16,
+    },
+    Closed,
+    Trouble {
+        message: String,
+    },
+    Balance(Figures),
+    Payment(Row),
+}
+
+#[derive(Serialize)]
+pub struct Figures {
+    status: Status,
+    spendable: Amount,
+    sending: Amount,
+    pending: Amount,
+    room: Amount,
+    on_chain: Amount,
+}
+
+#[derive(Serialize)]
+pub struct Row {
+    time: String,
+    direction: &'static str,
+    status: &'static str,
+    amount: Amount,
+    fee: Amount,
+    id: Option<u64>,
+    hash: PaymentHash,
+    memo: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<String>,
+}
+
+pub const HISTORY_HEADING: &str =
+    "time                  status            amount      fee  id            memo";
+
+impl Line {
+    /// `None` for what a user need not see, and for a refusal, which is the command's error.
+    pub fn of_event(event: Event) -> Option<Self> {
+        Some(match event {
+            Event::Opened => Self::Opened,
+            Event::Queued { id, amount, fee } => Self::Queued { id, amount, fee },
+            Event::Rejected { id, reason } => Self::Rejected { id, reason: reason.to_string() },
+            Event::Saved { id, hash, expiry, cutoff, fee } => {
+                Self::Saved { id, hash, fee, cutoff, expiry }
+            }
+            Event::Delivered { id, decided } => Self::Delivered { id, decided },
+            Event::Refunded { id, decided } => Self::Refunded { id, decided },
+            Event::Pending { hash, amount, memo } => Self::Pending { hash, amount, memo },
+            Event::Received { hash, amount, memo } => Self::Received { hash, amount, memo },
+            Event::Lapsed { hash, amount } => Self::Lapsed { hash, amount },
+            Event::Closing => Self::Closing,
+            Event::Closed => Self::Closed,
+            Event::Trouble(message) => Self::Trouble { message },
+            Event::OpenRefused(_) | Event::TowerAck { .. } => return None,
+        })
+    }
+
+    pub fn invoice(wallet: &Wallet) -> Self {
+        Self::Invoice { invoice: wallet.invoice().to_string() }
+    }
+
+    pub fn balance(wallet: &Wallet) -> Self {
+        let (Balance { spendable, sending, pending, on_chain, .. }, status) =
+            (wallet.balance(), wallet.status());
+        let open = wallet.channel().filter(|_| status == Status::Open);
+        let room = open.map_or(0, |channel| channel.state().balances.host);
+        Self::Balance(Figures { status, spendable, sending, pending, room, on_chain })
+    }
+
+    pub fn payment(entry: Entry) -> Self {
+        let created = UNIX_EPOCH + Duration::from_millis(entry.created_ms.min(LAST_DATE_MS));
+        let (time, id) = (humantime::format_rfc3339_seconds(created), entry.payment.order_id());
+        let (direction, status, face, fee, memo, reason) = match entry.payment.direction {
+            Direction::Outgoing(sent) => {
+                let (fee, reason) = match sent.stage {
+                    OutgoingStage::Rejected(reason) => (0, Some(reason.to_string())),
+                    OutgoingStage::Refunded { .. } => (0, None),
+                    _ => (sent.fee, None),
+                };
+                ("out", stage_name(sent.stage), sent.face, fee, sent.memo, reason)
+            }
+            Direction::Incoming(got) => {
+                let status = match got.stage {
+                    IncomingStage::Pending => "pending",
+                    IncomingStage::Received => "received",
+                    IncomingStage::Lapsed => "lapsed",
+                };
+                ("in", status, got.face, 0, got.memo, None)
+            }
+        };
+        let (time, amount, hash) = (time.to_string(), face.amount, face.hash);
+        Self::Payment(Row { time, direction, status, amount, fee, id, hash, memo, reason })
+    }
+
+    /// JSON leaves some characters that steer terminals as they are, so they are escaped here.
+    pub fn to_json(&self) -> String {
+        let json = serde_json::to_string(self).expect("lines are plain data");
+        crate::terminal::escape_steering(&json, |character| format!("\\u{:04x}", character as u32))
+    }
+}
+
+pub fn stage_name(stage: OutgoingStage) -> &'static str {
+    match stage {
+        OutgoingStage::Queued => "queued",
+        OutgoingStage::Saved => "saved",
+        OutgoingStage::Delivered { .. } => "delivered",
+        OutgoingStage::Refunded { .. } => "refunded",
+        OutgoingStage::Rejected(_) => "rejected",
+    }
+}
+
+fn with_memo(amount: Amount, memo: &str) -> String {
+    if memo.is_empty() {
+        money(amount)
+    } else {
+        format!("{} \"{}\"", money(amount), harmless(memo))
+    }
+}
+
+impl fmt::Display for Line {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Opening { wallet, relay, resumed } => {
+                let start = if *resumed { "Carrying on with" } else { "Made" };
+                write!(
+                    f,
+                    "{start} {wallet}. Opening its channel with {relay} takes a few blocks..."
+                )
+            }
+            Self::Opened => write!(f, "The channel is open."),
+            Self::Invoice { invoice } => write!(f, "{invoice}"),
+            Self::Queued { id, amount, fee } => {
+                write!(f, "Payment {id} queued: {} and a fee of {}.", money(*amount), money(*fee))
+            }
+            Self::Repeated { id, status } => {
+                write!(f, "Payment {id} was ordered before and is {status}. It is not paid twice.")
+            }
+            Self::Waiting { id, cause } => {
+                write!(
+                    f,
+                    "Payment {id} is in the outbox, and goes out with the next sync: {cause}."
+                )
+            }
+            Self::Rejected { id, reason } => {
+                write!(f, "Payment {id} rejected: {reason}. No money moved.")
+            }
+            Self::Saved { id, cutoff, .. } => write!(
+                f,
+                "Payment {id} saved by the relay. The payee can collect it until block {cutoff}."
+            ),
+            Self::Delivered { id, .. } => write!(f, "Payment {id} delivered."),
+            Self::Refunded { id, .. } => write!(f, "Payment {id} refunded, with its fee."),
+            Self::Pending { amount, memo, .. } => {
+                write!(f, "Collecting {}...", with_memo(*amount, memo))
+            }
+            Self::Received { amount, memo, .. } => {
+                write!(f, "Received {}.", with_memo(*amount, memo))
+            }
+            Self::Lapsed { amount, .. } => {
+                write!(f, "A pending payment of {} went back to its payer.", money(*amount))
+            }
+            Self::Closing => write!(f, "The channel is closing, and takes no more payments."),
+            Self::Published { height, penalty_window } => write!(
+                f,
+                "The close confirmed in block {height}. Sync again {penalty_window} blocks after \
+                 that, to collect the money."
+            ),
+            Self::Closed => write!(f, "The channel is closed, and its money is on chain."),
+            Self::Trouble { message } => write!(f, "Warning: {}", harmless(message)),
+            Self::Balance(figures) => figures.fmt(f),
+            Self::Payment(row) => row.fmt(f),
+        }
+    }
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Balance: {} to spend", money(self.spendable))?;
+        let others = [
+            (self.sending, "on its way out"),
+            (self.pending, "pending"),
+            (self.on_chain, "on chain"),
+            (self.room, "of room to receive"),
+        ];
+        for (amount, meaning) in others.into_iter().filter(|(amount, _)| *amount > 0) {
+            write!(f, "; {} {meaning}", money(amount))?;
+        }
+        f.write_str(match self.status {
+            Status::Open => ".",
+            Status::NoChannel | Status::Opening => {
+                ". The channel is not open yet: run `tallyfern wallet new` again."
+            }
+            Status::OldCopy => ". This wallet is an old copy, and cannot pay: use the newest one.",
+            Status::Closing => ". The channel is closing: its money shows once it is on chain.",
+            Status::Closed => ". The channel is closed.",
+        })
+    }
+}
+
+impl fmt::Display for Row {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { time, status, .. } = self;
+        let amount = format!("{}{}", if self.id.is_some() { '-' } else { '+' }, money(self.amount));
+        let fee = if self.fee > 0 { money(self.fee) } else { String::new() };
+        let (id, memo) =
+            (self.id.map(|id| id.to_string()).unwrap_or_default(), harmless(&self.memo));
+        let row = format!("{time}  {status:<9}  {amount:>13}  {fee:>7}  {id:<12}  {memo}");
+        f.write_str(row.trim_end())?;
+        self.reason.iter().try_for_each(|reason| write!(f, "\n{:22}{reason}", ""))
+    }
+}

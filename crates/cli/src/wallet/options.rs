@@ -1,0 +1,177 @@
+//! The wallet commands' arguments and help.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{Args, Subcommand, value_parser};
+use tallyfern_wire::Amount;
+use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
+use tallyfern_wire::limits::MAX_AMOUNT;
+
+use crate::terminal::money;
+use crate::up::DEFAULT_DATA_DIR;
+
+const MAX_WAIT_SECONDS: u64 = 30 * 86_400;
+
+#[derive(Args)]
+#[command(after_help = "Examples, while `tallyfern up` runs in this folder:
+  tallyfern wallet new --wallet alice
+  tallyfern wallet new --wallet bob
+  tallyfern wallet pay --wallet alice $(tallyfern wallet invoice --wallet bob) 2500 --memo lunch
+  tallyfern wallet sync --wallet bob
+  tallyfern wallet history --wallet bob --json")]
+pub struct Options {
+    #[command(subcommand)]
+    pub command: Command,
+    #[command(flatten)]
+    pub common: Common,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "For every wallet command")]
+pub struct Common {
+    /// A name, kept as DIR/wallets/NAME.wallet; or a file, if it has a slash or a dot.
+    #[arg(long, short, global = true, value_name = "NAME-or-PATH")]
+    #[arg(env = "TALLYFERN_WALLET", default_value = "default")]
+    wallet: PathBuf,
+    /// The folder of `tallyfern up`.
+    #[arg(long, global = true, value_name = "DIR")]
+    #[arg(env = "TALLYFERN_DATA", default_value = DEFAULT_DATA_DIR)]
+    pub data: PathBuf,
+    /// Print one JSON object a line.
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl Common {
+    pub fn wallet_path(&self) -> PathBuf {
+        if self.wallet.to_string_lossy().contains(['/', '.']) {
+            return self.wallet.clone();
+        }
+        self.data.join("wallets").join(&self.wallet).with_extension("wallet")
+    }
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Make a wallet and open its channel with money from the faucet, or finish doing so.
+    #[command(after_help = "Examples:
+  tallyfern wallet new --wallet alice
+  tallyfern wallet new --wallet ./shop.wallet --directory directory.toml --room 5000000")]
+    New(New),
+    /// Print the invoice that others pay. It never changes.
+    Invoice,
+    /// Pay an invoice. With no coverage, the payment waits in the outbox.
+    #[command(after_help = "Examples:
+  tallyfern wallet pay tally1... 2500 --memo lunch
+  tallyfern wallet pay - 2500 --id 17 < invoice.txt    # safe to repeat
+  tallyfern wallet pay tally1... 2500 --offline")]
+    Pay(Pay),
+    /// Go online: send the outbox, collect payments and learn outcomes.
+    #[command(after_help = "Examples:
+  tallyfern wallet sync
+  tallyfern wallet sync --stay --wait 600    # show payments as they come, for ten minutes")]
+    Sync {
+        #[command(flatten)]
+        budget: Budget,
+        /// Stay online for the whole time.
+        #[arg(long)]
+        stay: bool,
+    },
+    /// Show the balance as of the last sync.
+    Balance,
+    /// List the latest payments, oldest first.
+    History {
+        /// How many.
+        #[arg(long, default_value_t = 50)]
+        limit: u32,
+    },
+    /// Close the channel on chain, for good. The money is free after the penalty window.
+    Close(Budget),
+}
+
+#[derive(Args)]
+pub struct Budget {
+    /// The longest time to stay online.
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    #[arg(value_parser = value_parser!(u64).range(1..=MAX_WAIT_SECONDS))]
+    wait: u64,
+}
+
+impl Budget {
+    pub fn duration(&self) -> Duration {
+        Duration::from_secs(self.wait)
+    }
+}
+
+#[derive(Args)]
+pub struct New {
+    /// What the wallet can spend at first.
+    #[arg(long, value_name = "AMOUNT", value_parser = amount, default_value = "1000000")]
+    pub balance: Amount,
+    /// What it can receive at first.
+    #[arg(long, value_name = "AMOUNT", value_parser = amount, default_value = "1000000")]
+    pub room: Amount,
+    /// The relay's number in the directory [default: any]
+    #[arg(long, value_name = "NUMBER")]
+    pub relay: Option<u16>,
+    /// The network's signed directory [default: DIR/directory.toml]
+    #[arg(long, value_name = "FILE")]
+    pub directory: Option<PathBuf>,
+    /// Refuse a directory that this key, in hex, has not signed.
+    #[arg(long, value_name = "KEY", value_parser = key)]
+    pub authority: Option<VerifyKey>,
+    #[command(flatten)]
+    pub budget: Budget,
+}
+
+#[derive(Args)]
+pub struct Pay {
+    /// The payee's invoice, or - to read it from standard input.
+    pub invoice: String,
+    /// What the payee gets. The relay's fee comes on top.
+    #[arg(value_parser = amount, allow_negative_numbers = true)]
+    pub amount: Amount,
+    /// A note that only the payee can read.
+    #[arg(long, short, default_value = "", hide_default_value = true)]
+    pub memo: String,
+    /// Your own number for the payment. An id is paid once, however often it is given.
+    #[arg(long)]
+    pub id: Option<u64>,
+    /// If the payee has not collected it 30 blocks before this, it is refunded.
+    #[arg(long, value_name = "BLOCKS", default_value_t = DEFAULT_EXPIRY_BLOCKS)]
+    pub expiry: u32,
+    /// Only put it in the outbox.
+    #[arg(long)]
+    pub offline: bool,
+    #[command(flatten)]
+    pub budget: Budget,
+}
+
+/// Commas count only where [`money`] prints them, so that "12,50" is never read as 1250.
+fn amount(text: &str) -> Result<Amount, String> {
+    let text = text.trim();
+    let number = text.replace(',', "").parse().ok();
+    number
+        .filter(|&number| !text.contains(',') || money(number) == text)
+        .filter(|number| (1..=MAX_AMOUNT).contains(number))
+        .ok_or_else(|| format!("an amount is a whole number from 1 to {}", money(MAX_AMOUNT)))
+}
+
+fn key(text: &str) -> Result<VerifyKey, &'static str> {
+    serde_json::from_value(text.trim().into()).or(Err("a key is 64 hex digits"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_amount_is_read_as_printed_and_never_guessed() {
+        assert_eq!(["2500", " 2,500 "].map(amount), [Ok(2500), Ok(2500)]);
+        for doubtful in ["12,50", "2.500", "1e3", "0", "-5", "", "2100000000000001"] {
+            assert!(amount(doubtful).is_err(), "{doubtful}");
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Why a call on a [`super::Phone`] failed.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use rusqlite::ErrorCode;
+use tallyfern_chain::ChainError;
+use tallyfern_wire::RelayId;
+use tallyfern_wire::codec::DecodeError;
+
+use crate::{CloseError, OpenError, PayError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the wallet {} {problem}", path.display())]
+    Store { path: PathBuf, problem: Problem },
+    #[error("{0} is not in the directory")]
+    UnknownRelay(RelayId),
+    #[error("id {0} already names a payment with another invoice, amount or memo")]
+    IdTaken(u64),
+    #[error(transparent)]
+    Open(#[from] OpenError),
+    #[error(transparent)]
+    Pay(#[from] PayError),
+    #[error(transparent)]
+    Close(#[from] CloseError),
+    #[error(transparent)]
+    Chain(#[from] ChainError),
+}
+
+/// What is wrong with a wallet's file. Each text continues "the wallet PATH".
+#[derive(Debug, PartialEq, Eq)]
+pub enum Problem {
+    Missing,
+    /// Its making was cut short before it had a seed.
+    Blank,
+    Exists,
+    InUse,
+    NotAWallet,
+    Version {
+        found: i64,
+        supported: i64,
+    },
+    Damaged(String),
+    Io(String),
+    /// What is in memory may be ahead of the disk, so it must not act (R7).
+    WriteFailedEarlier,
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Missing => write!(f, "does not exist"),
+            Self::Blank => write!(f, "is empty"),
+            Self::Exists => write!(f, "exists already"),
+            Self::InUse => write!(f, "is in use by another process"),
+            Self::NotAWallet => write!(f, "is not a wallet file, or its first bytes are damaged"),
+            Self::Version { found, supported } => {
+                write!(f, "has format version {found}, and this release reads version {supported}")
+            }
+            Self::Damaged(cause) => write!(f, "is damaged: {cause}"),
+            Self::Io(cause) => write!(f, "cannot be used: {cause}"),
+            Self::WriteFailedEarlier => write!(f, "must be opened again, as a write has failed"),
+        }
+    }
+}
+
+impl From<std::io::Error> for Problem {
+    fn from(error: std::io::Error) -> Self {
+        Self::Io(error.to_string())
+    }
+}
+
+impl From<rusqlite::Error> for Problem {
+    fn from(error: rusqlite::Error) -> Self {
+        match error.sqlite_error_code() {
+            Some(ErrorCode::NotADatabase) => Self::NotAWallet,
+            Some(ErrorCode::DatabaseBusy) => Self::InUse,
+            // The statements are fixed, so one that does not fit the file means damage.
+            Some(ErrorCode::DatabaseCorrupt | ErrorCode::Unknown) | None => {
+                Self::Damaged(error.to_string())
+            }
+            Some(_) => Self::Io(error.to_string()),
+        }
+    }
+}
+
+impl From<DecodeError> for Problem {
+    fn from(error: DecodeError) -> Self {
+        match error {
+            DecodeError::Version { found, supported } => {
+                Self::Version { found: found.into(), supported: supported.into() }
+            }
+            _ => Self::Damaged(error.to_string()),
+        }
+    }
+}

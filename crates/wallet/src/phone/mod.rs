@@ -1,0 +1,251 @@
+//! The wallet for real use: on a disk and a network. See `docs/wallet.md`.
+
+mod error;
+mod radio;
+mod status;
+mod store;
+
+use std::collections::VecDeque;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use tallyfern_chain::ChainClient;
+use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::{Amount, RelayId};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+pub use error::{Error, Problem};
+pub use radio::{Outage, ask_chain};
+pub use status::Status;
+pub use store::{Entry, Store};
+
+use self::radio::Radio;
+use crate::{Direction, Event, Input, OpenError, Opening, Order, Outgoing, Setup, Wallet};
+
+/// Inputs that are waiting together share one write to the disk.
+const MAX_TURN_INPUTS: usize = 64;
+/// For the last frames to leave. All that they say is stored, and can be said again.
+const GOODBYE: Duration = Duration::from_millis(500);
+const FAUCET_PAUSE: Duration = Duration::from_millis(100);
+
+/// A wallet whose every step is on disk before anyone hears of it, so it can be dropped, and its
+/// process killed, at any moment. Its futures are safe to cancel. Writes block the calling thread.
+pub struct Phone {
+    wallet: Wallet,
+    store: Store,
+    chain: ChainClient,
+    radio: Option<Radio>,
+    clock: Clock,
+    wake_at: Option<Instant>,
+    events: VecDeque<Event>,
+    write_failed: bool,
+}
+
+impl Phone {
+    /// Makes a wallet with a fresh seed and no channel. `directory` must have been verified.
+    pub fn create(path: &Path, directory: Directory, relay: RelayId) -> Result<Self, Error> {
+        directory.relay(relay).ok_or(Error::UnknownRelay(relay))?;
+        let (seed, entropy) = (Secret::random(), Secret::random());
+        let setup = Setup { directory: Arc::new(directory), seed, entropy };
+        let account = Wallet::new(setup.clone(), relay).poll(0).account;
+        Self::with_store(Store::create(path, &setup, &account.expect("a new account is unsaved"))?)
+    }
+
+    /// Waits a few seconds if another process has the wallet open. The phone starts offline.
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        Self::with_store(Store::open_locked(path)?)
+    }
+
+    fn with_store(store: Store) -> Result<Self, Error> {
+        let wallet = store.wallet()?;
+        let (chain, clock) = (ChainClient::new(&wallet.setup.directory.chain), Clock::now());
+        let (radio, wake_at, events) = Default::default();
+        Ok(Self { wallet, store, chain, radio, clock, wake_at, events, write_failed: false })
+    }
+
+    /// For the balance, the invoice and the fee.
+    pub fn wallet(&self) -> &Wallet {
+        &self.wallet
+    }
+
+    /// For the history.
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    pub fn directory(&self) -> &Directory {
+        &self.wallet.setup.directory
+    }
+
+    /// Asks for a channel. It opens under coverage, and [`Event::Opened`] follows.
+    pub fn open_channel(&mut self, opening: Opening) -> Result<(), Error> {
+        self.wallet.open(opening)?;
+        self.finish_turn()
+    }
+
+    /// [`Self::open_channel`] with a coin from the simulated chain's faucet, which takes a block.
+    /// A call that is repeated after a crash gets the same coin.
+    pub async fn open_from_faucet(&mut self, balance: Amount, room: Amount) -> Result<(), Error> {
+        if self.wallet.status() != Status::NoChannel {
+            return Err(OpenError::Exists.into());
+        }
+        let seed = self.wallet.setup.seed;
+        let id = seed.derive("faucet", &[&balance.to_le_bytes()]).0;
+        let coins = self.chain.faucet_once(id, vec![(seed.coin_key().public(), balance)]).await?;
+        let outpoints: Vec<_> = coins.iter().map(|coin| coin.outpoint).collect();
+        while self.chain.outputs(&outpoints).await?.contains(&OutputStatus::Unknown) {
+            sleep(FAUCET_PAUSE).await;
+        }
+        self.open_channel(Opening { coins, balance, room })
+    }
+
+    /// Stores the payment in the outbox, with or without coverage, and returns it as it stands.
+    /// An order whose id was used before, however long ago, pays nothing more.
+    pub fn pay(&mut self, order: Order) -> Result<Outgoing, Error> {
+        let id = order.id;
+        if let Some(sent) = self.sent(id)? {
+            let same = (sent.payee, sent.face.amount, &sent.memo)
+                == (order.invoice.payee, order.amount, &order.memo);
+            return if same { Ok(sent) } else { Err(Error::IdTaken(id)) };
+        }
+        self.wallet.pay(order)?;
+        self.finish_turn()?;
+        let lost = || self.store.error(Problem::Damaged("a payment cannot be found".into()));
+        self.sent(id)?.ok_or_else(lost)
+    }
+
+    /// The payment that was ordered under `id`.
+    pub fn sent(&self, id: u64) -> Result<Option<Outgoing>, Error> {
+        Ok(self.store.order(id)?.and_then(|entry| match entry.payment.direction {
+            Direction::Outgoing(sent) => Some(*sent),
+            Direction::Incoming(_) => None,
+        }))
+    }
+
+    /// Resolves to close the channel on chain. It goes ahead under coverage, relay or no relay.
+    pub fn close_channel(&mut self) -> Result<(), Error> {
+        self.wallet.close()?;
+        self.finish_turn()
+    }
+
+    /// Goes online if need be, and works until `is_done` or until `budget` is spent, which gives
+    /// false. Every event goes to `on_event`, once it is stored. The phone stays online, but does
+    /// nothing between calls.
+    pub async fn run_until(
+        &mut self,
+        budget: Duration,
+        mut on_event: impl FnMut(Event),
+        mut is_done: impl FnMut(&Self) -> bool,
+    ) -> Result<bool, Error> {
+        let work = async {
+            self.go_online()?;
+            loop {
+                self.take_events().for_each(&mut on_event);
+                if is_done(self) {
+                    return Ok(true);
+                }
+                self.next_turn().await?;
+            }
+        };
+        timeout(budget, work).await.unwrap_or(Ok(false))
+    }
+
+    /// Sends and collects all that it can, and goes offline. False if `budget` ran out first: the
+    /// next call carries on.
+    pub async fn sync(
+        &mut self,
+        budget: Duration,
+        on_event: impl FnMut(Event),
+    ) -> Result<bool, Error> {
+        let goodbye = GOODBYE.min(budget / 10);
+        let is_synced = |phone: &Self| phone.wallet.is_synced();
+        let synced = self.run_until(budget - goodbye, on_event, is_synced).await;
+        let _ = timeout(goodbye, self.go_offline()).await;
+        synced
+    }
+
+    pub async fn go_offline(&mut self) {
+        self.wallet.handle(self.clock.unix_ms(), Input::Offline);
+        if let Some(radio) = self.radio.take() {
+            let _ = timeout(GOODBYE, radio.shut_down()).await;
+        }
+    }
+
+    /// The events of calls made outside [`Self::run_until`], which would otherwise pass them on.
+    pub fn take_events(&mut self) -> impl Iterator<Item = Event> + use<> {
+        std::mem::take(&mut self.events).into_iter()
+    }
+
+    /// Why the relay cannot be reached just now.
+    pub fn relay_outage(&self) -> Option<&Outage> {
+        self.radio.as_ref()?.relay_outage.as_ref()
+    }
+
+    pub fn chain_outage(&self) -> Option<&Outage> {
+        self.radio.as_ref()?.chain_outage.as_ref()
+    }
+
+    fn go_online(&mut self) -> Result<(), Error> {
+        if self.radio.is_none() {
+            self.clock = Clock::now();
+            self.radio = Some(Radio::new(self.chain.clone(), self.wallet.relay_entry().link_key));
+            self.wallet.handle(self.clock.unix_ms(), Input::Online);
+        }
+        self.finish_turn()
+    }
+
+    async fn next_turn(&mut self) -> Result<(), Error> {
+        let radio = self.radio.as_mut().expect("the phone has just gone online");
+        let wake_at = self.wake_at;
+        let first = tokio::select! {
+            input = radio.next_input() => Some(input),
+            () = sleep_until(wake_at.unwrap_or_else(Instant::now)), if wake_at.is_some() => None,
+        };
+        let waiting = std::iter::from_fn(|| radio.waiting_input());
+        for input in first.into_iter().chain(waiting).take(MAX_TURN_INPUTS) {
+            self.wallet.handle(self.clock.unix_ms(), input);
+        }
+        self.finish_turn()
+    }
+
+    /// Save, then send (R7).
+    fn finish_turn(&mut self) -> Result<(), Error> {
+        if self.write_failed {
+            return Err(self.store.error(Problem::WriteFailedEarlier));
+        }
+        let now_ms = self.clock.unix_ms();
+        let turn = self.wallet.poll(now_ms);
+        self.store.write(&turn, now_ms).inspect_err(|_| self.write_failed = true)?;
+        if let Some(radio) = &mut self.radio {
+            turn.outputs.into_iter().for_each(|output| radio.carry_out(output));
+        }
+        self.events.extend(turn.events);
+        self.wake_at = turn.wake_at_ms.and_then(|unix_ms| self.clock.instant(unix_ms));
+        Ok(())
+    }
+}
+
+/// Unix time that does not jump within one stretch of coverage.
+struct Clock {
+    started: Instant,
+    started_unix_ms: u64,
+}
+
+impl Clock {
+    fn now() -> Self {
+        let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        Self { started: Instant::now(), started_unix_ms: since_epoch.as_millis() as u64 }
+    }
+
+    fn unix_ms(&self) -> u64 {
+        self.started_unix_ms + self.started.elapsed().as_millis() as u64
+    }
+
+    fn instant(&self, unix_ms: u64) -> Option<Instant> {
+        self.started
+            .checked_add(Duration::from_millis(unix_ms.saturating_sub(self.started_unix_ms)))
+    }
+}

@@ -1,0 +1,160 @@
+//! One stretch of coverage: carries out the wallet's outputs, and gathers its inputs.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tallyfern_chain::{ChainClient, ChainError};
+use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard};
+use tallyfern_wire::crypto::DhPublic;
+use tokio::sync::mpsc::Receiver;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::{ChainAnswer, ChainQuery, Input, LinkId, Output};
+
+/// A server that has failed every attempt since some moment.
+#[derive(Clone, Debug)]
+pub struct Outage {
+    since: Instant,
+    /// Of the latest failure.
+    pub cause: String,
+}
+
+impl Outage {
+    pub fn duration(&self) -> Duration {
+        self.since.elapsed()
+    }
+
+    fn note(outage: &mut Option<Self>, cause: impl ToString) {
+        let since = outage.as_ref().map_or_else(Instant::now, |outage| outage.since);
+        *outage = Some(Self { since, cause: cause.to_string() });
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Link {
+    id: LinkId,
+    is_to_relay: bool,
+}
+
+pub(super) struct Radio {
+    switchboard: Switchboard,
+    events: Receiver<Event>,
+    links: BTreeMap<ConnectionId, Link>,
+    relay_key: DhPublic,
+    chain: ChainClient,
+    chain_query: JoinSet<Result<ChainAnswer, ChainError>>,
+    pub relay_outage: Option<Outage>,
+    pub chain_outage: Option<Outage>,
+}
+
+impl Radio {
+    pub fn new(chain: ChainClient, relay_key: DhPublic) -> Self {
+        let (switchboard, events) = Switchboard::new();
+        let (links, chain_query, relay_outage, chain_outage) = Default::default();
+        Self {
+            switchboard,
+            events,
+            links,
+            relay_key,
+            chain,
+            chain_query,
+            relay_outage,
+            chain_outage,
+        }
+    }
+
+    pub fn carry_out(&mut self, output: Output) {
+        match output {
+            Output::Dial { link, addresses, own_key, peer_key, hello } => {
+                let dial = Dial { addresses, own_key, peer_key, hello, limits: Limits::phones() };
+                let link = Link { id: link, is_to_relay: peer_key == self.relay_key };
+                self.links.insert(self.switchboard.dial(dial), link);
+            }
+            Output::Send { link, bytes } => {
+                if let Some(connection) = self.connection_of(link) {
+                    self.switchboard.send(connection, bytes);
+                }
+            }
+            Output::Close { link } => {
+                if let Some(connection) = self.connection_of(link) {
+                    self.links.remove(&connection);
+                    self.switchboard.close(connection);
+                }
+            }
+            Output::AskChain(query) => {
+                let chain = self.chain.clone();
+                self.chain_query.spawn(async move { ask_chain(&chain, query).await });
+            }
+        }
+    }
+
+    /// A phone has a handful of links at most.
+    fn connection_of(&self, id: LinkId) -> Option<ConnectionId> {
+        self.links.iter().find(|(_, link)| link.id == id).map(|(connection, _)| *connection)
+    }
+
+    /// Safe to cancel.
+    pub async fn next_input(&mut self) -> Input {
+        loop {
+            tokio::select! {
+                Some(event) = self.events.recv() => {
+                    if let Some(input) = self.input_of(event) {
+                        return input;
+                    }
+                }
+                Some(joined) = self.chain_query.join_next() => {
+                    let answer = joined.expect("a query is aborted only with the radio");
+                    match &answer {
+                        Ok(_) => self.chain_outage = None,
+                        Err(error) => Outage::note(&mut self.chain_outage, error),
+                    }
+                    return Input::Chain(answer.ok());
+                }
+            }
+        }
+    }
+
+    /// An input that needs no waiting.
+    pub fn waiting_input(&mut self) -> Option<Input> {
+        loop {
+            let event = self.events.try_recv().ok()?;
+            if let Some(input) = self.input_of(event) {
+                return Some(input);
+            }
+        }
+    }
+
+    fn input_of(&mut self, event: Event) -> Option<Input> {
+        match event {
+            Event::Frame { connection, bytes } => {
+                let link = *self.links.get(&connection)?;
+                self.relay_outage.take_if(|_| link.is_to_relay);
+                Some(Input::Frame { link: link.id, bytes })
+            }
+            Event::Closed { connection, cause } => {
+                let link = self.links.remove(&connection)?;
+                tracing::debug!(%cause, link.is_to_relay, "a link closed");
+                if link.is_to_relay {
+                    Outage::note(&mut self.relay_outage, cause);
+                }
+                Some(Input::Closed { link: link.id })
+            }
+            Event::Accepted { .. } | Event::Dialled { .. } => None,
+        }
+    }
+
+    pub async fn shut_down(self) {
+        self.switchboard.shut_down().await;
+    }
+}
+
+/// The answer to [`Output::AskChain`].
+pub async fn ask_chain(chain: &ChainClient, query: ChainQuery) -> Result<ChainAnswer, ChainError> {
+    for refusal in chain.broadcast(query.broadcast).await?.into_iter().filter_map(Result::err) {
+        tracing::debug!(%refusal, "the chain did not take a transaction");
+    }
+    let tip = chain.tip().await?.height;
+    let (outputs, fee_rate) = tokio::try_join!(chain.outputs(&query.outputs), chain.fee_rate())?;
+    Ok(ChainAnswer { tip, fee_rate, outputs })
+}
