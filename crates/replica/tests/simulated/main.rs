@@ -137,14 +137,16 @@ fn an_emptied_replica_and_one_that_lagged_wait_for_the_third() {
 #[test]
 fn an_emptied_replica_does_not_help_the_leader_that_it_deposed() {
     let (mut cluster, stale) = serving(0);
-    cluster.processes[stale].as_mut().unwrap().paused_until_ms = cluster.now_ms + 3000;
+    cluster.processes[stale].as_mut().unwrap().paused_until_ms = cluster.now_ms + 3300;
     cluster.isolate(stale);
-    cluster.run_for(2999);
+    cluster.run_for(3000);
     let current = (0..3).find(|&it| it != stale && cluster.believes_it_leads(it)).unwrap();
     let emptied = 3 - stale - current;
     cluster.crash(emptied);
     cluster.stores[emptied] = Arc::default();
     cluster.start(emptied);
+    // It hears the current leader, and then only the stale one, which wakes now.
+    cluster.run_for(299);
     cluster.cut = Default::default();
     cluster.isolate(current);
     assert!(!commits_within(&mut cluster, 5000));
