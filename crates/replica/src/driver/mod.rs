@@ -7,11 +7,11 @@ mod links;
 
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
-use tallyfern_wire::crypto::Secret;
 use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedReceiver, UnboundedSender};
 use tokio::sync::oneshot;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 use crate::store::{DiskStore, Store};
 use crate::{
@@ -20,7 +20,12 @@ use crate::{
 use links::Links;
 
 const MAX_QUEUED_EVENTS: usize = 16;
-const MAX_INPUTS_PER_TURN: usize = 256;
+const MAX_INPUTS_PER_TURN: usize = 4096;
+/// A round of replication costs three fsyncs and a dozen wake-ups whatever it carries, so a busy
+/// leader starts one this often and no more.
+const ROUND_INTERVAL: Duration = Duration::from_millis(8);
+/// A leader that has been quiet may start this many rounds more without waiting.
+const SPARE_ROUNDS: u32 = 4;
 
 enum Command {
     Propose { term: u64, sequence: u64, batch: Batch },
@@ -98,12 +103,9 @@ impl Drop for Replica {
 }
 
 fn identity(config: &Config) -> Identity {
-    let group = first_bytes(config.key.derive("replica group", &[]));
+    let name = config.key.derive("replica group", &[]);
+    let group = std::array::from_fn(|index| name.0[index]);
     Identity { group, index: config.index, size: config.addresses.len() }
-}
-
-fn first_bytes(secret: Secret) -> [u8; 8] {
-    std::array::from_fn(|index| secret.0[index])
 }
 
 async fn run(
@@ -113,7 +115,7 @@ async fn run(
     mut commands: UnboundedReceiver<Command>,
     events: Sender<Event>,
 ) -> Result<(), Error> {
-    let run = u64::from_be_bytes(first_bytes(Secret::random()));
+    let run = rand::random();
     let mut machine = Machine::new(identity(config), store.clone(), run, Tuning::default())?;
     let (mut links, mut arrivals) = Links::listen(config).await?;
     let mut disk = Disk::start(store)?;
@@ -121,6 +123,7 @@ async fn run(
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut new_commands, mut new_arrivals) = (Vec::new(), Vec::new());
+    let mut next_round = Instant::now();
     loop {
         let Output { frames, write } = machine.poll()?;
         write.into_iter().for_each(|write| disk.begin(write));
@@ -139,9 +142,7 @@ async fn run(
                 machine.written();
             }
             1.. = arrivals.recv_many(&mut new_arrivals, MAX_INPUTS_PER_TURN) => {}
-            count = commands.recv_many(&mut new_commands, MAX_INPUTS_PER_TURN) => {
-                new_commands.extend((count == 0).then_some(Command::Stop));
-            }
+            () = gather(&mut commands, &mut new_commands, &mut next_round) => {}
         }
         for arrival in new_arrivals.drain(..) {
             links.handle(arrival, &mut machine)?;
@@ -151,6 +152,21 @@ async fn run(
             machine.propose(term, sequence, batch);
         }
     }
+}
+
+/// Waits for the next round's commands. Nothing is lost if it is cancelled.
+async fn gather(
+    commands: &mut UnboundedReceiver<Command>,
+    gathered: &mut Vec<Command>,
+    next_round: &mut Instant,
+) {
+    if *next_round > Instant::now() {
+        sleep_until(*next_round).await;
+    }
+    if commands.recv_many(gathered, MAX_INPUTS_PER_TURN).await == 0 {
+        gathered.push(Command::Stop);
+    }
+    *next_round = (*next_round).max(Instant::now() - SPARE_ROUNDS * ROUND_INTERVAL) + ROUND_INTERVAL;
 }
 
 /// The thread that writes.

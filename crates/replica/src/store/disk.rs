@@ -1,6 +1,7 @@
 //! The store on a disk: one fjall keyspace, so that a lost journal tail is just an older store.
 
 use std::collections::HashSet;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
@@ -13,7 +14,8 @@ use fjall::{
 use super::{Bytes, Pairs, Store, View};
 use crate::{Batch, Error};
 
-const MEMTABLE_BYTES: u64 = 16 << 20;
+/// Drawn anew for each memtable, or replicas that share a disk and a load would all flush at once.
+const MEMTABLE_BYTES: Range<u64> = 6 << 20..24 << 20;
 const CACHE_BYTES: u64 = 4 << 20;
 const JOURNAL_BYTES: u64 = 64 << 20;
 /// The state is read by long scans, which large blocks make faster.
@@ -29,6 +31,7 @@ pub struct DiskStore {
     database: Database,
     keyspace: Keyspace,
     last_mark: AtomicU64,
+    rotate_at_bytes: AtomicU64,
     /// Taken between writes. One taken during a write could show part of it, as fjall's background
     /// work also advances the visible sequence number.
     snapshot: Mutex<fjall::Snapshot>,
@@ -57,7 +60,8 @@ impl DiskStore {
         })?;
         let last_mark = AtomicU64::new(only_mark(&keyspace)?);
         let snapshot = Mutex::new(database.snapshot());
-        Ok(Self { database, keyspace, last_mark, snapshot })
+        let rotate_at_bytes = rand::random_range(MEMTABLE_BYTES).into();
+        Ok(Self { database, keyspace, last_mark, rotate_at_bytes, snapshot })
     }
 
     fn snapshot(&self) -> MutexGuard<'_, fjall::Snapshot> {
@@ -96,7 +100,8 @@ impl Store for DiskStore {
         let mode = if sync { PersistMode::SyncData } else { PersistMode::Buffer };
         writes.durability(Some(mode)).commit()?;
         *self.snapshot() = self.database.snapshot();
-        if self.keyspace.tree.active_memtable().size() > MEMTABLE_BYTES {
+        if self.keyspace.tree.active_memtable().size() > self.rotate_at_bytes.load(Ordering::Relaxed) {
+            self.rotate_at_bytes.store(rand::random_range(MEMTABLE_BYTES), Ordering::Relaxed);
             self.keyspace.rotate_memtable()?;
         }
         Ok(())
