@@ -23,6 +23,11 @@ pub enum Error {
     Damaged(String),
     #[error("storage failed ({0}): check the disk's space, permissions and health, then restart")]
     Io(#[from] std::io::Error),
+    #[error(
+        "a background flush or compaction failed: check the disk's space and health, then restart; \
+         if that does not help, the data folder is damaged and this replica must be replaced"
+    )]
+    Compaction,
 }
 
 impl Error {

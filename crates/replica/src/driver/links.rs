@@ -7,18 +7,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard};
+use tallyfern_net::{CloseCause, ConnectionId, Dial, Event, Limits, Switchboard};
 use tallyfern_wire::crypto::DhKey;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::Instant;
 
+use crate::machine::MAX_MESSAGES_IN_FLIGHT;
 use crate::{Config, Error, MAX_BATCH_BYTES, Machine};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 const LIMITS: Limits = Limits {
     max_frame_bytes: MAX_BATCH_BYTES + (1 << 20),
     max_connections: 32,
-    max_queued_bytes: 4 * MAX_BATCH_BYTES,
+    max_queued_bytes: (MAX_MESSAGES_IN_FLIGHT + 2) * MAX_BATCH_BYTES,
     handshake_timeout: Duration::from_secs(2),
     idle_timeout: Duration::from_secs(3),
     keep_alive: Some(Duration::from_secs(1)),
@@ -29,6 +30,8 @@ struct Peer {
     redial_at: Instant,
     /// The connection to send on. A frame has arrived on it, so its handshake was no replay.
     current: Option<ConnectionId>,
+    /// Why there is no connection, so that each new cause is logged once.
+    failure: Option<CloseCause>,
 }
 
 struct Connection {
@@ -62,7 +65,10 @@ impl Links {
                 hello: Vec::new(),
                 limits: LIMITS,
             };
-            peers.insert(index, Peer { dial, redial_at: Instant::now(), current: None });
+            peers.insert(
+                index,
+                Peer { dial, redial_at: Instant::now(), current: None, failure: None },
+            );
         }
         peers.remove(&config.index);
         if !peers.is_empty() {
@@ -112,11 +118,15 @@ impl Links {
                 let peer = self.peers.get_mut(&closed.peer).expect("connections are to peers");
                 peer.redial_at = Instant::now() + REDIAL_AFTER;
                 if peer.current == Some(connection) {
-                    tracing::info!(peer = closed.peer, %cause, "lost the link to a replica");
+                    peer.failure = None;
                     let mut others = self.connections.iter();
                     let spare = others.rfind(|(_, it)| it.peer == closed.peer && it.is_proven);
                     peer.current = spare.map(|(&id, _)| id);
                     machine.link_closed(closed.peer);
+                }
+                if peer.current.is_none() && peer.failure.as_ref() != Some(&cause) {
+                    tracing::info!("no link to replica {}: {cause}", closed.peer);
+                    peer.failure = Some(cause);
                 }
             }
             Event::Dialled { .. } => {}

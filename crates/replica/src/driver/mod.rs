@@ -166,7 +166,8 @@ async fn gather(
     if commands.recv_many(gathered, MAX_INPUTS_PER_TURN).await == 0 {
         gathered.push(Command::Stop);
     }
-    *next_round = (*next_round).max(Instant::now() - SPARE_ROUNDS * ROUND_INTERVAL) + ROUND_INTERVAL;
+    *next_round =
+        (*next_round).max(Instant::now() - SPARE_ROUNDS * ROUND_INTERVAL) + ROUND_INTERVAL;
 }
 
 /// The thread that writes.

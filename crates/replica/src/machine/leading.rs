@@ -7,12 +7,18 @@ use raft::StateRole;
 use super::Machine;
 use crate::{Batch, Event, MAX_BATCH_BYTES, MAX_KEY_BYTES};
 
+const MAX_BACKLOG_BYTES: usize = 512 << 20;
+/// Raft gets no new entry while this many messages' worth are uncommitted. That keeps each turn and
+/// each write short, so a burst cannot hold up heartbeats.
+const WINDOW_MESSAGES: usize = 32;
+
 /// Exists from `Leading` to `Deposed`.
 #[derive(Default)]
 pub(super) struct Leadership {
     term: u64,
-    /// Proposals that will share one log entry, and the sequence number of the last.
-    gathered: Option<(Batch, u64)>,
+    /// Future log entries, each with the sequence number of the last proposal in it.
+    backlog: VecDeque<(Batch, u64)>,
+    backlog_bytes: usize,
     waiting: VecDeque<Waiting>,
     /// A majority followed this leader after the check with this sequence number was proposed.
     confirmed_sequence: u64,
@@ -29,19 +35,22 @@ impl Machine {
     /// The caller numbers proposals from 1 in each term; one for another term is dropped. An empty
     /// batch only confirms leadership. A batch past a limit deposes this leader.
     pub fn propose(&mut self, term: u64, sequence: u64, batch: Batch) {
+        let entry_bytes = self.tuning.message_bytes;
         let Some(leadership) = self.leadership().filter(|it| it.term == term) else { return };
-        if batch.bytes() > MAX_BATCH_BYTES || batch.iter().any(|(key, _)| key.len() > MAX_KEY_BYTES)
-        {
+        let has_long_key = batch.iter().any(|(key, _)| key.len() > MAX_KEY_BYTES);
+        if has_long_key || batch.bytes() > MAX_BATCH_BYTES {
             return self.resign("a proposed batch or key is too large");
         }
-        let gathered_bytes = leadership.gathered.as_ref().map_or(0, |(batch, _)| batch.bytes());
-        if gathered_bytes > 0 && gathered_bytes + batch.bytes() > self.tuning.message_bytes {
-            self.submit_gathered();
+        leadership.backlog_bytes += batch.bytes();
+        if leadership.backlog_bytes > MAX_BACKLOG_BYTES {
+            return self.resign("too many proposed bytes are waiting for the other replicas");
         }
-        if let Some(leadership) = self.leadership() {
-            let (gathered, last_sequence) = leadership.gathered.get_or_insert_default();
-            gathered.append(batch);
-            *last_sequence = sequence;
+        match leadership.backlog.back_mut() {
+            Some((entry, last_sequence)) if entry.bytes() + batch.bytes() <= entry_bytes => {
+                entry.append(batch);
+                *last_sequence = sequence;
+            }
+            _ => leadership.backlog.push_back((batch, sequence)),
         }
     }
 
@@ -61,9 +70,8 @@ impl Machine {
         if let Some(Leadership { term, .. }) = self.leadership.take_if(is_over) {
             tracing::info!(term, "replica no longer leads");
             // An owner that has yet to hear of this term need never hear of it.
-            match self.events.pop_back_if(|last| matches!(last, Event::Leading { .. })) {
-                Some(_) => {}
-                None => self.events.push_back(Event::Deposed),
+            if self.events.pop_back_if(|last| matches!(last, Event::Leading { .. })).is_none() {
+                self.events.push_back(Event::Deposed);
             }
         }
         self.leadership.as_mut()
@@ -75,18 +83,20 @@ impl Machine {
         raft.become_follower(raft.term, raft::INVALID_ID);
     }
 
-    pub(super) fn submit_gathered(&mut self) {
-        let Some((batch, sequence)) = self.leadership().and_then(|it| it.gathered.take()) else {
-            return;
-        };
-        let is_check = batch.is_empty();
-        if is_check {
-            self.node.read_index(sequence.to_be_bytes().into());
-        } else if self.node.propose(Vec::new(), batch.into_encoded()).is_err() {
-            return self.resign("too many proposed bytes are waiting for the other replicas");
-        }
-        let index = self.node.raft.raft_log.last_index();
-        if let Some(leadership) = self.leadership() {
+    pub(super) fn submit_backlog(&mut self) {
+        self.leadership();
+        let Some(leadership) = &mut self.leadership else { return };
+        while self.node.raft.uncommitted_size() < WINDOW_MESSAGES * self.tuning.message_bytes
+            && let Some((batch, sequence)) = leadership.backlog.pop_front()
+        {
+            leadership.backlog_bytes -= batch.bytes();
+            let is_check = batch.is_empty();
+            if is_check {
+                self.node.read_index(sequence.to_be_bytes().into());
+            } else if self.node.propose(Vec::new(), batch.into_encoded()).is_err() {
+                return self.resign("Raft refused a proposal");
+            }
+            let index = self.node.raft.raft_log.last_index();
             leadership.waiting.push_back(Waiting { sequence, index, is_check });
         }
     }

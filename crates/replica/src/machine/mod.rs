@@ -26,8 +26,7 @@ use crate::layout::Position;
 use crate::store::Store;
 use crate::{Batch, Error, Event, Identity};
 
-const MAX_MESSAGES_IN_FLIGHT: usize = 32;
-const MAX_UNCOMMITTED_BYTES: u64 = 512 << 20;
+pub(crate) const MAX_MESSAGES_IN_FLIGHT: usize = 8;
 /// A follower whose disk is this far behind drops new entries; the leader sends them again.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 
@@ -128,7 +127,8 @@ impl Machine {
             skip_bcast_commit: true,
             max_size_per_msg: tuning.message_bytes as u64,
             max_inflight_msgs: MAX_MESSAGES_IN_FLIGHT,
-            max_uncommitted_size: MAX_UNCOMMITTED_BYTES,
+            // Raft counts these bytes only if they have a limit. The backlog applies the real one.
+            max_uncommitted_size: u32::MAX.into(),
             ..raft::Config::default()
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
@@ -205,7 +205,8 @@ impl Machine {
     }
 
     pub fn poll(&mut self) -> Result<Output, Error> {
-        self.submit_gathered();
+        self.advance()?;
+        self.submit_backlog();
         self.advance()?;
         self.report_progress();
         self.finish_recovery_if_due();

@@ -10,6 +10,7 @@ use super::{ELECTION_TICKS, Machine};
 use crate::layout::Position;
 
 const QUERY_EVERY_TICKS: u64 = 2;
+const WARN_EVERY_TICKS: u64 = 200;
 
 #[derive(Default)]
 pub(super) struct Recovery {
@@ -55,6 +56,12 @@ impl Machine {
         let Some(recovery) = &self.recovery else { return };
         // With no leader it asks again, as the log that it waits for may have been overwritten.
         let stuck = !recovery.has_heard_both() || self.node.raft.election_elapsed > ELECTION_TICKS;
+        if stuck && self.ticks.is_multiple_of(WARN_EVERY_TICKS) {
+            tracing::warn!(
+                "this replica cannot rejoin until both others are up and reachable; \
+                 if one is gone for good, start an empty one under its index"
+            );
+        }
         if stuck && self.ticks.is_multiple_of(QUERY_EVERY_TICKS) {
             self.others().for_each(|peer| self.send(peer, Body::Query));
         }

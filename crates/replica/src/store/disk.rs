@@ -100,7 +100,9 @@ impl Store for DiskStore {
         let mode = if sync { PersistMode::SyncData } else { PersistMode::Buffer };
         writes.durability(Some(mode)).commit()?;
         *self.snapshot() = self.database.snapshot();
-        if self.keyspace.tree.active_memtable().size() > self.rotate_at_bytes.load(Ordering::Relaxed) {
+        if self.keyspace.tree.active_memtable().size()
+            > self.rotate_at_bytes.load(Ordering::Relaxed)
+        {
             self.rotate_at_bytes.store(rand::random_range(MEMTABLE_BYTES), Ordering::Relaxed);
             self.keyspace.rotate_memtable()?;
         }
@@ -141,9 +143,7 @@ impl From<fjall::Error> for Error {
             {
                 Self::Io(cause)
             }
-            fjall::Error::Poisoned => {
-                Self::Io(std::io::Error::other("a background flush or compaction failed"))
-            }
+            fjall::Error::Poisoned => Self::Compaction,
             error => Self::damaged(error),
         }
     }

@@ -23,6 +23,14 @@ fn offset_of(journal: &[u8], key: &[u8]) -> usize {
     journal.windows(key.len()).position(|window| window == key).unwrap()
 }
 
+/// Changes the first byte of `text` in the file.
+fn spoil(path: &Path, text: &[u8]) {
+    let offset = offset_of(&std::fs::read(path).unwrap(), text);
+    let mut file = File::options().write(true).open(path).unwrap();
+    file.seek(SeekFrom::Start(offset as u64)).unwrap();
+    file.write_all(b"?").unwrap();
+}
+
 #[tokio::test]
 async fn a_folder_in_use_or_of_another_replica_is_refused() {
     let mut group = Group::started(1).await;
@@ -100,14 +108,29 @@ async fn a_replica_whose_journal_lost_its_tail_gets_it_back() {
 }
 
 #[tokio::test]
-async fn a_changed_value_is_noticed() {
+async fn a_changed_byte_in_the_journal_is_noticed() {
     let mut group = Group::started(1).await;
     group.commit([put("the damaged write", 100)]).await;
     group.stop(0);
-    let path = journals(&group.path(0)).remove(0);
-    let offset = offset_of(&std::fs::read(&path).unwrap(), b"the damaged write");
-    let mut journal = File::options().write(true).open(path).unwrap();
-    journal.seek(SeekFrom::Start(offset as u64)).unwrap();
-    journal.write_all(b"T").unwrap();
+    spoil(&journals(&group.path(0))[0], b"the damaged write");
     assert!(matches!(refusal(group.config(0)).await, Error::Damaged(_)));
+}
+
+#[test]
+fn a_changed_byte_in_a_table_is_noticed() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = DiskStore::open(folder.path()).unwrap();
+    store.write(&put("more than a memtable", 25 << 20), true).unwrap();
+    let tables = folder.path().join("keyspaces/1/tables");
+    let table = loop {
+        match std::fs::read_dir(&tables).unwrap().next() {
+            Some(table) => break table.unwrap().path(),
+            None => std::thread::sleep(std::time::Duration::from_millis(10)),
+        }
+    };
+    // Waits for the flush that has begun.
+    drop(store);
+    spoil(&table, b"more than a memtable");
+    let read = DiskStore::open(folder.path()).and_then(|it| it.view().get(b"more than a memtable"));
+    assert!(matches!(read, Err(Error::Damaged(_))));
 }

@@ -123,3 +123,10 @@ async fn a_batch_past_a_limit_deposes_the_leader_and_is_not_applied() {
         group.elect().await;
     }
 }
+
+#[tokio::test]
+async fn a_burst_of_large_batches_causes_no_election() {
+    let mut group = Group::started(3).await;
+    let batch = put("large", 6 << 20);
+    group.commit(std::iter::repeat_n(batch, 30)).await;
+}
