@@ -4,6 +4,7 @@
 //! makes a restart, a reorg and a long absence the same thing.
 
 mod case;
+mod pace;
 mod rounds;
 
 use std::cmp::Reverse;
@@ -11,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::Transaction;
 use case::{Case, Purse, Rank};
+use pace::Pace;
 use rounds::Stage;
 pub use rounds::{ChainAnswer, ChainRequest, Round, Survey};
 use tallyfern_channel::records::{Remedy, state_number};
@@ -39,6 +41,7 @@ pub(crate) struct Watch {
     clearing: BTreeMap<Tag, StateNumber>,
     rounds: BTreeMap<Round, Stage>,
     next_round: Round,
+    pace: Pace,
     purse: Purse,
     pub requests: Vec<(Round, ChainRequest)>,
 }
@@ -60,6 +63,7 @@ impl Watch {
             clearing: BTreeMap::new(),
             rounds: BTreeMap::new(),
             next_round: Round(0),
+            pace: Pace::default(),
             purse: Purse::new(coin_key),
             requests: Vec::new(),
         };
@@ -100,7 +104,10 @@ impl Watch {
 
     /// Makes every case due. Those whose rest is over get a last look before they are buried.
     pub fn note_new_tip(&mut self, tip: Height) {
-        self.due = self.cases.iter().map(|(&tag, case)| (case.rank(), tag)).collect();
+        self.due =
+            self.cases.iter().map(|(tag, case)| (case.rank(tag, &self.purse), *tag)).collect();
+        let penalties = self.cases.values().filter(|case| case.is_penalty());
+        self.pace.note_new_tip(tip, penalties.map(|case| case.deadline));
         while let Some(&(height, tag)) = self.resting.first()
             && self.is_deep(height, tip)
         {
@@ -121,7 +128,7 @@ impl Watch {
             && !self.cases.get(&tag).is_some_and(Case::is_penalty)
             && let Some(remedy) = Remedy::new(&tx, record.kind, &record.bytes, self.penalty_window)
         {
-            self.open_case(tag, Case::new(height, remedy));
+            self.open_case(tag, Case::new(height, remedy, self.penalty_window));
         }
         Ok(())
     }
@@ -146,7 +153,7 @@ impl Watch {
             Some(tx) if known != Some(true) => self.find_remedy(archive, &tag, &tx)?,
             _ => None,
         };
-        match (remedy.map(|remedy| Case::new(height, remedy)), known) {
+        match (remedy.map(|remedy| Case::new(height, remedy, self.penalty_window)), known) {
             (Some(case), known) if known.is_none() || case.is_penalty() => {
                 self.open_case(tag, case);
             }
@@ -181,7 +188,7 @@ impl Watch {
 
     fn open_case(&mut self, tag: Tag, case: Case) {
         self.clearing.remove(&tag);
-        self.due.insert((case.rank(), tag));
+        self.due.insert((case.rank(&tag, &self.purse), tag));
         self.cases.insert(tag, case);
     }
 

@@ -10,6 +10,7 @@ use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::{Amount, Height, Tag};
 
 use super::Watch;
+use super::case::Offered;
 
 const CASES_PER_ROUND: usize = 256;
 const MAX_ROUNDS: usize = 4;
@@ -49,8 +50,7 @@ pub struct Survey {
 pub(super) enum Stage {
     /// A case whose remedy has changed since then has other outpoints.
     Surveying(Vec<(Tag, Vec<OutPoint>)>),
-    /// Each transaction's case and virtual size.
-    Offering(Vec<(Tag, u64)>),
+    Offering(Vec<(Tag, Offered)>),
 }
 
 impl Watch {
@@ -102,16 +102,22 @@ impl Watch {
                 outpoints.iter().zip(&mut statuses).filter_map(spend).collect();
             let case = self.cases.get_mut(&tag).filter(|case| case.remedy.watch() == outpoints);
             let Some(case) = case else { continue };
-            let plan = case.plan(&spends, tip, survey.fee_rate, &mut self.purse);
+            let plan = case.plan(&spends, tip, survey.fee_rate, &mut self.pace, &mut self.purse);
             // A spend in a block that the tower has not read could be undone without a word.
             if let Some(last_spend) = plan.finished.filter(|&height| height <= tip) {
+                if last_spend == tip && case.is_penalty() {
+                    self.pace.note_finished();
+                }
                 if plan.missed && !self.is_deep(last_spend, tip) {
                     tracing::warn!(%tag, "a commitment's publisher took an output first");
                 }
                 self.cases.remove(&tag);
                 self.rest(tag, last_spend, tip);
             }
-            offers.extend(plan.offers.iter().map(|tx| (tag, tx.vsize() as u64)));
+            for tx in &plan.offers {
+                let (outpoint, vbytes) = (tx.input[0].previous_output, tx.vsize() as u64);
+                offers.push((tag, Offered { outpoint, vbytes }));
+            }
             txs.extend(plan.offers);
         }
         if !txs.is_empty() {
@@ -121,16 +127,16 @@ impl Watch {
 
     fn note_results(
         &mut self,
-        offers: &[(Tag, u64)],
+        offers: &[(Tag, Offered)],
         results: &[Result<(), Rejection>],
         tip: Height,
     ) {
         let mut refusals = BTreeMap::new();
-        for (&(tag, vbytes), result) in offers.iter().zip(results) {
+        for (&(tag, offer), result) in offers.iter().zip(results) {
             let refusal = refusals.entry(tag).or_insert(None);
             if let Err(rejection) = result {
                 tracing::debug!(%tag, %rejection, "an offer was not taken");
-                refusal.get_or_insert((vbytes, rejection));
+                refusal.get_or_insert((offer, rejection));
             }
         }
         for (tag, refusal) in refusals {

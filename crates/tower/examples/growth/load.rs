@@ -1,0 +1,100 @@
+//! Uploads as a relay sends them: one update to an envelope, and channels in no order.
+
+use std::time::{Duration, Instant};
+
+use tallyfern_channel::records::penalty_record_bytes;
+use tallyfern_wire::Tag;
+use tallyfern_wire::envelope::{Finding, Record, RecordKind};
+use tallyfern_wire::frame::Frames;
+use tokio::sync::mpsc;
+
+use crate::Options;
+use crate::support::network::seed;
+use crate::support::phone::{Uploader, junk, junk_claim};
+use crate::support::sockets::Link;
+
+const SEALING_THREADS: u64 = 3;
+const UPLOADS_PER_SEND: usize = 250;
+const UPLOADS_IN_FLIGHT: u64 = 16_000;
+const SINGLE_UPLOADS: u64 = 1000;
+
+fn uploader(number: u64) -> Uploader {
+    let tag = Tag(*seed("tag", number as usize).0.first_chunk().unwrap());
+    Uploader::new(tag, number as usize, (number % 2) as u16, 0)
+}
+
+/// The penalty record for `state`, and the claim record for the next if that has a claim lock.
+fn update(channel: u64, state: u64, plain: bool) -> Vec<Record> {
+    let has_claim = |state| !plain && (channel + state) % 4 == 0;
+    let pattern = seed("record", (channel << 32 | state) as usize).0;
+    let bytes = pattern.into_iter().cycle().take(penalty_record_bytes(has_claim(state).into()));
+    let penalty = Record { state, kind: RecordKind::Penalty, bytes: bytes.collect() };
+    let claim = has_claim(state + 1).then(|| junk_claim(state + 1, u32::MAX));
+    [penalty].into_iter().chain(claim).collect()
+}
+
+/// Yields frames, each lot with its count of uploads.
+fn seal(options: &Options) -> mpsc::Receiver<(u64, Vec<Vec<u8>>)> {
+    let (sealed, receiver) = mpsc::channel(16);
+    let Options { records, channels, plain, .. } = *options;
+    for thread in 0..SEALING_THREADS {
+        let sealed = sealed.clone();
+        std::thread::spawn(move || {
+            let own = (thread..channels).step_by(SEALING_THREADS as usize);
+            let mut uploaders: Vec<_> = own.map(|channel| (channel, uploader(channel))).collect();
+            for state in 0..records / channels {
+                uploaders.sort_by_cached_key(|(channel, _)| {
+                    seed("order", (channel << 32 | state) as usize)
+                });
+                for lot in uploaders.chunks(UPLOADS_PER_SEND) {
+                    let mut frames = Frames::default();
+                    for (channel, uploader) in lot {
+                        frames.push(&uploader.upload(&update(*channel, state, plain)).message);
+                    }
+                    sealed.blocking_send((lot.len() as u64, frames.take().collect())).unwrap();
+                }
+            }
+        });
+    }
+    receiver
+}
+
+pub async fn run(link: &mut Link, options: &Options) {
+    let (mut sealed, total) =
+        (seal(options), options.records / options.channels * options.channels);
+    let (mut sent, mut acknowledged, mut started) = (0, 0, None);
+    let (mut last_answer, mut longest_pause) = (Instant::now(), Duration::ZERO);
+    while acknowledged < total {
+        tokio::select! {
+            Some((uploads, frames)) = sealed.recv(), if sent < acknowledged + UPLOADS_IN_FLIGHT => {
+                started.get_or_insert_with(Instant::now);
+                link.send_frames(frames);
+                sent += uploads;
+            }
+            answers = link.receive() => {
+                let answers = answers.expect("the link stays up");
+                answers.iter().for_each(|it| assert_eq!(it.attestation.finding, Finding::Good));
+                if acknowledged > 0 {
+                    longest_pause = longest_pause.max(last_answer.elapsed());
+                }
+                (acknowledged, last_answer) = (acknowledged + answers.len() as u64, Instant::now());
+            }
+        }
+    }
+    if let Some(elapsed) = started.map(|started| started.elapsed()) {
+        let rate = total as f64 / elapsed.as_secs_f64();
+        println!("uploads: {total} at {rate:.0} a second, longest pause {longest_pause:.0?}");
+    }
+}
+
+pub async fn time_single_uploads(link: &mut Link) {
+    let (uploader, mut waits) = (uploader(u64::MAX), Vec::new());
+    for state in 0..SINGLE_UPLOADS {
+        let (upload, started) = ([uploader.upload(&[junk(state)])], Instant::now());
+        link.upload(&upload).await;
+        waits.push(started.elapsed());
+    }
+    waits.sort();
+    let (median, slow) = (waits[waits.len() / 2], waits[waits.len() * 99 / 100]);
+    println!("one upload at a time: p50 {median:.2?}, p99 {slow:.2?}");
+}

@@ -1,0 +1,76 @@
+//! Measures one tower process that holds many records, over its real socket and on a real disk.
+//!
+//!     cargo run --release -p tallyfern-tower --example growth -- --records 10000000
+
+#[path = "../../tests/support/mod.rs"]
+mod support;
+
+mod breach;
+mod load;
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use support::sockets::{Site, become_tower_if_asked, disk_bytes, files};
+use tokio::process::Child;
+
+#[derive(Parser)]
+struct Options {
+    /// Penalty records to upload.
+    #[arg(long, default_value_t = 10_000_000)]
+    records: u64,
+    /// Older records that the tower starts with.
+    #[arg(long, default_value_t = 0)]
+    history: u64,
+    #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u64).range(1..))]
+    channels: u64,
+    /// No claim locks. Otherwise one update in four has one, and a claim record besides.
+    #[arg(long)]
+    plain: bool,
+    /// Channels that are breached in one block.
+    #[arg(long, default_value_t = 20_000)]
+    breaches: usize,
+    /// Where to keep the data, which is deleted afterwards.
+    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    folder: PathBuf,
+}
+
+#[tokio::main(worker_threads = 2)]
+async fn main() {
+    become_tower_if_asked().await;
+    let options = Options::parse();
+    let site = Site::new(&options.folder, 1, 1800).await;
+    if options.history > 0 {
+        let started = Instant::now();
+        tallyfern_tower::prefill(&site.data_dir(0), options.history, 0).unwrap();
+        println!("prefill: {} records in {:.1?}", options.history, started.elapsed());
+    }
+    let mut tower = site.start(0);
+    let mut link = site.connect(0).await;
+    // First, so that these records sink to the oldest tables.
+    let victims = breach::prepare(&site, &mut link, options.breaches).await;
+    load::run(&mut link, &options).await;
+    println!("memory: {} MB at most under load", peak_memory_mb(&tower));
+
+    tower.kill().await.unwrap();
+    let killed = Instant::now();
+    let tower = site.start(0);
+    let mut link = site.connect(0).await;
+    println!("restart: on duty {:.2?} after a kill", killed.elapsed());
+    load::time_single_uploads(&mut link).await;
+
+    // Lets compactions end.
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    let (records, bytes) = (site.stats(0).records, disk_bytes(&files(&site.data_dir(0))));
+    println!("disk: {records} records, {:.1} bytes each", bytes as f64 / records as f64);
+    breach::run(&site, &victims).await;
+    println!("memory: {} MB at most since the restart", peak_memory_mb(&tower));
+}
+
+/// Linux only.
+fn peak_memory_mb(tower: &Child) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", tower.id().unwrap())).unwrap();
+    let peak_kb = status.split_whitespace().skip_while(|&word| word != "VmHWM:").nth(1).unwrap();
+    peak_kb.parse::<u64>().unwrap() * 1024 / 1_000_000
+}

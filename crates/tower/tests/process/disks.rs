@@ -1,0 +1,115 @@
+//! Disks that are damaged, refuse writes, or hold dead records.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use tallyfern_tower::prefill;
+use tallyfern_wire::envelope::Finding::{Full, Good};
+use tallyfern_wire::envelope::Record;
+
+use crate::support::phone::{Channel, Question, junk};
+use crate::support::sockets::{disk_bytes, files, until};
+use crate::{expect_penalty, site};
+
+fn tables(data_dir: &Path) -> Vec<PathBuf> {
+    let is_table = |file: &PathBuf| file.parent().is_some_and(|it| it.ends_with("tables"));
+    files(data_dir).into_iter().filter(is_table).collect()
+}
+
+fn flip_bit(file: &Path, place: impl Fn(&[u8]) -> usize) {
+    let mut bytes = fs::read(file).unwrap();
+    let at = place(&bytes);
+    bytes[at] ^= 1;
+    fs::write(file, bytes).unwrap();
+}
+
+fn large_upload(channel: &Channel, state: u64) -> Question {
+    channel.uploader(0).upload(&[Record { bytes: vec![7; 50_000], ..junk(state) }])
+}
+
+#[tokio::test]
+async fn a_rotten_table_is_noticed_and_the_rest_is_salvaged_until_a_mate_supplies_the_gap() {
+    let site = site(2).await;
+    let channel = &site.open_channels(1).await[0];
+    for tower in 0..2 {
+        prefill(&site.data_dir(tower), 5000, tower as u64).unwrap();
+    }
+    let largest =
+        tables(&site.data_dir(0)).into_iter().max_by_key(|it| it.metadata().unwrap().len());
+    flip_bit(&largest.unwrap(), |bytes| bytes.len() / 2);
+
+    let _tower = site.start(0);
+    until("it has salvaged", async || site.data_dir(0).join("salvaged-1").exists()).await;
+    until("it has most records", async || (4900..5000).contains(&site.stats(0).records)).await;
+    site.connect(0).await.upload(&[channel.uploader(0).upload(&[channel.penalty(0)])]).await;
+    let _mate = site.start(1);
+    until("both have all", async || (0..2).all(|tower| site.stats(tower).records == 5001)).await;
+    assert_eq!(site.stats(1).records_added, 1);
+}
+
+#[tokio::test]
+async fn whatever_a_damaged_journal_loses_comes_back_from_a_mate() {
+    let site = site(2).await;
+    let channel = &site.open_channels(1).await[0];
+    let (mut tower, mut mate) = (site.start(0), site.start(1));
+    let mut link = site.connect(0).await;
+    for record in [junk(5), channel.penalty(0), junk(6)] {
+        link.upload(&[channel.uploader(0).upload(&[record])]).await;
+    }
+    until("the mate has copies", async || site.stats(1).records == 3).await;
+    tower.kill().await.unwrap();
+    let folder = site.data_dir(0);
+    let journal =
+        files(&folder).into_iter().find(|it| it.extension().is_some_and(|it| it == "jnl"));
+    let penalty = channel.penalty(0).bytes;
+    flip_bit(&journal.unwrap(), |bytes| bytes.windows(96).position(|it| it == penalty).unwrap());
+    fs::remove_file(folder.join("stats.json")).ok();
+
+    let _tower = site.start(0);
+    until("it has every record", async || site.stats(0).records == 3).await;
+    mate.kill().await.unwrap();
+    site.publish(vec![channel.commitment(0)]).await;
+    expect_penalty(&site, channel).await;
+}
+
+#[tokio::test]
+async fn a_disk_that_refuses_a_write_gives_full_and_no_false_acknowledgement_and_still_punishes() {
+    let site = site(1).await;
+    let channel = &site.open_channels(1).await[0];
+    prefill(&site.data_dir(0), 0, 0).unwrap();
+    let mut tower = site.start_after("trap '' XFSZ && ulimit -f 1000", 0);
+    let mut link = site.connect(0).await;
+    link.upload(&[channel.uploader(0).upload(&[channel.penalty(0)])]).await;
+    let mut acknowledged = 1;
+    for state in 2..40 {
+        acknowledged += u64::from(link.exchange(&[large_upload(channel, state)]).await == [Good]);
+    }
+    assert_eq!(link.exchange(&[channel.uploader(0).upload(&[junk(99)])]).await, [Full]);
+    site.publish(vec![channel.commitment(0)]).await;
+    expect_penalty(&site, channel).await;
+
+    tower.kill().await.unwrap();
+    fs::remove_file(site.data_dir(0).join("stats.json")).unwrap();
+    let _tower = site.start(0);
+    until("it is back", async || site.stats(0).records > 0).await;
+    assert_eq!(site.stats(0).records, acknowledged);
+}
+
+#[tokio::test]
+async fn a_closed_channels_space_comes_back_and_an_open_ones_oldest_state_is_still_punished() {
+    let site = site(1).await;
+    let channels = site.open_channels(2).await;
+    let (open, closed) = (&channels[0], &channels[1]);
+    let _tower = site.start(0);
+    let mut link = site.connect(0).await;
+    link.upload(&[open.uploader(0).upload(&[open.penalty(0)])]).await;
+    link.upload(&Vec::from_iter((2..500).map(|state| large_upload(closed, state)))).await;
+    let table_bytes = || disk_bytes(&tables(&site.data_dir(0)));
+    until("the records are in tables", async || table_bytes() > 16_000_000).await;
+
+    site.publish(vec![closed.commitment(0)]).await;
+    site.control.mine(2150).await.unwrap();
+    until("the space is back", async || table_bytes() < 1_000_000).await;
+    site.publish(vec![open.commitment(0)]).await;
+    expect_penalty(&site, open).await;
+}

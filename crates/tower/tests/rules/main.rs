@@ -1,0 +1,12 @@
+//! The tower's logic, on stores in memory and a ledger.
+
+#[path = "../support/mod.rs"]
+mod support;
+
+mod acknowledgements;
+mod bidding;
+mod breaches;
+mod burial;
+mod quotas;
+mod repair;
+mod rig;

@@ -1,0 +1,78 @@
+//! A full tower refuses clearly, acknowledges nothing falsely, and keeps punishing.
+
+use tallyfern_tower::{Input, Quotas};
+use tallyfern_wire::Tag;
+use tallyfern_wire::envelope::Finding::{self, Full, Good, Spent};
+
+use crate::rig::Rig;
+use crate::support::phone::{Uploader, junk};
+
+/// Uploads until the tower refuses, and returns how many records it took.
+fn fill(rig: &mut Rig, channel: u8, relay: u16) -> u64 {
+    let phone = Uploader::new(Tag([channel; 16]), channel.into(), relay, 0);
+    let taken = (0..).find(|&state| rig.ask(0, &phone.upload(&[junk(state)])) != Good).unwrap();
+    assert_eq!(rig.ask(0, &phone.upload(&[junk(taken)])), Full);
+    assert_eq!(rig.ask(0, &phone.upload(&[junk(0)])), if taken > 0 { Good } else { Full });
+    taken
+}
+
+#[test]
+fn a_ticket_a_relay_and_the_disk_each_have_a_limit_that_outlasts_a_restart() {
+    let quotas = Quotas { ticket_bytes: 1300, relay_bytes: 2000, disk_bytes: 3000 };
+    let mut rig = Rig::with_quotas(1, quotas);
+    assert_eq!([fill(&mut rig, 1, 0), fill(&mut rig, 2, 0)], [10, 5]);
+    rig.kill(0);
+    rig.start(0);
+    assert_eq!([fill(&mut rig, 3, 0), fill(&mut rig, 4, 1)], [0, 8]);
+    assert_eq!(rig.records(0), 23);
+}
+
+#[test]
+fn a_relay_cannot_crowd_one_tag_with_uploaders() {
+    let mut rig = Rig::new(1);
+    let mut upload = |number, relay| {
+        rig.ask(0, &Uploader::new(Tag([1; 16]), number, relay, 0).upload(&[junk(0)]))
+    };
+    assert!((0..8).all(|number| upload(number, 0) == Good));
+    assert_eq!([upload(8, 0), upload(8, 1)], [Full, Good]);
+}
+
+#[test]
+fn a_tower_that_is_short_of_disk_refuses_records_but_acts_on_old_and_late_ones() {
+    let mut rig = Rig::new(1);
+    let (early, late) = (rig.open_channel(), rig.open_channel());
+    rig.cover(&early, &[early.penalty(0)]);
+    rig.tell(0, Input::DiskSpace { low: true });
+    assert_eq!(rig.upload(0, &late, &[late.penalty(0)]), Full);
+    assert_eq!(rig.ask(0, &late.uploader(0).ask()), Good);
+    rig.publish(early.commitment(0));
+    rig.publish(late.commitment(0));
+    assert_eq!(rig.upload(0, &late, &[late.penalty(0)]), Spent);
+    rig.mine(1);
+    assert!(rig.is_avenged(&early) && rig.is_avenged(&late));
+
+    rig.tell(0, Input::DiskSpace { low: false });
+    assert_eq!(upload_another(&mut rig), Good);
+}
+
+fn upload_another(rig: &mut Rig) -> Finding {
+    rig.ask(0, &Uploader::new(Tag([1; 16]), 9, 0, 0).upload(&[junk(0)]))
+}
+
+#[test]
+fn after_a_failed_write_nothing_is_acknowledged_and_penalties_still_go_out() {
+    let mut rig = Rig::new(1);
+    let channel = rig.open_channel();
+    rig.cover(&channel, &[channel.penalty(0)]);
+    rig.nodes[0].slow_disk = true;
+    let lost = channel.uploader(0).upload(&[channel.penalty(1)]);
+    rig.send(0, &lost);
+    rig.tell(0, Input::WriteFailed);
+    rig.tell(0, Input::DiskSpace { low: false });
+    rig.settle();
+    assert_eq!(rig.answer(0, &lost), Some(Full));
+    assert_eq!([rig.ask(0, &lost), upload_another(&mut rig)], [Full, Full]);
+    rig.publish(channel.commitment(0));
+    rig.mine(1);
+    assert!(rig.is_avenged(&channel));
+}

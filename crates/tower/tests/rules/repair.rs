@@ -1,0 +1,115 @@
+//! The towers of a group end up with the same records.
+
+use std::collections::BTreeSet;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tallyfern_net::{ConnectionId, Event};
+use tallyfern_tower::{Input, MemoryStore};
+use tallyfern_wire::Tag;
+use tallyfern_wire::envelope::Finding::Good;
+use tallyfern_wire::envelope::Record;
+
+use crate::rig::Rig;
+use crate::support::network::seed;
+use crate::support::phone::{CLAIMED, Uploader, junk, junk_claim};
+
+fn upload(rig: &mut Rig, tower: usize, channel: usize, records: &[Record]) {
+    let tag = Tag(*seed("tag", channel).0.first_chunk().unwrap());
+    let uploader = Uploader::new(tag, channel, 0, tower);
+    for envelope in records.chunks(64) {
+        assert_eq!(rig.ask(tower, &uploader.upload(envelope)), Good);
+    }
+}
+
+#[test]
+fn an_empty_or_old_disk_refills_and_then_punishes_alone() {
+    for empty in [true, false] {
+        let mut rig = Rig::new(2);
+        let channel = rig.open_channel();
+        rig.cover(&channel, &[channel.penalty(0)]);
+        let old = rig.nodes[1].store.backup();
+        rig.cover(&channel, &[channel.penalty(1)]);
+        (0..600).for_each(|other| upload(&mut rig, 0, other, &[junk(0)]));
+        upload(&mut rig, 0, 600, &Vec::from_iter((0..3000).map(junk)));
+        rig.mine(2);
+        rig.kill(1);
+        rig.nodes[1].store = if empty { MemoryStore::default() } else { old };
+        rig.start(1);
+        assert_eq!(rig.records(1), 3602);
+        rig.kill(0);
+        rig.publish(channel.commitment(1));
+        rig.mine(1);
+        assert!(rig.is_avenged(&channel));
+    }
+}
+
+#[test]
+fn a_mates_copy_of_a_claim_is_not_late_and_is_acted_on() {
+    let mut rig = Rig::new(2);
+    let channel = rig.open_channel();
+    rig.kill(1);
+    rig.cover(&channel, &[channel.claim(1, 3)]);
+    rig.mine(5);
+    rig.kill(0);
+    rig.start(1);
+    rig.publish(channel.commitment(1));
+    rig.boot(0);
+    rig.settle();
+    rig.kill(0);
+    rig.mine(1);
+    assert_eq!(rig.phone_money(&channel), CLAIMED);
+}
+
+#[test]
+fn towers_that_each_miss_uploads_at_random_agree_in_the_end() {
+    for run in 0..10 {
+        let (mut rig, mut random) = (Rig::new(3), ChaCha8Rng::seed_from_u64(run));
+        let mut places = BTreeSet::new();
+        for _ in 0..150 {
+            let (channel, state) = (random.random_range(0..4), random.random_range(0..60));
+            let record = if random.random() { junk(state) } else { junk_claim(state, 9999) };
+            places.insert((channel, state));
+            upload(&mut rig, random.random_range(0..3), channel, &[record]);
+            match random.random_range(0..40) {
+                0 => rig.mine(1),
+                tower @ 1..=3 => {
+                    rig.kill(tower - 1);
+                    rig.start(tower - 1);
+                }
+                _ => {}
+            }
+        }
+        rig.mine(5);
+        let stats = [0, 1, 2].map(|tower| rig.nodes[tower].tower.as_ref().unwrap().stats());
+        let expected = (places.len() as u64, stats[0].bytes);
+        assert_eq!(stats.map(|stats| (stats.records, stats.bytes)), [expected; 3], "run {run}");
+    }
+}
+
+#[test]
+fn towers_that_agree_copy_nothing_and_one_missed_record_costs_little() {
+    let mut rig = Rig::new(2);
+    let mut bytes_to_agree = |states: std::ops::Range<u64>, towers: &[usize]| {
+        let before = rig.bytes_between_towers;
+        let records: Vec<_> = states.map(junk).collect();
+        towers.iter().for_each(|&tower| upload(&mut rig, tower, 0, &records));
+        rig.mine(3);
+        assert_eq!(rig.records(0), rig.records(1));
+        rig.bytes_between_towers - before
+    };
+    assert!(bytes_to_agree(0..2000, &[0, 1]) < 300);
+    assert!(bytes_to_agree(2001..2005, &[0, 1]) < 300);
+    assert!(bytes_to_agree(2000..2001, &[0]) < 3000);
+}
+
+#[test]
+fn nobody_outside_the_group_can_list_records() {
+    let mut rig = Rig::new(2);
+    upload(&mut rig, 0, 0, &[junk(0)]);
+    let connection = ConnectionId(1);
+    rig.accept(0, connection, seed("tower", 2).link_key().public());
+    rig.tell(0, Input::Link(Event::Frame { connection, bytes: vec![0] }));
+    rig.settle();
+    assert_eq!(rig.closed, [connection]);
+}

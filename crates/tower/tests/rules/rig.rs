@@ -1,0 +1,273 @@
+//! Drives a group of towers in one thread, with no clock, socket or disk.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bitcoin::Transaction;
+use tallyfern_chain::{ChainEvent, Ledger, Rejection};
+use tallyfern_net::{CloseCause, ConnectionId, Event, LinkId};
+use tallyfern_tower::{
+    ChainAnswer, ChainRequest, Input, MemoryStore, Output, Quotas, Settings, Store, Survey, Tower,
+    Writes,
+};
+use tallyfern_wire::crypto::DhPublic;
+use tallyfern_wire::envelope::{Finding, Record};
+use tallyfern_wire::tower::FromTower;
+use tallyfern_wire::{Amount, Height, TowerId, codec, frame};
+
+use crate::support::network::{directory, seed};
+use crate::support::phone::{Channel, Question, grant};
+
+pub const WINDOW: u16 = 150;
+pub const BURY_BLOCKS: Height = 200;
+pub const RELAY: ConnectionId = ConnectionId(0);
+
+pub struct Node {
+    pub store: MemoryStore,
+    pub tower: Option<Tower<MemoryStore>>,
+    /// While set, a write waits in `unwritten`.
+    pub slow_disk: bool,
+    pub unwritten: Option<Arc<Writes>>,
+    pub answers: Vec<FromTower>,
+}
+
+pub struct Rig {
+    pub ledger: Ledger,
+    pub nodes: Vec<Node>,
+    pub quotas: Quotas,
+    pub now_ms: u64,
+    /// Every transaction that a tower has offered.
+    pub offers: Vec<(Transaction, Result<(), Rejection>)>,
+    pub closed: Vec<ConnectionId>,
+    pub bytes_between_towers: usize,
+    /// From each end of a link between towers to the tower at the other.
+    links: BTreeMap<(usize, ConnectionId), usize>,
+    next_connection: u64,
+    channels: usize,
+}
+
+impl Rig {
+    pub fn new(towers: usize) -> Self {
+        Self::with_quotas(towers, Quotas::UNLIMITED)
+    }
+
+    pub fn with_quotas(towers: usize, quotas: Quotas) -> Self {
+        let node = |_| Node {
+            store: MemoryStore::default(),
+            tower: None,
+            slow_disk: false,
+            unwritten: None,
+            answers: Vec::new(),
+        };
+        let mut rig = Self {
+            ledger: Ledger::default(),
+            nodes: (0..towers).map(node).collect(),
+            quotas,
+            now_ms: 0,
+            offers: Vec::new(),
+            closed: Vec::new(),
+            bytes_between_towers: 0,
+            links: BTreeMap::new(),
+            next_connection: 100,
+            channels: 0,
+        };
+        (0..towers).for_each(|tower| rig.start(tower));
+        rig
+    }
+
+    /// Leaves it yet to hear from the chain.
+    pub fn boot(&mut self, tower: usize) {
+        let directory = Arc::new(directory("", &vec![String::new(); self.nodes.len()], WINDOW));
+        let (id, own_seed, quotas) = (TowerId(tower as u16), seed("tower", tower), self.quotas);
+        let settings = Settings { id, seed: own_seed, directory, quotas, bury_blocks: BURY_BLOCKS };
+        let node = &mut self.nodes[tower];
+        node.tower = Some(Tower::open(settings, node.store.clone()).unwrap());
+        self.accept(tower, RELAY, seed("relay", 0).link_key().public());
+        for mate in self.running().into_iter().filter(|&mate| mate != tower) {
+            self.link(tower, mate);
+            self.link(mate, tower);
+        }
+    }
+
+    pub fn start(&mut self, tower: usize) {
+        self.boot(tower);
+        self.follow();
+    }
+
+    pub fn kill(&mut self, tower: usize) {
+        (self.nodes[tower].tower, self.nodes[tower].unwritten) = (None, None);
+        let cut = self.links.extract_if(.., |&(end, _), other| end == tower || *other == tower);
+        for ((end, connection), _) in cut.collect::<Vec<_>>() {
+            self.tell(
+                end,
+                Input::Link(Event::Closed { connection, cause: CloseCause::PeerClosed }),
+            );
+        }
+    }
+
+    pub fn accept(&mut self, tower: usize, connection: ConnectionId, peer: DhPublic) {
+        self.tell(tower, Input::Link(Event::Accepted { connection, peer, hello: Vec::new() }));
+    }
+
+    fn link(&mut self, from: usize, to: usize) {
+        self.next_connection += 1;
+        let connection = ConnectionId(self.next_connection);
+        self.links.extend([((from, connection), to), ((to, connection), from)]);
+        self.accept(to, connection, seed("tower", from).link_key().public());
+        self.tell(from, Input::Link(Event::Dialled { link: LinkId(0), connection }));
+    }
+
+    fn running(&self) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|&tower| self.nodes[tower].tower.is_some()).collect()
+    }
+
+    pub fn tell(&mut self, tower: usize, input: Input) {
+        if let Some(tower) = &mut self.nodes[tower].tower {
+            tower.handle(self.now_ms, input).unwrap();
+        }
+    }
+
+    /// Gives a tower the blocks that it lacks, but no word that they end at the tip.
+    pub fn read_blocks(&mut self, tower: usize) {
+        let cursor = self.nodes[tower].tower.as_ref().unwrap().cursor();
+        let events = self.ledger.events_after(cursor);
+        for event in events.filter(|it| !matches!(it, ChainEvent::AtTip { .. })).collect::<Vec<_>>()
+        {
+            self.tell(tower, Input::Chain(event));
+        }
+    }
+
+    pub fn follow(&mut self) {
+        for tower in self.running() {
+            self.read_blocks(tower);
+            self.tell(tower, Input::Chain(ChainEvent::AtTip { height: self.ledger.height() }));
+        }
+        self.settle();
+    }
+
+    /// A second passes for each block.
+    pub fn mine(&mut self, blocks: Height) {
+        for _ in 0..blocks {
+            self.ledger.mine(1);
+            self.now_ms += 1000;
+            self.follow();
+        }
+    }
+
+    /// Runs until no tower has anything left to do.
+    pub fn settle(&mut self) {
+        let mut busy = true;
+        while std::mem::take(&mut busy) {
+            for index in self.running() {
+                let tower = self.nodes[index].tower.as_mut().unwrap();
+                busy |= tower.step(self.now_ms).unwrap();
+                for output in tower.take_outputs() {
+                    busy = true;
+                    self.carry_out(index, output);
+                }
+                if !self.nodes[index].slow_disk {
+                    busy |= self.finish_write(index);
+                }
+            }
+        }
+    }
+
+    pub fn finish_write(&mut self, tower: usize) -> bool {
+        let Some(writes) = self.nodes[tower].unwritten.take() else { return false };
+        self.nodes[tower].store.write(&writes).unwrap();
+        self.tell(tower, Input::Written);
+        true
+    }
+
+    fn carry_out(&mut self, tower: usize, output: Output) {
+        match output {
+            Output::Send(connection, bytes) => match self.links.get(&(tower, connection)) {
+                Some(&mate) => {
+                    self.bytes_between_towers += bytes.len();
+                    self.tell(mate, Input::Link(Event::Frame { connection, bytes }));
+                }
+                None => {
+                    self.nodes[tower].answers.extend(frame::messages::<FromTower>(&bytes).unwrap())
+                }
+            },
+            Output::Close(connection) => self.closed.push(connection),
+            Output::Write(writes) => self.nodes[tower].unwritten = Some(writes),
+            Output::AskChain(round, request) => {
+                let answer = self.ask_ledger(request);
+                self.tell(tower, Input::ChainAnswer(round, answer));
+            }
+        }
+    }
+
+    fn ask_ledger(&mut self, request: ChainRequest) -> ChainAnswer {
+        match request {
+            ChainRequest::Survey { outpoints, coins_of } => ChainAnswer::Survey(Survey {
+                statuses: outpoints.into_iter().map(|it| self.ledger.output(it)).collect(),
+                fee_rate: self.ledger.fee_rate(),
+                coins: coins_of.map(|key| self.ledger.coins(&key)),
+            }),
+            ChainRequest::Broadcast(txs) => {
+                let results: Vec<_> = txs.iter().map(|tx| self.ledger.submit(tx.clone())).collect();
+                self.offers.extend(txs.into_iter().zip(results.clone()));
+                ChainAnswer::Broadcast(results)
+            }
+        }
+    }
+
+    pub fn send(&mut self, tower: usize, question: &Question) {
+        let bytes = codec::encode(&question.message);
+        self.tell(tower, Input::Link(Event::Frame { connection: RELAY, bytes }));
+        self.settle();
+    }
+
+    pub fn answer(&mut self, tower: usize, question: &Question) -> Option<Finding> {
+        self.nodes[tower].answers.pop().map(|answer| question.finding(&answer))
+    }
+
+    pub fn ask(&mut self, tower: usize, question: &Question) -> Finding {
+        self.send(tower, question);
+        self.answer(tower, question).expect("the tower answers")
+    }
+
+    pub fn upload(&mut self, tower: usize, channel: &Channel, records: &[Record]) -> Finding {
+        self.ask(tower, &channel.uploader(tower).upload(records))
+    }
+
+    /// Uploads to every running tower.
+    pub fn cover(&mut self, channel: &Channel, records: &[Record]) {
+        for tower in self.running() {
+            assert_eq!(self.upload(tower, channel, records), Finding::Good);
+        }
+    }
+
+    pub fn open_channel(&mut self) -> Channel {
+        self.channels += 1;
+        let coin = self.ledger.faucet(&[grant()]).unwrap()[0];
+        let (channel, funding) = Channel::open(self.channels, coin, WINDOW);
+        self.ledger.force(funding).unwrap();
+        channel
+    }
+
+    pub fn publish(&mut self, commitment: Transaction) {
+        self.ledger.force(commitment).unwrap();
+        self.mine(1);
+    }
+
+    pub fn phone_money(&self, channel: &Channel) -> Amount {
+        self.ledger.coins(&channel.phone_key()).iter().map(|coin| coin.amount).sum()
+    }
+
+    /// The phone has the whole channel, less fees.
+    pub fn is_avenged(&self, channel: &Channel) -> bool {
+        self.phone_money(channel) > crate::support::phone::BALANCES
+    }
+
+    pub fn records(&self, tower: usize) -> u64 {
+        self.nodes[tower].tower.as_ref().unwrap().stats().records
+    }
+
+    pub fn disk_holds(&self, tower: usize, bytes: &[u8]) -> bool {
+        let holds = |value: &Vec<u8>| value.windows(bytes.len()).any(|window| window == bytes);
+        self.nodes[tower].store.contents().values().any(holds)
+    }
+}
