@@ -166,7 +166,7 @@ impl Machine {
         self.tick_transfers();
     }
 
-    /// `frame` must be known to come from replica `peer`: Raft's decoder is not safe on hostile input.
+    /// `frame` must be known to come from `peer`: Raft's decoder is not safe on hostile input.
     pub fn receive(&mut self, peer: usize, frame: &[u8]) -> Result<(), Error> {
         let is_peer = self.others().any(|other| other == peer);
         let Some(Envelope { from_run, to_run, body }) =
@@ -322,7 +322,7 @@ impl Machine {
         }
         let protobuf = message.write_to_bytes().expect("Raft's messages have no required fields");
         let body = Body::Raft { protobuf, settled_index: self.settled_index };
-        // An answer to a heartbeat promises nothing, and a slow disk must not look like a dead link.
+        // An answer to a heartbeat promises nothing, and a slow disk must not look dead.
         if once_stored && message.msg_type != MessageType::MsgHeartbeatResponse {
             self.send_once_stored(peer, body);
         } else {

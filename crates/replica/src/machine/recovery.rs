@@ -29,7 +29,7 @@ struct Goal {
 }
 
 impl Recovery {
-    /// Until then the replica takes no part in Raft: it could follow a leader that it helped depose.
+    /// Until then it takes no part in Raft: it could follow a leader that it helped depose.
     pub fn has_heard_both(&self) -> bool {
         self.goal.is_some()
     }
