@@ -4,6 +4,8 @@ mod error;
 mod radio;
 mod status;
 mod store;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::path::Path;

@@ -1,0 +1,132 @@
+use std::net::TcpListener;
+
+use tallyfern_wire::chain::Coin;
+use tallyfern_wire::directory::{FeeRate, RelayEntry, TowerEntry};
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::{GroupId, Preimage, RefundToken, TowerId};
+use tempfile::TempDir;
+
+use super::*;
+use crate::payment::Book;
+use crate::{Incoming, IncomingStage, Turn};
+
+/// A phone whose every server is one listener that never answers.
+struct Rig {
+    phone: Phone,
+    server: TcpListener,
+    dir: TempDir,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let (dir, server) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        server.set_nonblocking(true).unwrap();
+        let (seed, address) = (Secret([1; 32]), server.local_addr().unwrap().to_string());
+        let (link_key, identity_key) = (seed.link_key().public(), seed.identity_key().public());
+        let (fee, addresses) = (FeeRate { base: 1, parts_per_million: 0 }, vec![address.clone()]);
+        let directory = Directory {
+            authority: identity_key,
+            chain: address.clone(),
+            block_ms: 2000,
+            penalty_window: 1800,
+            relays: vec![RelayEntry { id: RelayId(0), link_key, identity_key, addresses, fee }],
+            towers: vec![TowerEntry { id: TowerId(0), group: GroupId(0), link_key, address }],
+        };
+        let phone = Phone::create(&dir.path().join("w"), directory, RelayId(0)).unwrap();
+        Self { phone, server, dir }
+    }
+
+    fn fail_inserts(&self, target: &str) {
+        let failure = "BEGIN SELECT RAISE(FAIL, 'full'); END";
+        self.sql(&format!("CREATE TRIGGER full BEFORE INSERT ON {target} {failure}"));
+    }
+
+    fn sql(&self, statements: &str) {
+        let connection = rusqlite::Connection::open(self.dir.path().join("w")).unwrap();
+        connection.execute_batch(statements).unwrap();
+    }
+}
+
+fn opening() -> Opening {
+    let coins = vec![Coin { outpoint: bitcoin::OutPoint::null(), amount: 9 }];
+    Opening { coins, balance: 9, room: 9 }
+}
+
+/// Stores pending payments whose amounts are their numbers, and finishes some.
+fn turn(numbers: std::ops::Range<u8>, finished: &[u8]) -> Turn {
+    let (mut book, mut turn) = (Book::default(), Turn::default());
+    for number in numbers {
+        let preimage = Preimage([number; 32]);
+        let face = Face { hash: preimage.hash(), amount: number.into(), expiry: 1 };
+        let (memo, refund_hash) = (String::new(), RefundToken([0; 32]).hash());
+        let stage = IncomingStage::Pending;
+        let got = Incoming { face, memo, stage, preimage, refund_hash, settled: false };
+        book.add(face.hash, number.into(), got);
+    }
+    finished.iter().for_each(|&number| book.finish(&Preimage([number; 32]).hash()));
+    book.take_writes(Direction::Incoming, &mut turn.payments);
+    turn
+}
+
+#[test]
+fn history_has_every_payment_with_its_first_time_and_a_restart_loads_only_open_ones() {
+    let mut rig = Rig::new();
+    let store = &mut rig.phone.store;
+    store.write(&turn(1..5, &[]), 10).unwrap();
+    store.write(&turn(3..6, &[3, 5]), 20).unwrap();
+    let page = |before| {
+        let entries = store.history(before, 3).unwrap().into_iter();
+        entries.map(|entry| (entry.payment.number, entry.created_ms)).collect::<Vec<_>>()
+    };
+    assert_eq!(page(None), [(5, 20), (4, 10), (3, 10)]);
+    assert_eq!(page(Some(3)), [(2, 10), (1, 10)]);
+    assert_eq!(store.wallet().unwrap().balance().pending, 1 + 2 + 4);
+}
+
+#[test]
+fn a_turn_is_stored_whole_or_not_at_all() {
+    let mut rig = Rig::new();
+    rig.fail_inserts("payments WHEN NEW.number = 2");
+    let turn = Turn { account: Some(vec![0]), ..turn(1..4, &[]) };
+    rig.phone.store.write(&turn, 0).unwrap_err();
+    assert_eq!(rig.phone.store.history(None, 9).unwrap(), []);
+    assert_eq!(rig.phone.store.wallet().unwrap().status(), Status::NoChannel);
+}
+
+#[tokio::test]
+async fn after_a_failed_write_a_phone_says_nothing_even_if_the_disk_recovers() {
+    let mut rig = Rig::new();
+    rig.fail_inserts("parts");
+    assert!(rig.phone.open_channel(opening()).unwrap_err().to_string().contains("full"));
+    rig.sql("DROP TRIGGER full");
+    let refused = rig.phone.sync(Duration::from_secs(1), |event| panic!("{event:?}")).await;
+    assert!(matches!(refused, Err(Error::Store { problem: Problem::WriteFailedEarlier, .. })));
+    assert!(rig.server.accept().is_err());
+
+    drop(rig.phone);
+    let mut phone = Phone::open(&rig.dir.path().join("w")).unwrap();
+    phone.open_channel(opening()).unwrap();
+    assert_eq!(phone.store().wallet().unwrap().status(), Status::Opening);
+}
+
+#[tokio::test]
+async fn a_sync_with_a_silent_relay_ends_when_its_budget_does() {
+    let mut rig = Rig::new();
+    assert!(!rig.phone.sync(Duration::from_millis(200), drop).await.unwrap());
+    assert!(rig.phone.radio.is_none());
+}
+
+#[test]
+fn only_a_blank_file_is_ever_replaced() {
+    let rig = Rig::new();
+    let path = |name| rig.dir.path().join(name);
+    let create = |name| match Phone::create(&path(name), rig.phone.directory().clone(), RelayId(0))
+    {
+        Err(Error::Store { problem, .. }) => Some(problem),
+        made => made.map(|_| None).unwrap(),
+    };
+    std::fs::write(path("blank"), "").unwrap();
+    rusqlite::Connection::open(path("other")).unwrap().execute_batch("CREATE TABLE t (x)").unwrap();
+    let problems = ["w", "other", "blank"].map(create);
+    assert_eq!(problems, [Some(Problem::Exists), Some(Problem::NotAWallet), None]);
+}
