@@ -29,6 +29,8 @@ enum Command {
     Wallet(wallet::Options),
     /// Run the simulated chain.
     Chain(node::Options),
+    /// Run one replica of a relay.
+    Relay(node::Options),
     /// Run one watchtower.
     Tower(node::Options),
     /// Write a churn script to standard output.
@@ -56,6 +58,7 @@ impl Command {
             Self::Up(options) => up::run(&options),
             Self::Wallet(options) => wallet::run(&options),
             Self::Chain(options) => node::chain(&options),
+            Self::Relay(options) => node::relay(&options),
             Self::Tower(options) => node::tower(&options),
             Self::Generate(options) => lab::generate(&options),
             Self::Audit { dir } => lab::audit(&dir),

@@ -27,6 +27,10 @@ pub fn tower(options: &Options) -> anyhow::Result<ExitCode> {
     serve(options, tallyfern_tower::run(tallyfern_tower::Config::read(&options.config)?))
 }
 
+pub fn relay(options: &Options) -> anyhow::Result<ExitCode> {
+    serve(options, tallyfern_relay::run(tallyfern_relay::Config::read(&options.config)?))
+}
+
 /// No signal is handled: all that a node has acknowledged is on disk, so any end is a clean one.
 fn serve(
     options: &Options,

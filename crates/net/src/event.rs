@@ -6,9 +6,7 @@ use tallyfern_wire::crypto::DhPublic;
 
 use crate::MAX_HELLO_BYTES;
 
-/// Never reused by one switchboard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConnectionId(pub u64);
+pub use tallyfern_wire::ConnectionId;
 
 /// A succession of connections to one peer. Never reused by one switchboard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -1,1 +1,33 @@
 //! Relays: held payments, mailboxes and trunks.
+//!
+//! [`Relay`] is the leader's logic alone: inputs in, and a [`Turn`] of writes and outputs out.
+//! [`run`] drives it on sockets and a replicated log.
+
+mod blocks;
+mod channels;
+mod claims;
+mod closing;
+mod coins;
+mod config;
+mod driver;
+mod funding;
+mod io;
+mod load;
+mod mail;
+mod opening;
+mod outbox;
+mod payments;
+mod peers;
+mod proposals;
+mod relay;
+mod sessions;
+mod table;
+mod towers;
+mod trunks;
+
+pub use config::{Config, Settings};
+pub use driver::run;
+pub use io::{Input, Node, Output, Turn};
+pub use load::LoadError;
+pub use opening::channel_keys;
+pub use relay::Relay;

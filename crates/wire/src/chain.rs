@@ -18,6 +18,12 @@ pub struct Spend {
     pub tx: Transaction,
 }
 
+impl Spend {
+    pub fn inputs(&self) -> impl Iterator<Item = OutPoint> {
+        self.tx.input.iter().map(|input| input.previous_output)
+    }
+}
+
 /// What confirmed blocks say of one output. The mempool does not count.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OutputStatus {

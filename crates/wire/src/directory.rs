@@ -102,6 +102,10 @@ impl Directory {
         self.relays.get(usize::from(id.0))
     }
 
+    pub fn relay_with_key(&self, link_key: &DhPublic) -> Option<RelayId> {
+        self.relays.iter().find(|relay| relay.link_key == *link_key).map(|relay| relay.id)
+    }
+
     pub fn tower(&self, id: TowerId) -> Option<&TowerEntry> {
         self.towers.get(usize::from(id.0))
     }

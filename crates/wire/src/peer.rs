@@ -12,9 +12,10 @@ use crate::{PaymentHash, Preimage, StateNumber, Tag};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToPeer {
-    /// The last complete state of each trunk that the sender has not resolved to close.
+    /// The last complete state of each trunk that the sender calls open.
     Sync(Vec<(Tag, StateNumber)>),
     Open(Box<Open>),
+    OpenRefused,
     Step(Tag, Box<Step>),
     /// From a trunk's guest. It binds the guest to sign an update that grants it.
     Wish(Tag, Wish),

@@ -31,6 +31,10 @@ impl Resolver<'_> {
         let (side, claim) = (self.closing.side, &live.state.claims[at]);
         let timeout = claim_wait(claim).first_tip(height);
         let (secrets, wait, window, allowance) = match side {
+            // With the preimages the host has been paid upstream, so the lock is the payee's.
+            Side::Host if claim.hashes.iter().all(|hash| self.preimage(hash).is_some()) => {
+                return self.wait();
+            }
             Side::Host if !self.reached(timeout) => return,
             Side::Host => {
                 (Vec::new(), claim_wait(claim), Window::at_once(timeout), Allowance::Spent(0))

@@ -1,0 +1,184 @@
+//! Following the chain, and meeting the deadlines that its height brings.
+
+use std::collections::BTreeSet;
+
+use bitcoin::hashes::Hash;
+use bitcoin::{OutPoint, Transaction, Txid};
+use tallyfern_chain::{Block, ChainEvent, Cursor};
+use tallyfern_replica::Batch;
+use tallyfern_wire::chain::USUAL_FEE_RATE;
+use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, Tag};
+
+use crate::table::Table;
+use crate::{Output, Relay};
+
+/// The chain repeats its tip every second. Past this, the relay's height may be old.
+const FRESH_MS: u64 = 4000;
+/// Bounds on one turn, so that a crowded height does not hold up the phones that are awake.
+const DEADLINES_PER_TURN: usize = 2000;
+const CLOSES_PER_TURN: usize = 16;
+/// Far deeper than any reorg.
+pub(crate) const BURIED_BLOCKS: Height = 100;
+
+/// A deadline only says when to look again, so one that is no longer needed does no harm.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Due {
+    Claims(Tag),
+    Funding(Tag),
+    Close(Tag),
+    Payment(PaymentHash),
+    Mail(PaymentHash),
+}
+
+pub(crate) struct ChainState {
+    cursor: Table<(), Cursor>,
+    /// When the relay last knew that it had every block.
+    at_tip_ms: Option<u64>,
+    is_catching_up: bool,
+    /// The height at which the trunks were last looked over.
+    tended: Option<Height>,
+    pub fee_rate: Amount,
+    /// Funding outputs, and the inputs of fundings that are not final.
+    pub watched: BTreeSet<(OutPoint, Tag)>,
+    /// Transactions of closing channels whose outputs matter.
+    pub followed: BTreeSet<(Txid, Tag)>,
+    /// The channels and payments whose records a reorg can change.
+    pub unsettled: BTreeSet<Tag>,
+    pub sighted: BTreeSet<PaymentHash>,
+    pub due: BTreeSet<(Height, Due)>,
+    /// Closing channels with news.
+    pub unresolved: BTreeSet<Tag>,
+    pub packages: Vec<Vec<Transaction>>,
+}
+
+pub(crate) fn first_outpoint() -> OutPoint {
+    OutPoint::new(Txid::all_zeros(), 0)
+}
+
+fn tags_at<K: Copy + Ord>(index: &BTreeSet<(K, Tag)>, key: K) -> impl Iterator<Item = Tag> {
+    index.range((key, Tag([0; 16]))..=(key, Tag([0xff; 16]))).map(|(_, tag)| *tag)
+}
+
+impl ChainState {
+    pub fn new(cursor: Table<(), Cursor>) -> Self {
+        Self {
+            cursor,
+            at_tip_ms: None,
+            is_catching_up: true,
+            tended: None,
+            fee_rate: USUAL_FEE_RATE,
+            watched: BTreeSet::new(),
+            followed: BTreeSet::new(),
+            unsettled: BTreeSet::new(),
+            sighted: BTreeSet::new(),
+            due: BTreeSet::new(),
+            unresolved: BTreeSet::new(),
+            packages: Vec::new(),
+        }
+    }
+
+    pub fn write_changes(&mut self, batch: &mut Batch) {
+        self.cursor.write_changes(batch);
+    }
+}
+
+impl Relay {
+    /// The last block that the relay has read.
+    pub fn cursor(&self) -> Cursor {
+        self.chain.cursor.get(&()).copied().unwrap_or_else(Cursor::genesis)
+    }
+
+    /// Whether the relay has read the chain to the tip, as it must before it acts (R6).
+    pub fn is_ready(&self) -> bool {
+        self.chain.at_tip_ms.is_some()
+    }
+
+    /// Whether `Input::FeeRate` is of use.
+    pub fn has_closes(&self) -> bool {
+        !self.chain.unsettled.is_empty()
+    }
+
+    pub(crate) fn height(&self) -> Height {
+        self.cursor().height
+    }
+
+    /// Locks are offered only on a fresh height, or they might leave no time (R2).
+    pub(crate) fn is_fresh(&self) -> bool {
+        self.chain.at_tip_ms.is_some_and(|at_ms| self.now_ms <= at_ms + FRESH_MS)
+    }
+
+    pub(crate) fn on_chain_event(&mut self, event: ChainEvent) {
+        self.chain.is_catching_up = !matches!(event, ChainEvent::AtTip { .. });
+        match event {
+            ChainEvent::Connected(block) => self.on_block(&block),
+            ChainEvent::Rewound { to } => self.rewind(to),
+            ChainEvent::AtTip { .. } => self.chain.at_tip_ms = Some(self.now_ms),
+            ChainEvent::Lost => {}
+        }
+    }
+
+    fn on_block(&mut self, block: &Block) {
+        self.chain.cursor.insert((), block.cursor());
+        for tx in &block.txs {
+            self.purse.on_transaction(tx);
+            let mut concerned = BTreeSet::new();
+            for input in &tx.input {
+                concerned.extend(tags_at(&self.chain.watched, input.previous_output));
+                concerned.extend(tags_at(&self.chain.followed, input.previous_output.txid));
+                let secrets = input.witness.iter().filter_map(|item| item.try_into().ok());
+                secrets.for_each(|secret| self.on_preimage_sighted(Preimage(secret)));
+            }
+            for tag in concerned {
+                self.on_funding_input_spent(tag, tx);
+                self.on_channel_spend(tag, tx);
+            }
+        }
+    }
+
+    fn rewind(&mut self, to: Cursor) {
+        self.chain.cursor.insert((), to);
+        for tag in self.chain.unsettled.clone() {
+            self.rewind_funding(tag);
+            self.rewind_close(tag);
+        }
+        for hash in std::mem::take(&mut self.chain.sighted) {
+            self.rewind_sighting(hash);
+        }
+    }
+
+    /// Does a bounded share of what is due, nearest deadline first. Tells whether more is left.
+    pub(crate) fn meet_deadlines(&mut self) -> bool {
+        // A later block may show that a payment was claimed, so nothing is refunded on the way.
+        if self.chain.is_catching_up {
+            return false;
+        }
+        let height = self.height();
+        if self.chain.tended.replace(height) != Some(height) {
+            self.other_relays().for_each(|relay| self.tend_trunks(relay));
+        }
+        let is_due = |chain: &ChainState| chain.due.first().is_some_and(|(at, _)| *at <= height);
+        for _ in 0..DEADLINES_PER_TURN {
+            match is_due(&self.chain).then(|| self.chain.due.pop_first()).flatten() {
+                Some((_, Due::Claims(tag))) => self.on_claim_deadline(tag),
+                Some((_, Due::Funding(tag))) => self.on_funding_due(tag),
+                Some((_, Due::Close(tag))) => drop(self.chain.unresolved.insert(tag)),
+                Some((_, Due::Payment(hash))) => self.on_payment_due(hash),
+                Some((_, Due::Mail(hash))) => self.on_mail_due(hash),
+                None => break,
+            }
+        }
+        for _ in 0..CLOSES_PER_TURN {
+            let Some(tag) = self.chain.unresolved.pop_first() else { break };
+            self.resolve(tag);
+        }
+        is_due(&self.chain) || !self.chain.unresolved.is_empty()
+    }
+
+    pub(crate) fn send_broadcasts(&mut self) {
+        if !self.chain.packages.is_empty() {
+            self.turn
+                .after_commit
+                .push(Output::Broadcast(std::mem::take(&mut self.chain.packages)));
+        }
+    }
+}

@@ -1,0 +1,300 @@
+//! An awake payee's letters: announced, released, locked upstream, and batched into claim locks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyfern_wire::channel::ClaimLock;
+use tallyfern_wire::deadlines::{self, claim_timeout, claim_window};
+use tallyfern_wire::limits::{MAX_ANNOUNCED_LETTERS, MAX_CLAIM_HASHES, MAX_CLAIM_LOCKS};
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::phone::{Release, ToPhone};
+use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, Preimage, ReleaseToken, Tag};
+
+use crate::Relay;
+use crate::blocks::Due;
+use crate::relay::Timer;
+
+/// How long a batch waits for the locks of its releases. A slow payer's relay misses the batch.
+const GATHER_MS: u64 = 120;
+/// How often releases are looked over for a payer's relay that has come back.
+const RELEASE_POLL_MS: u64 = 100;
+/// The pause before a release that failed is tried again.
+const RELEASE_RETRY_MS: u64 = 500;
+/// Blocks that the payee gets to sign and reveal.
+const REVEAL_BLOCKS: Height = 2;
+
+#[derive(Default)]
+pub(crate) struct Letters {
+    pub unannounced: BTreeSet<(Height, PaymentHash)>,
+    /// With its release token, once the phone has sent that.
+    announced: BTreeMap<PaymentHash, Option<ReleaseToken>>,
+    /// Released, and with no lock upstream yet.
+    attempts: BTreeMap<PaymentHash, Attempt>,
+    next_look_ms: u64,
+    /// Locked upstream and in no claim lock yet, nearest expiry first.
+    ready: BTreeSet<(Height, PaymentHash)>,
+    /// The releases that the next batch waits for, and until when.
+    awaited: BTreeSet<PaymentHash>,
+    gather_until_ms: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Attempt {
+    NotBefore(u64),
+    /// On this link to the payer's relay. It is lost if the link is.
+    Sent(Option<ConnectionId>),
+}
+
+impl Letters {
+    /// Tells whether the phone wants the payment.
+    pub fn on_locked(&mut self, face: Face) -> bool {
+        self.awaited.remove(&face.hash);
+        self.attempts.remove(&face.hash).is_some() && self.ready.insert((face.expiry, face.hash))
+    }
+
+    pub fn is_ready(&self, face: Face) -> bool {
+        self.ready.contains(&(face.expiry, face.hash))
+    }
+
+    pub fn try_again(&mut self, hash: PaymentHash, at_ms: u64) {
+        self.awaited.remove(&hash);
+        if self.announced.get(&hash).is_some_and(Option::is_some) {
+            self.attempts.insert(hash, Attempt::NotBefore(at_ms));
+            self.next_look_ms = self.next_look_ms.min(at_ms);
+        }
+    }
+
+    /// Tells whether the phone had been shown the letter.
+    pub fn forget(&mut self, Face { hash, expiry, .. }: Face) -> bool {
+        self.unannounced.remove(&(expiry, hash));
+        self.ready.remove(&(expiry, hash));
+        self.attempts.remove(&hash);
+        self.awaited.remove(&hash);
+        self.announced.remove(&hash).is_some()
+    }
+
+    pub fn into_ready(self) -> impl Iterator<Item = PaymentHash> {
+        self.ready.into_iter().map(|(_, hash)| hash)
+    }
+}
+
+impl Relay {
+    /// Letters in a claim lock come first, as the phone must have them to reveal.
+    pub(crate) fn show_mailbox(&mut self, connection: ConnectionId) {
+        let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
+        let Some(account) = self.accounts.get(&session.phone) else { return };
+        session.letters = Letters::default();
+        for (expiry, hash) in &account.mailbox {
+            if let Some(mail) = self.mail.get(hash).filter(|mail| mail.is_waiting()) {
+                session
+                    .letters
+                    .unannounced
+                    .insert((if mail.claim.is_some() { 0 } else { *expiry }, *hash));
+            }
+        }
+        self.announce_letters(connection);
+    }
+
+    pub(crate) fn announce_letters(&mut self, connection: ConnectionId) {
+        let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
+        if session
+            .tag
+            .and_then(|tag| self.channels.get(&tag))
+            .is_none_or(|record| !record.is_alive())
+        {
+            return;
+        }
+        while session.letters.announced.len() < MAX_ANNOUNCED_LETTERS
+            && let Some((_, hash)) = session.letters.unannounced.pop_first()
+        {
+            if let Some(mail) = self.mail.get(&hash).filter(|mail| mail.is_waiting()) {
+                session.letters.announced.insert(hash, None);
+                session.tell(&ToPhone::Letter(Box::new(mail.letter.clone())));
+            }
+        }
+    }
+
+    pub(crate) fn on_phone_release(
+        &mut self,
+        connection: ConnectionId,
+        Release { hash, token }: Release,
+    ) {
+        let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
+        let letters = &mut session.letters;
+        let (Some(slot @ None), Some(mail)) =
+            (letters.announced.get_mut(&hash), self.mail.get(&hash))
+        else {
+            return;
+        };
+        *slot = Some(token);
+        if mail.claim.is_some() {
+            return;
+        }
+        letters.try_again(hash, 0);
+        if mail.upstream.is_some() {
+            letters.on_locked(mail.letter.face);
+        } else if letters.ready.is_empty() {
+            if letters.awaited.is_empty() {
+                letters.gather_until_ms = self.now_ms + GATHER_MS;
+            }
+            letters.awaited.insert(hash);
+        }
+    }
+
+    /// Sends each release whose payer's relay is up, if the payee has room for the payment.
+    pub(crate) fn pass_releases_on(&mut self, connection: ConnectionId) {
+        let (now_ms, session) = (self.now_ms, &self.sessions[&connection]);
+        let (letters, next_look_ms) = (&session.letters, session.letters.next_look_ms);
+        let channel = session.tag.and_then(|tag| self.open_channel(&tag));
+        let room = channel.map_or(0, |channel| channel.newest_state().balances.host);
+        if letters.attempts.is_empty() {
+            return;
+        }
+        if next_look_ms <= now_ms {
+            let due = letters.attempts.iter().filter_map(|(&hash, &attempt)| {
+                let mail = self.mail.get(&hash)?;
+                let link = self.link_to(mail.origin);
+                let is_due = match attempt {
+                    Attempt::NotBefore(at_ms) => at_ms <= now_ms,
+                    Attempt::Sent(on) => link != Some(on),
+                };
+                let release = Release { hash, token: letters.announced.get(&hash).copied()?? };
+                is_due.then(|| {
+                    (release, mail.origin, link.filter(|_| mail.letter.face.amount <= room))
+                })
+            });
+            for (release, origin, link) in due.collect::<Vec<_>>() {
+                let letters = &mut self.session(connection).letters;
+                let Some(link) = link else {
+                    letters.try_again(release.hash, now_ms);
+                    continue;
+                };
+                letters.attempts.insert(release.hash, Attempt::Sent(link));
+                self.tell_peer(origin, ToPeer::Release(release));
+            }
+            self.session(connection).letters.next_look_ms = now_ms + RELEASE_POLL_MS;
+        }
+        let next_look_ms = self.session(connection).letters.next_look_ms;
+        self.is_due(next_look_ms, Timer::Session(connection));
+    }
+
+    /// For a release that was refused, or whose lock has gone back.
+    pub(crate) fn retry_release(&mut self, hash: PaymentHash) {
+        let at_ms = self.now_ms + RELEASE_RETRY_MS;
+        let idle = self.mail.get(&hash).filter(|mail| mail.is_waiting() && mail.claim.is_none());
+        let Some((payee, face, locked)) =
+            idle.map(|it| (it.payee, it.letter.face, it.upstream.is_some()))
+        else {
+            return;
+        };
+        if let Some(session) = self.touch(&payee).filter(|session| !session.letters.is_ready(face))
+        {
+            session.letters.try_again(hash, at_ms);
+            if locked {
+                session.letters.on_locked(face);
+            }
+        }
+    }
+
+    pub(crate) fn is_gathering(&mut self, connection: ConnectionId) -> bool {
+        let letters = &self.session(connection).letters;
+        let (awaits, until_ms) = (!letters.awaited.is_empty(), letters.gather_until_ms);
+        let is_gathering = awaits && !self.is_due(until_ms, Timer::Session(connection));
+        if !is_gathering {
+            self.session(connection).letters.awaited.clear();
+        }
+        is_gathering
+    }
+
+    /// Takes ready payments, nearest expiry first, into locks worth at most `room`.
+    pub(crate) fn batch_claims(
+        &mut self,
+        connection: ConnectionId,
+        tag: Tag,
+        mut room: Amount,
+    ) -> Vec<ClaimLock> {
+        let (height, penalty_window) = (self.height(), self.settings.directory.penalty_window);
+        let (mut claims, mut count) = (Vec::<ClaimLock>::new(), 0);
+        while count < MAX_CLAIM_HASHES
+            && let Some(&(expiry, hash)) = self.session(connection).letters.ready.first()
+        {
+            let timeout = claim_timeout(expiry);
+            let window = claim_window(timeout, height, penalty_window);
+            // The payee asks for half of a payment's own window. The rest allows for its height.
+            let joins = claims
+                .last()
+                .is_some_and(|last| u32::from(last.window) * 3 >= u32::from(window) * 2);
+            if !joins && claims.len() == MAX_CLAIM_LOCKS {
+                break;
+            }
+            self.session(connection).letters.ready.pop_first();
+            let Some(mail) = self.mail.get(&hash).filter(|mail| mail.claim.is_none()) else {
+                continue;
+            };
+            let amount = mail.letter.face.amount;
+            let in_time = height + REVEAL_BLOCKS <= deadlines::payee_deadline(timeout, window);
+            if !(in_time && self.is_fresh() && amount <= room && mail.upstream.is_some()) {
+                self.give_back(hash);
+                let at_ms = self.now_ms + RELEASE_RETRY_MS;
+                self.session(connection).letters.try_again(hash, at_ms);
+                continue;
+            }
+            if !joins {
+                claims.push(ClaimLock { hashes: Vec::new(), amount: 0, timeout, window });
+            }
+            let claim = claims.last_mut().expect("one was just made");
+            claim.hashes.push(hash);
+            (claim.amount, room, count) = (claim.amount + amount, room - amount, count + 1);
+            self.mail.edit(&hash).expect("it was just found").claim = Some(tag);
+        }
+        claims
+    }
+
+    /// R4: all the locks of a state, or none. A channel that is closing takes no reveal (R3).
+    pub(crate) fn on_reveal(&mut self, tag: Tag, preimages: &[Preimage]) {
+        let opens_all = self.open_channel(&tag).is_some_and(|channel| {
+            channel.pending_changes().is_none()
+                && preimages
+                    .iter()
+                    .map(Preimage::hash)
+                    .eq(channel.state().claimed_hashes().copied())
+        });
+        if opens_all {
+            preimages.iter().for_each(|&preimage| self.on_preimage(preimage));
+        }
+    }
+
+    /// The first payee's deadline among the live claim locks whose preimages the relay lacks.
+    fn claim_deadline(&self, tag: &Tag) -> Option<Height> {
+        let claims =
+            self.channels.get(tag)?.channel.live_states().flat_map(|live| &live.state.claims);
+        let is_open = |claim: &&ClaimLock| {
+            self.mail.get(&claim.hashes[0]).is_some_and(|mail| mail.preimage.is_none())
+        };
+        claims.filter(is_open).map(ClaimLock::payee_deadline).min()
+    }
+
+    pub(crate) fn watch_claim_deadline(&mut self, tag: Tag) {
+        self.chain.due.extend(self.claim_deadline(&tag).map(|height| (height, Due::Claims(tag))));
+    }
+
+    pub(crate) fn unwatch_claim_deadlines(&mut self, tag: Tag, claims: &[ClaimLock]) {
+        for claim in claims {
+            self.chain.due.remove(&(claim.payee_deadline(), Due::Claims(tag)));
+        }
+        self.watch_claim_deadline(tag);
+    }
+
+    pub(crate) fn on_claim_deadline(&mut self, tag: Tag) {
+        match self.claim_deadline(&tag) {
+            _ if self.is_published(&tag) => {}
+            Some(deadline) if deadline <= self.height() => {
+                self.force_close(
+                    tag,
+                    "its phone vanished in mid-claim, and the payment is about to expire",
+                );
+            }
+            _ => self.watch_claim_deadline(tag),
+        }
+    }
+}

@@ -1,0 +1,268 @@
+//! Taking a channel through its close, and passing each lock's fate on to its payment.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{OutPoint, Transaction};
+use serde::{Deserialize, Serialize};
+use tallyfern_channel::closing::{Closing, Fate, HoldChoice, Resolution, Standing};
+use tallyfern_channel::tx::{ChainView, FeeCoin};
+use tallyfern_wire::chain::Spend;
+use tallyfern_wire::channel::{Coin, Lock};
+use tallyfern_wire::deadlines::{FINALITY_BLOCKS, is_final};
+use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::{PaymentHash, Tag};
+
+use crate::Relay;
+use crate::blocks::{BURIED_BLOCKS, Due};
+use crate::channels::{Party, Phase};
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Close {
+    /// The relay has resolved to publish its own commitment.
+    publish: bool,
+    /// The commitment, its children and theirs, in the chain's order.
+    spends: Vec<Spend>,
+    fee_coin: Option<OutPoint>,
+}
+
+/// A fate that is final, or `Open` once the commitment is.
+#[derive(Clone, Copy)]
+pub(crate) enum Settled {
+    /// The lock stands on chain.
+    Open,
+    Succeeded(tallyfern_wire::Preimage),
+    TimedOut,
+    /// An unrevoked commitment without the lock was published.
+    Absent,
+    /// A revoked commitment was published, so the lock is no more.
+    Breached,
+}
+
+impl Relay {
+    fn close(&self, tag: &Tag) -> Option<&Close> {
+        match &self.channels.get(tag)?.phase {
+            Phase::Closing(close) => Some(close),
+            _ => None,
+        }
+    }
+
+    /// Stops all updates, if that has not happened yet.
+    fn edit_close(&mut self, tag: Tag) -> &mut Close {
+        if self.close(&tag).is_none() {
+            self.unindex_funding(tag);
+            self.retire_channel(tag);
+            self.edit_channel(&tag).phase = Phase::Closing(Box::default());
+            self.on_closing(tag);
+        }
+        self.chain.unsettled.insert(tag);
+        self.chain.unresolved.insert(tag);
+        let Phase::Closing(close) = &mut self.edit_channel(&tag).phase else { unreachable!() };
+        close
+    }
+
+    fn on_closing(&mut self, tag: Tag) {
+        match self.edit_channel(&tag).party {
+            Party::Phone { id, .. } => {
+                if let Some(session) = self.touch(&id).filter(|session| session.tag == Some(tag)) {
+                    session.tell(&ToPhone::Closing);
+                }
+            }
+            Party::Relay(relay) => {
+                tracing::warn!(%relay, %tag, "a trunk is closing");
+                self.send_sync(relay);
+            }
+        }
+    }
+
+    pub(crate) fn force_close(&mut self, tag: Tag, cause: &str) {
+        if self.close(&tag).is_none_or(|close| !close.publish) {
+            tracing::warn!(%tag, cause, "closing a channel");
+            self.edit_close(tag).publish = true;
+        }
+    }
+
+    pub(crate) fn is_published(&self, tag: &Tag) -> bool {
+        self.close(tag).is_some_and(|close| !close.spends.is_empty())
+    }
+
+    pub(crate) fn index_close(&mut self, tag: Tag) {
+        if self.close(&tag).is_some() {
+            self.chain.unsettled.insert(tag);
+            self.chain.unresolved.insert(tag);
+            self.set_followed(tag, true);
+        }
+    }
+
+    /// Every lock is spent from the commitment or from one of its children.
+    fn set_followed(&mut self, tag: Tag, followed: bool) {
+        let spends = self.close(&tag).map_or(&[][..], |close| &close.spends);
+        let Some(commitment) = spends.first().map(|spend| spend.tx.compute_txid()) else { return };
+        let children =
+            spends.iter().map(|spend| &spend.tx).filter(|tx| spends_from(tx, commitment));
+        let txids: Vec<_> = children.map(Transaction::compute_txid).chain([commitment]).collect();
+        for txid in txids {
+            match followed {
+                true => self.chain.followed.insert((txid, tag)),
+                false => self.chain.followed.remove(&(txid, tag)),
+            };
+        }
+    }
+
+    pub(crate) fn on_channel_spend(&mut self, tag: Tag, tx: &Transaction) {
+        let funding = self.channels.get(&tag).expect("it is watched").channel.terms().funding;
+        let is_commitment = tx.input.iter().any(|input| input.previous_output == funding);
+        // A channel that opened or closed on a branch that was undone sees its spend again.
+        if is_commitment == self.is_published(&tag) {
+            return;
+        }
+        let height = self.height();
+        let spends = &mut self.edit_close(tag).spends;
+        spends.push(Spend { height, tx: tx.clone() });
+        if is_commitment || spends_from(tx, spends[0].tx.compute_txid()) {
+            self.chain.followed.insert((tx.compute_txid(), tag));
+        }
+    }
+
+    pub(crate) fn rewind_close(&mut self, tag: Tag) {
+        let height = self.height();
+        if self.close(&tag).is_some() {
+            self.retain_spends(tag, |spend| spend.height <= height);
+            self.chain.unresolved.insert(tag);
+        }
+    }
+
+    fn retain_spends(&mut self, tag: Tag, keep: impl Fn(&Spend) -> bool) {
+        if self.close(&tag).is_some_and(|close| !close.spends.iter().all(&keep)) {
+            self.set_followed(tag, false);
+            self.edit_close(tag).spends.retain(keep);
+            self.set_followed(tag, true);
+        }
+    }
+
+    /// For news that a closing channel's locks depend on.
+    pub(crate) fn resolve_again(&mut self, tag: Tag) {
+        if self.close(&tag).is_some() {
+            self.chain.unresolved.insert(tag);
+        }
+    }
+
+    pub(crate) fn resolve(&mut self, tag: Tag) {
+        let Some(mut resolution) = self.plan(tag) else { return };
+        if let Some(coin) =
+            resolution.coin_wanted.and_then(|amount| self.purse.take_for_fees(amount))
+        {
+            self.edit_close(tag).fee_coin.replace(coin).inspect(|&old| self.purse.release(old));
+            resolution = self.plan(tag).expect("it is still closing");
+        }
+        let watch: BTreeSet<_> = resolution.watch.iter().collect();
+        self.retain_spends(tag, |spend| {
+            spend.tx.input.iter().any(|i| watch.contains(&i.previous_output))
+        });
+        self.chain.unresolved.remove(&tag);
+        self.pass_fates_on(tag, &resolution);
+
+        let tip = self.height();
+        let last_spend = resolution.last_spend.unwrap_or(tip);
+        if resolution.done && tip >= last_spend + BURIED_BLOCKS {
+            return self.bury(tag, &resolution.coins);
+        }
+        let looks = [
+            resolution.wake_at,
+            (!resolution.packages.is_empty()).then_some(tip + 1),
+            resolution.last_spend.map(|height| height + FINALITY_BLOCKS),
+            resolution.done.then_some(last_spend + BURIED_BLOCKS),
+        ];
+        let next = looks.into_iter().flatten().filter(|&height| height > tip).min();
+        self.chain.due.extend(next.map(|height| (height, Due::Close(tag))));
+        self.chain.packages.extend(resolution.packages);
+    }
+
+    fn plan(&self, tag: Tag) -> Option<Resolution> {
+        let (close, channel) = (self.close(&tag)?, &self.channels.get(&tag)?.channel);
+        let inputs = |spend| Spend::inputs(spend).map(move |outpoint| (outpoint, spend));
+        let spends: BTreeMap<_, _> = close.spends.iter().flat_map(inputs).collect();
+        let fee_coin = close.fee_coin.and_then(|outpoint| self.purse.spendable(outpoint));
+        let fee_coin = fee_coin.as_ref().map(|(outpoint, amount, key)| FeeCoin {
+            coin: Coin { outpoint: *outpoint, amount: *amount, key: key.public() },
+            key,
+        });
+        let closing = Closing {
+            terms: channel.terms(),
+            side: channel.side(),
+            key: channel.keys().signer(),
+            live: &channel.live_states().cloned().collect::<Vec<_>>(),
+            publish: close.publish,
+            their_secret: &|state| channel.their_secret(state),
+            preimage: &|hash| self.known_preimage(tag, hash),
+            hold: &|hold| self.hold_choice(hold),
+        };
+        let (tip, fee_rate) = (self.height(), self.chain.fee_rate);
+        Some(closing.resolve(ChainView { spends: &spends, tip, fee_rate, fee_coin }))
+    }
+
+    fn known_preimage(&self, tag: Tag, hash: &PaymentHash) -> Option<tallyfern_wire::Preimage> {
+        let own_hold = self.payments.get(hash).filter(|payment| payment.channel == tag);
+        own_hold.and_then(|payment| payment.preimage()).or_else(|| self.mail.get(hash)?.preimage)
+    }
+
+    /// R3: a relay never takes a hold that it refunded.
+    fn hold_choice(&self, hold: &Lock) -> HoldChoice {
+        match self.payments.get(&hold.hash) {
+            Some(payment) if payment.outcome().is_none() => HoldChoice::Wait,
+            Some(payment) if payment.preimage().is_some() => HoldChoice::Take,
+            _ => HoldChoice::Leave,
+        }
+    }
+
+    fn pass_fates_on(&mut self, tag: Tag, resolution: &Resolution) {
+        let tip = self.height();
+        let Some(ending) = resolution.ending.filter(|ending| is_final(ending.height, tip)) else {
+            return;
+        };
+        let is_live = ending.commitment.is_some_and(|it| it.standing == Standing::Live);
+        let settled =
+            |fates: &BTreeMap<PaymentHash, Fate>, hash: &PaymentHash| match fates.get(hash) {
+                _ if !is_live => Settled::Breached,
+                Some(&Fate::Succeeded { preimage, height }) if is_final(height, tip) => {
+                    Settled::Succeeded(preimage)
+                }
+                Some(&Fate::TimedOut { height }) if is_final(height, tip) => Settled::TimedOut,
+                None | Some(Fate::Absent) => Settled::Absent,
+                // The other side has left its own money lying, and is not waited for.
+                Some(_) if resolution.done => Settled::TimedOut,
+                Some(_) => Settled::Open,
+            };
+        match self.channels.get(&tag).expect("it is closing").party {
+            Party::Phone { .. } => {
+                for hash in resolution.locks.keys() {
+                    self.on_hold_fate(tag, *hash, settled(&resolution.locks, hash));
+                }
+                for hash in resolution.claims.keys() {
+                    self.on_claim_fate(tag, *hash, settled(&resolution.claims, hash));
+                }
+            }
+            Party::Relay(relay) => {
+                let offered = self.peer(relay).trunks[&tag].offered.keys().copied();
+                let hashes: BTreeSet<_> = offered.chain(resolution.locks.keys().copied()).collect();
+                for hash in hashes {
+                    self.on_trunk_lock_fate((relay, tag), hash, settled(&resolution.locks, &hash));
+                }
+            }
+        }
+    }
+
+    fn bury(&mut self, tag: Tag, payouts: &[Coin]) {
+        let secret = self.edit_channel(&tag).channel.keys().signing_secret();
+        for coin in payouts {
+            self.purse.add(coin.outpoint, coin.amount, Some(secret));
+        }
+        self.edit_close(tag).fee_coin.inspect(|&coin| self.purse.release(coin));
+        self.set_followed(tag, false);
+        self.chain.unsettled.remove(&tag);
+        self.delete_channel(tag);
+    }
+}
+
+fn spends_from(tx: &Transaction, parent: bitcoin::Txid) -> bool {
+    tx.input.iter().any(|input| input.previous_output.txid == parent)
+}

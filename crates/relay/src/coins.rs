@@ -1,0 +1,116 @@
+//! The relay's own coins: what funds channels and bumps fees.
+
+use std::collections::BTreeSet;
+
+use bitcoin::{OutPoint, ScriptBuf, Transaction};
+use serde::{Deserialize, Serialize};
+use tallyfern_channel::tx::MAX_FUNDING_COINS;
+use tallyfern_replica::Batch;
+use tallyfern_wire::Amount;
+use tallyfern_wire::chain::coin_script;
+use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
+
+use crate::table::Table;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OwnCoin {
+    amount: Amount,
+    /// For what a closed channel paid to its own key.
+    channel_key: Option<Secret>,
+}
+
+pub(crate) struct Purse {
+    key: SignKey,
+    script: ScriptBuf,
+    coins: Table<OutPoint, OwnCoin>,
+    /// The coins that no funding or fee bump has taken.
+    free: BTreeSet<(Amount, OutPoint)>,
+}
+
+impl Purse {
+    pub fn new(key: SignKey, coins: Table<OutPoint, OwnCoin>) -> Self {
+        let script = coin_script(&key.public()).expect("our own key is on the curve");
+        let free = coins.iter().map(|(outpoint, coin)| (coin.amount, *outpoint)).collect();
+        Self { key, script, coins, free }
+    }
+
+    pub fn change_key(&self) -> VerifyKey {
+        self.key.public()
+    }
+
+    pub fn on_transaction(&mut self, tx: &Transaction) {
+        for input in &tx.input {
+            self.reserve(input.previous_output);
+            self.coins.remove(&input.previous_output);
+        }
+        let mut txid = None;
+        for (output, vout) in tx.output.iter().zip(0..) {
+            if output.script_pubkey == self.script {
+                let txid = *txid.get_or_insert_with(|| tx.compute_txid());
+                self.add(OutPoint { txid, vout }, output.value.to_sat(), None);
+            }
+        }
+    }
+
+    pub fn add(&mut self, outpoint: OutPoint, amount: Amount, channel_key: Option<Secret>) {
+        if self.coins.get(&outpoint).is_none() {
+            self.coins.insert(outpoint, OwnCoin { amount, channel_key });
+            self.free.insert((amount, outpoint));
+        }
+    }
+
+    pub fn reserve(&mut self, outpoint: OutPoint) {
+        if let Some(coin) = self.coins.get(&outpoint) {
+            self.free.remove(&(coin.amount, outpoint));
+        }
+    }
+
+    pub fn release(&mut self, outpoint: OutPoint) {
+        self.free.extend(self.coins.get(&outpoint).map(|coin| (coin.amount, outpoint)));
+    }
+
+    /// Reserves the smallest coin that covers `cost(1)`, or else the fewest that cover their cost.
+    pub fn take(
+        &mut self,
+        cost: impl Fn(usize) -> Amount,
+    ) -> Option<Vec<(OutPoint, Amount, SignKey)>> {
+        let chosen: Vec<_> = match self.at_least(cost(1)).next() {
+            Some(single) => vec![single],
+            None => {
+                let largest: Vec<_> = self.free.iter().rev().take(MAX_FUNDING_COINS).collect();
+                let worth =
+                    |count| largest[..count].iter().map(|(amount, _)| amount).sum::<Amount>();
+                let count = (1..=largest.len()).find(|&count| worth(count) >= cost(count))?;
+                largest[..count].iter().map(|(_, outpoint)| *outpoint).collect()
+            }
+        };
+        chosen.iter().for_each(|&outpoint| self.reserve(outpoint));
+        chosen.into_iter().map(|outpoint| self.spendable(outpoint)).collect()
+    }
+
+    /// Reserves a coin whose change the purse will see.
+    pub fn take_for_fees(&mut self, amount: Amount) -> Option<OutPoint> {
+        let is_plain =
+            |outpoint: &_| self.coins.get(outpoint).is_some_and(|c| c.channel_key.is_none());
+        let outpoint = self.at_least(amount).find(is_plain)?;
+        self.reserve(outpoint);
+        Some(outpoint)
+    }
+
+    pub fn spendable(&self, outpoint: OutPoint) -> Option<(OutPoint, Amount, SignKey)> {
+        let coin = self.coins.get(&outpoint)?;
+        Some((
+            outpoint,
+            coin.amount,
+            coin.channel_key.map_or_else(|| self.key.clone(), SignKey::new),
+        ))
+    }
+
+    fn at_least(&self, amount: Amount) -> impl Iterator<Item = OutPoint> {
+        self.free.range((amount, crate::blocks::first_outpoint())..).map(|(_, outpoint)| *outpoint)
+    }
+
+    pub fn write_changes(&mut self, batch: &mut Batch) {
+        self.coins.write_changes(batch);
+    }
+}

@@ -1,0 +1,99 @@
+//! A relay replica's TOML file.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::config::{FileError, read_toml};
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::limits::MAX_AMOUNT;
+use tallyfern_wire::{Amount, RelayId};
+
+const DEFAULT_TRUNK_BALANCE: Amount = 100_000_000_000;
+const MIN_TRUNK_BALANCE: Amount = 1000;
+const DEFAULT_MAX_ROOM: Amount = 10_000_000_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub id: RelayId,
+    /// This replica's place in `raft_addresses`.
+    pub replica: usize,
+    /// `host:port` for phones and other relays.
+    pub listen: String,
+    /// `host:port` of each replica's log: three, or one for development.
+    pub raft_addresses: Vec<String>,
+    /// The signed directory file.
+    pub directory: PathBuf,
+    pub data_dir: PathBuf,
+    /// The same on every replica of the relay.
+    pub seed: Secret,
+    pub trunk_balance: Option<Amount>,
+    pub max_room: Option<Amount>,
+}
+
+#[derive(Clone)]
+pub struct Settings {
+    pub id: RelayId,
+    pub seed: Secret,
+    pub directory: Arc<Directory>,
+    /// What each side brings to a trunk that this relay asks for, and the most that it grants.
+    pub trunk_balance: Amount,
+    /// The most that the relay puts into one phone's channel.
+    pub max_room: Amount,
+}
+
+impl Settings {
+    /// With the default amounts.
+    pub fn new(id: RelayId, seed: Secret, directory: Arc<Directory>) -> Self {
+        Self {
+            id,
+            seed,
+            directory,
+            trunk_balance: DEFAULT_TRUNK_BALANCE,
+            max_room: DEFAULT_MAX_ROOM,
+        }
+    }
+
+    /// Leaves most of a trunk's balance free to flow (R11).
+    pub(crate) fn in_flight_cap(&self) -> Amount {
+        self.trunk_balance / 5
+    }
+}
+
+impl Config {
+    /// Relative paths count from the file's folder.
+    pub fn read(path: impl AsRef<Path>) -> Result<Self, FileError> {
+        let mut config: Self = read_toml(path.as_ref())?;
+        for relative in [&mut config.directory, &mut config.data_dir] {
+            *relative = path.as_ref().with_file_name("").join(&relative);
+        }
+        Ok(config)
+    }
+
+    /// Checks the config against its directory.
+    pub(crate) fn settings(&self) -> Result<Settings> {
+        let (id, file) = (self.id, self.directory.display());
+        let directory = Arc::new(Directory::read(&self.directory, None)?);
+        let entry = directory.relay(id).with_context(|| format!("{file} has no {id}"))?;
+        let own_key = self.seed.link_key().public();
+        ensure!(entry.link_key == own_key, "the seed is not that of {id} in {file}");
+        let trunk_balance = self.trunk_balance.unwrap_or(DEFAULT_TRUNK_BALANCE);
+        let balances = MIN_TRUNK_BALANCE..=MAX_AMOUNT / 4;
+        ensure!(balances.contains(&trunk_balance), "trunk_balance must be within {balances:?}");
+        let max_room = self.max_room.unwrap_or(DEFAULT_MAX_ROOM);
+        ensure!(max_room <= MAX_AMOUNT / 2, "max_room must be at most {}", MAX_AMOUNT / 2);
+        Ok(Settings { id, seed: self.seed, directory, trunk_balance, max_room })
+    }
+
+    pub(crate) fn replica_config(&self) -> tallyfern_replica::Config {
+        tallyfern_replica::Config {
+            index: self.replica,
+            addresses: self.raft_addresses.clone(),
+            data_dir: self.data_dir.clone(),
+            key: self.seed.derive("replica key", &[]),
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! Runs the relay's logic on sockets, the chain and the replicated log, for as long as it leads.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use tallyfern_chain::{ChainClient, ChainEvent};
+use tallyfern_net::{self as net, Dial, Limits, LinkId, Switchboard};
+use tallyfern_replica::{self as replica, Replica};
+use tallyfern_wire::Amount;
+use tallyfern_wire::crypto::DhKey;
+use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
+
+use crate::{Config, Input, Node, Output, Relay, Settings};
+
+/// A turn takes inputs for this long at most, so that its answers are not held up by the next ones.
+const TURN: Duration = Duration::from_millis(2);
+/// With this many turns uncommitted, the relay stops reading its sockets.
+const MAX_UNCOMMITTED_TURNS: usize = 256;
+/// Broadcasts past this are dropped, and offered again at the next block.
+const MAX_QUEUED_BROADCASTS: usize = 4096;
+
+/// Serves until storage fails.
+pub async fn run(config: Config) -> Result<()> {
+    let settings = config.settings()?;
+    let (switchboard, net_events) = Switchboard::new();
+    switchboard.set_accepting(false);
+    let (link_key, directory) = (Arc::new(settings.seed.link_key()), settings.directory.clone());
+    let limits_for = move |key: &_| {
+        Some(directory.relay_with_key(key).map_or_else(Limits::phones, |_| Limits::servers()))
+    };
+    let address = switchboard.listen(&config.listen, link_key.clone(), limits_for).await?;
+    let (replica, replica_events) = Replica::start(config.replica_config()).await?;
+    tracing::info!(id = %config.id, replica = config.replica, %address, "the relay is listening");
+
+    let chain = ChainClient::new(&settings.directory.chain);
+    let (broadcasts, queued) = mpsc::channel(MAX_QUEUED_BROADCASTS);
+    let (fee_rate_sender, fee_rate) = watch::channel(0);
+    tokio::spawn(serve_chain(chain.clone(), queued, fee_rate_sender));
+    let mut driver = Driver {
+        settings,
+        link_key,
+        switchboard,
+        net_events,
+        replica,
+        replica_events,
+        chain,
+        broadcasts,
+        fee_rate,
+        started: Instant::now(),
+    };
+    while let Some(event) = driver.next_replica_event().await {
+        if let replica::Event::Leading { term, state } = event {
+            let relay = Relay::load(driver.settings.clone(), &state, driver.now_ms())?;
+            drop(state);
+            driver.lead(term, relay).await;
+            driver.switchboard.set_accepting(false);
+            driver.switchboard.close_all();
+            tracing::info!(term, "no longer the leader");
+        }
+    }
+    Ok(driver.replica.stop()?)
+}
+
+/// Broadcasts, and reads the fee rate after each batch. An empty batch only reads.
+async fn serve_chain(
+    chain: ChainClient,
+    mut queued: mpsc::Receiver<Vec<Vec<bitcoin::Transaction>>>,
+    fee_rate: watch::Sender<Amount>,
+) {
+    let mut batches = Vec::new();
+    while queued.recv_many(&mut batches, MAX_QUEUED_BROADCASTS).await > 0 {
+        let packages: Vec<_> = batches.drain(..).flatten().collect();
+        if !packages.is_empty()
+            && let Err(error) = chain.broadcast(packages).await
+        {
+            tracing::warn!(%error, "a broadcast failed, and is made again at the next block");
+        }
+        if let Ok(rate) = chain.fee_rate().await {
+            fee_rate.send_replace(rate);
+        }
+    }
+}
+
+struct Driver {
+    settings: Settings,
+    link_key: Arc<DhKey>,
+    switchboard: Switchboard,
+    net_events: mpsc::Receiver<net::Event>,
+    replica: Replica,
+    replica_events: mpsc::Receiver<replica::Event>,
+    chain: ChainClient,
+    broadcasts: mpsc::Sender<Vec<Vec<bitcoin::Transaction>>>,
+    fee_rate: watch::Receiver<Amount>,
+    started: Instant,
+}
+
+/// One spell as the leader.
+struct Term {
+    relay: Relay,
+    /// `None` until the relay is ready and has dialled.
+    links: Option<HashMap<LinkId, Node>>,
+    /// The outputs of each proposal that is not yet committed, by its sequence number.
+    held: VecDeque<(u64, Vec<Output>)>,
+    proposals: u64,
+}
+
+impl Driver {
+    fn now_ms(&self) -> u64 {
+        self.started.elapsed().as_millis() as u64
+    }
+
+    /// A follower drops what its last term's connections left behind.
+    async fn next_replica_event(&mut self) -> Option<replica::Event> {
+        loop {
+            tokio::select! {
+                event = self.replica_events.recv() => return event,
+                _ = self.net_events.recv() => {}
+            }
+        }
+    }
+
+    async fn lead(&mut self, number: u64, relay: Relay) {
+        let mut blocks = self.chain.follow(Some(relay.cursor()));
+        let mut term = Term { relay, links: None, held: VecDeque::new(), proposals: 0 };
+        let mut wake_at_ms = None;
+        loop {
+            let wake_at = self.started + Duration::from_millis(wake_at_ms.unwrap_or(0));
+            let has_room = term.held.len() < MAX_UNCOMMITTED_TURNS;
+            tokio::select! {
+                biased;
+                event = self.replica_events.recv() => {
+                    let Some(replica::Event::Committed { sequence, .. }) = event else { return };
+                    while let Some((_, outputs)) = term.held.pop_front_if(|(held, _)| *held <= sequence) {
+                        outputs.into_iter().for_each(|output| self.perform(output));
+                    }
+                    continue;
+                }
+                Some(event) = blocks.recv(), if has_room => self.on_chain_event(&mut term, event),
+                Some(event) = self.net_events.recv(), if has_room => self.on_net_event(&mut term, event),
+                () = std::future::ready(()), if has_room && wake_at_ms.is_some_and(|ms| ms <= self.now_ms()) => {}
+                () = tokio::time::sleep_until(wake_at), if has_room && wake_at_ms.is_some() => {}
+            }
+            let turn_ends = Instant::now() + TURN;
+            while Instant::now() < turn_ends {
+                match blocks.try_recv().map_err(|_| self.net_events.try_recv()) {
+                    Ok(event) => self.on_chain_event(&mut term, event),
+                    Err(Ok(event)) => self.on_net_event(&mut term, event),
+                    Err(Err(_)) => break,
+                }
+            }
+            let turn = term.relay.poll(self.now_ms());
+            turn.at_once.into_iter().for_each(|output| self.perform(output));
+            if !turn.batch.is_empty() || !turn.after_commit.is_empty() {
+                term.proposals += 1;
+                self.replica.propose(number, term.proposals, turn.batch);
+                term.held.push_back((term.proposals, turn.after_commit));
+            }
+            wake_at_ms = turn.wake_at_ms;
+        }
+    }
+
+    fn on_chain_event(&mut self, term: &mut Term, event: ChainEvent) {
+        if matches!(event, ChainEvent::AtTip { .. }) && term.relay.has_closes() {
+            self.perform(Output::Broadcast(Vec::new()));
+            let rate = *self.fee_rate.borrow();
+            term.relay.handle(self.now_ms(), Input::FeeRate(rate));
+        }
+        term.relay.handle(self.now_ms(), Input::Chain(event));
+        if term.links.is_none() && term.relay.is_ready() {
+            let dial = |(node, addresses, peer_key)| {
+                let (own_key, limits) = (self.link_key.clone(), Limits::servers());
+                let dial = Dial { addresses, own_key, peer_key, hello: Vec::new(), limits };
+                (self.switchboard.keep_dialling(dial), node)
+            };
+            term.links = Some(term.relay.nodes_to_dial().into_iter().map(dial).collect());
+            self.switchboard.set_accepting(true);
+            tracing::info!(height = term.relay.cursor().height, "serving as the leader");
+        }
+    }
+
+    fn on_net_event(&mut self, term: &mut Term, event: net::Event) {
+        let Some(links) = &term.links else { return };
+        let input = match event {
+            net::Event::Accepted { connection, peer, hello } => {
+                Input::Accepted { connection, peer, hello }
+            }
+            net::Event::Dialled { link, connection } => match links.get(&link) {
+                Some(&node) => Input::Dialled { connection, node },
+                None => return,
+            },
+            net::Event::Frame { connection, bytes } => Input::Frame { connection, bytes },
+            net::Event::Closed { connection, .. } => Input::Closed { connection },
+        };
+        term.relay.handle(self.now_ms(), input);
+    }
+
+    fn perform(&self, output: Output) {
+        match output {
+            Output::Send { connection, bytes } => self.switchboard.send(connection, bytes),
+            Output::Close { connection } => self.switchboard.close(connection),
+            Output::Broadcast(packages) => drop(self.broadcasts.try_send(packages)),
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! What goes into a relay, and what comes out.
+
+use bitcoin::Transaction;
+use tallyfern_chain::ChainEvent;
+use tallyfern_replica::Batch;
+use tallyfern_wire::crypto::DhPublic;
+use tallyfern_wire::{Amount, ConnectionId, RelayId, TowerId};
+
+/// A server that this relay dials.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Node {
+    Relay(RelayId),
+    Tower(TowerId),
+}
+
+/// Connection ids must grow in the order in which connections are made.
+#[derive(Debug)]
+pub enum Input {
+    /// Only once the relay `is_ready`.
+    Accepted {
+        connection: ConnectionId,
+        peer: DhPublic,
+        hello: Vec<u8>,
+    },
+    /// A dial to one of `Relay::nodes_to_dial` was answered. Only once the relay `is_ready`.
+    Dialled {
+        connection: ConnectionId,
+        node: Node,
+    },
+    Frame {
+        connection: ConnectionId,
+        bytes: Vec<u8>,
+    },
+    Closed {
+        connection: ConnectionId,
+    },
+    Chain(ChainEvent),
+    /// What gets into the next block.
+    FeeRate(Amount),
+}
+
+#[derive(Debug)]
+pub enum Output {
+    Send {
+        connection: ConnectionId,
+        bytes: Vec<u8>,
+    },
+    Close {
+        connection: ConnectionId,
+    },
+    /// Packages. One that the chain refuses is offered again when it is due.
+    Broadcast(Vec<Vec<Transaction>>),
+}
+
+#[derive(Default)]
+pub struct Turn {
+    pub batch: Batch,
+    /// These wait until `batch`, even an empty one, is committed (R7).
+    pub after_commit: Vec<Output>,
+    /// These only pass on what a phone said to its towers.
+    pub at_once: Vec<Output>,
+    /// Poll again by this time, even with no input.
+    pub wake_at_ms: Option<u64>,
+}

@@ -1,0 +1,162 @@
+//! The link to another relay, and where each of its messages goes.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tallyfern_channel::{Acceptor, Applicant, Violation};
+use tallyfern_wire::frame::Frames;
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::phone::Verdict;
+use tallyfern_wire::{ConnectionId, PaymentHash, RelayId, Tag};
+
+use crate::outbox::{Errand, Outbox};
+use crate::trunks::Trunk;
+use crate::{Node, Output, Relay};
+
+#[derive(Default)]
+pub(crate) struct Peer {
+    link: Option<(ConnectionId, Frames)>,
+    /// An older connection is a deposed leader's, or a replay, and what it says is out of date.
+    newest: Option<ConnectionId>,
+    /// What this relay says to itself.
+    loopback: VecDeque<ToPeer>,
+    pub outbox: Outbox,
+    pub trunks: BTreeMap<Tag, Trunk>,
+    /// Payments that this relay must repay.
+    pub debts: BTreeSet<PaymentHash>,
+    pub applicant: Option<Box<Applicant>>,
+    pub acceptor: Option<Box<Acceptor>>,
+}
+
+impl Peer {
+    pub fn take_frames(&mut self) -> Option<(ConnectionId, impl Iterator<Item = Vec<u8>> + use<>)> {
+        self.link.as_mut().map(|(connection, frames)| (*connection, frames.take()))
+    }
+}
+
+impl Relay {
+    pub(crate) fn peer(&mut self, relay: RelayId) -> &mut Peer {
+        &mut self.peers[usize::from(relay.0)]
+    }
+
+    /// `Some(None)` is the loopback, which is always up.
+    pub(crate) fn link_to(&self, relay: RelayId) -> Option<Option<ConnectionId>> {
+        let link =
+            self.peers[usize::from(relay.0)].link.as_ref().map(|(connection, _)| *connection);
+        (link.is_some() || relay == self.settings.id).then_some(link)
+    }
+
+    /// With no link the message is dropped: each link starts afresh from the records.
+    pub(crate) fn tell_peer(&mut self, relay: RelayId, message: ToPeer) {
+        if relay == self.settings.id {
+            self.peer(relay).loopback.push_back(message);
+        } else if let Some((_, frames)) = &mut self.peer(relay).link {
+            frames.push(&message);
+        }
+    }
+
+    /// The handshake could be a replay, so the link counts only from the dialler's first frame.
+    pub(crate) fn on_peer_accepted(&mut self, connection: ConnectionId, relay: RelayId) {
+        if relay >= self.settings.id {
+            return self.turn.at_once.push(Output::Close { connection });
+        }
+        self.servers.insert(connection, Node::Relay(relay));
+        self.turn.after_commit.push(Output::Send { connection, bytes: Vec::new() });
+    }
+
+    pub(crate) fn adopt_link(&mut self, relay: RelayId, connection: ConnectionId) {
+        if let Some(Some(old)) = self.link_to(relay) {
+            self.hang_up(old);
+        }
+        let peer = self.peer(relay);
+        (peer.link, peer.newest) = (Some((connection, Frames::default())), Some(connection));
+        tracing::info!(%relay, "the link is up");
+        self.send_sync(relay);
+    }
+
+    pub(crate) fn on_link_lost(&mut self, relay: RelayId, connection: ConnectionId) {
+        let peer = self.peer(relay);
+        if peer.link.take_if(|(current, _)| *current == connection).is_some() {
+            tracing::info!(%relay, "the link is down");
+            peer.outbox.on_link_lost();
+            peer.trunks.values_mut().for_each(Trunk::on_link_lost);
+            let acceptor = peer.acceptor.take();
+            self.drop_acceptor(acceptor);
+            self.drop_applicant(relay);
+            self.recall_unproposed_locks(relay);
+        }
+    }
+
+    pub(crate) fn on_peer_frame(
+        &mut self,
+        relay: RelayId,
+        connection: ConnectionId,
+        messages: Vec<ToPeer>,
+    ) -> Result<(), Violation> {
+        if self.peer(relay).newest < Some(connection) {
+            self.adopt_link(relay, connection);
+        } else if self.link_to(relay) != Some(Some(connection)) {
+            self.hang_up(connection);
+            return Ok(());
+        }
+        messages.into_iter().try_for_each(|message| self.on_peer_message(relay, message))
+    }
+
+    fn on_peer_message(&mut self, relay: RelayId, message: ToPeer) -> Result<(), Violation> {
+        match message {
+            ToPeer::Sync(trunks) => self.on_sync(relay, &trunks),
+            ToPeer::Open(message) => return self.on_trunk_open(relay, *message),
+            ToPeer::OpenRefused => drop(self.drop_applicant(relay)),
+            ToPeer::Step(tag, step) => return self.on_trunk_step(relay, tag, *step),
+            ToPeer::Wish(tag, wish) => return self.on_guest_wish(relay, tag, wish),
+            ToPeer::Notice(face, notice) => self.on_notice(relay, face, &notice),
+            ToPeer::NoticeTaken(hash) => self.on_notice_answer(relay, hash, true),
+            ToPeer::NoticeRefused(hash) => self.on_notice_answer(relay, hash, false),
+            ToPeer::Release(release) => self.on_release(relay, release),
+            ToPeer::ReleaseRefused(hash) => self.retry_release(hash),
+            ToPeer::Claimed(preimage) => self.on_claimed(relay, preimage),
+            ToPeer::Verdict(hash, verdict) => self.on_verdict(relay, hash, verdict),
+            ToPeer::AwaitToken(hash) => self.peer(relay).outbox.done(Errand::Claimed, hash),
+            ToPeer::VerdictTaken(hash) => self.on_verdict_taken(relay, hash),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn run_loopback(&mut self) {
+        let own = self.settings.id;
+        loop {
+            self.run_errands(own);
+            let Some(message) = self.peer(own).loopback.pop_front() else { break };
+            self.on_peer_message(own, message).expect("a relay has no trunk with itself");
+        }
+    }
+
+    pub(crate) fn advance_peer(&mut self, relay: RelayId) {
+        if let Some(Some(connection)) = self.link_to(relay) {
+            self.run_errands(relay);
+            if let Err(violation) = self.propose_on_trunks(relay) {
+                self.expel(connection, violation);
+            }
+        }
+    }
+
+    fn run_errands(&mut self, relay: RelayId) {
+        while let Some((errand, hash)) = self.peer(relay).outbox.next() {
+            let payment = || self.payments.get(&hash);
+            let message = match errand {
+                Errand::Notice => {
+                    payment().and_then(|it| Some(ToPeer::Notice(it.face, it.notice.clone()?)))
+                }
+                Errand::Verdict => payment()
+                    .and_then(|it| it.refund_token.as_deref())
+                    .map(|&token| ToPeer::Verdict(hash, Verdict::Refunded(token))),
+                Errand::Claimed => {
+                    self.mail.get(&hash).and_then(|it| it.preimage).map(ToPeer::Claimed)
+                }
+            };
+            match message {
+                Some(message) => self.tell_peer(relay, message),
+                None => self.peer(relay).outbox.done(errand, hash),
+            }
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Updating a phone's channel: one proposal for all that is waiting, and what its completion means.
+
+use std::collections::BTreeSet;
+
+use tallyfern_channel::{Completed, Violation, require};
+use tallyfern_wire::channel::{Changes, ClaimEnd, Presigned, Repayment, Side, Step};
+use tallyfern_wire::limits::MAX_BATCH;
+use tallyfern_wire::phone::{Offer, ToPhone, Verdict};
+use tallyfern_wire::{Amount, ConnectionId, PaymentHash, StateNumber, Tag};
+
+use crate::Relay;
+use crate::sessions::Stage;
+
+/// What a session has for the next update, besides claims.
+#[derive(Default)]
+pub(crate) struct Agenda {
+    offers: Vec<Offer>,
+    /// Payments with an outcome, whose holds may still stand.
+    pub ended: BTreeSet<PaymentHash>,
+    repayments: BTreeSet<PaymentHash>,
+    pub presigned: Option<Box<Presigned>>,
+    /// The state whose claim locks the phone has cancelled.
+    pub cancelled: Option<StateNumber>,
+}
+
+impl Agenda {
+    pub fn add_offer(&mut self, offer: Offer) -> Result<(), Violation> {
+        require(self.offers.len() < 2 * MAX_BATCH, "too many offers at once")?;
+        require(offer.notice.is_within_limit(), "a notice is too long")?;
+        self.offers.push(offer);
+        Ok(())
+    }
+}
+
+impl Relay {
+    pub(crate) fn on_repay(&mut self, connection: ConnectionId, hash: PaymentHash) {
+        let phone = self.session(connection).phone;
+        if self.mail.get(&hash).is_some_and(|mail| mail.payee == phone) {
+            self.session(connection).agenda.repayments.insert(hash);
+        }
+    }
+
+    pub(crate) fn propose_to_phone(&mut self, connection: ConnectionId) {
+        let session = &self.sessions[&connection];
+        let Some(tag) = session.tag.filter(|_| session.stage == Stage::Ready) else { return };
+        let idle = self.open_channel(&tag).filter(|channel| channel.pending_changes().is_none());
+        let Some(state) = idle.map(|channel| channel.state()) else { return };
+        let is_revealed = |hash| self.mail.get(hash).is_some_and(|mail| mail.preimage.is_some());
+        let claim_end = match state.claimed_hashes().next() {
+            None => None,
+            Some(hash) if is_revealed(hash) => Some(ClaimEnd::Settled),
+            Some(_) if session.agenda.cancelled == Some(state.number) => Some(ClaimEnd::Cancelled),
+            Some(_) => return,
+        };
+        // What this update frees is left to the next one, so the sums hold in any order.
+        let (mut funds, room) = (state.balances.guest, state.balances.host);
+        let claimed: Amount = state.claims.iter().map(|claim| claim.amount).sum();
+        if self.is_gathering(connection) {
+            return;
+        }
+        funds += if claim_end == Some(ClaimEnd::Settled) { claimed } else { 0 };
+        let mut changes = Changes { claim_end, ..Changes::default() };
+        self.resolve_holds(connection, tag, &mut changes);
+        changes.repaid = self.take_repayments(connection, &mut funds);
+        self.admit_offers(connection, tag, funds, &mut changes);
+        changes.claims = self.batch_claims(connection, tag, room);
+        if changes == Changes::default() {
+            return;
+        }
+        let presigned = self.session(connection).agenda.presigned.take();
+        let step = self.edit_channel(&tag).channel.propose(changes, presigned.as_deref());
+        let step = step.expect("every part was checked against the channel's rules");
+        self.session(connection).tell(&ToPhone::Step(Box::new(step)));
+        self.watch_claim_deadline(tag);
+    }
+
+    fn resolve_holds(&mut self, connection: ConnectionId, tag: Tag, changes: &mut Changes) {
+        while changes.settled.len() + changes.returned.len() < MAX_BATCH
+            && let Some(hash) = self.session(connection).agenda.ended.pop_first()
+        {
+            let stands = self.open_channel(&tag).is_some_and(|it| it.state().lock(&hash).is_some());
+            let ended = self.payments.get(&hash).filter(|it| stands && it.outcome().is_some());
+            match ended.map(|payment| payment.preimage()) {
+                Some(Some(preimage)) => changes.settled.push(preimage),
+                Some(None) => changes.returned.push(hash),
+                None => {}
+            }
+        }
+    }
+
+    fn take_repayments(&mut self, connection: ConnectionId, funds: &mut Amount) -> Vec<Repayment> {
+        let mut repaid = Vec::new();
+        while repaid.len() < MAX_BATCH
+            && let Some(hash) = self.session(connection).agenda.repayments.pop_first()
+        {
+            let refunded = self.mail.get(&hash).filter(|mail| {
+                mail.claim.is_none() && matches!(mail.untold_verdict(), Some(Verdict::Refunded(_)))
+            });
+            if let Some(amount) =
+                refunded.map(|mail| mail.letter.face.amount).filter(|it| it <= funds)
+            {
+                *funds -= amount;
+                repaid.push(Repayment { hash, amount, by: Side::Guest });
+            }
+        }
+        repaid
+    }
+
+    fn admit_offers(
+        &mut self,
+        connection: ConnectionId,
+        tag: Tag,
+        mut funds: Amount,
+        changes: &mut Changes,
+    ) {
+        let session = self.session(connection);
+        let (phone, offers) = (session.phone, &mut session.agenda.offers);
+        for offer in offers.drain(..offers.len().min(MAX_BATCH)).collect::<Vec<_>>() {
+            let hash = offer.face.hash;
+            match self.admit(phone, tag, offer, funds) {
+                Ok(hold) => {
+                    funds -= hold.amount;
+                    changes.added.push(hold);
+                }
+                Err(reason) => self.session(connection).tell(&ToPhone::Rejected(hash, reason)),
+            }
+        }
+    }
+
+    pub(crate) fn on_phone_step(
+        &mut self,
+        connection: ConnectionId,
+        step: Step,
+    ) -> Result<(), Violation> {
+        let tag = self.session(connection).tag;
+        let Some(tag) = tag.filter(|tag| self.open_channel(tag).is_some()) else { return Ok(()) };
+        let channel = &mut self.edit_channel(&tag).channel;
+        let progress = channel.receive(step, |_| Err(Violation("a phone proposes")))?;
+        let state = channel.state().number;
+        if let Some(reply) = progress.reply {
+            self.session(connection).tell(&ToPhone::Step(Box::new(reply)));
+        }
+        let Some(Completed { changes, revoked, .. }) = progress.completed else { return Ok(()) };
+        let settled = changes.settled.iter().map(|preimage| preimage.hash());
+        settled.chain(changes.returned).for_each(|hash| self.on_hold_gone(hash));
+        changes.added.iter().for_each(|hold| self.on_hold_irrevocable(hold.hash));
+        if !changes.added.is_empty() {
+            self.session(connection).tell(&ToPhone::Saved(state));
+        }
+        for &hash in revoked.claimed_hashes() {
+            self.on_claim_gone(hash);
+            self.retry_release(hash);
+        }
+        self.unwatch_claim_deadlines(tag, &revoked.claims);
+        let phone = self.session(connection).phone;
+        changes.repaid.iter().for_each(|repayment| self.on_payee_done(phone, repayment.hash));
+        Ok(())
+    }
+}

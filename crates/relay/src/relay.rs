@@ -1,0 +1,245 @@
+//! The relay's state, and the order in which a turn visits its parts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyfern_channel::Violation;
+use tallyfern_wire::crypto::{DhKey, DhPublic, SignKey};
+use tallyfern_wire::{ConnectionId, Height, PaymentHash, PhoneId, RelayId, Tag, frame};
+
+use crate::blocks::ChainState;
+use crate::channels::ChannelRecord;
+use crate::coins::Purse;
+use crate::mail::Mail;
+use crate::payments::Payment;
+use crate::peers::Peer;
+use crate::sessions::Session;
+use crate::table::Table;
+use crate::towers::Towers;
+use crate::{Input, Node, Output, Settings, Turn};
+
+/// One term of one leader. The tables are replicated; all else is rebuilt from them.
+pub struct Relay {
+    pub(crate) settings: Settings,
+    pub(crate) link_key: DhKey,
+    pub(crate) identity_key: SignKey,
+    pub(crate) channels: Table<Tag, ChannelRecord>,
+    /// What this relay's phones pay (R1).
+    pub(crate) payments: Table<PaymentHash, Payment>,
+    /// What they are paid.
+    pub(crate) mail: Table<PaymentHash, Mail>,
+    /// Every phone that has ever had a channel here, and so a mailbox.
+    pub(crate) members: Table<PhoneId, ()>,
+    pub(crate) purse: Purse,
+    pub(crate) chain: ChainState,
+    pub(crate) accounts: BTreeMap<PhoneId, Account>,
+    pub(crate) sessions: BTreeMap<ConnectionId, Session>,
+    pub(crate) session_of: BTreeMap<PhoneId, ConnectionId>,
+    /// By relay id. This relay's own place loops back.
+    pub(crate) peers: Vec<Peer>,
+    pub(crate) towers: Towers,
+    pub(crate) servers: BTreeMap<ConnectionId, Node>,
+    /// Sessions that may have something to propose or send.
+    pub(crate) touched: BTreeSet<ConnectionId>,
+    timers: BTreeSet<(u64, Timer)>,
+    pub(crate) now_ms: u64,
+    pub(crate) turn: Turn,
+}
+
+/// Where one phone's records are.
+#[derive(Default)]
+pub(crate) struct Account {
+    /// The channel that is open, or being funded.
+    pub channel: Option<Tag>,
+    pub payments: BTreeSet<PaymentHash>,
+    /// Nearest expiry first.
+    pub mailbox: BTreeSet<(Height, PaymentHash)>,
+}
+
+/// A timer only says when to look again, so one that is no longer needed does no harm.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Timer {
+    Session(ConnectionId),
+    TowerRequest(ConnectionId, u32),
+    Trunks,
+}
+
+impl Relay {
+    pub(crate) fn with_tables(
+        settings: Settings,
+        tables: crate::load::Tables,
+        now_ms: u64,
+    ) -> Self {
+        let crate::load::Tables { channels, payments, mail, members, coins, cursor } = tables;
+        Self {
+            link_key: settings.seed.link_key(),
+            identity_key: settings.seed.identity_key(),
+            channels,
+            payments,
+            mail,
+            members,
+            purse: Purse::new(settings.seed.coin_key(), coins),
+            chain: ChainState::new(cursor),
+            accounts: BTreeMap::new(),
+            sessions: BTreeMap::new(),
+            session_of: BTreeMap::new(),
+            peers: settings.directory.relays.iter().map(|_| Peer::default()).collect(),
+            towers: Towers::new(settings.directory.towers.len()),
+            servers: BTreeMap::new(),
+            touched: BTreeSet::new(),
+            timers: BTreeSet::new(),
+            now_ms,
+            turn: Turn::default(),
+            settings,
+        }
+    }
+
+    /// The servers to keep a link to, with an empty hello.
+    pub fn nodes_to_dial(&self) -> Vec<(Node, Vec<String>, DhPublic)> {
+        let directory = &self.settings.directory;
+        let relays = directory.relays.iter().filter(|relay| relay.id > self.settings.id);
+        let relays =
+            relays.map(|relay| (Node::Relay(relay.id), relay.addresses.clone(), relay.link_key));
+        let towers = directory.towers.iter();
+        let towers = towers
+            .map(|tower| (Node::Tower(tower.id), vec![tower.address.clone()], tower.link_key));
+        relays.chain(towers).collect()
+    }
+
+    /// `now_ms` counts from any fixed moment. Call `poll` after one input or many.
+    pub fn handle(&mut self, now_ms: u64, input: Input) {
+        self.now_ms = now_ms;
+        match input {
+            Input::Accepted { connection, peer, hello } => {
+                match self.settings.directory.relay_with_key(&peer) {
+                    Some(relay) => self.on_peer_accepted(connection, relay),
+                    None => self.on_hello(connection, peer, &hello),
+                }
+            }
+            Input::Dialled { connection, node } => {
+                self.servers.insert(connection, node);
+                match node {
+                    Node::Relay(relay) => self.adopt_link(relay, connection),
+                    Node::Tower(tower) => self.towers.set_link(tower, Some(connection)),
+                }
+            }
+            Input::Frame { connection, bytes } => {
+                if let Err(violation) = self.on_frame(connection, &bytes) {
+                    self.expel(connection, violation);
+                }
+            }
+            Input::Closed { connection } => self.forget(connection),
+            Input::Chain(event) => self.on_chain_event(event),
+            Input::FeeRate(rate) => self.chain.fee_rate = rate,
+        }
+    }
+
+    fn on_frame(&mut self, connection: ConnectionId, bytes: &[u8]) -> Result<(), Violation> {
+        fn read<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<Vec<T>, Violation> {
+            frame::messages(bytes).or(Err(Violation("a frame cannot be read")))
+        }
+        match self.servers.get(&connection).copied() {
+            Some(Node::Relay(relay)) => self.on_peer_frame(relay, connection, read(bytes)?),
+            Some(Node::Tower(tower)) => {
+                read(bytes)?.into_iter().for_each(|answer| self.on_tower_answer(tower, answer));
+                Ok(())
+            }
+            None if self.sessions.contains_key(&connection) => {
+                self.touched.insert(connection);
+                read(bytes)?
+                    .into_iter()
+                    .try_for_each(|message| self.on_phone_message(connection, message))
+            }
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn expel(&mut self, connection: ConnectionId, violation: Violation) {
+        match self.servers.get(&connection) {
+            Some(node) => tracing::warn!(?node, %violation, "a server broke the protocol"),
+            None => tracing::debug!(%violation, "a phone broke the protocol"),
+        }
+        self.hang_up(connection);
+    }
+
+    pub(crate) fn hang_up(&mut self, connection: ConnectionId) {
+        self.forget(connection);
+        self.turn.after_commit.push(Output::Close { connection });
+    }
+
+    fn forget(&mut self, connection: ConnectionId) {
+        match self.servers.remove(&connection) {
+            Some(Node::Relay(relay)) => self.on_link_lost(relay, connection),
+            Some(Node::Tower(tower)) => self.towers.set_link(tower, None),
+            None => self.end_session(connection),
+        }
+    }
+
+    /// Does all that is due, and hands over the turn's writes and outputs.
+    pub fn poll(&mut self, now_ms: u64) -> Turn {
+        self.now_ms = now_ms;
+        while let Some(&(_, timer)) = self.timers.first().filter(|(at_ms, _)| *at_ms <= now_ms) {
+            self.timers.pop_first();
+            match timer {
+                Timer::Session(connection) => drop(self.touched.insert(connection)),
+                Timer::TowerRequest(connection, number) => self.towers.forget(connection, number),
+                Timer::Trunks => {}
+            }
+        }
+        let has_backlog = self.meet_deadlines();
+        let mut talkers = BTreeSet::new();
+        // A payment between two of this relay's own phones goes round within the turn.
+        loop {
+            self.run_loopback();
+            let Some(connection) = self.touched.pop_first() else { break };
+            self.advance_session(connection);
+            talkers.insert(connection);
+        }
+        for relay in self.other_relays() {
+            self.advance_peer(relay);
+        }
+        self.finish_turn(&talkers, has_backlog)
+    }
+
+    fn finish_turn(&mut self, talkers: &BTreeSet<ConnectionId>, has_backlog: bool) -> Turn {
+        self.send_broadcasts();
+        let mut turn = std::mem::take(&mut self.turn);
+        let send = |connection| move |bytes| Output::Send { connection, bytes };
+        for &connection in talkers {
+            let frames = self.sessions.get_mut(&connection).and_then(Session::take_frames);
+            turn.after_commit.extend(frames.into_iter().flatten().map(send(connection)));
+        }
+        for (connection, frames) in self.peers.iter_mut().filter_map(Peer::take_frames) {
+            turn.after_commit.extend(frames.map(send(connection)));
+        }
+        for (connection, frames) in self.towers.take_frames() {
+            turn.at_once.extend(frames.map(send(connection)));
+        }
+        self.channels.write_changes(&mut turn.batch);
+        self.payments.write_changes(&mut turn.batch);
+        self.mail.write_changes(&mut turn.batch);
+        self.members.write_changes(&mut turn.batch);
+        self.purse.write_changes(&mut turn.batch);
+        self.chain.write_changes(&mut turn.batch);
+        let next_timer_ms = self.timers.first().map(|&(at_ms, _)| at_ms);
+        let is_busy = has_backlog || !self.touched.is_empty();
+        turn.wake_at_ms = if is_busy { Some(self.now_ms) } else { next_timer_ms };
+        turn
+    }
+
+    pub(crate) fn other_relays(&self) -> impl Iterator<Item = RelayId> + use<> {
+        let own = self.settings.id;
+        (0..self.peers.len() as u16).map(RelayId).filter(move |&relay| relay != own)
+    }
+
+    /// Whether `at_ms` has come. If not, `timer` fires then.
+    pub(crate) fn is_due(&mut self, at_ms: u64, timer: Timer) -> bool {
+        if at_ms > self.now_ms {
+            self.timers.insert((at_ms, timer));
+        }
+        at_ms <= self.now_ms
+    }
+
+    pub(crate) fn account(&mut self, phone: PhoneId) -> &mut Account {
+        self.accounts.entry(phone).or_default()
+    }
+}

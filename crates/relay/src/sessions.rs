@@ -1,0 +1,218 @@
+//! One phone's connection: its hello, the greeting, and where each of its messages goes.
+
+use tallyfern_channel::{Acceptor, Violation, require};
+use tallyfern_wire::frame::Frames;
+use tallyfern_wire::phone::{ChannelStatus, Hello, Outcome, ToPhone, ToRelay};
+use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, StateNumber, Tag, codec};
+
+use crate::channels::{Party, Phase};
+use crate::claims::Letters;
+use crate::proposals::Agenda;
+use crate::relay::Timer;
+use crate::{Output, Relay};
+
+/// How long the greeting waits for a quorum of towers, so that the height can ride on it.
+const TOWER_WAIT_MS: u64 = 150;
+
+pub(crate) struct Session {
+    pub phone: PhoneId,
+    attempt: u64,
+    /// The phone's channel, if this relay has the one that the hello named.
+    pub tag: Option<Tag>,
+    pub stage: Stage,
+    frames: Frames,
+    pub agenda: Agenda,
+    pub letters: Letters,
+    pub acceptor: Option<Box<Acceptor>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Stage {
+    Greeting {
+        their_state: StateNumber,
+        at_ms: u64,
+    },
+    /// The hello may be a replay, and the phone has yet to say what it wants.
+    Welcomed,
+    Ready,
+}
+
+impl Session {
+    fn is_greeted(&self) -> bool {
+        !matches!(self.stage, Stage::Greeting { .. })
+    }
+
+    /// News before the greeting is dropped, as the greeting is made from the records.
+    pub fn tell(&mut self, message: &ToPhone) {
+        if self.is_greeted() || matches!(message, ToPhone::Attestation { .. }) {
+            self.frames.push(message);
+        }
+    }
+
+    pub fn tell_outcome(&mut self, outcome: Outcome) {
+        self.tell(&ToPhone::Outcome(outcome));
+        self.agenda.ended.insert(outcome.ending.hash());
+    }
+
+    pub fn greet_now(&mut self) {
+        if let Stage::Greeting { at_ms, .. } = &mut self.stage {
+            *at_ms = 0;
+        }
+    }
+
+    pub fn take_frames(&mut self) -> Option<impl Iterator<Item = Vec<u8>> + use<>> {
+        self.is_greeted().then(|| self.frames.take())
+    }
+}
+
+impl Relay {
+    pub(crate) fn session(&mut self, connection: ConnectionId) -> &mut Session {
+        self.sessions.get_mut(&connection).expect("the caller has seen the session")
+    }
+
+    /// The phone's session, if it is awake. It is looked over before the turn ends.
+    pub(crate) fn touch(&mut self, phone: &PhoneId) -> Option<&mut Session> {
+        let connection = *self.session_of.get(phone)?;
+        self.touched.insert(connection);
+        self.sessions.get_mut(&connection)
+    }
+
+    pub(crate) fn on_hello(&mut self, connection: ConnectionId, phone: PhoneId, hello: &[u8]) {
+        let older = self.session_of.get(&phone).copied();
+        let is_newest =
+            |hello: &Hello| older.is_none_or(|old| self.sessions[&old].attempt < hello.attempt);
+        let Some(Hello { attempt, channel, question }) =
+            codec::decode(hello).ok().filter(is_newest)
+        else {
+            return self.turn.at_once.push(Output::Close { connection });
+        };
+        older.into_iter().for_each(|old| self.hang_up(old));
+        let is_theirs = |tag: &Tag| {
+            self.channels.get(tag).is_some_and(|record| {
+                matches!(record.party, Party::Phone { id, .. } if id == phone)
+                    && (record.is_alive() || matches!(record.phase, Phase::Closing(_)))
+            })
+        };
+        let their_state = channel.map_or(0, |(_, state)| state);
+        let session = Session {
+            phone,
+            attempt,
+            tag: channel.map(|(tag, _)| tag).filter(is_theirs),
+            stage: Stage::Greeting { their_state, at_ms: self.now_ms + TOWER_WAIT_MS },
+            frames: Frames::default(),
+            agenda: Agenda::default(),
+            letters: Letters::default(),
+            acceptor: None,
+        };
+        self.sessions.insert(connection, session);
+        self.session_of.insert(phone, connection);
+        self.touched.insert(connection);
+        if !question.is_some_and(|question| self.ask_towers(connection, question)) {
+            self.session(connection).greet_now();
+        }
+    }
+
+    pub(crate) fn end_session(&mut self, connection: ConnectionId) {
+        let Some(session) = self.sessions.remove(&connection) else { return };
+        self.session_of.remove(&session.phone);
+        self.drop_acceptor(session.acceptor);
+        session.letters.into_ready().for_each(|hash| self.give_back(hash));
+    }
+
+    pub(crate) fn advance_session(&mut self, connection: ConnectionId) {
+        let Some(session) = self.sessions.get(&connection) else { return };
+        if let Stage::Greeting { their_state, at_ms } = session.stage {
+            if self.is_due(at_ms, Timer::Session(connection)) {
+                self.greet(connection, their_state);
+            }
+            return;
+        }
+        self.announce_letters(connection);
+        self.pass_releases_on(connection);
+        self.propose_to_phone(connection);
+    }
+
+    /// The welcome comes last, so the phone acts on the whole greeting even if it takes many frames.
+    fn greet(&mut self, connection: ConnectionId, their_state: StateNumber) {
+        let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
+        session.stage = Stage::Welcomed;
+        let record = session.tag.and_then(|tag| self.channels.get(&tag));
+        let status = record.map_or(ChannelStatus::Unknown, |record| match record.phase {
+            Phase::Funding(_) => ChannelStatus::Funding,
+            Phase::Open => ChannelStatus::Open(record.channel.state().number),
+            Phase::Closing(_) => ChannelStatus::Closing,
+        });
+        let channel = record.map(|record| &record.channel);
+        let state = channel.map_or(0, |channel| channel.state().number);
+        let last_revoked =
+            channel.filter(|_| their_state < state).and_then(|it| it.their_secret(state - 1));
+        last_revoked.inspect(|&secret| session.tell(&ToPhone::LastRevoked(state - 1, secret)));
+        if status == ChannelStatus::Closing {
+            session.tell(&ToPhone::Closing);
+        }
+        if let Some(account) = self.accounts.get(&session.phone) {
+            let payments = account.payments.iter().filter_map(|hash| self.payments.get(hash));
+            for payment in payments {
+                payment.untold_outcome().inspect(|&outcome| session.tell_outcome(outcome));
+                session.agenda.ended.extend(payment.outcome().map(|_| payment.face.hash));
+            }
+            for (_, hash) in &account.mailbox {
+                let verdict = self.mail.get(hash).and_then(|mail| mail.untold_verdict());
+                verdict.inspect(|&verdict| session.tell(&ToPhone::Verdict(*hash, verdict)));
+            }
+        }
+        match (status, channel) {
+            (ChannelStatus::Open(_), Some(channel)) => {
+                let steps = channel.resume(their_state).into_iter();
+                steps.for_each(|step| session.tell(&ToPhone::Step(Box::new(step))));
+            }
+            (ChannelStatus::Closing, _) => session.tell(&ToPhone::Saved(state)),
+            _ => {}
+        }
+        self.show_mailbox(connection);
+        self.session(connection).tell(&ToPhone::Welcome(status));
+    }
+
+    pub(crate) fn on_phone_message(
+        &mut self,
+        connection: ConnectionId,
+        message: ToRelay,
+    ) -> Result<(), Violation> {
+        let Some(session) = self.sessions.get_mut(&connection) else { return Ok(()) };
+        require(session.is_greeted(), "a message before the welcome")?;
+        let (phone, tag) = (session.phone, session.tag);
+        match message {
+            ToRelay::Ready => session.stage = Stage::Ready,
+            ToRelay::Ping => session.tell(&ToPhone::Pong),
+            ToRelay::Open { message, uploader } => {
+                return self.on_phone_open(connection, *message, uploader);
+            }
+            ToRelay::Step(step) => return self.on_phone_step(connection, *step),
+            ToRelay::Offer(offer) => return session.agenda.add_offer(*offer),
+            ToRelay::Presigned(presigned) => session.agenda.presigned = Some(presigned),
+            ToRelay::CancelClaims(state) => session.agenda.cancelled = Some(state),
+            ToRelay::Repay(hash) => self.on_repay(connection, hash),
+            ToRelay::Release(release) => self.on_phone_release(connection, release),
+            ToRelay::Ask(question) => drop(self.ask_towers(connection, question)),
+            ToRelay::Upload(upload) => return self.upload(connection, *upload),
+            ToRelay::Reveal(preimages) => {
+                tag.into_iter().for_each(|tag| self.on_reveal(tag, &preimages))
+            }
+            ToRelay::AskVerdict(hash) => self.answer_verdict(connection, hash),
+            ToRelay::Decline(hash) | ToRelay::VerdictStored(hash) => {
+                self.on_payee_done(phone, hash)
+            }
+            ToRelay::OutcomeStored(hash) => self.on_outcome_stored(phone, hash),
+            ToRelay::RefundToken(hash, token) => self.on_refund_token(phone, hash, token),
+        }
+        Ok(())
+    }
+
+    fn answer_verdict(&mut self, connection: ConnectionId, hash: PaymentHash) {
+        let phone = self.session(connection).phone;
+        let mail = self.mail.get(&hash).filter(|mail| mail.payee == phone);
+        if mail.is_none_or(|mail| mail.preimage.is_none() && mail.claim.is_none()) {
+            self.session(connection).tell(&ToPhone::Unclaimed(hash));
+        }
+    }
+}

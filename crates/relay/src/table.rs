@@ -1,0 +1,71 @@
+//! Records that live in memory and are replicated whenever they change.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Serialize, de::DeserializeOwned};
+use tallyfern_replica::{Batch, StateView};
+use tallyfern_wire::codec;
+
+use crate::LoadError;
+
+/// The first byte of every stored value.
+const RECORD_VERSION: u8 = 1;
+
+pub(crate) struct Table<K, V> {
+    /// The first byte of its stored keys.
+    prefix: u8,
+    records: BTreeMap<K, V>,
+    changed: BTreeSet<K>,
+}
+
+impl<K, V> Table<K, V>
+where
+    K: Copy + Ord + Serialize + DeserializeOwned,
+    V: Serialize + DeserializeOwned,
+{
+    pub fn load(state: &StateView, prefix: u8) -> Result<Self, LoadError> {
+        let records = state.scan(&[prefix]).map(|entry| {
+            let (key, value) = entry?;
+            Ok((codec::decode(&key[1..])?, codec::decode_versioned(RECORD_VERSION, &value)?))
+        });
+        let records = records.collect::<Result<_, LoadError>>()?;
+        Ok(Self { prefix, records, changed: BTreeSet::new() })
+    }
+
+    pub fn get(&self, key: &K) -> Option<&V> {
+        self.records.get(key)
+    }
+
+    pub fn edit(&mut self, key: &K) -> Option<&mut V> {
+        let record = self.records.get_mut(key)?;
+        self.changed.insert(*key);
+        Some(record)
+    }
+
+    pub fn insert(&mut self, key: K, record: V) {
+        self.records.insert(key, record);
+        self.changed.insert(key);
+    }
+
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        let record = self.records.remove(key)?;
+        self.changed.insert(*key);
+        Some(record)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        self.records.iter()
+    }
+
+    pub fn write_changes(&mut self, batch: &mut Batch) {
+        for key in std::mem::take(&mut self.changed) {
+            let stored_key = codec::encode_versioned(self.prefix, &key);
+            match self.records.get(&key) {
+                Some(record) => {
+                    batch.put(stored_key, codec::encode_versioned(RECORD_VERSION, record))
+                }
+                None => batch.delete(stored_key),
+            }
+        }
+    }
+}

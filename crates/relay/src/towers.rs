@@ -1,0 +1,156 @@
+//! Carrying phones' questions and envelopes to their towers, and opening gated reveals.
+
+use std::collections::BTreeMap;
+
+use tallyfern_channel::{Violation, require};
+use tallyfern_wire::envelope::{Finding, GatedReveal, MAX_ENVELOPE_BYTES, Share};
+use tallyfern_wire::frame::Frames;
+use tallyfern_wire::phone::{Question, ToPhone, Upload};
+use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
+use tallyfern_wire::{ConnectionId, GroupId, Tag, TowerId};
+
+use crate::Relay;
+use crate::channels::Party;
+use crate::relay::Timer;
+
+/// With the lifetime, this bounds what one phone can push at the towers' links unanswered.
+const MAX_REQUESTS: usize = 8;
+const REQUEST_LIFETIME_MS: u64 = 3000;
+
+pub(crate) struct Towers {
+    /// By tower id.
+    links: Vec<Option<(ConnectionId, Frames)>>,
+    /// They outlive the phone's session, so that a phone that has revealed may sleep at once.
+    requests: BTreeMap<(ConnectionId, u32), Request>,
+}
+
+struct Request {
+    tag: Tag,
+    group: GroupId,
+    reveal: Option<GatedReveal>,
+    /// These have a place for each tower of the group.
+    awaited: Vec<bool>,
+    shares: Vec<Option<Share>>,
+    good: usize,
+}
+
+impl Towers {
+    pub fn new(count: usize) -> Self {
+        Self { links: (0..count).map(|_| None).collect(), requests: BTreeMap::new() }
+    }
+
+    pub fn set_link(&mut self, tower: TowerId, connection: Option<ConnectionId>) {
+        self.links[usize::from(tower.0)] = connection.map(|it| (it, Frames::default()));
+    }
+
+    pub fn forget(&mut self, connection: ConnectionId, number: u32) {
+        self.requests.remove(&(connection, number));
+    }
+
+    pub fn take_frames(
+        &mut self,
+    ) -> impl Iterator<Item = (ConnectionId, impl Iterator<Item = Vec<u8>>)> {
+        self.links.iter_mut().flatten().map(|(connection, frames)| (*connection, frames.take()))
+    }
+}
+
+impl Relay {
+    /// Tells whether a quorum may answer.
+    pub(crate) fn ask_towers(&mut self, connection: ConnectionId, question: Question) -> bool {
+        let Question { request, group, challenge } = question;
+        self.forward(
+            (connection, request),
+            group,
+            None,
+            |request, Ticket { tag, uploader, .. }, _| ToTower::Ask {
+                request,
+                tag,
+                uploader,
+                challenge,
+            },
+        )
+    }
+
+    pub(crate) fn upload(
+        &mut self,
+        connection: ConnectionId,
+        upload: Upload,
+    ) -> Result<(), Violation> {
+        let Upload { request, group, envelope, reveal } = upload;
+        let has_keys = envelope.keys.len() == self.settings.directory.group(group).count();
+        require(has_keys && envelope.body.len() <= MAX_ENVELOPE_BYTES, "an envelope does not fit")?;
+        self.forward((connection, request), group, reveal, |request, ticket, place| {
+            ToTower::Upload {
+                request,
+                ticket: Box::new(ticket),
+                key: envelope.keys[place],
+                body: envelope.body.clone(),
+            }
+        });
+        Ok(())
+    }
+
+    fn forward(
+        &mut self,
+        (connection, number): (ConnectionId, u32),
+        group: GroupId,
+        reveal: Option<GatedReveal>,
+        message: impl Fn(RequestId, Ticket, usize) -> ToTower,
+    ) -> bool {
+        let record = self.sessions[&connection].tag.and_then(|tag| self.channels.get(&tag));
+        let Some(Party::Phone { ticket, .. }) = record.map(|record| record.party) else {
+            return false;
+        };
+        let Towers { links, requests } = &mut self.towers;
+        let unanswered = requests.range((connection, 0)..=(connection, u32::MAX)).count();
+        if unanswered >= MAX_REQUESTS || requests.contains_key(&(connection, number)) {
+            return false;
+        }
+        let directory = &self.settings.directory;
+        let awaited: Vec<_> = directory
+            .group(group)
+            .enumerate()
+            .map(|(place, tower)| {
+                let Some((_, frames)) = &mut links[usize::from(tower.id.0)] else { return false };
+                frames.push(&message(RequestId { session: connection.0, number }, ticket, place));
+                true
+            })
+            .collect();
+        let reached = awaited.iter().filter(|&&reached| reached).count();
+        let has_quorum = reached > 0 && reached >= directory.quorum(group);
+        if has_quorum {
+            let shares = vec![None; awaited.len()];
+            let request = Request { tag: ticket.tag, group, reveal, awaited, shares, good: 0 };
+            requests.insert((connection, number), request);
+            self.is_due(self.now_ms + REQUEST_LIFETIME_MS, Timer::TowerRequest(connection, number));
+        }
+        has_quorum
+    }
+
+    pub(crate) fn on_tower_answer(&mut self, tower: TowerId, answer: FromTower) {
+        let FromTower { request: RequestId { session, number }, attestation, share } = answer;
+        let (connection, directory) = (ConnectionId(session), &self.settings.directory);
+        let Some(request) = self.towers.requests.get_mut(&(connection, number)) else { return };
+        let place = directory.group(request.group).position(|member| member.id == tower);
+        let Some(place) = place.filter(|&place| std::mem::take(&mut request.awaited[place])) else {
+            return;
+        };
+        request.shares[place] = share;
+        request.good += usize::from(attestation.finding == Finding::Good);
+        let preimages = request.reveal.as_ref().and_then(|reveal| reveal.open(&request.shares));
+        let has_quorum = request.good >= directory.quorum(request.group)
+            && request.reveal.is_some() == preimages.is_some();
+        let (tag, is_over) = (request.tag, has_quorum || !request.awaited.contains(&true));
+        if is_over {
+            self.towers.forget(connection, number);
+        }
+        if let Some(session) = self.sessions.get_mut(&connection) {
+            session.tell(&ToPhone::Attestation { request: number, tower, attestation });
+            if is_over {
+                session.greet_now();
+            }
+            self.touched.insert(connection);
+        }
+        preimages.inspect(|preimages| self.on_reveal(tag, preimages));
+    }
+}

@@ -1,0 +1,429 @@
+//! Trunks: both relays' wishes, the host's proposals, and what each lock's end means.
+
+use std::collections::BTreeMap;
+
+use tallyfern_channel::{Channel, Completed, Violation, require};
+use tallyfern_wire::channel::{Changes, ChannelKind, Lock, Repayment, Side, Step};
+use tallyfern_wire::limits::{MAX_BATCH, MAX_TRUNK_LOCKS};
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::peer::{ToPeer, Wish};
+use tallyfern_wire::{Amount, PaymentHash, RelayId, StateNumber, Tag, deadlines};
+
+use crate::Relay;
+use crate::closing::Settled;
+use crate::mail::{Mail, Upstream};
+use crate::opening::{MAX_TRUNKS, TRUNK_RETRY_BLOCKS};
+use crate::payments::Payment;
+use crate::relay::Timer;
+use crate::table::Table;
+
+/// An add and a removal for every lock, and the repayments.
+const MAX_WISHES: usize = 4 * MAX_TRUNK_LOCKS + 2 * MAX_BATCH;
+
+#[derive(Default)]
+pub(crate) struct Trunk {
+    /// Both relays have called it open on this link.
+    in_use: bool,
+    /// This relay's locks, from the moment when they are wished for until they are gone.
+    pub offered: BTreeMap<PaymentHash, Face>,
+    offered_amount: Amount,
+    /// On the host, by wisher.
+    wishes: BTreeMap<(PaymentHash, Side), Wish>,
+    propose_at_ms: Option<u64>,
+}
+
+impl Trunk {
+    pub fn offer(&mut self, face: Face) {
+        if self.offered.insert(face.hash, face).is_none() {
+            self.offered_amount += face.amount;
+        }
+    }
+
+    pub fn on_link_lost(&mut self) {
+        (self.in_use, self.propose_at_ms) = (false, None);
+        self.wishes.clear();
+    }
+
+    /// What `side` can still send, beyond the balance that R11 makes it keep.
+    fn spare(channel: &Channel, side: Side) -> Amount {
+        let balance = channel.state().balances[side].min(channel.newest_state().balances[side]);
+        balance.saturating_sub(in_flight_cap(channel) + 1)
+    }
+
+    fn has_room(&self, channel: &Channel, amount: Amount) -> bool {
+        let limit = Self::spare(channel, channel.side()).min(in_flight_cap(channel) / 2);
+        self.in_use && self.offered.len() < MAX_TRUNK_LOCKS && self.offered_amount + amount <= limit
+    }
+}
+
+fn in_flight_cap(channel: &Channel) -> Amount {
+    match channel.terms().kind {
+        ChannelKind::Trunk { in_flight_cap } => in_flight_cap,
+        ChannelKind::Phone => unreachable!("a peer's channels are trunks"),
+    }
+}
+
+fn wish_hash(wish: &Wish) -> PaymentHash {
+    match *wish {
+        Wish::Add(Lock { hash, .. }) | Wish::Return(hash) | Wish::Repay(Repayment { hash, .. }) => {
+            hash
+        }
+        Wish::Settle(preimage) => preimage.hash(),
+    }
+}
+
+/// Whether a live state has a lock with this hash, or the update under way repays it.
+fn is_proposed(channel: &Channel, hash: &PaymentHash) -> bool {
+    channel.live_states().any(|live| live.state.lock(hash).is_some())
+        || channel
+            .pending_changes()
+            .is_some_and(|it| it.repaid.iter().any(|paid| paid.hash == *hash))
+}
+
+/// Whether `wisher` may ask for this, and no update has granted it yet.
+fn is_new(channel: &Channel, wish: &Wish, wisher: Side) -> bool {
+    let hash = wish_hash(wish);
+    let mut locks = channel.live_states().map(|live| live.state.lock(&hash));
+    match wish {
+        Wish::Add(Lock { offered_by: by, .. }) | Wish::Repay(Repayment { by, .. }) => {
+            *by == wisher && !is_proposed(channel, &hash)
+        }
+        Wish::Settle(_) | Wish::Return(_) => {
+            locks.all(|lock| lock.is_some_and(|it| it.offered_by != wisher))
+        }
+    }
+}
+
+impl Relay {
+    fn trunk(&mut self, relay: RelayId, tag: &Tag) -> &mut Trunk {
+        self.peer(relay).trunks.get_mut(tag).expect("the caller has seen the trunk")
+    }
+
+    fn open_trunks(&self, relay: RelayId) -> impl Iterator<Item = (Tag, &Trunk, &Channel)> {
+        let trunks = self.peers[usize::from(relay.0)].trunks.iter();
+        trunks.filter_map(|(tag, trunk)| Some((*tag, trunk, self.open_channel(tag)?)))
+    }
+
+    fn open_trunk(&self, relay: RelayId, tag: Tag) -> Option<&Channel> {
+        self.open_trunks(relay).find(|(open, ..)| *open == tag).map(|(.., channel)| channel)
+    }
+
+    /// Sent on a new link, and again whenever a trunk opens or starts to close.
+    pub(crate) fn send_sync(&mut self, relay: RelayId) {
+        let open = self.open_trunks(relay).map(|(tag, _, channel)| (tag, channel.state().number));
+        self.tell_peer(relay, ToPeer::Sync(open.collect()));
+    }
+
+    pub(crate) fn on_sync(&mut self, relay: RelayId, theirs: &[(Tag, StateNumber)]) {
+        let (mut resumed, mut dropped) = (Vec::new(), Vec::new());
+        for (tag, trunk, channel) in self.open_trunks(relay) {
+            match theirs.iter().find(|(theirs, _)| *theirs == tag) {
+                Some(&(_, state)) if !trunk.in_use => resumed.push((tag, channel.resume(state))),
+                Some(_) => {}
+                None => dropped.push(tag),
+            }
+        }
+        dropped.iter().for_each(|tag| self.trunk(relay, tag).on_link_lost());
+        if !resumed.is_empty() {
+            // The peer may have called the trunk open before this relay saw its funding.
+            self.send_sync(relay);
+        }
+        for (tag, steps) in resumed {
+            self.trunk(relay, &tag).in_use = true;
+            steps
+                .into_iter()
+                .for_each(|step| self.tell_peer(relay, ToPeer::Step(tag, Box::new(step))));
+            self.repeat_wishes(relay, tag);
+        }
+        self.recall_unproposed_locks(relay);
+        self.tend_trunks(relay);
+    }
+
+    fn repeat_wishes(&mut self, relay: RelayId, tag: Tag) {
+        for hash in self.trunk(relay, &tag).offered.keys().copied().collect::<Vec<_>>() {
+            self.wish_for(relay, tag, hash);
+        }
+        let channel = self.open_channel(&tag).expect("the caller has seen it open");
+        let ends = channel.state().locks.iter().filter_map(|lock| {
+            match kept_mail(&self.mail, tag, &lock.hash) {
+                Some(mail) => mail.preimage.map(Wish::Settle),
+                None => Some(Wish::Return(lock.hash)),
+            }
+        });
+        ends.collect::<Vec<_>>().into_iter().for_each(|wish| self.wish(relay, tag, wish));
+    }
+
+    pub(crate) fn wish(&mut self, relay: RelayId, tag: Tag, wish: Wish) {
+        let new = self.open_channel(&tag).filter(|channel| is_new(channel, &wish, channel.side()));
+        match new.map(Channel::side).filter(|_| self.trunk(relay, &tag).in_use) {
+            Some(Side::Host) => self.note_wish(relay, tag, wish, Side::Host),
+            Some(Side::Guest) => self.tell_peer(relay, ToPeer::Wish(tag, wish)),
+            None => {}
+        }
+    }
+
+    pub(crate) fn on_guest_wish(
+        &mut self,
+        relay: RelayId,
+        tag: Tag,
+        wish: Wish,
+    ) -> Result<(), Violation> {
+        require(self.settings.id < relay, "a trunk's host sends a wish")?;
+        if self.open_trunk(relay, tag).is_some_and(|channel| is_new(channel, &wish, Side::Guest)) {
+            require(self.trunk(relay, &tag).wishes.len() < MAX_WISHES, "too many wishes")?;
+            self.note_wish(relay, tag, wish, Side::Guest);
+        }
+        Ok(())
+    }
+
+    /// Nobody waits for a settlement, so it waits a little for an update that it can ride on.
+    fn note_wish(&mut self, relay: RelayId, tag: Tag, wish: Wish, wisher: Side) {
+        let is_lazy = matches!(wish, Wish::Settle(_));
+        let at_ms = self.now_ms + if is_lazy { self.settings.directory.block_ms / 4 } else { 0 };
+        let trunk = self.trunk(relay, &tag);
+        trunk.wishes.insert((wish_hash(&wish), wisher), wish);
+        trunk.propose_at_ms = Some(trunk.propose_at_ms.map_or(at_ms, |ms| ms.min(at_ms)));
+    }
+
+    /// The caller names the trunk in the payment's record, and then calls `wish_for`.
+    pub(crate) fn reserve_room(&mut self, relay: RelayId, face: Face) -> Option<Tag> {
+        let (tag, ..) = self.open_trunks(relay).find(|(_, trunk, channel)| {
+            trunk.has_room(channel, face.amount) && !is_proposed(channel, &face.hash)
+        })?;
+        self.trunk(relay, &tag).offer(face);
+        Some(tag)
+    }
+
+    /// Wishes for a payment's lock, or for its repayment.
+    pub(crate) fn wish_for(&mut self, relay: RelayId, tag: Tag, hash: PaymentHash) {
+        let side = if self.settings.id < relay { Side::Host } else { Side::Guest };
+        let wish =
+            self.payments.get(&hash).expect("a trunk keeps its payments' records").wish(side);
+        self.wish(relay, tag, wish);
+    }
+
+    /// A host's own wish binds nobody until it is proposed, so a lost link fails the attempt.
+    pub(crate) fn recall_unproposed_locks(&mut self, relay: RelayId) {
+        let idle = self
+            .open_trunks(relay)
+            .filter(|(_, trunk, it)| !trunk.in_use && it.side() == Side::Host);
+        let unproposed = idle.flat_map(|(_, trunk, channel)| {
+            trunk.offered.keys().filter(|hash| !is_proposed(channel, hash)).copied()
+        });
+        for hash in unproposed.collect::<Vec<_>>() {
+            self.on_attempt_failed(hash);
+            self.on_own_lock_gone(relay, hash);
+        }
+    }
+
+    pub(crate) fn propose_on_trunks(&mut self, relay: RelayId) -> Result<(), Violation> {
+        let idle = self
+            .open_trunks(relay)
+            .filter(|(_, trunk, it)| trunk.in_use && it.pending_changes().is_none());
+        let waiting: Vec<_> =
+            idle.filter_map(|(tag, trunk, _)| Some((tag, trunk.propose_at_ms?))).collect();
+        for (tag, at_ms) in waiting {
+            if !self.is_due(at_ms, Timer::Trunks) {
+                continue;
+            }
+            let trunk = self.trunk(relay, &tag);
+            trunk.propose_at_ms = None;
+            let mut changes = Changes::default();
+            for wish in std::mem::take(&mut trunk.wishes).into_values() {
+                match wish {
+                    Wish::Add(lock) => changes.added.push(lock),
+                    Wish::Settle(preimage) => changes.settled.push(preimage),
+                    Wish::Return(hash) => changes.returned.push(hash),
+                    Wish::Repay(repayment) => changes.repaid.push(repayment),
+                }
+            }
+            let settled = changes.settled.clone();
+            let step = self.edit_channel(&tag).channel.propose(changes, None)?;
+            self.tell_peer(relay, ToPeer::Step(tag, Box::new(step)));
+            settled.into_iter().for_each(|preimage| self.deliver_over(tag, preimage));
+        }
+        Ok(())
+    }
+
+    /// Recorded before the settlement is signed, as the lock is then absent from a live state.
+    fn deliver_over(&mut self, tag: Tag, preimage: tallyfern_wire::Preimage) {
+        if self.payments.get(&preimage.hash()).is_some_and(|payment| payment.trunk == Some(tag)) {
+            self.deliver(preimage);
+        }
+    }
+
+    pub(crate) fn on_trunk_step(
+        &mut self,
+        relay: RelayId,
+        tag: Tag,
+        step: Step,
+    ) -> Result<(), Violation> {
+        if self.open_trunk(relay, tag).is_none() {
+            return Ok(());
+        }
+        let settled = step.changes.as_ref().map(|changes| changes.settled.clone());
+        let channel = &mut self.channels.edit(&tag).expect("it is open").channel;
+        let side = channel.side();
+        let progress = channel.receive(step, |it| approve(it, tag, &self.payments, &self.mail))?;
+        settled.into_iter().flatten().for_each(|preimage| self.deliver_over(tag, preimage));
+        if let Some(reply) = progress.reply {
+            self.tell_peer(relay, ToPeer::Step(tag, Box::new(reply)));
+        }
+        let Some(Completed { changes, revoked, .. }) = progress.completed else { return Ok(()) };
+        let settled = changes.settled.iter().map(|preimage| preimage.hash());
+        for hash in settled.chain(changes.returned) {
+            if revoked.lock(&hash).is_some_and(|lock| lock.offered_by == side) {
+                self.on_attempt_failed(hash);
+                self.on_own_lock_gone(relay, hash);
+            } else {
+                self.on_upstream_gone(hash, Upstream::Trunk(tag));
+                self.retry_release(hash);
+            }
+        }
+        for &Lock { hash, amount, expiry, .. } in
+            changes.added.iter().filter(|it| it.offered_by != side)
+        {
+            if !self.on_upstream_lock(relay, Face { hash, amount, expiry }, Some(tag)) {
+                self.wish(relay, tag, Wish::Return(hash));
+            }
+        }
+        for repayment in changes.repaid.iter().filter(|repayment| repayment.by == side) {
+            self.payments.edit(&repayment.hash).expect("a debt keeps its record").owes_peer = false;
+            self.on_own_lock_gone(relay, repayment.hash);
+        }
+        Ok(())
+    }
+
+    fn on_own_lock_gone(&mut self, relay: RelayId, hash: PaymentHash) {
+        if let Some(tag) = self.payments.edit(&hash).and_then(|payment| payment.trunk.take()) {
+            let trunk = self.trunk(relay, &tag);
+            trunk.offered_amount -= trunk.offered.remove(&hash).map_or(0, |face| face.amount);
+        }
+        if self.payments.get(&hash).is_some_and(Payment::is_debt) {
+            self.peer(relay).debts.insert(hash);
+        }
+        self.tidy_payment(hash);
+    }
+
+    pub(crate) fn on_trunk_lock_fate(
+        &mut self,
+        (relay, tag): (RelayId, Tag),
+        hash: PaymentHash,
+        fate: Settled,
+    ) {
+        if !self.trunk(relay, &tag).offered.contains_key(&hash) {
+            return self.on_their_lock_fate((relay, tag), hash, fate);
+        }
+        let is_signed = self.channels.get(&tag).is_some_and(|it| is_proposed(&it.channel, &hash));
+        match fate {
+            Settled::Open => return,
+            Settled::Succeeded(preimage) => self.deliver(preimage),
+            // A repayment that was signed may be in what was published, and is not made again.
+            Settled::Absent
+                if is_signed && self.payments.get(&hash).is_some_and(Payment::is_debt) =>
+            {
+                self.payments.edit(&hash).expect("it was just found").owes_peer = false;
+            }
+            Settled::Absent => self.on_attempt_failed(hash),
+            // The payee may have been paid all the same, so a refund waits for the expiry (R3).
+            Settled::Breached => {}
+            Settled::TimedOut => {
+                let payment = self.payments.edit(&hash).expect("a lock keeps its record");
+                payment.owes_peer = payment.outcome().is_none() || payment.preimage().is_some();
+            }
+        }
+        self.on_own_lock_gone(relay, hash);
+    }
+
+    fn on_their_lock_fate(
+        &mut self,
+        (relay, tag): (RelayId, Tag),
+        hash: PaymentHash,
+        fate: Settled,
+    ) {
+        let channel = &self.channels.get(&tag).expect("it is closing").channel;
+        let lock = channel.live_states().find_map(|live| live.state.lock(&hash).copied());
+        match (fate, lock.filter(|lock| lock.offered_by != channel.side())) {
+            (Settled::Open, Some(Lock { amount, expiry, .. })) => {
+                self.on_upstream_lock(relay, Face { hash, amount, expiry }, Some(tag));
+            }
+            _ => {
+                self.on_upstream_gone(hash, Upstream::Trunk(tag));
+                self.retry_release(hash);
+            }
+        }
+    }
+
+    /// Once a block: closes over locks about to expire, repays debts, and keeps a trunk with room.
+    pub(crate) fn tend_trunks(&mut self, relay: RelayId) {
+        let (height, peer) = (self.height(), &self.peers[usize::from(relay.0)]);
+        let overdue = peer.trunks.iter().filter(|(tag, trunk)| {
+            let states = self.channels.get(tag).into_iter().flat_map(|it| it.channel.live_states());
+            let locked = states.flat_map(|live| &live.state.locks).map(|lock| lock.expiry);
+            let offered = trunk.offered.keys().filter_map(|hash| self.payments.get(hash));
+            let first =
+                locked.chain(offered.filter(|it| !it.owes_peer).map(|it| it.face.expiry)).min();
+            !self.is_published(tag)
+                && first.is_some_and(|expiry| deadlines::trunk_close(expiry) <= height)
+        });
+        for tag in overdue.map(|(tag, _)| *tag).collect::<Vec<_>>() {
+            self.force_close(tag, "a trunk lock is about to expire");
+        }
+        self.repay_debts(relay);
+        let trunks = &self.peers[usize::from(relay.0)].trunks;
+        let is_coming =
+            |tag| self.funding(tag).is_some_and(|it| height < it.signed_at + TRUNK_RETRY_BLOCKS);
+        let can_send = |side| {
+            self.open_trunks(relay).any(|(.., it)| Trunk::spare(it, side) >= in_flight_cap(it))
+        };
+        let is_served =
+            trunks.keys().any(is_coming) || (can_send(Side::Host) && can_send(Side::Guest));
+        if self.settings.id > relay
+            && self.link_to(relay).is_some()
+            && !is_served
+            && trunks.len() < MAX_TRUNKS
+        {
+            self.request_trunk(relay);
+        }
+    }
+
+    /// A debt takes its place on one trunk as a lock would, so it cannot be paid on two.
+    fn repay_debts(&mut self, relay: RelayId) {
+        for hash in self.peer(relay).debts.iter().take(MAX_BATCH).copied().collect::<Vec<_>>() {
+            let face = self.payments.get(&hash).expect("a debt keeps its record").face;
+            let Some(tag) = self.reserve_room(relay, face) else { continue };
+            self.peer(relay).debts.remove(&hash);
+            self.payments.edit(&hash).expect("it was just found").trunk = Some(tag);
+            self.wish_for(relay, tag, hash);
+        }
+    }
+}
+
+fn kept_mail<'a>(
+    mail: &'a Table<PaymentHash, Mail>,
+    tag: Tag,
+    hash: &PaymentHash,
+) -> Option<&'a Mail> {
+    mail.get(hash).filter(|mail| mail.upstream == Some(Upstream::Trunk(tag)))
+}
+
+/// The guest gives up nothing that it has not wished to.
+fn approve(
+    changes: &Changes,
+    tag: Tag,
+    payments: &Table<PaymentHash, Payment>,
+    mail: &Table<PaymentHash, Mail>,
+) -> Result<(), Violation> {
+    let was_wished = |wish: Wish| {
+        let payment = payments.get(&wish_hash(&wish));
+        payment.is_some_and(|it| it.trunk == Some(tag) && it.wish(Side::Guest) == wish)
+    };
+    let mut added = changes.added.iter().filter(|lock| lock.offered_by == Side::Guest);
+    require(added.all(|&lock| was_wished(Wish::Add(lock))), "it adds a lock that was not offered")?;
+    let is_kept = |hash| kept_mail(mail, tag, hash).is_some();
+    require(!changes.returned.iter().any(is_kept), "it takes back a lock that is in use")?;
+    let repaid = changes.repaid.iter().filter(|repayment| repayment.by == Side::Guest);
+    let is_owed = repaid.clone().is_sorted_by(|a, b| a.hash < b.hash)
+        && repaid.copied().map(Wish::Repay).all(was_wished);
+    require(is_owed, "it takes what is not owed")
+}
