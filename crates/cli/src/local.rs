@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tallyfern_lab::cluster::{Cluster, Shape};
-use tallyfern_wire::{Amount, RelayId};
+use tallyfern_wire::{Amount, Height, RelayId};
 
 /// Opening a channel ties up one of its relay's coins for a block.
 const HOSTING_COINS: usize = 256;
@@ -35,12 +35,20 @@ pub async fn fund(cluster: &Cluster) -> anyhow::Result<()> {
         }
         let granted_by = cluster.chain().tip().await?.height;
         cluster.fund().await?;
-        while cluster.chain().tip().await?.height <= granted_by {
-            tokio::time::sleep(POLL_PAUSE).await;
-        }
-        Ok(())
+        wait_until_above(cluster, granted_by).await.map(drop)
     };
     cluster.unless_a_node_exits(funded).await
+}
+
+/// Gives the chain's height, once it is above `height`.
+pub async fn wait_until_above(cluster: &Cluster, height: Height) -> anyhow::Result<Height> {
+    loop {
+        let tip = cluster.chain().tip().await?.height;
+        if tip > height {
+            return Ok(tip);
+        }
+        tokio::time::sleep(POLL_PAUSE).await;
+    }
 }
 
 async fn missing_coins(cluster: &Cluster, relay: RelayId) -> anyhow::Result<usize> {

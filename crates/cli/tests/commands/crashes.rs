@@ -1,0 +1,109 @@
+//! Wallets and clusters that are stopped at bad moments.
+
+use std::fs;
+use std::net::TcpListener;
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+use tallyfern_wire::directory::Directory;
+
+use crate::rig::{SMALL_CLUSTER, Shell, assert_all_end, command_line, eventually};
+
+#[test]
+fn a_restarted_cluster_keeps_what_it_held_and_takes_what_was_queued_meanwhile() {
+    let shell = Shell::new();
+    let up = shell.up("--block-ms 200");
+    shell.fails("up", 1, "already running");
+    let bob = shell.alice_and_bob();
+    assert!(shell.ok(&format!("wallet pay -w alice {bob} 100")).contains("saved"));
+    let nodes = up.children();
+    assert!(up.stop(Signal::TERM).success());
+    assert_all_end(&nodes);
+
+    let queued = shell.ok(&format!("wallet pay -w alice {bob} 20"));
+    assert!(queued.contains("in the outbox") && queued.contains("no answer from relay-0"));
+    assert!(shell.ok(&format!("wallet pay -w alice {bob} 3 --offline")).contains("in the outbox"));
+    shell.fails("wallet sync -w bob --wait 1", 1, "no answer from relay-1");
+    shell.fails("wallet new -w carol", 1, "no answer from the chain");
+    shell.fails("up --relays 3", 1, "made with --relays 2");
+
+    let up = shell.up("");
+    shell.sync_until("alice", |_| true);
+    let nodes = up.children();
+    up.stop(Signal::KILL);
+    assert_all_end(&nodes);
+
+    let _up = shell.up("");
+    shell.sync_until("bob", |balance| balance["spendable"] == 1_000_123);
+    shell.sync_until("alice", |balance| balance["sending"] == 0);
+    assert_eq!(shell.statuses("alice"), ["delivered"; 3]);
+    assert!(shell.ok("wallet new -w carol --wait 90").contains("Carrying on"));
+}
+
+#[test]
+fn wallets_killed_in_mid_payment_pay_and_are_paid_exactly_once() {
+    const PAYMENTS: u64 = 24;
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let bob = shell.alice_and_bob();
+    for id in 0..PAYMENTS {
+        let pay = format!("wallet pay -w alice {bob} 100 --id {id} --wait 90");
+        for line in [&pay, "wallet sync -w bob", "wallet sync -w alice"] {
+            let running = shell.start(line);
+            std::thread::sleep(Duration::from_micros(id * id * 100 + id * 1000));
+            running.stop(Signal::KILL);
+        }
+        shell.ok(&pay);
+    }
+    shell.sync_until("bob", |balance| balance["spendable"] == 1_000_000 + 100 * PAYMENTS);
+    let alice = shell.sync_until("alice", |balance| balance["sending"] == 0);
+    let fee = shell.json("wallet history -w alice")[0]["fee"].as_u64().unwrap();
+    assert_eq!(alice["spendable"], 1_000_000 - (100 + fee) * PAYMENTS);
+    assert_eq!(shell.statuses("alice"), ["delivered"; PAYMENTS as usize]);
+    assert_eq!(shell.statuses("bob"), ["received"; PAYMENTS as usize]);
+}
+
+#[test]
+fn a_new_wallet_that_is_killed_at_any_step_carries_on() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    std::thread::scope(|scope| {
+        for delay_ms in [0, 5, 10, 20, 80, 160, 240, 320, 400, 500] {
+            let (shell, new) = (&shell, format!("wallet new -w w{delay_ms} --wait 90"));
+            scope.spawn(move || {
+                let running = shell.start(&new);
+                std::thread::sleep(Duration::from_millis(delay_ms));
+                running.stop(Signal::KILL);
+                // It fails only if the first one had finished.
+                let again = shell.command(&new).output().unwrap();
+                let balance = shell.balance(&format!("w{delay_ms}"));
+                assert_eq!(balance["spendable"], 1_000_000, "{again:?}");
+            });
+        }
+    });
+}
+
+#[test]
+fn up_restarts_a_node_that_dies_and_names_a_port_in_use_or_a_broken_config() {
+    let shell = Shell::new();
+    let up = shell.up(SMALL_CLUSTER);
+    let tower = || up.children().into_iter().find(|&id| command_line(id).contains("tower-1"));
+    let first = tower().unwrap();
+    kill_process(Pid::from_raw(first).unwrap(), Signal::KILL).unwrap();
+    eventually(|| tower().filter(|&id| id != first).ok_or("no new tower".into()));
+    assert!(up.stop(Signal::INT).success());
+
+    let directory = Directory::read(&shell.path("tallyfern-data/directory.toml"), None).unwrap();
+    let address = &directory.towers[0].address;
+    let taken = TcpListener::bind(address).unwrap();
+    shell.fails("up", 1, address);
+    shell.fails("tower --config tallyfern-data/config/tower-0.toml", 1, "in use");
+    drop(taken);
+
+    let config = shell.path("tallyfern-data/config/relay-1.0.toml");
+    let good = fs::read_to_string(&config).unwrap();
+    fs::write(&config, format!("colour = 3\n{good}")).unwrap();
+    shell.fails("up", 1, "relay-1.0.toml: line 1: unknown field `colour`");
+    fs::write(&config, format!("\u{feff}{}", good.replace('\n', "\r\n"))).unwrap();
+    shell.up("");
+}

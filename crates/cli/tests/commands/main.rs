@@ -1,0 +1,6 @@
+//! The `tallyfern` binary, used as a person would use it.
+
+mod bad_input;
+mod crashes;
+mod paying;
+mod rig;

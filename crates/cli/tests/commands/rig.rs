@@ -1,0 +1,168 @@
+//! A folder to work in, and commands run in it.
+
+use std::io::{BufRead, BufReader, Lines};
+use std::path::PathBuf;
+use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// Only a test that has already failed waits this long.
+const PATIENCE: Duration = Duration::from_secs(90);
+pub const SMALL_CLUSTER: &str = "--replicas 1 --block-ms 200";
+
+pub struct Shell(TempDir);
+
+impl Shell {
+    pub fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    pub fn path(&self, relative: &str) -> PathBuf {
+        self.0.path().join(relative)
+    }
+
+    /// `line` is split as a shell would split it.
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tallyfern"));
+        command.args(shlex::split(line).unwrap()).current_dir(self.0.path());
+        command.env_remove("TALLYFERN_DATA").env_remove("TALLYFERN_WALLET").env_remove("RUST_LOG");
+        command.env("TMPDIR", self.0.path()).stdin(Stdio::null());
+        command
+    }
+
+    /// Standard output.
+    #[track_caller]
+    pub fn ok(&self, line: &str) -> String {
+        let output = self.command(line).output().unwrap();
+        let [out, err] =
+            [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
+        assert!(output.status.success(), "`{line}` failed:\n{out}{err}");
+        out
+    }
+
+    #[track_caller]
+    pub fn json(&self, line: &str) -> Vec<Value> {
+        let out = self.ok(&format!("{line} --json"));
+        out.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    #[track_caller]
+    pub fn fails(&self, line: &str, code: i32, cause: &str) {
+        let output = self.command(line).output().unwrap();
+        let err = String::from_utf8(output.stderr).unwrap();
+        assert!(err.contains(cause), "`{line}` should name {cause:?}, and said:\n{err}");
+        assert_eq!(output.status.code(), Some(code), "`{line}` said:\n{err}");
+    }
+
+    pub fn start(&self, line: &str) -> Running {
+        let mut child = self.command(line).stdout(Stdio::piped()).spawn().unwrap();
+        let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        Running { child, lines }
+    }
+
+    pub fn up(&self, options: &str) -> Running {
+        let mut up = self.start(&format!("up {options}"));
+        up.read_until("Ready.");
+        up
+    }
+
+    /// Alice on relay 0 and Bob on relay 1, with a million each. Gives Bob's invoice.
+    pub fn alice_and_bob(&self) -> String {
+        std::thread::scope(|scope| {
+            scope.spawn(|| self.ok("wallet new -w alice --relay 0 --wait 90"));
+            self.ok("wallet new -w bob --relay 1 --wait 90");
+        });
+        self.invoice("bob")
+    }
+
+    pub fn invoice(&self, wallet: &str) -> String {
+        self.ok(&format!("wallet invoice -w {wallet}")).trim().into()
+    }
+
+    pub fn balance(&self, wallet: &str) -> Value {
+        self.json(&format!("wallet balance -w {wallet}")).remove(0)
+    }
+
+    /// News takes a moment to cross from one relay to another, so one sync may be too early.
+    #[track_caller]
+    pub fn sync_until(&self, wallet: &str, is_done: impl Fn(&Value) -> bool) -> Value {
+        eventually(|| {
+            let balance = self.json(&format!("wallet sync -w {wallet} --wait 90")).pop().unwrap();
+            if is_done(&balance) { Ok(balance) } else { Err(format!("{wallet} has {balance}")) }
+        })
+    }
+
+    pub fn statuses(&self, wallet: &str) -> Vec<String> {
+        let history = self.json(&format!("wallet history -w {wallet}"));
+        history.iter().map(|row| row["status"].as_str().unwrap().into()).collect()
+    }
+}
+
+#[track_caller]
+pub fn eventually<T>(mut attempt: impl FnMut() -> Result<T, String>) -> T {
+    let started = Instant::now();
+    loop {
+        match attempt() {
+            Ok(value) => return value,
+            Err(state) => assert!(started.elapsed() < PATIENCE, "gave up: {state}"),
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// Killed when dropped.
+pub struct Running {
+    child: Child,
+    lines: Lines<BufReader<ChildStdout>>,
+}
+
+impl Running {
+    #[track_caller]
+    pub fn read_until(&mut self, words: &str) -> String {
+        let mut read = String::new();
+        for line in self.lines.by_ref().map(Result::unwrap) {
+            if line.contains(words) {
+                return line;
+            }
+            read += &(line + "\n");
+        }
+        panic!("it ended without saying {words:?}:\n{read}");
+    }
+
+    /// The process ids of its children.
+    pub fn children(&self) -> Vec<i32> {
+        let id = self.child.id();
+        let list = std::fs::read_to_string(format!("/proc/{id}/task/{id}/children")).unwrap();
+        list.split_whitespace().map(|child| child.parse().unwrap()).collect()
+    }
+
+    pub fn stop(mut self, signal: Signal) -> ExitStatus {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
+        self.child.wait().unwrap()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.child.kill().and_then(|()| self.child.wait()).ok();
+    }
+}
+
+/// Empty for a process that has ended, reaped or not.
+pub fn command_line(process: i32) -> String {
+    std::fs::read_to_string(format!("/proc/{process}/cmdline")).unwrap_or_default()
+}
+
+#[track_caller]
+pub fn assert_all_end(processes: &[i32]) {
+    assert!(!processes.is_empty());
+    eventually(|| {
+        match processes.iter().map(|&id| command_line(id)).find(|line| !line.is_empty()) {
+            Some(line) => Err(format!("{line:?} still runs")),
+            None => Ok(()),
+        }
+    });
+}
