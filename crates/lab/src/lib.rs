@@ -2,7 +2,10 @@
 
 pub mod audit;
 pub mod cluster;
+pub mod fleet;
 pub mod generate;
 pub mod history;
 pub mod report;
+pub mod run;
 pub mod script;
+pub mod thief;

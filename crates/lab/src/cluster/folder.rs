@@ -201,14 +201,8 @@ fn config(
             ..tallyfern_chain::Config::new(listen, data_dir)
         })?,
         Node::Tower(id) => {
-            let (seed, id) = (toml::Value::try_from(shape.tower_seed(id))?, i64::from(id.0));
-            toml::to_string(&toml::toml! {
-                id = id
-                listen = listen
-                directory = directory
-                data_dir = data_dir
-                seed = seed
-            })?
+            let seed = shape.tower_seed(id);
+            toml::to_string(&tallyfern_tower::Config::new(id, listen, directory, data_dir, seed))?
         }
         Node::Replica(id, replica) => {
             let raft = |peer| route(&plan.private(peer).to_string());

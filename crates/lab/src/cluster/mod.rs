@@ -23,6 +23,7 @@ use tokio::time::{sleep, timeout};
 pub use folder::Folder;
 pub use funds::{Trunk, TrunkFinder};
 pub use processes::Exit;
+pub(crate) use processes::remove;
 pub use shape::Shape;
 pub use usage::Usage;
 
@@ -69,7 +70,7 @@ impl Cluster {
         for taken in Folder::CONTENTS.map(|name| dir.join(name)) {
             ensure!(!taken.exists(), "{} exists already; choose another folder", taken.display());
         }
-        shape.budget()?;
+        shape.check()?;
         let mut ports = Reservations::default();
         let plan = Plan::new(shape, &mut ports)?;
         let proxies = Proxies::start(&plan, pairs).await?;
@@ -127,14 +128,15 @@ impl Cluster {
     /// relay answers.
     pub async fn start_all(&self) -> anyhow::Result<()> {
         self.start(Node::Chain, Disk::Kept)?;
-        self.unless_a_node_exits(
-            self.wait_for("the chain", async || self.chain.tip().await.is_ok()),
-        )
-        .await?;
+        self.unless_a_node_exits(self.wait_for_chain()).await?;
         for node in self.shape().nodes() {
             self.start(node, Disk::Kept)?;
         }
         self.unless_a_node_exits(self.wait_until_serving()).await
+    }
+
+    pub async fn wait_for_chain(&self) -> anyhow::Result<()> {
+        self.wait_for("the chain", async || self.chain.tip().await.is_ok()).await
     }
 
     /// Waits until each tower and each relay answers.
@@ -182,9 +184,14 @@ impl Cluster {
         }
     }
 
+    /// Whether it runs and is not paused.
+    pub fn is_serving(&self, node: Node) -> bool {
+        self.processes().is_serving(node)
+    }
+
     /// The replica that serves now, if one does.
     pub async fn leader(&self, relay: RelayId) -> Option<Node> {
-        let serving = |&node: &Node| self.processes().is_serving(node);
+        let serving = |&node: &Node| self.is_serving(node);
         let candidates: Vec<_> = self.shape().replicas_of(relay).filter(serving).collect();
         self.first_to_answer(&candidates).await
     }

@@ -103,6 +103,11 @@ impl Shape {
         }
     }
 
+    /// Says why no cluster can have this shape.
+    pub fn check(&self) -> anyhow::Result<()> {
+        self.budget().map(drop)
+    }
+
     pub(super) fn budget(&self) -> anyhow::Result<Budget> {
         let peers = u64::from(self.relays.saturating_sub(1));
         let overhead = host_cost(ChannelKind::Trunk { in_flight_cap: 0 }, 0, 2 * MAX_FUNDING_COINS);

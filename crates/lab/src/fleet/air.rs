@@ -1,0 +1,338 @@
+//! All that lies between wallets and real sockets: coverage, delay, bandwidth and loss.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Instant;
+
+use bitcoin::Transaction;
+use tallyfern_chain::ChainClient;
+use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard};
+use tallyfern_wallet::phone::ask_chain;
+use tallyfern_wallet::{ChainAnswer, ChainQuery, Input, LinkId, Output};
+use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::crypto::DhPublic;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use super::radio::{Coverage, Lane};
+use crate::script::Phone;
+
+/// What Noise adds to a hello, beyond what it adds to any frame.
+const HANDSHAKE_BYTES: usize = 80;
+const OUTPOINT_BYTES: usize = 36;
+
+/// One unbroken stretch of one wallet's coverage. What belongs to an earlier one is lost.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Stay(Phone, u64);
+
+type LinkKey = (Stay, LinkId);
+
+struct Radio {
+    stay: Stay,
+    coverage: Coverage,
+    up: Lane,
+    down: Lane,
+    /// Those that the wallet has not closed, nor heard the end of.
+    links: Vec<RadioLink>,
+    reached_chain: bool,
+    poll_at: Option<Instant>,
+}
+
+struct RadioLink {
+    id: LinkId,
+    peer: DhPublic,
+    /// Frames that wait for the handshake's answer. `None` once the phone has it.
+    waiting: Option<Vec<Vec<u8>>>,
+}
+
+/// The far end of a link: what the server sees.
+#[derive(Default)]
+struct Socket {
+    connection: Option<ConnectionId>,
+    answered: bool,
+    close_when_answered: bool,
+}
+
+enum Step {
+    Dial(LinkKey, Box<Dial>),
+    Send(LinkKey, Vec<u8>),
+    Close(LinkKey),
+    /// As `Close`, but a hello that is under way reaches the server first.
+    Fade(LinkKey),
+    Ask(Stay, ChainQuery),
+    Arrive(Stay, Input),
+    Poll(Stay),
+}
+
+/// What reaches a phone. With no input, it is only time to poll the wallet.
+pub(super) struct Arrival {
+    pub phone: Phone,
+    pub input: Option<Input>,
+    /// It used up `cut_after`: the wallet takes it in, but its answer is lost.
+    pub is_last: bool,
+}
+
+pub(super) struct Air {
+    pub switchboard: Switchboard,
+    events: mpsc::Receiver<Event>,
+    chain: ChainClient,
+    queries: JoinSet<(Stay, Option<ChainAnswer>)>,
+    radios: HashMap<Phone, Radio>,
+    sockets: HashMap<LinkKey, Socket>,
+    owners: HashMap<ConnectionId, LinkKey>,
+    steps: BTreeMap<(Instant, u64), Step>,
+    last_number: u64,
+}
+
+impl Radio {
+    /// Counts a frame, and says whether it was the last of the coverage.
+    fn count_frame(&mut self) -> bool {
+        let Some(left) = &mut self.coverage.cut_after else { return false };
+        *left = left.saturating_sub(1);
+        *left == 0
+    }
+
+    fn link(&mut self, id: LinkId) -> Option<&mut RadioLink> {
+        self.links.iter_mut().find(|link| link.id == id)
+    }
+}
+
+impl Air {
+    pub fn new(chain_address: &str) -> Self {
+        let (switchboard, events) = Switchboard::new();
+        let (radios, sockets, owners, steps) = Default::default();
+        let (chain, queries) = (ChainClient::new(chain_address), JoinSet::new());
+        Self { switchboard, events, chain, queries, radios, sockets, owners, steps, last_number: 0 }
+    }
+
+    pub fn covers(&self, phone: Phone) -> bool {
+        self.radios.contains_key(&phone)
+    }
+
+    pub fn covered(&self) -> impl Iterator<Item = Phone> {
+        self.radios.keys().copied()
+    }
+
+    /// Starts the phone's coverage, or changes what it has.
+    pub fn cover(&mut self, phone: Phone, coverage: Coverage) {
+        let (stay, lane) = (Stay(phone, self.next_number()), Lane::new(Instant::now()));
+        let (up, down, links) = (lane, lane, Vec::new());
+        let radio = Radio { stay, coverage, up, down, links, reached_chain: false, poll_at: None };
+        self.radios.entry(phone).or_insert(radio).coverage = coverage;
+    }
+
+    /// Ends the coverage at once: frames on their way are lost. Returns what it was.
+    pub fn uncover(&mut self, phone: Phone, silent: bool) -> Option<Coverage> {
+        let radio = self.radios.remove(&phone)?;
+        for link in &radio.links {
+            match self.forget((radio.stay, link.id)) {
+                Some(connection) if silent => self.switchboard.abandon(connection),
+                Some(connection) => self.switchboard.close(connection),
+                None => {}
+            }
+        }
+        Some(radio.coverage)
+    }
+
+    /// False if the phone has no coverage left. A frame that uses up `cut_after` still arrives.
+    pub fn transmit(&mut self, phone: Phone, output: Output) -> bool {
+        let (Some(radio), now) = (self.radios.get_mut(&phone), Instant::now()) else { return false };
+        let (stay, coverage) = (radio.stay, radio.coverage);
+        let is_frame = matches!(output, Output::Dial { .. } | Output::Send { .. });
+        let is_last = is_frame && radio.count_frame();
+        match output {
+            Output::Dial { link, addresses, own_key, peer_key, hello } => {
+                let bytes = (hello.len() + HANDSHAKE_BYTES) * addresses.len();
+                let due = radio.up.carry(&coverage, now, bytes) + coverage.round_trip();
+                radio.links.push(RadioLink { id: link, peer: peer_key, waiting: Some(Vec::new()) });
+                self.sockets.insert((stay, link), Socket::default());
+                let dial = Dial { addresses, own_key, peer_key, hello, limits: Limits::phones() };
+                self.schedule(due, Step::Dial((stay, link), Box::new(dial)));
+            }
+            Output::Send { link, bytes } => self.send(phone, link, bytes),
+            Output::Close { link } => {
+                radio.links.retain(|open| open.id != link);
+                let due = radio.up.carry(&coverage, now, 0);
+                self.schedule(due, Step::Close((stay, link)));
+            }
+            Output::AskChain(query) => {
+                let txs = query.broadcast.iter().flatten().map(Transaction::total_size);
+                let bytes = txs.sum::<usize>() + OUTPOINT_BYTES * query.outputs.len();
+                let connects = !std::mem::replace(&mut radio.reached_chain, true);
+                let connecting = coverage.round_trip() * u32::from(connects);
+                let due = radio.up.carry(&coverage, now, bytes) + connecting;
+                self.schedule(due, Step::Ask(stay, query));
+            }
+        }
+        if is_last && let Some(mut radio) = self.radios.remove(&phone) {
+            let due = radio.up.carry(&coverage, now, 0);
+            for link in radio.links {
+                let connecting = coverage.round_trip() * u32::from(link.waiting.is_some());
+                self.schedule(due + connecting, Step::Fade((stay, link.id)));
+            }
+        }
+        !is_last
+    }
+
+    /// The phone's link to the holder of `peer`, if it has one.
+    pub fn link_to(&self, phone: Phone, peer: &DhPublic) -> Option<LinkId> {
+        let links = &self.radios.get(&phone)?.links;
+        links.iter().find(|link| link.peer == *peer).map(|link| link.id)
+    }
+
+    /// Does not count against `cut_after`.
+    pub fn send(&mut self, phone: Phone, id: LinkId, bytes: Vec<u8>) {
+        let Some(radio) = self.radios.get_mut(&phone) else { return };
+        match radio.link(id) {
+            Some(RadioLink { waiting: Some(waiting), .. }) => waiting.push(bytes),
+            Some(_) => {
+                let due = radio.up.carry(&radio.coverage, Instant::now(), bytes.len());
+                let key = (radio.stay, id);
+                self.schedule(due, Step::Send(key, bytes));
+            }
+            None => {}
+        }
+    }
+
+    /// Hands a transaction to the chain on behalf of a phone that may have no coverage.
+    pub fn publish(&self, tx: Transaction) {
+        let chain = self.chain.clone();
+        tokio::spawn(async move { chain.broadcast(vec![vec![tx]]).await });
+    }
+
+    /// An earlier poll that is due anyway serves as well, as the wallet then asks again.
+    pub fn poll_at(&mut self, phone: Phone, due: Instant) {
+        let radio = self.radios.get_mut(&phone);
+        if let Some(radio) = radio.filter(|radio| radio.poll_at.is_none_or(|at| due < at)) {
+            radio.poll_at = Some(due);
+            let stay = radio.stay;
+            self.schedule(due, Step::Poll(stay));
+        }
+    }
+
+    pub fn next_due(&self) -> Option<Instant> {
+        self.steps.first_key_value().map(|((due, _), _)| *due)
+    }
+
+    /// Takes the step that is due next, whether or not its time has come.
+    pub fn step(&mut self) -> Option<Arrival> {
+        let ((due, _), step) = self.steps.pop_first()?;
+        match step {
+            Step::Dial(key, dial) => {
+                let socket = self.sockets.get_mut(&key)?;
+                let connection = self.switchboard.dial(*dial);
+                socket.connection = Some(connection);
+                self.owners.insert(connection, key);
+            }
+            Step::Send(key, bytes) => {
+                self.switchboard.send(self.sockets.get(&key)?.connection?, bytes);
+            }
+            Step::Fade(key) if !self.sockets.get(&key)?.answered => {
+                self.sockets.get_mut(&key)?.close_when_answered = true;
+            }
+            Step::Close(key) | Step::Fade(key) => {
+                let connection = self.forget(key)?;
+                self.switchboard.close(connection);
+            }
+            Step::Ask(stay, query) => {
+                self.radio(stay)?;
+                let chain = self.chain.clone();
+                self.queries.spawn(async move { (stay, ask_chain(&chain, query).await.ok()) });
+            }
+            Step::Arrive(stay, input) => return self.arrive(stay, input),
+            Step::Poll(stay) => {
+                self.radio(stay)?.poll_at.take_if(|at| *at == due)?;
+                return Some(Arrival { phone: stay.0, input: None, is_last: false });
+            }
+        }
+        None
+    }
+
+    fn arrive(&mut self, stay: Stay, input: Input) -> Option<Arrival> {
+        let (radio, mut is_last) = (self.radio(stay)?, false);
+        match input {
+            Input::Frame { link, .. } => {
+                let waiting = radio.link(link)?.waiting.take();
+                is_last = radio.count_frame();
+                waiting.into_iter().flatten().for_each(|bytes| self.send(stay.0, link, bytes));
+            }
+            Input::Closed { link } => {
+                radio.link(link)?;
+                radio.links.retain(|open| open.id != link);
+            }
+            _ => {}
+        }
+        Some(Arrival { phone: stay.0, input: Some(input), is_last })
+    }
+
+    /// Waits until servers have sent something, and starts it on its way. Safe to cancel.
+    pub async fn receive(&mut self) {
+        tokio::select! {
+            Some(event) = self.events.recv() => {
+                self.take_in(event);
+                self.take_in_waiting();
+            }
+            Some(Ok((stay, answer))) = self.queries.join_next() => {
+                let bytes = answer.iter().flat_map(|answer| &answer.outputs).map(status_bytes).sum();
+                self.send_down(stay, bytes, Input::Chain(answer));
+            }
+            else => std::future::pending().await,
+        }
+    }
+
+    fn take_in_waiting(&mut self) {
+        while let Ok(event) = self.events.try_recv() {
+            self.take_in(event);
+        }
+    }
+
+    fn take_in(&mut self, event: Event) -> Option<()> {
+        match event {
+            Event::Frame { connection, bytes } => {
+                let key @ (stay, link) = *self.owners.get(&connection)?;
+                let socket = self.sockets.get_mut(&key)?;
+                socket.answered = true;
+                if socket.close_when_answered {
+                    self.schedule(Instant::now(), Step::Close(key));
+                }
+                self.send_down(stay, bytes.len(), Input::Frame { link, bytes })
+            }
+            Event::Closed { connection, .. } => {
+                let key @ (stay, link) = *self.owners.get(&connection)?;
+                self.forget(key);
+                self.send_down(stay, 0, Input::Closed { link })
+            }
+            Event::Accepted { .. } | Event::Dialled { .. } => None,
+        }
+    }
+
+    fn send_down(&mut self, stay: Stay, bytes: usize, input: Input) -> Option<()> {
+        let radio = self.radio(stay)?;
+        let due = radio.down.carry(&radio.coverage, Instant::now(), bytes);
+        self.schedule(due, Step::Arrive(stay, input));
+        Some(())
+    }
+
+    fn radio(&mut self, stay: Stay) -> Option<&mut Radio> {
+        self.radios.get_mut(&stay.0).filter(|radio| radio.stay == stay)
+    }
+
+    fn forget(&mut self, key: LinkKey) -> Option<ConnectionId> {
+        let connection = self.sockets.remove(&key)?.connection?;
+        self.owners.remove(&connection);
+        Some(connection)
+    }
+
+    fn schedule(&mut self, due: Instant, step: Step) {
+        let number = self.next_number();
+        self.steps.insert((due, number), step);
+    }
+
+    fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+}
+
+fn status_bytes(status: &OutputStatus) -> usize {
+    if let OutputStatus::Spent(spend) = status { spend.tx.total_size() } else { 16 }
+}

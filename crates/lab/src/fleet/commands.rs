@@ -1,0 +1,225 @@
+//! What a shard does for each command.
+
+use std::sync::Arc;
+
+use tallyfern_net::{Dial, Limits};
+use tallyfern_wallet::{Expiry, Input, Opening, Order};
+use tallyfern_wire::chain::Coin;
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
+use tallyfern_wire::frame::Frames;
+use tallyfern_wire::invoice::Invoice;
+use tallyfern_wire::phone::{Hello, ToRelay};
+use tallyfern_wire::{RelayId, codec};
+
+use super::handset::Undecided;
+use super::shard::{Common, Shard};
+use super::{Command, Coverage, Needs, Open, Prey, Publication, Survey};
+use crate::history::{self, Channel};
+use crate::script::{Event, Pay, Phone};
+use crate::thief::Theft;
+
+impl Shard {
+    pub fn obey(&mut self, command: Command) {
+        match command {
+            Command::Script(event) => self.play(&event),
+            Command::Name(phone) => self.handset(phone).named = true,
+            Command::Open(phone, coin) => self.open(phone, coin),
+            Command::UseDirectory(directory) => self.common.directory = directory,
+            Command::Prepare(needs, reply) => {
+                reply.send(self.phones().flat_map(|phone| self.prepare(phone, &needs)).collect()).ok();
+            }
+            Command::Published(publication) => self.note_published(&publication),
+            Command::Rob(relay, reply) => drop(reply.send(self.prey(relay))),
+            Command::Cheat(phone, reply) => {
+                let handset = self.handset(phone);
+                handset.named = true;
+                reply.send(handset.spy.as_ref().and_then(|spy| spy.own_loot.clone())).ok();
+            }
+            Command::Round(others, done) => {
+                let mut phones = self.phones().collect::<Vec<_>>();
+                phones.retain(|&phone| {
+                    let wanted = others.as_ref().map(|others| others.contains(&phone));
+                    wanted.unwrap_or_else(|| self.handset(phone).is_unfinished())
+                });
+                self.start_round(phones.into_iter().collect(), done);
+            }
+            Command::Survey(reply) => drop(reply.send(self.survey())),
+            Command::Tally(reply) => {
+                let traffic = self.air.switchboard.traffic();
+                self.tally.bytes = traffic.sent_bytes + traffic.received_bytes;
+                reply.send(std::mem::take(&mut self.tally)).ok();
+            }
+            Command::RecordBalances(done) => {
+                self.phones().for_each(|phone| self.record_balance(phone));
+                done.send(()).ok();
+            }
+        }
+    }
+
+    fn play(&mut self, event: &Event) {
+        let Some(phone) = event.phone() else { return };
+        self.handset(phone).named = true;
+        match *event {
+            Event::Wake { rtt_ms, kbit_s, cut_after, .. } => {
+                let rtt_ms = rtt_ms.unwrap_or(self.common.world.rtt_ms);
+                self.wake(phone, Coverage { rtt_ms, kbit_s, cut_after });
+            }
+            Event::Sleep { silent, .. } => self.sleep(phone, silent),
+            Event::Restart { .. } => self.restart(phone),
+            Event::Pay(pay) => self.pay(pay),
+            Event::Replay { .. } => drop(self.replay(phone)),
+            Event::Close { .. } => self.close(phone),
+            _ => {}
+        }
+    }
+
+    fn open(&mut self, phone: Phone, coin: Coin) {
+        let world = &self.common.world;
+        let (balance, room) = (world.phone_balance, world.phone_inbound);
+        // It fails only for a phone that is asked again, and has its channel by now.
+        self.wallet(phone).open(Opening { coins: vec![coin], balance, room }).ok();
+        self.turn(phone, false);
+    }
+
+    fn restart(&mut self, phone: Phone) {
+        let coverage = self.air.uncover(phone, false);
+        self.handset(phone).wallet = None;
+        if let Some(coverage) = coverage {
+            self.air.cover(phone, coverage);
+            self.handle(phone, Input::Online);
+        }
+        self.turn(phone, false);
+    }
+
+    fn pay(&mut self, Pay { id, from, to, amount, expiry, expires_at }: Pay) {
+        let Common { world, shape, directory, recorder, .. } = &self.common;
+        let order = Order {
+            id: id.cast_unsigned(),
+            invoice: Invoice::new(directory, world.relay_of(to), &shape.phone_seed(to)),
+            amount,
+            memo: id.to_string(),
+            expiry: match expires_at {
+                Some(height) => Expiry::At(recorder.chain_height(height)),
+                None => Expiry::After(expiry.unwrap_or(DEFAULT_EXPIRY_BLOCKS)),
+            },
+        };
+        match self.wallet(from).pay(order) {
+            Ok(()) => {
+                let payment = Undecided { to, amount, fee: 0, expiry: None, saved: false };
+                self.handset(from).undecided.insert(id, payment);
+            }
+            Err(error) => {
+                let reason = error.to_string();
+                self.common.recorder.record(history::Event::Rejected { id, reason });
+            }
+        }
+        self.turn(from, false);
+    }
+
+    fn replay(&mut self, phone: Phone) -> Option<()> {
+        let mut frames = Frames::default();
+        let releases = self.handset(phone).spy.as_ref()?.releases.as_ref()?;
+        releases.first()?;
+        releases.iter().for_each(|&release| frames.push(&ToRelay::Release(release)));
+        if let Some(link) = self.relay_link(phone) {
+            frames.take().for_each(|bytes| self.air.send(phone, link, bytes));
+            return Some(());
+        }
+        let Common { world, shape, directory, .. } = &self.common;
+        let (relay, switchboard) = (directory.relay(world.relay_of(phone))?, &self.air.switchboard);
+        // Older than any hello that the wallet may send next.
+        let hello = Hello { attempt: self.now_ms() - 1, channel: None, question: None };
+        let connection = switchboard.dial(Dial {
+            addresses: relay.addresses.clone(),
+            own_key: Arc::new(shape.phone_seed(phone).link_key()),
+            peer_key: relay.link_key,
+            hello: codec::encode(&hello),
+            limits: Limits::phones(),
+        });
+        frames.take().for_each(|bytes| switchboard.send(connection, bytes));
+        switchboard.close(connection);
+        Some(())
+    }
+
+    /// The wallet would publish only with coverage, and the script's `close` needs none.
+    fn close(&mut self, phone: Phone) {
+        let wallet = self.wallet(phone);
+        let resolved = wallet.close().is_ok();
+        let commitment = wallet.channel().filter(|_| resolved).map(|channel| {
+            let (key, live) = (channel.keys().signer().clone(), channel.publishable().clone());
+            Theft::new(channel.terms().clone(), Side::Guest, key, live).commitment()
+        });
+        self.turn(phone, false);
+        commitment.into_iter().for_each(|tx| self.air.publish(tx));
+    }
+
+    fn prepare(&mut self, phone: Phone, needs: &Needs) -> Option<(bitcoin::OutPoint, Phone)> {
+        let funding = self.wallet(phone).channel().map(|channel| channel.terms().funding);
+        let relay = self.common.world.relay_of(phone);
+        let handset = self.handset(phone);
+        if needs.breached.contains(&relay) {
+            handset.keep_loot(Side::Host);
+        }
+        if needs.cheaters.contains(&phone) {
+            handset.keep_loot(Side::Guest);
+        }
+        if needs.replayers.contains(&phone) {
+            handset.spy.get_or_insert_default().releases = Some(Vec::new());
+        }
+        handset.rest();
+        Some((funding?, phone))
+    }
+
+    fn note_published(&mut self, publication: &Publication) {
+        let Publication { phone, by, state, txid, height, penalized } = *publication;
+        let wallet = self.wallet(phone);
+        let oldest_live = wallet.channel().map_or(0, |channel| match by {
+            history::Publisher::Relay => channel.state().number,
+            history::Publisher::Phone => channel.publishable().state.number,
+        });
+        let (revoked, closed) = (penalized || state < oldest_live, wallet.is_closed());
+        let (channel, txid) = (Channel::Phone(phone), Some(txid));
+        let line = history::Event::Published { channel, by, state, revoked, txid };
+        self.common.recorder.record_at(height, line);
+        let handset = self.handset(phone);
+        (handset.published, handset.named) = (!closed, true);
+        self.turn(phone, false);
+    }
+
+    fn prey(&mut self, relay: RelayId) -> Vec<Prey> {
+        let phones = self.phones().zip(&self.handsets);
+        let hosted = phones.filter(|&(phone, _)| self.common.world.relay_of(phone) == relay);
+        let prey = hosted.filter_map(|(phone, handset)| {
+            let spy = handset.spy.as_ref()?;
+            let loot = spy.relays_loot.as_ref().filter(|loot| loot.best().is_some())?;
+            Some(Prey { phone, loot: loot.clone(), acks: spy.acks.clone() })
+        });
+        prey.collect()
+    }
+
+    fn survey(&mut self) -> Survey {
+        let mut survey =
+            Survey { progress: self.progress, trouble: self.trouble.clone(), ..Survey::default() };
+        for handset in &self.handsets {
+            survey.opened += u32::from(handset.opened);
+            survey.unfinished += u32::from(handset.is_unfinished());
+            let payer_closed = handset.wallet.as_ref().is_some_and(|it| it.close_report().is_some());
+            let open = |it: &Undecided| Open { payee: it.to, expiry: it.expiry, saved: it.saved, payer_closed };
+            survey.payments.extend(handset.undecided.values().map(open));
+        }
+        survey
+    }
+
+    fn record_balance(&mut self, phone: Phone) {
+        if !self.handset(phone).named {
+            return;
+        }
+        self.wallet(phone);
+        let start = self.common.world.phone_balance;
+        if let Some(balance) = self.handset(phone).balance(phone, start) {
+            self.common.recorder.record(history::Event::Balance(balance));
+        }
+        self.handset(phone).rest();
+    }
+}

@@ -1,0 +1,264 @@
+//! Many scripted phones in one process, each the real wallet with connections of its own.
+//!
+//! Phones are dealt out to shards, which share nothing but the history. A shard is driven only by
+//! timed commands, so it could as well run in another process.
+
+mod air;
+mod alarm;
+mod commands;
+mod handset;
+mod radio;
+mod recorder;
+mod rounds;
+mod shard;
+
+use std::collections::{BTreeSet, HashMap};
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::thread;
+use std::time::Instant;
+
+use anyhow::{Context, anyhow};
+use bitcoin::{OutPoint, Txid};
+use tallyfern_wire::chain::Coin;
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::{Height, RelayId, StateNumber};
+use tokio::sync::{mpsc, oneshot};
+
+use self::radio::Coverage;
+pub use self::recorder::Recorder;
+use self::shard::{Common, Shard};
+use crate::cluster::Shape;
+use crate::history::{Line, Publisher};
+use crate::script::{Event, Phone, World};
+use crate::thief::Loot;
+
+const MAX_QUEUED_ORDERS: usize = 16 * 1024;
+const STOPPED: &str = "a thread of the fleet has stopped";
+
+/// Dropping it stops every phone.
+pub struct Fleet {
+    shards: Vec<mpsc::Sender<Order>>,
+}
+
+/// A shard obeys its orders in turn, none before it is due.
+struct Order {
+    due: Instant,
+    command: Command,
+}
+
+enum Command {
+    Script(Event),
+    Name(Phone),
+    Open(Phone, Coin),
+    UseDirectory(Arc<Directory>),
+    Prepare(Arc<Needs>, oneshot::Sender<Vec<(OutPoint, Phone)>>),
+    Published(Publication),
+    Rob(RelayId, oneshot::Sender<Vec<Prey>>),
+    Cheat(Phone, oneshot::Sender<Option<Loot>>),
+    Round(Option<Arc<BTreeSet<Phone>>>, oneshot::Sender<()>),
+    Survey(oneshot::Sender<Survey>),
+    Tally(oneshot::Sender<Tally>),
+    RecordBalances(oneshot::Sender<()>),
+}
+
+/// Whose old states and messages the script will want.
+#[derive(Clone, Default)]
+pub struct Needs {
+    pub breached: BTreeSet<RelayId>,
+    pub cheaters: BTreeSet<Phone>,
+    pub replayers: BTreeSet<Phone>,
+}
+
+/// A commitment of a phone's channel that has confirmed.
+#[derive(Clone, Copy)]
+pub struct Publication {
+    pub phone: Phone,
+    pub by: Publisher,
+    pub state: StateNumber,
+    pub txid: Txid,
+    pub height: Height,
+    /// A penalty has proved it revoked, whatever the phone knows.
+    pub penalized: bool,
+}
+
+/// A channel with a revoked state that towers have acknowledged.
+pub struct Prey {
+    pub phone: Phone,
+    pub loot: Loot,
+    /// The `tower_ack` lines of that state.
+    pub acks: Vec<Line>,
+}
+
+/// A payment whose payer has not seen its outcome.
+pub struct Open {
+    pub payee: Phone,
+    /// `None` until it is offered.
+    pub expiry: Option<Height>,
+    pub saved: bool,
+    pub payer_closed: bool,
+}
+
+#[derive(Default)]
+pub struct Survey {
+    /// Grows with each wallet event that moves a payment or a channel on.
+    pub progress: u64,
+    pub opened: u32,
+    /// Phones with a payment, an update, a tower record or a close still to finish.
+    pub unfinished: u32,
+    pub payments: Vec<Open>,
+    /// A recent complaint of a wallet.
+    pub trouble: Option<String>,
+}
+
+#[derive(Default)]
+pub struct Tally {
+    /// On the phones' links to relays and towers, since the fleet started.
+    pub bytes: u64,
+    /// The rest counts from the last tally.
+    pub troubles: u64,
+    pub script_lags_ms: Vec<f32>,
+    /// How late the emulated links moved a sample of frames.
+    pub link_lags_ms: Vec<f32>,
+}
+
+/// What the shards will answer.
+pub struct Answers<T>(Vec<oneshot::Receiver<T>>);
+
+impl<T> Answers<T> {
+    pub async fn all(self) -> anyhow::Result<Vec<T>> {
+        let mut all = Vec::new();
+        for answer in self.0 {
+            all.push(answer.await.context(STOPPED)?);
+        }
+        Ok(all)
+    }
+}
+
+impl Fleet {
+    /// Every phone starts asleep, with no channel.
+    pub fn start(
+        world: &World,
+        directory: Arc<Directory>,
+        recorder: Recorder,
+        threads: NonZeroUsize,
+    ) -> anyhow::Result<Self> {
+        let shards = world.phones.min(threads.get().try_into()?);
+        let common =
+            Common { world: world.clone(), shape: Shape::of(world), directory, recorder, shards };
+        let start = |index| {
+            let (common, (sender, orders)) = (common.clone(), mpsc::channel(MAX_QUEUED_ORDERS));
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            let run = move || runtime.block_on(async { Shard::new(common, index).run(orders).await });
+            thread::Builder::new().name(format!("phones-{index}")).spawn(run).map(|_| sender)
+        };
+        let shards = (0..shards).map(start).collect::<Result<_, _>>();
+        Ok(Self { shards: shards.context("cannot start the fleet's threads")? })
+    }
+
+    /// Plays a phone's event at `due`. Calls must come in order of time.
+    pub async fn play(&self, due: Instant, event: Event) -> anyhow::Result<()> {
+        if let Event::Pay(pay) = &event {
+            self.tell(pay.to, due, Command::Name(pay.to)).await?;
+        }
+        let phone = event.phone().context("the event is not a phone's")?;
+        self.tell(phone, due, Command::Script(event)).await
+    }
+
+    /// The channel opens in the next round.
+    pub async fn open(&self, phone: Phone, coin: Coin) -> anyhow::Result<()> {
+        self.tell(phone, Instant::now(), Command::Open(phone, coin)).await
+    }
+
+    /// Ends the opening of channels. Returns the phone behind each funding output.
+    pub async fn prepare(
+        &self,
+        directory: &Arc<Directory>,
+        needs: Needs,
+    ) -> anyhow::Result<HashMap<OutPoint, Phone>> {
+        for shard in 0..self.shards.len() as Phone {
+            self.tell(shard, Instant::now(), Command::UseDirectory(directory.clone())).await?;
+        }
+        let needs = Arc::new(needs);
+        let fundings = self.ask_now(|reply| Command::Prepare(needs.clone(), reply)).await?;
+        Ok(fundings.into_iter().flatten().collect())
+    }
+
+    /// Writes the `published` line, as only the phone knows whether the state was revoked.
+    pub async fn published(&self, publication: Publication) -> anyhow::Result<()> {
+        self.tell(publication.phone, Instant::now(), Command::Published(publication)).await
+    }
+
+    /// The relay's channels that a thief could rob at `due`.
+    pub async fn rob(&self, due: Instant, relay: RelayId) -> anyhow::Result<Answers<Vec<Prey>>> {
+        self.ask(due, |reply| Command::Rob(relay, reply)).await
+    }
+
+    /// What the phone could cheat with at `due`.
+    pub async fn cheat(&self, due: Instant, phone: Phone) -> anyhow::Result<Answers<Option<Loot>>> {
+        let (reply, answer) = oneshot::channel();
+        self.tell(phone, due, Command::Cheat(phone, reply)).await?;
+        Ok(Answers(vec![answer]))
+    }
+
+    /// Wakes these phones, or else all that are unfinished, each until it has done what it can.
+    /// Afterwards every phone sleeps.
+    pub async fn round(&self, phones: Option<BTreeSet<Phone>>) -> anyhow::Result<()> {
+        let phones = phones.map(Arc::new);
+        self.ask_now(|done| Command::Round(phones.clone(), done)).await.map(drop)
+    }
+
+    pub async fn survey(&self) -> anyhow::Result<Survey> {
+        let mut sum = Survey::default();
+        for part in self.ask_now(Command::Survey).await? {
+            sum.progress += part.progress;
+            sum.opened += part.opened;
+            sum.unfinished += part.unfinished;
+            sum.payments.extend(part.payments);
+            sum.trouble = sum.trouble.or(part.trouble);
+        }
+        Ok(sum)
+    }
+
+    pub async fn tally(&self) -> anyhow::Result<Tally> {
+        let mut sum = Tally::default();
+        for part in self.ask_now(Command::Tally).await? {
+            sum.bytes += part.bytes;
+            sum.troubles += part.troubles;
+            sum.script_lags_ms.extend(part.script_lags_ms);
+            sum.link_lags_ms.extend(part.link_lags_ms);
+        }
+        Ok(sum)
+    }
+
+    /// For each phone that the script has named, or whose channel has closed.
+    pub async fn record_balances(&self) -> anyhow::Result<()> {
+        self.ask_now(Command::RecordBalances).await.map(drop)
+    }
+
+    async fn tell(&self, phone: Phone, due: Instant, command: Command) -> anyhow::Result<()> {
+        let shard = &self.shards[phone as usize % self.shards.len()];
+        shard.send(Order { due, command }).await.map_err(|_| anyhow!(STOPPED))
+    }
+
+    async fn ask<T>(
+        &self,
+        due: Instant,
+        command: impl Fn(oneshot::Sender<T>) -> Command,
+    ) -> anyhow::Result<Answers<T>> {
+        let mut answers = Vec::new();
+        for shard in 0..self.shards.len() as Phone {
+            let (reply, answer) = oneshot::channel();
+            self.tell(shard, due, command(reply)).await?;
+            answers.push(answer);
+        }
+        Ok(Answers(answers))
+    }
+
+    async fn ask_now<T>(
+        &self,
+        command: impl Fn(oneshot::Sender<T>) -> Command,
+    ) -> anyhow::Result<Vec<T>> {
+        self.ask(Instant::now(), command).await?.all().await
+    }
+}

@@ -1,0 +1,260 @@
+//! One thread's phones, and the loop that runs them.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use tallyfern_wallet::{Event, Input, Output, Setup, Wallet};
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::frame::{self, Frames};
+use tallyfern_wire::phone::{ToPhone, ToRelay};
+use tokio::sync::mpsc;
+use tokio::task::yield_now;
+
+use super::air::{Air, Arrival};
+use super::alarm::Alarm;
+use super::handset::Handset;
+use super::rounds::Round;
+use super::{Command, Coverage, Order, Recorder, Tally};
+use crate::cluster::Shape;
+use crate::history;
+use crate::script::{Phone, World};
+
+const MAX_WAITING_ORDERS: usize = 16 * 1024;
+/// Sockets are served this often, so that a busy thread still notes arrivals on time.
+const SLICE: Duration = Duration::from_micros(500);
+/// One in this many steps has its lateness measured.
+const LAG_SAMPLING: u64 = 16;
+
+/// What every shard knows.
+#[derive(Clone)]
+pub(super) struct Common {
+    pub world: World,
+    pub shape: Shape,
+    pub directory: Arc<Directory>,
+    pub recorder: Recorder,
+    pub shards: u32,
+}
+
+/// Phone `p` is in shard `p % shards`.
+pub(super) struct Shard {
+    pub common: Common,
+    pub index: u32,
+    pub handsets: Vec<Handset>,
+    pub air: Air,
+    pub round: Option<Round>,
+    pub tally: Tally,
+    /// Of the wallets' events that move a payment or a channel on.
+    pub progress: u64,
+    pub trouble: Option<String>,
+    orders: VecDeque<Order>,
+    steps: u64,
+    /// One moment on both clocks, so that a change of the system's time moves no timer.
+    epoch: (Instant, u64),
+}
+
+impl Shard {
+    pub fn new(common: Common, index: u32) -> Self {
+        let phones = (index..common.world.phones).step_by(common.shards as usize);
+        let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Self {
+            handsets: phones.map(|_| Handset::default()).collect(),
+            air: Air::new(&common.directory.chain),
+            common,
+            index,
+            round: None,
+            tally: Tally::default(),
+            progress: 0,
+            trouble: None,
+            orders: VecDeque::new(),
+            steps: 0,
+            epoch: (Instant::now(), unix.as_millis() as u64),
+        }
+    }
+
+    /// Until `orders` closes.
+    pub async fn run(mut self, mut orders: mpsc::Receiver<Order>) -> io::Result<()> {
+        let (alarm, mut arrived) = (Alarm::new()?, Vec::new());
+        while !orders.is_closed() {
+            let slice_end = Instant::now() + SLICE;
+            while Instant::now() < slice_end && self.do_next() {}
+            let due = self.next_due();
+            if due.is_some_and(|due| due <= Instant::now()) {
+                yield_now().await;
+            }
+            let room = MAX_WAITING_ORDERS - self.orders.len();
+            tokio::select! {
+                biased;
+                _ = orders.recv_many(&mut arrived, room), if room > 0 => {
+                    self.orders.extend(arrived.drain(..));
+                }
+                () = self.air.receive() => {}
+                rung = alarm.until(due) => rung?,
+            }
+        }
+        Ok(())
+    }
+
+    fn next_due(&self) -> Option<Instant> {
+        let (order, round) = (self.orders.front(), self.round.as_ref());
+        let due = [order.map(|it| it.due), self.air.next_due(), round.map(|it| it.check_at)];
+        due.into_iter().flatten().min()
+    }
+
+    /// False if nothing is due.
+    fn do_next(&mut self) -> bool {
+        let now = Instant::now();
+        let Some(due) = self.next_due().filter(|&due| due <= now) else { return false };
+        let lag_ms = (now - due).as_secs_f32() * 1000.0;
+        if let Some(Order { command, .. }) = self.orders.pop_front_if(|order| order.due == due) {
+            if matches!(command, Command::Script(_)) {
+                self.tally.script_lags_ms.push(lag_ms);
+            }
+            self.obey(command);
+        } else if self.air.next_due() == Some(due) {
+            self.steps += 1;
+            if self.steps.is_multiple_of(LAG_SAMPLING) {
+                self.tally.link_lags_ms.push(lag_ms);
+            }
+            self.air.step().into_iter().for_each(|arrival| self.deliver(arrival));
+        } else {
+            self.check_round();
+        }
+        true
+    }
+
+    pub fn phones(&self) -> impl Iterator<Item = Phone> + use<> {
+        (self.index..self.common.world.phones).step_by(self.common.shards as usize)
+    }
+
+    pub fn handset(&mut self, phone: Phone) -> &mut Handset {
+        &mut self.handsets[(phone / self.common.shards) as usize]
+    }
+
+    /// Follow any use with [`Self::turn`], which stores what has changed.
+    pub fn wallet(&mut self, phone: Phone) -> &mut Wallet {
+        let Common { world, shape, directory, shards, .. } = &self.common;
+        self.handsets[(phone / shards) as usize].wallet(world.relay_of(phone), || Setup {
+            directory: directory.clone(),
+            seed: shape.phone_seed(phone),
+            entropy: Secret::random(),
+        })
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.epoch.1 + self.epoch.0.elapsed().as_millis() as u64
+    }
+
+    pub fn handle(&mut self, phone: Phone, input: Input) {
+        let now_ms = self.now_ms();
+        self.wallet(phone).handle(now_ms, input);
+    }
+
+    pub fn wake(&mut self, phone: Phone, coverage: Coverage) {
+        if !self.air.covers(phone) {
+            self.record_coverage(history::Event::Online { phone });
+            self.handle(phone, Input::Online);
+        }
+        self.air.cover(phone, coverage);
+        self.turn(phone, coverage.cut_after == Some(0));
+    }
+
+    pub fn sleep(&mut self, phone: Phone, silent: bool) {
+        if self.air.uncover(phone, silent).is_some() {
+            self.fall_asleep(phone);
+        }
+    }
+
+    fn fall_asleep(&mut self, phone: Phone) {
+        self.record_coverage(history::Event::Offline { phone });
+        self.handle(phone, Input::Offline);
+        self.turn(phone, false);
+    }
+
+    /// The set-up's coverage is no part of the run.
+    fn record_coverage(&self, event: history::Event) {
+        if self.common.recorder.has_started() {
+            self.common.recorder.record(event);
+        }
+    }
+
+    fn deliver(&mut self, Arrival { phone, mut input, is_last }: Arrival) {
+        if let Some(Input::Frame { link, bytes }) = &mut input
+            && !self.common.recorder.has_started()
+            && self.relay_link(phone) == Some(*link)
+        {
+            hide_letters(bytes);
+        }
+        input.into_iter().for_each(|input| self.handle(phone, input));
+        self.turn(phone, is_last);
+    }
+
+    pub fn relay_link(&self, phone: Phone) -> Option<tallyfern_wallet::LinkId> {
+        let relay = self.common.directory.relay(self.common.world.relay_of(phone))?;
+        self.air.link_to(phone, &relay.link_key)
+    }
+
+    /// Polls the wallet, stores, and only then acts. With `cut`, coverage ends before it can send.
+    pub fn turn(&mut self, phone: Phone, cut: bool) {
+        let now_ms = self.now_ms();
+        let mut turn = self.wallet(phone).poll(now_ms);
+        self.handset(phone).store(&mut turn);
+        turn.events.into_iter().for_each(|event| self.note(phone, event));
+        if !self.air.covers(phone) {
+            return self.handset(phone).rest();
+        }
+        if cut {
+            return self.sleep(phone, false);
+        }
+        for output in turn.outputs {
+            self.keep_releases(phone, &output);
+            if !self.air.transmit(phone, output) {
+                return self.fall_asleep(phone);
+            }
+        }
+        if let Some(at_ms) = turn.wake_at_ms {
+            let after = Duration::from_millis(at_ms.max(now_ms + 1) - self.epoch.1);
+            self.air.poll_at(phone, self.epoch.0 + after);
+        }
+        self.end_visit_if_synced(phone);
+    }
+
+    fn note(&mut self, phone: Phone, event: Event) {
+        let handset = &mut self.handsets[(phone / self.common.shards) as usize];
+        handset.record(phone, &event, &self.common.recorder);
+        match event {
+            Event::Trouble(cause) | Event::OpenRefused(cause) => {
+                self.tally.troubles += 1;
+                self.trouble = Some(format!("phone {phone}: {cause}"));
+            }
+            // Updates that get nowhere can bring these for ever.
+            Event::TowerAck { .. } => {}
+            event => {
+                handset.published &= event != Event::Closed;
+                self.progress += 1;
+                self.prolong_visit(phone);
+            }
+        }
+    }
+
+    fn keep_releases(&mut self, phone: Phone, output: &Output) -> Option<()> {
+        let Output::Send { link, bytes } = output else { return None };
+        self.handset(phone).spy.as_ref()?.releases.as_ref()?;
+        self.relay_link(phone).filter(|relay_link| relay_link == link)?;
+        let sent = frame::messages(bytes).ok()?.into_iter().filter_map(|message| {
+            if let ToRelay::Release(release) = message { Some(release) } else { None }
+        });
+        self.handset(phone).spy.as_mut()?.releases.as_mut()?.extend(sent);
+        Some(())
+    }
+}
+
+/// A phone that wakes during set-up to pay must not collect what is to be held for it at the start.
+fn hide_letters(bytes: &mut Vec<u8>) {
+    let Ok(messages) = frame::messages::<ToPhone>(bytes) else { return };
+    let mut rest = Frames::default();
+    messages.iter().filter(|it| !matches!(it, ToPhone::Letter(_))).for_each(|it| rest.push(it));
+    *bytes = rest.take().flatten().collect();
+}

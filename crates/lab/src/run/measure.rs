@@ -1,0 +1,69 @@
+//! What a run costs.
+
+use std::process;
+use std::time::Duration;
+
+use tallyfern_tower::Stats;
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, Usage};
+use crate::report::{ByRole, Measured, Percentiles};
+use crate::script::Node;
+
+/// A tower's figures on disk are at most this old.
+const STATS_AGE: Duration = Duration::from_millis(600);
+
+/// CPU time and peak memory from one moment on.
+pub(super) struct Meter {
+    cpu_before_s: ByRole,
+}
+
+impl Meter {
+    pub fn start(cluster: &Cluster) -> Self {
+        cluster.forget_peaks();
+        Usage::forget_peak(process::id());
+        Self { cpu_before_s: by_role(cluster, |usage| usage.cpu_s) }
+    }
+
+    pub fn stop(self, cluster: &Cluster) -> Measured {
+        let (now, before) = (by_role(cluster, |usage| usage.cpu_s), self.cpu_before_s);
+        let cpu_s = ByRole {
+            relay: rounded(now.relay - before.relay),
+            tower: rounded(now.tower - before.tower),
+            chain: rounded(now.chain - before.chain),
+            phones: rounded(now.phones - before.phones),
+        };
+        let peak_rss_mb = by_role(cluster, |usage| usage.peak_rss_mb.round());
+        Measured { cpu_s, peak_rss_mb, ..Measured::default() }
+    }
+}
+
+/// The phones are this whole process.
+fn by_role(cluster: &Cluster, figure: fn(Usage) -> f64) -> ByRole {
+    let mut sums = ByRole { phones: figure(Usage::of(process::id())), ..ByRole::default() };
+    for node in cluster.shape().nodes() {
+        *match node {
+            Node::Chain => &mut sums.chain,
+            Node::Tower(_) => &mut sums.tower,
+            Node::Replica(..) => &mut sums.relay,
+        } += figure(cluster.usage(node));
+    }
+    sums
+}
+
+pub(super) async fn count_towers(cluster: &Cluster, measured: &mut Measured) {
+    sleep(STATS_AGE).await;
+    for tower in cluster.shape().tower_ids().map(Node::Tower) {
+        let stats = Stats::read(&cluster.folder().data(tower)).unwrap_or_default();
+        measured.tower_updates += stats.records_added;
+        measured.tower_disk_bytes += cluster.disk_bytes(tower);
+    }
+}
+
+pub(super) fn percentiles(values_ms: impl IntoIterator<Item = f32>) -> Percentiles {
+    Percentiles::of(values_ms.into_iter().map(|ms| rounded(ms.into())))
+}
+
+fn rounded(value: f64) -> f64 {
+    (value * 100.0).round() / 100.0
+}

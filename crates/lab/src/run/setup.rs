@@ -1,0 +1,155 @@
+//! From an empty folder to a cluster in which every phone sleeps, with an open channel.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use bitcoin::OutPoint;
+use tallyfern_chain::Coin;
+use tallyfern_tower::Stats;
+use tallyfern_wire::Height;
+use tallyfern_wire::deadlines::SETTLE_BLOCKS;
+use tallyfern_wire::directory::Directory;
+use tokio::time::{sleep, timeout};
+
+use super::outline::Outline;
+use super::{Run, say};
+use crate::cluster::Cluster;
+use crate::fleet::{Fleet, Survey};
+use crate::script::{Node, Phone};
+use crate::thief::in_parallel;
+
+const SET_UP_BLOCK: Duration = Duration::from_millis(100);
+/// Wallets that are in memory at once, waiting to open.
+const OPENING_BATCH: usize = 20_000;
+const TRUNKS_TIMEOUT: Duration = Duration::from_secs(180);
+/// With nothing moving for this long, the set-up fails.
+const STALL: Duration = Duration::from_secs(60);
+/// For the relays to hand the last held payments' notices to each other.
+const NOTICES_PAUSE: Duration = Duration::from_millis(300);
+
+pub(super) struct Channels {
+    /// By phone: the coin that it opened its channel with.
+    pub coins: Vec<OutPoint>,
+    pub phones: HashMap<OutPoint, Phone>,
+}
+
+/// Wallets look for their funding as often as their directory says that blocks come.
+pub(super) fn hurried_directory(cluster: &Cluster) -> Arc<Directory> {
+    let block_ms = SET_UP_BLOCK.as_millis() as u64;
+    Arc::new(Directory { block_ms, ..Directory::clone(cluster.directory()) })
+}
+
+/// Leaves the chain paused at the run's height 0.
+pub(super) async fn set_up(run: &Run, outline: &Outline) -> anyhow::Result<Channels> {
+    let Run { world, cluster, fleet, recorder, .. } = run;
+    if world.tower_history > 0 {
+        say(format_args!("filling each tower with {} records", world.tower_history));
+        let towers = cluster.shape().tower_ids().map(|id| cluster.folder().data(Node::Tower(id)));
+        let (records, seed) = (world.tower_history, world.seed);
+        let fill = move |data: PathBuf| tallyfern_tower::prefill(&data, records, seed);
+        in_parallel(towers.collect(), fill).await.into_iter().collect::<anyhow::Result<()>>()?;
+    }
+    say(format_args!("starting {} nodes", cluster.shape().nodes().len()));
+    cluster.start_all().await?;
+    let control = cluster.control();
+    control.set_block_txs(u32::MAX).await?;
+    control.set_block_ms(Some(SET_UP_BLOCK.as_millis() as u64)).await?;
+    let funded = timeout(TRUNKS_TIMEOUT, cluster.fund()).await;
+    funded.with_context(|| format!("the relays opened no trunks within {TRUNKS_TIMEOUT:?}"))??;
+
+    let coins = open_channels(run).await?;
+    let phones = fleet.prepare(cluster.directory(), outline.needs.clone()).await?;
+    if outline.deepest_reorg > 0 {
+        // No reorg of the script may undo the set-up.
+        control.mine(outline.deepest_reorg).await?;
+    }
+    wait_blocks(SETTLE_BLOCKS).await;
+    control.set_block_ms(None).await?;
+    control.set_block_txs(world.block_txs).await?;
+    let base = cluster.chain().tip().await?.height;
+    recorder.set_base(base);
+    wait_for_towers(cluster, base).await?;
+    Ok(Channels { coins: coins.iter().map(|coin| coin.outpoint).collect(), phones })
+}
+
+async fn open_channels(run: &Run) -> anyhow::Result<Vec<Coin>> {
+    let Run { world, cluster, fleet, .. } = run;
+    say(format_args!("opening {} channels", world.phones));
+    for relay in cluster.shape().relay_ids() {
+        let hosted = (u32::from(relay.0)..world.phones).step_by(world.relays.into()).len();
+        cluster.fund_hosting("set-up", relay, hosted, world.phone_inbound).await?;
+    }
+    let (shape, amount) = (cluster.shape().clone(), world.phone_balance.max(1));
+    let grant = move |phone| (shape.phone_seed(phone).coin_key().public(), amount);
+    let grants = in_parallel((0..world.phones).collect(), grant).await;
+    let coins = cluster.grant("phones", &grants).await?;
+    wait_blocks(SETTLE_BLOCKS).await;
+
+    for (first, batch) in (0..).step_by(OPENING_BATCH).zip(coins.chunks(OPENING_BATCH)) {
+        let wanted = first + batch.len() as u32;
+        let open = async || {
+            for (phone, &coin) in (first..).zip(batch) {
+                fleet.open(phone, coin).await?;
+            }
+            Ok(())
+        };
+        let missing = |survey: &Survey| (wanted - survey.opened) as usize;
+        rounds_until_none(fleet, "channels did not open", open, missing).await?;
+        if wanted < world.phones {
+            say(format_args!("{wanted} channels are open"));
+        }
+    }
+    Ok(coins)
+}
+
+/// Wakes the payers of the payments that the fleet has been given, until all are saved.
+pub(super) async fn save_payments(fleet: &Fleet) -> anyhow::Result<()> {
+    let unsaved = |survey: &Survey| survey.payments.iter().filter(|open| !open.saved).count();
+    rounds_until_none(fleet, "payments were not saved", async || Ok(()), unsaved).await?;
+    sleep(NOTICES_PAUSE).await;
+    Ok(())
+}
+
+async fn rounds_until_none(
+    fleet: &Fleet,
+    failure: &str,
+    prepare: impl AsyncFn() -> anyhow::Result<()>,
+    missing: impl Fn(&Survey) -> usize,
+) -> anyhow::Result<()> {
+    let (mut fewest, mut since) = (usize::MAX, Instant::now());
+    loop {
+        prepare().await?;
+        fleet.round(None).await?;
+        let survey = fleet.survey().await?;
+        match missing(&survey) {
+            0 => return Ok(()),
+            left if left < fewest => (fewest, since) = (left, Instant::now()),
+            left if since.elapsed() > STALL => {
+                let cause = survey.trouble.unwrap_or_else(|| "see the nodes' logs".into());
+                bail!("in the set-up, {left} {failure} within {STALL:?}; {cause}");
+            }
+            _ => wait_blocks(1).await,
+        }
+    }
+}
+
+/// Phones take the height from towers, so an expiry would be off by as much as they lag.
+async fn wait_for_towers(cluster: &Cluster, height: Height) -> anyhow::Result<()> {
+    for tower in cluster.shape().tower_ids() {
+        let data = cluster.folder().data(Node::Tower(tower));
+        let caught_up = async {
+            while !Stats::read(&data).is_ok_and(|stats| stats.height >= height) {
+                sleep(SET_UP_BLOCK / 4).await;
+            }
+        };
+        timeout(STALL, caught_up).await.with_context(|| format!("{tower} lags behind the chain"))?;
+    }
+    Ok(())
+}
+
+async fn wait_blocks(blocks: Height) {
+    sleep(SET_UP_BLOCK * blocks).await;
+}

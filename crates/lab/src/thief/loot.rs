@@ -1,0 +1,105 @@
+//! Picking, as a channel is used, the revoked state that would pay one side best.
+
+use std::collections::VecDeque;
+
+use bitcoin::Transaction;
+use tallyfern_channel::tx::Commitment;
+use tallyfern_channel::{Channel, ChannelKeys, LiveState, Terms};
+use tallyfern_wire::StateNumber;
+use tallyfern_wire::channel::{CommitmentSignatures, Side, Sides};
+use tallyfern_wire::crypto::Secret;
+
+use super::Theft;
+
+/// What a cheater on one side of a phone's channel could publish, learnt from the phone's wallet.
+#[derive(Clone)]
+pub struct Loot {
+    side: Side,
+    terms: Terms,
+    phone_keys: ChannelKeys,
+    current: LiveState,
+    /// Revoked by the relay, and not yet acknowledged by towers. A wallet owes only a few.
+    unacknowledged: VecDeque<LiveState>,
+    best: Option<LiveState>,
+}
+
+impl Loot {
+    /// `side` is the cheater's: `Host` for the relay. `channel` is the phone's.
+    pub fn new(side: Side, channel: &Channel) -> Self {
+        Self {
+            side,
+            terms: channel.terms().clone(),
+            phone_keys: channel.keys().clone(),
+            current: complete_state(channel),
+            unacknowledged: VecDeque::new(),
+            best: None,
+        }
+    }
+
+    /// Call it after every turn of the wallet.
+    pub fn observe(&mut self, channel: &Channel) {
+        if channel.state().number == self.current.state.number {
+            return;
+        }
+        let revoked = std::mem::replace(&mut self.current, complete_state(channel));
+        match self.side {
+            Side::Host => self.unacknowledged.push_back(revoked),
+            Side::Guest => self.consider(revoked),
+        }
+    }
+
+    /// Call it for every `TowerAck`. Records are acknowledged in order.
+    pub fn acknowledge(&mut self, state: StateNumber) {
+        while let Some(live) = self.unacknowledged.pop_front_if(|live| live.state.number <= state) {
+            if live.state.number == state {
+                self.consider(live);
+            }
+        }
+    }
+
+    /// The state that a theft would publish, if there is one yet.
+    pub fn best(&self) -> Option<StateNumber> {
+        self.best.as_ref().map(|live| live.state.number)
+    }
+
+    pub fn terms(&self) -> &Terms {
+        &self.terms
+    }
+
+    /// For loot on the phone's side.
+    pub fn cheat(self) -> Option<Theft> {
+        let live = self.best.filter(|_| self.side == Side::Guest)?;
+        Some(Theft::new(self.terms, Side::Guest, self.phone_keys.signer().clone(), live))
+    }
+
+    /// For loot on the relay's side. `funding` is the transaction that opened the channel.
+    pub fn breach(self, relay_seed: &Secret, funding: &Transaction) -> Option<Theft> {
+        let state = self.best.filter(|_| self.side == Side::Host)?.state;
+        let keys = tallyfern_relay::channel_keys(relay_seed, funding.input.first()?.previous_output);
+        // Signatures are deterministic, so these are the ones that the phone gave its relay.
+        let sign = |digest| self.phone_keys.signer().sign(digest);
+        let Sides { host, guest } = Commitment::pair(&self.terms, &state);
+        let splits = host.split_digest().zip(guest.split_digest());
+        let live = LiveState {
+            their_splits: splits.map(|(host, guest)| Sides { host: sign(host), guest: sign(guest) }),
+            their_commitment: Some(CommitmentSignatures {
+                commitment: sign(host.digest()),
+                second_stages: host.second_stage_digests().into_iter().map(sign).collect(),
+            }),
+            state,
+        };
+        Some(Theft::new(self.terms, Side::Host, keys.signer().clone(), live))
+    }
+
+    /// Of states that pay the same, the latest has the most locks for a penalty to deal with.
+    fn consider(&mut self, revoked: LiveState) {
+        let pays = |live: &LiveState| live.state.balances[self.side];
+        if self.best.as_ref().is_none_or(|best| pays(&revoked) >= pays(best)) {
+            self.best = Some(revoked);
+        }
+    }
+}
+
+fn complete_state(channel: &Channel) -> LiveState {
+    channel.live_states().next().expect("the complete state comes first").clone()
+}
