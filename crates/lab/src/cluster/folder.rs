@@ -192,7 +192,6 @@ fn config(
 ) -> anyhow::Result<String> {
     let shape = &plan.shape;
     let (listen, data_dir) = (plan.public(node).to_string(), format!("../{}", data_name(node)));
-    let directory = directory.to_string_lossy().into_owned();
     Ok(match node {
         Node::Chain => toml::to_string(&tallyfern_chain::Config {
             control: Some(plan.private(node).to_string()),
@@ -206,19 +205,16 @@ fn config(
         }
         Node::Replica(id, replica) => {
             let raft = |peer| route(&plan.private(peer).to_string());
-            let raft_addresses: Vec<_> = shape.replicas_of(id).map(raft).collect();
-            let (seed, id) = (toml::Value::try_from(shape.relay_seed(id))?, id.0);
-            let trunk_balance = i64::try_from(shape.budget()?.trunk_balance)?;
-            let (id, replica) = (i64::from(id), i64::from(replica));
-            toml::to_string(&toml::toml! {
-                id = id
-                replica = replica
-                listen = listen
-                raft_addresses = raft_addresses
-                directory = directory
-                data_dir = data_dir
-                seed = seed
-                trunk_balance = trunk_balance
+            toml::to_string(&tallyfern_relay::Config {
+                id,
+                replica: replica.into(),
+                listen,
+                raft_addresses: shape.replicas_of(id).map(raft).collect(),
+                directory,
+                data_dir: data_dir.into(),
+                seed: shape.relay_seed(id),
+                trunk_balance: Some(shape.budget()?.trunk_balance),
+                max_room: shape.max_room,
             })?
         }
     })

@@ -10,6 +10,8 @@ use tallyfern_wire::{Amount, GroupId, RelayId, TowerId};
 
 use crate::script::{Node, Phone, World};
 
+/// A relay gives this much without being told to.
+const LARGE_ROOM: Amount = 1_000_000_000;
 const GROUP_TOWERS: u16 = 3;
 const PLENTY_FOR_A_TRUNK: Amount = 100_000_000_000;
 /// Coins for each peer: one opens the trunk, and the rest replace or refill it.
@@ -28,6 +30,8 @@ pub struct Shape {
     pub penalty_window: u16,
     /// All that a relay owns outside its phones' channels. `None` means plenty.
     pub relay_funds: Option<Amount>,
+    /// The most that a relay puts into one phone's channel. `None` means its default.
+    pub max_room: Option<Amount>,
     /// Every key of the cluster comes from it.
     pub secret: Secret,
 }
@@ -49,6 +53,7 @@ impl Shape {
             block_txs: world.block_txs,
             penalty_window: world.penalty_window,
             relay_funds: world.relay_funds,
+            max_room: (world.phone_inbound > LARGE_ROOM).then_some(world.phone_inbound),
             secret: Secret([0; 32]).derive("lab", &[&world.seed.to_le_bytes()]),
         }
     }

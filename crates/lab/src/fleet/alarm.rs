@@ -1,38 +1,49 @@
-//! A timer that is good to microseconds. Tokio's rounds each wait up by a millisecond or two, and a
-//! payment crosses the emulated link a dozen times.
+//! A timer that is good to a tenth of a millisecond. Tokio's rounds each wait up by one or two, and
+//! a payment crosses the emulated link a dozen times.
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
-    timerfd_settime,
-};
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
+use tokio::sync::Notify;
 
-pub(super) struct Alarm(AsyncFd<OwnedFd>);
+pub(super) struct Alarm {
+    set_for: Instant,
+    settings: mpsc::Sender<Instant>,
+    bell: Arc<Notify>,
+}
 
 impl Alarm {
     pub fn new() -> io::Result<Self> {
-        let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
-        let timer = timerfd_create(TimerfdClockId::Monotonic, flags)?;
-        AsyncFd::with_interest(timer, Interest::READABLE).map(Self)
+        let ((settings, set), bell) = (mpsc::channel::<Instant>(), Arc::new(Notify::new()));
+        let ringer = bell.clone();
+        thread::Builder::new().name("alarm".into()).spawn(move || {
+            let mut wait = Duration::MAX;
+            loop {
+                wait = match set.recv_timeout(wait) {
+                    Ok(due) => due.saturating_duration_since(Instant::now()),
+                    Err(RecvTimeoutError::Timeout) => {
+                        ringer.notify_one();
+                        Duration::MAX
+                    }
+                    Err(RecvTimeoutError::Disconnected) => return,
+                };
+            }
+        })?;
+        Ok(Self { set_for: Instant::now(), settings, bell })
     }
 
-    /// Never early. Without a time it waits for ever.
-    pub async fn until(&self, due: Option<Instant>) -> io::Result<()> {
+    /// Never early, and safe to cancel. Without a time it waits for ever.
+    pub async fn until(&mut self, due: Option<Instant>) {
         let Some(due) = due else { return std::future::pending().await };
-        loop {
-            let wait = due.saturating_duration_since(Instant::now());
-            if wait == Duration::ZERO {
-                return Ok(());
+        while let Some(now) = Some(Instant::now()).filter(|&now| now < due) {
+            if self.set_for <= now || due < self.set_for {
+                self.set_for = due;
+                self.settings.send(due).expect("the thread lives as long as the sender");
             }
-            let it_value = Timespec::try_from(wait).map_err(io::Error::other)?;
-            let once = Itimerspec { it_interval: Timespec::default(), it_value };
-            timerfd_settime(&self.0, TimerfdTimerFlags::empty(), &once)?;
-            self.0.readable().await?.clear_ready();
+            self.bell.notified().await;
         }
     }
 }

@@ -76,7 +76,7 @@ impl Shard {
 
     /// Until `orders` closes.
     pub async fn run(mut self, mut orders: mpsc::Receiver<Order>) -> io::Result<()> {
-        let (alarm, mut arrived) = (Alarm::new()?, Vec::new());
+        let (mut alarm, mut arrived) = (Alarm::new()?, Vec::new());
         while !orders.is_closed() {
             let slice_end = Instant::now() + SLICE;
             while Instant::now() < slice_end && self.do_next() {}
@@ -91,7 +91,7 @@ impl Shard {
                     self.orders.extend(arrived.drain(..));
                 }
                 () = self.air.receive() => {}
-                rung = alarm.until(due) => rung?,
+                () = alarm.until(due) => {}
             }
         }
         Ok(())
