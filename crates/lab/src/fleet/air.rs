@@ -135,7 +135,9 @@ impl Air {
 
     /// False if the phone has no coverage left. A frame that uses up `cut_after` still arrives.
     pub fn transmit(&mut self, phone: Phone, output: Output) -> bool {
-        let (Some(radio), now) = (self.radios.get_mut(&phone), Instant::now()) else { return false };
+        let (Some(radio), now) = (self.radios.get_mut(&phone), Instant::now()) else {
+            return false;
+        };
         let (stay, coverage) = (radio.stay, radio.coverage);
         let is_frame = matches!(output, Output::Dial { .. } | Output::Send { .. });
         let is_last = is_frame && radio.count_frame();

@@ -27,7 +27,9 @@ impl Shard {
             Command::Open(phone, coin) => self.open(phone, coin),
             Command::UseDirectory(directory) => self.common.directory = directory,
             Command::Prepare(needs, reply) => {
-                reply.send(self.phones().flat_map(|phone| self.prepare(phone, &needs)).collect()).ok();
+                reply
+                    .send(self.phones().flat_map(|phone| self.prepare(phone, &needs)).collect())
+                    .ok();
             }
             Command::Published(publication) => self.note_published(&publication),
             Command::Rob(relay, reply) => drop(reply.send(self.prey(relay))),
@@ -204,8 +206,14 @@ impl Shard {
         for handset in &self.handsets {
             survey.opened += u32::from(handset.opened);
             survey.unfinished += u32::from(handset.is_unfinished());
-            let payer_closed = handset.wallet.as_ref().is_some_and(|it| it.close_report().is_some());
-            let open = |it: &Undecided| Open { payee: it.to, expiry: it.expiry, saved: it.saved, payer_closed };
+            let payer_closed =
+                handset.wallet.as_ref().is_some_and(|it| it.close_report().is_some());
+            let open = |it: &Undecided| Open {
+                payee: it.to,
+                expiry: it.expiry,
+                saved: it.saved,
+                payer_closed,
+            };
             survey.payments.extend(handset.undecided.values().map(open));
         }
         survey

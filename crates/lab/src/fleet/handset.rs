@@ -68,7 +68,8 @@ impl Handset {
 
     /// For a phone that is asleep.
     pub fn rest(&mut self) {
-        if self.wallet.take_if(|wallet| wallet.is_settled()).is_some() && self.undecided.is_empty() {
+        if self.wallet.take_if(|wallet| wallet.is_settled()).is_some() && self.undecided.is_empty()
+        {
             // An emptied map keeps its root.
             (self.payments, self.undecided) = Default::default();
         }
@@ -131,7 +132,8 @@ impl Handset {
                 history::Event::Received { id, phone, amount }
             }
             Event::TowerAck { state, tower } => {
-                let Some(Spy { relays_loot: Some(loot), acks, .. }) = self.spy.as_deref_mut() else {
+                let Some(Spy { relays_loot: Some(loot), acks, .. }) = self.spy.as_deref_mut()
+                else {
                     return;
                 };
                 let before = loot.best();

@@ -149,7 +149,8 @@ impl Fleet {
         let start = |index| {
             let (common, (sender, orders)) = (common.clone(), mpsc::channel(MAX_QUEUED_ORDERS));
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            let run = move || runtime.block_on(async { Shard::new(common, index).run(orders).await });
+            let run =
+                move || runtime.block_on(async { Shard::new(common, index).run(orders).await });
             thread::Builder::new().name(format!("phones-{index}")).spawn(run).map(|_| sender)
         };
         let shards = (0..shards).map(start).collect::<Result<_, _>>();

@@ -28,7 +28,8 @@ impl Shard {
     pub fn start_round(&mut self, mut waiting: BTreeSet<Phone>, done: oneshot::Sender<()>) {
         let awake: Vec<_> = self.air.covered().collect();
         awake.iter().for_each(|phone| _ = waiting.remove(phone));
-        self.round = Some(Round { check_at: Instant::now(), waiting, visits: HashMap::new(), done });
+        self.round =
+            Some(Round { check_at: Instant::now(), waiting, visits: HashMap::new(), done });
         awake.into_iter().for_each(|phone| self.visit(phone));
     }
 

@@ -84,8 +84,10 @@ async fn settle(run: &Run, patience: Duration) -> anyhow::Result<()> {
             return Ok(());
         }
         let lapsed = |open: &Open| open.expiry.is_some_and(|expiry| tip > cutoff(expiry));
-        let refund_due = |open: &Open| lapsed(open) && !open.payer_closed && open.expiry >= Some(tip);
-        let patience = if survey.payments.iter().any(refund_due) { REFUND_PATIENCE } else { patience };
+        let refund_due =
+            |open: &Open| lapsed(open) && !open.payer_closed && open.expiry >= Some(tip);
+        let patience =
+            if survey.payments.iter().any(refund_due) { REFUND_PATIENCE } else { patience };
         if progress.replace(survey.progress) != Some(survey.progress) {
             since = Instant::now();
         } else if since.elapsed() >= patience {

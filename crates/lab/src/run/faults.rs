@@ -33,11 +33,20 @@ pub(super) struct Faults<'a> {
 
 impl<'a> Faults<'a> {
     pub fn new(run: &'a Run) -> Self {
-        Self { run, partitioned: false, delays: BTreeSet::new(), flood_until: 0, lags_ms: Vec::new() }
+        Self {
+            run,
+            partitioned: false,
+            delays: BTreeSet::new(),
+            flood_until: 0,
+            lags_ms: Vec::new(),
+        }
     }
 
     /// In order, up to `end`. Phones go on while one of these takes time.
-    pub async fn stage(&mut self, mut events: mpsc::Receiver<(Instant, Event)>) -> anyhow::Result<()> {
+    pub async fn stage(
+        &mut self,
+        mut events: mpsc::Receiver<(Instant, Event)>,
+    ) -> anyhow::Result<()> {
         while let Some((due, event)) = events.recv().await {
             if due > Instant::now() {
                 sleep_until(due.into()).await;

@@ -73,7 +73,8 @@ pub async fn run(script: &Path, out: &Path, options: Options) -> anyhow::Result<
     checked.warnings.iter().for_each(|warning| say(format_args!("warning: {warning}")));
 
     let (world, shape) = (checked.world.clone(), Shape::of(&checked.world));
-    let cluster = Cluster::create_with_proxies(out, shape, &options.program, &outline.proxied).await?;
+    let cluster =
+        Cluster::create_with_proxies(out, shape, &options.program, &outline.proxied).await?;
     let recorder = Writer::create(&out.join(history::FILE_NAME)).and_then(Recorder::new);
     let recorder = recorder.context("cannot write the history")?;
     let directory = setup::hurried_directory(&cluster);

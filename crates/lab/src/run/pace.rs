@@ -53,8 +53,10 @@ impl<'a> Pace<'a> {
             // All of a payment's own deadlines lie between its cutoff and its expiry.
             let next_cutoff = expiries.range(tip..).next().map(|&expiry| cutoff(expiry));
             let lapsing_stride = if activity.is_some() { 1 } else { LAPSING_STRIDE };
-            let safe = next_cutoff.map(|height| (height + 1).saturating_sub(tip).max(lapsing_stride));
-            let blocks = self.stride.min(safe.unwrap_or(MAX_STRIDE)).min(target.saturating_sub(tip));
+            let safe =
+                next_cutoff.map(|height| (height + 1).saturating_sub(tip).max(lapsing_stride));
+            let blocks =
+                self.stride.min(safe.unwrap_or(MAX_STRIDE)).min(target.saturating_sub(tip));
 
             let began = Instant::now();
             let tip = control.mine(blocks.max(1)).await?.height;

@@ -145,7 +145,9 @@ async fn wait_for_towers(cluster: &Cluster, height: Height) -> anyhow::Result<()
                 sleep(SET_UP_BLOCK / 4).await;
             }
         };
-        timeout(STALL, caught_up).await.with_context(|| format!("{tower} lags behind the chain"))?;
+        timeout(STALL, caught_up)
+            .await
+            .with_context(|| format!("{tower} lags behind the chain"))?;
     }
     Ok(())
 }

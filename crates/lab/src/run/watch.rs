@@ -53,7 +53,10 @@ struct Watcher<'a> {
 }
 
 /// `phones` are by funding output.
-pub(super) async fn watch(run: &Run, phones: HashMap<OutPoint, Phone>) -> anyhow::Result<Infallible> {
+pub(super) async fn watch(
+    run: &Run,
+    phones: HashMap<OutPoint, Phone>,
+) -> anyhow::Result<Infallible> {
     let finder = TrunkFinder::new(run.cluster.shape());
     let (trunks, commitments, children) = Default::default();
     let mut watcher = Watcher { run, phones, finder, trunks, commitments, children };
@@ -71,7 +74,9 @@ pub(super) async fn watch(run: &Run, phones: HashMap<OutPoint, Phone>) -> anyhow
                 run.recorder.set_tip(height);
                 run.seen.send_modify(|seen| seen.tip = height);
             }
-            ChainEvent::Rewound { to } => watcher.commitments.retain(|_, it| it.height <= to.height),
+            ChainEvent::Rewound { to } => {
+                watcher.commitments.retain(|_, it| it.height <= to.height)
+            }
             ChainEvent::Lost => {}
         }
     }
@@ -124,7 +129,8 @@ impl Watcher<'_> {
         let (channel, by) = match self.phones.get(&funding) {
             Some(&phone) => (Channel::Phone(phone), publisher(tx, input)?),
             None => {
-                let name = self.trunks.get(&funding).cloned().unwrap_or_else(|| funding.to_string());
+                let name =
+                    self.trunks.get(&funding).cloned().unwrap_or_else(|| funding.to_string());
                 (Channel::Trunk(name.into()), Publisher::Relay)
             }
         };

@@ -75,13 +75,15 @@ impl Loot {
     /// For loot on the relay's side. `funding` is the transaction that opened the channel.
     pub fn breach(self, relay_seed: &Secret, funding: &Transaction) -> Option<Theft> {
         let state = self.best.filter(|_| self.side == Side::Host)?.state;
-        let keys = tallyfern_relay::channel_keys(relay_seed, funding.input.first()?.previous_output);
+        let keys =
+            tallyfern_relay::channel_keys(relay_seed, funding.input.first()?.previous_output);
         // Signatures are deterministic, so these are the ones that the phone gave its relay.
         let sign = |digest| self.phone_keys.signer().sign(digest);
         let Sides { host, guest } = Commitment::pair(&self.terms, &state);
         let splits = host.split_digest().zip(guest.split_digest());
         let live = LiveState {
-            their_splits: splits.map(|(host, guest)| Sides { host: sign(host), guest: sign(guest) }),
+            their_splits: splits
+                .map(|(host, guest)| Sides { host: sign(host), guest: sign(guest) }),
             their_commitment: Some(CommitmentSignatures {
                 commitment: sign(host.digest()),
                 second_stages: host.second_stage_digests().into_iter().map(sign).collect(),

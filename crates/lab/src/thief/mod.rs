@@ -14,8 +14,8 @@ use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::{Amount, Height, StateNumber};
 
-pub use gang::pursue;
 pub(crate) use gang::in_parallel;
+pub use gang::pursue;
 pub use loot::Loot;
 
 /// One state of one channel, with all that its publisher needs.
