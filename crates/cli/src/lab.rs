@@ -4,9 +4,10 @@ use std::io;
 use std::path::Path;
 use std::process::ExitCode;
 
-use tallyfern_lab::generate;
+use tallyfern_lab::{generate, run};
 
 use crate::terminal::say;
+use crate::{local, process};
 
 pub const EXIT_CODES: &str =
     "Exit code: 0 if every promise held, 1 on a violation, 2 if there is no verdict.";
@@ -16,6 +17,15 @@ pub fn generate(options: &generate::Options) -> anyhow::Result<ExitCode> {
         Err(error) if !is_closed_pipe(&error) => Err(error),
         _ => Ok(ExitCode::SUCCESS),
     }
+}
+
+pub fn run(script: &Path, out: &Path) -> anyhow::Result<ExitCode> {
+    process::raise_open_file_limit()?;
+    let options = run::Options::new(local::this_program()?);
+    let report =
+        process::runtime(options.fleet_threads)?.block_on(run::run(script, out, options))?;
+    say(report.to_string().trim_end())?;
+    Ok(verdict(report.violations))
 }
 
 pub fn audit(dir: &Path) -> anyhow::Result<ExitCode> {

@@ -21,7 +21,7 @@ pub fn open(dir: &Path) -> anyhow::Result<Cluster> {
     Cluster::open(dir, &this_program()?)
 }
 
-fn this_program() -> anyhow::Result<std::path::PathBuf> {
+pub fn this_program() -> anyhow::Result<std::path::PathBuf> {
     std::env::current_exe().context("cannot find this program's own file")
 }
 

@@ -36,6 +36,14 @@ enum Command {
     /// Write a churn script to standard output.
     #[command(after_help = "Example:\n  tallyfern generate --phones 1000 --rate 40 > day.jsonl")]
     Generate(tallyfern_lab::generate::Options),
+    /// Play a churn script on a fresh cluster, and audit the result.
+    #[command(after_help = lab::EXIT_CODES)]
+    Run {
+        script: PathBuf,
+        /// The folder for the history, the report and the nodes' files.
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
     /// Check a run's history against the promises.
     #[command(after_help = lab::EXIT_CODES)]
     Audit {
@@ -48,7 +56,7 @@ impl Command {
     /// For the lab's commands, 1 means a broken promise and nothing else.
     fn error_code(&self) -> ExitCode {
         match self {
-            Self::Generate(_) | Self::Audit { .. } => ExitCode::from(2),
+            Self::Generate(_) | Self::Run { .. } | Self::Audit { .. } => ExitCode::from(2),
             _ => ExitCode::FAILURE,
         }
     }
@@ -61,6 +69,7 @@ impl Command {
             Self::Relay(options) => node::relay(&options),
             Self::Tower(options) => node::tower(&options),
             Self::Generate(options) => lab::generate(&options),
+            Self::Run { script, out } => lab::run(&script, &out),
             Self::Audit { dir } => lab::audit(&dir),
         }
     }
