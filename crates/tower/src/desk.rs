@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use lru::LruCache;
+use quick_cache::unsync::Cache;
 use tallyfern_net::ConnectionId;
 use tallyfern_wire::Height;
 use tallyfern_wire::crypto::DhKey;
@@ -20,7 +20,7 @@ const MAX_WAITING: usize = 16_384;
 pub(crate) struct Desk {
     directory: Arc<Directory>,
     link_key: DhKey,
-    pair_keys: LruCache<ShelfName, PairKey>,
+    pair_keys: Cache<ShelfName, PairKey>,
     /// Each with the archive's mark at its arrival.
     waiting: VecDeque<(u64, Reply)>,
     pub answers: Vec<(ConnectionId, FromTower)>,
@@ -45,7 +45,7 @@ impl Desk {
         Self {
             directory,
             link_key,
-            pair_keys: LruCache::new(CACHED_CHANNELS),
+            pair_keys: Cache::new(CACHED_CHANNELS),
             waiting: VecDeque::new(),
             answers: Vec::new(),
             homeless: Vec::new(),
@@ -115,13 +115,15 @@ impl Desk {
 
     /// For an uploader's key that is no key, one that nobody else has, so that a relay hears back.
     fn pair_key(&mut self, name: &ShelfName) -> (PairKey, Option<Finding>) {
-        let agree = |other| PairKey::new(&self.link_key, other, &name.tag);
-        match self.pair_keys.try_get_or_insert(*name, || agree(&name.uploader).ok_or(())) {
-            Ok(&key) => (key, None),
-            Err(()) => {
-                (agree(&self.link_key.public()).expect("a proper key"), Some(Finding::Denied))
-            }
+        if let Some(&key) = self.pair_keys.get(name) {
+            return (key, None);
         }
+        let agree = |other| PairKey::new(&self.link_key, other, &name.tag);
+        let Some(key) = agree(&name.uploader) else {
+            return (agree(&self.link_key.public()).expect("a proper key"), Some(Finding::Denied));
+        };
+        self.pair_keys.insert(*name, key);
+        (key, None)
     }
 
     /// A shelf is made only for a valid ticket, so its ticket is never checked again.
@@ -141,20 +143,19 @@ impl Desk {
         archive: &mut Archive<S>,
         fresh: bool,
         ticket: &Ticket,
-        records: Vec<Record>,
+        mut records: Vec<Record>,
         reply: &mut Reply,
     ) -> Result<Option<Finding>> {
         let deadline = |record: &Record| match record.kind {
             RecordKind::Penalty => None,
             RecordKind::Claim { deadline } => Some(deadline),
         };
-        let (penalties, claims): (Vec<_>, Vec<_>) =
-            records.into_iter().partition(|record| deadline(record).is_none());
+        let claims: Vec<_> = records.extract_if(.., |it| deadline(it).is_some()).collect();
         reply.claim_deadline = claims.iter().filter_map(deadline).min();
-        let mut filed = archive.file(&reply.name, ticket.relay, &penalties)?;
+        let mut filed = archive.file(&reply.name, ticket.relay, &records)?;
         let finding = judge(archive, fresh, reply)?;
         if filed == Filed::Full && finding == Finding::Spent {
-            self.homeless.extend(penalties.into_iter().map(|record| (reply.name, record)));
+            self.homeless.extend(records.into_iter().map(|record| (reply.name, record)));
         }
         if filed <= Filed::Stored && !claims.is_empty() {
             if finding != Finding::Good {

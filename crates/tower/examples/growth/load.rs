@@ -25,7 +25,7 @@ fn uploader(number: u64) -> Uploader {
 
 /// The penalty record for `state`, and the claim record for the next if that has a claim lock.
 fn update(channel: u64, state: u64, plain: bool) -> Vec<Record> {
-    let has_claim = |state| !plain && (channel + state) % 4 == 0;
+    let has_claim = |state: u64| !plain && (channel + state).is_multiple_of(4);
     let pattern = seed("record", (channel << 32 | state) as usize).0;
     let bytes = pattern.into_iter().cycle().take(penalty_record_bytes(has_claim(state).into()));
     let penalty = Record { state, kind: RecordKind::Penalty, bytes: bytes.collect() };
@@ -83,7 +83,11 @@ pub async fn run(link: &mut Link, options: &Options) {
     }
     if let Some(elapsed) = started.map(|started| started.elapsed()) {
         let rate = total as f64 / elapsed.as_secs_f64();
-        println!("uploads: {total} at {rate:.0} a second, longest pause {longest_pause:.0?}");
+        let records = if options.plain { rate } else { rate * 1.25 };
+        println!(
+            "uploads: {total} at {rate:.0} a second ({records:.0} records, with claim records), \
+             longest pause {longest_pause:.0?}"
+        );
     }
 }
 

@@ -33,11 +33,13 @@ pub(crate) struct Closing {
 
 impl<S: Store> Archive<S> {
     pub fn spent(&mut self, tag: &Tag) -> Result<Option<Spent>> {
-        let read = || match self.staged.get(&keys::spent(tag))? {
-            Some(row) => Ok(Some(codec::decode(&row)?)),
-            None => Ok(None),
-        };
-        self.spent.try_get_or_insert(*tag, read).copied()
+        if let Some(&known) = self.spent.get(tag) {
+            return Ok(known);
+        }
+        let spent =
+            self.staged.get(&keys::spent(tag))?.map(|row| codec::decode(&row)).transpose()?;
+        self.spent.insert(*tag, spent);
+        Ok(spent)
     }
 
     pub fn closing(&self, height: Height, tag: Tag) -> Result<Option<Closing>> {
@@ -105,7 +107,7 @@ impl<S: Store> Archive<S> {
     }
 
     fn set_spent(&mut self, tag: &Tag, spent: Option<Spent>) {
-        self.spent.put(*tag, spent);
+        self.spent.insert(*tag, spent);
         match spent {
             Some(spent) => self.staged.put(keys::spent(tag), codec::encode(&spent)),
             None => self.staged.delete(keys::spent(tag)),

@@ -6,11 +6,10 @@ mod records;
 mod shelf;
 
 use std::collections::BTreeMap;
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 pub(crate) use closings::{Closing, Spent};
-use lru::LruCache;
+use quick_cache::unsync::Cache;
 pub(crate) use records::{Filed, Page};
 use serde::{Deserialize, Serialize};
 pub(crate) use shelf::{Shelf, ShelfName, Summary};
@@ -21,7 +20,7 @@ use crate::store::{Result, Staged, Store, Writes};
 
 const FORMAT_VERSION: u8 = 1;
 /// Twice a tower's share of two million phones.
-pub(crate) const CACHED_CHANNELS: NonZeroUsize = NonZeroUsize::new(200_000).unwrap();
+pub(crate) const CACHED_CHANNELS: usize = 200_000;
 
 /// In bytes of disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,8 +68,8 @@ pub(crate) struct Archive<S> {
     pub totals: Totals,
     pub disk: DiskState,
     quotas: Quotas,
-    shelves: LruCache<ShelfName, Shelf>,
-    spent: LruCache<Tag, Option<Spent>>,
+    shelves: Cache<ShelfName, Shelf>,
+    spent: Cache<Tag, Option<Spent>>,
     /// Shelves that have gained records since the owner last took this list.
     pub grown: Vec<ShelfName>,
 }
@@ -93,8 +92,8 @@ impl<S: Store> Archive<S> {
             totals,
             disk: DiskState::Sound,
             quotas,
-            shelves: LruCache::new(CACHED_CHANNELS),
-            spent: LruCache::new(CACHED_CHANNELS),
+            shelves: Cache::new(CACHED_CHANNELS),
+            spent: Cache::new(CACHED_CHANNELS),
             grown: Vec::new(),
         })
     }

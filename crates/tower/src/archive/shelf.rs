@@ -109,14 +109,14 @@ impl<S: Store> Archive<S> {
             *totals.relay_bytes.entry(old.relay).or_default() -= old.bytes;
         }
         let Some(new) = new else {
-            self.shelves.pop(name);
+            self.shelves.remove(name);
             return self.staged.delete(keys::shelf(name));
         };
         totals.records += new.records();
         totals.bytes += new.bytes;
         *totals.relay_bytes.entry(new.relay).or_default() += new.bytes;
         totals.next_shelf_id = totals.next_shelf_id.max(new.id + 1);
-        self.shelves.put(*name, *new);
+        self.shelves.insert(*name, *new);
         self.staged.put(keys::shelf(name), codec::encode(new));
     }
 

@@ -20,6 +20,7 @@ struct Chores {
     store: DiskStore,
     data_dir: PathBuf,
     written_stats: Option<Stats>,
+    released_at_table_bytes: u64,
     scrubbed_to: Vec<u8>,
     scrub_from: Instant,
 }
@@ -31,8 +32,14 @@ pub(super) async fn run(
     mut stats: watch::Receiver<Stats>,
     reports: Reports,
 ) {
-    let (scrubbed_to, scrub_from) = (Vec::new(), Instant::now());
-    let mut chores = Chores { store, data_dir, written_stats: None, scrubbed_to, scrub_from };
+    let mut chores = Chores {
+        released_at_table_bytes: store.table_bytes(),
+        store,
+        data_dir,
+        written_stats: None,
+        scrubbed_to: Vec::new(),
+        scrub_from: Instant::now(),
+    };
     let (mut compaction, mut compacted_at_bytes, mut was_low) = (JoinSet::new(), None, false);
     while stats.changed().await.is_ok() {
         let latest = *stats.borrow_and_update();
@@ -64,6 +71,13 @@ pub(super) async fn run(
 impl Chores {
     /// Returns the disk's free bytes.
     fn turn(&mut self, stats: Stats) -> Result<u64> {
+        let is_quiet = self.written_stats.is_some_and(|last| last.bytes == stats.bytes);
+        if is_quiet
+            && self.store.table_bytes() != self.released_at_table_bytes
+            && self.store.release_replaced_tables().is_ok()
+        {
+            self.released_at_table_bytes = self.store.table_bytes();
+        }
         // A full disk must not stop the tower, and the file is only for onlookers.
         if self.written_stats != Some(stats) && stats.write(&self.data_dir).is_ok() {
             self.written_stats = Some(stats);

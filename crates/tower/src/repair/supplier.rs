@@ -29,7 +29,7 @@ impl Supplier {
 
     pub fn note_growth(&mut self, name: ShelfName) {
         self.grown.insert(name);
-        if self.grown.len() > CACHED_CHANNELS.get() {
+        if self.grown.len() > CACHED_CHANNELS {
             *self = Self::new();
         }
     }

@@ -5,6 +5,7 @@ use std::ops::{Bound, Range};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use fjall::config::{CompressionPolicy, FilterPolicy, PartitioningPolicy, PinningPolicy};
 use fjall::{
@@ -22,6 +23,7 @@ const STAMP_PREFIX: u8 = b'#';
 const MEMTABLE_BYTES: u64 = 16 << 20;
 const CACHE_BYTES: u64 = 32 << 20;
 const JOURNAL_BYTES: u64 = 64 << 20;
+const FLUSH_POLL: Duration = Duration::from_millis(5);
 /// Less dead space than this is not worth a rewrite.
 const NEGLIGIBLE_BYTES: u64 = 1 << 20;
 
@@ -91,20 +93,36 @@ impl DiskStore {
     /// New writes push deleted records out of the tables by themselves, but a quiet tower, or one
     /// that is full, has none.
     pub fn is_wasteful(&self, live_bytes: u64) -> bool {
-        self.bulk.disk_space() > live_bytes + live_bytes / 2 + NEGLIGIBLE_BYTES
+        self.table_bytes() > live_bytes + live_bytes / 2 + NEGLIGIBLE_BYTES
     }
 
     pub fn flush(&self) -> Result<()> {
-        self.index.rotate_memtable_and_wait()?;
-        Ok(self.bulk.rotate_memtable_and_wait()?)
+        for keyspace in [&self.index, &self.bulk] {
+            keyspace.rotate_memtable()?;
+            // fjall's own wait never ends if the flush fails, whereas `persist` then fails too.
+            while keyspace.sealed_memtable_count() > 0 {
+                self.database.persist(PersistMode::Buffer)?;
+                std::thread::sleep(FLUSH_POLL);
+            }
+        }
+        Ok(())
     }
 
     pub fn compact(&self) -> Result<()> {
         self.flush()?;
-        self.bulk.major_compact()?;
-        // The replaced tables go at the next rotation, and only a write makes one possible.
+        Ok(self.bulk.major_compact()?)
+    }
+
+    /// Of the large keyspace. It changes with every flush and compaction.
+    pub fn table_bytes(&self) -> u64 {
+        self.bulk.disk_space()
+    }
+
+    /// fjall deletes the tables that a compaction has replaced only when it next rotates a
+    /// memtable, and it rotates no empty one.
+    pub fn release_replaced_tables(&self) -> Result<()> {
         self.bulk.remove([BULK_PREFIX])?;
-        Ok(self.bulk.rotate_memtable_and_wait()?)
+        self.flush()
     }
 
     fn keyspace(&self, key: &[u8]) -> &Keyspace {

@@ -4,28 +4,24 @@
 //! makes a restart, a reorg and a long absence the same thing.
 
 mod case;
+mod dossier;
 mod pace;
 mod rounds;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::Transaction;
 use case::{Case, Purse, Rank};
+use dossier::{DOSSIERS_AT_ONCE, Dossier};
 use pace::Pace;
 use rounds::Stage;
 pub use rounds::{ChainAnswer, ChainRequest, Round, Survey};
-use tallyfern_channel::records::{Remedy, state_number};
 use tallyfern_wire::crypto::SignKey;
-use tallyfern_wire::envelope::{Record, RecordKind};
+use tallyfern_wire::envelope::Record;
 use tallyfern_wire::{Height, StateNumber, Tag};
 
-use crate::archive::keys::CLAIMS;
 use crate::archive::{Archive, Closing, DiskState};
 use crate::store::{Result, Store};
-
-/// Closings examined in one step: a few milliseconds, so that uploads hardly wait.
-const EXAMINED_PER_STEP: usize = 32;
 
 pub(crate) struct Watch {
     penalty_window: u16,
@@ -121,14 +117,13 @@ impl Watch {
         &mut self,
         archive: &mut Archive<S>,
         tag: Tag,
-        record: &Record,
+        record: Record,
     ) -> Result<()> {
-        if let Some(Closing { height, commitment: Some(tx), .. }) = closing_of(archive, tag)?
-            && state_number(&tx) == Some(record.state)
-            && !self.cases.get(&tag).is_some_and(Case::is_penalty)
-            && let Some(remedy) = Remedy::new(&tx, record.kind, &record.bytes, self.penalty_window)
+        if !self.cases.get(&tag).is_some_and(Case::is_penalty)
+            && let Some(dossier) = Dossier::gather(archive, tag)?
+            && let Some(case) = dossier.with(record).open(self.penalty_window)
         {
-            self.open_case(tag, Case::new(height, remedy, self.penalty_window));
+            self.open_case(tag, case);
         }
         Ok(())
     }
@@ -136,54 +131,28 @@ impl Watch {
     /// Does a bounded amount of work, and says whether it did any. Only for a fresh tip (R6).
     pub fn step<S: Store>(&mut self, archive: &mut Archive<S>) -> Result<bool> {
         let examining = !self.unexamined.is_empty();
-        for _ in 0..EXAMINED_PER_STEP {
-            let Some((_, _, tag)) = self.unexamined.pop_first() else { break };
-            self.examine(archive, tag)?;
-        }
+        self.examine_some(archive)?;
         let started = self.start_round(archive.totals.cursor.height);
         Ok(examining || started || self.clear_some(archive)?)
     }
 
-    fn examine<S: Store>(&mut self, archive: &mut Archive<S>, tag: Tag) -> Result<()> {
-        let Some(Closing { height, commitment, .. }) = closing_of(archive, tag)? else {
-            return Ok(());
-        };
-        let known = self.cases.get(&tag).map(Case::is_penalty);
-        let remedy = match commitment {
-            Some(tx) if known != Some(true) => self.find_remedy(archive, &tag, &tx)?,
-            _ => None,
-        };
-        match (remedy.map(|remedy| Case::new(height, remedy, self.penalty_window)), known) {
-            (Some(case), known) if known.is_none() || case.is_penalty() => {
-                self.open_case(tag, case);
+    fn examine_some<S: Store>(&mut self, archive: &mut Archive<S>) -> Result<()> {
+        let mut dossiers = Vec::new();
+        for _ in 0..DOSSIERS_AT_ONCE {
+            let Some((_, _, tag)) = self.unexamined.pop_first() else { break };
+            if !self.cases.get(&tag).is_some_and(Case::is_penalty) {
+                dossiers.extend(Dossier::gather(archive, tag)?);
             }
-            (None, None) => self.rest(tag, height, archive.totals.cursor.height),
-            _ => {}
+        }
+        let found = dossier::open_all(&dossiers, self.penalty_window);
+        for (Dossier { tag, height, .. }, case) in dossiers.into_iter().zip(found) {
+            match (case, self.cases.contains_key(&tag)) {
+                (Some(case), known) if !known || case.is_penalty() => self.open_case(tag, case),
+                (None, false) => self.rest(tag, height, archive.totals.cursor.height),
+                _ => {}
+            }
         }
         Ok(())
-    }
-
-    /// Tries every uploader (R14). Penalties first: one takes the claim locks too, and shows no
-    /// preimages.
-    fn find_remedy<S: Store>(
-        &self,
-        archive: &Archive<S>,
-        tag: &Tag,
-        commitment: &Transaction,
-    ) -> Result<Option<Remedy>> {
-        let shelves: Vec<_> = archive.shelves_of(tag).collect::<Result<_>>()?;
-        let Some(state) = state_number(commitment) else { return Ok(None) };
-        for kind in [RecordKind::Penalty, CLAIMS] {
-            for (_, shelf) in &shelves {
-                let remedy = archive.record(shelf, kind, state)?.and_then(|record| {
-                    Remedy::new(commitment, record.kind, &record.bytes, self.penalty_window)
-                });
-                if remedy.is_some() {
-                    return Ok(remedy);
-                }
-            }
-        }
-        Ok(None)
     }
 
     fn open_case(&mut self, tag: Tag, case: Case) {
@@ -212,12 +181,5 @@ impl Watch {
         let Some((tag, from)) = self.clearing.pop_first() else { return Ok(false) };
         self.clearing.extend(archive.clear(&tag, from)?.map(|resume| (tag, resume)));
         Ok(true)
-    }
-}
-
-fn closing_of<S: Store>(archive: &mut Archive<S>, tag: Tag) -> Result<Option<Closing>> {
-    match archive.spent(&tag)? {
-        Some(spent) => archive.closing(spent.height, tag),
-        None => Ok(None),
     }
 }
