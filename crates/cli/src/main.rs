@@ -1,5 +1,6 @@
 //! The `tallyfern` command.
 
+mod demo;
 mod lab;
 mod local;
 mod node;
@@ -23,6 +24,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Watch a payment, a refund and a punished cheat, on a throwaway cluster.
+    Demo,
     /// Run a cluster on this machine until Ctrl-C. It keeps its data for the next time.
     Up(up::Options),
     /// Be a phone: make a wallet, pay and get paid.
@@ -39,6 +42,7 @@ enum Command {
     /// Play a churn script on a fresh cluster, and audit the result.
     #[command(after_help = lab::EXIT_CODES)]
     Run {
+        /// A churn script, as `generate` writes them.
         script: PathBuf,
         /// The folder for the history, the report and the nodes' files.
         #[arg(long, value_name = "DIR")]
@@ -63,6 +67,7 @@ impl Command {
 
     fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Demo => demo::run(),
             Self::Up(options) => up::run(&options),
             Self::Wallet(options) => wallet::run(&options),
             Self::Chain(options) => node::chain(&options),

@@ -134,15 +134,16 @@ async fn stay_up(options: &Options, new_shape: Shape) -> anyhow::Result<Infallib
 fn next_steps(dir: &Path, existed: bool) -> String {
     let place = match std::path::absolute(dir) {
         Ok(whole) if dir != Path::new(DEFAULT_DATA_DIR) => {
-            format!(":\n\n  export TALLYFERN_DATA={}", shell_word(&whole))
+            format!("\n  export TALLYFERN_DATA={}", shell_word(&whole))
         }
-        _ => ", in this folder:\n".into(),
+        _ => String::new(),
     };
     let unless_made = if existed { "    # unless you have already" } else { "" };
     // After `cargo run`, no `tallyfern` is on the PATH.
     let program = shell_word(Path::new(&std::env::args_os().next().unwrap_or_default()));
     format!(
-        "Ready. Try this from another shell{place}
+        "Ready. Try this from another shell in this folder:
+{place}
   {program} wallet new --wallet alice{unless_made}
   {program} wallet new --wallet bob
   {program} wallet pay --wallet alice $({program} wallet invoice --wallet bob) 2500 --memo lunch

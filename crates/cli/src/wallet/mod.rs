@@ -167,6 +167,8 @@ fn read_invoice(argument: &str) -> anyhow::Result<Invoice> {
 
 async fn pay(mut online: Online<'_>, invoice: Invoice, options: &Pay) -> anyhow::Result<()> {
     let id = options.id.map_or_else(|| unused_id(&online.phone), Ok)?;
+    let is_old = online.phone.wallet().status() == Status::OldCopy;
+    ensure!(!is_old, "this wallet is an old copy, and cannot pay: use the newest one");
     let is_repeat = online.phone.sent(id)?.is_some();
     let (memo, expiry) = (options.memo.clone(), Expiry::After(options.expiry));
     let sent = online.phone.pay(Order { id, invoice, amount: options.amount, memo, expiry })?;
@@ -176,7 +178,6 @@ async fn pay(mut online: Online<'_>, invoice: Invoice, options: &Pay) -> anyhow:
     }
     let mut cause = "--offline was given".into();
     if sent.stage == OutgoingStage::Queued && !options.offline {
-        let is_synced = |phone: &Phone| phone.wallet().is_synced();
         let synced = online.until(Needs::RelayAndChain, is_synced).await?;
         online.phone.go_offline().await;
         cause = synced.err().unwrap_or_else(|| "the channel is not taking payments".into());
@@ -188,6 +189,10 @@ async fn pay(mut online: Online<'_>, invoice: Invoice, options: &Pay) -> anyhow:
         _ => {}
     }
     Ok(())
+}
+
+fn is_synced(phone: &Phone) -> bool {
+    phone.wallet().is_synced()
 }
 
 fn unused_id(phone: &Phone) -> anyhow::Result<u64> {
@@ -230,6 +235,13 @@ fn history(store: &Store, limit: u32, printer: &Printer) -> anyhow::Result<()> {
 }
 
 async fn close(mut online: Online<'_>) -> anyhow::Result<()> {
+    if online.phone.wallet().status() == Status::Open {
+        // Only the relay can tell a wallet that it is an old copy (R6). Its silence stops no close.
+        let deadline = online.deadline;
+        online.deadline -= (deadline - Instant::now()) / 2;
+        online.until(Needs::RelayAndChain, is_synced).await?.ok();
+        online.deadline = deadline;
+    }
     online.phone.close_channel()?;
     let ending = |phone: &Phone| phone.wallet().close_report().and_then(|report| report.ending);
     let confirmed = online.until(Needs::Chain, |phone| ending(phone).is_some()).await?;

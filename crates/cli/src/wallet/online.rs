@@ -52,8 +52,9 @@ impl Online<'_> {
             return Ok(Ok(()));
         }
         let suspects = if needs == Needs::Nobody { Needs::RelayAndChain } else { needs };
-        let cause = outage(&self.phone, suspects);
-        Ok(Err(cause.map_or_else(|| "the time given by --wait ran out".into(), |(_, cause)| cause)))
+        let obstacle = self.phone.wallet().obstacle().map(|obstacle| obstacle.to_string());
+        let cause = outage(&self.phone, suspects).map(|(_, cause)| cause).or(obstacle);
+        Ok(Err(cause.unwrap_or_else(|| "the time given by --wait ran out".into())))
     }
 }
 

@@ -97,5 +97,8 @@ fn a_node_names_a_broken_config_and_a_port_in_use() {
 fn the_lab_keeps_exit_code_1_for_violations() {
     let shell = Shell::new();
     shell.fails("audit nowhere", 2, "script.jsonl");
+    fs::write(shell.path("s"), "{\"world\": {\"phones\": 2}}\n{\"t\": 0, \"op\": \"fly\"}")
+        .unwrap();
+    shell.fails("run s --out out", 2, "line 2");
     shell.fails("generate --phones 0", 2, "phones");
 }

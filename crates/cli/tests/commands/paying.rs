@@ -4,7 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
 
-use crate::rig::{SMALL_CLUSTER, Shell};
+use crate::rig::{SMALL_CLUSTER, Shell, eventually};
 
 #[test]
 fn a_payment_reaches_a_sleeping_payee_once_however_often_it_is_ordered() {
@@ -80,4 +80,25 @@ fn an_uncollected_payment_comes_back_and_a_close_pays_out_on_chain() {
     shell.fails(&format!("wallet pay -w alice {bob} 5"), 1, "no open channel");
     let closed = shell.sync_until("alice", |balance| balance["status"] == "closed");
     assert!((995_000..=1_000_000).contains(&closed["on_chain"].as_u64().unwrap()), "{closed}");
+}
+
+#[test]
+fn an_old_copy_finds_out_before_it_closes_and_a_payment_with_no_room_is_explained() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    shell.ok("wallet new -w alice --wait 90");
+    shell.ok("wallet new -w bob --room 100 --wait 90");
+    let (alice, bob) = (shell.path("tallyfern-data/wallets/alice.wallet"), shell.invoice("bob"));
+    std::fs::copy(alice, shell.path("old.wallet")).unwrap();
+    for amount in [5000, 50] {
+        shell.ok(&format!("wallet pay -w alice {bob} {amount}"));
+    }
+    shell.fails("wallet close -w old.wallet", 1, "old copy");
+    shell.fails(&format!("wallet pay -w old.wallet {bob} 5"), 1, "old copy");
+    eventually(|| {
+        let said = shell.command("wallet sync -w bob --wait 1").output().unwrap().stderr;
+        let said = String::from_utf8(said).unwrap();
+        if said.contains("1 of the payments held") { Ok(()) } else { Err(said) }
+    });
+    assert_eq!(shell.sync_until("alice", |_| true)["status"], "open");
 }

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub use error::{Error, Problem};
 pub use radio::{Outage, ask_chain};
-pub use status::Status;
+pub use status::{Obstacle, Status};
 pub use store::{Entry, Store};
 
 use self::radio::Radio;

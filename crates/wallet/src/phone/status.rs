@@ -1,4 +1,4 @@
-//! Where a wallet's channel is in its life.
+//! Where a wallet's channel is in its life, and what holds up a sync.
 
 use serde::Serialize;
 
@@ -18,7 +18,27 @@ pub enum Status {
     Closed,
 }
 
+/// Why a wallet that has reached its relay may not be synced yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Obstacle {
+    #[error("too few watchtowers answer")]
+    Towers,
+    #[error(
+        "{0} of the payments held for this wallet cannot be collected yet: too large for its room \
+         to receive, or the payer's relay is down"
+    )]
+    Uncollected(usize),
+}
+
 impl Wallet {
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        let letters = self.trading_session()?.letters.len();
+        if self.height().is_none() || !self.account.usable_home()?.owed.is_empty() {
+            return Some(Obstacle::Towers);
+        }
+        (letters > 0).then_some(Obstacle::Uncollected(letters))
+    }
+
     pub fn status(&self) -> Status {
         match &self.account.home {
             None if self.account.opening.is_some() => Status::Opening,

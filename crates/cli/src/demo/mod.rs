@@ -1,0 +1,114 @@
+//! `demo`: a payment, a refund and a breach on a real cluster, told as they happen.
+
+mod breach;
+mod cast;
+
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use tallyfern_lab::cluster::{Cluster, Shape};
+use tallyfern_lab::script::World;
+use tallyfern_lab::thief::Loot;
+use tallyfern_wallet::{Expiry, Order, OutgoingStage};
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::deadlines::{self, DEFAULT_EXPIRY_BLOCKS, MIN_EXPIRY_BLOCKS};
+use tallyfern_wire::{Amount, RelayId};
+
+use self::cast::{Narrator, Person};
+use crate::terminal::{count, money, say};
+use crate::{local, process};
+
+const BLOCK_MS: u64 = 500;
+const BALANCE: Amount = 100_000;
+const ROOM: Amount = 100_000;
+/// From the second payment's locking to its cutoff.
+const BLOCKS_TO_COLLECT: u32 = 12;
+/// Ten times what the story takes on an idle machine.
+const PATIENCE: Duration = Duration::from_secs(200);
+
+pub fn run() -> anyhow::Result<ExitCode> {
+    let told = process::unless_stopped(async {
+        let dir = tempfile::Builder::new().prefix("tallyfern-demo-").tempdir();
+        let dir = dir.context("cannot make a temporary folder")?;
+        let told = tokio::time::timeout(PATIENCE, tell(dir.path())).await;
+        told.with_context(|| format!("the demo did not finish within {PATIENCE:?}"))?
+    })?;
+    let finished = told.transpose()?.is_some();
+    say("\nEvery process is stopped, and the temporary folder is gone.")?;
+    if !finished {
+        return Ok(ExitCode::FAILURE);
+    }
+    say("For a cluster that stays, and wallets of your own, run `tallyfern up`.")?;
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn tell(dir: &Path) -> anyhow::Result<()> {
+    let world = World { relays: 2, replicas: 3, towers: 3, block_ms: BLOCK_MS, ..World::new(1) };
+    let shape = Shape { secret: Secret::random(), ..Shape::of(&world) };
+    let narrator = Narrator::new();
+    say(format_args!("Starting a cluster in {}", dir.display()))?;
+    let cluster = local::create(dir, shape).await?;
+    cluster.start_all().await?;
+    let shape = cluster.shape();
+    narrator.tell(
+        "cluster",
+        format_args!(
+            "{} processes are up: a chain, {} of {} and {}",
+            shape.nodes().len(),
+            count(shape.relays, "relay"),
+            count(shape.replicas, "replica"),
+            count(shape.towers, "tower"),
+        ),
+    );
+    local::fund(&cluster).await?;
+    narrator.tell("cluster", "the relays have opened a channel with each other");
+    cluster.unless_a_node_exits(story(&cluster, narrator)).await
+}
+
+async fn story(cluster: &Cluster, narrator: Narrator) -> anyhow::Result<()> {
+    let mut alice = Person::new("Alice", cluster, RelayId(0), narrator)?;
+    let mut bob = Person::new("Bob", cluster, RelayId(1), narrator)?;
+    tokio::try_join!(alice.open_channel(BALANCE, ROOM), bob.open_channel(BALANCE, ROOM))?;
+    let before_he_was_paid = Loot::new(Side::Host, bob.channel()?);
+    let order = |id, amount, memo: &str, blocks| Order {
+        id,
+        invoice: bob.phone.wallet().invoice(),
+        amount,
+        memo: memo.into(),
+        expiry: Expiry::After(blocks),
+    };
+    let collected = order(1, 25_000, "two sacks of maize", DEFAULT_EXPIRY_BLOCKS);
+    let missed = order(2, 4_000, "bus fare", MIN_EXPIRY_BLOCKS + BLOCKS_TO_COLLECT);
+
+    say("\n1. Alice pays Bob. Their phones are never online together.")?;
+    let id = alice.pay(collected)?;
+    alice.visit().await?;
+    let spendable = bob.phone.wallet().balance().spendable;
+    bob.visit_until(|wallet| wallet.balance().spendable > spendable).await?;
+    let outcome = alice.visit_for_outcome(id).await?;
+    ensure!(matches!(outcome, OutgoingStage::Delivered { .. }), "the payment ended as {outcome:?}");
+
+    say("\n2. Alice pays again, with a short expiry. This time Bob stays away.")?;
+    let id = alice.pay(missed)?;
+    alice.visit().await?;
+    let cutoff = deadlines::cutoff(alice.sent(id)?.face.expiry);
+    let height = local::wait_until_above(cluster, cutoff).await?;
+    narrator.tell("chain", format_args!("block {height}: the time to collect is over"));
+    let outcome = alice.visit_for_outcome(id).await?;
+    ensure!(matches!(outcome, OutgoingStage::Refunded { .. }), "the payment ended as {outcome:?}");
+
+    say("\n3. Bob's relay cheats while he sleeps.")?;
+    let owed = bob.phone.wallet().balance().spendable;
+    breach::stage(cluster, &bob, before_he_was_paid, narrator).await?;
+    bob.visit_until(|wallet| wallet.is_closed()).await?;
+    let on_chain = bob.phone.wallet().balance().on_chain;
+    let gain = on_chain.checked_sub(owed).context("Bob got less than he was owed")?;
+    narrator.tell(
+        bob.name,
+        format_args!("has all of his {}, and {} of the cheat's", money(owed), money(gain)),
+    );
+    Ok(())
+}
