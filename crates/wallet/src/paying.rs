@@ -104,8 +104,8 @@ impl Wallet {
         let state = home.channel.newest_state();
         let unproposed = |sent: &Outgoing| {
             sent.stage == OutgoingStage::Queued
-                && sent.returned_after.is_none()
-                && state.lock(&sent.face.hash).is_none()
+                && sent.outcome.is_none()
+                && !self.is_locked(&sent.face.hash)
         };
         let (offered, waiting): (Vec<_>, Vec<_>) = (self.outgoing.select(unproposed).into_iter())
             .partition(|hash| session.offered.contains(hash));
