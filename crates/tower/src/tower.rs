@@ -21,6 +21,8 @@ use crate::watch::{ChainAnswer, ChainRequest, Round, Watch};
 
 /// Each can cost a key agreement and a signature check. A phone that asks more is cut off.
 const PHONE_REQUESTS_PER_SECOND: usize = 64;
+/// From all phones together, so that strangers can take only a part of the tower from the relays.
+const DIRECT_REQUESTS_PER_SECOND: usize = 5000;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -92,7 +94,22 @@ pub enum Output {
 
 enum Asker {
     Relay,
-    Phone { second: u64, requests: usize },
+    Phone(Meter),
+}
+
+/// Counts the requests of the current second.
+#[derive(Default)]
+struct Meter {
+    second: u64,
+    requests: usize,
+}
+
+impl Meter {
+    fn add(&mut self, now_ms: u64, requests: usize) -> usize {
+        let earlier = if self.second == now_ms / 1000 { self.requests } else { 0 };
+        *self = Self { second: now_ms / 1000, requests: earlier + requests };
+        self.requests
+    }
 }
 
 /// Give it each input with [`Self::handle`], call [`Self::step`] after that and at least once a
@@ -106,6 +123,7 @@ pub struct Tower<S> {
     desk: Desk,
     watch: Watch,
     askers: BTreeMap<ConnectionId, Asker>,
+    direct: Meter,
     suppliers: BTreeMap<ConnectionId, Supplier>,
     pullers: BTreeMap<ConnectionId, Puller>,
     outputs: Vec<Output>,
@@ -124,6 +142,7 @@ impl<S: Store> Tower<S> {
             freshness: Freshness::default(),
             moved: true,
             askers: BTreeMap::new(),
+            direct: Meter::default(),
             suppliers: BTreeMap::new(),
             pullers: BTreeMap::new(),
             outputs: Vec::new(),
@@ -236,7 +255,7 @@ impl<S: Store> Tower<S> {
                     Role::Mate => drop(self.suppliers.insert(connection, Supplier::new())),
                     Role::Relay => drop(self.askers.insert(connection, Asker::Relay)),
                     Role::Phone => {
-                        self.askers.insert(connection, Asker::Phone { second: 0, requests: 0 });
+                        drop(self.askers.insert(connection, Asker::Phone(Meter::default())))
                     }
                 }
                 self.outputs.push(Output::Send(connection, Vec::new()));
@@ -262,12 +281,11 @@ impl<S: Store> Tower<S> {
     fn handle_frame(&mut self, now_ms: u64, from: ConnectionId, bytes: &[u8]) -> Result<bool> {
         if let Some(asker) = self.askers.get_mut(&from) {
             let Ok(messages) = frame::messages(bytes) else { return Ok(false) };
-            if let Asker::Phone { second, requests } = asker {
-                let earlier = if *second == now_ms / 1000 { *requests } else { 0 };
-                (*second, *requests) = (now_ms / 1000, earlier + messages.len());
-                if *requests > PHONE_REQUESTS_PER_SECOND {
-                    return Ok(false);
-                }
+            if let Asker::Phone(meter) = asker
+                && (meter.add(now_ms, messages.len()) > PHONE_REQUESTS_PER_SECOND
+                    || self.direct.add(now_ms, messages.len()) > DIRECT_REQUESTS_PER_SECOND)
+            {
+                return Ok(false);
             }
             let fresh = self.freshness.is_fresh(now_ms);
             for message in messages {

@@ -5,20 +5,13 @@ use std::time::Instant;
 use tallyfern_wire::chain::OutputStatus;
 
 use crate::support::phone::Channel;
-use crate::support::sockets::{Link, Site, until};
+use crate::support::sockets::{Site, until};
 
 const BLOCK_MS: u64 = 2000;
 
 /// One in four has a claim lock.
-fn stolen_state(channel: &Channel) -> u64 {
+pub fn stolen_state(channel: &Channel) -> u64 {
     channel.number.is_multiple_of(4).into()
-}
-
-pub async fn prepare(site: &Site, link: &mut Link, breaches: usize) -> Vec<Channel> {
-    let victims = site.open_channels(breaches).await;
-    let upload = |it: &Channel| it.uploader(0).upload(&[it.penalty(stolen_state(it))]);
-    link.upload(&victims.iter().map(upload).collect::<Vec<_>>()).await;
-    victims
 }
 
 pub async fn run(site: &Site, victims: &[Channel]) {

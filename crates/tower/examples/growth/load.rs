@@ -1,5 +1,6 @@
 //! Uploads as a relay sends them: one update to an envelope, and channels in no order.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tallyfern_channel::records::penalty_record_bytes;
@@ -9,8 +10,9 @@ use tallyfern_wire::frame::Frames;
 use tokio::sync::mpsc;
 
 use crate::Options;
+use crate::breach::stolen_state;
 use crate::support::network::seed;
-use crate::support::phone::{Uploader, junk, junk_claim};
+use crate::support::phone::{Channel, Uploader, junk, junk_claim};
 use crate::support::sockets::Link;
 
 const SEALING_THREADS: u64 = 3;
@@ -34,14 +36,16 @@ fn update(channel: u64, state: u64, plain: bool) -> Vec<Record> {
 }
 
 /// Yields frames, each lot with its count of uploads.
-fn seal(options: &Options) -> mpsc::Receiver<(u64, Vec<Vec<u8>>)> {
+fn seal(options: &Options, victims: &Arc<Vec<Channel>>) -> mpsc::Receiver<(u64, Vec<Vec<u8>>)> {
     let (sealed, receiver) = mpsc::channel(16);
     let Options { records, channels, plain, .. } = *options;
     for thread in 0..SEALING_THREADS {
-        let sealed = sealed.clone();
+        let (sealed, victims) = (sealed.clone(), victims.clone());
         std::thread::spawn(move || {
             let own = (thread..channels).step_by(SEALING_THREADS as usize);
-            let mut uploaders: Vec<_> = own.map(|channel| (channel, uploader(channel))).collect();
+            let victim = |channel| victims.get(channel as usize);
+            let keys = |it| victim(it).map_or_else(|| uploader(it), |victim| victim.uploader(0));
+            let mut uploaders: Vec<_> = own.map(|channel| (channel, keys(channel))).collect();
             for state in 0..records / channels {
                 uploaders.sort_by_cached_key(|(channel, _)| {
                     seed("order", (channel << 32 | state) as usize)
@@ -49,7 +53,12 @@ fn seal(options: &Options) -> mpsc::Receiver<(u64, Vec<Vec<u8>>)> {
                 for lot in uploaders.chunks(UPLOADS_PER_SEND) {
                     let mut frames = Frames::default();
                     for (channel, uploader) in lot {
-                        frames.push(&uploader.upload(&update(*channel, state, plain)).message);
+                        let mut records = update(*channel, state, plain);
+                        if let Some(real) = victim(*channel).filter(|it| stolen_state(it) == state)
+                        {
+                            records[0] = real.penalty(state);
+                        }
+                        frames.push(&uploader.upload(&records).message);
                     }
                     sealed.blocking_send((lot.len() as u64, frames.take().collect())).unwrap();
                 }
@@ -59,9 +68,9 @@ fn seal(options: &Options) -> mpsc::Receiver<(u64, Vec<Vec<u8>>)> {
     receiver
 }
 
-pub async fn run(link: &mut Link, options: &Options) {
+pub async fn run(link: &mut Link, options: &Options, victims: &Arc<Vec<Channel>>) {
     let (mut sealed, total) =
-        (seal(options), options.records / options.channels * options.channels);
+        (seal(options, victims), options.records / options.channels * options.channels);
     let (mut sent, mut acknowledged, mut started) = (0, 0, None);
     let (mut last_answer, mut longest_pause) = (Instant::now(), Duration::ZERO);
     while acknowledged < total {

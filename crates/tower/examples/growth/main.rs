@@ -9,9 +9,11 @@ mod breach;
 mod load;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use clap::Parser;
+use clap::error::ErrorKind;
+use clap::{CommandFactory, Parser};
 use support::sockets::{Site, become_tower_if_asked, disk_bytes, files};
 use tokio::process::Child;
 
@@ -28,7 +30,7 @@ struct Options {
     /// No claim locks. Otherwise one update in four has one, and a claim record besides.
     #[arg(long)]
     plain: bool,
-    /// Channels that are breached in one block.
+    /// How many of the channels are breached in one block, with one of their two oldest states.
     #[arg(long, default_value_t = 20_000)]
     breaches: usize,
     /// Where to keep the data, which is deleted afterwards.
@@ -40,17 +42,20 @@ struct Options {
 async fn main() {
     become_tower_if_asked().await;
     let options = Options::parse();
+    let Options { records, channels, breaches, .. } = options;
+    if breaches as u64 > channels || records / 2 < channels {
+        let cause = "it takes a channel for each breach, and two records for each channel";
+        Options::command().error(ErrorKind::ValueValidation, cause).exit();
+    }
     let site = Site::new(&options.folder, 1, 1800).await;
     if options.history > 0 {
         let started = Instant::now();
         tallyfern_tower::prefill(&site.data_dir(0), options.history, 0).unwrap();
         println!("prefill: {} records in {:.1?}", options.history, started.elapsed());
     }
+    let victims = Arc::new(site.open_channels(options.breaches).await);
     let mut tower = site.start(0);
-    let mut link = site.connect(0).await;
-    // First, so that these records sink to the oldest tables.
-    let victims = breach::prepare(&site, &mut link, options.breaches).await;
-    load::run(&mut link, &options).await;
+    load::run(&mut site.connect(0).await, &options, &victims).await;
     println!("memory: {} MB at most under load", peak_memory_mb(&tower));
 
     tower.kill().await.unwrap();

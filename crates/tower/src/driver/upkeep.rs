@@ -49,7 +49,7 @@ pub(super) async fn run(
         let spare_bytes = free_bytes.as_ref().map_or(0, |free| free.saturating_sub(RESERVED_BYTES));
         let low = spare_bytes == 0;
         if free_bytes.is_ok() && std::mem::replace(&mut was_low, low) != low {
-            tracing::warn!(refusing_records = low, "the disk's free space crossed its reserve");
+            tracing::warn!(refusing_records = low, "the disk's room for writes has changed");
         }
         reports.send(free_bytes.map(|_| Input::DiskSpace { low })).await.ok();
 
@@ -78,8 +78,11 @@ impl Chores {
         {
             self.released_at_table_bytes = self.store.table_bytes();
         }
-        // A full disk must not stop the tower, and the file is only for onlookers.
-        if self.written_stats != Some(stats) && stats.write(&self.data_dir).is_ok() {
+        if self.written_stats != Some(stats) {
+            // A disk that takes no small file has no room, whatever it says.
+            if stats.write(&self.data_dir).is_err() {
+                return Ok(0);
+            }
             self.written_stats = Some(stats);
         }
         if Instant::now() >= self.scrub_from {

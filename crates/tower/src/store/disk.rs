@@ -16,8 +16,9 @@ use super::{Entries, Result, Store, StoreError, Writes};
 
 /// Keys that begin with this byte go to the large keyspace.
 pub(crate) const BULK_PREFIX: u8 = b'P';
-/// In each keyspace, every write replaces one numbered key that begins with this byte. fjall skips
-/// the rest of a damaged journal in silence, which leaves two of them or two that differ.
+/// fjall skips the rest of a damaged journal in silence. So each write has a number, its stamp. In
+/// the small keyspace the stamp is a key, which the next write deletes: a gap leaves two. In the
+/// large one, which is always flushed first, it is a value, and the two must agree.
 const STAMP_PREFIX: u8 = b'#';
 
 const MEMTABLE_BYTES: u64 = 16 << 20;
@@ -38,11 +39,13 @@ pub(crate) struct DiskStore {
 impl DiskStore {
     pub fn open(folder: &Path) -> Result<Self> {
         let store = Self::open_unchecked(folder)?;
-        match (stamps(&store.bulk)?.as_slice(), stamps(&store.index)?.as_slice()) {
-            ([], []) => {}
-            ([bulk], [index]) if bulk == index => store.stamp.store(*bulk, Ordering::Relaxed),
-            _ => return Err(StoreError::Damaged("some of its writes are missing".into())),
+        let stamp = store.bulk.get([STAMP_PREFIX])?.and_then(|it| it.first_chunk().copied());
+        let stamp = stamp.map(u64::from_be_bytes);
+        let keys = store.index.prefix([STAMP_PREFIX]).take(2).map(|entry| entry.key());
+        if keys.collect::<fjall::Result<Vec<_>>>()? != stamp.map(stamp_key).as_slice() {
+            return Err(StoreError::Damaged("some of its writes are missing".into()));
         }
+        store.stamp.store(stamp.unwrap_or(0), Ordering::Relaxed);
         // A killed process can leave a write that reads back but was never synced.
         store.database.persist(PersistMode::SyncAll)?;
         Ok(store)
@@ -97,7 +100,7 @@ impl DiskStore {
     }
 
     pub fn flush(&self) -> Result<()> {
-        for keyspace in [&self.index, &self.bulk] {
+        for keyspace in [&self.bulk, &self.index] {
             keyspace.rotate_memtable()?;
             // fjall's own wait never ends if the flush fails, whereas `persist` then fails too.
             while keyspace.sealed_memtable_count() > 0 {
@@ -138,16 +141,7 @@ fn shared_options() -> KeyspaceCreateOptions {
 }
 
 fn stamp_key(stamp: u64) -> Vec<u8> {
-    // Inverted, so that the live stamp sorts before the tombstones of earlier ones.
-    [&[STAMP_PREFIX][..], &(!stamp).to_be_bytes()].concat()
-}
-
-fn stamps(keyspace: &Keyspace) -> Result<Vec<u64>> {
-    let read = |entry: fjall::Guard| match entry.key()?.last_chunk() {
-        Some(&bytes) => Ok(!u64::from_be_bytes(bytes)),
-        None => Err(StoreError::Damaged("a key is too short".into())),
-    };
-    keyspace.prefix([STAMP_PREFIX]).take(2).map(read).collect()
+    [&[STAMP_PREFIX][..], &stamp.to_be_bytes()].concat()
 }
 
 impl Store for DiskStore {
@@ -171,11 +165,9 @@ impl Store for DiskStore {
             }
         }
         let (both, stamp) = ([&self.bulk, &self.index], self.stamp.fetch_add(1, Ordering::Relaxed));
-        for keyspace in both {
-            // Weak, as a stamp is written once: the pair then vanishes at the first flush.
-            batch.remove_weak(keyspace, stamp_key(stamp));
-            batch.insert(keyspace, stamp_key(stamp + 1), []);
-        }
+        batch.remove(&self.index, stamp_key(stamp));
+        batch.insert(&self.index, stamp_key(stamp + 1), []);
+        batch.insert(&self.bulk, [STAMP_PREFIX], (stamp + 1).to_be_bytes());
         batch.commit()?;
         // Together, since a journal can go only when both have been flushed past it.
         if both.iter().any(|keyspace| keyspace.tree.active_memtable().size() > MEMTABLE_BYTES) {
@@ -199,5 +191,30 @@ impl From<fjall::Error> for StoreError {
             }
             other => Self::Damaged(other.to_string()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writes_that_went_missing_from_the_middle_or_from_one_keyspace_are_noticed() {
+        let losses: [fn(&DiskStore) -> fjall::Result<()>; 3] = [
+            |_| Ok(()),
+            |store| store.index.insert(stamp_key(1), []),
+            |store| store.bulk.insert([STAMP_PREFIX], 2u64.to_be_bytes()),
+        ];
+        let is_damaged = losses.map(|lose| {
+            let folder = tempfile::tempdir().unwrap();
+            for _ in 0..3 {
+                let store = DiskStore::open(folder.path()).unwrap();
+                store.flush().unwrap();
+                store.write(&Writes::new()).unwrap();
+            }
+            lose(&DiskStore::open(folder.path()).unwrap()).unwrap();
+            matches!(DiskStore::open(folder.path()), Err(StoreError::Damaged(_)))
+        });
+        assert_eq!(is_damaged, [false, true, true]);
     }
 }

@@ -201,6 +201,18 @@ fn a_phone_that_comes_direct_is_served_until_it_asks_too_much_or_talks_nonsense(
 }
 
 #[test]
+fn many_direct_phones_together_cannot_crowd_out_a_relay() {
+    let (mut rig, ask) = (Rig::new(1), stranger().ask());
+    for connection in (1..=101).map(ConnectionId) {
+        rig.accept(0, connection, seed("phone", 0).link_key().public());
+        let bytes = codec::encode(&ask.message).repeat(50);
+        rig.tell(0, Input::Link(Event::Frame { connection, bytes }));
+    }
+    assert_eq!(rig.ask(0, &ask), Good);
+    assert_eq!(rig.closed, [ConnectionId(101)]);
+}
+
+#[test]
 fn the_disk_shows_no_secret_and_nothing_of_the_channel_before_a_breach() {
     let mut rig = Rig::new(1);
     let channel = rig.open_channel();
