@@ -252,10 +252,10 @@ impl<S: Store> Tower<S> {
         match event {
             Event::Accepted { connection, peer, .. } => {
                 match self.settings.role_of(&peer) {
-                    Role::Mate => drop(self.suppliers.insert(connection, Supplier::new())),
-                    Role::Relay => drop(self.askers.insert(connection, Asker::Relay)),
+                    Role::Mate => self.suppliers.extend([(connection, Supplier::new())]),
+                    Role::Relay => self.askers.extend([(connection, Asker::Relay)]),
                     Role::Phone => {
-                        drop(self.askers.insert(connection, Asker::Phone(Meter::default())))
+                        self.askers.extend([(connection, Asker::Phone(Meter::default()))])
                     }
                 }
                 self.outputs.push(Output::Send(connection, Vec::new()));
