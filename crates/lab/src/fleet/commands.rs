@@ -183,7 +183,10 @@ impl Shard {
         let (revoked, closed) = (penalized || state < oldest_live, wallet.is_closed());
         let (channel, txid) = (Channel::Phone(phone), Some(txid));
         let line = history::Event::Published { channel, by, state, revoked, txid };
-        self.common.recorder.record_at(height, line);
+        let said_so = std::mem::replace(&mut self.handset(phone).published_as_revoked, revoked);
+        if !(penalized && said_so) {
+            self.common.recorder.record_at(height, line);
+        }
         let handset = self.handset(phone);
         (handset.published, handset.named) = (!closed, true);
         self.turn(phone, false);

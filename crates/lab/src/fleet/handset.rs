@@ -27,6 +27,7 @@ pub(super) struct Handset {
     pub named: bool,
     /// A commitment of its channel has confirmed, and the wallet has not seen the close through.
     pub published: bool,
+    pub published_as_revoked: bool,
     pub spy: Option<Box<Spy>>,
 }
 
@@ -167,8 +168,16 @@ impl Handset {
         let surplus = (onchain + chain_fees).cast_signed() - start.cast_signed() - self.gained;
         let commitment = report.ending.and_then(|ending| ending.commitment);
         let cheater = commitment.filter(|it| it.standing == Standing::Revoked).map(|it| it.by);
-        // Only a cheater's loss is a penalty. Any other is left for the audit to find.
-        let penalty = if cheater == Some(Side::Guest) { surplus } else { surplus.max(0) };
+        let had_locks = wallet
+            .channel()?
+            .live_states()
+            .any(|live| !live.state.locks.is_empty() || !live.state.claims.is_empty());
+        // What no penalty and no lock can explain is left for the audit to find.
+        let penalty = match cheater {
+            Some(Side::Guest) => surplus,
+            None if !had_locks => 0,
+            _ => surplus.max(0),
+        };
         let coins = Some(report.coins.iter().map(|coin| coin.outpoint).collect());
         Some(Balance { phone, channel: 0, onchain, chain_fees, penalty, funding: None, coins })
     }

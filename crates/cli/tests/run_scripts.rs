@@ -1,0 +1,190 @@
+//! `tallyfern run` on real processes.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Output, Stdio};
+use std::thread::sleep;
+use std::time::Duration;
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+struct Lab(TempDir);
+
+impl Lab {
+    fn new(script: &str) -> Self {
+        let dir = TempDir::new().unwrap();
+        fs::write(dir.path().join("script"), script).unwrap();
+        Self(dir)
+    }
+
+    fn command(&self) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tallyfern"));
+        command.current_dir(self.0.path()).args(["run", "script", "--out", "out"]);
+        command
+    }
+
+    /// Runs to a clean audit, with no node dying by itself, and returns the report.
+    fn run(&self) -> Value {
+        let Output { status, stdout, stderr } = self.command().output().unwrap();
+        let printed = [stderr, stdout].concat();
+        assert!(status.success(), "{}", String::from_utf8_lossy(&printed));
+        let report: Value = serde_json::from_str(&self.read("report.json")).unwrap();
+        assert_eq!(report["chain_checked"], true);
+        assert_eq!(report["crashes"], 0, "{}", String::from_utf8_lossy(&printed));
+        report
+    }
+
+    fn refusal(&self) -> String {
+        let output = self.command().output().unwrap();
+        assert_eq!(output.status.code(), Some(2));
+        assert!(!self.0.path().join("out/logs").exists());
+        String::from_utf8(output.stderr).unwrap()
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.0.path().join("out").join(name)).unwrap()
+    }
+
+    fn lines(&self, ev: &str) -> Vec<Value> {
+        let history = self.read("history.jsonl");
+        let lines = history.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        lines.filter(|line| line["ev"] == ev).collect()
+    }
+}
+
+fn outcomes(report: &Value) -> [u64; 3] {
+    ["delivered", "refunded", "rejected"].map(|key| report[key].as_u64().unwrap())
+}
+
+#[test]
+fn every_payment_gets_its_outcome_and_held_ones_wait_for_the_start() {
+    let lab = Lab::new(
+        r#"{"world": {"phones": 6, "relays": 2, "replicas": 1, "towers": 3, "block_ms": 500, "rtt_ms": 20}}
+        {"t": -1, "op": "pay", "id": 1, "from": 0, "to": 1, "amount": 1000}
+        {"t": -1, "op": "pay", "id": 2, "from": 1, "to": 0, "amount": 2000}
+        {"t": -1, "op": "pay", "id": 3, "from": 2, "to": 5, "amount": 3000}
+        {"t": 0, "op": "wake", "phone": 0, "cut_after": 3}
+        {"t": 0, "op": "wake", "phone": 1, "kbit_s": 64}
+        {"t": 0, "op": "close", "phone": 5}
+        {"t": 0, "op": "pay", "id": 4, "from": 3, "to": 4, "amount": 5000000}
+        {"t": 0, "op": "pay", "id": 5, "from": 3, "to": 4, "amount": 50}
+        {"t": 50, "op": "restart", "phone": 3}
+        {"t": 300, "op": "restart", "phone": 1}
+        {"t": 600, "op": "sleep", "phone": 1, "silent": true}
+        {"t": 700, "op": "replay", "phone": 1}
+        {"t": 800, "op": "end"}"#,
+    );
+    let report = lab.run();
+    assert_eq!(outcomes(&report), [3, 1, 1]);
+    assert_eq!(report["force_closes"], 1);
+    assert!(lab.lines("received").iter().all(|line| line["t"].as_i64() >= Some(0)));
+    assert_eq!(lab.lines("balance").len(), 6);
+}
+
+#[test]
+fn saved_payments_survive_the_death_of_every_node() {
+    let lab = Lab::new(
+        r#"{"world": {"phones": 4, "relays": 2, "towers": 2, "block_ms": 500}}
+        {"t": -1, "op": "pay", "id": 1, "from": 0, "to": 1, "amount": 1000}
+        {"t": -1, "op": "pay", "id": 2, "from": 3, "to": 2, "amount": 2000}
+        {"t": 0, "op": "snapshot", "node": "relay-0.1"}
+        {"t": 0, "op": "partition", "sides": [["relay-1.leader"], ["relay-1"]]}
+        {"t": 0, "op": "wake", "phone": 1}
+        {"t": 300, "op": "kill", "node": "chain"}
+        {"t": 300, "op": "kill", "node": "relay-0"}
+        {"t": 300, "op": "kill", "node": "relay-1"}
+        {"t": 300, "op": "kill", "node": "tower-0"}
+        {"t": 300, "op": "kill", "node": "tower-1"}
+        {"t": 400, "op": "start", "node": "relay-0.1", "disk": "old"}
+        {"t": 400, "op": "start", "node": "tower-1", "disk": "empty"}
+        {"t": 500, "op": "end"}"#,
+    );
+    assert_eq!(outcomes(&lab.run()), [2, 0, 0]);
+    let faults = lab.lines("fault");
+    let count = |op: &str| -> usize {
+        let lines = faults.iter().filter(|line| line["op"] == op);
+        lines.map(|line| line["nodes"].as_array().unwrap().len()).sum()
+    };
+    assert_eq!((count("kill"), count("start")), (9, 9));
+}
+
+/// A payer's first state is revoked, and with its towers, by the time that the set-up ends.
+#[test]
+fn a_breach_and_a_cheat_are_penalized() {
+    let lab = Lab::new(
+        r#"{"world": {"phones": 6, "relays": 2, "replicas": 1, "towers": 3, "block_ms": 250}}
+        {"t": -1, "op": "pay", "id": 1, "from": 0, "to": 5, "amount": 1000}
+        {"t": -1, "op": "pay", "id": 2, "from": 2, "to": 5, "amount": 2000}
+        {"t": -1, "op": "pay", "id": 3, "from": 1, "to": 5, "amount": 3000}
+        {"t": 0, "op": "breach", "relay": 0, "channels": 10}
+        {"t": 0, "op": "cheat", "phone": 1}
+        {"t": 100, "op": "end"}"#,
+    );
+    let report = lab.run();
+    assert_eq!((&report["breaches"], &report["penalized"]), (&3.into(), &3.into()));
+    let balances = lab.lines("balance");
+    let penalty = |phone: u32| {
+        balances.iter().find(|line| line["phone"] == phone).unwrap()["penalty"].as_i64().unwrap()
+    };
+    assert!(penalty(0) >= 1_000_000 && penalty(2) >= 1_000_000 && penalty(1) < 0);
+}
+
+#[test]
+fn a_thief_whom_no_tower_watches_takes_the_vault() {
+    let lab = Lab::new(
+        r#"{"world": {"phones": 2, "relays": 1, "replicas": 1, "towers": 1, "block_ms": 100, "penalty_window": 5}}
+        {"t": -1, "op": "pay", "id": 1, "from": 0, "to": 1, "amount": 1000, "expiry": 200}
+        {"t": 0, "op": "kill", "node": "tower-0"}
+        {"t": 0, "op": "breach", "relay": 0, "channels": 1}
+        {"t": 6000, "op": "end"}"#,
+    );
+    lab.command().output().unwrap();
+    assert_eq!(lab.lines("published").len(), 1);
+    assert!(lab.lines("penalized").is_empty());
+}
+
+#[test]
+fn what_cannot_be_played_is_refused_with_its_line_before_any_node_starts() {
+    let lost_phone = Lab::new(
+        r#"{"world": {"phones": 2}}
+        {"t": 0, "op": "restart", "phone": 1, "disk": "empty"}
+        {"t": 0, "op": "end"}"#,
+    );
+    let refusal = lost_phone.refusal();
+    assert!(refusal.contains("line 2") && refusal.contains("empty disk"), "{refusal}");
+    let poor =
+        Lab::new("{\"world\": {\"phones\": 2, \"relay_funds\": 5}}\n{\"t\": 0, \"op\": \"end\"}");
+    assert!(poor.refusal().contains("`relay_funds` is 5"));
+}
+
+#[test]
+fn files_that_no_run_wrote_are_left_alone() {
+    let lab = Lab::new("{\"world\": {\"phones\": 2}}\n{\"t\": 0, \"op\": \"end\"}");
+    fs::create_dir_all(lab.0.path().join("out/data")).unwrap();
+    fs::write(lab.0.path().join("out/data/mine"), "kept").unwrap();
+    assert!(lab.refusal().contains("not from an earlier run"));
+    assert_eq!(lab.read("data/mine"), "kept");
+}
+
+#[test]
+fn nodes_die_with_a_run_that_is_killed() {
+    let lab = Lab::new(
+        r#"{"world": {"phones": 1, "relays": 1, "replicas": 1, "towers": 1}}
+        {"t": 600000, "op": "end"}"#,
+    );
+    let mut run = lab.command().stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(run.stderr.take().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap().starts_with("playing")));
+    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", run.id())).unwrap();
+    assert_eq!(children.split_whitespace().count(), 4, "three nodes and their guard");
+    run.kill().unwrap();
+    run.wait().unwrap();
+    // A process that has ended has no command line, whether or not it has been reaped.
+    let runs = |pid| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| !line.is_empty());
+    let all_end = (0..3000).any(|_| {
+        sleep(Duration::from_millis(10));
+        !children.split_whitespace().any(runs)
+    });
+    assert!(all_end);
+}
