@@ -93,6 +93,7 @@ pub struct Figures {
     sending: Amount,
     pending: Amount,
     room: Amount,
+    closing: Amount,
     on_chain: Amount,
 }
 
@@ -142,9 +143,13 @@ impl Line {
     pub fn balance(wallet: &Wallet) -> Self {
         let (Balance { spendable, sending, pending, on_chain, .. }, status) =
             (wallet.balance(), wallet.status());
-        let open = wallet.channel().filter(|_| status == Status::Open);
-        let room = open.map_or(0, |channel| channel.state().balances.host);
-        Self::Balance(Figures { status, spendable, sending, pending, room, on_chain })
+        let shares = wallet.channel().map(|channel| channel.state().balances).unwrap_or_default();
+        let (room, closing) = match status {
+            Status::Open => (shares.host, 0),
+            Status::Closing => (0, shares.guest.saturating_sub(on_chain)),
+            _ => (0, 0),
+        };
+        Self::Balance(Figures { status, spendable, sending, pending, room, closing, on_chain })
     }
 
     pub fn payment(entry: Entry) -> Self {
@@ -259,6 +264,7 @@ impl fmt::Display for Figures {
         let others = [
             (self.sending, "on its way out"),
             (self.pending, "pending"),
+            (self.closing, "waiting for the close"),
             (self.on_chain, "on chain"),
             (self.room, "of room to receive"),
         ];
@@ -271,7 +277,7 @@ impl fmt::Display for Figures {
                 ". The channel is not open yet: run `tallyfern wallet new` again."
             }
             Status::OldCopy => ". This wallet is an old copy, and cannot pay: use the newest one.",
-            Status::Closing => ". The channel is closing: its money shows once it is on chain.",
+            Status::Closing => ". The channel is closing.",
             Status::Closed => ". The channel is closed.",
         })
     }

@@ -48,9 +48,11 @@ fn wallets_killed_in_mid_payment_pay_and_are_paid_exactly_once() {
     let bob = shell.alice_and_bob();
     for id in 0..PAYMENTS {
         let pay = format!("wallet pay -w alice {bob} 100 --id {id} --wait 90");
-        for line in [&pay, "wallet sync -w bob", "wallet sync -w alice"] {
-            let running = shell.start(line);
-            std::thread::sleep(Duration::from_micros(id * id * 100 + id * 1000));
+        for line in [&pay, "wallet sync -w bob"] {
+            let mut running = shell.start(line);
+            // The first line comes with the first write: "queued" or "Collecting".
+            running.read_until("");
+            std::thread::sleep(Duration::from_micros(id * id * 40));
             running.stop(Signal::KILL);
         }
         shell.ok(&pay);

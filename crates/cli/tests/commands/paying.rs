@@ -77,6 +77,7 @@ fn an_uncollected_payment_comes_back_and_a_close_pays_out_on_chain() {
     assert_eq!(shell.statuses("alice"), ["refunded"]);
 
     assert!(shell.ok("wallet close -w alice --wait 90").contains("confirmed in block"));
+    assert_eq!(shell.balance("alice")["closing"], 1_000_000);
     shell.fails(&format!("wallet pay -w alice {bob} 5"), 1, "no open channel");
     let closed = shell.sync_until("alice", |balance| balance["status"] == "closed");
     assert!((995_000..=1_000_000).contains(&closed["on_chain"].as_u64().unwrap()), "{closed}");
