@@ -166,9 +166,7 @@ impl Desk {
         Ok(match filed {
             Filed::Refused => Some(Finding::Denied),
             Filed::Full => Some(Finding::Full),
-            Filed::Needless | Filed::Stored => {
-                (archive.disk == DiskState::Failed).then_some(Finding::Full)
-            }
+            Filed::Needless | Filed::Stored => None,
         })
     }
 

@@ -1,6 +1,6 @@
 //! R6, R13, R14 and R15: when a tower says `Good`.
 
-use tallyfern_chain::ChainEvent;
+use tallyfern_chain::{Block, ChainEvent};
 use tallyfern_net::{ConnectionId, Event};
 use tallyfern_tower::Input;
 use tallyfern_wire::crypto::DhPublic;
@@ -75,6 +75,18 @@ fn a_close_is_remembered_for_ever_even_of_a_channel_that_the_tower_never_knew() 
     rig.start(0);
     assert_eq!(rig.ask(0, &channel.uploader(0).ask()), Spent);
     assert_eq!(rig.upload(0, &channel, &[channel.claim(1, 9999)]), Spent);
+}
+
+#[test]
+fn every_channel_that_one_transaction_closes_is_spent() {
+    let mut rig = Rig::new(1);
+    let channels = [rig.open_channel(), rig.open_channel()];
+    let mut joint = channels[0].commitment(0);
+    joint.input.extend(channels[1].commitment(0).input);
+    rig.ledger.mine(1);
+    let block = Block { txs: vec![joint], ..rig.ledger.block(1).unwrap() };
+    rig.tell(0, Input::Chain(ChainEvent::Connected(block.into())));
+    assert_eq!(channels.map(|channel| rig.ask(0, &channel.uploader(0).ask())), [Spent; 2]);
 }
 
 #[test]

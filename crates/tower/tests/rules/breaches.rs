@@ -1,7 +1,8 @@
 //! Promise 4: what a tower does once a commitment is published.
 
 use bitcoin::{Transaction, TxOut, consensus};
-use tallyfern_chain::Ledger;
+use tallyfern_chain::{ChainEvent, Ledger};
+use tallyfern_tower::Input;
 use tallyfern_wire::envelope::Finding::{Good, Spent};
 
 use crate::rig::{Rig, WINDOW};
@@ -95,15 +96,19 @@ fn a_claim_lock_is_taken_for_a_sleeping_payee_ahead_of_a_queue_of_penalties() {
 
 #[test]
 fn a_revoked_claim_lock_is_punished_without_showing_its_preimages() {
-    let mut rig = Rig::new(1);
-    let channel = rig.open_channel();
-    for (uploader, record) in [(1, channel.claim(1, 100)), (2, channel.penalty(1))] {
-        let uploader = Uploader::new(channel.terms.tag(), uploader, 0, 0);
-        assert_eq!(rig.ask(0, &uploader.upload(&[record])), Good);
+    for uploaders in [[1, 2], [2, 1]] {
+        let mut rig = Rig::new(1);
+        let channel = rig.open_channel();
+        for (number, record) in
+            uploaders.into_iter().zip([channel.claim(1, 100), channel.penalty(1)])
+        {
+            let uploader = Uploader::new(channel.terms.tag(), number, 0, 0);
+            assert_eq!(rig.ask(0, &uploader.upload(&[record])), Good);
+        }
+        rig.publish(channel.commitment(1));
+        rig.mine(1);
+        assert!(rig.is_avenged(&channel) && !shows_preimage(&rig));
     }
-    rig.publish(channel.commitment(1));
-    rig.mine(1);
-    assert!(rig.is_avenged(&channel) && !shows_preimage(&rig));
 }
 
 #[test]
@@ -205,4 +210,21 @@ fn a_rewrapped_penalty_ends_the_case() {
     rig.mine(3);
     assert!(rig.is_avenged(&channel));
     assert_eq!(rig.offers.len(), 1);
+}
+
+#[test]
+fn a_penalty_in_a_block_that_the_tower_never_read_does_not_end_the_case() {
+    let mut rig = Rig::new(1);
+    let channels = covered_channels(&mut rig, 1);
+    breach(&mut rig, &channels);
+    let height = rig.ledger.height();
+    rig.ledger.mine(1);
+    for event in [ChainEvent::Lost, ChainEvent::AtTip { height }] {
+        rig.tell(0, Input::Chain(event));
+    }
+    rig.settle();
+    rig.ledger.reorg(1).unwrap();
+    forget_mempool(&mut rig);
+    rig.mine(2);
+    assert!(rig.is_avenged(&channels[0]));
 }
