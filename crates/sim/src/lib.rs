@@ -1,0 +1,17 @@
+//! A seeded simulator: the real wallet, relay, replica, tower and chain logic on one thread, in
+//! virtual time. `docs/simulator.md` is the manual.
+
+mod env;
+mod history;
+mod logs;
+mod nodes;
+mod shape;
+mod store;
+mod world;
+
+pub use env::{Action, Actor, Chain, Dial, Env, Frame, Input, Weather};
+pub use history::{Finding, History, Noted};
+pub use nodes::Phone;
+pub use shape::{Party, Shape};
+pub use store::{PhoneStore, RelayStore, StoredChannel};
+pub use world::{Death, Disk, World};

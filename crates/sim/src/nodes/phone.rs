@@ -1,0 +1,200 @@
+//! A phone: the wallet, its store and its radio.
+
+use std::collections::BTreeMap;
+
+use rand::Rng;
+use tallyfern_lab::thief::Loot;
+use tallyfern_net::Event as LinkEvent;
+use tallyfern_wallet::{self as wallet, ChainAnswer, Event, LinkId, Output, Setup, Wallet};
+use tallyfern_wire::channel::{Side, Sides};
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::{ConnectionId, RelayId};
+
+use crate::{Dial, Env, Input, Party};
+
+/// Wallets take Unix time.
+const EPOCH_MS: u64 = 1_800_000_000_000;
+
+pub struct Phone {
+    number: usize,
+    pub wallet: Wallet,
+    /// What a thief could publish, with the relay's keys or the phone's.
+    pub loot: Option<Sides<Loot>>,
+    pub(crate) is_online: bool,
+    /// Coverage ends after this many more frames.
+    pub(crate) frames_left: Option<u32>,
+    links: BTreeMap<ConnectionId, LinkId>,
+    timer_ms: Option<u64>,
+}
+
+impl Phone {
+    pub(crate) fn new(env: &mut Env, number: usize) -> Self {
+        let wallet = Wallet::new(setup(env, number), RelayId(env.shape.relay_of(number)));
+        let links = BTreeMap::new();
+        Self {
+            number,
+            wallet,
+            loot: None,
+            is_online: false,
+            frames_left: None,
+            links,
+            timer_ms: None,
+        }
+    }
+
+    pub fn is_online(&self) -> bool {
+        self.is_online
+    }
+
+    fn me(&self) -> Party {
+        Party::Phone(self.number)
+    }
+
+    pub(crate) fn wake(&mut self, env: &mut Env) {
+        if !std::mem::replace(&mut self.is_online, true) {
+            env.trace(self.me(), format_args!("wakes"));
+            self.take(env, wallet::Input::Online);
+        }
+    }
+
+    pub(crate) fn sleep(&mut self, env: &mut Env, silent: bool) {
+        if std::mem::take(&mut self.is_online) {
+            env.trace(self.me(), format_args!("sleeps (silently: {silent})"));
+            self.frames_left = None;
+            self.lose_radio(env, silent);
+            self.take(env, wallet::Input::Offline);
+        }
+    }
+
+    fn lose_radio(&mut self, env: &mut Env, silent: bool) {
+        env.end_life(self.me(), silent);
+        self.links.clear();
+        self.timer_ms = None;
+    }
+
+    /// Starts again from its store, with the coverage that it had.
+    pub(crate) fn restart(&mut self, env: &mut Env) {
+        env.trace(self.me(), format_args!("restarts"));
+        env.fuses.remove(&self.me());
+        self.lose_radio(env, false);
+        let setup = setup(env, self.number);
+        self.wallet = env.phone_stores[self.number].restore(setup);
+        if self.is_online {
+            self.take(env, wallet::Input::Online);
+        }
+    }
+
+    pub(crate) fn handle(&mut self, env: &mut Env, input: Input) {
+        match input {
+            Input::Timer(at_ms) if self.timer_ms == Some(at_ms) => {
+                self.timer_ms = None;
+                self.turn(env);
+            }
+            Input::Link(LinkEvent::Frame { connection, bytes }) => {
+                if let Some(&link) = self.links.get(&connection) {
+                    self.wallet
+                        .handle(EPOCH_MS + env.now_ms(), wallet::Input::Frame { link, bytes });
+                    self.count_frame();
+                    self.turn(env);
+                }
+            }
+            Input::Link(LinkEvent::Closed { connection, .. }) => {
+                if let Some(link) = self.links.remove(&connection) {
+                    self.take(env, wallet::Input::Closed { link });
+                }
+            }
+            Input::Reply(reply) => {
+                self.take(env, wallet::Input::Chain(super::reply::<(), _>(reply).1))
+            }
+            _ => {}
+        }
+    }
+
+    fn count_frame(&mut self) {
+        self.frames_left = self.frames_left.map(|left| left.saturating_sub(1));
+    }
+
+    fn take(&mut self, env: &mut Env, input: wallet::Input) {
+        self.wallet.handle(EPOCH_MS + env.now_ms(), input);
+        self.turn(env);
+    }
+
+    pub(crate) fn turn(&mut self, env: &mut Env) {
+        let (me, turn) = (self.me(), self.wallet.poll(EPOCH_MS + env.now_ms()));
+        if turn.account.is_some() || !turn.payments.is_empty() {
+            if env.crashes_here(me) {
+                return self.restart(env);
+            }
+            let store = &mut env.phone_stores[self.number];
+            turn.account.into_iter().for_each(|account| store.account = account);
+            store.payments.extend(turn.payments.into_iter().map(|it| (it.number, it)));
+            self.gather_loot();
+            if env.crashes_here(me) {
+                return self.restart(env);
+            }
+        }
+        turn.events.into_iter().for_each(|event| self.show(env, event));
+        for output in turn.outputs {
+            if self.frames_left != Some(0) {
+                self.perform(env, output);
+            }
+        }
+        if self.frames_left == Some(0) {
+            let silent = env.chance(0.5);
+            return self.sleep(env, silent);
+        }
+        let at_ms = turn.wake_at_ms.map(|at_ms| at_ms - EPOCH_MS);
+        if let Some(at_ms) = at_ms.filter(|&at_ms| self.timer_ms != Some(at_ms)) {
+            env.set_timer(me, at_ms, at_ms);
+        }
+        self.timer_ms = at_ms;
+    }
+
+    fn gather_loot(&mut self) {
+        let Some(channel) = self.wallet.channel() else { return };
+        let loot = self.loot.get_or_insert_with(|| Sides::from_fn(|side| Loot::new(side, channel)));
+        loot.host.observe(channel);
+        loot.guest.observe(channel);
+    }
+
+    fn show(&mut self, env: &mut Env, event: Event) {
+        if let (Event::TowerAck { state, .. }, Some(loot)) = (&event, &mut self.loot) {
+            loot[Side::Host].acknowledge(*state);
+        }
+        env.trace(self.me(), format_args!("shows {event:?}"));
+        env.history.events.push(env.noted(self.me(), event));
+    }
+
+    fn perform(&mut self, env: &mut Env, output: Output) {
+        let me = self.me();
+        let find = |link| self.links.iter().find(|(_, it)| **it == link).map(|(id, _)| *id);
+        match output {
+            Output::Dial { link, addresses, own_key, hello, .. } => {
+                self.links
+                    .insert(env.dial(me, Dial::new(&addresses, own_key.public(), hello)), link);
+                self.count_frame();
+            }
+            Output::Send { link, bytes } => {
+                find(link).into_iter().for_each(|connection| env.send(connection, bytes.clone()));
+                self.count_frame();
+            }
+            Output::Close { link } => {
+                if let Some(connection) = find(link) {
+                    self.links.remove(&connection);
+                    env.close(connection);
+                }
+            }
+            Output::AskChain(query) => env.call_chain(me, (), move |env| {
+                query.broadcast.into_iter().for_each(|package| drop(env.broadcast(me, package)));
+                let ledger = &env.chain.ledger;
+                let outputs = query.outputs.iter().map(|&it| ledger.output(it)).collect();
+                ChainAnswer { tip: ledger.height(), fee_rate: ledger.fee_rate(), outputs }
+            }),
+        }
+    }
+}
+
+fn setup(env: &mut Env, number: usize) -> Setup {
+    let (directory, seed) = (env.directory.clone(), env.shape.seed_of(Party::Phone(number)));
+    Setup { directory, seed, entropy: Secret(env.rng.random()) }
+}

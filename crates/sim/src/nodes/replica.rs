@@ -1,0 +1,224 @@
+//! One replica's process: the Raft machine and, while it leads, the relay.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use rand::Rng;
+use tallyfern_chain::ChainEvent;
+use tallyfern_net::{Event as LinkEvent, LinkId};
+use tallyfern_relay::{self as relay, Node, Output, Relay, Settings};
+use tallyfern_replica::store::{MemoryStore, Store};
+use tallyfern_replica::{Event, Identity, Machine, StateView, TICK, Write};
+use tallyfern_wire::{Amount, RelayId};
+
+use crate::{Actor, Dial, Env, Input, Party};
+
+const TICK_TIMER: u64 = 0;
+const WRITE_TIMER: u64 = 1;
+const TURN_TIMER: u64 = 2;
+const SOUND: &str = "a store in memory does not fail";
+
+pub(crate) struct ReplicaNode {
+    me: Party,
+    relay: u16,
+    index: usize,
+    machine: Machine,
+    store: Arc<MemoryStore>,
+    write: Option<Write>,
+    term: Option<Term>,
+    fee_rate: Amount,
+    started_ms: u64,
+}
+
+/// One spell as the leader.
+struct Term {
+    number: u64,
+    relay: Relay,
+    links: Option<BTreeMap<LinkId, Node>>,
+    held: VecDeque<(u64, Vec<Output>)>,
+    proposals: u64,
+    turn_at_ms: Option<u64>,
+}
+
+pub(crate) fn relay_settings(env: &Env, relay: u16) -> Settings {
+    let seed = env.shape.seed_of(Party::Replica(relay, 0));
+    let defaults = Settings::new(RelayId(relay), seed, env.directory.clone());
+    Settings { trunk_balance: env.shape.trunk_balance, ..defaults }
+}
+
+impl ReplicaNode {
+    pub fn new(env: &mut Env, relay: u16, index: usize, store: Arc<MemoryStore>) -> Self {
+        let group = u64::from(relay).to_le_bytes();
+        let identity = Identity { group, index, size: env.shape.replicas };
+        let machine = Machine::new(identity, store.clone(), env.rng.random(), env.shape.tuning);
+        Self {
+            me: Party::Replica(relay, index),
+            relay,
+            index,
+            machine: machine.expect(SOUND),
+            store,
+            write: None,
+            term: None,
+            fee_rate: 0,
+            started_ms: env.now_ms(),
+        }
+    }
+
+    fn run_machine(&mut self, env: &mut Env) {
+        let output = self.machine.poll().expect(SOUND);
+        for (peer, frame) in output.frames {
+            env.send_raft(self.me, peer, Some(frame));
+        }
+        if let Some(write) = output.write {
+            self.write = Some(write);
+            let at_ms = env.write_ends_ms();
+            env.set_timer(self.me, at_ms, WRITE_TIMER);
+        }
+        while let Some(event) = self.machine.next_event() {
+            match event {
+                Event::Leading { term, state } => self.lead(env, term, &state),
+                Event::Committed { term, sequence } => self.release(env, term, sequence),
+                Event::Deposed => {
+                    self.term = None;
+                    env.stop_following(self.me);
+                    env.set_accepting(self.me, false);
+                    env.drop_connections(self.me, false);
+                }
+            }
+        }
+        env.set_recovering(self.me, self.machine.is_recovering());
+    }
+
+    fn lead(&mut self, env: &mut Env, number: u64, state: &StateView) {
+        if !env.relay_stores[usize::from(self.relay)].lead(number, self.index, state) {
+            env.find(self.me, "promise 2", format_args!("term {number} lacks a committed write"));
+        }
+        let now_ms = env.now_ms() - self.started_ms;
+        let relay = Relay::load(relay_settings(env, self.relay), state, now_ms);
+        let relay = relay.expect("a relay reads what it wrote");
+        env.follow_chain(self.me, relay.cursor());
+        let held = VecDeque::new();
+        self.term = Some(Term { number, relay, links: None, held, proposals: 0, turn_at_ms: None });
+    }
+
+    fn release(&mut self, env: &mut Env, number: u64, sequence: u64) {
+        if !env.relay_stores[usize::from(self.relay)].commit(number, sequence) {
+            env.find(self.me, "promise 2", format_args!("term {number} commits a lost write"));
+        }
+        let term = self.term.as_mut().expect("only a leader commits");
+        while let Some((_, outputs)) = term.held.pop_front_if(|(held, _)| *held <= sequence) {
+            outputs.into_iter().for_each(|output| perform(env, self.me, output));
+        }
+    }
+
+    fn on_chain_event(&mut self, env: &mut Env, event: ChainEvent) {
+        let Some(term) = &self.term else { return };
+        if matches!(event, ChainEvent::AtTip { .. }) && term.relay.has_closes() {
+            perform(env, self.me, Output::Broadcast(Vec::new()));
+            self.tell_relay(env, relay::Input::FeeRate(self.fee_rate));
+        }
+        self.tell_relay(env, relay::Input::Chain(event));
+        let term = self.term.as_mut().expect("it was just seen");
+        if term.links.is_none() && term.relay.is_ready() {
+            let own_key = env.directory.relays[usize::from(self.relay)].link_key;
+            let dial = |(node, addresses, _): (_, Vec<_>, _)| {
+                (env.keep_dialling(self.me, Dial::new(&addresses, own_key, Vec::new())), node)
+            };
+            term.links = Some(term.relay.nodes_to_dial().into_iter().map(dial).collect());
+            env.set_accepting(self.me, true);
+        }
+    }
+
+    fn on_link_event(&mut self, env: &mut Env, event: LinkEvent) {
+        let Some(links) = self.term.as_ref().and_then(|term| term.links.as_ref()) else { return };
+        let input = match event {
+            LinkEvent::Accepted { connection, peer, hello } => {
+                relay::Input::Accepted { connection, peer, hello }
+            }
+            LinkEvent::Dialled { link, connection } => {
+                relay::Input::Dialled { connection, node: links[&link] }
+            }
+            LinkEvent::Frame { connection, bytes } => relay::Input::Frame { connection, bytes },
+            LinkEvent::Closed { connection, .. } => relay::Input::Closed { connection },
+        };
+        self.tell_relay(env, input);
+    }
+
+    /// The turn comes once the inputs of this instant are in, or a moment later.
+    fn tell_relay(&mut self, env: &mut Env, input: relay::Input) {
+        let term = self.term.as_mut().expect("the caller has seen the term");
+        term.relay.handle(env.now_ms() - self.started_ms, input);
+        let at_ms = env.now_ms() + env.between(0..=env.weather.jitter_ms.min(2));
+        term.turn_by(env, self.me, at_ms);
+    }
+
+    fn turn(&mut self, env: &mut Env) {
+        let is_due = |term: &&mut Term| term.turn_at_ms.is_some_and(|at_ms| at_ms <= env.now_ms());
+        let Some(term) = self.term.as_mut().filter(is_due) else { return };
+        term.turn_at_ms = None;
+        let turn = term.relay.poll(env.now_ms() - self.started_ms);
+        turn.at_once.into_iter().for_each(|output| perform(env, self.me, output));
+        if !turn.batch.is_empty() || !turn.after_commit.is_empty() {
+            term.proposals += 1;
+            let store = &mut env.relay_stores[usize::from(self.relay)];
+            store.propose(term.number, term.proposals, &turn.batch);
+            self.machine.propose(term.number, term.proposals, turn.batch);
+            term.held.push_back((term.proposals, turn.after_commit));
+        }
+        if let Some(at_ms) = turn.wake_at_ms {
+            let at_ms = (at_ms + self.started_ms).max(env.now_ms() + 1);
+            term.turn_by(env, self.me, at_ms);
+        }
+    }
+}
+
+impl Term {
+    fn turn_by(&mut self, env: &mut Env, me: Party, at_ms: u64) {
+        if self.turn_at_ms.is_none_or(|set_ms| at_ms < set_ms) {
+            self.turn_at_ms = Some(at_ms);
+            env.set_timer(me, at_ms, TURN_TIMER);
+        }
+    }
+}
+
+fn perform(env: &mut Env, me: Party, output: Output) {
+    match output {
+        Output::Send { connection, bytes } => env.send(connection, bytes),
+        Output::Close { connection } => env.close(connection),
+        Output::Broadcast(packages) => env.call_chain(me, (), move |env| {
+            packages.into_iter().for_each(|package| drop(env.broadcast(me, package)));
+            env.chain.ledger.fee_rate()
+        }),
+    }
+}
+
+impl Actor for ReplicaNode {
+    fn handle(&mut self, env: &mut Env, me: Party, input: Input) {
+        match input {
+            Input::Start | Input::Timer(TICK_TIMER) => {
+                env.set_timer(me, env.now_ms() + TICK.as_millis() as u64, TICK_TIMER);
+                self.machine.tick();
+            }
+            Input::Timer(WRITE_TIMER) => {
+                let Write { batch, sync } = self.write.take().expect("a write set the timer");
+                if env.crashes_here(me) {
+                    return;
+                }
+                self.store.write(&batch, sync).expect(SOUND);
+                if env.crashes_here(me) {
+                    return;
+                }
+                self.machine.written();
+            }
+            Input::Timer(_) => self.turn(env),
+            Input::Raft(peer, Some(frame)) => self.machine.receive(peer, &frame).expect(SOUND),
+            Input::Raft(peer, None) => self.machine.link_closed(peer),
+            Input::Link(event) => return self.on_link_event(env, event),
+            Input::Chain(event) => return self.on_chain_event(env, event),
+            Input::Reply(reply) => {
+                return self.fee_rate = super::reply::<(), _>(reply).1.unwrap_or(self.fee_rate);
+            }
+        }
+        self.run_machine(env);
+    }
+}

@@ -1,0 +1,149 @@
+//! Who is in a world, and their keys.
+
+use std::fmt;
+
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, TowerEntry};
+use tallyfern_wire::{Amount, GroupId, RelayId, TowerId};
+
+const GROUP_TOWERS: u16 = 3;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Party {
+    Chain,
+    Phone(usize),
+    /// A relay's number, and the replica's.
+    Replica(u16, usize),
+    Tower(u16),
+    /// Not in the directory, and runs only what a test gives it.
+    Stranger(usize),
+}
+
+impl Party {
+    pub fn relay(self) -> Option<u16> {
+        if let Party::Replica(relay, _) = self { Some(relay) } else { None }
+    }
+
+    pub(crate) fn is_server(self) -> bool {
+        !matches!(self, Party::Phone(_) | Party::Stranger(_))
+    }
+
+    pub(crate) fn at(address: &str) -> Option<Self> {
+        let (kind, number) = address.split_once('-')?;
+        match (kind, number.split_once('.')) {
+            ("relay", Some((relay, index))) => {
+                Some(Party::Replica(relay.parse().ok()?, index.parse().ok()?))
+            }
+            ("tower", None) => Some(Party::Tower(number.parse().ok()?)),
+            _ => None,
+        }
+    }
+}
+
+/// Also the party's address.
+impl fmt::Debug for Party {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Party::Chain => write!(f, "chain"),
+            Party::Phone(phone) => write!(f, "phone-{phone}"),
+            Party::Replica(relay, index) => write!(f, "relay-{relay}.{index}"),
+            Party::Tower(tower) => write!(f, "tower-{tower}"),
+            Party::Stranger(number) => write!(f, "stranger-{number}"),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Shape {
+    pub seed: u64,
+    /// Phone `p` belongs to relay `p % relays`.
+    pub phones: usize,
+    pub relays: u16,
+    /// 1 or 3.
+    pub replicas: usize,
+    /// In groups of three.
+    pub towers: u16,
+    pub block_ms: u64,
+    pub block_txs: u32,
+    pub penalty_window: u16,
+    pub phone_balance: Amount,
+    pub phone_room: Amount,
+    pub trunk_balance: Amount,
+    pub phone_rtt_ms: u64,
+    pub server_rtt_ms: u64,
+    pub tuning: tallyfern_replica::Tuning,
+    /// Prints all that happens. `SIM_TRACE=1` makes it the default.
+    pub trace: bool,
+}
+
+impl Default for Shape {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            phones: 4,
+            relays: 2,
+            replicas: 1,
+            towers: 3,
+            block_ms: 2000,
+            block_txs: 2000,
+            penalty_window: 24,
+            phone_balance: 1_000_000,
+            phone_room: 1_000_000,
+            trunk_balance: 100_000_000,
+            phone_rtt_ms: 100,
+            server_rtt_ms: 2,
+            tuning: tallyfern_replica::Tuning::default(),
+            trace: std::env::var_os("SIM_TRACE").is_some(),
+        }
+    }
+}
+
+impl Shape {
+    /// The replicas of a relay share one.
+    pub fn seed_of(&self, party: Party) -> Secret {
+        let party = party.relay().map_or(party, |relay| Party::Replica(relay, 0));
+        Secret([0; 32])
+            .derive("party", &[&self.seed.to_le_bytes(), format!("{party:?}").as_bytes()])
+    }
+
+    pub fn relay_of(&self, phone: usize) -> u16 {
+        (phone % usize::from(self.relays)) as u16
+    }
+
+    pub fn replicas_of(&self, relay: u16) -> impl Iterator<Item = Party> + use<> {
+        (0..self.replicas).map(move |index| Party::Replica(relay, index))
+    }
+
+    /// Every replica and tower.
+    pub fn servers(&self) -> Vec<Party> {
+        let replicas = (0..self.relays).flat_map(|relay| self.replicas_of(relay));
+        replicas.chain((0..self.towers).map(Party::Tower)).collect()
+    }
+
+    pub(crate) fn directory(&self) -> Directory {
+        let relay = |relay| {
+            let seed = self.seed_of(Party::Replica(relay, 0));
+            RelayEntry {
+                id: RelayId(relay),
+                link_key: seed.link_key().public(),
+                identity_key: seed.identity_key().public(),
+                addresses: self.replicas_of(relay).map(|party| format!("{party:?}")).collect(),
+                fee: FeeRate { base: 1 + u32::from(relay), parts_per_million: 1000 },
+            }
+        };
+        let tower = |tower| TowerEntry {
+            id: TowerId(tower),
+            group: GroupId(tower / GROUP_TOWERS),
+            link_key: self.seed_of(Party::Tower(tower)).link_key().public(),
+            address: format!("{:?}", Party::Tower(tower)),
+        };
+        Directory {
+            authority: self.seed_of(Party::Chain).identity_key().public(),
+            chain: format!("{:?}", Party::Chain),
+            block_ms: self.block_ms,
+            penalty_window: self.penalty_window,
+            relays: (0..self.relays).map(relay).collect(),
+            towers: (0..self.towers).map(tower).collect(),
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! What phones and relays have made durable.
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+use tallyfern_channel::Channel;
+use tallyfern_replica::{Batch, StateView};
+use tallyfern_wallet::{Payment, Setup, Wallet};
+use tallyfern_wire::tower::Ticket;
+use tallyfern_wire::{PhoneId, RelayId, Tag, codec};
+
+const CHANNEL_PREFIX: u8 = b'c';
+
+#[derive(Clone, Default)]
+pub struct PhoneStore {
+    pub account: Vec<u8>,
+    /// By number.
+    pub payments: BTreeMap<u64, Payment>,
+}
+
+impl PhoneStore {
+    pub fn restore(&self, setup: Setup) -> Wallet {
+        let open = self.payments.values().filter(|payment| payment.is_open()).cloned();
+        Wallet::restore(setup, &self.account, open.collect()).expect("a wallet reads what it wrote")
+    }
+}
+
+/// The start of a relay's record of a channel.
+#[derive(Deserialize)]
+pub struct StoredChannel {
+    party: OtherSide,
+    pub channel: Channel,
+}
+
+#[derive(Deserialize)]
+enum OtherSide {
+    Phone { _id: PhoneId, ticket: Ticket },
+    Relay(RelayId),
+}
+
+impl StoredChannel {
+    fn decode(value: &[u8]) -> Self {
+        postcard::take_from_bytes(&value[1..]).expect("a record starts with its channel").0
+    }
+
+    /// `None` for a phone's channel.
+    pub fn peer(&self) -> Option<u16> {
+        if let OtherSide::Relay(relay) = self.party { Some(relay.0) } else { None }
+    }
+
+    /// `None` for a trunk.
+    pub fn ticket(&self) -> Option<Ticket> {
+        if let OtherSide::Phone { ticket, .. } = self.party { Some(ticket) } else { None }
+    }
+}
+
+/// What a relay's leaders were told is committed, kept apart from the replicas' own stores.
+#[derive(Default)]
+pub struct RelayStore {
+    records: BTreeMap<Vec<u8>, Vec<u8>>,
+    deleted_channels: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// The newest term that has had a leader, and that leader.
+    term: u64,
+    pub(crate) leader: usize,
+    /// This term's proposals that may or may not survive, by sequence number.
+    proposed: BTreeMap<u64, Batch>,
+    /// For each earlier term, its first write that did not survive.
+    lost: BTreeMap<u64, u64>,
+}
+
+impl RelayStore {
+    /// The keys that begin with `prefix`, and their values.
+    pub fn scan(&self, prefix: u8) -> impl Iterator<Item = (&Vec<u8>, &Vec<u8>)> {
+        self.records.range(vec![prefix]..).take_while(move |(key, _)| key[0] == prefix)
+    }
+
+    pub fn channel(&self, tag: Tag) -> Option<StoredChannel> {
+        let key = codec::encode_versioned(CHANNEL_PREFIX, &tag);
+        let value = self.records.get(&key).or_else(|| self.deleted_channels.get(&key))?;
+        Some(StoredChannel::decode(value))
+    }
+
+    /// Every channel that the relay has ever had, as it last stored it.
+    pub fn channels(&self) -> impl Iterator<Item = StoredChannel> {
+        let all = self.scan(CHANNEL_PREFIX).chain(&self.deleted_channels);
+        all.map(|(_, value)| StoredChannel::decode(value))
+    }
+
+    pub(crate) fn propose(&mut self, term: u64, sequence: u64, batch: &Batch) {
+        match term == self.term {
+            _ if batch.is_empty() => {}
+            true => drop(self.proposed.insert(sequence, batch.clone())),
+            false => drop(self.lost.entry(term).or_insert(sequence)),
+        }
+    }
+
+    /// Tells whether all that the replica calls committed has survived so far.
+    pub(crate) fn commit(&mut self, term: u64, sequence: u64) -> bool {
+        while term == self.term && self.proposed.keys().next().is_some_and(|&it| it <= sequence) {
+            self.apply_next();
+        }
+        self.lost.get(&term).is_none_or(|&lost| sequence < lost)
+    }
+
+    /// Tells whether `state` is all that was committed, and then some proposals in order.
+    pub(crate) fn lead(&mut self, term: u64, leader: usize, state: &StateView) -> bool {
+        if term <= self.term {
+            return term < self.term;
+        }
+        let pairs = state.scan(&[]).map(|pair| pair.expect("memory does not fail"));
+        let found: BTreeMap<_, _> =
+            pairs.map(|(key, value)| (key.to_vec(), value.to_vec())).collect();
+        // Of proposals that lead to the same state, the last is taken to have survived.
+        let (mut trial, mut survivors) = (self.records.clone(), None);
+        survivors = survivors.or((trial == found).then_some(0));
+        for (batch, count) in self.proposed.values().zip(1..) {
+            for (key, value) in batch.iter() {
+                match value {
+                    Some(value) => trial.insert(key.to_vec(), value.to_vec()),
+                    None => trial.remove(key),
+                };
+            }
+            survivors = (trial == found).then_some(count).or(survivors);
+        }
+        (0..survivors.unwrap_or(0)).for_each(|_| self.apply_next());
+        let lost = std::mem::take(&mut self.proposed).into_keys().next();
+        self.lost.extend(lost.map(|sequence| (self.term, sequence)));
+        (self.records, self.term, self.leader) = (found, term, leader);
+        survivors.is_some()
+    }
+
+    fn apply_next(&mut self) {
+        let (_, batch) = self.proposed.pop_first().expect("the caller has counted them");
+        for (key, value) in batch.iter() {
+            if let Some(value) = value {
+                self.deleted_channels.remove(key);
+                self.records.insert(key.to_vec(), value.to_vec());
+            } else if let Some(old) = self.records.remove(key).filter(|_| key[0] == CHANNEL_PREFIX)
+            {
+                self.deleted_channels.insert(key.to_vec(), old);
+            }
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! What a test can do to servers, the network and the chain.
+
+use std::sync::Arc;
+
+use super::World;
+use crate::nodes::{ReplicaNode, TowerNode};
+use crate::{Actor, Input, Party};
+
+/// A power cut loses up to this many unsynced writes' worth, and often all.
+const MAX_SPARED_WRITES: u64 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Death {
+    /// The process ends. Its peers are told, and its writes survive.
+    Crash,
+    /// Nobody is told, and unsynced writes are lost.
+    PowerCut,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disk {
+    Kept,
+    Empty,
+    /// As at the last `snapshot`, or empty if there was none.
+    Old,
+}
+
+#[derive(Default)]
+pub(super) struct Disks<S> {
+    pub current: S,
+    snapshot: S,
+}
+
+impl<S: Default + Clone> Disks<S> {
+    fn mount(&mut self, disk: Disk, copy: impl Fn(&S) -> S) -> S {
+        match disk {
+            Disk::Kept => {}
+            Disk::Empty => self.current = S::default(),
+            Disk::Old => self.current = copy(&self.snapshot),
+        }
+        self.current.clone()
+    }
+}
+
+impl World {
+    pub fn is_running(&self, party: Party) -> bool {
+        self.actors.contains_key(&party) || (party == Party::Chain && self.env.chain.is_up)
+    }
+
+    /// For a server, the chain, or what `replace` put in. Harmless if it is dead.
+    pub fn kill(&mut self, party: Party, death: Death) {
+        if !self.is_running(party) {
+            return;
+        }
+        self.env.trace(party, format_args!("dies: {death:?}"));
+        self.actors.remove(&party);
+        self.env.fuses.remove(&party);
+        match (party, death) {
+            (Party::Chain, _) => return self.env.stop_chain(),
+            (Party::Replica(..), Death::PowerCut) => {
+                let kept = self.env.between(0..=MAX_SPARED_WRITES);
+                self.replica_disks[&party].current.crash(kept as usize);
+            }
+            (Party::Replica(_, own), Death::Crash) => {
+                let peers = (0..self.env.shape.replicas).filter(|&peer| peer != own);
+                peers.for_each(|peer| self.env.send_raft(party, peer, None));
+            }
+            _ => {}
+        }
+        self.env.end_life(party, death == Death::PowerCut);
+    }
+
+    /// Harmless if it runs.
+    pub fn start(&mut self, party: Party, disk: Disk) {
+        if self.is_running(party) {
+            return;
+        }
+        self.env.trace(party, format_args!("starts: {disk:?}"));
+        let actor: Box<dyn Actor> = match party {
+            Party::Replica(relay, index) => {
+                let disks = self.replica_disks.entry(party).or_default();
+                let store = disks.mount(disk, |store| Arc::new(store.backup()));
+                self.env.set_recovering(party, true);
+                Box::new(ReplicaNode::new(&mut self.env, relay, index, store))
+            }
+            Party::Tower(id) => {
+                let disks = self.tower_disks.entry(party).or_default();
+                let store = disks.mount(disk, tallyfern_tower::MemoryStore::backup);
+                Box::new(TowerNode::new(&self.env, id, store))
+            }
+            Party::Chain => return self.env.chain.is_up = true,
+            Party::Phone(_) | Party::Stranger(_) => panic!("{party:?} is no server"),
+        };
+        self.launch(party, actor);
+    }
+
+    pub(super) fn launch(&mut self, party: Party, actor: Box<dyn Actor>) {
+        self.actors.insert(party, actor);
+        self.env.post(party, party, 0, Input::Start);
+    }
+
+    pub fn kill_relay(&mut self, relay: u16) {
+        self.env.shape.replicas_of(relay).for_each(|replica| self.kill(replica, Death::Crash));
+    }
+
+    pub fn start_relay(&mut self, relay: u16) {
+        self.env.shape.replicas_of(relay).for_each(|replica| self.start(replica, Disk::Kept));
+    }
+
+    /// Cuts the power at the `edge`th edge of a write from now, counting from 1: odd ones come just
+    /// before a write and even ones just after. A phone restarts by itself.
+    pub fn crash_at_write(&mut self, party: Party, edge: u32) {
+        self.env.fuses.insert(party, edge.max(1));
+    }
+
+    pub fn snapshot(&mut self, party: Party) {
+        if let Some(disks) = self.replica_disks.get_mut(&party) {
+            disks.snapshot = Arc::new(disks.current.backup());
+        } else if let Some(disks) = self.tower_disks.get_mut(&party) {
+            disks.snapshot = disks.current.backup();
+        }
+    }
+
+    /// A paused party's inputs wait for it.
+    pub fn set_paused(&mut self, party: Party, paused: bool) {
+        self.env.trace(party, format_args!("paused: {paused}"));
+        self.env.set_paused(party, paused);
+    }
+
+    /// Replaces the last partition. Parties on no side reach all.
+    pub fn partition(&mut self, sides: &[&[Party]]) {
+        self.env.trace(Party::Chain, format_args!("partition: {sides:?}"));
+        self.env.set_sides(sides);
+    }
+
+    pub fn heal(&mut self) {
+        self.partition(&[]);
+    }
+
+    /// From now on, what the one sends to the other takes this much longer.
+    pub fn delay(&mut self, from: Party, to: Party, delay_ms: u64) {
+        self.env.trace(from, format_args!("is delayed by {delay_ms} ms towards {to:?}"));
+        self.env.delays_ms.insert((from, to), delay_ms);
+    }
+
+    pub fn reorg(&mut self, depth: u32) {
+        self.env.trace(Party::Chain, format_args!("reorg of depth {depth}"));
+        self.env.chain.ledger.reorg(depth).expect("the chain is that long");
+        self.env.feed_followers();
+    }
+}

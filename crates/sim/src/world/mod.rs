@@ -1,0 +1,225 @@
+//! A world that a test scripts: building it, and letting time pass.
+
+mod faults;
+mod phones;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tallyfern_chain::Ledger;
+use tallyfern_replica::StateView;
+use tallyfern_replica::store::MemoryStore;
+use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::deadlines::is_final;
+use tallyfern_wire::{Amount, Height, Tag};
+
+pub use faults::{Death, Disk};
+
+use crate::nodes::relay_settings;
+use crate::{Action, Actor, Env, Frame, Party, Phone, Shape, logs};
+
+/// A tower pays for urgent transactions with these.
+const TOWER_COINS: [Amount; 4] = [10_000_000; 4];
+/// Covers a channel's reserve and its funding's fee.
+const CHANNEL_OVERHEAD: Amount = 2_000_000;
+const TRUNKS_PER_PEER: usize = 6;
+const SPARE_COINS: usize = 4;
+const SET_UP_BLOCKS: u64 = 40;
+/// Longer than any retry that a healthy world waits for.
+const QUIET_MS: u64 = 1200;
+
+pub struct World {
+    pub env: Env,
+    phones: Vec<Phone>,
+    /// The running servers, and whatever a test has put in.
+    actors: BTreeMap<Party, Box<dyn Actor>>,
+    replica_disks: BTreeMap<Party, faults::Disks<Arc<MemoryStore>>>,
+    tower_disks: BTreeMap<Party, faults::Disks<tallyfern_tower::MemoryStore>>,
+    next_order: u64,
+}
+
+impl World {
+    /// Every trunk and every phone's channel is open, and the phones are asleep.
+    pub fn new(shape: Shape) -> Self {
+        let mut world = Self::without_channels(shape);
+        let phones = 0..world.phones.len();
+        phones.clone().for_each(|phone| world.open(phone));
+        let is_ready = |world: &World| {
+            world.phones.iter().all(|phone| phone.wallet.is_synced()) && world.has_all_trunks()
+        };
+        assert!(world.run_until(SET_UP_BLOCKS * world.env.shape.block_ms, is_ready), "no set-up");
+        phones.for_each(|phone| world.sleep(phone));
+        world.run_for(4 * world.env.shape.phone_rtt_ms);
+        world
+    }
+
+    /// The servers are funded and starting.
+    pub fn without_channels(shape: Shape) -> Self {
+        logs::catch();
+        let mut env = Env::new(shape.clone());
+        let mut grants = Vec::new();
+        for relay in 0..shape.relays {
+            let trunks = TRUNKS_PER_PEER * usize::from(shape.relays - 1);
+            let phones = shape.phones.div_ceil(shape.relays.into()) + SPARE_COINS;
+            let sizes =
+                [vec![shape.trunk_balance; trunks], vec![shape.phone_room; phones]].concat();
+            let key = shape.seed_of(Party::Replica(relay, 0)).coin_key().public();
+            grants.extend(sizes.into_iter().map(|size| (key, size + CHANNEL_OVERHEAD)));
+        }
+        for tower in 0..shape.towers {
+            let key = shape.seed_of(Party::Tower(tower)).coin_key().public();
+            grants.extend(TOWER_COINS.map(|size| (key, size)));
+        }
+        for phone in 0..shape.phones {
+            grants.push((
+                shape.seed_of(Party::Phone(phone)).coin_key().public(),
+                shape.phone_balance,
+            ));
+        }
+        env.chain.ledger.faucet(&grants).expect("the faucet can afford a world");
+        env.mine(1);
+        env.run_chain();
+        let mut world = Self {
+            phones: (0..shape.phones).map(|phone| Phone::new(&mut env, phone)).collect(),
+            env,
+            actors: BTreeMap::new(),
+            replica_disks: BTreeMap::new(),
+            tower_disks: BTreeMap::new(),
+            next_order: 0,
+        };
+        world.phones.iter_mut().for_each(|phone| phone.turn(&mut world.env));
+        shape.servers().into_iter().for_each(|server| world.start(server, Disk::Kept));
+        world
+    }
+
+    fn has_all_trunks(&self) -> bool {
+        let relays = self.env.shape.relays;
+        (0..relays).all(|host| (host + 1..relays).all(|guest| !self.trunks(host, guest).is_empty()))
+    }
+
+    /// The trunks between two relays whose funding is final and unspent.
+    pub fn trunks(&self, relay: u16, peer: u16) -> Vec<Tag> {
+        let stored = self.env.relay_stores[usize::from(relay)].channels();
+        let terms =
+            stored.filter(|it| it.peer() == Some(peer)).map(|it| it.channel.terms().clone());
+        let is_open = |status| matches!(status, OutputStatus::Unspent { height, .. } if is_final(height, self.height()));
+        terms.filter(|it| is_open(self.ledger().output(it.funding))).map(|it| it.tag()).collect()
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.env.now_ms()
+    }
+
+    pub fn height(&self) -> Height {
+        self.env.height()
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.env.chain.ledger
+    }
+
+    /// Handles one input, unless none comes by `until_ms`.
+    pub fn step(&mut self, until_ms: u64) -> bool {
+        let Some((party, input)) = self.env.next(until_ms) else { return false };
+        match (self.actors.get_mut(&party), party) {
+            (Some(actor), _) => actor.handle(&mut self.env, party, input),
+            (None, Party::Phone(phone)) => self.phones[phone].handle(&mut self.env, input),
+            (None, _) => {}
+        }
+        for line in logs::take() {
+            self.env.trace(party, format_args!("logs: {line}"));
+            self.env.history.logs.push(self.env.noted(party, line));
+        }
+        if self.env.fuses.get(&party) == Some(&0) {
+            self.kill(party, Death::PowerCut);
+        }
+        true
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        let until_ms = self.now_ms() + duration_ms;
+        while self.step(until_ms) {}
+    }
+
+    /// Stops at the very input that makes `is_done` true. Tells whether one did in time.
+    #[must_use]
+    pub fn run_until(&mut self, limit_ms: u64, mut is_done: impl FnMut(&World) -> bool) -> bool {
+        let until_ms = self.now_ms() + limit_ms;
+        while !is_done(self) {
+            if !self.step(until_ms) {
+                return is_done(self);
+            }
+        }
+        true
+    }
+
+    /// Until nothing but pings has been sent for a while. Panics if that takes ten minutes.
+    pub fn run_until_quiet(&mut self) {
+        let (started_ms, quiet_ms) = (self.now_ms(), QUIET_MS + 2 * self.env.shape.phone_rtt_ms);
+        let is_quiet = |world: &World| {
+            world.now_ms() >= world.env.links.last_sent_ms.max(started_ms) + quiet_ms
+        };
+        assert!(self.run_until(600_000, is_quiet), "the world never falls quiet");
+    }
+
+    /// At the chain's own pace, and until all have heard of the last block.
+    pub fn run_to_height(&mut self, height: Height) {
+        let limit_ms =
+            u64::from(height.saturating_sub(self.height()) + 1) * self.env.shape.block_ms;
+        assert!(
+            self.run_until(limit_ms, |world| world.height() >= height),
+            "the chain stands still"
+        );
+        self.run_for(2 * self.env.shape.server_rtt_ms);
+    }
+
+    /// All at once, so nobody gets to act between them.
+    pub fn mine(&mut self, blocks: u32) {
+        self.env.mine(blocks);
+    }
+
+    /// `tap` sees each frame as it is sent, but for Raft's, and may change it. Earlier taps come first.
+    pub fn tap(&mut self, tap: impl FnMut(&mut Frame, &mut Env) -> Action + 'static) {
+        self.env.taps.push(Box::new(tap));
+    }
+
+    pub fn remove_taps(&mut self) {
+        self.env.taps.clear();
+    }
+
+    /// Ends the party's own process, and gives all its inputs to `actor` until `kill`.
+    pub fn replace(&mut self, party: Party, actor: impl Actor + 'static) {
+        match party {
+            Party::Phone(phone) => self.sleep(phone),
+            _ => self.kill(party, Death::Crash),
+        }
+        self.distrust(party);
+        self.launch(party, Box::new(actor));
+    }
+
+    /// The checks promise this party nothing and blame it for nothing. A replica stands for its relay.
+    pub fn distrust(&mut self, party: Party) {
+        let replicas = party.relay().into_iter().flat_map(|it| self.env.shape.replicas_of(it));
+        self.env.history.cheats.extend(replicas.chain([party]));
+    }
+
+    /// The replica that serves phones in the newest term.
+    pub fn leader(&self, relay: u16) -> Option<Party> {
+        let leader = Party::Replica(relay, self.env.relay_stores[usize::from(relay)].leader);
+        self.env.is_accepting(leader).then_some(leader)
+    }
+
+    /// With `replica_state`, all that `Relay::load` needs.
+    pub fn relay_settings(&self, relay: u16) -> tallyfern_relay::Settings {
+        relay_settings(&self.env, relay)
+    }
+
+    /// What the replica has applied, which trails its commits by a tick or so.
+    pub fn replica_state(&self, replica: Party) -> StateView {
+        StateView::of(&*self.replica_disks[&replica].current)
+    }
+
+    pub fn tower_store(&self, tower: u16) -> &tallyfern_tower::MemoryStore {
+        &self.tower_disks[&Party::Tower(tower)].current
+    }
+}

@@ -1,0 +1,84 @@
+//! What a phone's user does, and sees.
+
+use tallyfern_wallet::{CloseError, Event, Expiry, Opening, Order, PayError, Wallet};
+use tallyfern_wire::Amount;
+
+use super::World;
+use crate::{Party, Phone, history};
+
+impl World {
+    pub fn phone(&self, phone: usize) -> &Phone {
+        &self.phones[phone]
+    }
+
+    pub fn wallet(&self, phone: usize) -> &Wallet {
+        &self.phones[phone].wallet
+    }
+
+    /// All that the phone has shown, oldest first.
+    pub fn events(&self, phone: usize) -> impl DoubleEndedIterator<Item = &Event> {
+        let events = self.env.history.events.iter();
+        events.filter(move |it| it.party == Party::Phone(phone)).map(|it| &it.what)
+    }
+
+    /// Calls the wallet, and gives it its turn.
+    pub fn with_wallet<T>(&mut self, phone: usize, call: impl FnOnce(&mut Wallet) -> T) -> T {
+        let result = call(&mut self.phones[phone].wallet);
+        self.phones[phone].turn(&mut self.env);
+        result
+    }
+
+    /// Wakes the phone, and asks for a channel of the shape's size.
+    pub fn open(&mut self, phone: usize) {
+        let shape = &self.env.shape;
+        let coins = self.ledger().coins(&shape.seed_of(Party::Phone(phone)).coin_key().public());
+        let opening = Opening { coins, balance: shape.phone_balance, room: shape.phone_room };
+        self.with_wallet(phone, |wallet| wallet.open(opening)).expect("it has no channel");
+        self.wake(phone);
+    }
+
+    pub fn wake(&mut self, phone: usize) {
+        self.phones[phone].wake(&mut self.env);
+    }
+
+    /// Coverage ends right after the phone has sent or received this many more frames.
+    pub fn cut_after(&mut self, phone: usize, frames: u32) {
+        self.phones[phone].frames_left = Some(frames);
+    }
+
+    pub fn sleep(&mut self, phone: usize) {
+        self.phones[phone].sleep(&mut self.env, false);
+    }
+
+    /// The relay is not told that the connection is gone.
+    pub fn vanish(&mut self, phone: usize) {
+        self.phones[phone].sleep(&mut self.env, true);
+    }
+
+    /// From `env.phone_stores[phone]`, which a test may have swapped for an older copy.
+    pub fn restart_phone(&mut self, phone: usize) {
+        self.phones[phone].restart(&mut self.env);
+    }
+
+    /// Gives the order's id, which is also the payment's memo.
+    pub fn pay(
+        &mut self,
+        from: usize,
+        to: usize,
+        amount: Amount,
+        expiry: Expiry,
+    ) -> Result<u64, PayError> {
+        let (id, invoice) = (self.next_order, self.wallet(to).invoice());
+        self.next_order += 1;
+        self.env.trace(Party::Phone(from), format_args!("pays phone-{to}: id {id}, {expiry:?}"));
+        let order = Order { id, invoice, amount, memo: id.to_string(), expiry };
+        self.with_wallet(from, |wallet| wallet.pay(order))?;
+        self.env.history.orders.insert(id, history::Order { from, to, amount });
+        Ok(id)
+    }
+
+    pub fn close(&mut self, phone: usize) -> Result<(), CloseError> {
+        self.env.trace(Party::Phone(phone), format_args!("is told to close"));
+        self.with_wallet(phone, Wallet::close)
+    }
+}
