@@ -31,6 +31,7 @@ impl Lab {
         assert!(status.success(), "{}", String::from_utf8_lossy(&printed));
         let report: Value = serde_json::from_str(&self.read("report.json")).unwrap();
         assert_eq!(report["chain_checked"], true);
+        assert_eq!(report["drain_gave_up"], Value::Null);
         assert_eq!(report["crashes"], 0, "{}", String::from_utf8_lossy(&printed));
         report
     }

@@ -206,7 +206,10 @@ impl Shard {
     fn survey(&mut self) -> Survey {
         let mut survey =
             Survey { progress: self.progress, trouble: self.trouble.clone(), ..Survey::default() };
-        for handset in &self.handsets {
+        for (phone, handset) in self.phones().zip(&self.handsets) {
+            if survey.example.is_none() && handset.is_unfinished() {
+                survey.example = Some(format!("phone {phone}: {}", handset.describe()));
+            }
             survey.opened += u32::from(handset.opened);
             survey.unfinished += u32::from(handset.is_unfinished());
             let payer_closed =

@@ -13,6 +13,8 @@ use crate::history::{self, Balance, Line};
 use crate::script::{PaymentId, Phone};
 use crate::thief::Loot;
 
+const MAX_DESCRIBED: usize = 5;
+
 #[derive(Default)]
 pub(super) struct Handset {
     /// Only while the phone is awake or has unfinished business.
@@ -154,6 +156,22 @@ impl Handset {
         self.published
             || !self.undecided.is_empty()
             || self.wallet.as_ref().is_some_and(|wallet| !wallet.is_settled())
+    }
+
+    /// What keeps it unfinished, for a person who looks into a stuck run.
+    pub fn describe(&self) -> String {
+        let channel = match self.wallet.as_deref() {
+            Some(wallet) if wallet.is_closed() => "closed",
+            Some(wallet) if wallet.close_report().is_some() => "closing",
+            _ if self.published => "published unnoticed",
+            _ => "open",
+        };
+        let payments = self.payments.values().flat_map(|bytes| Payment::decode(bytes));
+        let stages = payments.take(MAX_DESCRIBED).map(|payment| match payment.direction {
+            Direction::Outgoing(sent) => format!(", payment {} out is {:?}", sent.memo, sent.stage),
+            Direction::Incoming(got) => format!(", payment {} in is {:?}", got.memo, got.stage),
+        });
+        format!("its channel is {channel}{}", stages.collect::<String>())
     }
 
     /// The wallet must be running. `start` is what the phone began with.

@@ -106,6 +106,8 @@ pub struct Survey {
     pub opened: u32,
     /// Phones with a payment, an update, a tower record or a close still to finish.
     pub unfinished: u32,
+    /// One of those phones, in words.
+    pub example: Option<String>,
     pub payments: Vec<Open>,
     /// A recent complaint of a wallet.
     pub trouble: Option<String>,
@@ -216,6 +218,7 @@ impl Fleet {
             sum.opened += part.opened;
             sum.unfinished += part.unfinished;
             sum.payments.extend(part.payments);
+            sum.example = sum.example.or(part.example);
             sum.trouble = sum.trouble.or(part.trouble);
         }
         Ok(sum)

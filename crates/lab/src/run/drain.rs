@@ -50,8 +50,8 @@ pub(super) async fn drain(run: &Run) -> anyhow::Result<()> {
         let (phones, payments) = (survey.unfinished, survey.payments.len());
         ensure!(
             idle < MAX_IDLE && spare_windows <= SPARE_WINDOWS,
-            "{phones} phones are stuck, with {payments} payments{}",
-            survey.trouble.map(|trouble| format!("; {trouble}")).unwrap_or_default()
+            "{phones} phones are stuck, with {payments} payments; {}",
+            survey.example.into_iter().chain(survey.trouble).collect::<Vec<_>>().join("; ")
         );
         let target = next_stop(&stops, tip).unwrap_or(tip + Height::from(run.world.penalty_window));
         let height = run.recorder.run_height(target);

@@ -36,7 +36,7 @@ use crate::report::{self, Measured, Report};
 use crate::script::{self, Checked, Line, LineError, Reader, World};
 use crate::thief;
 
-const MAX_FLEET_THREADS: usize = 8;
+const MAX_FLEET_THREADS: usize = 16;
 const MAX_WAITING_EVENTS: usize = 16 * 1024;
 
 pub struct Options {
@@ -46,7 +46,7 @@ pub struct Options {
 }
 
 impl Options {
-    /// The phones get half of the cores, up to eight.
+    /// The phones get half of the cores, up to sixteen.
     pub fn new(program: impl Into<PathBuf>) -> Self {
         let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let threads = NonZeroUsize::new((cores / 2).min(MAX_FLEET_THREADS));
@@ -137,6 +137,7 @@ async fn perform(
     }
     if let Err(error) = drain::drain(run).await {
         say(format_args!("warning: the drain gave up: {error:#}"));
+        measured.extra.insert("drain_gave_up".into(), format!("{error:#}").into());
     }
     run.fleet.record_balances().await?;
     measured.phone_bytes = run.fleet.tally().await?.bytes - bytes_before;
