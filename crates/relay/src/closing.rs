@@ -75,7 +75,7 @@ impl Relay {
     }
 
     pub(crate) fn force_close(&mut self, tag: Tag, cause: &str) {
-        if self.close(&tag).is_none_or(|close| !close.publish) {
+        if !self.is_sentry && self.close(&tag).is_none_or(|close| !close.publish) {
             tracing::warn!(%tag, cause, "closing a channel");
             self.edit_close(tag).publish = true;
         }
@@ -174,7 +174,13 @@ impl Relay {
         ];
         let next = looks.into_iter().flatten().filter(|&height| height > tip).min();
         self.chain.due.extend(next.map(|height| (height, Due::Close(tag))));
-        self.chain.packages.extend(resolution.packages);
+        let published = resolution.ending.and_then(|ending| ending.commitment);
+        let own_side = self.channels.get(&tag).map(|record| record.channel.side());
+        let punishes =
+            published.is_some_and(|it| it.standing == Standing::Revoked && Some(it.by) != own_side);
+        if punishes || !self.is_sentry {
+            self.chain.packages.extend(resolution.packages);
+        }
     }
 
     fn plan(&self, tag: Tag) -> Option<Resolution> {

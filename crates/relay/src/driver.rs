@@ -13,12 +13,17 @@ use tallyfern_wire::crypto::DhKey;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
-use crate::{Config, Input, Node, Output, Relay, Settings};
+use crate::{Config, Input, Node, Output, Relay, Sentry, Settings};
 
 /// A turn takes inputs for this long at most, so that its answers are not held up by the next ones.
 const TURN: Duration = Duration::from_millis(2);
 /// With this many turns uncommitted, the relay stops reading its sockets.
 const MAX_UNCOMMITTED_TURNS: usize = 256;
+/// This many inputs waiting after a turn are some tens of milliseconds of work.
+const OVERLOAD_EVENTS: usize = 512;
+/// A follower stands sentry when no block has been committed for this many blocks' time.
+const STALL_BLOCKS: u32 = 5;
+const MIN_STALL_BLOCK: Duration = Duration::from_secs(1);
 /// Broadcasts past this are dropped, and offered again at the next block.
 const MAX_QUEUED_BROADCASTS: usize = 4096;
 
@@ -51,7 +56,7 @@ pub async fn run(config: Config) -> Result<()> {
         fee_rate,
         started: Instant::now(),
     };
-    while let Some(event) = driver.next_replica_event().await {
+    while let Some(event) = driver.follow().await? {
         if let replica::Event::Leading { term, state } = event {
             let relay = Relay::load(driver.settings.clone(), &state, driver.now_ms())?;
             drop(state);
@@ -112,12 +117,42 @@ impl Driver {
         self.started.elapsed().as_millis() as u64
     }
 
-    /// A follower drops what its last term's connections left behind.
-    async fn next_replica_event(&mut self) -> Option<replica::Event> {
+    /// Waits for the replica's next event. While the relay makes no progress, it stands sentry.
+    async fn follow(&mut self) -> Result<Option<replica::Event>> {
+        let block = Duration::from_millis(self.settings.directory.block_ms);
+        let mut looks = tokio::time::interval(STALL_BLOCKS * block.max(MIN_STALL_BLOCK));
+        looks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let (mut last_cursor, mut sentry) = (None, None);
         loop {
+            let block = async {
+                let Some((sentry, blocks)): &mut Option<(Sentry, mpsc::Receiver<_>)> = &mut sentry
+                else {
+                    return None;
+                };
+                Some((blocks.recv().await?, sentry))
+            };
             tokio::select! {
-                event = self.replica_events.recv() => return event,
+                biased;
+                event = self.replica_events.recv() => return Ok(event),
+                // What the last term's connections left behind.
                 _ = self.net_events.recv() => {}
+                Some((event, sentry)) = block => {
+                    let is_tip = matches!(event, ChainEvent::AtTip { .. });
+                    let packages = sentry.watch(event, *self.fee_rate.borrow());
+                    if is_tip || !packages.is_empty() {
+                        self.perform(Output::Broadcast(packages));
+                    }
+                }
+                _ = looks.tick() => {
+                    let state = self.replica.applied();
+                    let cursor = Sentry::committed_cursor(&state)?;
+                    if last_cursor.replace(cursor) != Some(cursor) {
+                        sentry = None;
+                    } else if sentry.is_none() {
+                        tracing::warn!(cursor.height, "no block is being committed, so this replica watches for breaches itself");
+                        sentry = Some((Sentry::load(self.settings.clone(), &state)?, self.chain.follow(Some(cursor))));
+                    }
+                }
             }
         }
     }
@@ -150,6 +185,11 @@ impl Driver {
                     Err(Ok(event)) => self.on_net_event(&mut term, event),
                     Err(Err(_)) => break,
                 }
+            }
+            if self.net_events.len() >= OVERLOAD_EVENTS
+                || term.held.len() >= MAX_UNCOMMITTED_TURNS / 2
+            {
+                term.relay.handle(self.now_ms(), Input::Overloaded);
             }
             let turn = term.relay.poll(self.now_ms());
             turn.at_once.into_iter().for_each(|output| self.perform(output));

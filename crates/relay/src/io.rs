@@ -37,6 +37,8 @@ pub enum Input {
     Chain(ChainEvent),
     /// What gets into the next block.
     FeeRate(Amount),
+    /// Inputs have been queueing. New payments then wait, so that claims and refunds need not.
+    Overloaded,
 }
 
 #[derive(Debug)]

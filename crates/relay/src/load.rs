@@ -13,6 +13,8 @@ use crate::payments::Payment;
 use crate::table::Table;
 use crate::{Relay, Settings};
 
+pub(crate) const CURSOR_PREFIX: u8 = b'h';
+
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
     #[error(transparent)]
@@ -41,7 +43,7 @@ impl Relay {
             mail: Table::load(state, b'm')?,
             members: Table::load(state, b'f')?,
             coins: Table::load(state, b'o')?,
-            cursor: Table::load(state, b'h')?,
+            cursor: Table::load(state, CURSOR_PREFIX)?,
         };
         let trunks = tables.channels.iter().filter_map(|(_, record)| match record.party {
             Party::Relay(relay) => Some(relay),

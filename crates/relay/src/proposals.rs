@@ -9,6 +9,7 @@ use tallyfern_wire::phone::{Offer, ToPhone, Verdict};
 use tallyfern_wire::{Amount, ConnectionId, PaymentHash, StateNumber, Tag};
 
 use crate::Relay;
+use crate::relay::Timer;
 use crate::sessions::Stage;
 
 /// What a session has for the next update, besides claims.
@@ -113,6 +114,10 @@ impl Relay {
         mut funds: Amount,
         changes: &mut Changes,
     ) {
+        let has_offers = !self.session(connection).agenda.offers.is_empty();
+        if !has_offers || !self.is_due(self.overloaded_until_ms, Timer::Session(connection)) {
+            return;
+        }
         let session = self.session(connection);
         let (phone, offers) = (session.phone, &mut session.agenda.offers);
         for offer in offers.drain(..offers.len().min(MAX_BATCH)).collect::<Vec<_>>() {

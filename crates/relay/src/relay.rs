@@ -17,6 +17,8 @@ use crate::table::Table;
 use crate::towers::Towers;
 use crate::{Input, Node, Output, Settings, Turn};
 
+const OVERLOAD_PAUSE_MS: u64 = 50;
+
 /// One term of one leader. The tables are replicated; all else is rebuilt from them.
 pub struct Relay {
     pub(crate) settings: Settings,
@@ -43,6 +45,9 @@ pub struct Relay {
     timers: BTreeSet<(u64, Timer)>,
     pub(crate) now_ms: u64,
     pub(crate) turn: Turn,
+    pub(crate) is_sentry: bool,
+    /// New payments wait until then.
+    pub(crate) overloaded_until_ms: u64,
 }
 
 /// Where one phone's records are.
@@ -89,6 +94,8 @@ impl Relay {
             timers: BTreeSet::new(),
             now_ms,
             turn: Turn::default(),
+            is_sentry: false,
+            overloaded_until_ms: 0,
             settings,
         }
     }
@@ -130,6 +137,7 @@ impl Relay {
             Input::Closed { connection } => self.forget(connection),
             Input::Chain(event) => self.on_chain_event(event),
             Input::FeeRate(rate) => self.chain.fee_rate = rate,
+            Input::Overloaded => self.overloaded_until_ms = now_ms + OVERLOAD_PAUSE_MS,
         }
     }
 

@@ -15,7 +15,8 @@ use crate::link::RelayLink;
 use crate::payment::Book;
 use crate::towers::Towers;
 use crate::{
-    Direction, Event, Incoming, IncomingStage, Input, LinkId, Outgoing, Output, Payment, Turn,
+    Direction, Event, Incoming, IncomingStage, Input, LinkId, Outgoing, OutgoingStage, Output,
+    Payment, Turn,
 };
 
 #[derive(Clone)]
@@ -170,9 +171,11 @@ impl Wallet {
 
     fn has_payment_work(&self) -> bool {
         let moving =
-            |sent: &Outgoing| sent.outcome.is_some() || sent.stage == crate::OutgoingStage::Queued;
-        self.account.usable_home().is_some()
-            && (self.incoming.len() > 0 || self.outgoing.iter().any(moving))
+            |sent: &Outgoing| sent.outcome.is_some() || sent.stage == OutgoingStage::Queued;
+        let owes_token = |sent: &Outgoing| matches!(sent.stage, OutgoingStage::Refunded { .. });
+        self.incoming.len() > 0
+            || self.outgoing.iter().any(owes_token)
+            || (self.account.usable_home().is_some() && self.outgoing.iter().any(moving))
     }
 
     /// `now_ms` counts from the Unix epoch. Call `poll` after one input or several.

@@ -50,7 +50,7 @@ impl Secret {
     /// Draws from the operating system. Protocol logic derives its secrets instead.
     pub fn random() -> Self {
         let mut bytes = [0; 32];
-        aws_lc_rs::rand::fill(&mut bytes).expect("the system has a random source");
+        getrandom::fill(&mut bytes).expect("the system has a random source");
         Self(bytes)
     }
 

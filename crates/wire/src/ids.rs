@@ -34,7 +34,10 @@ macro_rules! byte_string {
         impl<'de> serde::Deserialize<'de> for $name {
             fn deserialize<D: serde::Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
                 if input.is_human_readable() {
-                    hex::serde::deserialize(input).map(Self)
+                    let expected = |_: D::Error| {
+                        serde::de::Error::custom(format_args!("expected {} hex digits", 2 * $len))
+                    };
+                    hex::serde::deserialize(input).map(Self).map_err(expected)
                 } else {
                     serde_big_array::BigArray::deserialize(input).map(Self)
                 }
