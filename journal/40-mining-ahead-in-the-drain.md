@@ -24,14 +24,19 @@ needed, which grows with the machine's load.
 
 ## Figures
 
-One run each, on a loaded machine.
+One run each unless it says otherwise, on a loaded machine.
 
 | script | whole run | of which scripted |
 | --- | --- | --- |
 | One payment with no room at its payee, refunded at 43,171 | 14 s | 0.3 s |
 | Four closes, a cheat, a breach, a reorg and a flood; mined to 45,005 | 29 s | 3 s |
 | A breach of 30 channels with 37 payments left held | 62 s | 15 s |
-| A breach of 2,754 channels | 89 s | 10 s |
+| A breach of about 2,785 channels (two runs) | 45 s, 46 s | 10 s |
+
+The first two runs of that last script (89 s and 48 s) ended with four phones stuck and a clean audit. I guessed
+at a hold whose settlement was cut short, and was wrong. Once the drain described a stuck phone, it showed payees
+with a closed channel and a pending payment: the wallet called itself synced before the relay had answered its
+question, so each wake ended too soon. A wake now also waits for pending money.
 
 ## Set-up
 

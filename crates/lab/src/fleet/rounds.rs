@@ -65,6 +65,8 @@ impl Shard {
         let visiting = self.round.as_ref().is_some_and(|round| round.visits.contains_key(&phone));
         if visiting
             && self.wallet(phone).is_synced()
+            // With a closed channel, a wallet is synced before its relay has answered for these.
+            && self.wallet(phone).balance().pending == 0
             && let Some(round) = &mut self.round
         {
             round.visits.remove(&phone);
