@@ -38,12 +38,12 @@ impl State {
         }
         for lock in &changes.added {
             require(self.lock(&lock.hash).is_none(), "a lock is added twice")?;
-            require(lock.expiry <= MAX_HEIGHT, "a lock's expiry is not a height")?;
+
             debit(&mut balances[lock.offered_by], lock.amount)?;
         }
         locks.extend(&changes.added);
         locks.sort_by_key(|lock| lock.hash);
-        require(locks.is_sorted_by(|a, b| a.hash < b.hash), "a lock is added twice")?;
+        check_locks(&locks)?;
         for claim in &changes.claims {
             check_claim(claim, terms)?;
             debit(&mut balances.host, claim.amount)?;
@@ -82,6 +82,21 @@ impl State {
         Ok(())
     }
 
+    /// Checks a state that came from the other side whole.
+    pub(crate) fn check_whole(&self, terms: &Terms) -> Result<(), Violation> {
+        let locked = self
+            .locks
+            .iter()
+            .map(|lock| lock.amount)
+            .chain(self.claims.iter().map(|claim| claim.amount));
+        let mut amounts = locked.chain([self.balances.host, self.balances.guest]);
+        let total = amounts.try_fold(crate::tx::reserve(terms.kind), Amount::checked_add);
+        require(total == Some(terms.capacity), "a state does not add up")?;
+        check_locks(&self.locks)?;
+        self.claims.iter().try_for_each(|claim| check_claim(claim, terms))?;
+        self.check_limits(terms.kind)
+    }
+
     pub(crate) fn check_limits(&self, kind: ChannelKind) -> Result<(), Violation> {
         let offered = |side| self.locks.iter().filter(move |lock| lock.offered_by == side);
         let ChannelKind::Trunk { in_flight_cap } = kind else {
@@ -99,6 +114,12 @@ impl State {
             require(self.balances[side] > in_flight_cap, "a trunk balance falls to the cap")
         })
     }
+}
+
+fn check_locks(locks: &[Lock]) -> Result<(), Violation> {
+    let is_height = |lock: &Lock| (1..=MAX_HEIGHT).contains(&lock.expiry);
+    require(locks.iter().all(is_height), "a lock's expiry is not a height")?;
+    require(locks.is_sorted_by(|a, b| a.hash < b.hash), "a lock is added twice")
 }
 
 fn check_claim(claim: &ClaimLock, terms: &Terms) -> Result<(), Violation> {

@@ -22,7 +22,7 @@ pub struct Channel {
     /// Signed by both sides, which have revoked all before it.
     current: LiveState,
     pending: Option<Box<Pending>>,
-    their_secrets: RevealedSecrets,
+    pub(crate) their_secrets: RevealedSecrets,
     /// For their commitment after `current`.
     their_next_hash: RevocationHash,
 }
@@ -129,6 +129,23 @@ impl Channel {
 
     pub fn their_secret(&self, state: StateNumber) -> Option<RevocationSecret> {
         self.their_secrets.get(state)
+    }
+
+    /// Whether the channel can be spliced or closed as friends: no update and no claim is open.
+    pub fn is_at_rest(&self) -> bool {
+        self.pending.is_none() && self.state().claims.is_empty()
+    }
+
+    /// Revokes the last state of a channel whose splice is final, in case a reorg undoes that.
+    pub fn last_secret(&self) -> RevocationSecret {
+        self.keys.revocation_secret(self.state().number)
+    }
+
+    pub fn take_last_secret(&mut self, secret: RevocationSecret) -> Result<(), Violation> {
+        match self.their_secret(self.state().number) {
+            Some(_) => Ok(()),
+            None => self.take_secret(secret),
+        }
     }
 
     /// Starts an update, on the host, when none is under way.
@@ -247,12 +264,16 @@ impl Channel {
         }
     }
 
+    /// Takes the other side's secret for the current state.
+    fn take_secret(&mut self, secret: RevocationSecret) -> Result<(), Violation> {
+        let expected = self.state().revocation_hashes[self.side.other()];
+        require(secret.hash() == expected, "a revocation secret is wrong")?;
+        require(self.their_secrets.push(secret).is_ok(), "revocation secrets are not from one seed")
+    }
+
     fn complete(&mut self, pending: Pending, given: Revocation) -> Result<Completed, Violation> {
         require(pending.next.their_commitment.is_some(), "a revocation before a commitment")?;
-        let expected = self.state().revocation_hashes[self.side.other()];
-        require(given.secret.hash() == expected, "a revocation secret is wrong")?;
-        let chained = self.their_secrets.push(given.secret);
-        require(chained.is_ok(), "revocation secrets are not from one seed")?;
+        self.take_secret(given.secret)?;
         self.their_next_hash = given.next_hash;
         self.pending = None;
         let revoked = std::mem::replace(&mut self.current, pending.next).state;

@@ -11,6 +11,7 @@ use crate::shachain;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ChannelKeys {
     seed: Secret,
+    signing_secret: Secret,
     /// Costs a curve multiplication, which loading thousands of idle channels should not pay.
     #[serde(skip)]
     signer: OnceLock<SignKey>,
@@ -19,12 +20,17 @@ pub struct ChannelKeys {
 impl ChannelKeys {
     /// `seed` must never have served another funded channel.
     pub fn new(seed: Secret) -> Self {
-        Self { seed, signer: OnceLock::new() }
+        Self::with_signer(seed, seed.derive("channel key", &[]))
+    }
+
+    /// For a side that must be able to find its payouts without `seed`.
+    pub fn with_signer(seed: Secret, signing_secret: Secret) -> Self {
+        Self { seed, signing_secret, signer: OnceLock::new() }
     }
 
     /// Owns everything that the channel pays this side.
     pub fn signing_secret(&self) -> Secret {
-        self.seed.derive("channel key", &[])
+        self.signing_secret
     }
 
     pub fn signer(&self) -> &SignKey {

@@ -4,6 +4,7 @@ mod changes;
 mod channel;
 pub mod closing;
 mod keys;
+mod mirror;
 mod open;
 pub mod records;
 mod shachain;
@@ -14,7 +15,7 @@ pub mod tx;
 pub use changes::require;
 pub use channel::{Channel, Completed, Progress};
 pub use keys::ChannelKeys;
-pub use open::{Acceptor, Applicant, Funded, OpenError, Stake};
+pub use open::{Basis, Draft, Funded, OpenError, Stake};
 pub use state::{LiveState, State, Terms};
 
 /// The other side broke the protocol. It costs that side its connection.

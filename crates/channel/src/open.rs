@@ -1,14 +1,16 @@
-//! Opening a channel: request, accept, fund.
+//! Making a channel, from coins or as a splice of an old one. The guest signs last (R12).
+//!
+//! Neither side has anything to store, or to lose, until it signs the funding's inputs.
 
 use bitcoin::{OutPoint, Transaction};
-use tallyfern_wire::Amount;
 use tallyfern_wire::channel::{
-    ChannelKind, Coin, CommitmentSignatures, Contribution, Open, Side, Sides,
+    ChannelKind, Coin, CommitmentSignatures, Contribution, Open, Side, Sides, SplitSignatures,
 };
 use tallyfern_wire::crypto::{SignKey, Signature, VerifyKey};
+use tallyfern_wire::{Amount, Tag};
 
-use crate::signing::Digests;
-use crate::tx::{Funding, FundingError};
+use crate::signing::{Digests, all_verify};
+use crate::tx::{Funding, FundingError, Spliced};
 use crate::{Channel, ChannelKeys, LiveState, State, Violation, require};
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -23,7 +25,7 @@ pub enum OpenError {
 #[derive(Clone)]
 pub struct Stake {
     keys: ChannelKeys,
-    contribution: Contribution,
+    pub contribution: Contribution,
     coin_keys: Vec<SignKey>,
 }
 
@@ -53,14 +55,26 @@ impl Stake {
     }
 }
 
+/// What both sides know before they say what they bring.
+#[derive(Clone, Copy)]
+pub struct Basis<'a> {
+    pub kind: ChannelKind,
+    pub penalty_window: u16,
+    /// The channel to splice, and what the guest pays the host for that.
+    pub splice: Option<(&'a Channel, Amount)>,
+}
+
 /// A channel whose two contributions are known.
-struct Draft {
+pub struct Draft {
     side: Side,
     stake: Stake,
     theirs: Contribution,
     funding: Funding,
+    /// This side's key in the spliced channel, and the other's.
+    old_keys: Option<(SignKey, VerifyKey)>,
     state: State,
     digests: Digests,
+    their_splits: Option<SplitSignatures>,
 }
 
 /// A channel whose funding may now confirm. Store it before anything more is sent (R7).
@@ -71,112 +85,116 @@ pub struct Funded {
 }
 
 impl Draft {
+    /// The host's answer to a request.
+    pub fn accept(
+        basis: Basis,
+        stake: Stake,
+        guest: Contribution,
+    ) -> Result<(Self, Open), OpenError> {
+        let host = stake.contribution.clone();
+        let draft = Self::new(basis, Side::Host, stake, guest)?;
+        let splits = draft.digests.sign_splits(draft.stake.keys.signer());
+        Ok((draft, Open::Accept { host, splits }))
+    }
+
+    /// The guest's answer to `Open::Accept`.
+    pub fn commit(basis: Basis, stake: Stake, answer: Open) -> Result<(Self, Open), OpenError> {
+        let Open::Accept { host, splits } = answer else { return Err(OUT_OF_TURN.into()) };
+        let mut draft = Self::new(basis, Side::Guest, stake, host)?;
+        draft.take_splits(splits)?;
+        let splits = draft.digests.sign_splits(draft.stake.keys.signer());
+        let commitment = draft.sign_their_commitment();
+        Ok((draft, Open::Commit { splits, commitment }))
+    }
+
+    /// The host's answer to `Open::Commit`.
+    pub fn fund(mut self, answer: Open) -> Result<(Funded, Open), Violation> {
+        let (Side::Host, Open::Commit { splits, commitment }) = (self.side, answer) else {
+            return Err(OUT_OF_TURN);
+        };
+        self.take_splits(splits)?;
+        let (funded, inputs) = self.sign_inputs(commitment)?;
+        Ok((funded, Open::Fund { commitment: self.sign_their_commitment(), inputs }))
+    }
+
+    /// The guest's answer to `Open::Fund`: the whole transaction.
+    pub fn sign(self, answer: Open) -> Result<(Funded, Transaction), Violation> {
+        let (Side::Guest, Open::Fund { commitment, inputs: host }) = (self.side, answer) else {
+            return Err(OUT_OF_TURN);
+        };
+        let old_key = self.old_keys.iter().map(|(_, theirs)| theirs);
+        let keys = old_key.chain(self.theirs.coins.iter().map(|coin| &coin.key));
+        let digests = self.funding.input_digests(Side::Host);
+        require(all_verify(keys, &digests, &host), "an input's signature is wrong or missing")?;
+        let (funded, guest) = self.sign_inputs(commitment)?;
+        Ok((funded, self.funding.signed(Sides { host, guest })))
+    }
+
+    pub fn tag(&self) -> Tag {
+        self.funding.terms().tag()
+    }
+
+    pub fn stake(&self) -> &Stake {
+        &self.stake
+    }
+
     fn new(
-        (kind, penalty_window): (ChannelKind, u16),
+        basis: Basis,
         side: Side,
         stake: Stake,
         theirs: Contribution,
     ) -> Result<Self, OpenError> {
         let sides =
             Sides::from_fn(|of| if of == side { &stake.contribution } else { &theirs }.clone());
-        let funding = Funding::new(kind, penalty_window, &sides)?;
+        let old = basis.splice.map(|(old, _)| old);
+        require(old.is_none_or(Channel::is_at_rest), "a splice of a channel in mid-update")?;
+        let funding = match basis.splice {
+            None => Funding::new(basis.kind, basis.penalty_window, &sides)?,
+            Some((old, guest_fee)) => Funding::splice(
+                Spliced { terms: old.terms(), state: old.state(), guest_fee },
+                &sides,
+            )?,
+        };
         let state = State {
             number: 0,
             balances: Sides::from_fn(|of| sides[of].balance),
-            locks: Vec::new(),
+            locks: old.map(|old| old.state().locks.clone()).unwrap_or_default(),
             claims: Vec::new(),
             revocation_hashes: Sides::from_fn(|of| sides[of].revocation_hashes[0]),
         };
-        state.check_limits(kind)?;
+        state.check_limits(funding.terms().kind)?;
+        let old_keys = old.map(|old| (old.keys().signer().clone(), old.terms().keys[side.other()]));
         let digests = Digests::new(&funding.terms(), &state);
-        Ok(Self { side, stake, theirs, funding, state, digests })
+        Ok(Self { side, stake, theirs, funding, old_keys, state, digests, their_splits: None })
+    }
+
+    /// R9: before this side signs the other's commitment.
+    fn take_splits(&mut self, splits: Option<SplitSignatures>) -> Result<(), Violation> {
+        require(splits.is_some() || !self.digests.has_splits(), "split signatures are missing")?;
+        splits
+            .iter()
+            .try_for_each(|given| self.digests.check_splits(&self.theirs.channel_key, given))?;
+        self.their_splits = splits;
+        Ok(())
     }
 
     fn sign_their_commitment(&self) -> Signature {
         self.digests.sign_commitment(self.stake.keys.signer(), self.side.other()).commitment
     }
 
-    /// Coins are signed only once this side can get its money out again.
-    fn sign_coins(&self, commitment: Signature) -> Result<(Funded, Vec<Signature>), Violation> {
+    /// Inputs are signed only once this side can get its money out again.
+    fn sign_inputs(&self, commitment: Signature) -> Result<(Funded, Vec<Signature>), Violation> {
         let given = CommitmentSignatures { commitment, second_stages: Vec::new() };
         self.digests.check_commitment(&self.theirs.channel_key, self.side, &given)?;
-        let digests = self.funding.coin_digests(self.side);
-        let signatures = self.stake.coin_keys.iter().zip(digests).map(|(key, d)| key.sign(d));
-        let current = LiveState {
-            state: self.state.clone(),
-            their_splits: None,
-            their_commitment: Some(given),
-        };
+        let keys = self.old_keys.iter().map(|(own, _)| own).chain(&self.stake.coin_keys);
+        let signatures =
+            keys.zip(self.funding.input_digests(self.side)).map(|(key, d)| key.sign(d));
+        let (state, their_splits) = (self.state.clone(), self.their_splits);
+        let current = LiveState { state, their_splits, their_commitment: Some(given) };
         let (keys, next_hash) = (self.stake.keys.clone(), self.theirs.revocation_hashes[1]);
         let channel = Channel::new(self.funding.terms(), self.side, keys, current, next_hash);
-        let their_coins = self.theirs.coins.iter().map(|coin| coin.outpoint);
-        let inputs = self.stake.coins().chain(their_coins).collect();
-        Ok((Funded { channel, inputs }, signatures.collect()))
+        Ok((Funded { channel, inputs: self.funding.inputs() }, signatures.collect()))
     }
 }
 
-/// The guest, between its request and the host's answer. It has signed nothing.
-#[derive(Clone)]
-pub struct Applicant {
-    pub kind: ChannelKind,
-    pub stake: Stake,
-    pub host_balance: Amount,
-}
-
-impl Applicant {
-    pub fn request(&self) -> Open {
-        let guest = self.stake.contribution.clone();
-        Open::Request { kind: self.kind, guest, host_balance: self.host_balance }
-    }
-
-    pub fn fund(self, penalty_window: u16, answer: Open) -> Result<(Funded, Open), OpenError> {
-        let Open::Accept { host, commitment } = answer else {
-            return Err(Violation("an opening message out of turn").into());
-        };
-        require(host.balance == self.host_balance, "the host brings another balance than asked")?;
-        let draft = Draft::new((self.kind, penalty_window), Side::Guest, self.stake, host)?;
-        let (funded, coins) = draft.sign_coins(commitment)?;
-        Ok((funded, Open::Fund { commitment: draft.sign_their_commitment(), coins }))
-    }
-}
-
-/// The host, between its answer and the guest's signatures. Dropping it costs nothing.
-pub struct Acceptor(Draft);
-
-impl Acceptor {
-    pub fn new(
-        kind: ChannelKind,
-        penalty_window: u16,
-        stake: Stake,
-        guest: Contribution,
-    ) -> Result<(Self, Open), OpenError> {
-        let host = stake.contribution.clone();
-        let draft = Draft::new((kind, penalty_window), Side::Host, stake, guest)?;
-        let commitment = draft.sign_their_commitment();
-        Ok((Self(draft), Open::Accept { host, commitment }))
-    }
-
-    pub fn tag(&self) -> tallyfern_wire::Tag {
-        self.0.funding.terms().tag()
-    }
-
-    pub fn own_coins(&self) -> impl Iterator<Item = OutPoint> {
-        self.0.stake.coins()
-    }
-
-    /// Gives the signed funding transaction, to broadcast.
-    pub fn finish(
-        &self,
-        commitment: Signature,
-        guest: Vec<Signature>,
-    ) -> Result<(Funded, Transaction), Violation> {
-        let Self(draft) = self;
-        let mut signed =
-            draft.theirs.coins.iter().zip(draft.funding.coin_digests(Side::Guest)).zip(&guest);
-        let valid = guest.len() == draft.theirs.coins.len()
-            && signed.all(|((coin, digest), signature)| coin.key.verifies(digest, signature));
-        require(valid, "a coin's signature is wrong or missing")?;
-        let (funded, host) = draft.sign_coins(commitment)?;
-        Ok((funded, draft.funding.signed(Sides { host, guest })))
-    }
-}
+const OUT_OF_TURN: Violation = Violation("an opening message out of turn");

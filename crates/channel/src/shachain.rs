@@ -32,6 +32,16 @@ pub struct RevealedSecrets {
 pub struct NotFromOneSeed;
 
 impl RevealedSecrets {
+    /// The first `count` secrets of one's own chain.
+    pub fn first(count: StateNumber, secret: impl Fn(StateNumber) -> RevocationSecret) -> Self {
+        let bits = (0..INDEX_BITS).rev().filter(|bit| count >> bit & 1 == 1);
+        Self { count, roots: bits.map(|bit| secret((count >> bit << bit) - 1)).collect() }
+    }
+
+    pub fn has_first(&self, count: StateNumber) -> bool {
+        self.count == count && self.roots.len() == count.count_ones() as usize
+    }
+
     /// Adds the secret of the next state, if it yields every one that it replaces.
     pub fn push(&mut self, secret: RevocationSecret) -> Result<(), NotFromOneSeed> {
         let bits = self.count.trailing_ones();
@@ -134,6 +144,7 @@ mod tests {
             assert!((0..count).all(|state| revealed.get(state) == Some(secret(&seed, state))));
             assert_eq!(revealed.get(count), None);
             assert!(revealed.roots.len() <= 7);
+            assert_eq!(revealed, RevealedSecrets::first(count, |state| secret(&seed, state)));
             revealed.push(secret(&seed, count)).unwrap();
         }
     }

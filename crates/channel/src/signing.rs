@@ -1,5 +1,7 @@
 //! Making and checking one side's signatures on a state.
 
+use std::iter::repeat;
+
 use bitcoin::hashes::Hash;
 use tallyfern_wire::channel::{CommitmentSignatures, Side, Sides, SplitSignatures};
 use tallyfern_wire::crypto::{SignKey, Signature, VerifyKey};
@@ -48,7 +50,8 @@ impl Digests {
 
     pub fn check_splits(&self, key: &VerifyKey, given: &SplitSignatures) -> Result<(), Violation> {
         let digests = self.splits.ok_or(Violation("split signatures for a state without holds"))?;
-        let valid = all_verify(key, &[digests.host, digests.guest], &[given.host, given.guest]);
+        let valid =
+            all_verify(repeat(key), &[digests.host, digests.guest], &[given.host, given.guest]);
         require(valid, "a split signature is wrong")
     }
 
@@ -60,12 +63,17 @@ impl Digests {
     ) -> Result<(), Violation> {
         let valid = key.verifies(self.commitments[publisher], &given.commitment);
         require(valid, "a commitment signature is wrong")?;
-        let valid = all_verify(key, &self.second_stages[publisher], &given.second_stages);
+        let valid = all_verify(repeat(key), &self.second_stages[publisher], &given.second_stages);
         require(valid, "a second stage signature is wrong or missing")
     }
 }
 
-fn all_verify(key: &VerifyKey, digests: &[Digest], signatures: &[Signature]) -> bool {
+pub(crate) fn all_verify<'a>(
+    keys: impl Iterator<Item = &'a VerifyKey>,
+    digests: &[Digest],
+    signatures: &[Signature],
+) -> bool {
+    let mut signed = keys.zip(digests).zip(signatures);
     digests.len() == signatures.len()
-        && digests.iter().zip(signatures).all(|(&digest, given)| key.verifies(digest, given))
+        && signed.all(|((key, &digest), given)| key.verifies(digest, given))
 }

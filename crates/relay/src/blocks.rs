@@ -26,6 +26,7 @@ pub(crate) enum Due {
     Claims(Tag),
     Funding(Tag),
     Close(Tag),
+    Replaced(Tag),
     Payment(PaymentHash),
     Mail(PaymentHash),
 }
@@ -155,6 +156,8 @@ impl Relay {
         let height = self.height();
         if self.chain.tended.replace(height) != Some(height) {
             self.other_relays().for_each(|relay| self.tend_trunks(relay));
+            self.tend_coins();
+            self.close_if_retired();
         }
         let is_due = |chain: &ChainState| chain.due.first().is_some_and(|(at, _)| *at <= height);
         for _ in 0..DEADLINES_PER_TURN {
@@ -162,6 +165,7 @@ impl Relay {
                 Some((_, Due::Claims(tag))) => self.on_claim_deadline(tag),
                 Some((_, Due::Funding(tag))) => self.on_funding_due(tag),
                 Some((_, Due::Close(tag))) => drop(self.chain.unresolved.insert(tag)),
+                Some((_, Due::Replaced(tag))) => self.on_replaced_due(tag),
                 Some((_, Due::Payment(hash))) => self.on_payment_due(hash),
                 Some((_, Due::Mail(hash))) => self.on_mail_due(hash),
                 None => break,

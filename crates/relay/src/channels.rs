@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::Channel;
+use tallyfern_wire::backup::KeySalt;
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{PhoneId, RelayId, Tag};
+use tallyfern_wire::{Amount, Height, PhoneId, RelayId, Tag};
 
 use crate::Relay;
 use crate::closing::Close;
@@ -14,11 +15,14 @@ pub(crate) struct ChannelRecord {
     pub party: Party,
     pub channel: Box<Channel>,
     pub phase: Phase,
+    pub signed_at: Height,
+    /// The host's balance in state 0.
+    pub first_room: Amount,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Party {
-    Phone { id: PhoneId, ticket: Ticket },
+    Phone { id: PhoneId, ticket: Ticket, salt: KeySalt },
     Relay(RelayId),
 }
 
@@ -26,6 +30,12 @@ pub(crate) enum Party {
 pub(crate) enum Phase {
     Funding(Box<Unconfirmed>),
     Open,
+    /// It updates no more until a splice of it is final, or none can be (R12).
+    Splicing,
+    /// Its splice is final. It is kept to revoke its last state, and to punish after a reorg.
+    Replaced {
+        phone_has_left: bool,
+    },
     /// From here on only the chain decides its claim and trunk locks (R3).
     Closing(Box<Close>),
 }
@@ -40,7 +50,7 @@ impl ChannelRecord {
         match &self.phase {
             Phase::Funding(funding) => !funding.abandoned,
             Phase::Open => true,
-            Phase::Closing(_) => false,
+            Phase::Splicing | Phase::Replaced { .. } | Phase::Closing(_) => false,
         }
     }
 }
@@ -58,15 +68,21 @@ impl Relay {
         let record = self.channels.get(&tag).expect("it is in the table");
         self.chain.watched.insert((record.channel.terms().funding, tag));
         let has_claims = record.channel.live_states().any(|live| !live.state.claims.is_empty());
-        match (record.party, record.is_alive()) {
-            (Party::Phone { id, .. }, true) => self.account(id).channel = Some(tag),
-            (Party::Phone { .. }, false) => {}
+        match (record.party, &record.phase) {
+            (Party::Phone { id, .. }, Phase::Open | Phase::Splicing) => {
+                self.account(id).channel = Some(tag)
+            }
+            (Party::Phone { id, .. }, Phase::Closing(_)) => {
+                drop(self.account(id).closing.insert(tag))
+            }
+            (Party::Phone { .. }, _) => {}
             (Party::Relay(relay), _) => drop(self.peer(relay).trunks.entry(tag).or_default()),
         }
         if has_claims {
             self.watch_claim_deadline(tag);
         }
         self.index_funding(tag);
+        self.index_replaced(tag);
         self.index_close(tag);
     }
 
@@ -82,8 +98,9 @@ impl Relay {
         self.retire_channel(tag);
         let record = self.channels.remove(&tag).expect("the caller has seen the channel");
         self.chain.watched.remove(&(record.channel.terms().funding, tag));
-        if let Party::Relay(relay) = record.party {
-            self.peer(relay).trunks.remove(&tag);
+        match record.party {
+            Party::Phone { id, .. } => drop(self.account(id).closing.remove(&tag)),
+            Party::Relay(relay) => drop(self.peer(relay).trunks.remove(&tag)),
         }
     }
 }

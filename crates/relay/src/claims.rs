@@ -8,11 +8,15 @@ use tallyfern_wire::limits::{MAX_ANNOUNCED_LETTERS, MAX_CLAIM_HASHES, MAX_CLAIM_
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Release, ToPhone};
-use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, Preimage, ReleaseToken, Tag};
+use tallyfern_wire::{
+    Amount, ConnectionId, Height, PaymentHash, Preimage, RelayId, ReleaseToken, Tag,
+};
 
 use crate::Relay;
 use crate::blocks::Due;
+use crate::mail::{self, Mail};
 use crate::relay::Timer;
+use crate::splicing::Splice;
 
 /// How long a batch waits for the locks of its releases. A slow payer's relay misses the batch.
 const GATHER_MS: u64 = 120;
@@ -20,12 +24,16 @@ const GATHER_MS: u64 = 120;
 const RELEASE_POLL_MS: u64 = 100;
 /// The pause before a release that failed is tried again.
 const RELEASE_RETRY_MS: u64 = 500;
+/// Crowded letters fill less than one batch, so that any other payment joins the next.
+const CROWDED_LETTERS: usize = MAX_CLAIM_HASHES * 9 / 10;
 /// Blocks that the payee gets to sign and reveal.
 const REVEAL_BLOCKS: Height = 2;
 
 #[derive(Default)]
 pub(crate) struct Letters {
-    pub unannounced: BTreeSet<(Height, PaymentHash)>,
+    pub unannounced: BTreeSet<mail::Turn>,
+    /// The smallest released payment that the channel has no room for.
+    pub blocked: Option<Amount>,
     /// With its release token, once the phone has sent that.
     announced: BTreeMap<PaymentHash, Option<ReleaseToken>>,
     /// Released, and with no lock upstream yet.
@@ -66,7 +74,9 @@ impl Letters {
 
     /// Tells whether the phone had been shown the letter.
     pub fn forget(&mut self, Face { hash, expiry, .. }: Face) -> bool {
-        self.unannounced.remove(&(expiry, hash));
+        for crowded in [false, true] {
+            self.unannounced.remove(&(crowded, expiry, hash));
+        }
         self.ready.remove(&(expiry, hash));
         self.attempts.remove(&hash);
         self.awaited.remove(&hash);
@@ -79,19 +89,13 @@ impl Letters {
 }
 
 impl Relay {
-    /// Letters in a claim lock come first, as the phone must have them to reveal.
     pub(crate) fn show_mailbox(&mut self, connection: ConnectionId) {
         let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
         let Some(account) = self.accounts.get(&session.phone) else { return };
         session.letters = Letters::default();
-        for (expiry, hash) in &account.mailbox {
-            if let Some(mail) = self.mail.get(hash).filter(|mail| mail.is_waiting()) {
-                session
-                    .letters
-                    .unannounced
-                    .insert((if mail.claim.is_some() { 0 } else { *expiry }, *hash));
-            }
-        }
+        let mail = account.mailbox.iter().filter_map(|(_, hash)| self.mail.get(hash));
+        session.letters.unannounced =
+            mail.filter(|mail| mail.is_waiting()).map(Mail::turn).collect();
         self.announce_letters(connection);
     }
 
@@ -104,9 +108,11 @@ impl Relay {
         {
             return;
         }
-        while session.letters.announced.len() < MAX_ANNOUNCED_LETTERS
-            && let Some((_, hash)) = session.letters.unannounced.pop_first()
+        while let Some(&(crowded, _, hash)) = session.letters.unannounced.first()
+            && session.letters.announced.len()
+                < if crowded { CROWDED_LETTERS } else { MAX_ANNOUNCED_LETTERS }
         {
+            session.letters.unannounced.pop_first();
             if let Some(mail) = self.mail.get(&hash).filter(|mail| mail.is_waiting()) {
                 session.letters.announced.insert(hash, None);
                 session.tell(&ToPhone::Letter(Box::new(mail.letter.clone())));
@@ -141,41 +147,64 @@ impl Relay {
         }
     }
 
-    /// Sends each release whose payer's relay is up, if the payee has room for the payment.
+    /// Sends each release whose payer's relay is up, while the payee has room for the payment.
     pub(crate) fn pass_releases_on(&mut self, connection: ConnectionId) {
         let (now_ms, session) = (self.now_ms, &self.sessions[&connection]);
-        let (letters, next_look_ms) = (&session.letters, session.letters.next_look_ms);
-        let channel = session.tag.and_then(|tag| self.open_channel(&tag));
-        let room = channel.map_or(0, |channel| channel.newest_state().balances.host);
-        if letters.attempts.is_empty() {
+        if session.letters.attempts.is_empty() {
+            self.session(connection).letters.blocked = None;
             return;
         }
-        if next_look_ms <= now_ms {
-            let due = letters.attempts.iter().filter_map(|(&hash, &attempt)| {
-                let mail = self.mail.get(&hash)?;
-                let link = self.link_to(mail.origin);
-                let is_due = match attempt {
-                    Attempt::NotBefore(at_ms) => at_ms <= now_ms,
-                    Attempt::Sent(on) => link != Some(on),
-                };
-                let release = Release { hash, token: letters.announced.get(&hash).copied()?? };
-                is_due.then(|| {
-                    (release, mail.origin, link.filter(|_| mail.letter.face.amount <= room))
-                })
-            });
-            for (release, origin, link) in due.collect::<Vec<_>>() {
+        let channel = session.tag.and_then(|tag| self.open_channel(&tag));
+        let moving = channel.filter(|_| matches!(session.splice, Splice::NotBefore(_)));
+        let Some(room) = moving.map(|channel| channel.newest_state().balances.host) else { return };
+        if session.letters.next_look_ms <= now_ms {
+            let (due, promised) = self.due_releases(&session.letters);
+            let (mut room, mut blocked) = (room.saturating_sub(promised), None::<Amount>);
+            for (face, release, origin) in due {
+                let link = self.link_to(origin).filter(|_| face.amount <= room);
                 let letters = &mut self.session(connection).letters;
-                let Some(link) = link else {
-                    letters.try_again(release.hash, now_ms);
+                if let Some(link) = link {
+                    room -= face.amount;
+                    letters.attempts.insert(face.hash, Attempt::Sent(link));
+                    self.tell_peer(origin, ToPeer::Release(release));
                     continue;
-                };
-                letters.attempts.insert(release.hash, Attempt::Sent(link));
-                self.tell_peer(origin, ToPeer::Release(release));
+                }
+                letters.try_again(face.hash, now_ms);
+                if face.amount > room {
+                    blocked = Some(blocked.map_or(face.amount, |least| least.min(face.amount)));
+                }
             }
-            self.session(connection).letters.next_look_ms = now_ms + RELEASE_POLL_MS;
+            let letters = &mut self.session(connection).letters;
+            (letters.blocked, letters.next_look_ms) = (blocked, now_ms + RELEASE_POLL_MS);
+            if blocked.is_some_and(|amount| !self.can_spare(amount.saturating_mul(4))) {
+                self.note_shortage();
+            }
         }
         let next_look_ms = self.session(connection).letters.next_look_ms;
         self.is_due(next_look_ms, Timer::Session(connection));
+    }
+
+    /// The releases to send now, nearest expiry first, and the room that earlier ones will take.
+    fn due_releases(&self, letters: &Letters) -> (Vec<(Face, Release, RelayId)>, Amount) {
+        let amount = |hash| self.mail.get(hash).map_or(0, |mail| mail.letter.face.amount);
+        let (mut due, mut promised) =
+            (Vec::new(), letters.ready.iter().map(|(_, hash)| amount(hash)).sum());
+        for (&hash, &attempt) in &letters.attempts {
+            let (Some(mail), Some(&Some(token))) =
+                (self.mail.get(&hash), letters.announced.get(&hash))
+            else {
+                continue;
+            };
+            match attempt {
+                Attempt::NotBefore(at_ms) if at_ms > self.now_ms => {}
+                Attempt::Sent(link) if self.link_to(mail.origin) == Some(link) => {
+                    promised += mail.letter.face.amount
+                }
+                _ => due.push((mail.letter.face, Release { hash, token }, mail.origin)),
+            }
+        }
+        due.sort_by_key(|(face, ..)| face.expiry);
+        (due, promised)
     }
 
     /// For a release that was refused, or whose lock has gone back.

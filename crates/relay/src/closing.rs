@@ -6,11 +6,13 @@ use bitcoin::{OutPoint, Transaction};
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::closing::{Closing, Fate, HoldChoice, Resolution, Standing};
 use tallyfern_channel::tx::{ChainView, FeeCoin};
-use tallyfern_wire::chain::Spend;
+use tallyfern_wire::chain::{Spend, is_commitment};
 use tallyfern_wire::channel::{Coin, Lock};
-use tallyfern_wire::deadlines::{FINALITY_BLOCKS, is_final};
+use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, FINALITY_BLOCKS, is_final};
+use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToPhone;
-use tallyfern_wire::{PaymentHash, Tag};
+use tallyfern_wire::{Height, PaymentHash, Tag};
 
 use crate::Relay;
 use crate::blocks::{BURIED_BLOCKS, Due};
@@ -23,7 +25,24 @@ pub(crate) struct Close {
     /// The commitment, its children and theirs, in the chain's order.
     spends: Vec<Spend>,
     fee_coin: Option<OutPoint>,
+    friendly: Option<Friendly>,
+    /// The payouts that the purse has been given.
+    collected: BTreeSet<OutPoint>,
 }
+
+#[derive(Serialize, Deserialize)]
+struct Friendly {
+    guest_payout: VerifyKey,
+    /// Only the guest has both signatures.
+    tx: Option<Transaction>,
+    /// If it has not confirmed by then, the relay publishes its commitment.
+    patient_until: Height,
+}
+
+/// A peer finishes a friendly close at once. A phone may sleep first.
+const FRIENDLY_BLOCKS: (Height, Height) = (DEFAULT_EXPIRY_BLOCKS / 24, DEFAULT_EXPIRY_BLOCKS);
+/// Leaves most of each block to others.
+const RETIREMENT_CLOSES_PER_BLOCK: usize = 200;
 
 /// A fate that is final, or `Open` once the commitment is.
 #[derive(Clone, Copy)]
@@ -49,10 +68,7 @@ impl Relay {
     /// Stops all updates, if that has not happened yet.
     fn edit_close(&mut self, tag: Tag) -> &mut Close {
         if self.close(&tag).is_none() {
-            self.unindex_funding(tag);
-            self.retire_channel(tag);
-            self.edit_channel(&tag).phase = Phase::Closing(Box::default());
-            self.on_closing(tag);
+            self.begin_close(tag, Close::default());
         }
         self.chain.unsettled.insert(tag);
         self.chain.unresolved.insert(tag);
@@ -60,16 +76,53 @@ impl Relay {
         close
     }
 
-    fn on_closing(&mut self, tag: Tag) {
+    fn begin_close(&mut self, tag: Tag, close: Close) {
+        self.unindex_funding(tag);
+        self.retire_channel(tag);
+        self.edit_channel(&tag).phase = Phase::Closing(Box::new(close));
+        self.index_channel(tag);
         match self.edit_channel(&tag).party {
             Party::Phone { id, .. } => {
+                let news = self.closing_news(&tag);
                 if let Some(session) = self.touch(&id).filter(|session| session.tag == Some(tag)) {
-                    session.tell(&ToPhone::Closing);
+                    session.tell(&news);
                 }
             }
             Party::Relay(relay) => {
-                tracing::warn!(%relay, %tag, "a trunk is closing");
+                tracing::info!(%relay, %tag, "a trunk is closing");
                 self.send_sync(relay);
+            }
+        }
+    }
+
+    pub(crate) fn closing_news(&self, tag: &Tag) -> ToPhone {
+        self.farewell(tag)
+            .map_or(ToPhone::Closing, |(payout, signature)| ToPhone::Farewell(payout, signature))
+    }
+
+    pub(crate) fn close_as_friends(
+        &mut self,
+        tag: Tag,
+        guest_payout: VerifyKey,
+        tx: Option<Transaction>,
+    ) {
+        let is_trunk = matches!(self.edit_channel(&tag).party, Party::Relay(_));
+        let patient_until =
+            self.height() + if is_trunk { FRIENDLY_BLOCKS.0 } else { FRIENDLY_BLOCKS.1 };
+        let friendly = Some(Friendly { guest_payout, tx, patient_until });
+        self.begin_close(tag, Close { friendly, ..Close::default() });
+    }
+
+    pub(crate) fn agreed_payout(&self, tag: &Tag) -> Option<VerifyKey> {
+        let close = self.close(tag).filter(|close| !close.publish && close.collected.is_empty())?;
+        Some(close.friendly.as_ref()?.guest_payout)
+    }
+
+    pub(crate) fn close_if_retired(&mut self) {
+        if self.own_status() == RelayStatus::Retired {
+            let left = self.accounts.values().filter_map(|account| account.channel);
+            for tag in left.take(RETIREMENT_CLOSES_PER_BLOCK).collect::<Vec<_>>() {
+                self.force_close(tag, "the relay is retired");
             }
         }
     }
@@ -110,15 +163,16 @@ impl Relay {
 
     pub(crate) fn on_channel_spend(&mut self, tag: Tag, tx: &Transaction) {
         let funding = self.channels.get(&tag).expect("it is watched").channel.terms().funding;
-        let is_commitment = tx.input.iter().any(|input| input.previous_output == funding);
+        let is_ending = tx.input.iter().any(|input| input.previous_output == funding);
+        let is_splice = is_ending && !is_commitment(tx) && self.close(&tag).is_none();
         // A channel that opened or closed on a branch that was undone sees its spend again.
-        if is_commitment == self.is_published(&tag) {
+        if is_splice || is_ending == self.is_published(&tag) {
             return;
         }
         let height = self.height();
         let spends = &mut self.edit_close(tag).spends;
         spends.push(Spend { height, tx: tx.clone() });
-        if is_commitment || spends_from(tx, spends[0].tx.compute_txid()) {
+        if is_ending || spends_from(tx, spends[0].tx.compute_txid()) {
             self.chain.followed.insert((tx.compute_txid(), tag));
         }
     }
@@ -163,11 +217,23 @@ impl Relay {
 
         let tip = self.height();
         let last_spend = resolution.last_spend.unwrap_or(tip);
+        if is_final(last_spend, tip) {
+            self.collect(tag, &resolution.coins);
+        }
         if resolution.done && tip >= last_spend + BURIED_BLOCKS {
-            return self.bury(tag, &resolution.coins);
+            return self.bury(tag);
+        }
+        let friendly = self
+            .close(&tag)
+            .and_then(|close| close.friendly.as_ref().filter(|_| close.spends.is_empty()));
+        let patient_until = friendly.map(|friendly| friendly.patient_until);
+        resolution.packages.extend(friendly.and_then(|friendly| Some(vec![friendly.tx.clone()?])));
+        if patient_until.is_some_and(|height| height <= tip) {
+            self.force_close(tag, "a friendly close has not confirmed");
         }
         let looks = [
             resolution.wake_at,
+            patient_until,
             (!resolution.packages.is_empty()).then_some(tip + 1),
             resolution.last_spend.map(|height| height + FINALITY_BLOCKS),
             resolution.done.then_some(last_spend + BURIED_BLOCKS),
@@ -225,7 +291,7 @@ impl Relay {
         let Some(ending) = resolution.ending.filter(|ending| is_final(ending.height, tip)) else {
             return;
         };
-        let is_live = ending.commitment.is_some_and(|it| it.standing == Standing::Live);
+        let is_live = ending.commitment.is_none_or(|it| it.standing == Standing::Live);
         let settled =
             |fates: &BTreeMap<PaymentHash, Fate>, hash: &PaymentHash| match fates.get(hash) {
                 _ if !is_live => Settled::Breached,
@@ -257,11 +323,17 @@ impl Relay {
         }
     }
 
-    fn bury(&mut self, tag: Tag, payouts: &[Coin]) {
-        let secret = self.edit_channel(&tag).channel.keys().signing_secret();
+    fn collect(&mut self, tag: Tag, payouts: &[Coin]) {
         for coin in payouts {
-            self.purse.add(coin.outpoint, coin.amount, Some(secret));
+            if self.close(&tag).is_some_and(|close| !close.collected.contains(&coin.outpoint)) {
+                self.edit_close(tag).collected.insert(coin.outpoint);
+                let secret = self.edit_channel(&tag).channel.keys().signing_secret();
+                self.purse.add(coin.outpoint, coin.amount, Some(secret));
+            }
         }
+    }
+
+    fn bury(&mut self, tag: Tag) {
         self.edit_close(tag).fee_coin.inspect(|&coin| self.purse.release(coin));
         self.set_followed(tag, false);
         self.chain.unsettled.remove(&tag);

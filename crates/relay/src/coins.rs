@@ -8,6 +8,7 @@ use tallyfern_channel::tx::MAX_FUNDING_COINS;
 use tallyfern_replica::Batch;
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::coin_script;
+use tallyfern_wire::channel::Coin;
 use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
 
 use crate::table::Table;
@@ -25,23 +26,49 @@ pub(crate) struct Purse {
     coins: Table<OutPoint, OwnCoin>,
     /// The coins that no funding or fee bump has taken.
     free: BTreeSet<(Amount, OutPoint)>,
+    total: Amount,
 }
 
 impl Purse {
     pub fn new(key: SignKey, coins: Table<OutPoint, OwnCoin>) -> Self {
         let script = coin_script(&key.public()).expect("our own key is on the curve");
         let free = coins.iter().map(|(outpoint, coin)| (coin.amount, *outpoint)).collect();
-        Self { key, script, coins, free }
+        let total = coins.iter().map(|(_, coin)| coin.amount).sum();
+        Self { key, script, coins, free, total }
     }
 
     pub fn change_key(&self) -> VerifyKey {
         self.key.public()
     }
 
+    pub fn key_and_script(&self) -> (&SignKey, &ScriptBuf) {
+        (&self.key, &self.script)
+    }
+
+    /// Reserved coins count, as most of each comes back as change.
+    pub fn total(&self) -> Amount {
+        self.total
+    }
+
+    pub fn free_coins_over(&self, amount: Amount, at_most: usize) -> usize {
+        self.at_least(amount).take(at_most).count()
+    }
+
+    pub fn largest_plain(&self) -> Option<Coin> {
+        let &(amount, outpoint) =
+            self.free.iter().rev().find(|(_, outpoint)| self.is_plain(outpoint))?;
+        Some(Coin { outpoint, amount, key: self.key.public() })
+    }
+
+    /// Whether the purse will see the coin's change.
+    fn is_plain(&self, outpoint: &OutPoint) -> bool {
+        self.coins.get(outpoint).is_some_and(|coin| coin.channel_key.is_none())
+    }
+
     pub fn on_transaction(&mut self, tx: &Transaction) {
         for input in &tx.input {
             self.reserve(input.previous_output);
-            self.coins.remove(&input.previous_output);
+            self.total -= self.coins.remove(&input.previous_output).map_or(0, |coin| coin.amount);
         }
         let mut txid = None;
         for (output, vout) in tx.output.iter().zip(0..) {
@@ -56,6 +83,7 @@ impl Purse {
         if self.coins.get(&outpoint).is_none() {
             self.coins.insert(outpoint, OwnCoin { amount, channel_key });
             self.free.insert((amount, outpoint));
+            self.total += amount;
         }
     }
 
@@ -88,11 +116,8 @@ impl Purse {
         chosen.into_iter().map(|outpoint| self.spendable(outpoint)).collect()
     }
 
-    /// Reserves a coin whose change the purse will see.
     pub fn take_for_fees(&mut self, amount: Amount) -> Option<OutPoint> {
-        let is_plain =
-            |outpoint: &_| self.coins.get(outpoint).is_some_and(|c| c.channel_key.is_none());
-        let outpoint = self.at_least(amount).find(is_plain)?;
+        let outpoint = self.at_least(amount).find(|outpoint| self.is_plain(outpoint))?;
         self.reserve(outpoint);
         Some(outpoint)
     }

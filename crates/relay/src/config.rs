@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::config::{FileError, read_toml};
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::directory::Directory;
+use tallyfern_wire::directory::{Directory, SignedDirectory};
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::{Amount, RelayId};
 
@@ -39,7 +39,9 @@ pub struct Settings {
     pub id: RelayId,
     pub seed: Secret,
     pub directory: Arc<Directory>,
-    /// What each side brings to a trunk that this relay asks for, and the most that it grants.
+    /// For phones whose copy is older.
+    pub signed_directory: Option<Arc<SignedDirectory>>,
+    /// The most that the relay puts into one trunk.
     pub trunk_balance: Amount,
     /// The most that the relay puts into one phone's channel.
     pub max_room: Amount,
@@ -52,6 +54,7 @@ impl Settings {
             id,
             seed,
             directory,
+            signed_directory: None,
             trunk_balance: DEFAULT_TRUNK_BALANCE,
             max_room: DEFAULT_MAX_ROOM,
         }
@@ -85,7 +88,8 @@ impl Config {
         ensure!(balances.contains(&trunk_balance), "trunk_balance must be within {balances:?}");
         let max_room = self.max_room.unwrap_or(DEFAULT_MAX_ROOM);
         ensure!(max_room <= MAX_AMOUNT / 2, "max_room must be at most {}", MAX_AMOUNT / 2);
-        Ok(Settings { id, seed: self.seed, directory, trunk_balance, max_room })
+        let signed_directory = Some(Arc::new(SignedDirectory::read(&self.directory)?));
+        Ok(Settings { id, seed: self.seed, directory, signed_directory, trunk_balance, max_room })
     }
 
     pub(crate) fn replica_config(&self) -> tallyfern_replica::Config {

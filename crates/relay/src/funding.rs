@@ -12,13 +12,15 @@ use crate::channels::{ChannelRecord, Party, Phase};
 
 /// After this long, the relay's coins may fund something else.
 const PATIENCE_BLOCKS: Height = 30;
+/// Well above a funding with all the coins that both sides may bring.
+const MAX_FUNDING_VBYTES: usize = 5000;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Unconfirmed {
     inputs: Vec<OutPoint>,
-    /// Only the host has all the signatures.
-    tx: Option<Transaction>,
-    pub signed_at: Height,
+    /// Once the guest has signed it too.
+    pub tx: Option<Transaction>,
+    pub replaces: Option<Tag>,
     /// The record stays, as the other side might still get the funding confirmed.
     pub abandoned: bool,
     spent: Option<Spent>,
@@ -30,19 +32,31 @@ struct Spent {
     by_funding: bool,
 }
 
+impl Unconfirmed {
+    pub fn can_confirm(&self, tip: Height) -> bool {
+        self.spent.is_none_or(|spent| spent.by_funding || !is_final(spent.height, tip))
+    }
+}
+
 impl Relay {
     pub(crate) fn add_channel(
         &mut self,
         party: Party,
         funded: Funded,
-        tx: Option<Transaction>,
+        replaces: Option<Tag>,
     ) -> Tag {
         let Funded { channel, inputs } = funded;
-        let tag = channel.terms().tag();
-        let funding =
-            Unconfirmed { inputs, tx, signed_at: self.height(), abandoned: false, spent: None };
-        let phase = Phase::Funding(Box::new(funding));
-        self.channels.insert(tag, ChannelRecord { party, channel: Box::new(channel), phase });
+        let (tag, first_room) = (channel.terms().tag(), channel.state().balances.host);
+        let funding = Unconfirmed { inputs, tx: None, replaces, abandoned: false, spent: None };
+        let (channel, phase) = (Box::new(channel), Phase::Funding(Box::new(funding)));
+        let signed_at = self.height();
+        self.channels.insert(tag, ChannelRecord { party, channel, phase, signed_at, first_room });
+        if let Some(old) = replaces {
+            self.edit_channel(&old).phase = Phase::Splicing;
+        }
+        if let Party::Phone { id, salt, .. } = party {
+            self.enrol(id, salt.index);
+        }
         self.index_channel(tag);
         tag
     }
@@ -61,8 +75,28 @@ impl Relay {
         funding
     }
 
+    /// The whole transaction of one of `candidates`.
+    pub(crate) fn on_funding_signed(
+        &mut self,
+        candidates: impl IntoIterator<Item = Tag>,
+        tx: Transaction,
+    ) {
+        let txid = tx.compute_txid();
+        let lacks_it = |tag: &Tag| {
+            self.funding(tag).is_some_and(|funding| funding.tx.is_none())
+                && self.channels.get(tag).is_some_and(|it| it.channel.terms().funding.txid == txid)
+        };
+        if let Some(tag) =
+            candidates.into_iter().find(lacks_it).filter(|_| tx.vsize() <= MAX_FUNDING_VBYTES)
+        {
+            self.edit_funding(&tag).tx = Some(tx);
+            self.chain.due.insert((0, Due::Funding(tag)));
+        }
+    }
+
     pub(crate) fn index_funding(&mut self, tag: Tag) {
-        let Some(Phase::Funding(funding)) = self.channels.get(&tag).map(|record| &record.phase)
+        let Some(ChannelRecord { party, phase: Phase::Funding(funding), .. }) =
+            self.channels.get(&tag)
         else {
             return;
         };
@@ -72,13 +106,19 @@ impl Relay {
                 self.purse.reserve(input);
             }
         }
+        if let Party::Phone { id, .. } = *party {
+            self.account(id).attempts.insert(tag);
+        }
         self.chain.unsettled.insert(tag);
-        self.chain.due.insert((0, Due::Funding(tag)));
+        self.chain.due.insert((self.height() + 1, Due::Funding(tag)));
     }
 
     pub(crate) fn unindex_funding(&mut self, tag: Tag) {
         for input in self.funding(&tag).map(|funding| funding.inputs.clone()).unwrap_or_default() {
             self.chain.watched.remove(&(input, tag));
+        }
+        if let Some(Party::Phone { id, .. }) = self.channels.get(&tag).map(|record| record.party) {
+            self.account(id).attempts.remove(&tag);
         }
         self.chain.unsettled.remove(&tag);
     }
@@ -107,23 +147,30 @@ impl Relay {
     }
 
     pub(crate) fn on_funding_due(&mut self, tag: Tag) {
-        let Some(funding) = self.funding(&tag) else { return };
-        let tip = self.height();
+        let Some((record, funding)) = self.channels.get(&tag).zip(self.funding(&tag)) else {
+            return;
+        };
+        let (tip, replaces) = (self.height(), funding.replaces);
         let look_again_at = match funding.spent {
             Some(Spent { height, .. }) if !is_final(height, tip) => height + FINALITY_BLOCKS,
             Some(Spent { by_funding: true, .. }) => return self.on_funding_final(tag),
-            Some(Spent { height, .. }) if tip >= height + BURIED_BLOCKS => {
-                self.abandon(tag);
-                self.unindex_funding(tag);
-                return self.delete_channel(tag);
-            }
             Some(Spent { height, .. }) => {
                 self.abandon(tag);
+                replaces.into_iter().for_each(|old| self.resume_unspliced(old));
+                if tip >= height + BURIED_BLOCKS {
+                    self.unindex_funding(tag);
+                    return self.delete_channel(tag);
+                }
                 height + BURIED_BLOCKS
             }
-            None if tip >= funding.signed_at + PATIENCE_BLOCKS => return self.abandon(tag),
+            None if tip >= record.signed_at + PATIENCE_BLOCKS && funding.tx.is_none() => {
+                return self.abandon(tag);
+            }
+            None if tip >= record.signed_at + BURIED_BLOCKS => return self.abandon(tag),
             None => {
-                let package = funding.tx.clone().map(|tx| vec![tx]);
+                // Nobody waits on a phone's new channel, and thousands may open during a breach.
+                let is_urgent = replaces.is_some() || matches!(record.party, Party::Relay(_));
+                let package = funding.tx.clone().map(|tx| self.with_child(tx, is_urgent));
                 self.chain.packages.extend(package);
                 tip + 1
             }
@@ -135,32 +182,21 @@ impl Relay {
         let funding = self.edit_funding(&tag);
         if !std::mem::replace(&mut funding.abandoned, true) {
             funding.inputs.clone().into_iter().for_each(|input| self.purse.release(input));
-            self.retire_channel(tag);
-            self.restart_talks(tag);
         }
     }
 
     fn on_funding_final(&mut self, tag: Tag) {
-        let was_abandoned = self.funding(&tag).is_some_and(|funding| funding.abandoned);
+        let replaces = self.funding(&tag).and_then(|funding| funding.replaces);
         self.unindex_funding(tag);
         self.edit_channel(&tag).phase = Phase::Open;
         self.index_channel(tag);
+        replaces.into_iter().for_each(|old| self.on_spliced(old, tag));
         match self.edit_channel(&tag).party {
-            _ if was_abandoned => self.restart_talks(tag),
-            Party::Phone { id, .. } => self.touched.extend(self.session_of.get(&id)),
-            Party::Relay(relay) => self.send_sync(relay),
-        }
-    }
-
-    /// The other side learns a channel's standing when it connects.
-    fn restart_talks(&mut self, tag: Tag) {
-        match self.edit_channel(&tag).party {
-            Party::Phone { id, .. } => {
-                if let Some(&connection) = self.session_of.get(&id) {
-                    self.hang_up(connection);
-                }
+            Party::Phone { id, .. } => drop(self.touch(&id)),
+            Party::Relay(relay) => {
+                self.peer(relay).cap_halvings /= 2;
+                self.send_sync(relay);
             }
-            Party::Relay(relay) => self.send_sync(relay),
         }
     }
 }

@@ -8,7 +8,9 @@ use tallyfern_wire::{PaymentHash, PhoneId, RelayId, Tag};
 
 use crate::channels::{ChannelRecord, Party};
 use crate::coins::OwnCoin;
+use crate::forwardings::Forwardings;
 use crate::mail::Mail;
+use crate::members::Member;
 use crate::payments::Payment;
 use crate::table::Table;
 use crate::{Relay, Settings};
@@ -29,7 +31,8 @@ pub(crate) struct Tables {
     pub channels: Table<Tag, ChannelRecord>,
     pub payments: Table<PaymentHash, Payment>,
     pub mail: Table<PaymentHash, Mail>,
-    pub members: Table<PhoneId, ()>,
+    pub members: Table<PhoneId, Member>,
+    pub forwardings: Forwardings,
     pub coins: Table<OutPoint, OwnCoin>,
     pub cursor: Table<(), Cursor>,
 }
@@ -42,6 +45,7 @@ impl Relay {
             payments: Table::load(state, b'p')?,
             mail: Table::load(state, b'm')?,
             members: Table::load(state, b'f')?,
+            forwardings: Forwardings::load(state)?,
             coins: Table::load(state, b'o')?,
             cursor: Table::load(state, CURSOR_PREFIX)?,
         };

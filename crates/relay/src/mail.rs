@@ -1,7 +1,7 @@
 //! The payee's side: one replicated record for each payment in a phone's mailbox.
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::limits::MAX_MAILBOX;
+use tallyfern_wire::limits::{MAX_AMOUNT, MAX_MAILBOX};
 use tallyfern_wire::payment::{Face, Letter, Notice};
 use tallyfern_wire::peer::{ToPeer, Wish};
 use tallyfern_wire::phone::{ToPhone, Verdict};
@@ -17,6 +17,8 @@ pub(crate) struct Mail {
     pub payee: PhoneId,
     pub origin: RelayId,
     pub letter: Letter,
+    /// Its payer has many payments held, so it goes behind the others.
+    pub crowded: bool,
     /// An irrevocable lock that the relay has not given up.
     pub upstream: Option<Upstream>,
     /// The channel in which a live state, or the chain, has it in a claim lock.
@@ -26,6 +28,12 @@ pub(crate) struct Mail {
     /// The payee needs to hear no more of it.
     payee_done: bool,
 }
+
+/// The order in which letters are shown: crowded ones last, and then nearest expiry first.
+pub(crate) type Turn = (bool, Height, PaymentHash);
+
+/// A lock waits this long past the cutoff for its payee's channel to take it.
+const GRACE_BLOCKS: Height = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Upstream {
@@ -40,9 +48,20 @@ impl Mail {
         self.preimage.is_none() && !self.payee_done
     }
 
+    /// Whether the payee has revealed, and has yet to store the verdict.
+    pub fn is_pending(&self) -> bool {
+        self.preimage.is_some() && !self.payee_done
+    }
+
+    pub fn turn(&self) -> Turn {
+        // The phone must have the letters of a claim lock to reveal.
+        let expiry = if self.claim.is_some() { 0 } else { self.letter.face.expiry };
+        (self.crowded && self.claim.is_none(), expiry, self.letter.face.hash)
+    }
+
     /// A refund matters to the payee only if it has been paid.
     pub fn untold_verdict(&self) -> Option<Verdict> {
-        self.verdict.filter(|_| self.preimage.is_some() && !self.payee_done)
+        self.verdict.filter(|_| self.is_pending())
     }
 
     fn past_cutoff(&self) -> (Height, Due) {
@@ -66,30 +85,46 @@ impl Relay {
         }
     }
 
-    pub(crate) fn on_notice(&mut self, origin: RelayId, face: Face, notice: &Notice) {
+    pub(crate) fn on_notice(
+        &mut self,
+        origin: RelayId,
+        face: Face,
+        notice: &Notice,
+        crowded: bool,
+    ) {
         let taken = match self.mail.get(&face.hash) {
             Some(mail) => mail.origin == origin && mail.letter.face == face,
             // Its payer's relay will refund it at its next block.
             None if self.height() > deadlines::cutoff(face.expiry) => true,
-            None => self.post(origin, face, notice).is_some(),
+            None => self.post(origin, face, notice, crowded).is_some(),
         };
         let answer = if taken { ToPeer::NoticeTaken } else { ToPeer::NoticeRefused };
         self.tell_peer(origin, answer(face.hash));
     }
 
-    fn post(&mut self, origin: RelayId, face: Face, notice: &Notice) -> Option<()> {
+    fn post(&mut self, origin: RelayId, face: Face, notice: &Notice, crowded: bool) -> Option<()> {
         let latest = self.height() + 2 * deadlines::MAX_EXPIRY_BLOCKS;
-        (face.amount > 0 && face.expiry <= latest).then_some(())?;
+        ((1..=MAX_AMOUNT).contains(&face.amount) && face.expiry <= latest).then_some(())?;
         let (payee, letter) = notice.open(&self.link_key, face)?;
         self.members.get(&payee)?;
-        (self.account(payee).mailbox.len() < MAX_MAILBOX).then_some(())?;
+        (self.account(payee).mailbox.len() < if crowded { MAX_MAILBOX / 2 } else { MAX_MAILBOX })
+            .then_some(())?;
         let (upstream, claim, preimage, verdict) = (None, None, None, None);
-        let mail =
-            Mail { payee, origin, letter, upstream, claim, preimage, verdict, payee_done: false };
+        let mail = Mail {
+            payee,
+            origin,
+            letter,
+            crowded,
+            upstream,
+            claim,
+            preimage,
+            verdict,
+            payee_done: false,
+        };
         self.mail.insert(face.hash, mail);
         self.index_mail(face.hash);
         if let Some(session) = self.touch(&payee) {
-            session.letters.unannounced.insert((face.expiry, face.hash));
+            session.letters.unannounced.insert((crowded, face.expiry, face.hash));
         }
         Some(())
     }
@@ -117,6 +152,7 @@ impl Relay {
         if keeps {
             let mail = self.mail.edit(&face.hash).expect("it was just found");
             mail.upstream = Some(trunk.map_or(Upstream::Hold, Upstream::Trunk));
+            self.chain.due.insert(mail.past_cutoff());
         }
         keeps
     }
@@ -222,8 +258,10 @@ impl Relay {
         else {
             return;
         };
-        if !self.touch(&payee).is_some_and(|session| session.letters.is_ready(face)) {
-            self.give_back(hash);
+        let (height, last) = (self.height(), deadlines::cutoff(face.expiry) + GRACE_BLOCKS);
+        match self.touch(&payee).filter(|session| session.letters.is_ready(face)) {
+            Some(_) if height < last => drop(self.chain.due.insert((height + 1, Due::Mail(hash)))),
+            _ => self.give_back(hash),
         }
     }
 

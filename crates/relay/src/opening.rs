@@ -1,165 +1,199 @@
-//! The messages that open a phone's channel or a trunk.
+//! The messages that open or splice a phone's channel, and what trunks share with them.
 
 use bitcoin::OutPoint;
-use tallyfern_channel::tx::{MAX_FUNDING_COINS, host_cost};
-use tallyfern_channel::{Acceptor, Applicant, ChannelKeys, Stake, Violation, require};
-use tallyfern_wire::channel::{ChannelKind, Contribution, Open};
+use tallyfern_channel::tx::{MAX_FUNDING_COINS, host_cost, splice_cost};
+use tallyfern_channel::{Basis, ChannelKeys, Draft, Stake, Violation, require};
+use tallyfern_wire::backup::KeySalt;
+use tallyfern_wire::channel::{ChannelKind, Contribution, Open, SPLICE_FEE};
 use tallyfern_wire::crypto::{DhPublic, Secret};
-use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{Amount, ConnectionId, RelayId, codec};
+use tallyfern_wire::{Amount, ConnectionId, Tag, codec};
 
 use crate::Relay;
 use crate::channels::Party;
+use crate::splicing::Splice;
 
-/// A guest asks again for a trunk that has not confirmed in this long.
-pub(crate) const TRUNK_RETRY_BLOCKS: u32 = 10;
-/// Trunks with one peer, in any phase.
-pub(crate) const MAX_TRUNKS: usize = 32;
+/// Each attempt that the relay has signed must be kept, as the phone could still complete it.
+const MAX_ATTEMPTS: usize = 32;
+const NO_FUNDS: &str = "the relay has no funds free just now";
 
-/// A relay's keys in the channel that `first_coin` is the first of its coins to fund.
-/// A coin can fund only one channel, so the keys serve only one.
-pub fn channel_keys(seed: &Secret, first_coin: OutPoint) -> ChannelKeys {
-    ChannelKeys::new(seed.derive("channel seed", &[&codec::encode(&first_coin)]))
+/// A relay's keys in the channel whose funding spends `first_input` as the relay's first.
+/// An output can fund only one channel, so the keys serve only one.
+pub fn channel_keys(seed: &Secret, first_input: OutPoint) -> ChannelKeys {
+    ChannelKeys::new(seed.derive("channel seed", &[&codec::encode(&first_input)]))
+}
+
+/// A channel that the relay has answered for and not yet signed. Dropping it costs nothing.
+pub(crate) struct Offered {
+    pub draft: Draft,
+    pub party: Party,
+    pub replaces: Option<Tag>,
 }
 
 impl Relay {
-    fn stake(&mut self, balance: Amount, cost: impl Fn(usize) -> Amount) -> Option<Stake> {
-        let coins = self.purse.take(cost)?;
-        let keys = channel_keys(&self.settings.seed, coins[0].0);
+    /// Reserves coins for `cost`, which depends on their number.
+    pub(crate) fn stake(
+        &mut self,
+        balance: Amount,
+        old_funding: Option<OutPoint>,
+        cost: impl Fn(usize) -> Amount,
+    ) -> Option<Stake> {
+        let coins = if cost(0) == 0 { Vec::new() } else { self.take_coins(cost)? };
+        let first_input = old_funding.or(coins.first().map(|coin| coin.0))?;
+        let keys = channel_keys(&self.settings.seed, first_input);
         Some(Stake::new(keys, balance, coins, self.purse.change_key()))
     }
 
-    fn accept(
-        &mut self,
-        kind: ChannelKind,
-        guest: Contribution,
-        balance: Amount,
-    ) -> Result<(Box<Acceptor>, Open), String> {
-        let guest_coins = guest.coins.len().min(MAX_FUNDING_COINS);
-        let stake = self.stake(balance, |coins| host_cost(kind, balance, coins + guest_coins));
-        let stake = stake.ok_or("the relay has no funds free for a new channel")?;
-        let coins: Vec<_> = stake.coins().collect();
-        let accepted = Acceptor::new(kind, self.settings.directory.penalty_window, stake, guest);
-        let (acceptor, answer) = accepted.map_err(|error| {
-            coins.into_iter().for_each(|coin| self.purse.release(coin));
-            error.to_string()
-        })?;
-        Ok((Box::new(acceptor), answer))
+    pub(crate) fn release_stake(&mut self, stake: &Stake) {
+        stake.coins().for_each(|coin| self.purse.release(coin));
     }
 
-    pub(crate) fn drop_acceptor(&mut self, acceptor: Option<Box<Acceptor>>) {
-        acceptor.iter().flat_map(|it| it.own_coins()).for_each(|coin| self.purse.release(coin));
+    pub(crate) fn drop_offered(&mut self, offered: Option<Box<Offered>>) {
+        offered.inspect(|offered| self.release_stake(offered.draft.stake()));
     }
 
-    fn finish_opening(
+    /// The host signs, and from then on keeps the channel's record.
+    pub(crate) fn fund(
         &mut self,
-        acceptor: Option<Box<Acceptor>>,
-        message: Open,
-        party: impl FnOnce(&Self, &Acceptor) -> Party,
-    ) -> Result<tallyfern_wire::Tag, Violation> {
-        let signed = match (&acceptor, message) {
-            // The same coins and keys give the same channel, which must not replace its record.
-            (Some(acceptor), Open::Fund { commitment, coins })
-                if self.channels.get(&acceptor.tag()).is_none() =>
-            {
-                acceptor.finish(commitment, coins).map(|signed| (signed, party(self, acceptor)))
-            }
-            _ => Err(Violation("an opening message out of turn")),
+        offered: Option<Box<Offered>>,
+        commit: Open,
+    ) -> Result<(Tag, Open), Violation> {
+        let Offered { draft, party, replaces } =
+            *offered.ok_or(Violation("an opening message out of turn"))?;
+        self.release_stake(draft.stake());
+        // The same coins and keys give the same channel, which must not replace its record.
+        require(self.channels.get(&draft.tag()).is_none(), "a channel is opened twice")?;
+        require(replaces.is_none_or(|old| self.can_splice(&old)), "the channel is closing")?;
+        let (funded, answer) = draft.fund(commit)?;
+        Ok((self.add_channel(party, funded, replaces), answer))
+    }
+
+    pub(crate) fn on_phone_request(
+        &mut self,
+        connection: ConnectionId,
+        request: Open,
+        (uploader, salt): (DhPublic, KeySalt),
+    ) -> Result<(), Violation> {
+        let session = self.session(connection);
+        let (id, earlier, invited) =
+            (session.phone, session.offered.take(), session.splice == Splice::Invited);
+        let replaces = session.tag.filter(|_| invited);
+        self.drop_offered(earlier);
+        let Open::Request { kind: ChannelKind::Phone, guest, host_balance, splice_fee } = request
+        else {
+            return Err(Violation("a request that is not for a phone's channel"));
         };
-        self.drop_acceptor(acceptor);
-        let ((funded, tx), party) = signed?;
-        Ok(self.add_channel(party, funded, Some(tx)))
+        require(splice_fee.is_some() == replaces.is_some(), "a request out of turn")?;
+        let drafted = match replaces.zip(splice_fee) {
+            _ if self.accounts.get(&id).is_some_and(|it| it.attempts.len() >= MAX_ATTEMPTS) => {
+                Err("too many attempts are unfinished".into())
+            }
+            Some((old, fee)) => self.draft_splice(connection, old, guest, fee),
+            None => self.draft_channel(connection, guest, host_balance),
+        };
+        match drafted {
+            Ok((draft, answer)) => {
+                let ticket =
+                    Ticket::new(self.settings.id, &self.identity_key, draft.tag(), uploader);
+                let (session, party) =
+                    (self.session(connection), Party::Phone { id, ticket, salt });
+                session.offered = Some(Box::new(Offered { draft, party, replaces }));
+                session.tell(&ToPhone::Ticket(Box::new(ticket)));
+                session.tell(&ToPhone::Open(Box::new(answer)));
+            }
+            Err(reason) => {
+                self.put_splice_off(connection);
+                self.session(connection).tell(&ToPhone::OpenRefused(reason));
+            }
+        }
+        Ok(())
+    }
+
+    fn draft_channel(
+        &mut self,
+        connection: ConnectionId,
+        guest: Contribution,
+        room: Amount,
+    ) -> Result<(Draft, Open), String> {
+        let phone = self.session(connection).phone;
+        if self.accounts.get(&phone).is_some_and(|account| account.channel.is_some()) {
+            return Err("this phone has a channel with the relay already".into());
+        } else if self.own_status() != RelayStatus::Serving {
+            return Err("the relay is being retired".into());
+        } else if room > self.settings.max_room {
+            return Err(format!(
+                "the relay gives at most {} of room to receive",
+                self.settings.max_room
+            ));
+        }
+        let (kind, guest_coins) = (ChannelKind::Phone, guest.coins.len().min(MAX_FUNDING_COINS));
+        // Room can come later, by a splice, when there is something to receive.
+        let room = if self.can_spare(host_cost(kind, room, guest_coins)) { room } else { 0 };
+        let stake = self.stake(room, None, |coins| host_cost(kind, room, coins + guest_coins));
+        let basis =
+            Basis { kind, penalty_window: self.settings.directory.penalty_window, splice: None };
+        let stake = stake.ok_or(NO_FUNDS)?;
+        let drafted = Draft::accept(basis, stake.clone(), guest);
+        drafted.inspect_err(|_| self.release_stake(&stake)).map_err(|error| error.to_string())
+    }
+
+    fn draft_splice(
+        &mut self,
+        connection: ConnectionId,
+        old: Tag,
+        guest: Contribution,
+        fee: Amount,
+    ) -> Result<(Draft, Open), String> {
+        let channel = self.channels.get(&old).filter(|_| self.can_splice(&old));
+        let channel =
+            channel.map(|record| record.channel.clone()).ok_or("the channel is closing")?;
+        let (balances, terms) = (channel.state().balances, channel.terms());
+        let is_free = guest.coins.is_empty() && guest.balance == balances.guest;
+        if fee != if is_free { 0 } else { SPLICE_FEE } {
+            return Err(format!(
+                "a deposit or a withdrawal costs {SPLICE_FEE}, and nothing else does"
+            ));
+        }
+        let guest_coins = guest.coins.len().min(MAX_FUNDING_COINS);
+        let cost = |room| move |coins| splice_cost(balances.host + fee, room, coins + guest_coins);
+        let room = self.wanted_room(connection).unwrap_or(balances.host);
+        // With no coin to be had, a splice that the phone needs is paid for out of its room.
+        let least = balances.host.saturating_sub(cost(balances.host)(0));
+        let stake = self.stake(room, Some(terms.funding), cost(room)).or_else(|| {
+            let is_needed =
+                self.session(connection).wants_splice || self.open_channel(&old).is_none();
+            is_needed.then(|| self.stake(least, Some(terms.funding), cost(least)))?
+        });
+        let (kind, penalty_window, stake) =
+            (terms.kind, terms.penalty_window, stake.ok_or(NO_FUNDS)?);
+        let drafted = Draft::accept(
+            Basis { kind, penalty_window, splice: Some((&channel, fee)) },
+            stake.clone(),
+            guest,
+        );
+        drafted.inspect_err(|_| self.release_stake(&stake)).map_err(|error| error.to_string())
     }
 
     pub(crate) fn on_phone_open(
         &mut self,
         connection: ConnectionId,
         message: Open,
-        uploader: DhPublic,
     ) -> Result<(), Violation> {
-        let session = self.session(connection);
-        let (id, acceptor) = (session.phone, session.acceptor.take());
-        let ticket = |relay: &Self, acceptor: &Acceptor| {
-            Ticket::new(relay.settings.id, &relay.identity_key, acceptor.tag(), uploader)
-        };
-        let Open::Request { kind, guest, host_balance } = message else {
-            let party =
-                |relay: &Self, it: &Acceptor| Party::Phone { id, ticket: ticket(relay, it) };
-            let tag = self.finish_opening(acceptor, message, party)?;
-            self.members.insert(id, ());
+        let phone = self.session(connection).phone;
+        if let Open::Signed(tx) = message {
+            let attempts = self.accounts.get(&phone).map(|account| account.attempts.clone());
+            self.on_funding_signed(attempts.unwrap_or_default(), tx);
+            return Ok(());
+        }
+        let offered = self.session(connection).offered.take();
+        let is_splice = offered.as_ref().is_some_and(|offered| offered.replaces.is_some());
+        let (tag, answer) = self.fund(offered, message)?;
+        self.session(connection).tell(&ToPhone::Open(Box::new(answer)));
+        if !is_splice {
             self.session(connection).tag = Some(tag);
             self.show_mailbox(connection);
-            return Ok(());
-        };
-        self.drop_acceptor(acceptor);
-        require(kind == ChannelKind::Phone, "a phone asks for a trunk")?;
-        let accepted = if self.accounts.get(&id).is_some_and(|account| account.channel.is_some()) {
-            Err("this phone has a channel with the relay already".to_owned())
-        } else if host_balance > self.settings.max_room {
-            Err(format!("the relay gives at most {} of room to receive", self.settings.max_room))
-        } else {
-            self.accept(kind, guest, host_balance)
-        };
-        let answer = accepted.map_or_else(ToPhone::OpenRefused, |(acceptor, answer)| {
-            let ticket = Box::new(ticket(self, &acceptor));
-            self.session(connection).acceptor = Some(acceptor);
-            ToPhone::Open { message: Box::new(answer), ticket }
-        });
-        self.session(connection).tell(&answer);
-        Ok(())
-    }
-
-    /// On the guest, once a block, while no trunk with `relay` has room both ways.
-    pub(crate) fn request_trunk(&mut self, relay: RelayId) {
-        if self.peer(relay).applicant.is_none() {
-            let host_balance = self.settings.trunk_balance;
-            let Some(stake) = self.stake(host_balance, |_| host_balance) else { return };
-            let kind = ChannelKind::Trunk { in_flight_cap: self.settings.in_flight_cap() };
-            let applicant = Applicant { kind, stake, host_balance };
-            self.tell_peer(relay, ToPeer::Open(Box::new(applicant.request())));
-            self.peer(relay).applicant = Some(Box::new(applicant));
-        }
-    }
-
-    pub(crate) fn drop_applicant(&mut self, relay: RelayId) -> Option<Box<Applicant>> {
-        let applicant = self.peer(relay).applicant.take()?;
-        applicant.stake.coins().for_each(|coin| self.purse.release(coin));
-        Some(applicant)
-    }
-
-    pub(crate) fn on_trunk_open(&mut self, relay: RelayId, message: Open) -> Result<(), Violation> {
-        let party = Party::Relay(relay);
-        let acceptor = self.peer(relay).acceptor.take();
-        match message {
-            Open::Request { kind, guest, host_balance } => {
-                self.drop_acceptor(acceptor);
-                let is_trunk = matches!(kind, ChannelKind::Trunk { .. });
-                require(is_trunk && self.settings.id < relay, "a request for a trunk out of turn")?;
-                let is_fair = host_balance <= self.settings.trunk_balance.min(guest.balance);
-                let wanted = is_fair && self.peer(relay).trunks.len() < MAX_TRUNKS;
-                let answer = match wanted.then(|| self.accept(kind, guest, host_balance)) {
-                    Some(Ok((acceptor, answer))) => {
-                        self.peer(relay).acceptor = Some(acceptor);
-                        ToPeer::Open(Box::new(answer))
-                    }
-                    _ => ToPeer::OpenRefused,
-                };
-                self.tell_peer(relay, answer);
-            }
-            Open::Accept { .. } => {
-                let applicant =
-                    self.drop_applicant(relay).ok_or(Violation("an answer to no request"))?;
-                let signed = applicant.fund(self.settings.directory.penalty_window, message);
-                let (funded, fund) = signed.or(Err(Violation("the trunk offered is not valid")))?;
-                let is_new = self.channels.get(&funded.channel.terms().tag()).is_none();
-                if is_new {
-                    self.add_channel(party, funded, None);
-                }
-                self.tell_peer(relay, ToPeer::Open(Box::new(fund)));
-            }
-            Open::Fund { .. } => drop(self.finish_opening(acceptor, message, |_, _| party)?),
         }
         Ok(())
     }

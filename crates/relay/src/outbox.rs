@@ -16,7 +16,7 @@ const WINDOW: usize = 1024;
 pub(crate) enum Errand {
     Claimed,
     Verdict,
-    Notice,
+    Notice { crowded: bool },
 }
 
 #[derive(Default)]

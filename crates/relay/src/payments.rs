@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::channel::{Lock, Repayment, Side};
 use tallyfern_wire::deadlines::{self, FINALITY_BLOCKS, MAX_EXPIRY_BLOCKS, is_final};
+use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::{MAX_AMOUNT, MAX_HOLDS};
 use tallyfern_wire::payment::{Face, Notice};
 use tallyfern_wire::peer::{ToPeer, Wish};
@@ -16,11 +17,19 @@ use crate::blocks::Due;
 use crate::closing::Settled;
 use crate::outbox::Errand;
 
+/// A payer with this many unfinished payments goes behind others in outboxes and mailboxes.
+const CROWD: usize = 64;
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Payment {
     pub payer: PhoneId,
     pub channel: Tag,
     pub face: Face,
+    pub fee: Amount,
+    /// Sealed by the payer, for its backup.
+    pub label: Box<[u8]>,
+    /// Its payer had many payments held.
+    pub crowded: bool,
     release_hash: ReleaseHash,
     pub payee_relay: RelayId,
     /// Until the payee's relay has it.
@@ -82,6 +91,10 @@ impl Payment {
         self.owes_peer && self.preimage().is_some()
     }
 
+    fn notice_errand(&self) -> Errand {
+        Errand::Notice { crowded: self.crowded }
+    }
+
     fn is_in_doubt(&self) -> bool {
         self.outcome().is_some_and(|outcome| matches!(outcome.ending, Ending::RefundedInDoubt(_)))
     }
@@ -101,7 +114,8 @@ impl Relay {
         let Payment { payer, payee_relay, face, trunk, status, .. } = *payment;
         let is_unplaced_debt = payment.is_debt() && trunk.is_none();
         let errands = [
-            (matches!(status, Status::Held) && payment.notice.is_some()).then_some(Errand::Notice),
+            (matches!(status, Status::Held) && payment.notice.is_some())
+                .then_some(payment.notice_errand()),
             payment.refund_token.is_some().then_some(Errand::Verdict),
         ];
         self.chain.due.insert(payment.past_cutoff());
@@ -109,8 +123,11 @@ impl Relay {
             self.chain.sighted.insert(hash);
             self.chain.due.insert((height + FINALITY_BLOCKS, Due::Payment(hash)));
         }
-        self.account(payer).payments.insert(hash);
+        let is_new = self.account(payer).payments.insert(hash);
         let peer = self.peer(payee_relay);
+        if is_new && !matches!(status, Status::Ended(_)) {
+            peer.held += face.amount;
+        }
         errands.into_iter().flatten().for_each(|errand| peer.outbox.push(errand, face));
         if let Some(trunk) = trunk.and_then(|tag| peer.trunks.get_mut(&tag)) {
             trunk.offer(face);
@@ -128,7 +145,7 @@ impl Relay {
         offer: Offer,
         funds: Amount,
     ) -> Result<Lock, Rejection> {
-        let Offer { face, fee, release_hash, payee_relay, notice } = offer;
+        let Offer { face, fee, release_hash, payee_relay, notice, label, .. } = offer;
         let (directory, height) = (&self.settings.directory, self.height());
         let rate = directory.relay(self.settings.id).expect("the config was checked").fee;
         let largest = if payee_relay == self.settings.id {
@@ -147,16 +164,27 @@ impl Relay {
                 Rejection::ExpiryTooFar,
             ),
             (directory.relay(payee_relay).is_some(), Rejection::UnknownRelay),
-            (notice.is_within_limit(), Rejection::Notice),
+            (
+                [payee_relay, self.settings.id]
+                    .iter()
+                    .all(|&it| directory.status(it) != RelayStatus::Retired),
+                Rejection::RetiredRelay,
+            ),
             (self.payments.get(&face.hash).is_none(), Rejection::Duplicate),
             (face.amount.saturating_add(fee) <= funds, Rejection::Balance),
             (open_payments < MAX_HOLDS, Rejection::TooManyHolds),
         ];
         checks.into_iter().try_for_each(|(passed, reason)| passed.then_some(()).ok_or(reason))?;
+        if payee_relay != self.settings.id && !self.can_carry(face.amount) {
+            return Err(Rejection::RelayFunds);
+        }
         let payment = Payment {
             payer,
             channel,
             face,
+            fee,
+            label: label.into(),
+            crowded: open_payments >= CROWD,
             release_hash,
             payee_relay,
             notice: Some(Box::new(notice)),
@@ -182,8 +210,9 @@ impl Relay {
         let payment = self.payments.edit(&hash).expect("a hold keeps its record");
         if matches!(payment.status, Status::Proposed) {
             payment.status = Status::Held;
-            let (relay, face) = (payment.payee_relay, payment.face);
-            self.peer(relay).outbox.push(Errand::Notice, face);
+            let (relay, face, errand) =
+                (payment.payee_relay, payment.face, payment.notice_errand());
+            self.peer(relay).outbox.push(errand, face);
         }
     }
 
@@ -214,7 +243,9 @@ impl Relay {
     }
 
     pub(crate) fn on_notice_answer(&mut self, relay: RelayId, hash: PaymentHash, taken: bool) {
-        self.peer(relay).outbox.done(Errand::Notice, hash);
+        for crowded in [false, true] {
+            self.peer(relay).outbox.done(Errand::Notice { crowded }, hash);
+        }
         let Some(payment) = self.payment_to(relay, &hash).filter(|it| it.notice.is_some()) else {
             return;
         };
@@ -335,9 +366,10 @@ impl Relay {
         let payment = self.payments.edit(&hash).expect("the caller has seen the payment");
         (payment.status, payment.notice) = (Status::Ended(outcome), None);
         payment.owes_peer = payment.is_debt();
-        let Payment { payer, channel, face, payee_relay, owes_peer, .. } = *payment;
+        let Payment { payer, channel, face, payee_relay, owes_peer, crowded, .. } = *payment;
+        self.peer(payee_relay).held -= face.amount;
         self.peer(payee_relay).debts.extend(owes_peer.then_some(hash));
-        self.peer(payee_relay).outbox.cancel(Errand::Notice, face);
+        self.peer(payee_relay).outbox.cancel(Errand::Notice { crowded }, face);
         self.chain.sighted.remove(&hash);
         self.resolve_again(channel);
         if let Some(session) = self.touch(&payer) {

@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tallyfern_channel::{Acceptor, Applicant, Violation};
+use tallyfern_channel::Violation;
 use tallyfern_wire::frame::Frames;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Verdict;
-use tallyfern_wire::{ConnectionId, PaymentHash, RelayId, Tag};
+use tallyfern_wire::{Amount, ConnectionId, PaymentHash, RelayId, Tag};
 
+use crate::opening::Offered;
 use crate::outbox::{Errand, Outbox};
+use crate::trunk_life::Applying;
 use crate::trunks::Trunk;
 use crate::{Node, Output, Relay};
 
@@ -23,8 +25,13 @@ pub(crate) struct Peer {
     pub trunks: BTreeMap<Tag, Trunk>,
     /// Payments that this relay must repay.
     pub debts: BTreeSet<PaymentHash>,
-    pub applicant: Option<Box<Applicant>>,
-    pub acceptor: Option<Box<Acceptor>>,
+    /// What the undecided payments to this peer add up to.
+    pub held: Amount,
+    /// The largest of them that was too large for every trunk.
+    pub unmet: Amount,
+    pub cap_halvings: u32,
+    pub applying: Option<Box<Applying>>,
+    pub offered: Option<Box<Offered>>,
 }
 
 impl Peer {
@@ -71,6 +78,7 @@ impl Relay {
         (peer.link, peer.newest) = (Some((connection, Frames::default())), Some(connection));
         tracing::info!(%relay, "the link is up");
         self.send_sync(relay);
+        self.tell_peer(relay, ToPeer::WantForwardings(self.forwardings.read(relay)));
     }
 
     pub(crate) fn on_link_lost(&mut self, relay: RelayId, connection: ConnectionId) {
@@ -79,9 +87,9 @@ impl Relay {
             tracing::info!(%relay, "the link is down");
             peer.outbox.on_link_lost();
             peer.trunks.values_mut().for_each(Trunk::on_link_lost);
-            let acceptor = peer.acceptor.take();
-            self.drop_acceptor(acceptor);
-            self.drop_applicant(relay);
+            let offered = peer.offered.take();
+            self.drop_offered(offered);
+            self.drop_applying(relay);
             self.recall_unproposed_locks(relay);
         }
     }
@@ -105,10 +113,19 @@ impl Relay {
         match message {
             ToPeer::Sync(trunks) => self.on_sync(relay, &trunks),
             ToPeer::Open(message) => return self.on_trunk_open(relay, *message),
-            ToPeer::OpenRefused => drop(self.drop_applicant(relay)),
+            ToPeer::OpenRefused => self.on_trunk_refused(relay),
+            ToPeer::WantTrunk(cap) => self.on_want_trunk(relay, cap),
+            ToPeer::Retire(tag) => self.on_retire(relay, tag),
+            ToPeer::Farewell(tag, signature) => {
+                return self.on_trunk_farewell(relay, tag, signature);
+            }
+            ToPeer::WantForwardings(from) => self.send_forwardings(relay, from),
+            ToPeer::Forwardings(page, next) => return self.on_forwardings(relay, &page, next),
             ToPeer::Step(tag, step) => return self.on_trunk_step(relay, tag, *step),
             ToPeer::Wish(tag, wish) => return self.on_guest_wish(relay, tag, wish),
-            ToPeer::Notice(face, notice) => self.on_notice(relay, face, &notice),
+            ToPeer::Notice { face, notice, crowded } => {
+                self.on_notice(relay, face, &notice, crowded)
+            }
             ToPeer::NoticeTaken(hash) => self.on_notice_answer(relay, hash, true),
             ToPeer::NoticeRefused(hash) => self.on_notice_answer(relay, hash, false),
             ToPeer::Release(release) => self.on_release(relay, release),
@@ -143,9 +160,9 @@ impl Relay {
         while let Some((errand, hash)) = self.peer(relay).outbox.next() {
             let payment = || self.payments.get(&hash);
             let message = match errand {
-                Errand::Notice => {
-                    payment().and_then(|it| Some(ToPeer::Notice(it.face, it.notice.clone()?)))
-                }
+                Errand::Notice { crowded } => payment().and_then(|it| {
+                    Some(ToPeer::Notice { face: it.face, notice: it.notice.clone()?, crowded })
+                }),
                 Errand::Verdict => payment()
                     .and_then(|it| it.refund_token.as_deref())
                     .map(|&token| ToPeer::Verdict(hash, Verdict::Refunded(token))),

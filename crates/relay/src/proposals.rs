@@ -3,19 +3,27 @@
 use std::collections::BTreeSet;
 
 use tallyfern_channel::{Completed, Violation, require};
+use tallyfern_wire::backup::MAX_LABEL_BYTES;
 use tallyfern_wire::channel::{Changes, ClaimEnd, Presigned, Repayment, Side, Step};
-use tallyfern_wire::limits::MAX_BATCH;
+use tallyfern_wire::forwarding::Bucket;
+use tallyfern_wire::limits::{MAX_BATCH, MAX_HOLDS};
 use tallyfern_wire::phone::{Offer, ToPhone, Verdict};
 use tallyfern_wire::{Amount, ConnectionId, PaymentHash, StateNumber, Tag};
 
 use crate::Relay;
 use crate::relay::Timer;
 use crate::sessions::Stage;
+use crate::splicing::Splice;
+
+const MAX_LOOKS: usize = 2 * MAX_HOLDS;
 
 /// What a session has for the next update, besides claims.
 #[derive(Default)]
 pub(crate) struct Agenda {
     offers: Vec<Offer>,
+    /// Offers that named an old version of their bucket, and the last such version.
+    looks: usize,
+    last_look: Option<(Bucket, u64)>,
     /// Payments with an outcome, whose holds may still stand.
     pub ended: BTreeSet<PaymentHash>,
     repayments: BTreeSet<PaymentHash>,
@@ -25,15 +33,38 @@ pub(crate) struct Agenda {
 }
 
 impl Agenda {
-    pub fn add_offer(&mut self, offer: Offer) -> Result<(), Violation> {
+    fn add_offer(&mut self, offer: Offer) -> Result<(), Violation> {
         require(self.offers.len() < 2 * MAX_BATCH, "too many offers at once")?;
-        require(offer.notice.is_within_limit(), "a notice is too long")?;
+        require(
+            offer.notice.is_within_limit() && offer.label.len() <= MAX_LABEL_BYTES,
+            "an offer is too long",
+        )?;
         self.offers.push(offer);
         Ok(())
     }
 }
 
 impl Relay {
+    pub(crate) fn on_offer(
+        &mut self,
+        connection: ConnectionId,
+        offer: Offer,
+    ) -> Result<(), Violation> {
+        let (bucket, version) = offer.bucket;
+        if version == self.forwardings.version(bucket) {
+            return self.session(connection).agenda.add_offer(offer);
+        }
+        self.session(connection).agenda.looks += 1;
+        require(self.session(connection).agenda.looks <= MAX_LOOKS, "too many lookups")?;
+        if self.session(connection).agenda.last_look.replace((bucket, version))
+            != Some((bucket, version))
+        {
+            self.show_bucket(connection, bucket);
+        }
+        self.session(connection).tell(&ToPhone::LookAgain(offer.face.hash));
+        Ok(())
+    }
+
     pub(crate) fn on_repay(&mut self, connection: ConnectionId, hash: PaymentHash) {
         let phone = self.session(connection).phone;
         if self.mail.get(&hash).is_some_and(|mail| mail.payee == phone) {
@@ -43,7 +74,10 @@ impl Relay {
 
     pub(crate) fn propose_to_phone(&mut self, connection: ConnectionId) {
         let session = &self.sessions[&connection];
-        let Some(tag) = session.tag.filter(|_| session.stage == Stage::Ready) else { return };
+        let (is_ready, splice) = (session.stage == Stage::Ready, session.splice);
+        let Some(tag) = session.tag.filter(|_| is_ready && splice != Splice::Invited) else {
+            return;
+        };
         let idle = self.open_channel(&tag).filter(|channel| channel.pending_changes().is_none());
         let Some(state) = idle.map(|channel| channel.state()) else { return };
         let is_revealed = |hash| self.mail.get(hash).is_some_and(|mail| mail.preimage.is_some());
@@ -61,9 +95,11 @@ impl Relay {
         }
         funds += if claim_end == Some(ClaimEnd::Settled) { claimed } else { 0 };
         let mut changes = Changes { claim_end, ..Changes::default() };
-        self.resolve_holds(connection, tag, &mut changes);
-        changes.repaid = self.take_repayments(connection, &mut funds);
-        self.admit_offers(connection, tag, funds, &mut changes);
+        if splice != Splice::Wanted {
+            self.resolve_holds(connection, tag, &mut changes);
+            changes.repaid = self.take_repayments(connection, &mut funds);
+            self.admit_offers(connection, tag, funds, &mut changes);
+        }
         changes.claims = self.batch_claims(connection, tag, room);
         if changes == Changes::default() {
             return;

@@ -4,12 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_channel::Violation;
 use tallyfern_wire::crypto::{DhKey, DhPublic, SignKey};
+use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::{ConnectionId, Height, PaymentHash, PhoneId, RelayId, Tag, frame};
 
 use crate::blocks::ChainState;
 use crate::channels::ChannelRecord;
 use crate::coins::Purse;
+use crate::forwardings::Forwardings;
+use crate::liquidity::Liquidity;
 use crate::mail::Mail;
+use crate::members::Member;
 use crate::payments::Payment;
 use crate::peers::Peer;
 use crate::sessions::Session;
@@ -29,8 +33,9 @@ pub struct Relay {
     pub(crate) payments: Table<PaymentHash, Payment>,
     /// What they are paid.
     pub(crate) mail: Table<PaymentHash, Mail>,
-    /// Every phone that has ever had a channel here, and so a mailbox.
-    pub(crate) members: Table<PhoneId, ()>,
+    pub(crate) members: Table<PhoneId, Member>,
+    pub(crate) forwardings: Forwardings,
+    pub(crate) liquidity: Liquidity,
     pub(crate) purse: Purse,
     pub(crate) chain: ChainState,
     pub(crate) accounts: BTreeMap<PhoneId, Account>,
@@ -53,8 +58,13 @@ pub struct Relay {
 /// Where one phone's records are.
 #[derive(Default)]
 pub(crate) struct Account {
-    /// The channel that is open, or being funded.
+    /// The channel that is open, or being spliced.
     pub channel: Option<Tag>,
+    /// Signed fundings that are not final.
+    pub attempts: BTreeSet<Tag>,
+    /// Spliced channels that the phone may still name.
+    pub replaced: BTreeSet<Tag>,
+    pub closing: BTreeSet<Tag>,
     pub payments: BTreeSet<PaymentHash>,
     /// Nearest expiry first.
     pub mailbox: BTreeSet<(Height, PaymentHash)>,
@@ -74,7 +84,8 @@ impl Relay {
         tables: crate::load::Tables,
         now_ms: u64,
     ) -> Self {
-        let crate::load::Tables { channels, payments, mail, members, coins, cursor } = tables;
+        let crate::load::Tables { channels, payments, mail, members, forwardings, coins, cursor } =
+            tables;
         Self {
             link_key: settings.seed.link_key(),
             identity_key: settings.seed.identity_key(),
@@ -82,6 +93,8 @@ impl Relay {
             payments,
             mail,
             members,
+            forwardings,
+            liquidity: Liquidity::default(),
             purse: Purse::new(settings.seed.coin_key(), coins),
             chain: ChainState::new(cursor),
             accounts: BTreeMap::new(),
@@ -226,12 +239,17 @@ impl Relay {
         self.payments.write_changes(&mut turn.batch);
         self.mail.write_changes(&mut turn.batch);
         self.members.write_changes(&mut turn.batch);
+        self.forwardings.write_changes(&mut turn.batch);
         self.purse.write_changes(&mut turn.batch);
         self.chain.write_changes(&mut turn.batch);
         let next_timer_ms = self.timers.first().map(|&(at_ms, _)| at_ms);
         let is_busy = has_backlog || !self.touched.is_empty();
         turn.wake_at_ms = if is_busy { Some(self.now_ms) } else { next_timer_ms };
         turn
+    }
+
+    pub(crate) fn own_status(&self) -> RelayStatus {
+        self.settings.directory.status(self.settings.id)
     }
 
     pub(crate) fn other_relays(&self) -> impl Iterator<Item = RelayId> + use<> {

@@ -1,14 +1,17 @@
 //! One phone's connection: its hello, the greeting, and where each of its messages goes.
 
-use tallyfern_channel::{Acceptor, Violation, require};
+use tallyfern_channel::{Violation, require};
+use tallyfern_wire::forwarding::MAX_LOOKUPS;
 use tallyfern_wire::frame::Frames;
 use tallyfern_wire::phone::{ChannelStatus, Hello, Outcome, ToPhone, ToRelay};
 use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, StateNumber, Tag, codec};
 
 use crate::channels::{Party, Phase};
 use crate::claims::Letters;
+use crate::opening::Offered;
 use crate::proposals::Agenda;
 use crate::relay::Timer;
+use crate::splicing::Splice;
 use crate::{Output, Relay};
 
 /// How long the greeting waits for a quorum of towers, so that the height can ride on it.
@@ -23,13 +26,17 @@ pub(crate) struct Session {
     frames: Frames,
     pub agenda: Agenda,
     pub letters: Letters,
-    pub acceptor: Option<Box<Acceptor>>,
+    pub splice: Splice,
+    /// The phone has asked for one.
+    pub wants_splice: bool,
+    pub offered: Option<Box<Offered>>,
+    /// Until the greeting.
+    hello: Option<Box<Hello>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stage {
     Greeting {
-        their_state: StateNumber,
         at_ms: u64,
     },
     /// The hello may be a replay, and the phone has yet to say what it wants.
@@ -55,7 +62,7 @@ impl Session {
     }
 
     pub fn greet_now(&mut self) {
-        if let Stage::Greeting { at_ms, .. } = &mut self.stage {
+        if let Stage::Greeting { at_ms } = &mut self.stage {
             *at_ms = 0;
         }
     }
@@ -81,28 +88,36 @@ impl Relay {
         let older = self.session_of.get(&phone).copied();
         let is_newest =
             |hello: &Hello| older.is_none_or(|old| self.sessions[&old].attempt < hello.attempt);
-        let Some(Hello { attempt, channel, question }) =
-            codec::decode(hello).ok().filter(is_newest)
+        let Some(hello) = codec::decode(hello)
+            .ok()
+            .filter(is_newest)
+            .filter(|it| it.lookups.len() <= MAX_LOOKUPS)
         else {
             return self.turn.at_once.push(Output::Close { connection });
         };
         older.into_iter().for_each(|old| self.hang_up(old));
         let is_theirs = |tag: &Tag| {
-            self.channels.get(tag).is_some_and(|record| {
-                matches!(record.party, Party::Phone { id, .. } if id == phone)
-                    && (record.is_alive() || matches!(record.phase, Phase::Closing(_)))
-            })
+            self.channels.get(tag).is_some_and(
+                |record| matches!(record.party, Party::Phone { id, .. } if id == phone),
+            )
         };
-        let their_state = channel.map_or(0, |(_, state)| state);
+        let Hello { attempt, channel, question, .. } = hello;
+        let tag = channel.map(|(tag, _)| tag).filter(is_theirs);
+        if tag.is_some() && tag == self.account(phone).channel {
+            self.leave_replaced(phone);
+        }
         let session = Session {
             phone,
             attempt,
-            tag: channel.map(|(tag, _)| tag).filter(is_theirs),
-            stage: Stage::Greeting { their_state, at_ms: self.now_ms + TOWER_WAIT_MS },
+            tag,
+            stage: Stage::Greeting { at_ms: self.now_ms + TOWER_WAIT_MS },
             frames: Frames::default(),
             agenda: Agenda::default(),
             letters: Letters::default(),
-            acceptor: None,
+            splice: Splice::NotBefore(0),
+            wants_splice: false,
+            offered: None,
+            hello: Some(Box::new(hello)),
         };
         self.sessions.insert(connection, session);
         self.session_of.insert(phone, connection);
@@ -115,62 +130,95 @@ impl Relay {
     pub(crate) fn end_session(&mut self, connection: ConnectionId) {
         let Some(session) = self.sessions.remove(&connection) else { return };
         self.session_of.remove(&session.phone);
-        self.drop_acceptor(session.acceptor);
+        self.drop_offered(session.offered);
         session.letters.into_ready().for_each(|hash| self.give_back(hash));
     }
 
     pub(crate) fn advance_session(&mut self, connection: ConnectionId) {
         let Some(session) = self.sessions.get(&connection) else { return };
-        if let Stage::Greeting { their_state, at_ms } = session.stage {
+        if let Stage::Greeting { at_ms } = session.stage {
             if self.is_due(at_ms, Timer::Session(connection)) {
-                self.greet(connection, their_state);
+                self.greet(connection);
             }
             return;
         }
         self.announce_letters(connection);
         self.pass_releases_on(connection);
+        self.consider_splice(connection);
         self.propose_to_phone(connection);
+        self.invite_to_splice(connection);
     }
 
     /// The welcome comes last, so the phone acts on the whole greeting even if it takes many frames.
-    fn greet(&mut self, connection: ConnectionId, their_state: StateNumber) {
-        let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
+    fn greet(&mut self, connection: ConnectionId) {
+        let signed = self.settings.signed_directory.clone();
+        let (serial, session) = (self.settings.directory.serial, self.session(connection));
         session.stage = Stage::Welcomed;
-        let record = session.tag.and_then(|tag| self.channels.get(&tag));
-        let status = record.map_or(ChannelStatus::Unknown, |record| match record.phase {
-            Phase::Funding(_) => ChannelStatus::Funding,
-            Phase::Open => ChannelStatus::Open(record.channel.state().number),
-            Phase::Closing(_) => ChannelStatus::Closing,
-        });
-        let channel = record.map(|record| &record.channel);
-        let state = channel.map_or(0, |channel| channel.state().number);
-        let last_revoked =
-            channel.filter(|_| their_state < state).and_then(|it| it.their_secret(state - 1));
-        last_revoked.inspect(|&secret| session.tell(&ToPhone::LastRevoked(state - 1, secret)));
-        if status == ChannelStatus::Closing {
-            session.tell(&ToPhone::Closing);
+        let hello = session.hello.take().expect("a session is greeted once");
+        if let Some(signed) = signed.filter(|_| hello.directory < serial) {
+            session.tell(&ToPhone::Directory(Box::new((*signed).clone())));
         }
-        if let Some(account) = self.accounts.get(&session.phone) {
-            let payments = account.payments.iter().filter_map(|hash| self.payments.get(hash));
-            for payment in payments {
-                payment.untold_outcome().inspect(|&outcome| session.tell_outcome(outcome));
-                session.agenda.ended.extend(payment.outcome().map(|_| payment.face.hash));
-            }
-            for (_, hash) in &account.mailbox {
-                let verdict = self.mail.get(hash).and_then(|mail| mail.untold_verdict());
-                verdict.inspect(|&verdict| session.tell(&ToPhone::Verdict(*hash, verdict)));
-            }
+        let (tag, their_state) = (session.tag, hello.channel.map_or(0, |(_, state)| state));
+        let (status, news) = self.channel_news(tag, their_state);
+        if hello.restore {
+            self.send_backup(connection);
+        } else {
+            hello.lookups.iter().for_each(|&bucket| self.show_bucket(connection, bucket));
+            // The phone must store each outcome before it signs the hold away.
+            let (steps, standing): (Vec<_>, Vec<_>) =
+                news.into_iter().partition(|it| matches!(it, ToPhone::Step(_)));
+            standing.iter().for_each(|message| self.session(connection).tell(message));
+            self.tell_endings(connection);
+            steps.iter().for_each(|message| self.session(connection).tell(message));
+            self.show_mailbox(connection);
         }
-        match (status, channel) {
-            (ChannelStatus::Open(_), Some(channel)) => {
-                let steps = channel.resume(their_state).into_iter();
-                steps.for_each(|step| session.tell(&ToPhone::Step(Box::new(step))));
-            }
-            (ChannelStatus::Closing, _) => session.tell(&ToPhone::Saved(state)),
-            _ => {}
-        }
-        self.show_mailbox(connection);
         self.session(connection).tell(&ToPhone::Welcome(status));
+    }
+
+    fn channel_news(
+        &self,
+        tag: Option<Tag>,
+        their_state: StateNumber,
+    ) -> (ChannelStatus, Vec<ToPhone>) {
+        let Some((tag, record)) = tag.and_then(|tag| Some((tag, self.channels.get(&tag)?))) else {
+            return (ChannelStatus::Unknown, Vec::new());
+        };
+        let (channel, state) = (&record.channel, record.channel.state().number);
+        let proof = (their_state < state).then(|| channel.their_secret(state - 1)).flatten();
+        let mut news: Vec<_> =
+            proof.map(|secret| ToPhone::LastRevoked(state - 1, secret)).into_iter().collect();
+        let steps =
+            || channel.resume(their_state).into_iter().map(|step| ToPhone::Step(Box::new(step)));
+        let status = match record.phase {
+            Phase::Funding(_) => ChannelStatus::Funding,
+            Phase::Open => {
+                news.extend(steps());
+                ChannelStatus::Open(state)
+            }
+            Phase::Splicing => ChannelStatus::Splicing,
+            Phase::Replaced { .. } => {
+                news.push(ToPhone::LastSecret(channel.last_secret()));
+                ChannelStatus::Splicing
+            }
+            Phase::Closing(_) => {
+                news.extend([ToPhone::Saved(state), self.closing_news(&tag)]);
+                ChannelStatus::Closing
+            }
+        };
+        (status, news)
+    }
+
+    fn tell_endings(&mut self, connection: ConnectionId) {
+        let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
+        let Some(account) = self.accounts.get(&session.phone) else { return };
+        for payment in account.payments.iter().filter_map(|hash| self.payments.get(hash)) {
+            payment.untold_outcome().inspect(|&outcome| session.tell_outcome(outcome));
+            session.agenda.ended.extend(payment.outcome().map(|_| payment.face.hash));
+        }
+        for (_, hash) in &account.mailbox {
+            let verdict = self.mail.get(hash).and_then(|mail| mail.untold_verdict());
+            verdict.inspect(|&verdict| session.tell(&ToPhone::Verdict(*hash, verdict)));
+        }
     }
 
     pub(crate) fn on_phone_message(
@@ -184,11 +232,16 @@ impl Relay {
         match message {
             ToRelay::Ready => session.stage = Stage::Ready,
             ToRelay::Ping => session.tell(&ToPhone::Pong),
-            ToRelay::Open { message, uploader } => {
-                return self.on_phone_open(connection, *message, uploader);
+            ToRelay::Request { request, uploader, salt } => {
+                return self.on_phone_request(connection, *request, (uploader, salt));
             }
+            ToRelay::Open(message) => return self.on_phone_open(connection, *message),
+            ToRelay::WantSplice => session.wants_splice = true,
+            ToRelay::LastSecret(secret) => return self.on_last_secret(tag, secret),
+            ToRelay::Leave(payout) => return self.on_leave(connection, payout),
+            ToRelay::Moved(record) => return self.on_moved(connection, *record),
             ToRelay::Step(step) => return self.on_phone_step(connection, *step),
-            ToRelay::Offer(offer) => return session.agenda.add_offer(*offer),
+            ToRelay::Offer(offer) => return self.on_offer(connection, *offer),
             ToRelay::Presigned(presigned) => session.agenda.presigned = Some(presigned),
             ToRelay::CancelClaims(state) => session.agenda.cancelled = Some(state),
             ToRelay::Repay(hash) => self.on_repay(connection, hash),

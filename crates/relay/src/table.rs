@@ -57,6 +57,10 @@ where
         self.records.iter()
     }
 
+    pub fn range(&self, keys: impl std::ops::RangeBounds<K>) -> impl Iterator<Item = &V> {
+        self.records.range(keys).map(|(_, record)| record)
+    }
+
     pub fn write_changes(&mut self, batch: &mut Batch) {
         for key in std::mem::take(&mut self.changed) {
             let stored_key = codec::encode_versioned(self.prefix, &key);

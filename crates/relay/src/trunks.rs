@@ -7,12 +7,12 @@ use tallyfern_wire::channel::{Changes, ChannelKind, Lock, Repayment, Side, Step}
 use tallyfern_wire::limits::{MAX_BATCH, MAX_TRUNK_LOCKS};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::{ToPeer, Wish};
-use tallyfern_wire::{Amount, PaymentHash, RelayId, StateNumber, Tag, deadlines};
+use tallyfern_wire::{Amount, Height, PaymentHash, RelayId, StateNumber, Tag, deadlines};
 
 use crate::Relay;
 use crate::closing::Settled;
 use crate::mail::{Mail, Upstream};
-use crate::opening::{MAX_TRUNKS, TRUNK_RETRY_BLOCKS};
+
 use crate::payments::Payment;
 use crate::relay::Timer;
 use crate::table::Table;
@@ -30,6 +30,8 @@ pub(crate) struct Trunk {
     /// On the host, by wisher.
     wishes: BTreeMap<(PaymentHash, Side), Wish>,
     propose_at_ms: Option<u64>,
+    /// From this height on it takes no new lock.
+    pub retire_at: Option<Height>,
 }
 
 impl Trunk {
@@ -40,12 +42,22 @@ impl Trunk {
     }
 
     pub fn on_link_lost(&mut self) {
-        (self.in_use, self.propose_at_ms) = (false, None);
+        (self.in_use, self.propose_at_ms, self.retire_at) = (false, None, None);
         self.wishes.clear();
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.in_use && self.offered.is_empty() && self.wishes.is_empty()
+    }
+
+    /// Locks can stand for hours if their payees vanish, so a half-full trunk gets a neighbour.
+    pub fn is_jammed(&self, channel: &Channel) -> bool {
+        self.offered.len() > MAX_TRUNK_LOCKS * 3 / 4
+            || self.offered_amount > in_flight_cap(channel) / 4
+    }
+
     /// What `side` can still send, beyond the balance that R11 makes it keep.
-    fn spare(channel: &Channel, side: Side) -> Amount {
+    pub fn spare(channel: &Channel, side: Side) -> Amount {
         let balance = channel.state().balances[side].min(channel.newest_state().balances[side]);
         balance.saturating_sub(in_flight_cap(channel) + 1)
     }
@@ -56,7 +68,7 @@ impl Trunk {
     }
 }
 
-fn in_flight_cap(channel: &Channel) -> Amount {
+pub(crate) fn in_flight_cap(channel: &Channel) -> Amount {
     match channel.terms().kind {
         ChannelKind::Trunk { in_flight_cap } => in_flight_cap,
         ChannelKind::Phone => unreachable!("a peer's channels are trunks"),
@@ -112,6 +124,13 @@ impl Relay {
     pub(crate) fn send_sync(&mut self, relay: RelayId) {
         let open = self.open_trunks(relay).map(|(tag, _, channel)| (tag, channel.state().number));
         self.tell_peer(relay, ToPeer::Sync(open.collect()));
+        let own = self.settings.id;
+        let hosted = self.peer(relay).trunks.keys().copied().collect::<Vec<_>>();
+        for tag in hosted.into_iter().filter(|_| own < relay) {
+            if let Some((_, signature)) = self.farewell(&tag) {
+                self.tell_peer(relay, ToPeer::Farewell(tag, signature));
+            }
+        }
     }
 
     pub(crate) fn on_sync(&mut self, relay: RelayId, theirs: &[(Tag, StateNumber)]) {
@@ -187,9 +206,24 @@ impl Relay {
 
     /// The caller names the trunk in the payment's record, and then calls `wish_for`.
     pub(crate) fn reserve_room(&mut self, relay: RelayId, face: Face) -> Option<Tag> {
-        let (tag, ..) = self.open_trunks(relay).find(|(_, trunk, channel)| {
-            trunk.has_room(channel, face.amount) && !is_proposed(channel, &face.hash)
-        })?;
+        let roomy = self.open_trunks(relay).filter(|(_, trunk, channel)| {
+            trunk.has_room(channel, face.amount)
+                && trunk.retire_at.is_none_or(|at| self.height() < at)
+                && !is_proposed(channel, &face.hash)
+        });
+        // The oldest funds go first, except that a jammed trunk's updates are slow.
+        let order = |(_, trunk, it): &(_, &Trunk, &Channel)| {
+            (trunk.retire_at.is_some(), trunk.is_jammed(it), Trunk::spare(it, it.side()))
+        };
+        let Some((tag, ..)) = roomy.min_by_key(order) else {
+            if self.open_trunks(relay).all(|(.., it)| in_flight_cap(it) / 2 < face.amount) {
+                self.peer(relay).unmet = self.peer(relay).unmet.max(face.amount);
+            }
+            return None;
+        };
+        if face.amount >= self.peer(relay).unmet {
+            self.peer(relay).unmet = 0;
+        }
         self.trunk(relay, &tag).offer(face);
         Some(tag)
     }
@@ -370,21 +404,9 @@ impl Relay {
             self.force_close(tag, "a trunk lock is about to expire");
         }
         self.repay_debts(relay);
-        let trunks = &self.peers[usize::from(relay.0)].trunks;
-        let is_coming =
-            |tag| self.funding(tag).is_some_and(|it| height < it.signed_at + TRUNK_RETRY_BLOCKS);
-        let can_send = |side| {
-            self.open_trunks(relay).any(|(.., it)| Trunk::spare(it, side) >= in_flight_cap(it))
-        };
-        let is_served =
-            trunks.keys().any(is_coming) || (can_send(Side::Host) && can_send(Side::Guest));
-        if self.settings.id > relay
-            && self.link_to(relay).is_some()
-            && !is_served
-            && trunks.len() < MAX_TRUNKS
-        {
-            self.request_trunk(relay);
-        }
+        let peer = self.peer(relay);
+        peer.unmet = peer.unmet.min(peer.held);
+        self.plan_trunks(relay);
     }
 
     /// A debt takes its place on one trunk as a lock would, so it cannot be paid on two.

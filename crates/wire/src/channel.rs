@@ -1,6 +1,6 @@
 //! Locks, and the messages that open and update a channel.
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Transaction};
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::{Signature, VerifyKey};
@@ -182,21 +182,32 @@ pub struct Contribution {
     pub change_key: VerifyKey,
 }
 
-/// The three messages that open a channel. The host signs the funding last, and broadcasts it.
+/// The messages that open or splice a channel, in turn from the guest and the host.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Open {
+    /// `host_balance` is a wish. `splice_fee` is `Some` in answer to an invitation to splice.
     Request {
         kind: ChannelKind,
         guest: Contribution,
         host_balance: Amount,
+        splice_fee: Option<Amount>,
     },
     Accept {
         host: Contribution,
+        splits: Option<SplitSignatures>,
+    },
+    Commit {
+        splits: Option<SplitSignatures>,
         commitment: Signature,
     },
-    /// `coins` has one signature for each of the guest's coins.
+    /// `inputs` signs the spliced channel's funding, if any, and then each of the host's coins.
     Fund {
         commitment: Signature,
-        coins: Vec<Signature>,
+        inputs: Vec<Signature>,
     },
+    /// The guest broadcasts it too.
+    Signed(Transaction),
 }
+
+/// What a phone pays for a splice that deposits or withdraws: about what the chain costs its relay.
+pub const SPLICE_FEE: Amount = 700;

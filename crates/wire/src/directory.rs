@@ -18,6 +18,8 @@ pub const MAX_GROUP_TOWERS: usize = 5;
 pub struct Directory {
     /// The key that signs this directory. It also names the network.
     pub authority: VerifyKey,
+    /// Grows with every change. A later directory keeps every relay's number and keys.
+    pub serial: u32,
     /// `host:port` of the chain.
     pub chain: String,
     pub block_ms: u64,
@@ -38,6 +40,17 @@ pub struct RelayEntry {
     /// `host:port` of each replica. Only the leader answers.
     pub addresses: Vec<String>,
     pub fee: FeeRate,
+    pub status: RelayStatus,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RelayStatus {
+    Serving,
+    /// It opens no channel, and its phones move away as they wake.
+    Draining,
+    /// It closes every channel that is left, and takes no payment.
+    Retired,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,38 +77,56 @@ impl FeeRate {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct SignedDirectory {
+pub struct SignedDirectory {
     version: u8,
     signature: Signature,
     directory: Directory,
 }
 
+impl SignedDirectory {
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        read_toml(path)
+    }
+
+    /// With `authority`, only that signer will do.
+    pub fn verified(&self, authority: Option<&VerifyKey>) -> Result<&Directory, String> {
+        let Self { version, signature, directory } = self;
+        if *version != DIRECTORY_VERSION {
+            return Err(format!("directory version {version} is not supported"));
+        }
+        if authority.is_some_and(|expected| *expected != directory.authority) {
+            return Err("the directory belongs to another network".into());
+        }
+        if !directory.authority.verifies(directory.digest(), signature) {
+            return Err("the directory was changed after it was signed".into());
+        }
+        directory.check().map(|()| directory)
+    }
+}
+
 impl Directory {
     /// Reads a directory file and checks its signature. With `authority`, only that signer will do.
     pub fn read(path: &Path, authority: Option<&VerifyKey>) -> Result<Self, FileError> {
-        let SignedDirectory { version, signature, directory } = read_toml(path)?;
-        let fail = |cause: &str| Err(FileError::new(path, cause));
-        if version != DIRECTORY_VERSION {
-            return fail(&format!("directory version {version} is not supported"));
-        }
-        if authority.is_some_and(|expected| *expected != directory.authority) {
-            return fail("the directory belongs to another network");
-        }
-        if !directory.authority.verifies(directory.digest(), &signature) {
-            return fail("the directory was changed after it was signed");
-        }
-        directory.check().map_err(|cause| FileError::new(path, cause))?;
-        Ok(directory)
+        SignedDirectory::read(path)?
+            .verified(authority)
+            .cloned()
+            .map_err(|cause| FileError::new(path, cause))
+    }
+
+    pub fn signed(&self, authority: &SignKey) -> SignedDirectory {
+        let signature = authority.sign(self.digest());
+        SignedDirectory { version: DIRECTORY_VERSION, signature, directory: self.clone() }
     }
 
     /// The text of a directory file.
     pub fn signed_toml(&self, authority: &SignKey) -> String {
-        let signature = authority.sign(self.digest());
-        let signed =
-            SignedDirectory { version: DIRECTORY_VERSION, signature, directory: self.clone() };
-        toml::to_string(&signed).expect("a directory is valid TOML")
+        toml::to_string(&self.signed(authority)).expect("a directory is valid TOML")
+    }
+
+    pub fn status(&self, id: RelayId) -> RelayStatus {
+        self.relay(id).map_or(RelayStatus::Retired, |relay| relay.status)
     }
 
     pub fn relay(&self, id: RelayId) -> Option<&RelayEntry> {

@@ -129,6 +129,7 @@ mod tests {
     fn directory(authority: u8) -> Directory {
         Directory {
             authority: VerifyKey([authority; 32]),
+            serial: 0,
             chain: String::new(),
             block_ms: 2000,
             penalty_window: 1800,

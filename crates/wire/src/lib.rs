@@ -1,5 +1,6 @@
 //! Ids, keys, messages, invoices and deadlines: everything that two nodes must agree on.
 
+pub mod backup;
 pub mod chain;
 pub mod channel;
 pub mod codec;
@@ -8,6 +9,7 @@ pub mod crypto;
 pub mod deadlines;
 pub mod directory;
 pub mod envelope;
+pub mod forwarding;
 pub mod frame;
 mod ids;
 pub mod invoice;

@@ -6,9 +6,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::channel::{Lock, Open, Repayment, Step};
+use crate::crypto::Signature;
+use crate::forwarding::Forwarding;
 use crate::payment::{Face, Notice};
 use crate::phone::{Release, Verdict};
-use crate::{PaymentHash, Preimage, StateNumber, Tag};
+use crate::{Amount, PaymentHash, Preimage, StateNumber, Tag};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToPeer {
@@ -16,11 +18,26 @@ pub enum ToPeer {
     Sync(Vec<(Tag, StateNumber)>),
     Open(Box<Open>),
     OpenRefused,
+    /// From the host: it lacks room to send, and wants a trunk with this cap.
+    WantTrunk(Amount),
+    /// The sender wants the trunk emptied and closed as friends.
+    Retire(Tag),
+    /// The host's signature on the friendly close.
+    Farewell(Tag, Signature),
+    /// Asks for the receiver's phones' forwarding records from this number on.
+    WantForwardings(u64),
+    /// A page of them, and the number after its last.
+    Forwardings(Vec<Forwarding>, u64),
     Step(Tag, Box<Step>),
     /// From a trunk's guest. It binds the guest to sign an update that grants it.
     Wish(Tag, Wish),
     /// Sent until `NoticeTaken` or `NoticeRefused`.
-    Notice(Face, Box<Notice>),
+    /// `crowded` if its payer has many payments held, so that it must not delay others.
+    Notice {
+        face: Face,
+        notice: Box<Notice>,
+        crowded: bool,
+    },
     NoticeTaken(PaymentHash),
     /// The notice does not open, names no phone of this relay, or meets a full mailbox.
     NoticeRefused(PaymentHash),

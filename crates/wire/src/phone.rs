@@ -2,9 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::backup::KeySalt;
 use crate::channel::{Open, Presigned, Step};
-use crate::crypto::DhPublic;
+use crate::crypto::{DhPublic, Signature, VerifyKey};
+use crate::directory::SignedDirectory;
 use crate::envelope::{Attestation, Challenge, Envelope, GatedReveal};
+use crate::forwarding::{Bucket, Forwarding};
 use crate::payment::{Face, Letter, Notice};
 use crate::tower::Ticket;
 use crate::{
@@ -13,13 +16,19 @@ use crate::{
 };
 
 /// Rides in the handshake's first message.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     /// Grows with every dial, so that a late or replayed hello cannot displace a newer session.
     pub attempt: u64,
     /// The channel that the phone wants to use, and its last complete state.
     pub channel: Option<(Tag, StateNumber)>,
     pub question: Option<Question>,
+    /// The serial of the phone's directory. The greeting brings a later one.
+    pub directory: u32,
+    /// Where queued payments' payees would be listed, had they moved.
+    pub lookups: Vec<Bucket>,
+    /// The phone has only its seed, and wants a backup in place of a greeting.
+    pub restore: bool,
 }
 
 /// Asks a group of towers for the height.
@@ -38,6 +47,11 @@ pub struct Offer {
     pub release_hash: ReleaseHash,
     pub payee_relay: RelayId,
     pub notice: Notice,
+    /// Of the invoice's payee, and its version as the phone knows it.
+    pub bucket: (Bucket, u64),
+    /// Sealed by the phone for itself, should it be lost.
+    #[serde(with = "serde_bytes")]
+    pub label: Vec<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,10 +73,21 @@ pub enum ToRelay {
     /// The phone has said all that it has to say about the welcome.
     Ready,
     Ping,
-    Open {
-        message: Box<Open>,
+    /// Opens a channel, or answers `Invitation`.
+    Request {
+        request: Box<Open>,
         uploader: DhPublic,
+        salt: KeySalt,
     },
+    Open(Box<Open>),
+    /// Asks for an `Invitation`.
+    WantSplice,
+    /// Revokes the last state of a channel whose splice is final.
+    LastSecret(RevocationSecret),
+    /// Asks for a `Farewell` that pays this key.
+    Leave(VerifyKey),
+    /// The phone has come here from another relay.
+    Moved(Box<Forwarding>),
     Step(Box<Step>),
     Offer(Box<Offer>),
     Presigned(Box<Presigned>),
@@ -92,10 +117,23 @@ pub enum ToPhone {
     /// Ends the greeting: every outcome, verdict and step that was waiting comes before it.
     Welcome(ChannelStatus),
     Pong,
-    Open {
-        message: Box<Open>,
-        ticket: Box<Ticket>,
-    },
+    Directory(Box<SignedDirectory>),
+    /// The parts of a `Backup`, in order. The welcome follows the last.
+    BackupPart(#[serde(with = "serde_bytes")] Vec<u8>),
+    Ticket(Box<Ticket>),
+    Open(Box<Open>),
+    /// The channel is at rest, and stays so for the phone's `Request` to splice it.
+    Invitation,
+    LastSecret(RevocationSecret),
+    /// The relay's signature on a friendly close that pays this key. The channel updates no more.
+    Farewell(VerifyKey, Signature),
+    /// The records of a bucket come before its `Bucket`.
+    Forwarding(Box<Forwarding>),
+    Bucket(Bucket, u64),
+    /// The offer's bucket has a later version, so it must be made again.
+    LookAgain(PaymentHash),
+    /// The relay has the phone's forwarding records, and is passing them on.
+    MoveStored,
     OpenRefused(String),
     Step(Box<Step>),
     /// The last secret that the phone revealed, for one that seems behind. It proves to a wallet
@@ -127,6 +165,8 @@ pub enum ChannelStatus {
     Funding,
     /// With the relay's last complete state.
     Open(StateNumber),
+    /// The relay has signed a splice, which is final or may yet be.
+    Splicing,
     Closing,
 }
 
@@ -143,15 +183,18 @@ pub enum Rejection {
     ExpiryTooFar,
     #[error("the payee's relay is not in the directory")]
     UnknownRelay,
-    #[error("the notice is too long")]
-    Notice,
+    #[error("the payee's relay has been retired")]
+    RetiredRelay,
+    #[error("the relay is short of funds to pass the payment on; try again later")]
+    RelayFunds,
+
     #[error("another payment has the same hash")]
     Duplicate,
     #[error("the channel holds too little money")]
     Balance,
     #[error("too many payments are held for this phone already")]
     TooManyHolds,
-    #[error("the payment reached its cutoff before it was saved")]
+    #[error("the payment could not be saved in time")]
     Lapsed,
     #[error("the channel closed before the payment was saved")]
     ChannelClosed,

@@ -1,4 +1,4 @@
-//! The transaction that opens a channel.
+//! The transaction that opens a channel, from coins alone or from an old channel too.
 
 use std::collections::BTreeSet;
 
@@ -10,10 +10,11 @@ use tallyfern_wire::crypto::{Signature, VerifyKey, digest};
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::{Amount, Tag};
 
+use super::coins::coin_digest;
 use super::fees::{COIN_INPUT_VBYTES, FRAME_VBYTES, OUTPUT_VBYTES, PREPAID_FEE_RATE, reserve};
-use super::path::{Path, input, output, transaction};
+use super::path::{Path, input, leaf_hash, output, transaction};
 use super::scripts::{Scripts, funding_leaf, pay_to};
-use crate::Terms;
+use crate::{State, Terms};
 
 /// Coins that one side can bring to a channel.
 pub const MAX_FUNDING_COINS: usize = 32;
@@ -44,13 +45,31 @@ pub fn host_cost(kind: ChannelKind, host_balance: Amount, coins: usize) -> Amoun
     host_balance.saturating_add(reserve(kind)).saturating_add(fee)
 }
 
-/// Spends the host's coins and then the guest's. Output 0 is the channel; the host's change and
-/// the guest's follow, each only if there is any.
+/// The same for a splice, where the old channel brings the host's balance and its reserve.
+pub fn splice_cost(old_balance: Amount, host_balance: Amount, coins: usize) -> Amount {
+    let cost = host_cost(ChannelKind::Phone, host_balance, coins).saturating_add(OLD_FUNDING_FEE);
+    cost.saturating_sub(old_balance + reserve(ChannelKind::Phone))
+}
+
+const OLD_FUNDING_FEE: Amount = 100 * PREPAID_FEE_RATE;
+
+/// The channel that a splice spends. Its holds pass into the new one.
+#[derive(Clone, Copy)]
+pub struct Spliced<'a> {
+    pub terms: &'a Terms,
+    pub state: &'a State,
+    /// What the guest pays the host, who pays the chain.
+    pub guest_fee: Amount,
+}
+
+/// Spends the old channel if there is one, the host's coins and then the guest's. Output 0 is the
+/// channel; the host's change and the guest's follow, each only if there is any.
 #[derive(Clone, Debug)]
 pub struct Funding {
     terms: Terms,
     tx: Transaction,
     spent: Vec<TxOut>,
+    old: Option<Path>,
     host_coins: usize,
 }
 
@@ -60,28 +79,56 @@ impl Funding {
         penalty_window: u16,
         sides: &Sides<Contribution>,
     ) -> Result<Self, FundingError> {
-        check(penalty_window, sides)?;
+        Self::build(kind, penalty_window, sides, None)
+    }
+
+    pub fn splice(old: Spliced, sides: &Sides<Contribution>) -> Result<Self, FundingError> {
+        Self::build(old.terms.kind, old.terms.penalty_window, sides, Some(old))
+    }
+
+    fn build(
+        kind: ChannelKind,
+        penalty_window: u16,
+        sides: &Sides<Contribution>,
+        old: Option<Spliced>,
+    ) -> Result<Self, FundingError> {
+        check(penalty_window, sides, old)?;
         let coins = || sides.host.coins.iter().chain(&sides.guest.coins);
         let keys = Sides::from_fn(|side| sides[side].channel_key);
-        let host_cost = host_cost(kind, sides.host.balance, coins().count());
-
+        let mut has: Sides<Amount> =
+            Sides::from_fn(|side| sides[side].coins.iter().map(|coin| coin.amount).sum());
+        let host = host_cost(kind, sides.host.balance, coins().count());
+        let mut needs = Sides { host, guest: sides.guest.balance };
+        if let Some(Spliced { state, guest_fee, .. }) = old {
+            has.host += state.balances.host + reserve(kind) + guest_fee;
+            has.guest += state.balances.guest;
+            needs.host = needs.host.saturating_add(OLD_FUNDING_FEE);
+            needs.guest = needs.guest.saturating_add(guest_fee);
+        }
         let mut change = Vec::new();
-        for (side, needs) in [(Side::Host, host_cost), (Side::Guest, sides.guest.balance)] {
-            let has: Amount = sides[side].coins.iter().map(|coin| coin.amount).sum();
+        for side in [Side::Host, Side::Guest] {
+            let (has, needs) = (has[side], needs[side]);
             let left = has.checked_sub(needs).ok_or(FundingError::Short { side, has, needs })?;
             change.extend((left > 0).then(|| output(left, pay_to(&sides[side].change_key))));
         }
-        let capacity = sides.host.balance + sides.guest.balance + reserve(kind);
+
+        let holds: Amount =
+            old.iter().flat_map(|old| &old.state.locks).map(|hold| hold.amount).sum();
+        let capacity = sides.host.balance + sides.guest.balance + holds + reserve(kind);
         let channel = funding_path(&keys).output(capacity);
-        let funding_key =
-            VerifyKey(*channel.script_pubkey.as_bytes().last_chunk().expect("Taproot"));
-        let outputs = [vec![channel], change].concat();
-        let tx = transaction(0, coins().map(|coin| input(coin.outpoint, 0)).collect(), outputs);
+        let funding_key = taproot_key(&channel.script_pubkey);
+        let old_output = old
+            .map(|old| (old.terms.funding, output(old.terms.capacity, old.terms.funding_script())));
+        let coins = coins().map(|coin| (coin.outpoint, output(coin.amount, pay_to(&coin.key))));
+        let (inputs, spent) =
+            old_output.into_iter().chain(coins).map(|(at, spent)| (input(at, 0), spent)).unzip();
+        let tx = transaction(0, inputs, [vec![channel], change].concat());
         let funding = OutPoint::new(tx.compute_txid(), 0);
         Ok(Self {
             terms: Terms { kind, funding, capacity, keys, funding_key, penalty_window },
             tx,
-            spent: coins().map(|coin| output(coin.amount, pay_to(&coin.key))).collect(),
+            spent,
+            old: old.map(|old| funding_path(&old.terms.keys)),
             host_coins: sides.host.coins.len(),
         })
     }
@@ -94,38 +141,58 @@ impl Funding {
         self.terms.funding.txid
     }
 
-    /// What the key of each of `side`'s coins signs, in the order of its contribution.
-    pub fn coin_digests(&self, side: Side) -> Vec<[u8; 32]> {
-        let inputs = match side {
-            Side::Host => 0..self.host_coins,
-            Side::Guest => self.host_coins..self.spent.len(),
-        };
-        let (mut cache, spent) = (SighashCache::new(&self.tx), Prevouts::All(&self.spent));
-        inputs
-            .map(|at| cache.taproot_key_spend_signature_hash(at, &spent, TapSighashType::Default))
-            .map(|digest| digest.expect("every input has its coin").to_byte_array())
-            .collect()
+    pub fn inputs(&self) -> Vec<OutPoint> {
+        self.tx.input.iter().map(|input| input.previous_output).collect()
     }
 
-    /// The caller has checked one signature for each of `coin_digests`.
-    pub fn signed(&self, signatures: Sides<Vec<Signature>>) -> Transaction {
+    /// What `side` signs: the old funding if there is one, and then each of its coins.
+    pub fn input_digests(&self, side: Side) -> Vec<[u8; 32]> {
+        let first = usize::from(self.old.is_some());
+        let coins = match side {
+            Side::Host => first..first + self.host_coins,
+            Side::Guest => first + self.host_coins..self.spent.len(),
+        };
+        let mut cache = SighashCache::new(&self.tx);
+        let old = self.old.as_ref().map(|path| {
+            let (spent, leaf) = (Prevouts::All(&self.spent), leaf_hash(&path.script));
+            let digest =
+                cache.taproot_script_spend_signature_hash(0, &spent, leaf, TapSighashType::Default);
+            digest.expect("every input has its coin").to_byte_array()
+        });
+        old.into_iter().chain(coins.map(|at| coin_digest(&mut cache, at, &self.spent))).collect()
+    }
+
+    /// The caller has checked one signature for each of `input_digests`.
+    pub fn signed(&self, mut signatures: Sides<Vec<Signature>>) -> Transaction {
+        let old = self.old.as_ref().map(|path| {
+            path.joint_witness(&Sides::from_fn(|side| signatures[side].remove(0)), &[])
+        });
+        let coins = signatures.host.iter().chain(&signatures.guest);
+        let witnesses =
+            old.into_iter().chain(coins.map(|signature| Witness::from_slice(&[signature.0])));
         let mut tx = self.tx.clone();
-        let signatures = signatures.host.iter().chain(&signatures.guest);
-        for (input, signature) in tx.input.iter_mut().zip(signatures) {
-            input.witness = Witness::from_slice(&[signature.0]);
-        }
+        tx.input.iter_mut().zip(witnesses).for_each(|(input, witness)| input.witness = witness);
         tx
     }
 }
 
-fn check(penalty_window: u16, sides: &Sides<Contribution>) -> Result<(), FundingError> {
+fn taproot_key(script_pubkey: &ScriptBuf) -> VerifyKey {
+    VerifyKey(*script_pubkey.as_bytes().last_chunk().expect("a Taproot script ends in its key"))
+}
+
+fn check(
+    penalty_window: u16,
+    sides: &Sides<Contribution>,
+    old: Option<Spliced>,
+) -> Result<(), FundingError> {
     if penalty_window == 0 {
         return Err(FundingError::NoWindow);
     }
     if sides.host.channel_key == sides.guest.channel_key {
         return Err(FundingError::SameKey);
     }
-    let (mut seen, mut total) = (BTreeSet::new(), 0);
+    let mut seen: BTreeSet<_> = old.iter().map(|old| old.terms.funding).collect();
+    let mut total = old.map_or(0, |old| old.terms.capacity.saturating_add(old.guest_fee));
     for side in [Side::Host, Side::Guest] {
         let Contribution { channel_key, change_key, coins, .. } = &sides[side];
         if coins.len() > MAX_FUNDING_COINS {
@@ -168,6 +235,14 @@ impl Terms {
     /// The funding output's `script_pubkey`.
     pub fn funding_script(&self) -> ScriptBuf {
         pay_to(&self.funding_key)
+    }
+
+    /// Whether transactions can be built from terms that came from the other side.
+    pub(crate) fn is_sound(&self) -> bool {
+        [self.keys.host, self.keys.guest].iter().all(|key| key.point().is_some())
+            && self.funding_key == taproot_key(&funding_path(&self.keys).script_pubkey)
+            && self.capacity <= MAX_AMOUNT
+            && self.penalty_window > 0
     }
 
     pub(crate) fn scripts(&self) -> Scripts {

@@ -1,7 +1,9 @@
 //! The Bitcoin transactions of a channel. `docs/transactions.md` draws them.
 
 pub(crate) mod bidding;
+mod coins;
 pub(crate) mod commitment;
+mod farewell;
 pub(crate) mod fees;
 mod funding;
 pub(crate) mod path;
@@ -10,7 +12,9 @@ pub(crate) mod scripts;
 pub(crate) mod sweep;
 mod view;
 
+pub use coins::recoin;
 pub use commitment::Commitment;
+pub use farewell::Farewell;
 pub use fees::{BUDGET, reserve};
-pub use funding::{Funding, FundingError, MAX_FUNDING_COINS, host_cost};
+pub use funding::{Funding, FundingError, MAX_FUNDING_COINS, Spliced, host_cost, splice_cost};
 pub use view::{ChainView, FeeCoin, Spends};

@@ -23,7 +23,7 @@ fn contributions(ledger: &mut Ledger) -> Sides<Contribution> {
 fn sign(funding: &Funding) -> bitcoin::Transaction {
     let sign = |digest| key("coins").sign(digest);
     funding
-        .signed(Sides::from_fn(|side| funding.coin_digests(side).into_iter().map(sign).collect()))
+        .signed(Sides::from_fn(|side| funding.input_digests(side).into_iter().map(sign).collect()))
 }
 
 #[test]

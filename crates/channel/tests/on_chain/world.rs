@@ -94,7 +94,7 @@ impl Channel {
         let host = contribution(&names.host, BALANCES, coins);
         let sides = Sides { host, guest: contribution(&names.guest, 0, vec![]) };
         let funding = Funding::new(kind, window, &sides).unwrap();
-        let host = vec![key("coins").sign(funding.coin_digests(Side::Host)[0])];
+        let host = vec![key("coins").sign(funding.input_digests(Side::Host)[0])];
         ledger.force(funding.signed(Sides { host, guest: vec![] })).unwrap();
         Self { terms: funding.terms(), keys: Sides::from_fn(|side| key(&names[side])) }
     }

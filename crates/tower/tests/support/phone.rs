@@ -113,7 +113,7 @@ impl Channel {
             change_key: payer.public(),
         });
         let funding = Funding::new(ChannelKind::Phone, penalty_window, &sides).unwrap();
-        let host = vec![payer.sign(funding.coin_digests(Side::Host)[0])];
+        let host = vec![payer.sign(funding.input_digests(Side::Host)[0])];
         let tx = funding.signed(Sides { host, guest: Vec::new() });
         (Self { number, terms: funding.terms(), keys }, tx)
     }

@@ -1,0 +1,71 @@
+//! Rebuilding a lost phone's side of a channel from its relay's.
+//!
+//! The phone's own signatures prove that it once agreed to the state. Only its towers can tell
+//! whether that state is the last.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::channel::{ChannelKind, CommitmentSignatures, Side, SplitSignatures};
+use tallyfern_wire::{RevocationHash, codec};
+
+use crate::shachain::{LAST_STATE, RevealedSecrets};
+use crate::signing::Digests;
+use crate::{Channel, ChannelKeys, LiveState, Terms, Violation, require};
+
+#[derive(Serialize, Deserialize)]
+struct Mirror {
+    terms: Terms,
+    /// With the guest's signatures.
+    agreed: LiveState,
+    host_splits: Option<SplitSignatures>,
+    host_commitment: CommitmentSignatures,
+    host_secrets: RevealedSecrets,
+    host_next_hash: RevocationHash,
+}
+
+impl Channel {
+    /// On the host: the last state that the guest has signed, and all that the guest was given for it.
+    pub fn mirror(&self) -> Vec<u8> {
+        let (agreed, keys) = (self.publishable().clone(), self.keys());
+        let (digests, number) = (Digests::new(self.terms(), &agreed.state), agreed.state.number);
+        codec::encode(&Mirror {
+            terms: self.terms().clone(),
+            agreed,
+            host_splits: digests.sign_splits(keys.signer()),
+            host_commitment: digests.sign_commitment(keys.signer(), Side::Guest),
+            host_secrets: RevealedSecrets::first(number, |state| keys.revocation_secret(state)),
+            host_next_hash: keys.revocation_secret(number + 1).hash(),
+        })
+    }
+
+    pub fn from_mirror(mirror: &[u8], keys: ChannelKeys) -> Result<Self, Violation> {
+        let mirror: Mirror = codec::decode(mirror).or(Err(Violation("a backup cannot be read")))?;
+        let Mirror { terms, agreed, host_splits, host_commitment, host_secrets, .. } = mirror;
+        let state = agreed.state;
+        let is_sound = terms.kind == ChannelKind::Phone
+            && terms.is_sound()
+            && terms.keys.guest == keys.signer().public()
+            && state.number < LAST_STATE / 2
+            && host_secrets.has_first(state.number)
+            && state.revocation_hashes.guest == keys.revocation_secret(state.number).hash();
+        require(is_sound, "a backup is not of this wallet's channel")?;
+        state.check_whole(&terms)?;
+
+        let digests = Digests::new(&terms, &state);
+        let own =
+            agreed.their_commitment.ok_or(Violation("a backup lacks this wallet's signature"))?;
+        let signed = [
+            (&terms.keys.guest, Side::Host, &own, agreed.their_splits),
+            (&terms.keys.host, Side::Guest, &host_commitment, host_splits),
+        ];
+        for (key, publisher, commitment, splits) in signed {
+            digests.check_commitment(key, publisher, commitment)?;
+            require(splits.is_some() == digests.has_splits(), "split signatures are missing")?;
+            splits.iter().try_for_each(|given| digests.check_splits(key, given))?;
+        }
+        let current =
+            LiveState { state, their_splits: host_splits, their_commitment: Some(host_commitment) };
+        let mut channel = Channel::new(terms, Side::Guest, keys, current, mirror.host_next_hash);
+        channel.their_secrets = host_secrets;
+        Ok(channel)
+    }
+}

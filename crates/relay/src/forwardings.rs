@@ -1,0 +1,140 @@
+//! Keeping every forwarding record, so that a payer finds a payee that has moved.
+//!
+//! A phone gives its records to its new relay, and every other relay reads them from that one's log.
+
+use tallyfern_channel::{Violation, require};
+use tallyfern_replica::{Batch, StateView};
+use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::forwarding::{Bucket, Forwarding};
+use tallyfern_wire::limits::MAX_BATCH;
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::{ConnectionId, RelayId};
+
+use crate::table::Table;
+use crate::{LoadError, Relay};
+
+/// Bounds on what one relay can make the others store, and on what a lookup can bring a phone.
+const MAX_LOG_RECORDS: u64 = 1_000_000;
+const MAX_BUCKET_RECORDS: usize = 512;
+
+pub(crate) struct Forwardings {
+    all: Table<(Bucket, VerifyKey), Forwarding>,
+    /// Those of this relay's phones, in order of arrival.
+    log: Table<u64, Forwarding>,
+    /// How much of each relay's log this one has, its own included.
+    read: Table<RelayId, u64>,
+}
+
+impl Forwardings {
+    pub fn load(state: &StateView) -> Result<Self, LoadError> {
+        Ok(Self {
+            all: Table::load(state, b'w')?,
+            log: Table::load(state, b'l')?,
+            read: Table::load(state, b'r')?,
+        })
+    }
+
+    pub fn write_changes(&mut self, batch: &mut Batch) {
+        self.all.write_changes(batch);
+        self.log.write_changes(batch);
+        self.read.write_changes(batch);
+    }
+
+    fn bucket(&self, bucket: Bucket) -> impl Iterator<Item = &Forwarding> {
+        self.all.range((bucket, VerifyKey([0; 32]))..=(bucket, VerifyKey([0xff; 32])))
+    }
+
+    /// Grows whenever a record of the bucket is added or replaced.
+    pub fn version(&self, bucket: Bucket) -> u64 {
+        self.bucket(bucket).map(|record| u64::from(record.moves)).sum()
+    }
+
+    pub fn of(&self, identity: VerifyKey, from: RelayId) -> Option<&Forwarding> {
+        self.all.get(&(Bucket::of(&identity, from), identity))
+    }
+
+    pub fn read(&self, relay: RelayId) -> u64 {
+        self.read.get(&relay).copied().unwrap_or(0)
+    }
+
+    /// Tells whether the record was news.
+    fn keep(&mut self, record: Forwarding) -> bool {
+        let is_news = match self.of(record.identity, record.from) {
+            Some(known) => known.moves < record.moves,
+            None => record.moves > 0 && self.bucket(record.bucket()).count() < MAX_BUCKET_RECORDS,
+        };
+        if is_news {
+            self.all.insert((record.bucket(), record.identity), record);
+        }
+        is_news
+    }
+}
+
+impl Relay {
+    pub(crate) fn show_bucket(&mut self, connection: ConnectionId, bucket: Bucket) {
+        let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
+        for record in self.forwardings.bucket(bucket) {
+            session.tell(&ToPhone::Forwarding(Box::new(*record)));
+        }
+        session.tell(&ToPhone::Bucket(bucket, self.forwardings.version(bucket)));
+    }
+
+    pub(crate) fn on_moved(
+        &mut self,
+        connection: ConnectionId,
+        record: Forwarding,
+    ) -> Result<(), Violation> {
+        let (phone, own) = (self.session(connection).phone, self.settings.id);
+        let is_known = self.settings.directory.relay(record.from).is_some();
+        require(
+            is_known && record.to == own && record.is_signed(),
+            "a forwarding record is not valid",
+        )?;
+        let member =
+            self.members.edit(&phone).ok_or(Violation("a forwarding record from a stranger"))?;
+        require(
+            *member.identity.get_or_insert(record.identity) == record.identity,
+            "a second identity",
+        )?;
+        let number = self.forwardings.read(own);
+        let is_here =
+            self.forwardings.of(record.identity, record.from).is_some_and(|known| known.to == own);
+        if !is_here && number < MAX_LOG_RECORDS && self.forwardings.keep(record) {
+            self.forwardings.log.insert(number, record);
+            self.forwardings.read.insert(own, number + 1);
+            self.other_relays().for_each(|relay| self.send_forwardings(relay, number));
+        }
+        self.session(connection).tell(&ToPhone::MoveStored);
+        Ok(())
+    }
+
+    pub(crate) fn send_forwardings(&mut self, relay: RelayId, from: u64) {
+        let page: Vec<_> = self.forwardings.log.range(from..).take(MAX_BATCH).copied().collect();
+        if !page.is_empty() {
+            let next = from + page.len() as u64;
+            self.tell_peer(relay, ToPeer::Forwardings(page, next));
+        }
+    }
+
+    pub(crate) fn on_forwardings(
+        &mut self,
+        relay: RelayId,
+        page: &[Forwarding],
+        next: u64,
+    ) -> Result<(), Violation> {
+        let read = self.forwardings.read(relay);
+        require(page.len() <= MAX_BATCH && next <= MAX_LOG_RECORDS, "too many forwarding records")?;
+        if next <= read {
+            return Ok(());
+        }
+        if next - read <= page.len() as u64 {
+            let is_valid = |record: &Forwarding| record.to == relay && record.is_signed();
+            require(page.iter().all(is_valid), "a forwarding record is not valid")?;
+            page.iter().for_each(|&record| _ = self.forwardings.keep(record));
+            self.forwardings.read.insert(relay, next);
+        }
+        self.tell_peer(relay, ToPeer::WantForwardings(self.forwardings.read(relay)));
+        Ok(())
+    }
+}

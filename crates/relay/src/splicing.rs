@@ -1,0 +1,179 @@
+//! Bringing a phone's channel to rest for a splice or a friendly close, and the old channel's end.
+
+use tallyfern_channel::tx::Farewell;
+use tallyfern_channel::{Violation, require};
+use tallyfern_wire::crypto::{Signature, VerifyKey};
+use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::{ConnectionId, PhoneId, RevocationSecret, Tag};
+
+use crate::Relay;
+use crate::blocks::{BURIED_BLOCKS, Due};
+use crate::channels::{Party, Phase};
+use crate::relay::Timer;
+use crate::sessions::Stage;
+
+/// Coins come free at the next block or two.
+const RETRY_MS: u64 = 1000;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Splice {
+    NotBefore(u64),
+    /// No release or offer goes ahead, so that the channel comes to rest.
+    Wanted,
+    /// Nothing is proposed.
+    Invited,
+}
+
+impl Relay {
+    pub(crate) fn can_splice(&self, tag: &Tag) -> bool {
+        self.channels.get(tag).is_some_and(|it| matches!(it.phase, Phase::Open | Phase::Splicing))
+    }
+
+    pub(crate) fn put_splice_off(&mut self, connection: ConnectionId) {
+        self.session(connection).splice = Splice::NotBefore(self.now_ms + RETRY_MS);
+    }
+
+    pub(crate) fn consider_splice(&mut self, connection: ConnectionId) {
+        let session = &self.sessions[&connection];
+        let Some(tag) =
+            session.tag.filter(|tag| session.stage == Stage::Ready && self.can_splice(tag))
+        else {
+            return;
+        };
+        let Splice::NotBefore(at_ms) = session.splice else { return };
+        let is_wanted = match self.open_channel(&tag) {
+            Some(_) => session.wants_splice || self.wanted_room(connection).is_some(),
+            // The phone has lost the relay's signatures, and only another attempt can free the channel.
+            None => self
+                .splices_of(session.phone, tag)
+                .all(|it| self.funding(&it).is_some_and(|it| it.tx.is_none())),
+        };
+        if is_wanted && self.is_due(at_ms, Timer::Session(connection)) {
+            self.session(connection).splice = Splice::Wanted;
+        }
+    }
+
+    pub(crate) fn invite_to_splice(&mut self, connection: ConnectionId) {
+        let session = &self.sessions[&connection];
+        let record =
+            session.tag.filter(|tag| self.can_splice(tag)).and_then(|tag| self.channels.get(&tag));
+        if session.splice == Splice::Wanted && record.is_some_and(|it| it.channel.is_at_rest()) {
+            self.session(connection).splice = Splice::Invited;
+            self.session(connection).tell(&ToPhone::Invitation);
+        }
+    }
+
+    /// The signed splices of `old` that may yet confirm.
+    fn splices_of(&self, phone: PhoneId, old: Tag) -> impl Iterator<Item = Tag> {
+        let attempts = self.accounts.get(&phone).into_iter().flat_map(|account| &account.attempts);
+        let is_live = move |it: &crate::funding::Unconfirmed| {
+            it.replaces == Some(old) && it.can_confirm(self.height())
+        };
+        attempts.copied().filter(move |tag| self.funding(tag).is_some_and(is_live))
+    }
+
+    /// R12: once every splice has met a conflicting spend, the old channel goes on.
+    pub(crate) fn resume_unspliced(&mut self, old: Tag) {
+        let frozen =
+            self.channels.get(&old).filter(|record| matches!(record.phase, Phase::Splicing));
+        let Some(Party::Phone { id, .. }) = frozen.map(|record| record.party) else { return };
+        if self.splices_of(id, old).next().is_none() {
+            self.edit_channel(&old).phase = Phase::Open;
+        }
+        // The phone learns the channel's standing when it connects.
+        self.session_of
+            .get(&id)
+            .copied()
+            .into_iter()
+            .for_each(|connection| self.hang_up(connection));
+    }
+
+    pub(crate) fn on_spliced(&mut self, old: Tag, new: Tag) {
+        let holds = self.edit_channel(&new).channel.state().locks.clone();
+        for hold in holds {
+            self.payments.edit(&hold.hash).into_iter().for_each(|payment| payment.channel = new);
+        }
+        let Some(record) =
+            self.channels.edit(&old).filter(|it| matches!(it.phase, Phase::Splicing))
+        else {
+            return;
+        };
+        record.phase = Phase::Replaced { phone_has_left: false };
+        let (secret, party) = (record.channel.last_secret(), record.party);
+        self.index_channel(old);
+        if let Party::Phone { id, .. } = party
+            && let Some(session) = self.touch(&id).filter(|session| session.tag == Some(old))
+        {
+            session.tell(&ToPhone::LastSecret(secret));
+        }
+    }
+
+    pub(crate) fn on_last_secret(
+        &mut self,
+        tag: Option<Tag>,
+        secret: RevocationSecret,
+    ) -> Result<(), Violation> {
+        let record = tag.and_then(|tag| self.channels.edit(&tag));
+        let replaced = record.filter(|record| matches!(record.phase, Phase::Replaced { .. }));
+        replaced.map_or(Ok(()), |record| record.channel.take_last_secret(secret))
+    }
+
+    /// The phone has named its newest channel, so it needs nothing more of those before it.
+    pub(crate) fn leave_replaced(&mut self, phone: PhoneId) {
+        for old in std::mem::take(&mut self.account(phone).replaced) {
+            if let Some(Phase::Replaced { phone_has_left }) =
+                self.channels.edit(&old).map(|it| &mut it.phase)
+            {
+                *phone_has_left = true;
+                self.index_channel(old);
+            }
+        }
+    }
+
+    pub(crate) fn index_replaced(&mut self, tag: Tag) {
+        let record = self.channels.get(&tag).expect("it is in the table");
+        match (&record.phase, record.party) {
+            (Phase::Replaced { phone_has_left: false }, Party::Phone { id, .. }) => {
+                self.account(id).replaced.insert(tag);
+            }
+            (Phase::Replaced { .. }, _) => {
+                self.chain.due.insert((self.height() + BURIED_BLOCKS, Due::Replaced(tag)));
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn on_replaced_due(&mut self, tag: Tag) {
+        if self.channels.get(&tag).is_some_and(|it| matches!(it.phase, Phase::Replaced { .. })) {
+            self.delete_channel(tag);
+        }
+    }
+
+    /// A phone with holds, or in mid-update, gets no answer, and asks again when it is at rest.
+    pub(crate) fn on_leave(
+        &mut self,
+        connection: ConnectionId,
+        payout: VerifyKey,
+    ) -> Result<(), Violation> {
+        require(payout.point().is_some(), "a payout key is not valid")?;
+        let tag = self
+            .session(connection)
+            .tag
+            .filter(|_| self.session(connection).splice != Splice::Invited);
+        if let Some(tag) = tag.filter(|tag| self.can_part(tag)) {
+            self.close_as_friends(tag, payout, None);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn can_part(&self, tag: &Tag) -> bool {
+        self.open_channel(tag).is_some_and(|it| it.is_at_rest() && it.state().locks.is_empty())
+    }
+
+    /// The host's signature on a friendly close that it has agreed to, while that can still confirm.
+    pub(crate) fn farewell(&self, tag: &Tag) -> Option<(VerifyKey, Signature)> {
+        let (payout, channel) = (self.agreed_payout(tag)?, &self.channels.get(tag)?.channel);
+        let farewell = Farewell::new(channel.terms(), channel.state(), &payout)?;
+        Some((payout, channel.keys().signer().sign(farewell.digest())))
+    }
+}

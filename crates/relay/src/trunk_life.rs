@@ -1,0 +1,310 @@
+//! Opening trunks ahead of need, beside the old ones, and retiring those whose funds lie idle.
+
+use tallyfern_channel::tx::{Farewell, MAX_FUNDING_COINS, host_cost, reserve};
+use tallyfern_channel::{Basis, Channel, Draft, Stake, Violation, require};
+use tallyfern_wire::channel::{ChannelKind, Contribution, Open, Side, Sides};
+use tallyfern_wire::crypto::Signature;
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::{Amount, Height, RelayId, Tag};
+
+use crate::Relay;
+use crate::channels::{Party, Phase};
+use crate::opening::Offered;
+use crate::trunks::{Trunk, in_flight_cap};
+
+/// A trunk that has not confirmed in this long is asked for again.
+const RETRY_BLOCKS: Height = 10;
+/// A retiring trunk carries on for this long, while its successor opens.
+const HANDOVER_BLOCKS: Height = 5;
+/// Trunks with one peer that are open or opening.
+const MAX_TRUNKS: usize = 32;
+/// With more open trunks than this, a drained one is retired even if funds are plentiful.
+const USUAL_TRUNKS: usize = 3;
+const MIN_BALANCE: Amount = 100_000;
+const MAX_CAP_HALVINGS: u32 = 10;
+
+/// The guest's part in opening a trunk.
+pub(crate) enum Applying {
+    Requested(ChannelKind, Stake),
+    Committed(Draft),
+}
+
+impl Applying {
+    fn stake(&self) -> &Stake {
+        match self {
+            Applying::Requested(_, stake) => stake,
+            Applying::Committed(draft) => draft.stake(),
+        }
+    }
+}
+
+impl Relay {
+    fn own_side(&self, relay: RelayId) -> Side {
+        if self.settings.id < relay { Side::Host } else { Side::Guest }
+    }
+
+    /// The trunks that are open or about to be, and not retiring.
+    fn lasting_trunks(&self, relay: RelayId) -> impl Iterator<Item = (Tag, &Trunk, &Channel)> {
+        self.peers[usize::from(relay.0)].trunks.iter().filter_map(|(tag, trunk)| {
+            let record = self.channels.get(tag)?;
+            let lasts = match &record.phase {
+                Phase::Funding(funding) => {
+                    !funding.abandoned && self.height() < record.signed_at + RETRY_BLOCKS
+                }
+                _ => record.is_open() && trunk.retire_at.is_none(),
+            };
+            lasts.then_some((*tag, trunk, &*record.channel))
+        })
+    }
+
+    /// What the relay can send on its trunks with `relay`, or will have back from them at once.
+    pub(crate) fn spare_on_trunks(&self, relay: RelayId) -> Amount {
+        let trunks = self.peers[usize::from(relay.0)].trunks.keys();
+        let counted = trunks.filter_map(|tag| {
+            self.channels.get(tag).filter(|it| it.is_alive() || self.agreed_payout(tag).is_some())
+        });
+        counted.map(|record| Trunk::spare(&record.channel, record.channel.side())).sum()
+    }
+
+    /// The balance and the cap of the trunk that this relay lacks, if it lacks one and can pay.
+    fn wanted_trunk(&mut self, relay: RelayId) -> Option<(Amount, Amount)> {
+        let (peer, side) = (&self.peers[usize::from(relay.0)], self.own_side(relay));
+        let (need, unmet, halvings) = (peer.held, peer.unmet, peer.cap_halvings);
+        let spare: Amount = self.lasting_trunks(relay).map(|(.., it)| Trunk::spare(it, side)).sum();
+        let is_served = self.lasting_trunks(relay).any(|(_, trunk, channel)| {
+            let half_cap = in_flight_cap(channel) / 2;
+            Trunk::spare(channel, side) >= half_cap
+                && half_cap >= unmet
+                && !trunk.is_jammed(channel)
+        });
+        let directory = &self.settings.directory;
+        let is_leaving = [relay, self.settings.id]
+            .iter()
+            .any(|&it| directory.status(it) == RelayStatus::Retired);
+        if (is_served && spare >= need) || (need == 0 && (is_leaving || self.is_short())) {
+            return None;
+        }
+        let funds = self.funds().saturating_sub(reserve(ChannelKind::Trunk { in_flight_cap: 0 }));
+        let even_share = funds / (2 * self.other_relays().count() as Amount);
+        let wanted = even_share.max(need.saturating_sub(spare) * 2).max(4 * unmet);
+        let balance = wanted.min(self.settings.trunk_balance).min(funds / 4 * 3);
+        if balance < wanted.min(self.settings.trunk_balance) {
+            self.note_shortage();
+        }
+        let cap = ((balance / 5) >> halvings).max(2 * unmet).min(self.settings.in_flight_cap());
+        let least =
+            MIN_BALANCE.min(self.settings.trunk_balance).max(if is_served { spare / 2 } else { 0 });
+        (balance >= least && balance > cap + unmet).then_some((balance, cap))
+    }
+
+    /// Once a block, and when a link comes up.
+    pub(crate) fn plan_trunks(&mut self, relay: RelayId) {
+        if self.link_to(relay).is_none() {
+            return;
+        }
+        self.retire_trunks(relay);
+        if let Some((_, cap)) = self.wanted_trunk(relay).filter(|_| !self.is_opening_trunk(relay)) {
+            match self.own_side(relay) {
+                Side::Host => self.tell_peer(relay, ToPeer::WantTrunk(cap)),
+                Side::Guest => self.request_trunk(relay, cap),
+            }
+        }
+    }
+
+    fn is_opening_trunk(&self, relay: RelayId) -> bool {
+        let peer = &self.peers[usize::from(relay.0)];
+        let unclosed =
+            peer.trunks.keys().filter(|tag| self.channels.get(tag).is_some_and(|it| it.is_alive()));
+        peer.applying.is_some()
+            || peer.offered.is_some()
+            || unclosed.count() >= MAX_TRUNKS
+            || self.lasting_trunks(relay).any(|(tag, ..)| self.funding(&tag).is_some())
+    }
+
+    /// Each side brings what it wants to send, and at least the cap (R11).
+    fn trunk_stake(
+        &mut self,
+        relay: RelayId,
+        cap: Amount,
+        cost: impl Fn(Amount, usize) -> Amount,
+    ) -> Option<Stake> {
+        let wanted =
+            self.wanted_trunk(relay).map(|(balance, _)| balance).filter(|&balance| balance > cap);
+        if cap > self.settings.in_flight_cap() || (wanted.is_none() && cap >= self.funds() / 2) {
+            return None;
+        }
+        let balance = wanted.unwrap_or(cap + 1);
+        self.stake(balance, None, |coins| cost(balance, coins))
+    }
+
+    pub(crate) fn on_want_trunk(&mut self, relay: RelayId, cap: Amount) {
+        if self.own_side(relay) == Side::Guest && !self.is_opening_trunk(relay) {
+            self.request_trunk(relay, cap);
+            if self.peer(relay).applying.is_none() {
+                self.tell_peer(relay, ToPeer::OpenRefused);
+            }
+        }
+    }
+
+    fn request_trunk(&mut self, relay: RelayId, in_flight_cap: Amount) {
+        let Some(stake) = self.trunk_stake(relay, in_flight_cap, |balance, _| balance) else {
+            return;
+        };
+        let (kind, guest) = (ChannelKind::Trunk { in_flight_cap }, stake.contribution.clone());
+        let request =
+            Open::Request { kind, guest, host_balance: in_flight_cap + 1, splice_fee: None };
+        self.tell_peer(relay, ToPeer::Open(Box::new(request)));
+        self.peer(relay).applying = Some(Box::new(Applying::Requested(kind, stake)));
+    }
+
+    pub(crate) fn drop_applying(&mut self, relay: RelayId) -> Option<Applying> {
+        let applying = *self.peer(relay).applying.take()?;
+        self.release_stake(applying.stake());
+        Some(applying)
+    }
+
+    /// The peer may lack the funds to match the cap, so the next one is smaller.
+    pub(crate) fn on_trunk_refused(&mut self, relay: RelayId) {
+        self.drop_applying(relay);
+        let halvings = &mut self.peer(relay).cap_halvings;
+        *halvings = (*halvings + 1).min(MAX_CAP_HALVINGS);
+    }
+
+    pub(crate) fn on_trunk_open(&mut self, relay: RelayId, message: Open) -> Result<(), Violation> {
+        let (party, penalty_window) = (Party::Relay(relay), self.settings.directory.penalty_window);
+        let offered = self.peer(relay).offered.take();
+        let answer = match (self.own_side(relay), self.drop_applying(relay), message) {
+            (Side::Host, _, Open::Request { kind, guest, .. }) => {
+                self.drop_offered(offered);
+                self.accept_trunk(relay, kind, guest).unwrap_or(ToPeer::OpenRefused)
+            }
+            (Side::Host, _, Open::Signed(tx)) => {
+                self.drop_offered(offered);
+                let trunks: Vec<_> = self.peer(relay).trunks.keys().copied().collect();
+                self.on_funding_signed(trunks, tx);
+                return Ok(());
+            }
+            (Side::Host, _, commit) => ToPeer::Open(Box::new(self.fund(offered, commit)?.1)),
+            (_, Some(Applying::Requested(kind, stake)), accept) => {
+                let drafted =
+                    Draft::commit(Basis { kind, penalty_window, splice: None }, stake, accept);
+                let (draft, commit) =
+                    drafted.or(Err(Violation("the trunk offered is not valid")))?;
+                draft.stake().coins().for_each(|coin| self.purse.reserve(coin));
+                self.peer(relay).applying = Some(Box::new(Applying::Committed(draft)));
+                ToPeer::Open(Box::new(commit))
+            }
+            (_, Some(Applying::Committed(draft)), fund) => {
+                require(self.channels.get(&draft.tag()).is_none(), "a trunk is opened twice")?;
+                let (funded, tx) = draft.sign(fund)?;
+                let tag = self.add_channel(party, funded, None);
+                self.on_funding_signed([tag], tx.clone());
+                ToPeer::Open(Box::new(Open::Signed(tx)))
+            }
+            (_, None, _) => return Err(Violation("an opening message out of turn")),
+        };
+        self.tell_peer(relay, answer);
+        Ok(())
+    }
+
+    fn accept_trunk(
+        &mut self,
+        relay: RelayId,
+        kind: ChannelKind,
+        guest: Contribution,
+    ) -> Option<ToPeer> {
+        let ChannelKind::Trunk { in_flight_cap } = kind else { return None };
+        (self.peer(relay).trunks.len() < 8 * MAX_TRUNKS).then_some(())?;
+        let guest_coins = guest.coins.len().min(MAX_FUNDING_COINS);
+        let stake = self.trunk_stake(relay, in_flight_cap, |balance, coins| {
+            host_cost(kind, balance, coins + guest_coins)
+        })?;
+        let basis =
+            Basis { kind, penalty_window: self.settings.directory.penalty_window, splice: None };
+        let drafted = Draft::accept(basis, stake.clone(), guest);
+        // The same coins give the same trunk, which the relay may have signed before a cut.
+        let Some((draft, answer)) =
+            drafted.ok().filter(|(it, _)| self.channels.get(&it.tag()).is_none())
+        else {
+            self.release_stake(&stake);
+            return None;
+        };
+        let offered = Offered { draft, party: Party::Relay(relay), replaces: None };
+        self.peer(relay).offered = Some(Box::new(offered));
+        Some(ToPeer::Open(Box::new(answer)))
+    }
+
+    fn retire_trunks(&mut self, relay: RelayId) {
+        let (peer, side, height) =
+            (&self.peers[usize::from(relay.0)], self.own_side(relay), self.height());
+        let is_empty = |(tag, trunk): &(&Tag, &Trunk)| {
+            side == Side::Host
+                && trunk.retire_at.is_some_and(|at| at <= height)
+                && trunk.is_idle()
+                && self.can_part(tag)
+        };
+        for tag in peer.trunks.iter().filter(is_empty).map(|(tag, _)| *tag).collect::<Vec<_>>() {
+            let payout = self.edit_channel(&tag).channel.terms().keys.guest;
+            self.close_as_friends(tag, payout, None);
+        }
+        if let Some(tag) = self.idlest_trunk(relay) {
+            self.on_retire(relay, tag);
+            self.tell_peer(relay, ToPeer::Retire(tag));
+        }
+    }
+
+    /// One at a time, so that the others carry on.
+    fn idlest_trunk(&self, relay: RelayId) -> Option<Tag> {
+        let (peer, side) = (&self.peers[usize::from(relay.0)], self.own_side(relay));
+        let is_handing_over =
+            peer.trunks.values().any(|it| it.retire_at.is_some_and(|at| at > self.height()));
+        let is_leaving = self.own_status() == RelayStatus::Retired && peer.held == 0;
+        let is_crowded = self.lasting_trunks(relay).count() > USUAL_TRUNKS;
+        let idle = self.lasting_trunks(relay).filter(|(tag, _, channel)| {
+            let (spare, cap) =
+                (Sides::from_fn(|side| Trunk::spare(channel, side)), in_flight_cap(channel));
+            let is_settled = self
+                .channels
+                .get(tag)
+                .is_some_and(|it| it.is_open() && self.height() >= it.signed_at + RETRY_BLOCKS);
+            let is_surplus =
+                self.is_short() && spare[side] >= cap.max(2 * peer.held).max(MIN_BALANCE);
+            let is_drained =
+                is_crowded && spare[side.other()] < cap / 2 && spare[side] >= 2 * peer.held;
+            is_settled && !is_handing_over && (is_leaving || is_surplus || is_drained)
+        });
+        idle.max_by_key(|(.., channel)| Trunk::spare(channel, side)).map(|(tag, ..)| tag)
+    }
+
+    pub(crate) fn on_retire(&mut self, relay: RelayId, tag: Tag) {
+        let at = self.height() + HANDOVER_BLOCKS;
+        self.peer(relay).trunks.get_mut(&tag).map(|trunk| trunk.retire_at.get_or_insert(at));
+    }
+
+    /// A friendly close of the current state is always safe to finish.
+    pub(crate) fn on_trunk_farewell(
+        &mut self,
+        relay: RelayId,
+        tag: Tag,
+        host: Signature,
+    ) -> Result<(), Violation> {
+        let is_theirs =
+            self.own_side(relay) == Side::Guest && self.peer(relay).trunks.contains_key(&tag);
+        let Some(channel) = self.open_channel(&tag).filter(|_| is_theirs && self.can_part(&tag))
+        else {
+            return Ok(());
+        };
+        let (keys, signer) = (channel.terms().keys, channel.keys().signer());
+        let farewell =
+            Farewell::new(channel.terms(), channel.state(), &keys.guest).expect("it has no locks");
+        require(
+            keys.host.verifies(farewell.digest(), &host),
+            "a friendly close's signature is wrong",
+        )?;
+        let guest = signer.sign(farewell.digest());
+        let tx = farewell.signed(Sides { host, guest });
+        self.close_as_friends(tag, keys.guest, Some(tx));
+        Ok(())
+    }
+}

@@ -1,0 +1,54 @@
+//! What a relay gives a phone that has only its seed.
+//!
+//! It is made from the relay's own records, so updates carry no copy of the wallet.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Amount;
+use crate::forwarding::Forwarding;
+use crate::payment::{Face, Letter};
+use crate::tower::Ticket;
+
+/// A sealed id and the longest memo.
+pub const MAX_LABEL_BYTES: usize =
+    12 + crate::limits::MAX_MEMO_BYTES + crate::crypto::SEAL_OVERHEAD_BYTES;
+pub const MAX_BACKUP_BYTES: usize = 4 << 20;
+
+/// With the seed, it gives a phone's keys in one channel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeySalt {
+    /// Counts the wallet's channels. It alone gives the key that a close pays.
+    pub index: u32,
+    /// Keeps revocation secrets fresh even if an old copy of the wallet repeats an index.
+    pub nonce: [u8; 16],
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backup {
+    /// The highest index that the phone has used here.
+    pub last_index: Option<u32>,
+    pub channels: Vec<ChannelBackup>,
+    pub forwardings: Vec<Forwarding>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChannelBackup {
+    pub salt: KeySalt,
+    pub ticket: Ticket,
+    /// The phone's side of the channel, with its own signatures as proof.
+    #[serde(with = "serde_bytes")]
+    pub mirror: Vec<u8>,
+    pub is_closing: bool,
+    /// The payments whose holds stand in it.
+    pub sent: Vec<SentBackup>,
+    /// The payments that the phone has revealed, and whose verdict it has not stored.
+    pub claimed: Vec<Letter>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SentBackup {
+    pub face: Face,
+    pub fee: Amount,
+    #[serde(with = "serde_bytes")]
+    pub label: Vec<u8>,
+}
