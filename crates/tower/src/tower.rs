@@ -317,7 +317,7 @@ impl<S: Store> Tower<S> {
             }
         }
         for (name, record) in self.desk.homeless.drain(..) {
-            self.watch.try_record(&mut self.archive, name.tag, record)?;
+            self.watch.try_record(&mut self.archive, name.tag, &record)?;
         }
         Ok(())
     }

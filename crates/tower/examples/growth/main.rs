@@ -8,7 +8,8 @@ mod support;
 mod breach;
 mod load;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -33,6 +34,9 @@ struct Options {
     /// How many of the channels are breached in one block, with one of their two oldest states.
     #[arg(long, default_value_t = 20_000)]
     breaches: usize,
+    /// Drop the tower's files from the page cache before the breach. Needs GNU dd.
+    #[arg(long)]
+    cold: bool,
     /// Where to keep the data, which is deleted afterwards.
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     folder: PathBuf,
@@ -69,8 +73,16 @@ async fn main() {
     tokio::time::sleep(Duration::from_secs(10)).await;
     let (records, bytes) = (site.stats(0).records, disk_bytes(&files(&site.data_dir(0))));
     println!("disk: {records} records, {:.1} bytes each", bytes as f64 / records as f64);
+    if options.cold {
+        files(&site.data_dir(0)).iter().for_each(|file| drop_from_page_cache(file));
+    }
     breach::run(&site, &victims).await;
     println!("memory: {} MB at most since the restart", peak_memory_mb(&tower));
+}
+
+fn drop_from_page_cache(file: &Path) {
+    let input = format!("if={}", file.display());
+    Command::new("dd").args([&input, "iflag=nocache", "count=0", "status=none"]).status().unwrap();
 }
 
 /// Linux only.

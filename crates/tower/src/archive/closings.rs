@@ -42,7 +42,9 @@ impl<S: Store> Archive<S> {
         Ok(spent)
     }
 
-    pub fn closing(&self, height: Height, tag: Tag) -> Result<Option<Closing>> {
+    /// `None` if the funding is unspent, or the channel has been cleared out.
+    pub fn closing(&mut self, tag: Tag) -> Result<Option<Closing>> {
+        let Some(Spent { height, .. }) = self.spent(&tag)? else { return Ok(None) };
         let row = self.staged.get(&keys::closing(height, &tag))?;
         row.map(|row| read_closing((height, tag), &row)).transpose()
     }

@@ -73,6 +73,7 @@ impl Chores {
     fn turn(&mut self, stats: Stats) -> Result<u64> {
         let is_quiet = self.written_stats.is_some_and(|last| last.bytes == stats.bytes);
         if is_quiet
+            && !self.store.is_compacting()
             && self.store.table_bytes() != self.released_at_table_bytes
             && self.store.release_replaced_tables().is_ok()
         {

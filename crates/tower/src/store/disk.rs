@@ -121,6 +121,10 @@ impl DiskStore {
         self.bulk.disk_space()
     }
 
+    pub fn is_compacting(&self) -> bool {
+        self.database.active_compactions() > 0
+    }
+
     /// fjall deletes the tables that a compaction has replaced only when it next rotates a
     /// memtable, and it rotates no empty one.
     pub fn release_replaced_tables(&self) -> Result<()> {

@@ -39,7 +39,7 @@ impl From<DecodeError> for StoreError {
 }
 
 /// The tower only reads. Its driver writes, through another handle to the same store.
-pub trait Store {
+pub trait Store: Sync {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>>;
     /// In order. Both ends begin with the same byte.
     fn range(&self, keys: Range<Vec<u8>>) -> Entries<'_>;

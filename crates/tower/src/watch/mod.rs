@@ -4,15 +4,14 @@
 //! makes a restart, a reorg and a long absence the same thing.
 
 mod case;
-mod dossier;
 mod pace;
 mod rounds;
+mod search;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use case::{Case, Purse, Rank};
-use dossier::{DOSSIERS_AT_ONCE, Dossier};
 use pace::Pace;
 use rounds::Stage;
 pub use rounds::{ChainAnswer, ChainRequest, Round, Survey};
@@ -117,11 +116,11 @@ impl Watch {
         &mut self,
         archive: &mut Archive<S>,
         tag: Tag,
-        record: Record,
+        record: &Record,
     ) -> Result<()> {
         if !self.cases.get(&tag).is_some_and(Case::is_penalty)
-            && let Some(dossier) = Dossier::gather(archive, tag)?
-            && let Some(case) = dossier.with(record).open(self.penalty_window)
+            && let Some(closing) = archive.closing(tag)?
+            && let Some(case) = search::open(&closing, record, self.penalty_window)
         {
             self.open_case(tag, case);
         }
@@ -137,15 +136,15 @@ impl Watch {
     }
 
     fn examine_some<S: Store>(&mut self, archive: &mut Archive<S>) -> Result<()> {
-        let mut dossiers = Vec::new();
-        for _ in 0..DOSSIERS_AT_ONCE {
+        let mut closings = Vec::new();
+        for _ in 0..search::CLOSINGS_AT_ONCE {
             let Some((_, _, tag)) = self.unexamined.pop_first() else { break };
             if !self.cases.get(&tag).is_some_and(Case::is_penalty) {
-                dossiers.extend(Dossier::gather(archive, tag)?);
+                closings.extend(archive.closing(tag)?);
             }
         }
-        let found = dossier::open_all(&dossiers, self.penalty_window);
-        for (Dossier { tag, height, .. }, case) in dossiers.into_iter().zip(found) {
+        let found = search::find_cases(archive, &closings, self.penalty_window)?;
+        for (Closing { tag, height, .. }, case) in closings.into_iter().zip(found) {
             match (case, self.cases.contains_key(&tag)) {
                 (Some(case), known) if !known || case.is_penalty() => self.open_case(tag, case),
                 (None, false) => self.rest(tag, height, archive.totals.cursor.height),

@@ -1,0 +1,62 @@
+//! Finding a remedy for a closing among the records.
+
+use std::thread;
+
+use bitcoin::Transaction;
+use tallyfern_channel::records::{Remedy, state_number};
+use tallyfern_wire::Tag;
+use tallyfern_wire::envelope::{Record, RecordKind};
+
+use super::case::Case;
+use crate::archive::keys::CLAIMS;
+use crate::archive::{Archive, Closing};
+use crate::store::{Result, Store};
+
+/// A few milliseconds of work in all, so that uploads hardly wait.
+pub(super) const CLOSINGS_AT_ONCE: usize = 12 * CLOSINGS_PER_THREAD;
+const CLOSINGS_PER_THREAD: usize = 16;
+
+/// A case for each closing that has one, in order. Reads of a cold disk and signature checks are
+/// most of a mass breach's work, so threads share them.
+pub(super) fn find_cases<S: Store>(
+    archive: &Archive<S>,
+    closings: &[Closing],
+    penalty_window: u16,
+) -> Result<Vec<Option<Case>>> {
+    let find = |closing: &Closing| {
+        let Some(commitment) = &closing.commitment else { return Ok(None) };
+        let records = records_for(archive, &closing.tag, commitment)?;
+        Ok(records.iter().find_map(|record| open(closing, record, penalty_window)))
+    };
+    let find_all = |lot: &[Closing]| Vec::from_iter(lot.iter().map(find));
+    let mut lots = closings.chunks(CLOSINGS_PER_THREAD);
+    let own = lots.next().unwrap_or_default();
+    thread::scope(|scope| {
+        let helpers: Vec<_> = lots.map(|lot| scope.spawn(|| find_all(lot))).collect();
+        let others = helpers.into_iter().flat_map(|it| it.join().expect("a search never panics"));
+        find_all(own).into_iter().chain(others).collect()
+    })
+}
+
+pub(super) fn open(closing: &Closing, record: &Record, penalty_window: u16) -> Option<Case> {
+    let commitment = closing.commitment.as_ref()?;
+    let remedy = Remedy::new(commitment, record.kind, &record.bytes, penalty_window)?;
+    Some(Case::new(closing.height, remedy, penalty_window))
+}
+
+/// Every uploader's (R14). Penalties first: one takes the claim locks too, and shows no preimages.
+fn records_for<S: Store>(
+    archive: &Archive<S>,
+    tag: &Tag,
+    commitment: &Transaction,
+) -> Result<Vec<Record>> {
+    let mut records = Vec::new();
+    let Some(state) = state_number(commitment) else { return Ok(records) };
+    for entry in archive.shelves_of(tag) {
+        let (_, shelf) = entry?;
+        records.extend(archive.record(&shelf, RecordKind::Penalty, state)?);
+        records.extend(archive.record(&shelf, CLAIMS, state)?);
+    }
+    records.sort_by_key(|record| record.kind);
+    Ok(records)
+}
