@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::RangeInclusive;
 
 use bitcoin::Transaction;
 use tallyfern_wallet::Event;
-use tallyfern_wire::{Amount, Height};
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::{Amount, Height, PaymentHash};
 
 use crate::Party;
 
@@ -51,4 +53,28 @@ pub struct History {
     pub cheats: BTreeSet<Party>,
     /// Those made while the world ran.
     pub findings: Vec<Finding>,
+    /// The phones whose users asked for a close.
+    pub user_closes: BTreeSet<usize>,
+    /// The phones in whose channel a revoked state was published, and by which side.
+    pub thefts: BTreeMap<usize, Side>,
+    /// The chain's height when a payee first sent each release.
+    pub releases: BTreeMap<PaymentHash, Height>,
+    /// Heights that passed while a relay could not commit, or could not reach another.
+    pub outages: BTreeSet<(u16, Height)>,
+    /// Each spell without coverage: the phone, its start and its end.
+    pub sleeps: Vec<(usize, u64, u64)>,
+    /// When any fault was seen to be in force.
+    pub disturbed_ms: BTreeSet<u64>,
+    /// Set it if the run breaks the chain assumption. Relays may then lose money.
+    pub chain_is_harsh: bool,
+}
+
+impl History {
+    pub(crate) fn had_outage(&self, relay: u16, heights: RangeInclusive<Height>) -> bool {
+        self.outages.range((relay, *heights.start())..=(relay, *heights.end())).next().is_some()
+    }
+
+    pub(crate) fn calm_since_ms(&self, at_ms: u64) -> u64 {
+        self.disturbed_ms.range(..=at_ms).next_back().copied().unwrap_or(0)
+    }
 }

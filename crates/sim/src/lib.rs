@@ -1,10 +1,12 @@
 //! A seeded simulator: the real wallet, relay, replica, tower and chain logic on one thread, in
 //! virtual time. `docs/simulator.md` is the manual.
 
+mod checks;
 mod env;
 mod history;
 mod logs;
 mod nodes;
+pub mod random;
 mod shape;
 mod store;
 mod world;

@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 
 use serde::Deserialize;
+use tallyfern_chain::Cursor;
 use tallyfern_channel::Channel;
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_wallet::{Payment, Setup, Wallet};
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{PhoneId, RelayId, Tag, codec};
+use tallyfern_wire::{Height, PhoneId, RelayId, Tag, codec};
 
 const CHANNEL_PREFIX: u8 = b'c';
+const CURSOR_PREFIX: u8 = b'h';
 
 #[derive(Clone, Default)]
 pub struct PhoneStore {
@@ -78,6 +80,17 @@ impl RelayStore {
         let key = codec::encode_versioned(CHANNEL_PREFIX, &tag);
         let value = self.records.get(&key).or_else(|| self.deleted_channels.get(&key))?;
         Some(StoredChannel::decode(value))
+    }
+
+    /// Of the last block that the relay has read.
+    pub fn height(&self) -> Height {
+        let cursor = self.scan(CURSOR_PREFIX).next().map(|(_, value)| codec::decode(&value[1..]));
+        cursor.map_or(0, |cursor: Result<Cursor, _>| cursor.expect("it is a cursor").height)
+    }
+
+    /// The channels that the relay still has a record of.
+    pub fn kept_channels(&self) -> impl Iterator<Item = StoredChannel> {
+        self.scan(CHANNEL_PREFIX).map(|(_, value)| StoredChannel::decode(value))
     }
 
     /// Every channel that the relay has ever had, as it last stored it.

@@ -11,6 +11,7 @@ use super::{Env, Input};
 use crate::{Party, Shape};
 
 const HEARTBEAT_MS: u64 = 1000;
+const HEALTH_MS: u64 = 490;
 const CALL_TIMEOUT_MS: u64 = 2000;
 
 pub struct Chain {
@@ -46,6 +47,7 @@ impl Env {
             }
         });
         self.repeat(HEARTBEAT_MS, Env::feed_followers);
+        self.repeat(HEALTH_MS, Env::take_pulse);
     }
 
     fn repeat(&mut self, every_ms: u64, chore: fn(&mut Env)) {
@@ -56,6 +58,7 @@ impl Env {
     }
 
     pub(crate) fn mine(&mut self, blocks: u32) {
+        self.note_outages(blocks);
         self.chain.ledger.mine(blocks);
         if self.shape.trace {
             let block = self.chain.ledger.block(self.height());
@@ -140,6 +143,7 @@ impl Env {
                 self.history.commitments.push(self.noted(by, tx.clone()));
             }
         }
+        self.check_broadcast(by, &package);
         let shown: Vec<_> = package.iter().filter(|_| self.shape.trace).map(describe).collect();
         let result = self.chain.ledger.submit_package(package);
         self.trace(by, format_args!("broadcasts {}: {result:?}", shown.join(" + ")));

@@ -17,6 +17,7 @@ pub(crate) struct Links {
     last_id: u64,
     /// When a frame last left.
     pub last_sent_ms: u64,
+    pub frames_sent: u64,
 }
 
 pub(super) struct End {

@@ -2,6 +2,7 @@
 
 mod chain;
 mod dials;
+mod health;
 mod links;
 mod tap;
 
@@ -102,6 +103,7 @@ pub struct Env {
     pub(crate) fuses: BTreeMap<Party, u32>,
     pub(crate) links: links::Links,
     pub(crate) taps: Vec<tap::Tap>,
+    pub(crate) wiretap: crate::checks::Wiretap,
     digest: DefaultHasher,
 }
 
@@ -127,6 +129,7 @@ impl Env {
             fuses: BTreeMap::new(),
             links: links::Links::default(),
             taps: Vec::new(),
+            wiretap: Default::default(),
             digest: DefaultHasher::new(),
             shape,
         }

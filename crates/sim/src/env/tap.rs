@@ -75,14 +75,19 @@ impl Env {
         // Pings, pongs and bare handshakes are a byte at most.
         if !is_repair && frame.bytes.len() > 1 {
             self.links.last_sent_ms = self.now_ms;
+            self.links.frames_sent += 1;
             if self.shape.trace {
                 self.trace(frame.from, format_args!("> {:?}: {}", frame.to, frame.describe()));
             }
         }
+        self.check_frame(frame);
         let mut taps = std::mem::take(&mut self.taps);
         let action = taps.iter_mut().map(|tap| tap(frame, self)).find(|&it| it != Action::Pass);
         self.taps.splice(..0, taps);
-        action.inspect(|action| self.trace(frame.from, format_args!("tap: {action:?}")));
+        if let Some(action) = action {
+            self.trace(frame.from, format_args!("tap: {action:?}"));
+            self.note_disturbance();
+        }
         action.unwrap_or(Action::Pass)
     }
 }

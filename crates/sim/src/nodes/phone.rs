@@ -20,7 +20,9 @@ pub struct Phone {
     pub wallet: Wallet,
     /// What a thief could publish, with the relay's keys or the phone's.
     pub loot: Option<Sides<Loot>>,
-    pub(crate) is_online: bool,
+    is_online: bool,
+    /// When its coverage, or the wallet, last started.
+    pub(crate) woke_ms: u64,
     /// Coverage ends after this many more frames.
     pub(crate) frames_left: Option<u32>,
     links: BTreeMap<ConnectionId, LinkId>,
@@ -36,6 +38,7 @@ impl Phone {
             wallet,
             loot: None,
             is_online: false,
+            woke_ms: 0,
             frames_left: None,
             links,
             timer_ms: None,
@@ -53,6 +56,11 @@ impl Phone {
     pub(crate) fn wake(&mut self, env: &mut Env) {
         if !std::mem::replace(&mut self.is_online, true) {
             env.trace(self.me(), format_args!("wakes"));
+            let sleep = env.history.sleeps.iter().rposition(|sleep| sleep.0 == self.number);
+            if let Some(last) = sleep {
+                env.history.sleeps[last].2 = env.now_ms();
+            }
+            self.woke_ms = env.now_ms();
             self.take(env, wallet::Input::Online);
         }
     }
@@ -60,6 +68,7 @@ impl Phone {
     pub(crate) fn sleep(&mut self, env: &mut Env, silent: bool) {
         if std::mem::take(&mut self.is_online) {
             env.trace(self.me(), format_args!("sleeps (silently: {silent})"));
+            env.history.sleeps.push((self.number, env.now_ms(), u64::MAX));
             self.frames_left = None;
             self.lose_radio(env, silent);
             self.take(env, wallet::Input::Offline);
@@ -76,6 +85,7 @@ impl Phone {
     pub(crate) fn restart(&mut self, env: &mut Env) {
         env.trace(self.me(), format_args!("restarts"));
         env.fuses.remove(&self.me());
+        self.woke_ms = env.now_ms();
         self.lose_radio(env, false);
         let setup = setup(env, self.number);
         self.wallet = env.phone_stores[self.number].restore(setup);

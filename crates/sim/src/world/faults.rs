@@ -148,4 +148,11 @@ impl World {
         self.env.chain.ledger.reorg(depth).expect("the chain is that long");
         self.env.feed_followers();
     }
+
+    /// Strangers fill `blocks` blocks at `fee_multiple` times the usual rate.
+    pub fn flood(&mut self, blocks: u32, fee_multiple: f64) {
+        self.env.trace(Party::Chain, format_args!("flood of {blocks} blocks at {fee_multiple}"));
+        // A refusal only means that enough floods are running already.
+        self.env.chain.ledger.flood(self.env.shape.block_txs, blocks, fee_multiple).ok();
+    }
 }

@@ -1,5 +1,6 @@
 //! A world that a test scripts: building it, and letting time pass.
 
+mod drain;
 mod faults;
 mod phones;
 
@@ -24,6 +25,7 @@ const TOWER_COINS: [Amount; 4] = [10_000_000; 4];
 const CHANNEL_OVERHEAD: Amount = 2_000_000;
 const TRUNKS_PER_PEER: usize = 6;
 const SPARE_COINS: usize = 4;
+const CHECK_EVERY_MS: u64 = 1000;
 const SET_UP_BLOCKS: u64 = 40;
 /// Longer than any retry that a healthy world waits for.
 const QUIET_MS: u64 = 1200;
@@ -36,6 +38,9 @@ pub struct World {
     replica_disks: BTreeMap<Party, faults::Disks<Arc<MemoryStore>>>,
     tower_disks: BTreeMap<Party, faults::Disks<tallyfern_tower::MemoryStore>>,
     next_order: u64,
+    next_check_ms: u64,
+    /// By order id, for promise 3.
+    pub(crate) waiting_since_ms: BTreeMap<u64, u64>,
 }
 
 impl World {
@@ -86,13 +91,15 @@ impl World {
             replica_disks: BTreeMap::new(),
             tower_disks: BTreeMap::new(),
             next_order: 0,
+            next_check_ms: 0,
+            waiting_since_ms: BTreeMap::new(),
         };
         world.phones.iter_mut().for_each(|phone| phone.turn(&mut world.env));
         shape.servers().into_iter().for_each(|server| world.start(server, Disk::Kept));
         world
     }
 
-    fn has_all_trunks(&self) -> bool {
+    pub(crate) fn has_all_trunks(&self) -> bool {
         let relays = self.env.shape.relays;
         (0..relays).all(|host| (host + 1..relays).all(|guest| !self.trunks(host, guest).is_empty()))
     }
@@ -132,6 +139,10 @@ impl World {
         }
         if self.env.fuses.get(&party) == Some(&0) {
             self.kill(party, Death::PowerCut);
+        }
+        if self.now_ms() >= self.next_check_ms {
+            self.next_check_ms = self.now_ms() + CHECK_EVERY_MS;
+            self.check_waits();
         }
         true
     }
@@ -205,8 +216,7 @@ impl World {
 
     /// The replica that serves phones in the newest term.
     pub fn leader(&self, relay: u16) -> Option<Party> {
-        let leader = Party::Replica(relay, self.env.relay_stores[usize::from(relay)].leader);
-        self.env.is_accepting(leader).then_some(leader)
+        self.env.leader(relay)
     }
 
     /// With `replica_state`, all that `Relay::load` needs.

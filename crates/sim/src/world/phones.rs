@@ -2,6 +2,7 @@
 
 use tallyfern_wallet::{CloseError, Event, Expiry, Opening, Order, PayError, Wallet};
 use tallyfern_wire::Amount;
+use tallyfern_wire::channel::Side;
 
 use super::World;
 use crate::{Party, Phone, history};
@@ -79,6 +80,30 @@ impl World {
 
     pub fn close(&mut self, phone: usize) -> Result<(), CloseError> {
         self.env.trace(Party::Phone(phone), format_args!("is told to close"));
+        self.env.history.user_closes.insert(phone);
         self.with_wallet(phone, Wallet::close)
+    }
+
+    /// Puts the revoked state that pays `side` best into the next block. Tells whether there is one.
+    pub fn steal(&mut self, phone: usize, side: Side) -> bool {
+        let Some(loot) = self.phones[phone].loot.as_ref().map(|loot| loot[side].clone()) else {
+            return false;
+        };
+        let (funding, shape) = (loot.terms().funding.txid, &self.env.shape);
+        let relay_seed = shape.seed_of(Party::Replica(shape.relay_of(phone), 0));
+        let block = self.ledger().height_of(funding).and_then(|it| self.ledger().block(it));
+        let funding =
+            block.into_iter().flat_map(|it| it.txs).find(|it| it.compute_txid() == funding);
+        let theft = match side {
+            Side::Host => funding.and_then(|funding| loot.breach(&relay_seed, &funding)),
+            Side::Guest => loot.cheat(),
+        };
+        let Some(commitment) = theft.map(|theft| theft.commitment()) else { return false };
+        let is_published = self.env.chain.ledger.force(commitment).is_ok();
+        if is_published {
+            self.env.trace(Party::Phone(phone), format_args!("its channel's {side:?} cheats"));
+            self.env.history.thefts.insert(phone, side);
+        }
+        is_published
     }
 }

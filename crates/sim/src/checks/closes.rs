@@ -1,0 +1,135 @@
+//! Promise 4, and that no honest party closes a channel but for a reason that the protocol names.
+
+use bitcoin::{OutPoint, Transaction};
+use tallyfern_channel::{Channel, records};
+use tallyfern_wire::Height;
+use tallyfern_wire::channel::{ClaimLock, Side};
+use tallyfern_wire::deadlines::{cutoff, trunk_close};
+
+use super::Findings;
+use super::payments::Trails;
+use crate::{Noted, Party, World};
+
+const SHORT_WINDOW_BLOCKS: u16 = 30;
+const STALL_BLOCKS: u64 = 5;
+/// A payee that has had this long, undisturbed, has not vanished.
+const CLAIM_MS: u64 = 10_000;
+
+impl World {
+    pub(super) fn check_closes(&self, trails: &Trails, findings: &mut Findings) {
+        for close in self.env.history.commitments.iter().filter(|it| self.is_honest(it.party)) {
+            let Noted { party, height, what: tx, .. } = close;
+            let (Some(tag), Some(state)) = (records::funding_tag(tx), records::state_number(tx))
+            else {
+                continue;
+            };
+            let stores = self.env.relay_stores.iter().zip(0..);
+            let sides: Vec<_> =
+                stores.filter_map(|(it, relay)| Some((relay, it.channel(tag)?))).collect();
+            let phone = self.phone_that_spends(tx);
+            let describe = || format!("{party:?} at height {height}: state {state} of {tag:?}");
+            let is_other = |relay: u16| party.relay() != Some(relay);
+            let wallets =
+                phone.filter(|_| party.is_server()).and_then(|it| self.wallet(it).channel());
+            let mut others =
+                sides.iter().filter(|it| is_other(it.0)).map(|it| &it.1.channel).chain(wallets);
+            findings.unless(
+                others.all(|it| it.their_secret(state).is_none()),
+                "revoked state",
+                describe,
+            );
+
+            let own = sides.iter().find(|(relay, _)| !is_other(*relay));
+            let is_expected = match (*party, own, phone) {
+                (Party::Phone(phone), ..) => self.phone_had_cause(phone, close),
+                (_, Some((_, stored)), Some(phone)) => {
+                    self.payee_vanished(phone, &stored.channel, close)
+                }
+                (_, Some((relay, stored)), None) => stored.peer().is_some_and(|peer| {
+                    self.trunk_lock_was_overdue(trails, [*relay, peer], *height)
+                }),
+                _ => false,
+            };
+            findings.unless(is_expected, "unexpected close", describe);
+        }
+        for (&phone, &side) in &self.env.history.thefts {
+            let describe =
+                || format!("the {side:?} of phone-{phone}'s channel was not punished in time");
+            findings.unless(self.is_punished(phone, side), "promise 4", describe);
+        }
+    }
+
+    fn phone_that_spends(&self, tx: &Transaction) -> Option<usize> {
+        let spends = |it: &Channel| it.terms().funding == tx.input[0].previous_output;
+        (0..self.env.shape.phones).find(|&phone| self.wallet(phone).channel().is_some_and(spends))
+    }
+
+    fn phone_had_cause(&self, phone: usize, close: &Noted<Transaction>) -> bool {
+        let (history, shape) = (&self.env.history, &self.env.shape);
+        let is_short = |claim: &ClaimLock| claim.window < SHORT_WINDOW_BLOCKS;
+        let channel = self.wallet(phone).channel();
+        let closing = history
+            .events
+            .iter()
+            .find(|it| it.party == close.party && it.what == tallyfern_wallet::Event::Closing);
+        let at_ms = closing.map_or(close.at_ms, |it| it.at_ms);
+        let was_stalled = history.calm_since_ms(at_ms) + STALL_BLOCKS * shape.block_ms >= at_ms
+            || history.thefts.contains_key(&phone);
+        history.user_closes.contains(&phone)
+            || !self.is_honest_relay(shape.relay_of(phone))
+            || (was_stalled && channel.is_some_and(|it| claims(it).any(is_short)))
+    }
+
+    fn payee_vanished(&self, phone: usize, channel: &Channel, close: &Noted<Transaction>) -> bool {
+        let (history, party) = (&self.env.history, Party::Phone(phone));
+        let slept = history.sleeps.iter().filter(|it| it.0 == phone && it.1 <= close.at_ms);
+        let away_ms = slept.map(|&(.., until_ms)| until_ms).max().unwrap_or(0);
+        let had_no_chance =
+            away_ms.max(history.calm_since_ms(close.at_ms)).saturating_add(CLAIM_MS) > close.at_ms
+                || history.user_closes.contains(&phone)
+                || history.thefts.contains_key(&phone)
+                || self.env.history.commitments.iter().any(|it| it.party == party)
+                || !self.is_honest(party);
+        let is_due = |claim: &ClaimLock| claim.payee_deadline() <= close.height;
+        (had_no_chance || history.chain_is_harsh) && claims(channel).any(is_due)
+    }
+
+    fn trunk_lock_was_overdue(&self, trails: &Trails, relays: [u16; 2], height: Height) -> bool {
+        let history = &self.env.history;
+        let is_overdue = |trail: &super::payments::Trail| {
+            let (ends, Some(sent)) = (self.relays_of(trail.order), trail.sent) else {
+                return false;
+            };
+            let last_blocks = cutoff(sent.face.expiry)..=trunk_close(sent.face.expiry);
+            let had_cause = relays.iter().any(|&it| history.had_outage(it, last_blocks.clone()))
+                || history.chain_is_harsh;
+            relays.iter().all(|relay| ends.contains(relay))
+                && history.releases.contains_key(&sent.face.hash)
+                && *last_blocks.end() <= height
+                && had_cause
+        };
+        !history.cheats.is_empty() || trails.values().any(is_overdue)
+    }
+
+    /// The thief leaves the vault alone, so whatever spends it is a penalty.
+    fn is_punished(&self, phone: usize, side: Side) -> bool {
+        let channel = self.wallet(phone).channel().expect("only a channel is robbed");
+        let Some(theft) = self.spend(channel.terms().funding) else { return true };
+        let txid = theft.tx.compute_txid();
+        if self.env.history.commitments.iter().any(|it| it.what.compute_txid() == txid) {
+            return true;
+        }
+        let window_ends = theft.height + Height::from(self.env.shape.penalty_window);
+        let relay = self.env.shape.relay_of(phone);
+        // A relay that is away for half the window has only itself to blame.
+        let away =
+            (theft.height..window_ends).filter(|&it| self.env.history.had_outage(relay, it..=it));
+        let is_excused =
+            side == Side::Guest && away.count() >= usize::from(self.env.shape.penalty_window / 2);
+        is_excused || self.spend(OutPoint::new(txid, 0)).is_some_and(|it| it.height < window_ends)
+    }
+}
+
+fn claims(channel: &Channel) -> impl Iterator<Item = &ClaimLock> {
+    channel.live_states().flat_map(|live| &live.state.claims)
+}

@@ -1,0 +1,125 @@
+//! The checkers. They read only what was stored, sent, shown or mined.
+
+mod closes;
+mod money;
+mod payments;
+mod wiretap;
+
+use bitcoin::OutPoint;
+use tallyfern_wallet::Event;
+use tallyfern_wire::chain::{OutputStatus, Spend};
+
+pub(crate) use wiretap::Wiretap;
+
+use crate::{Finding, Party, World};
+
+/// The relays' stored payments and mail.
+const PAYMENT_PREFIXES: [u8; 2] = *b"pm";
+
+#[derive(Default)]
+struct Findings(Vec<Finding>);
+
+impl Findings {
+    fn unless(&mut self, holds: bool, check: &'static str, detail: impl FnOnce() -> String) {
+        self.0.extend((!holds).then(|| Finding { check, detail: detail() }));
+    }
+}
+
+impl World {
+    /// All that is wrong with a drained world.
+    pub fn check(&self) -> Vec<Finding> {
+        let mut findings = Findings(self.env.history.findings.clone());
+        self.check_violations(&mut findings);
+        let payments = self.payments();
+        self.check_payments(&payments, &mut findings);
+        self.check_closes(&payments, &mut findings);
+        self.check_money(&payments, &mut findings);
+        findings.0.extend(self.leftovers().map(|detail| Finding { check: "left over", detail }));
+        for relay in self.honest_relays() {
+            let kept = self.env.relay_stores[usize::from(relay)].kept_channels();
+            let spends = kept.filter_map(|it| self.spend(it.channel.terms().funding));
+            let count = spends.count();
+            findings.unless(count == 0, "left over", || {
+                format!("relay-{relay} keeps {count} closed channels")
+            });
+        }
+        findings.0
+    }
+
+    fn is_honest(&self, party: Party) -> bool {
+        !self.env.history.cheats.contains(&party)
+    }
+
+    fn is_honest_relay(&self, relay: u16) -> bool {
+        self.is_honest(Party::Replica(relay, 0))
+    }
+
+    fn honest_relays(&self) -> impl Iterator<Item = u16> {
+        (0..self.env.shape.relays).filter(|&relay| self.is_honest_relay(relay))
+    }
+
+    pub(crate) fn honest_phones(&self) -> Vec<usize> {
+        (0..self.env.shape.phones).filter(|&phone| self.is_honest(Party::Phone(phone))).collect()
+    }
+
+    fn spend(&self, outpoint: OutPoint) -> Option<Spend> {
+        match self.ledger().output(outpoint) {
+            OutputStatus::Spent(spend) => Some(spend),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn funding_is_unspent(&self, phone: usize) -> bool {
+        self.wallet(phone).channel().is_some_and(|it| self.spend(it.terms().funding).is_none())
+    }
+
+    /// With a cheat in the world, others are right to complain.
+    fn check_violations(&self, findings: &mut Findings) {
+        let history = &self.env.history;
+        if !history.cheats.is_empty() {
+            return;
+        }
+        let troubles = history.events.iter().filter_map(|it| match &it.what {
+            Event::Trouble(text) | Event::OpenRefused(text) => Some((it.party, it.at_ms, text)),
+            _ => None,
+        });
+        let logs = history.logs.iter().map(|it| (it.party, it.at_ms, &it.what));
+        let signs = ["broke the protocol", "sent nonsense", "malformed"];
+        let complaints = logs.filter(|(.., line)| signs.iter().any(|sign| line.contains(sign)));
+        for (party, at_ms, text) in troubles.chain(complaints) {
+            findings.unless(false, "violation", || format!("{party:?} at {at_ms} ms: {text}"));
+        }
+    }
+
+    /// What a drain still waits for. Nothing can be asked of those who deal with a cheat.
+    pub(crate) fn leftovers(&self) -> impl Iterator<Item = String> {
+        let has_cheats = self
+            .env
+            .history
+            .cheats
+            .iter()
+            .any(|it| !matches!(it, Party::Tower(_) | Party::Stranger(_)));
+        let unsettled = self.honest_phones().into_iter().filter(move |&phone| {
+            let wallet = self.wallet(phone);
+            let is_served = self.is_honest_relay(self.env.shape.relay_of(phone));
+            let has_missed_close = wallet.close_report().is_none()
+                && wallet.channel().is_some()
+                && !self.funding_is_unspent(phone);
+            if is_served {
+                !wallet.is_settled() || has_missed_close
+            } else {
+                wallet.close_report().is_some() && !wallet.is_closed()
+            }
+        });
+        let records = self.honest_relays().filter(move |_| !has_cheats).flat_map(move |relay| {
+            PAYMENT_PREFIXES.into_iter().filter_map(move |prefix| {
+                let (key, _) = self.env.relay_stores[usize::from(relay)].scan(prefix).next()?;
+                Some(format!("relay-{relay} keeps record {} {:02x?}", prefix as char, &key[1..5]))
+            })
+        });
+        let trunks = std::iter::once(()).filter(move |()| !has_cheats && !self.has_all_trunks());
+        let phones = unsettled.map(|phone| format!("phone-{phone} is not settled"));
+        let trunks = trunks.map(|()| "two relays have no trunk".to_owned());
+        phones.chain(records).chain(trunks).chain(self.unswept())
+    }
+}

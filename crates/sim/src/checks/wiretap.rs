@@ -1,0 +1,235 @@
+//! The rules that show on the wire, checked as each frame leaves against what is durable then.
+
+use std::collections::BTreeMap;
+
+use bitcoin::Transaction;
+use tallyfern_channel::{Channel, records};
+use tallyfern_wallet::{Direction, IncomingStage, OutgoingStage, Setup};
+use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::channel::{ChannelKind, Side, Step};
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::envelope::Finding;
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
+use tallyfern_wire::tower::{FromTower, ToTower};
+use tallyfern_wire::{PaymentHash, StateNumber, Tag, codec};
+
+use crate::{Env, Frame, Party};
+
+#[derive(Default)]
+pub(crate) struct Wiretap {
+    /// The first proposal for each state, encoded.
+    proposals: BTreeMap<(Tag, StateNumber), Vec<u8>>,
+    /// The channel that each unanswered request to a tower is about, by asker, tower and request.
+    requests: BTreeMap<(Party, Party, u64, u32), Tag>,
+    /// The rare paths that the run has been seen to take.
+    pub rarities: Vec<&'static str>,
+}
+
+impl Env {
+    pub(crate) fn check_frame(&mut self, frame: &Frame) {
+        let (from, to) = (frame.from, frame.to);
+        match (from, to) {
+            (Party::Phone(phone), Party::Replica(..)) => {
+                frame.messages().into_iter().for_each(|it| self.check_phone_message(phone, it));
+            }
+            (Party::Replica(relay, _), Party::Phone(phone)) => {
+                frame
+                    .messages()
+                    .into_iter()
+                    .for_each(|it| self.check_relay_message(from, relay, phone, it));
+            }
+            (Party::Replica(relay, _), Party::Replica(..)) => {
+                for message in frame.messages() {
+                    if let ToPeer::Step(tag, step) = message {
+                        self.check_relay_step(from, relay, tag, &step);
+                    }
+                }
+            }
+            (Party::Tower(_), Party::Tower(_)) => {}
+            (_, Party::Tower(_)) => {
+                for message in frame.messages() {
+                    let (request, tag) = match message {
+                        ToTower::Ask { request, tag, .. } => (request, tag),
+                        ToTower::Upload { request, ticket, .. } => (request, ticket.tag),
+                    };
+                    self.wiretap.requests.insert((from, to, request.session, request.number), tag);
+                }
+            }
+            (Party::Tower(_), _) => {
+                frame.messages().into_iter().for_each(|it| self.check_answer(frame, &it))
+            }
+            _ => {}
+        }
+    }
+
+    fn require(&mut self, party: Party, holds: bool, rule: &'static str, broken: &str) {
+        if !holds {
+            self.find(party, rule, format_args!("{broken}"));
+        }
+    }
+
+    fn stored_channel(&self, phone: usize) -> Option<Channel> {
+        let (directory, seed) = (self.directory.clone(), Secret([0; 32]));
+        let account = &self.phone_stores[phone].account;
+        let wallet = tallyfern_wallet::Wallet::restore(
+            Setup { directory, seed, entropy: seed },
+            account,
+            Vec::new(),
+        );
+        wallet.ok()?.channel().cloned()
+    }
+
+    fn stored_payments(&self, phone: usize) -> impl DoubleEndedIterator<Item = &Direction> {
+        self.phone_stores[phone].payments.values().map(|payment| &payment.direction)
+    }
+
+    fn stored_stage(&self, phone: usize, hash: PaymentHash) -> Option<OutgoingStage> {
+        self.stored_payments(phone).rev().find_map(|payment| match payment {
+            Direction::Outgoing(sent) if sent.face.hash == hash => Some(sent.stage),
+            _ => None,
+        })
+    }
+
+    fn check_phone_message(&mut self, phone: usize, message: ToRelay) {
+        let me = Party::Phone(phone);
+        match message {
+            ToRelay::Step(step) => self.check_step(me, self.stored_channel(phone), &step),
+            ToRelay::Release(release) => {
+                let height = self.height();
+                self.history.releases.entry(release.hash).or_insert(height);
+            }
+            ToRelay::RefundToken(hash, _) => {
+                self.wiretap.rarities.push("refund tokens");
+                let is_refunded =
+                    matches!(self.stored_stage(phone, hash), Some(OutgoingStage::Refunded { .. }));
+                self.require(
+                    me,
+                    is_refunded,
+                    "R5",
+                    "a refund token leaves before the refund is stored",
+                );
+            }
+            ToRelay::Reveal(_) => self.check_reveal(phone),
+            ToRelay::Upload(upload) if upload.reveal.is_some() => self.check_reveal(phone),
+            _ => {}
+        }
+    }
+
+    /// R4 and R7: the locks are irrevocable, and their payments stored.
+    fn check_reveal(&mut self, phone: usize) {
+        let revealed = self.stored_payments(phone).filter_map(|payment| match payment {
+            Direction::Incoming(got) => Some((got.face.hash, got.stage)),
+            Direction::Outgoing(_) => None,
+        });
+        let revealed: BTreeMap<_, IncomingStage> = revealed.collect();
+        let is_safe = self.stored_channel(phone).is_some_and(|channel| {
+            let mut hashes = channel.state().claimed_hashes().peekable();
+            hashes.peek().is_some() && hashes.all(|hash| revealed.contains_key(hash))
+        });
+        self.require(
+            Party::Phone(phone),
+            is_safe,
+            "R4",
+            "preimages leave with no stored lock behind them",
+        );
+    }
+
+    fn check_relay_message(&mut self, me: Party, relay: u16, phone: usize, message: ToPhone) {
+        let is_checked = matches!(message, ToPhone::Step(_) | ToPhone::Saved(_));
+        let channel = is_checked.then(|| self.stored_channel(phone)).flatten();
+        let Some(tag) = channel.map(|channel| channel.terms().tag()) else { return };
+        match message {
+            ToPhone::Step(step) => self.check_relay_step(me, relay, tag, &step),
+            ToPhone::Saved(state) => {
+                let stored = self.relay_stores[usize::from(relay)].channel(tag);
+                let is_stored = stored.is_some_and(|it| it.channel.state().number >= state);
+                self.require(me, is_stored, "R7", "it says saved before the state is committed");
+            }
+            _ => {}
+        }
+    }
+
+    fn check_relay_step(&mut self, me: Party, relay: u16, tag: Tag, step: &Step) {
+        let stored = self.relay_stores[usize::from(relay)].channel(tag);
+        let is_phone = stored.as_ref().is_some_and(|it| it.peer().is_none());
+        self.check_step(me, stored.map(|it| it.channel), step);
+        if let Some(changes) = step.changes.as_ref().map(codec::encode) {
+            let first = self.wiretap.proposals.entry((tag, step.state)).or_insert(changes.clone());
+            let is_same = *first == changes;
+            let repays = step.changes.iter().any(|changes| !changes.repaid.is_empty());
+            let kind = if is_phone { "repayments by a payee" } else { "repayments by a relay" };
+            self.wiretap.rarities.extend(repays.then_some(kind));
+            self.require(me, is_same, "R10", "two proposals have one state number");
+        }
+    }
+
+    fn check_step(&mut self, me: Party, stored: Option<Channel>, step: &Step) {
+        let Some(channel) = stored.filter(|it| it.newest_state().number >= step.state) else {
+            return self.require(me, false, "R7", "a step leaves before its state is durable");
+        };
+        let may_revoke = channel.publishable().state.number >= step.state;
+        self.require(
+            me,
+            step.revocation.is_none() || may_revoke,
+            "R7",
+            "it revokes its only durable state",
+        );
+        let Some(live) = channel.live_states().find(|live| live.state.number == step.state) else {
+            return;
+        };
+        match channel.terms().kind {
+            ChannelKind::Phone => {
+                let is_safe = live.state.locks.is_empty() || live.their_splits.is_some();
+                self.require(
+                    me,
+                    step.commitment.is_none() || is_safe,
+                    "R9",
+                    "it signs before it has the splits",
+                );
+            }
+            ChannelKind::Trunk { in_flight_cap } => {
+                let in_flight: u64 = live.state.locks.iter().map(|lock| lock.amount).sum();
+                let lowest = live.state.balances[Side::Host].min(live.state.balances[Side::Guest]);
+                self.require(
+                    me,
+                    in_flight <= in_flight_cap && lowest > in_flight_cap,
+                    "R11",
+                    "a vault is too small",
+                );
+            }
+        }
+    }
+
+    /// R13: the funding is unspent at the height that a good answer names.
+    fn check_answer(&mut self, frame: &Frame, answer: &FromTower) {
+        let key = (frame.to, frame.from, answer.request.session, answer.request.number);
+        let tag = self
+            .wiretap
+            .requests
+            .remove(&key)
+            .filter(|_| answer.attestation.finding == Finding::Good);
+        let stored = tag.and_then(|tag| self.relay_stores.iter().find_map(|it| it.channel(tag)));
+        let Some(funding) = stored.map(|it| it.channel.terms().funding) else { return };
+        let height = answer.attestation.height;
+        let is_spent = matches!(self.chain.ledger.output(funding), OutputStatus::Spent(it) if it.height <= height);
+        self.require(frame.from, !is_spent, "R13", "it acknowledges a channel that has closed");
+    }
+
+    /// R7 and R8: a commitment goes out only once it is the newest that its publisher has stored.
+    pub(crate) fn check_broadcast(&mut self, by: Party, package: &[Transaction]) {
+        for (tag, state) in
+            package.iter().filter_map(|tx| records::funding_tag(tx).zip(records::state_number(tx)))
+        {
+            let stored = match by {
+                Party::Phone(phone) => self.stored_channel(phone),
+                Party::Replica(relay, _) => {
+                    self.relay_stores[usize::from(relay)].channel(tag).map(|it| it.channel)
+                }
+                _ => continue,
+            };
+            let is_newest = stored.is_some_and(|it| it.publishable().state.number == state);
+            self.require(by, is_newest, "R7", "it publishes a state that is not its stored one");
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Noting, from outside, when servers were not doing their job. The checks excuse nothing else.
+
+use super::Env;
+use crate::Party;
+
+impl Env {
+    /// The replica that serves phones in the newest term.
+    pub fn leader(&self, relay: u16) -> Option<Party> {
+        let leader = Party::Replica(relay, self.relay_stores[usize::from(relay)].leader);
+        self.is_accepting(leader).then_some(leader)
+    }
+
+    fn is_linked(&self, one: u16, other: u16) -> bool {
+        let Some((one, other)) = self.leader(one).zip(self.leader(other)) else { return false };
+        let works = |from, to| self.connection(from, to).is_some() && !self.is_slowed(from, to);
+        one == other || (works(one, other) && works(other, one))
+    }
+
+    fn is_slowed(&self, from: Party, to: Party) -> bool {
+        let is_delayed = self.delays_ms.get(&(from, to)).is_some_and(|&delay_ms| delay_ms > 0);
+        is_delayed || self.is_cut(from, to) || self.is_paused(to)
+    }
+
+    fn is_in_touch(&self, relay: u16) -> bool {
+        (0..self.shape.relays).all(|other| self.is_linked(relay, other))
+    }
+
+    /// Just before `blocks` blocks are mined.
+    pub(super) fn note_outages(&mut self, blocks: u32) {
+        let tip = self.height();
+        for relay in 0..self.shape.relays {
+            let is_up =
+                self.relay_stores[usize::from(relay)].height() == tip && self.is_in_touch(relay);
+            let missed = tip + u32::from(is_up)..tip + blocks;
+            if !is_up {
+                self.note_disturbance();
+            }
+            self.history.outages.extend(missed.map(|height| (relay, height)));
+        }
+    }
+
+    pub(super) fn take_pulse(&mut self) {
+        let is_calm = self.chain.is_up
+            && self.chain.is_mining
+            && self.paused.is_empty()
+            && self.sides.is_empty()
+            && self.delays_ms.values().all(|&delay_ms| delay_ms == 0)
+            && self.weather.phone_breaks + self.weather.server_breaks == 0.0
+            && (0..self.shape.towers).all(|tower| self.is_accepting(Party::Tower(tower)))
+            && (0..self.shape.relays).all(|relay| self.is_in_touch(relay));
+        if !is_calm {
+            self.note_disturbance();
+        }
+    }
+
+    pub(crate) fn note_disturbance(&mut self) {
+        self.history.disturbed_ms.insert(self.now_ms);
+    }
+}

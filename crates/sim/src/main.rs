@@ -1,0 +1,74 @@
+//! Runs many seeds, or one with a trace.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc;
+use std::time::Instant;
+
+use clap::Parser;
+use tallyfern_sim::random;
+
+thread_local!(static SEED: Cell<u64> = const { Cell::new(0) });
+
+/// Runs the seeded simulator, and exits with 1 if any check fails.
+#[derive(Parser)]
+struct Options {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    threads: u16,
+    /// Print every frame, event, fault and transaction.
+    #[arg(long, conflicts_with = "threads")]
+    trace: bool,
+    /// Start no more seeds once this many have failed.
+    #[arg(long)]
+    max_failures: Option<u64>,
+}
+
+fn main() -> ExitCode {
+    let options = Options::parse();
+    let (started, next) = (Instant::now(), AtomicU64::new(0));
+    // A release build aborts at a panic, so the seed must be told first.
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        eprintln!("seed {} panics", SEED.get());
+        report_panic(panic);
+    }));
+    let (sender, reports) = mpsc::channel();
+    let (mut counts, mut checks) = (BTreeMap::<_, u64>::new(), BTreeMap::<_, u64>::new());
+    let (mut seeds, mut failures) = (0, 0);
+    std::thread::scope(|scope| {
+        for sender in vec![sender; options.threads.into()] {
+            let (options, next) = (&options, &next);
+            scope.spawn(move || {
+                let offsets = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+                for offset in offsets.take_while(|&offset| offset < options.count) {
+                    let seed = options.seed.wrapping_add(offset);
+                    SEED.set(seed);
+                    sender.send((seed, random::run(seed, options.trace))).expect("main listens");
+                }
+            });
+        }
+        for (seed, report) in reports {
+            seeds += 1;
+            report.counts.iter().for_each(|(what, n)| *counts.entry(*what).or_default() += n);
+            report.findings.iter().for_each(|finding| println!("seed {seed}: {finding}"));
+            if let Some(first) = report.findings.first() {
+                *checks.entry(first.check).or_default() += 1;
+                failures += 1;
+            }
+            if options.max_failures.is_some_and(|most| failures >= most) {
+                next.store(options.count, Ordering::Relaxed);
+            }
+        }
+    });
+    counts.iter().for_each(|(what, count)| println!("{count:>12} {what}"));
+    println!("{seeds} seeds in {:.1?}, {failures} failed {checks:?}", started.elapsed());
+    if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,280 @@
+//! The faults of a random run, and the limits that the promises put on them.
+
+use tallyfern_wire::Height;
+use tallyfern_wire::channel::Side;
+
+use super::Run;
+use crate::{Death, Disk, Party};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Fault {
+    KillReplica,
+    CrashAtWrite,
+    CrashPhone,
+    KillTower,
+    LoseDisk,
+    Pause,
+    Partition,
+    Delay,
+    RelayOutage,
+    Split,
+    Vanish,
+    RestartChain,
+    Reorg,
+    Flood,
+    Close,
+    Breach,
+    Cheat,
+    DeepReorg,
+    Deluge,
+}
+
+use Fault::*;
+
+impl Fault {
+    pub const TOLERATED: [Fault; 17] = [
+        KillReplica,
+        CrashAtWrite,
+        CrashPhone,
+        KillTower,
+        LoseDisk,
+        Pause,
+        Partition,
+        Delay,
+        RelayOutage,
+        Split,
+        Vanish,
+        RestartChain,
+        Reorg,
+        Flood,
+        Close,
+        Breach,
+        Cheat,
+    ];
+    /// These break the chain assumption.
+    pub const HARSH: [Fault; 2] = [DeepReorg, Deluge];
+
+    fn name(self) -> &'static str {
+        match self {
+            KillReplica => "fault: replica killed",
+            CrashAtWrite => "fault: server crashes at a write",
+            CrashPhone => "fault: phone crashes at a write",
+            KillTower => "fault: tower killed",
+            LoseDisk => "fault: old or empty disk",
+            Pause => "fault: pause",
+            Partition => "fault: partition",
+            Delay => "fault: delay",
+            RelayOutage => "fault: whole relay dead for long",
+            Split => "fault: relay cut off for long",
+            Vanish => "fault: phones vanish",
+            RestartChain => "fault: chain restart",
+            Reorg => "fault: reorg",
+            Flood => "fault: flood",
+            Close => "fault: user closes",
+            Breach => "fault: breach",
+            Cheat => "fault: phone cheats",
+            DeepReorg => "fault: deep reorg",
+            Deluge => "fault: flood that nobody outbids",
+        }
+    }
+}
+
+/// Each chain fault costs a transaction a block, and the chain assumption allows for one.
+const CHAIN_FAULT_GAP_BLOCKS: Height = 10;
+/// Time for a tower to copy what its group has.
+const REFILL_MS: u64 = 8000;
+const SHORT_FAULT_MS: (u64, u64) = (50, 6000);
+const LONG_FAULT_BLOCKS: (u64, u64) = (8, 80);
+
+#[derive(Default)]
+pub(super) struct Limits {
+    next_chain_fault: Height,
+    /// The replicas that have lost a disk, and may not yet have made up for it (R17).
+    amnesiacs: Vec<Party>,
+    /// Promise 4 needs one tower that has the record, so they lose disks one at a time.
+    next_tower_loss_ms: u64,
+    partitions: u64,
+}
+
+impl Run {
+    /// Most faults wait for a few more frames, as most of a run's time is idle.
+    pub(super) fn plan_fault(&mut self) {
+        if self.mix.faults.is_empty() {
+            return;
+        }
+        let gap_ms = self.below(self.mix.fault_gap_ms);
+        self.after(gap_ms, |run| match run.chance(0.7) {
+            true => run.ambush = Some(run.world.env.links.frames_sent + 1 + run.below(40)),
+            false => run.strike(),
+        });
+    }
+
+    pub(super) fn strike(&mut self) {
+        let fault = self.pick(&self.mix.faults.clone());
+        if self.inflict(fault) {
+            self.count(fault.name());
+        }
+        self.plan_fault();
+    }
+
+    /// Tells whether the fault could happen now.
+    fn inflict(&mut self, fault: Fault) -> bool {
+        let short_ms = self.scale(SHORT_FAULT_MS.0, SHORT_FAULT_MS.1);
+        let long_ms =
+            self.scale(LONG_FAULT_BLOCKS.0, LONG_FAULT_BLOCKS.1) * self.mix.shape.block_ms;
+        let (relay, phone) = (self.below(self.mix.shape.relays.into()) as u16, self.any_phone());
+        let (replica, tower) = (
+            self.any_replica(relay),
+            Party::Tower(self.below(self.mix.shape.towers.into()) as u16),
+        );
+        let server = self.pick(&[replica, replica, tower]);
+        match fault {
+            KillReplica => self.kill(replica, short_ms),
+            KillTower => self.kill(tower, short_ms),
+            CrashAtWrite => {
+                let edge = 1 + self.below(8) as u32;
+                self.world.crash_at_write(server, edge);
+                self.start_when_dead(server, short_ms);
+            }
+            CrashPhone => {
+                let edge = 1 + self.below(12) as u32;
+                self.world.crash_at_write(Party::Phone(phone), edge);
+            }
+            LoseDisk => return self.lose_disk(server, short_ms),
+            Pause => {
+                self.world.set_paused(server, true);
+                self.after(short_ms, move |run| run.world.set_paused(server, false));
+            }
+            Partition => {
+                let mut parties = self.mix.shape.servers();
+                parties.extend(self.chance(0.3).then_some(Party::Chain));
+                let is_alone = self.chance(0.5);
+                let sides = parties
+                    .into_iter()
+                    .partition(|&it| if is_alone { it == server } else { self.chance(0.5) });
+                self.partition(sides, short_ms);
+            }
+            Split => {
+                let mut parties = self.mix.shape.servers();
+                parties.extend(self.chance(0.3).then_some(Party::Chain));
+                self.partition(
+                    parties.into_iter().partition(|it| it.relay() == Some(relay)),
+                    long_ms,
+                );
+            }
+            Delay => {
+                let (to, delay_ms) = (self.pick(&self.mix.shape.servers()), self.scale(20, 900));
+                let (from, to) = self.pick(&[
+                    (server, to),
+                    (Party::Chain, server),
+                    (server, Party::Phone(phone)),
+                ]);
+                self.world.delay(from, to, delay_ms);
+                self.after(short_ms, move |run| run.world.delay(from, to, 0));
+            }
+            RelayOutage => self.mix.shape.replicas_of(relay).for_each(|it| self.kill(it, long_ms)),
+            Vanish => (0..self.mix.shape.phones).for_each(|phone| self.world.vanish(phone)),
+            Close => return self.world.close(phone).is_ok(),
+            Breach => return self.world.steal(phone, Side::Host),
+            Cheat => return self.world.steal(phone, Side::Guest),
+            RestartChain | Reorg | Flood | DeepReorg | Deluge => {
+                return self.upset_chain(fault, short_ms);
+            }
+        }
+        true
+    }
+
+    fn any_replica(&mut self, relay: u16) -> Party {
+        let any = Party::Replica(relay, self.below(self.mix.shape.replicas as u64) as usize);
+        self.world.leader(relay).filter(|_| self.chance(0.5)).unwrap_or(any)
+    }
+
+    fn kill(&mut self, server: Party, down_ms: u64) {
+        let death = self.pick(&[Death::Crash, Death::PowerCut]);
+        self.world.kill(server, death);
+        self.after(down_ms, move |run| run.world.start(server, Disk::Kept));
+    }
+
+    fn start_when_dead(&mut self, server: Party, down_ms: u64) {
+        self.after(down_ms, move |run| match run.world.env.fuses.contains_key(&server) {
+            true => run.start_when_dead(server, down_ms),
+            false => run.world.start(server, Disk::Kept),
+        });
+    }
+
+    fn partition(&mut self, (one, other): (Vec<Party>, Vec<Party>), duration_ms: u64) {
+        self.world.partition(&[&one, &other]);
+        self.limits.partitions += 1;
+        let number = self.limits.partitions;
+        self.after(duration_ms, move |run| {
+            if run.limits.partitions == number {
+                run.world.heal();
+            }
+        });
+    }
+
+    /// A copy of the disk is taken now, and the server comes back with it, or with none, later.
+    fn lose_disk(&mut self, server: Party, delay_ms: u64) -> bool {
+        self.world.snapshot(server);
+        self.after(delay_ms, move |run| {
+            if run.may_lose_disk(server) {
+                let disk = run.pick(&[Disk::Old, Disk::Old, Disk::Empty]);
+                run.world.kill(server, Death::Crash);
+                run.world.start(server, disk);
+                run.count(LoseDisk.name());
+                // The one other replica that has all it had may now be out of the way.
+                if let Some(relay) = server.relay().filter(|_| run.chance(0.5)) {
+                    let (other, down_ms) = (run.any_replica(relay), run.below(SHORT_FAULT_MS.1));
+                    run.kill(other, down_ms);
+                }
+            }
+        });
+        false
+    }
+
+    fn may_lose_disk(&mut self, server: Party) -> bool {
+        let (env, limits) = (&self.world.env, &mut self.limits);
+        if server.relay().is_none() {
+            let is_calm = env.history.calm_since_ms(env.now_ms()) + REFILL_MS <= env.now_ms();
+            let may = limits.next_tower_loss_ms == 0
+                || (is_calm && limits.next_tower_loss_ms <= env.now_ms());
+            if may {
+                limits.next_tower_loss_ms = env.now_ms() + REFILL_MS;
+            }
+            return may;
+        }
+        limits.amnesiacs.retain(|&replica| env.is_recovering(replica));
+        let may = env.shape.replicas > 1
+            && limits.amnesiacs.iter().all(|&it| it == server || it.relay() != server.relay());
+        limits.amnesiacs.extend(may.then_some(server));
+        may
+    }
+
+    fn upset_chain(&mut self, fault: Fault, down_ms: u64) -> bool {
+        let height = self.world.height();
+        if height < self.limits.next_chain_fault || !self.world.is_running(Party::Chain) {
+            return false;
+        }
+        let blocks = 2 + self.below(7) as u32;
+        match fault {
+            RestartChain => self.kill(Party::Chain, down_ms),
+            Reorg if height > 1 => self.world.reorg(1),
+            DeepReorg if height > blocks && self.oldest_safe_height() <= height - blocks => {
+                self.world.reorg(blocks)
+            }
+            Flood => self.world.flood(blocks, 1.5),
+            Deluge => self.world.flood(blocks, 5000.0),
+            _ => return false,
+        }
+        self.limits.next_chain_fault = height + blocks + CHAIN_FAULT_GAP_BLOCKS;
+        true
+    }
+
+    /// A reorg that undoes a phone's final funding is outside even what a harsh run promises.
+    fn oldest_safe_height(&self) -> Height {
+        let channels = (0..self.mix.shape.phones).filter_map(|it| self.world.wallet(it).channel());
+        let heights =
+            channels.filter_map(|it| self.world.ledger().height_of(it.terms().funding.txid));
+        heights.max().unwrap_or(0)
+    }
+}

@@ -1,0 +1,100 @@
+//! Lifting every fault, and letting all unfinished business end.
+
+use tallyfern_wallet::Expiry;
+use tallyfern_wire::chain::OutputStatus;
+
+use super::{Disk, World};
+use crate::{Party, Weather};
+
+/// Long enough for elections, redials and the backed-off retries of wallets.
+const RECOVERY_MS: u64 = 8000;
+/// A little over what promise 3 allows.
+const DELIVERY_MS: u64 = 33_000;
+/// The pace of blocks while nobody has anything to say.
+const QUICK_BLOCK_MS: u64 = 100;
+/// Past two penalty windows and the last expiry.
+const SPARE_BLOCKS: u32 = 150;
+/// A relay forgets a closed channel after 100 blocks.
+const BURIAL_BLOCKS: u32 = 110;
+const PROBE_AMOUNT: u64 = 1000;
+
+impl World {
+    /// Drains the world, and panics if any check fails.
+    pub fn finish(&mut self) {
+        self.drain();
+        let findings: Vec<_> = self.check().iter().map(ToString::to_string).collect();
+        assert!(findings.is_empty(), "seed {}:\n{}", self.env.shape.seed, findings.join("\n"));
+    }
+
+    /// Lifts every fault and wakes every phone. Once all that can be delivered is, it speeds up the
+    /// chain until nothing is left. Then each phone that still can makes one more payment.
+    pub fn drain(&mut self) {
+        self.lift_faults();
+        let phones = self.honest_phones();
+        phones.iter().for_each(|&phone| self.wake(phone));
+        self.run_in_slices(RECOVERY_MS, |world| world.is_healthy());
+        self.run_in_slices(DELIVERY_MS, |world| world.deliverable().next().is_none());
+        self.mine_until_settled();
+        if self.has_spent_channels() {
+            self.mine(BURIAL_BLOCKS);
+            self.run_for(1000);
+        }
+        // A phone counts blocks by its clock, which the quick ones have outrun.
+        phones.iter().for_each(|&phone| self.sleep(phone));
+        let open: Vec<_> = phones.iter().filter(|&&it| self.funding_is_unspent(it)).collect();
+        for (&&from, &&to) in open.iter().zip(open.iter().cycle().skip(1)) {
+            self.pay(from, to, PROBE_AMOUNT, Expiry::After(60)).ok();
+        }
+        phones.iter().for_each(|&phone| self.wake(phone));
+        self.run_in_slices(DELIVERY_MS, |world| world.deliverable().next().is_none());
+        self.mine_until_settled();
+    }
+
+    fn lift_faults(&mut self) {
+        self.env.trace(Party::Chain, format_args!("the drain begins"));
+        self.env.weather = Weather::default();
+        self.env.delays_ms.clear();
+        self.env.fuses.clear();
+        self.env.chain.is_mining = true;
+        self.phones.iter_mut().for_each(|phone| phone.frames_left = None);
+        self.heal();
+        for server in self.env.shape.servers().into_iter().chain([Party::Chain]) {
+            self.env.set_paused(server, false);
+            self.start(server, Disk::Kept);
+        }
+    }
+
+    fn run_in_slices(&mut self, limit_ms: u64, is_done: impl Fn(&World) -> bool) {
+        let until_ms = self.now_ms() + limit_ms;
+        while self.now_ms() < until_ms && !is_done(self) {
+            self.run_for(QUICK_BLOCK_MS);
+        }
+    }
+
+    fn is_healthy(&self) -> bool {
+        let is_served = |&phone: &usize| self.wallet(phone).is_synced();
+        self.honest_phones().iter().all(is_served) && self.has_all_trunks()
+    }
+
+    fn mine_until_settled(&mut self) {
+        let windows = 2 * u32::from(self.env.shape.penalty_window);
+        let last_expiry = self.payments().values().filter_map(|it| it.expiry()).max().unwrap_or(0);
+        let last_height = self.height().max(last_expiry) + windows + SPARE_BLOCKS;
+        let quiet_ms = QUICK_BLOCK_MS + 2 * self.env.shape.phone_rtt_ms;
+        while self.height() < last_height && self.leftovers().next().is_some() {
+            self.run_for(QUICK_BLOCK_MS);
+            let stores = self.env.relay_stores.iter();
+            let is_read = stores.map(|store| store.height()).all(|it| it == self.height());
+            if is_read && self.now_ms() >= self.env.links.last_sent_ms + quiet_ms {
+                self.mine(1);
+            }
+        }
+    }
+
+    fn has_spent_channels(&self) -> bool {
+        let mut kept = self.env.relay_stores.iter().flat_map(|store| store.kept_channels());
+        kept.any(|it| {
+            matches!(self.ledger().output(it.channel.terms().funding), OutputStatus::Spent(_))
+        })
+    }
+}
