@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use snow::{HandshakeState, StatelessTransportState};
 
+use crate::budget::Share;
 use crate::framing::{put_payload, put_record, take_frame, take_record};
 use crate::noise::{MAX_MESSAGE_BYTES, TAG_BYTES};
 use crate::outbox::{Ending, Outbox};
@@ -103,24 +104,33 @@ impl Connection {
         stream: &mut BytesMut,
     ) -> Result<Infallible, CloseCause> {
         let limits = &self.outbox.limits;
+        let mut share = Share::new(self.outbox.budget.clone(), Arc::downgrade(&self.outbox));
         let mut nonce = 0;
         loop {
-            while let Some(bytes) = take_frame(stream, limits.max_frame_bytes)? {
-                self.switchboard.report(Event::Frame { connection: self.id, bytes }).await;
-            }
-            if stream.is_empty() {
-                *stream = BytesMut::new();
-            }
-            if let Some(message) = take_record(&mut reader.received) {
+            let (received_bytes, mut has_frames) = (reader.received.len(), false);
+            share.set(received_bytes + stream.len()).cut_off();
+            loop {
+                while let Some(bytes) = take_frame(stream, limits.max_frame_bytes)? {
+                    self.switchboard.report(Event::Frame { connection: self.id, bytes }).await;
+                    has_frames = true;
+                }
+                let Some(message) = take_record(&mut reader.received) else { break };
                 put_payload(stream, &message, |sealed, out| {
                     ciphers.read_message(nonce, sealed, out)
                 })?;
                 nonce += 1;
-            } else {
-                // Only this wait counts as silence: time spent on a full event queue is our own.
-                let filled = patiently(limits.idle_timeout, reader.fill()).await;
-                filled.ok_or(CloseCause::IdleTimeout)??;
             }
+            // One byte left over must not keep the room of all that came before it.
+            if has_frames || stream.is_empty() {
+                *stream = BytesMut::from(&stream[..]);
+            }
+            if reader.received.len() < received_bytes {
+                reader.received = BytesMut::from(&reader.received[..]);
+            }
+            share.set(reader.received.len() + stream.len()).cut_off();
+            // Only this wait counts as silence: time spent on a full event queue is our own.
+            let filled = patiently(limits.idle_timeout, reader.fill()).await;
+            filled.ok_or(CloseCause::IdleTimeout)??;
         }
     }
 

@@ -57,6 +57,8 @@ pub enum CloseCause {
     HelloTooLarge { bytes: usize },
     #[error("more than {limit_bytes} bytes were waiting for the peer to read")]
     QueueFull { limit_bytes: usize },
+    #[error("connections held more than {limit_bytes} bytes in all, and this one for longest")]
+    OverBudget { limit_bytes: usize },
     #[error("the connection failed: {0}")]
     Io(io::ErrorKind),
 }

@@ -1,5 +1,6 @@
 //! Noise over TCP, framing and limits. See `docs/links.md`.
 
+mod budget;
 mod connection;
 mod dial;
 mod event;

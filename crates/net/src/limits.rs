@@ -12,6 +12,9 @@ pub const MAX_HELLO_BYTES: usize = MAX_MESSAGE_BYTES - MESSAGE_1_OVERHEAD_BYTES;
 /// Sockets of one listener whose hello has not yet reached the owner.
 pub const MAX_PENDING_HANDSHAKES: usize = 1024;
 
+/// A listener has memory for this many full queues.
+const FULL_QUEUES: usize = 128;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Limits {
     /// In either direction.
@@ -30,6 +33,11 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// The unsent bytes and unfinished frames of all the connections that `max_connections` counts.
+    pub const fn max_shared_bytes(&self) -> usize {
+        self.max_queued_bytes.saturating_mul(FULL_QUEUES)
+    }
+
     /// No keep-alives, since a phone pays for every byte: its wallet pings when it needs to.
     pub const fn phones() -> Self {
         Self {

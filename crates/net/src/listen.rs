@@ -12,6 +12,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 
+use crate::budget::Budget;
 use crate::connection::{Connection, Session};
 use crate::framing::{Opening, put_payload, put_record};
 use crate::noise::{self, MAX_MESSAGE_BYTES, MESSAGE_2_OVERHEAD_BYTES};
@@ -52,7 +53,13 @@ pub struct Listener {
     limits_for: LimitsFor,
     pending: Arc<Semaphore>,
     crowded: Notify,
-    seats: Mutex<HashMap<Limits, Arc<Semaphore>>>,
+    rooms: Mutex<HashMap<Limits, Room>>,
+}
+
+/// What the connections with one set of limits share.
+struct Room {
+    seats: Arc<Semaphore>,
+    budget: Arc<Budget>,
 }
 
 /// A peer whose message 1 is authentic and for which there is room.
@@ -62,13 +69,14 @@ struct Admitted {
     hello: Vec<u8>,
     limits: Limits,
     seat: OwnedSemaphorePermit,
+    budget: Arc<Budget>,
 }
 
 impl Listener {
     pub fn new(switchboard: Switchboard, key: Arc<DhKey>, limits_for: LimitsFor) -> Arc<Self> {
         let pending = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
-        let (crowded, seats) = Default::default();
-        Arc::new(Self { switchboard, key, limits_for, pending, crowded, seats })
+        let (crowded, rooms) = Default::default();
+        Arc::new(Self { switchboard, key, limits_for, pending, crowded, rooms })
     }
 
     pub async fn accept_all(self: Arc<Self>, socket: TcpListener) {
@@ -127,14 +135,14 @@ impl Listener {
             Err(CloseCause::VersionMismatch { .. }) => Err(Opening::OtherVersion),
             Ok(_) | Err(_) => return None,
         };
-        let Admitted { handshake, peer, hello, limits, seat } = match admitted {
+        let Admitted { handshake, peer, hello, limits, seat, budget } = match admitted {
             Ok(admitted) => admitted,
             Err(refusal) => {
                 socket.writer.write(&refusal.start()).await.ok()?;
                 return None;
             }
         };
-        let connection = self.switchboard.register(limits);
+        let connection = self.switchboard.register(limits, Some(budget));
         self.switchboard.report(Event::Accepted { connection: connection.id, peer, hello }).await;
         drop(place);
         let session = answer(&connection, socket, handshake).await;
@@ -161,12 +169,13 @@ impl Listener {
         let peer = handshake.get_remote_static().and_then(|key| key.try_into().ok());
         let peer = DhPublic(peer.expect("message 1 carries a static key"));
         let limits = (self.limits_for)(&peer).ok_or(Opening::NotAdmitted)?;
-        let mut seats = self.seats.lock().expect("no holder panics");
-        let seats = seats.entry(limits).or_insert_with(|| {
-            Arc::new(Semaphore::new(limits.max_connections.min(Semaphore::MAX_PERMITS)))
+        let mut rooms = self.rooms.lock().expect("no holder panics");
+        let Room { seats, budget } = rooms.entry(limits).or_insert_with(|| Room {
+            seats: Arc::new(Semaphore::new(limits.max_connections.min(Semaphore::MAX_PERMITS))),
+            budget: Budget::new(limits.max_shared_bytes()),
         });
         let seat = seats.clone().try_acquire_owned().map_err(|_| Opening::Busy)?;
-        Ok(Admitted { handshake, peer, hello: hello.into(), limits, seat })
+        Ok(Admitted { handshake, peer, hello: hello.into(), limits, seat, budget: budget.clone() })
     }
 }
 

@@ -1,10 +1,11 @@
 //! What the owner has asked of one connection: frames to send, and how to end.
 
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::BytesMut;
 use tokio::sync::Notify;
 
+use crate::budget::{Budget, Share};
 use crate::framing::{put_frame, take_front};
 use crate::{CloseCause, Limits};
 
@@ -15,22 +16,30 @@ pub enum Ending {
     Fail(CloseCause),
 }
 
-#[derive(Default)]
 struct Queue {
     stream: BytesMut,
+    /// Since all was last written, as the allocation stays until then.
+    peak_bytes: usize,
+    share: Share,
     ending: Option<Ending>,
 }
 
 pub struct Outbox {
     pub limits: Limits,
+    pub budget: Option<Arc<Budget>>,
     queue: Mutex<Queue>,
     writable: Notify,
     ended: Notify,
 }
 
 impl Outbox {
-    pub fn new(limits: Limits) -> Self {
-        Self { limits, queue: Mutex::default(), writable: Notify::new(), ended: Notify::new() }
+    pub fn new(limits: Limits, budget: Option<Arc<Budget>>) -> Arc<Self> {
+        Arc::new_cyclic(|own| {
+            let share = Share::new(budget.clone(), own.clone());
+            let queue = Queue { stream: BytesMut::new(), peak_bytes: 0, share, ending: None };
+            let (writable, ended) = Default::default();
+            Self { limits, budget, queue: Mutex::new(queue), writable, ended }
+        })
     }
 
     fn queue(&self) -> MutexGuard<'_, Queue> {
@@ -50,8 +59,12 @@ impl Outbox {
                 self.end_locked(queue, Ending::Fail(CloseCause::QueueFull { limit_bytes }));
             }
             Ok(()) => {
+                let Queue { stream, peak_bytes, share, .. } = &mut *queue;
+                *peak_bytes = stream.len().max(*peak_bytes);
+                let evicted = share.set(*peak_bytes);
                 drop(queue);
                 self.writable.notify_one();
+                evicted.cut_off();
             }
         }
     }
@@ -82,7 +95,10 @@ impl Outbox {
                     return Ok(take_front(stream, max_bytes));
                 }
                 Queue { ending: Some(ending), .. } => return Err(ending.clone()),
-                Queue { ending: None, .. } => {}
+                Queue { ending: None, peak_bytes, share, .. } => {
+                    *peak_bytes = 0;
+                    share.clear();
+                }
             }
             self.writable.notified().await;
         }

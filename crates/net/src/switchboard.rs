@@ -12,6 +12,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
+use crate::budget::Budget;
 use crate::connection::{CLOSE_TIMEOUT, Connection};
 use crate::listen::{self, Listener};
 use crate::outbox::{Ending, Outbox};
@@ -106,7 +107,7 @@ impl Switchboard {
 
     /// Asks all addresses at once; the first authentic answer wins. Frames sent meanwhile wait.
     pub fn dial(&self, dial: Dial) -> ConnectionId {
-        let connection = self.register(dial.limits);
+        let connection = self.register(dial.limits, None);
         let id = connection.id;
         self.0.runtime.spawn(dial::dial_once(connection, Box::new(dial)));
         id
@@ -187,21 +188,21 @@ impl Switchboard {
 
 /// What the tasks behind connections need.
 impl Switchboard {
-    pub(crate) fn register(&self, limits: Limits) -> Connection {
-        self.register_in(&mut self.table(), limits)
+    pub(crate) fn register(&self, limits: Limits, budget: Option<Arc<Budget>>) -> Connection {
+        self.register_in(&mut self.table(), Outbox::new(limits, budget))
     }
 
     /// `None` if the link has been ended.
     pub(crate) fn register_on_link(&self, link: LinkId, limits: Limits) -> Option<Connection> {
         let mut table = self.table();
         table.links.get(&link)?;
-        let connection = self.register_in(&mut table, limits);
+        let connection = self.register_in(&mut table, Outbox::new(limits, None));
         table.links.insert(link, Some(connection.id));
         Some(connection)
     }
 
-    fn register_in(&self, table: &mut Table, limits: Limits) -> Connection {
-        let (id, outbox) = (ConnectionId(table.next_id()), Arc::new(Outbox::new(limits)));
+    fn register_in(&self, table: &mut Table, outbox: Arc<Outbox>) -> Connection {
+        let id = ConnectionId(table.next_id());
         table.open.insert(id, outbox.clone());
         table.running += 1;
         Connection { id, outbox, switchboard: self.clone() }

@@ -1,6 +1,7 @@
 //! Switchboards on real loopback sockets.
 
 mod bad_input;
+mod budget;
 mod dialling;
 mod frames;
 mod liveness;
