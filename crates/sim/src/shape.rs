@@ -7,6 +7,8 @@ use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, TowerEntry};
 use tallyfern_wire::{Amount, GroupId, RelayId, TowerId};
 
 const GROUP_TOWERS: u16 = 3;
+/// Whoever publishes revoked states for `World::steal`.
+pub(crate) const THIEF: Party = Party::Stranger(1000);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Party {

@@ -8,6 +8,7 @@ use tallyfern_wire::deadlines::{cutoff, trunk_close};
 
 use super::Findings;
 use super::payments::Trails;
+use crate::shape::THIEF;
 use crate::{Noted, Party, World};
 
 const SHORT_WINDOW_BLOCKS: u16 = 30;
@@ -17,7 +18,13 @@ const CLAIM_MS: u64 = 10_000;
 
 impl World {
     pub(super) fn check_closes(&self, trails: &Trails, findings: &mut Findings) {
-        for close in self.env.history.commitments.iter().filter(|it| self.is_honest(it.party)) {
+        for close in self
+            .env
+            .history
+            .commitments
+            .iter()
+            .filter(|it| it.party != THIEF && self.is_honest(it.party))
+        {
             let Noted { party, height, what: tx, .. } = close;
             let (Some(tag), Some(state)) = (records::funding_tag(tx), records::state_number(tx))
             else {
@@ -59,7 +66,12 @@ impl World {
         }
     }
 
-    fn phone_that_spends(&self, tx: &Transaction) -> Option<usize> {
+    pub(super) fn is_trunk_close(&self, close: &Noted<Transaction>, relay: u16) -> bool {
+        let store = &self.env.relay_stores[usize::from(relay)];
+        records::funding_tag(&close.what).and_then(|tag| store.channel(tag)?.peer()).is_some()
+    }
+
+    pub(super) fn phone_that_spends(&self, tx: &Transaction) -> Option<usize> {
         let spends = |it: &Channel| it.terms().funding == tx.input[0].previous_output;
         (0..self.env.shape.phones).find(|&phone| self.wallet(phone).channel().is_some_and(spends))
     }
@@ -111,16 +123,25 @@ impl World {
         !history.cheats.is_empty() || trails.values().any(is_overdue)
     }
 
-    /// The thief leaves the vault alone, so whatever spends it is a penalty.
+    /// Only a penalty can spend the vault within the window.
     fn is_punished(&self, phone: usize, side: Side) -> bool {
         let channel = self.wallet(phone).channel().expect("only a channel is robbed");
         let Some(theft) = self.spend(channel.terms().funding) else { return true };
         let txid = theft.tx.compute_txid();
-        if self.env.history.commitments.iter().any(|it| it.what.compute_txid() == txid) {
+        let relay = self.env.shape.relay_of(phone);
+        let stored = self.env.relay_stores[usize::from(relay)].channel(channel.terms().tag());
+        let victim =
+            if side == Side::Host { Some(channel) } else { stored.as_ref().map(|it| &it.channel) };
+        // An honest close may have come first, or the revocation may never have arrived.
+        let state = records::state_number(&theft.tx);
+        let is_honest =
+            |it: &Noted<Transaction>| it.party != THIEF && it.what.compute_txid() == txid;
+        if self.env.history.commitments.iter().any(is_honest)
+            || state.zip(victim).is_none_or(|(state, it)| it.their_secret(state).is_none())
+        {
             return true;
         }
         let window_ends = theft.height + Height::from(self.env.shape.penalty_window);
-        let relay = self.env.shape.relay_of(phone);
         // A relay that is away for half the window has only itself to blame.
         let away =
             (theft.height..window_ends).filter(|&it| self.env.history.had_outage(relay, it..=it));

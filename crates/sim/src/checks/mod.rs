@@ -1,6 +1,7 @@
 //! The checkers. They read only what was stored, sent, shown or mined.
 
 mod closes;
+mod envelopes;
 mod money;
 mod payments;
 mod wiretap;
@@ -44,6 +45,11 @@ impl World {
             });
         }
         findings.0
+    }
+
+    /// The rare paths that the run has been seen to take.
+    pub fn rarities(&self) -> &[&'static str] {
+        &self.env.wiretap.rarities
     }
 
     fn is_honest(&self, party: Party) -> bool {
@@ -120,6 +126,8 @@ impl World {
         let trunks = std::iter::once(()).filter(move |()| !has_cheats && !self.has_all_trunks());
         let phones = unsettled.map(|phone| format!("phone-{phone} is not settled"));
         let trunks = trunks.map(|()| "two relays have no trunk".to_owned());
-        phones.chain(records).chain(trunks).chain(self.unswept())
+        let waiting =
+            (self.ledger().mempool_len() > 0).then(|| "the mempool is not empty".to_owned());
+        phones.chain(waiting).chain(records).chain(trunks).chain(self.unswept())
     }
 }

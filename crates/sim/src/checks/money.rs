@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, TxOut};
-use tallyfern_channel::Channel;
 use tallyfern_channel::closing::{Closing, Fate, HoldChoice, Resolution};
 use tallyfern_channel::tx::{ChainView, reserve};
+use tallyfern_channel::{Channel, records};
 use tallyfern_wallet::{IncomingStage, OutgoingStage};
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::{Spend, USUAL_FEE_RATE, coin_script};
@@ -65,7 +65,17 @@ impl World {
         let channels = stores.flat_map(|store| store.channels()).map(|stored| stored.channel);
         let closed = channels
             .filter(|it| it.side() == Side::Host && self.spend(it.terms().funding).is_some());
-        closed.filter_map(|channel| {
+        // A cheating phone's own outputs are its own affair, if the relay never got its revocation.
+        let is_cheats = |channel: &Channel| {
+            let published = self.spend(channel.terms().funding).filter(|it| {
+                self.phone_that_spends(&it.tx).and_then(|phone| self.env.history.thefts.get(&phone))
+                    == Some(&Side::Guest)
+            });
+            published
+                .and_then(|it| records::state_number(&it.tx))
+                .is_some_and(|state| channel.their_secret(state).is_none())
+        };
+        closed.filter(move |it| !is_cheats(it)).filter_map(|channel| {
             let mut unspent = self.aftermath(&channel).unspent.into_iter();
             let (outpoint, output) = unspent.find(|(_, output)| output.value.to_sat() > DUST)?;
             Some(format!(

@@ -145,7 +145,10 @@ impl World {
                 let due = if released.is_some() { expiry } else { cutoff + 1 };
                 let had_cause = was_out(own, cutoff..=expiry)
                     || was_out(other, cutoff..=expiry)
-                    || history.thefts.contains_key(&trail.order.to);
+                    || history
+                        .commitments
+                        .iter()
+                        .any(|it| it.height <= expiry && self.is_trunk_close(it, own));
                 (decided <= due || was_out(own, due..=due)) && (!is_in_doubt || had_cause)
             }
             _ => true,

@@ -8,20 +8,20 @@ use tallyfern_wallet::{Direction, IncomingStage, OutgoingStage, Setup};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{ChannelKind, Side, Step};
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::envelope::Finding;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
-use tallyfern_wire::tower::{FromTower, ToTower};
 use tallyfern_wire::{PaymentHash, StateNumber, Tag, codec};
 
+use super::envelopes::Envelopes;
 use crate::{Env, Frame, Party};
 
 #[derive(Default)]
 pub(crate) struct Wiretap {
     /// The first proposal for each state, encoded.
     proposals: BTreeMap<(Tag, StateNumber), Vec<u8>>,
-    /// The channel that each unanswered request to a tower is about, by asker, tower and request.
-    requests: BTreeMap<(Party, Party, u64, u32), Tag>,
+    /// The last state with each hold that an update has given back.
+    returned: BTreeMap<PaymentHash, StateNumber>,
+    pub(super) envelopes: Envelopes,
     /// The rare paths that the run has been seen to take.
     pub rarities: Vec<&'static str>,
 }
@@ -48,13 +48,7 @@ impl Env {
             }
             (Party::Tower(_), Party::Tower(_)) => {}
             (_, Party::Tower(_)) => {
-                for message in frame.messages() {
-                    let (request, tag) = match message {
-                        ToTower::Ask { request, tag, .. } => (request, tag),
-                        ToTower::Upload { request, ticket, .. } => (request, ticket.tag),
-                    };
-                    self.wiretap.requests.insert((from, to, request.session, request.number), tag);
-                }
+                frame.messages().into_iter().for_each(|it| self.check_request(frame, it))
             }
             (Party::Tower(_), _) => {
                 frame.messages().into_iter().for_each(|it| self.check_answer(frame, &it))
@@ -63,7 +57,7 @@ impl Env {
         }
     }
 
-    fn require(&mut self, party: Party, holds: bool, rule: &'static str, broken: &str) {
+    pub(super) fn require(&mut self, party: Party, holds: bool, rule: &'static str, broken: &str) {
         if !holds {
             self.find(party, rule, format_args!("{broken}"));
         }
@@ -94,7 +88,14 @@ impl Env {
     fn check_phone_message(&mut self, phone: usize, message: ToRelay) {
         let me = Party::Phone(phone);
         match message {
-            ToRelay::Step(step) => self.check_step(me, self.stored_channel(phone), &step),
+            ToRelay::Step(step) => {
+                let channel = self.stored_channel(phone);
+                let returned =
+                    channel.iter().filter_map(Channel::pending_changes).flat_map(|it| &it.returned);
+                let state = channel.as_ref().map_or(0, |it| it.state().number);
+                self.wiretap.returned.extend(returned.map(|&hash| (hash, state)));
+                self.check_step(me, channel, &step);
+            }
             ToRelay::Release(release) => {
                 let height = self.height();
                 self.history.releases.entry(release.hash).or_insert(height);
@@ -110,7 +111,19 @@ impl Env {
                     "a refund token leaves before the refund is stored",
                 );
             }
-            ToRelay::Reveal(_) => self.check_reveal(phone),
+            ToRelay::Reveal(_) => {
+                self.check_reveal(phone);
+                let envelopes = &self.wiretap.envelopes;
+                let is_guarded = self.stored_channel(phone).is_some_and(|it| {
+                    envelopes.has_quorum(it.terms().tag(), it.state().number, true)
+                });
+                self.require(
+                    me,
+                    is_guarded,
+                    "R4",
+                    "bare preimages leave before towers have the claim",
+                );
+            }
             ToRelay::Upload(upload) if upload.reveal.is_some() => self.check_reveal(phone),
             _ => {}
         }
@@ -201,19 +214,22 @@ impl Env {
         }
     }
 
-    /// R13: the funding is unspent at the height that a good answer names.
-    fn check_answer(&mut self, frame: &Frame, answer: &FromTower) {
-        let key = (frame.to, frame.from, answer.request.session, answer.request.number);
-        let tag = self
-            .wiretap
-            .requests
-            .remove(&key)
-            .filter(|_| answer.attestation.finding == Finding::Good);
-        let stored = tag.and_then(|tag| self.relay_stores.iter().find_map(|it| it.channel(tag)));
-        let Some(funding) = stored.map(|it| it.channel.terms().funding) else { return };
-        let height = answer.attestation.height;
-        let is_spent = matches!(self.chain.ledger.output(funding), OutputStatus::Spent(it) if it.height <= height);
-        self.require(frame.from, !is_spent, "R13", "it acknowledges a channel that has closed");
+    /// R5: in an open channel, a refund is shown only once towers can punish every state with the hold.
+    pub(crate) fn check_refund(&mut self, phone: usize, id: u64) {
+        let hash = self.stored_payments(phone).find_map(|payment| match payment {
+            Direction::Outgoing(sent) if sent.id == id => Some(sent.face.hash),
+            _ => None,
+        });
+        let Some((hash, channel)) = hash.zip(self.stored_channel(phone)) else { return };
+        let is_closed =
+            matches!(self.chain.ledger.output(channel.terms().funding), OutputStatus::Spent(_));
+        let is_covered = |&last: &StateNumber| {
+            self.wiretap.envelopes.has_quorum(channel.terms().tag(), last, false)
+        };
+        let is_safe = is_closed
+            || self.history.chain_is_harsh
+            || self.wiretap.returned.get(&hash).is_some_and(is_covered);
+        self.require(Party::Phone(phone), is_safe, "R5", "it shows a refund that is not safe");
     }
 
     /// R7 and R8: a commitment goes out only once it is the newest that its publisher has stored.

@@ -19,6 +19,7 @@ pub struct Chain {
     /// While false, blocks come only from `World::mine`.
     pub is_mining: bool,
     pub(crate) is_up: bool,
+    pub(crate) thefts: Vec<tallyfern_lab::thief::Theft>,
     followers: BTreeMap<Party, Follower>,
 }
 
@@ -31,7 +32,13 @@ struct Follower {
 impl Chain {
     pub(super) fn new(shape: &Shape) -> Self {
         let ledger = Ledger::new(params(shape));
-        Self { ledger, is_mining: true, is_up: true, followers: BTreeMap::new() }
+        Self {
+            ledger,
+            is_mining: true,
+            is_up: true,
+            thefts: Vec::new(),
+            followers: BTreeMap::new(),
+        }
     }
 }
 
@@ -73,6 +80,9 @@ impl Env {
     pub(crate) fn stop_chain(&mut self) {
         self.chain.ledger = Ledger::open(self.chain.ledger.store().clone(), params(&self.shape));
         self.chain.is_up = false;
+        // A relay that has lost the chain cannot tell that its last block is the tip.
+        let height = self.height();
+        self.history.outages.extend((0..self.shape.relays).map(|relay| (relay, height)));
         self.feed_followers();
     }
 

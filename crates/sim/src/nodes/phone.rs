@@ -171,6 +171,9 @@ impl Phone {
         if let (Event::TowerAck { state, .. }, Some(loot)) = (&event, &mut self.loot) {
             loot[Side::Host].acknowledge(*state);
         }
+        if let Event::Refunded { id, .. } = event {
+            env.check_refund(self.number, id);
+        }
         env.trace(self.me(), format_args!("shows {event:?}"));
         env.history.events.push(env.noted(self.me(), event));
     }

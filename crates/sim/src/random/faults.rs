@@ -196,7 +196,7 @@ impl Run {
     }
 
     fn start_when_dead(&mut self, server: Party, down_ms: u64) {
-        self.after(down_ms, move |run| match run.world.env.fuses.contains_key(&server) {
+        self.after(down_ms, move |run| match run.world.is_fused(server) {
             true => run.start_when_dead(server, down_ms),
             false => run.world.start(server, Disk::Kept),
         });

@@ -48,7 +48,7 @@ impl Dice {
             block_ms: self.pick(&[1000, 1000, 2000]),
             block_txs: 12,
             penalty_window: self.pick(&[24, 24, 40]),
-            trunk_balance: self.pick(&[2_000_000, 100_000_000]),
+            trunk_balance: self.pick(&[2_000_000, 4_000_000, 100_000_000]),
             phone_rtt_ms: self.pick(&[10, 100, 400]),
             server_rtt_ms: self.pick(&[2, 2, 30]),
             tuning: self.pick(&[Tuning::default(), small_log]),

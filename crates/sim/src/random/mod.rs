@@ -136,7 +136,7 @@ impl Run {
             }
             _ => None,
         });
-        let seen = self.world.env.wiretap.rarities.iter().copied();
+        let seen = self.world.rarities().iter().copied();
         let all: Vec<_> = events.chain(logs).chain(stalls).chain(seen).collect();
         all.into_iter().for_each(|what| self.count(what));
         self.counts.insert("virtual seconds", self.world.now_ms() / 1000);

@@ -86,6 +86,7 @@ impl World {
             Party::Tower(id) => {
                 let disks = self.tower_disks.entry(party).or_default();
                 let store = disks.mount(disk, tallyfern_tower::MemoryStore::backup);
+                self.env.tower_stores.insert(party, store.clone());
                 Box::new(TowerNode::new(&self.env, id, store))
             }
             Party::Chain => return self.env.chain.is_up = true,
@@ -111,6 +112,11 @@ impl World {
     /// before a write and even ones just after. A phone restarts by itself.
     pub fn crash_at_write(&mut self, party: Party, edge: u32) {
         self.env.fuses.insert(party, edge.max(1));
+    }
+
+    /// Whether the crash that `crash_at_write` asked for has yet to come.
+    pub fn is_fused(&self, party: Party) -> bool {
+        self.env.fuses.contains_key(&party)
     }
 
     pub fn snapshot(&mut self, party: Party) {

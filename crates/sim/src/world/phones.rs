@@ -84,7 +84,8 @@ impl World {
         self.with_wallet(phone, Wallet::close)
     }
 
-    /// Puts the revoked state that pays `side` best into the next block. Tells whether there is one.
+    /// Puts the revoked state that pays `side` best into the next block, and from then on takes
+    /// all that it can. Tells whether there is one.
     pub fn steal(&mut self, phone: usize, side: Side) -> bool {
         let Some(loot) = self.phones[phone].loot.as_ref().map(|loot| loot[side].clone()) else {
             return false;
@@ -98,11 +99,14 @@ impl World {
             Side::Host => funding.and_then(|funding| loot.breach(&relay_seed, &funding)),
             Side::Guest => loot.cheat(),
         };
-        let Some(commitment) = theft.map(|theft| theft.commitment()) else { return false };
-        let is_published = self.env.chain.ledger.force(commitment).is_ok();
+        let Some(theft) = theft.filter(|_| !self.env.history.thefts.contains_key(&phone)) else {
+            return false;
+        };
+        let is_published = self.env.chain.ledger.force(theft.commitment()).is_ok();
         if is_published {
             self.env.trace(Party::Phone(phone), format_args!("its channel's {side:?} cheats"));
             self.env.history.thefts.insert(phone, side);
+            self.env.chain.thefts.push(theft);
         }
         is_published
     }

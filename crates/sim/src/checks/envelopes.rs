@@ -1,0 +1,114 @@
+//! The rules about tower records, checked by opening every envelope with its tower's key.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyfern_tower::Store;
+use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::envelope::{Finding, PairKey, Record, RecordKind, Subject};
+use tallyfern_wire::tower::{FromTower, ToTower};
+use tallyfern_wire::{StateNumber, Tag};
+
+use crate::{Env, Frame, Party};
+
+const QUORUM: usize = 2;
+/// Searching a tower's disk is slow, so it is done for one request in this many.
+const SEARCH_EVERY: u32 = 4;
+
+#[derive(Default)]
+pub(crate) struct Envelopes {
+    keys: BTreeMap<(Party, Tag), Option<PairKey>>,
+    /// By asker, tower and request.
+    unanswered: BTreeMap<(Party, Party, u64, u32), (Tag, Vec<Record>)>,
+    /// The towers that have acknowledged a state's penalty record (false) or claim record (true).
+    acknowledged: BTreeMap<(Tag, StateNumber, bool), BTreeSet<Party>>,
+}
+
+impl Envelopes {
+    pub fn has_quorum(&self, tag: Tag, state: StateNumber, is_claim: bool) -> bool {
+        self.acknowledged.get(&(tag, state, is_claim)).is_some_and(|towers| towers.len() >= QUORUM)
+    }
+}
+
+fn is_claim(record: &Record) -> bool {
+    record.kind != RecordKind::Penalty
+}
+
+impl Env {
+    pub(super) fn check_request(&mut self, frame: &Frame, message: ToTower) {
+        let envelopes = &mut self.wiretap.envelopes;
+        let (request, tag, records) = match message {
+            ToTower::Ask { request, tag, .. } => (request, tag, Vec::new()),
+            ToTower::Upload { request, ticket, key, body } => {
+                let agree = || {
+                    PairKey::new(
+                        &self.shape.seed_of(frame.to).link_key(),
+                        &ticket.uploader,
+                        &ticket.tag,
+                    )
+                };
+                let pair_key = *envelopes.keys.entry((frame.to, ticket.tag)).or_insert_with(agree);
+                let records =
+                    pair_key.and_then(|it| it.open(&Subject::of_body(&body), &key, &body));
+                (request, ticket.tag, records.unwrap_or_default())
+            }
+        };
+        let is_covered = |state| {
+            envelopes.has_quorum(tag, state, false)
+                || records.iter().any(|it| it.state == state && !is_claim(it))
+        };
+        let is_whole =
+            records.iter().filter(|it| is_claim(it)).all(|claim| (0..claim.state).all(is_covered));
+        envelopes
+            .unanswered
+            .insert((frame.from, frame.to, request.session, request.number), (tag, records));
+        let is_fair = is_whole || !self.history.cheats.is_empty();
+        self.require(
+            frame.from,
+            is_fair,
+            "R4",
+            "a claim record travels without a penalty record that is owed",
+        );
+    }
+
+    pub(super) fn check_answer(&mut self, frame: &Frame, answer: &FromTower) {
+        let (tower, height) = (frame.from, answer.attestation.height);
+        let key = (frame.to, tower, answer.request.session, answer.request.number);
+        let request = self.wiretap.envelopes.unanswered.remove(&key);
+        let Some((tag, records)) = request.filter(|_| answer.attestation.finding == Finding::Good)
+        else {
+            return;
+        };
+        let stored = self.relay_stores.iter().find_map(|store| store.channel(tag));
+        let status = stored.map(|it| self.chain.ledger.output(it.channel.terms().funding));
+        let is_spent = matches!(status, Some(OutputStatus::Spent(spend)) if spend.height <= height);
+        self.require(tower, !is_spent, "R13", "it acknowledges a channel that has closed");
+        for record in records {
+            let towers =
+                self.wiretap.envelopes.acknowledged.entry((tag, record.state, is_claim(&record)));
+            towers.or_default().insert(tower);
+            match record.kind {
+                RecordKind::Claim { deadline } => {
+                    self.require(
+                        tower,
+                        height < deadline,
+                        "R15",
+                        "it acknowledges a late claim record",
+                    );
+                }
+                RecordKind::Penalty if answer.request.number.is_multiple_of(SEARCH_EVERY) => {
+                    let mut entries = self.tower_stores[&tower].range(Vec::new()..vec![u8::MAX]);
+                    let is_stored = entries
+                        .any(|entry| entry.is_ok_and(|(_, value)| value.ends_with(&record.bytes)));
+                    drop(entries);
+                    self.require(
+                        tower,
+                        is_stored,
+                        "R13",
+                        "it acknowledges a record that is not on its disk",
+                    );
+                }
+                RecordKind::Penalty => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,169 @@
+use tallyfern_sim::{Death, Disk, Frame, Party, Shape, World};
+use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::Height;
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::phone::ToRelay;
+
+use crate::{AMOUNT, BALANCE, FEE, LONG, closers, hold, run_until_dropped, shown, visit};
+
+const PAYERS_RELAY: Party = Party::Replica(0, 0);
+const PAYEES_RELAY: Party = Party::Replica(1, 0);
+
+/// Phone 1 is claiming from phone 0, and the first frame that passes `test` has just been lost.
+fn in_mid_claim(test: impl Fn(&Frame) -> bool + 'static) -> (World, Height) {
+    let mut world = World::new(Shape::default());
+    let expiry = hold(&mut world, 0, 1, Expiry::After(40));
+    world.wake(1);
+    run_until_dropped(&mut world, test);
+    (world, expiry)
+}
+
+fn is_reveal(frame: &Frame) -> bool {
+    let reveals = |it: &ToRelay| matches!(it, ToRelay::Upload(upload) if upload.reveal.is_some());
+    frame.from == Party::Phone(1) && frame.messages().iter().any(reveals)
+}
+
+fn is_claimed(frame: &Frame) -> bool {
+    frame.to == PAYERS_RELAY
+        && frame.from == PAYEES_RELAY
+        && frame.messages().iter().any(|it| matches!(it, ToPeer::Claimed(_)))
+}
+
+fn seen(world: &World, rarity: &str) -> bool {
+    world.rarities().contains(&rarity)
+}
+
+#[test]
+fn a_payee_that_vanishes_before_it_reveals_costs_its_channel_and_the_payer_nothing() {
+    let (mut world, expiry) = in_mid_claim(is_reveal);
+    world.vanish(1);
+    world.run_to_height(expiry);
+    assert_eq!(closers(&world), [PAYEES_RELAY]);
+    visit(&mut world, 0);
+    assert!(
+        world
+            .events(0)
+            .any(|it| matches!(it, Event::Refunded { decided, .. } if *decided < expiry))
+    );
+    world.finish();
+    assert_eq!(shown!(world, 1, Lapsed), 1);
+    assert_eq!(world.wallet(1).balance().on_chain, BALANCE);
+}
+
+#[test]
+fn towers_claim_for_a_payee_that_vanishes_after_they_have_its_record() {
+    let (mut world, expiry) = in_mid_claim(|frame| {
+        let answers = frame.messages::<tallyfern_wire::tower::FromTower>();
+        frame.from == Party::Tower(2) && answers.iter().any(|answer| answer.share.is_some())
+    });
+    world.vanish(1);
+    world.kill_relay(1);
+    world.start_relay(1);
+    world.run_to_height(expiry);
+    assert_eq!(closers(&world), [PAYEES_RELAY]);
+    visit(&mut world, 0);
+    assert_eq!(shown!(world, 0, Delivered), 1);
+    world.finish();
+}
+
+#[test]
+fn a_payee_repays_for_the_refund_token_when_its_relay_was_dead_past_the_expiry() {
+    let (mut world, expiry) = in_mid_claim(is_claimed);
+    world.partition(&[&[PAYERS_RELAY], &[PAYEES_RELAY]]);
+    visit(&mut world, 1);
+    let balance = world.wallet(1).balance();
+    assert_eq!((balance.channel, balance.spendable), (BALANCE + AMOUNT, BALANCE));
+    world.kill_relay(1);
+    world.run_to_height(expiry + 1);
+    visit(&mut world, 0);
+    assert_eq!(world.wallet(0).balance().spendable, BALANCE);
+    world.finish();
+    assert_eq!(shown!(world, 1, Lapsed), 1);
+    assert!(seen(&world, "refund tokens") && seen(&world, "repayments by a payee"));
+    assert!(closers(&world).iter().all(|party| party.relay().is_some()));
+    assert!((0..4).all(|phone| world.wallet(phone).close_report().is_none()));
+}
+
+#[test]
+fn a_relay_repays_the_other_when_a_delivered_payments_trunk_lock_times_out() {
+    let (mut world, expiry) = in_mid_claim(|frame| {
+        frame.from == PAYERS_RELAY
+            && frame.to == PAYEES_RELAY
+            && frame.messages().iter().any(|it| matches!(it, ToPeer::Verdict(..)))
+    });
+    world.partition(&[&[PAYERS_RELAY], &[PAYEES_RELAY]]);
+    visit(&mut world, 1);
+    world.kill_relay(1);
+    world.run_to_height(expiry + 1);
+    visit(&mut world, 0);
+    assert_eq!(world.wallet(0).balance().spendable, BALANCE - AMOUNT - FEE);
+    world.finish();
+    assert!(seen(&world, "repayments by a relay"));
+}
+
+#[test]
+fn a_trunk_closes_over_a_dead_payers_relay_and_reopens_by_itself() {
+    let (mut world, expiry) = in_mid_claim(is_claimed);
+    let first = world.trunks(0, 1);
+    world.kill_relay(0);
+    visit(&mut world, 1);
+    world.run_to_height(expiry + 5);
+    assert_eq!((closers(&world), world.trunks(1, 0)), (vec![PAYEES_RELAY], vec![]));
+    world.start_relay(0);
+    world.run_to_height(world.height() + 5);
+    assert!(world.trunks(0, 1).len() == 1 && world.trunks(0, 1) != first);
+    // R6: it reads the claim on chain before it thinks of a refund.
+    visit(&mut world, 0);
+    assert_eq!(shown!(world, 0, Delivered), 1);
+    world.finish();
+}
+
+#[test]
+fn a_relay_dead_past_every_expiry_closes_nothing_if_no_claim_was_in_flight() {
+    for relay in [0, 1] {
+        let mut world = World::new(Shape::default());
+        let expiry = hold(&mut world, 0, 1, Expiry::After(35));
+        world.kill_relay(relay);
+        world.wake(1);
+        world.run_to_height(expiry + 5);
+        world.finish();
+        assert_eq!((shown!(world, 0, Refunded), closers(&world)), (1, vec![]));
+    }
+}
+
+#[test]
+fn an_emptied_replica_and_one_that_lagged_wait_for_the_one_that_has_the_payment() {
+    let mut world = World::new(Shape { replicas: 3, ..Shape::default() });
+    let [leader, amnesiac, laggard] = [0, 1, 2].map(|index| Party::Replica(0, index));
+    assert_eq!(world.leader(0), Some(leader));
+    world.partition(&[&[leader, amnesiac], &[laggard]]);
+    hold(&mut world, 0, 1, LONG);
+    world.kill(leader, Death::PowerCut);
+    world.kill(amnesiac, Death::PowerCut);
+    world.heal();
+    world.start(amnesiac, Disk::Empty);
+    world.run_for(10_000);
+    assert_eq!(world.leader(0), None);
+    world.finish();
+    assert_eq!(shown!(world, 1, Received), 2);
+}
+
+#[test]
+fn a_breach_is_punished_while_its_victim_sleeps_and_only_a_refilled_tower_runs() {
+    for side in [Side::Host, Side::Guest] {
+        let mut world = World::new(Shape::default());
+        hold(&mut world, 0, 1, LONG);
+        visit(&mut world, 1);
+        visit(&mut world, 0);
+        world.kill(Party::Tower(0), Death::Crash);
+        world.start(Party::Tower(0), Disk::Empty);
+        world.run_for(5000);
+        [1, 2].into_iter().for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
+        assert!(world.steal(0, side) && world.steal(1, side));
+        world.run_to_height(world.height() + 30);
+        world.finish();
+        let has_all = world.wallet(1).balance().on_chain > 2 * BALANCE;
+        assert_eq!(has_all, side == Side::Host);
+    }
+}

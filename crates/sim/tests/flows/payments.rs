@@ -1,0 +1,87 @@
+use tallyfern_sim::{Shape, World};
+use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::deadlines::cutoff;
+
+use crate::{AMOUNT, BALANCE, FEE, LONG, closers, hold, shown, visit};
+
+#[test]
+fn phones_that_are_never_awake_together_pay_across_relays_and_within_one() {
+    for (payee, replicas) in [(1, 1), (2, 1), (1, 3)] {
+        let mut world = World::new(Shape { replicas, ..Shape::default() });
+        hold(&mut world, 0, payee, LONG);
+        visit(&mut world, payee);
+        assert_eq!(world.wallet(payee).balance().spendable, BALANCE + AMOUNT);
+        visit(&mut world, 0);
+        assert_eq!(shown!(world, 0, Delivered), 1);
+        assert_eq!(world.wallet(0).balance().channel, BALANCE - AMOUNT - FEE);
+        world.finish();
+        assert_eq!(closers(&world), []);
+    }
+}
+
+#[test]
+fn a_payment_is_taken_at_its_cutoff_and_refunded_one_block_later() {
+    for is_late in [false, true] {
+        let mut world = World::new(Shape::default());
+        let expiry = hold(&mut world, 0, 1, Expiry::After(36));
+        world.run_to_height(cutoff(expiry) + u32::from(is_late));
+        visit(&mut world, 1);
+        visit(&mut world, 0);
+        assert_eq!(shown!(world, 1, Received), usize::from(!is_late));
+        let refund = Event::Refunded { id: 0, decided: cutoff(expiry) + 1 };
+        assert_eq!(world.events(0).any(|event| *event == refund), is_late);
+        assert_eq!(world.wallet(0).balance().spendable == BALANCE, is_late);
+        world.finish();
+    }
+}
+
+#[test]
+fn paying_takes_four_round_trips_from_coverage_and_being_paid_five() {
+    const RTT_MS: u64 = 400;
+    let mut world = World::new(Shape { phone_rtt_ms: RTT_MS, replicas: 3, ..Shape::default() });
+    let round_trips = |world: &mut World, phone, is_done: fn(&Event) -> bool| {
+        let woke_ms = world.now_ms();
+        world.wake(phone);
+        assert!(world.run_until(20_000, |world| world.events(phone).any(is_done)));
+        // What the servers add is far less than half a round trip.
+        let count = (world.now_ms() - woke_ms + RTT_MS / 2) / RTT_MS;
+        visit(world, phone);
+        count
+    };
+    world.pay(0, 1, AMOUNT, LONG).unwrap();
+    assert_eq!(round_trips(&mut world, 0, |event| matches!(event, Event::Saved { .. })), 4);
+    assert_eq!(round_trips(&mut world, 1, |event| matches!(event, Event::Received { .. })), 5);
+}
+
+#[test]
+fn a_till_gets_thousands_of_letters_within_30_seconds() {
+    const PAYERS: usize = 4;
+    const EACH: usize = 600;
+    let mut world = World::new(Shape { phones: PAYERS + 1, ..Shape::default() });
+    for payer in 1..=PAYERS {
+        for number in 0..EACH as u32 {
+            world.pay(payer, 0, 100, Expiry::After(80 + number)).unwrap();
+        }
+        visit(&mut world, payer);
+    }
+    world.wake(0);
+    world.run_for(30_000);
+    assert_eq!(shown!(world, 0, Received), PAYERS * EACH);
+    world.finish();
+    assert_eq!(closers(&world), []);
+}
+
+#[test]
+fn a_user_who_closes_with_a_payment_held_pays_it_or_gets_it_back() {
+    for is_claimed in [false, true] {
+        let mut world = World::new(Shape::default());
+        let expiry = hold(&mut world, 0, 1, Expiry::After(40));
+        world.close(0).unwrap();
+        visit(&mut world, 0);
+        world.run_to_height(if is_claimed { world.height() + 3 } else { expiry });
+        world.finish();
+        let report = world.wallet(0).close_report().unwrap();
+        let paid = if is_claimed { AMOUNT + FEE } else { 0 };
+        assert_eq!(report.on_chain() + report.chain_fees, BALANCE - paid);
+    }
+}

@@ -1,0 +1,51 @@
+//! The quick set of random runs, and that the simulator itself can be trusted.
+
+use tallyfern_sim::{Action, Party, Shape, World, random};
+use tallyfern_wallet::Expiry;
+
+fn pass(seeds: impl IntoIterator<Item = u64>) {
+    for seed in seeds {
+        assert_eq!(random::run(seed, false).findings, [], "seed {seed}");
+    }
+}
+
+#[test]
+fn even_seeds_keep_every_promise() {
+    pass((0..60).step_by(2));
+}
+
+#[test]
+fn odd_seeds_keep_every_promise() {
+    pass((1..60).step_by(2));
+}
+
+#[test]
+fn a_seed_replays_exactly_on_any_thread_and_with_a_trace() {
+    let reports = [0, 1, 2, 3].map(|seed| random::run(seed, false));
+    for (report, seed) in reports.iter().zip(0..) {
+        let again = std::thread::spawn(move || random::run(seed, seed == 0));
+        assert_eq!(again.join().unwrap(), *report);
+    }
+    assert!(reports.windows(2).all(|pair| pair[0].digest != pair[1].digest));
+}
+
+/// A relay tells of a violation only in its log, so this fails if the words change.
+#[test]
+fn junk_between_any_two_honest_parties_is_noticed() {
+    let (phone, relay, peer) = (Party::Phone(0), Party::Replica(0, 0), Party::Replica(1, 0));
+    for link in [(phone, relay), (relay, phone), (relay, peer), (relay, Party::Tower(0))] {
+        let mut world = World::new(Shape::default());
+        let mut junk = Some(vec![0xff; 9]);
+        world.tap(move |frame, _| {
+            let is_chosen = (frame.from, frame.to) == link && !frame.is_hello;
+            if let Some(junk) = junk.take_if(|_| is_chosen) {
+                frame.bytes = junk;
+            }
+            Action::Pass
+        });
+        world.pay(0, 1, 1000, Expiry::After(100)).unwrap();
+        world.drain();
+        let checks: Vec<_> = world.check().iter().map(|finding| finding.check).collect();
+        assert_eq!(checks, ["violation"], "{link:?}");
+    }
+}
