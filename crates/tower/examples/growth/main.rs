@@ -69,15 +69,24 @@ async fn main() {
     println!("restart: on duty {:.2?} after a kill", killed.elapsed());
     load::time_single_uploads(&mut link).await;
 
-    // Lets compactions end.
-    tokio::time::sleep(Duration::from_secs(10)).await;
-    let (records, bytes) = (site.stats(0).records, disk_bytes(&files(&site.data_dir(0))));
+    let (bytes, records) = (settled_bytes(&site.data_dir(0)).await, site.stats(0).records);
     println!("disk: {records} records, {:.1} bytes each", bytes as f64 / records as f64);
     if options.cold {
         files(&site.data_dir(0)).iter().for_each(|file| drop_from_page_cache(file));
     }
     breach::run(&site, &victims).await;
     println!("memory: {} MB at most since the restart", peak_memory_mb(&tower));
+}
+
+/// Once compactions have ended, as one holds its input and its output.
+async fn settled_bytes(folder: &Path) -> u64 {
+    loop {
+        let bytes = disk_bytes(&files(folder));
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        if disk_bytes(&files(folder)) == bytes {
+            return bytes;
+        }
+    }
 }
 
 fn drop_from_page_cache(file: &Path) {
