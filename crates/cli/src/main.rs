@@ -5,6 +5,7 @@ mod lab;
 mod local;
 mod node;
 mod process;
+mod scenario;
 mod terminal;
 mod up;
 mod wallet;
@@ -48,6 +49,9 @@ enum Command {
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
     },
+    /// Play a named scenario, audit it, and compare its figures with their targets.
+    #[command(after_help = scenario::EXIT_CODES)]
+    Scenario(scenario::Options),
     /// Check a run's history against the promises.
     #[command(after_help = lab::EXIT_CODES)]
     Audit {
@@ -60,7 +64,9 @@ impl Command {
     /// For the lab's commands, 1 means a broken promise and nothing else.
     fn error_code(&self) -> ExitCode {
         match self {
-            Self::Generate(_) | Self::Run { .. } | Self::Audit { .. } => ExitCode::from(2),
+            Self::Generate(_) | Self::Run { .. } | Self::Scenario(_) | Self::Audit { .. } => {
+                ExitCode::from(2)
+            }
             _ => ExitCode::FAILURE,
         }
     }
@@ -75,6 +81,7 @@ impl Command {
             Self::Tower(options) => node::tower(&options),
             Self::Generate(options) => lab::generate(&options),
             Self::Run { script, out } => lab::run(&script, &out),
+            Self::Scenario(options) => scenario::run(&options),
             Self::Audit { dir } => lab::audit(&dir),
         }
     }

@@ -7,5 +7,6 @@ pub mod generate;
 pub mod history;
 pub mod report;
 pub mod run;
+pub mod scenarios;
 pub mod script;
 pub mod thief;

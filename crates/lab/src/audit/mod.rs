@@ -17,7 +17,7 @@ use anyhow::Context;
 use serde::Serialize;
 use tallyfern_chain::Block;
 
-pub(crate) use record::Record;
+pub(crate) use record::{Payment, Record};
 pub use violations::{Kind, Violations};
 
 use crate::script::RunHeight;

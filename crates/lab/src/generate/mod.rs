@@ -8,7 +8,7 @@ mod options;
 mod traffic;
 
 use std::collections::BTreeMap;
-use std::io::{BufWriter, Write};
+use std::io::{self, BufWriter, Write};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -22,24 +22,41 @@ use churn::Churn;
 use traffic::Traffic;
 
 /// Held payments are locked during set-up, where only their order matters.
-const SET_UP_T: Millis = -1;
+pub(crate) const SET_UP_T: Millis = -1;
 
 /// Writes a whole script. Bad options are refused before anything is written.
 pub fn write(options: &Options, out: impl Write) -> anyhow::Result<()> {
+    let world = checked_world(options)?;
+    let mut out = BufWriter::with_capacity(256 * 1024, out);
+    writeln!(out, "{}", world.to_line())?;
+    let mut emit = |t, event| write_line(&mut out, &Line { t, event });
+    events(options, &world, &mut emit)?;
+    emit(ms(options.seconds), Event::End)?;
+    Ok(out.flush()?)
+}
+
+pub(crate) fn write_line(mut out: impl Write, line: &Line) -> io::Result<()> {
+    serde_json::to_writer(&mut out, line)?;
+    out.write_all(b"\n")
+}
+
+pub(crate) fn checked_world(options: &Options) -> anyhow::Result<World> {
     options.check().map_err(anyhow::Error::msg)?;
     let world = world(options);
     world.check().map_err(anyhow::Error::msg)?;
-    let mut out = BufWriter::with_capacity(256 * 1024, out);
-    writeln!(out, "{}", world.to_line())?;
-    let mut emit = |t, event| {
-        serde_json::to_writer(&mut out, &Line { t, event })?;
-        out.write_all(b"\n")
-    };
+    Ok(world)
+}
 
+/// All but `end`, in order. Payments are numbered from 1.
+pub(crate) fn events(
+    options: &Options,
+    world: &World,
+    mut emit: impl FnMut(Millis, Event) -> io::Result<()>,
+) -> io::Result<()> {
     let end_t = ms(options.seconds);
     let mut churn = Churn::new(options);
-    let mut traffic = Traffic::new(options, &world);
-    let mut faults = faults::plan(options, &world);
+    let mut traffic = Traffic::new(options, world);
+    let mut faults = faults::plan(options, world);
     traffic.hold(&churn, |pay| emit(SET_UP_T, Event::Pay(pay)))?;
     for t in 0..end_t {
         while let Some(event) = faults.pop_due(t).or_else(|| churn.pop_due(t)) {
@@ -49,8 +66,7 @@ pub fn write(options: &Options, out: impl Write) -> anyhow::Result<()> {
             emit(t, Event::Pay(pay))?;
         }
     }
-    emit(end_t, Event::End)?;
-    Ok(out.flush()?)
+    Ok(())
 }
 
 fn world(options: &Options) -> World {

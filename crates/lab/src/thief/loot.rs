@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use bitcoin::Transaction;
 use tallyfern_channel::tx::Commitment;
 use tallyfern_channel::{Channel, ChannelKeys, LiveState, Terms};
-use tallyfern_wire::StateNumber;
 use tallyfern_wire::channel::{CommitmentSignatures, Side, Sides};
 use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::{Amount, StateNumber};
 
 use super::Theft;
 
@@ -95,7 +95,11 @@ impl Loot {
 
     /// Of states that pay the same, the latest has the most locks for a penalty to deal with.
     fn consider(&mut self, revoked: LiveState) {
-        let pays = |live: &LiveState| live.state.balances[self.side];
+        let pays = |LiveState { state, .. }: &LiveState| {
+            // Claim locks time out to the relay.
+            let claims = state.claims.iter().filter(|_| self.side == Side::Host);
+            state.balances[self.side] + claims.map(|claim| claim.amount).sum::<Amount>()
+        };
         if self.best.as_ref().is_none_or(|best| pays(&revoked) >= pays(best)) {
             self.best = Some(revoked);
         }

@@ -1,0 +1,69 @@
+//! One measurement, and what it should be.
+
+use std::fmt;
+
+use serde::Serialize;
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Figure {
+    /// With its unit.
+    pub name: String,
+    /// `None` if there was nothing to measure, which meets no target.
+    pub value: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub at_least: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub at_most: Option<f64>,
+}
+
+impl Figure {
+    pub(super) fn new(name: impl Into<String>, value: impl Into<Option<f64>>) -> Self {
+        Self { name: name.into(), value: value.into(), at_least: None, at_most: None }
+    }
+
+    pub(super) fn count<T>(name: impl Into<String>, items: impl IntoIterator<Item = T>) -> Self {
+        Self::new(name, items.into_iter().count() as f64)
+    }
+
+    pub(super) fn at_most(self, limit: impl Into<f64>) -> Self {
+        Self { at_most: Some(limit.into()), ..self }
+    }
+
+    pub(super) fn at_least(self, limit: impl Into<f64>) -> Self {
+        Self { at_least: Some(limit.into()), ..self }
+    }
+
+    pub fn is_met(&self) -> bool {
+        self.at_most.is_none_or(|limit| self.value.is_some_and(|value| value <= limit))
+            && self.at_least.is_none_or(|limit| self.value.is_some_and(|value| value >= limit))
+    }
+}
+
+impl fmt::Display for Figure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let value = match self.value {
+            None => "none".into(),
+            Some(f64::INFINITY) => "never".into(),
+            Some(value) => format!("{value:.0}"),
+        };
+        write!(f, "{:<62}{value:>8}", self.name)?;
+        let verdict = if self.is_met() { "met" } else { "MISSED" };
+        [("at least", self.at_least), ("at most", self.at_most)]
+            .into_iter()
+            .filter_map(|(bound, limit)| Some((bound, limit?)))
+            .try_for_each(|(bound, limit)| write!(f, "  {verdict}: {bound} {limit:.0}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_target_is_met_only_by_a_value_within_it() {
+        let met = |value: Option<f64>| Figure::new("", value).at_least(1).at_most(2).is_met();
+        assert!(met(Some(1.0)) && met(Some(2.0)));
+        assert!(!met(Some(0.0)) && !met(Some(2.1)) && !met(Some(f64::INFINITY)) && !met(None));
+        assert!(Figure::new("", None).is_met());
+    }
+}

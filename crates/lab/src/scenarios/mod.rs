@@ -1,0 +1,223 @@
+//! Named, seeded scripts, each with figures of its own and targets for them. See `docs/scenarios.md`.
+
+mod breach;
+mod bursts;
+mod draft;
+mod evidence;
+mod failover;
+mod figure;
+mod outage;
+mod storm;
+
+use std::fmt;
+use std::path::Path;
+
+use anyhow::Context;
+use clap::{Args, ValueEnum};
+use procfs::{Current, LoadAverage};
+use serde::Serialize;
+
+pub use figure::Figure;
+
+use self::breach::Hardship;
+use self::draft::Draft;
+use self::evidence::Evidence;
+use self::failover::Blow;
+use crate::report::Report;
+use crate::run;
+use crate::script::json::within;
+
+/// The figures in a scenario's folder.
+pub const FILE_NAME: &str = "scenario.json";
+const VERSION: u8 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Name {
+    /// 20,000 channels of one relay are breached in one block.
+    Breach,
+    /// All 50,000 are.
+    BreachAll,
+    /// The victims wake as the breach confirms.
+    BreachAwake,
+    /// The revoked states queue in the mempool.
+    BreachSpread,
+    /// Two towers of each group are dead.
+    BreachTwoDead,
+    /// Every tower misses the breach, and returns 60 blocks later.
+    BreachTowersLate,
+    /// Strangers fill every block at 50 times the usual fee.
+    BreachFlood,
+    /// A reorg undoes the breach and its first penalties.
+    BreachReorg,
+    /// 5,000 phones cheat while their relay has no quorum.
+    Cheats,
+    /// A leader is killed, three times, under load.
+    LeaderKilled,
+    /// A leader hangs.
+    LeaderPaused,
+    /// A leader is cut off from every other server.
+    LeaderCutOff,
+    /// 3,000 payments a second and no fault: nobody may call an election.
+    FullLoad,
+    /// Replicas return with old and empty disks, under load.
+    Disks,
+    /// The only replicas up are one with an empty disk and one that lagged.
+    Amnesiac,
+    /// A relay with 50,000 channels and 300,000 held payments restarts, and then loses its leader.
+    Restart,
+    /// A whole relay is dead for a minute.
+    Outage,
+    /// A whole relay is dead until after its claims in flight expire.
+    OutagePastExpiry,
+    /// Phones wake in a storm, to 40,000 payments on both sides of their cutoff.
+    Storm,
+    /// A relay is offered far more new payments than it can take.
+    Overload,
+    /// A till wakes to 20,000 payments, at a 50 ms round trip.
+    Till,
+    /// A till wakes to 1,000 payments, at a 2 s round trip.
+    SlowTill,
+    /// An employer queues 5,000 wages with no coverage, and wakes.
+    Payroll,
+}
+
+#[derive(Clone, Copy, Debug, Args, Serialize)]
+pub struct Options {
+    #[arg(ignore_case = true)]
+    pub name: Name,
+    /// Multiplies the numbers of phones and payments, and the rates.
+    #[arg(long, default_value_t = 1.0)]
+    pub scale: f64,
+    /// The same name, scale and seed give the same script.
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+}
+
+/// Reads a scenario's figures from its finished run.
+type Judge = Box<dyn FnOnce(&Evidence) -> anyhow::Result<Vec<Figure>> + Send>;
+
+struct Scenario {
+    draft: Draft,
+    judge: Judge,
+}
+
+impl Scenario {
+    fn new(
+        draft: Draft,
+        judge: impl FnOnce(&Evidence) -> anyhow::Result<Vec<Figure>> + Send + 'static,
+    ) -> anyhow::Result<Self> {
+        Ok(Self { draft, judge: Box::new(judge) })
+    }
+}
+
+impl Options {
+    /// No fewer than make a world.
+    fn scaled(&self, count: u32) -> u32 {
+        ((f64::from(count) * self.scale).round() as u32).max(10)
+    }
+
+    fn scenario(&self) -> anyhow::Result<Scenario> {
+        within("--scale", self.scale, 0.001..=20.0).map_err(anyhow::Error::msg)?;
+        match self.name {
+            Name::Breach => breach::mass(self, 20_000, Hardship::None),
+            Name::BreachAll => breach::mass(self, 50_000, Hardship::None),
+            Name::BreachAwake => breach::mass(self, 20_000, Hardship::VictimsWake),
+            Name::BreachSpread => breach::mass(self, 20_000, Hardship::Spread),
+            Name::BreachTwoDead => breach::mass(self, 20_000, Hardship::TwoTowersDead),
+            Name::BreachTowersLate => breach::mass(self, 20_000, Hardship::TowersLate),
+            Name::BreachFlood => breach::mass(self, 20_000, Hardship::Flood),
+            Name::BreachReorg => breach::mass(self, 20_000, Hardship::Reorg),
+            Name::Cheats => breach::cheats(self),
+            Name::LeaderKilled => failover::leader(self, Blow::Kill),
+            Name::LeaderPaused => failover::leader(self, Blow::Pause),
+            Name::LeaderCutOff => failover::leader(self, Blow::CutOff),
+            Name::FullLoad => failover::full_load(self),
+            Name::Disks => failover::disks(self),
+            Name::Amnesiac => failover::amnesiac(self),
+            Name::Restart => failover::restart(self),
+            Name::Outage => outage::for_a_minute(self),
+            Name::OutagePastExpiry => outage::past_expiry(self),
+            Name::Storm => storm::storm(self),
+            Name::Overload => storm::overload(self),
+            Name::Till => bursts::till(self, 20_000, 50),
+            Name::SlowTill => bursts::till(self, 1000, 2000),
+            Name::Payroll => bursts::payroll(self),
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct Outcome {
+    version: u8,
+    #[serde(flatten)]
+    options: Options,
+    pub figures: Vec<Figure>,
+    /// The machine's, over the last minute of the run.
+    load_average: f32,
+    #[serde(skip)]
+    pub report: Report,
+}
+
+impl Outcome {
+    pub fn met_targets(&self) -> bool {
+        self.figures.iter().all(Figure::is_met)
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.report)?;
+        writeln!(f, "load average  {:.0}\n", self.load_average)?;
+        self.figures.iter().try_for_each(|figure| writeln!(f, "{figure}"))
+    }
+}
+
+/// As [`run::run`], which gets the scenario's script.
+pub async fn play(options: &Options, out: &Path, run: run::Options) -> anyhow::Result<Outcome> {
+    let Scenario { draft, judge } = options.scenario()?;
+    let script = tempfile::NamedTempFile::new().context("cannot make a temporary file")?;
+    draft.write(script.as_file()).context("cannot write the script")?;
+    let report = run::run(script.path(), out, run).await?;
+    let load_average = LoadAverage::current()?.one;
+    let figures = judge(&Evidence::read(out, &report)?)?;
+    let outcome = Outcome { version: VERSION, options: *options, figures, load_average, report };
+    let path = out.join(FILE_NAME);
+    std::fs::write(&path, serde_json::to_string_pretty(&outcome)? + "\n")
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(outcome)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::script;
+
+    fn script_of(name: Name, scale: f64, seed: u64) -> Vec<u8> {
+        let mut script = Vec::new();
+        Options { name, scale, seed }.scenario().unwrap().draft.write(&mut script).unwrap();
+        script
+    }
+
+    #[test]
+    fn every_scenario_is_a_sound_script_that_its_seed_repeats() {
+        for (&name, scale) in Name::value_variants().iter().flat_map(|it| [(it, 0.001), (it, 0.02)])
+        {
+            let (script, file) =
+                (script_of(name, scale, 1), tempfile::NamedTempFile::new().unwrap());
+            std::fs::write(&file, &script).unwrap();
+            let checked = script::check(file.path()).unwrap_or_else(|it| panic!("{name:?}: {it}"));
+            assert!(checked.warnings.is_empty(), "{name:?}");
+            assert!(script == script_of(name, scale, 1), "{name:?}");
+            assert!(script != script_of(name, scale, 2), "{name:?}");
+        }
+    }
+
+    #[test]
+    fn a_senseless_scale_is_refused_by_name() {
+        for scale in [0.0, -1.0, f64::NAN, 1e9] {
+            let error = Options { name: Name::Till, scale, seed: 0 }.scenario().err().unwrap();
+            assert!(error.to_string().contains("--scale"), "{error}");
+        }
+    }
+}
