@@ -14,6 +14,7 @@ pub const EXIT_CODES: &str = "Exit code: 0 if every promise held and every targe
 const MISSED_TARGET: u8 = 3;
 
 #[derive(Args)]
+#[group(skip)]
 pub struct Options {
     #[command(flatten)]
     scenario: scenarios::Options,
