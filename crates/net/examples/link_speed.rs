@@ -10,7 +10,8 @@ use tallyfern_wire::crypto::Secret;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc::Receiver;
 
-const LIMITS: Limits = Limits { max_queued_bytes: 64 << 20, ..Limits::phones() };
+/// So large that reading is not paced.
+const LIMITS: Limits = Limits { max_queued_bytes: usize::MAX, ..Limits::phones() };
 const IDLE_CONNECTIONS: usize = 5000;
 
 fn thread_cpu() -> Duration {

@@ -12,6 +12,7 @@ use crate::budget::Share;
 use crate::framing::{put_payload, put_record, take_frame, take_record};
 use crate::noise::{MAX_MESSAGE_BYTES, TAG_BYTES};
 use crate::outbox::{Ending, Outbox};
+use crate::pace::{FRAME_COST_BYTES, Pace};
 use crate::socket::{Reader, Socket, Writer};
 use crate::timers::{next_beat, patiently};
 use crate::{CloseCause, ConnectionId, Event, Switchboard};
@@ -105,6 +106,9 @@ impl Connection {
     ) -> Result<Infallible, CloseCause> {
         let limits = &self.outbox.limits;
         let mut share = Share::new(self.outbox.budget.clone(), Arc::downgrade(&self.outbox));
+        let is_accepted = self.outbox.budget.is_some();
+        let mut pace =
+            Pace::new(if is_accepted { limits.max_read_bytes_per_s() } else { usize::MAX });
         let mut nonce = 0;
         loop {
             let (received_bytes, mut has_frames) = (reader.received.len(), false);
@@ -112,6 +116,7 @@ impl Connection {
             loop {
                 while let Some(bytes) = take_frame(stream, limits.max_frame_bytes)? {
                     self.switchboard.report(Event::Frame { connection: self.id, bytes }).await;
+                    pace.spend(FRAME_COST_BYTES).await;
                     has_frames = true;
                 }
                 let Some(message) = take_record(&mut reader.received) else { break };
@@ -127,10 +132,12 @@ impl Connection {
             if reader.received.len() < received_bytes {
                 reader.received = BytesMut::from(&reader.received[..]);
             }
-            share.set(reader.received.len() + stream.len()).cut_off();
+            let kept_bytes = reader.received.len();
+            share.set(kept_bytes + stream.len()).cut_off();
             // Only this wait counts as silence: time spent on a full event queue is our own.
             let filled = patiently(limits.idle_timeout, reader.fill()).await;
             filled.ok_or(CloseCause::IdleTimeout)??;
+            pace.spend(reader.received.len() - kept_bytes).await;
         }
     }
 

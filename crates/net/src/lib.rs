@@ -9,6 +9,7 @@ mod limits;
 mod listen;
 mod noise;
 mod outbox;
+mod pace;
 mod socket;
 mod switchboard;
 mod timers;

@@ -38,6 +38,11 @@ impl Limits {
         self.max_queued_bytes.saturating_mul(FULL_QUEUES)
     }
 
+    /// How fast a listener reads one connection. A faster sender is made to wait.
+    pub fn max_read_bytes_per_s(&self) -> usize {
+        self.max_queued_bytes.max(self.max_frame_bytes.saturating_mul(8))
+    }
+
     /// No keep-alives, since a phone pays for every byte: its wallet pings when it needs to.
     pub const fn phones() -> Self {
         Self {

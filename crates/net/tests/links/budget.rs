@@ -1,4 +1,6 @@
-//! The memory that a listener's connections share.
+//! The memory and the owner's time, which a listener's connections share.
+
+use std::time::{Duration, Instant};
 
 use tallyfern_net::{CloseCause, Event, Limits};
 use tokio::io::AsyncWriteExt;
@@ -64,4 +66,16 @@ async fn unsent_bytes_count_until_they_are_written() {
     // Nothing is written before this task yields.
     links.iter().for_each(|&[_, inbound]| server.board.send(inbound, vec![1; 8000]));
     assert_eq!(server.closed(peers[0].id).await, OVER_BUDGET);
+}
+
+#[tokio::test]
+async fn a_flood_of_frames_is_read_no_faster_than_the_limit_and_in_full() {
+    let started = Instant::now();
+    let Pair { client, mut server, outbound, inbound } = phone_pair().await;
+    (0..640).for_each(|_| client.board.send(outbound, Vec::new()));
+    for _ in 0..640 {
+        server.frame(inbound).await;
+    }
+    // A lower bound, which no load can break: 1,024 a second, after a burst of 128.
+    assert!(started.elapsed() >= Duration::from_millis(490));
 }
