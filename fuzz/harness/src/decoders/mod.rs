@@ -1,0 +1,86 @@
+//! Every reader of bytes or text. Most inputs are valid ones with a little damage, so that a run
+//! needs no corpus to get past the first check.
+
+mod published;
+mod stored;
+mod text;
+
+use std::fmt::Debug;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tallyfern_wire::crypto::{DhKey, Secret};
+use tallyfern_wire::envelope::{Envelope, GatedReveal, PairKey, Record, Share, Subject};
+use tallyfern_wire::payment::{Face, Letter, Notice};
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
+use tallyfern_wire::tower::{FromTower, ToTower};
+use tallyfern_wire::{Tag, codec, frame};
+
+use crate::dice::Dice;
+use crate::forge::Language;
+use crate::plot::FORGE;
+use crate::world::Who;
+
+/// Each gives `None` if its input was refused.
+const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
+    messages::<Hello>,
+    messages::<ToRelay>,
+    messages::<ToPhone>,
+    messages::<ToPeer>,
+    messages::<ToTower>,
+    messages::<FromTower>,
+    sealed,
+    text::invoice,
+    text::directory,
+    text::configs,
+    text::script,
+    text::history,
+    published::commitment,
+    published::chain_request,
+    stored::relay,
+    stored::tower,
+    stored::wallet,
+    stored::replica_frames,
+];
+
+pub fn decode(input: &[u8]) {
+    let dice = &mut Dice(input);
+    DECODERS[dice.below(DECODERS.len())](dice);
+}
+
+/// `valid` with some damage, or now and then the fuzzer's own bytes.
+fn spoiled(valid: impl Into<Vec<u8>>, dice: &mut Dice) -> Vec<u8> {
+    let mut bytes = valid.into();
+    match dice.below(16) {
+        0 => bytes = std::mem::take(&mut dice.0).to_vec(),
+        1 => {}
+        _ => dice.damage(&mut bytes),
+    }
+    bytes
+}
+
+fn messages<T: Serialize + DeserializeOwned + PartialEq + Debug>(dice: &mut Dice) -> Option<()> {
+    let valid = FORGE.invent(Language::of::<T>(), dice)?;
+    for message in frame::messages::<T>(&spoiled(valid, dice)).ok()? {
+        assert_eq!(codec::decode(&codec::encode(&message)), Ok(message));
+    }
+    Some(())
+}
+
+fn sealed(dice: &mut Dice) -> Option<()> {
+    let (face, notice, letter): (Face, Notice, Letter) = FORGE.value(dice)?;
+    notice.open(&Who::Relay(0).seed().link_key(), face);
+    letter.open(&Who::Phone(1).seed().payment_key());
+    let (reveal, shares): (GatedReveal, Vec<Option<Share>>) = FORGE.value(dice)?;
+    reveal.open(&shares[..shares.len().min(5)]);
+
+    let own = DhKey::new(Secret([1; 32]));
+    let key = PairKey::new(&own, &FORGE.value(dice)?, &Tag([0; 16]))?;
+    let records: Vec<Record> = FORGE.value(dice)?;
+    let (envelope, _) = Envelope::seal(Secret([2; 32]), &records, &[key]);
+    let Envelope { body, keys } = codec::decode(&spoiled(codec::encode(&envelope), dice)).ok()?;
+    let opened = key.open(&Subject::of_body(&body), keys.first()?, &body)?;
+    assert_eq!(opened, records, "a changed envelope opens");
+    Some(())
+}

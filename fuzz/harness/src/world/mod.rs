@@ -1,0 +1,125 @@
+//! Two relays, three towers and five phones in one thread, with every frame in one queue.
+//!
+//! Starting from a copy of the same disks is what makes a run cheap enough to fuzz.
+
+mod disks;
+mod network;
+mod nodes;
+
+pub use disks::{DIRECTORY, Disks, KEYS, PHONES, RELAYS, TOWERS, WINDOW, relay_of};
+pub use network::{Network, Packet, Payload, Route};
+use tallyfern_relay::Relay;
+use tallyfern_tower::{MemoryStore, Tower};
+use tallyfern_wallet::{Event, Expiry, Input, Opening, Order, Wallet};
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::{Amount, Height};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Who {
+    Relay(usize),
+    Tower(usize),
+    Phone(usize),
+}
+
+impl Who {
+    pub fn all() -> impl Iterator<Item = Who> + Clone {
+        let servers = (0..TOWERS).map(Who::Tower).chain((0..RELAYS).map(Who::Relay));
+        servers.chain((0..PHONES).map(Who::Phone))
+    }
+
+    pub fn seed(self) -> Secret {
+        Secret([0; 32]).derive(&format!("{self:?}"), &[])
+    }
+}
+
+pub struct World {
+    pub disks: Disks,
+    pub network: Network,
+    /// These may be hung up on. Between the others, a quarrel is a fault.
+    pub villains: Vec<Who>,
+    /// In place of the ledger's.
+    pub fee_rate: Option<Amount>,
+    pub events: Vec<(usize, Event)>,
+    pub wallets: Vec<Wallet>,
+    relays: Vec<Relay>,
+    towers: Vec<Tower<MemoryStore>>,
+}
+
+impl World {
+    pub fn start(mut disks: Disks, villains: Vec<Who>) -> Self {
+        let mut world = Self {
+            wallets: (0..PHONES).map(|phone| disks.load_wallet(phone)).collect(),
+            relays: (0..RELAYS).map(|relay| disks.load_relay(relay)).collect(),
+            towers: (0..TOWERS).map(|tower| disks.load_tower(tower)).collect(),
+            disks,
+            network: Network::default(),
+            villains,
+            fee_rate: None,
+            events: Vec::new(),
+        };
+        world.tick(0);
+        world
+    }
+
+    pub fn height(&self) -> Height {
+        self.disks.ledger.height()
+    }
+
+    /// Time passes, and every node hears of the tip. Servers that have lost a link dial again.
+    pub fn tick(&mut self, ms: u64) {
+        self.disks.now_ms += ms;
+        for who in Who::all() {
+            self.follow_chain(who);
+            self.poll(who);
+        }
+        self.network.redial();
+    }
+
+    pub fn restart(&mut self, who: Who) {
+        self.network.cut_all(who);
+        match who {
+            Who::Relay(relay) => self.relays[relay] = self.disks.load_relay(relay),
+            Who::Tower(tower) => self.towers[tower] = self.disks.load_tower(tower),
+            Who::Phone(phone) => {
+                self.wallets[phone] = self.disks.load_wallet(phone);
+                self.set_online(phone, true);
+            }
+        }
+        self.tick(1);
+    }
+
+    pub fn set_online(&mut self, phone: usize, online: bool) {
+        if !online {
+            self.network.cut_all(Who::Phone(phone));
+        }
+        let input = if online { Input::Online } else { Input::Offline };
+        self.wallets[phone].handle(self.disks.now_ms, input);
+        self.poll(Who::Phone(phone));
+    }
+
+    /// Does nothing for a phone that has a channel.
+    pub fn open(&mut self, phone: usize) {
+        let coins = self.disks.ledger.coins(&Who::Phone(phone).seed().coin_key().public());
+        let _ = self.wallets[phone].open(Opening { coins, balance: 1_000_000, room: 100_000_000 });
+        self.set_online(phone, true);
+    }
+
+    /// The order's id, if the wallet takes it.
+    pub fn pay(&mut self, from: usize, to: usize, amount: Amount, blocks: Height) -> Option<u64> {
+        let (id, invoice) = (self.disks.next_serial(), KEYS.invoices[to].clone());
+        let order =
+            Order { id, invoice, amount, memo: id.to_string(), expiry: Expiry::After(blocks) };
+        let taken = self.wallets[from].pay(order);
+        self.set_online(from, true);
+        taken.ok().map(|()| id)
+    }
+
+    /// Whether both ends have seen the order through.
+    pub fn is_paid(&self, order: u64) -> bool {
+        let has = |test: &dyn Fn(&Event) -> bool| self.events.iter().any(|(_, event)| test(event));
+        has(&|event| matches!(event, Event::Delivered { id, .. } if *id == order))
+            && has(
+                &|event| matches!(event, Event::Received { memo, .. } if *memo == order.to_string()),
+            )
+    }
+}
