@@ -15,6 +15,7 @@ cost under 300 bytes between them, and one missed record under 3,000.
 
 The digest leaves out the records' bytes. Otherwise an uploader that gave two towers different records would make them copy for ever.
 
-A refilling tower answers `Good`: an acknowledgement speaks only of the records in its envelope.
+A refilling tower answers `Good`: an acknowledgement speaks only of the records in its envelope. Only the question of a
+channel's latest state must wait for every mate, since any one may be the only other holder of the last record.
 
 **Limit.** A copy proves nothing about its uploader, and a signature would not fit in 130 bytes, so mates trust each other.

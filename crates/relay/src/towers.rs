@@ -67,6 +67,7 @@ impl Relay {
                 tag,
                 uploader,
                 challenge,
+                latest: false,
             },
         )
     }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use quick_cache::unsync::Cache;
 use tallyfern_net::ConnectionId;
-use tallyfern_wire::Height;
 use tallyfern_wire::crypto::DhKey;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, PairKey, Record, RecordKind, Subject};
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
+use tallyfern_wire::{Height, StateNumber};
 
 use crate::archive::{Archive, CACHED_CHANNELS, DiskState, Filed, ShelfName};
 use crate::store::{Result, Store};
@@ -23,6 +23,8 @@ pub(crate) struct Desk {
     pair_keys: Cache<ShelfName, PairKey>,
     /// Each with the archive's mark at its arrival.
     waiting: VecDeque<(u64, Reply)>,
+    /// Whether the tower has all that its mates had. Until then its disk may be an old one.
+    pub is_refilled: bool,
     pub answers: Vec<(ConnectionId, FromTower)>,
     /// Penalty records that came after the funding spend and found no room.
     pub homeless: Vec<(ShelfName, Record)>,
@@ -38,6 +40,7 @@ struct Reply {
     is_upload: bool,
     refusal: Option<Finding>,
     claim_deadline: Option<Height>,
+    latest: Option<StateNumber>,
 }
 
 impl Desk {
@@ -47,6 +50,7 @@ impl Desk {
             link_key,
             pair_keys: Cache::new(CACHED_CHANNELS),
             waiting: VecDeque::new(),
+            is_refilled: false,
             answers: Vec::new(),
             homeless: Vec::new(),
         }
@@ -64,7 +68,7 @@ impl Desk {
         message: ToTower,
     ) -> Result<()> {
         let (request, name, subject) = match &message {
-            ToTower::Ask { request, tag, uploader, challenge } => {
+            ToTower::Ask { request, tag, uploader, challenge, .. } => {
                 let name = ShelfName { tag: *tag, uploader: *uploader };
                 (*request, name, Subject::of_challenge(challenge))
             }
@@ -84,7 +88,12 @@ impl Desk {
             is_upload,
             refusal,
             claim_deadline,
+            latest: None,
         };
+        if let ToTower::Ask { latest: true, .. } = message {
+            reply.latest = archive.latest_state(&name)?.filter(|_| self.is_refilled);
+            reply.refusal = refusal.or(reply.latest.is_none().then_some(Finding::Behind));
+        }
         if let ToTower::Upload { ticket, key, body, .. } = message {
             reply.refusal = match pair_key.open(&subject, &key, &body) {
                 Some(records) if self.is_admitted(archive, &name, &ticket)? => {
@@ -93,7 +102,8 @@ impl Desk {
                 _ => Some(Finding::Denied),
             };
             // A repeated record waits too, as its first copy may not be durable yet.
-            if reply.refusal.is_none() && !archive.is_durable(archive.mark()) {
+            let is_kept = !matches!(reply.refusal, Some(Finding::Full | Finding::Denied));
+            if is_kept && !archive.is_durable(archive.mark()) {
                 self.waiting.push_back((archive.mark(), reply));
                 return Ok(());
             }
@@ -107,7 +117,7 @@ impl Desk {
         while let Some((_, mut reply)) =
             self.waiting.pop_front_if(|(mark, _)| failed || archive.is_durable(*mark))
         {
-            reply.refusal = failed.then_some(Finding::Full);
+            reply.refusal = failed.then_some(Finding::Full).or(reply.refusal);
             self.answer(archive, fresh, &reply)?;
         }
         Ok(())
@@ -178,12 +188,13 @@ impl Desk {
         reply: &Reply,
     ) -> Result<()> {
         let finding = match (reply.refusal, judge(archive, fresh, reply)?) {
-            // That the channel has closed matters more to a phone than that a tower is full.
-            (None, finding) | (Some(Finding::Full), finding @ Finding::Spent) => finding,
+            (None, finding) | (Some(Finding::Behind), finding @ Finding::Spent) => finding,
             (Some(refusal), _) => refusal,
         };
         let Reply { request, pair_key, subject, .. } = *reply;
-        let attestation = pair_key.attest(&subject, archive.totals.cursor.height, finding);
+        let latest = reply.latest.filter(|_| finding == Finding::Good);
+        let attestation =
+            pair_key.attest_latest(&subject, archive.totals.cursor.height, finding, latest);
         let share = (reply.is_upload && finding == Finding::Good).then(|| pair_key.share(&subject));
         self.answers.push((reply.connection, FromTower { request, attestation, share }));
         Ok(())

@@ -1,10 +1,10 @@
 //! A whole tower, with no clock, socket or write of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tallyfern_chain::{ChainEvent, Cursor};
-use tallyfern_net::{ConnectionId, Event};
+use tallyfern_net::{ConnectionId, Event, LinkId};
 use tallyfern_wire::crypto::{DhPublic, Secret};
 use tallyfern_wire::directory::{Directory, TowerEntry};
 use tallyfern_wire::envelope::Record;
@@ -126,6 +126,8 @@ pub struct Tower<S> {
     direct: Meter,
     suppliers: BTreeMap<ConnectionId, Supplier>,
     pullers: BTreeMap<ConnectionId, Puller>,
+    /// The mates that it has caught up with since it started.
+    refilled_from: BTreeSet<LinkId>,
     outputs: Vec<Output>,
 }
 
@@ -134,9 +136,11 @@ impl<S: Store> Tower<S> {
         let Settings { seed, directory, .. } = &settings;
         let archive = Archive::open(store, settings.quotas)?;
         let window = directory.penalty_window;
+        let mut desk = Desk::new(directory.clone(), seed.link_key());
+        desk.is_refilled = settings.mates().next().is_none();
         Ok(Self {
             watch: Watch::open(&archive, window, settings.bury_blocks, seed.coin_key())?,
-            desk: Desk::new(directory.clone(), seed.link_key()),
+            desk,
             settings,
             archive,
             freshness: Freshness::default(),
@@ -145,6 +149,7 @@ impl<S: Store> Tower<S> {
             direct: Meter::default(),
             suppliers: BTreeMap::new(),
             pullers: BTreeMap::new(),
+            refilled_from: BTreeSet::new(),
             outputs: Vec::new(),
         })
     }
@@ -260,8 +265,8 @@ impl<S: Store> Tower<S> {
                 }
                 self.outputs.push(Output::Send(connection, Vec::new()));
             }
-            Event::Dialled { connection, .. } => {
-                self.pullers.insert(connection, Puller::default());
+            Event::Dialled { link, connection } => {
+                self.pullers.insert(connection, Puller::new(link));
             }
             // The answer to a dial.
             Event::Frame { bytes, .. } if bytes.is_empty() => {}
@@ -298,6 +303,8 @@ impl<S: Store> Tower<S> {
         } else if let Some(puller) = self.pullers.get_mut(&from) {
             let Ok(answer) = codec::decode(bytes) else { return Ok(false) };
             puller.hear(&mut self.archive, now_ms, answer)?;
+            self.refilled_from.extend(puller.is_refilled().then_some(puller.link));
+            self.desk.is_refilled = self.refilled_from.len() >= self.settings.mates().count();
         }
         Ok(true)
     }

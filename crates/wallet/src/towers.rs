@@ -169,6 +169,7 @@ impl Wallet {
             tag,
             uploader,
             challenge,
+            latest: false,
         });
     }
 

@@ -10,6 +10,8 @@ use crate::store::{Result, Store};
 
 /// Makes a page of tiny records end as soon as one of ordinary records would.
 const PAGE_ENTRY_BYTES: usize = 64;
+/// A claim record comes with all the penalty records owed, so a phone leaves one or two.
+const MAX_UNREVOKED_CLAIMS: usize = 16;
 
 /// What became of a record, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -92,6 +94,17 @@ impl<S: Store> Archive<S> {
         }
         let value = self.staged.get(&keys::record(shelf.id, kind, state))?;
         value.map(|value| decode_record(kind, state, value)).transpose()
+    }
+
+    /// The lowest state that can still be current, or `None` if that would take too long to find.
+    pub fn latest_state(&mut self, name: &ShelfName) -> Result<Option<StateNumber>> {
+        let Some(shelf) = self.shelf(name)? else { return Ok(Some(0)) };
+        let mut claims = self.staged.range(keys::records_from(shelf.id, CLAIMS, shelf.next_state));
+        let mut latest = shelf.next_state;
+        for entry in claims.by_ref().take(MAX_UNREVOKED_CLAIMS) {
+            latest = keys::record_state(&entry?.0)?;
+        }
+        Ok(claims.next().is_none().then_some(latest))
     }
 
     /// Records from state `from` on, until `budget_bytes` is used up, and at least one if any.

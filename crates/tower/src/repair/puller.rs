@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use tallyfern_net::LinkId;
 use tallyfern_wire::StateNumber;
 
 use super::{Copies, FromMate, MAX_SHELVES, ToMate};
@@ -12,8 +13,11 @@ const LIST_INTERVAL_MS: u64 = 1000;
 /// While a shelf still differs, each try reaches this many times further back.
 const REACH_GROWTH: u64 = 16;
 
-#[derive(Default)]
 pub(crate) struct Puller {
+    pub link: LinkId,
+    /// Whether the mate has listed every shelf.
+    is_swept: bool,
+    has_lacked_room: bool,
     wants: VecDeque<Want>,
     awaiting_answer: bool,
     next_list_ms: u64,
@@ -29,6 +33,22 @@ struct Want {
 }
 
 impl Puller {
+    pub fn new(link: LinkId) -> Self {
+        Self {
+            link,
+            is_swept: false,
+            has_lacked_room: false,
+            wants: VecDeque::new(),
+            awaiting_answer: false,
+            next_list_ms: 0,
+        }
+    }
+
+    /// Whether this tower has all that the mate had when the link opened.
+    pub fn is_refilled(&self) -> bool {
+        self.is_swept && self.wants.is_empty() && !self.has_lacked_room
+    }
+
     pub fn next_request(&mut self, now_ms: u64) -> Option<ToMate> {
         if self.awaiting_answer || (self.wants.is_empty() && now_ms < self.next_list_ms) {
             return None;
@@ -48,6 +68,7 @@ impl Puller {
         match answer {
             FromMate::Listing { shelves, more } => {
                 self.next_list_ms = if more { now_ms } else { now_ms + LIST_INTERVAL_MS };
+                self.is_swept |= !more;
                 self.wants.clear();
                 for (name, theirs) in shelves.into_iter().take(MAX_SHELVES) {
                     if let Some(from) = lacks(archive, &name, &theirs)? {
@@ -58,7 +79,11 @@ impl Puller {
             FromMate::Copies(copies) => {
                 for copies in copies {
                     if let (Some(want), Some(copies)) = (self.wants.pop_front(), copies) {
-                        self.wants.extend(take(archive, want, &copies)?);
+                        // A copy is never late (R15).
+                        match archive.file(&want.name, copies.relay, &copies.page.records)? {
+                            Filed::Full => self.has_lacked_room = true,
+                            _ => self.wants.extend(still_wanted(archive, want, &copies)?),
+                        }
                     }
                 }
             }
@@ -67,11 +92,11 @@ impl Puller {
     }
 }
 
-/// Files a page, and returns what is still wanted. A copy is never late (R15).
-fn take<S: Store>(archive: &mut Archive<S>, want: Want, copies: &Copies) -> Result<Option<Want>> {
-    if archive.file(&want.name, copies.relay, &copies.page.records)? == Filed::Full {
-        return Ok(None);
-    }
+fn still_wanted<S: Store>(
+    archive: &mut Archive<S>,
+    want: Want,
+    copies: &Copies,
+) -> Result<Option<Want>> {
     let differs = lacks(archive, &want.name, &copies.summary)?.is_some();
     let reach = want.reach.saturating_mul(REACH_GROWTH);
     let floor = want.floor.saturating_sub(reach);

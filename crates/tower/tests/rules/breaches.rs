@@ -228,3 +228,22 @@ fn a_penalty_in_a_block_that_the_tower_never_read_does_not_end_the_case() {
     rig.mine(2);
     assert!(rig.is_avenged(&channels[0]));
 }
+
+#[test]
+fn a_record_that_came_after_one_close_is_durable_and_used_if_a_reorg_brings_another() {
+    let mut rig = Rig::new(1);
+    let channel = rig.open_channel();
+    rig.mine(1);
+    rig.publish(channel.commitment(2));
+    let upload = channel.uploader(0).upload(&[channel.penalty(0), channel.claim(1, 99)]);
+    rig.nodes[0].slow_disk = true;
+    rig.send(0, &upload);
+    assert_eq!(rig.answer(0, &upload), None);
+    rig.nodes[0].slow_disk = false;
+    rig.settle();
+    assert_eq!(rig.answer(0, &upload), Some(Spent));
+    rig.ledger.reorg(1).unwrap();
+    rig.publish(channel.commitment(0));
+    rig.mine(1);
+    assert!(rig.is_avenged(&channel));
+}

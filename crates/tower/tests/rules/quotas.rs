@@ -2,7 +2,7 @@
 
 use tallyfern_tower::{Input, Quotas};
 use tallyfern_wire::Tag;
-use tallyfern_wire::envelope::Finding::{self, Full, Good, Spent};
+use tallyfern_wire::envelope::Finding::{self, Full, Good};
 
 use crate::rig::Rig;
 use crate::support::phone::{Uploader, junk};
@@ -47,7 +47,7 @@ fn a_tower_that_is_short_of_disk_refuses_records_but_acts_on_old_and_late_ones()
     assert_eq!(rig.ask(0, &late.uploader(0).ask()), Good);
     rig.publish(early.commitment(0));
     rig.publish(late.commitment(0));
-    assert_eq!(rig.upload(0, &late, &[late.penalty(0)]), Spent);
+    assert_eq!(rig.upload(0, &late, &[late.penalty(0)]), Full);
     rig.mine(1);
     assert!(rig.is_avenged(&early) && rig.is_avenged(&late));
 

@@ -114,7 +114,7 @@ impl Rig {
         let connection = ConnectionId(self.next_connection);
         self.links.extend([((from, connection), to), ((to, connection), from)]);
         self.accept(to, connection, seed("tower", from).link_key().public());
-        self.tell(from, Input::Link(Event::Dialled { link: LinkId(0), connection }));
+        self.tell(from, Input::Link(Event::Dialled { link: LinkId(to as u64), connection }));
     }
 
     fn running(&self) -> Vec<usize> {
