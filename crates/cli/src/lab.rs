@@ -4,6 +4,7 @@ use std::io;
 use std::path::Path;
 use std::process::ExitCode;
 
+use tallyfern_lab::report::Report;
 use tallyfern_lab::{generate, run};
 
 use crate::terminal::say;
@@ -22,8 +23,10 @@ pub fn generate(options: &generate::Options) -> anyhow::Result<ExitCode> {
 pub fn run(script: &Path, out: &Path) -> anyhow::Result<ExitCode> {
     process::raise_open_file_limit()?;
     let options = run::Options::new(local::this_program()?);
-    let report =
-        process::runtime(options.fleet_threads)?.block_on(run::run(script, out, options))?;
+    conclude(&process::runtime(options.fleet_threads)?.block_on(run::run(script, out, options))?)
+}
+
+pub fn conclude(report: &Report) -> anyhow::Result<ExitCode> {
     say(report.to_string().trim_end())?;
     Ok(verdict(report.violations))
 }

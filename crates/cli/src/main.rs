@@ -5,6 +5,7 @@ mod lab;
 mod local;
 mod node;
 mod process;
+mod remote;
 mod scenario;
 mod terminal;
 mod up;
@@ -52,6 +53,9 @@ enum Command {
     /// Play a named scenario, audit it, and compare its figures with their targets.
     #[command(after_help = scenario::EXIT_CODES)]
     Scenario(scenario::Options),
+    /// Play a churn script on several machines.
+    #[command(subcommand)]
+    Remote(remote::Command),
     /// Check a run's history against the promises.
     #[command(after_help = lab::EXIT_CODES)]
     Audit {
@@ -64,9 +68,11 @@ impl Command {
     /// For the lab's commands, 1 means a broken promise and nothing else.
     fn error_code(&self) -> ExitCode {
         match self {
-            Self::Generate(_) | Self::Run { .. } | Self::Scenario(_) | Self::Audit { .. } => {
-                ExitCode::from(2)
-            }
+            Self::Generate(_)
+            | Self::Run { .. }
+            | Self::Scenario(_)
+            | Self::Remote(_)
+            | Self::Audit { .. } => ExitCode::from(2),
             _ => ExitCode::FAILURE,
         }
     }
@@ -82,6 +88,7 @@ impl Command {
             Self::Generate(options) => lab::generate(&options),
             Self::Run { script, out } => lab::run(&script, &out),
             Self::Scenario(options) => scenario::run(&options),
+            Self::Remote(command) => command.run(),
             Self::Audit { dir } => lab::audit(&dir),
         }
     }

@@ -178,7 +178,7 @@ fn nodes_die_with_a_run_that_is_killed() {
     let mut progress = BufReader::new(run.stderr.take().unwrap()).lines();
     assert!(progress.any(|line| line.unwrap().starts_with("playing")));
     let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", run.id())).unwrap();
-    assert_eq!(children.split_whitespace().count(), 4, "three nodes and their guard");
+    assert_eq!(children.split_whitespace().count(), 5, "three nodes, their guard and the fleet");
     run.kill().unwrap();
     run.wait().unwrap();
     // A process that has ended has no command line, whether or not it has been reaped.
@@ -188,4 +188,22 @@ fn nodes_die_with_a_run_that_is_killed() {
         !children.split_whitespace().any(runs)
     });
     assert!(all_end);
+}
+
+#[test]
+fn more_awake_phones_than_one_process_has_files_for_are_spread_over_several() {
+    let wake = |phone| format!("{{\"t\": 0, \"op\": \"wake\", \"phone\": {phone}}}\n");
+    let lab = Lab::new(&format!(
+        r#"{{"world": {{"phones": 200, "relays": 2, "replicas": 1, "towers": 1}}}}
+        {}{{"t": 0, "op": "pay", "id": 1, "from": 0, "to": 199, "amount": 1000}}
+        {{"t": 500, "op": "end"}}"#,
+        (0..200).map(wake).collect::<String>()
+    ));
+    let mut limited = Command::new("sh");
+    limited.args(["-c", r#"ulimit -n 512 && exec "$0" run script --out out"#]);
+    let limited = limited.arg(env!("CARGO_BIN_EXE_tallyfern")).current_dir(lab.0.path());
+    let Output { status, stderr, .. } = limited.output().unwrap();
+    let printed = String::from_utf8_lossy(&stderr);
+    assert!(status.success() && printed.contains("3 processes"), "{printed}");
+    assert_eq!((lab.lines("received").len(), lab.lines("balance").len()), (1, 200));
 }

@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::config::read_toml;
 use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, TowerEntry};
 
-use super::Shape;
 use super::ports::Reservations;
 use super::proxy::Proxies;
+use super::{Hosts, Shape};
 use crate::audit::CHAIN_DIR;
 use crate::script::Node;
 
@@ -30,9 +30,11 @@ pub(super) struct Plan {
     pub addresses: Vec<Addresses>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Addresses {
+    /// How others reach the node's machine. `None` in a cluster on one machine.
+    pub host: Option<String>,
     pub public: SocketAddr,
     /// The chain's control port, or a replica's Raft port.
     pub private: Option<SocketAddr>,
@@ -43,9 +45,13 @@ impl Plan {
         let mut addresses = Vec::new();
         for node in shape.nodes() {
             let private = (!matches!(node, Node::Tower(_))).then(|| ports.any()).transpose()?;
-            addresses.push(Addresses { public: ports.any()?, private });
+            addresses.push(Addresses { host: None, public: ports.any()?, private });
         }
         Ok(Self { version: PLAN_VERSION, shape, addresses })
+    }
+
+    pub fn for_hosts(shape: Shape, hosts: &Hosts) -> anyhow::Result<Self> {
+        Ok(Self { version: PLAN_VERSION, addresses: hosts.place(&shape)?, shape })
     }
 
     pub fn read(path: &Path) -> anyhow::Result<Self> {
@@ -64,6 +70,7 @@ impl Plan {
         Ok(plan)
     }
 
+    /// Where the node listens.
     pub fn public(&self, node: Node) -> SocketAddr {
         self.addresses_of(node).public
     }
@@ -72,9 +79,26 @@ impl Plan {
         self.addresses_of(node).private.expect("only towers have none")
     }
 
-    fn addresses_of(&self, node: Node) -> Addresses {
+    pub fn host(&self, node: Node) -> Option<&str> {
+        self.addresses_of(node).host.as_deref()
+    }
+
+    /// What others dial.
+    pub fn reach_public(&self, node: Node) -> String {
+        self.reach(node, self.public(node))
+    }
+
+    pub fn reach_private(&self, node: Node) -> String {
+        self.reach(node, self.private(node))
+    }
+
+    fn reach(&self, node: Node, at: SocketAddr) -> String {
+        self.host(node).map_or_else(|| at.to_string(), |host| format!("{host}:{}", at.port()))
+    }
+
+    fn addresses_of(&self, node: Node) -> &Addresses {
         let (towers, replicas) = (usize::from(self.shape.towers), usize::from(self.shape.replicas));
-        self.addresses[match node {
+        &self.addresses[match node {
             Node::Chain => 0,
             Node::Tower(tower) => 1 + usize::from(tower.0),
             Node::Replica(relay, replica) => {
@@ -89,18 +113,18 @@ impl Plan {
             id,
             link_key: shape.relay_seed(id).link_key().public(),
             identity_key: shape.relay_seed(id).identity_key().public(),
-            addresses: shape.replicas_of(id).map(|node| self.public(node).to_string()).collect(),
+            addresses: shape.replicas_of(id).map(|node| self.reach_public(node)).collect(),
             fee: FEE,
         };
         let tower = |id| TowerEntry {
             id,
             group: shape.group_of(id),
             link_key: shape.tower_seed(id).link_key().public(),
-            address: self.public(Node::Tower(id)).to_string(),
+            address: self.reach_public(Node::Tower(id)),
         };
         Directory {
             authority: shape.authority().public(),
-            chain: self.public(Node::Chain).to_string(),
+            chain: self.reach_public(Node::Chain),
             block_ms: shape.block_ms,
             penalty_window: shape.penalty_window,
             relays: shape.relay_ids().map(relay).collect(),
@@ -140,9 +164,28 @@ impl Folder {
         self.0.join(format!("snapshots/{node}"))
     }
 
+    /// Each fleet process's share of the history, until the run has merged them.
+    pub fn shares(&self) -> PathBuf {
+        self.0.join("shares")
+    }
+
+    /// What dates the faults of a run on several machines.
+    pub fn clock(&self) -> PathBuf {
+        self.0.join("clock.jsonl")
+    }
+
     /// All that a cluster may put in its folder.
-    pub const CONTENTS: [&str; 7] =
-        ["directory.toml", "config", "logs", "data", "snapshots", CHAIN_DIR, "cluster.toml"];
+    pub const CONTENTS: [&str; 9] = [
+        "directory.toml",
+        "config",
+        "logs",
+        "data",
+        "snapshots",
+        "shares",
+        "clock.jsonl",
+        CHAIN_DIR,
+        "cluster.toml",
+    ];
 
     pub(super) fn write(
         &self,
@@ -204,7 +247,10 @@ fn config(
             toml::to_string(&tallyfern_tower::Config::new(id, listen, directory, data_dir, seed))?
         }
         Node::Replica(id, replica) => {
-            let raft = |peer| route(&plan.private(peer).to_string());
+            let raft = |peer| match peer == node {
+                true => plan.private(node).to_string(),
+                false => route(&plan.reach_private(peer)),
+            };
             toml::to_string(&tallyfern_relay::Config {
                 id,
                 replica: replica.into(),

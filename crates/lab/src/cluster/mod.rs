@@ -1,7 +1,9 @@
-//! A whole network on this machine: each node a process of its own, with faults staged from outside.
+//! A whole network, on this machine or on several: each node a process of its own, with faults
+//! staged from outside.
 
 mod folder;
 mod funds;
+mod hosts;
 mod ports;
 mod probe;
 mod processes;
@@ -14,7 +16,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use tallyfern_chain::{ChainClient, ChainControl};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::directory::Directory;
@@ -22,6 +24,7 @@ use tokio::time::{sleep, timeout};
 
 pub use folder::Folder;
 pub use funds::{Trunk, TrunkFinder};
+pub use hosts::Hosts;
 pub use processes::Exit;
 pub(crate) use processes::remove;
 pub use shape::Shape;
@@ -40,6 +43,8 @@ const READY_TIMEOUT: Duration = Duration::from_secs(120);
 /// block: for milliseconds, or for as long as it takes to copy a disk.
 pub struct Cluster {
     plan: Plan,
+    /// Whose nodes this process starts, in a cluster on several machines.
+    host: Option<String>,
     folder: Folder,
     directory: Arc<Directory>,
     chain: ChainClient,
@@ -82,6 +87,7 @@ impl Cluster {
     /// The cluster that was written to `dir` before, at the same addresses. It starts nothing.
     pub fn open(dir: &Path, program: &Path) -> anyhow::Result<Self> {
         let plan = Plan::read(&Folder(dir.into()).plan())?;
+        ensure!(plan.host(Node::Chain).is_none(), "{} is for several machines", dir.display());
         let mut ports = Reservations::default();
         for address in
             plan.addresses.iter().flat_map(|at| at.private.into_iter().chain([at.public]))
@@ -89,6 +95,42 @@ impl Cluster {
             ports.take(address).map_err(|error| anyhow!("{error:#}; is the cluster running?"))?;
         }
         Self::new(dir, plan, program, ports, Proxies::default())
+    }
+
+    /// Writes the files of a cluster on several machines, and returns each node with its host.
+    pub fn write_for_hosts(
+        dir: &Path,
+        shape: Shape,
+        hosts: &Hosts,
+    ) -> anyhow::Result<Vec<(Node, String)>> {
+        let plan = Plan::for_hosts(shape, hosts)?;
+        Folder(dir.into()).write(&plan, &plan.directory(), &Proxies::default())?;
+        Self::placement(dir)
+    }
+
+    /// Each node of a cluster on several machines, with its host.
+    pub fn placement(dir: &Path) -> anyhow::Result<Vec<(Node, String)>> {
+        let plan = Plan::read(&Folder(dir.into()).plan())?;
+        let placed = |node| Some((node, plan.host(node)?.into()));
+        let all: Option<_> = plan.shape.nodes().into_iter().map(placed).collect();
+        all.with_context(|| format!("{} is for one machine", dir.display()))
+    }
+
+    /// A cluster on several machines. Only the nodes of `host` can be started from here, and the
+    /// others are taken to run.
+    pub fn attach(dir: &Path, program: &Path, host: Option<&str>) -> anyhow::Result<Self> {
+        let hosts: BTreeSet<_> = Self::placement(dir)?.into_iter().map(|it| it.1).collect();
+        if let Some(host) = host {
+            ensure!(hosts.contains(host), "{host:?} has no nodes; the hosts are {hosts:?}");
+        }
+        let plan = Plan::read(&Folder(dir.into()).plan())?;
+        let cluster = Self::new(dir, plan, program, Reservations::default(), Proxies::default())?;
+        Ok(Self { host: host.map(Into::into), ..cluster })
+    }
+
+    /// Whether this process starts the node, and has its disk.
+    pub fn is_here(&self, node: Node) -> bool {
+        self.plan.host(node) == self.host.as_deref()
     }
 
     fn new(
@@ -101,7 +143,7 @@ impl Cluster {
         let (folder, directory) = (Folder(dir.into()), Arc::new(plan.directory()));
         let processes = Mutex::new(Processes::new(program, folder.clone())?);
         let chain = ChainClient::new(&directory.chain);
-        Ok(Self { plan, folder, directory, chain, processes, proxies, _ports: ports })
+        Ok(Self { plan, host: None, folder, directory, chain, processes, proxies, _ports: ports })
     }
 
     pub fn shape(&self) -> &Shape {
@@ -121,7 +163,7 @@ impl Cluster {
     }
 
     pub fn control(&self) -> ChainControl {
-        ChainControl::new(self.plan.private(Node::Chain).to_string())
+        ChainControl::new(self.plan.reach_private(Node::Chain))
     }
 
     /// Starts every node that is not running, and waits until the chain, each tower and each
@@ -186,7 +228,7 @@ impl Cluster {
 
     /// Whether it runs and is not paused.
     pub fn is_serving(&self, node: Node) -> bool {
-        self.processes().is_serving(node)
+        !self.is_here(node) || self.processes().is_serving(node)
     }
 
     /// The replica that serves now, if one does.
@@ -198,7 +240,7 @@ impl Cluster {
 
     /// False if it runs already, and then its disk stays. So does one with no snapshot to go back to.
     pub fn start(&self, node: Node, disk: Disk) -> anyhow::Result<bool> {
-        self.processes().start(node, disk)
+        Ok(self.is_here(node) && self.processes().start(node, disk)?)
     }
 
     /// SIGKILL. Returns those that were running.

@@ -34,7 +34,7 @@ impl Cluster {
                 }
                 Node::Chain => continue,
             };
-            let addresses = vec![self.plan.public(node).to_string()];
+            let addresses = vec![self.plan.reach_public(node)];
             let dial = Dial { addresses, own_key: own_key.clone(), peer_key, hello, limits };
             asked.insert(switchboard.dial(dial), node);
         }

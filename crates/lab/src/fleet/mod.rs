@@ -1,43 +1,54 @@
-//! Many scripted phones in one process, each the real wallet with connections of its own.
+//! Many scripted phones, each the real wallet with connections of its own.
 //!
-//! Phones are dealt out to shards, which share nothing but the history. A shard is driven only by
-//! timed commands, so it could as well run in another process.
+//! Phones are dealt out to shards, which share nothing but the history. A shard is a thread, in
+//! one of the processes that [`join`] a run.
 
 mod air;
 mod alarm;
 mod commands;
+mod crew;
 mod handset;
+mod link;
+mod member;
 mod radio;
 mod recorder;
+mod robbery;
 mod rounds;
 mod shard;
 
-use std::collections::{BTreeSet, HashMap};
-use std::num::NonZeroUsize;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use bitcoin::{OutPoint, Txid};
+use serde::{Deserialize, Serialize};
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::{Height, RelayId, StateNumber};
 use tokio::sync::{mpsc, oneshot};
 
+pub use self::crew::{Crew, Muster};
+use self::link::Share;
+pub use self::member::join;
 use self::radio::Coverage;
 pub use self::recorder::Recorder;
+pub(crate) use self::robbery::patiently;
 use self::shard::{Common, Shard};
 use crate::cluster::Shape;
 use crate::history::{Line, Publisher};
 use crate::script::{Event, Phone, World};
 use crate::thief::Loot;
 
+/// How often blocks come while channels open.
+pub(crate) const SET_UP_BLOCK: Duration = Duration::from_millis(100);
 const MAX_QUEUED_ORDERS: usize = 16 * 1024;
 const STOPPED: &str = "a thread of the fleet has stopped";
 
-/// Dropping it stops every phone.
-pub struct Fleet {
+/// This process's shards. Dropping it stops their phones.
+struct Fleet {
+    share: Share,
     shards: Vec<mpsc::Sender<Order>>,
 }
 
@@ -63,7 +74,7 @@ enum Command {
 }
 
 /// Whose old states and messages the script will want.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Needs {
     pub breached: BTreeSet<RelayId>,
     pub cheaters: BTreeSet<Phone>,
@@ -71,7 +82,7 @@ pub struct Needs {
 }
 
 /// A commitment of a phone's channel that has confirmed.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Publication {
     pub phone: Phone,
     pub by: Publisher,
@@ -91,6 +102,7 @@ pub struct Prey {
 }
 
 /// A payment whose payer has not seen its outcome.
+#[derive(Serialize, Deserialize)]
 pub struct Open {
     pub payee: Phone,
     /// `None` until it is offered.
@@ -99,7 +111,7 @@ pub struct Open {
     pub payer_closed: bool,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Survey {
     /// Grows with each wallet event that moves a payment or a channel on.
     pub progress: u64,
@@ -113,7 +125,7 @@ pub struct Survey {
     pub trouble: Option<String>,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Tally {
     /// On the phones' links to relays and towers, since the fleet started.
     pub bytes: u64,
@@ -122,6 +134,34 @@ pub struct Tally {
     pub script_lags_ms: Vec<f32>,
     /// How late the emulated links moved a sample of frames.
     pub link_lags_ms: Vec<f32>,
+}
+
+impl Survey {
+    fn sum(parts: Vec<Self>) -> Self {
+        let mut sum = Self::default();
+        for part in parts {
+            sum.progress += part.progress;
+            sum.opened += part.opened;
+            sum.unfinished += part.unfinished;
+            sum.payments.extend(part.payments);
+            sum.example = sum.example.or(part.example);
+            sum.trouble = sum.trouble.or(part.trouble);
+        }
+        sum
+    }
+}
+
+impl Tally {
+    fn sum(parts: Vec<Self>) -> Self {
+        let mut sum = Self::default();
+        for part in parts {
+            sum.bytes += part.bytes;
+            sum.troubles += part.troubles;
+            sum.script_lags_ms.extend(part.script_lags_ms);
+            sum.link_lags_ms.extend(part.link_lags_ms);
+        }
+        sum
+    }
 }
 
 /// What the shards will answer.
@@ -143,9 +183,9 @@ impl Fleet {
         world: &World,
         directory: Arc<Directory>,
         recorder: Recorder,
-        threads: NonZeroUsize,
+        share: Share,
     ) -> anyhow::Result<Self> {
-        let shards = world.phones.min(threads.get().try_into()?);
+        let shards = share.all;
         let common =
             Common { world: world.clone(), shape: Shape::of(world), directory, recorder, shards };
         let start = |index| {
@@ -155,8 +195,8 @@ impl Fleet {
                 move || runtime.block_on(async { Shard::new(common, index).run(orders).await });
             thread::Builder::new().name(format!("phones-{index}")).spawn(run).map(|_| sender)
         };
-        let shards = (0..shards).map(start).collect::<Result<_, _>>();
-        Ok(Self { shards: shards.context("cannot start the fleet's threads")? })
+        let shards = (share.first..share.first + share.count).map(start).collect::<Result<_, _>>();
+        Ok(Self { share, shards: shards.context("cannot start the fleet's threads")? })
     }
 
     /// Plays a phone's event at `due`. Calls must come in order of time.
@@ -168,18 +208,16 @@ impl Fleet {
         self.tell(phone, due, Command::Script(event)).await
     }
 
-    /// The channel opens in the next round.
     pub async fn open(&self, phone: Phone, coin: Coin) -> anyhow::Result<()> {
         self.tell(phone, Instant::now(), Command::Open(phone, coin)).await
     }
 
-    /// Ends the opening of channels. Returns the phone behind each funding output.
     pub async fn prepare(
         &self,
         directory: &Arc<Directory>,
         needs: Needs,
-    ) -> anyhow::Result<HashMap<OutPoint, Phone>> {
-        for shard in 0..self.shards.len() as Phone {
+    ) -> anyhow::Result<Vec<(OutPoint, Phone)>> {
+        for shard in self.share.first..self.share.first + self.share.count {
             self.tell(shard, Instant::now(), Command::UseDirectory(directory.clone())).await?;
         }
         let needs = Arc::new(needs);
@@ -187,7 +225,6 @@ impl Fleet {
         Ok(fundings.into_iter().flatten().collect())
     }
 
-    /// Writes the `published` line, as only the phone knows whether the state was revoked.
     pub async fn published(&self, publication: Publication) -> anyhow::Result<()> {
         self.tell(publication.phone, Instant::now(), Command::Published(publication)).await
     }
@@ -201,48 +238,30 @@ impl Fleet {
     pub async fn cheat(&self, due: Instant, phone: Phone) -> anyhow::Result<Answers<Option<Loot>>> {
         let (reply, answer) = oneshot::channel();
         self.tell(phone, due, Command::Cheat(phone, reply)).await?;
-        Ok(Answers(vec![answer]))
+        Ok(Answers(self.share.place_of(phone).map(|_| answer).into_iter().collect()))
     }
 
-    /// Wakes these phones, or else all that are unfinished, each until it has done what it can.
-    /// Afterwards every phone sleeps.
-    pub async fn round(&self, phones: Option<BTreeSet<Phone>>) -> anyhow::Result<()> {
-        let phones = phones.map(Arc::new);
+    pub async fn round(&self, phones: Option<Vec<Phone>>) -> anyhow::Result<()> {
+        let phones = phones.map(|phones| Arc::new(BTreeSet::from_iter(phones)));
         self.ask_now(|done| Command::Round(phones.clone(), done)).await.map(drop)
     }
 
     pub async fn survey(&self) -> anyhow::Result<Survey> {
-        let mut sum = Survey::default();
-        for part in self.ask_now(Command::Survey).await? {
-            sum.progress += part.progress;
-            sum.opened += part.opened;
-            sum.unfinished += part.unfinished;
-            sum.payments.extend(part.payments);
-            sum.example = sum.example.or(part.example);
-            sum.trouble = sum.trouble.or(part.trouble);
-        }
-        Ok(sum)
+        self.ask_now(Command::Survey).await.map(Survey::sum)
     }
 
     pub async fn tally(&self) -> anyhow::Result<Tally> {
-        let mut sum = Tally::default();
-        for part in self.ask_now(Command::Tally).await? {
-            sum.bytes += part.bytes;
-            sum.troubles += part.troubles;
-            sum.script_lags_ms.extend(part.script_lags_ms);
-            sum.link_lags_ms.extend(part.link_lags_ms);
-        }
-        Ok(sum)
+        self.ask_now(Command::Tally).await.map(Tally::sum)
     }
 
-    /// For each phone that the script has named, or whose channel has closed.
     pub async fn record_balances(&self) -> anyhow::Result<()> {
         self.ask_now(Command::RecordBalances).await.map(drop)
     }
 
+    /// Does nothing for a phone of another process.
     async fn tell(&self, phone: Phone, due: Instant, command: Command) -> anyhow::Result<()> {
-        let shard = &self.shards[phone as usize % self.shards.len()];
-        shard.send(Order { due, command }).await.map_err(|_| anyhow!(STOPPED))
+        let Some(place) = self.share.place_of(phone) else { return Ok(()) };
+        self.shards[place].send(Order { due, command }).await.map_err(|_| anyhow!(STOPPED))
     }
 
     async fn ask<T>(
@@ -251,7 +270,7 @@ impl Fleet {
         command: impl Fn(oneshot::Sender<T>) -> Command,
     ) -> anyhow::Result<Answers<T>> {
         let mut answers = Vec::new();
-        for shard in 0..self.shards.len() as Phone {
+        for shard in self.share.first..self.share.first + self.share.count {
             let (reply, answer) = oneshot::channel();
             self.tell(shard, due, command(reply)).await?;
             answers.push(answer);

@@ -8,11 +8,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use tallyfern_wire::Height;
+use tokio::time::sleep_until;
 
 use crate::history::{Event, Line, Writer};
 use crate::script::{Millis, RunHeight};
 
 const MAX_QUEUED_LINES: usize = 100_000;
+/// Events are handed on this early, so that a busy moment of a reader makes none late.
+const LOOKAHEAD: Duration = Duration::from_millis(200);
 /// The `t` of all that happens during set-up.
 const SET_UP_T: Millis = -1;
 
@@ -70,18 +73,20 @@ impl Recorder {
     /// Ends the set-up: `t` is 0 at `start`.
     pub fn start(&self, start: Instant) {
         self.clock.start.get_or_init(|| start);
-        let base_height = self.clock.base_height.load(Relaxed);
-        self.write(Line { t: 0, height: 0, event: Event::Start { base_height } });
     }
 
     pub fn has_started(&self) -> bool {
         self.clock.start.get().is_some()
     }
 
-    /// When an event with this `t` is due.
-    pub fn instant_of(&self, t: Millis) -> Instant {
+    /// Waits until a moment before an event with this `t` is due, and says when it is.
+    pub async fn approach(&self, t: Millis) -> Instant {
         let after = Duration::from_millis(t.try_into().unwrap_or(0));
-        self.clock.start.get().map_or_else(Instant::now, |&start| start + after)
+        let due = self.clock.start.get().map_or_else(Instant::now, |&start| start + after);
+        if due > Instant::now() + LOOKAHEAD {
+            sleep_until((due - LOOKAHEAD / 2).into()).await;
+        }
+        due
     }
 
     pub fn run_height(&self, height: Height) -> RunHeight {

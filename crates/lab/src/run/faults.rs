@@ -20,7 +20,7 @@ use crate::script::{Disk, Event, Node, Target};
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 const LEADER_RETRY: Duration = Duration::from_millis(20);
 /// A node that keeps dying by itself is then left dead until the drain.
-const MAX_RESTARTS: u32 = 5;
+pub(super) const MAX_RESTARTS: u32 = 5;
 
 pub(super) struct Faults<'a> {
     run: &'a Run,

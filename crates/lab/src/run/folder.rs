@@ -7,6 +7,7 @@ use std::path::Path;
 use anyhow::{Context, bail};
 
 use super::outline::Outline;
+use super::say;
 use crate::cluster::{Cluster, Folder, Shape, remove};
 use crate::script::{self, Checked, LineError};
 use crate::{history, report};
@@ -23,7 +24,7 @@ pub(super) struct Accepted {
 
 /// Copies the script before it reads it, since it may be a pipe. An earlier run in the folder is
 /// replaced, but only for a sound script.
-pub(super) fn accept(script: &Path, out: &Path) -> anyhow::Result<Accepted> {
+pub(super) fn accept(script: &Path, out: &Path, is_remote: bool) -> anyhow::Result<Accepted> {
     let unreadable = |error| LineError {
         line: None,
         cause: format!("cannot read {}: {error}", script.display()),
@@ -35,7 +36,9 @@ pub(super) fn accept(script: &Path, out: &Path) -> anyhow::Result<Accepted> {
 
     let (draft, copy) = (out.join(DRAFT_NAME), out.join(script::FILE_NAME));
     let file = File::create(&draft).with_context(|| format!("cannot write {}", draft.display()));
-    let read = io::copy(&mut source, &mut file?).map_err(unreadable).and_then(|_| check(&draft));
+    let read = io::copy(&mut source, &mut file?)
+        .map_err(unreadable)
+        .and_then(|_| check(&draft, is_remote));
     let accepted = read.map_err(anyhow::Error::from).and_then(|(checked, outline)| {
         clear(script, out)?;
         fs::rename(&draft, &copy)?;
@@ -45,18 +48,35 @@ pub(super) fn accept(script: &Path, out: &Path) -> anyhow::Result<Accepted> {
     accepted
 }
 
-fn check(script: &Path) -> Result<(Checked, Outline), LineError> {
+/// The script of a folder that was planned for several machines.
+pub(super) fn planned(dir: &Path) -> anyhow::Result<Accepted> {
+    let lock = share(dir)?;
+    let (checked, outline) = check(&dir.join(script::FILE_NAME), true)?;
+    Ok(Accepted { checked, outline, _lock: lock })
+}
+
+/// Keeps a new plan or run out of a folder that hosts and a run may use together.
+pub(super) fn share(dir: &Path) -> anyhow::Result<File> {
+    let lock = File::open(dir)?;
+    lock.try_lock_shared().with_context(|| format!("another run is using {}", dir.display()))?;
+    Ok(lock)
+}
+
+fn check(script: &Path, is_remote: bool) -> Result<(Checked, Outline), LineError> {
     let checked = script::check(script)?;
     let funded = Shape::of(&checked.world).check();
     funded.map_err(|error| LineError { line: Some(1), cause: error.to_string() })?;
-    Ok((checked, Outline::read(script)?))
+    let outline = Outline::read(script, is_remote)?;
+    checked.warnings.iter().for_each(|warning| say(format_args!("warning: {warning}")));
+    Ok((checked, outline))
 }
 
 fn clear(script: &Path, out: &Path) -> anyhow::Result<()> {
     let names = [history::FILE_NAME, report::FILE_NAME].into_iter().chain(Folder::CONTENTS);
     let mut paths: Vec<_> = names.map(|name| out.join(name)).collect();
     let copy = out.join(script::FILE_NAME);
-    if Cluster::exists(out) && copy.exists() && out.join(history::FILE_NAME).exists() {
+    let is_a_runs = out.join(history::FILE_NAME).exists() || Cluster::placement(out).is_ok();
+    if Cluster::exists(out) && copy.exists() && is_a_runs {
         return paths.iter().try_for_each(|path| remove(path));
     }
     if fs::canonicalize(&copy).ok() != fs::canonicalize(script).ok() {

@@ -1,11 +1,11 @@
 //! What a run costs.
 
-use std::process;
 use std::time::Duration;
 
 use tallyfern_tower::Stats;
 use tokio::time::sleep;
 
+use super::Run;
 use crate::cluster::{Cluster, Usage};
 use crate::report::{ByRole, Measured, Percentiles};
 use crate::script::Node;
@@ -19,28 +19,28 @@ pub(super) struct Meter {
 }
 
 impl Meter {
-    pub fn start(cluster: &Cluster) -> Self {
-        cluster.forget_peaks();
-        Usage::forget_peak(process::id());
-        Self { cpu_before_s: by_role(cluster, |usage| usage.cpu_s) }
+    pub async fn start(run: &Run) -> anyhow::Result<Self> {
+        run.cluster.forget_peaks();
+        let fleet = run.fleet.usage(true).await?;
+        Ok(Self { cpu_before_s: by_role(&run.cluster, &fleet, |usage| usage.cpu_s) })
     }
 
-    pub fn stop(self, cluster: &Cluster) -> Measured {
-        let (now, before) = (by_role(cluster, |usage| usage.cpu_s), self.cpu_before_s);
+    pub async fn stop(self, run: &Run) -> anyhow::Result<Measured> {
+        let (cluster, fleet) = (&run.cluster, &run.fleet.usage(false).await?);
+        let (now, before) = (by_role(cluster, fleet, |usage| usage.cpu_s), self.cpu_before_s);
         let cpu_s = ByRole {
             relay: rounded(now.relay - before.relay),
             tower: rounded(now.tower - before.tower),
             chain: rounded(now.chain - before.chain),
             phones: rounded(now.phones - before.phones),
         };
-        let peak_rss_mb = by_role(cluster, |usage| usage.peak_rss_mb.round());
-        Measured { cpu_s, peak_rss_mb, ..Measured::default() }
+        let peak_rss_mb = by_role(cluster, fleet, |usage| usage.peak_rss_mb.round());
+        Ok(Measured { cpu_s, peak_rss_mb, ..Measured::default() })
     }
 }
 
-/// The phones are this whole process.
-fn by_role(cluster: &Cluster, figure: fn(Usage) -> f64) -> ByRole {
-    let mut sums = ByRole { phones: figure(Usage::of(process::id())), ..ByRole::default() };
+fn by_role(cluster: &Cluster, fleet: &[Usage], figure: fn(Usage) -> f64) -> ByRole {
+    let mut sums = ByRole { phones: fleet.iter().copied().map(figure).sum(), ..ByRole::default() };
     for node in cluster.shape().nodes() {
         *match node {
             Node::Chain => &mut sums.chain,

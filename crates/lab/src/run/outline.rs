@@ -1,6 +1,6 @@
 //! What the set-up must know of a script's events before any is played.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
 
 use crate::fleet::Needs;
@@ -12,14 +12,39 @@ pub(super) struct Outline {
     /// Nodes between which a `partition` or a `delay` will stand.
     pub proxied: BTreeSet<(Node, Node)>,
     pub deepest_reorg: u32,
+    pub most_awake: usize,
+    pub silent_sleeps: usize,
 }
 
 impl Outline {
-    pub fn read(script: &Path) -> Result<Self, LineError> {
+    /// With `is_remote`, the nodes are out of the run's reach.
+    pub fn read(script: &Path, is_remote: bool) -> Result<Self, LineError> {
         let (mut reader, mut outline) = (Reader::open(script)?, Self::default());
         let replicas = reader.world().replicas;
+        let mut awake = HashSet::new();
         while let Some(line) = reader.next().transpose()? {
             match line.event {
+                Event::Kill { .. }
+                | Event::Pause { .. }
+                | Event::Resume { .. }
+                | Event::Snapshot { .. }
+                | Event::Start { .. }
+                | Event::Partition { .. }
+                | Event::Delay { .. }
+                    if is_remote =>
+                {
+                    return Err(reader.error(
+                        "a run cannot act on nodes of other machines: \
+                         stage the fault there, and add it with `remote note`",
+                    ));
+                }
+                Event::Wake { phone, .. } => {
+                    awake.insert(phone);
+                    outline.most_awake = outline.most_awake.max(awake.len());
+                }
+                Event::Sleep { phone, silent } => {
+                    outline.silent_sleeps += usize::from(awake.remove(&phone) && silent);
+                }
                 Event::Restart { disk: Disk::Empty, .. } => {
                     return Err(reader.error(
                         "a phone cannot `restart` with an empty disk: \

@@ -1,8 +1,6 @@
 //! From an empty folder to a cluster in which every phone sleeps, with an open channel.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
@@ -11,22 +9,23 @@ use tallyfern_chain::Coin;
 use tallyfern_tower::Stats;
 use tallyfern_wire::Height;
 use tallyfern_wire::deadlines::SETTLE_BLOCKS;
-use tallyfern_wire::directory::Directory;
 use tokio::time::{sleep, timeout};
 
 use super::outline::Outline;
 use super::{Run, say};
 use crate::cluster::Cluster;
-use crate::fleet::{Fleet, Survey};
+use crate::fleet::{Crew, SET_UP_BLOCK, Survey};
+use crate::history::{Event, Line};
 use crate::script::{Node, Phone};
 use crate::thief::in_parallel;
 
-const SET_UP_BLOCK: Duration = Duration::from_millis(100);
 /// Wallets that are in memory at once, waiting to open.
 const OPENING_BATCH: usize = 20_000;
 const TRUNKS_TIMEOUT: Duration = Duration::from_secs(180);
 /// With nothing moving for this long, the set-up fails.
 const STALL: Duration = Duration::from_secs(60);
+/// For towers on other machines, whose height cannot be read from here.
+const TOWERS_PAUSE: Duration = Duration::from_secs(2);
 /// For the relays to hand the last held payments' notices to each other.
 const NOTICES_PAUSE: Duration = Duration::from_millis(300);
 
@@ -36,23 +35,11 @@ pub(super) struct Channels {
     pub phones: HashMap<OutPoint, Phone>,
 }
 
-/// Wallets look for their funding as often as their directory says that blocks come.
-pub(super) fn hurried_directory(cluster: &Cluster) -> Arc<Directory> {
-    let block_ms = SET_UP_BLOCK.as_millis() as u64;
-    Arc::new(Directory { block_ms, ..Directory::clone(cluster.directory()) })
-}
-
 /// Leaves the chain paused at the run's height 0.
 pub(super) async fn set_up(run: &Run, outline: &Outline) -> anyhow::Result<Channels> {
     let Run { world, cluster, fleet, recorder, .. } = run;
-    if world.tower_history > 0 {
-        say(format_args!("filling each tower with {} records", world.tower_history));
-        let towers = cluster.shape().tower_ids().map(|id| cluster.folder().data(Node::Tower(id)));
-        let (records, seed) = (world.tower_history, world.seed);
-        let fill = move |data: PathBuf| tallyfern_tower::prefill(&data, records, seed);
-        in_parallel(towers.collect(), fill).await.into_iter().collect::<anyhow::Result<()>>()?;
-    }
-    say(format_args!("starting {} nodes", cluster.shape().nodes().len()));
+    let verb = if run.is_remote() { "waiting for" } else { "starting" };
+    say(format_args!("{verb} {} nodes", cluster.shape().nodes().len()));
     cluster.start_all().await?;
     let control = cluster.control();
     control.set_block_txs(u32::MAX).await?;
@@ -61,7 +48,7 @@ pub(super) async fn set_up(run: &Run, outline: &Outline) -> anyhow::Result<Chann
     funded.with_context(|| format!("the relays opened no trunks within {TRUNKS_TIMEOUT:?}"))??;
 
     let coins = open_channels(run).await?;
-    let phones = fleet.prepare(cluster.directory(), outline.needs.clone()).await?;
+    let phones = fleet.prepare(&outline.needs).await?;
     if outline.deepest_reorg > 0 {
         // No reorg of the script may undo the set-up.
         control.mine(outline.deepest_reorg).await?;
@@ -71,7 +58,12 @@ pub(super) async fn set_up(run: &Run, outline: &Outline) -> anyhow::Result<Chann
     control.set_block_txs(world.block_txs).await?;
     let base = cluster.chain().tip().await?.height;
     recorder.set_base(base);
-    wait_for_towers(cluster, base).await?;
+    fleet.set_base(base);
+    recorder.write(Line { t: 0, height: 0, event: Event::Start { base_height: base } });
+    match run.is_remote() {
+        true => sleep(TOWERS_PAUSE).await,
+        false => wait_for_towers(cluster, base).await?,
+    }
     Ok(Channels { coins: coins.iter().map(|coin| coin.outpoint).collect(), phones })
 }
 
@@ -90,12 +82,8 @@ async fn open_channels(run: &Run) -> anyhow::Result<Vec<Coin>> {
 
     for (first, batch) in (0..).step_by(OPENING_BATCH).zip(coins.chunks(OPENING_BATCH)) {
         let wanted = first + batch.len() as u32;
-        let open = async || {
-            for (phone, &coin) in (first..).zip(batch) {
-                fleet.open(phone, coin).await?;
-            }
-            Ok(())
-        };
+        let batch: Vec<_> = (first..).zip(batch.iter().copied()).collect();
+        let open = || fleet.open(&batch);
         let missing = |survey: &Survey| (wanted - survey.opened) as usize;
         rounds_until_none(fleet, "channels did not open", open, missing).await?;
         if wanted < world.phones {
@@ -106,22 +94,22 @@ async fn open_channels(run: &Run) -> anyhow::Result<Vec<Coin>> {
 }
 
 /// Wakes the payers of the payments that the fleet has been given, until all are saved.
-pub(super) async fn save_payments(fleet: &Fleet) -> anyhow::Result<()> {
+pub(super) async fn save_payments(fleet: &Crew) -> anyhow::Result<()> {
     let unsaved = |survey: &Survey| survey.payments.iter().filter(|open| !open.saved).count();
-    rounds_until_none(fleet, "payments were not saved", async || Ok(()), unsaved).await?;
+    rounds_until_none(fleet, "payments were not saved", || (), unsaved).await?;
     sleep(NOTICES_PAUSE).await;
     Ok(())
 }
 
 async fn rounds_until_none(
-    fleet: &Fleet,
+    fleet: &Crew,
     failure: &str,
-    prepare: impl AsyncFn() -> anyhow::Result<()>,
+    prepare: impl Fn(),
     missing: impl Fn(&Survey) -> usize,
 ) -> anyhow::Result<()> {
     let (mut fewest, mut since) = (usize::MAX, Instant::now());
     loop {
-        prepare().await?;
+        prepare();
         fleet.round(None).await?;
         let survey = fleet.survey().await?;
         match missing(&survey) {

@@ -10,7 +10,7 @@ use tallyfern_channel::records::state_number;
 use tallyfern_wire::chain::{funding_leaf, is_commitment};
 use tallyfern_wire::{Height, StateNumber};
 
-use super::Run;
+use super::{Run, outside};
 use crate::cluster::TrunkFinder;
 use crate::fleet::Publication;
 use crate::history::{Channel, Event, Publisher};
@@ -65,13 +65,16 @@ pub(super) async fn watch(
         match events.recv().await.context("lost the chain")? {
             ChainEvent::Connected(block) => {
                 // A reorg puts back as many blocks as it takes, all at once.
-                run.recorder.set_tip(run.recorder.tip().max(block.height));
+                set_tip(run, run.recorder.tip().max(block.height));
                 for tx in &block.txs {
-                    watcher.read(tx, block.height).await?;
+                    watcher.read(tx, block.height);
                 }
             }
             ChainEvent::AtTip { height } => {
-                run.recorder.set_tip(height);
+                set_tip(run, height);
+                if run.is_remote() && run.recorder.has_started() {
+                    outside::tick(run.cluster.folder(), &run.recorder)?;
+                }
                 run.seen.send_modify(|seen| seen.tip = height);
             }
             ChainEvent::Rewound { to } => {
@@ -82,8 +85,15 @@ pub(super) async fn watch(
     }
 }
 
+fn set_tip(run: &Run, height: Height) {
+    if height != run.recorder.tip() {
+        run.recorder.set_tip(height);
+        run.fleet.set_tip(height);
+    }
+}
+
 impl Watcher<'_> {
-    async fn read(&mut self, tx: &Transaction, height: Height) -> anyhow::Result<()> {
+    fn read(&mut self, tx: &Transaction, height: Height) {
         if let Some(trunk) = self.finder.read(tx) {
             // Two relays can have several trunks.
             let ((a, b), place) = (trunk.relays, self.trunks.len());
@@ -98,7 +108,7 @@ impl Watcher<'_> {
                     seen.unpunished.remove(&funding);
                 }
             });
-            self.publish(&commitment, false).await?;
+            self.publish(&commitment, false);
             self.commitments.insert(txid, commitment);
             active = true;
         }
@@ -113,14 +123,13 @@ impl Watcher<'_> {
             if vout == VAULT {
                 self.run.seen.send_modify(|seen| _ = seen.unpunished.remove(&commitment.funding));
                 if shows_secret(input) {
-                    self.penalize(commitment, txid, height).await?;
+                    self.penalize(commitment, txid, height);
                 }
             }
         }
         if active {
             self.run.seen.send_modify(|seen| _ = seen.activity.insert(height));
         }
-        Ok(())
     }
 
     fn commitment(&self, tx: &Transaction, height: Height) -> Option<Commitment> {
@@ -138,21 +147,20 @@ impl Watcher<'_> {
         Some(Commitment { channel, funding, by, state, txid, height })
     }
 
-    async fn publish(&self, commitment: &Commitment, penalized: bool) -> anyhow::Result<()> {
+    fn publish(&self, commitment: &Commitment, penalized: bool) {
         let Commitment { channel, by, state, txid, height, .. } = commitment.clone();
         if let Channel::Phone(phone) = channel {
             let publication = Publication { phone, by, state, txid, height, penalized };
-            return self.run.fleet.published(publication).await;
+            return self.run.fleet.published(publication);
         }
         let line = Event::Published { channel, by, state, revoked: penalized, txid: Some(txid) };
         self.run.recorder.record_at(height, line);
-        Ok(())
     }
 
-    async fn penalize(&self, it: &Commitment, txid: Txid, height: Height) -> anyhow::Result<()> {
+    fn penalize(&self, it: &Commitment, txid: Txid, height: Height) {
         let (channel, state, txid) = (it.channel.clone(), it.state, Some(txid));
         self.run.recorder.record_at(height, Event::Penalized { channel, state, txid });
-        self.publish(it, true).await
+        self.publish(it, true);
     }
 }
 

@@ -1,0 +1,100 @@
+//! Dealing a cluster's nodes out to machines.
+
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use anyhow::{Context, ensure};
+
+use super::Shape;
+use super::folder::Addresses;
+use super::ports::Reservations;
+use crate::script::Node;
+
+pub struct Hosts {
+    /// Names or IPv4 addresses, by which every machine reaches them.
+    pub names: Vec<String>,
+    /// The chain's host, if not the first. It gets other nodes only if it is among `names`.
+    pub chain: Option<String>,
+    /// Ports count up from here. With 0 they are this machine's free ones.
+    pub first_port: u16,
+}
+
+impl Hosts {
+    pub fn check(&self) -> anyhow::Result<()> {
+        ensure!(!self.names.is_empty(), "no host is named");
+        let is_plain = |c: char| c.is_ascii_alphanumeric() || ".-_".contains(c);
+        for name in self.names.iter().chain(&self.chain) {
+            let is_name = !name.is_empty() && name.chars().all(is_plain);
+            ensure!(is_name, "{name:?} is not a host's name or an IPv4 address");
+        }
+        let mut seen = BTreeSet::new();
+        let twice = self.names.iter().find(|name| !seen.insert(name.to_ascii_lowercase()));
+        twice.map_or(Ok(()), |name| anyhow::bail!("the host {name} is named twice"))
+    }
+
+    /// In the order of [`Shape::nodes`]. Hosts take turns, so neighbours never share one: the
+    /// replicas of a relay, and the towers of a group.
+    pub(super) fn place(&self, shape: &Shape) -> anyhow::Result<Vec<Addresses>> {
+        let mut towers: Vec<_> = shape.tower_ids().collect();
+        towers.sort_by_key(|&tower| shape.group_of(tower));
+        let groups = towers.chunk_by(|&a, &b| shape.group_of(a) == shape.group_of(b));
+        let needed = groups.map(<[_]>::len).fold(usize::from(shape.replicas), usize::max);
+        ensure!(
+            self.names.len() >= needed,
+            "{needed} hosts are needed to keep a relay's replicas and a group's towers apart"
+        );
+        let replicas = shape.relay_ids().flat_map(|relay| shape.replicas_of(relay));
+        let turns: Vec<_> = replicas.chain(towers.into_iter().map(Node::Tower)).collect();
+        let (mut ports, mut free) = (self.first_port..=u16::MAX, Reservations::default());
+        let mut place = |node| {
+            let host = match turns.iter().position(|&other| other == node) {
+                Some(turn) => &self.names[turn % self.names.len()],
+                None => self.chain.as_ref().unwrap_or(&self.names[0]),
+            };
+            // A machine's own name often means loopback to it.
+            let ip = host.parse().unwrap_or(Ipv4Addr::UNSPECIFIED);
+            let mut address = || -> anyhow::Result<SocketAddr> {
+                let port = match self.first_port {
+                    0 => free.any()?.port(),
+                    _ => ports.next().context("the ports run past 65535")?,
+                };
+                Ok((ip, port).into())
+            };
+            let public = address()?;
+            let private = (!matches!(node, Node::Tower(_))).then(address).transpose()?;
+            Ok(Addresses { host: Some(host.clone()), public, private })
+        };
+        shape.nodes().into_iter().map(&mut place).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::script::World;
+
+    fn hosts(count: usize) -> Hosts {
+        Hosts {
+            names: (0..count).map(|n| format!("h{n}")).collect(),
+            chain: None,
+            first_port: 7000,
+        }
+    }
+
+    #[test]
+    fn no_host_has_two_replicas_of_a_relay_or_two_towers_of_a_group() {
+        let shape = Shape::of(&World { relays: 7, towers: 11, ..World::new(1) });
+        for count in 4..=40 {
+            let mut taken = BTreeSet::new();
+            for (node, at) in shape.nodes().into_iter().zip(hosts(count).place(&shape).unwrap()) {
+                let family = match node {
+                    Node::Chain => ("chain", 0),
+                    Node::Tower(tower) => ("group", shape.group_of(tower).0),
+                    Node::Replica(relay, _) => ("relay", relay.0),
+                };
+                assert!(taken.insert((family, at.host)), "{node} on {count} hosts");
+            }
+        }
+        assert!(hosts(3).place(&shape).err().unwrap().to_string().contains("4 hosts are needed"));
+    }
+}

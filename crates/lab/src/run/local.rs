@@ -1,0 +1,116 @@
+//! A run on this machine alone: it starts the nodes and the fleet's processes itself.
+
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::thread;
+
+use anyhow::{Context, bail};
+use rustix::process::{Resource, getrlimit};
+use tokio::process::Command;
+use tokio::task::{JoinSet, spawn_blocking};
+
+use super::outline::Outline;
+use super::{folder, say};
+use crate::cluster::{Cluster, Shape};
+use crate::fleet::Muster;
+use crate::report::Report;
+use crate::thief::in_parallel;
+
+const MAX_FLEET_THREADS: usize = 16;
+const MAX_FLEET_PROCESSES: usize = 256;
+/// When a leader dies, each of its phones dials three replicas, and may have a tower's link too.
+const FILES_PER_PHONE: usize = 4;
+/// The silent sockets that one thread keeps.
+const MAX_SILENT: usize = 2048;
+
+pub struct Options {
+    /// The `tallyfern` binary that the nodes and the fleet run.
+    pub program: PathBuf,
+    /// In all. Each fleet process has at least one.
+    pub fleet_threads: NonZeroUsize,
+}
+
+impl Options {
+    /// The phones get half of the cores, up to sixteen.
+    pub fn new(program: impl Into<PathBuf>) -> Self {
+        let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let threads = NonZeroUsize::new((cores / 2).min(MAX_FLEET_THREADS));
+        Self { program: program.into(), fleet_threads: threads.unwrap_or(NonZeroUsize::MIN) }
+    }
+}
+
+/// Progress and warnings go to standard error. A script that cannot be played gives a
+/// [`crate::script::LineError`], before any node starts. Dropping the future ends every process.
+pub async fn run(script: &Path, out: &Path, options: Options) -> anyhow::Result<Report> {
+    let paths = (script.to_owned(), out.to_owned());
+    let accepted = spawn_blocking(move || folder::accept(&paths.0, &paths.1, false)).await??;
+    let (world, outline) = (&accepted.checked.world, &accepted.outline);
+    let (shape, program) = (Shape::of(world), &options.program);
+    let cluster = Cluster::create_with_proxies(out, shape, program, &outline.proxied).await?;
+    let (records, seed) = (world.tower_history, world.seed);
+    fill_towers(&cluster, records, seed).await?;
+
+    let threads = options.fleet_threads.get().min(world.phones as usize);
+    let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+    let processes = processes_for(outline, threads, files);
+    if processes.get() > 1 {
+        say(format_args!("{} phones are awake at once: {processes} processes", outline.most_awake));
+    }
+    let muster = Muster::listen(out, cluster.shape(), "127.0.0.1:0").await?;
+    let mut fleet = JoinSet::new();
+    for _ in 0..processes.get() {
+        let mut command = Command::new(program);
+        command.args(["remote", "fleet", "--run", &muster.address.to_string(), "--threads"]);
+        command.arg(threads.div_ceil(processes.get()).to_string()).arg("--").arg(out);
+        let child = command.stdin(Stdio::null()).kill_on_drop(true).spawn();
+        let mut child = child.with_context(|| format!("cannot start {}", program.display()))?;
+        fleet.spawn(async move { child.wait().await });
+    }
+    let crew = tokio::select! {
+        crew = muster.gather(processes) => crew?,
+        _ = fleet.join_next() => bail!("a fleet process ended before it joined the run"),
+    };
+    let report = super::conduct(&accepted, cluster, crew).await?;
+    fleet.join_all().await;
+    Ok(report)
+}
+
+/// Gives each tower of this machine that has no disk yet its older records.
+pub(super) async fn fill_towers(cluster: &Cluster, records: u64, seed: u64) -> anyhow::Result<()> {
+    let towers = cluster.shape().tower_ids().map(crate::script::Node::Tower);
+    let disks = towers.filter(|&it| cluster.is_here(it)).map(|it| cluster.folder().data(it));
+    let disks: Vec<_> = disks.filter(|disk| records > 0 && !disk.exists()).collect();
+    if !disks.is_empty() {
+        say(format_args!("filling each tower with {records} records"));
+    }
+    let fill = move |disk: PathBuf| tallyfern_tower::prefill(&disk, records, seed);
+    in_parallel(disks, fill).await.into_iter().collect()
+}
+
+/// The fewest that leave each a quarter of its open files, for rounds and for an uneven deal.
+fn processes_for(outline: &Outline, threads: usize, files: usize) -> NonZeroUsize {
+    let fits = |&processes: &usize| {
+        let silent =
+            (outline.silent_sleeps / processes).min(MAX_SILENT * threads.div_ceil(processes));
+        FILES_PER_PHONE * outline.most_awake / processes + silent <= files / 4 * 3
+    };
+    let processes = (1..MAX_FLEET_PROCESSES).find(fits).unwrap_or(MAX_FLEET_PROCESSES);
+    NonZeroUsize::new(processes).expect("the range starts at 1")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn awake_phones_and_silent_sockets_decide_the_number_of_processes() {
+        let processes = |most_awake, silent_sleeps| {
+            let outline = Outline { most_awake, silent_sleeps, ..Outline::default() };
+            processes_for(&outline, 16, 20_000).get()
+        };
+        assert_eq!(processes(3000, 0), 1);
+        assert_eq!(processes(100_000, 0), 27);
+        assert_eq!(processes(0, 1_000_000), 3);
+    }
+}

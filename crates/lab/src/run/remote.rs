@@ -1,0 +1,72 @@
+//! A run on several machines, whose processes a person starts. See `docs/machines.md`.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::path::Path;
+
+use anyhow::ensure;
+
+use super::faults::MAX_RESTARTS;
+use super::local::fill_towers;
+use super::{folder, say};
+use crate::cluster::{Cluster, Hosts, Shape};
+use crate::fleet::Muster;
+use crate::history;
+use crate::report::Report;
+use crate::script::{self, Disk, Node, Reader};
+
+/// Writes the folder that every machine needs, the same for the same script and hosts. Returns
+/// each node with its host.
+pub fn plan(script: &Path, out: &Path, hosts: &Hosts) -> anyhow::Result<Vec<(Node, String)>> {
+    hosts.check()?;
+    let accepted = folder::accept(script, out, true)?;
+    let written = Cluster::write_for_hosts(out, Shape::of(&accepted.checked.world), hosts);
+    if written.is_err() {
+        // Alone, it would make the next try refuse the folder.
+        crate::cluster::remove(&out.join(script::FILE_NAME))?;
+    }
+    written
+}
+
+/// Runs the nodes of one host, with the disks that `dir` has. It returns only with an error, and
+/// dropping it kills them.
+pub async fn host(dir: &Path, name: &str, program: &Path) -> anyhow::Result<()> {
+    let cluster = Cluster::attach(dir, program, Some(name))?;
+    let _lock = folder::share(dir)?;
+    let world = Reader::open(&dir.join(script::FILE_NAME))?.world().clone();
+    fill_towers(&cluster, world.tower_history, world.seed).await?;
+    for node in cluster.shape().nodes() {
+        if cluster.start(node, Disk::Kept)? {
+            say(format_args!("started {node}"));
+        }
+    }
+    let mut crashes = BTreeMap::<Node, u32>::new();
+    loop {
+        let exit = cluster.next_exit().await;
+        let count = crashes.entry(exit.node).or_default();
+        *count += 1;
+        ensure!(*count <= MAX_RESTARTS, exit);
+        say(format_args!("warning: {exit}"));
+        cluster.start(exit.node, Disk::Kept)?;
+    }
+}
+
+/// Waits at `listen` for the fleet's processes, and then does all that a local run does, except
+/// to start, stop or measure nodes.
+pub async fn run(
+    dir: &Path,
+    listen: &str,
+    processes: NonZeroUsize,
+    program: &Path,
+) -> anyhow::Result<Report> {
+    let cluster = Cluster::attach(dir, program, None)?;
+    ensure!(
+        !dir.join(history::FILE_NAME).exists(),
+        "{} has had its run; plan afresh, on every machine",
+        dir.display()
+    );
+    let accepted = folder::planned(dir)?;
+    let muster = Muster::listen(dir, cluster.shape(), listen).await?;
+    say(format_args!("waiting for {processes} fleet processes at {}", muster.address));
+    super::conduct(&accepted, cluster, muster.gather(processes).await?).await
+}
