@@ -1,6 +1,7 @@
 //! A seeded simulator: the real wallet, relay, replica, tower and chain logic on one thread, in
 //! virtual time. `docs/simulator.md` is the manual.
 
+pub mod cheats;
 mod checks;
 mod env;
 mod history;

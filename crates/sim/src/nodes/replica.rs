@@ -43,7 +43,8 @@ struct Term {
 pub(crate) fn relay_settings(env: &Env, relay: u16) -> Settings {
     let seed = env.shape.seed_of(Party::Replica(relay, 0));
     let defaults = Settings::new(RelayId(relay), seed, env.directory.clone());
-    Settings { trunk_balance: env.shape.trunk_balance, ..defaults }
+    let max_room = defaults.max_room.max(env.shape.phone_room);
+    Settings { trunk_balance: env.shape.trunk_balance, max_room, ..defaults }
 }
 
 impl ReplicaNode {

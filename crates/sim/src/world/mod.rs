@@ -81,7 +81,9 @@ impl World {
                 shape.phone_balance,
             ));
         }
-        env.chain.ledger.faucet(&grants).expect("the faucet can afford a world");
+        for lot in grants.chunks(tallyfern_chain::MAX_FAUCET_OUTPUTS) {
+            env.chain.ledger.faucet(lot).expect("the faucet can afford a world");
+        }
         env.mine(1);
         env.run_chain();
         let mut world = Self {

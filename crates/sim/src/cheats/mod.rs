@@ -1,0 +1,54 @@
+//! Dishonest parties, made of taps and actors around the real ones, which have no switches.
+
+mod forger;
+mod thief;
+mod tricks;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tallyfern_channel::Channel;
+use tallyfern_wire::codec;
+
+pub use forger::Forger;
+pub use thief::{Job, Miner, Thief};
+pub use tricks::Trick;
+
+use crate::{Action, Env, Frame, Party, World};
+
+/// Lets `change` alter, add and remove the frame's messages.
+pub fn edit<T: Serialize + DeserializeOwned>(frame: &mut Frame, change: impl FnOnce(&mut Vec<T>)) {
+    let mut messages = frame.messages();
+    if !messages.is_empty() {
+        change(&mut messages);
+        frame.set_messages(&messages);
+    }
+}
+
+/// Sends `message` in `from`'s name. Tells whether the two had a connection.
+pub fn say<T: Serialize>(env: &mut Env, from: Party, to: Party, message: &T) -> bool {
+    let connection = env.connection(from, to);
+    connection.inspect(|&connection| env.inject(connection, codec::encode(message))).is_some()
+}
+
+impl World {
+    /// Lets `change` at the messages of each frame from `from` to `to`.
+    pub fn rewrite<T: Serialize + DeserializeOwned>(
+        &mut self,
+        (from, to): (Party, Party),
+        mut change: impl FnMut(&mut Vec<T>) + 'static,
+    ) {
+        self.tap(move |frame, _| {
+            if (frame.from, frame.to) == (from, to) {
+                edit(frame, &mut change);
+            }
+            Action::Pass
+        });
+    }
+
+    /// The relay's side of a phone's channel, as it has stored it.
+    pub fn hosted_channel(&self, phone: usize) -> Channel {
+        let tag = self.wallet(phone).channel().expect("the phone has a channel").terms().tag();
+        let store = &self.env.relay_stores[usize::from(self.env.shape.relay_of(phone))];
+        store.channel(tag).expect("its relay has it too").channel
+    }
+}
