@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use bitcoin::Transaction;
 use tallyfern_wallet::Event;
 use tallyfern_wire::channel::Side;
+use tallyfern_wire::phone::Release;
 use tallyfern_wire::{Amount, Height, PaymentHash};
 
 use crate::Party;
@@ -57,8 +58,8 @@ pub struct History {
     pub user_closes: BTreeSet<usize>,
     /// The phones in whose channel a revoked state was published, and by which side.
     pub thefts: BTreeMap<usize, Side>,
-    /// The chain's height when a payee first sent each release.
-    pub releases: BTreeMap<PaymentHash, Height>,
+    /// The first that was sent for each payment.
+    pub releases: BTreeMap<PaymentHash, Noted<Release>>,
     /// Heights that passed while a relay could not commit, or could not reach another.
     pub outages: BTreeSet<(u16, Height)>,
     /// Each spell without coverage: the phone, its start and its end.

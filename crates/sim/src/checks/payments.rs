@@ -122,13 +122,14 @@ impl World {
     fn is_on_time(&self, trail: &Trail) -> bool {
         let (history, Some(sent)) = (&self.env.history, trail.sent) else { return true };
         let (expiry, [own, other]) = (sent.face.expiry, self.relays_of(trail.order));
-        let (cutoff, released) = (cutoff(expiry), history.releases.get(&sent.face.hash));
+        let (cutoff, released) =
+            (cutoff(expiry), history.releases.get(&sent.face.hash).map(|it| it.height));
         let was_out = |relay, heights| history.chain_is_harsh || history.had_outage(relay, heights);
         match sent.stage {
             OutgoingStage::Delivered { decided } => {
                 // The relay may hear of a block a moment after the payee has sent.
                 let in_time =
-                    |&height: &Height| height <= cutoff + 1 || was_out(own, cutoff..=height);
+                    |height: Height| height <= cutoff + 1 || was_out(own, cutoff..=height);
                 released.is_some_and(in_time)
                     && (decided <= expiry || was_out(own, cutoff..=expiry))
             }

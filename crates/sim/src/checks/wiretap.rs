@@ -97,8 +97,8 @@ impl Env {
                 self.check_step(me, channel, &step);
             }
             ToRelay::Release(release) => {
-                let height = self.height();
-                self.history.releases.entry(release.hash).or_insert(height);
+                let noted = self.noted(me, release);
+                self.history.releases.entry(release.hash).or_insert(noted);
             }
             ToRelay::RefundToken(hash, _) => {
                 self.wiretap.rarities.push("refund tokens");

@@ -4,7 +4,8 @@ use tallyfern_wire::Height;
 use tallyfern_wire::channel::Side;
 
 use super::Run;
-use crate::{Death, Disk, Party};
+use super::ambush::Cue;
+use crate::{Action, Death, Disk, Party};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Fault {
@@ -19,6 +20,8 @@ pub(super) enum Fault {
     RelayOutage,
     Split,
     Vanish,
+    TowerOutage,
+    Replay,
     RestartChain,
     Reorg,
     Flood,
@@ -32,7 +35,7 @@ pub(super) enum Fault {
 use Fault::*;
 
 impl Fault {
-    pub const TOLERATED: [Fault; 17] = [
+    pub const TOLERATED: [Fault; 19] = [
         KillReplica,
         CrashAtWrite,
         CrashPhone,
@@ -44,6 +47,8 @@ impl Fault {
         RelayOutage,
         Split,
         Vanish,
+        TowerOutage,
+        Replay,
         RestartChain,
         Reorg,
         Flood,
@@ -67,6 +72,8 @@ impl Fault {
             RelayOutage => "fault: whole relay dead for long",
             Split => "fault: relay cut off for long",
             Vanish => "fault: phones vanish",
+            TowerOutage => "fault: towers dead for long",
+            Replay => "fault: releases replayed",
             RestartChain => "fault: chain restart",
             Reorg => "fault: reorg",
             Flood => "fault: flood",
@@ -83,8 +90,9 @@ impl Fault {
 const CHAIN_FAULT_GAP_BLOCKS: Height = 10;
 /// Time for a tower to copy what its group has.
 const REFILL_MS: u64 = 8000;
+const AMBUSH_MS: u64 = 10_000;
 const SHORT_FAULT_MS: (u64, u64) = (50, 6000);
-const LONG_FAULT_BLOCKS: (u64, u64) = (8, 80);
+const LONG_FAULT_BLOCKS: (u64, u64) = (10, 79);
 
 #[derive(Default)]
 pub(super) struct Limits {
@@ -94,35 +102,53 @@ pub(super) struct Limits {
     /// Promise 4 needs one tower that has the record, so they lose disks one at a time.
     next_tower_loss_ms: u64,
     partitions: u64,
+    strikes: u64,
 }
 
 impl Run {
-    /// Most faults wait for a few more frames, as most of a run's time is idle.
     pub(super) fn plan_fault(&mut self) {
         if self.mix.faults.is_empty() {
             return;
         }
         let gap_ms = self.below(self.mix.fault_gap_ms);
-        self.after(gap_ms, |run| match run.chance(0.7) {
-            true => run.ambush = Some(run.world.env.links.frames_sent + 1 + run.below(40)),
-            false => run.strike(),
+        self.after(gap_ms, |run| {
+            let (any, claim) = (Cue::After(run.below(40)), run.pick(&Cue::IN_A_CLAIM));
+            let Some(cue) = run.pick(&[None, Some(any), Some(claim)]) else {
+                return run.strike(&[]);
+            };
+            let (action, strikes) = (run.pick(&[Action::Pass, Action::Cut]), run.limits.strikes);
+            run.ambush.wait_for(cue, action);
+            run.after(AMBUSH_MS, move |run| {
+                if run.limits.strikes == strikes && run.ambush.call_off() {
+                    run.strike(&[]);
+                }
+            });
         });
     }
 
-    pub(super) fn strike(&mut self) {
+    /// Most often at one of `near`, if there are any.
+    pub(super) fn strike(&mut self, near: &[Party]) {
+        self.limits.strikes += 1;
         let fault = self.pick(&self.mix.faults.clone());
-        if self.inflict(fault) {
+        let (mut relay, mut phone) =
+            (self.below(self.mix.shape.relays.into()) as u16, self.any_phone());
+        match (!near.is_empty() && self.chance(0.8)).then(|| self.pick(near)) {
+            Some(Party::Phone(it)) => (relay, phone) = (self.mix.shape.relay_of(it), it),
+            Some(Party::Replica(it, _)) => relay = it,
+            _ => {}
+        }
+        if self.inflict(fault, relay, phone) {
             self.count(fault.name());
         }
         self.plan_fault();
     }
 
     /// Tells whether the fault could happen now.
-    fn inflict(&mut self, fault: Fault) -> bool {
+    fn inflict(&mut self, fault: Fault, relay: u16, phone: usize) -> bool {
         let short_ms = self.scale(SHORT_FAULT_MS.0, SHORT_FAULT_MS.1);
         let long_ms =
             self.scale(LONG_FAULT_BLOCKS.0, LONG_FAULT_BLOCKS.1) * self.mix.shape.block_ms;
-        let (relay, phone) = (self.below(self.mix.shape.relays.into()) as u16, self.any_phone());
+
         let (replica, tower) = (
             self.any_replica(relay),
             Party::Tower(self.below(self.mix.shape.towers.into()) as u16),
@@ -174,6 +200,16 @@ impl Run {
             }
             RelayOutage => self.mix.shape.replicas_of(relay).for_each(|it| self.kill(it, long_ms)),
             Vanish => (0..self.mix.shape.phones).for_each(|phone| self.world.vanish(phone)),
+            // Promise 4 needs a tower that runs.
+            TowerOutage if self.mix.faults.contains(&Breach) => return false,
+            TowerOutage => {
+                for tower in 0..self.mix.shape.towers {
+                    if self.chance(0.8) {
+                        self.kill(Party::Tower(tower), long_ms);
+                    }
+                }
+            }
+            Replay => return self.world.replay_releases(phone),
             Close => return self.world.close(phone).is_ok(),
             Breach => return self.world.steal(phone, Side::Host),
             Cheat => return self.world.steal(phone, Side::Guest),

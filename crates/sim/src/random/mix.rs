@@ -78,7 +78,7 @@ impl Mix {
             faults.push(dice.pick(&Fault::HARSH));
         }
         Self {
-            duration_ms: shape.block_ms * dice.pick(&[15, 40, 70]),
+            duration_ms: shape.block_ms * dice.pick(&[15, 50, 70]),
             shape,
             weather: dice.weather(),
             opens_late: dice.0.random_bool(0.1),

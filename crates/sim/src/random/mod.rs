@@ -1,5 +1,6 @@
 //! Random runs. A seed picks a world, a few kinds of fault and their pace, and every later choice.
 
+mod ambush;
 mod faults;
 mod mix;
 mod users;
@@ -12,6 +13,7 @@ use rand::seq::IndexedRandom;
 use tallyfern_wallet::Event;
 
 use crate::{Finding, Party, World};
+use ambush::Ambush;
 use mix::Mix;
 
 /// How a seed went.
@@ -41,8 +43,7 @@ struct Run {
     /// By time, and then in the order in which they were planned.
     plans: BTreeMap<(u64, u64), Step>,
     planned: u64,
-    /// A fault that waits for this many frames to have been sent, so that it falls in mid-exchange.
-    ambush: Option<u64>,
+    ambush: Ambush,
     limits: faults::Limits,
     counts: BTreeMap<&'static str, u64>,
 }
@@ -55,9 +56,10 @@ impl Run {
             println!("{mix:#?}");
         }
         let build = if mix.opens_late { World::without_channels } else { World::new };
-        let world = build(mix.shape.clone());
+        let mut world = build(mix.shape.clone());
+        let ambush = Ambush::lay(&mut world);
         let (plans, counts) = Default::default();
-        Self { world, mix, plans, planned: 0, ambush: None, limits: Default::default(), counts }
+        Self { world, mix, plans, planned: 0, ambush, limits: Default::default(), counts }
     }
 
     fn play(mut self) -> Report {
@@ -69,14 +71,14 @@ impl Run {
         while self.world.now_ms() < end_ms {
             let next_ms = self.plans.keys().next().map_or(end_ms, |&(at_ms, _)| at_ms.min(end_ms));
             if self.world.step(next_ms) {
-                let frames_sent = self.world.env.links.frames_sent;
-                if self.ambush.take_if(|frames| *frames <= frames_sent).is_some() {
-                    self.strike();
+                if let Some(parties) = self.ambush.take_sprung() {
+                    self.strike(&parties);
                 }
             } else if let Some(next) = self.plans.first_entry().filter(|it| it.key().0 <= next_ms) {
                 next.remove()(&mut self);
             }
         }
+        self.ambush.call_off();
         self.world.drain();
         let findings = self.world.check();
         self.count_outcomes();

@@ -1,8 +1,9 @@
 //! What a phone's user does, and sees.
 
 use tallyfern_wallet::{CloseError, Event, Expiry, Opening, Order, PayError, Wallet};
-use tallyfern_wire::Amount;
 use tallyfern_wire::channel::Side;
+use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::{Amount, codec};
 
 use super::World;
 use crate::{Party, Phone, history};
@@ -76,6 +77,15 @@ impl World {
         self.with_wallet(from, |wallet| wallet.pay(order))?;
         self.env.history.orders.insert(id, history::Order { from, to, amount });
         Ok(id)
+    }
+
+    /// Every release that the phone has ever sent arrives again. Tells whether it is connected.
+    pub fn replay_releases(&mut self, phone: usize) -> bool {
+        let leader = self.leader(self.env.shape.relay_of(phone));
+        let connection = leader.and_then(|leader| self.env.connection(Party::Phone(phone), leader));
+        let own = self.env.history.releases.values().filter(|it| it.party == Party::Phone(phone));
+        let frame = own.flat_map(|it| codec::encode(&ToRelay::Release(it.what))).collect();
+        connection.map(|connection| self.env.inject(connection, frame)).is_some()
     }
 
     pub fn close(&mut self, phone: usize) -> Result<(), CloseError> {
