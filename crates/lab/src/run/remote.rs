@@ -1,4 +1,4 @@
-//! A run on several machines, whose processes a person starts. See `docs/machines.md`.
+//! A run on several machines, whose processes a person starts. See `docs/lab.md`.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
