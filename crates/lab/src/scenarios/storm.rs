@@ -36,6 +36,7 @@ pub(super) fn storm(options: &Options) -> anyhow::Result<Scenario> {
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
     let (payers, payees) = (draft.phones(options.scaled(2000)), draft.phones(options.scaled(4000)));
     let cutoff_t = draft.blocks(CROWDED_CUTOFF + 1);
+    let last_generated = draft.last_id;
     for payee in payees {
         for _ in 0..5 {
             draft.pay_until(
@@ -57,12 +58,9 @@ pub(super) fn storm(options: &Options) -> anyhow::Result<Scenario> {
         draft.at(cutoff_t - 4000, Event::Delay { from, to, ms });
         draft.at(cutoff_t + 6000, Event::Delay { from, to, ms: 0 });
     }
-    Scenario::new(draft, |evidence| {
+    Scenario::new(draft, move |evidence| {
         let counts = &evidence.report.counts;
-        let crowd =
-            evidence.record.payments.iter().filter(|payment| {
-                payment.expires_at.map(RunHeight::from) == expiry(CROWDED_CUTOFF)
-            });
+        let crowd = evidence.record.payments.iter().filter(|it| it.id > last_generated);
         let (paid, lapsed): (Vec<_>, Vec<_>) = crowd.partition(|it| it.received_t.is_some());
         let waits = evidence.wake_to_paid(|_, _| true);
         Ok(vec![
@@ -80,14 +78,16 @@ pub(super) fn storm(options: &Options) -> anyhow::Result<Scenario> {
     })
 }
 
-/// Only of cutoffs in scripted time, as the drain mines several blocks at a step.
+/// Of payments whose payee slept until the cutoff: one that was released has until its expiry. Only
+/// in scripted time, as the drain mines several blocks at a step.
 fn slowest_refund(evidence: &Evidence) -> Figure {
     let record = &evidence.record;
     let last_height =
         record.drain_t / record.world.block_ms as Millis - RunHeight::from(REFUND_BLOCKS);
     let delays = evidence.refunds.iter().filter_map(|(&id, &(_, decided))| {
-        let cutoff = RunHeight::from(evidence.payment(id).saved?.cutoff);
-        (cutoff < last_height).then_some(decided - cutoff)
+        let (payee, cutoff) = (evidence.payment(id).to, evidence.payment(id).saved?.cutoff.into());
+        let slept = record.coverage.since(payee, 0).all(|stay| stay.from.height > cutoff);
+        (slept && cutoff < last_height).then_some(decided - cutoff)
     });
     let slowest = delays.max().map(|blocks| blocks as f64);
     Figure::new("latest refund, blocks after its cutoff", slowest).at_most(REFUND_BLOCKS)
