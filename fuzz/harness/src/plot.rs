@@ -2,10 +2,10 @@
 
 use std::sync::{LazyLock, Mutex};
 
-use tallyfern_wire::Height;
-use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::limits::MAX_AMOUNT;
+use tallyfern_wire::{Height, RefundToken};
 
 use crate::dice::Dice;
 use crate::forge::Forge;
@@ -55,7 +55,7 @@ impl Plot {
 static OPENING: LazyLock<(Mutex<Disks>, Forge)> = LazyLock::new(|| {
     let world = World::start(Disks::new(), Who::all().collect());
     let mut stage = Stage { world, villain: Villain::default(), plot: Plot::Phones };
-    (0..PHONES - 1).for_each(|phone| stage.world.open(phone));
+    (0..PHONES - 1).for_each(|phone| stage.world.open(phone, stage.world.coins(Who::Phone(phone))));
     stage.mine(6);
     for (from, to) in [(0, 3), (3, 1), (1, 2), (2, 0)] {
         stage.must_pay(from, to);
@@ -84,6 +84,9 @@ pub fn play(input: &[u8]) -> Stage {
     let mut stage = Stage::new(dice.of(plots));
     let last_blocks = dice.of([0, 40]);
     tracing::debug!(plot = ?stage.plot);
+    if dice.one_in(2) {
+        stage.seize_links_to_others();
+    }
     for _ in 0..MAX_MOVES {
         if !dice.0.is_empty() {
             stage.make_move(dice);
@@ -129,9 +132,10 @@ impl Stage {
             30 => villain.toggle_mute(&(dice.below(32) as u8)),
             31 => villain.upload(world, dice)?,
             32 => villain.publish(dice)?,
-            33 => villain.lie = villain.forge.value(dice),
+            33 if *plot == Plot::Tower => villain.lie = villain.forge.value(dice),
+            33 => villain.refund_token = Some(RefundToken([dice.of([0, 0, 1]); 32])),
             34 => world.restart(Who::all().cycle().nth(dice.below(256))?),
-            35 => world.open(PHONES - 1),
+            35 => self.open(dice),
             36 => self.wait(dice.of([130, 600, 4000])),
             37 => self.mine(dice.of([1, 1, 2, 3, 6, 14, 35, 110])),
             38 if is_bystander => {
@@ -147,6 +151,35 @@ impl Stage {
             _ => world.fee_rate = Some(dice.amount().min(MAX_AMOUNT / 60)),
         }
         Some(())
+    }
+
+    /// The channels of its phones, or its relay's trunk.
+    pub fn seize_links_to_others(&mut self) {
+        for &owner in &self.world.villains {
+            let channels = if let Who::Relay(id) = owner {
+                self.world.disks.relay_channels(id)
+            } else {
+                Vec::new()
+            };
+            let trunk = channels.iter().position(|(other, _)| matches!(other, Who::Relay(_)));
+            self.villain.seize(&self.world, owner, trunk.unwrap_or(0));
+        }
+    }
+
+    /// The last phone opens with its own coin, with other people's, or with funding outputs.
+    fn open(&mut self, dice: &mut Dice) {
+        let (world, phone) = (&mut self.world, PHONES - 1);
+        let coins = match dice.below(4) {
+            0 => world.coins(Who::Relay(dice.below(2))),
+            1 => {
+                let channels = world.disks.relay_channels(0).into_iter();
+                let coin = |outpoint| Coin { outpoint, amount: 1_000_000 };
+                channels.map(|(_, channel)| coin(channel.terms().funding)).collect()
+            }
+            _ => world.coins(Who::Phone(phone)),
+        };
+        let count = dice.of([1, 8, 32]);
+        world.open(phone, coins.into_iter().take(count).collect());
     }
 
     /// Lets a few of the villain's packets pass, and tampers with the next.

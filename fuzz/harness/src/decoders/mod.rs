@@ -37,6 +37,7 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     text::script,
     text::history,
     published::commitment,
+    published::close,
     published::chain_request,
     stored::relay,
     stored::tower,

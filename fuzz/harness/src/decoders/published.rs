@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use bitcoin::{Transaction, consensus};
+use tallyfern_channel::closing::{Closing, HoldChoice};
 use tallyfern_channel::records::{Remedy, claim_record, funding_tag, penalty_record, state_number};
 use tallyfern_channel::tx::{ChainView, Commitment};
 use tallyfern_channel::{Channel, LiveState};
@@ -62,14 +63,13 @@ fn spoiled_transaction(tx: &Transaction, dice: &mut Dice) -> Option<Transaction>
 }
 
 pub fn commitment(dice: &mut Dice) -> Option<()> {
-    let (is_claim, publisher) =
-        dice.of([(false, Side::Host), (true, Side::Host), (true, Side::Guest)]);
+    let (is_claim, publisher) = dice.of([(false, Side::Host), (true, Side::Host)]);
     let (live, mut tx) = any_commitment(publisher, dice)?;
     let state = &live.state;
     let (terms, key) = (CHANNEL.guest.terms(), CHANNEL.guest.keys().signer());
     let (kind, mut record) = if is_claim {
         let preimages = vec![PREIMAGE; state.claimed_hashes().count()];
-        (RecordKind::Claim { deadline: 0 }, claim_record(terms, &live, key, &preimages)?)
+        (RecordKind::Claim { deadline: 0 }, claim_record(terms, state, key, &preimages)?)
     } else {
         let secret = CHANNEL.host.keys().revocation_secret(state.number);
         (RecordKind::Penalty, penalty_record(terms, state, key, Side::Guest, &secret))
@@ -88,6 +88,35 @@ pub fn commitment(dice: &mut Dice) -> Option<()> {
         let spend = Spend { height: tip, tx: spoiled_transaction(&offer, dice)? };
         spends.extend(spend.inputs().map(|outpoint| (outpoint, spend.clone())));
         tip += dice.of([0, 1, 5, 50, 1_000_000]);
+    }
+    Some(())
+}
+
+/// A close in which the chain shows spoiled copies of what was broadcast.
+pub fn close(dice: &mut Dice) -> Option<()> {
+    let (live, mut tx) = any_commitment(dice.of([Side::Host, Side::Guest]), dice)?;
+    let (side, is_revoked) = (dice.of([Side::Host, Side::Guest]), dice.one_in(2));
+    let (own, other) = (&CHANNEL[side], CHANNEL[side.other()].keys());
+    let (mut spends, mut tip) = (BTreeMap::new(), 10);
+    for _ in 0..4 {
+        let spend = Spend {
+            height: tip,
+            tx: if dice.one_in(2) { spoiled_transaction(&tx, dice)? } else { tx },
+        };
+        spends.extend(spend.inputs().map(|outpoint| (outpoint, spend.clone())));
+        tip += dice.of([0, 1, 5, 50, 1_000_000]);
+        let closing = Closing {
+            terms: own.terms(),
+            side,
+            key: own.keys().signer(),
+            live: std::slice::from_ref(&live),
+            publish: false,
+            their_secret: &|state| is_revoked.then(|| other.revocation_secret(state)),
+            preimage: &|hash| (*hash == PREIMAGE.hash()).then_some(PREIMAGE),
+            hold: &|_| HoldChoice::Take,
+        };
+        let view = ChainView { spends: &spends, tip, fee_rate: dice.amount(), fee_coin: None };
+        tx = closing.resolve(view).packages.pop()?.pop()?;
     }
     Some(())
 }

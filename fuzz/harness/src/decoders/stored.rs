@@ -13,8 +13,8 @@ use crate::dice::Dice;
 use crate::plot::opening;
 use crate::world::Disks;
 
-/// The third byte of a frame that carries a Raft message, after two small run numbers.
-const RAFT_BODY: u8 = 0;
+/// A frame starts with two run numbers and its kind.
+const RAFT_BODY: u32 = 0;
 
 pub fn relay(dice: &mut Dice) -> Option<()> {
     let (disks, mut batch) = (opening(), Batch::default());
@@ -63,7 +63,9 @@ pub fn replica_frames(dice: &mut Dice) -> Option<()> {
             if spared == 0 {
                 // Raft trusts its peers, and stops at a well-formed message that contradicts its log.
                 let mut junk = spoiled(&frame[..], dice);
-                if junk.get(2) == Some(&RAFT_BODY) {
+                if let Ok(((_, _, RAFT_BODY), _)) =
+                    postcard::take_from_bytes::<(u64, u64, u32)>(&junk)
+                {
                     junk = frame[..dice.below(frame.len())].to_vec();
                 }
                 return machines[to].receive(from, &junk).ok();

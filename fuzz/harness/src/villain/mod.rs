@@ -11,9 +11,9 @@ pub use lures::Lure;
 use puppet::Puppet;
 use tallyfern_wire::envelope::Finding;
 use tallyfern_wire::peer::ToPeer;
-use tallyfern_wire::phone::{Hello, Release, ToPhone, ToRelay};
+use tallyfern_wire::phone::{Hello, Release, ToPhone, ToRelay, Verdict};
 use tallyfern_wire::tower::{FromTower, ToTower};
-use tallyfern_wire::{Height, PaymentHash, Preimage, codec};
+use tallyfern_wire::{Height, PaymentHash, Preimage, RefundToken, codec};
 
 use crate::dice::Dice;
 use crate::forge::{Forge, Language};
@@ -31,6 +31,8 @@ pub struct Villain {
     lures: Vec<Lure>,
     /// What its tower attests, in place of the truth.
     pub lie: Option<(Height, Finding)>,
+    /// With this, its relay calls every claimed payment refunded.
+    pub refund_token: Option<RefundToken>,
 }
 
 /// `None` between towers, whose messages are private to their crate.
@@ -89,6 +91,11 @@ impl Villain {
             },
             (Who::Relay(_), Who::Relay(_)) => match codec::decode(message) {
                 Ok(ToPeer::Step(_, step)) => self.sign(world, route.back(), *step),
+                Ok(ToPeer::Claimed(preimage)) => self.refund_token.is_some_and(|token| {
+                    let verdict = ToPeer::Verdict(preimage.hash(), Verdict::Refunded(token));
+                    world.network.send(route.back(), codec::encode(&verdict));
+                    true
+                }),
                 Ok(ToPeer::Release(release)) => self.forward(world, route.back(), release.hash),
                 _ => false,
             },

@@ -15,7 +15,7 @@ use crate::world::{DIRECTORY, Route, Who, World, relay_of};
 impl Villain {
     pub(super) fn attest(&self, world: &mut World, route: Route, asked: ToTower) -> bool {
         let (request, tag, uploader, subject) = match asked {
-            ToTower::Ask { request, tag, uploader, challenge } => {
+            ToTower::Ask { request, tag, uploader, challenge, .. } => {
                 (request, tag, uploader, Subject::of_challenge(&challenge))
             }
             ToTower::Upload { request, ticket, body, .. } => {
@@ -43,7 +43,7 @@ impl Villain {
         let penalty = secret.map(|secret| penalty_record(terms, state, key, side, &secret));
         let preimages: Vec<_> =
             state.claimed_hashes().filter_map(|it| Some(self.secrets.get(it)?.0)).collect();
-        let claim = claim_record(terms, live, key, &preimages);
+        let claim = claim_record(terms, &live.state, key, &preimages);
         let deadline = dice.height(self.forge.tip);
         let mut records: Vec<Record> = self.forge.value(dice)?;
         for (kind, bytes) in

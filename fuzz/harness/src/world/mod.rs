@@ -11,6 +11,7 @@ pub use network::{Network, Packet, Payload, Route};
 use tallyfern_relay::Relay;
 use tallyfern_tower::{MemoryStore, Tower};
 use tallyfern_wallet::{Event, Expiry, Input, Opening, Order, Wallet};
+use tallyfern_wire::chain::Coin;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::{Amount, Height};
 
@@ -97,9 +98,12 @@ impl World {
         self.poll(Who::Phone(phone));
     }
 
+    pub fn coins(&self, owner: Who) -> Vec<Coin> {
+        self.disks.ledger.coins(&owner.seed().coin_key().public())
+    }
+
     /// Does nothing for a phone that has a channel.
-    pub fn open(&mut self, phone: usize) {
-        let coins = self.disks.ledger.coins(&Who::Phone(phone).seed().coin_key().public());
+    pub fn open(&mut self, phone: usize, coins: Vec<Coin>) {
         let _ = self.wallets[phone].open(Opening { coins, balance: 1_000_000, room: 100_000_000 });
         self.set_online(phone, true);
     }

@@ -1,0 +1,4 @@
+//! Bad input costs its sender a connection, and nobody else anything.
+
+mod seeded;
+mod sockets;

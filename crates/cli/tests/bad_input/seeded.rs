@@ -1,0 +1,18 @@
+//! The fuzz targets on fixed seeds. `docs/fuzzing.md` tells how to replay one.
+
+use std::ops::Range;
+use std::panic::catch_unwind;
+
+use tallyfern_fuzz::decode;
+use tallyfern_fuzz::dice::seeded_input;
+
+fn run(target: fn(&[u8]), seeds: Range<u64>) {
+    for seed in seeds {
+        assert!(catch_unwind(|| target(&seeded_input(seed))).is_ok(), "seed {seed} fails");
+    }
+}
+
+#[test]
+fn no_decoder_panics_or_takes_what_was_changed() {
+    run(decode, 0..3000);
+}
