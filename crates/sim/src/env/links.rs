@@ -181,7 +181,9 @@ impl Env {
         for connection in self.links.select(|end| end.owner == party) {
             if silent { drop(self.remove(connection)) } else { self.close(connection) }
         }
-        self.review_silences();
+        let peers =
+            self.links.select(|end| matches!(end.state, State::Joined(to, _) if to == party));
+        peers.into_iter().for_each(|end| self.review_silence(end));
     }
 
     pub(super) fn review_silences(&mut self) {

@@ -201,7 +201,9 @@ impl Env {
         self.stop_following(party);
         self.set_accepting(party, false);
         self.drop_connections(party, silent);
-        self.set_paused(party, false);
+        if self.is_paused(party) {
+            self.set_paused(party, false);
+        }
     }
 
     pub fn is_paused(&self, party: Party) -> bool {

@@ -1,0 +1,242 @@
+//! A relay cheats a payee. It also hosts the payer, so a preimage is worth the hold to it.
+
+use tallyfern_channel::records::Remedy;
+use tallyfern_sim::cheats::{Forger, Job, Miner, Trick, say};
+use tallyfern_sim::{Action, Death, Party, World};
+use tallyfern_wallet::Event;
+use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Repayment, Side};
+use tallyfern_wire::envelope::{PairKey, RecordKind, Subject};
+use tallyfern_wire::phone::{ToPhone, ToRelay, Verdict};
+use tallyfern_wire::{Height, PaymentHash, Preimage, RefundToken};
+
+use crate::scene::*;
+
+const PHONE: Party = Party::Phone(PAYEE);
+
+/// The payee is awake and has released. The real relay would now propose `Changes`.
+fn released(lifetime: Height) -> (World, Forger, Changes, Height) {
+    let mut world = world();
+    let expiry = hold(&mut world, lifetime);
+    let forger = forger(&mut world, PAYEE);
+    world.wake(PAYEE);
+    let changes = intended(&mut world, &forger);
+    (world, forger, changes, expiry)
+}
+
+fn propose(world: &mut World, forger: &Forger, changes: Changes) {
+    forger.propose(&mut world.env, changes);
+    world.run_for(700);
+}
+
+fn ending(claim_end: ClaimEnd) -> Changes {
+    Changes { claim_end: Some(claim_end), ..Changes::default() }
+}
+
+/// The relay absconds with what it has learnt. The payment must then be whole, or undone.
+#[track_caller]
+fn assert_outcome(world: &mut World, forger: &Forger, expiry: Height, is_paid: bool, case: &str) {
+    world.sleep(PAYEE);
+    let channel = forger.state().channel.clone();
+    let preimages = forger.state().preimages.clone();
+    abscond(world, &[channel, world.hosted_channel(PAYER)], &preimages);
+    outwait(world, expiry);
+    let (payee, payer) = if is_paid { (START + AMOUNT, START - COST) } else { (START, START) };
+    assert_eq!((coins(world, PAYEE), cash_out(world, PAYER)), (payee, payer), "{case}");
+}
+
+#[test]
+fn a_fair_claim_lock_is_paid_even_by_a_forger() {
+    let (mut world, forger, changes, expiry) = released(FAR);
+    propose(&mut world, &forger, changes);
+    assert_outcome(&mut world, &forger, expiry, true, "fair");
+}
+
+#[test]
+fn a_payee_reveals_nothing_under_a_shaved_claim_lock() {
+    type Shave = fn(&mut ClaimLock);
+    let shaves: [(&str, Shave); 5] = [
+        ("amount", |claim| claim.amount -= 1),
+        ("window", |claim| claim.window = claim.window / 2 - 1),
+        ("timeout past the expiry", |claim| claim.timeout += 20),
+        ("no time to reveal", |claim| claim.timeout = u32::from(claim.window) + 3),
+        ("a hash that nobody can open", |claim| claim.hashes.push(PaymentHash([9; 32]))),
+    ];
+    for (case, shave) in shaves {
+        let (mut world, forger, mut changes, expiry) = released(FAR);
+        shave(&mut changes.claims[0]);
+        propose(&mut world, &forger, changes);
+        assert!(!shows(&world, PAYEE, is_pending), "{case}");
+        assert_outcome(&mut world, &forger, expiry, false, case);
+    }
+}
+
+#[test]
+fn a_payee_reveals_nothing_until_the_state_without_the_lock_is_revoked() {
+    let (mut world, forger, changes, expiry) = released(FAR);
+    let unrevoked = forger.state().channel.clone();
+    forger.state().spoil = |step| step.revocation = None;
+    propose(&mut world, &forger, changes);
+    forger.state().channel = unrevoked;
+    assert_outcome(&mut world, &forger, expiry, false, "unrevoked");
+}
+
+#[test]
+fn a_revealed_claim_cannot_be_cancelled() {
+    let (mut world, forger, changes, expiry) = released(FAR);
+    propose(&mut world, &forger, changes);
+    propose(&mut world, &forger, ending(ClaimEnd::Cancelled));
+    assert_outcome(&mut world, &forger, expiry, true, "cancelled");
+}
+
+#[test]
+fn a_forged_refund_token_takes_nothing_back() {
+    let (mut world, forger, changes, expiry) = released(FAR);
+    let hash = changes.claims[0].hashes[0];
+    propose(&mut world, &forger, changes);
+    propose(&mut world, &forger, ending(ClaimEnd::Settled));
+    let verdict = ToPhone::Verdict(hash, Verdict::Refunded(RefundToken([7; 32])));
+    say(&mut world.env, RELAY, PHONE, &verdict);
+    let repaid = vec![Repayment { hash, amount: AMOUNT, by: Side::Guest }];
+    propose(&mut world, &forger, Changes { repaid, ..Changes::default() });
+    assert_outcome(&mut world, &forger, expiry, true, "forged token");
+}
+
+#[test]
+fn a_payee_shows_received_only_for_money_that_its_relay_cannot_take_back() {
+    for settles in [false, true] {
+        let (mut world, forger, changes, expiry) = released(FAR);
+        let before = forger.state().channel.clone();
+        world.play(0, Trick::SayDeliveredEarly);
+        forger.propose(&mut world.env, changes);
+        world.run_for(300);
+        if settles {
+            forger.propose(&mut world.env, ending(ClaimEnd::Settled));
+            world.run_for(300);
+            forger.state().channel = before;
+        }
+        assert!(shows(&world, PAYEE, is_pending) && !shows(&world, PAYEE, is_received));
+        assert_outcome(&mut world, &forger, expiry, false, "said delivered");
+    }
+}
+
+#[test]
+fn forged_acknowledgements_do_not_draw_the_preimages_out() {
+    let (mut world, forger, changes, expiry) = released(FAR);
+    world.play(0, Trick::ForgeAcknowledgements);
+    world.partition(&[&[PHONE], &TOWERS]);
+    propose(&mut world, &forger, changes);
+    world.sleep(PAYEE);
+    visit(&mut world, PAYEE);
+    assert_outcome(&mut world, &forger, expiry, false, "forged acknowledgements");
+}
+
+#[test]
+fn a_payee_that_is_told_an_old_height_still_reveals_nothing_past_its_deadline() {
+    // The phone's clock cannot know of these blocks, so only its towers stand in the way.
+    let (mut world, forger, changes, expiry) = released(NEAR);
+    world.partition(&[&[Party::Chain], &[RELAY]]);
+    world.mine(changes.claims[0].payee_deadline() - world.height());
+    propose(&mut world, &forger, changes);
+    assert!(shows(&world, PAYEE, is_pending));
+    world.run_for(5000);
+    world.heal();
+    assert_outcome(&mut world, &forger, expiry, false, "old height");
+}
+
+#[test]
+fn a_phone_takes_no_height_from_its_relay() {
+    let mut world = world();
+    world.mine(100);
+    world.play(0, Trick::ForgeHeights);
+    world.pay(PAYER, PAYEE, AMOUNT, tallyfern_wallet::Expiry::After(FAR)).unwrap();
+    world.wake(PAYER);
+    wait(&mut world, |world| shows(world, PAYER, |it| matches!(it, Event::Saved { .. })));
+    assert!(shows(&world, PAYER, |it| matches!(it, Event::Saved { expiry, .. } if *expiry > 250)));
+    world.wake(PAYEE);
+    wait(&mut world, |world| world.wallet(PAYEE).balance().channel == START + AMOUNT);
+}
+
+#[test]
+fn a_relay_that_has_closed_unseen_gets_no_preimage() {
+    let (mut world, forger, changes, expiry) = released(FAR);
+    let job = Job::new(&forger.state().channel);
+    world.turn_thief(ACCOMPLICE, vec![job], Miner::Bribed);
+    world.partition(&[&[Party::Chain], &[RELAY, PHONE]]);
+    world.mine(1);
+    propose(&mut world, &forger, changes);
+    assert!(shows(&world, PAYEE, is_pending) && forger.state().preimages.is_empty());
+    world.heal();
+    // The phone's records for the state came late, but they still count (R15).
+    world.sleep(PAYEE);
+    let payers = world.hosted_channel(PAYER);
+    abscond(&mut world, &[payers], &[]);
+    outwait(&mut world, expiry);
+    assert_avenged(&world, &own_channel(&world, PAYEE), Side::Guest, "unseen");
+    assert_eq!(cash_out(&mut world, PAYER), START);
+}
+
+/// Only the first tower gets the payee's upload from the relay.
+fn with_one_colluding_tower() -> (World, Forger, Height) {
+    let (mut world, forger, changes, expiry) = released(FAR);
+    world.tap(|frame, _| match (frame.from, frame.to) {
+        (RELAY, Party::Tower(1..)) => Action::Drop,
+        _ => Action::Pass,
+    });
+    propose(&mut world, &forger, changes);
+    assert!(shows(&world, PAYEE, is_pending));
+    (world, forger, expiry)
+}
+
+/// The colluding tower opens the claim record with the commitment that the relay shows it.
+fn read_claim_record(world: &World, forger: &Forger) -> Vec<Preimage> {
+    let channel = forger.state().channel.clone();
+    let (tag, stored) = (channel.terms().tag(), &world.env.relay_stores[0]);
+    let uploader = stored.channel(tag).unwrap().ticket().unwrap().uploader;
+    let key =
+        PairKey::new(&world.env.shape.seed_of(TOWERS[0]).link_key(), &uploader, &tag).unwrap();
+    let heard = forger.state().heard.clone();
+    let mut records = heard.iter().flat_map(|message| match message {
+        ToRelay::Upload(upload) => {
+            let body = &upload.envelope.body;
+            key.open(&Subject::of_body(body), &upload.envelope.keys[0], body).unwrap()
+        }
+        _ => Vec::new(),
+    });
+    let record = records.find(|record| record.kind != RecordKind::Penalty).unwrap();
+    let commitment = Job::new(&channel).commitment(world.ledger());
+    let remedy = Remedy::new(&commitment, record.kind, &record.bytes, WINDOW).unwrap();
+    let spends = std::collections::BTreeMap::<_, tallyfern_wire::chain::Spend>::new();
+    let view =
+        tallyfern_channel::tx::ChainView { spends: &spends, tip: 0, fee_rate: 1, fee_coin: None };
+    let claim = remedy.plan(0, view).offers.remove(0);
+    claim.input[0].witness.iter().filter_map(|item| item.try_into().ok().map(Preimage)).collect()
+}
+
+#[test]
+fn one_towers_share_does_not_open_the_gated_reveal() {
+    let (mut world, forger, expiry) = with_one_colluding_tower();
+    world.kill(TOWERS[0], Death::Crash);
+    assert_outcome(&mut world, &forger, expiry, false, "one share");
+}
+
+#[test]
+fn a_colluding_tower_cannot_rob_a_payee_that_keeps_its_coverage() {
+    let (mut world, forger, expiry) = with_one_colluding_tower();
+    forger.state().preimages = read_claim_record(&world, &forger);
+    world.run_for(5000);
+    world.kill(TOWERS[0], Death::Crash);
+    assert_outcome(&mut world, &forger, expiry, true, "awake");
+}
+
+#[test]
+fn known_limit_a_colluding_tower_can_rob_one_batch_of_a_payee_that_loses_coverage() {
+    let (mut world, forger, expiry) = with_one_colluding_tower();
+    world.vanish(PAYEE);
+    let preimages = read_claim_record(&world, &forger);
+    world.kill(TOWERS[0], Death::Crash);
+    let channels = [forger.state().channel.clone(), world.hosted_channel(PAYER)];
+    abscond(&mut world, &channels, &preimages);
+    outwait(&mut world, expiry);
+    assert_eq!((cash_out(&mut world, PAYEE), cash_out(&mut world, PAYER)), (START, START - COST));
+    assert!(!shows(&world, PAYEE, is_received));
+}

@@ -1,0 +1,230 @@
+//! A relay meddles with tower records and penalties, and publishes a revoked state.
+
+use bitcoin::{ScriptBuf, Transaction, TxIn, TxOut, Witness};
+use tallyfern_channel::Channel;
+use tallyfern_sim::cheats::{Job, Miner, Trick, edit, say};
+use tallyfern_sim::{Action, Party, World};
+use tallyfern_wallet::Event;
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::crypto::{DhKey, Secret};
+use tallyfern_wire::envelope::{Envelope, PairKey, Record, RecordKind};
+use tallyfern_wire::tower::{RequestId, Ticket, ToTower};
+use tallyfern_wire::{Height, RelayId};
+
+use crate::scene::*;
+
+/// The payer wakes to a refund. Gives the relay's state from before it.
+fn refund(world: &mut World, meddle: impl FnOnce(&mut World)) -> Channel {
+    hold(world, NEAR);
+    pass_blocks(world, 6);
+    let revoked = world.hosted_channel(PAYER);
+    meddle(world);
+    world.wake(PAYER);
+    world.run_for(8000);
+    world.sleep(PAYER);
+    revoked
+}
+
+/// Gives the relay's revoked state with the claim lock.
+fn receive(world: &mut World) -> Channel {
+    hold(world, NEAR);
+    world.wake(PAYEE);
+    wait(world, |world| !world.hosted_channel(PAYEE).state().claims.is_empty());
+    let revoked = world.hosted_channel(PAYEE);
+    visit(world, PAYEE);
+    revoked
+}
+
+#[track_caller]
+fn assert_punished(world: &mut World, revoked: &Channel, case: impl std::fmt::Debug) {
+    abscond(world, std::slice::from_ref(revoked), &[]);
+    outwait(world, 0);
+    assert_avenged(world, revoked, Side::Guest, case);
+}
+
+#[test]
+fn records_reach_the_towers_whatever_the_relay_does_with_uploads() {
+    for trick in [
+        Trick::DropUploads,
+        Trick::DelayUploads,
+        Trick::HangUpOnUploads,
+        Trick::DropUploadsAndSayClosing,
+        Trick::DropUploadsAndDisown,
+        Trick::ForgeAcknowledgements,
+    ] {
+        let mut world = world();
+        let revoked = refund(&mut world, |world| world.play(0, trick));
+        assert!(
+            shows(&world, PAYER, |it| matches!(it, Event::TowerAck { state: 1, .. })),
+            "{trick:?}"
+        );
+        assert_punished(&mut world, &revoked, trick);
+    }
+}
+
+#[test]
+fn an_envelope_that_the_relay_has_changed_is_not_acknowledged() {
+    let mut world = world();
+    let revoked = refund(&mut world, |world| {
+        world.tap(|frame, _| {
+            if let (RELAY, Party::Tower(_)) = (frame.from, frame.to) {
+                edit(frame, |all| {
+                    if let Some(ToTower::Upload { body, .. }) = all.first_mut() {
+                        body[40] ^= 1;
+                    }
+                });
+            }
+            Action::Pass
+        });
+    });
+    assert_punished(&mut world, &revoked, "changed");
+}
+
+/// Junk for every state of the payer's channel, under a ticket for `uploader`.
+fn upload_junk(world: &mut World, uploader: Option<Secret>) {
+    let stored = world.env.relay_stores[0].channel(own_channel(world, PAYER).terms().tag());
+    let (phones, own) =
+        (stored.unwrap().ticket().unwrap(), DhKey::new(uploader.unwrap_or(Secret([8; 32]))));
+    let identity = world.env.shape.seed_of(RELAY).identity_key();
+    let ticket =
+        uploader.map_or(phones, |_| Ticket::new(RelayId(0), &identity, phones.tag, own.public()));
+    let junk = |state| Record { state, kind: RecordKind::Penalty, bytes: vec![1; 96] };
+    for (tower, entry) in TOWERS.into_iter().zip(&world.env.directory.clone().towers) {
+        let key = PairKey::new(&own, &entry.link_key, &ticket.tag).unwrap();
+        let (envelope, _) = Envelope::seal(Secret([3; 32]), &[0, 1, 2].map(junk), &[key]);
+        let (request, key) = (RequestId { session: 0, number: 0 }, envelope.keys[0]);
+        let upload = ToTower::Upload { request, ticket: ticket.into(), key, body: envelope.body };
+        assert!(say(&mut world.env, RELAY, tower, &upload));
+    }
+    world.run_for(100);
+}
+
+#[test]
+fn junk_that_the_relay_stores_before_and_after_displaces_no_record() {
+    let flood = |world: &mut World, first: u8| {
+        upload_junk(world, None);
+        (first..first + 8).for_each(|seed| upload_junk(world, Some(Secret([seed; 32]))));
+    };
+    let mut world = world();
+    let revoked = refund(&mut world, |world| flood(world, 1));
+    flood(&mut world, 20);
+    assert_punished(&mut world, &revoked, "junk");
+}
+
+#[test]
+fn a_relay_that_uses_up_a_channels_quota_first_gets_no_preimage() {
+    let mut world = world();
+    (1..=8).for_each(|seed| upload_junk(&mut world, Some(Secret([seed; 32]))));
+    world.pay(PAYEE, PAYER, AMOUNT, tallyfern_wallet::Expiry::After(NEAR + 10)).unwrap();
+    visit(&mut world, PAYEE);
+    world.wake(PAYER);
+    world.run_for(8000);
+    world.sleep(PAYER);
+    assert!(shows(&world, PAYER, is_pending) && !shows(&world, PAYER, is_received));
+    outwait(&mut world, 0);
+    visit(&mut world, PAYEE);
+    assert_eq!((coins(&world, PAYER), world.wallet(PAYEE).balance().spendable), (START, START));
+}
+
+#[test]
+fn a_record_that_the_relay_holds_back_until_it_has_published_still_punishes() {
+    let mut world = world();
+    let revoked = refund(&mut world, |world| {
+        world.partition(&[&[Party::Phone(PAYER)], &TOWERS]);
+        world.tap(|frame, _| match frame.messages().first() {
+            Some(ToTower::Upload { .. }) if frame.from == RELAY && TOWERS.contains(&frame.to) => {
+                Action::Delay(20_000)
+            }
+            _ => Action::Pass,
+        });
+    });
+    world.turn_thief(ACCOMPLICE, vec![Job::new(&revoked)], Miner::Bribed);
+    world.run_for(8000);
+    assert!(is_spent(&world, &revoked) && coins(&world, PAYER) < START);
+    world.run_for(8000);
+    outwait(&mut world, 0);
+    assert_avenged(&world, &revoked, Side::Guest, "late");
+}
+
+#[test]
+fn a_second_stage_that_beats_the_penalty_is_punished_in_turn() {
+    let mut world = world();
+    let revoked = receive(&mut world);
+    TOWERS.into_iter().for_each(|tower| world.set_paused(tower, true));
+    abscond(&mut world, std::slice::from_ref(&revoked), &[]);
+    let blocks = revoked.state().claims[0].timeout + 2 - world.height();
+    pass_blocks(&mut world, blocks);
+    let commitment = spender(&world, revoked.terms().funding).unwrap().compute_txid();
+    assert!(spender(&world, bitcoin::OutPoint::new(commitment, 3)).is_some());
+    world.set_paused(TOWERS[2], false);
+    outwait(&mut world, 0);
+    assert_avenged(&world, &revoked, Side::Guest, "second stage");
+}
+
+/// Gives the penalty that the towers then have in the mempool.
+fn breach(world: &mut World, revoked: &Channel) -> Transaction {
+    world.env.chain.is_mining = false;
+    abscond(world, std::slice::from_ref(revoked), &[]);
+    world.mine(1);
+    world.run_for(100);
+    let mut preview = world.ledger().clone();
+    let height = preview.mine(1).height;
+    preview.block(height).unwrap().txs.remove(0)
+}
+
+/// A copy of `penalty` that is `outputs` longer, and pays `rate` from a coin of the cheater's.
+fn pin(world: &mut World, mut penalty: Transaction, outputs: usize, rate: u64) {
+    let (anyone, ledger) = (ScriptBuf::from_bytes(vec![0x51]), &mut world.env.chain.ledger);
+    let previous_output = ledger.fund(anyone.to_p2wsh(), rate * 43 * outputs as u64).unwrap();
+    let witness = Witness::from_slice(&[anyone.as_bytes()]);
+    penalty.input.push(TxIn { previous_output, witness, ..TxIn::default() });
+    let ballast = TxOut { value: bitcoin::Amount::ZERO, script_pubkey: anyone.to_p2wsh() };
+    penalty.output.extend(vec![ballast; outputs]);
+    ledger.submit(penalty).unwrap();
+}
+
+#[test]
+fn a_rewrapped_penalty_gains_the_cheater_only_the_budget() {
+    let mut world = world();
+    let revoked = receive(&mut world);
+    let mut penalty = breach(&mut world, &revoked);
+    let mut greedy = penalty.clone();
+    greedy.output[0].script_pubkey = ScriptBuf::new_p2a();
+    assert!(world.env.chain.ledger.force(greedy).is_err());
+    // It keeps the lock's part and its budget, hoping that the towers then forget the vault.
+    penalty.input.remove(0);
+    penalty.output.remove(0);
+    penalty.output[1].value = bitcoin::Amount::from_sat(tallyfern_channel::tx::BUDGET);
+    penalty.output[1].script_pubkey = ScriptBuf::new_p2a();
+    world.env.chain.ledger.force(penalty).unwrap();
+    outwait(&mut world, 0);
+    assert_avenged(&world, &revoked, Side::Guest, "rewrapped");
+}
+
+/// Tells whether the victim is paid, under a pin of `outputs` and a flood of `flood_blocks`.
+fn survives_pin(outputs: usize, flood_blocks: Height) -> bool {
+    let mut world = world();
+    let revoked = world.hosted_channel(PAYEE);
+    receive(&mut world);
+    let penalty = breach(&mut world, &revoked);
+    pin(&mut world, penalty, outputs, 10);
+    world.env.chain.ledger.set_block_txs(2);
+    if flood_blocks > 0 {
+        world.env.chain.ledger.flood(2, flood_blocks, 20.0).unwrap();
+    }
+    outwait(&mut world, 0);
+    coins(&world, PAYEE) > revoked.terms().capacity - 30_000
+}
+
+#[test]
+fn towers_buy_out_a_pin_and_one_too_dear_pays_the_victim_when_the_flood_ends() {
+    let window = Height::from(WINDOW);
+    for (outputs, flood_blocks) in [(400, 2 * window), (20_000, 0), (20_000, 12)] {
+        assert!(survives_pin(outputs, flood_blocks), "{outputs} {flood_blocks}");
+    }
+}
+
+#[test]
+fn known_limit_a_huge_pin_and_a_flood_for_the_whole_window_keep_a_penalty_out() {
+    assert!(!survives_pin(20_000, 2 * Height::from(WINDOW)));
+}

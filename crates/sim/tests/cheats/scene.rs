@@ -1,0 +1,169 @@
+//! The cast of most tests, and how their money is counted.
+
+use bitcoin::{OutPoint, Transaction};
+use tallyfern_channel::Channel;
+use tallyfern_sim::cheats::{Forger, Job, Miner};
+use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wallet::{Direction, Event, Expiry};
+use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::channel::{Changes, Side};
+use tallyfern_wire::payment::PaymentSecret;
+use tallyfern_wire::{Amount, Height, Preimage, codec};
+
+pub const PAYER: usize = 0;
+pub const PAYEE: usize = 1;
+pub const RELAY: Party = Party::Replica(0, 0);
+pub const ACCOMPLICE: Party = Party::Stranger(0);
+pub const TOWERS: [Party; 3] = [Party::Tower(0), Party::Tower(1), Party::Tower(2)];
+
+/// Each side's balance in a new channel.
+pub const START: Amount = 1_000_000;
+pub const AMOUNT: Amount = 200_000;
+/// At the first relay's rate.
+pub const COST: Amount = AMOUNT + 201;
+/// The most that a phone pays for its own sweeps.
+pub const SWEEPS: Amount = 1000;
+/// Long enough for a claim window that does not count as short.
+pub const WINDOW: u16 = 32;
+/// Lifetimes that give the shortest claim window, and the longest.
+pub const NEAR: Height = 34;
+pub const FAR: Height = 150;
+
+pub fn shape(relays: u16) -> Shape {
+    Shape { phones: 2, relays, penalty_window: WINDOW, ..Shape::default() }
+}
+
+/// Both phones are with one relay, so that it can profit from a preimage by itself.
+pub fn world() -> World {
+    World::new(shape(1))
+}
+
+pub fn visit(world: &mut World, phone: usize) {
+    world.wake(phone);
+    world.run_for(1500);
+    world.sleep(phone);
+}
+
+/// The payer's relay holds a payment, and both phones sleep. Gives its expiry.
+pub fn hold(world: &mut World, lifetime: Height) -> Height {
+    let expiry = world.height() + lifetime;
+    let id = world.pay(PAYER, PAYEE, AMOUNT, Expiry::At(expiry)).unwrap();
+    visit(world, PAYER);
+    assert!(shows(world, PAYER, |it| matches!(it, Event::Saved { id: saved, .. } if *saved == id)));
+    expiry
+}
+
+pub fn shows(world: &World, phone: usize, test: impl Fn(&Event) -> bool) -> bool {
+    world.events(phone).any(test)
+}
+
+pub fn is_pending(event: &Event) -> bool {
+    matches!(event, Event::Pending { .. })
+}
+
+pub fn is_received(event: &Event) -> bool {
+    matches!(event, Event::Received { .. })
+}
+
+#[track_caller]
+pub fn wait(world: &mut World, is_done: impl FnMut(&World) -> bool) {
+    assert!(world.run_until(60_000, is_done), "it never happened");
+}
+
+/// The secret of the phone's payment with this number. A wallet shows it to nobody, so this finds
+/// it in the stored record by its hash.
+pub fn payment_secret(world: &World, phone: usize, number: u64) -> PaymentSecret {
+    let payment = &world.env.phone_stores[phone].payments[&number];
+    let Direction::Outgoing(sent) = &payment.direction else { panic!("it was received") };
+    let stored = payment.encode();
+    let mut candidates = stored.windows(32).map(|it| codec::decode::<PaymentSecret>(it).unwrap());
+    candidates.find(|secret| secret.preimage().hash() == sent.face.hash).unwrap()
+}
+
+pub fn own_channel(world: &World, phone: usize) -> Channel {
+    world.wallet(phone).channel().unwrap().clone()
+}
+
+pub fn forger(world: &mut World, phone: usize) -> Forger {
+    let channel = world.hosted_channel(phone);
+    Forger::take_over(world, RELAY, Party::Phone(phone), channel)
+}
+
+/// What the real relay would propose next.
+#[track_caller]
+pub fn intended(world: &mut World, forger: &Forger) -> Changes {
+    wait(world, |_| forger.state().intended.is_some());
+    forger.state().intended.take().unwrap()
+}
+
+/// The relay publishes these channels, and takes all that it can with a miner's help.
+pub fn abscond(world: &mut World, channels: &[Channel], preimages: &[Preimage]) {
+    let jobs = channels.iter().map(|channel| Job::new(channel).knowing(preimages));
+    world.turn_thief(RELAY, jobs.collect(), Miner::Bribed);
+}
+
+/// Faster than the chain's own pace, with time for every party to act between blocks.
+pub fn pass_blocks(world: &mut World, blocks: Height) {
+    let was_mining = std::mem::replace(&mut world.env.chain.is_mining, false);
+    for _ in 0..blocks {
+        world.run_for(if world.ledger().mempool_len() > 0 { 30 } else { 0 });
+        world.mine(1);
+        let is_awake = (0..world.env.shape.phones).any(|it| world.phone(it).is_online());
+        world.run_for(if is_awake { 1300 } else { 70 });
+    }
+    world.env.chain.is_mining = was_mining;
+}
+
+/// Until every lock of a payment that expires at `expiry` could have been taken.
+pub fn outwait(world: &mut World, expiry: Height) {
+    let end = expiry.max(world.height() + Height::from(WINDOW)) + Height::from(WINDOW) + 5;
+    pass_blocks(world, end - world.height());
+}
+
+pub fn on_chain(world: &World, channel: &Channel, side: Side) -> Amount {
+    world.ledger().coins(&channel.terms().keys[side]).iter().map(|coin| coin.amount).sum()
+}
+
+pub fn coins(world: &World, phone: usize) -> Amount {
+    on_chain(world, world.wallet(phone).channel().unwrap(), Side::Guest)
+}
+
+pub fn spender(world: &World, outpoint: OutPoint) -> Option<Transaction> {
+    match world.ledger().output(outpoint) {
+        OutputStatus::Spent(spend) => Some(spend.tx),
+        _ => None,
+    }
+}
+
+pub fn is_spent(world: &World, channel: &Channel) -> bool {
+    spender(world, channel.terms().funding).is_some()
+}
+
+/// The phone wakes at last, and closes if nobody has. Gives its coins once it has nothing to take.
+#[track_caller]
+pub fn cash_out(world: &mut World, phone: usize) -> Amount {
+    world.close(phone).ok();
+    for _ in 0..8 {
+        world.wake(phone);
+        pass_blocks(world, 3);
+        world.sleep(phone);
+        if world.wallet(phone).is_closed() {
+            return coins(world, phone);
+        }
+        pass_blocks(world, WINDOW.into());
+    }
+    panic!("the close never ended: {:?}", world.wallet(phone).close_report());
+}
+
+#[track_caller]
+pub fn assert_swept(coins: Amount, due: Amount, case: impl std::fmt::Debug) {
+    assert!((due - SWEEPS..=due).contains(&coins), "{case:?}: {coins} on chain, of {due}");
+}
+
+/// The victim of a breach has the whole channel, less what the chain took.
+#[track_caller]
+pub fn assert_avenged(world: &World, channel: &Channel, victim: Side, case: impl std::fmt::Debug) {
+    let (coins, capacity) = (on_chain(world, channel, victim), channel.terms().capacity);
+    assert!(coins > capacity - 30_000, "{case:?}: {coins} of {capacity}");
+    assert_eq!(on_chain(world, channel, victim.other()), 0, "{case:?}");
+}

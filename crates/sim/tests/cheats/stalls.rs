@@ -1,0 +1,162 @@
+//! The relay takes the preimages, and does not settle.
+
+use tallyfern_sim::cheats::{Job, Miner, Trick};
+use tallyfern_sim::{Death, Party, Shape, World};
+use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::Height;
+use tallyfern_wire::limits::MAX_HOLDS;
+
+use crate::scene::*;
+
+/// The payee is awake, and its relay has the preimage.
+fn stalled(trick: Trick, lifetime: Height) -> (World, Height) {
+    let mut world = world();
+    let expiry = hold(&mut world, lifetime);
+    world.play(0, trick);
+    world.wake(PAYEE);
+    world.run_for(1500);
+    assert!(shows(&world, PAYEE, is_pending));
+    (world, expiry)
+}
+
+fn has_published(world: &World, phone: usize) -> bool {
+    world.env.history.commitments.iter().any(|it| it.party == Party::Phone(phone))
+}
+
+#[test]
+fn one_tower_takes_a_stalled_claim_for_a_sleeping_payee_whenever_it_is_published() {
+    for (lifetime, is_late) in [(NEAR, false), (NEAR, true), (FAR, false), (FAR, true)] {
+        let (mut world, expiry) = stalled(Trick::Stall, lifetime);
+        world.sleep(PAYEE);
+        TOWERS[1..].iter().for_each(|&tower| world.kill(tower, Death::PowerCut));
+        let job = Job::new(&world.hosted_channel(PAYEE));
+        let job = job.publishing_at(Some(if is_late { expiry } else { 0 }));
+        world.turn_thief(RELAY, vec![job], Miner::Bribed);
+        outwait(&mut world, expiry);
+        assert_eq!(coins(&world, PAYEE), START + AMOUNT, "{lifetime} {is_late}");
+    }
+}
+
+#[test]
+fn a_payee_closes_over_a_short_stalled_claim_whatever_its_relay_says() {
+    for trick in [Trick::Stall, Trick::StallAndSayClosing, Trick::StallBeforeRevoking] {
+        let (mut world, _) = stalled(trick, NEAR);
+        assert!(world.run_until(11_000, |world| has_published(world, PAYEE)), "{trick:?}");
+        let job = Job::new(&world.hosted_channel(PAYEE)).publishing_at(None);
+        world.turn_thief(RELAY, vec![job], Miner::Bribed);
+        assert_swept(cash_out(&mut world, PAYEE), START + AMOUNT, trick);
+    }
+}
+
+#[test]
+fn a_payee_does_not_close_over_a_long_stalled_claim() {
+    let (mut world, _) = stalled(Trick::Stall, FAR);
+    world.run_for(40_000);
+    assert!(!shows(&world, PAYEE, |it| *it == Event::Closing));
+    world.remove_taps();
+    world.sleep(PAYEE);
+    visit(&mut world, PAYEE);
+    assert_eq!(world.wallet(PAYEE).balance().spendable, START + AMOUNT);
+}
+
+#[test]
+fn towers_send_the_second_stage_of_a_payee_that_closes_and_sleeps_even_in_a_flood() {
+    for flood_rate in [1.0, 50.0, 200.0] {
+        let (mut world, expiry) = stalled(Trick::Stall, NEAR);
+        wait(&mut world, |world| has_published(world, PAYEE));
+        world.vanish(PAYEE);
+        let job = Job::new(&world.hosted_channel(PAYEE)).publishing_at(None);
+        world.turn_thief(RELAY, vec![job], Miner::Bribed);
+        let (commitment, ledger) =
+            (world.env.history.commitments[0].what.clone(), &mut world.env.chain.ledger);
+        ledger.force(commitment).unwrap();
+        ledger.set_block_txs(4);
+        ledger.flood(5, 20, flood_rate).unwrap();
+        outwait(&mut world, expiry);
+        assert_swept(cash_out(&mut world, PAYEE), START + AMOUNT, flood_rate);
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Rush {
+    /// A miner puts every commitment into one block.
+    Bribed,
+    /// The relay's commitments queue with the claims.
+    Queued,
+    /// The relay waits, so the payees close, and then sleep.
+    Waiting,
+}
+
+/// The claims fill `blocks`, and time out after fifteen. Gives the number of payees that are paid.
+fn mass_stall(payees: usize, blocks: u32, rush: Rush) -> usize {
+    let (payers, amount) = (payees.div_ceil(MAX_HOLDS / 2), 200);
+    let mut world = World::new(Shape { phones: payees + payers, block_txs: u32::MAX, ..shape(1) });
+    world.env.chain.is_mining = false;
+    let expiry = world.height() + 30;
+    for payee in 0..payees {
+        world.pay(payees + payee % payers, payee, amount, Expiry::At(expiry)).unwrap();
+    }
+    (payees..payees + payers).for_each(|payer| world.wake(payer));
+    world.run_until_quiet();
+    (payees..payees + payers).for_each(|payer| world.sleep(payer));
+    world.play(0, Trick::Stall);
+    (0..payees).for_each(|payee| world.wake(payee));
+    world.run_for(1500);
+    let shown = world.env.history.events.iter().filter(|it| is_pending(&it.what));
+    assert_eq!(shown.count(), payees);
+
+    world.env.chain.ledger.set_block_txs(payees as u32 / blocks);
+    let jobs = (0..payees).map(|payee| Job::new(&world.hosted_channel(payee)));
+    let (jobs, miner) = match rush {
+        Rush::Bribed => (jobs.collect(), Miner::Bribed),
+        Rush::Queued => (jobs.collect(), Miner::Neutral),
+        Rush::Waiting => (jobs.map(|job| job.publishing_at(None)).collect(), Miner::Bribed),
+    };
+    if let Rush::Waiting = rush {
+        world.env.chain.is_mining = true;
+        wait(&mut world, |world| world.env.history.commitments.len() == payees);
+    }
+    (0..payees).for_each(|payee| world.sleep(payee));
+    world.turn_thief(RELAY, jobs, miner);
+    pass_blocks(&mut world, 26);
+
+    world.env.chain.ledger.set_block_txs(u32::MAX);
+    if let Rush::Waiting = rush {
+        world.mine(WINDOW.into());
+        (0..payees).for_each(|payee| world.close(payee).unwrap());
+        (0..payees).for_each(|payee| world.wake(payee));
+        pass_blocks(&mut world, 2);
+    }
+    let gains = (0..payees).map(|payee| match rush {
+        Rush::Waiting => {
+            let report = world.wallet(payee).close_report().unwrap();
+            report.on_chain() + report.chain_fees
+        }
+        _ => coins(&world, payee),
+    });
+    gains.filter(|&coins| coins == START + amount).count()
+}
+
+#[test]
+fn sixty_stalled_claims_that_fill_ten_blocks_are_all_paid() {
+    for rush in [Rush::Bribed, Rush::Queued, Rush::Waiting] {
+        assert_eq!(mass_stall(60, 10, rush), 60, "{rush:?}");
+    }
+}
+
+#[test]
+fn known_limit_claims_that_outnumber_the_slots_before_their_timeout_are_not_all_paid() {
+    assert_eq!(mass_stall(20, 20, Rush::Bribed), 14);
+}
+
+#[test]
+#[ignore = "takes minutes; run with --release"]
+fn twenty_thousand_stalled_claims_in_one_block_are_all_paid() {
+    assert_eq!(mass_stall(20_000, 10, Rush::Bribed), 20_000);
+}
+
+#[test]
+#[ignore = "takes minutes; run with --release"]
+fn twenty_thousand_stalled_payees_that_close_at_once_are_all_paid() {
+    assert_eq!(mass_stall(20_000, 10, Rush::Waiting), 20_000);
+}
