@@ -46,7 +46,8 @@ impl Theft {
         packages.into_iter().flatten().next().expect("a signed state can be published")
     }
 
-    fn resolve(
+    /// What the thief broadcasts next, and which outputs it watches.
+    pub fn resolve(
         &self,
         spends: &BTreeMap<OutPoint, Spend>,
         tip: Height,
