@@ -23,6 +23,13 @@ const RELEASE_RETRY_MS: u64 = 500;
 /// Blocks that the payee gets to sign and reveal.
 const REVEAL_BLOCKS: Height = 2;
 
+/// The last height at which a claim lock for this payment leaves its payee time to reveal.
+pub(crate) fn last_chance(face: Face) -> Height {
+    let shortest_window = deadlines::MIN_CLAIM_WINDOW_BLOCKS as u16;
+    let deadline = deadlines::payee_deadline(claim_timeout(face.expiry), shortest_window);
+    deadline.saturating_sub(REVEAL_BLOCKS)
+}
+
 #[derive(Default)]
 pub(crate) struct Letters {
     pub unannounced: BTreeSet<(Height, PaymentHash)>,
@@ -54,6 +61,10 @@ impl Letters {
 
     pub fn is_ready(&self, face: Face) -> bool {
         self.ready.contains(&(face.expiry, face.hash))
+    }
+
+    pub fn unready(&mut self, face: Face) {
+        self.ready.remove(&(face.expiry, face.hash));
     }
 
     pub fn try_again(&mut self, hash: PaymentHash, at_ms: u64) {

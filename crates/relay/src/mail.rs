@@ -9,6 +9,7 @@ use tallyfern_wire::{Height, PaymentHash, PhoneId, Preimage, RelayId, Tag, deadl
 
 use crate::Relay;
 use crate::blocks::Due;
+use crate::claims::last_chance;
 use crate::closing::Settled;
 use crate::outbox::Errand;
 
@@ -222,9 +223,16 @@ impl Relay {
         else {
             return;
         };
-        if !self.touch(&payee).is_some_and(|session| session.letters.is_ready(face)) {
-            self.give_back(hash);
+        let (height, last_chance) = (self.height(), last_chance(face));
+        if self.touch(&payee).is_some_and(|session| session.letters.is_ready(face)) {
+            if height <= last_chance {
+                self.chain.due.insert((last_chance + 1, Due::Mail(hash)));
+                return;
+            }
+            // A payee that has fallen silent must not keep the lock until its trunk closes.
+            self.touch(&payee).expect("it was just found").letters.unready(face);
         }
+        self.give_back(hash);
     }
 
     fn tidy_mail(&mut self, hash: PaymentHash) {
