@@ -301,6 +301,8 @@ impl Wallet {
                     self.on_money_safe(&hash);
                 }
                 Fate::Absent if paid_outright => self.on_money_safe(&hash),
+                // Nothing more will be learnt, as when the commitment is one that it has forgotten.
+                Fate::Open if resolution.done => self.on_money_safe(&hash),
                 _ => {}
             }
         }
@@ -316,6 +318,7 @@ impl Wallet {
                 }
                 Fate::Penalized { height } if is_final(height, tip) => self.on_claim_settled(&hash),
                 Fate::Absent if paid_outright => self.on_claim_settled(&hash),
+                Fate::Open if resolution.done => self.on_claim_settled(&hash),
                 Fate::TimedOut { height } | Fate::Stolen { height } if is_final(height, tip) => {
                     self.show_lapsed(&hash);
                     self.incoming.finish(&hash);
