@@ -163,7 +163,7 @@ impl Relay {
 
         let tip = self.height();
         let last_spend = resolution.last_spend.unwrap_or(tip);
-        if resolution.done && tip >= last_spend + BURIED_BLOCKS {
+        if is_buried(&resolution, tip) {
             return self.bury(tag, &resolution.coins);
         }
         let looks = [
@@ -243,8 +243,11 @@ impl Relay {
                 for hash in resolution.locks.keys() {
                     self.on_hold_fate(tag, *hash, settled(&resolution.locks, hash));
                 }
-                for hash in resolution.claims.keys() {
-                    self.on_claim_fate(tag, *hash, settled(&resolution.claims, hash));
+                for (hash, fate) in &resolution.claims {
+                    // The mail keeps the preimage, and so the relay's hands off the payee's lock.
+                    if !is_live || *fate != Fate::Open || is_buried(resolution, tip) {
+                        self.on_claim_fate(tag, *hash, settled(&resolution.claims, hash));
+                    }
                 }
             }
             Party::Relay(relay) => {
@@ -267,6 +270,10 @@ impl Relay {
         self.chain.unsettled.remove(&tag);
         self.delete_channel(tag);
     }
+}
+
+fn is_buried(resolution: &Resolution, tip: tallyfern_wire::Height) -> bool {
+    resolution.done && resolution.last_spend.is_some_and(|height| tip >= height + BURIED_BLOCKS)
 }
 
 fn spends_from(tx: &Transaction, parent: bitcoin::Txid) -> bool {

@@ -33,7 +33,7 @@ impl Resolver<'_> {
         let (secrets, wait, window, allowance) = match side {
             // With the preimages the host has been paid upstream, so the lock is the payee's.
             Side::Host if claim.hashes.iter().all(|hash| self.preimage(hash).is_some()) => {
-                return self.wait();
+                return self.wait_for_them(timeout);
             }
             Side::Host if !self.reached(timeout) => return,
             Side::Host => {
