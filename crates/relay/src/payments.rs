@@ -134,7 +134,8 @@ impl Relay {
         let largest = if payee_relay == self.settings.id {
             MAX_AMOUNT
         } else {
-            self.settings.in_flight_cap() / 2
+            // Half of one direction's share of the cap, so that it fits beside other locks.
+            self.settings.in_flight_cap() / 4
         };
         let open_payments = self.accounts.get(&payer).map_or(0, |account| account.payments.len());
         let checks = [

@@ -50,6 +50,16 @@ impl Trunk {
         balance.saturating_sub(in_flight_cap(channel) + 1)
     }
 
+    /// Whether `side` has balance to spare, and room in flight for the largest payment. Locks can
+    /// stand for hours, when their payees vanish in mid-claim.
+    fn is_roomy(channel: &Channel, side: Side) -> bool {
+        let own = channel.state().locks.iter().filter(|lock| lock.offered_by == side);
+        let (cap, in_flight) = (in_flight_cap(channel), own.clone().map(|lock| lock.amount));
+        Self::spare(channel, side) >= cap
+            && in_flight.sum::<Amount>() <= cap / 4
+            && own.count() < MAX_TRUNK_LOCKS / 2
+    }
+
     fn has_room(&self, channel: &Channel, amount: Amount) -> bool {
         let limit = Self::spare(channel, channel.side()).min(in_flight_cap(channel) / 2);
         self.in_use && self.offered.len() < MAX_TRUNK_LOCKS && self.offered_amount + amount <= limit
@@ -373,9 +383,7 @@ impl Relay {
         let trunks = &self.peers[usize::from(relay.0)].trunks;
         let is_coming =
             |tag| self.funding(tag).is_some_and(|it| height < it.signed_at + TRUNK_RETRY_BLOCKS);
-        let can_send = |side| {
-            self.open_trunks(relay).any(|(.., it)| Trunk::spare(it, side) >= in_flight_cap(it))
-        };
+        let can_send = |side| self.open_trunks(relay).any(|(.., it)| Trunk::is_roomy(it, side));
         let is_served =
             trunks.keys().any(is_coming) || (can_send(Side::Host) && can_send(Side::Guest));
         if self.settings.id > relay
