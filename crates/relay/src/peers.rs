@@ -150,7 +150,8 @@ impl Relay {
                     .and_then(|it| it.refund_token.as_deref())
                     .map(|&token| ToPeer::Verdict(hash, Verdict::Refunded(token))),
                 Errand::Claimed => {
-                    self.mail.get(&hash).and_then(|it| it.preimage).map(ToPeer::Claimed)
+                    let unanswered = self.mail.get(&hash).filter(|it| it.verdict.is_none());
+                    unanswered.and_then(|it| it.preimage).map(ToPeer::Claimed)
                 }
             };
             match message {
