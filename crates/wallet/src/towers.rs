@@ -360,7 +360,8 @@ fn errand_of(home: &Home) -> Errand {
 
 fn claim_record(home: &Home, preimages: &[Preimage]) -> Record {
     let (channel, state) = (&home.channel, home.channel.state());
-    let bytes = records::claim_record(channel.terms(), state, channel.keys().signer(), preimages);
+    let (live, key) = (channel.publishable(), channel.keys().signer());
+    let bytes = records::claim_record(channel.terms(), live, key, preimages);
     let deadline = state.claims.iter().map(|claim| claim.payee_deadline()).min().unwrap_or(0);
     let bytes = bytes.expect("revealed payments stay open until they are settled");
     Record { state: state.number, kind: RecordKind::Claim { deadline }, bytes }

@@ -215,10 +215,7 @@ impl<'a> Resolver<'a> {
     }
 
     fn top_up(&mut self, shortfall: Amount) -> Option<TopUp<'a>> {
-        if shortfall > 0 {
-            self.out.coin_wanted.get_or_insert(TopUp::cost(shortfall, &self.chain));
-        }
-        TopUp::take(shortfall, &mut self.chain)
+        TopUp::ask(shortfall, &mut self.chain, &mut self.out.coin_wanted)
     }
 
     fn offer(&mut self, package: Vec<Transaction>) {

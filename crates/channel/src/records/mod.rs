@@ -17,10 +17,14 @@ pub use claim::{MAX_CLAIM_RECORD_BYTES, claim_record};
 pub use penalty::{penalty_record, penalty_record_bytes};
 pub use remedy::{Plan, Remedy};
 
-/// Encrypts or decrypts. One key only ever meets one text, since signatures are deterministic.
 /// `purpose` names the kind and the format's version: any other opens as junk.
-fn apply_cipher(commitment: Txid, purpose: &str, mut bytes: Vec<u8>) -> Vec<u8> {
-    let key = digest(purpose, &[commitment.as_byte_array()]);
+fn cipher_key(commitment: Txid, purpose: &str) -> [u8; 32] {
+    digest(purpose, &[commitment.as_byte_array()])
+}
+
+/// Encrypts or decrypts. One key only ever meets one text, since signatures are deterministic.
+fn apply_cipher(key: [u8; 32], bytes: &[u8]) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
     ChaCha20::new(&key.into(), &[0; 12].into()).apply_keystream(&mut bytes);
     bytes
 }

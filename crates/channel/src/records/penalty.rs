@@ -9,7 +9,7 @@ use tallyfern_wire::crypto::{SignKey, Signature};
 use tallyfern_wire::{Amount, RevocationSecret};
 
 use super::remedy::Part;
-use super::{apply_cipher, field};
+use super::{apply_cipher, cipher_key, field};
 use crate::tx::commitment::{claim_index, second_stage};
 use crate::tx::path::output;
 use crate::tx::published::Outline;
@@ -49,7 +49,7 @@ pub fn penalty_record(
         let penalties = claim_penalties(&outline, at, &stage.tx, secret).expect("just built");
         record.extend(penalties.map(sign).as_flattened());
     }
-    apply_cipher(outline.txid, PURPOSE, record)
+    apply_cipher(cipher_key(outline.txid, PURPOSE), &record)
 }
 
 /// The commitment decides the length, so a shortened copy of a record is junk too.
@@ -57,7 +57,7 @@ pub(super) fn open(outline: &Outline, record: &[u8]) -> Option<Vec<Part>> {
     if record.len() != penalty_record_bytes(outline.claim_count()) {
         return None;
     }
-    let record = &mut &apply_cipher(outline.txid, PURPOSE, record.to_vec())[..];
+    let record = &mut &apply_cipher(cipher_key(outline.txid, PURPOSE), record)[..];
     let (scripts, secret) = (&outline.scripts, RevocationSecret(field(record)?));
     let part = |(take, payout): Penalty, record: &mut &[u8], second_stage| {
         let (signature, key) =

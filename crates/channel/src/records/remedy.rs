@@ -11,7 +11,7 @@ use crate::tx::bidding::{Urgency, together_or_apart};
 use crate::tx::path::output;
 use crate::tx::published::{Outline, secrets_shown};
 use crate::tx::scripts::Wait;
-use crate::tx::sweep::{Presigned, TopUp, join, vbytes};
+use crate::tx::sweep::{Presigned, TopUp, child, child_shortfall, join, vbytes};
 
 /// All that a tower needs to get a victim its money from one published commitment.
 ///
@@ -20,9 +20,31 @@ use crate::tx::sweep::{Presigned, TopUp, join, vbytes};
 #[derive(Clone)]
 pub struct Remedy {
     kind: RecordKind,
-    parts: Vec<Part>,
+    work: Work,
     /// Gets the budget that fees do not use.
     change: ScriptBuf,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Work {
+    pub parts: Vec<Part>,
+    pub stages: Vec<Stage>,
+}
+
+/// The signed second stage of a claim lock in the phone's own commitment.
+#[derive(Clone)]
+pub(super) struct Stage {
+    pub tx: Transaction,
+    /// Of the lock.
+    pub value: Amount,
+    /// Until the host can take the lock.
+    pub wait: Wait,
+}
+
+impl Stage {
+    fn outpoint(&self) -> OutPoint {
+        self.tx.input[0].previous_output
+    }
 }
 
 /// One output to take.
@@ -38,7 +60,7 @@ pub(super) struct Part {
 /// What a remedy asks for at one tip.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
-    /// To broadcast now, each by itself. They are the same at every tower that adds no coin.
+    /// To broadcast now, in order, each by itself. They are the same at every tower that adds no coin.
     pub offers: Vec<Transaction>,
     /// The last block in which the most urgent offer is sure to win.
     pub deadline: Option<Height>,
@@ -59,14 +81,17 @@ impl Remedy {
         penalty_window: u16,
     ) -> Option<Self> {
         let outline = Outline::read_signed(commitment, penalty_window)?;
-        let (parts, change) = match kind {
-            RecordKind::Penalty => (penalty::open(&outline, record)?, outline.pay_to_other()),
+        let (work, change) = match kind {
+            RecordKind::Penalty => {
+                let parts = penalty::open(&outline, record)?;
+                (Work { parts, stages: Vec::new() }, outline.pay_to_other())
+            }
             // Publishing a current state is no offence, so the host gets its budget back.
             RecordKind::Claim { .. } => {
                 (claim::open(&outline, record)?, outline.scripts.pay_to(Side::Host))
             }
         };
-        Some(Self { kind, parts, change })
+        Some(Self { kind, work, change })
     }
 
     pub fn kind(&self) -> RecordKind {
@@ -75,14 +100,17 @@ impl Remedy {
 
     /// The outputs whose spends `plan` needs. They never change, and some may never exist.
     pub fn watch(&self) -> Vec<OutPoint> {
-        let stages = self.parts.iter().filter_map(|part| part.second_stage.as_deref());
-        self.parts.iter().chain(stages).map(|part| part.spend.take.outpoint).collect()
+        let Work { parts, stages } = &self.work;
+        let staged = parts.iter().filter_map(|part| part.second_stage.as_deref());
+        let taken = parts.iter().chain(staged).map(|part| part.spend.take.outpoint);
+        taken.chain(stages.iter().map(Stage::outpoint)).collect()
     }
 
     /// `published` is the height of the commitment.
     pub fn plan(&self, published: Height, mut chain: ChainView) -> Plan {
         let (mut plan, mut open, mut last_spend) = (Plan::default(), Vec::new(), published);
-        let mut outputs: Vec<_> = self.parts.iter().rev().map(|part| (part, published)).collect();
+        let mut outputs: Vec<_> =
+            self.work.parts.iter().rev().map(|part| (part, published)).collect();
         while let Some((part, confirmed)) = outputs.pop() {
             let take = &part.spend.take;
             let Some(spend) = chain.spends.spend(&take.outpoint) else {
@@ -99,8 +127,21 @@ impl Remedy {
                 None => plan.missed = true,
             }
         }
-        plan.finished = open.is_empty().then_some(last_spend);
-        plan.deadline = open.iter().map(|(_, window)| window.deadline).min();
+        let mut windows: Vec<_> = open.iter().map(|&(_, window)| window).collect();
+        for stage in &self.work.stages {
+            if let Some(spend) = chain.spends.spend(&stage.outpoint()) {
+                last_spend = last_spend.max(spend.height);
+                plan.missed |= secrets_shown(&spend.tx, stage.outpoint()).is_empty();
+            } else {
+                windows.push(stage.wait.window(published));
+                let shortfall = child_shortfall(&stage.tx, stage.value, &chain);
+                let top_up = TopUp::ask(shortfall, &mut chain, &mut plan.coin_wanted);
+                plan.offers.push(stage.tx.clone());
+                plan.offers.extend(top_up.map(|top_up| child(&stage.tx, top_up)));
+            }
+        }
+        plan.finished = windows.is_empty().then_some(last_spend);
+        plan.deadline = windows.iter().map(|window| window.deadline).min();
         if self.kind == RecordKind::Penalty {
             for (parts, window) in together_or_apart(open, chain.tip) {
                 self.offer(&parts, Urgency::Patient(window), &mut chain, &mut plan);
@@ -125,10 +166,8 @@ impl Remedy {
         let budget = parts.iter().map(|part| part.budget()).sum();
         let vbytes = vbytes(parts.iter().map(|part| &part.take), parts.len() + 1);
         let bid = urgency.bid(vbytes, budget, chain);
-        if bid.shortfall > 0 {
-            plan.coin_wanted = plan.coin_wanted.or(Some(TopUp::cost(bid.shortfall, chain)));
-        }
+        let top_up = TopUp::ask(bid.shortfall, chain, &mut plan.coin_wanted);
         let change = (bid.fee < budget).then(|| output(budget - bid.fee, self.change.clone()));
-        plan.offers.push(join(parts, change, TopUp::take(bid.shortfall, chain)));
+        plan.offers.push(join(parts, change, top_up));
     }
 }

@@ -5,15 +5,14 @@ use bitcoin::{OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Txid};
 use tallyfern_wire::chain::{COMMITMENT_LOCK_TIME_MARK, COMMITMENT_SEQUENCE_MARK};
 use tallyfern_wire::channel::{ChannelKind, ClaimLock, Side, Sides};
 use tallyfern_wire::crypto::{Signature, VerifyKey};
-use tallyfern_wire::{Amount, StateNumber};
+use tallyfern_wire::{Amount, RevocationHash, StateNumber};
 
 use super::fees::{
-    BUDGET, HOST_SECOND_STAGE_FEE, LOCK_SPEND_FEE, SplitFees, commitment_fee,
-    guest_second_stage_fee, reserve,
+    BUDGET, HOST_SECOND_STAGE_FEE, LOCK_SPEND_FEE, SplitFees, commitment_fee, reserve,
 };
 use super::funding::{channel_digest, funding_path};
 use super::path::{Path, input, joint_digest, output, transaction};
-use super::scripts::{Wait, anchor, claim_wait, funding_leaf};
+use super::scripts::{Scripts, Wait, anchor, claim_wait, funding_leaf};
 use crate::{State, Terms};
 
 // A commitment's outputs. Even an empty one is there, so that each has a fixed place.
@@ -144,8 +143,7 @@ impl Commitment {
             ChannelKind::Trunk { .. } => (Vec::new(), shared.locks),
         };
         let for_split = if holds.is_empty() { 0 } else { SplitFees::new(holds.len()).from_reserve };
-        let for_claims: Amount =
-            state.claims.iter().map(|claim| claim_fees(claim, publisher)).sum();
+        let for_claims = state.claims.len() as u64 * BUDGET;
         let trunk_lock_count = trunk_locks.len() as u64;
         let fee = commitment_fee(trunk_lock_count + 2 * state.claims.len() as u64);
         let spent = fee + for_split + for_claims + trunk_lock_count * LOCK_SPEND_FEE;
@@ -166,10 +164,9 @@ impl Commitment {
         for claim in &state.claims {
             let leaves = scripts.claim(publisher, revocation, claim);
             let hint = ScriptBuf::new_op_return(leaves.hint().to_byte_array());
-            let (path, value) =
-                (leaves.path_of(publisher), claim.amount + claim_fees(claim, publisher));
-            outputs.extend([path.output(value), output(0, hint)]);
-            claims.push((claim, path, value));
+            let path = leaves.path_of(publisher);
+            outputs.extend([path.output(claim.amount + BUDGET), output(0, hint)]);
+            claims.push((claim, path));
         }
         let tx = transaction(shared.lock_time, vec![shared.input], outputs);
         let txid = tx.compute_txid();
@@ -185,14 +182,9 @@ impl Commitment {
                 value: vault_value,
             }
         });
-        let second_stages = claims.into_iter().enumerate().map(|(at, (claim, path, value))| {
-            let (left, wait) = match publisher {
-                Side::Host => (value - HOST_SECOND_STAGE_FEE, claim_wait(claim)),
-                Side::Guest => (claim.amount, Wait::default()),
-            };
-            let revocable = scripts.revocable(publisher, revocation).output(left);
-            let tx = second_stage(OutPoint::new(txid, claim_index(at)), wait, revocable);
-            Joint { tx, path, value }
+        let second_stages = claims.into_iter().enumerate().map(|(at, (claim, path))| {
+            let outpoint = OutPoint::new(txid, claim_index(at));
+            joint_second_stage(&scripts, (publisher, revocation), claim, outpoint, path)
         });
         let funding = output(terms.capacity, terms.funding_script());
         Self { txid, tx, funding, keys: terms.keys, split, second_stages: second_stages.collect() }
@@ -209,12 +201,22 @@ pub(crate) fn second_stage(claim: OutPoint, wait: Wait, revocable: TxOut) -> Tra
     transaction(wait.until, vec![input(claim, wait.blocks)], vec![revocable, anchor()])
 }
 
-/// What the reserve adds to a claim lock: the towers' budget, or the phone's prepaid second stage.
-fn claim_fees(claim: &ClaimLock, publisher: Side) -> Amount {
-    match publisher {
-        Side::Host => BUDGET,
-        Side::Guest => guest_second_stage_fee(claim.hashes.len()),
-    }
+/// The phone's pays the lock's whole budget, since it has a short window and no coin to bump with.
+/// So it also outranks the commitments of other phones that close at the same time.
+pub(crate) fn joint_second_stage(
+    scripts: &Scripts,
+    (publisher, revocation): (Side, &RevocationHash),
+    claim: &ClaimLock,
+    outpoint: OutPoint,
+    path: Path,
+) -> Joint {
+    let (fee, wait) = match publisher {
+        Side::Host => (HOST_SECOND_STAGE_FEE, claim_wait(claim)),
+        Side::Guest => (BUDGET, Wait::default()),
+    };
+    let value = claim.amount + BUDGET;
+    let revocable = scripts.revocable(publisher, revocation).output(value - fee);
+    Joint { tx: second_stage(outpoint, wait, revocable), path, value }
 }
 
 fn number_mask(keys: &Sides<VerifyKey>, funding: OutPoint) -> u64 {

@@ -16,7 +16,6 @@ pub(crate) const COIN_INPUT_VBYTES: u64 = 58;
 const COMMITMENT_VBYTES: u64 = 212;
 const SECOND_STAGE_VBYTES: u64 = 190;
 const SPLIT_VBYTES: u64 = 180;
-const PREIMAGE_VBYTES: u64 = 18;
 
 /// What a tower may spend on one penalty or claim: over 60 times the usual fee of a plain penalty,
 /// and more than the usual fee of the largest claim.
@@ -45,13 +44,8 @@ pub(crate) const fn commitment_fee(extra_outputs: u64) -> Amount {
     (COMMITMENT_VBYTES + extra_outputs * OUTPUT_VBYTES) * PREPAID_FEE_RATE
 }
 
-/// The host's second stage shows no preimages.
+/// The host's second stage shows no preimages, and the host has coins to bump it with.
 pub(crate) const HOST_SECOND_STAGE_FEE: Amount = SECOND_STAGE_VBYTES * PREPAID_FEE_RATE;
-
-pub(crate) fn guest_second_stage_fee(preimages: usize) -> Amount {
-    let vbytes = SECOND_STAGE_VBYTES + preimages as u64 * PREIMAGE_VBYTES;
-    (vbytes * PREPAID_FEE_RATE).min(BUDGET)
-}
 
 /// How a split is paid for. It has no deadline, so it pays the usual rate.
 #[derive(Clone, Copy)]

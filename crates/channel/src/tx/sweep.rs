@@ -132,18 +132,19 @@ pub(crate) struct TopUp<'a> {
 }
 
 impl<'a> TopUp<'a> {
-    /// What a coin must hold to add `shortfall` to a fee, and pay for its own input and change.
-    pub fn cost(shortfall: Amount, chain: &ChainView) -> Amount {
-        match shortfall {
-            0 => 0,
-            _ => shortfall + (COIN_INPUT_VBYTES + OUTPUT_VBYTES) * going_rate(chain),
+    /// Notes in `wanted` what a coin must hold to add `shortfall` to a fee and pay for its own
+    /// input and change. Takes the view's coin, so that no other transaction of the plan spends it.
+    pub fn ask(
+        shortfall: Amount,
+        chain: &mut ChainView<'a>,
+        wanted: &mut Option<Amount>,
+    ) -> Option<Self> {
+        if shortfall == 0 {
+            return None;
         }
-    }
-
-    /// Takes the view's coin, so that no other transaction of the plan spends it.
-    pub fn take(shortfall: Amount, chain: &mut ChainView<'a>) -> Option<Self> {
-        let amount = Self::cost(shortfall, chain);
-        let from = chain.fee_coin.take_if(|from| amount > 0 && from.coin.amount >= amount)?;
+        let amount = shortfall + (COIN_INPUT_VBYTES + OUTPUT_VBYTES) * going_rate(chain);
+        wanted.get_or_insert(amount);
+        let from = chain.fee_coin.take_if(|from| from.coin.amount >= amount)?;
         Some(Self { from, amount })
     }
 }

@@ -1,6 +1,7 @@
 //! A side punishes a revoked commitment by itself, with nothing but the terms and the secret.
 
 use tallyfern_channel::closing::{Fate, Standing};
+use tallyfern_channel::tx::BUDGET;
 use tallyfern_wire::channel::ChannelKind::Phone;
 use tallyfern_wire::channel::Side::{Guest, Host};
 
@@ -31,7 +32,8 @@ fn a_second_stage_that_wins_the_race_is_punished_too() {
     for cheater in SIDES {
         let (mut ledger, channel) = open(Phone);
         let state = channel.state(70_000, vec![], vec![claim(0..3, 5000)]);
-        let thief = channel.node(cheater, &state).knowing(0..3).publishing();
+        let thief = channel.node(cheater, &state).knowing((0..3).filter(|_| cheater == Guest));
+        let thief = thief.publishing();
         while ledger.height() < 14 {
             thief.act(&mut ledger);
             ledger.mine(1);
@@ -39,7 +41,7 @@ fn a_second_stage_that_wins_the_race_is_punished_too() {
         assert_ne!(thief.resolve(&ledger).claims[&preimage(0).hash()], Fate::Open);
         let [victim, thief] = finish(&mut ledger, [&channel.victim(cheater.other()), &thief]);
         assert_eq!(received(&thief), 0);
-        assert!(received(&victim) > channel.terms.capacity - 8000);
+        assert!(received(&victim) > channel.terms.capacity - BUDGET - 8000);
     }
 }
 

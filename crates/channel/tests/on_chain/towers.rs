@@ -79,8 +79,8 @@ fn a_tower_that_comes_too_late_says_so() {
 #[test]
 fn a_claim_record_takes_every_lock_whole_and_returns_the_budget() {
     for (claims, payments, record_bytes) in [
-        (vec![claim(0..1, 1)], 1, 136),
-        (vec![claim(0..2, 700), claim(2..7, 300)], 7, 816),
+        (vec![claim(0..1, 1)], 1, 328),
+        (vec![claim(0..2, 700), claim(2..7, 300)], 7, 1136),
         (vec![claim(0..500, 5000)], 500, MAX_CLAIM_RECORD_BYTES),
     ] {
         let (mut ledger, channel) = open(Phone);
@@ -96,6 +96,28 @@ fn a_claim_record_takes_every_lock_whole_and_returns_the_budget() {
         assert_eq!((received(&guest), guest.chain_fees), (BALANCES - state.balances.host, 0));
         assert_eq!(won(&host) + won(&guest), channel.terms.capacity);
         assert!(host.chain_fees < 4000 + 20 * u64::from(payments));
+    }
+}
+
+#[test]
+fn a_claim_record_also_serves_the_phones_own_commitment_in_any_flood() {
+    for (flood_rate, needs_coin) in [(1.0, false), (50.0, false), (200.0, true)] {
+        let (mut ledger, channel) = open(Phone);
+        let state = channel.state(0, vec![], vec![claim(0..1, 5000)]);
+        let (commitment, fee_coin) = (channel.commitment(&state, Guest), fee_coin(&mut ledger));
+        let record = channel.claim_record(&state, 0..1).unwrap();
+        let remedy = Remedy::new(&commitment, CLAIM, &record, WINDOW).unwrap();
+        ledger.force(commitment).unwrap();
+        let tower = Tower { remedy, published: ledger.mine(1).height, fee_coin };
+        ledger.set_block_txs(4);
+        ledger.flood(8, 2, flood_rate).unwrap();
+        assert_eq!(tower.plan(&ledger).coin_wanted.is_some(), needs_coin);
+        let plan = tower.finish(&mut ledger);
+        assert_eq!((plan.finished, plan.missed), (Some(4), false));
+        ledger.set_block_txs(2000);
+        let [guest, _] =
+            finish(&mut ledger, [&channel.node(Guest, &state), &channel.node(Host, &state)]);
+        assert_eq!(won(&guest), 5000);
     }
 }
 
@@ -119,13 +141,17 @@ fn a_changed_shortened_or_misplaced_record_is_junk() {
     let opens =
         |commitment, kind, record: &[u8]| Remedy::new(commitment, kind, record, WINDOW).is_some();
     let guests = channel.commitment(&state, Guest);
+    assert!(!opens(&guests, Penalty, &penalty) && opens(&guests, CLAIM, &claim));
     for (kind, other_kind, record) in [(Penalty, CLAIM, &penalty), (CLAIM, Penalty, &claim)] {
-        assert!(opens(&commitment, kind, record));
-        assert!(!opens(&commitment, other_kind, record) && !opens(&guests, kind, record));
+        assert!(opens(&commitment, kind, record) && !opens(&commitment, other_kind, record));
         for at in 0..record.len() {
             let mut changed = record.clone();
             changed[at] ^= 1;
-            assert!(!opens(&commitment, kind, &changed), "byte {at} of {kind:?}");
+            let serves_guests = kind == Penalty || opens(&guests, kind, &changed);
+            assert!(
+                !(opens(&commitment, kind, &changed) && serves_guests),
+                "byte {at} of {kind:?}"
+            );
             assert!(!opens(&commitment, kind, &record[..at]), "{at} bytes of {kind:?}");
         }
     }

@@ -155,7 +155,12 @@ impl Channel {
 
     pub fn claim_record(&self, state: &State, payments: std::ops::Range<u32>) -> Option<Vec<u8>> {
         let preimages: Vec<_> = payments.map(preimage).collect();
-        claim_record(&self.terms, state, &self.keys.guest, &preimages)
+        claim_record(
+            &self.terms,
+            &self.node(Side::Guest, state).live[0],
+            &self.keys.guest,
+            &preimages,
+        )
     }
 
     /// Publishes the host's commitment, and opens `record` for it as a tower would.

@@ -3,7 +3,7 @@
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::records::{claim_record, penalty_record};
 use tallyfern_channel::tx::{Commitment, Funding, host_cost};
-use tallyfern_channel::{State, Terms};
+use tallyfern_channel::{LiveState, State, Terms};
 use tallyfern_wire::channel::{self, ChannelKind, ClaimLock, Contribution, Side, Sides};
 use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
 use tallyfern_wire::envelope::{
@@ -146,7 +146,13 @@ impl Channel {
     }
 
     pub fn claim(&self, state: StateNumber, deadline: Height) -> Record {
-        let bytes = claim_record(&self.terms, &self.state(state), &self.keys.guest, &[preimage()]);
+        let own = Commitment::new(&self.terms, &self.state(state), Side::Guest);
+        let their_commitment = Some(channel::CommitmentSignatures {
+            commitment: self.keys.host.sign(own.digest()),
+            second_stages: vec![self.keys.host.sign(own.second_stage_digests()[0])],
+        });
+        let live = LiveState { state: self.state(state), their_splits: None, their_commitment };
+        let bytes = claim_record(&self.terms, &live, &self.keys.guest, &[preimage()]);
         Record { state, kind: RecordKind::Claim { deadline }, bytes: bytes.unwrap() }
     }
 
