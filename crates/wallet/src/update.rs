@@ -20,13 +20,18 @@ impl Wallet {
         }
         let home = self.account.edit_home();
         let (revealed, owed) = (home.has_revealed(), home.owed.len());
+        let mut taken = Vec::new();
         let progress = home.channel.receive(step, |changes| {
+            taken.clone_from(&changes.settled);
             require(owed < MAX_OWED_RECORDS, "updates go on while no tower answers")?;
             // R4: once the preimages are out, only a settlement may end the locks.
             let takes_back = revealed && changes.claim_end == Some(ClaimEnd::Cancelled);
             require(!takes_back, "it cancels a claim that was revealed")?;
             approve_debits(changes, &self.outgoing, &self.incoming)
         })?;
+        // Recorded with the signature, as the relay can then publish a state without these holds.
+        let decided = self.height().map_or(0, |height| height.high);
+        taken.iter().for_each(|preimage| self.show_delivered(preimage, decided));
         if let Some(reply) = progress.reply {
             self.say(&ToRelay::Step(Box::new(reply)));
         }
