@@ -68,6 +68,16 @@ impl Home {
         self.phase == Phase::Open && !self.stale
     }
 
+    /// Whether the relay could still publish a state, as far as this phone has seen for itself.
+    pub fn is_exposed(&self) -> bool {
+        let is_unspent = match &self.phase {
+            Phase::Open => true,
+            Phase::Closing { report, .. } => report.ending.is_none(),
+            Phase::Closed(_) => false,
+        };
+        is_unspent && !self.stale
+    }
+
     pub fn has_revealed(&self) -> bool {
         matches!(self.claims, Claims::Sent | Claims::Guarded)
     }

@@ -159,8 +159,13 @@ impl Wallet {
     /// The one case in which a wallet closes by itself. It counts only time with coverage, in which
     /// the relay has had the chance to answer (R6).
     fn close_over_stall(&mut self) {
-        let waiting = self.account.usable_home().filter(|home| home.has_revealed());
-        let state = waiting.map(|home| &home.channel.publishable().state);
+        // Neither the relay's word that it closes, nor its signature on a settlement, keeps it from
+        // publishing the locks later. Only its revocation does.
+        let waiting = self.account.home.as_ref().filter(|home| {
+            let is_resolved = matches!(home.phase, Phase::Closing { publish: true, .. });
+            home.has_revealed() && home.is_exposed() && !is_resolved
+        });
+        let state = waiting.map(|home| home.channel.state());
         let short =
             state.filter(|state| state.claims.iter().any(|c| c.window < SHORT_WINDOW_BLOCKS));
         let Some(number) = short.map(|state| state.number) else { return };

@@ -11,6 +11,7 @@ use tallyfern_wire::phone::{Release, ToRelay, Verdict};
 use tallyfern_wire::{Amount, Height, PaymentHash};
 
 use crate::account::Claims;
+use crate::towers::Heights;
 use crate::{Event, Incoming, IncomingStage, Wallet};
 
 /// R5: with no refund token for 30 days, the payee keeps the money.
@@ -76,7 +77,7 @@ impl Wallet {
             (Claims::Untouched, Some(height)) => {
                 let hashes: Vec<_> = state.claimed_hashes().copied().collect();
                 let distinct = hashes.iter().collect::<BTreeSet<_>>().len() == hashes.len();
-                if distinct && state.claims.iter().all(|claim| self.is_fair(claim, height.high)) {
+                if distinct && state.claims.iter().all(|claim| self.is_fair(claim, height)) {
                     return self.reveal(&hashes);
                 }
                 // In case the fault is in this phone's reckoning of the height.
@@ -92,17 +93,17 @@ impl Wallet {
     }
 
     /// R4: the full amount, time to reveal, and half the window that each note would get alone.
-    fn is_fair(&self, claim: &ClaimLock, height: Height) -> bool {
+    fn is_fair(&self, claim: &ClaimLock, Heights { low, high }: Heights) -> bool {
         let letters = &self.session().expect("claims are decided in a session").letters;
         let penalty_window = self.setup.directory.penalty_window;
         let total = claim.hashes.iter().try_fold(0, |sum: Amount, hash| {
             let face = letters.get(hash)?.face;
             let timeout = deadlines::claim_timeout(face.expiry);
-            let alone = deadlines::claim_window(timeout, height, penalty_window);
+            let alone = deadlines::claim_window(timeout, low, penalty_window);
             (claim.timeout <= timeout && claim.window >= alone / 2).then_some(())?;
             sum.checked_add(face.amount)
         });
-        total == Some(claim.amount) && height < claim.payee_deadline()
+        total == Some(claim.amount) && high < claim.payee_deadline()
     }
 
     /// Storing the payments comes first; `consult_towers` then sends the preimages.

@@ -21,12 +21,15 @@ const MAX_REQUESTS: usize = 8;
 /// When every route has failed this often, the phone pauses between tries.
 const QUICK_FAILURES: u32 = 8;
 const PAUSE_MS: u64 = 2000;
+/// Records that stay owed this long go directly, whatever the relay has said or done.
+const OWED_PATIENCE_MS: u64 = 4000;
 
 #[derive(Default)]
 pub(crate) struct Towers {
     route: Route,
     failures: u32,
     not_before_ms: u64,
+    owed_since_ms: Option<u64>,
     uploader: Option<Arc<DhKey>>,
     pair_keys: BTreeMap<TowerId, PairKey>,
     links: BTreeMap<TowerId, LinkId>,
@@ -124,9 +127,11 @@ impl Wallet {
                 self.give_up(number);
             }
         }
-        let Some(errand) = self.account.usable_home().map(errand_of) else { return };
-        let is_question = errand == Errand::default();
+        let exposed = self.account.home.as_ref().filter(|home| home.is_exposed());
+        let Some(errand) = exposed.map(errand_of) else { return };
+        let (is_question, now_ms) = (errand == Errand::default(), self.now_ms);
         let towers = self.towers();
+        towers.owed_since_ms = (!is_question).then(|| towers.owed_since_ms.unwrap_or(now_ms));
         let mut waiting = towers.requests.values().filter(|sent| sent.give_up_at_ms.is_some());
         let covers = |sent: &Request| {
             (errand.penalties.is_none()
@@ -138,11 +143,16 @@ impl Wallet {
         }
         let stale_at_ms = towers.height.map_or(0, |(_, at_ms)| at_ms + HEIGHT_LIFETIME_MS);
         let due_ms = towers.not_before_ms.max(if is_question { stale_at_ms } else { 0 });
-        let has_relay = self.trading_session().is_some();
+        let owed_since_ms = towers.owed_since_ms;
+        let is_overdue = owed_since_ms.is_some_and(|ms| self.is_due(ms + OWED_PATIENCE_MS));
+        let has_relay = self.trading_session().is_some() && !is_overdue;
         // With the relay out of reach, owed records still go to the towers directly.
-        let can_go = has_relay || (!is_question && self.covered().link.failures > 2);
+        let can_go = has_relay || is_overdue || (!is_question && self.covered().link.failures > 2);
         if !can_go || !self.is_due(due_ms) {
             return;
+        }
+        if is_overdue {
+            self.towers().owed_since_ms = Some(now_ms);
         }
         while !has_relay && !self.towers().route.is_direct() {
             self.towers().route.0 += 1;
@@ -329,6 +339,9 @@ impl Wallet {
         let towers = self.towers();
         towers.height = Some((Heights { low, high }, now_ms));
         (towers.route, towers.failures, towers.not_before_ms) = (request.route, 0, 0);
+        if request.errand != Errand::default() {
+            towers.owed_since_ms = None;
+        }
         if let Some((first, last)) = request.errand.penalties {
             self.account.edit_home().owed.retain(|record| record.state > last);
             for (state, (&tower, _)) in
@@ -351,10 +364,11 @@ impl Wallet {
 
 fn errand_of(home: &Home) -> Errand {
     let state = |record: &Record| record.state;
+    let is_unguarded =
+        home.is_usable() && home.claims == Claims::Sent && home.channel.pending_changes().is_none();
     Errand {
         penalties: home.owed.first().map(state).zip(home.owed.last().map(state)),
-        claim: (home.claims == Claims::Sent && home.channel.pending_changes().is_none())
-            .then(|| home.channel.state().number),
+        claim: is_unguarded.then(|| home.channel.state().number),
     }
 }
 

@@ -162,10 +162,10 @@ impl Wallet {
     }
 
     fn has_channel_work(&self) -> bool {
-        self.account.usable_home().is_some_and(|home| {
-            home.channel.pending_changes().is_some()
-                || !home.channel.state().claims.is_empty()
-                || !home.owed.is_empty()
+        self.account.home.as_ref().is_some_and(|home| {
+            let is_moving =
+                home.channel.pending_changes().is_some() || !home.channel.state().claims.is_empty();
+            (home.is_usable() && is_moving) || (home.is_exposed() && !home.owed.is_empty())
         })
     }
 
