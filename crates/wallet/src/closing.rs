@@ -195,8 +195,11 @@ impl Wallet {
     }
 
     pub(crate) fn on_unclaimed(&mut self, hash: &PaymentHash) {
-        let pending =
-            self.incoming.get(hash).is_some_and(|got| got.stage == IncomingStage::Pending);
+        // While the claim can still be taken, only the chain decides it.
+        let pending = self.incoming.get(hash).is_some_and(|got| {
+            let is_over = got.settled || self.is_closed();
+            got.stage == IncomingStage::Pending && is_over && !(got.delivered && got.settled)
+        });
         if pending && self.close_report().is_some_and(|report| report.ending.is_some()) {
             self.show_lapsed(hash);
             self.incoming.finish(hash);
@@ -331,6 +334,9 @@ impl Wallet {
                 _ => {}
             }
         }
+        let is_breach_open = !paid_outright && resolution.penalty_taken == 0;
+        let paid = self.incoming.select(|got| got.settled && !got.guarded && !is_breach_open);
+        paid.iter().for_each(|hash| self.on_claim_guarded(hash));
     }
 
     fn record_report(&mut self, resolution: Resolution) {

@@ -117,6 +117,10 @@ pub struct Incoming {
     pub(crate) refund_hash: RefundHash,
     /// The money is in this phone's balance, or in its coins on chain.
     pub(crate) settled: bool,
+    /// Towers or the chain keep the relay from taking the money back.
+    pub(crate) guarded: bool,
+    /// The relay's word, which is not yet shown if the money is not yet guarded.
+    pub(crate) delivered: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -114,31 +114,43 @@ impl Wallet {
             let OpenLetter { face, secret, note: Note { refund_hash, memo } } = letter;
             self.emit(Event::Pending { hash, amount: face.amount, memo: memo.clone() });
             let (stage, preimage) = (IncomingStage::Pending, secret.preimage());
-            let payment = Incoming { face, memo, stage, preimage, refund_hash, settled: false };
+            let (settled, guarded, delivered) = (false, false, false);
+            let payment =
+                Incoming { face, memo, stage, preimage, refund_hash, settled, guarded, delivered };
             self.incoming.add(hash, self.account.take_number(), payment);
         }
     }
 
-    pub(crate) fn on_verdict(
-        &mut self,
-        hash: PaymentHash,
-        verdict: Verdict,
-    ) -> Result<(), Violation> {
+    pub(crate) fn on_verdict(&mut self, hash: PaymentHash, verdict: Verdict) {
         match (verdict, self.incoming.get(&hash)) {
             (Verdict::Refunded(token), Some(got)) if got.stage != IncomingStage::Received => {
-                require(token.hash() == got.refund_hash, "a refund token is forged")?;
+                // No relay can check a token, so an honest one passes on a payer's forgery too.
+                if token.hash() != got.refund_hash {
+                    return self.emit(Event::Trouble("a refund token is forged".into()));
+                }
                 self.show_lapsed(&hash);
                 if self.account.usable_home().is_some() {
-                    self.offer_repayment(hash);
-                    return Ok(());
+                    return self.offer_repayment(hash);
                 }
                 self.incoming.finish(&hash);
             }
             (Verdict::Refunded(_), _) => {}
-            (Verdict::Delivered, _) => self.show_received(&hash),
+            (Verdict::Delivered, _) => self.note_progress(&hash, |got| got.delivered = true),
         }
         self.say(&ToRelay::VerdictStored(hash));
-        Ok(())
+    }
+
+    pub(crate) fn on_claim_guarded(&mut self, hash: &PaymentHash) {
+        self.note_progress(hash, |got| got.guarded = true);
+    }
+
+    /// R5: the relay's word alone shows nothing, as it could still time the claim out.
+    fn note_progress(&mut self, hash: &PaymentHash, note: impl FnOnce(&mut Incoming)) {
+        let Some(got) = self.incoming.edit(hash) else { return };
+        note(got);
+        if got.delivered && got.guarded {
+            self.show_received(hash);
+        }
     }
 
     pub(crate) fn show_received(&mut self, hash: &PaymentHash) {

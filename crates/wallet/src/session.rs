@@ -68,7 +68,7 @@ impl Wallet {
             ToPhone::Rejected(hash, reason) => self.on_rejected(hash, reason),
             ToPhone::Outcome(outcome) => self.on_outcome(outcome),
             ToPhone::Letter(letter) => return self.on_letter(&letter),
-            ToPhone::Verdict(hash, verdict) => return self.on_verdict(hash, verdict),
+            ToPhone::Verdict(hash, verdict) => self.on_verdict(hash, verdict),
             ToPhone::Attestation { request, tower, attestation } => {
                 self.on_attestation(request, tower, &attestation);
             }

@@ -350,9 +350,15 @@ impl Wallet {
                 self.emit(Event::TowerAck { state, tower });
             }
             self.on_states_covered(last);
+            if self.home().owed.is_empty() {
+                let settled = self.incoming.select(|got| got.settled && !got.guarded);
+                settled.iter().for_each(|hash| self.on_claim_guarded(hash));
+            }
         }
         if request.errand.claim == Some(self.home().channel.state().number) {
             self.account.edit_home().claims = Claims::Guarded;
+            let claimed: Vec<_> = self.home().channel.state().claimed_hashes().copied().collect();
+            claimed.iter().for_each(|hash| self.on_claim_guarded(hash));
             // A relay that passed the acknowledgements on has opened the gate already.
             if let Some(session) = self.session_mut().filter(|_| !request.route.is_direct()) {
                 session.answered = request.errand.claim;

@@ -60,7 +60,9 @@ fn turn(numbers: std::ops::Range<u8>, finished: &[u8]) -> Turn {
         let face = Face { hash: preimage.hash(), amount: number.into(), expiry: 1 };
         let (memo, refund_hash) = (String::new(), RefundToken([0; 32]).hash());
         let stage = IncomingStage::Pending;
-        let got = Incoming { face, memo, stage, preimage, refund_hash, settled: false };
+        let (settled, guarded, delivered) = (false, false, false);
+        let got =
+            Incoming { face, memo, stage, preimage, refund_hash, settled, guarded, delivered };
         book.add(face.hash, number.into(), got);
     }
     finished.iter().for_each(|&number| book.finish(&Preimage([number; 32]).hash()));
