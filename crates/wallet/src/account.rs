@@ -3,7 +3,7 @@
 use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_channel::Channel;
+use tallyfern_channel::{Channel, State};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::codec::{self, DecodeError};
 use tallyfern_wire::envelope::Record;
@@ -31,6 +31,8 @@ pub(crate) struct Home {
     pub ticket: Ticket,
     /// Penalty records that lack a quorum of acknowledgements, oldest first.
     pub owed: Vec<Record>,
+    /// Those of their states that have holds. The relay may publish one unpunished.
+    pub uncovered: Vec<State>,
     pub claims: Claims,
     pub phase: Phase,
     /// The relay has proved that this storage is old, so none of its states may be published (R8).
@@ -60,8 +62,8 @@ pub(crate) enum Phase {
 
 impl Home {
     pub fn new(channel: Channel, ticket: Ticket) -> Self {
-        let (owed, claims) = (Vec::new(), Claims::Untouched);
-        Self { channel, ticket, owed, claims, phase: Phase::Open, stale: false }
+        let (owed, uncovered, claims) = (Vec::new(), Vec::new(), Claims::Untouched);
+        Self { channel, ticket, owed, uncovered, claims, phase: Phase::Open, stale: false }
     }
 
     pub fn is_usable(&self) -> bool {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Transaction};
 use serde::{Deserialize, Serialize};
+use tallyfern_channel::LiveState;
 use tallyfern_channel::closing::{Closing, Ending, Fate, HoldChoice, Resolution, Standing};
 use tallyfern_channel::tx::ChainView;
 use tallyfern_wire::chain::{OutputStatus, Spend};
@@ -258,11 +259,13 @@ impl Wallet {
             Some(_) => HoldChoice::Take,
             None => HoldChoice::Leave,
         };
+        let unsigned = |state| LiveState { state, their_splits: None, their_commitment: None };
+        let uncovered = home.uncovered.iter().cloned().map(unsigned);
         let closing = Closing {
             terms: channel.terms(),
             side: channel.side(),
             key: channel.keys().signer(),
-            live: &channel.live_states().cloned().collect::<Vec<_>>(),
+            live: &uncovered.chain(channel.live_states().cloned()).collect::<Vec<_>>(),
             publish: !home.stale && matches!(home.phase, Phase::Closing { publish: true, .. }),
             their_secret: &|state| channel.their_secret(state),
             preimage: &preimage,

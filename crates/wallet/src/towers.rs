@@ -343,7 +343,9 @@ impl Wallet {
             towers.owed_since_ms = None;
         }
         if let Some((first, last)) = request.errand.penalties {
-            self.account.edit_home().owed.retain(|record| record.state > last);
+            let home = self.account.edit_home();
+            home.owed.retain(|record| record.state > last);
+            home.uncovered.retain(|state| state.number > last);
             for (state, (&tower, _)) in
                 (first..=last).flat_map(|state| good().map(move |t| (state, t)))
             {

@@ -46,6 +46,7 @@ impl Wallet {
         let (terms, key) = (home.channel.terms(), home.channel.keys().signer());
         let bytes = records::penalty_record(terms, revoked, key, Side::Guest, secret);
         home.owed.push(Record { state: revoked.number, kind: RecordKind::Penalty, bytes });
+        home.uncovered.extend((!revoked.locks.is_empty()).then(|| revoked.clone()));
         home.claims = Claims::Untouched;
         for preimage in &changes.settled {
             self.on_hold_taken(preimage);

@@ -1,6 +1,7 @@
 //! A commitment of a live state: its vault, and its split if it has holds.
 
 use bitcoin::OutPoint;
+use tallyfern_wire::chain::Spend;
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::{Amount, Height};
 
@@ -52,6 +53,20 @@ impl Resolver<'_> {
                     height,
                 );
             }
+        }
+    }
+
+    /// If a revoked commitment has reached its split, its holds end as a live one's would.
+    pub(super) fn follow_unpunished(&mut self, current: Current, commitment: &Commitment) {
+        let vault = current.outline.outpoint(VAULT);
+        let is_split = |spend: &Spend| secrets_shown(&spend.tx, vault).is_empty();
+        if let Some(split) = &commitment.split
+            && self.chain.spends.spend(&vault).is_some_and(is_split)
+        {
+            for (hash, fate) in &mut self.out.locks {
+                *fate = current.live.state.lock(hash).map_or(Fate::Absent, |_| Fate::Open);
+            }
+            self.follow_split(current, split);
         }
     }
 

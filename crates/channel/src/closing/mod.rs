@@ -25,6 +25,7 @@ pub struct Closing<'a> {
     pub terms: &'a Terms,
     pub side: Side,
     pub key: &'a SignKey,
+    /// Revoked states may be among them, so that their holds come back even if nobody punishes.
     pub live: &'a [LiveState],
     /// Whether to publish the newest signed commitment while the funding is unspent. Once this has
     /// been true, the side must never revoke that commitment.

@@ -9,6 +9,7 @@ use tallyfern_wire::crypto::Signature;
 use tallyfern_wire::deadlines::{FINALITY_BLOCKS, is_final};
 use tallyfern_wire::{Amount, Height};
 
+use super::current::Current;
 use super::{Closing, Ending, Fate, Published, Resolution, Standing};
 use crate::tx::bidding::Urgency;
 use crate::tx::commitment::{FIRST_LOCK, OTHER_BALANCE};
@@ -101,13 +102,20 @@ impl<'a> Resolver<'a> {
 
         let secret = (by != side).then(|| their_secret(state)).flatten();
         let penalty = secret.and_then(|secret| Some((secret, outline.vault_penalty(&secret)?)));
-        if let Some((secret, vault)) = penalty {
-            self.punish(&outline, spend.height, &secret, vault);
-            return Some(Published { by, state, standing: Standing::Revoked });
-        }
         let known = live.iter().filter(|live| live.state.number == state);
         let mut known = known.map(|live| (live, Commitment::new(terms, &live.state, by)));
-        let standing = match known.find(|(_, commitment)| commitment.txid() == outline.txid) {
+        let known = known.find(|(_, commitment)| commitment.txid() == outline.txid);
+        if let Some((secret, vault)) = penalty {
+            self.punish(&outline, spend.height, &secret, vault);
+            if let Some((live, commitment)) = known {
+                self.follow_unpunished(
+                    Current { outline: &outline, height: spend.height, live },
+                    &commitment,
+                );
+            }
+            return Some(Published { by, state, standing: Standing::Revoked });
+        }
+        let standing = match known {
             Some((live, commitment)) => {
                 self.follow_live(&outline, spend.height, live, &commitment);
                 Standing::Live
