@@ -81,6 +81,8 @@ impl Relay {
     fn post(&mut self, origin: RelayId, face: Face, notice: &Notice) -> Option<()> {
         let latest = self.height() + 2 * deadlines::MAX_EXPIRY_BLOCKS;
         (face.amount > 0 && face.expiry <= latest).then_some(())?;
+        // A trunk has one lock for each hash, so no hash may be paid in both directions.
+        (origin == self.settings.id || self.payments.get(&face.hash).is_none()).then_some(())?;
         let (payee, letter) = notice.open(&self.link_key, face)?;
         self.members.get(&payee)?;
         (self.account(payee).mailbox.len() < MAX_MAILBOX).then_some(())?;

@@ -150,6 +150,7 @@ impl Relay {
             (directory.relay(payee_relay).is_some(), Rejection::UnknownRelay),
             (notice.is_within_limit(), Rejection::Notice),
             (self.payments.get(&face.hash).is_none(), Rejection::Duplicate),
+            (self.mail.get(&face.hash).is_none(), Rejection::Duplicate),
             (face.amount.saturating_add(fee) <= funds, Rejection::Balance),
             (open_payments < MAX_HOLDS, Rejection::TooManyHolds),
         ];
