@@ -30,6 +30,9 @@ pub(crate) fn last_chance(face: Face) -> Height {
     deadline.saturating_sub(REVEAL_BLOCKS)
 }
 
+/// In place of an expiry, for a letter that has given its place to another.
+const SET_ASIDE: Height = Height::MAX;
+
 #[derive(Default)]
 pub(crate) struct Letters {
     pub unannounced: BTreeSet<(Height, PaymentHash)>,
@@ -37,6 +40,8 @@ pub(crate) struct Letters {
     announced: BTreeMap<PaymentHash, Option<ReleaseToken>>,
     /// Released, and with no lock upstream yet.
     attempts: BTreeMap<PaymentHash, Attempt>,
+    /// Announced, and failed at least once.
+    failed: BTreeSet<PaymentHash>,
     next_look_ms: u64,
     /// Locked upstream and in no claim lock yet, nearest expiry first.
     ready: BTreeSet<(Height, PaymentHash)>,
@@ -71,13 +76,28 @@ impl Letters {
         self.awaited.remove(&hash);
         if self.announced.get(&hash).is_some_and(Option::is_some) {
             self.attempts.insert(hash, Attempt::NotBefore(at_ms));
+            self.failed.extend((at_ms > 0).then_some(hash));
             self.next_look_ms = self.next_look_ms.min(at_ms);
         }
+    }
+
+    /// Makes room for a letter that has not been tried, so that those which cannot be claimed do
+    /// not hide it. Gives the letter to withdraw.
+    fn set_one_aside(&mut self) -> Option<PaymentHash> {
+        self.unannounced.first().filter(|(expiry, _)| *expiry != SET_ASIDE)?;
+        let is_idle = |hash: &_| matches!(self.attempts.get(hash), Some(Attempt::NotBefore(_)));
+        let hash = self.failed.extract_if(.., is_idle).next()?;
+        self.attempts.remove(&hash);
+        self.announced.remove(&hash);
+        self.unannounced.insert((SET_ASIDE, hash));
+        Some(hash)
     }
 
     /// Tells whether the phone had been shown the letter.
     pub fn forget(&mut self, Face { hash, expiry, .. }: Face) -> bool {
         self.unannounced.remove(&(expiry, hash));
+        self.unannounced.remove(&(SET_ASIDE, hash));
+        self.failed.remove(&hash);
         self.ready.remove(&(expiry, hash));
         self.attempts.remove(&hash);
         self.awaited.remove(&hash);
@@ -115,9 +135,12 @@ impl Relay {
         {
             return;
         }
-        while session.letters.announced.len() < MAX_ANNOUNCED_LETTERS
-            && let Some((_, hash)) = session.letters.unannounced.pop_first()
-        {
+        loop {
+            if session.letters.announced.len() >= MAX_ANNOUNCED_LETTERS {
+                let Some(hash) = session.letters.set_one_aside() else { break };
+                session.tell(&ToPhone::LetterWithdrawn(hash));
+            }
+            let Some((_, hash)) = session.letters.unannounced.pop_first() else { break };
             if let Some(mail) = self.mail.get(&hash).filter(|mail| mail.is_waiting()) {
                 session.letters.announced.insert(hash, None);
                 session.tell(&ToPhone::Letter(Box::new(mail.letter.clone())));
