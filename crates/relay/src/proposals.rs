@@ -142,6 +142,9 @@ impl Relay {
         let channel = &mut self.edit_channel(&tag).channel;
         let progress = channel.receive(step, |_| Err(Violation("a phone proposes")))?;
         let state = channel.state().number;
+        if progress.reply.is_none() && progress.completed.is_none() {
+            return self.session(connection).count_unpaid_effort();
+        }
         if let Some(reply) = progress.reply {
             self.session(connection).tell(&ToPhone::Step(Box::new(reply)));
         }

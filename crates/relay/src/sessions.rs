@@ -14,9 +14,13 @@ use crate::{Output, Relay};
 /// How long the greeting waits for a quorum of towers, so that the height can ride on it.
 const TOWER_WAIT_MS: u64 = 150;
 
+/// An honest phone sends a few in a session. Each costs the relay far more than it costs the phone.
+const MAX_UNPAID_EFFORTS: u32 = 32;
+
 pub(crate) struct Session {
     pub phone: PhoneId,
     attempt: u64,
+    unpaid_efforts: u32,
     /// The phone's channel, if this relay has the one that the hello named.
     pub tag: Option<Tag>,
     pub stage: Stage,
@@ -52,6 +56,12 @@ impl Session {
     pub fn tell_outcome(&mut self, outcome: Outcome) {
         self.tell(&ToPhone::Outcome(outcome));
         self.agenda.ended.insert(outcome.ending.hash());
+    }
+
+    /// Counts a message that makes the relay sign, or copy a channel, and may move nothing.
+    pub fn count_unpaid_effort(&mut self) -> Result<(), Violation> {
+        self.unpaid_efforts += 1;
+        require(self.unpaid_efforts <= MAX_UNPAID_EFFORTS, "too many messages that lead nowhere")
     }
 
     pub fn greet_now(&mut self) {
@@ -97,6 +107,7 @@ impl Relay {
         let session = Session {
             phone,
             attempt,
+            unpaid_efforts: 0,
             tag: channel.map(|(tag, _)| tag).filter(is_theirs),
             stage: Stage::Greeting { their_state, at_ms: self.now_ms + TOWER_WAIT_MS },
             frames: Frames::default(),
@@ -185,6 +196,7 @@ impl Relay {
             ToRelay::Ready => session.stage = Stage::Ready,
             ToRelay::Ping => session.tell(&ToPhone::Pong),
             ToRelay::Open { message, uploader } => {
+                session.count_unpaid_effort()?;
                 return self.on_phone_open(connection, *message, uploader);
             }
             ToRelay::Step(step) => return self.on_phone_step(connection, *step),

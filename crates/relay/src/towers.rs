@@ -119,7 +119,8 @@ impl Relay {
             .collect();
         let reached = awaited.iter().filter(|&&reached| reached).count();
         let has_quorum = reached > 0 && reached >= directory.quorum(group);
-        if has_quorum {
+        // Counted even with no quorum, or one tower's link could be flooded.
+        if reached > 0 {
             let shares = vec![None; awaited.len()];
             let request = Request { tag: ticket.tag, group, reveal, awaited, shares, good: 0 };
             requests.insert((connection, number), request);
