@@ -17,6 +17,8 @@ use crate::{Event, LinkId, Output, Wallet};
 
 /// Between answers the phone counts blocks by its clock. Towers enforce the deadline themselves.
 const HEIGHT_LIFETIME_MS: u64 = 60_000;
+/// Honest towers' heights differ by no more than the blocks of this long, and one on its way.
+const TOWER_SKEW_MS: u64 = 5000;
 const MAX_REQUESTS: usize = 8;
 /// When every route has failed this often, the phone pauses between tries.
 const QUICK_FAILURES: u32 = 8;
@@ -69,6 +71,18 @@ struct Request {
     /// `None` once the phone has stopped waiting. A late quorum still counts.
     give_up_at_ms: Option<u64>,
     answers: BTreeMap<TowerId, Attestation>,
+}
+
+impl Request {
+    /// From a quorum that agrees, as one wild height would make the phone refuse every claim.
+    fn heights(&self, quorum: usize, skew_blocks: u64) -> Option<Heights> {
+        let good = self.answers.values().filter(|answer| answer.finding == Finding::Good);
+        let mut heights: Vec<_> = good.map(|answer| answer.height).collect();
+        heights.sort_unstable();
+        let mut quorums =
+            heights.windows(quorum).map(|it| Heights { low: it[0], high: it[quorum - 1] });
+        quorums.find(|it| u64::from(it.high - it.low) <= skew_blocks)
+    }
 }
 
 /// What a request carries. A question carries nothing.
@@ -311,6 +325,7 @@ impl Wallet {
         let Some((group, subject)) = asked else { return };
         let directory = &self.setup.directory;
         let (size, quorum) = (directory.group(group).count(), directory.quorum(group));
+        let skew_blocks = 1 + TOWER_SKEW_MS.div_ceil(directory.block_ms.max(1));
         let genuine = directory.tower(tower).is_some_and(|entry| entry.group == group)
             && self.pair_key(tower).is_some_and(|key| key.verifies(&subject, attestation));
         if !genuine {
@@ -320,10 +335,14 @@ impl Wallet {
         request.answers.insert(tower, *attestation);
         let good =
             request.answers.values().filter(|answer| answer.finding == Finding::Good).count();
-        if good >= quorum {
+        let heights = request.heights(quorum, skew_blocks);
+        // A relay passes on no answer after a quorum's.
+        let is_over =
+            request.answers.len() == size || (good >= quorum && !request.route.is_direct());
+        if heights.is_some() || (good >= quorum && request.errand != Errand::default()) {
             let request = self.towers().requests.remove(&number).expect("it was just found");
-            self.on_quorum(&request);
-        } else if request.answers.len() - good > size - quorum {
+            self.on_quorum(&request, heights);
+        } else if is_over || request.answers.len() - good > size - quorum {
             self.give_up(number);
         }
         if attestation.finding == Finding::Spent {
@@ -331,13 +350,12 @@ impl Wallet {
         }
     }
 
-    fn on_quorum(&mut self, request: &Request) {
+    fn on_quorum(&mut self, request: &Request, heights: Option<Heights>) {
         let good = || request.answers.iter().filter(|(_, answer)| answer.finding == Finding::Good);
-        let heights = || good().map(|(_, answer)| answer.height);
-        let (low, high) = (heights().min().unwrap_or(0), heights().max().unwrap_or(0));
+
         let now_ms = self.now_ms;
         let towers = self.towers();
-        towers.height = Some((Heights { low, high }, now_ms));
+        towers.height = heights.map(|heights| (heights, now_ms)).or(towers.height);
         (towers.route, towers.failures, towers.not_before_ms) = (request.route, 0, 0);
         if request.errand != Errand::default() {
             towers.owed_since_ms = None;
@@ -366,7 +384,7 @@ impl Wallet {
                 session.answered = request.errand.claim;
             }
         }
-        self.keep_unclaimed_money(low);
+        heights.inspect(|heights| self.keep_unclaimed_money(heights.low));
     }
 }
 
