@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use tallyfern_wire::codec;
 use tokio::sync::mpsc;
 
-use super::{ask, connect};
+use super::{ask, check_height, connect};
 use crate::protocol::{CHAIN, Link, Page, Part, Position, Request, invalid};
 use crate::{Block, ChainEvent, Cursor};
 
@@ -57,6 +57,7 @@ impl Follower {
         let mut link = connect(address, &CHAIN).await?;
         // Asking first spares a follower that is up to date the wait for its first `AtTip`.
         let tip: Cursor = request(&mut link, Request::Tip).await?;
+        check_height(tip.height).map_err(invalid)?;
         let mut cursor = *self.cursor.get_or_insert(tip);
         let mut at_tip = cursor == tip;
         loop {
@@ -69,6 +70,7 @@ impl Follower {
             at_tip = matches!(page, Page::Parts { at_tip: true, .. });
             match page {
                 Page::Rewind { to } => {
+                    check_height(to.height).map_err(invalid)?;
                     (cursor, self.cursor, self.partial) = (to, Some(to), None);
                     self.tell(ChainEvent::Rewound { to }).await;
                 }

@@ -11,7 +11,8 @@ use bitcoin::{OutPoint, Transaction};
 use serde::de::DeserializeOwned;
 use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::{Secret, VerifyKey};
-use tallyfern_wire::{Amount, codec};
+use tallyfern_wire::deadlines::MAX_HEIGHT;
+use tallyfern_wire::{Amount, Height, codec};
 use tokio::net::TcpStream;
 use tokio::sync::{Mutex, Semaphore, mpsc};
 
@@ -52,7 +53,9 @@ impl ChainClient {
     }
 
     pub async fn tip(&self) -> Result<Cursor, ChainError> {
-        self.call(&Request::Tip).await
+        let tip: Cursor = self.call(&Request::Tip).await?;
+        check_height(tip.height)?;
+        Ok(tip)
     }
 
     /// One status for each outpoint. A long list takes several requests, and a block may come
@@ -62,8 +65,17 @@ impl ChainClient {
         while statuses.len() < outpoints.len() {
             let asked = outpoints[statuses.len()..].iter().take(MAX_REQUEST_ITEMS);
             let request = Request::Outputs(asked.copied().collect());
-            statuses.extend(self.call::<Vec<OutputStatus>>(&request).await?);
+            let answered: Vec<OutputStatus> = self.call(&request).await?;
+            if answered.is_empty() {
+                return Err(Refusal("it answers for no output".into()).into());
+            }
+            statuses.extend(answered);
         }
+        statuses.iter().try_for_each(|status| match status {
+            OutputStatus::Unknown => Ok(()),
+            OutputStatus::Unspent { height, .. } => check_height(*height),
+            OutputStatus::Spent(spend) => check_height(spend.height),
+        })?;
         Ok(statuses)
     }
 
@@ -154,6 +166,11 @@ impl ChainClient {
         };
         answer_within(REQUEST_TIMEOUT, &pool.address, attempt).await
     }
+}
+
+/// Nodes add delays to heights with no check, so none may come in that leaves no room for them.
+fn check_height(height: Height) -> Result<(), Refusal> {
+    Refusal::unless_within("a height", height.into(), MAX_HEIGHT.into())
 }
 
 async fn connect(address: &str, service: &Service) -> io::Result<Link> {
