@@ -1,4 +1,5 @@
 //! Bad input costs its sender a connection, and nobody else anything.
 
+mod findings;
 mod seeded;
 mod sockets;

@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::panic::catch_unwind;
 
-use tallyfern_fuzz::decode;
 use tallyfern_fuzz::dice::seeded_input;
+use tallyfern_fuzz::{decode, play};
 
 fn run(target: fn(&[u8]), seeds: Range<u64>) {
     for seed in seeds {
@@ -15,4 +15,9 @@ fn run(target: fn(&[u8]), seeds: Range<u64>) {
 #[test]
 fn no_decoder_panics_or_takes_what_was_changed() {
     run(decode, 0..3000);
+}
+
+#[test]
+fn bystanders_pay_each_other_whatever_a_villain_does() {
+    run(|input| drop(play(input)), 0..60);
 }

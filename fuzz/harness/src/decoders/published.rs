@@ -63,13 +63,14 @@ fn spoiled_transaction(tx: &Transaction, dice: &mut Dice) -> Option<Transaction>
 }
 
 pub fn commitment(dice: &mut Dice) -> Option<()> {
-    let (is_claim, publisher) = dice.of([(false, Side::Host), (true, Side::Host)]);
+    let (is_claim, publisher) =
+        dice.of([(false, Side::Host), (true, Side::Host), (true, Side::Guest)]);
     let (live, mut tx) = any_commitment(publisher, dice)?;
     let state = &live.state;
     let (terms, key) = (CHANNEL.guest.terms(), CHANNEL.guest.keys().signer());
     let (kind, mut record) = if is_claim {
         let preimages = vec![PREIMAGE; state.claimed_hashes().count()];
-        (RecordKind::Claim { deadline: 0 }, claim_record(terms, state, key, &preimages)?)
+        (RecordKind::Claim { deadline: 0 }, claim_record(terms, &live, key, &preimages)?)
     } else {
         let secret = CHANNEL.host.keys().revocation_secret(state.number);
         (RecordKind::Penalty, penalty_record(terms, state, key, Side::Guest, &secret))

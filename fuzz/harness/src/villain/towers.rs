@@ -43,7 +43,7 @@ impl Villain {
         let penalty = secret.map(|secret| penalty_record(terms, state, key, side, &secret));
         let preimages: Vec<_> =
             state.claimed_hashes().filter_map(|it| Some(self.secrets.get(it)?.0)).collect();
-        let claim = claim_record(terms, &live.state, key, &preimages);
+        let claim = claim_record(terms, live, key, &preimages);
         let deadline = dice.height(self.forge.tip);
         let mut records: Vec<Record> = self.forge.value(dice)?;
         for (kind, bytes) in

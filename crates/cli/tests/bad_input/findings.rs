@@ -1,0 +1,92 @@
+//! What once went wrong, move by move. A fuzzer's bytes would change their meaning with the moves.
+
+use tallyfern_fuzz::villain::{Lure, Villain};
+use tallyfern_fuzz::world::Who;
+use tallyfern_fuzz::{Plot, Stage};
+use tallyfern_wallet::Event;
+use tallyfern_wire::channel::Step;
+use tallyfern_wire::envelope::Finding;
+use tallyfern_wire::limits::{MAX_ANNOUNCED_LETTERS, MAX_BATCH};
+
+use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::{Height, PaymentHash, RefundToken};
+
+fn lure(stage: &Stage, payee: usize) -> Lure {
+    let expiry = stage.world.height() + 36;
+    Lure { number: 0, payee, amount: 1, expiry, hash: None, is_releasable: true }
+}
+
+fn send(stage: &mut Stage, from: Who, lure: Lure) -> PaymentHash {
+    stage.villain.lure(&mut stage.world, from, lure).unwrap()
+}
+
+fn with_puppet_phones() -> Stage {
+    let mut stage = Stage::new(Plot::Phones);
+    stage.seize_links_to_others();
+    stage
+}
+
+#[test]
+fn a_payee_that_releases_and_then_stalls_closes_no_trunk() {
+    let mut stage = Stage::new(Plot::Phones);
+    stage.world.set_online(3, false);
+    stage.villain.toggle_mute(&ToRelay::Ready);
+    stage.world.set_online(3, true);
+    stage.world.pay(0, 3, 5, 36).unwrap();
+    stage.mine(40);
+    stage.check();
+    assert!(stage.world.events.iter().any(|(_, event)| matches!(event, Event::Refunded { .. })));
+}
+
+#[test]
+fn one_hash_paid_in_both_directions_does_not_upset_the_trunk() {
+    let mut stage = with_puppet_phones();
+    let (there, back) = (lure(&stage, 3), lure(&stage, 1));
+    let hash = send(&mut stage, Who::Phone(1), there);
+    send(&mut stage, Who::Phone(3), Lure { hash: Some(hash), ..back });
+    stage.mine(40);
+    stage.check();
+}
+
+#[test]
+fn letters_that_cannot_be_claimed_do_not_hide_one_that_can() {
+    let mut stage = with_puppet_phones();
+    let junk = Lure { is_releasable: false, ..lure(&stage, 2) };
+    for number in 0..MAX_ANNOUNCED_LETTERS {
+        send(&mut stage, Who::Phone(1), Lure { number: number as u16, ..junk });
+        if number % MAX_BATCH == 0 {
+            stage.wait(0);
+        }
+    }
+    stage.wait(0);
+    stage.must_pay(0, 2);
+}
+
+#[test]
+fn a_forged_refund_token_does_not_part_a_payee_from_its_relay() {
+    let mut stage = Stage::new(Plot::GuestRelay);
+    stage.villain.refund_token = Some(RefundToken([9; 32]));
+    stage.world.pay(2, 1, 5, 1000).unwrap();
+    stage.wait(1000);
+    stage.check();
+    assert_eq!(stage.world.wallets[1].balance().pending, 5);
+}
+
+#[test]
+fn one_tower_that_lies_about_the_height_stops_no_payment() {
+    let mut stage = Stage::new(Plot::Tower);
+    stage.villain.lie = Some((Height::MAX, Finding::Good));
+    stage.check();
+}
+
+#[test]
+fn steps_that_lead_nowhere_cost_a_phone_its_connection() {
+    let mut stage = with_puppet_phones();
+    let route = stage.world.network.routes(Who::Phone(1)).next().unwrap();
+    let step = Step { state: 0, changes: None, splits: None, commitment: None, revocation: None };
+    for _ in 0..100 {
+        Villain::say(&mut stage.world, route.from, route.to, &ToRelay::Step(step.clone().into()));
+    }
+    stage.wait(0);
+    assert!(!stage.world.network.is_heard(route));
+}
