@@ -25,6 +25,8 @@ const QUICK_FAILURES: u32 = 8;
 const PAUSE_MS: u64 = 2000;
 /// Records that stay owed this long go directly, whatever the relay has said or done.
 const OWED_PATIENCE_MS: u64 = 4000;
+/// A claim tries its next route after this, or two blocks. A late quorum still counts.
+const CLAIM_WAIT_MS: u64 = 2000;
 
 #[derive(Default)]
 pub(crate) struct Towers {
@@ -241,7 +243,10 @@ impl Wallet {
         let (group, route) = (self.route_group(), self.towers().route);
         // A direct upload sends a copy to each tower, and may have to dial first.
         let (round_trips, copies) = if route.is_direct() { (4, 3) } else { (2, 1) };
-        let wait_ms = self.patience_ms(round_trips) + copies * bytes / crate::link::BYTES_PER_MS;
+        // After a stall of the relay the link's patience is long, and a claim cannot wait it out.
+        let urgent_ms = errand.claim.map(|_| CLAIM_WAIT_MS.max(2 * self.setup.directory.block_ms));
+        let patience_ms = self.patience_ms(round_trips).min(urgent_ms.unwrap_or(u64::MAX));
+        let wait_ms = patience_ms + copies * bytes / crate::link::BYTES_PER_MS;
         let (give_up_at_ms, answers) = (Some(self.now_ms + wait_ms), BTreeMap::new());
         self.is_due(self.now_ms + wait_ms);
         let towers = self.towers();
