@@ -1,5 +1,6 @@
 //! Noise over TCP, framing and limits. See `docs/links.md`.
 
+mod budget;
 mod connection;
 mod dial;
 mod event;
@@ -8,6 +9,7 @@ mod limits;
 mod listen;
 mod noise;
 mod outbox;
+mod pace;
 mod socket;
 mod switchboard;
 mod timers;

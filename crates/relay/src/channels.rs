@@ -73,7 +73,7 @@ impl Relay {
                 self.account(id).channel = Some(tag)
             }
             (Party::Phone { id, .. }, Phase::Closing(_)) => {
-                drop(self.account(id).closing.insert(tag))
+                _ = self.account(id).closing.insert(tag)
             }
             (Party::Phone { .. }, _) => {}
             (Party::Relay(relay), _) => drop(self.peer(relay).trunks.entry(tag).or_default()),

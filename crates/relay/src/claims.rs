@@ -29,6 +29,16 @@ const CROWDED_LETTERS: usize = MAX_CLAIM_HASHES * 9 / 10;
 /// Blocks that the payee gets to sign and reveal.
 const REVEAL_BLOCKS: Height = 2;
 
+/// The last height at which a claim lock for this payment leaves its payee time to reveal.
+pub(crate) fn last_chance(face: Face) -> Height {
+    let shortest_window = deadlines::MIN_CLAIM_WINDOW_BLOCKS as u16;
+    let deadline = deadlines::payee_deadline(claim_timeout(face.expiry), shortest_window);
+    deadline.saturating_sub(REVEAL_BLOCKS)
+}
+
+/// In place of an expiry, for a letter that has given its place to another.
+const SET_ASIDE: Height = Height::MAX;
+
 #[derive(Default)]
 pub(crate) struct Letters {
     pub unannounced: BTreeSet<mail::Turn>,
@@ -38,6 +48,8 @@ pub(crate) struct Letters {
     announced: BTreeMap<PaymentHash, Option<ReleaseToken>>,
     /// Released, and with no lock upstream yet.
     attempts: BTreeMap<PaymentHash, Attempt>,
+    /// Announced, and failed at least once.
+    failed: BTreeSet<PaymentHash>,
     next_look_ms: u64,
     /// Locked upstream and in no claim lock yet, nearest expiry first.
     ready: BTreeSet<(Height, PaymentHash)>,
@@ -64,12 +76,29 @@ impl Letters {
         self.ready.contains(&(face.expiry, face.hash))
     }
 
+    pub fn unready(&mut self, face: Face) {
+        self.ready.remove(&(face.expiry, face.hash));
+    }
+
     pub fn try_again(&mut self, hash: PaymentHash, at_ms: u64) {
         self.awaited.remove(&hash);
         if self.announced.get(&hash).is_some_and(Option::is_some) {
             self.attempts.insert(hash, Attempt::NotBefore(at_ms));
+            self.failed.extend((at_ms > 0).then_some(hash));
             self.next_look_ms = self.next_look_ms.min(at_ms);
         }
+    }
+
+    /// Makes room for a letter that has not been tried, so that those which cannot be claimed do
+    /// not hide it. Gives the letter to withdraw.
+    fn set_one_aside(&mut self) -> Option<PaymentHash> {
+        self.unannounced.first().filter(|(_, expiry, _)| *expiry != SET_ASIDE)?;
+        let is_idle = |hash: &_| matches!(self.attempts.get(hash), Some(Attempt::NotBefore(_)));
+        let hash = self.failed.extract_if(.., is_idle).next()?;
+        self.attempts.remove(&hash);
+        self.announced.remove(&hash);
+        self.unannounced.insert((true, SET_ASIDE, hash));
+        Some(hash)
     }
 
     /// Tells whether the phone had been shown the letter.
@@ -77,6 +106,8 @@ impl Letters {
         for crowded in [false, true] {
             self.unannounced.remove(&(crowded, expiry, hash));
         }
+        self.unannounced.remove(&(true, SET_ASIDE, hash));
+        self.failed.remove(&hash);
         self.ready.remove(&(expiry, hash));
         self.attempts.remove(&hash);
         self.awaited.remove(&hash);
@@ -108,10 +139,13 @@ impl Relay {
         {
             return;
         }
-        while let Some(&(crowded, _, hash)) = session.letters.unannounced.first()
-            && session.letters.announced.len()
-                < if crowded { CROWDED_LETTERS } else { MAX_ANNOUNCED_LETTERS }
-        {
+        while let Some(&(crowded, _, hash)) = session.letters.unannounced.first() {
+            let places = if crowded { CROWDED_LETTERS } else { MAX_ANNOUNCED_LETTERS };
+            if session.letters.announced.len() >= places {
+                let Some(hash) = session.letters.set_one_aside() else { break };
+                session.tell(&ToPhone::LetterWithdrawn(hash));
+                continue;
+            }
             session.letters.unannounced.pop_first();
             if let Some(mail) = self.mail.get(&hash).filter(|mail| mail.is_waiting()) {
                 session.letters.announced.insert(hash, None);

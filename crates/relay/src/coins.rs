@@ -50,6 +50,10 @@ impl Purse {
         self.total
     }
 
+    pub fn has_any(&self, coins: &[Coin]) -> bool {
+        coins.iter().any(|coin| self.coins.get(&coin.outpoint).is_some())
+    }
+
     pub fn free_coins_over(&self, amount: Amount, at_most: usize) -> usize {
         self.at_least(amount).take(at_most).count()
     }

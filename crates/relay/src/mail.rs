@@ -9,6 +9,7 @@ use tallyfern_wire::{Height, PaymentHash, PhoneId, Preimage, RelayId, Tag, deadl
 
 use crate::Relay;
 use crate::blocks::Due;
+use crate::claims::last_chance;
 use crate::closing::Settled;
 use crate::outbox::Errand;
 
@@ -31,9 +32,6 @@ pub(crate) struct Mail {
 
 /// The order in which letters are shown: crowded ones last, and then nearest expiry first.
 pub(crate) type Turn = (bool, Height, PaymentHash);
-
-/// A lock waits this long past the cutoff for its payee's channel to take it.
-const GRACE_BLOCKS: Height = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Upstream {
@@ -105,6 +103,8 @@ impl Relay {
     fn post(&mut self, origin: RelayId, face: Face, notice: &Notice, crowded: bool) -> Option<()> {
         let latest = self.height() + 2 * deadlines::MAX_EXPIRY_BLOCKS;
         ((1..=MAX_AMOUNT).contains(&face.amount) && face.expiry <= latest).then_some(())?;
+        // A trunk has one lock for each hash, so no hash may be paid in both directions.
+        (origin == self.settings.id || self.payments.get(&face.hash).is_none()).then_some(())?;
         let (payee, letter) = notice.open(&self.link_key, face)?;
         self.members.get(&payee)?;
         (self.account(payee).mailbox.len() < if crowded { MAX_MAILBOX / 2 } else { MAX_MAILBOX })
@@ -258,11 +258,16 @@ impl Relay {
         else {
             return;
         };
-        let (height, last) = (self.height(), deadlines::cutoff(face.expiry) + GRACE_BLOCKS);
-        match self.touch(&payee).filter(|session| session.letters.is_ready(face)) {
-            Some(_) if height < last => drop(self.chain.due.insert((height + 1, Due::Mail(hash)))),
-            _ => self.give_back(hash),
+        let (height, last_chance) = (self.height(), last_chance(face));
+        if self.touch(&payee).is_some_and(|session| session.letters.is_ready(face)) {
+            if height <= last_chance {
+                self.chain.due.insert((last_chance + 1, Due::Mail(hash)));
+                return;
+            }
+            // A payee that has fallen silent must not keep the lock until its trunk closes.
+            self.touch(&payee).expect("it was just found").letters.unready(face);
         }
+        self.give_back(hash);
     }
 
     fn tidy_mail(&mut self, hash: PaymentHash) {

@@ -17,6 +17,7 @@ use crate::splicing::Splice;
 
 /// Each attempt that the relay has signed must be kept, as the phone could still complete it.
 const MAX_ATTEMPTS: usize = 32;
+const OFFER_LIFETIME_MS: u64 = 30_000;
 const NO_FUNDS: &str = "the relay has no funds free just now";
 
 /// A relay's keys in the channel whose funding spends `first_input` as the relay's first.
@@ -30,6 +31,8 @@ pub(crate) struct Offered {
     pub draft: Draft,
     pub party: Party,
     pub replaces: Option<Tag>,
+    /// A phone that has not answered by then loses its session, and the coins are free again.
+    pub until_ms: u64,
 }
 
 impl Relay {
@@ -60,7 +63,7 @@ impl Relay {
         offered: Option<Box<Offered>>,
         commit: Open,
     ) -> Result<(Tag, Open), Violation> {
-        let Offered { draft, party, replaces } =
+        let Offered { draft, party, replaces, .. } =
             *offered.ok_or(Violation("an opening message out of turn"))?;
         self.release_stake(draft.stake());
         // The same coins and keys give the same channel, which must not replace its record.
@@ -86,6 +89,7 @@ impl Relay {
             return Err(Violation("a request that is not for a phone's channel"));
         };
         require(splice_fee.is_some() == replaces.is_some(), "a request out of turn")?;
+        require(!self.purse.has_any(&guest.coins), "a request names the relay's coins")?;
         let drafted = match replaces.zip(splice_fee) {
             _ if self.accounts.get(&id).is_some_and(|it| it.attempts.len() >= MAX_ATTEMPTS) => {
                 Err("too many attempts are unfinished".into())
@@ -97,9 +101,10 @@ impl Relay {
             Ok((draft, answer)) => {
                 let ticket =
                     Ticket::new(self.settings.id, &self.identity_key, draft.tag(), uploader);
+                let until_ms = self.now_ms + OFFER_LIFETIME_MS;
                 let (session, party) =
                     (self.session(connection), Party::Phone { id, ticket, salt });
-                session.offered = Some(Box::new(Offered { draft, party, replaces }));
+                session.offered = Some(Box::new(Offered { draft, party, replaces, until_ms }));
                 session.tell(&ToPhone::Ticket(Box::new(ticket)));
                 session.tell(&ToPhone::Open(Box::new(answer)));
             }

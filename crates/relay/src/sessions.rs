@@ -17,9 +17,13 @@ use crate::{Output, Relay};
 /// How long the greeting waits for a quorum of towers, so that the height can ride on it.
 const TOWER_WAIT_MS: u64 = 150;
 
+/// An honest phone sends a few in a session. Each costs the relay far more than it costs the phone.
+const MAX_UNPAID_EFFORTS: u32 = 32;
+
 pub(crate) struct Session {
     pub phone: PhoneId,
     attempt: u64,
+    unpaid_efforts: u32,
     /// The phone's channel, if this relay has the one that the hello named.
     pub tag: Option<Tag>,
     pub stage: Stage,
@@ -59,6 +63,12 @@ impl Session {
     pub fn tell_outcome(&mut self, outcome: Outcome) {
         self.tell(&ToPhone::Outcome(outcome));
         self.agenda.ended.insert(outcome.ending.hash());
+    }
+
+    /// Counts a message that makes the relay sign, or copy a channel, and may move nothing.
+    pub fn count_unpaid_effort(&mut self) -> Result<(), Violation> {
+        self.unpaid_efforts += 1;
+        require(self.unpaid_efforts <= MAX_UNPAID_EFFORTS, "too many messages that lead nowhere")
     }
 
     pub fn greet_now(&mut self) {
@@ -111,6 +121,7 @@ impl Relay {
             attempt,
             tag,
             stage: Stage::Greeting { at_ms: self.now_ms + TOWER_WAIT_MS },
+            unpaid_efforts: 0,
             frames: Frames::default(),
             agenda: Agenda::default(),
             letters: Letters::default(),
@@ -141,6 +152,10 @@ impl Relay {
                 self.greet(connection);
             }
             return;
+        }
+        let until_ms = session.offered.as_ref().map(|offered| offered.until_ms);
+        if until_ms.is_some_and(|at_ms| self.is_due(at_ms, Timer::Session(connection))) {
+            return self.hang_up(connection);
         }
         self.announce_letters(connection);
         self.pass_releases_on(connection);
@@ -233,13 +248,20 @@ impl Relay {
             ToRelay::Ready => session.stage = Stage::Ready,
             ToRelay::Ping => session.tell(&ToPhone::Pong),
             ToRelay::Request { request, uploader, salt } => {
+                session.count_unpaid_effort()?;
                 return self.on_phone_request(connection, *request, (uploader, salt));
             }
-            ToRelay::Open(message) => return self.on_phone_open(connection, *message),
+            ToRelay::Open(message) => {
+                session.count_unpaid_effort()?;
+                return self.on_phone_open(connection, *message);
+            }
             ToRelay::WantSplice => session.wants_splice = true,
             ToRelay::LastSecret(secret) => return self.on_last_secret(tag, secret),
             ToRelay::Leave(payout) => return self.on_leave(connection, payout),
-            ToRelay::Moved(record) => return self.on_moved(connection, *record),
+            ToRelay::Moved(record) => {
+                session.count_unpaid_effort()?;
+                return self.on_moved(connection, *record);
+            }
             ToRelay::Step(step) => return self.on_phone_step(connection, *step),
             ToRelay::Offer(offer) => return self.on_offer(connection, *offer),
             ToRelay::Presigned(presigned) => session.agenda.presigned = Some(presigned),

@@ -26,8 +26,8 @@ const MAX_CAP_HALVINGS: u32 = 10;
 
 /// The guest's part in opening a trunk.
 pub(crate) enum Applying {
-    Requested(ChannelKind, Stake),
-    Committed(Draft),
+    Requested(ChannelKind, Box<Stake>),
+    Committed(Box<Draft>),
 }
 
 impl Applying {
@@ -155,7 +155,7 @@ impl Relay {
         let request =
             Open::Request { kind, guest, host_balance: in_flight_cap + 1, splice_fee: None };
         self.tell_peer(relay, ToPeer::Open(Box::new(request)));
-        self.peer(relay).applying = Some(Box::new(Applying::Requested(kind, stake)));
+        self.peer(relay).applying = Some(Box::new(Applying::Requested(kind, Box::new(stake))));
     }
 
     pub(crate) fn drop_applying(&mut self, relay: RelayId) -> Option<Applying> {
@@ -188,11 +188,11 @@ impl Relay {
             (Side::Host, _, commit) => ToPeer::Open(Box::new(self.fund(offered, commit)?.1)),
             (_, Some(Applying::Requested(kind, stake)), accept) => {
                 let drafted =
-                    Draft::commit(Basis { kind, penalty_window, splice: None }, stake, accept);
+                    Draft::commit(Basis { kind, penalty_window, splice: None }, *stake, accept);
                 let (draft, commit) =
                     drafted.or(Err(Violation("the trunk offered is not valid")))?;
                 draft.stake().coins().for_each(|coin| self.purse.reserve(coin));
-                self.peer(relay).applying = Some(Box::new(Applying::Committed(draft)));
+                self.peer(relay).applying = Some(Box::new(Applying::Committed(Box::new(draft))));
                 ToPeer::Open(Box::new(commit))
             }
             (_, Some(Applying::Committed(draft)), fund) => {
@@ -215,7 +215,8 @@ impl Relay {
         guest: Contribution,
     ) -> Option<ToPeer> {
         let ChannelKind::Trunk { in_flight_cap } = kind else { return None };
-        (self.peer(relay).trunks.len() < 8 * MAX_TRUNKS).then_some(())?;
+        (self.peer(relay).trunks.len() < 8 * MAX_TRUNKS && !self.purse.has_any(&guest.coins))
+            .then_some(())?;
         let guest_coins = guest.coins.len().min(MAX_FUNDING_COINS);
         let stake = self.trunk_stake(relay, in_flight_cap, |balance, coins| {
             host_cost(kind, balance, coins + guest_coins)
@@ -230,7 +231,8 @@ impl Relay {
             self.release_stake(&stake);
             return None;
         };
-        let offered = Offered { draft, party: Party::Relay(relay), replaces: None };
+        let offered =
+            Offered { draft, party: Party::Relay(relay), replaces: None, until_ms: u64::MAX };
         self.peer(relay).offered = Some(Box::new(offered));
         Some(ToPeer::Open(Box::new(answer)))
     }

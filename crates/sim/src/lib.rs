@@ -1,10 +1,13 @@
 //! A seeded simulator: the real wallet, relay, replica, tower and chain logic on one thread, in
 //! virtual time. `docs/simulator.md` is the manual.
 
+pub mod cheats;
+mod checks;
 mod env;
 mod history;
 mod logs;
 mod nodes;
+pub mod random;
 mod shape;
 mod store;
 mod world;

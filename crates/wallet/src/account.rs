@@ -2,13 +2,20 @@
 
 use std::ops::Deref;
 
+use bitcoin::Transaction;
 use serde::{Deserialize, Serialize};
-use tallyfern_channel::Channel;
-use tallyfern_wire::RelayId;
+use tallyfern_channel::{Channel, State, records};
+use tallyfern_wire::chain::Coin;
+use tallyfern_wire::channel::Side;
 use tallyfern_wire::codec::{self, DecodeError};
-use tallyfern_wire::envelope::Record;
+use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::envelope::{Record, RecordKind};
+use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::tower::Ticket;
+use tallyfern_wire::{Amount, RelayId, RevocationSecret};
 
+use crate::opening::Next;
+use crate::recovery::Recovery;
 use crate::{CloseReport, Opening};
 
 const ACCOUNT_VERSION: u8 = 1;
@@ -17,11 +24,51 @@ const ACCOUNT_VERSION: u8 = 1;
 pub(crate) struct Account {
     pub relay: RelayId,
     pub next_number: u64,
+    /// The `KeySalt` index of the next channel.
+    pub next_channel: u32,
     /// The channel that the user asked for, until one is final.
     pub opening: Option<Opening>,
-    /// Signed attempts at `opening`. They spend the same coins, so at most one confirms.
-    pub candidates: Vec<Home>,
+    /// The user wants a channel, so the wallet opens another after a close.
+    pub stays: bool,
+    pub room: Amount,
+    pub wish: Option<Wish>,
+    pub next: Option<Box<Next>>,
     pub home: Option<Home>,
+    /// Channels whose end on chain is final, oldest first.
+    pub ended: Vec<Home>,
+    pub coins: Vec<OwnCoin>,
+    /// Of splices, and of closes that are no longer kept.
+    pub past_fees: Amount,
+    /// The relays that printed invoices may name, latest first.
+    pub past_relays: Vec<RelayId>,
+    pub moves: u32,
+    pub move_is_stored: bool,
+    pub recovery: Option<Recovery>,
+    /// A restored wallet has yet to look for its coins.
+    pub scans: bool,
+}
+
+/// Names a channel and all its splices: the index of the first.
+pub(crate) type Line = u32;
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Wish {
+    Withdraw { amount: Amount, to: VerifyKey },
+    Leave { to: VerifyKey },
+    Close,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct OwnCoin {
+    pub coin: Coin,
+    /// The index of the channel that paid it out. `None` for the seed's coin key.
+    pub channel: Option<u32>,
+}
+
+impl OwnCoin {
+    pub fn sum(coins: &[OwnCoin]) -> Amount {
+        coins.iter().fold(0, |sum, own| own.coin.amount.saturating_add(sum)).min(MAX_AMOUNT)
+    }
 }
 
 /// A channel with its relay.
@@ -29,12 +76,22 @@ pub(crate) struct Account {
 pub(crate) struct Home {
     pub channel: Channel,
     pub ticket: Ticket,
+    pub index: u32,
+    pub line: Line,
     /// Penalty records that lack a quorum of acknowledgements, oldest first.
     pub owed: Vec<Record>,
+    /// Those of their states that have holds. The relay may publish one unpunished.
+    pub uncovered: Vec<State>,
     pub claims: Claims,
     pub phase: Phase,
     /// The relay has proved that this storage is old, so none of its states may be published (R8).
     pub stale: bool,
+    /// It came from the relay's backup, so it is never published, and only good for a splice (R8).
+    pub restored: bool,
+    /// Its splice is final, and its last state revoked.
+    pub replaced: bool,
+    /// The friendly close that both sides have signed.
+    pub farewell: Option<Transaction>,
 }
 
 /// What the phone has done about the claim locks of the current state.
@@ -59,13 +116,55 @@ pub(crate) enum Phase {
 }
 
 impl Home {
-    pub fn new(channel: Channel, ticket: Ticket) -> Self {
-        let (owed, claims) = (Vec::new(), Claims::Untouched);
-        Self { channel, ticket, owed, claims, phase: Phase::Open, stale: false }
+    pub fn new(channel: Channel, ticket: Ticket, index: u32, line: Line) -> Self {
+        let (owed, uncovered, farewell) = Default::default();
+        let (claims, phase, (stale, restored, replaced)) =
+            (Claims::Untouched, Phase::Open, Default::default());
+        Self {
+            channel,
+            ticket,
+            index,
+            line,
+            owed,
+            uncovered,
+            claims,
+            phase,
+            stale,
+            restored,
+            replaced,
+            farewell,
+        }
+    }
+
+    pub fn report(&self) -> Option<&CloseReport> {
+        match &self.phase {
+            Phase::Open => None,
+            Phase::Closing { report, .. } | Phase::Closed(report) => Some(report),
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        matches!(self.phase, Phase::Closed(_))
+    }
+
+    pub fn owe_penalty(&mut self, revoked: &State, secret: &RevocationSecret) {
+        let (terms, key) = (self.channel.terms(), self.channel.keys().signer());
+        let bytes = records::penalty_record(terms, revoked, key, Side::Guest, secret);
+        self.owed.push(Record { state: revoked.number, kind: RecordKind::Penalty, bytes });
     }
 
     pub fn is_usable(&self) -> bool {
         self.phase == Phase::Open && !self.stale
+    }
+
+    /// Whether the relay could still publish a state, as far as this phone has seen for itself.
+    pub fn is_exposed(&self) -> bool {
+        let is_unspent = match &self.phase {
+            Phase::Open => true,
+            Phase::Closing { report, .. } => report.ending.is_none(),
+            Phase::Closed(_) => false,
+        };
+        is_unspent && !self.stale
     }
 
     pub fn has_revealed(&self) -> bool {
@@ -81,8 +180,25 @@ pub(crate) struct StoredAccount {
 
 impl StoredAccount {
     pub fn new(relay: RelayId) -> Self {
-        let account =
-            Account { relay, next_number: 0, opening: None, candidates: Vec::new(), home: None };
+        let account = Account {
+            relay,
+            next_number: 0,
+            next_channel: 0,
+            opening: None,
+            stays: false,
+            room: 0,
+            wish: None,
+            next: None,
+            home: None,
+            ended: Vec::new(),
+            coins: Vec::new(),
+            past_fees: 0,
+            past_relays: Vec::new(),
+            moves: 0,
+            move_is_stored: true,
+            recovery: None,
+            scans: false,
+        };
         Self { account, changed: true }
     }
 
@@ -97,6 +213,20 @@ impl StoredAccount {
 
     pub fn edit_home(&mut self) -> &mut Home {
         self.edit().home.as_mut().expect("the caller has seen the channel")
+    }
+
+    /// Oldest first.
+    pub fn homes(&self) -> impl Iterator<Item = &Home> {
+        self.ended.iter().chain(&self.home)
+    }
+
+    pub fn line(&self, line: Line) -> Option<&Home> {
+        self.homes().find(|home| home.line == line)
+    }
+
+    pub fn edit_line(&mut self, line: Line) -> &mut Home {
+        let Account { ended, home, .. } = self.edit();
+        ended.iter_mut().chain(home).find(|home| home.line == line).expect("the caller has seen it")
     }
 
     pub fn usable_home(&self) -> Option<&Home> {

@@ -1,31 +1,33 @@
-//! Reading the chain: for a new channel, for one that may have been closed, and through a close.
+//! Closing a channel, and following each close to its last coin.
 
 use std::collections::BTreeMap;
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::OutPoint;
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::closing::{Closing, Ending, Fate, HoldChoice, Resolution, Standing};
 use tallyfern_channel::tx::ChainView;
-use tallyfern_wire::chain::{OutputStatus, Spend};
+use tallyfern_channel::{Channel, LiveState};
+use tallyfern_wire::chain::{self, Spend, is_commitment};
 use tallyfern_wire::channel::{Coin, Lock};
 use tallyfern_wire::deadlines::{SETTLE_BLOCKS, is_final};
 use tallyfern_wire::phone::{Rejection, ToRelay};
 use tallyfern_wire::{Amount, Height, PaymentHash};
 
-use crate::account::{Claims, Home, Phase};
-use crate::wallet::Coverage;
-use crate::{ChainAnswer, ChainQuery, Event, IncomingStage, OutgoingStage, Output, Wallet};
+use crate::account::{Claims, Home, Line, OwnCoin, Phase, Wish};
+use crate::reading::Facts;
+use crate::{Event, IncomingStage, OutgoingStage, Wallet};
 
 /// A relay could stall many claims with windows this short, and publish more than they can hold.
 const SHORT_WINDOW_BLOCKS: u16 = 30;
 const STALL_BLOCKS: u64 = 5;
-/// After this many failed dials the phone looks at its funding itself, once.
-const UNREACHABLE_AFTER: u32 = 12;
+/// Finished closes that are kept, to be shown and to remember who cheated.
+const KEPT_CLOSES: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CloseReport {
     /// `None` until the funding is spent.
     pub ending: Option<Ending>,
+    /// The final payouts, whether or not they have gone into another channel since.
     pub coins: Vec<Coin>,
     pub chain_fees: Amount,
     pub penalty_taken: Amount,
@@ -42,83 +44,69 @@ impl CloseReport {
 pub enum CloseError {
     #[error("this wallet has no open channel")]
     NoChannel,
-    #[error("this wallet is an old copy, and closing from it would forfeit the whole channel")]
+    #[error("this wallet may be out of date, and closing from it could forfeit the whole channel")]
     Stale,
 }
 
-#[derive(Default)]
-pub(crate) struct ChainWatch {
-    /// The outputs of the unanswered query.
-    asked: Option<Vec<OutPoint>>,
-    not_before_ms: u64,
-    next: ChainQuery,
-    offered: Vec<Vec<Transaction>>,
-    suspicious: bool,
-    /// The phone has acted on a whole answer in this coverage.
-    up_to_date: bool,
-    /// The state whose short claims await their settlement, and since when.
-    stalled: Option<(u64, u64)>,
-    ask_verdicts_at_ms: u64,
-}
-
 impl Wallet {
-    /// Publishes the current state with the next coverage. The balance then waits out the penalty
-    /// window, and the wallet must be online once more after that.
+    /// Publishes the current state, once towers have confirmed that it is the last (R8). The balance
+    /// then waits out the penalty window, while the wallet opens a new channel.
     pub fn close(&mut self) -> Result<(), CloseError> {
-        match &self.account.home {
-            Some(Home { phase: Phase::Closed(_), .. }) | None => Err(CloseError::NoChannel),
-            Some(Home { stale: true, .. }) => Err(CloseError::Stale),
-            Some(_) => {
-                self.begin_closing(true);
-                Ok(())
-            }
-        }
+        self.check_close()?;
+        self.account.edit().wish = Some(Wish::Close);
+        Ok(())
     }
 
-    /// What a close has paid out so far. `None` while the channel is open.
+    /// For when no tower can be reached. From an old copy of a wallet, it forfeits the channel.
+    pub fn close_unchecked(&mut self) -> Result<(), CloseError> {
+        self.check_close()?;
+        self.begin_closing(true);
+        Ok(())
+    }
+
+    fn check_close(&self) -> Result<(), CloseError> {
+        let home = self.account.home.as_ref().ok_or(CloseError::NoChannel)?;
+        if home.stale || home.restored { Err(CloseError::Stale) } else { Ok(()) }
+    }
+
+    /// The latest channels that are closing or closed, oldest first.
+    pub fn closes(&self) -> impl Iterator<Item = (&Channel, &CloseReport)> {
+        self.account.homes().filter_map(|home| Some((&home.channel, home.report()?)))
+    }
+
+    /// What the latest close has paid out so far.
     pub fn close_report(&self) -> Option<&CloseReport> {
-        match &self.account.home.as_ref()?.phase {
-            Phase::Open => None,
-            Phase::Closing { report, .. } | Phase::Closed(report) => Some(report),
-        }
+        self.closes().last().map(|(_, report)| report)
     }
 
-    /// Whether a close has paid out in full.
+    /// Whether there has been a close, and every close has paid out in full.
     pub fn is_closed(&self) -> bool {
-        matches!(self.account.home, Some(Home { phase: Phase::Closed(_), .. }))
+        self.close_report().is_some() && !self.is_closing()
     }
 
     pub(crate) fn is_closing(&self) -> bool {
-        self.close_report().is_some() && !self.is_closed()
-    }
-
-    pub(crate) fn has_read_chain(&self) -> bool {
-        self.coverage.as_ref().is_some_and(|coverage| {
-            !coverage.chain.suspicious && (!self.is_closing() || coverage.chain.up_to_date)
-        })
+        self.account.homes().any(|home| matches!(home.phase, Phase::Closing { .. }))
     }
 
     pub(crate) fn begin_closing(&mut self, resolved: bool) {
-        if self.account.home.is_none() {
-            return;
-        }
+        let Some(line) = self.account.home.as_ref().map(|home| home.line) else { return };
+        self.account.edit().wish.take_if(|wish| resolved || *wish != Wish::Close);
         match &mut self.account.edit_home().phase {
             Phase::Closing { publish, .. } => *publish |= resolved,
             Phase::Closed(_) => {}
             phase @ Phase::Open => {
                 *phase = Phase::Closing { publish: resolved, report: CloseReport::default() };
                 self.emit(Event::Closing);
-                self.drop_unsigned_payments();
+                self.drop_unsigned_payments(line);
             }
         }
-        if let Some(coverage) = &mut self.coverage {
-            coverage.chain.up_to_date = false;
-        }
+        self.coverage.iter_mut().for_each(|coverage| coverage.chain.up_to_date = false);
     }
 
-    fn drop_unsigned_payments(&mut self) {
+    fn drop_unsigned_payments(&mut self, line: Line) {
         let unsigned = self.outgoing.select(|sent| {
-            sent.stage == OutgoingStage::Queued
+            sent.line == line
+                && sent.stage == OutgoingStage::Queued
                 && sent.returned_after.is_none()
                 && !self.is_locked(&sent.face.hash)
         });
@@ -128,114 +116,130 @@ impl Wallet {
         proven.iter().for_each(|hash| self.outgoing.finish(hash));
     }
 
-    pub(crate) fn suspect_close(&mut self) {
-        if self.account.home.as_ref().is_some_and(|home| home.phase == Phase::Open) {
-            self.covered().chain.suspicious = true;
+    pub(crate) fn close_if_due(&mut self) {
+        // A relay that answers shows an old copy up, even if the towers have not heard yet (R6).
+        let has_asked =
+            self.session().is_some_and(|it| it.welcomed) || self.covered().link.failures > 2;
+        if self.account.wish == Some(Wish::Close) && has_asked && !self.is_unchecked() {
+            self.begin_closing(true);
         }
-    }
-
-    pub(crate) fn watch_chain(&mut self) {
         self.close_over_stall();
-        self.ask_verdicts();
-        let Coverage { link, chain, .. } = self.covered();
-        if link.failures >= UNREACHABLE_AFTER && !chain.up_to_date {
-            self.suspect_close();
-        }
-        let needed = !self.account.candidates.is_empty() || self.is_closing();
-        let chain = &self.covered().chain;
-        let not_before_ms = chain.not_before_ms;
-        if chain.asked.is_some() || !(needed || chain.suspicious) || !self.is_due(not_before_ms) {
-            return;
-        }
-        let mut query = std::mem::take(&mut self.covered().chain.next);
-        if query.outputs.is_empty() {
-            let homes = self.account.home.iter().chain(&self.account.candidates);
-            query.outputs = homes.map(|home| home.channel.terms().funding).collect();
-        }
-        self.covered().chain.asked = Some(query.outputs.clone());
-        self.output(Output::AskChain(query));
     }
 
     /// The one case in which a wallet closes by itself. It counts only time with coverage, in which
     /// the relay has had the chance to answer (R6).
     fn close_over_stall(&mut self) {
-        let waiting = self.account.usable_home().filter(|home| home.has_revealed());
-        let state = waiting.map(|home| &home.channel.publishable().state);
+        // Neither the relay's word that it closes, nor its signature on a settlement, keeps it from
+        // publishing the locks later. Only its revocation does.
+        let waiting = self.account.home.as_ref().filter(|home| {
+            let is_resolved = matches!(home.phase, Phase::Closing { publish: true, .. });
+            home.has_revealed() && home.is_exposed() && !is_resolved && !home.restored
+        });
+        let state = waiting.map(|home| home.channel.state());
         let short =
             state.filter(|state| state.claims.iter().any(|c| c.window < SHORT_WINDOW_BLOCKS));
-        let Some(number) = short.map(|state| state.number) else { return };
-        let (now_ms, stalled) = (self.now_ms, &mut self.covered().chain.stalled);
-        let since_ms = stalled.filter(|&(state, _)| state == number).map_or(now_ms, |(_, ms)| ms);
-        *stalled = Some((number, since_ms));
-        if self.is_due(since_ms + STALL_BLOCKS * self.setup.directory.block_ms) {
+        let (number, now_ms) = (short.map(|state| state.number), self.now_ms);
+        let stalled = &mut self.covered().stalled;
+        *stalled = number.map(|number| {
+            stalled.filter(|&(state, _)| state == number).unwrap_or((number, now_ms))
+        });
+        if let Some((_, since_ms)) = *stalled
+            && self.is_due(since_ms + STALL_BLOCKS * self.setup.directory.block_ms)
+        {
             self.begin_closing(true);
         }
     }
 
+    /// Whether `line` has ended on chain, and was with the relay that the phone is talking to.
+    fn has_ended_here(&self, line: Line) -> bool {
+        self.is_here(line)
+            && self.account.line(line).and_then(Home::report).is_some_and(|it| it.ending.is_some())
+    }
+
     /// A relay that never got the preimages has no verdict to send, and says so only when asked.
-    fn ask_verdicts(&mut self) {
-        let ended = self.close_report().is_some_and(|report| report.ending.is_some());
-        if !ended || self.incoming.len() == 0 || self.session().is_none() {
+    pub(crate) fn ask_verdicts(&mut self) {
+        let Some(at_ms) = self
+            .session()
+            .filter(|it| it.welcomed && self.close_report().is_some())
+            .map(|it| it.ask_verdicts_at_ms)
+        else {
             return;
-        }
-        let at_ms = self.covered().chain.ask_verdicts_at_ms;
-        if self.is_due(at_ms) {
-            for hash in self.incoming.select(|got| got.stage == IncomingStage::Pending) {
-                self.say(&ToRelay::AskVerdict(hash));
-            }
+        };
+        let pending = self
+            .incoming
+            .select(|got| got.stage == IncomingStage::Pending && self.has_ended_here(got.line));
+        if !pending.is_empty() && self.is_due(at_ms) {
+            pending.into_iter().for_each(|hash| self.say(&ToRelay::AskVerdict(hash)));
             let next_ms = self.now_ms + self.setup.directory.block_ms;
-            self.covered().chain.ask_verdicts_at_ms = next_ms;
+            self.talk().ask_verdicts_at_ms = next_ms;
             self.is_due(next_ms);
         }
     }
 
     pub(crate) fn on_unclaimed(&mut self, hash: &PaymentHash) {
-        let pending =
-            self.incoming.get(hash).is_some_and(|got| got.stage == IncomingStage::Pending);
-        if pending && self.close_report().is_some_and(|report| report.ending.is_some()) {
+        // While the claim can still be taken, only the chain decides it.
+        let is_lost = self.incoming.get(hash).is_some_and(|got| {
+            let is_over = got.settled || self.account.line(got.line).is_some_and(Home::is_closed);
+            got.stage == IncomingStage::Pending
+                && is_over
+                && !(got.delivered && got.settled)
+                && self.has_ended_here(got.line)
+        });
+        if is_lost {
             self.show_lapsed(hash);
             self.incoming.finish(hash);
         }
     }
 
-    pub(crate) fn on_chain_answer(&mut self, answer: Option<ChainAnswer>) {
-        let next_ms = self.now_ms + self.setup.directory.block_ms / 2;
-        let chain = &mut self.covered().chain;
-        let Some(asked) = chain.asked.take() else { return };
-        chain.not_before_ms = next_ms;
-        let Some(answer) = answer.filter(|answer| answer.outputs.len() == asked.len()) else {
-            return;
+    /// Tells whether `facts` had every output that the closes depend on.
+    pub(crate) fn follow_closes(&mut self, facts: &Facts) -> bool {
+        let spend = self.channel().and_then(|channel| facts.spends.get(&channel.terms().funding));
+        let own = |home: &Home| {
+            self.account
+                .next
+                .iter()
+                .map(|next| &next.tx)
+                .chain(&home.farewell)
+                .any(|tx| Some(tx.compute_txid()) == spend.map(|it| it.tx.compute_txid()))
         };
-        let Some(funding) = self.channel().map(|channel| channel.terms().funding) else {
-            return self.on_candidate_outputs(&answer);
-        };
-        let spent =
-            asked.iter().zip(answer.outputs).filter_map(|(outpoint, status)| match status {
-                OutputStatus::Spent(spend) => Some((*outpoint, spend)),
-                _ => None,
-            });
-        let spends: BTreeMap<_, _> = spent.collect();
-        if spends.contains_key(&funding) && self.close_report().is_none() {
-            self.begin_closing(false);
+        let mut skipped = None;
+        match self.account.home.as_ref().zip(spend) {
+            Some((_, spend)) if is_commitment(&spend.tx) => self.begin_closing(false),
+            Some((home, _)) if own(home) => skipped = home.farewell.is_none().then_some(home.line),
+            Some((home, spend)) if !is_final(spend.height, facts.tip) => {
+                skipped = Some(home.line);
+                self.suspect_close();
+            }
+            Some((home, _)) if home.restored => self.recover_again(),
+            Some((home, _)) => {
+                skipped = Some(home.line);
+                self.mark_stale("another copy has spliced or closed its channel");
+            }
+            None => {}
         }
-        let closing = self.is_closing();
-        let chain = &mut self.covered().chain;
-        (chain.suspicious, chain.up_to_date) = (false, !closing);
-        if closing {
-            let tip = spends.values().map(|spend| spend.height).fold(answer.tip, Height::max);
-            let resolution = self.resolve(&spends, tip, answer.fee_rate);
-            self.follow(resolution, &asked, tip);
+        let closing = self
+            .account
+            .homes()
+            .filter(|it| matches!(it.phase, Phase::Closing { .. }) && Some(it.line) != skipped);
+        let resolutions: Vec<_> =
+            closing.map(|home| (home.line, self.resolve(home, facts))).collect();
+        let (mut is_whole, chain) = (true, &mut self.covered().chain);
+        chain.watch = resolutions.iter().flat_map(|(_, it)| it.watch.iter().copied()).collect();
+        for (line, mut resolution) in resolutions {
+            if resolution.watch.iter().any(|outpoint| facts.status(outpoint).is_none()) {
+                is_whole = false;
+                continue;
+            }
+            self.covered().chain.packages.append(&mut resolution.packages);
+            self.record_fates(line, &resolution, facts.tip);
+            self.record_report(line, resolution, facts.tip);
         }
+        is_whole
     }
 
-    fn resolve(
-        &self,
-        spends: &BTreeMap<OutPoint, Spend>,
-        tip: Height,
-        fee_rate: Amount,
-    ) -> Resolution {
-        let home = self.account.home.as_ref().expect("only a channel closes");
-        let channel = &home.channel;
+    fn resolve(&self, home: &Home, Facts { spends, tip, fee_rate, .. }: &Facts) -> Resolution {
+        let (channel, tip, spends): (_, _, &BTreeMap<OutPoint, Spend>) =
+            (&home.channel, *tip, spends);
         let published = spends.get(&channel.terms().funding).map_or(tip, |spend| spend.height);
         // R4: a claim that cannot win would only hand the relay the preimages.
         let preimage = |hash: &PaymentHash| {
@@ -250,48 +254,32 @@ impl Wallet {
             Some(_) => HoldChoice::Take,
             None => HoldChoice::Leave,
         };
+        let unsigned = |state| LiveState { state, their_splits: None, their_commitment: None };
+        let uncovered = home.uncovered.iter().cloned().map(unsigned);
+        let can_publish = !(home.stale || home.restored || home.replaced);
         let closing = Closing {
             terms: channel.terms(),
             side: channel.side(),
             key: channel.keys().signer(),
-            live: &channel.live_states().cloned().collect::<Vec<_>>(),
-            publish: !home.stale && matches!(home.phase, Phase::Closing { publish: true, .. }),
+            live: &uncovered.chain(channel.live_states().cloned()).collect::<Vec<_>>(),
+            publish: can_publish && matches!(home.phase, Phase::Closing { publish: true, .. }),
             their_secret: &|state| channel.their_secret(state),
             preimage: &preimage,
             hold: &hold,
         };
-        closing.resolve(ChainView { spends, tip, fee_rate, fee_coin: None })
+        closing.resolve(ChainView { spends, tip, fee_rate: *fee_rate, fee_coin: None })
     }
 
-    fn follow(&mut self, mut resolution: Resolution, asked: &[OutPoint], tip: Height) {
-        let asked: std::collections::BTreeSet<_> = asked.iter().collect();
-        let complete = resolution.watch.iter().all(|outpoint| asked.contains(outpoint));
-        let chain = &mut self.covered().chain;
-        let broadcast =
-            if complete { std::mem::take(&mut resolution.packages) } else { Vec::new() };
-        let news = !complete || (!broadcast.is_empty() && broadcast != chain.offered);
-        if news {
-            chain.not_before_ms = 0;
-        }
-        chain.up_to_date = !news;
-        if complete {
-            chain.offered.clone_from(&broadcast);
-        }
-        chain.next = ChainQuery { broadcast, outputs: std::mem::take(&mut resolution.watch) };
-        if complete {
-            self.record_fates(&resolution, tip);
-            self.record_report(resolution);
-        }
-    }
-
-    fn record_fates(&mut self, resolution: &Resolution, tip: Height) {
+    fn record_fates(&mut self, line: Line, resolution: &Resolution, tip: Height) {
         let Some(ending) = resolution.ending.filter(|ending| is_final(ending.height, tip)) else {
             return;
         };
         // What a revoked commitment leaves out comes back only with the penalty.
         let paid_outright =
             resolution.done || ending.commitment.is_some_and(|it| it.standing == Standing::Live);
-        for hash in self.outgoing.select(|sent| sent.is_undecided() && !sent.safe) {
+        for hash in
+            self.outgoing.select(|sent| sent.line == line && sent.is_undecided() && !sent.safe)
+        {
             match resolution.locks.get(&hash).copied().unwrap_or(Fate::Absent) {
                 Fate::Succeeded { preimage, height } => {
                     self.show_delivered(&preimage, height);
@@ -301,10 +289,12 @@ impl Wallet {
                     self.on_money_safe(&hash);
                 }
                 Fate::Absent if paid_outright => self.on_money_safe(&hash),
+                // Nothing more will be learnt, as when the commitment is one that it has forgotten.
+                Fate::Open if resolution.done => self.on_money_safe(&hash),
                 _ => {}
             }
         }
-        for hash in self.incoming.select(|got| !got.settled) {
+        for hash in self.incoming.select(|got| got.line == line && !got.settled) {
             match resolution.claims.get(&hash).copied().unwrap_or(Fate::Absent) {
                 Fate::Succeeded { height, .. } if is_final(height, tip) => {
                     // R5: the payer's relay sees this claim before it could refund.
@@ -316,6 +306,7 @@ impl Wallet {
                 }
                 Fate::Penalized { height } if is_final(height, tip) => self.on_claim_settled(&hash),
                 Fate::Absent if paid_outright => self.on_claim_settled(&hash),
+                Fate::Open if resolution.done => self.on_claim_settled(&hash),
                 Fate::TimedOut { height } | Fate::Stolen { height } if is_final(height, tip) => {
                     self.show_lapsed(&hash);
                     self.incoming.finish(&hash);
@@ -323,20 +314,68 @@ impl Wallet {
                 _ => {}
             }
         }
+        let is_breach_open = !paid_outright && resolution.penalty_taken == 0;
+        let paid = self
+            .incoming
+            .select(|got| got.line == line && got.settled && !got.guarded && !is_breach_open);
+        paid.iter().for_each(|hash| self.on_claim_guarded(hash));
     }
 
-    fn record_report(&mut self, resolution: Resolution) {
-        let Resolution { ending, coins, chain_fees, penalty_taken, penalty_suffered, done, .. } =
-            resolution;
+    fn record_report(&mut self, line: Line, resolution: Resolution, tip: Height) {
+        let Resolution {
+            ending,
+            mut coins,
+            chain_fees,
+            penalty_taken,
+            penalty_suffered,
+            done,
+            last_spend,
+            ..
+        } = resolution;
+        let home = self.account.line(line).expect("it was just resolved");
+        let (known, channel) = (home.report().expect("it is closing").clone(), Some(home.index));
+        if last_spend.is_some_and(|height| !is_final(height, tip)) {
+            coins.clone_from(&known.coins);
+        }
+        for &Coin { outpoint, amount, .. } in
+            coins.iter().filter(|coin| !known.coins.contains(coin))
+        {
+            self.keep_coin(OwnCoin { coin: chain::Coin { outpoint, amount }, channel });
+        }
         let latest = CloseReport { ending, coins, chain_fees, penalty_taken, penalty_suffered };
         if done {
-            self.account.edit_home().phase = Phase::Closed(latest);
-            self.covered().chain.up_to_date = true;
+            self.account.edit_line(line).phase = Phase::Closed(latest);
             self.emit(Event::Closed);
-        } else if self.close_report() != Some(&latest)
-            && let Phase::Closing { report, .. } = &mut self.account.edit_home().phase
+        } else if known != latest
+            && let Phase::Closing { report, .. } = &mut self.account.edit_line(line).phase
         {
             *report = latest;
         }
+        if ending.is_some_and(|ending| is_final(ending.height, tip))
+            && self.account.home.as_ref().is_some_and(|it| it.line == line)
+        {
+            self.set_home_aside();
+        }
+    }
+
+    /// The channel has ended for good, so another may open while it pays out.
+    fn set_home_aside(&mut self) {
+        let is_finished = |home: &Home| home.is_closed() && !self.has_payments(home.line);
+        let oldest = self
+            .account
+            .ended
+            .iter()
+            .position(is_finished)
+            .filter(|_| self.account.ended.len() >= KEPT_CLOSES);
+        let account = self.account.edit();
+        account.past_fees +=
+            oldest.map_or(0, |at| account.ended.remove(at).report().map_or(0, |it| it.chain_fees));
+        let home = account.home.take().expect("it has just ended");
+        // An old copy leaves the next channel to the newest one.
+        account.stays &= !home.stale;
+        account.wish = None;
+        account.ended.push(home);
+        self.forget_towers();
+        self.redial();
     }
 }

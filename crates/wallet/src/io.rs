@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction};
-use tallyfern_wire::chain::OutputStatus;
-use tallyfern_wire::crypto::{DhKey, DhPublic};
+use tallyfern_wire::chain::{Coin, OutputStatus};
+use tallyfern_wire::crypto::{DhKey, DhPublic, VerifyKey};
+use tallyfern_wire::directory::Directory;
 use tallyfern_wire::phone::Rejection;
-use tallyfern_wire::{Amount, Height, PaymentHash, StateNumber, TowerId};
+use tallyfern_wire::{Amount, Height, PaymentHash, RelayId, StateNumber, TowerId};
 
 use crate::Payment;
 
@@ -58,6 +59,8 @@ pub struct ChainQuery {
     /// Packages. One that the chain refuses is no failure.
     pub broadcast: Vec<Vec<Transaction>>,
     pub outputs: Vec<OutPoint>,
+    /// Whose unspent coins are wanted.
+    pub keys: Vec<VerifyKey>,
 }
 
 #[derive(Clone, Debug)]
@@ -66,6 +69,7 @@ pub struct ChainAnswer {
     pub fee_rate: Amount,
     /// In the order asked.
     pub outputs: Vec<OutputStatus>,
+    pub coins: Vec<Vec<Coin>>,
 }
 
 /// Store `account` and `payments` atomically and durably. Only then act on the rest (R7).
@@ -73,6 +77,8 @@ pub struct ChainAnswer {
 pub struct Turn {
     /// Replaces the stored account.
     pub account: Option<Vec<u8>>,
+    /// A later directory, already verified. It replaces the stored one.
+    pub directory: Option<Arc<Directory>>,
     /// Each replaces the stored payment with its number.
     pub payments: Vec<Payment>,
     pub outputs: Vec<Output>,
@@ -87,6 +93,22 @@ pub enum Event {
     Opened,
     /// The relay would not open the channel. No money moved, and `open` may be called again.
     OpenRefused(String),
+    /// The relay cannot open or splice the channel just now. The wallet tries again by itself.
+    Delayed(String),
+    /// The channel has been replaced by one with more room, a deposit or a withdrawal.
+    Spliced {
+        fee: Amount,
+        withdrawn: Amount,
+    },
+    /// The next channel is at another relay. Printed invoices keep working.
+    Moved {
+        from: RelayId,
+        to: RelayId,
+    },
+    /// The relays have answered a wallet that has only its seed. `found` if one of them knew it.
+    Restored {
+        found: bool,
+    },
     /// The payment is in the outbox, and goes out with the next coverage.
     Queued {
         id: u64,

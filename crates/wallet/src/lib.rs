@@ -5,19 +5,24 @@
 
 mod account;
 mod closing;
+mod funds;
 mod io;
 mod link;
+mod moving;
 mod opening;
 mod paying;
 mod payment;
 pub mod phone;
+mod reading;
 mod receiving;
+mod recovery;
 mod session;
 mod towers;
 mod update;
 mod wallet;
 
 pub use closing::{CloseError, CloseReport};
+pub use funds::FundsError;
 pub use io::*;
 pub use opening::{OpenError, Opening};
 pub use paying::{Order, PayError};

@@ -19,6 +19,8 @@ const FIRST_RETRY_MS: u64 = 100;
 /// A failover takes about a second, so the first retries do not slow down.
 const QUICK_RETRIES: u32 = 10;
 const MAX_RETRY_MS: u64 = 5000;
+/// An earlier relay, or one that may have a backup, is passed over after this many failures.
+const GIVE_UP_AFTER: u32 = 1;
 const MAX_DOUBLINGS: u32 = 4;
 
 #[derive(Default)]
@@ -98,6 +100,17 @@ impl Wallet {
     }
 
     pub(crate) fn keep_link(&mut self) {
+        // A restored wallet signs nothing until its towers have vouched for its state.
+        if self.account.wish.is_none() && self.is_unchecked() {
+            return;
+        }
+        if self.covered().link.failures > GIVE_UP_AFTER && self.session().is_none() {
+            if self.is_visiting() {
+                self.end_visit();
+            } else if self.account.recovery.is_some() {
+                self.ask_next_relay();
+            }
+        }
         let patience_ms = self.patience_ms(4);
         let due_ms = match &self.covered().link.state {
             State::Waiting { until_ms } => *until_ms,
@@ -120,12 +133,21 @@ impl Wallet {
         let (link, since_ms) = (self.new_link(), self.now_ms);
         self.covered().link.state = State::Dialling { link, since_ms };
         self.last_attempt = since_ms.max(self.last_attempt + 1);
-        let home = self.account.home.as_ref().or(self.account.candidates.last());
+        let next = self.account.next.as_ref().map(|next| &next.home);
+        let home = self.account.home.as_ref().or(next).filter(|_| !self.is_visiting());
         let channel = home.map(|home| (home.ticket.tag, home.channel.state().number));
-        let hello = Hello { attempt: self.last_attempt, channel, question: self.first_question() };
+        let hello = Hello {
+            attempt: self.last_attempt,
+            channel,
+            question: self.first_question(),
+            directory: self.setup.directory.serial,
+            lookups: self.lookups(),
+            restore: self.account.recovery.is_some(),
+        };
         let seed = self.setup.seed;
         let own_key = self.covered().link.key.get_or_insert_with(|| seed.link_key().into()).clone();
-        let relay = self.relay_entry();
+        let relay =
+            self.setup.directory.relay(self.dialled_relay()).expect("relays keep their numbers");
         let (addresses, peer_key) = (relay.addresses.clone(), relay.link_key);
         self.output(Output::Dial {
             link,
@@ -145,7 +167,17 @@ impl Wallet {
         link.failures += 1;
     }
 
-    pub(crate) fn hang_up(&mut self) {
+    /// Starts a new session at once, as the channel or the relay has changed. What the turn has said
+    /// so far still goes out.
+    pub(crate) fn redial(&mut self) {
+        self.flush_link();
+        self.hang_up();
+        let link = &mut self.covered().link;
+        (link.state, link.failures) = (State::default(), 0);
+        self.turn.wake_at_ms = Some(self.now_ms);
+    }
+
+    fn hang_up(&mut self) {
         if let Some(link) = self.relay_link() {
             self.output(Output::Close { link });
             self.lose_link();
@@ -174,7 +206,12 @@ impl Wallet {
         }
         let messages = frame::messages(bytes).map_err(|error| error.to_string());
         let outcome = messages.and_then(|messages| {
-            messages.into_iter().try_for_each(|m| self.on_message(m)).map_err(|e| e.to_string())
+            messages
+                .into_iter()
+                .try_for_each(
+                    |m| if self.session().is_some() { self.on_message(m) } else { Ok(()) },
+                )
+                .map_err(|e| e.to_string())
         });
         if let Err(cause) = outcome {
             self.emit(Event::Trouble(format!("the relay broke the protocol: {cause}")));

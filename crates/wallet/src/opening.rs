@@ -1,28 +1,31 @@
-//! Opening the phone's channel.
+//! Making a channel: the first, one after a close, or a splice of the current one.
 
+use bitcoin::{OutPoint, Transaction};
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::tx::MAX_FUNDING_COINS;
-use tallyfern_channel::{Applicant, ChannelKeys, Stake, Violation, require};
+use tallyfern_channel::{Basis, ChannelKeys, Draft, Stake, Violation, require};
+use tallyfern_wire::Amount;
+use tallyfern_wire::backup::KeySalt;
 use tallyfern_wire::chain::{Coin, OutputStatus};
-use tallyfern_wire::channel::{ChannelKind, Open};
-use tallyfern_wire::crypto::{DhKey, DhPublic};
+use tallyfern_wire::channel::{ChannelKind, Open, SPLICE_FEE};
+use tallyfern_wire::crypto::{DhKey, DhPublic, Secret, SignKey, VerifyKey};
+use tallyfern_wire::deadlines::is_final;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{Amount, deadlines};
 
-use crate::account::Home;
-use crate::{ChainAnswer, Event, Wallet};
+use crate::account::{Home, OwnCoin, Wish};
+use crate::reading::Facts;
+use crate::{Event, Wallet};
 
-/// Each signed attempt must be kept, as the relay could still broadcast it.
-const MAX_CANDIDATES: usize = 64;
 const MAX_REFUSAL_CHARS: usize = 200;
+const REFUSAL_PAUSE_MS: u64 = 3000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opening {
     /// Of the seed's coin key, which also gets the change.
     pub coins: Vec<Coin>,
     pub balance: Amount,
-    /// How much the phone can receive.
+    /// How much the phone can receive before its relay has to add room.
     pub room: Amount,
 }
 
@@ -30,94 +33,252 @@ pub struct Opening {
 pub enum OpenError {
     #[error("this wallet has a channel already, or is opening one")]
     Exists,
-    #[error("a channel takes 1 to {MAX_FUNDING_COINS} coins")]
+    #[error("a channel takes at most {MAX_FUNDING_COINS} coins")]
     CoinCount,
     #[error("the coins are worth less than the balance")]
     TooLittle,
 }
 
-fn uploader(keys: &ChannelKeys) -> DhPublic {
+/// A channel whose funding this phone has signed.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Next {
+    pub home: Home,
+    pub tx: Transaction,
+    pub fee: Amount,
+    pub withdrawn: Amount,
+    /// The height of its block, once that is final.
+    pub confirmed: Option<tallyfern_wire::Height>,
+}
+
+/// A request that the phone has not signed for yet. Dropping it costs nothing.
+pub(crate) struct Applying {
+    stage: Stage,
+    uploader: DhPublic,
+    /// `Some` for a splice.
+    fee: Option<Amount>,
+    withdrawn: Amount,
+    ticket: Option<Ticket>,
+    index: u32,
+}
+
+enum Stage {
+    Requested(Stake),
+    Committed(Box<Draft>),
+}
+
+/// What a close pays is found from the seed alone.
+pub(crate) fn payout_secret(seed: &Secret, index: u32) -> Secret {
+    seed.derive("channel payout key", &[&index.to_le_bytes()])
+}
+
+pub(crate) fn channel_keys(seed: &Secret, KeySalt { index, nonce }: KeySalt) -> ChannelKeys {
+    let channel_seed = seed.derive("channel seed", &[&index.to_le_bytes(), &nonce]);
+    ChannelKeys::with_signer(channel_seed, payout_secret(seed, index))
+}
+
+pub(crate) fn uploader(keys: &ChannelKeys) -> DhPublic {
     DhKey::new(keys.uploader_secret()).public()
 }
 
 impl Wallet {
-    /// The channel opens with the next coverage, and `Event::Opened` follows.
+    /// The channel opens with the next coverage, and `Event::Opened` follows. From then on the
+    /// wallet keeps a channel open by itself, until `leave`.
     pub fn open(&mut self, opening: Opening) -> Result<(), OpenError> {
-        if self.account.home.is_some() || self.account.opening.is_some() {
+        let account = &self.account;
+        if account.home.is_some()
+            || account.next.is_some()
+            || account.opening.is_some()
+            || account.stays
+            || account.recovery.is_some()
+        {
             return Err(OpenError::Exists);
         }
-        if !(1..=MAX_FUNDING_COINS).contains(&opening.coins.len()) {
+        if opening.coins.len() > MAX_FUNDING_COINS {
             return Err(OpenError::CoinCount);
         }
         let worth = opening.coins.iter().fold(0, |sum, coin| coin.amount.saturating_add(sum));
         if worth < opening.balance {
             return Err(OpenError::TooLittle);
         }
-        self.account.edit().opening = Some(opening);
-        if self.session().is_some_and(|session| session.welcomed) {
-            self.request_channel();
-        }
+        let account = self.account.edit();
+        (account.room, account.opening) = (opening.room, Some(opening));
         Ok(())
     }
 
-    pub(crate) fn request_channel(&mut self) {
-        let Some(opening) = self.account.opening.clone() else { return };
-        if self.account.candidates.len() == MAX_CANDIDATES {
-            return self.emit(Event::Trouble("the relay keeps forgetting the new channel".into()));
+    pub(crate) fn apply_for_channel(&mut self) {
+        let is_free =
+            |session: &crate::session::Session| session.welcomed && session.applying.is_none();
+        let Some(session) = self.session().filter(|it| is_free(it) && !self.is_visiting()) else {
+            return;
+        };
+        let (is_invited, not_before_ms) = (session.invited, session.apply_at_ms);
+        if self.account.next.is_some() || self.account.recovery.is_some() {
+            return;
         }
-        let (keys, coin_key) = (ChannelKeys::new(self.draw()), self.setup.seed.coin_key());
-        let coins = opening.coins.iter().map(|coin| (coin.outpoint, coin.amount, coin_key.clone()));
-        let uploader = uploader(&keys);
-        let stake = Stake::new(keys, opening.balance, coins.collect(), coin_key.public());
-        let applicant = Applicant { kind: ChannelKind::Phone, stake, host_balance: opening.room };
-        self.say(&ToRelay::Open { message: Box::new(applicant.request()), uploader });
-        self.talk().applicant = Some(Box::new(applicant));
+        if self.account.home.is_some() {
+            return if is_invited { self.request_splice() } else { self.ask_for_splice() };
+        }
+        let seed = self.setup.seed;
+        let wanted = match &self.account.opening {
+            Some(Opening { coins, balance, .. }) => Some((
+                coins.iter().map(|&coin| OwnCoin { coin, channel: None }).collect(),
+                *balance,
+            )),
+            None => self.reopening_coins().map(|coins| (coins.clone(), OwnCoin::sum(&coins))),
+        };
+        if let Some((coins, balance)) = wanted.filter(|_| self.is_due(not_before_ms)) {
+            self.request((&coins, balance), seed.coin_key().public(), None, 0);
+        }
     }
 
-    pub(crate) fn on_accept(&mut self, answer: Open, ticket: Ticket) -> Result<(), Violation> {
-        let applicant = self.talk().applicant.take();
-        let applicant = applicant.ok_or(Violation("an answer to no request"))?;
-        let funded = applicant.fund(self.setup.directory.penalty_window, answer);
-        let (funded, fund) =
-            funded.or(Err(Violation("the channel that it offers is not valid")))?;
-        let (tag, uploader) = (funded.channel.terms().tag(), uploader(funded.channel.keys()));
-        let fits = (ticket.tag, ticket.uploader) == (tag, uploader);
-        require(fits && ticket.is_valid(&self.setup.directory), "the ticket is not valid")?;
-        if self.account.home.is_none() {
-            self.account.edit().candidates.push(Home::new(funded.channel, ticket));
-            self.say(&ToRelay::Open { message: Box::new(fund), uploader });
-            self.talk().trading = true;
+    fn request_splice(&mut self) {
+        let Some(home) = self.account.usable_home().filter(|home| home.channel.is_at_rest()) else {
+            return;
+        };
+        let (had, coins) =
+            (home.channel.state().balances.guest, self.deposit_coins().unwrap_or_default());
+        let free = (had + OwnCoin::sum(&coins)).saturating_sub(self.held_back() + SPLICE_FEE);
+        let (withdrawn, change_key) = match self.account.wish {
+            Some(Wish::Withdraw { amount, to }) if amount <= free => (amount, to),
+            _ => (0, self.setup.seed.coin_key().public()),
+        };
+        let fee = if coins.is_empty() && withdrawn == 0 { 0 } else { SPLICE_FEE };
+        self.talk().invited = false;
+        self.request(
+            (&coins, had + OwnCoin::sum(&coins) - withdrawn - fee),
+            change_key,
+            Some(fee),
+            withdrawn,
+        );
+    }
+
+    fn request(
+        &mut self,
+        (coins, balance): (&[OwnCoin], Amount),
+        change_key: VerifyKey,
+        fee: Option<Amount>,
+        withdrawn: Amount,
+    ) {
+        let (seed, index) = (self.setup.seed, self.account.next_channel);
+        let salt =
+            KeySalt { index, nonce: *self.draw().0.first_chunk().expect("a secret is longer") };
+        let keys = channel_keys(&seed, salt);
+        let key = |own: &OwnCoin| {
+            own.channel.map_or_else(|| seed.coin_key(), |it| SignKey::new(payout_secret(&seed, it)))
+        };
+        let coins =
+            coins.iter().map(|own| (own.coin.outpoint, own.coin.amount, key(own))).collect();
+        let uploader = uploader(&keys);
+        let stake = Stake::new(keys, balance, coins, change_key);
+        let (guest, host_balance) = (stake.contribution.clone(), self.account.room);
+        let request =
+            Open::Request { kind: ChannelKind::Phone, guest, host_balance, splice_fee: fee };
+        self.say(&ToRelay::Request { request: Box::new(request), uploader, salt });
+        let applying = Applying {
+            stage: Stage::Requested(stake),
+            uploader,
+            fee,
+            withdrawn,
+            ticket: None,
+            index,
+        };
+        self.talk().applying = Some(Box::new(applying));
+    }
+
+    pub(crate) fn on_ticket(&mut self, ticket: Ticket) {
+        self.talk().applying.iter_mut().for_each(|applying| applying.ticket = Some(ticket));
+    }
+
+    pub(crate) fn on_open(&mut self, answer: Open) -> Result<(), Violation> {
+        let mut applying =
+            self.talk().applying.take().ok_or(Violation("an answer to no request"))?;
+        let old = self.account.usable_home().map(|home| &home.channel);
+        if applying.fee.is_some() && old.is_none() {
+            return Ok(());
+        }
+        match applying.stage {
+            Stage::Requested(stake) => {
+                let (kind, penalty_window) =
+                    (ChannelKind::Phone, self.setup.directory.penalty_window);
+                let drafted = Draft::commit(
+                    Basis { kind, penalty_window, splice: old.zip(applying.fee) },
+                    stake,
+                    answer,
+                );
+                let (draft, commit) =
+                    drafted.or(Err(Violation("the channel that it offers is not valid")))?;
+                applying.stage = Stage::Committed(Box::new(draft));
+                self.talk().applying = Some(applying);
+                self.say(&ToRelay::Open(Box::new(commit)));
+            }
+            Stage::Committed(draft) => {
+                let fits = |it: &Ticket| {
+                    (it.relay, it.tag, it.uploader)
+                        == (self.account.relay, draft.tag(), applying.uploader)
+                };
+                let ticket =
+                    applying.ticket.filter(|it| fits(it) && it.is_valid(&self.setup.directory));
+                let ticket = ticket.ok_or(Violation("the ticket is not valid"))?;
+                let (funded, tx) = draft.sign(answer)?;
+                require(self.account.next.is_none(), "a second channel")?;
+                let line = self.account.home.as_ref().map_or(applying.index, |old| old.line);
+                let home = Home::new(funded.channel, ticket, applying.index, line);
+                self.say(&ToRelay::Open(Box::new(Open::Signed(tx.clone()))));
+                let (fee, withdrawn) = (applying.fee.unwrap_or(0), applying.withdrawn);
+                let account = self.account.edit();
+                account.next = Some(Box::new(Next { home, tx, fee, withdrawn, confirmed: None }));
+                account.next_channel = applying.index + 1;
+                (self.talk().named, self.talk().trading) = (true, applying.fee.is_none());
+            }
         }
         Ok(())
     }
 
     pub(crate) fn on_open_refused(&mut self, reason: &str) {
-        if self.talk().applicant.take().is_none() {
-            return;
-        }
-        // An earlier attempt may still confirm, and a new opening would spend other coins.
-        if self.account.candidates.is_empty() {
-            self.account.edit().opening = None;
-        }
+        let Some(applying) = self.talk().applying.take() else { return };
+        self.talk().apply_at_ms = self.now_ms + REFUSAL_PAUSE_MS;
         let printable = reason.chars().filter(|character| !character.is_control());
-        self.emit(Event::OpenRefused(printable.take(MAX_REFUSAL_CHARS).collect()));
+        let reason = printable.take(MAX_REFUSAL_CHARS).collect();
+        if applying.fee.is_none() && self.account.edit().opening.take().is_some() {
+            self.emit(Event::OpenRefused(reason));
+        } else {
+            self.emit(Event::Delayed(reason));
+        }
     }
 
-    /// The phone sees the funding for itself, never on its relay's word.
-    pub(crate) fn on_candidate_outputs(&mut self, answer: &ChainAnswer) {
-        let confirmed = answer.outputs.iter().position(|status| match status {
-            OutputStatus::Unknown => false,
-            OutputStatus::Unspent { height, .. } => deadlines::is_final(*height, answer.tip),
-            OutputStatus::Spent(_) => true,
-        });
-        let Some(position) = confirmed else { return };
+    /// The phone sees the funding for itself, never on its relay's word (R12).
+    pub(crate) fn follow_next(&mut self, facts: &Facts) {
+        let Some(next) = self.account.next.as_ref().filter(|next| next.confirmed.is_none()) else {
+            return;
+        };
+        let (txid, inputs) = (next.tx.compute_txid(), next.inputs());
+        let spends = inputs.iter().filter_map(|input| Some((input, facts.spends.get(input)?)));
+        let spends: Vec<_> =
+            spends.filter(|(_, spend)| is_final(spend.height, facts.tip)).collect();
+        let Some((_, spend)) = spends.first() else { return };
         let account = self.account.edit();
-        let is_sessions_channel = position + 1 == account.candidates.len();
-        account.home = std::mem::take(&mut account.candidates).into_iter().nth(position);
-        account.opening = None;
-        self.emit(Event::Opened);
-        if !is_sessions_channel {
-            self.hang_up();
+        if spend.tx.compute_txid() == txid {
+            account.coins.retain(|own| !inputs.contains(&own.coin.outpoint));
+            account.next.as_mut().expect("it was just found").confirmed = Some(spend.height);
+            if account.home.is_none() {
+                account.home = account.next.take().map(|next| next.home);
+                (account.opening, account.stays) = (None, true);
+                self.emit(Event::Opened);
+            }
+            return;
         }
+        account.next = None;
+        let is_spent =
+            |coin: &Coin| matches!(facts.status(&coin.outpoint), Some(OutputStatus::Spent(_)));
+        if account.opening.take_if(|opening| opening.coins.iter().any(is_spent)).is_some() {
+            self.emit(Event::OpenRefused("the wallet's coins have been spent".into()));
+        }
+        self.redial();
+    }
+}
+
+impl Next {
+    pub fn inputs(&self) -> Vec<OutPoint> {
+        self.tx.input.iter().map(|input| input.previous_output).collect()
     }
 }

@@ -1,7 +1,9 @@
 //! The payer's side: from the outbox to delivered or refunded.
 
+use tallyfern_wire::backup::SentBackup;
 use tallyfern_wire::channel::Changes;
-use tallyfern_wire::crypto::DhKey;
+use tallyfern_wire::codec;
+use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::deadlines::{self, MAX_EXPIRY_BLOCKS};
 use tallyfern_wire::invoice::{Invoice, InvoiceError};
 use tallyfern_wire::limits::{MAX_AMOUNT, MAX_BATCH, MAX_HOLDS, MAX_MEMO_BYTES};
@@ -9,7 +11,8 @@ use tallyfern_wire::payment::{Face, Note, Notice, PaymentSecret};
 use tallyfern_wire::phone::{Ending, Offer, Outcome, Rejection, ToRelay};
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RefundToken, StateNumber};
 
-use crate::account::Phase;
+use crate::account::{Home, Phase, Wish};
+use crate::payment::Sealing;
 use crate::update::MAX_OWED_RECORDS;
 use crate::{Event, Expiry, Outgoing, OutgoingStage, Wallet};
 
@@ -64,11 +67,13 @@ impl Wallet {
         let (fee, spendable) = (self.fee(amount), self.balance().spendable);
         let lifetimes = deadlines::MIN_EXPIRY_BLOCKS..=MAX_EXPIRY_BLOCKS;
         let needed = amount.saturating_add(fee);
+        let is_leaving = matches!(self.account.wish, Some(Wish::Leave { .. } | Wish::Close));
+        let line = self.account.usable_home().filter(|_| !is_leaving).map(|home| home.line);
         let checks = [
             ((1..=MAX_AMOUNT).contains(&amount), PayError::Amount),
             (memo.len() <= MAX_MEMO_BYTES, PayError::Memo),
             (!matches!(expiry, Expiry::After(n) if !lifetimes.contains(&n)), PayError::Expiry),
-            (self.account.usable_home().is_some(), PayError::NoChannel),
+            (line.is_some(), PayError::NoChannel),
             (needed <= spendable, PayError::Funds { needed, spendable }),
             (self.outgoing.len() < MAX_HOLDS, PayError::TooMany),
         ];
@@ -79,14 +84,13 @@ impl Wallet {
         let face = Face { hash: secret.preimage().hash(), amount, expiry: 0 };
         let payment = Outgoing {
             id,
-            payee,
+            payee: Some(payee),
             face,
             fee,
             memo,
             stage: OutgoingStage::Queued,
-            wanted_expiry: expiry,
-            ephemeral,
-            secret,
+            line: line.ok_or(PayError::NoChannel)?,
+            sealing: Some(Sealing { expiry, ephemeral, secret }),
             outcome: None,
             returned_after: None,
             safe: false,
@@ -106,14 +110,17 @@ impl Wallet {
             sent.stage == OutgoingStage::Queued
                 && sent.outcome.is_none()
                 && !self.is_locked(&sent.face.hash)
+                && sent.line == home.line
         };
         let (offered, waiting): (Vec<_>, Vec<_>) = (self.outgoing.select(unproposed).into_iter())
             .partition(|hash| session.offered.contains(hash));
         // New payments wait while towers are out, so that claims and refunds never have to.
-        let height = self.height().filter(|_| home.owed.len() < MAX_OWED_RECORDS / 2);
+        let height =
+            self.height().filter(|_| home.owed.len() < MAX_OWED_RECORDS / 2 && !home.restored);
         if let Some(height) = height.filter(|_| !waiting.is_empty()) {
             let total = |hash: &PaymentHash| self.outgoing.get(hash).map_or(0, Outgoing::total);
-            let promised = self.held_back() + offered.iter().map(total).sum::<Amount>();
+            let promised =
+                self.held_back() + self.withdrawing() + offered.iter().map(total).sum::<Amount>();
             let mut funds = state.balances.guest.saturating_sub(promised);
             let affordable = |hash: &&PaymentHash| {
                 funds.checked_sub(total(hash)).map(|left| funds = left).is_some()
@@ -127,26 +134,36 @@ impl Wallet {
     }
 
     fn offer(&mut self, hash: PaymentHash, height: Height) {
-        let refund_hash = self.refund_token(&hash).hash();
+        let (refund_hash, label_key) = (self.refund_token(&hash).hash(), self.label_key(&hash));
+        let order = self.outgoing.get(&hash).and_then(|sent| sent.payee.zip(sent.sealing));
+        let Some((payee, Sealing { expiry, ephemeral, secret })) = order else {
+            return self.reject(&hash, Rejection::Lapsed);
+        };
+        let (payee_relay, bucket) = self.talk().lookups.find(&payee);
         let sent = self.outgoing.edit(&hash).expect("it was just selected");
-        sent.face.expiry = match sent.wanted_expiry {
+        sent.face.expiry = match expiry {
             Expiry::After(blocks) => height.saturating_add(blocks),
             Expiry::At(expiry) => expiry.max(1),
         };
-        let note = Note { refund_hash, memo: sent.memo.clone() };
-        let notice = self.setup.directory.relay(sent.payee.relay).and_then(|relay| {
-            let to = (&relay.link_key, &sent.payee.phone);
-            Notice::seal(&DhKey::new(sent.ephemeral), &sent.secret, to, &sent.face, &note)
+        let (face, fee, note) =
+            (sent.face, sent.fee, Note { refund_hash, memo: sent.memo.clone() });
+        let label = label_key.seal(
+            [0; 12],
+            &codec::encode(&(face.amount, fee)),
+            codec::encode(&(sent.id, &sent.memo)),
+        );
+        let notice = self.setup.directory.relay(payee_relay).and_then(|relay| {
+            Notice::seal(
+                &DhKey::new(ephemeral),
+                &secret,
+                (&relay.link_key, &payee.phone),
+                &face,
+                &note,
+            )
         });
         let Some(notice) = notice else { return self.reject(&hash, Rejection::UnknownRelay) };
-        let release_hash = sent.secret.release_token().hash();
-        let offer = Offer {
-            face: sent.face,
-            fee: sent.fee,
-            release_hash,
-            payee_relay: sent.payee.relay,
-            notice,
-        };
+        let release_hash = secret.release_token().hash();
+        let offer = Offer { face, fee, release_hash, payee_relay, notice, bucket, label };
         self.say(&ToRelay::Offer(Box::new(offer)));
         self.talk().offered.insert(hash);
         self.talk().can_presign = true;
@@ -206,7 +223,7 @@ impl Wallet {
 
     /// Whether a state that either side could publish, unrevoked, has this hold.
     pub(crate) fn is_locked(&self, hash: &PaymentHash) -> bool {
-        let mut states = self.channel().into_iter().flat_map(|channel| channel.live_states());
+        let mut states = self.account.homes().flat_map(|home| home.channel.live_states());
         states.any(|live| live.state.lock(hash).is_some())
     }
 
@@ -220,7 +237,13 @@ impl Wallet {
 
     pub(crate) fn on_outcome(&mut self, outcome: Outcome) {
         let hash = outcome.ending.hash();
-        let is_open = self.account.home.as_ref().is_some_and(|home| home.phase == Phase::Open);
+        let line = self.outgoing.get(&hash).map(|sent| sent.line);
+        if line.is_some_and(|line| !self.is_here(line)) {
+            return;
+        }
+        let is_open = line
+            .and_then(|line| self.account.line(line))
+            .is_some_and(|home| home.phase == Phase::Open);
         if !is_open && !matches!(outcome.ending, Ending::RefundedInDoubt(_)) {
             self.say(&ToRelay::OutcomeStored(hash));
         }
@@ -276,10 +299,23 @@ impl Wallet {
 
     /// R5: a returned hold is safe once towers can punish every state that has it.
     pub(crate) fn on_states_covered(&mut self, through: StateNumber) {
+        let line = self.account.home.as_ref().map(|home| home.line);
         let safe = self.outgoing.select(|sent| {
-            sent.is_undecided() && sent.returned_after.is_some_and(|state| state <= through)
+            sent.is_undecided()
+                && Some(sent.line) == line
+                && sent.returned_after.is_some_and(|state| state <= through)
         });
         safe.iter().for_each(|hash| self.on_money_safe(hash));
+        if self
+            .account
+            .home
+            .as_ref()
+            .is_some_and(|home| home.owed.last().is_none_or(|it| it.state <= through))
+        {
+            let settled =
+                self.incoming.select(|got| Some(got.line) == line && got.settled && !got.guarded);
+            settled.iter().for_each(|hash| self.on_claim_guarded(hash));
+        }
     }
 
     pub(crate) fn on_money_safe(&mut self, hash: &PaymentHash) {
@@ -305,14 +341,14 @@ impl Wallet {
     }
 
     fn hand_out_token(&mut self, hash: PaymentHash) {
-        self.say(&ToRelay::RefundToken(hash, self.refund_token(&hash)));
+        if self.outgoing.get(&hash).is_some_and(|sent| self.is_here(sent.line)) {
+            self.say(&ToRelay::RefundToken(hash, self.refund_token(&hash)));
+        }
     }
 
     pub(crate) fn on_token_stored(&mut self, hash: &PaymentHash) {
-        if self
-            .outgoing
-            .get(hash)
-            .is_some_and(|sent| matches!(sent.stage, OutgoingStage::Refunded { .. }))
+        let is_refunded = |sent: &Outgoing| matches!(sent.stage, OutgoingStage::Refunded { .. });
+        if self.outgoing.get(hash).is_some_and(|sent| is_refunded(sent) && self.is_here(sent.line))
         {
             self.outgoing.finish(hash);
         }
@@ -323,6 +359,42 @@ impl Wallet {
         let told = std::mem::take(&mut self.talk().told);
         let untold = self.outgoing.select(|sent| !told.contains(&sent.face.hash));
         untold.iter().for_each(|hash| self.on_token_stored(hash));
+    }
+
+    /// A hold that is in no state of the backup can only be one that the relay is proposing. Taking
+    /// any other on trust would let the relay draw out the token of a delivered payment.
+    pub(crate) fn restore_sent(
+        &mut self,
+        home: &Home,
+        SentBackup { face, fee, label }: &SentBackup,
+    ) {
+        let opened =
+            self.label_key(&face.hash).open([0; 12], &codec::encode(&(face.amount, fee)), label);
+        let Some((id, memo)) = opened.and_then(|plain| codec::decode(&plain).ok()) else { return };
+        let is_live = home.channel.state().lock(&face.hash).is_some() || home.phase == Phase::Open;
+        if is_live && self.outgoing.get(&face.hash).is_none() {
+            let (face, fee, stage, line) = (*face, *fee, OutgoingStage::Queued, home.line);
+            let (payee, sealing, outcome, returned_after) = (None, None, None, None);
+            let sent = Outgoing {
+                id,
+                payee,
+                face,
+                fee,
+                memo,
+                stage,
+                line,
+                sealing,
+                outcome,
+                returned_after,
+                safe: false,
+            };
+            self.outgoing.add(face.hash, self.account.take_number(), sent);
+        }
+    }
+
+    /// It seals the same words each time.
+    fn label_key(&self, hash: &PaymentHash) -> Secret {
+        self.setup.seed.derive("label key", &[&hash.0])
     }
 
     fn refund_token(&self, hash: &PaymentHash) -> RefundToken {

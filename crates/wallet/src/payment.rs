@@ -11,6 +11,8 @@ use tallyfern_wire::payment::{Face, PaymentSecret};
 use tallyfern_wire::phone::{Outcome, Rejection};
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RefundHash, StateNumber};
 
+use crate::account::Line;
+
 const PAYMENT_VERSION: u8 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,21 +62,29 @@ pub enum Expiry {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outgoing {
     pub id: u64,
-    pub payee: Payee,
+    /// `None` for a payment that came back from a backup.
+    pub payee: Option<Payee>,
     /// Its expiry is 0 until the payment is first offered.
     pub face: Face,
     pub fee: Amount,
     pub memo: String,
     pub stage: OutgoingStage,
-    pub(crate) wanted_expiry: Expiry,
-    pub(crate) ephemeral: Secret,
-    pub(crate) secret: PaymentSecret,
+    pub(crate) line: Line,
+    pub(crate) sealing: Option<Sealing>,
     /// The relay's word, which is not yet shown if the money is not yet safe.
     pub(crate) outcome: Option<Outcome>,
     /// The last state with the hold, once an update has given the hold back.
     pub(crate) returned_after: Option<StateNumber>,
     /// The hold's money is back, and the relay can no longer take it.
     pub(crate) safe: bool,
+}
+
+/// What it takes to offer a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sealing {
+    pub expiry: Expiry,
+    pub ephemeral: Secret,
+    pub secret: PaymentSecret,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,9 +124,15 @@ pub struct Incoming {
     pub memo: String,
     pub stage: IncomingStage,
     pub(crate) preimage: Preimage,
-    pub(crate) refund_hash: RefundHash,
+    pub(crate) line: Line,
+    /// `None` for a payment that came back from a backup, which may have been handed back already.
+    pub(crate) refund_hash: Option<RefundHash>,
     /// The money is in this phone's balance, or in its coins on chain.
     pub(crate) settled: bool,
+    /// Towers or the chain keep the relay from taking the money back.
+    pub(crate) guarded: bool,
+    /// The relay's word, which is not yet shown if the money is not yet guarded.
+    pub(crate) delivered: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

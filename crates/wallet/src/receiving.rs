@@ -8,9 +8,10 @@ use tallyfern_wire::deadlines::{self, MAX_EXPIRY_BLOCKS};
 use tallyfern_wire::limits::MAX_ANNOUNCED_LETTERS;
 use tallyfern_wire::payment::{Face, Letter, Note, PaymentSecret};
 use tallyfern_wire::phone::{Release, ToRelay, Verdict};
-use tallyfern_wire::{Amount, Height, PaymentHash};
+use tallyfern_wire::{Amount, Height, PaymentHash, RefundHash};
 
-use crate::account::Claims;
+use crate::account::{Claims, Home, Line};
+use crate::towers::Heights;
 use crate::{Event, Incoming, IncomingStage, Wallet};
 
 /// R5: with no refund token for 30 days, the payee keeps the money.
@@ -47,7 +48,8 @@ impl Wallet {
 
     /// Only while towers answer, as a claim that they cannot guard would tie up the relays.
     pub(crate) fn release_letters(&mut self) {
-        if self.trading_session().is_none() || self.height().is_none() {
+        let is_fit = self.account.usable_home().is_some_and(|home| !home.restored);
+        if !is_fit || self.trading_session().is_none() || self.height().is_none() {
             return;
         }
         let session = self.talk();
@@ -73,10 +75,11 @@ impl Wallet {
         match (home.claims, self.height()) {
             _ if session.answered == Some(number) => {}
             (Claims::Untouched, None) | (Claims::Sent, _) => {}
+            (Claims::Untouched, _) if home.restored => {}
             (Claims::Untouched, Some(height)) => {
                 let hashes: Vec<_> = state.claimed_hashes().copied().collect();
                 let distinct = hashes.iter().collect::<BTreeSet<_>>().len() == hashes.len();
-                if distinct && state.claims.iter().all(|claim| self.is_fair(claim, height.high)) {
+                if distinct && state.claims.iter().all(|claim| self.is_fair(claim, height)) {
                     return self.reveal(&hashes);
                 }
                 // In case the fault is in this phone's reckoning of the height.
@@ -92,52 +95,100 @@ impl Wallet {
     }
 
     /// R4: the full amount, time to reveal, and half the window that each note would get alone.
-    fn is_fair(&self, claim: &ClaimLock, height: Height) -> bool {
+    fn is_fair(&self, claim: &ClaimLock, Heights { low, high }: Heights) -> bool {
         let letters = &self.session().expect("claims are decided in a session").letters;
         let penalty_window = self.setup.directory.penalty_window;
         let total = claim.hashes.iter().try_fold(0, |sum: Amount, hash| {
             let face = letters.get(hash)?.face;
             let timeout = deadlines::claim_timeout(face.expiry);
-            let alone = deadlines::claim_window(timeout, height, penalty_window);
+            let alone = deadlines::claim_window(timeout, low, penalty_window);
             (claim.timeout <= timeout && claim.window >= alone / 2).then_some(())?;
             sum.checked_add(face.amount)
         });
-        total == Some(claim.amount) && height < claim.payee_deadline()
+        total == Some(claim.amount) && high < claim.payee_deadline()
     }
 
     /// Storing the payments comes first; `consult_towers` then sends the preimages.
     fn reveal(&mut self, hashes: &[PaymentHash]) {
-        self.account.edit_home().claims = Claims::Sent;
-        for &hash in hashes {
-            let letter = self.talk().letters.remove(&hash).expect("the claim was found fair");
-            let OpenLetter { face, secret, note: Note { refund_hash, memo } } = letter;
-            self.emit(Event::Pending { hash, amount: face.amount, memo: memo.clone() });
-            let (stage, preimage) = (IncomingStage::Pending, secret.preimage());
-            let payment = Incoming { face, memo, stage, preimage, refund_hash, settled: false };
-            self.incoming.add(hash, self.account.take_number(), payment);
+        let home = self.account.edit_home();
+        home.claims = Claims::Sent;
+        let line = home.line;
+        for hash in hashes {
+            let letter = self.talk().letters.remove(hash).expect("the claim was found fair");
+            let refund_hash = Some(letter.note.refund_hash);
+            self.add_incoming(letter, line, refund_hash);
         }
     }
 
-    pub(crate) fn on_verdict(
+    fn add_incoming(
         &mut self,
-        hash: PaymentHash,
-        verdict: Verdict,
-    ) -> Result<(), Violation> {
+        OpenLetter { face, secret, note }: OpenLetter,
+        line: Line,
+        refund_hash: Option<RefundHash>,
+    ) {
+        let (hash, memo) = (face.hash, note.memo);
+        self.emit(Event::Pending { hash, amount: face.amount, memo: memo.clone() });
+        let (stage, preimage) = (IncomingStage::Pending, secret.preimage());
+        let (settled, guarded, delivered) = (false, false, false);
+        let payment = Incoming {
+            face,
+            memo,
+            stage,
+            preimage,
+            line,
+            refund_hash,
+            settled,
+            guarded,
+            delivered,
+        };
+        self.incoming.add(hash, self.account.take_number(), payment);
+    }
+
+    pub(crate) fn restore_claimed(&mut self, home: &Home, letter: &Letter) {
+        let (face, state) = (letter.face, home.channel.state());
+        let opened = letter
+            .open(&self.setup.seed.payment_key())
+            .filter(|_| self.incoming.get(&face.hash).is_none());
+        if let Some((secret, note)) = opened {
+            self.add_incoming(OpenLetter { face, secret, note }, home.line, None);
+            let is_settled = state.claimed_hashes().all(|hash| *hash != face.hash);
+            self.incoming.edit(&face.hash).expect("it was just added").settled = is_settled;
+        }
+    }
+
+    pub(crate) fn on_verdict(&mut self, hash: PaymentHash, verdict: Verdict) {
         match (verdict, self.incoming.get(&hash)) {
+            (_, Some(got)) if !self.is_here(got.line) => {}
             (Verdict::Refunded(token), Some(got)) if got.stage != IncomingStage::Received => {
-                require(token.hash() == got.refund_hash, "a refund token is forged")?;
+                // No relay can check a token, so an honest one passes on a payer's forgery too.
+                if got.refund_hash.is_some_and(|hash| hash != token.hash()) {
+                    return self.emit(Event::Trouble("a refund token is forged".into()));
+                }
+                let is_open = self.account.usable_home().is_some_and(|home| home.line == got.line);
+                let waits = is_open && (got.refund_hash.is_some() || !got.settled);
                 self.show_lapsed(&hash);
-                if self.account.usable_home().is_some() {
-                    self.offer_repayment(hash);
-                    return Ok(());
+                if waits {
+                    return self.offer_repayment(hash);
                 }
                 self.incoming.finish(&hash);
             }
             (Verdict::Refunded(_), _) => {}
-            (Verdict::Delivered, _) => self.show_received(&hash),
+            (Verdict::Delivered, _) => self.note_progress(&hash, |got| got.delivered = true),
         }
         self.say(&ToRelay::VerdictStored(hash));
-        Ok(())
+    }
+
+    pub(crate) fn on_claim_guarded(&mut self, hash: &PaymentHash) {
+        self.note_progress(hash, |got| got.guarded = true);
+    }
+
+    /// R5: the relay's word alone shows nothing, as it could still time the claim out.
+    fn note_progress(&mut self, hash: &PaymentHash, note: impl FnOnce(&mut Incoming)) {
+        let Some(got) = self.incoming.edit(hash) else { return };
+        note(got);
+        if got.delivered && got.guarded {
+            self.show_received(hash);
+        }
     }
 
     pub(crate) fn show_received(&mut self, hash: &PaymentHash) {
@@ -171,8 +222,10 @@ impl Wallet {
     }
 
     fn offer_repayment(&mut self, hash: PaymentHash) {
-        if self.incoming.get(&hash).is_some_and(|got| got.settled) {
-            self.say(&ToRelay::Repay(hash));
+        match self.incoming.get(&hash).filter(|got| got.settled).map(|got| got.refund_hash) {
+            Some(Some(_)) => self.say(&ToRelay::Repay(hash)),
+            Some(None) => self.incoming.finish(&hash),
+            None => {}
         }
     }
 

@@ -2,14 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallyfern_channel::{Applicant, Violation};
+use tallyfern_channel::Violation;
+use tallyfern_wire::channel::Open;
 use tallyfern_wire::crypto::DhKey;
 use tallyfern_wire::frame::Frames;
 use tallyfern_wire::phone::{ChannelStatus, ToPhone, ToRelay};
 use tallyfern_wire::{PaymentHash, RevocationSecret, StateNumber};
 
+use crate::Wallet;
+use crate::account::Line;
+use crate::moving::Lookups;
+use crate::opening::Applying;
 use crate::receiving::OpenLetter;
-use crate::{Event, Wallet};
 
 #[derive(Default)]
 pub(crate) struct Session {
@@ -18,7 +22,18 @@ pub(crate) struct Session {
     owes_ready: bool,
     /// The relay will take updates on the phone's channel.
     pub trading: bool,
-    pub applicant: Option<Box<Applicant>>,
+    /// The relay has the channel that the hello named, and so can reach its towers.
+    pub named: bool,
+    pub applying: Option<Box<Applying>>,
+    pub apply_at_ms: u64,
+    pub asked_splice: bool,
+    pub invited: bool,
+    pub last_secret: Option<RevocationSecret>,
+    pub asked_to_leave: Option<StateNumber>,
+    pub unstored_moves: Option<usize>,
+    pub lookups: Lookups,
+    pub backup: Vec<u8>,
+    pub ask_verdicts_at_ms: u64,
     /// Offered in this session, and not yet in a proposal.
     pub offered: BTreeSet<PaymentHash>,
     /// The payments whose outcome the relay has told in its greeting.
@@ -53,29 +68,51 @@ impl Wallet {
 
     /// The session, if payments can move in it.
     pub(crate) fn trading_session(&self) -> Option<&Session> {
-        self.account.usable_home().and(self.session()).filter(|session| session.trading)
+        let home = self.account.usable_home().filter(|_| self.account.next.is_none());
+        home.and(self.session()).filter(|session| session.trading)
+    }
+
+    /// Whether the relay that the phone is talking to has the say on `line`'s payments.
+    pub(crate) fn is_here(&self, line: Line) -> bool {
+        self.account.line(line).is_some_and(|home| home.ticket.relay == self.dialled_relay())
     }
 
     pub(crate) fn on_message(&mut self, message: ToPhone) -> Result<(), Violation> {
         match message {
+            ToPhone::Directory(signed) => return self.on_directory(&signed),
+            ToPhone::BackupPart(part) => return self.on_backup_part(&part),
+            ToPhone::Welcome(_) if self.account.recovery.is_some() => return self.on_backup(),
             ToPhone::Welcome(status) => self.on_welcome(status),
+            ToPhone::Outcome(outcome) => self.on_outcome(outcome),
+            ToPhone::Verdict(hash, verdict) => self.on_verdict(hash, verdict),
+            ToPhone::Unclaimed(hash) => self.on_unclaimed(&hash),
+            ToPhone::TokenStored(hash) => self.on_token_stored(&hash),
+            ToPhone::Pong if self.is_visiting() => self.end_visit(),
             ToPhone::Pong => {}
-            ToPhone::Open { message, ticket } => return self.on_accept(*message, *ticket),
+            // An earlier relay has no say on the current channel.
+            _ if self.is_visiting() => {}
+            ToPhone::Ticket(ticket) => self.on_ticket(*ticket),
+            ToPhone::Open(message) => return self.on_open(*message),
             ToPhone::OpenRefused(reason) => self.on_open_refused(&reason),
+            ToPhone::Invitation => self.talk().invited = true,
+            ToPhone::LastSecret(secret) => self.talk().last_secret = Some(secret),
+            ToPhone::Farewell(payout, signature) => return self.on_farewell(payout, signature),
+            ToPhone::Closing => self.begin_closing(false),
             ToPhone::Step(step) => return self.on_step(*step),
             ToPhone::LastRevoked(state, secret) => self.on_last_revoked(state, secret),
             ToPhone::Saved(state) => self.on_saved(state),
             ToPhone::Rejected(hash, reason) => self.on_rejected(hash, reason),
-            ToPhone::Outcome(outcome) => self.on_outcome(outcome),
-            ToPhone::Letter(letter) => return self.on_letter(&letter),
-            ToPhone::Verdict(hash, verdict) => return self.on_verdict(hash, verdict),
-            ToPhone::Attestation { request, tower, attestation } => {
-                self.on_attestation(request, tower, &attestation);
+            ToPhone::Forwarding(record) => return self.talk().lookups.keep(*record),
+            ToPhone::Bucket(bucket, version) => {
+                return self.talk().lookups.set_version(bucket, version);
             }
+            ToPhone::LookAgain(hash) => drop(self.talk().offered.remove(&hash)),
+            ToPhone::MoveStored => self.on_move_stored(),
+            ToPhone::Letter(letter) => return self.on_letter(&letter),
             ToPhone::LetterWithdrawn(hash) => self.on_letter_withdrawn(&hash),
-            ToPhone::Unclaimed(hash) => self.on_unclaimed(&hash),
-            ToPhone::TokenStored(hash) => self.on_token_stored(&hash),
-            ToPhone::Closing => self.begin_closing(false),
+            ToPhone::Attestation { request, tower, attestation } => {
+                self.on_attestation(request, tower, &attestation)
+            }
         }
         Ok(())
     }
@@ -84,8 +121,17 @@ impl Wallet {
         if std::mem::replace(&mut self.talk().welcomed, true) {
             return;
         }
+        self.finish_untold_refunds();
+        if self.is_visiting() {
+            self.ask_verdicts();
+            return self.say(&ToRelay::Ping);
+        }
         self.covered().link.failures = 0;
         self.talk().owes_ready = true;
+        self.talk().named = !matches!(status, ChannelStatus::Unknown | ChannelStatus::Closing);
+        if let Some(next) = self.account.next.as_ref().filter(|next| next.confirmed.is_none()) {
+            self.say(&ToRelay::Open(Box::new(Open::Signed(next.tx.clone()))));
+        }
         self.talk().trading = matches!(status, ChannelStatus::Funding | ChannelStatus::Open(_));
         match status {
             ChannelStatus::Open(state) => {
@@ -96,10 +142,10 @@ impl Wallet {
                 }
             }
             ChannelStatus::Funding => {}
-            ChannelStatus::Unknown if self.account.home.is_none() => self.request_channel(),
-            ChannelStatus::Unknown | ChannelStatus::Closing => self.suspect_close(),
+            ChannelStatus::Unknown | ChannelStatus::Splicing | ChannelStatus::Closing => {
+                self.suspect_close()
+            }
         }
-        self.finish_untold_refunds();
         self.give_up_first_question();
     }
 
@@ -110,10 +156,7 @@ impl Wallet {
                 && home.channel.keys().revocation_secret(state) == secret
         });
         if proves_stale {
-            self.account.edit_home().stale = true;
-            let warning =
-                "this wallet is an old copy: use the newest one, as this one will not pay or close";
-            self.emit(Event::Trouble(warning.into()));
+            self.mark_stale("its relay has a later state");
         }
     }
 }

@@ -17,16 +17,23 @@ use crate::{Event, LinkId, Output, Wallet};
 
 /// Between answers the phone counts blocks by its clock. Towers enforce the deadline themselves.
 const HEIGHT_LIFETIME_MS: u64 = 60_000;
+/// Honest towers' heights differ by no more than the blocks of this long, and one on its way.
+const TOWER_SKEW_MS: u64 = 5000;
 const MAX_REQUESTS: usize = 8;
 /// When every route has failed this often, the phone pauses between tries.
 const QUICK_FAILURES: u32 = 8;
 const PAUSE_MS: u64 = 2000;
+/// Records that stay owed this long go directly, whatever the relay has said or done.
+const OWED_PATIENCE_MS: u64 = 4000;
+/// A claim tries its next route after this, or two blocks. A late quorum still counts.
+const CLAIM_WAIT_MS: u64 = 2000;
 
 #[derive(Default)]
 pub(crate) struct Towers {
     route: Route,
     failures: u32,
     not_before_ms: u64,
+    owed_since_ms: Option<u64>,
     uploader: Option<Arc<DhKey>>,
     pair_keys: BTreeMap<TowerId, PairKey>,
     links: BTreeMap<TowerId, LinkId>,
@@ -68,6 +75,18 @@ struct Request {
     answers: BTreeMap<TowerId, Attestation>,
 }
 
+impl Request {
+    /// From a quorum that agrees, as one wild height would make the phone refuse every claim.
+    fn heights(&self, quorum: usize, skew_blocks: u64) -> Option<Heights> {
+        let good = self.answers.values().filter(|answer| answer.finding == Finding::Good);
+        let mut heights: Vec<_> = good.map(|answer| answer.height).collect();
+        heights.sort_unstable();
+        let mut quorums =
+            heights.windows(quorum).map(|it| Heights { low: it[0], high: it[quorum - 1] });
+        quorums.find(|it| u64::from(it.high - it.low) <= skew_blocks)
+    }
+}
+
 /// What a request carries. A question carries nothing.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Errand {
@@ -95,7 +114,9 @@ impl Wallet {
 
     /// The question that rides on the hello. What earlier sessions asked will not be answered.
     pub(crate) fn first_question(&mut self) -> Option<Question> {
-        self.account.usable_home()?;
+        self.account
+            .usable_home()
+            .filter(|_| !self.is_visiting() && self.account.next.is_none())?;
         let towers = self.towers();
         towers.requests.retain(|_, request| request.route.is_direct());
         if towers.route.is_direct() {
@@ -124,9 +145,14 @@ impl Wallet {
                 self.give_up(number);
             }
         }
-        let Some(errand) = self.account.usable_home().map(errand_of) else { return };
-        let is_question = errand == Errand::default();
+        let exposed = self.account.home.as_ref().filter(|home| home.is_exposed());
+        let Some(errand) = exposed.map(errand_of) else { return };
+        let (is_question, now_ms) = (errand == Errand::default(), self.now_ms);
+        if is_question && self.account.next.is_some() {
+            return;
+        }
         let towers = self.towers();
+        towers.owed_since_ms = (!is_question).then(|| towers.owed_since_ms.unwrap_or(now_ms));
         let mut waiting = towers.requests.values().filter(|sent| sent.give_up_at_ms.is_some());
         let covers = |sent: &Request| {
             (errand.penalties.is_none()
@@ -138,11 +164,16 @@ impl Wallet {
         }
         let stale_at_ms = towers.height.map_or(0, |(_, at_ms)| at_ms + HEIGHT_LIFETIME_MS);
         let due_ms = towers.not_before_ms.max(if is_question { stale_at_ms } else { 0 });
-        let has_relay = self.trading_session().is_some();
+        let owed_since_ms = towers.owed_since_ms;
+        let is_overdue = owed_since_ms.is_some_and(|ms| self.is_due(ms + OWED_PATIENCE_MS));
+        let has_relay = self.session().is_some_and(|session| session.named) && !is_overdue;
         // With the relay out of reach, owed records still go to the towers directly.
-        let can_go = has_relay || (!is_question && self.covered().link.failures > 2);
+        let can_go = has_relay || is_overdue || (!is_question && self.covered().link.failures > 2);
         if !can_go || !self.is_due(due_ms) {
             return;
+        }
+        if is_overdue {
+            self.towers().owed_since_ms = Some(now_ms);
         }
         while !has_relay && !self.towers().route.is_direct() {
             self.towers().route.0 += 1;
@@ -169,6 +200,7 @@ impl Wallet {
             tag,
             uploader,
             challenge,
+            latest: false,
         });
     }
 
@@ -216,17 +248,33 @@ impl Wallet {
         let (group, route) = (self.route_group(), self.towers().route);
         // A direct upload sends a copy to each tower, and may have to dial first.
         let (round_trips, copies) = if route.is_direct() { (4, 3) } else { (2, 1) };
-        let wait_ms = self.patience_ms(round_trips) + copies * bytes / crate::link::BYTES_PER_MS;
+        // After a stall of the relay the link's patience is long, and a claim cannot wait it out.
+        let urgent_ms = errand.claim.map(|_| CLAIM_WAIT_MS.max(2 * self.setup.directory.block_ms));
+        let patience_ms = self.patience_ms(round_trips).min(urgent_ms.unwrap_or(u64::MAX));
+        let wait_ms = patience_ms + copies * bytes / crate::link::BYTES_PER_MS;
         let (give_up_at_ms, answers) = (Some(self.now_ms + wait_ms), BTreeMap::new());
         self.is_due(self.now_ms + wait_ms);
         let towers = self.towers();
         if towers.requests.len() == MAX_REQUESTS {
             towers.requests.pop_first();
         }
-        towers.next_request += 1;
-        let request = Request { route, group, subject, errand, give_up_at_ms, answers };
-        towers.requests.insert(towers.next_request, request);
-        (towers.next_request, group)
+        let number = self.new_request_number();
+        self.towers()
+            .requests
+            .insert(number, Request { route, group, subject, errand, give_up_at_ms, answers });
+        (number, group)
+    }
+
+    pub(crate) fn new_request_number(&mut self) -> u32 {
+        self.towers().next_request += 1;
+        self.towers().next_request
+    }
+
+    /// Keys and answers belong to one channel.
+    pub(crate) fn forget_towers(&mut self) {
+        self.covered().check = Default::default();
+        let links = std::mem::take(self.towers()).links;
+        links.into_values().for_each(|link| self.output(Output::Close { link }));
     }
 
     fn give_up(&mut self, number: u32) {
@@ -247,7 +295,8 @@ impl Wallet {
         self.towers().uploader.get_or_insert_with(|| DhKey::new(secret).into()).clone()
     }
 
-    fn pair_key(&mut self, tower: TowerId) -> Option<PairKey> {
+    pub(crate) fn pair_key(&mut self, tower: TowerId) -> Option<PairKey> {
+        self.account.home.as_ref()?;
         if let Some(key) = self.towers().pair_keys.get(&tower) {
             return Some(*key);
         }
@@ -257,7 +306,7 @@ impl Wallet {
         Some(key)
     }
 
-    fn send_direct(
+    pub(crate) fn send_direct(
         &mut self,
         group: GroupId,
         number: u32,
@@ -287,6 +336,7 @@ impl Wallet {
         };
         for answer in answers {
             self.on_attestation(answer.request.number, tower, &answer.attestation);
+            self.on_check_answer(answer.request.number, tower, &answer.attestation);
         }
     }
 
@@ -300,36 +350,50 @@ impl Wallet {
         let Some((group, subject)) = asked else { return };
         let directory = &self.setup.directory;
         let (size, quorum) = (directory.group(group).count(), directory.quorum(group));
+        let skew_blocks = 1 + TOWER_SKEW_MS.div_ceil(directory.block_ms.max(1));
         let genuine = directory.tower(tower).is_some_and(|entry| entry.group == group)
             && self.pair_key(tower).is_some_and(|key| key.verifies(&subject, attestation));
         if !genuine {
             return;
         }
+        // A tower says `Spent` of an upload once it has stored it, which is all that a splice needs.
+        let mut answer = *attestation;
+        if self.home().replaced && answer.finding == Finding::Spent {
+            answer.finding = Finding::Good;
+        }
         let request = self.towers().requests.get_mut(&number).expect("it was just found");
-        request.answers.insert(tower, *attestation);
+        request.answers.insert(tower, answer);
         let good =
             request.answers.values().filter(|answer| answer.finding == Finding::Good).count();
-        if good >= quorum {
+        let heights = request.heights(quorum, skew_blocks);
+        // A relay passes on no answer after a quorum's.
+        let is_over =
+            request.answers.len() == size || (good >= quorum && !request.route.is_direct());
+        if heights.is_some() || (good >= quorum && request.errand != Errand::default()) {
             let request = self.towers().requests.remove(&number).expect("it was just found");
-            self.on_quorum(&request);
-        } else if request.answers.len() - good > size - quorum {
+            self.on_quorum(&request, heights);
+        } else if is_over || request.answers.len() - good > size - quorum {
             self.give_up(number);
         }
-        if attestation.finding == Finding::Spent {
+        if answer.finding == Finding::Spent {
             self.suspect_close();
         }
     }
 
-    fn on_quorum(&mut self, request: &Request) {
+    fn on_quorum(&mut self, request: &Request, heights: Option<Heights>) {
         let good = || request.answers.iter().filter(|(_, answer)| answer.finding == Finding::Good);
-        let heights = || good().map(|(_, answer)| answer.height);
-        let (low, high) = (heights().min().unwrap_or(0), heights().max().unwrap_or(0));
+
         let now_ms = self.now_ms;
         let towers = self.towers();
-        towers.height = Some((Heights { low, high }, now_ms));
+        towers.height = heights.map(|heights| (heights, now_ms)).or(towers.height);
         (towers.route, towers.failures, towers.not_before_ms) = (request.route, 0, 0);
+        if request.errand != Errand::default() {
+            towers.owed_since_ms = None;
+        }
         if let Some((first, last)) = request.errand.penalties {
-            self.account.edit_home().owed.retain(|record| record.state > last);
+            let home = self.account.edit_home();
+            home.owed.retain(|record| record.state > last);
+            home.uncovered.retain(|state| state.number > last);
             for (state, (&tower, _)) in
                 (first..=last).flat_map(|state| good().map(move |t| (state, t)))
             {
@@ -339,27 +403,31 @@ impl Wallet {
         }
         if request.errand.claim == Some(self.home().channel.state().number) {
             self.account.edit_home().claims = Claims::Guarded;
+            let claimed: Vec<_> = self.home().channel.state().claimed_hashes().copied().collect();
+            claimed.iter().for_each(|hash| self.on_claim_guarded(hash));
             // A relay that passed the acknowledgements on has opened the gate already.
             if let Some(session) = self.session_mut().filter(|_| !request.route.is_direct()) {
                 session.answered = request.errand.claim;
             }
         }
-        self.keep_unclaimed_money(low);
+        heights.inspect(|heights| self.keep_unclaimed_money(heights.low));
     }
 }
 
 fn errand_of(home: &Home) -> Errand {
     let state = |record: &Record| record.state;
+    let is_unguarded =
+        home.is_usable() && home.claims == Claims::Sent && home.channel.pending_changes().is_none();
     Errand {
         penalties: home.owed.first().map(state).zip(home.owed.last().map(state)),
-        claim: (home.claims == Claims::Sent && home.channel.pending_changes().is_none())
-            .then(|| home.channel.state().number),
+        claim: is_unguarded.then(|| home.channel.state().number),
     }
 }
 
 fn claim_record(home: &Home, preimages: &[Preimage]) -> Record {
     let (channel, state) = (&home.channel, home.channel.state());
-    let bytes = records::claim_record(channel.terms(), state, channel.keys().signer(), preimages);
+    let (live, key) = (channel.publishable(), channel.keys().signer());
+    let bytes = records::claim_record(channel.terms(), live, key, preimages);
     let deadline = state.claims.iter().map(|claim| claim.payee_deadline()).min().unwrap_or(0);
     let bytes = bytes.expect("revealed payments stay open until they are settled");
     Record { state: state.number, kind: RecordKind::Claim { deadline }, bytes }

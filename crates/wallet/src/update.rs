@@ -1,8 +1,8 @@
 //! Which of the relay's proposals the phone signs, and what a finished update means for it.
 
-use tallyfern_channel::{Completed, Violation, records, require};
+use tallyfern_channel::{Completed, Violation, require};
 use tallyfern_wire::channel::{Changes, ClaimEnd, Side, Step};
-use tallyfern_wire::envelope::{MAX_ENVELOPE_RECORDS, Record, RecordKind};
+use tallyfern_wire::envelope::MAX_ENVELOPE_RECORDS;
 use tallyfern_wire::phone::ToRelay;
 
 use crate::account::Claims;
@@ -14,19 +14,28 @@ pub(crate) const MAX_OWED_RECORDS: usize = MAX_ENVELOPE_RECORDS - 1;
 
 impl Wallet {
     pub(crate) fn on_step(&mut self, step: Step) -> Result<(), Violation> {
-        if self.account.usable_home().is_none() {
-            // A phone that may publish its commitment must never revoke it.
-            return require(self.account.home.is_some(), "a step before the channel is open");
+        // A phone that may publish its commitment must never revoke it, and a splice stops all updates.
+        if self.account.usable_home().is_none()
+            || self.account.next.is_some()
+            || (self.is_unchecked() && self.account.wish.is_none())
+        {
+            return Ok(());
         }
+        require(self.talk().applying.is_none(), "an update in the middle of a splice")?;
         let home = self.account.edit_home();
         let (revealed, owed) = (home.has_revealed(), home.owed.len());
+        let mut taken = Vec::new();
         let progress = home.channel.receive(step, |changes| {
+            taken.clone_from(&changes.settled);
             require(owed < MAX_OWED_RECORDS, "updates go on while no tower answers")?;
             // R4: once the preimages are out, only a settlement may end the locks.
             let takes_back = revealed && changes.claim_end == Some(ClaimEnd::Cancelled);
             require(!takes_back, "it cancels a claim that was revealed")?;
             approve_debits(changes, &self.outgoing, &self.incoming)
         })?;
+        // Recorded with the signature, as the relay can then publish a state without these holds.
+        let decided = self.height().map_or(0, |height| height.high);
+        taken.iter().for_each(|preimage| self.show_delivered(preimage, decided));
         if let Some(reply) = progress.reply {
             self.say(&ToRelay::Step(Box::new(reply)));
         }
@@ -38,9 +47,8 @@ impl Wallet {
 
     fn on_update(&mut self, Completed { changes, revoked, secret }: &Completed) {
         let home = self.account.edit_home();
-        let (terms, key) = (home.channel.terms(), home.channel.keys().signer());
-        let bytes = records::penalty_record(terms, revoked, key, Side::Guest, secret);
-        home.owed.push(Record { state: revoked.number, kind: RecordKind::Penalty, bytes });
+        home.owe_penalty(revoked, secret);
+        home.uncovered.extend((!revoked.locks.is_empty()).then(|| revoked.clone()));
         home.claims = Claims::Untouched;
         for preimage in &changes.settled {
             self.on_hold_taken(preimage);

@@ -1,18 +1,21 @@
 //! The wallet's state, and the order in which a turn visits its parts.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tallyfern_channel::Channel;
+use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::codec::DecodeError;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::{Directory, RelayEntry};
 use tallyfern_wire::invoice::Invoice;
-use tallyfern_wire::{Amount, RelayId};
+use tallyfern_wire::{Amount, RelayId, StateNumber};
 
-use crate::account::{Phase, StoredAccount};
-use crate::closing::ChainWatch;
+use crate::account::{Line, OwnCoin, Phase, StoredAccount, Wish};
 use crate::link::RelayLink;
 use crate::payment::Book;
+use crate::reading::ChainWatch;
+use crate::recovery::Check;
 use crate::towers::Towers;
 use crate::{
     Direction, Event, Incoming, IncomingStage, Input, LinkId, Outgoing, OutgoingStage, Output,
@@ -47,6 +50,11 @@ pub(crate) struct Coverage {
     pub link: RelayLink,
     pub towers: Towers,
     pub chain: ChainWatch,
+    pub check: Check,
+    /// Earlier relays to hear from before the current one.
+    pub visits: BTreeSet<RelayId>,
+    /// The state whose short claims await their settlement, and since when.
+    pub stalled: Option<(StateNumber, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -59,7 +67,7 @@ pub struct Balance {
     pub pending: Amount,
     /// What the last complete commitment pays this phone, while the channel is open.
     pub channel: Amount,
-    /// What a closed channel has paid out so far.
+    /// Coins that are not in the channel: payouts of closes, and deposits on their way.
     pub on_chain: Amount,
 }
 
@@ -121,19 +129,25 @@ impl Wallet {
         let mut balance = Balance {
             sending: sent.map(Outgoing::total).sum(),
             pending: pending.map(|payment| payment.face.amount).sum(),
-            on_chain: self.close_report().map_or(0, |report| report.on_chain()),
+            on_chain: OwnCoin::sum(&self.account.coins),
             ..Balance::default()
         };
         if let Some(home) = self.account.home.as_ref().filter(|home| home.phase == Phase::Open) {
             let state = home.channel.state();
-            let unsettled = |got: &&Incoming| got.stage == IncomingStage::Received && !got.settled;
+            let unsettled = |got: &&Incoming| {
+                got.line == home.line && got.stage == IncomingStage::Received && !got.settled
+            };
             let coming: Amount =
                 self.incoming.iter().filter(unsettled).map(|got| got.face.amount).sum();
-            let unlocked =
-                |sent: &&Outgoing| sent.is_undecided() && state.lock(&sent.face.hash).is_none();
+            let unlocked = |sent: &&Outgoing| {
+                sent.line == home.line
+                    && sent.is_undecided()
+                    && state.lock(&sent.face.hash).is_none()
+            };
             let going: Amount = self.outgoing.iter().filter(unlocked).map(Outgoing::total).sum();
             balance.channel = state.balances.guest;
-            balance.spendable = (balance.channel + coming).saturating_sub(going + self.held_back());
+            balance.spendable = (balance.channel + coming)
+                .saturating_sub(going + self.held_back() + self.withdrawing());
         }
         balance
     }
@@ -144,28 +158,62 @@ impl Wallet {
         self.incoming.iter().filter(doubtful).map(|got| got.face.amount).sum()
     }
 
-    /// Whether no payment, update, tower record, opening or close is unfinished.
+    pub(crate) fn withdrawing(&self) -> Amount {
+        match self.account.wish {
+            Some(Wish::Withdraw { amount, .. }) => amount + SPLICE_FEE,
+            _ => 0,
+        }
+    }
+
+    pub(crate) fn has_payments(&self, line: Line) -> bool {
+        self.outgoing.iter().any(|sent| sent.line == line)
+            || self.incoming.iter().any(|got| got.line == line)
+    }
+
+    /// Whether no payment, update, tower record, opening, splice or close is unfinished.
     pub fn is_settled(&self) -> bool {
         self.outgoing.len() + self.incoming.len() == 0
-            && self.account.opening.is_none()
+            && self.account.wish.is_none()
             && !self.is_closing()
+            && !self.has_funding_work()
             && !self.has_channel_work()
     }
 
     /// Whether the phone is online and has done all that it can do now.
     pub fn is_synced(&self) -> bool {
-        self.session().is_some_and(|session| session.welcomed && session.is_quiet())
-            && self.account.opening.is_none()
+        let can_leave = self.farewell_payout().is_some()
+            && self.account.home.as_ref().is_some_and(|home| !self.has_payments(home.line));
+        self.session()
+            .is_some_and(|it| it.welcomed && it.is_quiet() && !it.invited && it.applying.is_none())
+            && !self.is_visiting()
+            && !can_leave
+            && self.account.wish.is_none_or(|wish| matches!(wish, Wish::Leave { .. }))
+            && !self.has_funding_work()
             && !self.has_channel_work()
             && !self.has_payment_work()
             && self.has_read_chain()
     }
 
+    fn has_funding_work(&self) -> bool {
+        let account = &self.account;
+        let is_ending = account.home.as_ref().is_some_and(|home| {
+            home.farewell.is_some() || matches!(home.phase, Phase::Closing { publish: true, .. })
+        });
+        account.opening.is_some()
+            || account.next.is_some()
+            || account.recovery.is_some()
+            || is_ending
+            || self.lacks_channel()
+            || account.usable_home().is_some_and(|home| {
+                home.restored || !account.move_is_stored || self.has_coins_to_deposit()
+            })
+    }
+
     fn has_channel_work(&self) -> bool {
-        self.account.usable_home().is_some_and(|home| {
-            home.channel.pending_changes().is_some()
-                || !home.channel.state().claims.is_empty()
-                || !home.owed.is_empty()
+        self.account.home.as_ref().is_some_and(|home| {
+            let is_moving =
+                home.channel.pending_changes().is_some() || !home.channel.state().claims.is_empty();
+            (home.is_usable() && is_moving) || (home.is_exposed() && !home.owed.is_empty())
         })
     }
 
@@ -175,14 +223,20 @@ impl Wallet {
         let owes_token = |sent: &Outgoing| matches!(sent.stage, OutgoingStage::Refunded { .. });
         self.incoming.len() > 0
             || self.outgoing.iter().any(owes_token)
-            || (self.account.usable_home().is_some() && self.outgoing.iter().any(moving))
+            || self.account.usable_home().is_some_and(|home| {
+                self.outgoing.iter().any(|sent| sent.line == home.line && moving(sent))
+            })
     }
 
     /// `now_ms` counts from the Unix epoch. Call `poll` after one input or several.
     pub fn handle(&mut self, now_ms: u64, input: Input) {
         self.now_ms = now_ms;
         match input {
-            Input::Online => drop(self.coverage.get_or_insert_default()),
+            Input::Online if self.coverage.is_some() => {}
+            Input::Online => {
+                self.coverage = Some(Box::default());
+                self.plan_visits();
+            }
             Input::Offline => self.coverage = None,
             _ if self.coverage.is_none() => {}
             Input::Frame { link, bytes } if self.is_relay_link(link) => self.on_relay_frame(&bytes),
@@ -197,11 +251,19 @@ impl Wallet {
     pub fn poll(&mut self, now_ms: u64) -> Turn {
         self.now_ms = now_ms;
         if self.coverage.is_some() {
+            self.finish_splice();
+            self.choose_relay();
+            self.check_with_towers();
             self.keep_link();
+            self.close_if_due();
             self.decide_claims();
             self.consult_towers();
             self.release_letters();
             self.offer_payments();
+            self.apply_for_channel();
+            self.announce_move();
+            self.ask_to_leave();
+            self.ask_verdicts();
             self.watch_chain();
             self.flush_link();
         }

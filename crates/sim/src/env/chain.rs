@@ -11,6 +11,7 @@ use super::{Env, Input};
 use crate::{Party, Shape};
 
 const HEARTBEAT_MS: u64 = 1000;
+const HEALTH_MS: u64 = 490;
 const CALL_TIMEOUT_MS: u64 = 2000;
 
 pub struct Chain {
@@ -18,6 +19,7 @@ pub struct Chain {
     /// While false, blocks come only from `World::mine`.
     pub is_mining: bool,
     pub(crate) is_up: bool,
+    pub(crate) thefts: Vec<tallyfern_lab::thief::Theft>,
     followers: BTreeMap<Party, Follower>,
 }
 
@@ -30,7 +32,13 @@ struct Follower {
 impl Chain {
     pub(super) fn new(shape: &Shape) -> Self {
         let ledger = Ledger::new(params(shape));
-        Self { ledger, is_mining: true, is_up: true, followers: BTreeMap::new() }
+        Self {
+            ledger,
+            is_mining: true,
+            is_up: true,
+            thefts: Vec::new(),
+            followers: BTreeMap::new(),
+        }
     }
 }
 
@@ -46,6 +54,7 @@ impl Env {
             }
         });
         self.repeat(HEARTBEAT_MS, Env::feed_followers);
+        self.repeat(HEALTH_MS, Env::take_pulse);
     }
 
     fn repeat(&mut self, every_ms: u64, chore: fn(&mut Env)) {
@@ -56,6 +65,7 @@ impl Env {
     }
 
     pub(crate) fn mine(&mut self, blocks: u32) {
+        self.note_outages(blocks);
         self.chain.ledger.mine(blocks);
         if self.shape.trace {
             let block = self.chain.ledger.block(self.height());
@@ -70,6 +80,9 @@ impl Env {
     pub(crate) fn stop_chain(&mut self) {
         self.chain.ledger = Ledger::open(self.chain.ledger.store().clone(), params(&self.shape));
         self.chain.is_up = false;
+        // A relay that has lost the chain cannot tell that its last block is the tip.
+        let height = self.height();
+        self.history.outages.extend((0..self.shape.relays).map(|relay| (relay, height)));
         self.feed_followers();
     }
 
@@ -140,6 +153,7 @@ impl Env {
                 self.history.commitments.push(self.noted(by, tx.clone()));
             }
         }
+        self.check_broadcast(by, &package);
         let shown: Vec<_> = package.iter().filter(|_| self.shape.trace).map(describe).collect();
         let result = self.chain.ledger.submit_package(package);
         self.trace(by, format_args!("broadcasts {}: {result:?}", shown.join(" + ")));

@@ -17,6 +17,7 @@ pub(crate) struct Links {
     last_id: u64,
     /// When a frame last left.
     pub last_sent_ms: u64,
+    pub frames_sent: u64,
 }
 
 pub(super) struct End {
@@ -180,7 +181,9 @@ impl Env {
         for connection in self.links.select(|end| end.owner == party) {
             if silent { drop(self.remove(connection)) } else { self.close(connection) }
         }
-        self.review_silences();
+        let peers =
+            self.links.select(|end| matches!(end.state, State::Joined(to, _) if to == party));
+        peers.into_iter().for_each(|end| self.review_silence(end));
     }
 
     pub(super) fn review_silences(&mut self) {

@@ -2,6 +2,7 @@
 
 mod chain;
 mod dials;
+mod health;
 mod links;
 mod tap;
 
@@ -89,6 +90,7 @@ pub struct Env {
     pub history: History,
     pub phone_stores: Vec<PhoneStore>,
     pub relay_stores: Vec<RelayStore>,
+    pub(crate) tower_stores: BTreeMap<Party, tallyfern_tower::MemoryStore>,
     now_ms: u64,
     scheduled: u64,
     queue: BTreeMap<Slot, Scheduled>,
@@ -102,6 +104,7 @@ pub struct Env {
     pub(crate) fuses: BTreeMap<Party, u32>,
     pub(crate) links: links::Links,
     pub(crate) taps: Vec<tap::Tap>,
+    pub(crate) wiretap: crate::checks::Wiretap,
     digest: DefaultHasher,
 }
 
@@ -115,6 +118,7 @@ impl Env {
             history: History::default(),
             phone_stores: vec![PhoneStore::default(); shape.phones],
             relay_stores: (0..shape.relays).map(|_| RelayStore::default()).collect(),
+            tower_stores: BTreeMap::new(),
             now_ms: 0,
             scheduled: 0,
             queue: BTreeMap::new(),
@@ -127,6 +131,7 @@ impl Env {
             fuses: BTreeMap::new(),
             links: links::Links::default(),
             taps: Vec::new(),
+            wiretap: Default::default(),
             digest: DefaultHasher::new(),
             shape,
         }
@@ -196,7 +201,9 @@ impl Env {
         self.stop_following(party);
         self.set_accepting(party, false);
         self.drop_connections(party, silent);
-        self.set_paused(party, false);
+        if self.is_paused(party) {
+            self.set_paused(party, false);
+        }
     }
 
     pub fn is_paused(&self, party: Party) -> bool {

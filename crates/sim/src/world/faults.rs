@@ -86,6 +86,7 @@ impl World {
             Party::Tower(id) => {
                 let disks = self.tower_disks.entry(party).or_default();
                 let store = disks.mount(disk, tallyfern_tower::MemoryStore::backup);
+                self.env.tower_stores.insert(party, store.clone());
                 Box::new(TowerNode::new(&self.env, id, store))
             }
             Party::Chain => return self.env.chain.is_up = true,
@@ -111,6 +112,11 @@ impl World {
     /// before a write and even ones just after. A phone restarts by itself.
     pub fn crash_at_write(&mut self, party: Party, edge: u32) {
         self.env.fuses.insert(party, edge.max(1));
+    }
+
+    /// Whether the crash that `crash_at_write` asked for has yet to come.
+    pub fn is_fused(&self, party: Party) -> bool {
+        self.env.fuses.contains_key(&party)
     }
 
     pub fn snapshot(&mut self, party: Party) {
@@ -147,5 +153,12 @@ impl World {
         self.env.trace(Party::Chain, format_args!("reorg of depth {depth}"));
         self.env.chain.ledger.reorg(depth).expect("the chain is that long");
         self.env.feed_followers();
+    }
+
+    /// Strangers fill `blocks` blocks at `fee_multiple` times the usual rate.
+    pub fn flood(&mut self, blocks: u32, fee_multiple: f64) {
+        self.env.trace(Party::Chain, format_args!("flood of {blocks} blocks at {fee_multiple}"));
+        // A refusal only means that enough floods are running already.
+        self.env.chain.ledger.flood(self.env.shape.block_txs, blocks, fee_multiple).ok();
     }
 }

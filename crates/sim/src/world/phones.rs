@@ -1,7 +1,9 @@
 //! What a phone's user does, and sees.
 
 use tallyfern_wallet::{CloseError, Event, Expiry, Opening, Order, PayError, Wallet};
-use tallyfern_wire::Amount;
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::{Amount, codec};
 
 use super::World;
 use crate::{Party, Phone, history};
@@ -77,8 +79,45 @@ impl World {
         Ok(id)
     }
 
+    /// Every release that the phone has ever sent arrives again. Tells whether it is connected.
+    pub fn replay_releases(&mut self, phone: usize) -> bool {
+        let leader = self.leader(self.env.shape.relay_of(phone));
+        let connection = leader.and_then(|leader| self.env.connection(Party::Phone(phone), leader));
+        let own = self.env.history.releases.values().filter(|it| it.party == Party::Phone(phone));
+        let frame = own.flat_map(|it| codec::encode(&ToRelay::Release(it.what))).collect();
+        connection.map(|connection| self.env.inject(connection, frame)).is_some()
+    }
+
     pub fn close(&mut self, phone: usize) -> Result<(), CloseError> {
         self.env.trace(Party::Phone(phone), format_args!("is told to close"));
+        self.env.history.user_closes.insert(phone);
         self.with_wallet(phone, Wallet::close)
+    }
+
+    /// Puts the revoked state that pays `side` best into the next block, and from then on takes
+    /// all that it can. Tells whether there is one.
+    pub fn steal(&mut self, phone: usize, side: Side) -> bool {
+        let Some(loot) = self.phones[phone].loot.as_ref().map(|loot| loot[side].clone()) else {
+            return false;
+        };
+        let (funding, shape) = (loot.terms().funding.txid, &self.env.shape);
+        let relay_seed = shape.seed_of(Party::Replica(shape.relay_of(phone), 0));
+        let block = self.ledger().height_of(funding).and_then(|it| self.ledger().block(it));
+        let funding =
+            block.into_iter().flat_map(|it| it.txs).find(|it| it.compute_txid() == funding);
+        let theft = match side {
+            Side::Host => funding.and_then(|funding| loot.breach(&relay_seed, &funding)),
+            Side::Guest => loot.cheat(),
+        };
+        let Some(theft) = theft.filter(|_| !self.env.history.thefts.contains_key(&phone)) else {
+            return false;
+        };
+        let is_published = self.env.chain.ledger.force(theft.commitment()).is_ok();
+        if is_published {
+            self.env.trace(Party::Phone(phone), format_args!("its channel's {side:?} cheats"));
+            self.env.history.thefts.insert(phone, side);
+            self.env.chain.thefts.push(theft);
+        }
+        is_published
     }
 }

@@ -8,7 +8,8 @@ mod support;
 mod breach;
 mod load;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -33,6 +34,9 @@ struct Options {
     /// How many of the channels are breached in one block, with one of their two oldest states.
     #[arg(long, default_value_t = 20_000)]
     breaches: usize,
+    /// Drop the tower's files from the page cache before the breach. Needs GNU dd.
+    #[arg(long)]
+    cold: bool,
     /// Where to keep the data, which is deleted afterwards.
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     folder: PathBuf,
@@ -65,12 +69,29 @@ async fn main() {
     println!("restart: on duty {:.2?} after a kill", killed.elapsed());
     load::time_single_uploads(&mut link).await;
 
-    // Lets compactions end.
-    tokio::time::sleep(Duration::from_secs(10)).await;
-    let (records, bytes) = (site.stats(0).records, disk_bytes(&files(&site.data_dir(0))));
+    let (bytes, records) = (settled_bytes(&site.data_dir(0)).await, site.stats(0).records);
     println!("disk: {records} records, {:.1} bytes each", bytes as f64 / records as f64);
+    if options.cold {
+        files(&site.data_dir(0)).iter().for_each(|file| drop_from_page_cache(file));
+    }
     breach::run(&site, &victims).await;
     println!("memory: {} MB at most since the restart", peak_memory_mb(&tower));
+}
+
+/// Once compactions have ended, as one holds its input and its output.
+async fn settled_bytes(folder: &Path) -> u64 {
+    loop {
+        let bytes = disk_bytes(&files(folder));
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        if disk_bytes(&files(folder)) == bytes {
+            return bytes;
+        }
+    }
+}
+
+fn drop_from_page_cache(file: &Path) {
+    let input = format!("if={}", file.display());
+    Command::new("dd").args([&input, "iflag=nocache", "count=0", "status=none"]).status().unwrap();
 }
 
 /// Linux only.

@@ -110,7 +110,7 @@ impl Phone {
         let id = order.id;
         if let Some(sent) = self.sent(id)? {
             let same = (sent.payee, sent.face.amount, &sent.memo)
-                == (order.invoice.payee, order.amount, &order.memo);
+                == (Some(order.invoice.payee), order.amount, &order.memo);
             return if same { Ok(sent) } else { Err(Error::IdTaken(id)) };
         }
         self.wallet.pay(order)?;

@@ -156,5 +156,9 @@ pub async fn ask_chain(chain: &ChainClient, query: ChainQuery) -> Result<ChainAn
     }
     let tip = chain.tip().await?.height;
     let (outputs, fee_rate) = tokio::try_join!(chain.outputs(&query.outputs), chain.fee_rate())?;
-    Ok(ChainAnswer { tip, fee_rate, outputs })
+    let mut coins = Vec::new();
+    for key in &query.keys {
+        coins.push(chain.coins(key).await?);
+    }
+    Ok(ChainAnswer { tip, fee_rate, outputs, coins })
 }

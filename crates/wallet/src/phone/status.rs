@@ -41,7 +41,14 @@ impl Wallet {
 
     pub fn status(&self) -> Status {
         match &self.account.home {
-            None if self.account.opening.is_some() => Status::Opening,
+            None if self.account.opening.is_some()
+                || self.account.stays
+                || self.account.recovery.is_some() =>
+            {
+                Status::Opening
+            }
+            None if self.is_closing() => Status::Closing,
+            None if self.is_closed() => Status::Closed,
             None => Status::NoChannel,
             Some(home) => match home.phase {
                 Phase::Open if home.stale => Status::OldCopy,

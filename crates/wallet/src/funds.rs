@@ -1,0 +1,224 @@
+//! Moving money between the channel and the chain: deposit, withdraw, leave, and a splice's end.
+
+use tallyfern_channel::tx::{Farewell, MAX_FUNDING_COINS};
+use tallyfern_channel::{Violation, require};
+use tallyfern_wire::chain::Coin;
+use tallyfern_wire::channel::{SPLICE_FEE, Sides};
+use tallyfern_wire::crypto::{Signature, VerifyKey};
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::limits::MAX_AMOUNT;
+use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::{Amount, Height, StateNumber};
+
+use crate::account::{OwnCoin, Phase, Wish};
+use crate::{Event, Wallet};
+
+const MAX_COINS: usize = 16_384;
+/// With a splice this deep, the old channel's last state needs no revoking.
+const BURIED_BLOCKS: Height = 100;
+
+#[derive(Clone, Debug, thiserror::Error, PartialEq, Eq)]
+pub enum FundsError {
+    #[error("this wallet has no open channel")]
+    NoChannel,
+    #[error("an earlier withdrawal or close is not finished")]
+    Busy,
+    #[error("the key to pay is not valid")]
+    Key,
+    #[error(
+        "too little money: the withdrawal needs {needed} with its fee, and {spendable} can be spent"
+    )]
+    Funds { needed: Amount, spendable: Amount },
+    #[error(
+        "a deposit must be of at most {MAX_COINS} coins, and worth over twice its fee of {SPLICE_FEE}"
+    )]
+    Deposit,
+}
+
+impl Wallet {
+    /// What the phone holds on chain. Each coin goes into the channel by itself, if it is worth that.
+    pub fn coins(&self) -> impl Iterator<Item = Coin> {
+        self.account.coins.iter().map(|own| own.coin)
+    }
+
+    /// All that deposits, withdrawals and closes have cost this wallet.
+    pub fn chain_fees(&self) -> Amount {
+        let closes = self.account.homes().filter_map(|home| home.report());
+        self.account.past_fees + closes.map(|report| report.chain_fees).sum::<Amount>()
+    }
+
+    /// Takes coins of the seed's coin key into the channel, for `SPLICE_FEE`.
+    pub fn deposit(&mut self, coins: &[Coin]) -> Result<(), FundsError> {
+        self.account.usable_home().ok_or(FundsError::NoChannel)?;
+        let worth = coins.iter().try_fold(0, |sum: Amount, coin| sum.checked_add(coin.amount));
+        let is_worth =
+            worth.is_some_and(|worth| (2 * SPLICE_FEE + 1..=MAX_AMOUNT).contains(&worth));
+        if !is_worth || self.account.coins.len() + coins.len() > MAX_COINS {
+            return Err(FundsError::Deposit);
+        }
+        coins.iter().for_each(|&coin| self.keep_coin(OwnCoin { coin, channel: None }));
+        Ok(())
+    }
+
+    pub(crate) fn keep_coin(&mut self, own: OwnCoin) {
+        if self.account.coins.iter().all(|kept| kept.coin.outpoint != own.coin.outpoint) {
+            self.account.edit().coins.push(own);
+            self.coverage.iter_mut().for_each(|coverage| coverage.chain.seen_coins = None);
+        }
+    }
+
+    /// Pays `amount` to the key `to` on chain, for `SPLICE_FEE`.
+    pub fn withdraw(&mut self, amount: Amount, to: VerifyKey) -> Result<(), FundsError> {
+        let (needed, spendable) = (amount.saturating_add(SPLICE_FEE), self.balance().spendable);
+        self.check_wish(&to)?;
+        if amount == 0 || needed > spendable {
+            return Err(FundsError::Funds { needed, spendable });
+        }
+        self.account.edit().wish = Some(Wish::Withdraw { amount, to });
+        Ok(())
+    }
+
+    /// Closes the channel as friends once every payment has ended, and pays the balance to `to`.
+    pub fn leave(&mut self, to: VerifyKey) -> Result<(), FundsError> {
+        self.check_wish(&to)?;
+        let account = self.account.edit();
+        (account.wish, account.stays) = (Some(Wish::Leave { to }), false);
+        Ok(())
+    }
+
+    fn check_wish(&self, to: &VerifyKey) -> Result<(), FundsError> {
+        self.account.usable_home().ok_or(FundsError::NoChannel)?;
+        to.point().ok_or(FundsError::Key)?;
+        self.account.wish.map_or(Ok(()), |_| Err(FundsError::Busy))
+    }
+
+    pub(crate) fn has_coins_to_deposit(&self) -> bool {
+        self.account.stays && OwnCoin::sum(&largest(&self.account.coins)) > 2 * SPLICE_FEE
+    }
+
+    /// `None` until the phone has seen on chain that they are unspent.
+    pub(crate) fn unspent_coins(&self) -> Option<Vec<OwnCoin>> {
+        let seen = &self.coverage.as_ref()?.chain.seen_coins.as_ref()?.unspent;
+        let coins = self.account.coins.iter().filter(|own| seen.contains(&own.coin.outpoint));
+        Some(largest(&coins.copied().collect::<Vec<_>>()))
+    }
+
+    pub(crate) fn deposit_coins(&self) -> Option<Vec<OwnCoin>> {
+        self.unspent_coins()
+            .filter(|coins| self.account.stays && OwnCoin::sum(coins) > 2 * SPLICE_FEE)
+    }
+
+    pub(crate) fn ask_for_splice(&mut self) {
+        let (Some(home), Some(session)) = (self.account.usable_home(), self.trading_session())
+        else {
+            return;
+        };
+        let withdraws = matches!(self.account.wish, Some(Wish::Withdraw { .. }));
+        // R8: a restored wallet cannot know that its state is the last, so it moves to a fresh channel.
+        if !session.asked_splice && (home.restored || withdraws || self.deposit_coins().is_some()) {
+            self.talk().asked_splice = true;
+            self.say(&ToRelay::WantSplice);
+        }
+    }
+
+    /// Revokes the spliced channel, and moves to the new one once towers have that (R12).
+    pub(crate) fn finish_splice(&mut self) {
+        let confirmed = self.account.next.as_ref().and_then(|next| next.confirmed);
+        let (Some(height), Some(home)) = (confirmed, &self.account.home) else { return };
+        let is_buried = self.covered_tip().is_some_and(|tip| tip >= height + BURIED_BLOCKS);
+        if home.phase != Phase::Open || is_buried || (home.replaced && home.owed.is_empty()) {
+            return self.move_to_next();
+        }
+        let Some(secret) = self.session_mut().and_then(|session| session.last_secret.take()) else {
+            return;
+        };
+        let home = self.account.edit_home();
+        if home.channel.take_last_secret(secret).is_err() {
+            return self
+                .emit(Event::Trouble("the relay does not revoke the spliced channel".into()));
+        }
+        if !std::mem::replace(&mut home.replaced, true) {
+            home.owe_penalty(&home.channel.state().clone(), &secret);
+        }
+        let own = home.channel.last_secret();
+        self.say(&ToRelay::LastSecret(own));
+    }
+
+    fn move_to_next(&mut self) {
+        self.on_states_covered(StateNumber::MAX);
+        let account = self.account.edit();
+        let (next, old) = (
+            account.next.take().expect("it is final"),
+            account.home.take().expect("it is spliced"),
+        );
+        let crate::opening::Next { mut home, fee, withdrawn, .. } = *next;
+        home.phase = old.phase;
+        (account.home, account.past_fees) = (Some(home), account.past_fees + fee);
+        account.wish.take_if(|wish| withdrawn > 0 && matches!(wish, Wish::Withdraw { .. }));
+        self.emit(Event::Spliced { fee, withdrawn });
+        self.forget_towers();
+        self.redial();
+    }
+
+    /// Where a friendly close is to pay, if the user or a draining relay calls for one.
+    pub(crate) fn farewell_payout(&self) -> Option<VerifyKey> {
+        let home = self.account.usable_home()?;
+        let is_draining = self.setup.directory.status(self.account.relay) != RelayStatus::Serving;
+        match self.account.wish {
+            Some(Wish::Leave { to }) => Some(to),
+            None if is_draining && self.serving_relays().next().is_some() => {
+                Some(home.channel.terms().keys.guest)
+            }
+            _ => None,
+        }
+    }
+
+    pub(crate) fn ask_to_leave(&mut self) {
+        let (Some(payout), Some(session)) = (self.farewell_payout(), self.trading_session()) else {
+            return;
+        };
+        let home = self.account.usable_home().expect("it trades");
+        let number = home.channel.state().number;
+        let is_idle = home.channel.is_at_rest()
+            && !home.restored
+            && session.is_quiet()
+            && !self.has_payments(home.line);
+        if is_idle && session.asked_to_leave != Some(number) {
+            self.talk().asked_to_leave = Some(number);
+            self.say(&ToRelay::Leave(payout));
+        }
+    }
+
+    pub(crate) fn on_farewell(
+        &mut self,
+        payout: VerifyKey,
+        host: Signature,
+    ) -> Result<(), Violation> {
+        let wanted = self.farewell_payout();
+        let home =
+            self.account.usable_home().filter(|home| home.channel.is_at_rest() && !home.restored);
+        let channel = home
+            .map(|home| &home.channel)
+            .filter(|it| [wanted, Some(it.terms().keys.guest)].contains(&Some(payout)));
+        if let Some((channel, farewell)) =
+            channel.and_then(|it| Some((it, Farewell::new(it.terms(), it.state(), &payout)?)))
+        {
+            require(
+                channel.terms().keys.host.verifies(farewell.digest(), &host),
+                "a friendly close is not signed",
+            )?;
+            let guest = channel.keys().signer().sign(farewell.digest());
+            let tx = farewell.signed(Sides { host, guest });
+            self.account.edit_home().farewell = Some(tx);
+        }
+        self.begin_closing(false);
+        Ok(())
+    }
+}
+
+fn largest(coins: &[OwnCoin]) -> Vec<OwnCoin> {
+    let mut coins = coins.to_vec();
+    coins.sort_by_key(|own| std::cmp::Reverse(own.coin.amount));
+    coins.truncate(MAX_FUNDING_COINS);
+    coins
+}

@@ -1,0 +1,182 @@
+//! A new channel after a close, at another relay if need be, and finding payees that have moved.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tallyfern_channel::closing::Standing;
+use tallyfern_channel::{Violation, require};
+use tallyfern_wire::RelayId;
+use tallyfern_wire::chain::USUAL_FEE_RATE;
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::directory::{RelayStatus, SignedDirectory};
+use tallyfern_wire::forwarding::{Bucket, Forwarding, MAX_LOOKUPS, MAX_PAST_RELAYS};
+use tallyfern_wire::invoice::Payee;
+use tallyfern_wire::phone::ToRelay;
+
+use crate::account::{Home, OwnCoin};
+use crate::{Event, IncomingStage, OutgoingStage, Wallet};
+
+const MAX_KNOWN_RECORDS: usize = 65_536;
+
+/// What a session has learnt of phones that moved. A record is checked when it is used.
+#[derive(Default)]
+pub(crate) struct Lookups {
+    versions: BTreeMap<Bucket, u64>,
+    records: BTreeMap<(VerifyKey, RelayId), Forwarding>,
+}
+
+impl Lookups {
+    pub fn keep(&mut self, record: Forwarding) -> Result<(), Violation> {
+        self.records.insert((record.identity, record.from), record);
+        require(self.records.len() <= MAX_KNOWN_RECORDS, "too many forwarding records")
+    }
+
+    pub fn set_version(&mut self, bucket: Bucket, version: u64) -> Result<(), Violation> {
+        self.versions.insert(bucket, version);
+        require(self.versions.len() <= MAX_KNOWN_RECORDS, "too many buckets")
+    }
+
+    /// The relay to pay `payee` through, and the version of the bucket that says so.
+    pub fn find(&self, payee: &Payee) -> (RelayId, (Bucket, u64)) {
+        let bucket = Bucket::of(&payee.identity_key, payee.relay);
+        let record =
+            self.records.get(&(payee.identity_key, payee.relay)).filter(|it| it.is_signed());
+        (
+            record.map_or(payee.relay, |it| it.to),
+            (bucket, self.versions.get(&bucket).copied().unwrap_or(0)),
+        )
+    }
+}
+
+fn was_cheated(home: &Home) -> bool {
+    let published = home.report().and_then(|report| report.ending?.commitment);
+    published.is_some_and(|it| it.by == Side::Host && it.standing == Standing::Revoked)
+}
+
+impl Wallet {
+    pub(crate) fn lookups(&self) -> Vec<Bucket> {
+        let queued = self.outgoing.iter().filter(|sent| sent.stage == OutgoingStage::Queued);
+        let payees = queued.filter_map(|sent| sent.payee).take(MAX_LOOKUPS);
+        payees.map(|payee| Bucket::of(&payee.identity_key, payee.relay)).collect()
+    }
+
+    pub(crate) fn on_directory(&mut self, signed: &SignedDirectory) -> Result<(), Violation> {
+        let known = &self.setup.directory;
+        let newer = signed
+            .verified(Some(&known.authority))
+            .or(Err(Violation("a directory is not signed")))?;
+        if newer.serial > known.serial && newer.relays.len() >= known.relays.len() {
+            self.setup.directory = Arc::new(newer.clone());
+            self.turn.directory = Some(self.setup.directory.clone());
+        }
+        Ok(())
+    }
+
+    /// The relays that take new phones, and have not cheated this one.
+    pub(crate) fn serving_relays(&self) -> impl Iterator<Item = RelayId> {
+        let cheated = |relay| {
+            self.account.ended.iter().any(|home| home.ticket.relay == relay && was_cheated(home))
+        };
+        let relays = self.setup.directory.relays.iter();
+        relays
+            .filter(move |it| it.status == RelayStatus::Serving && !cheated(it.id))
+            .map(|it| it.id)
+    }
+
+    pub(crate) fn lacks_channel(&self) -> bool {
+        let account = &self.account;
+        account.stays
+            && account.home.is_none()
+            && account.next.is_none()
+            && account.recovery.is_none()
+    }
+
+    /// A new channel waits for its own penalty, and for blocks with room, so that thousands of
+    /// victims do not crowd out each other's penalties.
+    pub(crate) fn reopening_coins(&self) -> Option<Vec<OwnCoin>> {
+        let seen = self.coverage.as_ref()?.chain.seen_coins.as_ref()?;
+        let is_over = |home: &Home| {
+            home.is_closed()
+                || (home.report().is_some_and(|it| it.ending.is_some()) && !was_cheated(home))
+        };
+        let can_open = self.lacks_channel()
+            && seen.fee_rate <= USUAL_FEE_RATE
+            && self.account.ended.iter().all(is_over);
+        self.unspent_coins().filter(|_| can_open)
+    }
+
+    /// Moves away from a relay that has cheated, or that takes no more channels.
+    pub(crate) fn choose_relay(&mut self) {
+        let is_new = self.account.home.is_none()
+            && self.account.next.is_none()
+            && self.account.opening.is_some();
+        let old = self.account.relay;
+        if !(is_new || self.reopening_coins().is_some())
+            || self.serving_relays().any(|relay| relay == old)
+        {
+            return;
+        }
+        let others: Vec<_> = self.serving_relays().collect();
+        let draw = u32::from_le_bytes(*self.draw().0.first_chunk().expect("a secret is longer"));
+        let Some(&relay) = others.get(draw as usize % others.len().max(1)) else { return };
+        let account = self.account.edit();
+        account.past_relays.retain(|&past| past != old);
+        account.past_relays.insert(0, old);
+        account.past_relays.truncate(MAX_PAST_RELAYS);
+        (account.relay, account.moves, account.move_is_stored) = (relay, account.moves + 1, false);
+        self.emit(Event::Moved { from: old, to: relay });
+        self.plan_visits();
+        self.redial();
+    }
+
+    /// Printed invoices name earlier relays, so every relay is told where the phone is now.
+    pub(crate) fn announce_move(&mut self) {
+        if !self.account.move_is_stored
+            && self.trading_session().is_some_and(|it| it.unstored_moves.is_none())
+        {
+            let (identity, account) = (self.setup.seed.identity_key(), &self.account);
+            let record = |&from| Forwarding::new(&identity, from, account.relay, account.moves);
+            let records: Vec<_> = account.past_relays.iter().map(record).collect();
+            self.talk().unstored_moves = Some(records.len());
+            records.into_iter().for_each(|record| self.say(&ToRelay::Moved(Box::new(record))));
+        }
+    }
+
+    pub(crate) fn on_move_stored(&mut self) {
+        let unstored = &mut self.talk().unstored_moves;
+        *unstored = unstored.map(|count| count.saturating_sub(1));
+        if *unstored == Some(0) {
+            self.account.edit().move_is_stored = true;
+        }
+    }
+
+    /// An earlier relay is visited, once in each coverage, while it has word of a payment (R3).
+    pub(crate) fn plan_visits(&mut self) {
+        let awaits = |home: &&Home| {
+            let is_untold = |sent: &crate::Outgoing| sent.outcome.is_none() || !sent.is_undecided();
+            self.outgoing.iter().any(|sent| sent.line == home.line && is_untold(sent))
+                || self
+                    .incoming
+                    .iter()
+                    .any(|got| got.line == home.line && got.stage == IncomingStage::Pending)
+        };
+        let relays = self.account.ended.iter().filter(awaits).map(|home| home.ticket.relay);
+        let visits = relays.filter(|&relay| relay != self.account.relay).collect();
+        self.covered().visits = visits;
+    }
+
+    pub(crate) fn is_visiting(&self) -> bool {
+        self.dialled_relay() != self.account.relay
+    }
+
+    pub(crate) fn dialled_relay(&self) -> RelayId {
+        let visit = self.coverage.as_ref().and_then(|coverage| coverage.visits.first().copied());
+        visit.unwrap_or(self.account.relay)
+    }
+
+    pub(crate) fn end_visit(&mut self) {
+        self.covered().visits.pop_first();
+        self.redial();
+    }
+}

@@ -1,0 +1,157 @@
+//! One question to the chain at a time, for all that the wallet has to see for itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{OutPoint, Transaction};
+use tallyfern_wire::chain::{OutputStatus, Spend};
+use tallyfern_wire::{Amount, Height};
+
+use crate::account::Phase;
+use crate::wallet::Coverage;
+use crate::{ChainAnswer, ChainQuery, Output, Wallet};
+
+/// After this many failed dials the phone looks at its funding itself, once.
+const UNREACHABLE_AFTER: u32 = 12;
+
+#[derive(Default)]
+pub(crate) struct ChainWatch {
+    /// The outputs, and the number of keys, of the unanswered query.
+    asked: Option<(Vec<OutPoint>, usize)>,
+    not_before_ms: u64,
+    /// What the closes watch and offer.
+    pub watch: BTreeSet<OutPoint>,
+    pub packages: Vec<Vec<Transaction>>,
+    offered: Vec<Vec<Transaction>>,
+    pub suspicious: bool,
+    /// The phone has acted on a whole answer in this coverage.
+    pub up_to_date: bool,
+    pub seen_coins: Option<SeenCoins>,
+    tip: Option<Height>,
+}
+
+pub(crate) struct SeenCoins {
+    pub unspent: BTreeSet<OutPoint>,
+    pub fee_rate: Amount,
+}
+
+pub(crate) struct Facts {
+    pub tip: Height,
+    pub fee_rate: Amount,
+    pub spends: BTreeMap<OutPoint, Spend>,
+    statuses: BTreeMap<OutPoint, OutputStatus>,
+}
+
+impl Facts {
+    /// `None` if it was not asked.
+    pub fn status(&self, outpoint: &OutPoint) -> Option<&OutputStatus> {
+        self.statuses.get(outpoint)
+    }
+}
+
+impl Wallet {
+    pub(crate) fn covered_tip(&self) -> Option<Height> {
+        self.coverage.as_ref()?.chain.tip
+    }
+
+    pub(crate) fn has_read_chain(&self) -> bool {
+        self.coverage.as_ref().map(|coverage| &coverage.chain).is_some_and(|chain| {
+            !chain.suspicious && !self.account.scans && (!self.is_closing() || chain.up_to_date)
+        })
+    }
+
+    pub(crate) fn suspect_close(&mut self) {
+        if self.account.home.as_ref().is_some_and(|home| home.phase == Phase::Open) {
+            self.covered().chain.suspicious = true;
+        }
+    }
+
+    fn has_chain_work(&self) -> bool {
+        let awaits_coins = self.lacks_channel() && self.reopening_coins().is_none();
+        let awaits_deposit = self.account.usable_home().is_some()
+            && self.has_coins_to_deposit()
+            && self.deposit_coins().is_none();
+        self.account.next.is_some()
+            || self.account.scans
+            || self.is_closing()
+            || awaits_coins
+            || awaits_deposit
+    }
+
+    pub(crate) fn watch_chain(&mut self) {
+        let Coverage { link, chain, .. } = self.covered();
+        if link.failures >= UNREACHABLE_AFTER && !chain.up_to_date {
+            self.suspect_close();
+        }
+        let (has_work, chain) = (self.has_chain_work(), &self.covered().chain);
+        let not_before_ms = chain.not_before_ms;
+        if chain.asked.is_some() || !(has_work || chain.suspicious) || !self.is_due(not_before_ms) {
+            return;
+        }
+        let account = &self.account;
+        let unclosed = || account.homes().filter(|home| !home.is_closed());
+        let mut outputs: BTreeSet<_> =
+            unclosed().map(|home| home.channel.terms().funding).collect();
+        outputs.extend(account.next.iter().flat_map(|next| next.inputs()));
+        outputs.extend(account.coins.iter().map(|own| own.coin.outpoint));
+        let funding =
+            account.next.iter().filter(|next| next.confirmed.is_none()).map(|next| next.tx.clone());
+        let farewells = unclosed().filter_map(|home| home.farewell.clone());
+        let mut broadcast: Vec<_> = funding.chain(farewells).map(|tx| vec![tx]).collect();
+        let keys: Vec<_> = self.keys_to_scan().into_iter().map(|(_, key)| key).collect();
+        let chain = &mut self.covered().chain;
+        outputs.extend(&chain.watch);
+        broadcast.extend(chain.packages.iter().cloned());
+        chain.offered = std::mem::take(&mut chain.packages);
+        let outputs: Vec<_> = outputs.into_iter().collect();
+        chain.asked = Some((outputs.clone(), keys.len()));
+        self.output(Output::AskChain(ChainQuery { broadcast, outputs, keys }));
+    }
+
+    pub(crate) fn on_chain_answer(&mut self, answer: Option<ChainAnswer>) {
+        let next_ms = self.now_ms + self.setup.directory.block_ms / 2;
+        let chain = &mut self.covered().chain;
+        let Some((asked, keys)) = chain.asked.take() else { return };
+        chain.not_before_ms = next_ms;
+        let answer = answer.filter(|it| (it.outputs.len(), it.coins.len()) == (asked.len(), keys));
+        let Some(ChainAnswer { tip, fee_rate, outputs, coins }) = answer else { return };
+        let statuses: BTreeMap<_, _> = asked.into_iter().zip(outputs).collect();
+        let spent = statuses.iter().filter_map(|(outpoint, status)| match status {
+            OutputStatus::Spent(spend) => Some((*outpoint, spend.clone())),
+            _ => None,
+        });
+        let spends: BTreeMap<_, _> = spent.collect();
+        let tip = spends.values().map(|spend| spend.height).fold(tip, Height::max);
+        (chain.tip, chain.suspicious) = (Some(tip), false);
+        let facts = Facts { tip, fee_rate, spends, statuses };
+
+        self.follow_next(&facts);
+        self.see_coins(&facts);
+        if keys > 0 {
+            self.on_scan(coins);
+        }
+        let is_whole = self.follow_closes(&facts);
+        let chain = &mut self.covered().chain;
+        chain.up_to_date =
+            is_whole && (chain.packages.is_empty() || chain.packages == chain.offered);
+        if !chain.up_to_date {
+            chain.not_before_ms = 0;
+        }
+    }
+
+    fn see_coins(&mut self, facts: &Facts) {
+        let is_spent = |own: &crate::account::OwnCoin| {
+            facts
+                .spends
+                .get(&own.coin.outpoint)
+                .is_some_and(|it| tallyfern_wire::deadlines::is_final(it.height, facts.tip))
+        };
+        if self.account.coins.iter().any(is_spent) {
+            self.account.edit().coins.retain(|own| !is_spent(own));
+        }
+        let all_asked = self.coins().all(|coin| facts.status(&coin.outpoint).is_some());
+        let is_unspent = |coin: &tallyfern_wire::chain::Coin| matches!(facts.status(&coin.outpoint), Some(OutputStatus::Unspent { amount, .. }) if *amount == coin.amount);
+        let unspent = self.coins().filter(is_unspent).map(|coin| coin.outpoint).collect();
+        self.covered().chain.seen_coins =
+            all_asked.then_some(SeenCoins { unspent, fee_rate: facts.fee_rate });
+    }
+}
