@@ -64,6 +64,8 @@ pub struct History {
     pub outages: BTreeSet<(u16, Height)>,
     /// Each spell without coverage: the phone, its start and its end.
     pub sleeps: Vec<(usize, u64, u64)>,
+    /// The tip, by the time at which it was mined.
+    pub tips: BTreeMap<u64, Height>,
     /// When any fault was seen to be in force.
     pub disturbed_ms: BTreeSet<u64>,
     /// Set it if the run breaks the chain assumption. Relays may then lose money.

@@ -11,14 +11,18 @@ use tallyfern_wire::{StateNumber, Tag};
 use crate::{Env, Frame, Party};
 
 const QUORUM: usize = 2;
+/// A tower's own three seconds, and the longest that news of the chain is under way.
+const STALE_MS: u64 = 8000;
 /// Searching a tower's disk is slow, so it is done for one request in this many.
 const SEARCH_EVERY: u32 = 4;
+
+/// The asker, the tower, and the two parts of the request's id.
+type Request = (Party, Party, u64, u32);
 
 #[derive(Default)]
 pub(crate) struct Envelopes {
     keys: BTreeMap<(Party, Tag), Option<PairKey>>,
-    /// By asker, tower and request.
-    unanswered: BTreeMap<(Party, Party, u64, u32), (Tag, Vec<Record>)>,
+    unanswered: BTreeMap<Request, (Tag, Vec<Record>)>,
     /// The towers that have acknowledged a state's penalty record (false) or claim record (true).
     acknowledged: BTreeMap<(Tag, StateNumber, bool), BTreeSet<Party>>,
 }
@@ -82,6 +86,9 @@ impl Env {
         let status = stored.map(|it| self.chain.ledger.output(it.channel.terms().funding));
         let is_spent = matches!(status, Some(OutputStatus::Spent(spend)) if spend.height <= height);
         self.require(tower, !is_spent, "R13", "it acknowledges a channel that has closed");
+        let mut old_tips = self.history.tips.range(..self.now_ms().saturating_sub(STALE_MS));
+        let is_fresh = old_tips.next_back().is_none_or(|(_, &tip)| tip <= height);
+        self.require(tower, is_fresh, "R13", "it vouches for a height that is stale");
         for record in records {
             let towers =
                 self.wiretap.envelopes.acknowledged.entry((tag, record.state, is_claim(&record)));

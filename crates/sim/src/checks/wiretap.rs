@@ -9,7 +9,7 @@ use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{ChannelKind, Side, Step};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::peer::ToPeer;
-use tallyfern_wire::phone::{ToPhone, ToRelay};
+use tallyfern_wire::phone::{Ending, Outcome, ToPhone, ToRelay, Verdict};
 use tallyfern_wire::{PaymentHash, StateNumber, Tag, codec};
 
 use super::envelopes::Envelopes;
@@ -21,6 +21,8 @@ pub(crate) struct Wiretap {
     proposals: BTreeMap<(Tag, StateNumber), Vec<u8>>,
     /// The last state with each hold that an update has given back.
     returned: BTreeMap<PaymentHash, StateNumber>,
+    /// Whether each payment's own relay has first called it delivered.
+    endings: BTreeMap<PaymentHash, bool>,
     pub(super) envelopes: Envelopes,
     /// The rare paths that the run has been seen to take.
     pub rarities: Vec<&'static str>,
@@ -41,8 +43,12 @@ impl Env {
             }
             (Party::Replica(relay, _), Party::Replica(..)) => {
                 for message in frame.messages() {
-                    if let ToPeer::Step(tag, step) = message {
-                        self.check_relay_step(from, relay, tag, &step);
+                    match message {
+                        ToPeer::Step(tag, step) => self.check_relay_step(from, relay, tag, &step),
+                        ToPeer::Verdict(hash, verdict) => {
+                            self.check_ending(from, hash, verdict == Verdict::Delivered)
+                        }
+                        _ => {}
                     }
                 }
             }
@@ -149,6 +155,9 @@ impl Env {
     }
 
     fn check_relay_message(&mut self, me: Party, relay: u16, phone: usize, message: ToPhone) {
+        if let ToPhone::Outcome(Outcome { ending, .. }) = message {
+            self.check_ending(me, ending.hash(), matches!(ending, Ending::Delivered(_)));
+        }
         let is_checked = matches!(message, ToPhone::Step(_) | ToPhone::Saved(_));
         let channel = is_checked.then(|| self.stored_channel(phone)).flatten();
         let Some(tag) = channel.map(|channel| channel.terms().tag()) else { return };
@@ -161,6 +170,16 @@ impl Env {
             }
             _ => {}
         }
+    }
+
+    fn check_ending(&mut self, me: Party, hash: PaymentHash, is_delivered: bool) {
+        let is_same = *self.wiretap.endings.entry(hash).or_insert(is_delivered) == is_delivered;
+        self.require(
+            me,
+            is_same || !self.history.cheats.is_empty(),
+            "R1",
+            "it changes a payment's outcome",
+        );
     }
 
     fn check_relay_step(&mut self, me: Party, relay: u16, tag: Tag, step: &Step) {

@@ -67,6 +67,7 @@ impl Env {
     pub(crate) fn mine(&mut self, blocks: u32) {
         self.note_outages(blocks);
         self.chain.ledger.mine(blocks);
+        self.history.tips.insert(self.now_ms, self.height());
         if self.shape.trace {
             let block = self.chain.ledger.block(self.height());
             for tx in block.iter().flat_map(|block| &block.txs).filter(|tx| !tx.is_coinbase()) {
@@ -118,9 +119,12 @@ impl Env {
                 ledger.events_after(std::mem::replace(&mut follower.cursor, ledger.tip())).collect()
             }
         };
-        follower.busy_until_ms = follower.busy_until_ms.max(at_ms);
-        let at_ms = follower.busy_until_ms;
-        events.into_iter().for_each(|event| self.post(party, party, at_ms, Input::Chain(event)));
+        // Catching up takes time, in which a node must not act (R6).
+        let (first_ms, block_ms) = (follower.busy_until_ms.max(at_ms), self.weather.disk_ms);
+        follower.busy_until_ms = first_ms + block_ms * events.len().saturating_sub(1) as u64;
+        for (event, place) in events.into_iter().zip(0..) {
+            self.post(party, party, first_ms + block_ms * place, Input::Chain(event));
+        }
     }
 
     fn reaches_chain(&self, party: Party) -> bool {

@@ -51,7 +51,7 @@ pub enum Input {
 pub struct Weather {
     /// A packet is late by up to this much.
     pub jitter_ms: u64,
-    /// A write takes up to this long.
+    /// A write takes up to this long, and reading a block this long.
     pub disk_ms: u64,
     /// The chance that a frame is lost, and its connection with it.
     pub phone_breaks: f64,

@@ -1,10 +1,12 @@
 //! The faults of a random run, and the limits that the promises put on them.
 
+use rand::seq::SliceRandom;
 use tallyfern_wire::Height;
 use tallyfern_wire::channel::Side;
 
 use super::Run;
 use super::ambush::Cue;
+use crate::cheats::Trick;
 use crate::{Action, Death, Disk, Party};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +30,7 @@ pub(super) enum Fault {
     Close,
     Breach,
     Cheat,
+    Lie,
     DeepReorg,
     Deluge,
 }
@@ -80,6 +83,7 @@ impl Fault {
             Close => "fault: user closes",
             Breach => "fault: breach",
             Cheat => "fault: phone cheats",
+            Lie => "fault: relay lies",
             DeepReorg => "fault: deep reorg",
             Deluge => "fault: flood that nobody outbids",
         }
@@ -183,10 +187,11 @@ impl Run {
             Split => {
                 let mut parties = self.mix.shape.servers();
                 parties.extend(self.chance(0.3).then_some(Party::Chain));
-                self.partition(
-                    parties.into_iter().partition(|it| it.relay() == Some(relay)),
-                    long_ms,
-                );
+                // Towers lose the chain only if no breach needs them.
+                let takes_chain = !self.mix.faults.contains(&Breach) && self.chance(0.5);
+                let is_inside =
+                    |it: &Party| it.relay() == Some(relay) || (takes_chain && *it == Party::Chain);
+                self.partition(parties.into_iter().partition(is_inside), long_ms);
             }
             Delay => {
                 let (to, delay_ms) = (self.pick(&self.mix.shape.servers()), self.scale(20, 900));
@@ -209,6 +214,12 @@ impl Run {
                     }
                 }
             }
+            Lie if self.world.env.history.cheats.is_empty() => {
+                let trick = self.pick(&Trick::ALL);
+                self.world.env.trace(replica, format_args!("starts to {trick:?}"));
+                self.world.play(relay, trick);
+            }
+            Lie => return false,
             Replay => return self.world.replay_releases(phone),
             Close => return self.world.close(phone).is_ok(),
             Breach => return self.world.steal(phone, Side::Host),
@@ -250,19 +261,25 @@ impl Run {
     }
 
     /// A copy of the disk is taken now, and the server comes back with it, or with none, later.
+    /// At worst one other replica has lagged since then, and the third dies at that moment.
     fn lose_disk(&mut self, server: Party, delay_ms: u64) -> bool {
         self.world.snapshot(server);
+        let group =
+            server.relay().filter(|_| self.chance(0.5)).map(|it| self.mix.shape.replicas_of(it));
+        let mut others: Vec<_> = group.into_iter().flatten().filter(|&it| it != server).collect();
+        others.shuffle(&mut self.world.env.rng);
+        let (laggard, witness) = (others.pop(), others.pop());
+        laggard.inspect(|&laggard| {
+            self.partition((vec![laggard], vec![server, witness.unwrap_or(server)]), delay_ms)
+        });
         self.after(delay_ms, move |run| {
             if run.may_lose_disk(server) {
-                let disk = run.pick(&[Disk::Old, Disk::Old, Disk::Empty]);
+                let (disk, down_ms) =
+                    (run.pick(&[Disk::Old, Disk::Old, Disk::Empty]), run.below(SHORT_FAULT_MS.1));
                 run.world.kill(server, Death::Crash);
                 run.world.start(server, disk);
                 run.count(LoseDisk.name());
-                // The one other replica that has all it had may now be out of the way.
-                if let Some(relay) = server.relay().filter(|_| run.chance(0.5)) {
-                    let (other, down_ms) = (run.any_replica(relay), run.below(SHORT_FAULT_MS.1));
-                    run.kill(other, down_ms);
-                }
+                witness.inspect(|&witness| run.kill(witness, down_ms));
             }
         });
         false

@@ -77,6 +77,8 @@ impl Mix {
         if dice.0.random_bool(0.1) {
             faults.push(dice.pick(&Fault::HARSH));
         }
+        // Few checks apply around a liar, so it has few runs.
+        faults.extend(dice.0.random_bool(0.1).then_some(Fault::Lie));
         Self {
             duration_ms: shape.block_ms * dice.pick(&[15, 50, 70]),
             shape,

@@ -78,7 +78,8 @@ impl Run {
                 next.remove()(&mut self);
             }
         }
-        self.ambush.call_off();
+        self.world.remove_taps();
+        self.leave_liars();
         self.world.drain();
         let findings = self.world.check();
         self.count_outcomes();

@@ -4,6 +4,7 @@ use tallyfern_wallet::Expiry;
 use tallyfern_wire::deadlines::MIN_EXPIRY_BLOCKS;
 
 use super::Run;
+use crate::Party;
 
 /// About as many frames as a wake that both pays and claims.
 const MOST_FRAMES: u64 = 18;
@@ -18,6 +19,17 @@ impl Run {
             self.after(delay_ms, move |run| run.wake(phone));
         }
         self.pay();
+    }
+
+    /// A close is the remedy for a relay that lies, and shows what its phones really own.
+    pub(super) fn leave_liars(&mut self) {
+        for phone in 0..self.mix.shape.phones {
+            let relay = Party::Replica(self.mix.shape.relay_of(phone), 0);
+            if self.world.env.history.cheats.contains(&relay) {
+                // It may have no channel left.
+                self.world.close(phone).ok();
+            }
+        }
     }
 
     fn wake(&mut self, phone: usize) {

@@ -16,6 +16,8 @@ const QUICK_BLOCK_MS: u64 = 100;
 const SPARE_BLOCKS: u32 = 150;
 /// A relay forgets a closed channel after 100 blocks.
 const BURIAL_BLOCKS: u32 = 110;
+/// Around a cheat the drain cannot tell when a close has ended, so it may need several.
+const BURIAL_ROUNDS: usize = 4;
 const PROBE_AMOUNT: u64 = 1000;
 
 impl World {
@@ -35,9 +37,12 @@ impl World {
         self.run_in_slices(RECOVERY_MS, |world| world.is_healthy());
         self.run_in_slices(DELIVERY_MS, |world| world.deliverable().next().is_none());
         self.mine_until_settled();
-        if self.has_spent_channels() {
-            self.mine(BURIAL_BLOCKS);
-            self.run_for(1000);
+        for _ in 0..BURIAL_ROUNDS {
+            if self.has_spent_channels() {
+                self.mine(BURIAL_BLOCKS);
+                self.run_for(200);
+                self.mine_until_settled();
+            }
         }
         // A phone counts blocks by its clock, which the quick ones have outrun.
         phones.iter().for_each(|&phone| self.sleep(phone));

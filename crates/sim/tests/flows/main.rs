@@ -1,5 +1,6 @@
 //! The plain flows, each scripted and then put through every check.
 
+mod breaches;
 mod cuts;
 mod outages;
 mod payments;

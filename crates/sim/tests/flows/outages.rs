@@ -1,7 +1,6 @@
 use tallyfern_sim::{Death, Disk, Frame, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::Height;
-use tallyfern_wire::channel::Side;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::ToRelay;
 
@@ -86,6 +85,19 @@ fn a_payee_repays_for_the_refund_token_when_its_relay_was_dead_past_the_expiry()
 }
 
 #[test]
+fn a_refund_in_doubt_stands_when_the_claim_turns_up_before_the_payer_does() {
+    let (mut world, expiry) = in_mid_claim(is_claimed);
+    world.kill_relay(1);
+    world.sleep(1);
+    world.run_to_height(expiry + 1);
+    world.start_relay(1);
+    world.run_until_quiet();
+    visit(&mut world, 0);
+    assert!(world.events(0).any(|it| *it == Event::Refunded { id: 0, decided: expiry }));
+    world.finish();
+}
+
+#[test]
 fn a_relay_repays_the_other_when_a_delivered_payments_trunk_lock_times_out() {
     let (mut world, expiry) = in_mid_claim(|frame| {
         frame.from == PAYERS_RELAY
@@ -120,6 +132,23 @@ fn a_trunk_closes_over_a_dead_payers_relay_and_reopens_by_itself() {
 }
 
 #[test]
+fn a_relay_that_starts_reads_to_the_tip_before_it_refunds() {
+    let (mut world, expiry) = in_mid_claim(is_claimed);
+    world.sleep(1);
+    world.kill_relay(0);
+    world.kill_relay(1);
+    world.run_to_height(expiry + 2);
+    world.start_relay(1);
+    world.run_to_height(expiry + 8);
+    world.env.weather.disk_ms = 10;
+    world.start_relay(0);
+    world.run_for(2000);
+    visit(&mut world, 0);
+    assert_eq!(shown!(world, 0, Delivered), 1);
+    world.finish();
+}
+
+#[test]
 fn a_relay_dead_past_every_expiry_closes_nothing_if_no_claim_was_in_flight() {
     for relay in [0, 1] {
         let mut world = World::new(Shape::default());
@@ -147,23 +176,4 @@ fn an_emptied_replica_and_one_that_lagged_wait_for_the_one_that_has_the_payment(
     assert_eq!(world.leader(0), None);
     world.finish();
     assert_eq!(shown!(world, 1, Received), 2);
-}
-
-#[test]
-fn a_breach_is_punished_while_its_victim_sleeps_and_only_a_refilled_tower_runs() {
-    for side in [Side::Host, Side::Guest] {
-        let mut world = World::new(Shape::default());
-        hold(&mut world, 0, 1, LONG);
-        visit(&mut world, 1);
-        visit(&mut world, 0);
-        world.kill(Party::Tower(0), Death::Crash);
-        world.start(Party::Tower(0), Disk::Empty);
-        world.run_for(5000);
-        [1, 2].into_iter().for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
-        assert!(world.steal(0, side) && world.steal(1, side));
-        world.run_to_height(world.height() + 30);
-        world.finish();
-        let has_all = world.wallet(1).balance().on_chain > 2 * BALANCE;
-        assert_eq!(has_all, side == Side::Host);
-    }
 }

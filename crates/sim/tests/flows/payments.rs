@@ -72,6 +72,21 @@ fn a_till_gets_thousands_of_letters_within_30_seconds() {
 }
 
 #[test]
+fn one_way_traffic_moves_on_to_new_trunks_before_it_empties_a_vault() {
+    const EACH: u64 = 90_000;
+    let mut world = World::new(Shape { phones: 8, trunk_balance: 2_000_000, ..Shape::default() });
+    (0..8).for_each(|phone| world.wake(phone));
+    for payer in [0, 2, 4, 6].repeat(10) {
+        world.pay(payer, payer + 1, EACH, LONG).unwrap();
+        world.run_for(600);
+    }
+    world.run_for(20_000);
+    assert!([1, 3, 5, 7].into_iter().all(|payee| shown!(world, payee, Received) == 10));
+    assert!(world.trunks(0, 1).len() > 2);
+    world.finish();
+}
+
+#[test]
 fn a_user_who_closes_with_a_payment_held_pays_it_or_gets_it_back() {
     for is_claimed in [false, true] {
         let mut world = World::new(Shape::default());
