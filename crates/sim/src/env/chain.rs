@@ -74,6 +74,7 @@ impl Env {
                 self.trace(Party::Chain, format_args!("confirms {}", describe(tx)));
             }
         }
+        crate::nodes::pursue(self);
         self.feed_followers();
     }
 

@@ -2,10 +2,12 @@
 
 mod phone;
 mod replica;
+mod thief;
 mod tower;
 
 pub use phone::Phone;
 pub(crate) use replica::{ReplicaNode, relay_settings};
+pub(crate) use thief::pursue;
 pub(crate) use tower::TowerNode;
 
 /// The contents of an `Input::Reply`, if they are of these types.
