@@ -23,6 +23,9 @@ disk does not grow. The effect on wake-to-paid was not measured; 192 bytes are 2
 of it, about 57 a virtual byte. Above that, towers add a child: without it the test's flood at 200 wins.
 The price is that an honest relay that is down for 5 blocks pays 12,000 for each phone in a short claim.
 
+**At full size,** run once each in the simulator with 2,000 slots a block: 20,000 stalled claims published in one
+block were all paid by towers (152 s of one core), and so were 20,000 payees that closed at once and slept (165 s).
+
 **What remains.** The urgent close only helps payees that stay awake. With 20 claims, one slot a block and a
 miner who puts all the commitments in one block, 14 are paid. At 2,000 slots that bound is 28,000 claims for a
 release at the cutoff.
