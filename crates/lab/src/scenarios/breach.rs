@@ -138,10 +138,14 @@ fn penalties(evidence: &Evidence, breaches: u32, target_blocks: u32) -> Vec<Figu
     let in_time = record.penalized.values().filter_map(|lines| lines.last());
     let in_time = in_time.filter(|penalty| penalty.at.t < record.drain_t);
     let slowest = (counts.penalized > 0).then_some(counts.slowest_penalty_blocks as f64);
+    let first = record.published.values().map(|breach| breach.at.height).min();
+    let last = record.penalized.values().flatten().map(|penalty| penalty.at.height).max();
+    let all = first.zip(last).map(|(first, last)| (last - first) as f64);
     vec![
         Figure::new("breaches", counts.breaches as f64).at_least(breaches),
         Figure::count("penalized before the faults were lifted", in_time).at_least(breaches),
-        Figure::new("slowest penalty, blocks", slowest).at_most(target_blocks),
+        Figure::new("slowest penalty, blocks after its breach", slowest),
+        Figure::new("last penalty, blocks after the first breach", all).at_most(target_blocks),
     ]
 }
 
