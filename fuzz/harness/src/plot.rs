@@ -132,7 +132,9 @@ impl Stage {
             30 => villain.toggle_mute(&(dice.below(32) as u8)),
             31 => villain.upload(world, dice)?,
             32 => villain.publish(dice)?,
-            33 if *plot == Plot::Tower => villain.lie = villain.forge.value(dice),
+            33 if *plot == Plot::Tower => {
+                (villain.lie, villain.withholds_shares) = villain.forge.value(dice)?
+            }
             33 => villain.refund_token = Some(RefundToken([dice.of([0, 0, 1]); 32])),
             34 => world.restart(Who::all().cycle().nth(dice.below(256))?),
             35 => self.open(dice),

@@ -31,6 +31,7 @@ pub struct Villain {
     lures: Vec<Lure>,
     /// What its tower attests, in place of the truth.
     pub lie: Option<(Height, Finding)>,
+    pub withholds_shares: bool,
     /// With this, its relay calls every claimed payment refunded.
     pub refund_token: Option<RefundToken>,
 }

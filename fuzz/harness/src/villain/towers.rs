@@ -27,9 +27,14 @@ impl Villain {
             return false;
         };
         let (attestation, share) = (key.attest(&subject, height, finding), key.share(&subject));
-        world
-            .network
-            .send(route, codec::encode(&FromTower { request, attestation, share: Some(share) }));
+        world.network.send(
+            route,
+            codec::encode(&FromTower {
+                request,
+                attestation,
+                share: (!self.withholds_shares).then_some(share),
+            }),
+        );
         true
     }
 
