@@ -1,7 +1,12 @@
 use tallyfern_sim::{Death, Disk, Party, Shape, World};
+use tallyfern_wallet::CloseError;
 use tallyfern_wire::channel::Side;
+use tallyfern_wire::crypto::{DhKey, Secret};
+use tallyfern_wire::envelope::{Envelope, PairKey, Record, RecordKind};
+use tallyfern_wire::phone::{ToRelay, Upload};
+use tallyfern_wire::{GroupId, codec};
 
-use crate::{BALANCE, LONG, hold, visit};
+use crate::{BALANCE, LONG, closers, hold, visit};
 
 /// Phone 0 has paid phone 1, and both sleep.
 fn after_a_payment() -> World {
@@ -59,4 +64,38 @@ fn towers_keep_their_records_through_a_close_that_a_deep_reorg_turns_into_a_brea
     world.start(Party::Chain, Disk::Kept);
     assert!(world.steal(1, Side::Host));
     assert!(victim_takes_all(world));
+}
+
+#[test]
+fn not_even_its_uploader_overwrites_a_record() {
+    let mut world = after_a_payment();
+    let channel = world.wallet(1).channel().unwrap();
+    let (uploader, tag) = (DhKey::new(channel.keys().uploader_secret()), channel.terms().tag());
+    let towers = world.env.directory.towers.iter();
+    let keys: Vec<_> =
+        towers.filter_map(|it| PairKey::new(&uploader, &it.link_key, &tag)).collect();
+    let junk = Record { state: 0, kind: RecordKind::Penalty, bytes: vec![7; 96] };
+    let (envelope, _) = Envelope::seal(Secret([1; 32]), &[junk], &keys);
+    let upload = Upload { request: 99, group: GroupId(0), envelope, reveal: None };
+    world.wake(1);
+    world.run_until_quiet();
+    let connection = world.env.connection(Party::Phone(1), Party::Replica(1, 0)).unwrap();
+    world.env.inject(connection, codec::encode(&ToRelay::Upload(Box::new(upload))));
+    visit(&mut world, 1);
+    assert!(world.steal(1, Side::Host));
+    assert!(victim_takes_all(world));
+}
+
+#[test]
+fn a_wallet_that_learns_that_its_store_is_old_will_not_publish() {
+    let mut world = World::new(Shape::default());
+    let old_store = world.env.phone_stores[0].clone();
+    hold(&mut world, 0, 1, LONG);
+    hold(&mut world, 0, 1, LONG);
+    world.env.phone_stores[0] = old_store;
+    world.restart_phone(0);
+    visit(&mut world, 0);
+    assert_eq!(world.close(0), Err(CloseError::Stale));
+    visit(&mut world, 0);
+    assert_eq!(closers(&world), []);
 }

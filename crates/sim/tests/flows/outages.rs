@@ -1,8 +1,12 @@
-use tallyfern_sim::{Death, Disk, Frame, Party, Shape, World};
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use tallyfern_sim::{Action, Death, Disk, Frame, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
-use tallyfern_wire::Height;
+use tallyfern_wire::deadlines::{claim_timeout, cutoff};
 use tallyfern_wire::peer::ToPeer;
-use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
+use tallyfern_wire::{Height, codec};
 
 use crate::{AMOUNT, BALANCE, FEE, LONG, closers, hold, run_until_dropped, shown, visit};
 
@@ -48,6 +52,39 @@ fn a_payee_that_vanishes_before_it_reveals_costs_its_channel_and_the_payer_nothi
     world.finish();
     assert_eq!(shown!(world, 1, Lapsed), 1);
     assert_eq!(world.wallet(1).balance().on_chain, BALANCE);
+}
+
+#[test]
+fn a_reveal_that_arrives_once_the_relay_is_closing_changes_nothing() {
+    let (mut world, expiry) = in_mid_claim(is_reveal);
+    world.vanish(1);
+    let letter = Rc::new(RefCell::new(None));
+    let seen = letter.clone();
+    world.tap(move |frame, _| {
+        let shown = frame.messages().into_iter().filter(|_| frame.to == Party::Phone(1));
+        for message in shown {
+            if let ToPhone::Letter(letter) = message {
+                seen.replace(Some(letter));
+            }
+        }
+        Action::Pass
+    });
+    world.wake(1);
+    assert!(world.run_until(1000, |_| letter.borrow().is_some()));
+    world.vanish(1);
+    let key = world.env.shape.seed_of(Party::Phone(1)).payment_key();
+    let (secret, _) = letter.take().unwrap().open(&key).unwrap();
+
+    // The relay's timeout is in the mempool, so it would keep what it was paid upstream.
+    world.run_to_height(claim_timeout(expiry));
+    world.wake(1);
+    world.run_for(300);
+    let connection = world.env.connection(Party::Phone(1), PAYEES_RELAY).unwrap();
+    world.env.inject(connection, codec::encode(&ToRelay::Reveal(vec![secret.preimage()])));
+    world.run_for(300);
+    world.remove_taps();
+    world.finish();
+    assert_eq!(shown!(world, 0, Refunded), 1);
 }
 
 #[test]
@@ -146,6 +183,19 @@ fn a_relay_that_starts_reads_to_the_tip_before_it_refunds() {
     visit(&mut world, 0);
     assert_eq!(shown!(world, 0, Delivered), 1);
     world.finish();
+}
+
+#[test]
+fn a_relay_that_has_lost_the_chain_offers_no_lock() {
+    let mut world = World::new(Shape::default());
+    let expiry = hold(&mut world, 0, 2, Expiry::After(36));
+    world.partition(&[&[PAYERS_RELAY], &[Party::Chain]]);
+    world.run_to_height(cutoff(expiry) + 1);
+    world.wake(2);
+    world.run_for(3000);
+    assert_eq!(world.wallet(2).channel().unwrap().newest_state().number, 0);
+    world.finish();
+    assert_eq!(shown!(world, 0, Refunded), 1);
 }
 
 #[test]
