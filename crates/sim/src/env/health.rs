@@ -45,7 +45,8 @@ impl Env {
             && self.paused.is_empty()
             && self.sides.is_empty()
             && self.delays_ms.values().all(|&delay_ms| delay_ms == 0)
-            && self.weather.phone_breaks + self.weather.server_breaks == 0.0
+            && self.weather.phone_breaks + self.weather.server_breaks + self.weather.overloads
+                == 0.0
             && (0..self.shape.towers).all(|tower| self.is_accepting(Party::Tower(tower)))
             && (0..self.shape.relays).all(|relay| self.is_in_touch(relay));
         if !is_calm {

@@ -60,6 +60,8 @@ pub struct Weather {
     pub hello_replays: f64,
     /// The chance that a Raft frame is lost, and also that it is repeated late.
     pub raft_mishaps: f64,
+    /// The chance that a relay is told in a turn that it is overloaded.
+    pub overloads: f64,
 }
 
 type Errand = Box<dyn FnOnce(&mut Env)>;

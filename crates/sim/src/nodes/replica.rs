@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use rand::Rng;
-use tallyfern_chain::ChainEvent;
+use tallyfern_chain::{ChainEvent, Cursor};
 use tallyfern_net::{Event as LinkEvent, LinkId};
-use tallyfern_relay::{self as relay, Node, Output, Relay, Settings};
+use tallyfern_relay::{self as relay, Node, Output, Relay, Sentry, Settings};
 use tallyfern_replica::store::{MemoryStore, Store};
 use tallyfern_replica::{Event, Identity, Machine, StateView, TICK, Write};
 use tallyfern_wire::{Amount, RelayId};
@@ -16,6 +16,9 @@ use crate::{Actor, Dial, Env, Input, Party};
 const TICK_TIMER: u64 = 0;
 const WRITE_TIMER: u64 = 1;
 const TURN_TIMER: u64 = 2;
+const LOOK_TIMER: u64 = 3;
+/// A follower stands sentry when no block has been committed for this many blocks' time.
+const STALL_BLOCKS: u64 = 5;
 const SOUND: &str = "a store in memory does not fail";
 
 pub(crate) struct ReplicaNode {
@@ -26,6 +29,9 @@ pub(crate) struct ReplicaNode {
     store: Arc<MemoryStore>,
     write: Option<Write>,
     term: Option<Term>,
+    sentry: Option<Sentry>,
+    /// What was committed at the last look.
+    last_cursor: Option<Cursor>,
     fee_rate: Amount,
     started_ms: u64,
 }
@@ -60,6 +66,8 @@ impl ReplicaNode {
             store,
             write: None,
             term: None,
+            sentry: None,
+            last_cursor: None,
             fee_rate: 0,
             started_ms: env.now_ms(),
         }
@@ -97,6 +105,8 @@ impl ReplicaNode {
         let now_ms = env.now_ms() - self.started_ms;
         let relay = Relay::load(relay_settings(env, self.relay), state, now_ms);
         let relay = relay.expect("a relay reads what it wrote");
+        (self.sentry, self.last_cursor) = (None, None);
+        env.stop_following(self.me);
         env.follow_chain(self.me, relay.cursor());
         let held = VecDeque::new();
         self.term = Some(Term { number, relay, links: None, held, proposals: 0, turn_at_ms: None });
@@ -112,7 +122,26 @@ impl ReplicaNode {
         }
     }
 
+    fn look_for_stall(&mut self, env: &mut Env) {
+        env.set_timer(self.me, env.now_ms() + STALL_BLOCKS * env.shape.block_ms, LOOK_TIMER);
+        if self.term.is_some() {
+            return;
+        }
+        let state = StateView::of(&*self.store);
+        let cursor = Sentry::committed_cursor(&state).expect(SOUND);
+        if self.last_cursor.replace(cursor) != Some(cursor) {
+            self.sentry = None;
+            env.stop_following(self.me);
+        } else if self.sentry.is_none() {
+            self.sentry = Some(Sentry::load(relay_settings(env, self.relay), &state).expect(SOUND));
+            env.follow_chain(self.me, cursor);
+        }
+    }
+
     fn on_chain_event(&mut self, env: &mut Env, event: ChainEvent) {
+        if let Some(sentry) = &mut self.sentry {
+            return perform(env, self.me, Output::Broadcast(sentry.watch(event, self.fee_rate)));
+        }
         let Some(term) = &self.term else { return };
         if matches!(event, ChainEvent::AtTip { .. }) && term.relay.has_closes() {
             perform(env, self.me, Output::Broadcast(Vec::new()));
@@ -157,6 +186,9 @@ impl ReplicaNode {
         let is_due = |term: &&mut Term| term.turn_at_ms.is_some_and(|at_ms| at_ms <= env.now_ms());
         let Some(term) = self.term.as_mut().filter(is_due) else { return };
         term.turn_at_ms = None;
+        if env.chance(env.weather.overloads) {
+            term.relay.handle(env.now_ms() - self.started_ms, relay::Input::Overloaded);
+        }
         let turn = term.relay.poll(env.now_ms() - self.started_ms);
         turn.at_once.into_iter().for_each(|output| perform(env, self.me, output));
         if !turn.batch.is_empty() || !turn.after_commit.is_empty() {
@@ -196,7 +228,12 @@ fn perform(env: &mut Env, me: Party, output: Output) {
 impl Actor for ReplicaNode {
     fn handle(&mut self, env: &mut Env, me: Party, input: Input) {
         match input {
-            Input::Start | Input::Timer(TICK_TIMER) => {
+            Input::Start => {
+                self.look_for_stall(env);
+                return self.handle(env, me, Input::Timer(TICK_TIMER));
+            }
+            Input::Timer(LOOK_TIMER) => return self.look_for_stall(env),
+            Input::Timer(TICK_TIMER) => {
                 env.set_timer(me, env.now_ms() + TICK.as_millis() as u64, TICK_TIMER);
                 self.machine.tick();
             }

@@ -64,6 +64,7 @@ impl Dice {
             server_breaks: self.pick(&[0.0, 0.0, 0.0, 0.01, 0.05]),
             hello_replays: self.pick(&[0.0, 0.0, 0.2]),
             raft_mishaps: self.pick(&[0.0, 0.0, 0.05]),
+            overloads: self.pick(&[0.0, 0.0, 0.0, 0.1]),
         }
     }
 }

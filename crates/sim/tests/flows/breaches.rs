@@ -99,3 +99,14 @@ fn a_wallet_that_learns_that_its_store_is_old_will_not_publish() {
     visit(&mut world, 0);
     assert_eq!(closers(&world), []);
 }
+
+#[test]
+fn one_replica_with_no_quorum_punishes_a_cheating_phone() {
+    let mut world = World::new(Shape { replicas: 3, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    [0, 1].into_iter().for_each(|index| world.kill(Party::Replica(0, index), Death::PowerCut));
+    assert!(world.steal(0, Side::Guest));
+    world.run_to_height(world.height() + 30);
+    world.finish();
+    assert_eq!(world.wallet(0).close_report().unwrap().penalty_suffered, BALANCE);
+}
