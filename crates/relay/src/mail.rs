@@ -239,6 +239,10 @@ impl Relay {
 
     fn tidy_mail(&mut self, hash: PaymentHash) {
         let Some(mail) = self.mail.get(&hash) else { return };
+        if self.height() < mail.past_cutoff().0 {
+            // In the middle of a reorg, the cutoff may have been passed once already.
+            self.chain.due.insert(mail.past_cutoff());
+        }
         let has_lapsed = mail.preimage.is_none() && self.height() >= mail.past_cutoff().0;
         if mail.upstream.is_some() || mail.claim.is_some() || !(mail.payee_done || has_lapsed) {
             return;

@@ -267,6 +267,9 @@ impl Relay {
         payment.status = Status::Held;
         if !payment.has_hold || height > deadlines::cutoff(payment.face.expiry) {
             self.end_payment(Ending::Refunded(hash));
+        } else {
+            // In the middle of a reorg, the cutoff may have been passed once already.
+            self.chain.due.insert(payment.past_cutoff());
         }
     }
 
