@@ -16,5 +16,10 @@ below became a test, which fails with its fix taken out.
 **Choices.** For the last, the phone could have refused every update until towers attest. Then an outage of
 towers would hold up refunds, so it keeps the states instead: at most 63, and usually one for a round trip.
 
+Waiting for towers opened a gap of its own. A payee that was cut off before their answer, and woke after the
+timeout, no longer claimed a lock that its honest relay had left for it. Trusting *delivered* there would let a
+relay bait the preimage out, so the greeting now shows the preimage as proof. The two `a_late_payee` tests
+failed before that.
+
 For *received*, the acknowledgements already reach the phone before the verdict, so the usual path is as fast
 as before. A phone that was cut off between the two waits for one more upload.

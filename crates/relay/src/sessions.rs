@@ -168,7 +168,10 @@ impl Relay {
                 session.agenda.ended.extend(payment.outcome().map(|_| payment.face.hash));
             }
             for (_, hash) in &account.mailbox {
-                let verdict = self.mail.get(hash).and_then(|mail| mail.untold_verdict());
+                let mail = self.mail.get(hash);
+                let revealed = mail.and_then(|mail| mail.claim.and(mail.preimage));
+                revealed.inspect(|&preimage| session.tell(&ToPhone::Revealed(preimage)));
+                let verdict = mail.and_then(|mail| mail.untold_verdict());
                 verdict.inspect(|&verdict| session.tell(&ToPhone::Verdict(*hash, verdict)));
             }
         }

@@ -252,7 +252,7 @@ impl Wallet {
             let claim = channel.state().claims.iter().find(|claim| claim.hashes.contains(hash))?;
             let in_time =
                 tip + SETTLE_BLOCKS <= claim.timeout.max(published + Height::from(claim.window));
-            let given = home.claims == Claims::Guarded || got.stage == IncomingStage::Received;
+            let given = home.claims == Claims::Guarded || got.known_to_relay;
             (in_time || given).then_some(got.preimage)
         };
         let hold = |hold: &Lock| match self.outgoing.get(&hold.hash) {
@@ -300,8 +300,8 @@ impl Wallet {
             return;
         };
         // What a revoked commitment leaves out comes back only with the penalty.
-        let paid_outright =
-            resolution.done || ending.commitment.is_some_and(|it| it.standing == Standing::Live);
+        let is_live = ending.commitment.is_some_and(|it| it.standing == Standing::Live);
+        let paid_outright = resolution.done || is_live;
         for hash in self.outgoing.select(|sent| sent.is_undecided() && !sent.safe) {
             match resolution.locks.get(&hash).copied().unwrap_or(Fate::Absent) {
                 Fate::Succeeded { preimage, height } => {
@@ -329,6 +329,11 @@ impl Wallet {
                 }
                 Fate::Penalized { height } if is_final(height, tip) => self.on_claim_settled(&hash),
                 Fate::Absent if paid_outright => self.on_claim_settled(&hash),
+                // The lock of a live state stands, and it is too late to take it (R4).
+                Fate::Open if resolution.done && is_live => {
+                    self.show_lapsed(&hash);
+                    self.incoming.finish(&hash);
+                }
                 Fate::Open if resolution.done => self.on_claim_settled(&hash),
                 Fate::TimedOut { height } | Fate::Stolen { height } if is_final(height, tip) => {
                     self.show_lapsed(&hash);

@@ -121,6 +121,8 @@ pub struct Incoming {
     pub(crate) guarded: bool,
     /// The relay's word, which is not yet shown if the money is not yet guarded.
     pub(crate) delivered: bool,
+    /// The relay has shown the preimage.
+    pub(crate) known_to_relay: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -115,8 +115,17 @@ impl Wallet {
             self.emit(Event::Pending { hash, amount: face.amount, memo: memo.clone() });
             let (stage, preimage) = (IncomingStage::Pending, secret.preimage());
             let (settled, guarded, delivered) = (false, false, false);
-            let payment =
-                Incoming { face, memo, stage, preimage, refund_hash, settled, guarded, delivered };
+            let payment = Incoming {
+                face,
+                memo,
+                stage,
+                preimage,
+                refund_hash,
+                settled,
+                guarded,
+                delivered,
+                known_to_relay: false,
+            };
             self.incoming.add(hash, self.account.take_number(), payment);
         }
     }
@@ -145,7 +154,7 @@ impl Wallet {
     }
 
     /// R5: the relay's word alone shows nothing, as it could still time the claim out.
-    fn note_progress(&mut self, hash: &PaymentHash, note: impl FnOnce(&mut Incoming)) {
+    pub(crate) fn note_progress(&mut self, hash: &PaymentHash, note: impl FnOnce(&mut Incoming)) {
         let Some(got) = self.incoming.edit(hash) else { return };
         note(got);
         if got.delivered && got.guarded {

@@ -75,6 +75,9 @@ impl Wallet {
             ToPhone::LetterWithdrawn(hash) => self.on_letter_withdrawn(&hash),
             ToPhone::Unclaimed(hash) => self.on_unclaimed(&hash),
             ToPhone::TokenStored(hash) => self.on_token_stored(&hash),
+            ToPhone::Revealed(preimage) => {
+                self.note_progress(&preimage.hash(), |got| got.known_to_relay = true);
+            }
             ToPhone::Closing => self.begin_closing(false),
         }
         Ok(())

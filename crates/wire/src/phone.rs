@@ -119,6 +119,8 @@ pub enum ToPhone {
     },
     /// The channel's funding is spent, or the relay has resolved to close it.
     Closing,
+    /// In a greeting, for a claim lock that still stands: a late claim would give nothing away.
+    Revealed(Preimage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -160,3 +160,42 @@ fn twenty_thousand_stalled_claims_in_one_block_are_all_paid() {
 fn twenty_thousand_stalled_payees_that_close_at_once_are_all_paid() {
     assert_eq!(mass_stall(20_000, 10, Rush::Waiting), 20_000);
 }
+
+/// The payee has sent its reveal and heard nothing. The relay's commitment then stands, with no
+/// tower running and the lock untaken, until a window past the timeout.
+fn wake_to_an_untaken_lock(world: &mut World, expiry: Height) {
+    world.vanish(PAYEE);
+    world.run_for(500);
+    TOWERS.into_iter().for_each(|tower| world.kill(tower, Death::Crash));
+    let job = Job::new(&world.hosted_channel(PAYEE)).without_pending();
+    let commitment = job.commitment(world.ledger());
+    world.env.chain.ledger.force(commitment).unwrap();
+    outwait(world, expiry);
+    world.wake(PAYEE);
+    pass_blocks(world, 5);
+}
+
+#[test]
+fn a_late_payee_claims_once_its_relay_shows_that_it_has_the_preimage() {
+    let mut world = world();
+    let expiry = hold(&mut world, NEAR);
+    world.wake(PAYEE);
+    wait(&mut world, |world| shows(world, PAYEE, is_pending));
+    wake_to_an_untaken_lock(&mut world, expiry);
+    assert!(shows(&world, PAYEE, is_received));
+    assert_eq!(coins(&world, PAYEE), START + AMOUNT);
+}
+
+#[test]
+fn a_late_payee_neither_claims_nor_shows_received_on_its_relays_bare_word() {
+    let mut world = world();
+    let expiry = hold(&mut world, NEAR);
+    world.play(0, Trick::SayDeliveredEarly);
+    world.wake(PAYEE);
+    world.run_for(700);
+    assert!(shows(&world, PAYEE, is_pending));
+    world.partition(&[&[Party::Chain], &[RELAY]]);
+    wake_to_an_untaken_lock(&mut world, expiry);
+    assert_eq!((coins(&world, PAYEE), cash_out(&mut world, PAYEE)), (START, START));
+    assert!(!shows(&world, PAYEE, is_received));
+}

@@ -61,8 +61,17 @@ fn turn(numbers: std::ops::Range<u8>, finished: &[u8]) -> Turn {
         let (memo, refund_hash) = (String::new(), RefundToken([0; 32]).hash());
         let stage = IncomingStage::Pending;
         let (settled, guarded, delivered) = (false, false, false);
-        let got =
-            Incoming { face, memo, stage, preimage, refund_hash, settled, guarded, delivered };
+        let got = Incoming {
+            face,
+            memo,
+            stage,
+            preimage,
+            refund_hash,
+            settled,
+            guarded,
+            delivered,
+            known_to_relay: false,
+        };
         book.add(face.hash, number.into(), got);
     }
     finished.iter().for_each(|&number| book.finish(&Preimage([number; 32]).hash()));
