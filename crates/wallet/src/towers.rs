@@ -384,10 +384,6 @@ impl Wallet {
             self.account.edit_home().claims = Claims::Guarded;
             let claimed: Vec<_> = self.home().channel.state().claimed_hashes().copied().collect();
             claimed.iter().for_each(|hash| self.on_claim_guarded(hash));
-            // A relay that passed the acknowledgements on has opened the gate already.
-            if let Some(session) = self.session_mut().filter(|_| !request.route.is_direct()) {
-                session.answered = request.errand.claim;
-            }
         }
         heights.inspect(|heights| self.keep_unclaimed_money(heights.low));
     }

@@ -90,3 +90,14 @@ fn steps_that_lead_nowhere_cost_a_phone_its_connection() {
     stage.wait(0);
     assert!(!stage.world.network.is_heard(route));
 }
+
+#[test]
+fn a_tower_that_acknowledges_but_withholds_its_share_closes_no_channel() {
+    let mut stage = Stage::new(Plot::Tower);
+    stage.villain.lie = Some((stage.world.height(), Finding::Good));
+    stage.villain.withholds_shares = true;
+    stage.world.network.cut_all(Who::Tower(2));
+    stage.must_pay(0, 2);
+    stage.mine(10);
+    stage.check();
+}
