@@ -14,7 +14,9 @@ const SERVICE_MS: u64 = 600;
 /// The slowest upload that is not taken for a dead link: 16 kbit/s.
 pub(crate) const BYTES_PER_MS: u64 = 2;
 /// An idle link is pinged ever more rarely, within these bounds.
-const IDLE_PING_MS: (u64, u64) = (1000, 8000);
+const IDLE_PING_MS: (u64, u64) = (500, 8000);
+/// A connection that has lasted this long shows that earlier silences had another cause.
+const STEADY_MS: u64 = 5000;
 const FIRST_RETRY_MS: u64 = 100;
 /// A failover takes about a second, so the first retries do not slow down.
 const QUICK_RETRIES: u32 = 10;
@@ -46,6 +48,9 @@ impl Default for State {
 struct Connection {
     link: LinkId,
     session: Session,
+    since_ms: u64,
+    /// When the slowest link would have carried all that was sent since the relay last spoke.
+    uploaded_ms: u64,
     /// When a message other than a ping or pong last moved.
     active_ms: u64,
     ping_at_ms: u64,
@@ -156,9 +161,15 @@ impl Wallet {
         let now_ms = self.now_ms;
         if let State::Dialling { link, since_ms } = self.covered().link.state {
             self.rtt_ms = now_ms.saturating_sub(since_ms) / 2;
-            let session = Session::default();
-            let up =
-                Connection { link, session, active_ms: now_ms, ping_at_ms: 0, dead_at_ms: None };
+            let up = Connection {
+                link,
+                session: Session::default(),
+                since_ms,
+                uploaded_ms: 0,
+                active_ms: now_ms,
+                ping_at_ms: 0,
+                dead_at_ms: None,
+            };
             self.covered().link.state = State::Up(Box::new(up));
         }
         let is_pong = bytes == codec::encode(&tallyfern_wire::phone::ToPhone::Pong);
@@ -168,8 +179,8 @@ impl Wallet {
         }
         let idle_ms = now_ms.saturating_sub(connection.active_ms);
         connection.ping_at_ms = now_ms + idle_ms.clamp(IDLE_PING_MS.0, IDLE_PING_MS.1);
-        connection.dead_at_ms = None;
-        if idle_ms >= IDLE_PING_MS.1 {
+        (connection.uploaded_ms, connection.dead_at_ms) = (0, None);
+        if now_ms >= connection.since_ms + STEADY_MS {
             self.covered().link.silences = 0;
         }
         let messages = frame::messages(bytes).map_err(|error| error.to_string());
@@ -191,13 +202,15 @@ impl Wallet {
         if !frames.is_empty() {
             let upload_ms =
                 frames.iter().map(|frame| frame.len() as u64).sum::<u64>() / BYTES_PER_MS;
-            let answer_by_ms = now_ms + upload_ms + patience_ms - SERVICE_MS / 2;
+            connection.uploaded_ms = connection.uploaded_ms.max(now_ms) + upload_ms;
             connection.active_ms = now_ms;
-            connection.ping_at_ms = answer_by_ms.min(connection.ping_at_ms + upload_ms);
+            connection.ping_at_ms =
+                connection.ping_at_ms.min(now_ms + patience_ms - SERVICE_MS / 2);
         }
         if connection.dead_at_ms.is_none() && connection.ping_at_ms <= now_ms {
             frames.push(codec::encode(&ToRelay::Ping));
-            connection.dead_at_ms = Some(now_ms + patience_ms);
+            // It waits only for what is ahead of it, so a phone that keeps talking notices too.
+            connection.dead_at_ms = Some(connection.uploaded_ms.max(now_ms) + patience_ms);
         }
         let (link, next_ms) =
             (connection.link, connection.dead_at_ms.unwrap_or(connection.ping_at_ms));
