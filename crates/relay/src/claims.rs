@@ -64,6 +64,18 @@ impl Letters {
         self.attempts.remove(&face.hash).is_some() && self.ready.insert((face.expiry, face.hash))
     }
 
+    /// The next batch waits for a first attempt, unless it could be made already.
+    fn on_sent(&mut self, hash: PaymentHash, link: Option<ConnectionId>, now_ms: u64) {
+        let is_first =
+            self.attempts.insert(hash, Attempt::Sent(link)) == Some(Attempt::NotBefore(0));
+        if is_first && self.ready.is_empty() {
+            if self.awaited.is_empty() {
+                self.gather_until_ms = now_ms + GATHER_MS;
+            }
+            self.awaited.insert(hash);
+        }
+    }
+
     pub fn is_ready(&self, face: Face) -> bool {
         self.ready.contains(&(face.expiry, face.hash))
     }
@@ -167,11 +179,6 @@ impl Relay {
         letters.try_again(hash, 0);
         if mail.upstream.is_some() {
             letters.on_locked(mail.letter.face);
-        } else if letters.ready.is_empty() {
-            if letters.awaited.is_empty() {
-                letters.gather_until_ms = self.now_ms + GATHER_MS;
-            }
-            letters.awaited.insert(hash);
         }
     }
 
@@ -193,17 +200,17 @@ impl Relay {
                     Attempt::Sent(on) => link != Some(on),
                 };
                 let release = Release { hash, token: letters.announced.get(&hash).copied()?? };
-                is_due.then(|| {
-                    (release, mail.origin, link.filter(|_| mail.letter.face.amount <= room))
-                })
+                let Face { amount, expiry, .. } = mail.letter.face;
+                let link = link.filter(|_| is_due && amount <= room)?;
+                Some((expiry, release, mail.origin, link))
             });
-            for (release, origin, link) in due.collect::<Vec<_>>() {
-                let letters = &mut self.session(connection).letters;
-                let Some(link) = link else {
-                    letters.try_again(release.hash, now_ms);
-                    continue;
-                };
-                letters.attempts.insert(release.hash, Attempt::Sent(link));
+            let due: Vec<_> = due.collect();
+            let deadline = due.iter().map(|&(expiry, ..)| expiry).min();
+            if deadline.is_some_and(|deadline| !self.may_start(connection, deadline, due.len())) {
+                return;
+            }
+            for (_, release, origin, link) in due {
+                self.session(connection).letters.on_sent(release.hash, link, now_ms);
                 self.tell_peer(origin, ToPeer::Release(release));
             }
             self.session(connection).letters.next_look_ms = now_ms + RELEASE_POLL_MS;

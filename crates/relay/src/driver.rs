@@ -19,8 +19,8 @@ use crate::{Config, Input, Node, Output, Relay, Sentry, Settings};
 const TURN: Duration = Duration::from_millis(2);
 /// With this many turns uncommitted, the relay stops reading its sockets.
 const MAX_UNCOMMITTED_TURNS: usize = 256;
-/// This many inputs waiting after a turn are some tens of milliseconds of work.
-const OVERLOAD_EVENTS: usize = 512;
+/// The relay is overloaded once it has not got to the end of its inputs for this long.
+const OVERLOAD_AFTER: Duration = Duration::from_millis(30);
 /// A follower stands sentry when no block has been committed for this many blocks' time.
 const STALL_BLOCKS: u32 = 5;
 const MIN_STALL_BLOCK: Duration = Duration::from_secs(1);
@@ -160,7 +160,7 @@ impl Driver {
     async fn lead(&mut self, number: u64, relay: Relay) {
         let mut blocks = self.chain.follow(Some(relay.cursor()));
         let mut term = Term { relay, links: None, held: VecDeque::new(), proposals: 0 };
-        let mut wake_at_ms = None;
+        let (mut wake_at_ms, mut behind_since) = (None, None);
         loop {
             let wake_at = self.started + Duration::from_millis(wake_at_ms.unwrap_or(0));
             let has_room = term.held.len() < MAX_UNCOMMITTED_TURNS;
@@ -179,14 +179,18 @@ impl Driver {
                 () = tokio::time::sleep_until(wake_at), if has_room && wake_at_ms.is_some() => {}
             }
             let turn_ends = Instant::now() + TURN;
+            behind_since.get_or_insert(turn_ends);
             while Instant::now() < turn_ends {
                 match blocks.try_recv().map_err(|_| self.net_events.try_recv()) {
                     Ok(event) => self.on_chain_event(&mut term, event),
                     Err(Ok(event)) => self.on_net_event(&mut term, event),
-                    Err(Err(_)) => break,
+                    Err(Err(_)) => {
+                        behind_since = None;
+                        break;
+                    }
                 }
             }
-            if self.net_events.len() >= OVERLOAD_EVENTS
+            if behind_since.is_some_and(|since| since.elapsed() >= OVERLOAD_AFTER)
                 || term.held.len() >= MAX_UNCOMMITTED_TURNS / 2
             {
                 term.relay.handle(self.now_ms(), Input::Overloaded);

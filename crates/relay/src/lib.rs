@@ -16,6 +16,7 @@ mod load;
 mod mail;
 mod opening;
 mod outbox;
+mod pace;
 mod payments;
 mod peers;
 mod proposals;

@@ -8,9 +8,8 @@ use tallyfern_wire::limits::MAX_BATCH;
 use tallyfern_wire::phone::{Offer, ToPhone, Verdict};
 use tallyfern_wire::{Amount, ConnectionId, PaymentHash, StateNumber, Tag};
 
-use crate::Relay;
-use crate::relay::Timer;
 use crate::sessions::Stage;
+use crate::{Relay, pace};
 
 /// What a session has for the next update, besides claims.
 #[derive(Default)]
@@ -55,6 +54,7 @@ impl Relay {
         };
         // What this update frees is left to the next one, so the sums hold in any order.
         let (mut funds, room) = (state.balances.guest, state.balances.host);
+        let locks = state.locks.len();
         let claimed: Amount = state.claims.iter().map(|claim| claim.amount).sum();
         if self.is_gathering(connection) {
             return;
@@ -68,6 +68,7 @@ impl Relay {
         if changes == Changes::default() {
             return;
         }
+        self.pace.count_proposal(locks + changes.added.len());
         let presigned = self.session(connection).agenda.presigned.take();
         let step = self.edit_channel(&tag).channel.propose(changes, presigned.as_deref());
         let step = step.expect("every part was checked against the channel's rules");
@@ -114,13 +115,13 @@ impl Relay {
         mut funds: Amount,
         changes: &mut Changes,
     ) {
-        let has_offers = !self.session(connection).agenda.offers.is_empty();
-        if !has_offers || !self.is_due(self.overloaded_until_ms, Timer::Session(connection)) {
+        let count = self.session(connection).agenda.offers.len().min(MAX_BATCH);
+        if count == 0 || !self.may_start(connection, pace::LAST, count) {
             return;
         }
         let session = self.session(connection);
         let (phone, offers) = (session.phone, &mut session.agenda.offers);
-        for offer in offers.drain(..offers.len().min(MAX_BATCH)).collect::<Vec<_>>() {
+        for offer in offers.drain(..count).collect::<Vec<_>>() {
             let hash = offer.face.hash;
             match self.admit(phone, tag, offer, funds) {
                 Ok(hold) => {

@@ -10,14 +10,13 @@ use crate::blocks::ChainState;
 use crate::channels::ChannelRecord;
 use crate::coins::Purse;
 use crate::mail::Mail;
+use crate::pace::Pace;
 use crate::payments::Payment;
 use crate::peers::Peer;
 use crate::sessions::Session;
 use crate::table::Table;
 use crate::towers::Towers;
 use crate::{Input, Node, Output, Settings, Turn};
-
-const OVERLOAD_PAUSE_MS: u64 = 50;
 
 /// One term of one leader. The tables are replicated; all else is rebuilt from them.
 pub struct Relay {
@@ -46,8 +45,7 @@ pub struct Relay {
     pub(crate) now_ms: u64,
     pub(crate) turn: Turn,
     pub(crate) is_sentry: bool,
-    /// New payments wait until then.
-    pub(crate) overloaded_until_ms: u64,
+    pub(crate) pace: Pace,
 }
 
 /// Where one phone's records are.
@@ -66,6 +64,7 @@ pub(crate) enum Timer {
     Session(ConnectionId),
     TowerRequest(ConnectionId, u32),
     Trunks,
+    Line,
 }
 
 impl Relay {
@@ -95,7 +94,7 @@ impl Relay {
             now_ms,
             turn: Turn::default(),
             is_sentry: false,
-            overloaded_until_ms: 0,
+            pace: Pace::default(),
             settings,
         }
     }
@@ -137,7 +136,7 @@ impl Relay {
             Input::Closed { connection } => self.forget(connection),
             Input::Chain(event) => self.on_chain_event(event),
             Input::FeeRate(rate) => self.chain.fee_rate = rate,
-            Input::Overloaded => self.overloaded_until_ms = now_ms + OVERLOAD_PAUSE_MS,
+            Input::Overloaded => self.pace.on_overload(now_ms),
         }
     }
 
@@ -190,7 +189,7 @@ impl Relay {
             match timer {
                 Timer::Session(connection) => drop(self.touched.insert(connection)),
                 Timer::TowerRequest(connection, number) => self.towers.forget(connection, number),
-                Timer::Trunks => {}
+                Timer::Trunks | Timer::Line => {}
             }
         }
         let has_backlog = self.meet_deadlines();
@@ -198,14 +197,15 @@ impl Relay {
         // A payment between two of this relay's own phones goes round within the turn.
         loop {
             self.run_loopback();
-            let Some(connection) = self.touched.pop_first() else { break };
+            let Some(connection) = self.next_session() else { break };
             self.advance_session(connection);
             talkers.insert(connection);
         }
         for relay in self.other_relays() {
             self.advance_peer(relay);
         }
-        self.finish_turn(&talkers, has_backlog)
+        let has_line = self.rest();
+        self.finish_turn(&talkers, has_backlog || has_line)
     }
 
     fn finish_turn(&mut self, talkers: &BTreeSet<ConnectionId>, has_backlog: bool) -> Turn {

@@ -7,6 +7,7 @@ use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, StateNumber, Tag, codec
 
 use crate::channels::{Party, Phase};
 use crate::claims::Letters;
+use crate::pace::Place;
 use crate::proposals::Agenda;
 use crate::relay::Timer;
 use crate::{Output, Relay};
@@ -27,6 +28,8 @@ pub(crate) struct Session {
     frames: Frames,
     pub agenda: Agenda,
     pub letters: Letters,
+    /// In the line of sessions that wait to start something.
+    pub place: Option<Place>,
     pub acceptor: Option<Box<Acceptor>>,
 }
 
@@ -113,6 +116,7 @@ impl Relay {
             frames: Frames::default(),
             agenda: Agenda::default(),
             letters: Letters::default(),
+            place: None,
             acceptor: None,
         };
         self.sessions.insert(connection, session);
@@ -126,6 +130,7 @@ impl Relay {
     pub(crate) fn end_session(&mut self, connection: ConnectionId) {
         let Some(session) = self.sessions.remove(&connection) else { return };
         self.session_of.remove(&session.phone);
+        self.pace.leave(session.place);
         self.drop_acceptor(session.acceptor);
         session.letters.into_ready().for_each(|hash| self.give_back(hash));
     }

@@ -1,0 +1,101 @@
+//! Starting work no faster than it can be finished, nearest deadline first and new payments last.
+//!
+//! What has begun never waits here. Its messages then stay quick under any load, so that phones do
+//! not take a busy relay for a dead one and begin again.
+
+use std::collections::BTreeSet;
+
+use tallyfern_wire::{ConnectionId, Height};
+
+use crate::Relay;
+use crate::relay::Timer;
+
+/// The deadline of new payments.
+pub(crate) const LAST: Height = Height::MAX;
+/// What starting costs in the end, at the very least: an update, and each payment in it. The real
+/// cost shows only a round trip later, and these bound what can be started before that.
+const UPDATE_US: u64 = 200;
+const PAYMENT_US: u64 = 20;
+const BURST_US: u64 = 20_000;
+const OVERLOAD_PAUSE_US: u64 = 20_000;
+/// A turn ends after proposing states with this many locks, which bounds its time and its batch.
+const TURN_LOCKS: usize = 16_384;
+/// A state with no locks counts as this many.
+const STATE_LOCKS: usize = 64;
+
+/// A deadline, and then the order of arrival.
+pub(crate) type Place = (Height, u64, ConnectionId);
+
+#[derive(Default)]
+pub(crate) struct Pace {
+    line: BTreeSet<Place>,
+    arrivals: u64,
+    /// The one that has just left the head of the line.
+    called: Option<Place>,
+    /// Nothing starts before this.
+    free_at_us: u64,
+    turn_locks: usize,
+}
+
+impl Pace {
+    pub fn on_overload(&mut self, now_ms: u64) {
+        self.free_at_us = self.free_at_us.max(now_ms * 1000 + OVERLOAD_PAUSE_US);
+    }
+
+    pub fn count_proposal(&mut self, locks: usize) {
+        self.turn_locks += STATE_LOCKS + locks;
+    }
+
+    pub fn leave(&mut self, place: Option<Place>) {
+        place.inspect(|place| _ = self.line.remove(place));
+    }
+
+    fn is_free(&self, now_ms: u64) -> bool {
+        self.free_at_us <= now_ms * 1000
+    }
+}
+
+impl Relay {
+    /// The next session to look over in this turn.
+    pub(crate) fn next_session(&mut self) -> Option<ConnectionId> {
+        self.pace.called = None;
+        (self.pace.turn_locks < TURN_LOCKS).then_some(())?;
+        self.touched.pop_first().or_else(|| {
+            self.pace.is_free(self.now_ms).then_some(())?;
+            let place @ (.., connection) = self.pace.line.pop_first()?;
+            (self.pace.called, self.session(connection).place) = (Some(place), None);
+            Some(connection)
+        })
+    }
+
+    /// Whether the session may start on these payments now. If not, it waits in line.
+    pub(crate) fn may_start(
+        &mut self,
+        connection: ConnectionId,
+        deadline: Height,
+        payments: usize,
+    ) -> bool {
+        let (pace, now_ms) = (&mut self.pace, self.now_ms);
+        let place = &mut self.sessions.get_mut(&connection).expect("it is awake").place;
+        let is_first = pace.line.first().is_none_or(|&(first, ..)| deadline < first);
+        if pace.called.is_some_and(|(called, ..)| deadline <= called)
+            || (is_first && pace.is_free(now_ms))
+        {
+            let from_us = pace.free_at_us.max((now_ms * 1000).saturating_sub(BURST_US));
+            pace.free_at_us = from_us + UPDATE_US + PAYMENT_US * payments as u64;
+            return true;
+        }
+        if place.is_none_or(|(waiting, ..)| deadline < waiting) {
+            pace.leave(*place);
+            pace.arrivals += 1;
+            pace.line.insert(*place.insert((deadline, pace.arrivals, connection)));
+        }
+        false
+    }
+
+    /// Ends the turn's count. Tells whether the line waits for nothing but the next turn.
+    pub(crate) fn rest(&mut self) -> bool {
+        self.pace.turn_locks = 0;
+        !self.pace.line.is_empty() && self.is_due(self.pace.free_at_us.div_ceil(1000), Timer::Line)
+    }
+}
