@@ -72,6 +72,18 @@ impl Letters {
         self.attempts.remove(&face.hash).is_some() && self.ready.insert((face.expiry, face.hash))
     }
 
+    /// The next batch waits for a first attempt, unless it could be made already.
+    fn on_sent(&mut self, hash: PaymentHash, link: Option<ConnectionId>, now_ms: u64) {
+        let is_first =
+            self.attempts.insert(hash, Attempt::Sent(link)) == Some(Attempt::NotBefore(0));
+        if is_first && self.ready.is_empty() {
+            if self.awaited.is_empty() {
+                self.gather_until_ms = now_ms + GATHER_MS;
+            }
+            self.awaited.insert(hash);
+        }
+    }
+
     pub fn is_ready(&self, face: Face) -> bool {
         self.ready.contains(&(face.expiry, face.hash))
     }
@@ -173,11 +185,6 @@ impl Relay {
         letters.try_again(hash, 0);
         if mail.upstream.is_some() {
             letters.on_locked(mail.letter.face);
-        } else if letters.ready.is_empty() {
-            if letters.awaited.is_empty() {
-                letters.gather_until_ms = self.now_ms + GATHER_MS;
-            }
-            letters.awaited.insert(hash);
         }
     }
 
@@ -192,21 +199,21 @@ impl Relay {
         let moving = channel.filter(|_| matches!(session.splice, Splice::NotBefore(_)));
         let Some(room) = moving.map(|channel| channel.newest_state().balances.host) else { return };
         if session.letters.next_look_ms <= now_ms {
-            let (due, promised) = self.due_releases(&session.letters);
+            let (mut due, promised) = self.due_releases(&session.letters);
             let (mut room, mut blocked) = (room.saturating_sub(promised), None::<Amount>);
-            for (face, release, origin) in due {
-                let link = self.link_to(origin).filter(|_| face.amount <= room);
-                let letters = &mut self.session(connection).letters;
-                if let Some(link) = link {
-                    room -= face.amount;
-                    letters.attempts.insert(face.hash, Attempt::Sent(link));
-                    self.tell_peer(origin, ToPeer::Release(release));
-                    continue;
-                }
-                letters.try_again(face.hash, now_ms);
-                if face.amount > room {
-                    blocked = Some(blocked.map_or(face.amount, |least| least.min(face.amount)));
-                }
+            due.retain(|(Face { amount, .. }, ..)| {
+                let left = room.checked_sub(*amount);
+                blocked = blocked.into_iter().chain(left.is_none().then_some(*amount)).min();
+                left.map(|left| room = left).is_some()
+            });
+            let deadline = due.first().map(|(face, ..)| face.expiry);
+            if deadline.is_some_and(|deadline| !self.may_start(connection, deadline, due.len())) {
+                return;
+            }
+            for (_, release, origin) in due {
+                let link = self.link_to(origin).expect("only releases that can go are due");
+                self.session(connection).letters.on_sent(release.hash, link, now_ms);
+                self.tell_peer(origin, ToPeer::Release(release));
             }
             let letters = &mut self.session(connection).letters;
             (letters.blocked, letters.next_look_ms) = (blocked, now_ms + RELEASE_POLL_MS);
@@ -234,6 +241,7 @@ impl Relay {
                 Attempt::Sent(link) if self.link_to(mail.origin) == Some(link) => {
                     promised += mail.letter.face.amount
                 }
+                _ if self.link_to(mail.origin).is_none() => {}
                 _ => due.push((mail.letter.face, Release { hash, token }, mail.origin)),
             }
         }

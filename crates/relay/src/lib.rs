@@ -19,6 +19,7 @@ mod mail;
 mod members;
 mod opening;
 mod outbox;
+mod pace;
 mod payments;
 mod peers;
 mod proposals;

@@ -10,10 +10,9 @@ use tallyfern_wire::limits::{MAX_BATCH, MAX_HOLDS};
 use tallyfern_wire::phone::{Offer, ToPhone, Verdict};
 use tallyfern_wire::{Amount, ConnectionId, PaymentHash, StateNumber, Tag};
 
-use crate::Relay;
-use crate::relay::Timer;
 use crate::sessions::Stage;
 use crate::splicing::Splice;
+use crate::{Relay, pace};
 
 const MAX_LOOKS: usize = 2 * MAX_HOLDS;
 
@@ -89,6 +88,7 @@ impl Relay {
         };
         // What this update frees is left to the next one, so the sums hold in any order.
         let (mut funds, room) = (state.balances.guest, state.balances.host);
+        let locks = state.locks.len();
         let claimed: Amount = state.claims.iter().map(|claim| claim.amount).sum();
         if self.is_gathering(connection) {
             return;
@@ -104,6 +104,7 @@ impl Relay {
         if changes == Changes::default() {
             return;
         }
+        self.pace.count_proposal(locks + changes.added.len());
         let presigned = self.session(connection).agenda.presigned.take();
         let step = self.edit_channel(&tag).channel.propose(changes, presigned.as_deref());
         let step = step.expect("every part was checked against the channel's rules");
@@ -150,13 +151,13 @@ impl Relay {
         mut funds: Amount,
         changes: &mut Changes,
     ) {
-        let has_offers = !self.session(connection).agenda.offers.is_empty();
-        if !has_offers || !self.is_due(self.overloaded_until_ms, Timer::Session(connection)) {
+        let count = self.session(connection).agenda.offers.len().min(MAX_BATCH);
+        if count == 0 || !self.may_start(connection, pace::LAST, count) {
             return;
         }
         let session = self.session(connection);
         let (phone, offers) = (session.phone, &mut session.agenda.offers);
-        for offer in offers.drain(..offers.len().min(MAX_BATCH)).collect::<Vec<_>>() {
+        for offer in offers.drain(..count).collect::<Vec<_>>() {
             let hash = offer.face.hash;
             match self.admit(phone, tag, offer, funds) {
                 Ok(hold) => {

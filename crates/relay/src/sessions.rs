@@ -9,6 +9,7 @@ use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, StateNumber, Tag, codec
 use crate::channels::{Party, Phase};
 use crate::claims::Letters;
 use crate::opening::Offered;
+use crate::pace::Place;
 use crate::proposals::Agenda;
 use crate::relay::Timer;
 use crate::splicing::Splice;
@@ -36,6 +37,8 @@ pub(crate) struct Session {
     pub offered: Option<Box<Offered>>,
     /// Until the greeting.
     hello: Option<Box<Hello>>,
+    /// In the line of sessions that wait to start something.
+    pub place: Option<Place>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -129,6 +132,7 @@ impl Relay {
             wants_splice: false,
             offered: None,
             hello: Some(Box::new(hello)),
+            place: None,
         };
         self.sessions.insert(connection, session);
         self.session_of.insert(phone, connection);
@@ -142,6 +146,7 @@ impl Relay {
         let Some(session) = self.sessions.remove(&connection) else { return };
         self.session_of.remove(&session.phone);
         self.drop_offered(session.offered);
+        self.pace.leave(session.place);
         session.letters.into_ready().for_each(|hash| self.give_back(hash));
     }
 
@@ -231,7 +236,10 @@ impl Relay {
             session.agenda.ended.extend(payment.outcome().map(|_| payment.face.hash));
         }
         for (_, hash) in &account.mailbox {
-            let verdict = self.mail.get(hash).and_then(|mail| mail.untold_verdict());
+            let mail = self.mail.get(hash);
+            let revealed = mail.and_then(|mail| mail.claim.and(mail.preimage));
+            revealed.inspect(|&preimage| session.tell(&ToPhone::Revealed(preimage)));
+            let verdict = mail.and_then(|mail| mail.untold_verdict());
             verdict.inspect(|&verdict| session.tell(&ToPhone::Verdict(*hash, verdict)));
         }
     }

@@ -52,8 +52,7 @@ impl Trunk {
 
     /// Locks can stand for hours if their payees vanish, so a half-full trunk gets a neighbour.
     pub fn is_jammed(&self, channel: &Channel) -> bool {
-        self.offered.len() > MAX_TRUNK_LOCKS / 2
-            || self.offered_amount > in_flight_cap(channel) / 4
+        self.offered.len() > MAX_TRUNK_LOCKS / 2 || self.offered_amount > in_flight_cap(channel) / 4
     }
 
     /// What `side` can still send, beyond the balance that R11 makes it keep.
@@ -61,8 +60,6 @@ impl Trunk {
         let balance = channel.state().balances[side].min(channel.newest_state().balances[side]);
         balance.saturating_sub(in_flight_cap(channel) + 1)
     }
-
-    
 
     fn has_room(&self, channel: &Channel, amount: Amount) -> bool {
         let limit = Self::spare(channel, channel.side()).min(in_flight_cap(channel) / 2);

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, TowerEntry};
+use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, RelayStatus, TowerEntry};
 use tallyfern_wire::{Amount, GroupId, RelayId, TowerId};
 
 const GROUP_TOWERS: u16 = 3;
@@ -126,6 +126,7 @@ impl Shape {
         let relay = |relay| {
             let seed = self.seed_of(Party::Replica(relay, 0));
             RelayEntry {
+                status: RelayStatus::Serving,
                 id: RelayId(relay),
                 link_key: seed.link_key().public(),
                 identity_key: seed.identity_key().public(),
@@ -141,6 +142,7 @@ impl Shape {
         };
         Directory {
             authority: self.seed_of(Party::Chain).identity_key().public(),
+            serial: 0,
             chain: format!("{:?}", Party::Chain),
             block_ms: self.block_ms,
             penalty_window: self.penalty_window,

@@ -36,7 +36,7 @@ pub struct StoredChannel {
 
 #[derive(Deserialize)]
 enum OtherSide {
-    Phone { _id: PhoneId, ticket: Ticket },
+    Phone { _id: PhoneId, ticket: Ticket, _salt: tallyfern_wire::backup::KeySalt },
     Relay(RelayId),
 }
 

@@ -140,6 +140,7 @@ impl Wallet {
             settled,
             guarded,
             delivered,
+            known_to_relay: false,
         };
         self.incoming.add(hash, self.account.take_number(), payment);
     }
@@ -183,7 +184,7 @@ impl Wallet {
     }
 
     /// R5: the relay's word alone shows nothing, as it could still time the claim out.
-    fn note_progress(&mut self, hash: &PaymentHash, note: impl FnOnce(&mut Incoming)) {
+    pub(crate) fn note_progress(&mut self, hash: &PaymentHash, note: impl FnOnce(&mut Incoming)) {
         let Some(got) = self.incoming.edit(hash) else { return };
         note(got);
         if got.delivered && got.guarded {

@@ -108,7 +108,9 @@ impl Wallet {
         backup.claimed.iter().for_each(|letter| self.restore_claimed(&home, letter));
         // The lost phone may have revealed, so these locks are never cancelled.
         let state = home.channel.state();
- if !state.claims.is_empty() && state.claimed_hashes().all(|hash| self.incoming.get(hash).is_some()) {
+        if !state.claims.is_empty()
+            && state.claimed_hashes().all(|hash| self.incoming.get(hash).is_some())
+        {
             home.claims = Claims::Sent;
         }
         let account = self.account.edit();
@@ -230,7 +232,7 @@ impl Wallet {
         let own = self.channel().map_or(0, |channel| channel.publishable().state.number);
         match (attestation.finding, attestation.latest) {
             (Finding::Good, Some(latest)) if latest <= own => {
-                drop(self.covered().check.agree.insert(tower))
+                _ = self.covered().check.agree.insert(tower)
             }
             (Finding::Good, Some(_)) => self.mark_stale("its towers know of a later state"),
             (Finding::Spent, _) => self.suspect_close(),

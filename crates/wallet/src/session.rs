@@ -85,6 +85,9 @@ impl Wallet {
             ToPhone::Welcome(status) => self.on_welcome(status),
             ToPhone::Outcome(outcome) => self.on_outcome(outcome),
             ToPhone::Verdict(hash, verdict) => self.on_verdict(hash, verdict),
+            ToPhone::Revealed(preimage) => {
+                self.note_progress(&preimage.hash(), |got| got.known_to_relay = true)
+            }
             ToPhone::Unclaimed(hash) => self.on_unclaimed(&hash),
             ToPhone::TokenStored(hash) => self.on_token_stored(&hash),
             ToPhone::Pong if self.is_visiting() => self.end_visit(),

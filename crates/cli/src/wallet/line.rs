@@ -132,7 +132,12 @@ impl Line {
             Event::Closing => Self::Closing,
             Event::Closed => Self::Closed,
             Event::Trouble(message) => Self::Trouble { message },
-            Event::OpenRefused(_) | Event::TowerAck { .. } => return None,
+            Event::OpenRefused(_)
+            | Event::TowerAck { .. }
+            | Event::Delayed(_)
+            | Event::Spliced { .. }
+            | Event::Moved { .. }
+            | Event::Restored { .. } => return None,
         })
     }
 

@@ -99,7 +99,7 @@ async fn junk(relay: &Target, tower: &Target, chain: &str) {
 }
 
 async fn out_of_turn(relay: &Target, peer_seed: Secret) {
-    let fund = Open::Fund { commitment: Signature([0; 64]), coins: Vec::new() };
+    let fund = Open::Fund { commitment: Signature([0; 64]), inputs: Vec::new() };
     let from_phone = ToRelay::Open { message: Box::new(fund.clone()), uploader: relay.key };
     let pings = codec::encode(&ToRelay::Ping).repeat(MAX_FRAME_MESSAGES + 1);
     for frame in [codec::encode(&from_phone), pings] {
@@ -214,7 +214,7 @@ async fn strangers_lose_their_connections_while_honest_phones_pay() {
         tokio::join!(new_phone(&cluster, RelayId(0)), new_phone(&cluster, RELAY));
     let directory = cluster.directory();
     let (relay, tower) = (directory.relay(RELAY).unwrap(), &directory.towers[0]);
-    let hello = codec::encode(&Hello { attempt: 1, channel: None, question: None });
+    let hello = codec::encode(&Hello { attempt: 1, ..Hello::default() });
     let relay = Target { address: relay.addresses[0].clone(), key: relay.link_key, hello };
     let tower = Target { address: tower.address.clone(), key: tower.link_key, hello: Vec::new() };
 

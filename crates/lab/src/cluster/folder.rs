@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::config::read_toml;
-use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, TowerEntry};
+use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, RelayStatus, TowerEntry};
 
 use super::ports::Reservations;
 use super::proxy::Proxies;
@@ -110,6 +110,7 @@ impl Plan {
     pub fn directory(&self) -> Directory {
         let shape = &self.shape;
         let relay = |id| RelayEntry {
+            status: RelayStatus::Serving,
             id,
             link_key: shape.relay_seed(id).link_key().public(),
             identity_key: shape.relay_seed(id).identity_key().public(),
@@ -124,6 +125,7 @@ impl Plan {
         };
         Directory {
             authority: shape.authority().public(),
+            serial: 0,
             chain: self.reach_public(Node::Chain),
             block_ms: shape.block_ms,
             penalty_window: shape.penalty_window,

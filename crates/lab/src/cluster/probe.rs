@@ -16,7 +16,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A hello that names no channel, so that it displaces no session.
 pub(crate) fn strangers_hello() -> Vec<u8> {
-    codec::encode(&Hello { attempt: 0, channel: None, question: None })
+    codec::encode(&Hello { attempt: 0, ..Hello::default() })
 }
 
 impl Cluster {

@@ -131,7 +131,7 @@ impl Shard {
         let Common { world, shape, directory, .. } = &self.common;
         let (relay, switchboard) = (directory.relay(world.relay_of(phone))?, &self.air.switchboard);
         // Older than any hello that the wallet may send next.
-        let hello = Hello { attempt: self.now_ms() - 1, channel: None, question: None };
+        let hello = Hello { attempt: self.now_ms() - 1, ..Hello::default() };
         let connection = switchboard.dial(Dial {
             addresses: relay.addresses.clone(),
             own_key: Arc::new(shape.phone_seed(phone).link_key()),
@@ -147,7 +147,7 @@ impl Shard {
     /// The wallet would publish only with coverage, and the script's `close` needs none.
     fn close(&mut self, phone: Phone) {
         let wallet = self.wallet(phone);
-        let resolved = wallet.close().is_ok();
+        let resolved = wallet.close_unchecked().is_ok();
         let commitment = wallet.channel().filter(|_| resolved).map(|channel| {
             let (key, live) = (channel.keys().signer().clone(), channel.publishable().clone());
             Theft::new(channel.terms().clone(), Side::Guest, key, live).commitment()

@@ -51,7 +51,7 @@ pub enum Input {
 pub struct Weather {
     /// A packet is late by up to this much.
     pub jitter_ms: u64,
-    /// A write takes up to this long.
+    /// A write takes up to this long, and reading a block this long.
     pub disk_ms: u64,
     /// The chance that a frame is lost, and its connection with it.
     pub phone_breaks: f64,
@@ -60,6 +60,8 @@ pub struct Weather {
     pub hello_replays: f64,
     /// The chance that a Raft frame is lost, and also that it is repeated late.
     pub raft_mishaps: f64,
+    /// The chance that a relay is told in a turn that it is overloaded.
+    pub overloads: f64,
 }
 
 type Errand = Box<dyn FnOnce(&mut Env)>;

@@ -201,7 +201,8 @@ impl Phone {
                 query.broadcast.into_iter().for_each(|package| drop(env.broadcast(me, package)));
                 let ledger = &env.chain.ledger;
                 let outputs = query.outputs.iter().map(|&it| ledger.output(it)).collect();
-                ChainAnswer { tip: ledger.height(), fee_rate: ledger.fee_rate(), outputs }
+                let coins = query.keys.iter().map(|key| ledger.coins(key)).collect();
+                ChainAnswer { tip: ledger.height(), fee_rate: ledger.fee_rate(), outputs, coins }
             }),
         }
     }

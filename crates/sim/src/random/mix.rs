@@ -64,6 +64,7 @@ impl Dice {
             server_breaks: self.pick(&[0.0, 0.0, 0.0, 0.01, 0.05]),
             hello_replays: self.pick(&[0.0, 0.0, 0.2]),
             raft_mishaps: self.pick(&[0.0, 0.0, 0.05]),
+            overloads: self.pick(&[0.0, 0.0, 0.0, 0.1]),
         }
     }
 }
@@ -77,6 +78,8 @@ impl Mix {
         if dice.0.random_bool(0.1) {
             faults.push(dice.pick(&Fault::HARSH));
         }
+        // Few checks apply around a liar, so it has few runs.
+        faults.extend(dice.0.random_bool(0.1).then_some(Fault::Lie));
         Self {
             duration_ms: shape.block_ms * dice.pick(&[15, 50, 70]),
             shape,

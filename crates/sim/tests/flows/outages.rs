@@ -1,9 +1,12 @@
-use tallyfern_sim::{Death, Disk, Frame, Party, Shape, World};
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use tallyfern_sim::{Action, Death, Disk, Frame, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
-use tallyfern_wire::Height;
-use tallyfern_wire::channel::Side;
+use tallyfern_wire::deadlines::{claim_timeout, cutoff};
 use tallyfern_wire::peer::ToPeer;
-use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
+use tallyfern_wire::{Height, codec};
 
 use crate::{AMOUNT, BALANCE, FEE, LONG, closers, hold, run_until_dropped, shown, visit};
 
@@ -52,6 +55,39 @@ fn a_payee_that_vanishes_before_it_reveals_costs_its_channel_and_the_payer_nothi
 }
 
 #[test]
+fn a_reveal_that_arrives_once_the_relay_is_closing_changes_nothing() {
+    let (mut world, expiry) = in_mid_claim(is_reveal);
+    world.vanish(1);
+    let letter = Rc::new(RefCell::new(None));
+    let seen = letter.clone();
+    world.tap(move |frame, _| {
+        let shown = frame.messages().into_iter().filter(|_| frame.to == Party::Phone(1));
+        for message in shown {
+            if let ToPhone::Letter(letter) = message {
+                seen.replace(Some(letter));
+            }
+        }
+        Action::Pass
+    });
+    world.wake(1);
+    assert!(world.run_until(1000, |_| letter.borrow().is_some()));
+    world.vanish(1);
+    let key = world.env.shape.seed_of(Party::Phone(1)).payment_key();
+    let (secret, _) = letter.take().unwrap().open(&key).unwrap();
+
+    // The relay's timeout is in the mempool, so it would keep what it was paid upstream.
+    world.run_to_height(claim_timeout(expiry));
+    world.wake(1);
+    world.run_for(300);
+    let connection = world.env.connection(Party::Phone(1), PAYEES_RELAY).unwrap();
+    world.env.inject(connection, codec::encode(&ToRelay::Reveal(vec![secret.preimage()])));
+    world.run_for(300);
+    world.remove_taps();
+    world.finish();
+    assert_eq!(shown!(world, 0, Refunded), 1);
+}
+
+#[test]
 fn towers_claim_for_a_payee_that_vanishes_after_they_have_its_record() {
     let (mut world, expiry) = in_mid_claim(|frame| {
         let answers = frame.messages::<tallyfern_wire::tower::FromTower>();
@@ -83,6 +119,19 @@ fn a_payee_repays_for_the_refund_token_when_its_relay_was_dead_past_the_expiry()
     assert!(seen(&world, "refund tokens") && seen(&world, "repayments by a payee"));
     assert!(closers(&world).iter().all(|party| party.relay().is_some()));
     assert!((0..4).all(|phone| world.wallet(phone).close_report().is_none()));
+}
+
+#[test]
+fn a_refund_in_doubt_stands_when_the_claim_turns_up_before_the_payer_does() {
+    let (mut world, expiry) = in_mid_claim(is_claimed);
+    world.kill_relay(1);
+    world.sleep(1);
+    world.run_to_height(expiry + 1);
+    world.start_relay(1);
+    world.run_until_quiet();
+    visit(&mut world, 0);
+    assert!(world.events(0).any(|it| *it == Event::Refunded { id: 0, decided: expiry }));
+    world.finish();
 }
 
 #[test]
@@ -120,6 +169,36 @@ fn a_trunk_closes_over_a_dead_payers_relay_and_reopens_by_itself() {
 }
 
 #[test]
+fn a_relay_that_starts_reads_to_the_tip_before_it_refunds() {
+    let (mut world, expiry) = in_mid_claim(is_claimed);
+    world.sleep(1);
+    world.kill_relay(0);
+    world.kill_relay(1);
+    world.run_to_height(expiry + 2);
+    world.start_relay(1);
+    world.run_to_height(expiry + 8);
+    world.env.weather.disk_ms = 10;
+    world.start_relay(0);
+    world.run_for(2000);
+    visit(&mut world, 0);
+    assert_eq!(shown!(world, 0, Delivered), 1);
+    world.finish();
+}
+
+#[test]
+fn a_relay_that_has_lost_the_chain_offers_no_lock() {
+    let mut world = World::new(Shape::default());
+    let expiry = hold(&mut world, 0, 2, Expiry::After(36));
+    world.partition(&[&[PAYERS_RELAY], &[Party::Chain]]);
+    world.run_to_height(cutoff(expiry) + 1);
+    world.wake(2);
+    world.run_for(3000);
+    assert_eq!(world.wallet(2).channel().unwrap().newest_state().number, 0);
+    world.finish();
+    assert_eq!(shown!(world, 0, Refunded), 1);
+}
+
+#[test]
 fn a_relay_dead_past_every_expiry_closes_nothing_if_no_claim_was_in_flight() {
     for relay in [0, 1] {
         let mut world = World::new(Shape::default());
@@ -147,23 +226,4 @@ fn an_emptied_replica_and_one_that_lagged_wait_for_the_one_that_has_the_payment(
     assert_eq!(world.leader(0), None);
     world.finish();
     assert_eq!(shown!(world, 1, Received), 2);
-}
-
-#[test]
-fn a_breach_is_punished_while_its_victim_sleeps_and_only_a_refilled_tower_runs() {
-    for side in [Side::Host, Side::Guest] {
-        let mut world = World::new(Shape::default());
-        hold(&mut world, 0, 1, LONG);
-        visit(&mut world, 1);
-        visit(&mut world, 0);
-        world.kill(Party::Tower(0), Death::Crash);
-        world.start(Party::Tower(0), Disk::Empty);
-        world.run_for(5000);
-        [1, 2].into_iter().for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
-        assert!(world.steal(0, side) && world.steal(1, side));
-        world.run_to_height(world.height() + 30);
-        world.finish();
-        let has_all = world.wallet(1).balance().on_chain > 2 * BALANCE;
-        assert_eq!(has_all, side == Side::Host);
-    }
 }

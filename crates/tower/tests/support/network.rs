@@ -1,7 +1,7 @@
 //! Two relays and one group of towers.
 
 use tallyfern_wire::crypto::{Secret, digest};
-use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, TowerEntry};
+use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, RelayStatus, TowerEntry};
 use tallyfern_wire::{GroupId, RelayId, TowerId};
 
 pub fn seed(role: &str, number: usize) -> Secret {
@@ -10,6 +10,7 @@ pub fn seed(role: &str, number: usize) -> Secret {
 
 pub fn directory(chain: &str, towers: &[String], penalty_window: u16) -> Directory {
     let relay = |id: u16| RelayEntry {
+        status: RelayStatus::Serving,
         id: RelayId(id),
         link_key: seed("relay", id.into()).link_key().public(),
         identity_key: seed("relay", id.into()).identity_key().public(),
@@ -24,6 +25,7 @@ pub fn directory(chain: &str, towers: &[String], penalty_window: u16) -> Directo
     };
     Directory {
         authority: seed("authority", 0).identity_key().public(),
+        serial: 0,
         chain: chain.into(),
         block_ms: 2000,
         penalty_window,

@@ -1,7 +1,7 @@
 use std::net::TcpListener;
 
 use tallyfern_wire::chain::Coin;
-use tallyfern_wire::directory::{FeeRate, RelayEntry, TowerEntry};
+use tallyfern_wire::directory::{FeeRate, RelayEntry, RelayStatus, TowerEntry};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::{GroupId, Preimage, RefundToken, TowerId};
 use tempfile::TempDir;
@@ -26,10 +26,18 @@ impl Rig {
         let (fee, addresses) = (FeeRate { base: 1, parts_per_million: 0 }, vec![address.clone()]);
         let directory = Directory {
             authority: identity_key,
+            serial: 0,
             chain: address.clone(),
             block_ms: 2000,
             penalty_window: 1800,
-            relays: vec![RelayEntry { id: RelayId(0), link_key, identity_key, addresses, fee }],
+            relays: vec![RelayEntry {
+                status: RelayStatus::Serving,
+                id: RelayId(0),
+                link_key,
+                identity_key,
+                addresses,
+                fee,
+            }],
             towers: vec![TowerEntry { id: TowerId(0), group: GroupId(0), link_key, address }],
         };
         let phone = Phone::create(&dir.path().join("w"), directory, RelayId(0)).unwrap();
@@ -61,8 +69,18 @@ fn turn(numbers: std::ops::Range<u8>, finished: &[u8]) -> Turn {
         let (memo, refund_hash) = (String::new(), RefundToken([0; 32]).hash());
         let stage = IncomingStage::Pending;
         let (settled, guarded, delivered) = (false, false, false);
-        let got =
-            Incoming { face, memo, stage, preimage, refund_hash, settled, guarded, delivered };
+        let got = Incoming {
+            face,
+            memo,
+            stage,
+            preimage,
+            refund_hash: Some(refund_hash),
+            line: 0,
+            settled,
+            guarded,
+            delivered,
+            known_to_relay: false,
+        };
         book.add(face.hash, number.into(), got);
     }
     finished.iter().for_each(|&number| book.finish(&Preimage([number; 32]).hash()));

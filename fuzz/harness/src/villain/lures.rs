@@ -61,13 +61,23 @@ impl Villain {
                 },
                 payee_relay: payee.relay,
                 notice,
+                bucket: (
+                    tallyfern_wire::forwarding::Bucket::of(&payee.identity_key, payee.relay),
+                    0,
+                ),
+                label: Vec::new(),
             };
             Self::say(world, from, Who::Relay(relay_of(phone)), &ToRelay::Offer(Box::new(offer)));
         } else if from == relay {
             let (_, letter) = notice.open(&relay.seed().link_key(), face)?;
             Self::say(world, from, Who::Phone(lure.payee), &ToPhone::Letter(Box::new(letter)));
         } else if let Who::Relay(_) = from {
-            Self::say(world, from, relay, &ToPeer::Notice(face, Box::new(notice)));
+            Self::say(
+                world,
+                from,
+                relay,
+                &ToPeer::Notice { face, notice: Box::new(notice), crowded: false },
+            );
         }
         Some(hash)
     }

@@ -11,7 +11,7 @@ use tallyfern_replica::{Batch, StateView};
 use tallyfern_tower::{Quotas, Tower};
 use tallyfern_wallet::{Payment, Setup, Wallet};
 use tallyfern_wire::crypto::{DhPublic, Secret};
-use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, TowerEntry};
+use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, RelayStatus, TowerEntry};
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{GroupId, PhoneId, RelayId, TowerId};
@@ -32,6 +32,7 @@ pub fn relay_of(phone: usize) -> usize {
 
 pub static DIRECTORY: LazyLock<Arc<Directory>> = LazyLock::new(|| {
     let relay = |id| RelayEntry {
+        status: RelayStatus::Serving,
         id: RelayId(id as u16),
         link_key: Who::Relay(id).seed().link_key().public(),
         identity_key: Who::Relay(id).seed().identity_key().public(),
@@ -46,6 +47,7 @@ pub static DIRECTORY: LazyLock<Arc<Directory>> = LazyLock::new(|| {
     };
     Arc::new(Directory {
         authority: Secret([0; 32]).identity_key().public(),
+        serial: 0,
         chain: String::new(),
         block_ms: 1000,
         penalty_window: WINDOW,

@@ -172,7 +172,8 @@ impl World {
     fn answer_wallet(&mut self, query: ChainQuery) -> wallet::ChainAnswer {
         self.broadcast(query.broadcast);
         let outputs = query.outputs.into_iter().map(|it| self.disks.ledger.output(it)).collect();
-        wallet::ChainAnswer { tip: self.height(), fee_rate: self.fee_rate(), outputs }
+        let coins = query.keys.iter().map(|key| self.disks.ledger.coins(key)).collect();
+        wallet::ChainAnswer { tip: self.height(), fee_rate: self.fee_rate(), outputs, coins }
     }
 
     pub fn broadcast(&mut self, packages: Vec<Vec<bitcoin::Transaction>>) {

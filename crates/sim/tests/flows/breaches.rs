@@ -1,0 +1,112 @@
+use tallyfern_sim::{Death, Disk, Party, Shape, World};
+use tallyfern_wallet::CloseError;
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::crypto::{DhKey, Secret};
+use tallyfern_wire::envelope::{Envelope, PairKey, Record, RecordKind};
+use tallyfern_wire::phone::{ToRelay, Upload};
+use tallyfern_wire::{GroupId, codec};
+
+use crate::{BALANCE, LONG, closers, hold, visit};
+
+/// Phone 0 has paid phone 1, and both sleep.
+fn after_a_payment() -> World {
+    let mut world = World::new(Shape::default());
+    hold(&mut world, 0, 1, LONG);
+    visit(&mut world, 1);
+    visit(&mut world, 0);
+    world
+}
+
+fn empty_tower_0(world: &mut World) {
+    world.kill(Party::Tower(0), Death::Crash);
+    world.start(Party::Tower(0), Disk::Empty);
+}
+
+/// Lets the window pass, and tells whether phone 1 has ended up with its whole channel.
+fn victim_takes_all(mut world: World) -> bool {
+    world.run_to_height(world.height() + 30);
+    world.finish();
+    world.wallet(1).balance().on_chain > 2 * BALANCE
+}
+
+#[test]
+fn a_breach_is_punished_while_its_victim_sleeps_and_only_a_refilled_tower_runs() {
+    for side in [Side::Host, Side::Guest] {
+        let mut world = after_a_payment();
+        empty_tower_0(&mut world);
+        world.run_for(5000);
+        [1, 2].into_iter().for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
+        assert!(world.steal(0, side) && world.steal(1, side));
+        assert_eq!(victim_takes_all(world), side == Side::Host);
+    }
+}
+
+#[test]
+fn a_tower_acts_on_a_record_that_it_copies_only_after_the_breach() {
+    let (mut world, mates) = (after_a_payment(), [Party::Tower(1), Party::Tower(2)]);
+    world.partition(&[&mates, &[Party::Chain, Party::Tower(0)]]);
+    empty_tower_0(&mut world);
+    assert!(world.steal(1, Side::Host));
+    world.run_to_height(world.height() + 5);
+    world.partition(&[&mates, &[Party::Chain]]);
+    assert!(victim_takes_all(world));
+}
+
+#[test]
+fn towers_keep_their_records_through_a_close_that_a_deep_reorg_turns_into_a_breach() {
+    let mut world = after_a_payment();
+    world.close(1).unwrap();
+    visit(&mut world, 1);
+    world.run_to_height(world.height() + 8);
+    world.env.history.chain_is_harsh = true;
+    world.reorg(9);
+    world.kill(Party::Chain, Death::Crash);
+    world.start(Party::Chain, Disk::Kept);
+    assert!(world.steal(1, Side::Host));
+    assert!(victim_takes_all(world));
+}
+
+#[test]
+fn not_even_its_uploader_overwrites_a_record() {
+    let mut world = after_a_payment();
+    let channel = world.wallet(1).channel().unwrap();
+    let (uploader, tag) = (DhKey::new(channel.keys().uploader_secret()), channel.terms().tag());
+    let towers = world.env.directory.towers.iter();
+    let keys: Vec<_> =
+        towers.filter_map(|it| PairKey::new(&uploader, &it.link_key, &tag)).collect();
+    let junk = Record { state: 0, kind: RecordKind::Penalty, bytes: vec![7; 96] };
+    let (envelope, _) = Envelope::seal(Secret([1; 32]), &[junk], &keys);
+    let upload = Upload { request: 99, group: GroupId(0), envelope, reveal: None };
+    world.wake(1);
+    world.run_until_quiet();
+    let connection = world.env.connection(Party::Phone(1), Party::Replica(1, 0)).unwrap();
+    world.env.inject(connection, codec::encode(&ToRelay::Upload(Box::new(upload))));
+    visit(&mut world, 1);
+    assert!(world.steal(1, Side::Host));
+    assert!(victim_takes_all(world));
+}
+
+#[test]
+fn a_wallet_that_learns_that_its_store_is_old_will_not_publish() {
+    let mut world = World::new(Shape::default());
+    let old_store = world.env.phone_stores[0].clone();
+    hold(&mut world, 0, 1, LONG);
+    hold(&mut world, 0, 1, LONG);
+    world.env.phone_stores[0] = old_store;
+    world.restart_phone(0);
+    visit(&mut world, 0);
+    assert_eq!(world.close(0), Err(CloseError::Stale));
+    visit(&mut world, 0);
+    assert_eq!(closers(&world), []);
+}
+
+#[test]
+fn one_replica_with_no_quorum_punishes_a_cheating_phone() {
+    let mut world = World::new(Shape { replicas: 3, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    [0, 1].into_iter().for_each(|index| world.kill(Party::Replica(0, index), Death::PowerCut));
+    assert!(world.steal(0, Side::Guest));
+    world.run_to_height(world.height() + 30);
+    world.finish();
+    assert_eq!(world.wallet(0).close_report().unwrap().penalty_suffered, BALANCE);
+}
