@@ -100,7 +100,7 @@ async fn junk(relay: &Target, tower: &Target, chain: &str) {
 
 async fn out_of_turn(relay: &Target, peer_seed: Secret) {
     let fund = Open::Fund { commitment: Signature([0; 64]), inputs: Vec::new() };
-    let from_phone = ToRelay::Open { message: Box::new(fund.clone()), uploader: relay.key };
+    let from_phone = ToRelay::Open(Box::new(fund.clone()));
     let pings = codec::encode(&ToRelay::Ping).repeat(MAX_FRAME_MESSAGES + 1);
     for frame in [codec::encode(&from_phone), pings] {
         Stranger::greeted(relay).await.expect_cut_after(frame).await;
