@@ -10,6 +10,7 @@ use tallyfern_replica::store::{MemoryStore, Store};
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_tower::{Quotas, Tower};
 use tallyfern_wallet::{Payment, Setup, Wallet};
+use tallyfern_wire::backup::KeySalt;
 use tallyfern_wire::crypto::{DhPublic, Secret};
 use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, RelayStatus, TowerEntry};
 use tallyfern_wire::invoice::Invoice;
@@ -126,7 +127,7 @@ impl Disks {
     pub fn relay_channels(&self, relay: usize) -> Vec<(Who, Channel)> {
         #[derive(serde::Deserialize)]
         enum Party {
-            Phone(PhoneId, #[expect(dead_code)] Ticket),
+            Phone(PhoneId, #[expect(dead_code)] (Ticket, KeySalt)),
             Relay(RelayId),
         }
         let read = |record: &[u8]| {
