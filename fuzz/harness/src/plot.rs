@@ -148,6 +148,14 @@ impl Stage {
             }
             38 if dice.one_in(3) => world.wallets[phone].close().ok()?,
             38 => world.set_online(phone, false),
+            // A bystander is left out, as its splice would wait for blocks that the check does not mine.
+            _ if !self.plot.bystanders().contains(&phone) && dice.one_in(2) => {
+                // So that splices and friendly closes pass through the villain's hands.
+                let (wallet, to) =
+                    (&mut world.wallets[phone], Who::Phone(phone).seed().coin_key().public());
+                let _ = if dice.one_in(2) { wallet.withdraw(1000, to) } else { wallet.leave(to) };
+                world.set_online(phone, true);
+            }
             _ if dice.one_in(2) => drop(world.disks.ledger.reorg(1)),
             // No transaction can pay more for each of its bytes.
             _ => world.fee_rate = Some(dice.amount().min(MAX_AMOUNT / 60)),
