@@ -11,8 +11,8 @@ use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::{Job, Miner};
 use tallyfern_sim::{Action, Death, Disk, Party, World};
 use tallyfern_wallet::{Event, Expiry};
-use tallyfern_wire::channel::Side;
-use tallyfern_wire::{Amount, Height};
+use tallyfern_wire::Height;
+use tallyfern_wire::channel::{SPLICE_FEE, Side};
 
 use crate::scene::*;
 use crate::trunks::trunk;
@@ -96,12 +96,6 @@ fn shake(world: &mut World) {
     world.env.chain.is_mining = true;
 }
 
-fn worth(world: &World, phone: usize) -> Amount {
-    let fees = world.wallet(phone).close_report().map_or(0, |report| report.chain_fees);
-    assert!(fees <= SWEEPS);
-    world.wallet(phone).balance().channel + coins(world, phone) + fees
-}
-
 /// Gives the number of cases.
 fn publish_live_states(update: Update) -> u32 {
     for frames in 1.. {
@@ -125,6 +119,7 @@ fn publish_live_states(update: Update) -> u32 {
             let is_paid = shows(&world, PAYER, |it| matches!(it, Event::Delivered { id: 0, .. }));
             let due = if is_paid { [START - COST, START + AMOUNT] } else { [START; 2] };
             for phone in [PAYER, PAYEE] {
+                assert!(world.wallet(phone).chain_fees() <= SWEEPS + SPLICE_FEE);
                 // The drain's own payments cancel out, but for their fees.
                 assert!((due[phone] - 3..=due[phone]).contains(&worth(&world, phone)));
             }

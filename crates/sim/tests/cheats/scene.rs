@@ -1,12 +1,13 @@
 //! The cast of most tests, and how their money is counted.
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::{OutPoint, Transaction, TxOut};
 use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::{Forger, Job, Miner};
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::{Direction, Event, Expiry};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{Changes, Side};
+use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::payment::PaymentSecret;
 use tallyfern_wire::{Amount, Height, Preimage, codec};
 
@@ -80,8 +81,10 @@ pub fn payment_secret(world: &World, phone: usize, number: u64) -> PaymentSecret
     candidates.find(|secret| secret.preimage().hash() == sent.face.hash).unwrap()
 }
 
+/// The first that has closed, if any has, as a wallet then opens another.
 pub fn own_channel(world: &World, phone: usize) -> Channel {
-    world.wallet(phone).channel().unwrap().clone()
+    let wallet = world.wallet(phone);
+    wallet.closes().next().map(|(channel, _)| channel).or(wallet.channel()).unwrap().clone()
 }
 
 pub fn forger(world: &mut World, phone: usize) -> Forger {
@@ -120,12 +123,26 @@ pub fn outwait(world: &mut World, expiry: Height) {
     pass_blocks(world, end - world.height());
 }
 
+/// All that the chain has paid `key`, even if its owner has put it into a channel since.
+pub fn paid_to(world: &World, key: &VerifyKey) -> Amount {
+    let txs = (1..=world.height()).flat_map(|height| world.ledger().block(height).unwrap().txs);
+    let is_own =
+        |it: &TxOut| it.script_pubkey.is_p2tr() && it.script_pubkey.as_bytes()[2..] == key.0;
+    txs.flat_map(|tx| tx.output).filter(is_own).map(|it| it.value.to_sat()).sum()
+}
+
 pub fn on_chain(world: &World, channel: &Channel, side: Side) -> Amount {
-    world.ledger().coins(&channel.terms().keys[side]).iter().map(|coin| coin.amount).sum()
+    paid_to(world, &channel.terms().keys[side])
+}
+
+/// What the wallet has in its channel and on chain, and what it has paid to move it there.
+pub fn worth(world: &World, phone: usize) -> Amount {
+    let (wallet, balance) = (world.wallet(phone), world.wallet(phone).balance());
+    balance.channel + balance.on_chain + wallet.chain_fees()
 }
 
 pub fn coins(world: &World, phone: usize) -> Amount {
-    on_chain(world, world.wallet(phone).channel().unwrap(), Side::Guest)
+    on_chain(world, &own_channel(world, phone), Side::Guest)
 }
 
 pub fn spender(world: &World, outpoint: OutPoint) -> Option<Transaction> {
@@ -142,13 +159,17 @@ pub fn is_spent(world: &World, channel: &Channel) -> bool {
 /// The phone wakes at last, and closes if nobody has. Gives its coins once it has nothing to take.
 #[track_caller]
 pub fn cash_out(world: &mut World, phone: usize) -> Amount {
-    world.close(phone).ok();
+    if world.wallet(phone).close_report().is_none() {
+        world.close(phone).unwrap();
+    }
     for _ in 0..8 {
         world.wake(phone);
         pass_blocks(world, 3);
         world.sleep(phone);
         if world.wallet(phone).is_closed() {
-            return coins(world, phone);
+            let report = world.wallet(phone).close_report().unwrap();
+            assert_eq!(report.on_chain(), coins(world, phone), "the wallet knows of every coin");
+            return report.on_chain();
         }
         pass_blocks(world, WINDOW.into());
     }

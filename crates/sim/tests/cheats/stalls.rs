@@ -125,14 +125,17 @@ fn mass_stall(payees: usize, blocks: u32, rush: Rush) -> usize {
         world.mine(WINDOW.into());
         (0..payees).for_each(|payee| world.close(payee).unwrap());
         (0..payees).for_each(|payee| world.wake(payee));
-        pass_blocks(&mut world, 2);
+        pass_blocks(&mut world, 3);
     }
     let gains = (0..payees).map(|payee| match rush {
         Rush::Waiting => {
             let report = world.wallet(payee).close_report().unwrap();
             report.on_chain() + report.chain_fees
         }
-        _ => coins(&world, payee),
+        _ => {
+            let coins = world.ledger().coins(&own_channel(&world, payee).terms().keys.guest);
+            coins.iter().map(|coin| coin.amount).sum()
+        }
     });
     gains.filter(|&coins| coins == START + amount).count()
 }
