@@ -148,7 +148,7 @@ impl Stage {
             }
             38 if dice.one_in(3) => world.wallets[phone].close().ok()?,
             38 => world.set_online(phone, false),
-            // A bystander is left out, as its splice would wait for blocks that the check does not mine.
+
             _ if !self.plot.bystanders().contains(&phone) && dice.one_in(2) => {
                 // So that splices and friendly closes pass through the villain's hands.
                 let (wallet, to) =
@@ -241,8 +241,12 @@ impl Stage {
         let order = order.unwrap_or_else(|| panic!("phone {from} can no longer pay"));
         self.world.set_online(to, true);
         self.wait(0);
-        let is_paid = (0..PAYMENT_MS / TICK_MS).any(|_| {
+        let is_paid = (0..PAYMENT_MS / TICK_MS).any(|tick| {
             self.world.is_paid(order) || {
+                // A villain's payment can start a top-up of a bystander's channel, which needs blocks.
+                if (tick * TICK_MS + TICK_MS).is_multiple_of(DIRECTORY.block_ms) {
+                    self.world.disks.ledger.mine(1);
+                }
                 self.wait(TICK_MS);
                 false
             }
