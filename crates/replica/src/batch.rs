@@ -3,7 +3,12 @@
 use serde_bytes::Bytes;
 
 pub const MAX_KEY_BYTES: usize = 1024;
-pub const MAX_BATCH_BYTES: usize = 32 << 20;
+pub const MAX_VALUE_BYTES: usize = 32 << 20;
+
+/// These begin the parts of a batch that takes several log entries. A batch cannot begin so: that
+/// would be the length of a key far too long.
+pub(crate) const PART: [u8; 3] = [0xff, 0xff, 0];
+pub(crate) const LAST_PART: [u8; 3] = [0xff, 0xff, 1];
 
 /// A key and its new value; `None` deletes it.
 pub type Change<'a> = (&'a [u8], Option<&'a [u8]>);
@@ -41,7 +46,7 @@ impl Batch {
         self.0.is_empty()
     }
 
-    /// The encoded size, which `MAX_BATCH_BYTES` limits.
+    /// The encoded size.
     pub fn bytes(&self) -> usize {
         self.0.len()
     }
@@ -52,6 +57,17 @@ impl Batch {
 
     pub(crate) fn into_encoded(self) -> Vec<u8> {
         self.0
+    }
+
+    /// Log entries of about `entry_bytes` at most. More batches may be appended to the last.
+    pub(crate) fn into_entries(self, entry_bytes: usize) -> Vec<Vec<u8>> {
+        if self.bytes() <= entry_bytes {
+            return vec![self.0];
+        }
+        let count = self.bytes().div_ceil(entry_bytes);
+        let entry =
+            |(number, part)| [if number < count { &PART[..] } else { &LAST_PART }, part].concat();
+        (1..).zip(self.0.chunks(entry_bytes)).map(entry).collect()
     }
 }
 

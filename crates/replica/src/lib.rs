@@ -12,7 +12,7 @@ use std::path::PathBuf;
 
 use tallyfern_wire::crypto::Secret;
 
-pub use batch::{Batch, Change, MAX_BATCH_BYTES, MAX_KEY_BYTES};
+pub use batch::{Batch, Change, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 pub use driver::Replica;
 pub use error::Error;
 pub use layout::Identity;

@@ -13,13 +13,13 @@ use tokio::sync::mpsc::Receiver;
 use tokio::time::Instant;
 
 use crate::machine::MAX_MESSAGES_IN_FLIGHT;
-use crate::{Config, Error, MAX_BATCH_BYTES, Machine};
+use crate::{Config, Error, MAX_VALUE_BYTES, Machine};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 const LIMITS: Limits = Limits {
-    max_frame_bytes: MAX_BATCH_BYTES + (1 << 20),
+    max_frame_bytes: MAX_VALUE_BYTES + (1 << 20),
     max_connections: 32,
-    max_queued_bytes: (MAX_MESSAGES_IN_FLIGHT + 2) * MAX_BATCH_BYTES,
+    max_queued_bytes: (MAX_MESSAGES_IN_FLIGHT + 2) * MAX_VALUE_BYTES,
     handshake_timeout: Duration::from_secs(2),
     idle_timeout: Duration::from_secs(3),
     keep_alive: Some(Duration::from_secs(1)),

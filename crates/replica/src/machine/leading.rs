@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use raft::StateRole;
 
 use super::Machine;
-use crate::{Batch, Event, MAX_BATCH_BYTES, MAX_KEY_BYTES};
+use crate::{Batch, Change, Event, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 const MAX_BACKLOG_BYTES: usize = 512 << 20;
 /// Raft gets no new entry while this many messages' worth are uncommitted. That keeps each turn and
@@ -17,7 +17,7 @@ const WINDOW_MESSAGES: usize = 32;
 pub(super) struct Leadership {
     term: u64,
     /// Future log entries, each with the sequence number of the last proposal in it.
-    backlog: VecDeque<(Batch, u64)>,
+    backlog: VecDeque<(Vec<u8>, u64)>,
     backlog_bytes: usize,
     waiting: VecDeque<Waiting>,
     /// A majority followed this leader after the check with this sequence number was proposed.
@@ -37,20 +37,28 @@ impl Machine {
     pub fn propose(&mut self, term: u64, sequence: u64, batch: Batch) {
         let entry_bytes = self.tuning.message_bytes;
         let Some(leadership) = self.leadership().filter(|it| it.term == term) else { return };
-        let has_long_key = batch.iter().any(|(key, _)| key.len() > MAX_KEY_BYTES);
-        if has_long_key || batch.bytes() > MAX_BATCH_BYTES {
-            return self.resign("a proposed batch or key is too large");
+        let is_too_large = |(key, value): Change| {
+            key.len() > MAX_KEY_BYTES || value.is_some_and(|value| value.len() > MAX_VALUE_BYTES)
+        };
+        if batch.iter().any(is_too_large) {
+            return self.resign("a proposed key or value is too large");
         }
-        leadership.backlog_bytes += batch.bytes();
-        if leadership.backlog_bytes > MAX_BACKLOG_BYTES {
+        if leadership.backlog_bytes + batch.bytes() > MAX_BACKLOG_BYTES {
             return self.resign("too many proposed bytes are waiting for the other replicas");
         }
         match leadership.backlog.back_mut() {
-            Some((entry, last_sequence)) if entry.bytes() + batch.bytes() <= entry_bytes => {
-                entry.append(batch);
+            Some((entry, last_sequence)) if entry.len() + batch.bytes() <= entry_bytes => {
+                leadership.backlog_bytes += batch.bytes();
+                entry.extend(batch.into_encoded());
                 *last_sequence = sequence;
             }
-            _ => leadership.backlog.push_back((batch, sequence)),
+            // No part counts as applied before the last, so they can share the number.
+            _ => {
+                for entry in batch.into_entries(entry_bytes) {
+                    leadership.backlog_bytes += entry.len();
+                    leadership.backlog.push_back((entry, sequence));
+                }
+            }
         }
     }
 
@@ -87,13 +95,13 @@ impl Machine {
         self.leadership();
         let Some(leadership) = &mut self.leadership else { return };
         while self.node.raft.uncommitted_size() < WINDOW_MESSAGES * self.tuning.message_bytes
-            && let Some((batch, sequence)) = leadership.backlog.pop_front()
+            && let Some((entry, sequence)) = leadership.backlog.pop_front()
         {
-            leadership.backlog_bytes -= batch.bytes();
-            let is_check = batch.is_empty();
+            leadership.backlog_bytes -= entry.len();
+            let is_check = entry.is_empty();
             if is_check {
                 self.node.read_index(sequence.to_be_bytes().into());
-            } else if self.node.propose(Vec::new(), batch.into_encoded()).is_err() {
+            } else if self.node.propose(Vec::new(), entry).is_err() {
                 return self.resign("Raft refused a proposal");
             }
             let index = self.node.raft.raft_log.last_index();

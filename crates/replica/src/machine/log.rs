@@ -7,7 +7,7 @@ use std::sync::Arc;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-use crate::batch::changes;
+use crate::batch::{LAST_PART, PART, changes};
 use crate::layout::{Header, Identity, Position, log_key, state_key};
 use crate::store::Store;
 use crate::{Batch, Error, StateView};
@@ -35,6 +35,8 @@ pub(super) struct Log {
     unwritten: Batch,
     slots: VecDeque<Slot>,
     total_bytes: usize,
+    /// The committed parts of a batch whose last part is still to come, and their term.
+    parts: (u64, Vec<u8>),
     /// The copy of the state that a snapshot is being received into.
     incoming_copy: Option<u64>,
     /// Set while writes to a retired copy may still be missing from the store.
@@ -71,6 +73,7 @@ impl Log {
             unwritten: Batch::default(),
             total_bytes: slots.iter().map(|slot| slot.bytes).sum(),
             slots,
+            parts: Default::default(),
             incoming_copy: None,
             retired_a_copy: false,
             sweep_cursor: Vec::new(),
@@ -119,9 +122,21 @@ impl Log {
         }
     }
 
+    /// A batch in parts is applied with its last, or never if its leader fell before that.
     pub fn apply(&mut self, entry: &Entry) -> Result<(), Error> {
+        let (term, parts) = std::mem::take(&mut self.parts);
+        let mut parts = if term == entry.term { parts } else { Vec::new() };
+        if let Some(part) = entry.data.strip_prefix(&PART) {
+            parts.extend_from_slice(part);
+            self.parts = (entry.term, parts);
+            return Ok(());
+        }
         self.header.applied = Position { term: entry.term, index: entry.index };
-        self.change_copy(self.header.live_copy, &entry.data)
+        let batch = entry.data.strip_prefix(&LAST_PART).map_or(&entry.data[..], |part| {
+            parts.extend_from_slice(part);
+            &parts
+        });
+        self.change_copy(self.header.live_copy, batch)
     }
 
     fn change_copy(&mut self, copy: u64, encoded_batch: &[u8]) -> Result<(), Error> {
@@ -212,6 +227,7 @@ impl Log {
         header.swept_below = header.swept_below.min(header.live_copy);
         header.live_copy =
             self.incoming_copy.take().expect("Raft hears of received snapshots only");
+        self.parts = Default::default();
         self.sweep_cursor.clear();
         self.retired_a_copy = true;
     }

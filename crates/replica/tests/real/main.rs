@@ -5,7 +5,7 @@ mod group;
 mod slow_disks;
 
 use group::{Group, copy_folder, free_addresses, put};
-use tallyfern_replica::{Batch, Config, Event, MAX_BATCH_BYTES, MAX_KEY_BYTES, Replica};
+use tallyfern_replica::{Batch, Config, Event, MAX_KEY_BYTES, MAX_VALUE_BYTES, Replica};
 use tallyfern_wire::crypto::Secret;
 
 #[tokio::test]
@@ -116,7 +116,7 @@ async fn a_replica_with_another_key_is_not_heard() {
 #[tokio::test]
 async fn a_batch_past_a_limit_deposes_the_leader_and_is_not_applied() {
     let mut group = Group::started(1).await;
-    for too_large in [put("value", MAX_BATCH_BYTES), put("k".repeat(MAX_KEY_BYTES + 1), 1)] {
+    for too_large in [put("value", MAX_VALUE_BYTES + 1), put("k".repeat(MAX_KEY_BYTES + 1), 1)] {
         group.propose(too_large);
         assert!(matches!(group.next_event().await, (_, Some(Event::Deposed))));
         group.running[&0].0.propose(group.term, 2, put("of an ended term", 1));
@@ -129,4 +129,11 @@ async fn a_burst_of_large_batches_causes_no_election() {
     let mut group = Group::started(3).await;
     let batch = put("large", 6 << 20);
     group.commit(std::iter::repeat_n(batch, 30)).await;
+}
+
+#[tokio::test]
+async fn a_batch_larger_than_any_frame_commits_whole() {
+    let (mut group, mut batch) = (Group::started(3).await, Batch::default());
+    (0..40).for_each(|number| batch.append(put(format!("large {number}"), 1 << 20)));
+    group.commit([batch]).await;
 }

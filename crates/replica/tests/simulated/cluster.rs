@@ -238,6 +238,13 @@ impl Cluster {
                 state.insert(key.clone(), serial.to_be_bytes().into());
                 batch.put(key, serial.to_be_bytes().into());
             }
+            // It takes several entries, and its serial number is in the first.
+            if serial % 8 == 0 && self.conditions.load > 0.0 {
+                let (key, value) =
+                    (b"large".to_vec(), vec![serial as u8; 4 * TUNING.message_bytes]);
+                state.insert(key.clone(), value.clone());
+                batch.put(key, value);
+            }
             let deleted = vec![self.random.random_range(0..48)];
             state.remove(&deleted);
             batch.delete(deleted);
