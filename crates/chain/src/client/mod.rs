@@ -170,7 +170,7 @@ impl ChainClient {
 
 /// Nodes add delays to heights with no check, so none may come in that leaves no room for them.
 fn check_height(height: Height) -> Result<(), Refusal> {
-    Refusal::unless_within("a height", height.into(), MAX_HEIGHT.into())
+    Refusal::unless_within("a height", height.max(1).into(), MAX_HEIGHT.into())
 }
 
 async fn connect(address: &str, service: &Service) -> io::Result<Link> {
