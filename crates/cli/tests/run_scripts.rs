@@ -77,7 +77,7 @@ fn every_payment_gets_its_outcome_and_held_ones_wait_for_the_start() {
         {"t": 800, "op": "end"}"#,
     );
     let report = lab.run();
-    assert_eq!(outcomes(&report), [3, 1, 1]);
+    assert_eq!(outcomes(&report), [4, 0, 1], "the payee that closed opens again, and is paid");
     assert_eq!(report["force_closes"], 1);
     assert!(lab.lines("received").iter().all(|line| line["t"].as_i64() >= Some(0)));
     assert_eq!(lab.lines("balance").len(), 6);
@@ -146,14 +146,32 @@ fn a_thief_whom_no_tower_watches_takes_the_vault() {
 }
 
 #[test]
-fn what_cannot_be_played_is_refused_with_its_line_before_any_node_starts() {
-    let lost_phone = Lab::new(
-        r#"{"world": {"phones": 2}}
+fn a_lost_phone_gets_back_all_but_its_outbox_and_a_payee_with_no_room_is_topped_up() {
+    let lab = Lab::new(
+        r#"{"world": {"phones": 4, "relays": 2, "replicas": 1, "towers": 3, "block_ms": 250, "phone_inbound": 0, "relay_funds": 20000000}}
+        {"t": -1, "op": "pay", "id": 1, "from": 1, "to": 2, "amount": 1000}
+        {"t": -1, "op": "pay", "id": 2, "from": 0, "to": 1, "amount": 2000}
+        {"t": 0, "op": "pay", "id": 3, "from": 1, "to": 3, "amount": 3000}
         {"t": 0, "op": "restart", "phone": 1, "disk": "empty"}
+        {"t": 0, "op": "wake", "phone": 1}
+        {"t": 3000, "op": "restart", "phone": 1, "disk": "empty"}
+        {"t": 3000, "op": "end"}"#,
+    );
+    let report = lab.run();
+    assert_eq!((outcomes(&report), &report["force_closes"]), ([2, 0, 1], &0.into()));
+    assert_eq!((lab.lines("saved").len(), &lab.lines("rejected")[0]["id"]), (2, &3.into()));
+    assert!(report["splices"].as_u64() >= Some(2) && report["relay_capital"].as_u64() > Some(3000));
+}
+
+#[test]
+fn what_cannot_be_played_is_refused_with_its_line_before_any_node_starts() {
+    let stranger = Lab::new(
+        r#"{"world": {"phones": 2}}
+        {"t": 0, "op": "restart", "phone": 2}
         {"t": 0, "op": "end"}"#,
     );
-    let refusal = lost_phone.refusal();
-    assert!(refusal.contains("line 2") && refusal.contains("empty disk"), "{refusal}");
+    let refusal = stranger.refusal();
+    assert!(refusal.contains("line 2"), "{refusal}");
     let poor =
         Lab::new("{\"world\": {\"phones\": 2, \"relay_funds\": 5}}\n{\"t\": 0, \"op\": \"end\"}");
     assert!(poor.refusal().contains("`relay_funds` is 5"));

@@ -36,6 +36,7 @@ pub use config::{Config, Settings};
 pub use driver::run;
 pub use io::{Input, Node, Output, Turn};
 pub use load::LoadError;
+pub use liquidity::FEE_RESERVE;
 pub use opening::channel_keys;
 pub use relay::Relay;
 pub use sentry::Sentry;

@@ -10,7 +10,7 @@ use tallyfern_wire::{Amount, ConnectionId, Height};
 use crate::Relay;
 
 /// Kept out of channels, to bump closes with.
-const FEE_RESERVE: Amount = 300_000;
+pub const FEE_RESERVE: Amount = 300_000;
 /// How long the relay goes on gathering funds after it has lacked some.
 const SHORTAGE_BLOCKS: Height = 15;
 /// The least that is worth a splice's fee to take back.

@@ -7,6 +7,7 @@ mod faults;
 mod payments;
 mod record;
 mod time;
+mod usage;
 mod violations;
 
 use std::fmt;
@@ -18,6 +19,7 @@ use serde::Serialize;
 use tallyfern_chain::Block;
 
 pub(crate) use record::{Payment, Record};
+pub use usage::ChainUse;
 pub use violations::{Kind, Violations};
 
 use crate::script::RunHeight;
@@ -47,6 +49,7 @@ pub struct Audit {
     pub found: Violations,
     /// Whether the history was also compared with the chain.
     pub chain_checked: bool,
+    pub chain_use: ChainUse,
     pub(crate) record: Record,
 }
 
@@ -76,7 +79,7 @@ impl Audit {
         payments::check(&record, &mut counts, &mut found);
         closes::check(&record, &mut counts, &mut found);
         balances::check(&record, &mut found);
-        Ok(Self { counts, found, chain_checked: false, record })
+        Ok(Self { counts, found, chain_checked: false, chain_use: ChainUse::default(), record })
     }
 
     /// Compares the history with the chain's final blocks, which come in order.
@@ -84,8 +87,10 @@ impl Audit {
         mut self,
         blocks: impl IntoIterator<Item = anyhow::Result<Block>>,
     ) -> anyhow::Result<Self> {
+        let mut meter = usage::Meter::new(&self.record.world, self.record.base_height.unwrap_or(0));
+        let blocks = blocks.into_iter().inspect(|block| block.iter().for_each(|it| meter.read(it)));
         chain::check(&self.record, blocks, &mut self.found)?;
-        self.chain_checked = true;
+        (self.chain_checked, self.chain_use) = (true, meter.used);
         Ok(self)
     }
 

@@ -261,7 +261,7 @@ fn config(
                 directory,
                 data_dir: data_dir.into(),
                 seed: shape.relay_seed(id),
-                trunk_balance: Some(shape.budget()?.trunk_balance),
+                trunk_balance: None,
                 max_room: shape.max_room,
             })?
         }

@@ -11,6 +11,7 @@ use tallyfern_wire::channel::ChannelKind;
 use tallyfern_wire::crypto::{VerifyKey, digest};
 use tallyfern_wire::{Amount, RelayId};
 
+use super::shape::PLENTY_FOR_A_PEER;
 use super::{Cluster, Shape};
 
 /// For the fees that a tower adds when a record's own budget is too small.
@@ -18,16 +19,18 @@ const TOWER_COINS: usize = 64;
 const TOWER_COIN: Amount = 10_000_000;
 /// A trunk's funding is buried this deep before both relays surely use it.
 const TRUNK_DEPTH_BLOCKS: u32 = 3;
+/// Relays with limited funds that open no trunk for this long cannot afford another.
+const TRUNK_PATIENCE_BLOCKS: u32 = 60;
 
 impl Cluster {
     /// Gives relays and towers their own money, once in the chain's life, and waits until each two
-    /// relays have a trunk. That takes about seven blocks.
+    /// relays have a trunk, if they can afford it. That takes about seven blocks.
     pub async fn fund(&self) -> anyhow::Result<()> {
         let shape = self.shape();
-        let (mut grants, coins) = (Vec::new(), shape.budget()?.coins);
+        let mut grants = Vec::new();
         for relay in shape.relay_ids() {
             let key = shape.relay_seed(relay).coin_key().public();
-            grants.extend(coins.iter().map(|&coin| (key, coin)));
+            grants.push((key, shape.funds()));
         }
         for tower in shape.tower_ids() {
             grants.extend([(shape.tower_seed(tower).coin_key().public(), TOWER_COIN); TOWER_COINS]);
@@ -69,15 +72,19 @@ impl Cluster {
     async fn wait_for_trunks(&self) -> anyhow::Result<()> {
         let relays = usize::from(self.shape().relays);
         let (mut finder, mut linked) = (TrunkFinder::new(self.shape()), BTreeSet::new());
-        let (mut ready_at, mut height) = (0, 0);
+        let (mut ready_at, mut height) = (self.chain().tip().await?.height, 0);
+        let is_poor = self.shape().relay_funds.is_some();
         let mut blocks = self.chain().follow(Some(Cursor::genesis()));
         while linked.len() < relays * (relays - 1) / 2 || height < ready_at {
             if let ChainEvent::Connected(block) = blocks.recv().await.context("lost the chain")? {
                 height = block.height;
                 for trunk in block.txs.iter().filter_map(|tx| finder.read(tx)) {
                     if linked.insert(trunk.relays) {
-                        ready_at = height + TRUNK_DEPTH_BLOCKS;
+                        ready_at = ready_at.max(height + TRUNK_DEPTH_BLOCKS);
                     }
+                }
+                if is_poor && height > ready_at + TRUNK_PATIENCE_BLOCKS {
+                    break;
                 }
             }
         }
@@ -104,8 +111,8 @@ impl TrunkFinder {
     pub fn new(shape: &Shape) -> Self {
         let script = |relay| coin_script(&shape.relay_seed(relay).coin_key().public());
         let owners = shape.relay_ids().filter_map(|relay| Some((script(relay)?, relay))).collect();
-        let trunk_balance = shape.budget().map_or(0, |budget| budget.trunk_balance);
-        Self { owners, coins: HashMap::new(), least_coin: trunk_balance / 32 }
+        let least_coin = shape.relay_funds.map_or(PLENTY_FOR_A_PEER / 4096, |_| 0);
+        Self { owners, coins: HashMap::new(), least_coin }
     }
 
     /// Takes every transaction of the chain, in order.

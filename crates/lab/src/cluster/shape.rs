@@ -2,8 +2,7 @@
 
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
-use tallyfern_channel::tx::{MAX_FUNDING_COINS, host_cost};
-use tallyfern_wire::channel::ChannelKind;
+use tallyfern_relay::FEE_RESERVE;
 use tallyfern_wire::crypto::{Secret, SignKey};
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::{Amount, GroupId, RelayId, TowerId};
@@ -13,11 +12,8 @@ use crate::script::{Node, Phone, World};
 /// A relay gives this much without being told to.
 const LARGE_ROOM: Amount = 1_000_000_000;
 const GROUP_TOWERS: u16 = 3;
-const PLENTY_FOR_A_TRUNK: Amount = 100_000_000_000;
-/// Coins for each peer: one opens the trunk, and the rest replace or refill it.
-pub(super) const TRUNK_COINS: u64 = 3;
-/// A trunk with less than this on each side carries too little to be of use.
-const MIN_TRUNK_BALANCE: Amount = 10_000_000;
+/// Enough for four trunks of the largest size.
+pub(super) const PLENTY_FOR_A_PEER: Amount = 400_000_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,12 +30,6 @@ pub struct Shape {
     pub max_room: Option<Amount>,
     /// Every key of the cluster comes from it.
     pub secret: Secret,
-}
-
-/// How a relay's own money is divided.
-pub(super) struct Budget {
-    pub trunk_balance: Amount,
-    pub coins: Vec<Amount>,
 }
 
 impl Shape {
@@ -110,30 +100,18 @@ impl Shape {
 
     /// Says why no cluster can have this shape.
     pub fn check(&self) -> anyhow::Result<()> {
-        self.budget().map(drop)
+        let funds = self.funds();
+        ensure!(
+            funds >= FEE_RESERVE,
+            "`relay_funds` is {funds}, but a relay keeps {FEE_RESERVE} for fees alone"
+        );
+        Ok(())
     }
 
-    pub(super) fn budget(&self) -> anyhow::Result<Budget> {
-        let peers = u64::from(self.relays.saturating_sub(1));
-        let overhead = host_cost(ChannelKind::Trunk { in_flight_cap: 0 }, 0, 2 * MAX_FUNDING_COINS);
-        let plenty = (PLENTY_FOR_A_TRUNK + overhead) * TRUNK_COINS * peers;
-        let affordable = MAX_AMOUNT / 4 / u64::from(self.relays.max(1));
-        let funds = self.relay_funds.unwrap_or(plenty.min(affordable));
-        if peers == 0 {
-            let coins = Some(funds).into_iter().filter(|&funds| funds > 0).collect();
-            return Ok(Budget { trunk_balance: PLENTY_FOR_A_TRUNK, coins });
-        }
-        let needed = (overhead + overhead) * peers;
-        ensure!(
-            funds >= needed,
-            "`relay_funds` is {funds}, but a relay needs {needed} to open a trunk to each other relay"
-        );
-        // A poor relay is better off with one useful trunk than with spares.
-        let each = (funds / peers / (MIN_TRUNK_BALANCE + overhead)).clamp(1, TRUNK_COINS);
-        let coin = funds / peers / each;
-        let mut coins = vec![coin; (peers * each) as usize];
-        coins[0] += funds - coin * peers * each;
-        Ok(Budget { trunk_balance: (coin - overhead).min(PLENTY_FOR_A_TRUNK), coins })
+    /// What each relay owns outside its phones' channels.
+    pub(super) fn funds(&self) -> Amount {
+        let relays = u64::from(self.relays.max(1));
+        self.relay_funds.unwrap_or((PLENTY_FOR_A_PEER * relays).min(MAX_AMOUNT / 4 / relays))
     }
 }
 
@@ -157,12 +135,9 @@ mod tests {
     }
 
     #[test]
-    fn a_relay_gets_exactly_its_funds_and_too_little_is_refused() {
-        let budget =
-            |funds| Shape::of(&World { relay_funds: Some(funds), ..World::new(1) }).budget();
-        for funds in [7_000_001, 50_000_000, 1_000_000_007] {
-            assert_eq!(budget(funds).unwrap().coins.iter().sum::<Amount>(), funds);
-        }
-        assert!(budget(1000).err().unwrap().to_string().contains("`relay_funds` is 1000"));
+    fn funds_below_the_fee_reserve_are_refused() {
+        let check = |funds| Shape::of(&World { relay_funds: Some(funds), ..World::new(1) }).check();
+        assert!(check(FEE_RESERVE).is_ok());
+        assert!(check(1000).unwrap_err().to_string().contains("`relay_funds` is 1000"));
     }
 }

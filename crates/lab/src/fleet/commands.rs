@@ -16,7 +16,7 @@ use super::handset::Undecided;
 use super::shard::{Common, Shard};
 use super::{Command, Coverage, Needs, Open, Prey, Publication, Survey};
 use crate::history::{self, Channel};
-use crate::script::{Event, Pay, Phone};
+use crate::script::{Disk, Event, Pay, Phone};
 use crate::thief::Theft;
 
 impl Shard {
@@ -31,6 +31,7 @@ impl Shard {
                     .send(self.phones().flat_map(|phone| self.prepare(phone, &needs)).collect())
                     .ok();
             }
+            Command::Reopened(reply) => drop(reply.send(std::mem::take(&mut self.reopened))),
             Command::Published(publication) => self.note_published(&publication),
             Command::Rob(relay, reply) => drop(reply.send(self.prey(relay))),
             Command::Cheat(phone, reply) => {
@@ -68,7 +69,7 @@ impl Shard {
                 self.wake(phone, Coverage { rtt_ms, kbit_s, cut_after });
             }
             Event::Sleep { silent, .. } => self.sleep(phone, silent),
-            Event::Restart { .. } => self.restart(phone),
+            Event::Restart { disk, .. } => self.restart(phone, disk),
             Event::Pay(pay) => self.pay(pay),
             Event::Replay { .. } => drop(self.replay(phone)),
             Event::Close { .. } => self.close(phone),
@@ -84,9 +85,14 @@ impl Shard {
         self.turn(phone, false);
     }
 
-    fn restart(&mut self, phone: Phone) {
+    fn restart(&mut self, phone: Phone, disk: Disk) {
         let coverage = self.air.uncover(phone, false);
         self.handset(phone).wallet = None;
+        if disk == Disk::Empty {
+            self.wallet(phone);
+            let setup = self.common.setup(phone);
+            self.handset(phone).lose(setup);
+        }
         if let Some(coverage) = coverage {
             self.air.cover(phone, coverage);
             self.handle(phone, Input::Online);
@@ -128,8 +134,9 @@ impl Shard {
             frames.take().for_each(|bytes| self.air.send(phone, link, bytes));
             return Some(());
         }
-        let Common { world, shape, directory, .. } = &self.common;
-        let (relay, switchboard) = (directory.relay(world.relay_of(phone))?, &self.air.switchboard);
+        let relay = self.wallet(phone).relay();
+        let Common { shape, directory, .. } = &self.common;
+        let (relay, switchboard) = (directory.relay(relay)?, &self.air.switchboard);
         // Older than any hello that the wallet may send next.
         let hello = Hello { attempt: self.now_ms() - 1, ..Hello::default() };
         let connection = switchboard.dial(Dial {
@@ -169,18 +176,24 @@ impl Shard {
         if needs.replayers.contains(&phone) {
             handset.spy.get_or_insert_default().releases = Some(Vec::new());
         }
+        if needs.lost.contains(&phone) {
+            handset.spy.get_or_insert_default().shown = Some(Default::default());
+        }
         handset.rest();
         Some((funding?, phone))
     }
 
     fn note_published(&mut self, publication: &Publication) {
-        let Publication { phone, by, state, txid, height, penalized } = *publication;
+        let Publication { phone, funding, by, state, txid, height, penalized } = *publication;
         let wallet = self.wallet(phone);
-        let oldest_live = wallet.channel().map_or(0, |channel| match by {
+        let is_it = |channel: &&tallyfern_channel::Channel| channel.terms().funding == funding;
+        let closed = wallet.closes().map(|(channel, _)| channel).find(is_it);
+        let oldest_live = closed.or(wallet.channel().filter(is_it)).map_or(0, |channel| match by {
             history::Publisher::Relay => channel.state().number,
             history::Publisher::Phone => channel.publishable().state.number,
         });
-        let (revoked, closed) = (penalized || state < oldest_live, wallet.is_closed());
+        let (revoked, closed) =
+            (penalized || state < oldest_live, closed.is_some() && wallet.is_closed());
         let (channel, txid) = (Channel::Phone(phone), Some(txid));
         let line = history::Event::Published { channel, by, state, revoked, txid };
         let said_so = std::mem::replace(&mut self.handset(phone).published_as_revoked, revoked);
@@ -193,10 +206,8 @@ impl Shard {
     }
 
     fn prey(&mut self, relay: RelayId) -> Vec<Prey> {
-        let phones = self.phones().zip(&self.handsets);
-        let hosted = phones.filter(|&(phone, _)| self.common.world.relay_of(phone) == relay);
-        let prey = hosted.filter_map(|(phone, handset)| {
-            let spy = handset.spy.as_ref()?;
+        let prey = self.phones().zip(&self.handsets).filter_map(|(phone, handset)| {
+            let spy = handset.spy.as_ref().filter(|spy| spy.relay == Some(relay))?;
             let loot = spy.relays_loot.as_ref().filter(|loot| loot.best().is_some())?;
             Some(Prey { phone, loot: loot.clone(), acks: spy.acks.clone() })
         });
@@ -212,8 +223,10 @@ impl Shard {
             }
             survey.opened += u32::from(handset.opened);
             survey.unfinished += u32::from(handset.is_unfinished());
-            let payer_closed =
-                handset.wallet.as_ref().is_some_and(|it| it.close_report().is_some());
+            let payer_closed = handset
+                .wallet
+                .as_ref()
+                .is_some_and(|it| it.close_report().is_some() && !it.is_closed());
             let open = |it: &Undecided| Open {
                 payee: it.to,
                 expiry: it.expiry,

@@ -153,6 +153,11 @@ impl Crew {
         Ok(fundings.into_iter().flatten().collect())
     }
 
+    /// The channels that phones have opened since the set-up, or since the last call.
+    pub async fn reopened(&self) -> anyhow::Result<Vec<(OutPoint, Phone)>> {
+        Ok(self.ask::<Vec<_>>(|_| Question::Reopened).await?.concat())
+    }
+
     pub fn set_base(&self, height: Height) {
         self.tell(|_| ToFleet::Base(height));
     }
@@ -179,7 +184,7 @@ impl Crew {
     }
 
     /// Of the last case, these phones' fundings and revoked commitments. Each phone comes with
-    /// the coin that it opened its channel with.
+    /// the first input of its funding.
     pub async fn steal(
         &self,
         phones: &[(Phone, OutPoint)],

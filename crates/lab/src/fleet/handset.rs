@@ -1,19 +1,21 @@
 //! One phone: its storage, its wallet while that has work, and what the history needs of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
+use std::mem::{Discriminant, discriminant};
 
-use tallyfern_channel::closing::Standing;
 use tallyfern_wallet::{Direction, Event, Payment, Setup, Turn, Wallet};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::phone::Release;
 use tallyfern_wire::{Amount, Height, RelayId};
 
 use super::Recorder;
+use super::purse::Purse;
 use crate::history::{self, Balance, Line};
 use crate::script::{PaymentId, Phone};
 use crate::thief::Loot;
 
 const MAX_DESCRIBED: usize = 5;
+const LOST_OUTBOX: &str = "the phone was lost before the payment was saved";
 
 #[derive(Default)]
 pub(super) struct Handset {
@@ -23,8 +25,7 @@ pub(super) struct Handset {
     /// The open ones, by number. The others are never read again.
     payments: BTreeMap<u64, Box<[u8]>>,
     pub undecided: BTreeMap<PaymentId, Undecided>,
-    /// Received, less delivered with fees.
-    gained: i64,
+    purse: Purse,
     pub opened: bool,
     pub named: bool,
     /// A commitment of its channel has confirmed, and the wallet has not seen the close through.
@@ -48,10 +49,20 @@ pub(super) struct Undecided {
 #[derive(Default)]
 pub(super) struct Spy {
     pub releases: Option<Vec<Release>>,
+    /// The host of the channel in `relays_loot`.
+    pub relay: Option<RelayId>,
     pub relays_loot: Option<Loot>,
     /// The `tower_ack` lines of the best state in `relays_loot`.
     pub acks: Vec<Line>,
     pub own_loot: Option<Loot>,
+    pub shown: Option<Shown>,
+}
+
+/// The lines of a phone that will be lost. Its next wallet may show each once more.
+#[derive(Default)]
+pub(super) struct Shown {
+    by_lost_wallets: HashSet<(Discriminant<history::Event>, PaymentId)>,
+    by_this_wallet: HashSet<(Discriminant<history::Event>, PaymentId)>,
 }
 
 impl Handset {
@@ -93,16 +104,67 @@ impl Handset {
         }
         let Some(account) = turn.account.take() else { return };
         self.account = account.as_slice().into();
-        let channel = self.wallet.as_ref().and_then(|wallet| wallet.channel());
-        if let (Some(spy), Some(channel)) = (&mut self.spy, channel) {
-            spy.relays_loot.iter_mut().chain(&mut spy.own_loot).for_each(|l| l.observe(channel));
+        let (Some(spy), Some(wallet)) = (&mut self.spy, &self.wallet) else { return };
+        let Some(channel) = wallet.channel() else { return };
+        for (side, loot) in [(Side::Host, &mut spy.relays_loot), (Side::Guest, &mut spy.own_loot)] {
+            match loot {
+                Some(loot) if loot.terms().funding == channel.terms().funding => {
+                    loot.observe(channel);
+                }
+                Some(loot) => {
+                    *loot = Loot::new(side, channel);
+                    (spy.relay, spy.acks) = (Some(wallet.relay()), Vec::new());
+                }
+                None => {}
+            }
         }
+    }
+
+    /// All that is left is the seed. The wallet must be running.
+    pub fn lose(&mut self, setup: Setup) {
+        self.wallet.iter().for_each(|wallet| self.purse.note_closes(wallet));
+        if let Some(shown) = self.spy.as_mut().and_then(|spy| spy.shown.as_mut()) {
+            shown.by_lost_wallets.extend(shown.by_this_wallet.drain());
+        }
+        (self.account, self.payments) = Default::default();
+        self.wallet = Some(Box::new(Wallet::recover(setup)));
+    }
+
+    /// A saved payment that the backup lacks stays undecided, for the audit to find.
+    fn reject_lost_outbox(&mut self, recorder: &Recorder) {
+        let payments = self.payments.values().flat_map(|bytes| Payment::decode(bytes));
+        let id = |payment: Payment| match payment.direction {
+            Direction::Outgoing(sent) => Some(sent.id.cast_signed()),
+            Direction::Incoming(_) => None,
+        };
+        let restored: HashSet<_> = payments.filter_map(id).collect();
+        for (id, _) in self.undecided.extract_if(.., |id, it| !it.saved && !restored.contains(id)) {
+            recorder.record(history::Event::Rejected { id, reason: LOST_OUTBOX.into() });
+        }
+    }
+
+    fn is_repeat(&mut self, line: &history::Event) -> bool {
+        use history::Event::{Delivered, Received, Refunded, Rejected, Saved};
+        let (
+            Some(shown),
+            Saved { id, .. }
+            | Rejected { id, .. }
+            | Delivered { id, .. }
+            | Refunded { id, .. }
+            | Received { id, .. },
+        ) = (self.spy.as_mut().and_then(|spy| spy.shown.as_mut()), line)
+        else {
+            return false;
+        };
+        shown.by_this_wallet.insert((discriminant(line), *id));
+        shown.by_lost_wallets.remove(&(discriminant(line), *id))
     }
 
     /// Starts to keep the best revoked state for a cheater on `side`. The wallet must be running.
     pub fn keep_loot(&mut self, side: Side) {
         let channel = self.wallet.as_ref().and_then(|wallet| wallet.channel());
         let (loot, spy) = (channel.map(|it| Loot::new(side, it)), self.spy.get_or_insert_default());
+        spy.relay = self.wallet.as_ref().map(|wallet| wallet.relay());
         *if side == Side::Host { &mut spy.relays_loot } else { &mut spy.own_loot } = loot;
     }
 
@@ -111,6 +173,15 @@ impl Handset {
         let at = |height| recorder.run_height(height);
         let line = match *event {
             Event::Opened => return self.opened = true,
+            Event::Spliced { fee, .. } => return self.purse.splice_fees += fee,
+            Event::Lapsed { amount, .. } => return self.purse.lapsed += amount,
+            Event::Closed => return self.wallet.iter().for_each(|it| self.purse.note_closes(it)),
+            Event::Restored { .. } => {
+                // A restored wallet hears nothing of a close that is over.
+                self.published &=
+                    self.wallet.as_ref().is_some_and(|it| it.close_report().is_some());
+                return self.reject_lost_outbox(recorder);
+            }
             Event::Saved { id, expiry, cutoff, fee, .. } => {
                 let id = id.cast_signed();
                 self.undecided.entry(id).and_modify(|it| (it.saved, it.fee) = (true, fee));
@@ -122,7 +193,7 @@ impl Handset {
             }
             Event::Delivered { id, decided } => {
                 let paid = self.undecided.remove(&id.cast_signed());
-                self.gained -= paid.map_or(0, |paid| paid.amount + paid.fee).cast_signed();
+                self.purse.gained -= paid.map_or(0, |paid| paid.amount + paid.fee).cast_signed();
                 history::Event::Delivered { id: id.cast_signed(), decided: at(decided) }
             }
             Event::Refunded { id, decided } => {
@@ -131,7 +202,6 @@ impl Handset {
             }
             Event::Received { amount, ref memo, .. } => {
                 let Ok(id) = memo.parse() else { return };
-                self.gained += amount.cast_signed();
                 history::Event::Received { id, phone, amount }
             }
             Event::TowerAck { state, tower } => {
@@ -149,6 +219,12 @@ impl Handset {
             }
             _ => return,
         };
+        if self.is_repeat(&line) {
+            return;
+        }
+        if let history::Event::Received { amount, .. } = line {
+            self.purse.gained += amount.cast_signed();
+        }
         recorder.record(line);
     }
 
@@ -161,7 +237,8 @@ impl Handset {
     /// What keeps it unfinished, for a person who looks into a stuck run.
     pub fn describe(&self) -> String {
         let channel = match self.wallet.as_deref() {
-            Some(wallet) if wallet.is_closed() => "closed",
+            Some(wallet) if wallet.channel().is_none() => "missing",
+            Some(wallet) if wallet.is_closed() => "reopened",
             Some(wallet) if wallet.close_report().is_some() => "closing",
             _ if self.published => "published unnoticed",
             _ => "open",
@@ -175,28 +252,7 @@ impl Handset {
     }
 
     /// The wallet must be running. `start` is what the phone began with.
-    pub fn balance(&self, phone: Phone, start: Amount) -> Option<Balance> {
-        let wallet = self.wallet.as_ref()?;
-        let Some(report) = wallet.close_report() else {
-            let funding = wallet.channel().map(|channel| channel.terms().funding);
-            let channel = wallet.balance().channel;
-            return Some(Balance { phone, channel, funding, ..Balance::default() });
-        };
-        let (onchain, chain_fees) = (report.on_chain(), report.chain_fees);
-        let surplus = (onchain + chain_fees).cast_signed() - start.cast_signed() - self.gained;
-        let commitment = report.ending.and_then(|ending| ending.commitment);
-        let cheater = commitment.filter(|it| it.standing == Standing::Revoked).map(|it| it.by);
-        let had_locks = wallet
-            .channel()?
-            .live_states()
-            .any(|live| !live.state.locks.is_empty() || !live.state.claims.is_empty());
-        // What no penalty and no lock can explain is left for the audit to find.
-        let penalty = match cheater {
-            Some(Side::Guest) => surplus,
-            None if !had_locks => 0,
-            _ => surplus.max(0),
-        };
-        let coins = Some(report.coins.iter().map(|coin| coin.outpoint).collect());
-        Some(Balance { phone, channel: 0, onchain, chain_fees, penalty, funding: None, coins })
+    pub fn balance(&mut self, phone: Phone, start: Amount) -> Option<Balance> {
+        Some(self.purse.balance(phone, self.wallet.as_ref()?, start))
     }
 }

@@ -92,6 +92,7 @@ pub(super) enum ToFleet {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Question {
     Prepare(Needs),
+    Reopened,
     Hold,
     Play { starts_in: Duration },
     Case,

@@ -134,6 +134,7 @@ impl Member {
         let Self { fleet, robbery, .. } = self;
         Ok(match question {
             Question::Prepare(needs) => encode(&fleet.prepare(&self.directory, needs).await?),
+            Question::Reopened => encode(&fleet.reopened().await?),
             Question::Hold => encode(&self.play(|line| line.t < 0).await?),
             Question::Play { starts_in } => {
                 self.recorder.start(Instant::now() + starts_in);

@@ -10,6 +10,7 @@ mod crew;
 mod handset;
 mod link;
 mod member;
+mod purse;
 mod radio;
 mod recorder;
 mod robbery;
@@ -64,6 +65,7 @@ enum Command {
     Open(Phone, Coin),
     UseDirectory(Arc<Directory>),
     Prepare(Arc<Needs>, oneshot::Sender<Vec<(OutPoint, Phone)>>),
+    Reopened(oneshot::Sender<Vec<(OutPoint, Phone)>>),
     Published(Publication),
     Rob(RelayId, oneshot::Sender<Vec<Prey>>),
     Cheat(Phone, oneshot::Sender<Option<Loot>>),
@@ -79,12 +81,14 @@ pub struct Needs {
     pub breached: BTreeSet<RelayId>,
     pub cheaters: BTreeSet<Phone>,
     pub replayers: BTreeSet<Phone>,
+    pub lost: BTreeSet<Phone>,
 }
 
 /// A commitment of a phone's channel that has confirmed.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Publication {
     pub phone: Phone,
+    pub funding: OutPoint,
     pub by: Publisher,
     pub state: StateNumber,
     pub txid: Txid,
@@ -223,6 +227,10 @@ impl Fleet {
         let needs = Arc::new(needs);
         let fundings = self.ask_now(|reply| Command::Prepare(needs.clone(), reply)).await?;
         Ok(fundings.into_iter().flatten().collect())
+    }
+
+    pub async fn reopened(&self) -> anyhow::Result<Vec<(OutPoint, Phone)>> {
+        Ok(self.ask_now(Command::Reopened).await?.concat())
     }
 
     pub async fn published(&self, publication: Publication) -> anyhow::Result<()> {

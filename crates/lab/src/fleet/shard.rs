@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use bitcoin::OutPoint;
 use tallyfern_wallet::{Event, Input, Output, Setup, Wallet};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::Directory;
@@ -38,6 +39,13 @@ pub(super) struct Common {
     pub shards: u32,
 }
 
+impl Common {
+    pub fn setup(&self, phone: Phone) -> Setup {
+        let (directory, seed) = (self.directory.clone(), self.shape.phone_seed(phone));
+        Setup { directory, seed, entropy: Secret::random() }
+    }
+}
+
 /// Phone `p` is in shard `p % shards`.
 pub(super) struct Shard {
     pub common: Common,
@@ -49,6 +57,8 @@ pub(super) struct Shard {
     /// Of the wallets' events that move a payment or a channel on.
     pub progress: u64,
     pub trouble: Option<String>,
+    /// Fundings since the set-up, until the run asks for them.
+    pub reopened: Vec<(OutPoint, Phone)>,
     orders: VecDeque<Order>,
     steps: u64,
     /// One moment on both clocks, so that a change of the system's time moves no timer.
@@ -68,6 +78,7 @@ impl Shard {
             tally: Tally::default(),
             progress: 0,
             trouble: None,
+            reopened: Vec::new(),
             orders: VecDeque::new(),
             steps: 0,
             epoch: (Instant::now(), unix.as_millis() as u64),
@@ -135,12 +146,9 @@ impl Shard {
 
     /// Follow any use with [`Self::turn`], which stores what has changed.
     pub fn wallet(&mut self, phone: Phone) -> &mut Wallet {
-        let Common { world, shape, directory, shards, .. } = &self.common;
-        self.handsets[(phone / shards) as usize].wallet(world.relay_of(phone), || Setup {
-            directory: directory.clone(),
-            seed: shape.phone_seed(phone),
-            entropy: Secret::random(),
-        })
+        let Common { world, shards, .. } = &self.common;
+        let handset = &mut self.handsets[(phone / shards) as usize];
+        handset.wallet(world.relay_of(phone), || self.common.setup(phone))
     }
 
     pub fn now_ms(&self) -> u64 {
@@ -192,7 +200,8 @@ impl Shard {
     }
 
     pub fn relay_link(&self, phone: Phone) -> Option<tallyfern_wallet::LinkId> {
-        let relay = self.common.directory.relay(self.common.world.relay_of(phone))?;
+        let wallet = self.handsets[(phone / self.common.shards) as usize].wallet.as_ref()?;
+        let relay = self.common.directory.relay(wallet.relay())?;
         self.air.link_to(phone, &relay.link_key)
     }
 
@@ -225,7 +234,7 @@ impl Shard {
         let handset = &mut self.handsets[(phone / self.common.shards) as usize];
         handset.record(phone, &event, &self.common.recorder);
         match event {
-            Event::Trouble(cause) | Event::OpenRefused(cause) => {
+            Event::Trouble(cause) | Event::OpenRefused(cause) | Event::Delayed(cause) => {
                 self.tally.troubles += 1;
                 self.trouble = Some(format!("phone {phone}: {cause}"));
             }
@@ -233,6 +242,12 @@ impl Shard {
             Event::TowerAck { .. } => {}
             event => {
                 handset.published &= event != Event::Closed;
+                if matches!(event, Event::Opened | Event::Restored { .. })
+                    && self.common.recorder.has_started()
+                {
+                    let channel = handset.wallet.as_ref().and_then(|wallet| wallet.channel());
+                    self.reopened.extend(channel.map(|channel| (channel.terms().funding, phone)));
+                }
                 self.progress += 1;
                 self.prolong_visit(phone);
             }

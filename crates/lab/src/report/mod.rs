@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use percentiles::Percentiles;
 
-use crate::audit::{self, Audit, Counts, Record, Violations};
+use crate::audit::{self, Audit, ChainUse, Counts, Record, Violations};
 use crate::script::{Millis, World};
 
 /// The report in a run's folder.
@@ -64,6 +64,11 @@ pub struct Report {
     pub wake_to_paid_round_trips: Option<Percentiles>,
     pub pay_to_saved_ms: Percentiles,
     #[serde(flatten)]
+    pub chain_use: ChainUse,
+    /// Both for each 1,000 delivered payments.
+    pub relay_capital_per_1000: f64,
+    pub chain_txs_per_1000: f64,
+    #[serde(flatten)]
     pub measured: Measured,
 }
 
@@ -85,6 +90,10 @@ impl Report {
         let received_t = || record.payments.iter().filter_map(|payment| payment.received_t);
         let in_time = received_t().filter(|t| (0..record.drain_t).contains(t)).count();
         let rtt_ms = record.world.rtt_ms;
+        let per_1000 = |total: u64| match audit.counts.delivered {
+            0 => 0.0,
+            delivered => total as f64 * 1000.0 / delivered as f64,
+        };
         Self {
             version: VERSION,
             world: record.world.clone(),
@@ -100,6 +109,9 @@ impl Report {
             wake_to_paid_round_trips: (rtt_ms > 0)
                 .then(|| wake_to_paid_ms.in_units_of(rtt_ms.into())),
             pay_to_saved_ms: Percentiles::of(waits_to_saved_ms(record).map(|ms| ms as f64)),
+            chain_use: audit.chain_use,
+            relay_capital_per_1000: per_1000(audit.chain_use.relay_capital),
+            chain_txs_per_1000: per_1000(audit.chain_use.chain_txs),
             measured: measured.clone(),
         }
     }
@@ -146,6 +158,8 @@ impl fmt::Display for Report {
             writeln!(f, "              round trips: {round_trips:.1}")?;
         }
         writeln!(f, "pay to saved  ms: {}", self.pay_to_saved_ms)?;
+        let Self { relay_capital_per_1000: capital, chain_txs_per_1000: txs, .. } = self;
+        writeln!(f, "per 1,000     {capital:.0} of relay capital, {txs:.1} chain transactions")?;
         writeln!(f, "script lag    ms: {}", measured.script_lag_ms)?;
         writeln!(f, "CPU           s: {}", measured.cpu_s)?;
         writeln!(f, "peak memory   MB: {}", measured.peak_rss_mb)?;

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use tallyfern_wire::Height;
-use tallyfern_wire::deadlines::{SETTLE_BLOCKS, cutoff};
+use tallyfern_wire::deadlines::{SETTLE_BLOCKS, cutoff, is_final};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::pace::Pace;
@@ -33,9 +34,12 @@ const FOLLOW_TIMEOUT: Duration = Duration::from_secs(300);
 pub(super) async fn drain(run: &Run) -> anyhow::Result<()> {
     let (mut pace, mut idle, mut spare_windows) = (Pace::new(run), Duration::ZERO, 0);
     let mut patience = FIRST_PATIENCE;
-    for _ in 0..MAX_TURNS {
+    for turn in 0..MAX_TURNS {
         let (before, since) = (run.fleet.survey().await?.progress, Instant::now());
-        settle(run, patience).await?;
+        let settled = Notify::new();
+        let settling = async { settle(run, patience).await.map(|()| settled.notify_one()) };
+        // In the first turn the chain still runs by itself.
+        tokio::try_join!(settling, confirm_fundings(run, &settled, turn > 0))?;
         patience = PATIENCE;
         let tip = stop_chain(run).await?;
         let survey = run.fleet.survey().await?;
@@ -74,6 +78,18 @@ pub(super) async fn follow_to(run: &Run, tip: Height) -> anyhow::Result<()> {
     followed.map(drop).context("the chain's blocks do not arrive")
 }
 
+/// A phone that opens or splices waits for blocks, so they come at the script's pace until then.
+async fn confirm_fundings(run: &Run, settled: &Notify, is_paused: bool) -> anyhow::Result<()> {
+    let (control, pause) = (run.cluster.control(), Duration::from_millis(run.world.block_ms));
+    while timeout(pause, settled.notified()).await.is_err() {
+        let is_final = is_final(run.seen.borrow().last_used, run.recorder.tip());
+        if is_paused && (!is_final || control.mempool_len().await? > 0) {
+            control.mine(1).await?;
+        }
+    }
+    Ok(())
+}
+
 /// Wakes unfinished phones and the payees of held payments, for as long as that gets anywhere.
 async fn settle(run: &Run, patience: Duration) -> anyhow::Result<()> {
     let (mut progress, mut since) = (None, Instant::now());
@@ -103,7 +119,7 @@ async fn settle(run: &Run, patience: Duration) -> anyhow::Result<()> {
 /// The heights above `tip` at which a phone may have something new to do or to learn.
 fn stops(run: &Run, survey: &Survey, tip: Height) -> BTreeSet<Height> {
     let window = Height::from(run.world.penalty_window);
-    let mut stops = BTreeSet::new();
+    let mut stops = BTreeSet::from([run.seen.borrow().last_used + SETTLE_BLOCKS]);
     for open in &survey.payments {
         let Some(expiry) = open.expiry else { continue };
         stops.extend([cutoff(expiry) + 1, expiry.saturating_add(SETTLE_BLOCKS)]);

@@ -9,12 +9,8 @@ use crate::fleet::patiently;
 use crate::history::{Event, Fault, FaultOp};
 use crate::script::{self, Line, Phone, Target};
 
-/// Until `heists` closes. `phone_coins` are those that the channels were opened with.
-pub(super) async fn carry_out(
-    run: &Run,
-    phone_coins: &[OutPoint],
-    mut heists: mpsc::Receiver<Line>,
-) -> anyhow::Result<()> {
+/// Until `heists` closes.
+pub(super) async fn carry_out(run: &Run, mut heists: mpsc::Receiver<Line>) -> anyhow::Result<()> {
     while let Some(Line { t, event }) = heists.recv().await {
         let (mut prey, mut forced) = (run.fleet.case().await?, false);
         prey.retain(|(_, funding)| !run.seen.borrow().ending.contains(funding));
@@ -25,8 +21,10 @@ pub(super) async fn carry_out(
             run.recorder.record(Event::Fault(Fault::new(FaultOp::Breach, [Target::Relay(relay)])));
             forced = !spread;
         }
-        let with_coin = |(phone, _): (Phone, _)| (phone, phone_coins[phone as usize]);
-        let chosen: Vec<_> = prey.into_iter().map(with_coin).collect();
+        let with_input = |(phone, funding): (Phone, OutPoint)| {
+            (phone, run.seen.borrow().first_inputs.get(&funding.txid).copied().unwrap_or_default())
+        };
+        let chosen: Vec<_> = prey.into_iter().map(with_input).collect();
         publish(run, run.fleet.steal(&chosen).await?, forced).await;
         run.fleet.pursue().await?;
     }

@@ -22,7 +22,6 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use bitcoin::OutPoint;
 use tokio::sync::mpsc;
 use tokio::time::sleep_until;
 
@@ -65,11 +64,10 @@ async fn conduct(script: &Accepted, cluster: Cluster, fleet: Crew) -> anyhow::Re
     let (world, (seen, crashes)) = (script.checked.world.clone(), Default::default());
     let run = Run { world, cluster: Arc::new(cluster), fleet, recorder, seen, crashes };
     let played = async {
-        let channels =
-            run.cluster.unless_a_node_exits(setup::set_up(&run, &script.outline)).await?;
+        let phones = run.cluster.unless_a_node_exits(setup::set_up(&run, &script.outline)).await?;
         let measured = tokio::select! {
-            measured = perform(&run, &script.checked, &channels.coins) => measured?,
-            Err(error) = watch::watch(&run, channels.phones) => return Err(error),
+            measured = perform(&run, &script.checked) => measured?,
+            Err(error) = watch::watch(&run, phones, &script.outline) => return Err(error),
             Err(error) = faults::mind_crashes(&run) => return Err(error),
         };
         run.recorder.flush()?;
@@ -82,11 +80,7 @@ async fn conduct(script: &Accepted, cluster: Cluster, fleet: Crew) -> anyhow::Re
 }
 
 /// From the held payments to the balances.
-async fn perform(
-    run: &Run,
-    checked: &Checked,
-    phone_coins: &[OutPoint],
-) -> anyhow::Result<Measured> {
+async fn perform(run: &Run, checked: &Checked) -> anyhow::Result<Measured> {
     let mut lines = Reader::open(&run.cluster.folder().0.join(script::FILE_NAME))?;
     if checked.held_at_start > 0 {
         say(format_args!("saving {} held payments", checked.held_at_start));
@@ -105,7 +99,7 @@ async fn perform(
     let ((), mut measured, ()) = tokio::try_join!(
         play::play(run, lines, to_faults, to_thief),
         stage_and_measure(run, meter, start, fault_events),
-        heists::carry_out(run, phone_coins, heists),
+        heists::carry_out(run, heists),
     )?;
 
     run.cluster.wait_for_chain().await?;

@@ -45,12 +45,7 @@ impl Outline {
                 Event::Sleep { phone, silent } => {
                     outline.silent_sleeps += usize::from(awake.remove(&phone) && silent);
                 }
-                Event::Restart { disk: Disk::Empty, .. } => {
-                    return Err(reader.error(
-                        "a phone cannot `restart` with an empty disk: \
-                         the wallet cannot yet recover from its seed alone",
-                    ));
-                }
+                Event::Restart { phone, disk: Disk::Empty } => _ = outline.needs.lost.insert(phone),
                 Event::Breach { relay, .. } => _ = outline.needs.breached.insert(relay),
                 Event::Cheat { phone } => _ = outline.needs.cheaters.insert(phone),
                 Event::Replay { phone } => _ = outline.needs.replayers.insert(phone),

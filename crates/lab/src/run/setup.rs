@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use bitcoin::OutPoint;
-use tallyfern_chain::Coin;
 use tallyfern_tower::Stats;
 use tallyfern_wire::Height;
 use tallyfern_wire::deadlines::SETTLE_BLOCKS;
@@ -29,14 +28,11 @@ const TOWERS_PAUSE: Duration = Duration::from_secs(2);
 /// For the relays to hand the last held payments' notices to each other.
 const NOTICES_PAUSE: Duration = Duration::from_millis(300);
 
-pub(super) struct Channels {
-    /// By phone: the coin that it opened its channel with.
-    pub coins: Vec<OutPoint>,
-    pub phones: HashMap<OutPoint, Phone>,
-}
-
-/// Leaves the chain paused at the run's height 0.
-pub(super) async fn set_up(run: &Run, outline: &Outline) -> anyhow::Result<Channels> {
+/// Leaves the chain paused at the run's height 0. Returns the phone behind each funding output.
+pub(super) async fn set_up(
+    run: &Run,
+    outline: &Outline,
+) -> anyhow::Result<HashMap<OutPoint, Phone>> {
     let Run { world, cluster, fleet, recorder, .. } = run;
     let verb = if run.is_remote() { "waiting for" } else { "starting" };
     say(format_args!("{verb} {} nodes", cluster.shape().nodes().len()));
@@ -47,7 +43,7 @@ pub(super) async fn set_up(run: &Run, outline: &Outline) -> anyhow::Result<Chann
     let funded = timeout(TRUNKS_TIMEOUT, cluster.fund()).await;
     funded.with_context(|| format!("the relays opened no trunks within {TRUNKS_TIMEOUT:?}"))??;
 
-    let coins = open_channels(run).await?;
+    open_channels(run).await?;
     let phones = fleet.prepare(&outline.needs).await?;
     if outline.deepest_reorg > 0 {
         // No reorg of the script may undo the set-up.
@@ -64,10 +60,10 @@ pub(super) async fn set_up(run: &Run, outline: &Outline) -> anyhow::Result<Chann
         true => sleep(TOWERS_PAUSE).await,
         false => wait_for_towers(cluster, base).await?,
     }
-    Ok(Channels { coins: coins.iter().map(|coin| coin.outpoint).collect(), phones })
+    Ok(phones)
 }
 
-async fn open_channels(run: &Run) -> anyhow::Result<Vec<Coin>> {
+async fn open_channels(run: &Run) -> anyhow::Result<()> {
     let Run { world, cluster, fleet, .. } = run;
     say(format_args!("opening {} channels", world.phones));
     for relay in cluster.shape().relay_ids() {
@@ -90,7 +86,7 @@ async fn open_channels(run: &Run) -> anyhow::Result<Vec<Coin>> {
             say(format_args!("{wanted} channels are open"));
         }
     }
-    Ok(coins)
+    Ok(())
 }
 
 /// Wakes the payers of the payments that the fleet has been given, until all are saved.

@@ -10,6 +10,7 @@ use tallyfern_channel::records::state_number;
 use tallyfern_wire::chain::{funding_leaf, is_commitment};
 use tallyfern_wire::{Height, StateNumber};
 
+use super::outline::Outline;
 use super::{Run, outside};
 use crate::cluster::TrunkFinder;
 use crate::fleet::Publication;
@@ -26,7 +27,11 @@ pub(super) struct Seen {
     pub tip: Height,
     /// The blocks in which some close moved on.
     pub activity: BTreeSet<Height>,
-    /// Funding outputs that a commitment has spent, or a thief is spending.
+    /// The last block with a transaction.
+    pub last_used: Height,
+    /// Of every transaction, if the script has a breach: a relay's channel keys come from it.
+    pub first_inputs: HashMap<Txid, OutPoint>,
+    /// Funding outputs that are spent, or that a thief is spending.
     pub ending: HashSet<OutPoint>,
     /// The thieves' commitments, by funding, while their vaults are still to be taken.
     pub unpunished: HashMap<OutPoint, Txid>,
@@ -56,6 +61,7 @@ struct Watcher<'a> {
 pub(super) async fn watch(
     run: &Run,
     phones: HashMap<OutPoint, Phone>,
+    outline: &Outline,
 ) -> anyhow::Result<Infallible> {
     let finder = TrunkFinder::new(run.cluster.shape());
     let (trunks, commitments, children) = Default::default();
@@ -66,8 +72,20 @@ pub(super) async fn watch(
             ChainEvent::Connected(block) => {
                 // A reorg puts back as many blocks as it takes, all at once.
                 set_tip(run, run.recorder.tip().max(block.height));
+                if block.txs.iter().any(|tx| watcher.spends_unknown_funding(tx)) {
+                    watcher.phones.extend(run.fleet.reopened().await?);
+                }
                 for tx in &block.txs {
                     watcher.read(tx, block.height);
+                }
+                let kept = block.txs.iter().filter(|_| !outline.needs.breached.is_empty());
+                let first_inputs = kept
+                    .filter_map(|tx| Some((tx.compute_txid(), tx.input.first()?.previous_output)));
+                if !block.txs.is_empty() {
+                    run.seen.send_modify(|seen| {
+                        seen.last_used = block.height;
+                        seen.first_inputs.extend(first_inputs);
+                    });
                 }
             }
             ChainEvent::AtTip { height } => {
@@ -92,8 +110,30 @@ fn set_tip(run: &Run, height: Height) {
     }
 }
 
+fn spent_funding(tx: &Transaction) -> Option<OutPoint> {
+    let input = tx.input.first()?;
+    funding_leaf(input).map(|_| input.previous_output)
+}
+
 impl Watcher<'_> {
+    fn spends_unknown_funding(&self, tx: &Transaction) -> bool {
+        spent_funding(tx)
+            .is_some_and(|it| !self.phones.contains_key(&it) && !self.trunks.contains_key(&it))
+    }
+
+    /// The phone may sleep through its splice, so the new channel is learnt from the chain.
+    fn follow_splice(&mut self, tx: &Transaction) -> Option<()> {
+        let old = spent_funding(tx).filter(|_| !is_commitment(tx))?;
+        self.run.seen.send_modify(|seen| {
+            seen.ending.insert(old);
+            seen.unpunished.remove(&old);
+        });
+        self.phones.insert(OutPoint::new(tx.compute_txid(), 0), *self.phones.get(&old)?);
+        Some(())
+    }
+
     fn read(&mut self, tx: &Transaction, height: Height) {
+        self.follow_splice(tx);
         if let Some(trunk) = self.finder.read(tx) {
             // Two relays can have several trunks.
             let ((a, b), place) = (trunk.relays, self.trunks.len());
@@ -148,9 +188,9 @@ impl Watcher<'_> {
     }
 
     fn publish(&self, commitment: &Commitment, penalized: bool) {
-        let Commitment { channel, by, state, txid, height, .. } = commitment.clone();
+        let Commitment { channel, funding, by, state, txid, height } = commitment.clone();
         if let Channel::Phone(phone) = channel {
-            let publication = Publication { phone, by, state, txid, height, penalized };
+            let publication = Publication { phone, funding, by, state, txid, height, penalized };
             return self.run.fleet.published(publication);
         }
         let line = Event::Published { channel, by, state, revoked: penalized, txid: Some(txid) };

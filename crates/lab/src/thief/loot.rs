@@ -44,6 +44,8 @@ impl Loot {
         let revoked = std::mem::replace(&mut self.current, complete_state(channel));
         match self.side {
             Side::Host => self.unacknowledged.push_back(revoked),
+            // A backup need not have the relay's signatures.
+            Side::Guest if revoked.their_commitment.is_none() => {}
             Side::Guest => self.consider(revoked),
         }
     }
