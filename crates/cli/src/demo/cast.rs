@@ -86,8 +86,14 @@ impl Person {
         Ok(self.sent(id)?.stage)
     }
 
+    pub async fn visit_for_delivery(&mut self, id: u64) -> anyhow::Result<()> {
+        let outcome = self.visit_for_outcome(id).await?;
+        ensure!(matches!(outcome, OutgoingStage::Delivered { .. }), "it ended as {outcome:?}");
+        Ok(())
+    }
+
     async fn stay_until(&mut self, is_done: impl Fn(&Phone) -> bool) -> anyhow::Result<()> {
-        let (name, narrator, relay) = (self.name, self.narrator, self.phone.wallet().relay());
+        let (name, narrator, mut relay) = (self.name, self.narrator, self.phone.wallet().relay());
         let (woke, setback) = (Instant::now(), std::cell::OnceCell::new());
         let on_event = |event| match event {
             Event::TowerAck { state, tower } => {
@@ -95,6 +101,10 @@ impl Person {
             }
             Event::OpenRefused(reason) => drop(setback.set(reason)),
             Event::Rejected { reason, .. } => drop(setback.set(reason.to_string())),
+            Event::Moved { from, to } => {
+                narrator.tell(name, format_args!("MOVES from {from} to {to}, unasked"));
+                relay = to;
+            }
             event => {
                 words(event, relay, woke).inspect(|words| narrator.tell(name, words));
             }
@@ -105,12 +115,8 @@ impl Person {
             bail!("{relay} turned {name} down: {reason}");
         }
         self.phone.go_offline().await;
-        let balance = self.phone.wallet().balance();
-        let (amount, place) = match self.phone.wallet().is_closed() {
-            true => (balance.on_chain, "on chain"),
-            false => (balance.spendable, "to spend"),
-        };
-        self.tell(format_args!("goes offline with {} {place}", money(amount)));
+        let spendable = self.phone.wallet().balance().spendable;
+        self.tell(format_args!("goes offline with {} to spend", money(spendable)));
         Ok(())
     }
 

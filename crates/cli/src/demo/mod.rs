@@ -1,4 +1,4 @@
-//! `demo`: a payment, a refund and a breach on a real cluster, told as they happen.
+//! `demo`: a payment, a refund, a breach and a move on a real cluster, told as they happen.
 
 mod breach;
 mod cast;
@@ -11,6 +11,7 @@ use anyhow::{Context, ensure};
 use tallyfern_lab::cluster::{Cluster, Shape};
 use tallyfern_lab::script::World;
 use tallyfern_lab::thief::Loot;
+use tallyfern_wallet::phone::Status;
 use tallyfern_wallet::{Expiry, Order, OutgoingStage};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::Secret;
@@ -82,14 +83,14 @@ async fn story(cluster: &Cluster, narrator: Narrator) -> anyhow::Result<()> {
     };
     let collected = order(1, 25_000, "two sacks of maize", DEFAULT_EXPIRY_BLOCKS);
     let missed = order(2, 4_000, "bus fare", MIN_EXPIRY_BLOCKS + BLOCKS_TO_COLLECT);
+    let after_the_move = order(3, 9_000, "a hen", DEFAULT_EXPIRY_BLOCKS);
 
     say("\n1. Alice pays Bob. Their phones are never online together.")?;
     let id = alice.pay(collected)?;
     alice.visit().await?;
     let spendable = bob.phone.wallet().balance().spendable;
     bob.visit_until(|wallet| wallet.balance().spendable > spendable).await?;
-    let outcome = alice.visit_for_outcome(id).await?;
-    ensure!(matches!(outcome, OutgoingStage::Delivered { .. }), "the payment ended as {outcome:?}");
+    alice.visit_for_delivery(id).await?;
 
     say("\n2. Alice pays again, with a short expiry. This time Bob stays away.")?;
     let id = alice.pay(missed)?;
@@ -103,12 +104,17 @@ async fn story(cluster: &Cluster, narrator: Narrator) -> anyhow::Result<()> {
     say("\n3. Bob's relay cheats while he sleeps.")?;
     let owed = bob.phone.wallet().balance().spendable;
     breach::stage(cluster, &bob, before_he_was_paid, narrator).await?;
-    bob.visit_until(|wallet| wallet.is_closed()).await?;
-    let on_chain = bob.phone.wallet().balance().on_chain;
-    let gain = on_chain.checked_sub(owed).context("Bob got less than he was owed")?;
+    bob.visit_until(|wallet| wallet.is_closed() && wallet.status() == Status::Open).await?;
+    let spendable = bob.phone.wallet().balance().spendable;
+    let gain = spendable.checked_sub(owed).context("Bob got less than he was owed")?;
     narrator.tell(
         bob.name,
         format_args!("has all of his {}, and {} of the cheat's", money(owed), money(gain)),
     );
-    Ok(())
+
+    say("\n4. Bob has moved to another relay. Alice pays the invoice that he printed before.")?;
+    let id = alice.pay(after_the_move)?;
+    alice.visit().await?;
+    bob.visit_until(|wallet| wallet.balance().spendable > spendable).await?;
+    alice.visit_for_delivery(id).await
 }

@@ -13,6 +13,11 @@ use crate::terminal::{harmless, money};
 /// The end of the year 9999, past which a date cannot be printed.
 const LAST_DATE_MS: u64 = 253_402_300_799_000;
 
+/// Continues "this wallet is".
+pub const OLD_COPY: &str = "an old copy, as the wallet has been used elsewhere since. It will not \
+    pay or close. Use the newest copy, or get the money back here with `tallyfern wallet words | \
+    tallyfern wallet restore --wallet NEW-NAME`";
+
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Line {
@@ -22,6 +27,40 @@ pub enum Line {
         resumed: bool,
     },
     Opened,
+    Words {
+        words: String,
+        /// With advice on keeping them.
+        #[serde(skip)]
+        are_new: bool,
+    },
+    Restoring,
+    Restored {
+        found: bool,
+    },
+    Address {
+        address: String,
+    },
+    /// A deposit or a withdrawal has confirmed.
+    Spliced {
+        fee: Amount,
+        withdrawn: Amount,
+    },
+    Delayed {
+        reason: String,
+    },
+    Moved {
+        from: RelayId,
+        to: RelayId,
+    },
+    Left {
+        address: String,
+        amount: Amount,
+    },
+    Quote {
+        amount: Amount,
+        fee: Amount,
+        total: Amount,
+    },
     Invoice {
         invoice: String,
     },
@@ -92,7 +131,7 @@ pub struct Figures {
     spendable: Amount,
     sending: Amount,
     pending: Amount,
-    room: Amount,
+    withdrawing: Amount,
     closing: Amount,
     on_chain: Amount,
 }
@@ -132,12 +171,11 @@ impl Line {
             Event::Closing => Self::Closing,
             Event::Closed => Self::Closed,
             Event::Trouble(message) => Self::Trouble { message },
-            Event::OpenRefused(_)
-            | Event::TowerAck { .. }
-            | Event::Delayed(_)
-            | Event::Spliced { .. }
-            | Event::Moved { .. }
-            | Event::Restored { .. } => return None,
+            Event::Spliced { fee, withdrawn } if fee > 0 => Self::Spliced { fee, withdrawn },
+            Event::Delayed(reason) => Self::Delayed { reason },
+            Event::Moved { from, to } => Self::Moved { from, to },
+            Event::Restored { found } => Self::Restored { found },
+            Event::OpenRefused(_) | Event::TowerAck { .. } | Event::Spliced { .. } => return None,
         })
     }
 
@@ -148,13 +186,22 @@ impl Line {
     pub fn balance(wallet: &Wallet) -> Self {
         let (Balance { spendable, sending, pending, on_chain, .. }, status) =
             (wallet.balance(), wallet.status());
-        let shares = wallet.channel().map(|channel| channel.state().balances).unwrap_or_default();
-        let (room, closing) = match status {
-            Status::Open => (shares.host, 0),
-            Status::Closing => (0, shares.guest.saturating_sub(on_chain)),
-            _ => (0, 0),
-        };
-        Self::Balance(Figures { status, spendable, sending, pending, room, closing, on_chain })
+        let (withdrawing, closing) = (wallet.awaited_withdrawal(), wallet.awaited_from_closes());
+        // What an old copy remembers is not there to be spent.
+        let spendable = if status == Status::OldCopy { 0 } else { spendable };
+        Self::Balance(Figures {
+            status,
+            spendable,
+            sending,
+            pending,
+            withdrawing,
+            closing,
+            on_chain,
+        })
+    }
+
+    pub fn quote(amount: Amount, fee: Amount) -> Self {
+        Self::Quote { amount, fee, total: amount.saturating_add(fee) }
     }
 
     pub fn payment(entry: Entry) -> Self {
@@ -219,9 +266,36 @@ impl fmt::Display for Line {
             }
             Self::Opened => write!(f, "The channel is open."),
             Self::Invoice { invoice } => write!(f, "{invoice}"),
-            Self::Queued { id, amount, fee } => {
-                write!(f, "Payment {id} queued: {} and a fee of {}.", money(*amount), money(*fee))
+            Self::Words { words, are_new: false } => write!(f, "{words}"),
+            Self::Words { words, are_new: true } => write!(
+                f,
+                "Write these words down, and keep them secret. They alone get the money back from \
+                 a lost phone:\n\n  {words}\n"
+            ),
+            Self::Restoring => write!(f, "Asking the relays for this wallet..."),
+            Self::Restored { found: true } => {
+                write!(f, "Found it. Making it safe to use here takes a few blocks...")
             }
+            Self::Restored { found: false } => write!(f, "No relay knows this wallet."),
+            Self::Address { address } => write!(f, "{address}"),
+            Self::Spliced { fee, withdrawn: 0 } => {
+                write!(f, "Coins were taken in from the chain, for a fee of {}.", money(*fee))
+            }
+            Self::Spliced { fee, withdrawn } => {
+                write!(f, "Withdrew {}, for a fee of {}.", money(*withdrawn), money(*fee))
+            }
+            Self::Delayed { reason } => {
+                write!(f, "The relay is not ready ({}). Trying again...", harmless(reason))
+            }
+            Self::Moved { from, to } => {
+                write!(f, "Moving from {from} to {to}. Invoices that you gave out keep working.")
+            }
+            Self::Left { address, amount } => write!(f, "Sent {} to {address}.", money(*amount)),
+            Self::Quote { amount, fee, total } => {
+                let [amount, fee, total] = [*amount, *fee, *total].map(money);
+                write!(f, "{amount} and a fee of {fee} make {total} in all.")
+            }
+            Self::Queued { id, .. } => write!(f, "Payment {id} queued."),
             Self::Repeated { id, status } => {
                 write!(f, "Payment {id} was ordered before and is {status}. It is not paid twice.")
             }
@@ -253,9 +327,9 @@ impl fmt::Display for Line {
             Self::Published { height, penalty_window } => write!(
                 f,
                 "The close confirmed in block {height}. Sync again {penalty_window} blocks after \
-                 that, to collect the money."
+                 that, and the money goes into the wallet's next channel."
             ),
-            Self::Closed => write!(f, "The channel is closed, and its money is on chain."),
+            Self::Closed => write!(f, "The closed channel has paid out."),
             Self::Trouble { message } => write!(f, "Warning: {}", harmless(message)),
             Self::Balance(figures) => figures.fmt(f),
             Self::Payment(row) => row.fmt(f),
@@ -269,9 +343,9 @@ impl fmt::Display for Figures {
         let others = [
             (self.sending, "on its way out"),
             (self.pending, "pending"),
+            (self.withdrawing, "being withdrawn"),
             (self.closing, "waiting for the close"),
             (self.on_chain, "on chain"),
-            (self.room, "of room to receive"),
         ];
         for (amount, meaning) in others.into_iter().filter(|(amount, _)| *amount > 0) {
             write!(f, "; {} {meaning}", money(amount))?;
@@ -281,9 +355,12 @@ impl fmt::Display for Figures {
             Status::NoChannel | Status::Opening => {
                 ". The channel is not open yet: run `tallyfern wallet new` again."
             }
-            Status::OldCopy => ". This wallet is an old copy, and cannot pay: use the newest one.",
+            Status::Restoring => ". The restore is not finished: a sync carries on.",
+            Status::OldCopy => return write!(f, ". This wallet is {OLD_COPY}."),
+            Status::Leaving => ". The wallet leaves at a sync, once its payments have ended.",
             Status::Closing => ". The channel is closing.",
-            Status::Closed => ". The channel is closed.",
+            Status::Reopening => ". A sync opens the next channel.",
+            Status::Closed => ". There is no channel: `tallyfern wallet deposit` opens one.",
         })
     }
 }

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{Context, bail, ensure};
 use tallyfern_wallet::Event;
-use tallyfern_wallet::phone::{Outage, Phone};
-use tokio::time::Instant;
+use tallyfern_wallet::phone::{Error, Outage, Phone, Status};
+use tokio::time::{Instant, timeout_at};
 
 use super::Printer;
+use super::line::{Line, OLD_COPY};
 
 /// Longer than a relay takes to find a new leader.
 const NO_COVERAGE_AFTER: Duration = Duration::from_secs(3);
@@ -27,6 +28,27 @@ pub struct Online<'a> {
 }
 
 impl Online<'_> {
+    /// Goes offline, and prints the balance.
+    pub async fn finish(&mut self) {
+        self.phone.go_offline().await;
+        self.printer.line(&Line::balance(self.phone.wallet()));
+    }
+
+    /// Syncs for half of the time at most. Only the relay can tell at once that a wallet is an old
+    /// copy (R6), but its silence stops nothing.
+    pub async fn catch_up(&mut self) -> anyhow::Result<()> {
+        let deadline = self.deadline;
+        self.deadline -= (deadline - Instant::now()) / 2;
+        self.until(Needs::RelayAndChain, is_synced).await?.ok();
+        self.deadline = deadline;
+        self.refuse_old_copy()
+    }
+
+    pub fn refuse_old_copy(&self) -> anyhow::Result<()> {
+        ensure!(self.phone.wallet().status() != Status::OldCopy, "this wallet is {OLD_COPY}");
+        Ok(())
+    }
+
     /// Prints events until `is_done`, or else gives the cause.
     pub async fn until(
         &mut self,
@@ -39,8 +61,9 @@ impl Online<'_> {
             event => printer.event(event),
         };
         let is_over = |phone: &Phone| {
-            let is_lasting = |(outage, _): (&Outage, _)| outage.duration() > NO_COVERAGE_AFTER;
+            let is_lasting = |outage: &Outage| outage.duration() > NO_COVERAGE_AFTER;
             is_done(phone)
+                || phone.wallet().status() == Status::OldCopy
                 || refusal.get().is_some()
                 || outage(phone, needs).is_some_and(is_lasting)
         };
@@ -51,17 +74,27 @@ impl Online<'_> {
         if is_done(&self.phone) {
             return Ok(Ok(()));
         }
+        self.refuse_old_copy()?;
         let suspects = if needs == Needs::Nobody { Needs::RelayAndChain } else { needs };
         let obstacle = self.phone.wallet().obstacle().map(|obstacle| obstacle.to_string());
-        let cause = outage(&self.phone, suspects).map(|(_, cause)| cause).or(obstacle);
+        let cause = outage(&self.phone, suspects).map(|outage| outage.cause.clone()).or(obstacle);
         Ok(Err(cause.unwrap_or_else(|| "the time given by --wait ran out".into())))
     }
 }
 
-fn outage(phone: &Phone, needs: Needs) -> Option<(&Outage, String)> {
-    let relay = phone.relay_outage().filter(|_| needs == Needs::RelayAndChain).map(|outage| {
-        (outage, format!("no answer from {} ({})", phone.wallet().relay(), outage.cause))
-    });
-    let chain = phone.chain_outage().filter(|_| needs != Needs::Nobody);
-    relay.or(chain.map(|outage| (outage, outage.cause.clone())))
+pub fn is_synced(phone: &Phone) -> bool {
+    phone.wallet().is_synced()
+}
+
+/// For the calls that wait on the chain alone.
+pub async fn by(
+    deadline: Instant,
+    call: impl Future<Output = Result<(), Error>>,
+) -> anyhow::Result<()> {
+    Ok(timeout_at(deadline, call).await.ok().context("the chain took longer than --wait")??)
+}
+
+fn outage(phone: &Phone, needs: Needs) -> Option<&Outage> {
+    let relay = phone.relay_outage().filter(|_| needs == Needs::RelayAndChain);
+    relay.or(phone.chain_outage().filter(|_| needs != Needs::Nobody))
 }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, Subcommand, value_parser};
+use tallyfern_wallet::phone::Address;
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
@@ -55,18 +56,29 @@ impl Common {
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Make a wallet and open its channel with money from the faucet, or finish doing so.
+    /// Make a wallet and open its channel with money from the faucet or none, or finish doing so.
     #[command(after_help = "Examples:
   tallyfern wallet new --wallet alice
-  tallyfern wallet new --wallet ./shop.wallet --directory directory.toml --room 5000000")]
+  tallyfern wallet new --wallet ./shop.wallet --directory directory.toml --balance 0")]
     New(New),
-    /// Print the invoice that others pay. It never changes.
+    /// Print the wallet's twelve words. Whoever has them has its money.
+    Words,
+    /// Get a lost wallet back from its words, which are read from standard input.
+    #[command(after_help = "Example:\n  tallyfern wallet restore --wallet alice < words.txt")]
+    Restore {
+        #[command(flatten)]
+        network: Network,
+        #[command(flatten)]
+        budget: Budget,
+    },
+    /// Print the invoice that others pay. It is reusable, and keeps working for good.
     Invoice,
     /// Pay an invoice. With no coverage, the payment waits in the outbox.
     #[command(after_help = "Examples:
   tallyfern wallet pay tally1... 2500 --memo lunch
   tallyfern wallet pay - 2500 --id 17 < invoice.txt    # safe to repeat
-  tallyfern wallet pay tally1... 2500 --offline")]
+  tallyfern wallet pay tally1... 2500 --offline
+  tallyfern wallet pay tally1... 2500 --quote")]
     Pay(Pay),
     /// Go online: send the outbox, collect payments and learn outcomes.
     #[command(after_help = "Examples:
@@ -87,8 +99,45 @@ pub enum Command {
         #[arg(long, default_value_t = 50)]
         limit: u32,
     },
-    /// Close the channel on chain, for good. The money is free after the penalty window.
-    Close(Budget),
+    /// Show the wallet's address on chain, and take in the coins that were sent to it.
+    #[command(after_help = "Examples:
+  tallyfern wallet deposit
+  tallyfern wallet deposit --faucet 50000")]
+    Deposit {
+        /// First have the simulated chain's faucet send this much.
+        #[arg(long, value_name = "AMOUNT", value_parser = amount, allow_negative_numbers = true)]
+        faucet: Option<Amount>,
+        /// Only show the address.
+        #[arg(long, conflicts_with = "faucet")]
+        offline: bool,
+        #[command(flatten)]
+        budget: Budget,
+    },
+    /// Send part of the balance to an address on chain.
+    Withdraw {
+        /// What the address gets. The fee comes on top.
+        #[arg(value_parser = amount, allow_negative_numbers = true)]
+        amount: Amount,
+        /// A Taproot address: bcrt1p...
+        address: Address,
+        #[command(flatten)]
+        budget: Budget,
+    },
+    /// Send the whole balance to an address on chain, and keep no channel.
+    Leave {
+        /// A Taproot address [default: the wallet's own]
+        address: Option<Address>,
+        #[command(flatten)]
+        budget: Budget,
+    },
+    /// Close the channel without the relay's help. The money is free after the penalty window.
+    Close {
+        /// Do not ask the watchtowers first. From an old copy of a wallet, this loses all its money.
+        #[arg(long)]
+        unchecked: bool,
+        #[command(flatten)]
+        budget: Budget,
+    },
 }
 
 #[derive(Args)]
@@ -107,23 +156,26 @@ impl Budget {
 
 #[derive(Args)]
 pub struct New {
-    /// What the wallet can spend at first.
-    #[arg(long, value_name = "AMOUNT", value_parser = amount, default_value = "1000000")]
+    /// What the faucet gives the wallet to spend. It can be 0.
+    #[arg(long, value_name = "AMOUNT", value_parser = amount_or_zero, default_value = "1000000")]
     pub balance: Amount,
-    /// What it can receive at first.
-    #[arg(long, value_name = "AMOUNT", value_parser = amount, default_value = "1000000")]
-    pub room: Amount,
     /// The relay's number in the directory [default: any]
     #[arg(long, value_name = "NUMBER")]
     pub relay: Option<u16>,
+    #[command(flatten)]
+    pub network: Network,
+    #[command(flatten)]
+    pub budget: Budget,
+}
+
+#[derive(Args)]
+pub struct Network {
     /// The network's signed directory [default: DIR/directory.toml]
     #[arg(long, value_name = "FILE")]
     pub directory: Option<PathBuf>,
     /// Refuse a directory that this key, in hex, has not signed.
     #[arg(long, value_name = "KEY", value_parser = key)]
     pub authority: Option<VerifyKey>,
-    #[command(flatten)]
-    pub budget: Budget,
 }
 
 #[derive(Args)]
@@ -145,6 +197,9 @@ pub struct Pay {
     /// Only put it in the outbox.
     #[arg(long)]
     pub offline: bool,
+    /// Only show the fee and the total, and pay nothing.
+    #[arg(long)]
+    pub quote: bool,
     #[command(flatten)]
     pub budget: Budget,
 }
@@ -157,6 +212,10 @@ fn amount(text: &str) -> Result<Amount, String> {
         .filter(|&number| !text.contains(',') || money(number) == text)
         .filter(|number| (1..=MAX_AMOUNT).contains(number))
         .ok_or_else(|| format!("an amount is a whole number from 1 to {}", money(MAX_AMOUNT)))
+}
+
+fn amount_or_zero(text: &str) -> Result<Amount, String> {
+    if text.trim() == "0" { Ok(0) } else { amount(text) }
 }
 
 fn key(text: &str) -> Result<VerifyKey, &'static str> {

@@ -22,9 +22,13 @@ async fn lone_wallet(shell: &Shell) -> Cluster {
 fn a_missing_wallet_or_cluster_is_named_and_nothing_is_made() {
     let shell = Shell::new();
     shell.fails("wallet new", 1, "run `tallyfern up` first");
-    for command in ["invoice", "sync", "balance", "history", "close"] {
+    for command in ["invoice", "words", "sync", "balance", "history", "deposit", "leave", "close"] {
         shell.fails(&format!("wallet {command} -w alice"), 1, "alice.wallet does not exist");
     }
+    let restore = |words| shell.feed("wallet restore", words).unwrap_err();
+    assert!(restore("legal winner thnak year").contains("word 3, \"thnak\", is mistyped"));
+    assert!(restore("").contains("12 words, and 0 were given"));
+    shell.fails("wallet withdraw 5 bcrt1pnowhere", 2, "mistyped");
     shell.fails("up --replicas 2", 1, "replicas");
     assert_eq!(shell.path("").read_dir().unwrap().count(), 0);
 }

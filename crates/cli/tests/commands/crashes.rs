@@ -5,12 +5,12 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
-use tallyfern_wire::directory::Directory;
+use tallyfern_lab::cluster::Cluster;
 
 use crate::rig::{SMALL_CLUSTER, Shell, assert_all_end, command_line, eventually};
 
-#[test]
-fn a_restarted_cluster_keeps_what_it_held_and_takes_what_was_queued_meanwhile() {
+#[tokio::test]
+async fn a_restarted_cluster_keeps_what_it_held_and_takes_what_was_queued_meanwhile() {
     let shell = Shell::new();
     let up = shell.up("--block-ms 200");
     shell.fails("up", 1, "already running");
@@ -19,6 +19,8 @@ fn a_restarted_cluster_keeps_what_it_held_and_takes_what_was_queued_meanwhile() 
     let nodes = up.children();
     assert!(up.stop(Signal::TERM).success());
     assert_all_end(&nodes);
+    // Keeps other tests off the cluster's ports while it is down.
+    let _ports = Cluster::open(&shell.path("tallyfern-data"), "never started".as_ref()).unwrap();
 
     let queued = shell.ok(&format!("wallet pay -w alice {bob} 20"));
     assert!(queued.contains("in the outbox") && queued.contains("no answer from relay-0"));
@@ -50,8 +52,8 @@ fn wallets_killed_in_mid_payment_pay_and_are_paid_exactly_once() {
         let pay = format!("wallet pay -w alice {bob} 100 --id {id} --wait 90");
         for line in [&pay, "wallet sync -w bob"] {
             let mut running = shell.start(line);
-            // The first line comes with the first write: "queued" or "Collecting".
-            running.read_until("");
+            // "queued" and "Collecting" come with the first write.
+            running.read_until(if line == pay { "queued" } else { "" });
             std::thread::sleep(Duration::from_micros(id * id * 40));
             running.stop(Signal::KILL);
         }
@@ -95,7 +97,7 @@ fn up_restarts_a_node_that_dies_and_names_a_port_in_use_or_a_broken_config() {
     eventually(|| tower().filter(|&id| id != first).ok_or("no new tower".into()));
     assert!(up.stop(Signal::INT).success());
 
-    let directory = Directory::read(&shell.path("tallyfern-data/directory.toml"), None).unwrap();
+    let directory = shell.directory();
     let address = &directory.towers[0].address;
     let taken = TcpListener::bind(address).unwrap();
     shell.fails("up", 1, address);

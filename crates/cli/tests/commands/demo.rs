@@ -10,11 +10,13 @@ fn assert_no_files_left(shell: &Shell) {
 }
 
 #[test]
-fn the_demo_delivers_refunds_and_punishes() {
+fn the_demo_delivers_refunds_punishes_and_moves() {
     let shell = Shell::new();
     let story = shell.ok("demo");
     let mut rest = story.as_str();
-    for step in ["SAVED", "RECEIVED 25,000", "DELIVERED", "REFUNDED", "PUNISHED", "his 125,000"] {
+    let payments = ["SAVED", "RECEIVED 25,000", "DELIVERED", "REFUNDED"];
+    let breach = ["PUNISHED", "MOVES", "his 125,000", "RECEIVED 9,000", "DELIVERED"];
+    for step in payments.into_iter().chain(breach) {
         rest =
             rest.split_once(step).unwrap_or_else(|| panic!("no {step} in its place:\n{story}")).1;
     }

@@ -3,5 +3,7 @@
 mod bad_input;
 mod crashes;
 mod demo;
+mod funds;
 mod paying;
+mod restoring;
 mod rig;

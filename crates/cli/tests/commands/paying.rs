@@ -4,7 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
 
-use crate::rig::{SMALL_CLUSTER, Shell, eventually};
+use crate::rig::{SMALL_CLUSTER, Shell};
 
 #[test]
 fn a_payment_reaches_a_sleeping_payee_once_however_often_it_is_ordered() {
@@ -16,8 +16,9 @@ fn a_payment_reaches_a_sleeping_payee_once_however_often_it_is_ordered() {
 
     let pay = format!("wallet pay -w alice {bob} 2,500 --id 7 --memo 'tea\n\x1b[2J\u{9b}'");
     let paid = shell.json(&pay);
-    assert_eq!([&paid[0]["kind"], &paid[1]["kind"]], ["queued", "saved"]);
-    let left = 1_000_000 - 2500 - paid[0]["fee"].as_u64().unwrap();
+    assert_eq!([0, 1, 2].map(|line| &paid[line]["kind"]), ["quote", "queued", "saved"]);
+    assert_eq!(shell.json(&format!("wallet pay -w alice {bob} 2500 --quote")), paid[..1]);
+    let left = 1_000_000 - paid[0]["total"].as_u64().unwrap();
     assert!(shell.ok(&pay).contains("is saved"));
     shell.sync_until("bob", |balance| balance["spendable"] == 1_002_500);
     shell.sync_until("alice", |balance| balance["sending"] == 0);
@@ -68,7 +69,7 @@ fn a_wallet_has_one_writer_and_any_number_of_readers() {
 }
 
 #[test]
-fn an_uncollected_payment_comes_back_and_a_close_pays_out_on_chain() {
+fn an_uncollected_payment_comes_back_and_a_close_pays_into_the_next_channel() {
     let shell = Shell::new();
     let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 5"));
     let bob = shell.alice_and_bob();
@@ -77,29 +78,7 @@ fn an_uncollected_payment_comes_back_and_a_close_pays_out_on_chain() {
     assert_eq!(shell.statuses("alice"), ["refunded"]);
 
     assert!(shell.ok("wallet close -w alice --wait 90").contains("confirmed in block"));
-    assert_eq!(shell.balance("alice")["closing"], 1_000_000);
-    shell.fails(&format!("wallet pay -w alice {bob} 5"), 1, "no open channel");
-    let closed = shell.sync_until("alice", |balance| balance["status"] == "closed");
-    assert!((995_000..=1_000_000).contains(&closed["on_chain"].as_u64().unwrap()), "{closed}");
-}
-
-#[test]
-fn an_old_copy_finds_out_before_it_closes_and_a_payment_with_no_room_is_explained() {
-    let shell = Shell::new();
-    let _up = shell.up(SMALL_CLUSTER);
-    shell.ok("wallet new -w alice --wait 90");
-    shell.ok("wallet new -w bob --room 100 --wait 90");
-    let (alice, bob) = (shell.path("tallyfern-data/wallets/alice.wallet"), shell.invoice("bob"));
-    std::fs::copy(alice, shell.path("old.wallet")).unwrap();
-    for amount in [5000, 50] {
-        shell.ok(&format!("wallet pay -w alice {bob} {amount}"));
-    }
-    shell.fails("wallet close -w old.wallet", 1, "old copy");
-    shell.fails(&format!("wallet pay -w old.wallet {bob} 5"), 1, "old copy");
-    eventually(|| {
-        let said = shell.command("wallet sync -w bob --wait 1").output().unwrap().stderr;
-        let said = String::from_utf8(said).unwrap();
-        if said.contains("1 of the payments held") { Ok(()) } else { Err(said) }
-    });
-    assert_eq!(shell.sync_until("alice", |_| true)["status"], "open");
+    let back = shell.sync_until("alice", |balance| balance["spendable"] != 0);
+    assert!((995_000..1_000_000).contains(&back["spendable"].as_u64().unwrap()), "{back}");
+    assert!(shell.ok(&format!("wallet pay -w alice {bob} 5")).contains("saved"));
 }

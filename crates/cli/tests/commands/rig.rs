@@ -1,12 +1,15 @@
 //! A folder to work in, and commands run in it.
 
-use std::io::{BufRead, BufReader, Lines};
+use std::io::{BufRead, BufReader, Lines, Seek, Write};
 use std::path::PathBuf;
-use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
+use std::process::{Child, ChildStdout, Command, ExitStatus, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use tallyfern_chain::{ChainClient, ChainEvent, Cursor};
+use tallyfern_wire::chain::is_commitment;
+use tallyfern_wire::directory::Directory;
 use tempfile::TempDir;
 
 /// Only a test that has already failed waits this long.
@@ -36,11 +39,16 @@ impl Shell {
     /// Standard output.
     #[track_caller]
     pub fn ok(&self, line: &str) -> String {
-        let output = self.command(line).output().unwrap();
-        let [out, err] =
-            [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
-        assert!(output.status.success(), "`{line}` failed:\n{out}{err}");
-        out
+        self.feed(line, "").unwrap_or_else(|said| panic!("`{line}` failed:\n{said}"))
+    }
+
+    /// Runs `line` with `input` on standard input. Gives standard output, or else standard error.
+    pub fn feed(&self, line: &str, input: &str) -> Result<String, String> {
+        let mut file = tempfile::tempfile_in(self.0.path()).unwrap();
+        file.write_all(input.as_bytes()).and_then(|()| file.rewind()).unwrap();
+        let Output { status, stdout, stderr } = self.command(line).stdin(file).output().unwrap();
+        let [out, err] = [stdout, stderr].map(|text| String::from_utf8(text).unwrap());
+        if status.success() { Ok(out) } else { Err(out + &err) }
     }
 
     #[track_caller]
@@ -76,6 +84,28 @@ impl Shell {
             self.ok("wallet new -w bob --relay 1 --wait 90");
         });
         self.invoice("bob")
+    }
+
+    pub fn directory(&self) -> Directory {
+        Directory::read(&self.path("tallyfern-data/directory.toml"), None).unwrap()
+    }
+
+    pub fn chain(&self) -> ChainClient {
+        ChainClient::new(&self.directory().chain)
+    }
+
+    /// How many channels have been closed by one side alone.
+    pub async fn force_closes(&self) -> usize {
+        let (mut events, mut count) = (self.chain().follow(Some(Cursor::genesis())), 0);
+        loop {
+            match events.recv().await.unwrap() {
+                ChainEvent::Connected(block) => {
+                    count += block.txs.iter().filter(|tx| is_commitment(tx)).count();
+                }
+                ChainEvent::AtTip { .. } => return count,
+                _ => {}
+            }
+        }
     }
 
     pub fn invoice(&self, wallet: &str) -> String {

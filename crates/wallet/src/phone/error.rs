@@ -8,7 +8,7 @@ use tallyfern_chain::ChainError;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::codec::DecodeError;
 
-use crate::{CloseError, OpenError, PayError};
+use crate::{CloseError, FundsError, OpenError, PayError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -24,6 +24,8 @@ pub enum Error {
     Pay(#[from] PayError),
     #[error(transparent)]
     Close(#[from] CloseError),
+    #[error(transparent)]
+    Funds(#[from] FundsError),
     #[error(transparent)]
     Chain(#[from] ChainError),
 }

@@ -1,11 +1,14 @@
 //! The wallet for real use: on a disk and a network. See `docs/wallet.md`.
 
+mod address;
+mod coins;
 mod error;
 mod radio;
 mod status;
 mod store;
 #[cfg(test)]
 mod tests;
+mod words;
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -13,25 +16,26 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tallyfern_chain::ChainClient;
-use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::RelayId;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::Directory;
-use tallyfern_wire::{Amount, RelayId};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
+pub use address::{Address, AddressError};
+pub use coins::FIRST_ROOM;
 pub use error::{Error, Problem};
 pub use radio::{Outage, ask_chain};
 pub use status::{Obstacle, Status};
 pub use store::{Entry, Store};
+pub use words::{Words, WordsError};
 
 use self::radio::Radio;
-use crate::{Direction, Event, Input, OpenError, Opening, Order, Outgoing, Setup, Wallet};
+use crate::{Direction, Event, Input, Opening, Order, Outgoing, Setup, Wallet};
 
 /// Inputs that are waiting together share one write to the disk.
 const MAX_TURN_INPUTS: usize = 64;
 /// For the last frames to leave. All that they say is stored, and can be said again.
 const GOODBYE: Duration = Duration::from_millis(500);
-const FAUCET_PAUSE: Duration = Duration::from_millis(100);
 
 /// A wallet whose every step is on disk before anyone hears of it, so it can be dropped, and its
 /// process killed, at any moment. Its futures are safe to cancel. Writes block the calling thread.
@@ -47,13 +51,34 @@ pub struct Phone {
 }
 
 impl Phone {
-    /// Makes a wallet with a fresh seed and no channel. `directory` must have been verified.
+    /// Makes a wallet with fresh words and no channel. `directory` must have been verified.
     pub fn create(path: &Path, directory: Directory, relay: RelayId) -> Result<Self, Error> {
         directory.relay(relay).ok_or(Error::UnknownRelay(relay))?;
-        let (seed, entropy) = (Secret::random(), Secret::random());
-        let setup = Setup { directory: Arc::new(directory), seed, entropy };
-        let account = Wallet::new(setup.clone(), relay).poll(0).account;
-        Self::with_store(Store::create(path, &setup, &account.expect("a new account is unsaved"))?)
+        Self::make(path, directory, &Words::random(), |setup| Wallet::new(setup, relay))
+    }
+
+    /// Makes a wallet that looks for its channel under coverage. [`Event::Restored`] follows.
+    pub fn restore(path: &Path, directory: Directory, words: &Words) -> Result<Self, Error> {
+        Self::make(path, directory, words, Wallet::recover)
+    }
+
+    fn make(
+        path: &Path,
+        directory: Directory,
+        words: &Words,
+        start: impl FnOnce(Setup) -> Wallet,
+    ) -> Result<Self, Error> {
+        let (directory, seed, entropy) = (Arc::new(directory), words.seed(), Secret::random());
+        let account = start(Setup { directory: directory.clone(), seed, entropy }).poll(0).account;
+        let account = account.expect("a new account is unsaved");
+        Self::with_store(Store::create(path, &directory, words, &account)?)
+    }
+
+    /// Removes the wallet's file, if it has never had a channel and has no coin. Tells whether.
+    pub fn discard_if_unused(self) -> Result<bool, Error> {
+        let is_unused =
+            self.wallet.status() == Status::NoChannel && self.wallet.coins().next().is_none();
+        if is_unused { self.store.remove().map(|()| true) } else { Ok(false) }
     }
 
     /// Waits a few seconds if another process has the wallet open. The phone starts offline.
@@ -79,29 +104,13 @@ impl Phone {
     }
 
     pub fn directory(&self) -> &Directory {
-        &self.wallet.setup.directory
+        self.wallet.directory()
     }
 
     /// Asks for a channel. It opens under coverage, and [`Event::Opened`] follows.
     pub fn open_channel(&mut self, opening: Opening) -> Result<(), Error> {
         self.wallet.open(opening)?;
         self.finish_turn()
-    }
-
-    /// [`Self::open_channel`] with a coin from the simulated chain's faucet, which takes a block.
-    /// A call that is repeated after a crash gets the same coin.
-    pub async fn open_from_faucet(&mut self, balance: Amount, room: Amount) -> Result<(), Error> {
-        if self.wallet.status() != Status::NoChannel {
-            return Err(OpenError::Exists.into());
-        }
-        let seed = self.wallet.setup.seed;
-        let id = seed.derive("faucet", &[&balance.to_le_bytes()]).0;
-        let coins = self.chain.faucet_once(id, vec![(seed.coin_key().public(), balance)]).await?;
-        let outpoints: Vec<_> = coins.iter().map(|coin| coin.outpoint).collect();
-        while self.chain.outputs(&outpoints).await?.contains(&OutputStatus::Unknown) {
-            sleep(FAUCET_PAUSE).await;
-        }
-        self.open_channel(Opening { coins, balance, room })
     }
 
     /// Stores the payment in the outbox, with or without coverage, and returns it as it stands.
@@ -127,9 +136,16 @@ impl Phone {
         }))
     }
 
-    /// Resolves to close the channel on chain. It goes ahead under coverage, relay or no relay.
+    /// Resolves to close the channel on chain, relay or no relay. It goes ahead under coverage,
+    /// once towers have confirmed that this wallet is not an old copy (R8).
     pub fn close_channel(&mut self) -> Result<(), Error> {
         self.wallet.close()?;
+        self.finish_turn()
+    }
+
+    /// For when no tower can be reached. From an old copy, it forfeits the channel.
+    pub fn close_channel_unchecked(&mut self) -> Result<(), Error> {
+        self.wallet.close_unchecked()?;
         self.finish_turn()
     }
 
@@ -193,7 +209,7 @@ impl Phone {
     fn go_online(&mut self) -> Result<(), Error> {
         if self.radio.is_none() {
             self.clock = Clock::now();
-            self.radio = Some(Radio::new(self.chain.clone(), self.wallet.relay_entry().link_key));
+            self.radio = Some(Radio::new(self.chain.clone()));
             self.wallet.handle(self.clock.unix_ms(), Input::Online);
         }
         self.finish_turn()
@@ -222,7 +238,8 @@ impl Phone {
         let turn = self.wallet.poll(now_ms);
         self.store.write(&turn, now_ms).inspect_err(|_| self.write_failed = true)?;
         if let Some(radio) = &mut self.radio {
-            turn.outputs.into_iter().for_each(|output| radio.carry_out(output));
+            let directory = &self.wallet.setup.directory;
+            turn.outputs.into_iter().for_each(|output| radio.carry_out(output, directory));
         }
         self.events.extend(turn.events);
         self.wake_at = turn.wake_at_ms.and_then(|unix_ms| self.clock.instant(unix_ms));

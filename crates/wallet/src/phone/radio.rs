@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tallyfern_chain::{ChainClient, ChainError};
 use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard};
-use tallyfern_wire::crypto::DhPublic;
+use tallyfern_wire::RelayId;
+use tallyfern_wire::directory::Directory;
 use tokio::sync::mpsc::Receiver;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -34,14 +35,14 @@ impl Outage {
 #[derive(Clone, Copy)]
 struct Link {
     id: LinkId,
-    is_to_relay: bool,
+    /// `None` for a tower.
+    relay: Option<RelayId>,
 }
 
 pub(super) struct Radio {
     switchboard: Switchboard,
     events: Receiver<Event>,
     links: BTreeMap<ConnectionId, Link>,
-    relay_key: DhPublic,
     chain: ChainClient,
     chain_query: JoinSet<Result<ChainAnswer, ChainError>>,
     pub relay_outage: Option<Outage>,
@@ -49,26 +50,17 @@ pub(super) struct Radio {
 }
 
 impl Radio {
-    pub fn new(chain: ChainClient, relay_key: DhPublic) -> Self {
+    pub fn new(chain: ChainClient) -> Self {
         let (switchboard, events) = Switchboard::new();
         let (links, chain_query, relay_outage, chain_outage) = Default::default();
-        Self {
-            switchboard,
-            events,
-            links,
-            relay_key,
-            chain,
-            chain_query,
-            relay_outage,
-            chain_outage,
-        }
+        Self { switchboard, events, links, chain, chain_query, relay_outage, chain_outage }
     }
 
-    pub fn carry_out(&mut self, output: Output) {
+    pub fn carry_out(&mut self, output: Output, directory: &Directory) {
         match output {
             Output::Dial { link, addresses, own_key, peer_key, hello } => {
                 let dial = Dial { addresses, own_key, peer_key, hello, limits: Limits::phones() };
-                let link = Link { id: link, is_to_relay: peer_key == self.relay_key };
+                let link = Link { id: link, relay: directory.relay_with_key(&peer_key) };
                 self.links.insert(self.switchboard.dial(dial), link);
             }
             Output::Send { link, bytes } => {
@@ -129,14 +121,17 @@ impl Radio {
         match event {
             Event::Frame { connection, bytes } => {
                 let link = *self.links.get(&connection)?;
-                self.relay_outage.take_if(|_| link.is_to_relay);
+                self.relay_outage.take_if(|_| link.relay.is_some());
                 Some(Input::Frame { link: link.id, bytes })
             }
             Event::Closed { connection, cause } => {
                 let link = self.links.remove(&connection)?;
-                tracing::debug!(%cause, link.is_to_relay, "a link closed");
-                if link.is_to_relay {
-                    Outage::note(&mut self.relay_outage, cause);
+                tracing::debug!(%cause, ?link.relay, "a link closed");
+                if let Some(relay) = link.relay {
+                    Outage::note(
+                        &mut self.relay_outage,
+                        format!("no answer from {relay} ({cause})"),
+                    );
                 }
                 Some(Input::Closed { link: link.id })
             }

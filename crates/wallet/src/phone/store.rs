@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use rusqlite::{Connection, OpenFlags, Params, TransactionBehavior, params};
 use tallyfern_wire::codec;
 use tallyfern_wire::crypto::{Secret, sha256};
-use tallyfern_wire::directory::DIRECTORY_VERSION;
+use tallyfern_wire::directory::{DIRECTORY_VERSION, Directory};
 
-use super::{Error, Problem};
+use super::{Error, Problem, Words};
 use crate::{Payment, Setup, Turn, Wallet};
 
 const APPLICATION_ID: i32 = i32::from_be_bytes(*b"TFwl");
@@ -28,8 +28,11 @@ const SCHEMA: &str = "
     ) STRICT;
     CREATE INDEX open_payments ON payments (number) WHERE is_open;";
 const PUT_PART: &str = "INSERT OR REPLACE INTO parts VALUES (?, ?)";
+/// A wallet that starts its restore afresh gets its payments again, under new numbers.
 const PUT_PAYMENT: &str = "INSERT INTO payments VALUES (?, ?, ?, ?, ?)
-    ON CONFLICT (number) DO UPDATE SET is_open = excluded.is_open, body = excluded.body";
+    ON CONFLICT (number) DO UPDATE SET is_open = excluded.is_open, body = excluded.body
+    ON CONFLICT (order_id) DO UPDATE
+    SET number = excluded.number, is_open = excluded.is_open, body = excluded.body";
 
 const OWNER_ONLY: u32 = 0o600;
 const CHECKSUM_BYTES: usize = 8;
@@ -71,12 +74,21 @@ impl Store {
                     DIRECTORY_VERSION,
                     &self.part("directory")?,
                 )?),
-                seed: codec::decode(&self.part("seed")?)?,
+                seed: self.read_words()?.seed(),
                 entropy: Secret::random(),
             };
             let open = self.entries("WHERE is_open", [])?.into_iter().map(|entry| entry.payment);
             Ok(Wallet::restore(setup, &self.part("account")?, open.collect())?)
         })
+    }
+
+    pub fn words(&self) -> Result<Words, Error> {
+        at(&self.path, || self.read_words())
+    }
+
+    fn read_words(&self) -> Result<Words, Problem> {
+        let words = String::from_utf8_lossy(&self.part("words")?).parse();
+        words.or(Err(Problem::Damaged("its words cannot be read".into())))
     }
 
     /// The payment that this wallet made under `id`, finished or not.
@@ -113,7 +125,12 @@ impl Store {
     }
 
     /// Never replaces anything but a blank file, which is all that a crash in here can leave.
-    pub(super) fn create(path: &Path, setup: &Setup, account: &[u8]) -> Result<Self, Error> {
+    pub(super) fn create(
+        path: &Path,
+        directory: &Directory,
+        words: &Words,
+        account: &[u8],
+    ) -> Result<Self, Error> {
         at(path, || {
             match File::options().write(true).create_new(true).mode(OWNER_ONLY).open(path) {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
@@ -132,9 +149,8 @@ impl Store {
             making.execute_batch(SCHEMA)?;
             making.pragma_update(None, "application_id", APPLICATION_ID)?;
             making.pragma_update(None, "user_version", SCHEMA_VERSION)?;
-            let directory = codec::encode_versioned(DIRECTORY_VERSION, &*setup.directory);
-            making.execute(PUT_PART, ("directory", wrap(&directory)))?;
-            making.execute(PUT_PART, ("seed", wrap(&codec::encode(&setup.seed))))?;
+            making.execute(PUT_PART, directory_part(directory))?;
+            making.execute(PUT_PART, ("words", wrap(words.reveal().as_bytes())))?;
             making.execute(PUT_PART, ("account", wrap(account)))?;
             making.commit()?;
             Ok(Self { path: path.into(), connection, lock })
@@ -143,7 +159,7 @@ impl Store {
 
     /// All of the turn's writes or none, and on the disk when this returns.
     pub(super) fn write(&mut self, turn: &Turn, now_ms: u64) -> Result<(), Error> {
-        if turn.account.is_none() && turn.payments.is_empty() {
+        if turn.account.is_none() && turn.directory.is_none() && turn.payments.is_empty() {
             return Ok(());
         }
         at(&self.path, || {
@@ -151,6 +167,9 @@ impl Store {
                 self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
             if let Some(account) = &turn.account {
                 writing.prepare_cached(PUT_PART)?.execute(("account", wrap(account)))?;
+            }
+            if let Some(directory) = &turn.directory {
+                writing.execute(PUT_PART, directory_part(directory))?;
             }
             for payment in &turn.payments {
                 let (id, body) =
@@ -162,9 +181,19 @@ impl Store {
         })
     }
 
+    /// The lock's file stays, as another process may be waiting on it.
+    pub(super) fn remove(self) -> Result<(), Error> {
+        drop(self.connection);
+        at(&self.path, || Ok(fs::remove_file(&self.path)?))
+    }
+
     pub(super) fn error(&self, problem: Problem) -> Error {
         Error::Store { path: self.path.clone(), problem }
     }
+}
+
+fn directory_part(directory: &Directory) -> (&'static str, Vec<u8>) {
+    ("directory", wrap(&codec::encode_versioned(DIRECTORY_VERSION, directory)))
 }
 
 fn at<T>(path: &Path, work: impl FnOnce() -> Result<T, Problem>) -> Result<T, Error> {

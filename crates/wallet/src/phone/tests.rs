@@ -104,6 +104,14 @@ fn history_has_every_payment_with_its_first_time_and_a_restart_loads_only_open_o
 }
 
 #[test]
+fn a_later_directory_is_stored() {
+    let mut rig = Rig::new();
+    let directory = Some(Arc::new(Directory { serial: 7, ..rig.phone.directory().clone() }));
+    rig.phone.store.write(&Turn { directory, ..Turn::default() }, 0).unwrap();
+    assert_eq!(rig.phone.store.wallet().unwrap().setup.directory.serial, 7);
+}
+
+#[test]
 fn a_turn_is_stored_whole_or_not_at_all() {
     let mut rig = Rig::new();
     rig.fail_inserts("payments WHEN NEW.number = 2");

@@ -1,0 +1,130 @@
+//! `new` and `restore`: the commands that make a wallet's file.
+
+use std::io::{self, IsTerminal};
+use std::path::Path;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use rand::seq::IteratorRandom;
+use tallyfern_wallet::phone::{Error, FIRST_ROOM, Phone, Problem, Status, Words};
+use tallyfern_wire::RelayId;
+use tallyfern_wire::directory::{Directory, RelayStatus};
+
+use super::line::Line;
+use super::online::{Needs, Online, by, is_synced};
+use super::options::{Budget, Common, Network, New};
+use super::{Printer, online, read_input};
+use crate::terminal::{shell_word, warn};
+
+/// The wallet that is at `path` already, if there is one.
+fn existing(path: &Path) -> anyhow::Result<Option<Phone>> {
+    match Phone::open(path) {
+        Err(Error::Store { problem: Problem::Missing | Problem::Blank, .. }) => Ok(None),
+        opened => Ok(Some(opened?)),
+    }
+}
+
+fn exists_already(path: &Path) -> String {
+    let wallet = shell_word(path);
+    format!("the wallet {wallet} exists already, and is left as it is; name another with --wallet")
+}
+
+fn read_directory(common: &Common, network: &Network) -> anyhow::Result<Directory> {
+    let usual = common.data.join("directory.toml");
+    ensure!(
+        network.directory.is_some() || usual.exists(),
+        "there is no cluster in {}: run `tallyfern up` first, or name one with --data or --directory",
+        common.data.display()
+    );
+    Ok(Directory::read(network.directory.as_ref().unwrap_or(&usual), network.authority.as_ref())?)
+}
+
+fn make_folder_of(path: &Path) -> anyhow::Result<()> {
+    let folder = path.with_file_name("");
+    std::fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))
+}
+
+pub async fn new(common: &Common, options: &New, printer: &Printer) -> anyhow::Result<()> {
+    let path = &common.wallet_path();
+    let (phone, resumed) = match existing(path)? {
+        Some(phone) => (phone, true),
+        None => (create(common, options)?, false),
+    };
+    let (status, relay) = (phone.wallet().status(), phone.wallet().relay());
+    let wallet = shell_word(path);
+    ensure!(matches!(status, Status::NoChannel | Status::Opening), exists_already(path));
+    ensure!(
+        options.relay.is_none_or(|wanted| wanted == relay.0),
+        "the unfinished wallet {wallet} belongs to {relay}; leave --relay out to carry on"
+    );
+    printer.line(&Line::Words { words: phone.store().words()?.reveal(), are_new: true });
+    printer.line(&Line::Opening { wallet, relay, resumed });
+    let mut online = online(phone, &options.budget, printer);
+    open_channel(&mut online, options)
+        .await
+        .map_err(|error| anyhow!("{error:#}\nThe wallet is kept: run `new` again to carry on."))?;
+    online.finish().await;
+    Ok(())
+}
+
+fn create(common: &Common, options: &New) -> anyhow::Result<Phone> {
+    let (path, directory) = (common.wallet_path(), read_directory(common, &options.network)?);
+    let serving = directory.relays.iter().filter(|relay| relay.status == RelayStatus::Serving);
+    let any = serving.map(|relay| relay.id).choose(&mut rand::rng());
+    let relay = options.relay.map(RelayId).or(any).context("no relay takes new wallets")?;
+    ensure!(
+        directory.relay(relay).is_none_or(|entry| entry.status == RelayStatus::Serving),
+        "{relay} is being retired, and takes no new wallets"
+    );
+    make_folder_of(&path)?;
+    Ok(Phone::create(&path, directory, relay)?)
+}
+
+async fn open_channel(online: &mut Online<'_>, options: &New) -> anyhow::Result<()> {
+    if online.phone.wallet().status() == Status::NoChannel {
+        by(online.deadline, online.phone.open_from_faucet(options.balance, FIRST_ROOM)).await?;
+    }
+    let is_open = |phone: &Phone| phone.wallet().channel().is_some();
+    online.until(Needs::RelayAndChain, is_open).await?.map_err(anyhow::Error::msg)
+}
+
+pub async fn restore(
+    common: &Common,
+    network: &Network,
+    budget: &Budget,
+    printer: &Printer,
+) -> anyhow::Result<()> {
+    if io::stdin().is_terminal() {
+        warn("Type the wallet's twelve words, then Enter and Ctrl-D.");
+    }
+    let (path, words): (_, Words) = (&common.wallet_path(), read_input("the words")?.parse()?);
+    let phone = match existing(path)? {
+        Some(phone) => {
+            let is_unfinished = phone.wallet().status() == Status::Restoring;
+            ensure!(is_unfinished && phone.store().words()? == words, exists_already(path));
+            phone
+        }
+        None => {
+            let directory = read_directory(common, network)?;
+            make_folder_of(path)?;
+            Phone::restore(path, directory, &words)?
+        }
+    };
+    printer.line(&Line::Restoring);
+    let mut online = online(phone, budget, printer);
+    if let Err(cause) = online.until(Needs::RelayAndChain, is_synced).await? {
+        online.finish().await;
+        bail!("the restore is not finished: {cause}. The wallet is kept, and a sync carries on.");
+    }
+    if online.phone.wallet().status() == Status::NoChannel {
+        by(online.deadline, online.phone.find_coins()).await?;
+    }
+    online.phone.go_offline().await;
+    let balance = Line::balance(online.phone.wallet());
+    ensure!(
+        !online.phone.discard_if_unused()?,
+        "these words have no channel and no coins on this network, so no wallet was made; \
+         check each word, and their order"
+    );
+    printer.line(&balance);
+    Ok(())
+}

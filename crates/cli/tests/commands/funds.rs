@@ -1,0 +1,42 @@
+//! Money on its way between channels and the chain.
+
+use tallyfern_wallet::phone::Address;
+use tallyfern_wire::channel::SPLICE_FEE;
+
+use crate::rig::{SMALL_CLUSTER, Shell};
+
+#[tokio::test]
+async fn an_empty_wallet_is_paid_any_amount_and_money_goes_on_and_off_the_chain() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    std::thread::scope(|scope| {
+        scope.spawn(|| shell.ok("wallet new -w alice --relay 0 --balance 0 --wait 90"));
+        shell.ok("wallet new -w bob --relay 1 --balance 0 --wait 90");
+    });
+    let address = |name| shell.ok(&format!("wallet deposit -w {name} --offline"));
+    let [alices, bobs] = ["alice", "bob"].map(|name| address(name).parse::<Address>().unwrap());
+    let on_chain = async |at: Address| -> u64 {
+        shell.chain().coins(&at.key()).await.unwrap().iter().map(|coin| coin.amount).sum()
+    };
+
+    shell.ok("wallet deposit -w alice --faucet 9,000,000 --wait 90");
+    assert_eq!(shell.balance("alice")["spendable"], 9_000_000 - SPLICE_FEE);
+    shell.ok(&format!("wallet pay -w alice {} 5,000,000", shell.invoice("bob")));
+    shell.sync_until("bob", |balance| balance["spendable"] == 5_000_000);
+
+    shell.fails(&format!("wallet withdraw -w bob 5,000,000 {alices}"), 1, "too little money");
+    let said = shell.ok(&format!("wallet withdraw -w bob 40,000 {alices} --wait 90"));
+    assert!(said.contains("Withdrew 40,000"), "{said}");
+    assert_eq!(on_chain(alices).await, 40_000);
+    let bob_has = 5_000_000 - 40_000 - SPLICE_FEE;
+    shell.ok(&format!("wallet leave -w bob {alices} --wait 90"));
+    assert_eq!((on_chain(alices).await, on_chain(bobs).await), (40_000 + bob_has, 0));
+    assert_eq!(shell.sync_until("bob", |_| true)["status"], "closed");
+
+    let before = shell.sync_until("alice", |it| it["sending"] == 0)["spendable"].as_u64().unwrap();
+    let all = before + 40_000 + bob_has;
+    assert_eq!(shell.json("wallet leave -w alice --wait 90").pop().unwrap()["on_chain"], all);
+    shell.ok("wallet deposit -w alice --wait 90");
+    assert_eq!(shell.balance("alice")["spendable"], all);
+    assert_eq!((on_chain(alices).await, shell.force_closes().await), (0, 0));
+}

@@ -1,0 +1,81 @@
+//! Where money is sent on chain.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bitcoin::address::NetworkUnchecked;
+use bitcoin::{AddressType, Network};
+use tallyfern_wire::chain::coin_script;
+use tallyfern_wire::crypto::VerifyKey;
+
+/// The chain is simulated, so an address of a real one is never taken or shown.
+const NETWORK: Network = Network::Regtest;
+
+/// A Taproot output key, written in bech32m.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Address(pub(super) VerifyKey);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AddressError {
+    #[error("this is not an address, or it is mistyped: addresses start with bcrt1p")]
+    Unreadable,
+    #[error("the address belongs to another chain: those of this one start with bcrt1p")]
+    Network,
+    #[error("only a Taproot address can be paid: those start with bcrt1p")]
+    Kind,
+    #[error("nobody could spend from this address: its key is not valid")]
+    Key,
+}
+
+impl Address {
+    pub fn key(&self) -> VerifyKey {
+        self.0
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let script = coin_script(&self.0).expect("an address has a valid key");
+        bitcoin::Address::from_script(&script, NETWORK).expect("it is a Taproot script").fmt(f)
+    }
+}
+
+/// Takes either letter case, and ignores spaces and line breaks.
+impl FromStr for Address {
+    type Err = AddressError;
+
+    fn from_str(text: &str) -> Result<Self, AddressError> {
+        let text = text.replace(char::is_whitespace, "").to_ascii_lowercase();
+        let read: bitcoin::Address<NetworkUnchecked> =
+            text.parse().or(Err(AddressError::Unreadable))?;
+        let address = read.require_network(NETWORK).or(Err(AddressError::Network))?;
+        let is_taproot = address.address_type() == Some(AddressType::P2tr);
+        let program = address.witness_program().filter(|_| is_taproot).ok_or(AddressError::Kind)?;
+        let key = VerifyKey(program.program().as_bytes().try_into().or(Err(AddressError::Kind))?);
+        key.point().map(|_| Self(key)).ok_or(AddressError::Key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::bech32::{Hrp, segwit};
+    use tallyfern_wire::crypto::Secret;
+
+    use super::*;
+
+    #[test]
+    fn an_address_is_read_back_and_one_that_would_lose_the_money_is_refused() {
+        let address = Address(Secret([1; 32]).coin_key().public());
+        let text = address.to_string();
+        assert_eq!(format!(" {}\r\n", text.to_uppercase()).parse(), Ok(address));
+        let (here, real) = (Hrp::parse_unchecked("bcrt"), Hrp::parse_unchecked("bc"));
+        for (text, error) in [
+            (text[..text.len() - 1].into(), AddressError::Unreadable),
+            (segwit::encode_v1(real, &address.0.0).unwrap(), AddressError::Network),
+            (segwit::encode_v0(here, &address.0.0).unwrap(), AddressError::Kind),
+            (segwit::encode_v1(here, &[0xff; 32]).unwrap(), AddressError::Key),
+        ] {
+            assert_eq!(text.parse::<Address>(), Err(error));
+        }
+    }
+}
