@@ -1,0 +1,114 @@
+//! Promise 4, from the blocks: each revoked commitment is penalized in time, for its victim.
+
+use std::collections::{BTreeMap, HashMap};
+
+use bitcoin::ScriptBuf;
+
+use crate::blocks::{Blocks, Confirmed};
+use crate::outages::first_clear;
+use crate::record::{Event, Height, Op, Phone, Published};
+use crate::run::Run;
+use crate::verdict::{Kind, Verdict};
+
+/// What a penalty may spend of the vault on fees.
+const BUDGET: u64 = 12_000;
+
+type Acks = HashMap<(Phone, u64), Vec<u16>>;
+
+pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
+    let (mut published, mut acks) = (BTreeMap::new(), Acks::new());
+    for line in &run.record.history {
+        match line.event {
+            Event::TowerAck { phone, state, tower } => {
+                acks.entry((phone, state)).or_default().push(tower);
+            }
+            // After a reorg, the last line counts.
+            Event::Published(ref it) => drop(published.insert(it.txid, (line.height, it))),
+            Event::Penalized { txid } => {
+                let example = format_args!("penalty {txid} is in no block");
+                verdict.require(blocks.get(txid).is_some(), Kind::ChainDisagrees, example);
+            }
+            _ => {}
+        }
+    }
+    for confirmed in blocks.all().filter(|it| it.channel_sides().is_some()) {
+        if !confirmed.is_commitment() {
+            verdict.count("splices and friendly closes");
+            continue;
+        }
+        let (id, height) = (confirmed.id, confirmed.height - run.base_height);
+        let line = published.remove(&id).filter(|&(at, line)| {
+            at == height
+                && (line.phone.is_none() || (line.by == "phone") == confirmed.is_by_guest())
+        });
+        let example = format_args!("no line fits commitment {id}, at height {height}");
+        verdict.require(line.is_some(), Kind::ChainDisagrees, example);
+        let Some((_, line)) = line else { continue };
+        if line.revoked || blocks.penalty(id).is_some() {
+            check_breach(run, blocks, confirmed, line, &acks, verdict);
+        } else {
+            verdict.count(if line.phone.is_some() {
+                "closes by force"
+            } else {
+                "closes of trunks"
+            });
+        }
+    }
+    for id in published.keys().chain(&blocks.invalid) {
+        verdict.require(false, Kind::ChainDisagrees, format_args!("{id} is missing or invalid"));
+    }
+}
+
+fn check_breach(
+    run: &Run,
+    blocks: &Blocks,
+    commitment: &Confirmed,
+    line: &Published,
+    acks: &Acks,
+    verdict: &mut Verdict,
+) {
+    verdict.count("breaches");
+    let name = format_args!("state {} of phone {:?}, {}", line.state, line.phone, commitment.id);
+    let is_staged = line.phone.is_some_and(|phone| match commitment.is_by_guest() {
+        true => run.phones[&phone].cheats,
+        false => run.record.script.iter().any(|step| matches!(step.op, Op::Breach)),
+    });
+    verdict.require(is_staged, Kind::UnprovokedBreach, name);
+
+    let window = Height::from(run.record.world.penalty_window);
+    let penalty = blocks.penalty(commitment.id);
+    let Some(penalty) = penalty.filter(|it| it.height <= commitment.height + window) else {
+        verdict.count("breaches with no penalty in the window");
+        let height = commitment.height - run.base_height;
+        return verdict.require(!guard_ran(run, line, height, acks), Kind::Unpunished, name);
+    };
+    verdict.keep_highest("breaches: most blocks to a penalty", penalty.height - commitment.height);
+    let Some([mut thief, mut victim]) = commitment.channel_sides() else { return };
+    if commitment.is_by_guest() {
+        std::mem::swap(&mut thief, &mut victim);
+    }
+    let vault = commitment.tx.output[0].value.to_sat();
+    let is_whole = penalty.pays(&victim) + BUDGET >= vault;
+    verdict.require(is_whole && !reaches(blocks, commitment, &thief, 2), Kind::ThiefPaid, name);
+}
+
+/// Whether a spend up to `depth` steps on pays `script`. A second stage takes two.
+fn reaches(blocks: &Blocks, from: &Confirmed, script: &ScriptBuf, depth: u8) -> bool {
+    let mut spends = from.outpoints().filter_map(|at| blocks.spender(at));
+    depth > 0 && spends.any(|it| it.pays(script) > 0 || reaches(blocks, it, script, depth - 1))
+}
+
+fn guard_ran(run: &Run, line: &Published, height: Height, acks: &Acks) -> bool {
+    let Some(phone) = line.phone else { return true };
+    // The last blocks of the window are for the penalty to confirm.
+    let last = height + Height::from(run.record.world.penalty_window) - 3;
+    let ran =
+        |spans: Vec<_>| first_clear(run.time_of(height)..run.time_of(last), 0, &spans).is_some();
+    if line.by == "phone" {
+        return ran(run.outages.spans_without(|it| it.relay_serves(run.relay_of(phone))));
+    }
+    // The thief takes only acknowledged states, so missing lines excuse nothing.
+    acks.get(&(phone, line.state)).is_none_or(|towers| {
+        towers.iter().any(|&tower| ran(run.outages.spans_without(|it| it.tower_watches(tower))))
+    })
+}

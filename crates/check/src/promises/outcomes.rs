@@ -1,0 +1,84 @@
+//! Promises 1 and 2: one outcome for each payment, in time, and no saved payment is lost.
+
+use std::mem::discriminant;
+
+use crate::outages::first_clear;
+use crate::record::{Event, Height, Millis};
+use crate::run::{Life, Payment, Run};
+use crate::verdict::{Kind, Verdict};
+
+pub fn check(run: &Run, verdict: &mut Verdict) {
+    for (&id, payment) in &run.payments {
+        verdict.count("payments");
+        check_payer(run, id, payment, verdict);
+        check_payee(run, id, payment, verdict);
+    }
+}
+
+fn check_payer(run: &Run, id: i64, payment: &Payment, verdict: &mut Verdict) {
+    let (payer, name) = (&run.phones[&payment.from], format_args!("payment {id}"));
+    let Some(first) = payment.outcomes.first() else {
+        if !payment.saved.is_empty() {
+            return verdict.require(false, Kind::SavedThenLost, name);
+        }
+        verdict.count("payments lost with an outbox");
+        return verdict.require(payer.was_wiped(payment.tapped..Millis::MAX), Kind::Stuck, name);
+    };
+    let agree =
+        payment.outcomes.iter().all(|it| discriminant(&it.event) == discriminant(&first.event));
+    let once = agree && shown_once(payer, payment.outcomes.iter().map(|line| line.t));
+    verdict.require(once, Kind::TwoOutcomes, name);
+    let (Event::Delivered { decided, .. } | Event::Refunded { decided, .. }) = first.event else {
+        verdict.count("payments rejected");
+        return verdict.require(payment.saved.is_empty(), Kind::SavedThenLost, name);
+    };
+    verdict.count(if payment.is_delivered() { "payments delivered" } else { "payments refunded" });
+    let Some(saved) = payment.saved.first() else {
+        return verdict.require(
+            false,
+            Kind::ImpossibleLine,
+            format_args!("{name} was never saved"),
+        );
+    };
+    let terms = |it: &crate::run::Saved| (it.expiry, it.cutoff, it.fee);
+    let same = payment.saved.iter().all(|it| terms(it) == terms(saved));
+    let once = same && shown_once(payer, payment.saved.iter().map(|it| it.t));
+    verdict.require(once, Kind::PaidTwice, format_args!("{name} was saved twice"));
+
+    let (expiry, cutoff) = (saved.expiry, saved.cutoff);
+    let example = format_args!("{name}: cutoff {cutoff}, expiry {expiry}, decided {decided}");
+    if decided > expiry {
+        verdict.count("payments decided past their expiry");
+        verdict.require(relay_was_out(run, payment, expiry), Kind::DecidedLate, example);
+    }
+    if !payment.is_delivered() && decided < cutoff {
+        verdict.count("payments refunded before their cutoff");
+        let closed = payer.closing.or(run.phones[&payment.to].closing).is_some();
+        verdict.require(closed, Kind::RefundedEarly, example);
+    }
+}
+
+fn check_payee(run: &Run, id: i64, payment: &Payment, verdict: &mut Verdict) {
+    let name = format_args!("payment {id}, from phone {} to {}", payment.from, payment.to);
+    for line in &payment.received {
+        let is_right = matches!(line.event, Event::Received { phone, amount, .. }
+            if (phone, amount) == (payment.to, payment.amount));
+        verdict.require(is_right, Kind::WrongPayeeOrAmount, name);
+    }
+    let once = shown_once(&run.phones[&payment.to], payment.received.iter().map(|line| line.t));
+    verdict.require(once, Kind::PaidTwice, name);
+    let (delivered, received) = (payment.is_delivered(), !payment.received.is_empty());
+    verdict.require(delivered || !received, Kind::ReceivedNotDelivered, name);
+    verdict.require(received || !delivered, Kind::DeliveredNotReceived, name);
+}
+
+/// A wallet that is restored from its seed may show an event again.
+fn shown_once(phone: &Life, times: impl Iterator<Item = Millis> + Clone) -> bool {
+    times.clone().zip(times.skip(1)).all(|(earlier, later)| phone.was_wiped(earlier..later))
+}
+
+fn relay_was_out(run: &Run, payment: &Payment, expiry: Height) -> bool {
+    let (relay, t) = (run.relay_of(payment.from), run.time_of(expiry));
+    let spans = run.outages.spans_without(|weather| weather.relay_serves(relay));
+    first_clear(t..t.saturating_add(1), 1, &spans).is_none()
+}

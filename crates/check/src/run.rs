@@ -1,0 +1,149 @@
+//! The record, arranged by payment and by phone.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crate::outages::Outages;
+use crate::record::{Balance, Event, Height, Line, Millis, Op, Phone, Record};
+use crate::verdict::{Kind, Verdict};
+
+pub struct Run<'a> {
+    pub record: &'a Record,
+    pub outages: Outages,
+    pub payments: BTreeMap<i64, Payment<'a>>,
+    pub phones: BTreeMap<Phone, Life<'a>>,
+    pub base_height: i64,
+    pub drain_t: Millis,
+    /// When each height was first seen.
+    heights: BTreeMap<Height, Millis>,
+}
+
+pub struct Payment<'a> {
+    pub tapped: Millis,
+    pub from: Phone,
+    pub to: Phone,
+    pub amount: u64,
+    pub saved: Vec<Saved>,
+    pub received: Vec<&'a Line>,
+    /// `rejected`, `delivered` and `refunded`.
+    pub outcomes: Vec<&'a Line>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Saved {
+    pub t: Millis,
+    pub expiry: Height,
+    pub cutoff: Height,
+    pub fee: u64,
+}
+
+#[derive(Default)]
+pub struct Life<'a> {
+    pub stays: Vec<Range<Millis>>,
+    /// When it restarted from its seed alone.
+    pub wiped: Vec<Millis>,
+    /// Restarts, and wakes on a link too poor for the third promise.
+    pub hindered: Vec<Millis>,
+    /// The first sign that a channel of its is ending.
+    pub closing: Option<Millis>,
+    pub cheats: bool,
+    pub balances: Vec<&'a Balance>,
+}
+
+impl Life<'_> {
+    pub fn was_wiped(&self, within: Range<Millis>) -> bool {
+        self.wiped.iter().any(|t| within.contains(t))
+    }
+
+    fn note_closing(&mut self, t: Millis) {
+        self.closing = Some(self.closing.map_or(t, |earlier| earlier.min(t)));
+    }
+}
+
+impl Payment<'_> {
+    pub fn is_delivered(&self) -> bool {
+        self.outcomes.iter().any(|line| matches!(line.event, Event::Delivered { .. }))
+    }
+}
+
+impl<'a> Run<'a> {
+    pub fn new(record: &'a Record, verdict: &mut Verdict) -> Self {
+        let (payments, phones, heights) = Default::default();
+        let (outages, drain_t) = (Outages::new(record), Millis::MAX);
+        let mut run = Self { record, outages, payments, phones, base_height: 0, drain_t, heights };
+        record.script.iter().for_each(|step| run.read_step(step.t, &step.op));
+        for line in &record.history {
+            let (fits, t) = (run.read_line(line).is_some(), line.t);
+            let example = format_args!("a line at t={t} fits no payment, or no stay");
+            verdict.require(fits, Kind::ImpossibleLine, example);
+        }
+        run
+    }
+
+    fn life_mut(&mut self, phone: Phone) -> &mut Life<'a> {
+        self.phones.entry(phone).or_default()
+    }
+
+    fn read_step(&mut self, t: Millis, op: &Op) {
+        match *op {
+            Op::Pay { id, from, to, amount } => {
+                let (saved, received, outcomes) = Default::default();
+                let payment = Payment { tapped: t, from, to, amount, saved, received, outcomes };
+                self.payments.insert(id, payment);
+                self.life_mut(from);
+                self.life_mut(to);
+            }
+            Op::Wake { phone, rtt_ms, kbit_s } => {
+                let rtt_ms = rtt_ms.unwrap_or(self.record.world.rtt_ms);
+                let is_poor = rtt_ms > 2000 || kbit_s.is_some_and(|kbit_s| kbit_s < 8);
+                self.life_mut(phone).hindered.extend(is_poor.then_some(t));
+            }
+            Op::Restart { phone, ref disk } => {
+                let life = self.life_mut(phone);
+                life.hindered.push(t);
+                life.wiped.extend((disk.as_deref() == Some("empty")).then_some(t));
+            }
+            Op::Cheat { phone } => self.life_mut(phone).cheats = true,
+            Op::Close { phone } => self.life_mut(phone).note_closing(t),
+            _ => {}
+        }
+    }
+
+    fn read_line(&mut self, line: &'a Line) -> Option<()> {
+        let t = line.t;
+        if self.heights.last_key_value().is_none_or(|(&highest, _)| line.height > highest) {
+            self.heights.insert(line.height, t);
+        }
+        match line.event {
+            Event::Start { base_height } => self.base_height = base_height.into(),
+            Event::Drain => self.drain_t = t,
+            Event::Online { phone } => self.life_mut(phone).stays.push(t..Millis::MAX),
+            Event::Offline { phone } => {
+                self.life_mut(phone).stays.last_mut().filter(|it| it.end == Millis::MAX)?.end = t;
+            }
+            Event::Saved { id, expiry, cutoff, fee } => {
+                self.payments.get_mut(&id)?.saved.push(Saved { t, expiry, cutoff, fee });
+            }
+            Event::Received { id, .. } => self.payments.get_mut(&id)?.received.push(line),
+            Event::Rejected { id } | Event::Delivered { id, .. } | Event::Refunded { id, .. } => {
+                self.payments.get_mut(&id)?.outcomes.push(line);
+            }
+            Event::Published(ref published) => {
+                published.phone.into_iter().for_each(|phone| self.life_mut(phone).note_closing(t));
+            }
+            Event::Balance(ref balance) => self.life_mut(balance.phone).balances.push(balance),
+            _ => {}
+        }
+        Some(())
+    }
+
+    /// When the chain reached `height`, if it ever did.
+    pub fn time_of(&self, height: Height) -> Millis {
+        self.heights.range(height..).next().map_or(Millis::MAX, |(_, &t)| t)
+    }
+
+    /// The relay that the phone starts at.
+    pub fn relay_of(&self, phone: Phone) -> u16 {
+        (phone % u32::from(self.record.world.relays.get())) as u16
+    }
+}

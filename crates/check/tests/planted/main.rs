@@ -1,0 +1,175 @@
+//! Each planted fault is found, and only what the manual excuses is excused.
+
+mod sample;
+
+use sample::{PENALTY, RELAY, Sample, VaultSpend};
+use serde_json::json;
+use tallyfern_check::Kind::{self, *};
+use tallyfern_check::Record;
+use tallyfern_check::workload::Workload;
+
+fn found(plant: impl FnOnce(&mut Sample)) -> Vec<Kind> {
+    let mut sample = Sample::new(&PENALTY);
+    plant(&mut sample);
+    sample.verdict().kinds()
+}
+
+#[test]
+fn a_sound_record_passes_and_tests_every_promise() {
+    let verdict = Sample::new(&PENALTY).verdict();
+    assert_eq!(verdict.kinds(), [], "{verdict}");
+    let tested =
+        ["payments delivered", "payments refunded", "waits with 30 s of coverage", "breaches"];
+    assert_eq!(tested.map(|name| verdict.figure(name)), [1; 4]);
+}
+
+#[test]
+fn a_payment_with_no_outcome_or_two_is_found() {
+    let unsaved = json!({"t": 1000, "op": "pay", "id": 3, "from": 0, "to": 1, "amount": 1});
+    assert_eq!(found(|it| it.script.push(unsaved)), [Stuck]);
+    assert_eq!(found(|it| it.repeat("refunded", 141_000)), [TwoOutcomes]);
+    let refund = json!({"t": 141_000, "ev": "refunded", "id": 1, "decided": 101});
+    assert_eq!(found(|it| it.history.push(refund)), [TwoOutcomes]);
+}
+
+#[test]
+fn a_payee_and_a_payer_that_disagree_are_found() {
+    assert_eq!(found(|it| it.repeat("received", 6000)), [PaidTwice]);
+    assert_eq!(found(|it| it.line("received")["amount"] = 499.into()), [WrongPayeeOrAmount]);
+    assert_eq!(found(|it| it.line("received")["phone"] = 2.into()), [WrongPayeeOrAmount]);
+    assert!(found(|it| it.remove("received")).contains(&DeliveredNotReceived));
+    let both = found(|it| it.line("delivered")["ev"] = "refunded".into());
+    assert!(both.contains(&ReceivedNotDelivered));
+}
+
+#[test]
+fn only_a_restore_in_between_lets_a_wallet_repeat_itself() {
+    let restored_at = |t: i64| {
+        found(|it| {
+            it.repeat("received", 7000);
+            it.script.push(json!({"t": t, "op": "restart", "phone": 1, "disk": "empty"}));
+        })
+    };
+    assert_eq!((restored_at(6000), restored_at(8000)), (vec![], vec![PaidTwice]));
+}
+
+#[test]
+fn a_late_decision_is_excused_only_by_its_own_relays_outage() {
+    let late = |dead: &[&str]| {
+        found(|it| {
+            it.line("refunded")["decided"] = 51.into();
+            it.fault(45_000, "kill", dead);
+        })
+    };
+    assert_eq!(late(&["relay-0.0"]), [DecidedLate]);
+    assert_eq!(late(&["relay-1.0", "relay-1.1"]), [DecidedLate]);
+    assert_eq!(late(&["relay-0.0", "relay-0.1"]), []);
+    assert_eq!(found(|it| it.line("refunded")["decided"] = 19.into()), [RefundedEarly]);
+}
+
+#[test]
+fn a_saved_payment_that_is_lost_is_found() {
+    assert_eq!(found(|it| it.remove("refunded")), [SavedThenLost]);
+    assert_eq!(found(|it| it.line("refunded")["ev"] = "rejected".into()), [SavedThenLost]);
+}
+
+#[test]
+fn a_slow_delivery_is_excused_only_while_servers_are_out() {
+    let paid_at = |t: i64, dead: &[&str]| {
+        found(|it| {
+            it.line("received")["t"] = t.into();
+            it.fault(6000, "kill", dead);
+            it.fault(8000, "start", dead);
+        })
+    };
+    assert_eq!(paid_at(35_000, &[]), []);
+    assert_eq!(paid_at(35_100, &["relay-0.0", "relay-1.2", "tower-0"]), [NotPaidIn30s]);
+    for dead in [&["chain"][..], &["relay-1.0", "relay-1.1"], &["tower-0", "tower-1"]] {
+        assert_eq!((paid_at(47_000, dead), paid_at(49_000, dead)), (vec![], vec![NotPaidIn30s]));
+    }
+}
+
+#[test]
+fn a_delivery_past_the_cutoff_is_found() {
+    assert_eq!(found(|it| it.line("saved")["cutoff"] = 3.into()), [PaidPastCutoff]);
+}
+
+#[test]
+fn a_penalty_that_is_missing_late_or_misdirected_is_found() {
+    let kinds = |spend| Sample::new(&spend).verdict().kinds();
+    assert_eq!(kinds(VaultSpend { height: 60, with_secret: false, to: RELAY }), [Unpunished]);
+    assert_eq!(kinds(VaultSpend { height: 61, ..PENALTY }), [Unpunished]);
+    assert_eq!(kinds(VaultSpend { to: RELAY, ..PENALTY }), [ThiefPaid]);
+    assert_eq!(kinds(VaultSpend { to: 6, ..PENALTY }), [ThiefPaid]);
+}
+
+#[test]
+fn only_the_loss_of_every_acknowledging_tower_excuses_a_theft() {
+    let without = |tower| {
+        let mut sample = Sample::new(&VaultSpend { height: 60, with_secret: false, to: RELAY });
+        sample.fault(8000, "kill", &[tower]);
+        sample.verdict().kinds()
+    };
+    assert_eq!((without("tower-0"), without("tower-1")), (vec![], vec![Unpunished]));
+}
+
+#[test]
+fn a_revoked_state_that_nobody_was_told_to_publish_is_found() {
+    assert_eq!(found(|it| it.script.retain(|line| line["op"] != "breach")), [UnprovokedBreach]);
+}
+
+#[test]
+fn a_loss_is_found_wherever_the_balance_hides_it() {
+    assert_eq!(found(|it| it.balance(1)["channel"] = 1_000_499.into()), [WrongBalance]);
+    for (key, value) in [("penalty", -1), ("chain_fees", 1)] {
+        let hidden = found(|it| {
+            it.balance(1)["channel"] = 1_000_499.into();
+            it.balance(1)[key] = value.into();
+        });
+        assert_eq!(hidden, [WrongBalance], "{key}");
+    }
+    assert_eq!(found(|it| it.remove("balance")), [WrongBalance]);
+}
+
+#[test]
+fn money_that_the_chain_does_not_have_is_found() {
+    assert_eq!(found(|it| it.balance(3)["coins"] = json!([])), [MoneyNotOnChain]);
+    let shared = found(|it| it.balance(1)["funding"] = it.balance(0)["funding"].clone());
+    assert_eq!(shared, [MoneyNotOnChain]);
+}
+
+#[test]
+fn a_history_that_contradicts_the_chain_is_found() {
+    assert!(found(|it| it.remove("published")).contains(&ChainDisagrees));
+    assert_eq!(found(|it| it.line("published")["by"] = "phone".into()), [ChainDisagrees]);
+    let double_spend = Sample::new(&VaultSpend { to: RELAY, ..PENALTY }).chain.remove(2);
+    assert!(found(|it| it.chain.push(double_spend)).contains(&ChainDisagrees));
+}
+
+#[test]
+fn a_history_that_no_wallet_could_have_written_is_found() {
+    assert_eq!(found(|it| it.line("received")["t"] = 4000.into()), [ImpossibleLine]);
+    assert_eq!(found(|it| it.line("saved")["t"] = 500.into()), [ImpossibleLine]);
+    assert_eq!(found(|it| it.remove("offline")), [ScriptNotPlayed]);
+    assert_eq!(found(|it| it.remove("drain")), [ScriptNotPlayed]);
+    assert_eq!(found(|it| it.script.retain(|line| line["t"] != 5000)), [ScriptNotPlayed]);
+}
+
+#[test]
+fn an_unreadable_line_is_named() {
+    let error = Record::read(&b"{\"world\": {}}\n"[..], &b"\n{\"t\": 1"[..]).err().unwrap();
+    assert_eq!(error.to_string(), "line 2 of the history");
+}
+
+#[test]
+fn a_seed_gives_one_script_with_every_kind_of_fault() {
+    let (phones, rate, seconds, room, lost_phones) = (100, 5, 100, 1000, 3);
+    let lines = |seed| {
+        Workload { seed, phones, rate, seconds, room, lost_phones, no_server_faults: false }.lines()
+    };
+    let script = lines(1);
+    assert!(script == lines(1) && script[1..] != lines(2)[1..]);
+    for op in ["kill", "pause", "partition", "snapshot", "breach", "cheat", "close", "restart"] {
+        assert!(script.iter().any(|line| line["op"] == op), "{op}");
+    }
+}
