@@ -26,3 +26,10 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
         FileError::new(path, format!("line {line}: {}", error.message()))
     })
 }
+
+/// Makes each relative path of the file at `path` count from that file's folder.
+pub fn anchor_paths<const N: usize>(path: &Path, paths: [&mut PathBuf; N]) {
+    for relative in paths {
+        *relative = path.with_file_name("").join(&relative);
+    }
+}
