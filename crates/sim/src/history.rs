@@ -5,10 +5,11 @@ use std::fmt;
 use std::ops::RangeInclusive;
 
 use bitcoin::Transaction;
-use tallyfern_wallet::Event;
+use tallyfern_channel::Channel;
+use tallyfern_wallet::{Event, Payment};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::phone::Release;
-use tallyfern_wire::{Amount, Height, PaymentHash};
+use tallyfern_wire::{Amount, Height, PaymentHash, Tag};
 
 use crate::Party;
 
@@ -54,10 +55,20 @@ pub struct History {
     pub cheats: BTreeSet<Party>,
     /// Those made while the world ran.
     pub findings: Vec<Finding>,
-    /// The phones whose users asked for a close.
-    pub user_closes: BTreeSet<usize>,
-    /// The phones in whose channel a revoked state was published, and by which side.
-    pub thefts: BTreeMap<usize, Side>,
+    /// Each phone's side of each of its channels, in the newest state that it has stored.
+    pub channels: BTreeMap<Tag, (usize, Channel)>,
+    /// The channels whose users asked for a close.
+    pub user_closes: BTreeSet<Tag>,
+    /// The channels in which a revoked state was published, with their phone and the side that did it.
+    pub thefts: BTreeMap<Tag, (usize, Side)>,
+    /// What the faucet has paid each phone since the start.
+    pub deposits: BTreeMap<usize, Amount>,
+    /// What was in the stores of phones that were lost or replaced, oldest first.
+    pub lost_payments: BTreeMap<usize, Vec<Payment>>,
+    /// The phones that run a copy of their wallet that may be old.
+    pub old_copies: BTreeSet<usize>,
+    /// The payer's and the payee's relay, by each payment's last offer.
+    pub routes: BTreeMap<PaymentHash, [u16; 2]>,
     /// The first that was sent for each payment.
     pub releases: BTreeMap<PaymentHash, Noted<Release>>,
     /// Heights that passed while a relay could not commit, or could not reach another.

@@ -71,6 +71,8 @@ pub struct Shape {
     pub phone_balance: Amount,
     pub phone_room: Amount,
     pub trunk_balance: Amount,
+    /// What a relay has beyond its phones' first room. `None` is plenty.
+    pub relay_funds: Option<Amount>,
     pub phone_rtt_ms: u64,
     pub server_rtt_ms: u64,
     pub tuning: tallyfern_replica::Tuning,
@@ -92,6 +94,7 @@ impl Default for Shape {
             phone_balance: 1_000_000,
             phone_room: 1_000_000,
             trunk_balance: 100_000_000,
+            relay_funds: None,
             phone_rtt_ms: 100,
             server_rtt_ms: 2,
             tuning: tallyfern_replica::Tuning::default(),

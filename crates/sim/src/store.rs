@@ -2,26 +2,38 @@
 
 use std::collections::BTreeMap;
 
+use std::sync::Arc;
+
 use serde::Deserialize;
 use tallyfern_chain::Cursor;
 use tallyfern_channel::Channel;
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_wallet::{Payment, Setup, Wallet};
+use tallyfern_wire::directory::Directory;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Height, PhoneId, RelayId, Tag, codec};
 
 const CHANNEL_PREFIX: u8 = b'c';
 const CURSOR_PREFIX: u8 = b'h';
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct PhoneStore {
+    pub directory: Arc<Directory>,
+    /// Empty for a wallet that has only its seed.
     pub account: Vec<u8>,
     /// By number.
     pub payments: BTreeMap<u64, Payment>,
 }
 
 impl PhoneStore {
+    pub fn new(directory: Arc<Directory>) -> Self {
+        Self { directory, account: Vec::new(), payments: BTreeMap::new() }
+    }
+
     pub fn restore(&self, setup: Setup) -> Wallet {
+        if self.account.is_empty() {
+            return Wallet::recover(setup);
+        }
         let open = self.payments.values().filter(|payment| payment.is_open()).cloned();
         Wallet::restore(setup, &self.account, open.collect()).expect("a wallet reads what it wrote")
     }
@@ -61,6 +73,7 @@ impl StoredChannel {
 pub struct RelayStore {
     records: BTreeMap<Vec<u8>, Vec<u8>>,
     deleted_channels: BTreeMap<Vec<u8>, Vec<u8>>,
+    first_channels: BTreeMap<Vec<u8>, Vec<u8>>,
     /// The newest term that has had a leader, and that leader.
     term: u64,
     pub(crate) leader: usize,
@@ -79,6 +92,12 @@ impl RelayStore {
     pub fn channel(&self, tag: Tag) -> Option<StoredChannel> {
         let key = codec::encode_versioned(CHANNEL_PREFIX, &tag);
         let value = self.records.get(&key).or_else(|| self.deleted_channels.get(&key))?;
+        Some(StoredChannel::decode(value))
+    }
+
+    /// The channel as it was opened.
+    pub fn first_channel(&self, tag: Tag) -> Option<StoredChannel> {
+        let value = self.first_channels.get(&codec::encode_versioned(CHANNEL_PREFIX, &tag))?;
         Some(StoredChannel::decode(value))
     }
 
@@ -146,6 +165,9 @@ impl RelayStore {
         let (_, batch) = self.proposed.pop_first().expect("the caller has counted them");
         for (key, value) in batch.iter() {
             if let Some(value) = value {
+                if key[0] == CHANNEL_PREFIX && !self.first_channels.contains_key(key) {
+                    self.first_channels.insert(key.to_vec(), value.to_vec());
+                }
                 self.deleted_channels.remove(key);
                 self.records.insert(key.to_vec(), value.to_vec());
             } else if let Some(old) = self.records.remove(key).filter(|_| key[0] == CHANNEL_PREFIX)

@@ -2,9 +2,11 @@
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::{Channel, records};
-use tallyfern_wire::Height;
+use tallyfern_wallet::Event;
 use tallyfern_wire::channel::{ClaimLock, Side};
 use tallyfern_wire::deadlines::{cutoff, trunk_close};
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::{Height, RelayId, Tag};
 
 use super::Findings;
 use super::payments::Trails;
@@ -36,8 +38,7 @@ impl World {
             let phone = self.phone_that_spends(tx);
             let describe = || format!("{party:?} at height {height}: state {state} of {tag:?}");
             let is_other = |relay: u16| party.relay() != Some(relay);
-            let wallets =
-                phone.filter(|_| party.is_server()).and_then(|it| self.wallet(it).channel());
+            let wallets = phone.filter(|_| party.is_server()).map(|(_, channel)| channel);
             let mut others =
                 sides.iter().filter(|it| is_other(it.0)).map(|it| &it.1.channel).chain(wallets);
             findings.unless(
@@ -48,9 +49,10 @@ impl World {
 
             let own = sides.iter().find(|(relay, _)| !is_other(*relay));
             let is_expected = match (*party, own, phone) {
-                (Party::Phone(phone), ..) => self.phone_had_cause(phone, close),
-                (_, Some((_, stored)), Some(phone)) => {
-                    self.payee_vanished(phone, &stored.channel, close)
+                (Party::Phone(_), _, Some((_, channel))) => self.phone_had_cause(channel, close),
+                (_, Some((relay, stored)), Some((phone, _))) => {
+                    self.env.directory.status(RelayId(*relay)) == RelayStatus::Retired
+                        || self.payee_vanished(phone, &stored.channel, close)
                 }
                 (_, Some((relay, stored)), None) => stored.peer().is_some_and(|peer| {
                     self.trunk_lock_was_overdue(trails, [*relay, peer], *height)
@@ -59,10 +61,10 @@ impl World {
             };
             findings.unless(is_expected, "unexpected close", describe);
         }
-        for (&phone, &side) in &self.env.history.thefts {
+        for (&tag, &(phone, side)) in &self.env.history.thefts {
             let describe =
                 || format!("the {side:?} of phone-{phone}'s channel was not punished in time");
-            findings.unless(self.is_punished(phone, side), "promise 4", describe);
+            findings.unless(self.is_punished(tag, side), "promise 4", describe);
         }
     }
 
@@ -71,25 +73,27 @@ impl World {
         records::funding_tag(&close.what).and_then(|tag| store.channel(tag)?.peer()).is_some()
     }
 
-    pub(super) fn phone_that_spends(&self, tx: &Transaction) -> Option<usize> {
-        let spends = |it: &Channel| it.terms().funding == tx.input[0].previous_output;
-        (0..self.env.shape.phones).find(|&phone| self.wallet(phone).channel().is_some_and(spends))
-    }
-
-    fn phone_had_cause(&self, phone: usize, close: &Noted<Transaction>) -> bool {
-        let (history, shape) = (&self.env.history, &self.env.shape);
+    fn phone_had_cause(&self, channel: &Channel, close: &Noted<Transaction>) -> bool {
+        let (history, tag) = (&self.env.history, channel.terms().tag());
         let is_short = |claim: &ClaimLock| claim.window < SHORT_WINDOW_BLOCKS;
-        let channel = self.wallet(phone).channel();
-        let closing = history
-            .events
+        let is_closing = |it: &&Noted<Event>| {
+            (it.party, &it.what) == (close.party, &Event::Closing) && it.at_ms <= close.at_ms
+        };
+        let at_ms = history.events.iter().rfind(is_closing).map_or(close.at_ms, |it| it.at_ms);
+        let was_stalled =
+            history.calm_since_ms(at_ms) + STALL_BLOCKS * self.env.shape.block_ms >= at_ms
+                || history.commitments.iter().any(|it| {
+                    it.party != close.party && records::funding_tag(&it.what) == Some(tag)
+                })
+                || history.thefts.contains_key(&tag);
+        // A splice may have come between the user's word and the close.
+        let phone = history.channels[&tag].0;
+        history
+            .user_closes
             .iter()
-            .find(|it| it.party == close.party && it.what == tallyfern_wallet::Event::Closing);
-        let at_ms = closing.map_or(close.at_ms, |it| it.at_ms);
-        let was_stalled = history.calm_since_ms(at_ms) + STALL_BLOCKS * shape.block_ms >= at_ms
-            || history.thefts.contains_key(&phone);
-        history.user_closes.contains(&phone)
-            || !self.is_honest_relay(shape.relay_of(phone))
-            || (was_stalled && channel.is_some_and(|it| claims(it).any(is_short)))
+            .any(|asked| history.channels.get(asked).is_some_and(|it| it.0 == phone))
+            || self.env.hosted(tag).is_some_and(|(relay, _)| !self.is_honest_relay(relay))
+            || (was_stalled && claims(channel).any(is_short))
     }
 
     fn payee_vanished(&self, phone: usize, channel: &Channel, close: &Noted<Transaction>) -> bool {
@@ -98,8 +102,9 @@ impl World {
         let away_ms = slept.map(|&(.., until_ms)| until_ms).max().unwrap_or(0);
         let had_no_chance =
             away_ms.max(history.calm_since_ms(close.at_ms)).saturating_add(CLAIM_MS) > close.at_ms
-                || history.user_closes.contains(&phone)
-                || history.thefts.contains_key(&phone)
+                || history.user_closes.contains(&channel.terms().tag())
+                || history.thefts.contains_key(&channel.terms().tag())
+                || self.has_lost_a_store(party)
                 || self.env.history.commitments.iter().any(|it| it.party == party)
                 || !self.is_honest(party);
         let is_due = |claim: &ClaimLock| claim.payee_deadline() <= close.height;
@@ -109,7 +114,7 @@ impl World {
     fn trunk_lock_was_overdue(&self, trails: &Trails, relays: [u16; 2], height: Height) -> bool {
         let history = &self.env.history;
         let is_overdue = |trail: &super::payments::Trail| {
-            let (ends, Some(sent)) = (self.relays_of(trail.order), trail.sent) else {
+            let (ends, Some(sent)) = (trail.relays, trail.sent) else {
                 return false;
             };
             let last_blocks = cutoff(sent.face.expiry)..=trunk_close(sent.face.expiry);
@@ -124,20 +129,18 @@ impl World {
     }
 
     /// Only a penalty can spend the vault within the window.
-    fn is_punished(&self, phone: usize, side: Side) -> bool {
-        let channel = self.wallet(phone).channel().expect("only a channel is robbed");
+    fn is_punished(&self, tag: Tag, side: Side) -> bool {
+        let (_, channel) = &self.env.history.channels[&tag];
         let Some(theft) = self.spend(channel.terms().funding) else { return true };
         let txid = theft.tx.compute_txid();
-        let relay = self.env.shape.relay_of(phone);
-        let stored = self.env.relay_stores[usize::from(relay)].channel(channel.terms().tag());
-        let victim =
-            if side == Side::Host { Some(channel) } else { stored.as_ref().map(|it| &it.channel) };
+        let (relay, stored) = self.env.hosted(tag).expect("only a hosted channel is robbed");
+        let victim = if side == Side::Host { channel } else { &stored.channel };
         // An honest close may have come first, or the revocation may never have arrived.
         let state = records::state_number(&theft.tx);
         let is_honest =
             |it: &Noted<Transaction>| it.party != THIEF && it.what.compute_txid() == txid;
         if self.env.history.commitments.iter().any(is_honest)
-            || state.zip(victim).is_none_or(|(state, it)| it.their_secret(state).is_none())
+            || state.is_none_or(|state| victim.their_secret(state).is_none())
         {
             return true;
         }

@@ -65,7 +65,11 @@ impl Env {
         envelopes
             .unanswered
             .insert((frame.from, frame.to, request.session, request.number), (tag, records));
-        let is_fair = is_whole || !self.history.cheats.is_empty();
+        // A restored wallet has lost the records that it owed.
+        let owner = self.history.channels.get(&tag).map(|(phone, _)| phone);
+        let is_fair = is_whole
+            || owner.is_some_and(|it| self.history.lost_payments.contains_key(it))
+            || !self.history.cheats.is_empty();
         self.require(
             frame.from,
             is_fair,
@@ -82,8 +86,8 @@ impl Env {
         else {
             return;
         };
-        let stored = self.relay_stores.iter().find_map(|store| store.channel(tag));
-        let status = stored.map(|it| self.chain.ledger.output(it.channel.terms().funding));
+        let status =
+            self.hosted(tag).map(|(_, it)| self.chain.ledger.output(it.channel.terms().funding));
         let is_spent = matches!(status, Some(OutputStatus::Spent(spend)) if spend.height <= height);
         self.require(tower, !is_spent, "R13", "it acknowledges a channel that has closed");
         let mut old_tips = self.history.tips.range(..self.now_ms().saturating_sub(STALE_MS));

@@ -1,14 +1,13 @@
 //! The checkers. They read only what was stored, sent, shown or mined.
 
+mod channels;
 mod closes;
 mod envelopes;
 mod money;
 mod payments;
 mod wiretap;
 
-use bitcoin::OutPoint;
 use tallyfern_wallet::Event;
-use tallyfern_wire::chain::{OutputStatus, Spend};
 
 pub(crate) use wiretap::Wiretap;
 
@@ -56,6 +55,10 @@ impl World {
         !self.env.history.cheats.contains(&party)
     }
 
+    fn has_lost_a_store(&self, party: Party) -> bool {
+        matches!(party, Party::Phone(phone) if self.env.history.lost_payments.contains_key(&phone))
+    }
+
     fn is_honest_relay(&self, relay: u16) -> bool {
         self.is_honest(Party::Replica(relay, 0))
     }
@@ -68,17 +71,6 @@ impl World {
         (0..self.env.shape.phones).filter(|&phone| self.is_honest(Party::Phone(phone))).collect()
     }
 
-    fn spend(&self, outpoint: OutPoint) -> Option<Spend> {
-        match self.ledger().output(outpoint) {
-            OutputStatus::Spent(spend) => Some(spend),
-            _ => None,
-        }
-    }
-
-    pub(crate) fn funding_is_unspent(&self, phone: usize) -> bool {
-        self.wallet(phone).channel().is_some_and(|it| self.spend(it.terms().funding).is_none())
-    }
-
     /// With a cheat in the world, others are right to complain.
     fn check_violations(&self, findings: &mut Findings) {
         let history = &self.env.history;
@@ -86,6 +78,11 @@ impl World {
             return;
         }
         let troubles = history.events.iter().filter_map(|it| match &it.what {
+            Event::Trouble(text)
+                if text.contains("out of date") && self.has_lost_a_store(it.party) =>
+            {
+                None
+            }
             Event::Trouble(text) | Event::OpenRefused(text) => Some((it.party, it.at_ms, text)),
             _ => None,
         });
@@ -107,10 +104,9 @@ impl World {
             .any(|it| !matches!(it, Party::Tower(_) | Party::Stranger(_)));
         let unsettled = self.honest_phones().into_iter().filter(move |&phone| {
             let wallet = self.wallet(phone);
-            let is_served = self.is_honest_relay(self.env.shape.relay_of(phone));
-            let has_missed_close = wallet.close_report().is_none()
-                && wallet.channel().is_some()
-                && !self.funding_is_unspent(phone);
+            let is_served = self.is_honest_relay(self.env.shape.relay_of(phone))
+                && self.is_honest_relay(wallet.relay().0);
+            let has_missed_close = wallet.channel().is_some() && !self.funding_is_unspent(phone);
             if is_served {
                 !wallet.is_settled() || has_missed_close
             } else {

@@ -4,21 +4,21 @@
 //! are right, no closed channel strands anything and each trunk has moved what crossed it, then
 //! each relay has its fees, less what it paid to the chain.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, TxOut};
 use tallyfern_channel::closing::{Closing, Fate, HoldChoice, Resolution};
-use tallyfern_channel::tx::{ChainView, reserve};
-use tallyfern_channel::{Channel, records};
+use tallyfern_channel::tx::ChainView;
+use tallyfern_channel::{Channel, State, records};
 use tallyfern_wallet::{IncomingStage, OutgoingStage};
 use tallyfern_wire::Amount;
-use tallyfern_wire::chain::{Spend, USUAL_FEE_RATE, coin_script};
-use tallyfern_wire::channel::Side;
+use tallyfern_wire::chain::{Spend, USUAL_FEE_RATE, coin_script, is_commitment};
+use tallyfern_wire::channel::{SPLICE_FEE, Side};
 use tallyfern_wire::deadlines::cutoff;
 
 use super::Findings;
 use super::payments::{Trail, Trails};
-use crate::{Party, World};
+use crate::{Party, StoredChannel, World};
 
 /// An output this small does not pay for its own spend.
 const DUST: Amount = 400;
@@ -28,6 +28,14 @@ const DUST: Amount = 400;
 struct Aftermath {
     spends: BTreeMap<OutPoint, Spend>,
     unspent: BTreeMap<OutPoint, TxOut>,
+}
+
+#[derive(Default)]
+struct Holdings {
+    open: Vec<State>,
+    closes: Vec<Resolution>,
+    coins: Amount,
+    fees: Amount,
 }
 
 fn signed(amount: Amount) -> i64 {
@@ -63,14 +71,13 @@ impl World {
     pub(super) fn unswept(&self) -> impl Iterator<Item = String> {
         let stores = self.env.relay_stores.iter().filter(|_| self.env.history.cheats.is_empty());
         let channels = stores.flat_map(|store| store.channels()).map(|stored| stored.channel);
-        let closed = channels
-            .filter(|it| it.side() == Side::Host && self.spend(it.terms().funding).is_some());
+        let closed =
+            channels.filter(|it| it.side() == Side::Host && self.commitment_of(it).is_some());
         // A cheating phone's own outputs are its own affair, if the relay never got its revocation.
         let is_cheats = |channel: &Channel| {
-            let published = self.spend(channel.terms().funding).filter(|it| {
-                self.phone_that_spends(&it.tx).and_then(|phone| self.env.history.thefts.get(&phone))
-                    == Some(&Side::Guest)
-            });
+            let theft = self.env.history.thefts.get(&channel.terms().tag());
+            let published =
+                self.commitment_of(channel).filter(|_| matches!(theft, Some((_, Side::Guest))));
             published
                 .and_then(|it| records::state_number(&it.tx))
                 .is_some_and(|state| channel.their_secret(state).is_none())
@@ -105,9 +112,7 @@ impl World {
 
     pub(super) fn check_money(&self, trails: &Trails, findings: &mut Findings) {
         for phone in self.honest_phones() {
-            if let Some(channel) = self.wallet(phone).channel() {
-                self.check_phone(phone, channel, trails, findings);
-            }
+            self.check_phone(phone, trails, findings);
         }
         if self.env.history.cheats.is_empty() && !self.env.history.chain_is_harsh {
             let pairs =
@@ -116,111 +121,134 @@ impl World {
         }
     }
 
-    fn check_phone(
-        &self,
-        phone: usize,
-        channel: &Channel,
-        trails: &Trails,
-        findings: &mut Findings,
-    ) {
-        let (history, shape) = (&self.env.history, &self.env.shape);
+    /// What the phone has in its channel, in coins and at its bank, and what the chain has cost it.
+    fn holdings(&self, phone: usize) -> Holdings {
+        let seed = self.env.shape.seed_of(Party::Phone(phone));
+        let payout_keys = self.channels_of(phone).map(|it| it.terms().keys.guest);
+        let keys: BTreeSet<_> =
+            payout_keys.chain([seed.coin_key().public(), self.bank_key(phone)]).collect();
+        let scripts: Vec<_> = keys.iter().filter_map(coin_script).collect();
+        let is_own = |output: &TxOut| scripts.contains(&output.script_pubkey);
+        let coins =
+            keys.iter().flat_map(|key| self.ledger().coins(key)).map(|coin| coin.amount).sum();
+        let mut holdings = Holdings { coins, ..Holdings::default() };
+        for channel in self.channels_of(phone) {
+            match self.spend(channel.terms().funding) {
+                None => holdings.open.push(channel.state().clone()),
+                Some(spend) if is_commitment(&spend.tx) => {
+                    holdings.closes.extend(self.resolution(channel))
+                }
+                // A splice that moves the phone's money in or out has a fee, and a friendly close none.
+                Some(Spend { tx, .. }) => {
+                    let is_splice = self
+                        .channels_of(phone)
+                        .any(|it| it.terms().funding.txid == tx.compute_txid());
+                    let spent = tx.input.iter().map(|input| input.previous_output);
+                    let mut spent = spent.filter_map(|it| {
+                        Some(self.transaction(it.txid)?.output[it.vout as usize].clone())
+                    });
+                    let moves_money = tx.output.iter().any(is_own) || spent.any(|it| is_own(&it));
+                    holdings.fees += if is_splice && moves_money { SPLICE_FEE } else { 0 };
+                }
+            }
+        }
+        holdings.fees += holdings.closes.iter().map(|close| close.chain_fees).sum::<Amount>();
+        holdings
+    }
+
+    fn check_phone(&self, phone: usize, trails: &Trails, findings: &mut Findings) {
+        let history = &self.env.history;
+        if history.thefts.values().any(|&theft| theft == (phone, Side::Guest)) {
+            return;
+        }
         let sent = || trails.values().filter(move |it| it.order.from == phone && it.is_delivered());
         let got = |stage| {
             let own = trails.values().filter(|it| it.order.to == phone);
             own.map(|it| it.order.amount * it.count(stage) as u64).sum::<Amount>()
         };
-        let rate = self.env.directory.relays[usize::from(shape.relay_of(phone))].fee;
-        let cost = |trail: &Trail| trail.order.amount + rate.on(trail.order.amount);
-        let owed = signed(shape.phone_balance + got(IncomingStage::Received))
-            - signed(sent().map(cost).sum());
-        let Some(resolution) = self.resolution(channel) else {
-            let state = channel.state();
-            let stored = self.env.relay_stores[usize::from(shape.relay_of(phone))]
-                .channel(channel.terms().tag());
-            let is_fair = self.is_honest_relay(shape.relay_of(phone));
-            let is_right = match is_fair {
-                true => {
-                    signed(state.balances.guest) == owed
-                        && stored.is_some_and(|it| it.channel.state() == state)
-                }
-                false => {
-                    signed(
-                        state.balances.guest
-                            + state.locks.iter().map(|it| it.amount).sum::<Amount>()
-                            + state.claims.iter().map(|it| it.amount).sum::<Amount>(),
-                    ) >= owed
-                }
-            };
-            return findings.unless(is_right, "money", || {
-                format!("phone-{phone} is owed {owed}, and has {state:?}")
-            });
+        let rate = |trail: &Trail| self.env.directory.relays[usize::from(trail.relays[0])].fee;
+        let cost = |trail: &Trail| trail.order.amount + rate(trail).on(trail.order.amount);
+        let granted = self.env.shape.phone_balance + history.deposits.get(&phone).unwrap_or(&0);
+        let owed = signed(granted + got(IncomingStage::Received)) - signed(sent().map(cost).sum());
+
+        let Holdings { open, closes, coins, fees } = self.holdings(phone);
+        let locked = |it: &State| {
+            it.locks
+                .iter()
+                .map(|it| it.amount)
+                .chain(it.claims.iter().map(|it| it.amount))
+                .sum::<Amount>()
         };
-        if history.thefts.get(&phone) == Some(&Side::Guest) {
-            return;
-        }
-        let coins = self.ledger().coins(&channel.terms().keys.guest);
-        let (coins, fees) =
-            (coins.iter().map(|it| it.amount).sum::<Amount>(), resolution.chain_fees);
-        let shown = self.wallet(phone).close_report().map(|it| (it.on_chain(), it.chain_fees));
+        let in_channel: Amount = open.iter().map(|it| it.balances.guest + locked(it)).sum();
+        let gain = signed(in_channel + coins + fees) - owed;
         let describe = || {
             format!(
-                "phone-{phone} is owed {owed}, has {coins}, paid {fees} to the chain and shows {shown:?}"
+                "phone-{phone} is owed {owed}; it has {in_channel} in its channel and {coins} in coins, and paid {fees} in fees"
             )
         };
-        // A hold too small to take back is lost to the chain's fees too.
-        let is_dust =
-            |it: &&Trail| it.order.from == phone && !it.is_delivered() && cost(it) <= DUST;
-        let is_left = |it: &&Trail| {
-            it.sent.is_some_and(|sent| resolution.locks.get(&sent.face.hash) == Some(&Fate::Open))
-        };
-        let dust: Amount = trails.values().filter(is_dust).filter(is_left).map(cost).sum();
-        let gain = signed(coins + fees + dust) - owed;
         findings.unless(gain >= 0, "phone loses", describe);
-        if history.thefts.contains_key(&phone)
-            || history.chain_is_harsh
-            || !history.cheats.is_empty()
-        {
+        let is_robbed = history.thefts.values().any(|&(victim, _)| victim == phone);
+        if is_robbed || history.chain_is_harsh || !history.cheats.is_empty() {
             return;
         }
-        // What the relay loses: refunded payments that were claimed on chain, and holds that it was
-        // too late to take.
+        // What a relay loses: refunded payments that were claimed on chain or by a lost phone, and
+        // holds that it was too late to take.
         let is_recovered = |it: &&Trail| {
-            let sent = it.sent.expect("it was delivered");
-            let Some(Fate::TimedOut { height }) = resolution.locks.get(&sent.face.hash) else {
-                return false;
-            };
-            cost(it) <= DUST
-                || history.had_outage(shape.relay_of(phone), cutoff(sent.face.expiry)..=*height)
+            let face = it.sent.expect("it was delivered").face;
+            closes.iter().any(|close| match close.locks.get(&face.hash) {
+                Some(&Fate::TimedOut { height }) => {
+                    cost(it) <= DUST
+                        || history.had_outage(it.relays[0], cutoff(face.expiry)..=height)
+                }
+                _ => false,
+            })
         };
-        let windfall =
-            got(IncomingStage::Lapsed) + sent().filter(is_recovered).map(cost).sum::<Amount>();
+        let may_keep = !closes.is_empty() || history.lost_payments.contains_key(&phone);
+        let kept = if may_keep { got(IncomingStage::Lapsed) } else { 0 };
+        let windfall = kept + sent().filter(is_recovered).map(cost).sum::<Amount>();
         findings.unless(gain <= signed(windfall), "relay loses", describe);
-        findings.unless(shown.is_none_or(|(on_chain, _)| on_chain == coins), "money", describe);
+        let channel = self.wallet(phone).channel();
+        let agree = |it: &Channel| {
+            self.env
+                .hosted(it.terms().tag())
+                .is_some_and(|(_, host)| host.channel.state() == it.state())
+        };
+        findings.unless(open.len() <= 1 && channel.is_none_or(agree), "money", describe);
+        findings.unless(open.is_empty() || channel.is_some(), "forgotten channel", describe);
+        let keys = self.channels_of(phone).map(|it| it.terms().keys.guest);
+        let mut payouts = keys.flat_map(|key| self.ledger().coins(&key));
+        let is_known = |coin| self.wallet(phone).coins().any(|known| known == coin);
+        findings.unless(payouts.all(is_known), "forgotten coins", describe);
     }
 
     /// The trunks of two relays have moved what was delivered across them.
     fn check_trunks(&self, [host, guest]: [u16; 2], trails: &Trails, findings: &mut Findings) {
         let (mut crossed, mut in_doubt) = (0, 0);
         for trail in trails.values() {
-            let (ends, amount) = (self.relays_of(trail.order), signed(trail.order.amount));
+            let (ends, amount) = (trail.relays, signed(trail.order.amount));
             let towards_guest = i64::from(ends == [host, guest]) - i64::from(ends == [guest, host]);
             match trail.sent.map(|sent| (sent.stage, sent.face.expiry)) {
-                Some((OutgoingStage::Delivered { .. }, _)) => crossed += towards_guest * amount,
+                _ if trail.is_delivered() => crossed += towards_guest * amount,
                 // The payee's relay may have been paid for it, and then keeps that.
                 Some((OutgoingStage::Refunded { decided }, expiry)) if decided >= expiry => {
                     in_doubt += towards_guest.abs() * amount;
                 }
+                // Its payer was lost before it could show how the payment ended.
+                Some((OutgoingStage::Saved, _)) => in_doubt += towards_guest.abs() * amount,
                 _ => {}
             }
         }
-        let stored = self.env.relay_stores[usize::from(guest)].channels();
-        let gains = stored.filter(|it| it.peer() == Some(host)).map(|stored| {
+        let store = &self.env.relay_stores[usize::from(guest)];
+        let is_funded =
+            |it: &StoredChannel| it.peer() == Some(host) && self.funded_at(&it.channel).is_some();
+        let gains = store.channels().filter(is_funded).map(|stored| {
             let (channel, terms) = (&stored.channel, stored.channel.terms());
             let has = match self.resolution(channel) {
                 Some(it) => it.coins.iter().map(|coin| coin.amount).sum::<Amount>() + it.chain_fees,
                 None => channel.state().balances.guest,
             };
-            signed(has) - signed((terms.capacity - reserve(terms.kind)) / 2)
+            let first = store.first_channel(terms.tag()).expect("it was once new");
+            signed(has) - signed(first.channel.state().balances.guest)
         });
         let gained: i64 = gains.sum();
         findings.unless((gained - crossed).abs() <= in_doubt, "trunk money", || {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tallyfern_channel::Channel;
 use tallyfern_wallet::{Direction, Event, Incoming, IncomingStage, Outgoing, OutgoingStage};
 use tallyfern_wire::Height;
 use tallyfern_wire::deadlines::cutoff;
@@ -18,40 +19,103 @@ pub(crate) struct Trail<'a> {
     /// A crash may come before the order is stored.
     pub sent: Option<&'a Outgoing>,
     pub got: Vec<&'a Incoming>,
+    /// The payer's and the payee's.
+    pub relays: [u16; 2],
+    /// What the payer's relay has said of it.
+    said_delivered: bool,
+    /// The payer or the payee has lost a store, and with it perhaps the end of the story.
+    forgetful: [bool; 2],
+    /// Two of the payer's stores disagree.
+    is_contradicted: bool,
 }
 
 pub(crate) type Trails<'a> = BTreeMap<u64, Trail<'a>>;
 
-impl Trail<'_> {
+fn is_open(sent: &Outgoing) -> bool {
+    matches!(sent.stage, OutgoingStage::Queued | OutgoingStage::Saved)
+}
+
+fn shows_delivered(sent: &Outgoing) -> bool {
+    matches!(sent.stage, OutgoingStage::Delivered { .. })
+}
+
+impl<'a> Trail<'a> {
     pub fn expiry(&self) -> Option<Height> {
         self.sent.map(|sent| sent.face.expiry).filter(|&expiry| expiry > 0)
     }
 
     pub fn is_delivered(&self) -> bool {
-        self.sent.is_some_and(|sent| matches!(sent.stage, OutgoingStage::Delivered { .. }))
+        self.sent.is_some_and(|sent| {
+            shows_delivered(sent) || (self.forgetful[0] && is_open(sent) && self.said_delivered)
+        })
     }
 
+    /// A lost phone's pending payment has ended as its payer's relay said.
     pub fn count(&self, stage: IncomingStage) -> usize {
-        self.got.iter().filter(|got| got.stage == stage).count()
+        let ending =
+            if self.is_delivered() { IncomingStage::Received } else { IncomingStage::Lapsed };
+        let stages = self.got.iter().map(|got| match got.stage {
+            IncomingStage::Pending if self.forgetful[1] => ending,
+            stage => stage,
+        });
+        stages.filter(|&it| it == stage).count()
+    }
+
+    /// An old copy may be turned down for a payment that another has made, but no store may show
+    /// one refunded that another shows delivered.
+    fn add_sent(&mut self, sent: &'a Outgoing) {
+        let rank = |sent: &Outgoing| match sent.stage {
+            OutgoingStage::Queued => u8::from(sent.face.expiry > 0),
+            OutgoingStage::Rejected(_) => 2,
+            OutgoingStage::Saved => 3,
+            OutgoingStage::Refunded { .. } => 4,
+            OutgoingStage::Delivered { .. } => 5,
+        };
+        self.is_contradicted |= self.sent.is_some_and(|known| rank(known) + rank(sent) == 9);
+        self.sent = self.sent.filter(|known| rank(known) >= rank(sent)).or(Some(sent));
+    }
+
+    /// A restored wallet repeats what the lost one had, so its furthest copy stands for all.
+    fn add_got(&mut self, got: &'a Incoming) {
+        self.got.push(got);
+        if self.forgetful[1] {
+            self.got.sort_by_key(|it| {
+                (it.stage != IncomingStage::Received, it.stage == IncomingStage::Pending)
+            });
+            self.got.truncate(1);
+        }
     }
 }
 
 impl World {
     pub(crate) fn payments(&self) -> Trails<'_> {
-        let trail = |(&id, &order)| (id, Trail { order, sent: None, got: Vec::new() });
-        let mut trails: Trails = self.env.history.orders.iter().map(trail).collect();
+        let history = &self.env.history;
+        let trail = |(&id, &order): (_, &Order)| {
+            let ends = [order.from, order.to];
+            let relays = ends.map(|phone| self.wallet(phone).relay().0);
+            let forgetful = ends.map(|phone| history.lost_payments.contains_key(&phone));
+            let (sent, got, said_delivered, is_contradicted) = Default::default();
+            (id, Trail { order, sent, got, relays, said_delivered, forgetful, is_contradicted })
+        };
+        let mut trails: Trails = history.orders.iter().map(trail).collect();
         for (phone, store) in self.env.phone_stores.iter().enumerate() {
-            for payment in store.payments.values() {
+            let lost = history.lost_payments.get(&phone).into_iter().flatten();
+            for payment in lost.chain(store.payments.values()) {
                 match &payment.direction {
                     Direction::Outgoing(sent) => {
-                        trails.entry(sent.id).and_modify(|trail| trail.sent = Some(sent));
+                        let Some(trail) = trails.get_mut(&sent.id) else { continue };
+                        trail.relays =
+                            history.routes.get(&sent.face.hash).copied().unwrap_or(trail.relays);
+                        trail.said_delivered =
+                            self.env.wiretap.endings.get(&sent.face.hash) == Some(&true);
+                        trail.add_sent(sent);
                     }
                     Direction::Incoming(got) => {
                         let trail = got.memo.parse().ok().and_then(|id| trails.get_mut(&id));
                         trail
                             .filter(|it| it.order.to == phone)
                             .into_iter()
-                            .for_each(|it| it.got.push(got));
+                            .for_each(|it| it.add_got(got));
                     }
                 }
             }
@@ -59,18 +123,20 @@ impl World {
         trails
     }
 
-    pub(super) fn relays_of(&self, order: Order) -> [u16; 2] {
-        [order.from, order.to].map(|phone| self.env.shape.relay_of(phone))
-    }
-
-    fn is_among_honest(&self, order: Order) -> bool {
+    fn is_among_honest(&self, Trail { order, relays, .. }: &Trail) -> bool {
         [order.from, order.to].into_iter().all(|phone| self.is_honest(Party::Phone(phone)))
-            && self.relays_of(order).into_iter().all(|relay| self.is_honest_relay(relay))
+            && relays.iter().all(|&relay| self.is_honest_relay(relay))
     }
 
     pub(super) fn check_payments(&self, trails: &Trails, findings: &mut Findings) {
         let mut shown = BTreeMap::<_, usize>::new();
-        for event in self.env.history.events.iter().filter(|it| self.is_honest(it.party)) {
+        for event in self
+            .env
+            .history
+            .events
+            .iter()
+            .filter(|it| self.is_honest(it.party) && !self.has_lost_a_store(it.party))
+        {
             let key = match &event.what {
                 Event::Delivered { id, .. }
                 | Event::Refunded { id, .. }
@@ -90,7 +156,7 @@ impl World {
         for ((what, id), count) in shown {
             findings.unless(count == 1, "promise 1", || format!("{id} shows {what} {count} times"));
         }
-        for (id, trail) in trails.iter().filter(|(_, trail)| self.is_among_honest(trail.order)) {
+        for (id, trail) in trails.iter().filter(|(_, trail)| self.is_among_honest(trail)) {
             let describe = || {
                 let sent = trail.sent.map(|sent| (sent.face, sent.stage));
                 let got: Vec<_> = trail.got.iter().map(|got| got.stage).collect();
@@ -104,10 +170,9 @@ impl World {
     fn has_one_outcome(&self, trail: &Trail) -> bool {
         let is_exact = |got: &&Incoming| {
             got.face.amount == trail.order.amount
-                && trail.sent.is_some_and(|it| it.face == got.face)
+                && trail.sent.is_some_and(|it| it.face == got.face || trail.forgetful[0])
         };
-        let is_open =
-            |sent: &Outgoing| matches!(sent.stage, OutgoingStage::Queued | OutgoingStage::Saved);
+
         let (received, delivered) =
             (trail.count(IncomingStage::Received), usize::from(trail.is_delivered()));
         // A deep reorg can undo a claim that the payee took for final. Its relay then pays.
@@ -115,13 +180,14 @@ impl World {
         agrees
             && trail.got.iter().all(is_exact)
             && trail.count(IncomingStage::Pending) == 0
-            && !trail.sent.is_some_and(is_open)
+            && !trail.is_contradicted
+            && (trail.forgetful[0] || !trail.sent.is_some_and(is_open))
     }
 
     /// Only an outage of a relay excuses a late outcome, or a release taken past the cutoff.
     fn is_on_time(&self, trail: &Trail) -> bool {
         let (history, Some(sent)) = (&self.env.history, trail.sent) else { return true };
-        let (expiry, [own, other]) = (sent.face.expiry, self.relays_of(trail.order));
+        let (expiry, [own, other]) = (sent.face.expiry, trail.relays);
         let (cutoff, released) =
             (cutoff(expiry), history.releases.get(&sent.face.hash).map(|it| it.height));
         let was_out = |relay, heights| history.chain_is_harsh || history.had_outage(relay, heights);
@@ -135,11 +201,17 @@ impl World {
             }
             OutgoingStage::Refunded { decided } if decided <= cutoff => {
                 // A relay turns away mail for a phone that has never had a channel there.
-                let funding =
-                    self.wallet(trail.order.to).channel().map(|it| it.terms().funding.txid);
-                let joined = funding.and_then(|txid| self.ledger().height_of(txid));
-                joined.is_none_or(|height| height >= decided)
-                    || !self.funding_is_unspent(trail.order.from)
+                let hosted = |it: &&Channel| {
+                    self.env.hosted(it.terms().tag()).is_some_and(|(relay, _)| relay == other)
+                };
+                let joined = self
+                    .channels_of(trail.order.to)
+                    .filter(hosted)
+                    .filter_map(|it| self.funded_at(it));
+                let mut closes =
+                    self.channels_of(trail.order.from).filter_map(|it| self.commitment_of(it));
+                joined.min().is_none_or(|height| height >= decided)
+                    || closes.any(|it| it.height <= decided)
             }
             OutgoingStage::Refunded { decided } => {
                 let is_in_doubt = decided >= expiry;
@@ -159,7 +231,7 @@ impl World {
     /// The payments that nothing but time keeps from their payees, and since when.
     pub(crate) fn deliverable(&self) -> impl Iterator<Item = (u64, u64)> {
         self.payments().into_iter().filter_map(|(id, trail)| {
-            let Order { from, to, amount } = trail.order;
+            let Order { from, to, .. } = trail.order;
             let (payer, payee, sent) = (self.phone(from), self.phone(to), trail.sent?);
             let is_moving = match sent.stage {
                 OutgoingStage::Queued => payer.is_online(),
@@ -170,14 +242,24 @@ impl World {
                 && trail.count(IncomingStage::Received) == 0
                 && payee.is_online()
                 && trail.expiry().is_none_or(|expiry| self.height() < cutoff(expiry))
-                && self.is_among_honest(trail.order)
-                && [payer, payee].iter().all(|it| it.wallet.close_report().is_none())
-                && payee.wallet.channel()?.state().balances.host >= amount
-                && self.funding_is_unspent(from)
-                && self.funding_is_unspent(to);
+                && self.is_among_honest(&trail)
+                && self.is_in_business(from)
+                && self.is_in_business(to)
+                && trail.relays[1] == payee.wallet.relay().0
+                && self.is_still_payable(from, sent)
+                // A relay that is short may have no room to give, or no trunk.
+                && self.env.shape.relay_funds.is_none();
             let is_queued = sent.stage == OutgoingStage::Queued;
             is_due.then(|| (id, payee.woke_ms.max(if is_queued { payer.woke_ms } else { 0 })))
         })
+    }
+
+    /// A hold in a closed channel can still be claimed, but a breach or a lost outbox ends a payment.
+    fn is_still_payable(&self, payer: usize, sent: &Outgoing) -> bool {
+        let (wallet, stored) = (self.wallet(payer), self.env.phone_stores[payer].payments.values());
+        let is_held = wallet.channel().is_some_and(|it| it.state().lock(&sent.face.hash).is_some());
+        stored.filter(|it| it.is_open()).any(|it| it.order_id() == Some(sent.id))
+            && (is_held || wallet.closes().next().is_none())
     }
 
     /// Promise 3, checked as the world runs.

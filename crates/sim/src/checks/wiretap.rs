@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use bitcoin::Transaction;
 use tallyfern_channel::{Channel, records};
-use tallyfern_wallet::{Direction, IncomingStage, OutgoingStage, Setup};
+use tallyfern_wallet::{Direction, IncomingStage, OutgoingStage, Setup, Wallet};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{ChannelKind, Side, Step};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::peer::ToPeer;
-use tallyfern_wire::phone::{Ending, Outcome, ToPhone, ToRelay, Verdict};
-use tallyfern_wire::{PaymentHash, StateNumber, Tag, codec};
+use tallyfern_wire::phone::{Ending, Hello, Outcome, ToPhone, ToRelay, Verdict};
+use tallyfern_wire::{ConnectionId, PaymentHash, StateNumber, Tag, codec};
 
 use super::envelopes::Envelopes;
 use crate::{Env, Frame, Party};
@@ -21,8 +21,12 @@ pub(crate) struct Wiretap {
     proposals: BTreeMap<(Tag, StateNumber), Vec<u8>>,
     /// The last state with each hold that an update has given back.
     returned: BTreeMap<PaymentHash, StateNumber>,
+    /// The last channel that has had each hold, as a splice carries holds over.
+    holders: BTreeMap<PaymentHash, Tag>,
     /// Whether each payment's own relay has first called it delivered.
-    endings: BTreeMap<PaymentHash, bool>,
+    pub(super) endings: BTreeMap<PaymentHash, bool>,
+    /// The channel that each of the relays' connections with phones is about.
+    named: BTreeMap<ConnectionId, Tag>,
     pub(super) envelopes: Envelopes,
     /// The rare paths that the run has been seen to take.
     pub rarities: Vec<&'static str>,
@@ -32,14 +36,16 @@ impl Env {
     pub(crate) fn check_frame(&mut self, frame: &Frame) {
         let (from, to) = (frame.from, frame.to);
         match (from, to) {
-            (Party::Phone(phone), Party::Replica(..)) => {
-                frame.messages().into_iter().for_each(|it| self.check_phone_message(phone, it));
-            }
-            (Party::Replica(relay, _), Party::Phone(phone)) => {
+            (Party::Phone(phone), Party::Replica(relay, _)) => {
                 frame
                     .messages()
                     .into_iter()
-                    .for_each(|it| self.check_relay_message(from, relay, phone, it));
+                    .for_each(|it| self.check_phone_message(phone, relay, it));
+            }
+            (Party::Replica(relay, _), Party::Phone(phone)) => {
+                frame.messages().into_iter().for_each(|it| {
+                    self.check_relay_message(from, (relay, frame.connection), phone, it)
+                });
             }
             (Party::Replica(relay, _), Party::Replica(..)) => {
                 for message in frame.messages() {
@@ -63,21 +69,25 @@ impl Env {
         }
     }
 
+    pub(crate) fn note_hello(&mut self, connection: ConnectionId, hello: &[u8]) {
+        let named = codec::decode(hello).ok().and_then(|hello: Hello| hello.channel);
+        self.wiretap.named.extend(named.map(|(tag, _)| (connection, tag)));
+    }
+
     pub(super) fn require(&mut self, party: Party, holds: bool, rule: &'static str, broken: &str) {
         if !holds {
             self.find(party, rule, format_args!("{broken}"));
         }
     }
 
-    fn stored_channel(&self, phone: usize) -> Option<Channel> {
+    fn stored_wallet(&self, phone: usize) -> Option<Wallet> {
         let (directory, seed) = (self.directory.clone(), Secret([0; 32]));
         let account = &self.phone_stores[phone].account;
-        let wallet = tallyfern_wallet::Wallet::restore(
-            Setup { directory, seed, entropy: seed },
-            account,
-            Vec::new(),
-        );
-        wallet.ok()?.channel().cloned()
+        Wallet::restore(Setup { directory, seed, entropy: seed }, account, Vec::new()).ok()
+    }
+
+    fn stored_channel(&self, phone: usize) -> Option<Channel> {
+        self.stored_wallet(phone)?.channel().cloned()
     }
 
     fn stored_payments(&self, phone: usize) -> impl DoubleEndedIterator<Item = &Direction> {
@@ -91,7 +101,7 @@ impl Env {
         })
     }
 
-    fn check_phone_message(&mut self, phone: usize, message: ToRelay) {
+    fn check_phone_message(&mut self, phone: usize, relay: u16, message: ToRelay) {
         let me = Party::Phone(phone);
         match message {
             ToRelay::Step(step) => {
@@ -100,7 +110,16 @@ impl Env {
                     channel.iter().filter_map(Channel::pending_changes).flat_map(|it| &it.returned);
                 let state = channel.as_ref().map_or(0, |it| it.state().number);
                 self.wiretap.returned.extend(returned.map(|&hash| (hash, state)));
+                if let Some(channel) = &channel {
+                    let holds = channel.live_states().flat_map(|live| &live.state.locks);
+                    self.wiretap
+                        .holders
+                        .extend(holds.map(|hold| (hold.hash, channel.terms().tag())));
+                }
                 self.check_step(me, channel, &step);
+            }
+            ToRelay::Offer(offer) => {
+                self.history.routes.insert(offer.face.hash, [relay, offer.payee_relay.0]);
             }
             ToRelay::Release(release) => {
                 let noted = self.noted(me, release);
@@ -154,13 +173,22 @@ impl Env {
         );
     }
 
-    fn check_relay_message(&mut self, me: Party, relay: u16, phone: usize, message: ToPhone) {
+    fn check_relay_message(
+        &mut self,
+        me: Party,
+        (relay, connection): (u16, ConnectionId),
+        phone: usize,
+        message: ToPhone,
+    ) {
         if let ToPhone::Outcome(Outcome { ending, .. }) = message {
             self.check_ending(me, ending.hash(), matches!(ending, Ending::Delivered(_)));
         }
-        let is_checked = matches!(message, ToPhone::Step(_) | ToPhone::Saved(_));
-        let channel = is_checked.then(|| self.stored_channel(phone)).flatten();
-        let Some(tag) = channel.map(|channel| channel.terms().tag()) else { return };
+        if let ToPhone::Ticket(ticket) = &message
+            && self.stored_channel(phone).is_none()
+        {
+            self.wiretap.named.insert(connection, ticket.tag);
+        }
+        let Some(&tag) = self.wiretap.named.get(&connection) else { return };
         match message {
             ToPhone::Step(step) => self.check_relay_step(me, relay, tag, &step),
             ToPhone::Saved(state) => {
@@ -239,15 +267,21 @@ impl Env {
             Direction::Outgoing(sent) if sent.id == id => Some(sent.face.hash),
             _ => None,
         });
-        let Some((hash, channel)) = hash.zip(self.stored_channel(phone)) else { return };
-        let is_closed =
-            matches!(self.chain.ledger.output(channel.terms().funding), OutputStatus::Spent(_));
-        let is_covered = |&last: &StateNumber| {
-            self.wiretap.envelopes.has_quorum(channel.terms().tag(), last, false)
+        let Some(hash) = hash.filter(|_| !self.history.lost_payments.contains_key(&phone)) else {
+            return;
         };
-        let is_safe = is_closed
-            || self.history.chain_is_harsh
-            || self.wiretap.returned.get(&hash).is_some_and(is_covered);
+        let is_safe_in = |channel: &Channel| {
+            let (terms, returned) = (channel.terms(), self.wiretap.returned.get(&hash));
+            let is_closed =
+                matches!(self.chain.ledger.output(terms.funding), OutputStatus::Spent(_));
+            is_closed
+                || returned.is_some_and(|&last| {
+                    self.wiretap.envelopes.has_quorum(terms.tag(), last, false)
+                })
+        };
+        let holder = self.wiretap.holders.get(&hash).and_then(|tag| self.history.channels.get(tag));
+        let is_safe =
+            self.history.chain_is_harsh || holder.is_none_or(|(_, channel)| is_safe_in(channel));
         self.require(Party::Phone(phone), is_safe, "R5", "it shows a refund that is not safe");
     }
 
@@ -257,7 +291,13 @@ impl Env {
             package.iter().filter_map(|tx| records::funding_tag(tx).zip(records::state_number(tx)))
         {
             let stored = match by {
-                Party::Phone(phone) => self.stored_channel(phone),
+                Party::Phone(phone) => self.stored_wallet(phone).and_then(|wallet| {
+                    wallet
+                        .closes()
+                        .map(|(channel, _)| channel)
+                        .find(|it| it.terms().tag() == tag)
+                        .cloned()
+                }),
                 Party::Replica(relay, _) => {
                     self.relay_stores[usize::from(relay)].channel(tag).map(|it| it.channel)
                 }

@@ -1,13 +1,24 @@
 //! Noting, from outside, when servers were not doing their job. The checks excuse nothing else.
 
+use tallyfern_wire::Tag;
+use tallyfern_wire::chain::USUAL_FEE_RATE;
+
 use super::Env;
-use crate::Party;
+use crate::{Party, StoredChannel};
 
 impl Env {
     /// The replica that serves phones in the newest term.
     pub fn leader(&self, relay: u16) -> Option<Party> {
         let leader = Party::Replica(relay, self.relay_stores[usize::from(relay)].leader);
         self.is_accepting(leader).then_some(leader)
+    }
+
+    /// The first relay that has had the channel, and its last record of it.
+    pub fn hosted(&self, tag: Tag) -> Option<(u16, StoredChannel)> {
+        self.relay_stores
+            .iter()
+            .zip(0..)
+            .find_map(|(store, relay)| Some((relay, store.channel(tag)?)))
     }
 
     fn is_linked(&self, one: u16, other: u16) -> bool {
@@ -42,6 +53,7 @@ impl Env {
     pub(super) fn take_pulse(&mut self) {
         let is_calm = self.chain.is_up
             && self.chain.is_mining
+            && self.chain.ledger.fee_rate() <= USUAL_FEE_RATE
             && self.paused.is_empty()
             && self.sides.is_empty()
             && self.delays_ms.values().all(|&delay_ms| delay_ms == 0)

@@ -112,13 +112,14 @@ pub struct Env {
 
 impl Env {
     pub(crate) fn new(shape: Shape) -> Self {
+        let directory = Arc::new(shape.directory());
         Self {
-            directory: Arc::new(shape.directory()),
+            directory: directory.clone(),
             rng: ChaCha8Rng::seed_from_u64(shape.seed),
             weather: Weather::default(),
             chain: Chain::new(&shape),
             history: History::default(),
-            phone_stores: vec![PhoneStore::default(); shape.phones],
+            phone_stores: vec![PhoneStore::new(directory); shape.phones],
             relay_stores: (0..shape.relays).map(|_| RelayStore::default()).collect(),
             tower_stores: BTreeMap::new(),
             now_ms: 0,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand::Rng;
+use tallyfern_channel::Channel;
 use tallyfern_lab::thief::Loot;
 use tallyfern_net::Event as LinkEvent;
 use tallyfern_wallet::{self as wallet, ChainAnswer, Event, LinkId, Output, Setup, Wallet};
@@ -91,6 +92,8 @@ impl Phone {
         self.wallet = env.phone_stores[self.number].restore(setup);
         if self.is_online {
             self.take(env, wallet::Input::Online);
+        } else {
+            self.turn(env);
         }
     }
 
@@ -131,14 +134,15 @@ impl Phone {
 
     pub(crate) fn turn(&mut self, env: &mut Env) {
         let (me, turn) = (self.me(), self.wallet.poll(EPOCH_MS + env.now_ms()));
-        if turn.account.is_some() || !turn.payments.is_empty() {
+        if turn.account.is_some() || turn.directory.is_some() || !turn.payments.is_empty() {
             if env.crashes_here(me) {
                 return self.restart(env);
             }
             let store = &mut env.phone_stores[self.number];
             turn.account.into_iter().for_each(|account| store.account = account);
+            turn.directory.into_iter().for_each(|directory| store.directory = directory);
             store.payments.extend(turn.payments.into_iter().map(|it| (it.number, it)));
-            self.gather_loot();
+            self.note_channel(env);
             if env.crashes_here(me) {
                 return self.restart(env);
             }
@@ -160,8 +164,21 @@ impl Phone {
         self.timer_ms = at_ms;
     }
 
-    fn gather_loot(&mut self) {
-        let Some(channel) = self.wallet.channel() else { return };
+    fn note_channel(&mut self, env: &mut Env) {
+        let closed = self.wallet.closes().map(|(channel, _)| channel);
+        let age = |it: &Channel| {
+            (it.state().number, it.newest_state().number, it.publishable().state.number)
+        };
+        for channel in closed.chain(self.wallet.channel()) {
+            let known = env.history.channels.get(&channel.terms().tag());
+            if known.is_none_or(|(_, known)| age(known) <= age(channel)) {
+                env.history.channels.insert(channel.terms().tag(), (self.number, channel.clone()));
+            }
+        }
+        // An old copy would make the thief think that a live state is revoked.
+        let is_newest = |it: &&Channel| age(it) == age(&env.history.channels[&it.terms().tag()].1);
+        let Some(channel) = self.wallet.channel().filter(is_newest) else { return };
+        self.loot.take_if(|loot| loot.host.terms() != channel.terms());
         let loot = self.loot.get_or_insert_with(|| Sides::from_fn(|side| Loot::new(side, channel)));
         loot.host.observe(channel);
         loot.guest.observe(channel);
@@ -209,6 +226,7 @@ impl Phone {
 }
 
 fn setup(env: &mut Env, number: usize) -> Setup {
-    let (directory, seed) = (env.directory.clone(), env.shape.seed_of(Party::Phone(number)));
+    let (directory, seed) =
+        (env.phone_stores[number].directory.clone(), env.shape.seed_of(Party::Phone(number)));
     Setup { directory, seed, entropy: Secret(env.rng.random()) }
 }

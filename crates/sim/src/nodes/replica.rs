@@ -50,7 +50,9 @@ pub(crate) fn relay_settings(env: &Env, relay: u16) -> Settings {
     let seed = env.shape.seed_of(Party::Replica(relay, 0));
     let defaults = Settings::new(RelayId(relay), seed, env.directory.clone());
     let max_room = defaults.max_room.max(env.shape.phone_room);
-    Settings { trunk_balance: env.shape.trunk_balance, max_room, ..defaults }
+    let sign = || Arc::new(env.directory.signed(&env.shape.seed_of(Party::Chain).identity_key()));
+    let signed_directory = (env.directory.serial > 0).then(sign);
+    Settings { trunk_balance: env.shape.trunk_balance, signed_directory, max_room, ..defaults }
 }
 
 impl ReplicaNode {

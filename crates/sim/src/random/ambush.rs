@@ -19,11 +19,12 @@ pub(super) enum Cue {
     TowersShare,
     Claimed,
     Verdict,
+    Opening,
 }
 
 impl Cue {
-    pub const IN_A_CLAIM: [Cue; 5] =
-        [Cue::ClaimLock, Cue::Reveal, Cue::TowersShare, Cue::Claimed, Cue::Verdict];
+    pub const DELICATE: [Cue; 6] =
+        [Cue::ClaimLock, Cue::Reveal, Cue::TowersShare, Cue::Claimed, Cue::Verdict, Cue::Opening];
 
     fn fits(self, frame: &Frame) -> bool {
         use Party::{Phone, Replica, Tower};
@@ -37,7 +38,8 @@ impl Cue {
             (Cue::TowersShare, Tower(_), Replica(..)) => frame.messages().iter().any(|it: &FromTower| it.share.is_some()),
             (Cue::Claimed, Replica(..), Replica(..)) => frame.messages().iter().any(|it| matches!(it, ToPeer::Claimed(_))),
             (Cue::Verdict, Replica(..), Replica(..)) => frame.messages().iter().any(|it| matches!(it, ToPeer::Verdict(..))),
-            _ => false,
+            (Cue::Opening, Phone(_), Replica(..)) => frame.messages().iter().any(|it| matches!(it, ToRelay::Open(_))),
+_ => false,
         }
     }
 }

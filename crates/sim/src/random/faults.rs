@@ -116,7 +116,7 @@ impl Run {
         }
         let gap_ms = self.below(self.mix.fault_gap_ms);
         self.after(gap_ms, |run| {
-            let (any, claim) = (Cue::After(run.below(40)), run.pick(&Cue::IN_A_CLAIM));
+            let (any, claim) = (Cue::After(run.below(40)), run.pick(&Cue::DELICATE));
             let Some(cue) = run.pick(&[None, Some(any), Some(claim)]) else {
                 return run.strike(&[]);
             };
@@ -325,7 +325,7 @@ impl Run {
 
     /// A reorg that undoes a phone's final funding is outside even what a harsh run promises.
     fn oldest_safe_height(&self) -> Height {
-        let channels = (0..self.mix.shape.phones).filter_map(|it| self.world.wallet(it).channel());
+        let channels = (0..self.mix.shape.phones).flat_map(|it| self.world.channels_of(it));
         let heights =
             channels.filter_map(|it| self.world.ledger().height_of(it.terms().funding.txid));
         heights.max().unwrap_or(0)

@@ -7,6 +7,7 @@ use tallyfern_replica::Tuning;
 use tallyfern_wire::Height;
 
 use super::faults::Fault;
+use super::lives::LifeEvent;
 use crate::{Shape, Weather};
 
 #[derive(Debug)]
@@ -17,6 +18,7 @@ pub(super) struct Mix {
     /// Channels and trunks open while the faults go on.
     pub opens_late: bool,
     pub faults: Vec<Fault>,
+    pub life_events: Vec<LifeEvent>,
     /// The longest gaps between faults and between payments, and a phone's longest spells.
     pub fault_gap_ms: u64,
     pub pay_gap_ms: u64,
@@ -49,6 +51,8 @@ impl Dice {
             block_txs: 12,
             penalty_window: self.pick(&[24, 24, 40]),
             trunk_balance: self.pick(&[2_000_000, 4_000_000, 100_000_000]),
+            phone_room: self.pick(&[1_000_000, 1_000_000, 20_000, 0]),
+            relay_funds: self.pick(&[None, None, None, None, Some(4_000_000)]),
             phone_rtt_ms: self.pick(&[10, 100, 400]),
             server_rtt_ms: self.pick(&[2, 2, 30]),
             tuning: self.pick(&[Tuning::default(), small_log]),
@@ -86,6 +90,7 @@ impl Mix {
             weather: dice.weather(),
             opens_late: dice.0.random_bool(0.1),
             faults,
+            life_events: LifeEvent::ALL.into_iter().filter(|_| dice.0.random_bool(0.12)).collect(),
             fault_gap_ms: dice.pick(&[2000, 6000, 20_000]),
             pay_gap_ms: dice.pick(&[2000, 6000]),
             awake_ms: dice.pick(&[1500, 6000, 60_000]),

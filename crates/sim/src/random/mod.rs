@@ -2,6 +2,7 @@
 
 mod ambush;
 mod faults;
+mod lives;
 mod mix;
 mod users;
 
@@ -10,6 +11,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use tallyfern_channel::records;
 use tallyfern_wallet::Event;
 
 use crate::{Finding, Party, World};
@@ -68,6 +70,7 @@ impl Run {
         let end_ms = self.world.now_ms() + self.mix.duration_ms;
         self.start_users();
         self.plan_fault();
+        self.plan_life_event();
         while self.world.now_ms() < end_ms {
             let next_ms = self.plans.keys().next().map_or(end_ms, |&(at_ms, _)| at_ms.min(end_ms));
             if self.world.step(next_ms) {
@@ -124,6 +127,9 @@ impl Run {
             Event::Refunded { .. } => Some("payments refunded"),
             Event::Rejected { .. } => Some("payments rejected"),
             Event::Lapsed { .. } => Some("claims that lapsed"),
+            Event::Spliced { .. } => Some("splices"),
+            Event::Moved { .. } => Some("moves"),
+            Event::Opened => Some("channels opened"),
             _ => None,
         });
         let logs = history.logs.iter().filter_map(|line| match line.what.as_str() {
@@ -134,7 +140,10 @@ impl Run {
             _ => None,
         });
         let stalls = history.commitments.iter().filter_map(|close| match close.party {
-            Party::Phone(phone) if !history.user_closes.contains(&phone) => {
+            Party::Phone(_)
+                if records::funding_tag(&close.what)
+                    .is_some_and(|tag| !history.user_closes.contains(&tag)) =>
+            {
                 Some("closes over a stall")
             }
             _ => None,

@@ -24,7 +24,7 @@ impl Run {
     /// A close is the remedy for a relay that lies, and shows what its phones really own.
     pub(super) fn leave_liars(&mut self) {
         for phone in 0..self.mix.shape.phones {
-            let relay = Party::Replica(self.mix.shape.relay_of(phone), 0);
+            let relay = Party::Replica(self.world.wallet(phone).relay().0, 0);
             if self.world.env.history.cheats.contains(&relay) {
                 // It may have no channel left.
                 self.world.close(phone).ok();

@@ -33,6 +33,9 @@ impl World {
     pub fn drain(&mut self) {
         self.lift_faults();
         let phones = self.honest_phones();
+        for phone in self.env.history.old_copies.clone() {
+            self.restore_from_seed(phone);
+        }
         phones.iter().for_each(|&phone| self.wake(phone));
         self.run_in_slices(RECOVERY_MS, |world| world.is_healthy());
         self.run_in_slices(DELIVERY_MS, |world| world.deliverable().next().is_none());

@@ -2,6 +2,7 @@
 
 mod drain;
 mod faults;
+mod lives;
 mod phones;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use tallyfern_replica::StateView;
 use tallyfern_replica::store::MemoryStore;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::deadlines::is_final;
+use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::{Amount, Height, Tag};
 
 pub use faults::{Death, Disk};
@@ -23,6 +25,7 @@ use crate::{Action, Actor, Env, Frame, Party, Phone, Shape, logs};
 const TOWER_COINS: [Amount; 4] = [10_000_000; 4];
 /// Covers a channel's reserve and its funding's fee.
 const CHANNEL_OVERHEAD: Amount = 2_000_000;
+const BARE_OVERHEAD: Amount = 70_000;
 const TRUNKS_PER_PEER: usize = 6;
 const SPARE_COINS: usize = 4;
 const CHECK_EVERY_MS: u64 = 1000;
@@ -63,13 +66,15 @@ impl World {
         logs::catch();
         let mut env = Env::new(shape.clone());
         let mut grants = Vec::new();
+        let overhead = if shape.relay_funds.is_some() { BARE_OVERHEAD } else { CHANNEL_OVERHEAD };
         for relay in 0..shape.relays {
             let trunks = TRUNKS_PER_PEER * usize::from(shape.relays - 1);
             let phones = shape.phones.div_ceil(shape.relays.into()) + SPARE_COINS;
-            let sizes =
-                [vec![shape.trunk_balance; trunks], vec![shape.phone_room; phones]].concat();
+            let plenty = vec![shape.trunk_balance; trunks];
+            let own_funds = shape.relay_funds.map_or(plenty, |funds| vec![funds]);
+            let sizes = [own_funds, vec![shape.phone_room; phones]].concat();
             let key = shape.seed_of(Party::Replica(relay, 0)).coin_key().public();
-            grants.extend(sizes.into_iter().map(|size| (key, size + CHANNEL_OVERHEAD)));
+            grants.extend(sizes.into_iter().map(|size| (key, size + overhead)));
         }
         for tower in 0..shape.towers {
             let key = shape.seed_of(Party::Tower(tower)).coin_key().public();
@@ -103,7 +108,13 @@ impl World {
 
     pub(crate) fn has_all_trunks(&self) -> bool {
         let relays = self.env.shape.relays;
-        (0..relays).all(|host| (host + 1..relays).all(|guest| !self.trunks(host, guest).is_empty()))
+        let status = |relay| self.env.directory.status(tallyfern_wire::RelayId(relay));
+        let in_service = || (0..relays).filter(|&relay| status(relay) != RelayStatus::Retired);
+        // Relays that are short of funds keep only the trunks that they need.
+        self.env.shape.relay_funds.is_some()
+            || in_service().all(|host| {
+                in_service().all(|guest| guest <= host || !self.trunks(host, guest).is_empty())
+            })
     }
 
     /// The trunks between two relays whose funding is final and unspent.

@@ -2,8 +2,9 @@
 
 use tallyfern_wallet::{CloseError, Event, Expiry, Opening, Order, PayError, Wallet};
 use tallyfern_wire::channel::Side;
+use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::phone::ToRelay;
-use tallyfern_wire::{Amount, codec};
+use tallyfern_wire::{Amount, RelayId, codec};
 
 use super::World;
 use crate::{Party, Phone, history};
@@ -62,7 +63,7 @@ impl World {
         self.phones[phone].restart(&mut self.env);
     }
 
-    /// Gives the order's id, which is also the payment's memo.
+    /// Pays the invoice that `to` printed at the start. Gives the order's id, which is also the payment's memo.
     pub fn pay(
         &mut self,
         from: usize,
@@ -70,7 +71,12 @@ impl World {
         amount: Amount,
         expiry: Expiry,
     ) -> Result<u64, PayError> {
-        let (id, invoice) = (self.next_order, self.wallet(to).invoice());
+        let (shape, id) = (&self.env.shape, self.next_order);
+        let invoice = Invoice::new(
+            &self.env.directory,
+            RelayId(shape.relay_of(to)),
+            &shape.seed_of(Party::Phone(to)),
+        );
         self.next_order += 1;
         self.env.trace(Party::Phone(from), format_args!("pays phone-{to}: id {id}, {expiry:?}"));
         let order = Order { id, invoice, amount, memo: id.to_string(), expiry };
@@ -81,7 +87,7 @@ impl World {
 
     /// Every release that the phone has ever sent arrives again. Tells whether it is connected.
     pub fn replay_releases(&mut self, phone: usize) -> bool {
-        let leader = self.leader(self.env.shape.relay_of(phone));
+        let leader = self.leader(self.wallet(phone).relay().0);
         let connection = leader.and_then(|leader| self.env.connection(Party::Phone(phone), leader));
         let own = self.env.history.releases.values().filter(|it| it.party == Party::Phone(phone));
         let frame = own.flat_map(|it| codec::encode(&ToRelay::Release(it.what))).collect();
@@ -90,7 +96,8 @@ impl World {
 
     pub fn close(&mut self, phone: usize) -> Result<(), CloseError> {
         self.env.trace(Party::Phone(phone), format_args!("is told to close"));
-        self.env.history.user_closes.insert(phone);
+        let tag = self.wallet(phone).channel().map(|channel| channel.terms().tag());
+        self.env.history.user_closes.extend(tag);
         self.with_wallet(phone, Wallet::close)
     }
 
@@ -100,22 +107,20 @@ impl World {
         let Some(loot) = self.phones[phone].loot.as_ref().map(|loot| loot[side].clone()) else {
             return false;
         };
-        let (funding, shape) = (loot.terms().funding.txid, &self.env.shape);
-        let relay_seed = shape.seed_of(Party::Replica(shape.relay_of(phone), 0));
-        let block = self.ledger().height_of(funding).and_then(|it| self.ledger().block(it));
-        let funding =
-            block.into_iter().flat_map(|it| it.txs).find(|it| it.compute_txid() == funding);
+        let (tag, funding) = (loot.terms().tag(), self.transaction(loot.terms().funding.txid));
+        let Some((relay, _)) = self.env.hosted(tag) else { return false };
+        let relay_seed = self.env.shape.seed_of(Party::Replica(relay, 0));
         let theft = match side {
             Side::Host => funding.and_then(|funding| loot.breach(&relay_seed, &funding)),
             Side::Guest => loot.cheat(),
         };
-        let Some(theft) = theft.filter(|_| !self.env.history.thefts.contains_key(&phone)) else {
+        let Some(theft) = theft.filter(|_| !self.env.history.thefts.contains_key(&tag)) else {
             return false;
         };
         let is_published = self.env.chain.ledger.force(theft.commitment()).is_ok();
         if is_published {
             self.env.trace(Party::Phone(phone), format_args!("its channel's {side:?} cheats"));
-            self.env.history.thefts.insert(phone, side);
+            self.env.history.thefts.insert(tag, (phone, side));
             self.env.chain.thefts.push(theft);
         }
         is_published

@@ -26,7 +26,7 @@ fn empty_tower_0(world: &mut World) {
 fn victim_takes_all(mut world: World) -> bool {
     world.run_to_height(world.height() + 30);
     world.finish();
-    world.wallet(1).balance().on_chain > 2 * BALANCE
+    world.wallet(1).close_report().unwrap().on_chain() > 2 * BALANCE
 }
 
 #[test]

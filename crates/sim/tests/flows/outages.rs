@@ -51,7 +51,7 @@ fn a_payee_that_vanishes_before_it_reveals_costs_its_channel_and_the_payer_nothi
     );
     world.finish();
     assert_eq!(shown!(world, 1, Lapsed), 1);
-    assert_eq!(world.wallet(1).balance().on_chain, BALANCE);
+    assert_eq!(world.wallet(1).close_report().unwrap().on_chain(), BALANCE);
 }
 
 #[test]

@@ -1,0 +1,58 @@
+//! The channels that phones and relays have had, and what the chain has made of them.
+
+use bitcoin::{OutPoint, Transaction, Txid};
+use tallyfern_channel::Channel;
+use tallyfern_wire::Height;
+use tallyfern_wire::chain::{OutputStatus, Spend, is_commitment};
+
+use crate::World;
+
+impl World {
+    pub(super) fn spend(&self, outpoint: OutPoint) -> Option<Spend> {
+        match self.ledger().output(outpoint) {
+            OutputStatus::Spent(spend) => Some(spend),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn transaction(&self, txid: Txid) -> Option<Transaction> {
+        let block = self.ledger().block(self.ledger().height_of(txid)?)?;
+        block.txs.into_iter().find(|tx| tx.compute_txid() == txid)
+    }
+
+    pub(super) fn funded_at(&self, channel: &Channel) -> Option<Height> {
+        self.ledger().height_of(channel.terms().funding.txid)
+    }
+
+    pub(super) fn commitment_of(&self, channel: &Channel) -> Option<Spend> {
+        self.spend(channel.terms().funding).filter(|spend| is_commitment(&spend.tx))
+    }
+
+    /// Each channel that the phone has used, as it last stored it, if its funding is on chain.
+    pub(crate) fn channels_of(&self, phone: usize) -> impl Iterator<Item = &Channel> {
+        let own = self.env.history.channels.values().filter(move |(owner, _)| *owner == phone);
+        own.map(|(_, channel)| channel).filter(|channel| self.funded_at(channel).is_some())
+    }
+
+    /// The phone whose channel `tx` ends, with its side of that channel.
+    pub(super) fn phone_that_spends(&self, tx: &Transaction) -> Option<(usize, &Channel)> {
+        let mut channels = self.env.history.channels.values();
+        let found = channels.find(|(_, it)| it.terms().funding == tx.input[0].previous_output);
+        found.map(|(phone, channel)| (*phone, channel))
+    }
+
+    pub(crate) fn funding_is_unspent(&self, phone: usize) -> bool {
+        self.wallet(phone).channel().is_some_and(|it| self.spend(it.terms().funding).is_none())
+    }
+
+    /// Whether the phone has a channel that nobody is closing.
+    pub(super) fn is_in_business(&self, phone: usize) -> bool {
+        let wallet = self.wallet(phone);
+        let is_open = |channel: &Channel| {
+            self.commitment_of(channel).is_none()
+                && wallet.closes().all(|(closing, _)| closing.terms() != channel.terms())
+                && !self.env.history.user_closes.contains(&channel.terms().tag())
+        };
+        wallet.channel().is_some_and(is_open) && !self.env.history.old_copies.contains(&phone)
+    }
+}
