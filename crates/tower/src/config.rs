@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::config::{FileError, read_toml};
+use tallyfern_wire::config::{FileError, anchor_paths, read_toml};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::{Height, TowerId};
@@ -63,9 +63,7 @@ impl Config {
     /// Relative paths count from the file's folder.
     pub fn read(path: impl AsRef<Path>) -> Result<Self, FileError> {
         let mut config: Self = read_toml(path.as_ref())?;
-        for relative in [&mut config.directory, &mut config.data_dir] {
-            *relative = path.as_ref().with_file_name("").join(&relative);
-        }
+        anchor_paths(path.as_ref(), [&mut config.directory, &mut config.data_dir]);
         Ok(config)
     }
 

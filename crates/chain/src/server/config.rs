@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::config::{FileError, read_toml};
+use tallyfern_wire::config::{FileError, anchor_paths, read_toml};
 
 use crate::{Params, Refusal};
 
@@ -56,7 +56,7 @@ impl Config {
         let path = path.as_ref();
         let mut config: Self = read_toml(path)?;
         config.check().map_err(|cause| FileError::new(path, cause))?;
-        config.data_dir = path.with_file_name("").join(&config.data_dir);
+        anchor_paths(path, [&mut config.data_dir]);
         Ok(config)
     }
 
