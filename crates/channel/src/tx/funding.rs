@@ -8,7 +8,7 @@ use bitcoin::{OutPoint, ScriptBuf, TapSighashType, Transaction, TxOut, Txid, Wit
 use tallyfern_wire::channel::{ChannelKind, Contribution, Side, Sides};
 use tallyfern_wire::crypto::{Signature, VerifyKey, digest};
 use tallyfern_wire::limits::MAX_AMOUNT;
-use tallyfern_wire::{Amount, Tag};
+use tallyfern_wire::{Amount, Tag, codec};
 
 use super::coins::coin_digest;
 use super::fees::{COIN_INPUT_VBYTES, FRAME_VBYTES, OUTPUT_VBYTES, PREPAID_FEE_RATE, reserve};
@@ -41,7 +41,7 @@ pub enum FundingError {
 pub fn host_cost(kind: ChannelKind, host_balance: Amount, coins: usize) -> Amount {
     let inputs = COIN_INPUT_VBYTES.saturating_mul(coins as u64);
     let fee =
-        inputs.saturating_add(FRAME_VBYTES + 3 * OUTPUT_VBYTES).saturating_mul(PREPAID_FEE_RATE);
+        inputs.saturating_add(FRAME_VBYTES + 4 * OUTPUT_VBYTES).saturating_mul(PREPAID_FEE_RATE);
     host_balance.saturating_add(reserve(kind)).saturating_add(fee)
 }
 
@@ -63,7 +63,8 @@ pub struct Spliced<'a> {
 }
 
 /// Spends the old channel if there is one, the host's coins and then the guest's. Output 0 is the
-/// channel; the host's change and the guest's follow, each only if there is any.
+/// channel; the host's change and the guest's follow, each only if there is any; the last is a hash
+/// of all that state 0 is made from.
 #[derive(Clone, Debug)]
 pub struct Funding {
     terms: Terms,
@@ -122,7 +123,11 @@ impl Funding {
         let coins = coins().map(|coin| (coin.outpoint, output(coin.amount, pay_to(&coin.key))));
         let (inputs, spent) =
             old_output.into_iter().chain(coins).map(|(at, spent)| (input(at, 0), spent)).unzip();
-        let tx = transaction(0, inputs, [vec![channel], change].concat());
+        // The guest signs the host's commitment before anything is stored. If two attempts could
+        // share a txid, the host could keep the first one's, and never have to revoke it.
+        let agreed = codec::encode(&(kind, penalty_window, sides, old.map(|old| old.state)));
+        let seal = output(0, ScriptBuf::new_op_return(digest("first state", &[&agreed])));
+        let tx = transaction(0, inputs, [vec![channel], change, vec![seal]].concat());
         let funding = OutPoint::new(tx.compute_txid(), 0);
         Ok(Self {
             terms: Terms { kind, funding, capacity, keys, funding_key, penalty_window },
