@@ -41,8 +41,9 @@ impl ChannelKeys {
         shachain::secret(&self.seed.derive("shachain seed", &[]), state)
     }
 
-    /// Names the channel's records at towers, and nothing else.
+    /// Names the channel's records at towers. It follows from the key that signs, so that a backup
+    /// cannot send a wallet to ask for them under another name.
     pub fn uploader_secret(&self) -> Secret {
-        self.seed.derive("uploader key", &[])
+        self.signing_secret.derive("uploader key", &[])
     }
 }
