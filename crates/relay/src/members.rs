@@ -64,7 +64,8 @@ impl Relay {
         let is_here = |claim: Option<Tag>| claim.map_or(!is_closing, |claim| claim == *tag);
         let claimed =
             mail.filter(|it| is_here(it.claim) && (it.claim.is_some() || it.is_pending()));
-        let (sent, claimed) = (sent.collect(), claimed.map(|mail| mail.letter.clone()).collect());
+        let (sent, claimed) =
+            (sent.collect(), claimed.map(|mail| (mail.letter.clone(), mail.preimage)).collect());
         Some(ChannelBackup {
             salt,
             ticket,

@@ -102,6 +102,8 @@ pub(crate) enum Claims {
     Sent,
     /// And a quorum of towers has the claim record.
     Guarded,
+    /// A backup has locks that its letters do not explain. They are neither opened nor cancelled.
+    Unknown,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,7 +170,7 @@ impl Home {
     }
 
     pub fn has_revealed(&self) -> bool {
-        matches!(self.claims, Claims::Sent | Claims::Guarded)
+        self.claims != Claims::Untouched
     }
 }
 

@@ -134,7 +134,9 @@ impl Wallet {
     }
 
     fn offer(&mut self, hash: PaymentHash, height: Height) {
-        let (refund_hash, label_key) = (self.refund_token(&hash).hash(), self.label_key(&hash));
+        let refund_hash = self.refund_token(&hash).hash();
+        let home = self.account.usable_home().expect("it trades");
+        let offered_in = (home.index, home.channel.newest_state().number);
         let order = self.outgoing.get(&hash).and_then(|sent| sent.payee.zip(sent.sealing));
         let Some((payee, Sealing { expiry, ephemeral, secret })) = order else {
             return self.reject(&hash, Rejection::Lapsed);
@@ -147,11 +149,9 @@ impl Wallet {
         };
         let (face, fee, note) =
             (sent.face, sent.fee, Note { refund_hash, memo: sent.memo.clone() });
-        let label = label_key.seal(
-            [0; 12],
-            &codec::encode(&(face.amount, fee)),
-            codec::encode(&(sent.id, &sent.memo)),
-        );
+        let words = codec::encode(&(sent.id, &sent.memo));
+        let sealed = self.label_key(&face, fee, offered_in).seal([0; 12], &[], words);
+        let label = codec::encode(&(offered_in, sealed));
         let notice = self.setup.directory.relay(payee_relay).and_then(|relay| {
             Notice::seal(
                 &DhKey::new(ephemeral),
@@ -361,17 +361,19 @@ impl Wallet {
         untold.iter().for_each(|hash| self.on_token_stored(hash));
     }
 
-    /// A hold that is in no state of the backup can only be one that the relay is proposing. Taking
-    /// any other on trust would let the relay draw out the token of a delivered payment.
+    /// A hold that the backup's state lacks can only be one that the relay is proposing, so it must
+    /// be too new to have come and gone. Otherwise the relay could have any old payment made again.
     pub(crate) fn restore_sent(
         &mut self,
         home: &Home,
         SentBackup { face, fee, label }: &SentBackup,
     ) {
-        let opened =
-            self.label_key(&face.hash).open([0; 12], &codec::encode(&(face.amount, fee)), label);
+        let Ok((offered_in, sealed)) = codec::decode::<(_, Vec<u8>)>(label) else { return };
+        let opened = self.label_key(face, *fee, offered_in).open([0; 12], &[], &sealed);
         let Some((id, memo)) = opened.and_then(|plain| codec::decode(&plain).ok()) else { return };
-        let is_live = home.channel.state().lock(&face.hash).is_some() || home.phase == Phase::Open;
+        let (state, (index, number)) = (home.channel.state(), offered_in);
+        let is_new = home.phase == Phase::Open && index == home.index && state.number <= number + 1;
+        let is_live = state.lock(&face.hash).is_some() || is_new;
         if is_live && self.outgoing.get(&face.hash).is_none() {
             let (face, fee, stage, line) = (*face, *fee, OutgoingStage::Queued, home.line);
             let (payee, sealing, outcome, returned_after) = (None, None, None, None);
@@ -393,8 +395,8 @@ impl Wallet {
     }
 
     /// It seals the same words each time.
-    fn label_key(&self, hash: &PaymentHash) -> Secret {
-        self.setup.seed.derive("label key", &[&hash.0])
+    fn label_key(&self, face: &Face, fee: Amount, offered_in: (u32, StateNumber)) -> Secret {
+        self.setup.seed.derive("label key", &[&codec::encode(&(face, fee, offered_in))])
     }
 
     fn refund_token(&self, hash: &PaymentHash) -> RefundToken {

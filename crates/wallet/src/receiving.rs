@@ -1,14 +1,14 @@
 //! The payee's side: from a letter to received.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tallyfern_channel::{Violation, require};
+use tallyfern_channel::{State, Violation, require};
 use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::deadlines::{self, MAX_EXPIRY_BLOCKS};
 use tallyfern_wire::limits::MAX_ANNOUNCED_LETTERS;
 use tallyfern_wire::payment::{Face, Letter, Note, PaymentSecret};
 use tallyfern_wire::phone::{Release, ToRelay, Verdict};
-use tallyfern_wire::{Amount, Height, PaymentHash, RefundHash};
+use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RefundHash};
 
 use crate::account::{Claims, Home, Line};
 use crate::towers::Heights;
@@ -74,12 +74,12 @@ impl Wallet {
         }
         match (home.claims, self.height()) {
             _ if session.answered == Some(number) => {}
-            (Claims::Untouched, None) | (Claims::Sent, _) => {}
-            (Claims::Untouched, _) if home.restored => {}
+            (Claims::Untouched, None) | (Claims::Sent | Claims::Unknown, _) => {}
             (Claims::Untouched, Some(height)) => {
                 let hashes: Vec<_> = state.claimed_hashes().copied().collect();
-                let distinct = hashes.iter().collect::<BTreeSet<_>>().len() == hashes.len();
-                if distinct && state.claims.iter().all(|claim| self.is_fair(claim, height)) {
+                let is_fair = pays_in_full(state, &session.letters)
+                    && state.claims.iter().all(|claim| self.leaves_time(claim, height));
+                if is_fair && !home.restored {
                     return self.reveal(&hashes);
                 }
                 // In case the fault is in this phone's reckoning of the height.
@@ -94,18 +94,16 @@ impl Wallet {
         }
     }
 
-    /// R4: the full amount, time to reveal, and half the window that each note would get alone.
-    fn is_fair(&self, claim: &ClaimLock, Heights { low, high }: Heights) -> bool {
+    /// R4: time to reveal, and half the window that each note would get alone.
+    fn leaves_time(&self, claim: &ClaimLock, Heights { low, high }: Heights) -> bool {
         let letters = &self.session().expect("claims are decided in a session").letters;
         let penalty_window = self.setup.directory.penalty_window;
-        let total = claim.hashes.iter().try_fold(0, |sum: Amount, hash| {
-            let face = letters.get(hash)?.face;
-            let timeout = deadlines::claim_timeout(face.expiry);
-            let alone = deadlines::claim_window(timeout, low, penalty_window);
-            (claim.timeout <= timeout && claim.window >= alone / 2).then_some(())?;
-            sum.checked_add(face.amount)
-        });
-        total == Some(claim.amount) && high < claim.payee_deadline()
+        let has_window = |letter: &OpenLetter| {
+            let timeout = deadlines::claim_timeout(letter.face.expiry);
+            claim.window >= deadlines::claim_window(timeout, low, penalty_window) / 2
+        };
+        claim.hashes.iter().all(|hash| letters.get(hash).is_some_and(has_window))
+            && high < claim.payee_deadline()
     }
 
     /// Storing the payments comes first; `consult_towers` then sends the preimages.
@@ -145,15 +143,32 @@ impl Wallet {
         self.incoming.add(hash, self.account.take_number(), payment);
     }
 
-    pub(crate) fn restore_claimed(&mut self, home: &Home, letter: &Letter) {
-        let (face, state) = (letter.face, home.channel.state());
-        let opened = letter
-            .open(&self.setup.seed.payment_key())
-            .filter(|_| self.incoming.get(&face.hash).is_none());
-        if let Some((secret, note)) = opened {
-            self.add_incoming(OpenLetter { face, secret, note }, home.line, None);
-            let is_settled = state.claimed_hashes().all(|hash| *hash != face.hash);
-            self.incoming.edit(&face.hash).expect("it was just added").settled = is_settled;
+    /// The relay has letters that were never claimed too, so each needs its proof: claim locks that
+    /// pay in full, or a preimage, which the lost phone revealed only under such locks.
+    pub(crate) fn restore_claimed(
+        &mut self,
+        home: &mut Home,
+        claimed: &[(Letter, Option<Preimage>)],
+    ) {
+        let (key, state) = (self.setup.seed.payment_key(), home.channel.state());
+        let opened = claimed.iter().filter_map(|(it, _)| Some((it.face, it.open(&key)?)));
+        let letters: BTreeMap<_, _> = opened
+            .map(|(face, (secret, note))| (face.hash, OpenLetter { face, secret, note }))
+            .collect();
+        let locked: BTreeSet<_> = state.claimed_hashes().copied().collect();
+        let proven: BTreeSet<_> = claimed.iter().filter_map(|it| Some(it.1?.hash())).collect();
+        let is_whole = pays_in_full(state, &letters);
+        for (hash, letter) in letters {
+            let is_settled = !locked.contains(&hash);
+            let is_proven = if is_settled { proven.contains(&hash) } else { is_whole };
+            if is_proven && self.incoming.get(&hash).is_none() {
+                self.add_incoming(letter, home.line, None);
+                self.incoming.edit(&hash).expect("it was just added").settled = is_settled;
+            }
+        }
+        // The lost phone may have revealed, so these locks are never cancelled.
+        if !locked.is_empty() {
+            home.claims = if is_whole { Claims::Sent } else { Claims::Unknown };
         }
     }
 
@@ -236,4 +251,17 @@ impl Wallet {
         };
         self.incoming.select(unclaimed).iter().for_each(|hash| self.show_received(hash));
     }
+}
+
+/// R4: each claimed letter is known, and is paid once, in full, by its own timeout.
+fn pays_in_full(state: &State, letters: &BTreeMap<PaymentHash, OpenLetter>) -> bool {
+    let mut seen = BTreeSet::new();
+    state.claims.iter().all(|claim| {
+        let total = claim.hashes.iter().try_fold(0, |sum: Amount, hash| {
+            let face = letters.get(hash)?.face;
+            let is_in_time = claim.timeout <= deadlines::claim_timeout(face.expiry);
+            sum.checked_add(face.amount).filter(|_| is_in_time && seen.insert(hash))
+        });
+        total == Some(claim.amount)
+    })
 }

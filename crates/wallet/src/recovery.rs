@@ -11,7 +11,7 @@ use tallyfern_wire::envelope::{Attestation, Challenge, Finding, Subject};
 use tallyfern_wire::tower::ToTower;
 use tallyfern_wire::{GroupId, RelayId, TowerId, codec};
 
-use crate::account::{Claims, Home, OwnCoin, Phase, StoredAccount, Wish};
+use crate::account::{Home, OwnCoin, Phase, StoredAccount, Wish};
 use crate::opening::{channel_keys, payout_secret, uploader};
 use crate::{CloseReport, Event, Setup, Wallet};
 
@@ -105,14 +105,7 @@ impl Wallet {
             return;
         }
         backup.sent.iter().for_each(|sent| self.restore_sent(&home, sent));
-        backup.claimed.iter().for_each(|letter| self.restore_claimed(&home, letter));
-        // The lost phone may have revealed, so these locks are never cancelled.
-        let state = home.channel.state();
-        if !state.claims.is_empty()
-            && state.claimed_hashes().all(|hash| self.incoming.get(hash).is_some())
-        {
-            home.claims = Claims::Sent;
-        }
+        self.restore_claimed(&mut home, &backup.claimed);
         let account = self.account.edit();
         account.room = account.room.max(home.channel.state().balances.host);
         match backup.is_closing {

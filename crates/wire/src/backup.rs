@@ -4,14 +4,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Amount;
 use crate::forwarding::Forwarding;
 use crate::payment::{Face, Letter};
 use crate::tower::Ticket;
+use crate::{Amount, Preimage};
 
-/// A sealed id and the longest memo.
+/// The channel's index and state, and then a sealed id and the longest memo.
 pub const MAX_LABEL_BYTES: usize =
-    12 + crate::limits::MAX_MEMO_BYTES + crate::crypto::SEAL_OVERHEAD_BYTES;
+    29 + crate::limits::MAX_MEMO_BYTES + crate::crypto::SEAL_OVERHEAD_BYTES;
 pub const MAX_BACKUP_BYTES: usize = 4 << 20;
 
 /// With the seed, it gives a phone's keys in one channel.
@@ -42,7 +42,8 @@ pub struct ChannelBackup {
     /// The payments whose holds stand in it.
     pub sent: Vec<SentBackup>,
     /// The payments that the phone has revealed, and whose verdict it has not stored.
-    pub claimed: Vec<Letter>,
+    /// The preimage is the proof for one whose claim lock is gone.
+    pub claimed: Vec<(Letter, Option<Preimage>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
