@@ -126,7 +126,9 @@ impl Wallet {
         let confirmed = self.account.next.as_ref().and_then(|next| next.confirmed);
         let (Some(height), Some(home)) = (confirmed, &self.account.home) else { return };
         let is_buried = self.covered_tip().is_some_and(|tip| tip >= height + BURIED_BLOCKS);
-        if home.phase != Phase::Open || is_buried || (home.replaced && home.owed.is_empty()) {
+        // Towers can vouch only for the channel that is to be closed.
+        let is_ending = home.phase != Phase::Open || self.account.wish == Some(Wish::Close);
+        if is_ending || is_buried || (home.replaced && home.owed.is_empty()) {
             return self.move_to_next();
         }
         let Some(secret) = self.session_mut().and_then(|session| session.last_secret.take()) else {

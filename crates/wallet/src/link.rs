@@ -105,8 +105,7 @@ impl Wallet {
     }
 
     pub(crate) fn keep_link(&mut self) {
-        // A restored wallet signs nothing until its towers have vouched for its state.
-        if self.account.wish.is_none() && self.is_unchecked() {
+        if self.is_unvouched() {
             return;
         }
         if self.covered().link.failures > GIVE_UP_AFTER && self.session().is_none() {

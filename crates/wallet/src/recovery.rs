@@ -166,7 +166,8 @@ impl Wallet {
     /// Whether the wallet must hear from its towers before it signs or publishes anything (R8).
     pub(crate) fn is_unchecked(&self) -> bool {
         let doubted = |home: &&Home| {
-            home.is_exposed() && (home.restored || self.account.wish == Some(Wish::Close))
+            let must_be_last = home.restored && self.account.next.is_none();
+            home.is_exposed() && (must_be_last || self.account.wish == Some(Wish::Close))
         };
         let (Some(home), Some(coverage)) =
             (self.account.home.as_ref().filter(doubted), &self.coverage)
@@ -177,11 +178,12 @@ impl Wallet {
         let agree = |group| {
             directory.group(group).filter(|it| coverage.check.agree.contains(&it.id)).count()
         };
-        self.account.next.is_none()
-            && self
-                .groups_to_check(home)
-                .into_iter()
-                .any(|group| agree(group) < directory.quorum(group))
+        self.groups_to_check(home).into_iter().any(|group| agree(group) < directory.quorum(group))
+    }
+
+    /// A restored wallet signs nothing until its towers have vouched for its state.
+    pub(crate) fn is_unvouched(&self) -> bool {
+        self.account.home.as_ref().is_some_and(|home| home.restored) && self.is_unchecked()
     }
 
     pub(crate) fn check_with_towers(&mut self) {

@@ -17,7 +17,7 @@ impl Wallet {
         // A phone that may publish its commitment must never revoke it, and a splice stops all updates.
         if self.account.usable_home().is_none()
             || self.account.next.is_some()
-            || (self.is_unchecked() && self.account.wish.is_none())
+            || self.is_unvouched()
         {
             return Ok(());
         }
