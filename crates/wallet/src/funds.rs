@@ -197,8 +197,10 @@ impl Wallet {
         host: Signature,
     ) -> Result<(), Violation> {
         let wanted = self.farewell_payout();
-        let home =
-            self.account.usable_home().filter(|home| home.channel.is_at_rest() && !home.restored);
+        // A signed splice could still win, and the close would then hide the new channel.
+        let home = self.account.usable_home().filter(|home| {
+            home.channel.is_at_rest() && !home.restored && self.account.next.is_none()
+        });
         let channel = home
             .map(|home| &home.channel)
             .filter(|it| [wanted, Some(it.terms().keys.guest)].contains(&Some(payout)));
