@@ -23,6 +23,8 @@ const QUICK_RETRIES: u32 = 10;
 const MAX_RETRY_MS: u64 = 5000;
 /// An earlier relay, or one that may have a backup, is passed over after this many failures.
 const GIVE_UP_AFTER: u32 = 1;
+/// And after this much talk, since it could talk for ever.
+const PASSING_MS: u64 = 10_000;
 const MAX_DOUBLINGS: u32 = 4;
 
 #[derive(Default)]
@@ -108,7 +110,14 @@ impl Wallet {
         if self.is_unvouched() {
             return;
         }
-        if self.covered().link.failures > GIVE_UP_AFTER && self.session().is_none() {
+        let is_passing = self.is_visiting() || self.account.recovery.is_some();
+        let until_ms = self
+            .connection()
+            .filter(|_| is_passing)
+            .map(|it| it.since_ms + PASSING_MS + it.session.backup.len() as u64 / BYTES_PER_MS);
+        if until_ms.is_some_and(|at_ms| self.is_due(at_ms))
+            || (self.covered().link.failures > GIVE_UP_AFTER && self.session().is_none())
+        {
             if self.is_visiting() {
                 self.end_visit();
             } else if self.account.recovery.is_some() {
