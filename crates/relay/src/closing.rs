@@ -26,6 +26,8 @@ pub(crate) struct Close {
     spends: Vec<Spend>,
     fee_coin: Option<OutPoint>,
     friendly: Option<Friendly>,
+    /// For a splice that was closed before it was final, until the close is.
+    replaces: Option<Tag>,
     /// The payouts that the purse has been given.
     collected: BTreeSet<OutPoint>,
 }
@@ -76,7 +78,8 @@ impl Relay {
         close
     }
 
-    fn begin_close(&mut self, tag: Tag, close: Close) {
+    fn begin_close(&mut self, tag: Tag, mut close: Close) {
+        close.replaces = self.funding(&tag).and_then(|funding| funding.replaces);
         self.unindex_funding(tag);
         self.retire_channel(tag);
         self.edit_channel(&tag).phase = Phase::Closing(Box::new(close));
@@ -200,7 +203,22 @@ impl Relay {
         }
     }
 
+    /// The holds must follow the splice, or their preimages would be kept for the old channel.
+    fn finish_closed_splice(&mut self, tag: Tag) {
+        let is_over = |close: &&Close| {
+            close.spends.first().is_some_and(|spend| is_final(spend.height, self.height()))
+        };
+        if let Some(old) = self.close(&tag).filter(is_over).and_then(|close| close.replaces) {
+            self.edit_close(tag).replaces = None;
+            self.on_spliced(old, tag);
+            if self.channels.get(&old).is_some() {
+                self.retire_channel(old);
+            }
+        }
+    }
+
     pub(crate) fn resolve(&mut self, tag: Tag) {
+        self.finish_closed_splice(tag);
         let Some(mut resolution) = self.plan(tag) else { return };
         if let Some(coin) =
             resolution.coin_wanted.and_then(|amount| self.purse.take_for_fees(amount))
