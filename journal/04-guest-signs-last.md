@@ -31,3 +31,11 @@ channel come to rest and invites it, and proposes nothing after that.
 The phone stays on the old channel until its towers have the last penalty record, and then connects
 again. That costs three round trips beside the two blocks that it waits anyway, and keeps the tower
 code to one channel at a time.
+
+## What went wrong
+
+"A cut before the inputs are signed costs nothing" was false as first built, and a review found it
+before any release. The guest signs the host's commitment in the third message. A host could break off
+there, having named a revocation hash that it would never open. The retry had the same keys and coins,
+so the same funding txid, and the first signature stayed good: the host could return to state 0 at any
+time, unpunished. The funding now ends in a hash of everything that state 0 is made from.

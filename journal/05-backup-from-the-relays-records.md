@@ -27,3 +27,11 @@ A stored copy would need the towers' word against rollback just the same, so not
 - Deriving all of a channel's keys from a counter would let an old copy of the wallet reuse revocation
   secrets. Deriving them from a random value would lose the payout of a channel that the relay has
   forgotten. The payout key comes from the counter, and everything else from both.
+
+## What the tracing missed
+
+A review with a lying relay then robbed a restored wallet in six ways, all now closed and tested. The
+phone's signature does not cover its own revocation hash, so a salt from a dropped request sent it to
+ask towers under a name that they had never seen. A label could be replayed as a new proposal, and
+needed binding to a channel and state. A letter proved nothing without its preimage. The lesson: each
+field of a backup needs its own proof, and the state's signatures cover fewer than they seem to.
