@@ -193,6 +193,18 @@ impl Relay {
             return Ok(());
         }
         let offered = self.session(connection).offered.take();
+        // Neither is the phone's fault: a close may have begun, or an earlier copy of it has signed.
+        let is_void = |it: &Offered| {
+            self.channels.get(&it.draft.tag()).is_some()
+                || it.replaces.is_some_and(|old| !self.can_splice(&old))
+        };
+        if offered.as_deref().is_some_and(is_void) {
+            self.drop_offered(offered);
+            self.put_splice_off(connection);
+            self.session(connection)
+                .tell(&ToPhone::OpenRefused("the channel has changed meanwhile".into()));
+            return Ok(());
+        }
         let is_splice = offered.as_ref().is_some_and(|offered| offered.replaces.is_some());
         let (tag, answer) = self.fund(offered, message)?;
         self.session(connection).tell(&ToPhone::Open(Box::new(answer)));

@@ -207,6 +207,8 @@ impl Wallet {
                 );
                 let (draft, commit) =
                     drafted.or(Err(Violation("the channel that it offers is not valid")))?;
+                // The relay may sign now, and the same keys and coins would make the same channel again.
+                self.account.edit().next_channel = applying.index + 1;
                 applying.stage = Stage::Committed(Box::new(draft));
                 self.talk().applying = Some(applying);
                 self.say(&ToRelay::Open(Box::new(commit)));
@@ -227,7 +229,6 @@ impl Wallet {
                 let (fee, withdrawn) = (applying.fee.unwrap_or(0), applying.withdrawn);
                 let account = self.account.edit();
                 account.next = Some(Box::new(Next { home, tx, fee, withdrawn, confirmed: None }));
-                account.next_channel = applying.index + 1;
                 (self.talk().named, self.talk().trading) = (true, applying.fee.is_none());
             }
         }

@@ -327,6 +327,15 @@ impl Wallet {
 
     pub(crate) fn on_tower_closed(&mut self, link: LinkId) {
         self.towers().links.retain(|_, open| *open != link);
+        // Links to towers that have restarted all end at their next use, and nothing is then coming.
+        if self.towers().links.is_empty() {
+            let direct = self.towers().requests.iter().filter(|(_, sent)| sent.route.is_direct());
+            direct
+                .map(|(&number, _)| number)
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|number| self.give_up(number));
+        }
     }
 
     pub(crate) fn on_tower_frame(&mut self, link: LinkId, bytes: &[u8]) {

@@ -83,6 +83,11 @@ impl World {
             {
                 None
             }
+            Event::OpenRefused(_)
+                if self.env.shape.relay_funds.is_some() || self.env.directory.serial > 0 =>
+            {
+                None
+            }
             Event::Trouble(text) | Event::OpenRefused(text) => Some((it.party, it.at_ms, text)),
             _ => None,
         });

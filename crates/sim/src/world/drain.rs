@@ -40,13 +40,6 @@ impl World {
         self.run_in_slices(RECOVERY_MS, |world| world.is_healthy());
         self.run_in_slices(DELIVERY_MS, |world| world.deliverable().next().is_none());
         self.mine_until_settled();
-        for _ in 0..BURIAL_ROUNDS {
-            if self.has_spent_channels() {
-                self.mine(BURIAL_BLOCKS);
-                self.run_for(200);
-                self.mine_until_settled();
-            }
-        }
         // A phone counts blocks by its clock, which the quick ones have outrun.
         phones.iter().for_each(|&phone| self.sleep(phone));
         let open: Vec<_> = phones.iter().filter(|&&it| self.funding_is_unspent(it)).collect();
@@ -56,6 +49,13 @@ impl World {
         phones.iter().for_each(|&phone| self.wake(phone));
         self.run_in_slices(DELIVERY_MS, |world| world.deliverable().next().is_none());
         self.mine_until_settled();
+        for _ in 0..BURIAL_ROUNDS {
+            if self.has_spent_channels() {
+                self.mine(BURIAL_BLOCKS);
+                self.run_for(200);
+                self.mine_until_settled();
+            }
+        }
     }
 
     fn lift_faults(&mut self) {
