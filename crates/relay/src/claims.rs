@@ -26,6 +26,8 @@ const RELEASE_POLL_MS: u64 = 100;
 const RELEASE_RETRY_MS: u64 = 500;
 /// Crowded letters fill less than one batch, so that any other payment joins the next.
 const CROWDED_LETTERS: usize = MAX_CLAIM_HASHES * 9 / 10;
+/// Expiries this close to the first in line count as just as urgent.
+const SAME_URGENCY_BLOCKS: Height = 100;
 /// Blocks that the payee gets to sign and reveal.
 const REVEAL_BLOCKS: Height = 2;
 
@@ -207,6 +209,11 @@ impl Relay {
                 left.map(|left| room = left).is_some()
             });
             let deadline = due.first().map(|(face, ..)| face.expiry);
+            // Payments that have time do not jump the line along with an urgent one.
+            let latest = self.pace.first_deadline().saturating_add(SAME_URGENCY_BLOCKS);
+            if deadline.is_some_and(|deadline| deadline <= latest) {
+                due.retain(|(face, ..)| face.expiry <= latest);
+            }
             if deadline.is_some_and(|deadline| !self.may_start(connection, deadline, due.len())) {
                 return;
             }
