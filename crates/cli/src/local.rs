@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
-use tallyfern_lab::cluster::{Cluster, Shape};
+use tallyfern_lab::cluster::{Cluster, Shape, Stage};
 use tallyfern_wire::{Amount, Height, RelayId};
 
 /// Opening a channel ties up one of its relay's coins for a block.
@@ -27,17 +27,20 @@ pub fn this_program() -> anyhow::Result<std::path::PathBuf> {
 
 /// Returns once phones can open channels, and pay across relays. Safe to repeat.
 pub async fn fund(cluster: &Cluster) -> anyhow::Result<()> {
-    let funded = async {
-        let height = cluster.chain().tip().await?.height;
-        for relay in cluster.shape().relay_ids() {
-            let missing = missing_coins(cluster, relay).await?;
-            cluster.fund_hosting(&format!("at {height}"), relay, missing, HOSTING_ROOM).await?;
-        }
-        let granted_by = cluster.chain().tip().await?.height;
+    let height = cluster.chain().tip().await?.height;
+    for relay in cluster.shape().relay_ids().filter(|&it| cluster.stage(it) == Stage::Serving) {
+        let missing = missing_coins(cluster, relay).await?;
+        cluster.fund_hosting(&format!("at {height}"), relay, missing, HOSTING_ROOM).await?;
+    }
+    for relay in cluster.added_relays() {
+        cluster.fund_added(relay).await?;
+    }
+    let granted_by = cluster.chain().tip().await?.height;
+    // Only a cluster that has been ready can be changed.
+    if !cluster.was_changed() {
         cluster.fund().await?;
-        wait_until_above(cluster, granted_by).await.map(drop)
-    };
-    cluster.unless_a_node_exits(funded).await
+    }
+    wait_until_above(cluster, granted_by).await.map(drop)
 }
 
 /// Gives the chain's height, once it is above `height`.

@@ -5,6 +5,7 @@ mod lab;
 mod local;
 mod node;
 mod process;
+mod relays;
 mod remote;
 mod scenario;
 mod terminal;
@@ -32,6 +33,8 @@ enum Command {
     Up(up::Options),
     /// Be a phone: make a wallet, pay and get paid.
     Wallet(wallet::Options),
+    /// Add, drain and retire a cluster's relays while it runs.
+    Relays(relays::Options),
     /// Run the simulated chain.
     Chain(node::Options),
     /// Run one replica of a relay.
@@ -82,6 +85,7 @@ impl Command {
             Self::Demo => demo::run(),
             Self::Up(options) => up::run(&options),
             Self::Wallet(options) => wallet::run(&options),
+            Self::Relays(options) => relays::run(&options),
             Self::Chain(options) => node::chain(&options),
             Self::Relay(options) => node::relay(&options),
             Self::Tower(options) => node::tower(&options),

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
-use tallyfern_lab::cluster::{Cluster, Shape};
-use tallyfern_lab::script::{Disk, World};
+use tallyfern_lab::cluster::{Cluster, Shape, Stage};
+use tallyfern_lab::script::{Disk, Node, World};
 use tallyfern_wire::crypto::Secret;
 
 use crate::terminal::{count, say, shell_word, warn};
@@ -22,6 +22,10 @@ pub const DEFAULT_DATA_DIR: &str = "tallyfern-data";
 const MAX_RESTARTS: usize = 10;
 const RESTART_SPAN: Duration = Duration::from_secs(60);
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
+/// How often the folder is looked at for changes to the relays.
+const WATCH_PAUSE: Duration = Duration::from_millis(250);
+const RETRY_PAUSE: Duration = Duration::from_secs(10);
+const LOCK_FILE: &str = "up.lock";
 
 #[derive(Args)]
 pub struct Options {
@@ -67,7 +71,9 @@ impl Wishes {
         Ok(Shape { secret: Secret::random(), ..Shape::of(&world) })
     }
 
-    fn check_against(&self, shape: &Shape, dir: &Path) -> anyhow::Result<()> {
+    fn check_against(&self, cluster: &Cluster, dir: &Path) -> anyhow::Result<()> {
+        let shape = cluster.shape();
+        let first_relays = cluster.added_relays().next().map_or(shape.relays, |relay| relay.0);
         let check = |flag: &str, wish: Option<u64>, made: u64| {
             ensure!(
                 wish.is_none_or(|wish| wish == made),
@@ -77,7 +83,7 @@ impl Wishes {
             );
             Ok(())
         };
-        check("relays", self.relays.map(u64::from), shape.relays.into())?;
+        check("relays", self.relays.map(u64::from), first_relays.into())?;
         check("replicas", self.replicas.map(u64::from), shape.replicas.into())?;
         check("towers", self.towers.map(u64::from), shape.towers.into())?;
         check("block-ms", self.block_ms, shape.block_ms)?;
@@ -97,7 +103,7 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
 
 /// Held until this process ends, however it ends.
 fn lock(dir: &Path) -> anyhow::Result<File> {
-    let file = fs::create_dir_all(dir).and_then(|()| File::create(dir.join("up.lock")));
+    let file = fs::create_dir_all(dir).and_then(|()| File::create(dir.join(LOCK_FILE)));
     let file = file.with_context(|| format!("cannot use {} as a folder", dir.display()))?;
     match file.try_lock() {
         Ok(()) => Ok(file),
@@ -108,12 +114,18 @@ fn lock(dir: &Path) -> anyhow::Result<File> {
     }
 }
 
+pub fn is_running(dir: &Path) -> bool {
+    let is_held = |file: File| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
+    File::open(dir.join(LOCK_FILE)).is_ok_and(is_held)
+}
+
 async fn stay_up(options: &Options, new_shape: Shape) -> anyhow::Result<Infallible> {
     let dir = &options.data;
     let existed = Cluster::exists(dir);
-    let cluster = if existed { local::open(dir)? } else { local::create(dir, new_shape).await? };
+    let mut cluster =
+        if existed { local::open(dir)? } else { local::create(dir, new_shape).await? };
     let shape = cluster.shape();
-    options.wishes.check_against(shape, dir)?;
+    options.wishes.check_against(&cluster, dir)?;
     say(format_args!(
         "{} the cluster in {}: a chain, {} of {} and {}.",
         if existed { "Restarting" } else { "Making" },
@@ -122,13 +134,32 @@ async fn stay_up(options: &Options, new_shape: Shape) -> anyhow::Result<Infallib
         count(shape.replicas, "replica"),
         count(shape.towers, "tower"),
     ))?;
-    cluster.start_all().await?;
+    cluster.unless_a_node_exits(cluster.resume()).await?;
     if !existed {
         say("Funding the relays, which takes a few blocks...")?;
     }
-    local::fund(&cluster).await?;
+    cluster.unless_a_node_exits(local::fund(&cluster)).await?;
+    cluster.mark_applied()?;
     say(next_steps(dir, existed))?;
-    restart_what_ends(&cluster).await
+    let mut keeper = Keeper::default();
+    loop {
+        let outcome = match cluster.reload() {
+            Ok(true) => keeper.during(&cluster, apply_changes(&cluster)).await?,
+            unchanged => unchanged.map(drop),
+        };
+        let pause = outcome.map(|()| WATCH_PAUSE).unwrap_or_else(|error| {
+            warn(format_args!("The relays cannot be changed yet: {error:#}"));
+            RETRY_PAUSE
+        });
+        keeper.during(&cluster, tokio::time::sleep(pause)).await?;
+    }
+}
+
+async fn apply_changes(cluster: &Cluster) -> anyhow::Result<()> {
+    cluster.roll_out(|action, node| drop(say(format_args!("{action} {node}")))).await?;
+    local::fund(cluster).await?;
+    cluster.mark_applied()?;
+    Ok(say(format_args!("Every node has directory {}.", cluster.directory().serial))?)
 }
 
 fn next_steps(dir: &Path, existed: bool) -> String {
@@ -155,17 +186,46 @@ Logs are in {}. Ctrl-C stops the cluster.",
     )
 }
 
-async fn restart_what_ends(cluster: &Cluster) -> anyhow::Result<Infallible> {
-    let mut recent = VecDeque::new();
-    loop {
-        let exit = cluster.next_exit().await;
-        recent.retain(|(_, at): &(_, Instant)| at.elapsed() < RESTART_SPAN);
-        if recent.iter().filter(|(node, _)| *node == exit.node).count() >= MAX_RESTARTS {
-            return Err(exit).context("a node keeps failing, so the cluster has stopped");
+/// Starts again the nodes that end.
+#[derive(Default)]
+struct Keeper {
+    recent: VecDeque<(Node, Instant)>,
+    /// The latest of them has not been started yet.
+    is_due: bool,
+}
+
+impl Keeper {
+    async fn during<T>(
+        &mut self,
+        cluster: &Cluster,
+        work: impl Future<Output = T>,
+    ) -> anyhow::Result<T> {
+        tokio::select! {
+            biased;
+            Err(error) = self.keep(cluster) => Err(error),
+            done = work => Ok(done),
         }
-        recent.push_back((exit.node, Instant::now()));
-        warn(format_args!("{exit}\nStarting {} again.", exit.node));
-        tokio::time::sleep(RESTART_PAUSE).await;
-        cluster.start(exit.node, Disk::Kept)?;
+    }
+
+    /// Safe to cancel.
+    async fn keep(&mut self, cluster: &Cluster) -> anyhow::Result<Infallible> {
+        loop {
+            if let Some(&(node, ended)) = self.recent.back().filter(|_| self.is_due) {
+                tokio::time::sleep_until((ended + RESTART_PAUSE).into()).await;
+                if !matches!(node, Node::Replica(relay, _) if cluster.stage(relay) == Stage::Stopped)
+                {
+                    cluster.start(node, Disk::Kept)?;
+                }
+                self.is_due = false;
+            }
+            let exit = cluster.next_exit().await;
+            self.recent.retain(|(_, at)| at.elapsed() < RESTART_SPAN);
+            if self.recent.iter().filter(|(node, _)| *node == exit.node).count() >= MAX_RESTARTS {
+                return Err(exit).context("a node keeps failing, so the cluster has stopped");
+            }
+            self.recent.push_back((exit.node, Instant::now()));
+            self.is_due = true;
+            warn(format_args!("{exit}\nStarting {} again.", exit.node));
+        }
     }
 }

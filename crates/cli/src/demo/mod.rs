@@ -64,7 +64,7 @@ async fn tell(dir: &Path) -> anyhow::Result<()> {
             count(shape.towers, "tower"),
         ),
     );
-    local::fund(&cluster).await?;
+    cluster.unless_a_node_exits(local::fund(&cluster)).await?;
     narrator.tell("cluster", "the relays have opened a channel with each other");
     cluster.unless_a_node_exits(story(&cluster, narrator)).await
 }

@@ -352,6 +352,9 @@ impl fmt::Display for Figures {
         }
         f.write_str(match self.status {
             Status::Open => ".",
+            Status::NoChannel if self.on_chain > 0 => {
+                ". `tallyfern wallet deposit` opens a channel."
+            }
             Status::NoChannel | Status::Opening => {
                 ". The channel is not open yet: run `tallyfern wallet new` again."
             }

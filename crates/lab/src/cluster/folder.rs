@@ -8,16 +8,19 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use tallyfern_wire::RelayId;
 use tallyfern_wire::config::read_toml;
 use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, RelayStatus, TowerEntry};
 
 use super::ports::Reservations;
 use super::proxy::Proxies;
-use super::{Hosts, Shape};
+use super::roster::Change;
+use super::{Hosts, Shape, Stage};
 use crate::audit::CHAIN_DIR;
 use crate::script::Node;
 
 const PLAN_VERSION: u8 = 1;
+const SHARED_DIRECTORY: &str = "../directory.toml";
 const FEE: FeeRate = FeeRate { base: 1, parts_per_million: 1000 };
 
 /// All that is needed to start the same cluster again.
@@ -28,6 +31,9 @@ pub(super) struct Plan {
     pub shape: Shape,
     /// In the order of [`Shape::nodes`].
     pub addresses: Vec<Addresses>,
+    /// Oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub changes: Vec<Change>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -47,11 +53,12 @@ impl Plan {
             let private = (!matches!(node, Node::Tower(_))).then(|| ports.any()).transpose()?;
             addresses.push(Addresses { host: None, public: ports.any()?, private });
         }
-        Ok(Self { version: PLAN_VERSION, shape, addresses })
+        Ok(Self { version: PLAN_VERSION, shape, addresses, changes: Vec::new() })
     }
 
     pub fn for_hosts(shape: Shape, hosts: &Hosts) -> anyhow::Result<Self> {
-        Ok(Self { version: PLAN_VERSION, addresses: hosts.place(&shape)?, shape })
+        let addresses = hosts.place(&shape)?;
+        Ok(Self { version: PLAN_VERSION, shape, addresses, changes: Vec::new() })
     }
 
     pub fn read(path: &Path) -> anyhow::Result<Self> {
@@ -110,7 +117,11 @@ impl Plan {
     pub fn directory(&self) -> Directory {
         let shape = &self.shape;
         let relay = |id| RelayEntry {
-            status: RelayStatus::Serving,
+            status: match self.stage(id) {
+                Stage::Serving => RelayStatus::Serving,
+                Stage::Draining => RelayStatus::Draining,
+                Stage::Retired | Stage::Stopped => RelayStatus::Retired,
+            },
             id,
             link_key: shape.relay_seed(id).link_key().public(),
             identity_key: shape.relay_seed(id).identity_key().public(),
@@ -125,7 +136,7 @@ impl Plan {
         };
         Directory {
             authority: shape.authority().public(),
-            serial: 0,
+            serial: self.changes.iter().filter(|it| it.to != Stage::Stopped).count() as u32,
             chain: self.reach_public(Node::Chain),
             block_ms: shape.block_ms,
             penalty_window: shape.penalty_window,
@@ -176,8 +187,14 @@ impl Folder {
         self.0.join("clock.jsonl")
     }
 
+    /// See [`Self::applied_changes`].
+    pub(super) fn applied(&self) -> PathBuf {
+        self.0.join("applied")
+    }
+
     /// All that a cluster may put in its folder.
-    pub const CONTENTS: [&str; 9] = [
+    pub const CONTENTS: [&str; 10] = [
+        "applied",
         "directory.toml",
         "config",
         "logs",
@@ -204,7 +221,7 @@ impl Folder {
         write_file(&self.directory(), &directory.signed_toml(&authority), PUBLIC)?;
         for node in plan.shape.nodes() {
             let route = |to: &str| proxies.route(node, to);
-            let mut directory_path = PathBuf::from("../directory.toml");
+            let mut directory_path = PathBuf::from(SHARED_DIRECTORY);
             let seen = rerouted(directory, route);
             if seen != *directory {
                 directory_path = format!("{node}.directory.toml").into();
@@ -214,6 +231,30 @@ impl Folder {
             write_file(&self.config(node), &config(plan, node, directory_path, route)?, SECRET)?;
         }
         write_file(&self.plan(), &toml::to_string(plan)?, SECRET)
+    }
+
+    pub(super) fn write_configs_of(&self, plan: &Plan, relay: RelayId) -> anyhow::Result<()> {
+        plan.shape.replicas_of(relay).try_for_each(|node| {
+            let text = config(plan, node, SHARED_DIRECTORY.into(), str::to_owned)?;
+            replace_file(&self.config(node), &text, SECRET)
+        })
+    }
+
+    pub(super) fn replace_plan(&self, plan: &Plan) -> anyhow::Result<()> {
+        replace_file(&self.plan(), &toml::to_string(plan)?, SECRET)
+    }
+
+    /// Signs the plan's directory, and puts it where nodes and new wallets read it.
+    pub(super) fn publish(&self, plan: &Plan) -> anyhow::Result<()> {
+        replace_file(
+            &self.directory(),
+            &plan.directory().signed_toml(&plan.shape.authority()),
+            PUBLIC,
+        )
+    }
+
+    pub(super) fn write_applied(&self, changes: usize) -> anyhow::Result<()> {
+        replace_file(&self.applied(), &format!("{changes}\n"), PUBLIC)
     }
 }
 
@@ -270,6 +311,17 @@ fn config(
 
 const PUBLIC: u32 = 0o644;
 const SECRET: u32 = 0o600;
+
+/// For a file that is in use: a reader, or a crash, finds the old text or the new.
+fn replace_file(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
+    let next = path.with_extension("next");
+    write_file(&next, text, mode)?;
+    let synced = |path: &Path| fs::File::open(path)?.sync_all();
+    let replaced = synced(&next).and_then(|()| fs::rename(&next, path));
+    replaced
+        .and_then(|()| synced(&path.with_file_name(".")))
+        .with_context(|| format!("cannot replace {}", path.display()))
+}
 
 fn write_file(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
     let file = fs::File::options().write(true).create(true).truncate(true).mode(mode).open(path);

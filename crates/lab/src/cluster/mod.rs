@@ -4,10 +4,13 @@
 mod folder;
 mod funds;
 mod hosts;
+mod logs;
 mod ports;
 mod probe;
 mod processes;
 mod proxy;
+mod rolling;
+mod roster;
 mod shape;
 mod usage;
 
@@ -27,6 +30,7 @@ pub use funds::{Trunk, TrunkFinder};
 pub use hosts::Hosts;
 pub use processes::Exit;
 pub(crate) use processes::remove;
+pub use roster::{Remains, Roster, Stage};
 pub use shape::Shape;
 pub use usage::Usage;
 

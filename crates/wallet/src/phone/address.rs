@@ -28,6 +28,11 @@ pub enum AddressError {
 }
 
 impl Address {
+    /// `None` if the key is not on the curve.
+    pub fn of(key: VerifyKey) -> Option<Self> {
+        key.point().map(|_| Self(key))
+    }
+
     pub fn key(&self) -> VerifyKey {
         self.0
     }
@@ -52,7 +57,7 @@ impl FromStr for Address {
         let is_taproot = address.address_type() == Some(AddressType::P2tr);
         let program = address.witness_program().filter(|_| is_taproot).ok_or(AddressError::Kind)?;
         let key = VerifyKey(program.program().as_bytes().try_into().or(Err(AddressError::Kind))?);
-        key.point().map(|_| Self(key)).ok_or(AddressError::Key)
+        Self::of(key).ok_or(AddressError::Key)
     }
 }
 

@@ -1,0 +1,152 @@
+//! `relays`: adding, draining and retiring a cluster's relays.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use clap::{Args, Subcommand};
+use tallyfern_lab::cluster::{Folder, Remains, Roster, Stage};
+use tallyfern_wallet::phone::Address;
+use tallyfern_wire::RelayId;
+
+use crate::terminal::{count, say};
+use crate::up::{self, DEFAULT_DATA_DIR};
+
+const POLL_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Args)]
+#[command(after_help = "Example, to replace relay 0 while `tallyfern up` runs in this folder:
+  tallyfern relays add
+  tallyfern relays drain 0
+  tallyfern relays list        # until its phones have moved
+  tallyfern relays retire 0
+  tallyfern relays stop 0      # once nothing is left")]
+pub struct Options {
+    #[command(subcommand)]
+    command: Command,
+    /// The cluster's folder.
+    #[arg(long, global = true, value_name = "DIR")]
+    #[arg(env = "TALLYFERN_DATA", default_value = DEFAULT_DATA_DIR)]
+    data: PathBuf,
+    /// The longest time to wait for `up` to restart its nodes.
+    #[arg(long, global = true, value_name = "SECONDS", default_value_t = 600)]
+    wait: u64,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Show each relay's stage, and what is left on those that are winding down.
+    List,
+    /// Add a relay.
+    Add {
+        /// For a cluster on several machines, once for each replica. It also uses the next port.
+        #[arg(long, value_name = "HOST:PORT", value_parser = place)]
+        at: Vec<(String, u16)>,
+    },
+    /// Have a relay open no more channels, and its phones move away as they wake. This is for good.
+    Drain { relay: u16 },
+    /// Have a drained relay take no more payments, and close its trunks.
+    Retire {
+        relay: u16,
+        /// Go ahead even if it has channels left. It closes those on chain.
+        #[arg(long)]
+        force: bool,
+    },
+    /// Stop running a retired relay that has nothing left.
+    Stop { relay: u16 },
+}
+
+fn place(text: &str) -> Result<(String, u16), &'static str> {
+    let (host, port) = text.trim().rsplit_once(':').unwrap_or_default();
+    let port = port.parse().ok().filter(|&port| port > 0 && !host.is_empty());
+    Ok((host.into(), port.ok_or("a place is HOST:PORT, such as 10.0.0.7:7200")?))
+}
+
+pub fn run(Options { command, data, wait }: &Options) -> anyhow::Result<ExitCode> {
+    let mut roster = Roster::open(data)?;
+    match *command {
+        Command::List => return list(&roster).map(|()| ExitCode::SUCCESS),
+        Command::Add { ref at } => {
+            let relay = roster.add(at)?;
+            let address = Address::of(roster.coin_key(relay)).context("its key is not valid")?;
+            say(format_args!("Added {relay}. It keeps its money at {address}."))?;
+        }
+        Command::Drain { relay } => step(&mut roster, RelayId(relay), Stage::Draining, false)?,
+        Command::Retire { relay, force } => {
+            step(&mut roster, RelayId(relay), Stage::Retired, force)?
+        }
+        Command::Stop { relay } => step(&mut roster, RelayId(relay), Stage::Stopped, false)?,
+    }
+    let changes = roster.changes();
+    drop(roster);
+    wait_for_up(data, changes, Duration::from_secs(*wait))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn step(roster: &mut Roster, relay: RelayId, stage: Stage, force: bool) -> anyhow::Result<()> {
+    if roster.check_step(relay, stage)? && !force {
+        let remains = roster.remains(relay);
+        let left = describe(remains);
+        match stage {
+            Stage::Retired if remains.is_none_or(|it| it.channels > 0) => bail!(
+                "{relay} {left}. Wait for its phones to move, or add --force to have it close \
+                 their channels on chain"
+            ),
+            Stage::Stopped if remains != Some(Remains::default()) => {
+                bail!("{relay} {left}. It must run until nothing is left")
+            }
+            _ => {}
+        }
+    }
+    roster.step(relay, stage)?;
+    let (_, stage) = roster.relays().find(|&(id, _)| id == relay).context("it is not listed")?;
+    Ok(say(format_args!("{relay} is now listed as {}.", name(stage)))?)
+}
+
+fn name(stage: Stage) -> String {
+    format!("{stage:?}").to_lowercase()
+}
+
+fn describe(remains: Option<Remains>) -> String {
+    match remains {
+        None => "has not logged here what it has left".into(),
+        Some(remains) if remains == Remains::default() => "has nothing left".into(),
+        Some(Remains { channels, trunks, closing, payments }) => format!(
+            "has {}, {}, {} and {}",
+            count(channels, "channel"),
+            count(trunks, "trunk"),
+            count(closing, "unfinished close"),
+            count(payments, "held payment"),
+        ),
+    }
+}
+
+fn list(roster: &Roster) -> anyhow::Result<()> {
+    for (relay, stage) in roster.relays() {
+        let is_winding_down = matches!(stage, Stage::Draining | Stage::Retired);
+        let left = if is_winding_down { describe(roster.remains(relay)) } else { String::new() };
+        say(format!("{:<9} {:<9} {left}", relay.to_string(), name(stage)).trim_end())?;
+    }
+    Ok(())
+}
+
+fn wait_for_up(dir: &Path, changes: usize, patience: Duration) -> anyhow::Result<()> {
+    let (folder, started) = (Folder(dir.into()), Instant::now());
+    while folder.applied_changes() < Some(changes) {
+        if !up::is_running(dir) {
+            let directory = folder.directory();
+            return Ok(say(format_args!(
+                "No `tallyfern up` runs here; the next one starts with the change. Give nodes that \
+                 you run yourself {}, and restart them one at a time.",
+                directory.display()
+            ))?);
+        }
+        ensure!(
+            started.elapsed() < patience,
+            "the change is stored, but `tallyfern up` is still at work on it; see its output"
+        );
+        std::thread::sleep(POLL_PAUSE);
+    }
+    Ok(say("Every node has the change.")?)
+}

@@ -1,0 +1,168 @@
+//! Adding, draining and retiring relays: the changes to a cluster's files.
+
+use std::fs::{self, File};
+use std::net::Ipv4Addr;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::RelayId;
+use tallyfern_wire::crypto::VerifyKey;
+
+use super::Folder;
+use super::folder::{Addresses, Plan};
+use super::logs::lines_from;
+use super::ports::Reservations;
+use crate::script::{Node, World};
+
+/// A relay goes through these in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Stage {
+    Serving,
+    Draining,
+    Retired,
+    /// Retired, and no longer run. The directory does not tell the two apart.
+    Stopped,
+}
+
+/// A change to `Serving` adds the relay.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Change {
+    pub relay: RelayId,
+    pub to: Stage,
+}
+
+/// What a relay that is winding down last said that it has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Remains {
+    pub channels: u64,
+    pub trunks: u64,
+    pub closing: u64,
+    pub payments: u64,
+}
+
+impl Plan {
+    pub fn stage(&self, relay: RelayId) -> Stage {
+        let last = self.changes.iter().rfind(|change| change.relay == relay);
+        last.map_or(Stage::Serving, |change| change.to)
+    }
+}
+
+/// A cluster's relays, whether or not it runs. One process at a time has it.
+pub struct Roster {
+    folder: Folder,
+    plan: Plan,
+    _lock: File,
+}
+
+impl Roster {
+    pub fn open(dir: &Path) -> anyhow::Result<Self> {
+        let folder = Folder(dir.into());
+        ensure!(folder.plan().exists(), "there is no cluster in {}", dir.display());
+        let lock = File::create(dir.join("roster.lock")).and_then(|it| it.lock().map(|()| it));
+        let _lock = lock.with_context(|| format!("cannot lock {}", dir.display()))?;
+        Ok(Self { plan: Plan::read(&folder.plan())?, folder, _lock })
+    }
+
+    pub fn relays(&self) -> impl Iterator<Item = (RelayId, Stage)> {
+        self.plan.shape.relay_ids().map(|relay| (relay, self.plan.stage(relay)))
+    }
+
+    /// The relay's own money is what is paid to this key.
+    pub fn coin_key(&self, relay: RelayId) -> VerifyKey {
+        self.plan.shape.relay_seed(relay).coin_key().public()
+    }
+
+    /// How many changes there have been.
+    pub fn changes(&self) -> usize {
+        self.plan.changes.len()
+    }
+
+    /// From the replicas' logs, if those are here and the relay has said so in its current stage.
+    pub fn remains(&self, relay: RelayId) -> Option<Remains> {
+        let mark = format!("winding down status={:?} ", self.plan.stage(relay));
+        let logs = self.plan.shape.replicas_of(relay).map(|node| self.folder.log(node));
+        // Each line starts with its time.
+        let line =
+            logs.flat_map(|log| lines_from(&log, 0)).filter(|it| it.contains(&mark)).max()?;
+        let field = |name| line.split(' ').find_map(|it| it.strip_prefix(name)?.parse().ok());
+        Some(Remains {
+            channels: field("channels=")?,
+            trunks: field("trunks=")?,
+            closing: field("closing=")?,
+            payments: field("payments=")?,
+        })
+    }
+
+    /// In a cluster on several machines, `places` has each replica's host and its first of two ports.
+    pub fn add(&mut self, places: &[(String, u16)]) -> anyhow::Result<RelayId> {
+        let (relay, replicas) = (RelayId(self.plan.shape.relays), self.plan.shape.replicas);
+        let relays = relay.0.saturating_add(1);
+        World { relays, ..World::new(1) }.check().map_err(anyhow::Error::msg)?;
+        let mut ports = Reservations::default();
+        if self.plan.host(Node::Chain).is_none() {
+            ensure!(places.is_empty(), "this cluster is on one machine, so leave --at out");
+            for _ in 0..replicas {
+                let (public, private) = (ports.any()?, Some(ports.any()?));
+                self.plan.addresses.push(Addresses { host: None, public, private });
+            }
+        } else {
+            let is_placed = places.len() == usize::from(replicas);
+            ensure!(is_placed, "give --at HOST:PORT for each of the relay's {replicas} replicas");
+            for (host, port) in places {
+                let ip = host.parse().unwrap_or(Ipv4Addr::UNSPECIFIED);
+                let raft_port = port.checked_add(1).context("the ports run past 65535")?;
+                let (public, private) = ((ip, *port).into(), Some((ip, raft_port).into()));
+                self.plan.addresses.push(Addresses { host: Some(host.clone()), public, private });
+            }
+        }
+        self.plan.shape.relays = relays;
+        self.record(Change { relay, to: Stage::Serving }).map(|()| relay)
+    }
+
+    /// Says why `relay` cannot go on to `stage`. False if it is there already.
+    pub fn check_step(&self, relay: RelayId, stage: Stage) -> anyhow::Result<bool> {
+        ensure!(relay.0 < self.plan.shape.relays, "the cluster has no {relay}");
+        let now = self.plan.stage(relay);
+        ensure!(now != Stage::Serving || stage == Stage::Draining, "drain {relay} first");
+        ensure!(now != Stage::Draining || stage != Stage::Stopped, "retire {relay} first");
+        let has_other = self.relays().any(|(other, it)| other != relay && it == Stage::Serving);
+        ensure!(has_other, "the phones of {relay} would have nowhere to go; add a relay first");
+        Ok(now < stage)
+    }
+
+    /// Finishes a change that was cut short between its two files.
+    pub(super) fn publish(&self) -> anyhow::Result<()> {
+        self.folder.publish(&self.plan)
+    }
+
+    /// Safe to repeat.
+    pub fn step(&mut self, relay: RelayId, stage: Stage) -> anyhow::Result<()> {
+        match self.check_step(relay, stage)? {
+            true => self.record(Change { relay, to: stage }),
+            false => self.publish(),
+        }
+    }
+
+    fn record(&mut self, change: Change) -> anyhow::Result<()> {
+        ensure!(
+            self.plan.host(Node::Chain).is_some() || self.folder.applied_changes().is_some(),
+            "the cluster has not been ready yet; run `tallyfern up`, and wait for it"
+        );
+        if change.to == Stage::Serving {
+            self.folder.write_configs_of(&self.plan, change.relay)?;
+        }
+        self.plan.changes.push(change);
+        self.folder.replace_plan(&self.plan)?;
+        self.publish()
+    }
+}
+
+impl Folder {
+    /// How many of the plan's changes the nodes have taken in. `None` until they first serve.
+    pub fn applied_changes(&self) -> Option<usize> {
+        fs::read_to_string(self.applied()).ok()?.trim().parse().ok()
+    }
+}
