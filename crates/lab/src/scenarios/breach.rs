@@ -1,7 +1,6 @@
 //! Many revoked states at once, from a relay or from its phones.
 
 use std::collections::HashSet;
-use std::ops::Range;
 
 use tallyfern_wire::chain::is_commitment;
 use tallyfern_wire::{RelayId, TowerId};
@@ -35,8 +34,8 @@ pub(super) enum Hardship {
     Reorg,
 }
 
-fn one_relay(options: &Options) -> Draft {
-    let mut draft = Draft::quiet(options, 1);
+fn with_relays(options: &Options, relays: u16) -> Draft {
+    let mut draft = Draft::quiet(options, relays);
     // Blocks shrink with the breach, so that it fills as many.
     draft.world.block_txs = options.scaled(draft.world.block_txs);
     draft
@@ -48,13 +47,13 @@ fn shorten_window(draft: &mut Draft) {
 
 /// Gives a third of the victims a plain revoked state, a third one with a hold, and a third one
 /// with a hold and a claim lock. Returns when all sleep again.
-fn use_channels(draft: &mut Draft, victims: &Range<Phone>) -> Millis {
-    let sleepers = draft.phones(victims.end.div_ceil(500));
+fn use_channels(draft: &mut Draft, victims: &[Phone]) -> Millis {
+    let sleepers = draft.phones(victims.len().div_ceil(500) as u32);
     let mut t = 0;
-    for phone in victims.clone() {
-        let sleeper = sleepers.start + phone % sleepers.len() as Phone;
+    for (number, &phone) in (0..).zip(victims) {
+        let sleeper = sleepers.start + number % sleepers.len() as Phone;
         draft.hold(phone, sleeper);
-        match phone % 3 {
+        match number % 3 {
             0 => continue,
             1 => drop(draft.pay(t, phone, sleeper)),
             _ => drop(draft.hold(sleeper, phone)),
@@ -67,8 +66,10 @@ fn use_channels(draft: &mut Draft, victims: &Range<Phone>) -> Millis {
 
 pub(super) fn mass(options: &Options, count: u32, hardship: Hardship) -> anyhow::Result<Scenario> {
     use Hardship::*;
-    let (mut draft, channels) = (one_relay(options), options.scaled(count));
-    let victims = draft.phones(channels);
+    // Victims that wake move to the other relay.
+    let relays = if hardship == VictimsWake { 2 } else { 1 };
+    let (mut draft, channels) = (with_relays(options, relays), options.scaled(count));
+    let victims: Vec<_> = (0..channels).map(|_| draft.phone_at(RELAY)).collect();
     let t = use_channels(&mut draft, &victims) + 1000;
     let floor = channels.div_ceil(draft.world.block_txs);
     let has_short_window = matches!(hardship, TwoTowersDead | TowersLate | Flood | Reorg);
@@ -119,7 +120,7 @@ pub(super) fn mass(options: &Options, count: u32, hardship: Hardship) -> anyhow:
 
 /// The replica that is left may be the leader or a follower.
 pub(super) fn cheats(options: &Options) -> anyhow::Result<Scenario> {
-    let (mut draft, count) = (one_relay(options), options.scaled(5000));
+    let (mut draft, count) = (with_relays(options, 1), options.scaled(5000));
     shorten_window(&mut draft);
     let (cheats, payee) = (draft.phones(count), draft.phones(1).start);
     draft.kill(0, Node::Replica(RELAY, 0));
