@@ -9,7 +9,9 @@ use tallyfern_channel::tx::{ChainView, FeeCoin};
 use tallyfern_wire::chain::{Spend, is_commitment};
 use tallyfern_wire::channel::{Coin, Lock};
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, FINALITY_BLOCKS, is_final};
+use tallyfern_wire::deadlines::{
+    DEFAULT_EXPIRY_BLOCKS, FINALITY_BLOCKS, MAX_EXPIRY_BLOCKS, is_final,
+};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::{Height, PaymentHash, Tag};
@@ -254,7 +256,7 @@ impl Relay {
             patient_until,
             (!resolution.packages.is_empty()).then_some(tip + 1),
             resolution.last_spend.map(|height| height + FINALITY_BLOCKS),
-            resolution.done.then_some(last_spend + BURIED_BLOCKS),
+            resolution.done.then_some(last_spend + kept_blocks(&resolution)),
         ];
         let next = looks.into_iter().flatten().filter(|&height| height > tip).min();
         self.chain.due.extend(next.map(|height| (height, Due::Close(tag))));
@@ -324,8 +326,13 @@ impl Relay {
             };
         match self.channels.get(&tag).expect("it is closing").party {
             Party::Phone { .. } => {
-                for hash in resolution.locks.keys() {
-                    self.on_hold_fate(tag, *hash, settled(&resolution.locks, hash));
+                for (hash, fate) in &resolution.locks {
+                    let stands = is_live && *fate == Fate::Open && !is_buried(resolution, tip);
+                    self.on_hold_fate(
+                        tag,
+                        *hash,
+                        if stands { Settled::Open } else { settled(&resolution.locks, hash) },
+                    );
                 }
                 for (hash, fate) in &resolution.claims {
                     // The mail keeps the preimage, and so the relay's hands off the payee's lock.
@@ -363,7 +370,13 @@ impl Relay {
 }
 
 fn is_buried(resolution: &Resolution, tip: tallyfern_wire::Height) -> bool {
-    resolution.done && resolution.last_spend.is_some_and(|height| tip >= height + BURIED_BLOCKS)
+    resolution.done
+        && resolution.last_spend.is_some_and(|height| tip >= height + kept_blocks(resolution))
+}
+
+/// A lost phone needs the channel's backup for as long as any of its money is under a script.
+fn kept_blocks(resolution: &Resolution) -> Height {
+    if resolution.guest_has_more { 2 * MAX_EXPIRY_BLOCKS } else { BURIED_BLOCKS }
 }
 
 fn spends_from(tx: &Transaction, parent: bitcoin::Txid) -> bool {

@@ -67,8 +67,9 @@ impl Payment {
         }
     }
 
+    /// While its hold stands it is in the backup, and so a restored wallet may need to hear it.
     pub fn untold_outcome(&self) -> Option<Outcome> {
-        self.outcome().filter(|_| !self.payer_done)
+        self.outcome().filter(|_| !self.payer_done || self.has_hold)
     }
 
     pub fn preimage(&self) -> Option<Preimage> {

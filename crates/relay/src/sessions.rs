@@ -101,11 +101,9 @@ impl Relay {
         let older = self.session_of.get(&phone).copied();
         let is_newest =
             |hello: &Hello| older.is_none_or(|old| self.sessions[&old].attempt < hello.attempt);
-        let Some(hello) = codec::decode(hello)
-            .ok()
-            .filter(is_newest)
-            .filter(|it| it.lookups.len() <= MAX_LOOKUPS)
-        else {
+        let Some(hello) = codec::decode(hello).ok().filter(is_newest).filter(|it| {
+            it.lookups.len() <= MAX_LOOKUPS && !(it.restore && self.is_opening(&phone))
+        }) else {
             return self.turn.at_once.push(Output::Close { connection });
         };
         older.into_iter().for_each(|old| self.hang_up(old));

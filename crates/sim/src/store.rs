@@ -48,7 +48,7 @@ pub struct StoredChannel {
 
 #[derive(Deserialize)]
 enum OtherSide {
-    Phone { _id: PhoneId, ticket: Ticket, _salt: tallyfern_wire::backup::KeySalt },
+    Phone { id: PhoneId, ticket: Ticket, _salt: tallyfern_wire::backup::KeySalt },
     Relay(RelayId),
 }
 
@@ -60,6 +60,10 @@ impl StoredChannel {
     /// `None` for a phone's channel.
     pub fn peer(&self) -> Option<u16> {
         if let OtherSide::Relay(relay) = self.party { Some(relay.0) } else { None }
+    }
+
+    pub(crate) fn is_with(&self, phone: PhoneId) -> bool {
+        matches!(self.party, OtherSide::Phone { id, .. } if id == phone)
     }
 
     /// `None` for a trunk.

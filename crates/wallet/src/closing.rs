@@ -252,6 +252,8 @@ impl Wallet {
         };
         let hold = |hold: &Lock| match self.outgoing.get(&hold.hash) {
             Some(_) => HoldChoice::Take,
+            // A relay forgets a refund once the lost phone has stored it, though the hold still stands.
+            None if home.restored => HoldChoice::Take,
             None => HoldChoice::Leave,
         };
         let unsigned = |state| LiveState { state, their_splits: None, their_commitment: None };

@@ -162,7 +162,10 @@ impl Wallet {
                     .any(|got| got.line == home.line && got.stage == IncomingStage::Pending)
         };
         let relays = self.account.ended.iter().filter(awaits).map(|home| home.ticket.relay);
-        let visits = relays.filter(|&relay| relay != self.account.relay).collect();
+        // A wallet that is being restored goes round the relays in its own order.
+        let is_due =
+            |&relay: &RelayId| relay != self.account.relay && self.account.recovery.is_none();
+        let visits = relays.filter(is_due).collect();
         self.covered().visits = visits;
     }
 

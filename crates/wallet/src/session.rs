@@ -83,6 +83,9 @@ impl Wallet {
             ToPhone::BackupPart(part) => return self.on_backup_part(&part),
             ToPhone::Welcome(_) if self.account.recovery.is_some() => return self.on_backup(),
             ToPhone::Welcome(status) => self.on_welcome(status),
+            // An old copy must not tell the relay that it has stored news meant for the newest one.
+            ToPhone::Outcome(_) | ToPhone::Verdict(..)
+                if self.account.home.as_ref().is_some_and(|it| it.stale) => {}
             ToPhone::Outcome(outcome) => self.on_outcome(outcome),
             ToPhone::Verdict(hash, verdict) => self.on_verdict(hash, verdict),
             ToPhone::Revealed(preimage) => {

@@ -86,7 +86,7 @@ impl Resolver<'_> {
     ) {
         match if self.is_trunk() { HoldChoice::Take } else { (self.closing.hold)(lock) } {
             HoldChoice::Take => {}
-            HoldChoice::Leave => return,
+            HoldChoice::Leave => return self.leave_to_guest(lock.amount),
             HoldChoice::Wait => return self.wait(),
         }
         let (kind, side) = (self.closing.terms.kind, self.closing.side);

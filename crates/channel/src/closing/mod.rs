@@ -78,6 +78,8 @@ pub struct Resolution {
     pub penalty_suffered: Amount,
     /// The height of the last watched spend. Only a reorg to below it can change the outcome.
     pub last_spend: Option<Height>,
+    /// The phone has yet to take an output that it cannot find from its seed alone. Only for its relay.
+    pub guest_has_more: bool,
     /// Nothing is left to take or to learn, and the last spend is final.
     pub done: bool,
 }

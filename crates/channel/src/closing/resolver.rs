@@ -166,6 +166,10 @@ impl<'a> Resolver<'a> {
             .for_each(|each| *each = fate);
     }
 
+    pub fn leave_to_guest(&mut self, value: Amount) {
+        self.out.guest_has_more |= self.closing.side == Side::Host && value > 0;
+    }
+
     /// Not done until a spend appears or the caller learns something.
     pub fn wait(&mut self) {
         self.waiting = true;

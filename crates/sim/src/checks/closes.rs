@@ -150,7 +150,9 @@ impl World {
             (theft.height..window_ends).filter(|&it| self.env.history.had_outage(relay, it..=it));
         let is_excused =
             side == Side::Guest && away.count() >= usize::from(self.env.shape.penalty_window / 2);
-        is_excused || self.spend(OutPoint::new(txid, 0)).is_some_and(|it| it.height < window_ends)
+        is_excused
+            || theft.tx.output[0].value.to_sat() <= super::money::DUST
+            || self.spend(OutPoint::new(txid, 0)).is_some_and(|it| it.height < window_ends)
     }
 }
 

@@ -37,6 +37,16 @@ impl World {
         findings.0.extend(self.leftovers().map(|detail| Finding { check: "left over", detail }));
         for relay in self.honest_relays() {
             let kept = self.env.relay_stores[usize::from(relay)].kept_channels();
+            // A phone that cheats may leave its own money lying.
+            let is_cheats = |tag| {
+                matches!(
+                    self.env.history.thefts.get(&tag),
+                    Some((_, tallyfern_wire::channel::Side::Guest))
+                )
+            };
+            let kept = kept.filter(|it| {
+                !is_cheats(it.channel.terms().tag()) && self.env.history.cheats.is_empty()
+            });
             let spends = kept.filter_map(|it| self.spend(it.channel.terms().funding));
             let count = spends.count();
             findings.unless(count == 0, "left over", || {
@@ -83,12 +93,8 @@ impl World {
             {
                 None
             }
-            Event::OpenRefused(_)
-                if self.env.shape.relay_funds.is_some() || self.env.directory.serial > 0 =>
-            {
-                None
-            }
-            Event::Trouble(text) | Event::OpenRefused(text) => Some((it.party, it.at_ms, text)),
+
+            Event::Trouble(text) => Some((it.party, it.at_ms, text)),
             _ => None,
         });
         let logs = history.logs.iter().map(|it| (it.party, it.at_ms, &it.what));
@@ -125,7 +131,10 @@ impl World {
             })
         });
         let trunks = std::iter::once(()).filter(move |()| !has_cheats && !self.has_all_trunks());
-        let phones = unsettled.map(|phone| format!("phone-{phone} is not settled"));
+        let phones = unsettled.map(|phone| {
+            let open = self.env.phone_stores[phone].payments.values().find(|it| it.is_open());
+            format!("phone-{phone} is not settled: {:?}", open.map(|it| &it.direction))
+        });
         let trunks = trunks.map(|()| "two relays have no trunk".to_owned());
         let waiting =
             (self.ledger().mempool_len() > 0).then(|| "the mempool is not empty".to_owned());

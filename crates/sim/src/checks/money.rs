@@ -21,7 +21,7 @@ use super::payments::{Trail, Trails};
 use crate::{Party, StoredChannel, World};
 
 /// An output this small does not pay for its own spend.
-const DUST: Amount = 400;
+pub(super) const DUST: Amount = 400;
 
 /// All that has followed from a funding output.
 #[derive(Default)]
@@ -132,7 +132,16 @@ impl World {
         let coins =
             keys.iter().flat_map(|key| self.ledger().coins(key)).map(|coin| coin.amount).sum();
         let mut holdings = Holdings { coins, ..Holdings::default() };
-        for channel in self.channels_of(phone) {
+        // The phone may not have seen its newest funding confirm, or may have been lost before.
+        let (id, hosted) =
+            (seed.link_key().public(), self.env.relay_stores.iter().flat_map(|it| it.channels()));
+        let hosted: Vec<_> = hosted
+            .filter(|it| it.is_with(id) && self.funded_at(&it.channel).is_some())
+            .map(|it| it.channel)
+            .collect();
+        let unseen =
+            hosted.iter().filter(|it| !self.env.history.channels.contains_key(&it.terms().tag()));
+        for channel in self.channels_of(phone).chain(unseen) {
             match self.spend(channel.terms().funding) {
                 None => holdings.open.push(channel.state().clone()),
                 Some(spend) if is_commitment(&spend.tx) => {
@@ -140,9 +149,8 @@ impl World {
                 }
                 // A splice that moves the phone's money in or out has a fee, and a friendly close none.
                 Some(Spend { tx, .. }) => {
-                    let is_splice = self
-                        .channels_of(phone)
-                        .any(|it| it.terms().funding.txid == tx.compute_txid());
+                    let is_splice =
+                        hosted.iter().any(|it| it.terms().funding.txid == tx.compute_txid());
                     let spent = tx.input.iter().map(|input| input.previous_output);
                     let mut spent = spent.filter_map(|it| {
                         Some(self.transaction(it.txid)?.output[it.vout as usize].clone())

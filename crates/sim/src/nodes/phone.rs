@@ -192,7 +192,10 @@ impl Phone {
             env.check_refund(self.number, id);
         }
         env.trace(self.me(), format_args!("shows {event:?}"));
-        env.history.events.push(env.noted(self.me(), event));
+        // An old copy has reason to complain of what the newest one has agreed to.
+        if !(matches!(event, Event::Trouble(_)) && env.history.old_copies.contains(&self.number)) {
+            env.history.events.push(env.noted(self.me(), event));
+        }
     }
 
     fn perform(&mut self, env: &mut Env, output: Output) {
