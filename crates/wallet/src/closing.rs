@@ -381,8 +381,9 @@ impl Wallet {
         // An old copy leaves the next channel to the newest one.
         account.stays &= !home.stale;
         account.wish = None;
+        let was_restored = home.restored;
         account.ended.push(home);
         self.forget_towers();
-        self.redial();
+        if was_restored { self.recover_elsewhere() } else { self.redial() }
     }
 }

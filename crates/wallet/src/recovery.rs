@@ -52,7 +52,16 @@ impl Wallet {
         (self.account.edit().next_number, self.account.edit().recovery) =
             (next_number, Some(Recovery::default()));
         self.forget_towers();
-        self.redial();
+        // The same relay is asked last, as it may offer the same channel for ever.
+        self.ask_next_relay();
+    }
+
+    /// The restored channel has ended, so the phone's real one may be with another relay.
+    pub(crate) fn recover_elsewhere(&mut self) {
+        let relay = self.account.relay;
+        self.account.edit().recovery =
+            Some(Recovery { answered: [relay].into(), known_at: Some(relay) });
+        self.ask_next_relay();
     }
 
     pub(crate) fn on_backup_part(&mut self, part: &[u8]) -> Result<(), Violation> {
