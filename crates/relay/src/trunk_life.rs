@@ -187,6 +187,9 @@ impl Relay {
             }
             (Side::Host, _, commit) => ToPeer::Open(Box::new(self.fund(offered, commit)?.1)),
             (_, Some(Applying::Requested(kind, stake)), accept) => {
+                let names_own =
+                    matches!(&accept, Open::Accept { host, .. } if self.purse.has_any(&host.coins));
+                require(!names_own, "a trunk's host names this relay's coins")?;
                 let drafted =
                     Draft::commit(Basis { kind, penalty_window, splice: None }, *stake, accept);
                 let (draft, commit) =

@@ -116,6 +116,8 @@ impl Wallet {
         backup.sent.iter().for_each(|sent| self.restore_sent(&home, sent));
         self.restore_claimed(&mut home, &backup.claimed);
         let account = self.account.edit();
+        // The relay's word on the last index could have a key used twice.
+        account.next_channel = account.next_channel.max(home.index + 1);
         account.room = account.room.max(home.channel.state().balances.host);
         match backup.is_closing {
             true => account.ended.push(home),
