@@ -17,33 +17,35 @@ const SHORTAGE_BLOCKS: Height = 15;
 const MIN_TAKE_BACK: Amount = 50_000;
 /// A splice costs about as much as this much idle room is worth, so none gives less.
 const MIN_TOP_UP: Amount = 20_000;
+/// The most room that a top-up gives beyond need, as a part of the relay's funds.
+const EXTRA_PART: Amount = 32;
 /// Room that has not been drawn on for this long is idle.
 const IDLE_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
 /// What a funding pays without a child, and the most that a child brings it to.
 const BUMP_RATES: (Amount, Amount) = (2, 256);
-const COIN_TARGETS: (usize, usize) = (8, 4096);
+const COIN_TARGETS: (usize, usize) = (32, 4096);
 const MAX_PIECES: usize = 256;
 const MIN_PIECE: Amount = 50_000;
+/// A trunk that fits a payment takes twice its amount from each relay, and as much again to flow.
+const LARGEST_PART: Amount = 8;
 const SPLIT_BLOCKS: Height = 3;
 
 pub(crate) struct Liquidity {
     short_until: Height,
     /// Each funding takes whole coins for two blocks, so their number bounds the rate of splices.
     coin_target: usize,
-    lacked_coins: bool,
     splitting: Option<(OutPoint, Height)>,
 }
 
 impl Default for Liquidity {
     fn default() -> Self {
-        Self { short_until: 0, coin_target: COIN_TARGETS.0, lacked_coins: false, splitting: None }
+        Self { short_until: 0, coin_target: COIN_TARGETS.0, splitting: None }
     }
 }
 
 /// Twice what the payee has needed so far, so that a busy one is topped up ever more rarely.
-/// What is beyond its need comes from a small share of the relay's funds.
-fn topped_up_room(waiting: Amount, drawn: Amount, funds: Amount) -> Amount {
-    waiting + (waiting + 2 * drawn).max(MIN_TOP_UP).min(funds / 16)
+fn topped_up_room(waiting: Amount, drawn: Amount, most_extra: Amount) -> Amount {
+    waiting + (waiting + 2 * drawn).max(MIN_TOP_UP).min(most_extra)
 }
 
 impl Relay {
@@ -68,13 +70,14 @@ impl Relay {
         &mut self,
         cost: impl Fn(usize) -> Amount,
     ) -> Option<Vec<(OutPoint, Amount, SignKey)>> {
-        if !self.can_spare(cost(1)) {
+        if !self.can_spare(cost(1).saturating_add(self.spare_on_all_trunks())) {
             self.note_shortage();
-            return None;
         }
-        let coins = self.purse.take(cost);
-        self.liquidity.lacked_coins |= coins.is_none();
-        coins
+        self.can_spare(cost(1)).then(|| self.purse.take(cost))?
+    }
+
+    fn spare_on_all_trunks(&self) -> Amount {
+        self.other_relays().map(|relay| self.spare_on_trunks(relay)).sum()
     }
 
     /// The relay's best estimate of whether it could forward `amount` beside all that it holds.
@@ -82,12 +85,11 @@ impl Relay {
     pub(crate) fn can_carry(&mut self, amount: Amount) -> bool {
         let held: Amount =
             self.other_relays().map(|relay| self.peers[usize::from(relay.0)].held).sum();
-        let on_trunks: Amount = self.other_relays().map(|relay| self.spare_on_trunks(relay)).sum();
-        let capacity = on_trunks + self.funds() / 5 * 4;
+        let capacity = self.spare_on_all_trunks() + self.funds() / 5 * 4;
         if held + amount > capacity / 2 {
             self.note_shortage();
         }
-        held + amount <= capacity
+        held + amount <= capacity && amount <= capacity / LARGEST_PART
     }
 
     /// The room that the phone's channel should have, if that is worth a splice.
@@ -101,10 +103,13 @@ impl Relay {
             let waiting = waiting.filter(|mail| mail.is_waiting() && mail.claim.is_none());
             let waiting =
                 waiting.fold(0, |sum: Amount, mail| sum.saturating_add(mail.letter.face.amount));
-            let affordable = (room + self.funds() / 2).min(self.settings.max_room);
-            let waiting = waiting.min(affordable).max(smallest);
+            let at_hand = self.funds() / 2;
+            let waiting = waiting.min(room + at_hand).max(smallest);
             let drawn = record.first_room.saturating_sub(room);
-            let wanted = topped_up_room(waiting, drawn, self.funds()).min(self.settings.max_room);
+            // Short of funds, only a payee that has used its room up is likely to use more.
+            let most_extra = if self.is_short() { drawn } else { Amount::MAX };
+            let most_extra = most_extra.min(self.funds() / EXTRA_PART).min(at_hand / 2);
+            let wanted = topped_up_room(waiting, drawn, most_extra).min(self.settings.max_room);
             return (wanted >= smallest && wanted > room && self.can_spare(wanted - room))
                 .then_some(wanted);
         }
@@ -135,18 +140,25 @@ impl Relay {
     /// Once a block: breaks the largest coin up when few are free.
     pub(crate) fn tend_coins(&mut self) {
         let height = self.height();
-        if let Some((coin, _)) = self.liquidity.splitting.take_if(|(_, until)| height >= *until) {
+        let is_over =
+            |(coin, until): &mut _| height >= *until || self.purse.spendable(*coin).is_none();
+        if let Some((coin, _)) = self.liquidity.splitting.take_if(is_over) {
             self.purse.release(coin);
         }
-        let Liquidity { coin_target, lacked_coins, splitting, .. } = &mut self.liquidity;
-        if splitting.is_some() || self.is_sentry {
+        if self.liquidity.splitting.is_some() || self.is_sentry {
             return;
         }
-        if std::mem::take(lacked_coins) {
-            *coin_target = (*coin_target * 4).min(COIN_TARGETS.1);
+        let most = (self.funds() / (4 * MIN_PIECE)).min(COIN_TARGETS.1 as Amount) as usize;
+        let coin_target = &mut self.liquidity.coin_target;
+        let free = self.purse.free_coins_over(MIN_PIECE / 2, *coin_target);
+        *coin_target = match free {
+            _ if free * 4 < *coin_target => *coin_target * 4,
+            _ if free == *coin_target => *coin_target / 8 * 7,
+            _ => *coin_target,
         }
-        let missing =
-            coin_target.saturating_sub(self.purse.free_coins_over(MIN_PIECE / 2, *coin_target));
+        .min(most)
+        .max(COIN_TARGETS.0);
+        let missing = coin_target.saturating_sub(free);
         let Some(coin) = self.purse.largest_plain().filter(|_| missing > *coin_target / 2) else {
             return;
         };

@@ -1,5 +1,6 @@
 //! Opening trunks ahead of need, beside the old ones, and retiring those whose funds lie idle.
 
+use bitcoin::TxIn;
 use tallyfern_channel::tx::{Farewell, MAX_FUNDING_COINS, host_cost, reserve};
 use tallyfern_channel::{Basis, Channel, Draft, Stake, Violation, require};
 use tallyfern_wire::channel::{ChannelKind, Contribution, Open, Side, Sides};
@@ -9,14 +10,16 @@ use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::{Amount, Height, RelayId, Tag};
 
 use crate::Relay;
-use crate::channels::{Party, Phase};
+use crate::channels::{ChannelRecord, Party, Phase};
 use crate::opening::Offered;
 use crate::trunks::{Trunk, in_flight_cap};
 
 /// A trunk that has not confirmed in this long is asked for again.
 const RETRY_BLOCKS: Height = 10;
 /// A retiring trunk carries on for this long, while its successor opens.
-const HANDOVER_BLOCKS: Height = 5;
+const HANDOVER_BLOCKS: Height = 3;
+/// A younger trunk is not retired: its funds were wanted there a moment ago.
+const MIN_AGE_BLOCKS: Height = 5;
 /// Trunks with one peer that are open or opening.
 const MAX_TRUNKS: usize = 32;
 /// With more open trunks than this, a drained one is retired even if funds are plentiful.
@@ -62,9 +65,17 @@ impl Relay {
     pub(crate) fn spare_on_trunks(&self, relay: RelayId) -> Amount {
         let trunks = self.peers[usize::from(relay.0)].trunks.keys();
         let counted = trunks.filter_map(|tag| {
-            self.channels.get(tag).filter(|it| it.is_alive() || self.agreed_payout(tag).is_some())
+            let is_live = |it: &&ChannelRecord| it.is_alive() || self.agreed_payout(tag).is_some();
+            self.channels.get(tag).filter(is_live).filter(|_| !self.is_still_in_purse(tag))
         });
         counted.map(|record| Trunk::spare(&record.channel, record.channel.side())).sum()
+    }
+
+    /// Until a funding confirms, its coins count as the purse's.
+    fn is_still_in_purse(&self, tag: &Tag) -> bool {
+        let is_own = |input: &TxIn| self.purse.spendable(input.previous_output).is_some();
+        self.funding(tag)
+            .is_some_and(|it| it.tx.as_ref().is_none_or(|tx| tx.input.iter().any(is_own)))
     }
 
     /// The balance and the cap of the trunk that this relay lacks, if it lacks one and can pay.
@@ -86,7 +97,7 @@ impl Relay {
             return None;
         }
         let funds = self.funds().saturating_sub(reserve(ChannelKind::Trunk { in_flight_cap: 0 }));
-        let even_share = funds / (2 * self.other_relays().count() as Amount);
+        let even_share = funds / (4 * self.other_relays().count() as Amount);
         let wanted = even_share.max(need.saturating_sub(spare) * 2).max(4 * unmet);
         let balance = wanted.min(self.settings.trunk_balance).min(funds / 4 * 3);
         if balance < wanted.min(self.settings.trunk_balance) {
@@ -131,11 +142,16 @@ impl Relay {
     ) -> Option<Stake> {
         let wanted =
             self.wanted_trunk(relay).map(|(balance, _)| balance).filter(|&balance| balance > cap);
-        if cap > self.settings.in_flight_cap() || (wanted.is_none() && cap >= self.funds() / 2) {
+        if cap > self.settings.in_flight_cap() {
+            return None;
+        } else if wanted.is_none() && cap >= self.funds() / 2 {
+            self.note_shortage();
             return None;
         }
         let balance = wanted.unwrap_or(cap + 1);
-        self.stake(balance, None, |coins| cost(balance, coins))
+        let stake = self.stake(balance, None, |coins| cost(balance, coins))?;
+        tracing::info!(%relay, balance, cap, funds = self.funds(), "funding a trunk");
+        Some(stake)
     }
 
     pub(crate) fn on_want_trunk(&mut self, relay: RelayId, cap: Amount) {
@@ -254,6 +270,7 @@ impl Relay {
             self.close_as_friends(tag, payout, None);
         }
         if let Some(tag) = self.idlest_trunk(relay) {
+            tracing::info!(%relay, %tag, "retiring a trunk");
             self.on_retire(relay, tag);
             self.tell_peer(relay, ToPeer::Retire(tag));
         }
@@ -272,7 +289,7 @@ impl Relay {
             let is_settled = self
                 .channels
                 .get(tag)
-                .is_some_and(|it| it.is_open() && self.height() >= it.signed_at + RETRY_BLOCKS);
+                .is_some_and(|it| it.is_open() && self.height() >= it.signed_at + MIN_AGE_BLOCKS);
             let is_surplus =
                 self.is_short() && spare[side] >= cap.max(2 * peer.held).max(MIN_BALANCE);
             let is_drained =
@@ -283,7 +300,13 @@ impl Relay {
     }
 
     pub(crate) fn on_retire(&mut self, relay: RelayId, tag: Tag) {
-        let at = self.height() + HANDOVER_BLOCKS;
+        let is_drained = self.open_channel(&tag).is_some_and(|it| {
+            Trunk::spare(it, Side::Host).min(Trunk::spare(it, Side::Guest)) < in_flight_cap(it) / 2
+        });
+        let has_successor = self
+            .lasting_trunks(relay)
+            .any(|(other, ..)| other != tag && self.open_channel(&other).is_some());
+        let at = self.height() + if is_drained && has_successor { 0 } else { HANDOVER_BLOCKS };
         self.peer(relay).trunks.get_mut(&tag).map(|trunk| trunk.retire_at.get_or_insert(at));
     }
 

@@ -54,8 +54,8 @@ impl Meter {
 
     fn read_tx(&mut self, tx: &Transaction, count: u64) -> Option<()> {
         let (input, output) = (tx.input.first()?, tx.output.first()?);
-        // The faucet signs nothing.
-        tx.input.iter().find(|input| !input.witness.is_empty())?;
+        // The faucet and a flood's strangers sign nothing.
+        tx.input.iter().flat_map(|input| &input.witness).find(|item| item.len() >= 32)?;
         self.used.chain_txs += count;
         if let Some(leaf) = funding_leaf(input) {
             self.in_channels -= self.open.remove(&input.previous_output.txid).unwrap_or(0);

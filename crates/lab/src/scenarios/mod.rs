@@ -6,6 +6,7 @@ mod draft;
 mod evidence;
 mod failover;
 mod figure;
+mod liquidity;
 mod outage;
 mod storm;
 
@@ -80,6 +81,16 @@ pub enum Name {
     SlowTill,
     /// An employer queues 5,000 wages with no coverage, and wakes.
     Payroll,
+    /// Towns pay villages, through relays with limited funds, to payees with little room.
+    OneWay,
+    /// The same, with no room at all.
+    OneWayNoRoom,
+    /// A relay is offered twice its funds, and then the flow turns.
+    Shortage,
+    /// Payments that are larger than their trunk's cap.
+    LargePayments,
+    /// A payer floods a mailbox, and payees release and never claim.
+    Jamming,
 }
 
 #[derive(Clone, Copy, Debug, Args, Serialize)]
@@ -143,6 +154,11 @@ impl Options {
             Name::Till => bursts::till(self, 20_000, 50),
             Name::SlowTill => bursts::till(self, 1000, 2000),
             Name::Payroll => bursts::payroll(self),
+            Name::OneWay => liquidity::one_way(self, 10_000),
+            Name::OneWayNoRoom => liquidity::one_way(self, 0),
+            Name::Shortage => liquidity::shortage(self),
+            Name::LargePayments => liquidity::large_payments(self),
+            Name::Jamming => liquidity::jamming(self),
         }
     }
 }
