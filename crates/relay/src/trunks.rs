@@ -215,7 +215,8 @@ impl Relay {
             (trunk.retire_at.is_some(), trunk.is_jammed(it), Trunk::spare(it, it.side()))
         };
         let Some((tag, ..)) = roomy.min_by_key(order) else {
-            if self.open_trunks(relay).all(|(.., it)| in_flight_cap(it) / 2 < face.amount) {
+            let most = |it: &Channel| Trunk::spare(it, it.side()).min(in_flight_cap(it) / 2);
+            if self.open_trunks(relay).all(|(.., it)| most(it) < face.amount) {
                 self.peer(relay).unmet = self.peer(relay).unmet.max(face.amount);
             }
             return None;
