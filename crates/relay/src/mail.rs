@@ -57,9 +57,11 @@ impl Mail {
         (self.crowded && self.claim.is_none(), expiry, self.letter.face.hash)
     }
 
-    /// A refund matters to the payee only if it has been paid.
+    /// A refund matters to the payee only if it has been paid. While the claim lock stands it is in
+    /// the backup, and so a restored wallet may need to hear it.
     pub fn untold_verdict(&self) -> Option<Verdict> {
-        self.verdict.filter(|_| self.is_pending())
+        self.verdict
+            .filter(|_| self.preimage.is_some() && (!self.payee_done || self.claim.is_some()))
     }
 
     fn past_cutoff(&self) -> (Height, Due) {
