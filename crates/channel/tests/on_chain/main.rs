@@ -4,5 +4,6 @@ mod breaches;
 mod closes;
 mod funding;
 mod scripts;
+mod splices;
 mod towers;
 mod world;

@@ -1,11 +1,15 @@
 //! Dishonest relays, payers and payees against the real wallet, relay and tower.
 
+mod backups;
 mod grid;
+mod moves;
 mod on_payees;
 mod on_payers;
 mod on_records;
+mod openings;
 mod phones;
 mod scene;
 mod secrets;
+mod splices;
 mod stalls;
 mod trunks;

@@ -1,14 +1,22 @@
 //! The cast of most tests, and how their money is counted.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use bitcoin::{OutPoint, Transaction, TxOut};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tallyfern_channel::Channel;
-use tallyfern_sim::cheats::{Forger, Job, Miner};
+use tallyfern_channel::tx::Farewell;
+use tallyfern_sim::cheats::{Forger, Job, Miner, say};
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::{Direction, Event, Expiry};
+use tallyfern_wire::backup::Backup;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{Changes, Side};
-use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey, digest};
 use tallyfern_wire::payment::PaymentSecret;
+use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::{Amount, Height, Preimage, codec};
 
 pub const PAYER: usize = 0;
@@ -187,4 +195,59 @@ pub fn assert_avenged(world: &World, channel: &Channel, victim: Side, case: impl
     let (coins, capacity) = (on_chain(world, channel, victim), channel.terms().capacity);
     assert!(coins > capacity - 30_000, "{case:?}: {coins} of {capacity}");
     assert_eq!(on_chain(world, channel, victim.other()), 0, "{case:?}");
+}
+
+/// All the messages that go from one party to the other from now on.
+pub fn overhear<T>(world: &mut World, ends: (Party, Party)) -> Rc<RefCell<Vec<T>>>
+where
+    T: Serialize + DeserializeOwned + Clone + 'static,
+{
+    let heard = Rc::<RefCell<Vec<T>>>::default();
+    let log = heard.clone();
+    world.rewrite(ends, move |all| log.borrow_mut().extend_from_slice(all));
+    heard
+}
+
+/// The phone is lost, and a new one has only its seed. It is asleep.
+pub fn lose_phone(world: &mut World, phone: usize) {
+    world.sleep(phone);
+    world.restore_from_seed(phone);
+}
+
+/// A key on chain that is no party's.
+pub fn outside_key(name: &str) -> VerifyKey {
+    SignKey::new(Secret(digest(name, &[]))).public()
+}
+
+pub fn is_spliced(event: &Event) -> bool {
+    matches!(event, Event::Spliced { .. })
+}
+
+/// Lets `change` at each backup that the first relay gives the phone.
+pub fn edit_backups(
+    world: &mut World,
+    phone: usize,
+    mut change: impl FnMut(&mut Backup) + 'static,
+) {
+    world.rewrite((RELAY, Party::Phone(phone)), move |all| {
+        for message in all {
+            if let ToPhone::BackupPart(part) = message {
+                let mut backup = codec::decode(part).unwrap();
+                change(&mut backup);
+                *part = codec::encode(&backup);
+            }
+        }
+    });
+}
+
+/// The relay offers a friendly close of its `channel`, which names one key and is signed for another.
+pub fn say_farewell(
+    world: &mut World,
+    phone: usize,
+    channel: &Channel,
+    [named, signed]: [VerifyKey; 2],
+) {
+    let farewell = Farewell::new(channel.terms(), channel.state(), &signed).unwrap();
+    let signature = channel.keys().signer().sign(farewell.digest());
+    assert!(say(&mut world.env, RELAY, Party::Phone(phone), &ToPhone::Farewell(named, signature)));
 }

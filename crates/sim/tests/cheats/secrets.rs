@@ -7,9 +7,10 @@ use std::rc::Rc;
 use bitcoin::hex::DisplayHex;
 use tallyfern_sim::cheats::say;
 use tallyfern_sim::{Action, Party, World};
-use tallyfern_wallet::{Expiry, Order};
+use tallyfern_wallet::{Direction, Expiry, Order};
+use tallyfern_wire::backup::Backup;
 use tallyfern_wire::envelope::{PairKey, Subject};
-use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
 use tallyfern_wire::tower::ToTower;
 use tallyfern_wire::{Amount, codec};
 
@@ -222,4 +223,49 @@ fn the_search_finds_what_a_relay_does_know_and_a_planted_leak_in_each_place() {
         ["relay-0.0 logs the secret", "relay-0.0 receives the secret", "tower-2 stores the memo"];
     let servers = search.world.env.shape.servers();
     assert_eq!(search.find(&servers, &search.never_known()), expected.map(String::from).into());
+}
+
+#[test]
+fn labels_backups_and_a_restore_give_away_no_secret_and_no_key_of_a_phone() {
+    let mut search = Search::new();
+    let servers = search.world.env.shape.servers();
+    search.pay();
+    let (mut secrets, preimage) = (search.never_known(), [search.preimage()]);
+    let mut contents = search.channel_contents();
+    let hash = payment_secret(&search.world, PAYER, 0).preimage().hash();
+    let told = overhear(&mut search.world, (RELAY, Party::Phone(PAYER)));
+    for phone in [PAYER, PAYEE] {
+        let old = own_channel(&search.world, phone);
+        let seed = search.world.env.shape.seed_of(Party::Phone(phone));
+        lose_phone(&mut search.world, phone);
+        search.visit(phone, 8000);
+        let new = own_channel(&search.world, phone);
+        assert_ne!(new.terms(), old.terms());
+        secrets.push(bytes("the token", &seed.derive("refund token", &[&hash.0]).0));
+        secrets.push(bytes("a seed", &seed.0));
+        secrets.push(bytes("a live secret", &new.last_secret().0));
+        for keys in [old.keys(), new.keys()] {
+            let keys = [keys.signing_secret(), keys.uploader_secret()];
+            secrets.extend(keys.map(|key| bytes("a private key", &key.0)));
+        }
+        contents.push(bytes("the splice", new.terms().funding.txid.as_ref()));
+        if phone == PAYER {
+            assert_eq!(search.find(&servers, &preimage), BTreeSet::new());
+        }
+    }
+    assert_eq!(search.find(&servers, &secrets), BTreeSet::new());
+    assert_eq!(search.find(&TOWERS, &contents), BTreeSet::new());
+
+    // The memo did come back, and the label that carried it was among what was searched.
+    let mut payments = search.world.env.phone_stores[PAYER].payments.values();
+    assert!(
+        payments.any(|it| matches!(&it.direction, Direction::Outgoing(sent) if sent.memo == MEMO))
+    );
+    let backup = told.borrow().iter().find_map(|message| match message {
+        ToPhone::BackupPart(part) => codec::decode::<Backup>(part).ok(),
+        _ => None,
+    });
+    let label = bytes("the label", &backup.unwrap().channels[0].sent[0].label);
+    let expected = ["relay-0.0 receives the label", "relay-0.0 stores the label"];
+    assert_eq!(search.find(&servers, &[label]), expected.map(String::from).into());
 }
