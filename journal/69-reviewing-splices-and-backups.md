@@ -4,8 +4,7 @@
 
 Splices, friendly closes, moving and restoring had barely run, and the cheats' tests knew none of them.
 I read the code asking, of each thing that a phone signs or believes, what the relay could have chosen.
-Each suspicion became a test with a dishonest party, which I ran on the unfixed code too. The exceptions
-are the last row's two, whose tests have run only with the fix.
+Each suspicion became a test with a dishonest party, which fails without its fix.
 
 ## What it found
 
@@ -20,7 +19,7 @@ are the last row's two, whose tests have run only with the fix.
 | A friendly close beside a splice | The wallet had no channel, with its money in the new one | It signs only one of them |
 | A splice was closed before it was final | The payer kept 699,300 where 499,099 was due | The holds follow at the close |
 | Another relay could talk for ever, or offer an ended channel | No payment or restore in 60 s | 10 s for each; ask the others |
-| A low last index; a trunk's host naming its guest's coins | Found by reading | Both are checked |
+| A low last index; a trunk's host naming its guest's coins | A channel key was used twice; the guest signed | Both are checked |
 
 ## Choices
 
@@ -39,4 +38,5 @@ The wallet goes on only once the channel that it was given has ended.
 
 Of the 29 old tests that failed, none showed a fault in the product. Most counted the coins at a channel's
 key, which a wallet now moves into its next channel. They count what the chain has paid that key, and
-check that the wallet's report has the same sum.
+check that the wallet's report has the same sum. One waits a block longer, as a report now lists a
+payout only once it is final. Four needed the simulator's checks to follow a reopened channel.

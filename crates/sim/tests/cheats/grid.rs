@@ -12,7 +12,7 @@ use tallyfern_sim::cheats::{Job, Miner};
 use tallyfern_sim::{Action, Death, Disk, Party, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::Height;
-use tallyfern_wire::channel::{SPLICE_FEE, Side};
+use tallyfern_wire::channel::Side;
 
 use crate::scene::*;
 use crate::trunks::trunk;
@@ -119,7 +119,7 @@ fn publish_live_states(update: Update) -> u32 {
             let is_paid = shows(&world, PAYER, |it| matches!(it, Event::Delivered { id: 0, .. }));
             let due = if is_paid { [START - COST, START + AMOUNT] } else { [START; 2] };
             for phone in [PAYER, PAYEE] {
-                assert!(world.wallet(phone).chain_fees() <= SWEEPS + SPLICE_FEE);
+                assert!(world.wallet(phone).chain_fees() <= SWEEPS);
                 // The drain's own payments cancel out, but for their fees.
                 assert!((due[phone] - 3..=due[phone]).contains(&worth(&world, phone)));
             }
