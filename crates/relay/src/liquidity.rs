@@ -26,20 +26,21 @@ const BUMP_RATES: (Amount, Amount) = (2, 256);
 const COIN_TARGETS: (usize, usize) = (32, 4096);
 const MAX_PIECES: usize = 256;
 const MIN_PIECE: Amount = 50_000;
-/// A trunk that fits a payment takes twice its amount from each relay, and as much again to flow.
-const LARGEST_PART: Amount = 8;
+/// A trunk that fits a payment takes three times its amount from each relay, and more to flow.
+const LARGEST_PART: Amount = 10;
 const SPLIT_BLOCKS: Height = 3;
 
 pub(crate) struct Liquidity {
     short_until: Height,
     /// Each funding takes whole coins for two blocks, so their number bounds the rate of splices.
     coin_target: usize,
+    lacked_coins: bool,
     splitting: Option<(OutPoint, Height)>,
 }
 
 impl Default for Liquidity {
     fn default() -> Self {
-        Self { short_until: 0, coin_target: COIN_TARGETS.0, splitting: None }
+        Self { short_until: 0, coin_target: COIN_TARGETS.0, lacked_coins: false, splitting: None }
     }
 }
 
@@ -73,7 +74,9 @@ impl Relay {
         if !self.can_spare(cost(1).saturating_add(self.spare_on_all_trunks())) {
             self.note_shortage();
         }
-        self.can_spare(cost(1)).then(|| self.purse.take(cost))?
+        let coins = self.can_spare(cost(1)).then(|| self.purse.take(cost))?;
+        self.liquidity.lacked_coins |= self.purse.free_coins_over(MIN_PIECE / 2, 1) == 0;
+        coins
     }
 
     fn spare_on_all_trunks(&self) -> Amount {
@@ -149,15 +152,15 @@ impl Relay {
             return;
         }
         let most = (self.funds() / (4 * MIN_PIECE)).min(COIN_TARGETS.1 as Amount) as usize;
-        let coin_target = &mut self.liquidity.coin_target;
+        let Liquidity { coin_target, lacked_coins, .. } = &mut self.liquidity;
         let free = self.purse.free_coins_over(MIN_PIECE / 2, *coin_target);
-        *coin_target = match free {
-            _ if free * 4 < *coin_target => *coin_target * 4,
-            _ if free == *coin_target => *coin_target / 8 * 7,
-            _ => *coin_target,
+        // Before the first phone, only trunks take coins, and those want large ones.
+        if std::mem::take(lacked_coins) && self.members.iter().next().is_some() {
+            *coin_target = (*coin_target * 4).min(most);
+        } else if free == *coin_target {
+            *coin_target -= *coin_target / 8;
         }
-        .min(most)
-        .max(COIN_TARGETS.0);
+        *coin_target = COIN_TARGETS.0.max(*coin_target);
         let missing = coin_target.saturating_sub(free);
         let Some(coin) = self.purse.largest_plain().filter(|_| missing > *coin_target / 2) else {
             return;

@@ -25,7 +25,11 @@ const MAX_TRUNKS: usize = 32;
 /// With more open trunks than this, a drained one is retired even if funds are plentiful.
 const USUAL_TRUNKS: usize = 3;
 const MIN_BALANCE: Amount = 100_000;
-const MAX_CAP_HALVINGS: u32 = 10;
+const MAX_CAP_HALVINGS: u32 = 12;
+/// The first refusals may only mean that the peer's coins are taken for a block.
+const FORGIVEN_REFUSALS: u32 = 2;
+/// Each direction has half of a cap, and a large payment must fit beside the small ones.
+pub(crate) const CAP_TO_PAYMENT: Amount = 3;
 
 /// The guest's part in opening a trunk.
 pub(crate) enum Applying {
@@ -81,12 +85,13 @@ impl Relay {
     /// The balance and the cap of the trunk that this relay lacks, if it lacks one and can pay.
     fn wanted_trunk(&mut self, relay: RelayId) -> Option<(Amount, Amount)> {
         let (peer, side) = (&self.peers[usize::from(relay.0)], self.own_side(relay));
-        let (need, unmet, halvings) = (peer.held, peer.unmet, peer.cap_halvings);
+        let (need, unmet, halvings) =
+            (peer.held, peer.unmet, peer.cap_halvings.saturating_sub(FORGIVEN_REFUSALS));
         let spare: Amount = self.lasting_trunks(relay).map(|(.., it)| Trunk::spare(it, side)).sum();
         let is_served = self.lasting_trunks(relay).any(|(_, trunk, channel)| {
             let half_cap = in_flight_cap(channel) / 2;
             Trunk::spare(channel, side) >= half_cap
-                && half_cap >= unmet
+                && in_flight_cap(channel) >= CAP_TO_PAYMENT * unmet
                 && !trunk.is_jammed(channel)
         });
         let directory = &self.settings.directory;
@@ -98,15 +103,21 @@ impl Relay {
         }
         let funds = self.funds().saturating_sub(reserve(ChannelKind::Trunk { in_flight_cap: 0 }));
         let even_share = funds / (4 * self.other_relays().count() as Amount);
-        let wanted = even_share.max(need.saturating_sub(spare) * 2).max(4 * unmet);
+        let wanted = even_share.max(need.saturating_sub(spare) * 2).max(2 * CAP_TO_PAYMENT * unmet);
         let balance = wanted.min(self.settings.trunk_balance).min(funds / 4 * 3);
         if balance < wanted.min(self.settings.trunk_balance) {
             self.note_shortage();
         }
-        let cap = ((balance / 5) >> halvings).max(2 * unmet).min(self.settings.in_flight_cap());
+        let cap = ((balance / 5) >> halvings)
+            .max(CAP_TO_PAYMENT * unmet)
+            .min(self.settings.in_flight_cap());
         let least =
             MIN_BALANCE.min(self.settings.trunk_balance).max(if is_served { spare / 2 } else { 0 });
-        (balance >= least && balance > cap + unmet).then_some((balance, cap))
+        let is_worth = balance >= least && balance > cap + unmet;
+        if !is_worth && unmet > 0 {
+            self.note_shortage();
+        }
+        is_worth.then_some((balance, cap))
     }
 
     /// Once a block, and when a link comes up.
@@ -144,7 +155,7 @@ impl Relay {
             self.wanted_trunk(relay).map(|(balance, _)| balance).filter(|&balance| balance > cap);
         if cap > self.settings.in_flight_cap() {
             return None;
-        } else if wanted.is_none() && cap >= self.funds() / 2 {
+        } else if wanted.is_none() && cap >= self.funds() / 4 * 3 {
             self.note_shortage();
             return None;
         }
@@ -292,9 +303,14 @@ impl Relay {
                 .is_some_and(|it| it.is_open() && self.height() >= it.signed_at + MIN_AGE_BLOCKS);
             let is_surplus =
                 self.is_short() && spare[side] >= cap.max(2 * peer.held).max(MIN_BALANCE);
+            let is_too_small = self.is_short()
+                && cap < CAP_TO_PAYMENT * peer.unmet
+                && !self.is_opening_trunk(relay);
             let is_drained =
                 is_crowded && spare[side.other()] < cap / 2 && spare[side] >= 2 * peer.held;
-            is_settled && !is_handing_over && (is_leaving || is_surplus || is_drained)
+            is_settled
+                && !is_handing_over
+                && (is_leaving || is_surplus || is_too_small || is_drained)
         });
         idle.max_by_key(|(.., channel)| Trunk::spare(channel, side)).map(|(tag, ..)| tag)
     }
