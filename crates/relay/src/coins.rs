@@ -50,6 +50,11 @@ impl Purse {
         self.total
     }
 
+    /// The most that one funding can take now.
+    pub fn reach(&self) -> Amount {
+        self.free.iter().rev().take(MAX_FUNDING_COINS).map(|(amount, _)| amount).sum()
+    }
+
     pub fn has_any(&self, coins: &[Coin]) -> bool {
         coins.iter().any(|coin| self.coins.get(&coin.outpoint).is_some())
     }

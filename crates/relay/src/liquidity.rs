@@ -106,7 +106,7 @@ impl Relay {
             let waiting = waiting.filter(|mail| mail.is_waiting() && mail.claim.is_none());
             let waiting =
                 waiting.fold(0, |sum: Amount, mail| sum.saturating_add(mail.letter.face.amount));
-            let at_hand = self.funds() / 2;
+            let at_hand = self.funds().min(self.purse.reach()) / 2;
             let waiting = waiting.min(room + at_hand).max(smallest);
             let drawn = record.first_room.saturating_sub(room);
             // Short of funds, only a payee that has used its room up is likely to use more.

@@ -108,6 +108,9 @@ impl Relay {
         if balance < wanted.min(self.settings.trunk_balance) {
             self.note_shortage();
         }
+        let host_extra =
+            host_cost(ChannelKind::Trunk { in_flight_cap: 0 }, 0, 2 * MAX_FUNDING_COINS);
+        let balance = balance.min(self.purse.reach().saturating_sub(host_extra));
         let cap = ((balance / 5) >> halvings)
             .max(CAP_TO_PAYMENT * unmet)
             .min(self.settings.in_flight_cap());

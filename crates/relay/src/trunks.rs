@@ -16,6 +16,7 @@ use crate::mail::{Mail, Upstream};
 use crate::payments::Payment;
 use crate::relay::Timer;
 use crate::table::Table;
+use crate::trunk_life::CAP_TO_PAYMENT;
 
 /// An add and a removal for every lock, and the repayments.
 const MAX_WISHES: usize = 4 * MAX_TRUNK_LOCKS + 2 * MAX_BATCH;
@@ -215,7 +216,8 @@ impl Relay {
             (trunk.retire_at.is_some(), trunk.is_jammed(it), Trunk::spare(it, it.side()))
         };
         let Some((tag, ..)) = roomy.min_by_key(order) else {
-            let most = |it: &Channel| Trunk::spare(it, it.side()).min(in_flight_cap(it) / 2);
+            let most =
+                |it: &Channel| Trunk::spare(it, it.side()).min(in_flight_cap(it) / CAP_TO_PAYMENT);
             if self.open_trunks(relay).all(|(.., it)| most(it) < face.amount) {
                 self.peer(relay).unmet = self.peer(relay).unmet.max(face.amount);
             }
