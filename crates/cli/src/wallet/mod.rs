@@ -185,7 +185,9 @@ async fn pay(mut online: Online<'_>, invoice: Invoice, options: &Pay) -> anyhow:
     match online.phone.sent(id)?.map(|sent| sent.stage) {
         Some(OutgoingStage::Queued) => online.printer.line(&Line::Waiting { id, cause }),
         Some(OutgoingStage::Rejected(reason)) => bail!("the payment was rejected: {reason}"),
-        Some(OutgoingStage::Refunded { .. }) => bail!("the payment was refunded; use another id"),
+        Some(OutgoingStage::Refunded { .. }) => bail!(
+            "the payment was refunded, as its payee could not take it; pay again with a new id"
+        ),
         _ => {}
     }
     Ok(())
