@@ -62,7 +62,7 @@ pub(crate) struct Applying {
 }
 
 enum Stage {
-    Requested(Stake),
+    Requested(Box<Stake>),
     Committed(Box<Draft>),
 }
 
@@ -175,7 +175,7 @@ impl Wallet {
             Open::Request { kind: ChannelKind::Phone, guest, host_balance, splice_fee: fee };
         self.say(&ToRelay::Request { request: Box::new(request), uploader, salt });
         let applying = Applying {
-            stage: Stage::Requested(stake),
+            stage: Stage::Requested(Box::new(stake)),
             uploader,
             fee,
             withdrawn,
@@ -202,8 +202,7 @@ impl Wallet {
                     (ChannelKind::Phone, self.setup.directory.penalty_window);
                 let drafted = Draft::commit(
                     Basis { kind, penalty_window, splice: old.zip(applying.fee) },
-                    stake,
-                    answer,
+                    *stake, answer,
                 );
                 let (draft, commit) =
                     drafted.or(Err(Violation("the channel that it offers is not valid")))?;
