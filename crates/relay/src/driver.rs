@@ -13,6 +13,7 @@ use tallyfern_wire::crypto::DhKey;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
+use crate::remains::Remains;
 use crate::{Config, Input, Node, Output, Relay, Sentry, Settings};
 
 /// A turn takes inputs for this long at most, so that its answers are not held up by the next ones.
@@ -110,6 +111,7 @@ struct Term {
     /// The outputs of each proposal that is not yet committed, by its sequence number.
     held: VecDeque<(u64, Vec<Output>)>,
     proposals: u64,
+    told_remains: Option<Remains>,
 }
 
 impl Driver {
@@ -159,7 +161,8 @@ impl Driver {
 
     async fn lead(&mut self, number: u64, relay: Relay) {
         let mut blocks = self.chain.follow(Some(relay.cursor()));
-        let mut term = Term { relay, links: None, held: VecDeque::new(), proposals: 0 };
+        let mut term =
+            Term { relay, links: None, held: VecDeque::new(), proposals: 0, told_remains: None };
         let (mut wake_at_ms, mut behind_since) = (None, None);
         loop {
             let wake_at = self.started + Duration::from_millis(wake_at_ms.unwrap_or(0));
@@ -211,6 +214,9 @@ impl Driver {
             self.perform(Output::Broadcast(Vec::new()));
             let rate = *self.fee_rate.borrow();
             term.relay.handle(self.now_ms(), Input::FeeRate(rate));
+        }
+        if matches!(event, ChainEvent::AtTip { .. }) {
+            term.relay.log_remains(&mut term.told_remains);
         }
         term.relay.handle(self.now_ms(), Input::Chain(event));
         if term.links.is_none() && term.relay.is_ready() {

@@ -24,6 +24,7 @@ mod payments;
 mod peers;
 mod proposals;
 mod relay;
+mod remains;
 mod sentry;
 mod sessions;
 mod splicing;
