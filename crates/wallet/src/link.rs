@@ -124,6 +124,9 @@ impl Wallet {
                 self.ask_next_relay();
             }
         }
+        if self.covered().link.failures > QUICK_RETRIES && self.session().is_none() {
+            self.seek_directory();
+        }
         let patience_ms = self.patience_ms(4);
         let due_ms = match &self.covered().link.state {
             State::Waiting { until_ms } => *until_ms,

@@ -117,9 +117,7 @@ impl Wallet {
         {
             return;
         }
-        let others: Vec<_> = self.serving_relays().collect();
-        let draw = u32::from_le_bytes(*self.draw().0.first_chunk().expect("a secret is longer"));
-        let Some(&relay) = others.get(draw as usize % others.len().max(1)) else { return };
+        let Some(relay) = self.draw_other_relay() else { return };
         let account = self.account.edit();
         account.past_relays.retain(|&past| past != old);
         account.past_relays.insert(0, old);
@@ -128,6 +126,25 @@ impl Wallet {
         self.emit(Event::Moved { from: old, to: relay });
         self.plan_visits();
         self.redial();
+    }
+
+    fn draw_other_relay(&mut self) -> Option<RelayId> {
+        let others: Vec<_> = self.serving_relays().filter(|&it| it != self.account.relay).collect();
+        let draw = u32::from_le_bytes(*self.draw().0.first_chunk().expect("a secret is longer"));
+        others.get(draw as usize % others.len().max(1)).copied()
+    }
+
+    /// A relay that was retired while the phone slept is not there to say so. So a phone that needs
+    /// a channel from a silent relay visits another, once in each coverage, for its directory.
+    pub(crate) fn seek_directory(&mut self) {
+        let is_new = self.account.opening.is_some() && self.account.next.is_none();
+        if (is_new || self.lacks_channel())
+            && !std::mem::replace(&mut self.covered().has_sought_directory, true)
+            && let Some(relay) = self.draw_other_relay()
+        {
+            self.covered().visits.insert(relay);
+            self.redial();
+        }
     }
 
     /// Printed invoices name earlier relays, so every relay is told where the phone is now.

@@ -53,6 +53,7 @@ pub(crate) struct Coverage {
     pub check: Check,
     /// Earlier relays to hear from before the current one.
     pub visits: BTreeSet<RelayId>,
+    pub has_sought_directory: bool,
     /// The state whose short claims await their settlement, and since when.
     pub stalled: Option<(StateNumber, u64)>,
 }
