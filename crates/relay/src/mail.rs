@@ -1,6 +1,7 @@
 //! The payee's side: one replicated record for each payment in a phone's mailbox.
 
 use serde::{Deserialize, Serialize};
+use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::{MAX_AMOUNT, MAX_MAILBOX};
 use tallyfern_wire::payment::{Face, Letter, Notice};
 use tallyfern_wire::peer::{ToPeer, Wish};
@@ -109,6 +110,10 @@ impl Relay {
         (origin == self.settings.id || self.payments.get(&face.hash).is_none()).then_some(())?;
         let (payee, letter) = notice.open(&self.link_key, face)?;
         self.members.get(&payee)?;
+        // A relay that is winding down opens no channel, so its payee could never collect.
+        let can_collect =
+            self.own_status() == RelayStatus::Serving || self.account(payee).channel.is_some();
+        can_collect.then_some(())?;
         (self.account(payee).mailbox.len() < if crowded { MAX_MAILBOX / 2 } else { MAX_MAILBOX })
             .then_some(())?;
         let (upstream, claim, preimage, verdict) = (None, None, None, None);

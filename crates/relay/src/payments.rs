@@ -13,7 +13,7 @@ use tallyfern_wire::{
 };
 
 use crate::Relay;
-use crate::blocks::Due;
+use crate::blocks::{DEADLINES_PER_TURN, Due};
 use crate::closing::Settled;
 use crate::outbox::Errand;
 
@@ -346,6 +346,19 @@ impl Relay {
             sighted.take_if(|(_, height)| *height > tip);
             self.index_payment(hash);
         }
+    }
+
+    /// A retired relay has no channel to deliver into, and would be sent trunks until the cutoff.
+    pub(crate) fn refund_for_retired(&mut self) {
+        let is_retired = |relay| self.settings.directory.status(relay) == RelayStatus::Retired;
+        let mut peers = (0..).map(RelayId).zip(&self.peers);
+        if !peers.any(|(relay, peer)| peer.held > 0 && is_retired(relay)) {
+            return;
+        }
+        let stranded = (self.payments.iter())
+            .filter(|(_, it)| matches!(it.status, Status::Held) && is_retired(it.payee_relay));
+        let hashes: Vec<_> = stranded.map(|(hash, _)| *hash).take(DEADLINES_PER_TURN).collect();
+        hashes.into_iter().for_each(|hash| self.end_payment(Ending::Refunded(hash)));
     }
 
     pub(crate) fn on_payment_due(&mut self, hash: PaymentHash) {

@@ -5,5 +5,6 @@ mod crashes;
 mod demo;
 mod funds;
 mod paying;
+mod relays;
 mod restoring;
 mod rig;

@@ -1,0 +1,84 @@
+//! An operator replaces a relay while payments flow.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use rustix::process::Signal;
+use tallyfern_chain::{ChainControl, Config};
+
+use crate::rig::{Shell, command_line, eventually};
+
+/// Alice pays `invoice` 10 again and again while `work` runs.
+fn while_paying(shell: &Shell, invoice: &str, work: impl FnOnce() + Send) {
+    let is_over = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let payer = scope.spawn(|| {
+            while !is_over.load(Ordering::Relaxed) {
+                if let Err(said) =
+                    shell.feed(&format!("wallet pay -w alice {invoice} 10 --wait 90"), "")
+                {
+                    assert!(said.contains("the payment was refunded"), "{said}");
+                }
+                std::thread::sleep(Duration::from_millis(100));
+            }
+        });
+        let worked = scope.spawn(work).join();
+        is_over.store(true, Ordering::Relaxed);
+        worked.and(payer.join()).unwrap()
+    })
+}
+
+#[tokio::test]
+async fn a_relay_is_replaced_while_payments_flow_and_old_invoices_keep_working() {
+    let shell = Shell::new();
+    let up = shell.up("--block-ms 200 --penalty-window 20");
+    let bob = shell.alice_and_bob();
+    while_paying(&shell, &bob, || {
+        shell.ok("wallet new -w sleeper --relay 1 --wait 90");
+        shell.fails("relays retire 1", 1, "drain relay-1 first");
+        assert!(shell.ok("relays add").contains("Every node has the change"));
+        shell.ok("wallet new -w carol --relay 2 --wait 90");
+        shell.ok(&format!("wallet pay -w carol {bob} 7"));
+        // Bob's wallet has not heard of relay 2 yet.
+        shell.ok(&format!("wallet pay -w bob {} 107 --wait 90", shell.invoice("carol")));
+        shell.sync_until("carol", |balance| balance["spendable"] == 1_000_099);
+
+        shell.ok("relays drain 1");
+        shell.fails("wallet new -w dave --relay 1", 1, "being retired");
+        shell.fails("relays retire 1", 1, "has 2 channels");
+        shell.sync_until("bob", |it| it["status"] == "open" && shell.invoice("bob") != bob);
+    });
+    assert_eq!(shell.force_closes().await, 0);
+
+    let sleeper = shell.invoice("sleeper");
+    while_paying(&shell, &bob, || drop(shell.ok("relays retire 1 --force")));
+    shell.fails("relays stop 1", 1, "must run until nothing is left");
+    let list = |words| Some(shell.ok("relays list")).filter(|it| it.contains(words));
+    let chain = Config::read(&shell.path("tallyfern-data/config/chain.toml")).unwrap();
+    let control = ChainControl::new(chain.control.unwrap());
+    eventually(|| list("0 channels, 0 trunks").ok_or_else(|| shell.ok("relays list")));
+    // Closes must be buried, which takes 100 blocks after the last sweep.
+    let (started, step_blocks) = (shell.chain().tip().await.unwrap().height, 20);
+    while list("nothing left").is_none() {
+        let height = control.mine(step_blocks).await.unwrap().height;
+        assert!(height < started + 4000, "{}", shell.ok("relays list"));
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    shell.ok("relays stop 1");
+    assert!(up.stop(Signal::TERM).success());
+
+    let up = shell.up("--relays 2");
+    assert!(up.children().into_iter().all(|id| !command_line(id).contains("relay-1")));
+    eventually(|| shell.feed("wallet sync -w sleeper --wait 90", ""));
+    shell.ok(&format!("wallet pay -w carol {sleeper} 5"));
+    shell.sync_until("sleeper", |balance| balance["spendable"] == 1_000_005);
+    shell.sync_until("bob", |_| true);
+    shell.sync_until("alice", |balance| balance["sending"] == 0);
+    // Only those that were sent in the few blocks of Bob's move come back.
+    let history = shell.json("wallet history -w alice --limit 9999");
+    let delivered = history.iter().filter(|row| row["status"] == "delivered").count() as u64;
+    assert_eq!([&history[0]["status"], &history[history.len() - 1]["status"]], ["delivered"; 2]);
+    assert_eq!(shell.balance("alice")["spendable"], 1_000_000 - 11 * delivered);
+    assert_eq!(shell.balance("bob")["spendable"], 1_000_000 + 7 - 108 + 10 * delivered);
+    assert_eq!(shell.force_closes().await, 1);
+}
