@@ -202,7 +202,8 @@ impl Wallet {
                     (ChannelKind::Phone, self.setup.directory.penalty_window);
                 let drafted = Draft::commit(
                     Basis { kind, penalty_window, splice: old.zip(applying.fee) },
-                    *stake, answer,
+                    *stake,
+                    answer,
                 );
                 let (draft, commit) =
                     drafted.or(Err(Violation("the channel that it offers is not valid")))?;
