@@ -82,8 +82,7 @@ impl Resolver<'_> {
         let publisher = current.outline.publisher;
         if publisher != self.closing.side {
             if publisher == Side::Guest && !self.is_trunk() && self.spend(outpoint).is_none() {
-                // Less does not pay for its own spend, so it is left for good.
-                self.leave_to_guest(value.saturating_sub(LOCK_SPEND_FEE));
+                self.leave_to_guest(value);
             }
             return None;
         }

@@ -86,7 +86,10 @@ impl Resolver<'_> {
     ) {
         match if self.is_trunk() { HoldChoice::Take } else { (self.closing.hold)(lock) } {
             HoldChoice::Take => {}
-            HoldChoice::Leave => return self.leave_to_guest(lock.amount),
+            HoldChoice::Leave => {
+                return self
+                    .leave_to_guest(outputs.tx.output[outpoint.vout as usize].value.to_sat());
+            }
             HoldChoice::Wait => return self.wait(),
         }
         let (kind, side) = (self.closing.terms.kind, self.closing.side);

@@ -166,8 +166,9 @@ impl<'a> Resolver<'a> {
             .for_each(|each| *each = fate);
     }
 
+    /// An output that does not pay for its own spend is left for good.
     pub fn leave_to_guest(&mut self, value: Amount) {
-        self.out.guest_has_more |= self.closing.side == Side::Host && value > 0;
+        self.out.guest_has_more |= self.closing.side == Side::Host && value > LOCK_SPEND_FEE;
     }
 
     /// Not done until a spend appears or the caller learns something.

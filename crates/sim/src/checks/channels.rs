@@ -2,8 +2,9 @@
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use tallyfern_channel::Channel;
-use tallyfern_wire::Height;
 use tallyfern_wire::chain::{OutputStatus, Spend, is_commitment};
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::{Height, PaymentHash};
 
 use crate::World;
 
@@ -43,6 +44,30 @@ impl World {
 
     pub(crate) fn funding_is_unspent(&self, phone: usize) -> bool {
         self.wallet(phone).channel().is_some_and(|it| self.spend(it.terms().funding).is_none())
+    }
+
+    /// Whether a phone that cheated has left this payment's lock lying on chain.
+    pub(super) fn is_left_by_a_cheat(&self, hash: &[u8]) -> bool {
+        let cheated = self.env.history.thefts.iter().filter(|(_, (_, side))| *side == Side::Guest);
+        cheated.filter_map(|(&tag, _)| self.env.hosted(tag)).any(|(_, stored)| {
+            let mut states = stored.channel.live_states().map(|live| &live.state);
+            states.any(|it| {
+                it.locks
+                    .iter()
+                    .map(|lock| &lock.hash)
+                    .chain(it.claimed_hashes())
+                    .any(|it| it.0 == hash)
+            })
+        })
+    }
+
+    /// R3: only the chain decides a claim lock of a closed channel.
+    pub(super) fn is_claimed_on_chain(&self, payee: usize, hash: PaymentHash) -> bool {
+        let mut closed =
+            self.wallet(payee).closes().filter_map(|(it, _)| self.env.hosted(it.terms().tag()));
+        closed.any(|(_, it)| {
+            it.channel.live_states().any(|live| live.state.claimed_hashes().any(|it| *it == hash))
+        })
     }
 
     /// Whether the phone has a channel that nobody is closing.

@@ -121,12 +121,17 @@ impl World {
             if is_served {
                 !wallet.is_settled() || has_missed_close
             } else {
-                wallet.close_report().is_some() && !wallet.is_closed()
+                // A seed alone recovers nothing from a relay that refuses to help.
+                wallet.close_report().is_some()
+                    && !wallet.is_closed()
+                    && !self.has_lost_a_store(Party::Phone(phone))
             }
         });
         let records = self.honest_relays().filter(move |_| !has_cheats).flat_map(move |relay| {
             PAYMENT_PREFIXES.into_iter().filter_map(move |prefix| {
-                let (key, _) = self.env.relay_stores[usize::from(relay)].scan(prefix).next()?;
+                let (key, _) = self.env.relay_stores[usize::from(relay)]
+                    .scan(prefix)
+                    .find(|(key, _)| !self.is_left_by_a_cheat(&key[1..]))?;
                 Some(format!("relay-{relay} keeps record {} {:02x?}", prefix as char, &key[1..5]))
             })
         });

@@ -188,7 +188,16 @@ impl World {
                 .sum::<Amount>()
         };
         let in_channel: Amount = open.iter().map(|it| it.balances.guest + locked(it)).sum();
-        let gain = signed(in_channel + coins + fees) - owed;
+        // A hold too small to take back is lost to the chain's fees too.
+        let is_left = |it: &Trail| {
+            it.sent.is_some_and(|sent| {
+                closes.iter().any(|close| close.locks.get(&sent.face.hash) == Some(&Fate::Open))
+            })
+        };
+        let refunded = trails.values().filter(|it| it.order.from == phone && !it.is_delivered());
+        let dust: Amount =
+            refunded.filter(|it| is_left(it)).map(cost).filter(|&it| it <= DUST).sum();
+        let gain = signed(in_channel + coins + fees + dust) - owed;
         let describe = || {
             format!(
                 "phone-{phone} is owed {owed}; it has {in_channel} in its channel and {coins} in coins, and paid {fees} in fees"
