@@ -201,6 +201,8 @@ impl Relay {
         let moving = channel.filter(|_| matches!(session.splice, Splice::NotBefore(_)));
         let Some(room) = moving.map(|channel| channel.newest_state().balances.host) else { return };
         if session.letters.next_look_ms <= now_ms {
+            let record = session.tag.and_then(|tag| self.channels.get(&tag));
+            let is_unused = record.is_some_and(|record| room >= record.first_room);
             let (mut due, promised) = self.due_releases(&session.letters);
             let (mut room, mut blocked) = (room.saturating_sub(promised), None::<Amount>);
             due.retain(|(Face { amount, .. }, ..)| {
@@ -208,6 +210,8 @@ impl Relay {
                 blocked = blocked.into_iter().chain(left.is_none().then_some(*amount)).min();
                 left.map(|left| room = left).is_some()
             });
+            // New room is used before more is added, or a busy payee would go from splice to splice.
+            blocked.take_if(|_| is_unused && (promised > 0 || !due.is_empty()));
             let deadline = due.first().map(|(face, ..)| face.expiry);
             // Payments that have time do not jump the line along with an urgent one.
             let latest = self.pace.first_deadline().saturating_add(SAME_URGENCY_BLOCKS);
