@@ -11,7 +11,8 @@ The words come only from standard input, as arguments end up in shell histories 
 **Addresses.** The coin key is the Taproot output key as it is, with the regtest prefix. A real chain's address is
 refused, since the money would look sent.
 
-**Who looks for deposits.** Only `deposit`. Looking in every `sync` would add a chain query to each wake of each
+**Who looks for deposits.** `deposit`, `restore`, and the `sync` of a wallet that has left. At first only
+`deposit` did, and a wallet that had left to its own address showed a balance of 0. Looking in every `sync` would add a chain query to each wake of each
 phone, and make an ordinary sync depend on the chain.
 
 **`leave` with no address** pays the wallet's own address. The channel's payout key was the other choice: the wallet

@@ -57,7 +57,9 @@ pub async fn withdraw(mut online: Online<'_>, amount: Amount, to: Address) -> an
 }
 
 pub async fn leave(mut online: Online<'_>, to: Option<Address>) -> anyhow::Result<()> {
-    online.catch_up().await?;
+    if online.phone.wallet().status() != Status::Leaving {
+        online.catch_up().await?;
+    }
     let own = online.phone.wallet().address();
     let to = to.unwrap_or(own);
     online.phone.leave(to)?;
@@ -109,7 +111,8 @@ pub async fn close(mut online: Online<'_>, unchecked: bool) -> anyhow::Result<()
         online.printer.line(&Line::Published { height: ending.height, penalty_window });
     }
     // The close is done whether or not the next channel opens now.
-    online.until(Needs::RelayAndChain, is_synced).await?.ok();
+    let is_over = |phone: &Phone| phone.wallet().status() != Status::Reopening;
+    online.until(Needs::RelayAndChain, is_over).await?.ok();
     online.finish().await;
     Ok(())
 }

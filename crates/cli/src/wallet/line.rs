@@ -15,8 +15,8 @@ const LAST_DATE_MS: u64 = 253_402_300_799_000;
 
 /// Continues "this wallet is".
 pub const OLD_COPY: &str = "an old copy, as the wallet has been used elsewhere since. It will not \
-    pay or close. Use the newest copy, or get the money back here with `tallyfern wallet words | \
-    tallyfern wallet restore --wallet NEW-NAME`";
+    pay or close. Use the newest copy, or get the money back here with `tallyfern wallet words --wallet \
+    THIS-ONE | tallyfern wallet restore --wallet NEW-NAME`";
 
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
@@ -326,8 +326,8 @@ impl fmt::Display for Line {
             Self::Closing => write!(f, "The channel is closing, and takes no more payments."),
             Self::Published { height, penalty_window } => write!(
                 f,
-                "The close confirmed in block {height}. Sync again {penalty_window} blocks after \
-                 that, and the money goes into the wallet's next channel."
+                "The close confirmed in block {height}. Once {penalty_window} more have passed, \
+                 the next syncs bring the money back into the wallet."
             ),
             Self::Closed => write!(f, "The closed channel has paid out."),
             Self::Trouble { message } => write!(f, "Warning: {}", harmless(message)),

@@ -111,12 +111,10 @@ pub async fn restore(
     };
     printer.line(&Line::Restoring);
     let mut online = online(phone, budget, printer);
+    by(online.deadline, online.phone.find_coins()).await.context("run `restore` again")?;
     if let Err(cause) = online.until(Needs::RelayAndChain, is_synced).await? {
         online.finish().await;
         bail!("the restore is not finished: {cause}. The wallet is kept, and a sync carries on.");
-    }
-    if online.phone.wallet().status() == Status::NoChannel {
-        by(online.deadline, online.phone.find_coins()).await?;
     }
     online.phone.go_offline().await;
     let balance = Line::balance(online.phone.wallet());

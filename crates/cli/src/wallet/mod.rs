@@ -21,7 +21,7 @@ use tracing::level_filters::LevelFilter;
 pub use options::Options;
 
 use self::line::{HISTORY_HEADING, Line, stage_name};
-use self::online::{Needs, Online, is_synced};
+use self::online::{Needs, Online, by, is_synced};
 use self::options::{Budget, Command, Pay};
 use crate::process;
 use crate::terminal::{say, warn};
@@ -214,6 +214,10 @@ async fn sync(mut online: Online<'_>, stay: bool) -> anyhow::Result<()> {
         online.until(Needs::RelayAndChain, is_done).await?
     };
     online.refuse_old_copy()?;
+    // A wallet that has left may have paid its own address.
+    if synced.is_ok() && !stay && online.phone.wallet().status() == Status::Closed {
+        by(online.deadline, online.phone.find_coins()).await?;
+    }
     online.finish().await;
     synced.map_err(|cause| anyhow!("the sync did not finish: {cause}. The next one carries on."))
 }

@@ -2,9 +2,9 @@
 
 use std::os::unix::fs::PermissionsExt;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
-use crate::rig::{SMALL_CLUSTER, Shell};
+use crate::rig::{SMALL_CLUSTER, Shell, command_line};
 
 #[test]
 fn a_payment_reaches_a_sleeping_payee_once_however_often_it_is_ordered() {
@@ -71,7 +71,7 @@ fn a_wallet_has_one_writer_and_any_number_of_readers() {
 #[test]
 fn an_uncollected_payment_comes_back_and_a_close_pays_into_the_next_channel() {
     let shell = Shell::new();
-    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 5"));
+    let up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 5"));
     let bob = shell.alice_and_bob();
     shell.ok(&format!("wallet pay -w alice {bob} 700 --expiry 50"));
     shell.sync_until("alice", |balance| balance["spendable"] == 1_000_000);
@@ -81,4 +81,18 @@ fn an_uncollected_payment_comes_back_and_a_close_pays_into_the_next_channel() {
     let back = shell.sync_until("alice", |balance| balance["spendable"] != 0);
     assert!((995_000..1_000_000).contains(&back["spendable"].as_u64().unwrap()), "{back}");
     assert!(shell.ok(&format!("wallet pay -w alice {bob} 5")).contains("saved"));
+
+    let towers = up.children().into_iter().filter(|&id| command_line(id).contains("tower-"));
+    let towers: Vec<_> = towers.filter_map(Pid::from_raw).collect();
+    let signal = |signal| towers.iter().for_each(|&id| kill_process(id, signal).unwrap());
+    let words = shell.ok("wallet words -w bob");
+    signal(Signal::STOP);
+    shell.fails("wallet close -w bob --wait 1", 1, "add --unchecked");
+    assert!(
+        shell.ok("wallet close -w bob --unchecked --wait 90").contains("The channel is closing")
+    );
+    signal(Signal::CONT);
+    // A phone that is lost in the middle of its close.
+    shell.feed("wallet restore -w bob2 --wait 90", &words).unwrap();
+    shell.sync_until("bob2", |balance| balance["spendable"].as_u64() > Some(995_000));
 }

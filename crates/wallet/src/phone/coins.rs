@@ -9,7 +9,7 @@ use tallyfern_wire::crypto::Secret;
 use tokio::time::sleep;
 
 use super::{Address, Error, Phone, Status};
-use crate::account::OwnCoin;
+use crate::account::{OwnCoin, Wish};
 use crate::{OpenError, Opening, Wallet};
 
 /// What a new channel asks its relay to put in, so that the first payments need no splice.
@@ -74,9 +74,11 @@ impl Phone {
         self.finish_turn()
     }
 
-    /// Resolves to end the channel with the relay's help, and to open no other.
+    /// Resolves to end the channel with the relay's help, and to open no other. Safe to repeat.
     pub fn leave(&mut self, to: Address) -> Result<(), Error> {
-        self.wallet.leave(to.0)?;
+        if self.wallet.account.wish != Some(Wish::Leave { to: to.0 }) {
+            self.wallet.leave(to.0)?;
+        }
         self.finish_turn()
     }
 }
