@@ -50,3 +50,13 @@ One run each, unless more are listed. Audits were clean, except where it says so
 
 Of the 1.75 s after a full-sized relay's leader dies, 1.35 s is the new leader reading its 650,000 records. A leader
 that hangs takes about 0.7 s longer to replace, so at that size it would miss the 2 s. That was not run.
+
+## With splices, and wallets that reopen
+
+| scenario | result | load |
+| --- | --- | --- |
+| `breach-awake`, one relay | 10 blocks, no slot wasted | 61 |
+| `breach-awake`, with a second relay to move to | 10 blocks, no slot wasted. The visits before the breach were slow (p50 2.7 s; see 62), so only 2,945 states had a claim lock, and 6,299 payments were rejected. | 25 |
+| `outage-past-expiry` | **No verdict.** The drain was nearly idle and had not moved the chain on after about three minutes, when the run was stopped. The cause is not known. | 25–35 |
+
+The other scenarios have not been run on that code.

@@ -54,3 +54,7 @@ changed together, so their shares are not known:
 - One urgent payment took its payee's twenty others along to the head of the line. Now they wait their turn.
 - The rate assumed a fast machine, so each pause was followed by far too much work. Now the price of a start rises
   by half in each 100 ms with an overload, and falls by a tenth in each without.
+
+The rising price has a cost. With 1,000 wakes a second on one relay and no urgent payments, side by side at a load of 87,
+wake-to-paid p99 was 1.0 s without the two changes and 2.2 s with them (one pair). Only the price acts there. Whether the
+first change alone keeps urgent payments first has not been measured.
