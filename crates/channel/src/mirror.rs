@@ -9,7 +9,7 @@ use tallyfern_wire::{RevocationHash, codec};
 
 use crate::shachain::{LAST_STATE, RevealedSecrets};
 use crate::signing::Digests;
-use crate::{Channel, ChannelKeys, LiveState, Terms, Violation, require};
+use crate::{Channel, ChannelKeys, LiveState, State, Terms, Violation, require};
 
 #[derive(Serialize, Deserialize)]
 struct Mirror {
@@ -20,6 +20,8 @@ struct Mirror {
     host_commitment: CommitmentSignatures,
     host_secrets: RevealedSecrets,
     host_next_hash: RevocationHash,
+    /// The other state of an update under way. The lost phone may have published it.
+    other: Option<State>,
 }
 
 impl Channel {
@@ -34,7 +36,15 @@ impl Channel {
             host_commitment: digests.sign_commitment(keys.signer(), Side::Guest),
             host_secrets: RevealedSecrets::first(number, |state| keys.revocation_secret(state)),
             host_next_hash: keys.revocation_secret(number + 1).hash(),
+            other: self.live_states().map(|it| &it.state).find(|it| it.number != number).cloned(),
         })
+    }
+
+    /// Nothing vouches for it, so it is only good for recognising a commitment on chain.
+    pub fn other_state_in(&self, mirror: &[u8]) -> Option<State> {
+        let other = codec::decode::<Mirror>(mirror).ok()?.other?;
+        (other.number.abs_diff(self.state().number) == 1 && other.check_whole(self.terms()).is_ok())
+            .then_some(other)
     }
 
     pub fn from_mirror(mirror: &[u8], keys: ChannelKeys) -> Result<Self, Violation> {

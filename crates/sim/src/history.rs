@@ -79,6 +79,8 @@ pub struct History {
     pub tips: BTreeMap<u64, Height>,
     /// When any fault was seen to be in force.
     pub disturbed_ms: BTreeSet<u64>,
+    /// The distrusted relays are honest again, so their phones can finish.
+    pub liars_have_reformed: bool,
     /// Set it if the run breaks the chain assumption. Relays may then lose money.
     pub chain_is_harsh: bool,
 }

@@ -143,8 +143,19 @@ impl Wallet {
         *stalled = number.map(|number| {
             stalled.filter(|&(state, _)| state == number).unwrap_or((number, now_ms))
         });
-        if let Some((_, since_ms)) = *stalled
-            && self.is_due(since_ms + STALL_BLOCKS * self.setup.directory.block_ms)
+        let (since_ms, block_ms) = (stalled.map(|(_, ms)| ms), self.setup.directory.block_ms);
+        // An old copy looks stalled too, so the towers are asked in good time whether this is one (R8).
+        let nearly = since_ms.is_some_and(|ms| self.is_due(ms + (STALL_BLOCKS - 2) * block_ms));
+        if nearly != std::mem::replace(&mut self.covered().is_stalling, nearly) {
+            self.covered().check = Default::default();
+            self.check_with_towers();
+        }
+        if nearly && !self.covered().chain.up_to_date {
+            // With the towers out of reach, nobody else would say that the relay has published.
+            self.suspect_close();
+        }
+        if since_ms.is_some_and(|ms| self.is_due(ms + STALL_BLOCKS * block_ms))
+            && !self.is_unchecked()
         {
             self.begin_closing(true);
         }
@@ -284,7 +295,9 @@ impl Wallet {
         {
             match resolution.locks.get(&hash).copied().unwrap_or(Fate::Absent) {
                 Fate::Succeeded { preimage, height } => {
-                    self.show_delivered(&preimage, height);
+                    // A relay takes a hold long after it has decided.
+                    let expiry = self.outgoing.get(&hash).map_or(height, |sent| sent.face.expiry);
+                    self.show_delivered(&preimage, height.min(expiry));
                     self.outgoing.finish(&hash);
                 }
                 Fate::TimedOut { height } | Fate::Penalized { height } if is_final(height, tip) => {

@@ -179,10 +179,7 @@ impl Wallet {
                     .any(|got| got.line == home.line && got.stage == IncomingStage::Pending)
         };
         let relays = self.account.ended.iter().filter(awaits).map(|home| home.ticket.relay);
-        // A wallet that is being restored goes round the relays in its own order.
-        let is_due =
-            |&relay: &RelayId| relay != self.account.relay && self.account.recovery.is_none();
-        let visits = relays.filter(is_due).collect();
+        let visits = relays.filter(|&relay| relay != self.account.relay).collect();
         self.covered().visits = visits;
     }
 
@@ -192,6 +189,8 @@ impl Wallet {
 
     pub(crate) fn dialled_relay(&self) -> RelayId {
         let visit = self.coverage.as_ref().and_then(|coverage| coverage.visits.first().copied());
+        // A wallet that is being restored goes round the relays in its own order.
+        let visit = visit.filter(|_| self.account.recovery.is_none());
         visit.unwrap_or(self.account.relay)
     }
 

@@ -103,6 +103,7 @@ impl Wallet {
         require(fits, "the ticket is not valid")?;
         let mut home = Home::new(channel, *ticket, salt.index, salt.index);
         home.restored = true;
+        home.uncovered.extend(home.channel.other_state_in(&backup.mirror));
         if backup.is_closing {
             home.phase = Phase::Closing { publish: false, report: CloseReport::default() };
         }
@@ -178,7 +179,9 @@ impl Wallet {
     pub(crate) fn is_unchecked(&self) -> bool {
         let doubted = |home: &&Home| {
             let must_be_last = home.restored && self.account.next.is_none();
-            home.is_exposed() && (must_be_last || self.account.wish == Some(Wish::Close))
+            let is_stalling = self.coverage.as_ref().is_some_and(|coverage| coverage.is_stalling);
+            home.is_exposed()
+                && (must_be_last || is_stalling || self.account.wish == Some(Wish::Close))
         };
         let (Some(home), Some(coverage)) =
             (self.account.home.as_ref().filter(doubted), &self.coverage)

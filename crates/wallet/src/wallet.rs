@@ -56,6 +56,8 @@ pub(crate) struct Coverage {
     pub has_sought_directory: bool,
     /// The state whose short claims await their settlement, and since when.
     pub stalled: Option<(StateNumber, u64)>,
+    /// A close over that is near.
+    pub is_stalling: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

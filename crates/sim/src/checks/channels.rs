@@ -1,12 +1,12 @@
 //! The channels that phones and relays have had, and what the chain has made of them.
 
 use bitcoin::{OutPoint, Transaction, Txid};
-use tallyfern_channel::Channel;
+use tallyfern_channel::{Channel, records};
 use tallyfern_wire::chain::{OutputStatus, Spend, is_commitment};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::{Height, PaymentHash};
 
-use crate::World;
+use crate::{Party, World};
 
 impl World {
     pub(super) fn spend(&self, outpoint: OutPoint) -> Option<Spend> {
@@ -44,6 +44,30 @@ impl World {
 
     pub(crate) fn funding_is_unspent(&self, phone: usize) -> bool {
         self.wallet(phone).channel().is_some_and(|it| self.spend(it.terms().funding).is_none())
+    }
+
+    /// Whether one copy of a wallet has published what another revoked. If it could have known, the
+    /// broadcast was a finding.
+    pub(super) fn has_forfeited(&self, phone: usize) -> bool {
+        let own = self.env.history.commitments.iter().filter(|it| it.party == Party::Phone(phone));
+        let mut published = own
+            .filter_map(|it| records::funding_tag(&it.what).zip(records::state_number(&it.what)));
+        self.has_lost_a_store(Party::Phone(phone))
+            && published.any(|(tag, state)| {
+                self.env.hosted(tag).is_some_and(|(_, it)| it.channel.their_secret(state).is_some())
+            })
+    }
+
+    /// A relay keeps news for a phone that does not come back for it.
+    pub(super) fn is_deserted(&self, relay: u16) -> bool {
+        self.env.history.channels.iter().any(|(&tag, &(phone, _))| {
+            let is_gone =
+                self.wallet(phone).relay().0 != relay || self.has_lost_a_store(Party::Phone(phone));
+            is_gone
+                && self.env.hosted(tag).is_some_and(|(host, it)| {
+                    host == relay && self.commitment_of(&it.channel).is_some()
+                })
+        })
     }
 
     /// Whether a phone that cheated has left this payment's lock lying on chain.

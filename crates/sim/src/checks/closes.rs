@@ -4,7 +4,7 @@ use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::{Channel, records};
 use tallyfern_wallet::Event;
 use tallyfern_wire::channel::{ClaimLock, Side};
-use tallyfern_wire::deadlines::{cutoff, trunk_close};
+use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, cutoff, trunk_close};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::{Height, RelayId, Tag};
 
@@ -42,7 +42,7 @@ impl World {
             let mut others =
                 sides.iter().filter(|it| is_other(it.0)).map(|it| &it.1.channel).chain(wallets);
             findings.unless(
-                others.all(|it| it.their_secret(state).is_none()),
+                self.has_lost_a_store(*party) || others.all(|it| it.their_secret(state).is_none()),
                 "revoked state",
                 describe,
             );
@@ -52,7 +52,8 @@ impl World {
                 (Party::Phone(_), _, Some((_, channel))) => self.phone_had_cause(channel, close),
                 (_, Some((relay, stored)), Some((phone, _))) => {
                     self.env.directory.status(RelayId(*relay)) == RelayStatus::Retired
-                        || self.payee_vanished(phone, &stored.channel, close)
+// A friendly close that a lost phone never finished.
+|| (*height > DEFAULT_EXPIRY_BLOCKS && self.has_lost_a_store(Party::Phone(phone))) || self.payee_vanished(phone, &stored.channel, close)
                 }
                 (_, Some((relay, stored)), None) => stored.peer().is_some_and(|peer| {
                     self.trunk_lock_was_overdue(trails, [*relay, peer], *height)

@@ -131,7 +131,8 @@ impl World {
             PAYMENT_PREFIXES.into_iter().filter_map(move |prefix| {
                 let (key, _) = self.env.relay_stores[usize::from(relay)]
                     .scan(prefix)
-                    .find(|(key, _)| !self.is_left_by_a_cheat(&key[1..]))?;
+                    .find(|(key, _)| !self.is_left_by_a_cheat(&key[1..]))
+                    .filter(|_| !self.is_deserted(relay))?;
                 Some(format!("relay-{relay} keeps record {} {:02x?}", prefix as char, &key[1..5]))
             })
         });
@@ -143,6 +144,18 @@ impl World {
         let trunks = trunks.map(|()| "two relays have no trunk".to_owned());
         let waiting =
             (self.ledger().mempool_len() > 0).then(|| "the mempool is not empty".to_owned());
-        phones.chain(waiting).chain(records).chain(trunks).chain(self.unswept())
+        let locked = self.honest_relays().filter(move |_| !has_cheats).filter_map(|relay| {
+            let mut trunks = self.env.relay_stores[usize::from(relay)]
+                .kept_channels()
+                .filter(|it| it.peer().is_some());
+            let is_locked = |it: &tallyfern_channel::Channel| {
+                it.live_states().any(|live| !live.state.locks.is_empty())
+                    && self.spend(it.terms().funding).is_none()
+            };
+            trunks
+                .any(|it| is_locked(&it.channel))
+                .then(|| format!("relay-{relay} has a lock on a trunk"))
+        });
+        phones.chain(waiting).chain(locked).chain(records).chain(trunks).chain(self.unswept())
     }
 }

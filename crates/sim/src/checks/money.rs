@@ -96,11 +96,15 @@ impl World {
     /// `None` while the funding is unspent.
     fn resolution(&self, channel: &Channel) -> Option<Resolution> {
         self.spend(channel.terms().funding)?;
+        // A wallet that was restored since may not know the state that the lost one published.
+        let hosted = self.env.hosted(channel.terms().tag()).map(|(_, it)| it.channel);
+        let live: Vec<_> =
+            [channel].into_iter().chain(&hosted).flat_map(Channel::live_states).cloned().collect();
         let closing = Closing {
             terms: channel.terms(),
             side: channel.side(),
             key: channel.keys().signer(),
-            live: &channel.live_states().cloned().collect::<Vec<_>>(),
+            live: &live,
             publish: false,
             their_secret: &|state| channel.their_secret(state),
             preimage: &|_| None,
@@ -166,7 +170,9 @@ impl World {
 
     fn check_phone(&self, phone: usize, trails: &Trails, findings: &mut Findings) {
         let history = &self.env.history;
-        if history.thefts.values().any(|&theft| theft == (phone, Side::Guest)) {
+        if history.thefts.values().any(|&theft| theft == (phone, Side::Guest))
+            || self.has_forfeited(phone)
+        {
             return;
         }
         let sent = || trails.values().filter(move |it| it.order.from == phone && it.is_delivered());
@@ -233,7 +239,8 @@ impl World {
         findings.unless(open.len() <= 1 && channel.is_none_or(agree), "money", describe);
         findings.unless(open.is_empty() || channel.is_some(), "forgotten channel", describe);
         let keys = self.channels_of(phone).map(|it| it.terms().keys.guest);
-        let mut payouts = keys.flat_map(|key| self.ledger().coins(&key));
+        let mut payouts =
+            keys.flat_map(|key| self.ledger().coins(&key)).filter(|coin| coin.amount > 0);
         let is_known = |coin| self.wallet(phone).coins().any(|known| known == coin);
         findings.unless(payouts.all(is_known), "forgotten coins", describe);
     }

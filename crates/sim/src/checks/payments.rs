@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use tallyfern_channel::Channel;
 use tallyfern_wallet::{Direction, Event, Incoming, IncomingStage, Outgoing, OutgoingStage};
-use tallyfern_wire::Height;
 use tallyfern_wire::deadlines::cutoff;
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::{Height, RelayId};
 
 use super::Findings;
 use crate::history::Order;
@@ -200,7 +201,7 @@ impl World {
                     && (decided <= expiry || was_out(own, cutoff..=expiry))
             }
             OutgoingStage::Refunded { decided } if decided <= cutoff => {
-                // A relay turns away mail for a phone that has never had a channel there.
+                // A relay turns away mail for a phone that has never had a channel there, or has left it to drain.
                 let hosted = |it: &&Channel| {
                     self.env.hosted(it.terms().tag()).is_some_and(|(relay, _)| relay == other)
                 };
@@ -210,7 +211,8 @@ impl World {
                     .filter_map(|it| self.funded_at(it));
                 let mut closes =
                     self.channels_of(trail.order.from).filter_map(|it| self.commitment_of(it));
-                joined.min().is_none_or(|height| height >= decided)
+                self.env.directory.status(RelayId(other)) != RelayStatus::Serving
+                    || joined.min().is_none_or(|height| height >= decided)
                     || closes.any(|it| it.height <= decided)
             }
             OutgoingStage::Refunded { decided } => {

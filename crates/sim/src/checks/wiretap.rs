@@ -291,6 +291,22 @@ impl Env {
             package.iter().filter_map(|tx| records::funding_tag(tx).zip(records::state_number(tx)))
         {
             let stored = match by {
+                // Its store may have been swapped since. Towers must have shown an old copy up.
+                Party::Phone(phone) if self.history.lost_payments.contains_key(&phone) => {
+                    let first =
+                        self.history.commitments.iter().rfind(|it| {
+                            records::funding_tag(&it.what) == Some(tag) && it.party == by
+                        });
+                    let is_known = first.is_some_and(|it| it.at_ms == self.now_ms())
+                        && self.wiretap.envelopes.has_quorum(tag, state, false);
+                    self.require(
+                        by,
+                        !is_known,
+                        "R8",
+                        "it publishes a state that towers know to be revoked",
+                    );
+                    continue;
+                }
                 Party::Phone(phone) => self.stored_wallet(phone).and_then(|wallet| {
                     wallet
                         .closes()

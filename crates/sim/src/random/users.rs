@@ -23,6 +23,8 @@ impl Run {
 
     /// A close is the remedy for a relay that lies, and shows what its phones really own.
     pub(super) fn leave_liars(&mut self) {
+        self.world.env.fuses.clear();
+        self.world.env.history.liars_have_reformed = true;
         for phone in 0..self.mix.shape.phones {
             let relay = Party::Replica(self.world.wallet(phone).relay().0, 0);
             if self.world.env.history.cheats.contains(&relay) {

@@ -2,6 +2,7 @@
 
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 
 use super::{Disk, World};
 use crate::{Party, Weather};
@@ -40,6 +41,12 @@ impl World {
         self.run_in_slices(RECOVERY_MS, |world| world.is_healthy());
         self.run_in_slices(DELIVERY_MS, |world| world.deliverable().next().is_none());
         self.mine_until_settled();
+        if !self.env.history.lost_payments.is_empty() && self.leftovers().next().is_some() {
+            // A friendly close that a lost phone began waits for its relay's patience to end.
+            self.mine(DEFAULT_EXPIRY_BLOCKS);
+            self.run_for(1000);
+            self.mine_until_settled();
+        }
         // A phone counts blocks by its clock, which the quick ones have outrun.
         phones.iter().for_each(|&phone| self.sleep(phone));
         let open: Vec<_> = phones.iter().filter(|&&it| self.funding_is_unspent(it)).collect();
@@ -89,7 +96,12 @@ impl World {
         let last_expiry = self.payments().values().filter_map(|it| it.expiry()).max().unwrap_or(0);
         let last_height = self.height().max(last_expiry) + windows + SPARE_BLOCKS;
         let quiet_ms = QUICK_BLOCK_MS + 2 * self.env.shape.phone_rtt_ms;
-        while self.height() < last_height && self.leftovers().next().is_some() {
+        // Nothing is promised to a former liar's phones, but they get the time to finish.
+        let is_busy = |world: &World| {
+            world.env.history.liars_have_reformed
+                && world.phones.iter().any(|phone| !phone.wallet.is_settled())
+        };
+        while self.height() < last_height && (is_busy(self) || self.leftovers().next().is_some()) {
             self.run_for(QUICK_BLOCK_MS);
             let stores = self.env.relay_stores.iter();
             let is_read = stores.map(|store| store.height()).all(|it| it == self.height());
