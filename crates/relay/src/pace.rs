@@ -18,10 +18,6 @@ const UPDATE_US: u64 = 200;
 const PAYMENT_US: u64 = 20;
 const BURST_US: u64 = 20_000;
 const OVERLOAD_PAUSE_US: u64 = 20_000;
-/// On a slow machine starting costs more. The markup rises by half in each period with an overload,
-/// and falls by a tenth in each without.
-const MARKUP_PERIOD_MS: u64 = 100;
-const MAX_MARKUP_PERCENT: u64 = 2000;
 /// A turn ends after proposing states with this many locks, which bounds its time and its batch.
 const TURN_LOCKS: usize = 16_384;
 /// A state with no locks counts as this many.
@@ -38,30 +34,12 @@ pub(crate) struct Pace {
     called: Option<Place>,
     /// Nothing starts before this.
     free_at_us: u64,
-    markup_percent: u64,
-    /// When the current period ends, and whether it has seen an overload.
-    period: (u64, bool),
     turn_locks: usize,
 }
 
 impl Pace {
     pub fn on_overload(&mut self, now_ms: u64) {
         self.free_at_us = self.free_at_us.max(now_ms * 1000 + OVERLOAD_PAUSE_US);
-        self.period.1 = true;
-    }
-
-    fn cost_us(&mut self, now_ms: u64, payments: usize) -> u64 {
-        if let Some(late_ms) = now_ms.checked_sub(self.period.0) {
-            let mut percent = 100 + self.markup_percent;
-            if self.period.1 {
-                percent += percent / 2;
-            } else {
-                percent -= percent * (1 + late_ms / MARKUP_PERIOD_MS).min(10) / 10;
-            }
-            self.markup_percent = percent.saturating_sub(100).min(MAX_MARKUP_PERCENT);
-            self.period = (now_ms + MARKUP_PERIOD_MS, false);
-        }
-        (UPDATE_US + PAYMENT_US * payments as u64) * (100 + self.markup_percent) / 100
     }
 
     /// The nearest deadline that waits.
@@ -109,7 +87,7 @@ impl Relay {
             || (is_first && pace.is_free(now_ms))
         {
             let from_us = pace.free_at_us.max((now_ms * 1000).saturating_sub(BURST_US));
-            pace.free_at_us = from_us + pace.cost_us(now_ms, payments);
+            pace.free_at_us = from_us + UPDATE_US + PAYMENT_US * payments as u64;
             return true;
         }
         if place.is_none_or(|(waiting, ..)| deadline < waiting) {
