@@ -15,6 +15,8 @@ pub const FEE_RESERVE: Amount = 300_000;
 const SHORTAGE_BLOCKS: Height = 15;
 /// The least that is worth a splice's fee to take back.
 const MIN_TAKE_BACK: Amount = 50_000;
+/// A splice costs about as much as this much idle room is worth, so none gives less.
+const MIN_TOP_UP: Amount = 20_000;
 /// The most room that a top-up gives beyond need, as a part of the relay's funds.
 const EXTRA_PART: Amount = 32;
 /// Room that has not been drawn on for this long is idle.
@@ -42,9 +44,9 @@ impl Default for Liquidity {
     }
 }
 
-/// Exactly what waits, so that no room lies idle.
-fn topped_up_room(waiting: Amount, _drawn: Amount, _most_extra: Amount) -> Amount {
-    waiting
+/// Twice what the payee has needed so far, so that a busy one is topped up ever more rarely.
+fn topped_up_room(waiting: Amount, drawn: Amount, most_extra: Amount) -> Amount {
+    waiting + (waiting + 2 * drawn).max(MIN_TOP_UP).min(most_extra)
 }
 
 impl Relay {
