@@ -21,3 +21,7 @@ Delivering them instead needs the notice sealed again to the new relay, which on
 
 From reading: a phone that sleeps until its relay is stopped had no source for the new directory. It now visits another
 relay when it needs a channel and its own stays silent.
+
+**A hang in `up`.** With 3 copies of the command tests at once, 15 clusters never became ready. A block had come between
+the relays' hosting coins and their own funds, so they opened their trunk with hosting coins, which the wait for trunks
+does not recognize. Own funds are now granted first, and the same 3 copies passed in 18 s.

@@ -27,19 +27,20 @@ pub fn this_program() -> anyhow::Result<std::path::PathBuf> {
 
 /// Returns once phones can open channels, and pay across relays. Safe to repeat.
 pub async fn fund(cluster: &Cluster) -> anyhow::Result<()> {
+    // Own funds come first: a trunk that a relay opened with hosting coins is too small to be
+    // recognized, and would be waited for in vain. Only a cluster that has been ready is changed.
+    if !cluster.was_changed() {
+        cluster.fund().await?;
+    }
+    for relay in cluster.added_relays() {
+        cluster.fund_added(relay).await?;
+    }
     let height = cluster.chain().tip().await?.height;
     for relay in cluster.shape().relay_ids().filter(|&it| cluster.stage(it) == Stage::Serving) {
         let missing = missing_coins(cluster, relay).await?;
         cluster.fund_hosting(&format!("at {height}"), relay, missing, HOSTING_ROOM).await?;
     }
-    for relay in cluster.added_relays() {
-        cluster.fund_added(relay).await?;
-    }
     let granted_by = cluster.chain().tip().await?.height;
-    // Only a cluster that has been ready can be changed.
-    if !cluster.was_changed() {
-        cluster.fund().await?;
-    }
     wait_until_above(cluster, granted_by).await.map(drop)
 }
 
