@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_channel::{Channel, Violation, require};
 use tallyfern_wire::backup::{Backup, ChannelBackup, MAX_BACKUP_BYTES};
 use tallyfern_wire::crypto::{SignKey, VerifyKey};
-use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::directory::{RelayEntry, RelayStatus};
 use tallyfern_wire::envelope::{Attestation, Challenge, Finding, Subject};
 use tallyfern_wire::tower::ToTower;
 use tallyfern_wire::{GroupId, RelayId, TowerId, codec};
@@ -126,17 +126,25 @@ impl Wallet {
         }
     }
 
-    /// Goes on to a relay that has not answered, unless the channel is found.
+    /// Goes on to a relay that has not answered.
     pub(crate) fn ask_next_relay(&mut self) {
         let (recovery, current) =
             (self.account.recovery.as_ref().expect("it is recovering"), self.account.relay);
         let relays =
             self.setup.directory.relays.iter().filter(|it| it.status != RelayStatus::Retired);
-        let unanswered: Vec<_> =
-            relays.map(|it| it.id).filter(|it| !recovery.answered.contains(it)).collect();
+        // Once the channel is found, only a relay that the phone has left can still owe it a close.
+        let matters = |it: &&RelayEntry| {
+            self.account.home.is_none()
+                || it.status == RelayStatus::Draining
+                || self.account.past_relays.contains(&it.id)
+        };
+        let unanswered: Vec<_> = relays
+            .filter(matters)
+            .map(|it| it.id)
+            .filter(|it| !recovery.answered.contains(it))
+            .collect();
         let next = unanswered.iter().find(|&&relay| relay > current).or(unanswered.first());
-        let (next, known_at) =
-            (next.copied().filter(|_| self.account.home.is_none()), recovery.known_at);
+        let (next, known_at) = (next.copied(), recovery.known_at);
         let account = self.account.edit();
         if next.is_none() {
             (account.recovery, account.stays, account.scans) = (None, known_at.is_some(), true);

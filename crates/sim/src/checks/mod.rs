@@ -89,7 +89,8 @@ impl World {
         }
         let troubles = history.events.iter().filter_map(|it| match &it.what {
             Event::Trouble(text)
-                if text.contains("out of date") && self.has_lost_a_store(it.party) =>
+                if ["out of date", "cancels a claim"].iter().any(|it| text.contains(it))
+                    && self.has_lost_a_store(it.party) =>
             {
                 None
             }
@@ -118,7 +119,16 @@ impl World {
             let is_served = self.is_honest_relay(self.env.shape.relay_of(phone))
                 && self.is_honest_relay(wallet.relay().0);
             let has_missed_close = wallet.channel().is_some() && !self.funding_is_unspent(phone);
-            if is_served {
+            // Its relay has cheated it, and the only other one is draining.
+            let is_robbed = self
+                .env
+                .history
+                .thefts
+                .values()
+                .any(|it| *it == (phone, tallyfern_wire::channel::Side::Host));
+            let is_homeless =
+                is_robbed && self.env.directory.serial > 0 && wallet.channel().is_none();
+            if is_served && !is_homeless {
                 !wallet.is_settled() || has_missed_close
             } else {
                 // A seed alone recovers nothing from a relay that refuses to help.

@@ -236,8 +236,12 @@ impl World {
                 .hosted(it.terms().tag())
                 .is_some_and(|(_, host)| host.channel.state() == it.state())
         };
-        findings.unless(open.len() <= 1 && channel.is_none_or(agree), "money", describe);
-        findings.unless(open.is_empty() || channel.is_some(), "forgotten channel", describe);
+        findings.unless(channel.is_none_or(agree), "money", describe);
+        findings.unless(
+            open.len() <= usize::from(channel.is_some()),
+            "forgotten channel",
+            describe,
+        );
         let keys = self.channels_of(phone).map(|it| it.terms().keys.guest);
         let mut payouts =
             keys.flat_map(|key| self.ledger().coins(&key)).filter(|coin| coin.amount > 0);

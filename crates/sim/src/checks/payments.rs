@@ -51,12 +51,13 @@ impl<'a> Trail<'a> {
         })
     }
 
-    /// A lost phone's pending payment has ended as its payer's relay said.
+    /// What a lost phone or an old copy has not shown received has ended as its payer's relay said.
+    /// The check of its money holds it to that.
     pub fn count(&self, stage: IncomingStage) -> usize {
         let ending =
             if self.is_delivered() { IncomingStage::Received } else { IncomingStage::Lapsed };
         let stages = self.got.iter().map(|got| match got.stage {
-            IncomingStage::Pending if self.forgetful[1] => ending,
+            IncomingStage::Pending | IncomingStage::Lapsed if self.forgetful[1] => ending,
             stage => stage,
         });
         stages.filter(|&it| it == stage).count()

@@ -62,7 +62,9 @@ impl World {
                 self.run_for(200);
                 self.mine_until_settled();
             }
-        }
+        } // The last revocations may still be on their way.
+        self.run_for(2 * self.env.shape.phone_rtt_ms);
+        self.mine_until_settled();
     }
 
     fn lift_faults(&mut self) {
