@@ -199,10 +199,10 @@ async fn start(dir: &Path) -> Cluster {
     let program = Path::new(env!("CARGO_BIN_EXE_tallyfern"));
     let cluster = Cluster::create(dir, shape, program).await.unwrap();
     cluster.start_all().await.unwrap();
+    cluster.fund().await.unwrap();
     for relay in cluster.shape().relay_ids() {
         cluster.fund_hosting("test", relay, 1, 1_000_000).await.unwrap();
     }
-    cluster.fund().await.unwrap();
     cluster
 }
 
