@@ -65,9 +65,13 @@ impl Relay {
         let Party::Phone { ticket, salt, .. } = record.party else { return None };
         let is_closing = matches!(record.phase, Phase::Closing(_));
         let payments = account.payments.iter().filter_map(|hash| self.payments.get(hash));
-        let sent = payments.filter(|it| it.channel == *tag && it.has_hold).map(|payment| {
-            SentBackup { face: payment.face, fee: payment.fee, label: payment.label.to_vec() }
-        });
+        let sent = payments.filter(|it| it.channel == *tag && it.is_backed_up(is_closing)).map(
+            |payment| SentBackup {
+                face: payment.face,
+                fee: payment.fee,
+                label: payment.label.to_vec(),
+            },
+        );
         let mail = account.mailbox.iter().filter_map(|(_, hash)| self.mail.get(hash));
         let is_here = |claim: Option<Tag>| claim.map_or(!is_closing, |claim| claim == *tag);
         let claimed =

@@ -72,6 +72,11 @@ impl Payment {
         self.outcome().filter(|_| !self.payer_done || self.has_hold)
     }
 
+    /// A breach ends every hold at once, and the payer has yet to hear how its payments ended.
+    pub fn is_backed_up(&self, is_closing: bool) -> bool {
+        self.has_hold || is_closing && !self.payer_done
+    }
+
     pub fn preimage(&self) -> Option<Preimage> {
         match self.outcome()?.ending {
             Ending::Delivered(preimage) => Some(preimage),

@@ -6,7 +6,7 @@ use tallyfern_wire::envelope::{Envelope, PairKey, Record, RecordKind};
 use tallyfern_wire::phone::{ToRelay, Upload};
 use tallyfern_wire::{GroupId, codec};
 
-use crate::{BALANCE, LONG, closers, hold, visit};
+use crate::{BALANCE, LONG, closers, hold, shown, visit};
 
 /// Phone 0 has paid phone 1, and both sleep.
 fn after_a_payment() -> World {
@@ -39,6 +39,21 @@ fn a_breach_is_punished_while_its_victim_sleeps_and_only_a_refilled_tower_runs()
         assert!(world.steal(0, side) && world.steal(1, side));
         assert_eq!(victim_takes_all(world), side == Side::Host);
     }
+}
+
+#[test]
+fn a_victim_that_is_lost_before_it_wakes_still_hears_how_its_payments_ended() {
+    let mut world = after_a_payment();
+    hold(&mut world, 1, 0, LONG);
+    visit(&mut world, 0);
+    hold(&mut world, 1, 0, LONG);
+    hold(&mut world, 1, 0, LONG);
+    let delivered = shown!(world, 1, Delivered);
+    assert!(world.steal(1, Side::Host));
+    world.run_to_height(world.height() + 10);
+    world.restore_from_seed(1);
+    world.finish();
+    assert_eq!((delivered, shown!(world, 1, Refunded)), (1, 2));
 }
 
 #[test]
