@@ -111,8 +111,12 @@ impl Wallet {
     }
 
     fn restore_channel(&mut self, mut home: Home, backup: &ChannelBackup) {
-        if self.account.homes().any(|known| known.line == home.line) {
+        if self.account.homes().any(|known| known.ticket.tag == home.ticket.tag) {
             return;
+        }
+        // An old copy of the wallet may have given a second channel the same index.
+        while self.account.line(home.line).is_some() {
+            home.line = home.line.wrapping_sub(1) | 1 << 31;
         }
         backup.sent.iter().for_each(|sent| self.restore_sent(&home, sent));
         self.restore_claimed(&mut home, &backup.claimed);
