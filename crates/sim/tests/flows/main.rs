@@ -2,6 +2,7 @@
 
 mod breaches;
 mod cuts;
+mod lives;
 mod outages;
 mod payments;
 

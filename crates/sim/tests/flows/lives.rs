@@ -1,0 +1,137 @@
+use tallyfern_sim::{Action, Death, Party, Shape, World};
+use tallyfern_wallet::{CloseError, Expiry};
+use tallyfern_wire::RelayId;
+use tallyfern_wire::channel::{Open, Side};
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::phone::ToPhone;
+
+use crate::{AMOUNT, BALANCE, FEE, LONG, closers, hold, shown, visit};
+
+fn without_room(seed: u64) -> World {
+    let mut world = World::new(Shape { seed, phones: 2, phone_room: 0, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    world
+}
+
+fn stay_awake(world: &mut World, phone: usize, duration_ms: u64) {
+    world.wake(phone);
+    world.run_for(duration_ms);
+    world.sleep(phone);
+}
+
+fn at_bank(world: &World, phone: usize) -> u64 {
+    world.ledger().coins(&world.bank_key(phone)).iter().map(|coin| coin.amount).sum()
+}
+
+#[test]
+fn a_payee_with_no_room_is_topped_up_and_paid_after_a_cut_at_any_frame_of_the_splice() {
+    for frames in 1..=16 {
+        let mut world = without_room(frames.into());
+        world.cut_after(1, frames);
+        stay_awake(&mut world, 1, 10_000);
+        stay_awake(&mut world, 1, 20_000);
+        assert_eq!(shown!(world, 1, Received), 1, "cut after {frames} frames");
+        world.finish();
+        assert_eq!(closers(&world), []);
+    }
+}
+
+#[test]
+fn a_splice_whose_signatures_the_relay_holds_back_is_made_again() {
+    let mut world = without_room(0);
+    world.tap(|frame, _| {
+        let funds =
+            |it: &ToPhone| matches!(it, ToPhone::Open(open) if matches!(**open, Open::Fund { .. }));
+        let is_held = frame.to == Party::Phone(1) && frame.messages().iter().any(funds);
+        if is_held { Action::Drop } else { Action::Pass }
+    });
+    stay_awake(&mut world, 1, 10_000);
+    assert_eq!(shown!(world, 1, Spliced), 0);
+    world.remove_taps();
+    stay_awake(&mut world, 1, 20_000);
+    assert_eq!(shown!(world, 1, Received), 1);
+    world.finish();
+}
+
+#[test]
+fn money_goes_in_and_out_with_a_payment_held_and_then_the_phone_leaves() {
+    let mut world = World::new(Shape::default());
+    hold(&mut world, 0, 1, LONG);
+    world.deposit(0, 300_000).unwrap();
+    stay_awake(&mut world, 0, 15_000);
+    world.withdraw(0, 100_000).unwrap();
+    stay_awake(&mut world, 0, 15_000);
+    assert_eq!(at_bank(&world, 0), 100_000);
+    world.leave(0).unwrap();
+    world.finish();
+    let fees = FEE + world.wallet(0).chain_fees();
+    assert_eq!((at_bank(&world, 0), closers(&world)), (BALANCE + 300_000 - AMOUNT - fees, vec![]));
+}
+
+#[test]
+fn a_phone_that_is_lost_at_any_frame_comes_back_from_its_seed_with_no_close() {
+    for (phone, frames) in
+        [0, 1].into_iter().flat_map(|it| (5..=11).map(move |frames| (it, frames)))
+    {
+        let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+        hold(&mut world, 0, 1, LONG);
+        world.pay(0, 1, AMOUNT, LONG).unwrap();
+        world.cut_after(phone, frames);
+        stay_awake(&mut world, phone, 2000);
+        world.restore_from_seed(phone);
+        world.finish();
+        assert_eq!(closers(&world), [], "phone {phone}, {frames} frames");
+    }
+}
+
+#[test]
+fn a_phone_that_is_lost_long_after_its_close_gets_back_its_vault_and_its_holds() {
+    for has_hold in [false, true] {
+        let mut world = World::new(Shape::default());
+        if has_hold {
+            hold(&mut world, 0, 1, Expiry::After(32));
+        }
+        world.close(0).unwrap();
+        stay_awake(&mut world, 0, 12_000);
+        world.run_to_height(world.height() + 30);
+        world.mine(300);
+        world.run_for(2000);
+        world.restore_from_seed(0);
+        world.finish();
+        assert!(world.wallet(0).balance().channel > BALANCE - AMOUNT);
+    }
+}
+
+#[test]
+fn an_old_copy_that_stopped_in_mid_claim_does_not_close_over_the_stall() {
+    let mut world = World::new(Shape::default());
+    hold(&mut world, 0, 1, Expiry::After(40));
+    world.wake(1);
+    assert!(world.run_until(2000, |world| shown!(world, 1, Pending) == 1));
+    let copy = world.env.phone_stores[1].clone();
+    visit(&mut world, 1);
+    world.kill(Party::Replica(1, 0), Death::Crash);
+    world.run_copy(1, copy);
+    stay_awake(&mut world, 1, 20_000);
+    assert_eq!((world.close(1), closers(&world)), (Err(CloseError::Stale), vec![]));
+    world.finish();
+}
+
+#[test]
+fn a_printed_invoice_still_works_after_a_move_from_a_cheating_or_a_draining_relay() {
+    for is_cheated in [true, false] {
+        let mut world = World::new(Shape::default());
+        hold(&mut world, 0, 1, LONG);
+        visit(&mut world, 1);
+        match is_cheated {
+            true => assert!(world.steal(1, Side::Host)),
+            false => world.set_status(1, RelayStatus::Draining),
+        }
+        stay_awake(&mut world, 1, 40_000);
+        assert_eq!(world.wallet(1).relay(), RelayId(0));
+        hold(&mut world, 0, 1, LONG);
+        stay_awake(&mut world, 1, 20_000);
+        assert_eq!(shown!(world, 1, Received), 2);
+        world.finish();
+    }
+}
