@@ -123,7 +123,17 @@ impl Relay {
         room: Amount,
     ) -> Result<(Draft, Open), String> {
         let phone = self.session(connection).phone;
-        if self.accounts.get(&phone).is_some_and(|account| account.channel.is_some()) {
+        let account = self.accounts.get(&phone);
+        // Two fundings with no coins of the phone's do not conflict, so both could confirm.
+        let mut attempts =
+            account.into_iter().flat_map(|it| &it.attempts).filter_map(|tag| self.funding(tag));
+        let is_coming = attempts.any(|it| {
+            it.tx.is_some()
+                && it.replaces.is_none()
+                && !it.abandoned
+                && it.can_confirm(self.height())
+        });
+        if is_coming || account.is_some_and(|account| account.channel.is_some()) {
             return Err("this phone has a channel with the relay already".into());
         } else if self.own_status() != RelayStatus::Serving {
             return Err("the relay is being retired".into());

@@ -8,9 +8,12 @@ mod payments;
 mod wiretap;
 
 use tallyfern_wallet::Event;
+use tallyfern_wire::chain::is_commitment;
+use tallyfern_wire::channel::Side;
 
 pub(crate) use wiretap::Wiretap;
 
+use crate::world::BURIAL_BLOCKS;
 use crate::{Finding, Party, World};
 
 /// The relays' stored payments and mail.
@@ -38,17 +41,16 @@ impl World {
         for relay in self.honest_relays() {
             let kept = self.env.relay_stores[usize::from(relay)].kept_channels();
             // A phone that cheats may leave its own money lying.
-            let is_cheats = |tag| {
-                matches!(
-                    self.env.history.thefts.get(&tag),
-                    Some((_, tallyfern_wire::channel::Side::Guest))
-                )
-            };
+            let is_cheats =
+                |tag| matches!(self.env.history.thefts.get(&tag), Some((_, Side::Guest)));
             let kept = kept.filter(|it| {
                 !is_cheats(it.channel.terms().tag()) && self.env.history.cheats.is_empty()
             });
             let spends = kept.filter_map(|it| self.spend(it.channel.terms().funding));
-            let count = spends.count();
+            // A splice or a friendly close may come at any time, even after the drain's burial.
+            let count = spends
+                .filter(|it| is_commitment(&it.tx) || it.height + BURIAL_BLOCKS <= self.height())
+                .count();
             findings.unless(count == 0, "left over", || {
                 format!("relay-{relay} keeps {count} closed channels")
             });
@@ -120,12 +122,7 @@ impl World {
                 && self.is_honest_relay(wallet.relay().0);
             let has_missed_close = wallet.channel().is_some() && !self.funding_is_unspent(phone);
             // Its relay has cheated it, and the only other one is draining.
-            let is_robbed = self
-                .env
-                .history
-                .thefts
-                .values()
-                .any(|it| *it == (phone, tallyfern_wire::channel::Side::Host));
+            let is_robbed = self.env.history.thefts.values().any(|it| *it == (phone, Side::Host));
             let is_homeless =
                 is_robbed && self.env.directory.serial > 0 && wallet.channel().is_none();
             if is_served && !is_homeless {

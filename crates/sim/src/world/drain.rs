@@ -16,7 +16,7 @@ const QUICK_BLOCK_MS: u64 = 100;
 /// Past two penalty windows and the last expiry.
 const SPARE_BLOCKS: u32 = 150;
 /// A relay forgets a closed channel after 100 blocks.
-const BURIAL_BLOCKS: u32 = 110;
+pub(crate) const BURIAL_BLOCKS: u32 = 110;
 /// Around a cheat the drain cannot tell when a close has ended, so it may need several.
 const BURIAL_ROUNDS: usize = 4;
 const PROBE_AMOUNT: u64 = 1000;

@@ -16,6 +16,7 @@ use tallyfern_wire::deadlines::is_final;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::{Amount, Height, Tag};
 
+pub(crate) use drain::BURIAL_BLOCKS;
 pub use faults::{Death, Disk};
 
 use crate::nodes::relay_settings;

@@ -89,8 +89,8 @@ fn not_even_its_uploader_overwrites_a_record() {
     let towers = world.env.directory.towers.iter();
     let keys: Vec<_> =
         towers.filter_map(|it| PairKey::new(&uploader, &it.link_key, &tag)).collect();
-    let junk = Record { state: 0, kind: RecordKind::Penalty, bytes: vec![7; 96] };
-    let (envelope, _) = Envelope::seal(Secret([1; 32]), &[junk], &keys);
+    let junk = [0, 1].map(|state| Record { state, kind: RecordKind::Penalty, bytes: vec![7; 96] });
+    let (envelope, _) = Envelope::seal(Secret([1; 32]), &junk, &keys);
     let upload = Upload { request: 99, group: GroupId(0), envelope, reveal: None };
     world.wake(1);
     world.run_until_quiet();
