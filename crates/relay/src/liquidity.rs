@@ -24,7 +24,9 @@ const IDLE_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
 /// What a funding pays without a child, and the most that a child brings it to.
 const BUMP_RATES: (Amount, Amount) = (2, 256);
 const COIN_TARGETS: (usize, usize) = (32, 4096);
-const MAX_PIECES: usize = 256;
+/// Each step takes a block or two, and a storm of top-ups does not wait.
+const COIN_GROWTH: usize = 16;
+const MAX_PIECES: usize = 1024;
 const MIN_PIECE: Amount = 50_000;
 /// A trunk that fits a payment takes three times its amount from each relay, and more to flow.
 const LARGEST_PART: Amount = 10;
@@ -156,7 +158,7 @@ impl Relay {
         let free = self.purse.free_coins_over(MIN_PIECE / 2, *coin_target);
         // Before the first phone, only trunks take coins, and those want large ones.
         if std::mem::take(lacked_coins) && self.members.iter().next().is_some() {
-            *coin_target = (*coin_target * 4).min(most);
+            *coin_target = (*coin_target * COIN_GROWTH).min(most);
         } else if free == *coin_target {
             *coin_target -= *coin_target / 8;
         }
