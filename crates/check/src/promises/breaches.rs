@@ -2,8 +2,6 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use bitcoin::ScriptBuf;
-
 use crate::blocks::{Blocks, Confirmed};
 use crate::outages::first_clear;
 use crate::record::{Event, Height, Op, Phone, Published};
@@ -88,14 +86,16 @@ fn check_breach(
         std::mem::swap(&mut thief, &mut victim);
     }
     let vault = commitment.tx.output[0].value.to_sat();
-    let is_whole = penalty.pays(&victim) + BUDGET >= vault;
-    verdict.require(is_whole && !reaches(blocks, commitment, &thief, 2), Kind::ThiefPaid, name);
-}
-
-/// Whether a spend up to `depth` steps on pays `script`. A second stage takes two.
-fn reaches(blocks: &Blocks, from: &Confirmed, script: &ScriptBuf, depth: u8) -> bool {
-    let mut spends = from.outpoints().filter_map(|at| blocks.spender(at));
-    depth > 0 && spends.any(|it| it.pays(script) > 0 || reaches(blocks, it, script, depth - 1))
+    verdict.require(penalty.pays(&victim) + BUDGET >= vault, Kind::ThiefPaid, name);
+    // A second stage takes two steps.
+    let spends = |from| Confirmed::outpoints(from).filter_map(|at| blocks.spender(at));
+    let onward = spends(commitment).flat_map(|first| spends(first).chain([first]));
+    for spend in onward.filter(|it| it.pays(&thief) > 0) {
+        // A tower with only the claim record pays the victim, and the relay what is left of the budget.
+        verdict.count("breaches: spends that pay the thief");
+        let is_claim = spend.pays(&victim) > 0 && spend.pays(&thief) <= BUDGET;
+        verdict.require(is_claim, Kind::ThiefPaid, name);
+    }
 }
 
 fn guard_ran(run: &Run, line: &Published, height: Height, acks: &Acks) -> bool {
