@@ -2,7 +2,8 @@
 
 mod sample;
 
-use sample::{PENALTY, RELAY, Sample, VaultSpend};
+use bitcoin::OutPoint;
+use sample::{PENALTY, RELAY, Sample, VICTIM, VaultSpend, tx};
 use serde_json::json;
 use tallyfern_check::Kind::{self, *};
 use tallyfern_check::Record;
@@ -101,6 +102,19 @@ fn a_penalty_that_is_missing_late_or_misdirected_is_found() {
     assert_eq!(kinds(VaultSpend { height: 61, ..PENALTY }), [Unpunished]);
     assert_eq!(kinds(VaultSpend { to: RELAY, ..PENALTY }), [ThiefPaid]);
     assert_eq!(kinds(VaultSpend { to: 6, ..PENALTY }), [ThiefPaid]);
+}
+
+#[test]
+fn a_thief_gets_back_no_more_than_the_budget_of_a_claim_that_pays_the_victim() {
+    let claimed = |outputs: &[(u8, u64)]| {
+        found(|it| {
+            let lock = OutPoint::new(it.chain[1].1.compute_txid(), 3);
+            it.chain.push((11, tx(lock, &[], outputs)));
+        })
+    };
+    assert_eq!(claimed(&[(VICTIM, 2000), (RELAY, 12_000)]), []);
+    assert_eq!(claimed(&[(VICTIM, 1999), (RELAY, 12_001)]), [ThiefPaid]);
+    assert_eq!(claimed(&[(RELAY, 12_000)]), [ThiefPaid]);
 }
 
 #[test]

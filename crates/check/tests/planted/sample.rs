@@ -29,7 +29,7 @@ pub struct VaultSpend {
 
 pub const PENALTY: VaultSpend = VaultSpend { height: 12, with_secret: true, to: VICTIM };
 
-fn tx(input: OutPoint, witness: &[&[u8]], outputs: &[(u8, u64)]) -> Transaction {
+pub fn tx(input: OutPoint, witness: &[&[u8]], outputs: &[(u8, u64)]) -> Transaction {
     let output = |&(key, amount): &(u8, u64)| TxOut {
         value: Amount::from_sat(amount),
         script_pubkey: ScriptBuf::from_bytes([&[0x51, 32][..], &[key; 32]].concat()),
@@ -45,10 +45,10 @@ fn tx(input: OutPoint, witness: &[&[u8]], outputs: &[(u8, u64)]) -> Transaction 
 
 impl Sample {
     pub fn new(spend: &VaultSpend) -> Self {
-        let fundings = tx(OutPoint::null(), &[], &[(9, 2_000_000); 4]);
+        let fundings = tx(OutPoint::null(), &[], &[(9, 2_100_000); 4]);
         let funding = |phone| OutPoint::new(fundings.compute_txid(), phone);
         let leaf = [&[32][..], &[RELAY; 32], &[0xad, 32], &[VICTIM; 32], &[0xac]].concat();
-        let outputs = [(8, 999_000), (7, 0), (VICTIM, 1_000_000)];
+        let outputs = [(8, 999_000), (7, 0), (VICTIM, 1_000_000), (8, 14_000)];
         let mut commitment = tx(funding(3), &[&leaf, &[0; 33]], &outputs);
         commitment.lock_time = LockTime::from_consensus(0x2000_0001);
         let at = |vout| OutPoint::new(commitment.compute_txid(), vout);
