@@ -8,7 +8,7 @@ use tallyfern_wire::channel::{Changes, ClaimEnd, Presigned, Repayment, Side, Ste
 use tallyfern_wire::forwarding::Bucket;
 use tallyfern_wire::limits::{MAX_BATCH, MAX_HOLDS};
 use tallyfern_wire::phone::{Offer, ToPhone, Verdict};
-use tallyfern_wire::{Amount, ConnectionId, PaymentHash, StateNumber, Tag};
+use tallyfern_wire::{Amount, ConnectionId, PaymentHash, StateNumber, Tag, codec};
 
 use crate::sessions::Stage;
 use crate::splicing::Splice;
@@ -159,6 +159,13 @@ impl Relay {
         let (phone, offers) = (session.phone, &mut session.agenda.offers);
         for offer in offers.drain(..count).collect::<Vec<_>>() {
             let hash = offer.face.hash;
+            // A restored wallet takes a new hold only soon after the state that its label names.
+            let offered_in = codec::decode::<((u32, StateNumber), Vec<u8>)>(&offer.label).ok();
+            let state = self.open_channel(&tag).map_or(0, |channel| channel.state().number);
+            if offered_in.is_some_and(|((_, number), _)| state > number.saturating_add(1)) {
+                self.session(connection).tell(&ToPhone::LookAgain(hash));
+                continue;
+            }
             match self.admit(phone, tag, offer, funds) {
                 Ok(hold) => {
                     funds -= hold.amount;
