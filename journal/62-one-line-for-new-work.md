@@ -57,4 +57,4 @@ changed together, so their shares are not known:
 
 The rising price has a cost. With 1,000 wakes a second on one relay and no urgent payments, side by side at a load of 87,
 wake-to-paid p99 was 1.0 s without the two changes and 2.2 s with them (one pair). Only the price acts there. Whether the
-first change alone keeps urgent payments first has not been measured.
+first change alone keeps urgent payments first has not been measured. The rising price was taken out again.
