@@ -41,7 +41,12 @@ impl Close {
         let in_doubt = channel.live_states().map(locked).sum::<Amount>().cast_signed();
         let (least, most) = (beyond_balance - in_doubt, beyond_balance + in_doubt);
         let commitment = report.ending.and_then(|ending| ending.commitment);
-        let penalty = match commitment.filter(|it| it.standing == Standing::Revoked) {
+        // A wallet counts a state as live until towers cover it, though it has revoked its own side.
+        let revoked = commitment.filter(|it| {
+            it.standing == Standing::Revoked
+                || it.by == Side::Guest && it.state < channel.state().number
+        });
+        let penalty = match revoked {
             Some(cheat) if cheat.by == Side::Guest => (least, most),
             Some(_) => (least.max(0), most.max(0)),
             None => (0, in_doubt),
