@@ -101,6 +101,8 @@ impl Wallet {
             ToPhone::Open(message) => return self.on_open(*message),
             ToPhone::OpenRefused(reason) => self.on_open_refused(&reason),
             ToPhone::Invitation => self.talk().invited = true,
+            // Another copy of the wallet has spliced the channel.
+            ToPhone::LastSecret(_) if self.account.next.is_none() => self.suspect_close(),
             ToPhone::LastSecret(secret) => self.talk().last_secret = Some(secret),
             ToPhone::Farewell(payout, signature) => return self.on_farewell(payout, signature),
             ToPhone::Closing => self.begin_closing(false),

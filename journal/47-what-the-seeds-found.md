@@ -1,0 +1,51 @@
+# What the seeds found
+
+A seed number holds only for the commit that it ran on.
+
+## Long runs
+
+| code | seeds | failed | CPU a seed | delivered payments |
+| --- | --- | --- | --- | --- |
+| 2b6b88e and the cutoff fix below, before splices | 100,000 | 6 | 0.10 s | 2,746,366 |
+| 4a9efc7, with a channel's whole life | 100,000 | 74 | 0.12 s | 2,801,677 |
+
+In neither did a phone lose money, a breach go unpunished, a committed write vanish or anything panic, within
+the exemptions that `docs/simulator.md` lists. The second had 361,923 splices, 66,461 restores from a seed,
+65,820 old copies, 15,772 closes over a claim, 7,765 of a trunk, and 76 repayments by a payee.
+
+The first run's 6: a close over dead tower links (fixed), a trunk asked for again with the same coins (that code
+was replaced), a `decided` height guessed from the chain (fixed), and three in which a user's close seems to
+have been lost in a crash that the simulator had left armed (it is now disarmed first).
+
+## Still failing
+
+Two fixes came after the second run, and 9 of its 74 then passed. The whole run was not repeated. The other 65:
+
+| first finding | seeds | known of them |
+| --- | --- | --- |
+| `left over` | 34 | 24 have a lost phone or an old copy. Of those read: a restored payment whose record the relay has dropped stays queued (9962); a restore misses a closing channel at an earlier relay if no forwarding record names it, and strands its holds (3397); a wallet is told for ever that it has a channel already (28931). 7246, 42986, 47579, 49645, 72222, 77990 and 91385 have no lost phone and are not explained. |
+| `deadline` | 13 | 12 are harsh runs. Three that were looked at have a theft and deep reorgs, so the check may be what is wrong. |
+| `unexpected close` | 7 | All have a lost phone. In 1645 a close over a stall came just as the settlement did. |
+| `promise 3` | 4 | A phone that is lost while it leaves waits a day for its relay to close (4361). 90558 is not explained. |
+| `trunk money` | 4 | 60844, 61361, 64166, 72696: one relay has less than was delivered. Not explained. |
+| `promise 1` | 2 | In 19097 a verdict came after a visit to an earlier relay had ended, and the run ended before the next wake. 79458 is not read. |
+| `violation` | 1 | 60626, not read. |
+
+## Faults that were fixed
+
+| fault | effect |
+| --- | --- |
+| A silent payee kept its trunk lock past the cutoff | Two healthy relays closed their trunk, in 1 seed of 500. |
+| A claim's upload waited out the link's doubled patience, or dead tower links | The wallet closed on a healthy relay. |
+| A fate stayed open once its close was done | Payments stayed queued for ever. |
+| A relay waited for ever on a claim lock whose preimages it knew | Its own payouts were never used. The first fix let it forget the preimage and take the payee's lock; a seed caught that too. |
+| Standing locks filled a trunk's cap, and the largest payment was the whole cap | An awake payee waited for over 80 s. |
+| `Claimed` was sent after a refund's verdict | The relay answered `Delivered` for a refunded payment. |
+| A cutoff's deadline was lost in mid-reorg | A refund came 29 blocks late. |
+| A splice that was tried again had the same keys | The relay expelled an honest phone, in 3% of seeds. |
+| The backup went 100 blocks after the relay's last spend, and left out refunded holds, one of two live states, and earlier relays | A restored phone lost its holds or its vault. |
+| Outcomes and verdicts were not told again to a restored wallet | Payments stayed open. |
+| An old copy in mid-claim closed over the stall | It published a revoked state. It now asks towers first, so with no towers there is no such close. |
+| Two copies of a wallet with no coins each opened a channel | The relay's room in one was stranded. |
+| An offer that waited for two updates was refused after a restore | The channel froze. |
+| A restored wallet missed that the lost phone's splice had confirmed | It waited until its next wake. |
