@@ -42,4 +42,4 @@ question, so each wake ended too soon. A wake now also waits for pending money.
 
 A phone that pays at a negative `t` would also collect what is held for it, and the run would start with fewer
 held payments than its script says. The fleet therefore drops letters during the set-up. The relay announces them
-again in the next session.
+again at the phone's next connection.

@@ -60,3 +60,9 @@ that hangs takes about 0.7 s longer to replace, so at that size it would miss th
 | `outage-past-expiry` | **No verdict.** The drain was nearly idle and had not moved the chain on after about three minutes, when the run was stopped. The cause is not known. | 25–35 |
 
 The other scenarios have not been run on that code.
+
+## On the code with all of the channel's life
+
+At 790fbc7, one run each, all with clean audits: `breach`, the three `leader` scenarios, `storm` and
+`till`. Their results are in `docs/figures.md`. `outage-past-expiry` ran some 20 commits earlier and finished,
+at 0.3 of its size and in full, so its hang did not recur and stays unexplained.
