@@ -82,11 +82,18 @@ impl Relay {
             .is_some_and(|it| it.tx.as_ref().is_none_or(|tx| tx.input.iter().any(is_own)))
     }
 
+    /// What the relay has yet to send `relay`: undecided payments, and debts that no trunk has taken.
+    pub(crate) fn need(&self, relay: RelayId) -> Amount {
+        let peer = &self.peers[usize::from(relay.0)];
+        let debts = peer.debts.iter().filter_map(|hash| self.payments.get(hash));
+        peer.held + debts.map(|payment| payment.face.amount).sum::<Amount>()
+    }
+
     /// The balance and the cap of the trunk that this relay lacks, if it lacks one and can pay.
     fn wanted_trunk(&mut self, relay: RelayId) -> Option<(Amount, Amount)> {
         let (peer, side) = (&self.peers[usize::from(relay.0)], self.own_side(relay));
         let (need, unmet, halvings) =
-            (peer.held, peer.unmet, peer.cap_halvings.saturating_sub(FORGIVEN_REFUSALS));
+            (self.need(relay), peer.unmet, peer.cap_halvings.saturating_sub(FORGIVEN_REFUSALS));
         let spare: Amount = self.lasting_trunks(relay).map(|(.., it)| Trunk::spare(it, side)).sum();
         let is_served = self.lasting_trunks(relay).any(|(_, trunk, channel)| {
             let half_cap = in_flight_cap(channel) / 2;

@@ -406,8 +406,8 @@ impl Relay {
             self.force_close(tag, "a trunk lock is about to expire");
         }
         self.repay_debts(relay);
-        let peer = self.peer(relay);
-        peer.unmet = peer.unmet.min(peer.held);
+        let (need, peer) = (self.need(relay), self.peer(relay));
+        peer.unmet = peer.unmet.min(need);
         self.plan_trunks(relay);
     }
 
