@@ -14,29 +14,36 @@ Every run of `tallyfern-check script`, failed ones included. All have 10,000 pho
 | 85188d7 | one | 7101, no lost phones | No verdict. Stopped in the drain: the lab could not yet follow splices. |
 | about db46842, before splices | one | 7102, no lost phones, ample room | Clean |
 | 0f37b04 | one | 7101 | **15 violations:** A |
-| 760d3eb | one | 7104 | **20 violations:** A, and one that came back as B. The drain gave up on money that a restored payee showed as pending, which ffc3972 fixed. |
-| 760d3eb | five | 7103 | **17 violations:** A (13), B, C, and D twice. The last power cut came at the script's end, so later runs have it 45 s sooner. |
+| 760d3eb | one | 7104 | **20 violations:** A, and one that came back as B. The drain gave up on money that a restored payee showed as pending, which did not recur after ffc3972. |
+| 760d3eb | five | 7103 | **17 violations:** A (13), B, C, and D twice. The last power cut came at the script's end, so later runs have it 45 s sooner. The same pending money showed here. |
 | df9316f with A's fix | one | 7101 | **1 violation:** B |
 | 5f86846 with A's fix | one | 7104 | **1 violation:** B |
 | eca026f | one | 7105 | Clean |
 | eca026f | five | 7103 | **1 violation:** E |
 | f095c66 | one | 7106 | Clean |
 
-FROZEN
+## After the freeze
+
+| commit | where | seed | result |
+| --- | --- | --- | --- |
+| 9e19e96 | one | 7101 | Clean |
+| 9e19e96 | one | 7104 | **1 violation:** B |
+| 9e19e96 | one | 7107 | **3 violations:** B, all of one phone |
+| 9e19e96 | five | 7103 | Clean |
 
 ## Causes
 
 | | what | done |
 | --- | --- | --- |
 | A | A breach ends every hold, and the backup listed only payments with a hold. A victim that was then lost never heard its outcomes. No money was lost. | Fixed in 1d0f66b, with a test. It remains once the relay has forgotten the channel, 100 blocks after the penalty. |
-| B | The phone signs a refunded hold away, and is lost before the refund is safe to show. The relay has dropped the record. The money is in the balance. Read from the histories' timing, not reproduced alone. | Open, and listed as a limit. The checker still fails on it. |
+| B | The phone stores a refund, or signs its hold away, and is lost before the refund is safe to show. The relay has dropped the record. The money is in the balance, or in the penalty. Read from the histories' timing, not reproduced alone. | Open, and listed as a limit. The checker still fails on it. |
 | C | `cheat` published a state whose revocation had not reached the relay, as the phone slept with the frame on its way. The relay had no secret to punish with, and lost nothing. Inferred from five payments that it never saved. | Open, in the lab's thief. |
 | D | A tower took a revoked state's claim lock with the claim record, which returns the unused budget to the relay. The victim got the claim and the vault. The manual allows it. | The checker was wrong. It now counts these, and allows only the budget. |
 | E | A punished cheater's `penalty` was written as 0, since its wallet keeps a state as live until towers cover it. | The lab was wrong. Reproduced with four phones. |
 
 ## What the clean runs excuse
 
-Of 6,000 to 11,000 waits with 30 s of coverage in a run, 80 to 260 ran past 30 s because a channel had closed. Payments
+Of 6,000 to 11,000 waits with 30 s of coverage in a run, 17 to 286 ran past 30 s because a channel had closed. Payments
 do not follow a breached payee to its next relay: in the first run on five machines, 2,158 were held for their whole
 day and refunded, and 1,326 of those were saved after the breach. Up to 46 more waits were excused by a restart of
 the payee, and up to 19 by servers being out. The longest wait within the promise was 29.9 s; servers may have been out for part of it.
