@@ -8,8 +8,9 @@ A seed number holds only for the commit that it ran on.
 | --- | --- | --- | --- | --- |
 | 2b6b88e and the cutoff fix below, before splices | 100,000 | 6 | 0.10 s | 2,746,366 |
 | 4a9efc7, with a channel's whole life | 100,000 | 74 | 0.12 s | 2,801,677 |
+| aacac76, with the fixes below | 100,000 | 60 | not kept | not kept |
 
-In neither did a phone lose money, a breach go unpunished, a committed write vanish or anything panic, within
+In none did a phone lose money, a breach go unpunished, a committed write vanish or anything panic, within
 the exemptions that `docs/simulator.md` lists. The second had 361,923 splices, 66,461 restores from a seed,
 65,820 old copies, 15,772 closes over a claim, 7,765 of a trunk, and 76 repayments by a payee.
 
@@ -19,17 +20,24 @@ have been lost in a crash that the simulator had left armed (it is now disarmed 
 
 ## Still failing
 
-Two fixes came after the second run, and 9 of its 74 then passed. The whole run was not repeated. The other 65:
+The 60 of the third run. The remarks are from reading the second run's.
 
 | first finding | seeds | known of them |
 | --- | --- | --- |
-| `left over` | 34 | 24 have a lost phone or an old copy. Of those read: a restored payment whose record the relay has dropped stays queued (9962); a restore misses a closing channel at an earlier relay if no forwarding record names it, and strands its holds (3397); a wallet is told for ever that it has a channel already (28931). 7246, 42986, 47579, 49645, 72222, 77990 and 91385 have no lost phone and are not explained. |
+| `left over` | 33 | Most have a lost phone or an old copy. Of those read: a restored payment whose record the relay has dropped stays queued (9962); a restore misses a closing channel at an earlier relay if no forwarding record names it, and strands its holds (3397); a wallet is told for ever that it has a channel already (28931). 7246, 42986, 47579, 49645, 72222, 77990 and 91385 have no lost phone and are not explained. |
 | `deadline` | 13 | 12 are harsh runs. Three that were looked at have a theft and deep reorgs, so the check may be what is wrong. |
 | `unexpected close` | 7 | All have a lost phone. In 1645 a close over a stall came just as the settlement did. |
 | `promise 3` | 4 | A phone that is lost while it leaves waits a day for its relay to close (4361). 90558 is not explained. |
-| `trunk money` | 4 | 60844, 61361, 64166, 72696: one relay has less than was delivered. Not explained. |
-| `promise 1` | 2 | In 19097 a verdict came after a visit to an earlier relay had ended, and the run ended before the next wake. 79458 is not read. |
-| `violation` | 1 | 60626, not read. |
+| `promise 1` | 2 | In 19097 a verdict came after a visit to an earlier relay had ended, and the run ended before the next wake. 79458 is not explained. |
+| `violation` | 1 | 60626, not explained. |
+
+All of them, at aacac76:
+
+- `left over`: 3328, 3397, 7246, 9962, 15689, 25227, 27382, 28931, 35485, 39259, 39272, 42986, 43399, 44782, 47579, 49645,
+  52427, 52694, 57314, 57459, 59551, 64220, 66922, 66974, 72222, 76240, 77990, 78682, 85008, 89708, 90775, 91385, 95059
+- `deadline`: 14755, 22647, 27892, 39782, 49468, 58884, 63629, 70720, 80219, 89479, 91230, 92814, 93254
+- `unexpected close`: 1645, 19756, 43045, 87616, 90449, 98122, 98454
+- `promise 3`: 24553, 60670, 82220, 90558. `promise 1`: 19097, 79458. `violation`: 60626
 
 ## Faults that were fixed
 
@@ -49,3 +57,4 @@ Two fixes came after the second run, and 9 of its 74 then passed. The whole run 
 | Two copies of a wallet with no coins each opened a channel | The relay's room in one was stranded. |
 | An offer that waited for two updates was refused after a restore | The channel froze. |
 | A restored wallet missed that the lost phone's splice had confirmed | It waited until its next wake. |
+| Only held payments counted when trunks were planned | A relay never repaid a timed-out trunk lock that no trunk had room for. It has no scripted test yet. |
