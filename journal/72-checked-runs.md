@@ -30,6 +30,12 @@ Every run of `tallyfern-check script`, failed ones included. All have 10,000 pho
 | 9e19e96 | one | 7104 | **1 violation:** B |
 | 9e19e96 | one | 7107 | **3 violations:** B, all of one phone |
 | 9e19e96 | five | 7103 | Clean |
+| aacac76 | one | 7101 | **1 violation:** B |
+| aacac76 | one | 7104 | **3 violations:** B twice (one only presumed, though its balance shows the refund), and F |
+| aacac76 | one | 7107 | **4 violations:** B three times, and G |
+| aacac76 | five | 7103 | Clean |
+
+The three runs on one machine ran at once.
 
 ## Causes
 
@@ -40,6 +46,8 @@ Every run of `tallyfern-check script`, failed ones included. All have 10,000 pho
 | C | `cheat` published a state whose revocation had not reached the relay, as the phone slept with the frame on its way. The relay had no secret to punish with, and lost nothing. Inferred from five payments that it never saved. | Open, in the lab's thief. |
 | D | A tower took a revoked state's claim lock with the claim record, which returns the unused budget to the relay. The victim got the claim and the vault. The manual allows it. | The checker was wrong. It now counts these, and allows only the budget. |
 | E | A punished cheater's `penalty` was written as 0, since its wallet keeps a state as live until towers cover it. | The lab was wrong. Reproduced with four phones. |
+| F | A payee with a round trip of 1,076 ms and too little room was paid after 30,048 ms. It needed a splice, and single servers were failing. Nothing in the manual excused it. | Open: a real miss of promise 3. |
+| G | As D, and the wallet counts the budget that went back to the relay among its own chain fees. The victim still ended ahead. Only this checker reports it. | Open: the figure is wrong, and no money is. |
 
 ## What the clean runs excuse
 
