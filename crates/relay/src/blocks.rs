@@ -17,8 +17,6 @@ const FRESH_MS: u64 = 4000;
 /// Bounds on one turn, so that a crowded height does not hold up the phones that are awake.
 pub(crate) const DEADLINES_PER_TURN: usize = 2000;
 const CLOSES_PER_TURN: usize = 16;
-/// Far deeper than any reorg.
-pub(crate) const BURIED_BLOCKS: Height = 100;
 
 /// A deadline only says when to look again, so one that is no longer needed does no harm.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

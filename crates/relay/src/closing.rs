@@ -10,14 +10,14 @@ use tallyfern_wire::chain::{Spend, is_commitment};
 use tallyfern_wire::channel::{Coin, Lock};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::deadlines::{
-    DEFAULT_EXPIRY_BLOCKS, FINALITY_BLOCKS, MAX_EXPIRY_BLOCKS, is_final,
+    BURIED_BLOCKS, DEFAULT_EXPIRY_BLOCKS, FINALITY_BLOCKS, MAX_EXPIRY_BLOCKS, is_final,
 };
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::{Height, PaymentHash, Tag};
 
 use crate::Relay;
-use crate::blocks::{BURIED_BLOCKS, Due};
+use crate::blocks::Due;
 use crate::channels::{Party, Phase};
 
 #[derive(Default, Serialize, Deserialize)]

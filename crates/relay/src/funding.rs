@@ -3,11 +3,11 @@
 use bitcoin::{OutPoint, Transaction};
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::Funded;
-use tallyfern_wire::deadlines::{FINALITY_BLOCKS, is_final};
+use tallyfern_wire::deadlines::{BURIED_BLOCKS, FINALITY_BLOCKS, is_final};
 use tallyfern_wire::{Height, Tag};
 
 use crate::Relay;
-use crate::blocks::{BURIED_BLOCKS, Due};
+use crate::blocks::Due;
 use crate::channels::{ChannelRecord, Party, Phase};
 
 /// After this long, the relay's coins may fund something else.

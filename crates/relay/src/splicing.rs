@@ -3,11 +3,12 @@
 use tallyfern_channel::tx::Farewell;
 use tallyfern_channel::{Violation, require};
 use tallyfern_wire::crypto::{Signature, VerifyKey};
+use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::{ConnectionId, PhoneId, RevocationSecret, Tag};
 
 use crate::Relay;
-use crate::blocks::{BURIED_BLOCKS, Due};
+use crate::blocks::Due;
 use crate::channels::{Party, Phase};
 use crate::relay::Timer;
 use crate::sessions::Stage;

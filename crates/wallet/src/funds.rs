@@ -5,17 +5,16 @@ use tallyfern_channel::{Violation, require};
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::{SPLICE_FEE, Sides};
 use tallyfern_wire::crypto::{Signature, VerifyKey};
+use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::phone::ToRelay;
-use tallyfern_wire::{Amount, Height, StateNumber};
+use tallyfern_wire::{Amount, StateNumber};
 
 use crate::account::{OwnCoin, Phase, Wish};
 use crate::{Event, Wallet};
 
 const MAX_COINS: usize = 16_384;
-/// With a splice this deep, the old channel's last state needs no revoking.
-const BURIED_BLOCKS: Height = 100;
 
 #[derive(Clone, Debug, thiserror::Error, PartialEq, Eq)]
 pub enum FundsError {
@@ -125,6 +124,7 @@ impl Wallet {
     pub(crate) fn finish_splice(&mut self) {
         let confirmed = self.account.next.as_ref().and_then(|next| next.confirmed);
         let (Some(height), Some(home)) = (confirmed, &self.account.home) else { return };
+        // With a splice this deep, the old channel's last state needs no revoking.
         let is_buried = self.covered_tip().is_some_and(|tip| tip >= height + BURIED_BLOCKS);
         // Towers can vouch only for the channel that is to be closed.
         let is_ending = home.phase != Phase::Open || self.account.wish == Some(Wish::Close);

@@ -130,7 +130,7 @@ impl Wallet {
 
     fn draw_other_relay(&mut self) -> Option<RelayId> {
         let others: Vec<_> = self.serving_relays().filter(|&it| it != self.account.relay).collect();
-        let draw = u32::from_le_bytes(*self.draw().0.first_chunk().expect("a secret is longer"));
+        let draw = u32::from_le_bytes(self.draw_bytes());
         others.get(draw as usize % others.len().max(1)).copied()
     }
 

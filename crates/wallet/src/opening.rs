@@ -160,8 +160,7 @@ impl Wallet {
         withdrawn: Amount,
     ) {
         let (seed, index) = (self.setup.seed, self.account.next_channel);
-        let salt =
-            KeySalt { index, nonce: *self.draw().0.first_chunk().expect("a secret is longer") };
+        let salt = KeySalt { index, nonce: self.draw_bytes() };
         let keys = channel_keys(&seed, salt);
         let key = |own: &OwnCoin| {
             own.channel.map_or_else(|| seed.coin_key(), |it| SignKey::new(payout_secret(&seed, it)))

@@ -221,7 +221,7 @@ impl Wallet {
         self.is_due(next_ms);
         let home = self.account.home.as_ref().expect("only a channel is checked");
         let (ticket, groups) = (home.ticket, self.groups_to_check(home));
-        let challenge = Challenge(*self.draw().0.first_chunk().expect("a secret is longer"));
+        let challenge = Challenge(self.draw_bytes());
         let (number, check) = (self.new_request_number(), &mut self.covered().check);
         check.asked.retain(|&asked, _| asked + 16 > number);
         check.asked.insert(number, Subject::of_challenge(&challenge));

@@ -182,7 +182,7 @@ impl Wallet {
     }
 
     fn new_question(&mut self) -> Question {
-        let challenge = Challenge(*self.draw().0.first_chunk().expect("a secret is longer"));
+        let challenge = Challenge(self.draw_bytes());
         let (request, group) =
             self.register(Subject::of_challenge(&challenge), Errand::default(), 0);
         Question { request, group, challenge }

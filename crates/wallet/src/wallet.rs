@@ -291,6 +291,10 @@ impl Wallet {
         self.setup.seed.derive("draw", &[&self.setup.entropy.0, &self.draws.to_le_bytes()])
     }
 
+    pub(crate) fn draw_bytes<const N: usize>(&mut self) -> [u8; N] {
+        *self.draw().0.first_chunk().expect("a secret is longer")
+    }
+
     pub(crate) fn new_link(&mut self) -> LinkId {
         self.draws += 1;
         LinkId(self.draws)

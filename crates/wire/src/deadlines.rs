@@ -8,6 +8,8 @@ use crate::Height;
 pub const CONFIRM_BLOCKS: Height = 2;
 /// and is final this many blocks later.
 pub const FINALITY_BLOCKS: Height = 1;
+/// Far deeper than any reorg.
+pub const BURIED_BLOCKS: Height = 100;
 /// From broadcast to final.
 pub const SETTLE_BLOCKS: Height = CONFIRM_BLOCKS + FINALITY_BLOCKS;
 /// How far two honest nodes' views of the tip may differ.
