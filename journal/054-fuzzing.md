@@ -45,7 +45,7 @@ No input from a phone, relay or tower made a node panic. What was found was stuc
 | A tower acknowledges, and withholds its share, while a mate restarts | Seed 1201816 | The payee never revealed in the clear, and closed on its honest relay |
 | A frame of opening requests or empty steps | Reading | Unmetered signing and copying on the relay's one thread. Not timed |
 | A height near 2^32 from the chain link | Reading | Unchecked sums in wallets and relays. Only the client's acceptance was reproduced |
-| One stranger pings without pause | Reading | See [55](55-sharing-a-listener.md) |
+| One stranger pings without pause | Reading | See [55](055-sharing-a-listener.md) |
 
 26 of the first 9,000 seeds closed a trunk, and none has since the first two were fixed. Each finding has
 a test that failed before its fix. The seeds' meaning shifts with the moves, so the tests name the moves.
