@@ -102,6 +102,11 @@ impl<'a> Evidence<'a> {
         Figure::new("payments missed", self.report.counts.missed as f64).at_most(0)
     }
 
+    /// With the drain, and without the locking of the payments that were held at the start.
+    pub fn phone_bytes_each(&self) -> f64 {
+        self.report.measured.phone_bytes as f64 / self.report.counts.payments.max(1) as f64
+    }
+
     pub fn relay_memory(&self) -> Figure {
         Figure::new(
             "peak memory of all replicas together, MB",

@@ -8,6 +8,7 @@ mod failover;
 mod figure;
 mod liquidity;
 mod outage;
+mod saturation;
 mod storm;
 
 use std::fmt;
@@ -35,6 +36,8 @@ const VERSION: u8 = 1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Name {
+    /// Two relays are offered 4,000 payments a second: server CPU for each.
+    Saturation,
     /// 20,000 channels of one relay are breached in one block.
     Breach,
     /// All 50,000 are.
@@ -131,6 +134,7 @@ impl Options {
     fn scenario(&self) -> anyhow::Result<Scenario> {
         within("--scale", self.scale, 0.001..=20.0).map_err(anyhow::Error::msg)?;
         match self.name {
+            Name::Saturation => saturation::saturation(self),
             Name::Breach => breach::mass(self, 20_000, Hardship::None),
             Name::BreachAll => breach::mass(self, 50_000, Hardship::None),
             Name::BreachAwake => breach::mass(self, 20_000, Hardship::VictimsWake),
