@@ -6,5 +6,6 @@ mod demo;
 mod funds;
 mod paying;
 mod relays;
+mod releases;
 mod restoring;
 mod rig;

@@ -4,7 +4,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rustix::process::Signal;
-use tallyfern_chain::{ChainControl, Config};
 
 use crate::rig::{Shell, command_line, eventually};
 
@@ -54,8 +53,7 @@ async fn a_relay_is_replaced_while_payments_flow_and_old_invoices_keep_working()
     while_paying(&shell, &bob, || drop(shell.ok("relays retire 1 --force")));
     shell.fails("relays stop 1", 1, "must run until nothing is left");
     let list = |words| Some(shell.ok("relays list")).filter(|it| it.contains(words));
-    let chain = Config::read(shell.path("tallyfern-data/config/chain.toml")).unwrap();
-    let control = ChainControl::new(chain.control.unwrap());
+    let control = shell.control();
     eventually(|| list("0 channels, 0 trunks").ok_or_else(|| shell.ok("relays list")));
     // Closes must be buried, which takes 100 blocks after the last sweep.
     let (started, step_blocks) = (shell.chain().tip().await.unwrap().height, 20);

@@ -5,9 +5,11 @@ use std::path::PathBuf;
 use std::process::{Child, ChildStdout, Command, ExitStatus, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use bitcoin::Transaction;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use tallyfern_chain::{ChainClient, ChainEvent, Cursor};
+use tallyfern_chain::{ChainClient, ChainControl, ChainEvent, Config, Cursor};
+use tallyfern_wire::Height;
 use tallyfern_wire::chain::is_commitment;
 use tallyfern_wire::directory::Directory;
 use tempfile::TempDir;
@@ -92,6 +94,27 @@ impl Shell {
 
     pub fn chain(&self) -> ChainClient {
         ChainClient::new(&self.directory().chain)
+    }
+
+    pub fn control(&self) -> ChainControl {
+        let chain = Config::read(self.path("tallyfern-data/config/chain.toml")).unwrap();
+        ChainControl::new(chain.control.unwrap())
+    }
+
+    /// The first such transaction that confirms below the height `before`.
+    pub async fn first_tx(
+        &self,
+        before: Height,
+        is_it: impl Fn(&Transaction) -> bool,
+    ) -> Option<Transaction> {
+        let mut events = self.chain().follow(Some(Cursor::genesis()));
+        loop {
+            let ChainEvent::Connected(block) = events.recv().await.unwrap() else { continue };
+            let found = block.txs.iter().find(|tx| is_it(tx));
+            if found.is_some() || block.height + 1 >= before {
+                return found.cloned();
+            }
+        }
     }
 
     /// How many channels have been closed by one side alone.
