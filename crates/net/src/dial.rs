@@ -14,6 +14,7 @@ use crate::framing::{Opening, put_payload, put_record};
 use crate::noise::{self, MESSAGE_1_OVERHEAD_BYTES};
 use crate::outbox::Ending;
 use crate::socket::{Meter, Socket};
+use crate::standby::stand_by;
 use crate::timers::patiently;
 use crate::{CloseCause, Event, Limits, LinkId, MAX_HELLO_BYTES, Switchboard};
 
@@ -43,8 +44,19 @@ pub async fn dial_once(connection: Connection, dial: Box<Dial>) {
         }
     })
     .await;
-    drop(dial);
-    connection.run(handshake).await;
+    let Dial { addresses: mut others, limits, .. } = { *dial };
+    match handshake {
+        // With keep-alives, silence shows soon enough.
+        Ok((place, session)) if others.len() > 1 && limits.keep_alive.is_none() => {
+            others.swap_remove(place);
+            tokio::select! {
+                biased;
+                () = connection.run(Ok(session)) => {}
+                _ = Box::pin(stand_by(&connection, others)) => {}
+            }
+        }
+        _ => connection.run(handshake.map(|(_, session)| session)).await,
+    }
 }
 
 /// A dial goes on if it has frames to flush, or if the peer must not see it end.
@@ -61,7 +73,7 @@ pub async fn keep_dialling(switchboard: Switchboard, link: LinkId, dial: Dial) {
     let mut last_cause = None;
     while switchboard.has_link(link) {
         match shake_hands(&dial, switchboard.meter()).await {
-            Ok(session) => {
+            Ok((_, session)) => {
                 let Some(connection) = switchboard.register_on_link(link, dial.limits) else {
                     return;
                 };
@@ -91,7 +103,8 @@ fn is_outage(cause: &CloseCause) -> bool {
 }
 
 /// Sends one message 1 to every address, and keeps the first socket whose answer is authentic.
-async fn shake_hands(dial: &Dial, meter: &Arc<Meter>) -> Result<Box<Session>, CloseCause> {
+/// Gives the place of that address too.
+async fn shake_hands(dial: &Dial, meter: &Arc<Meter>) -> Result<(usize, Box<Session>), CloseCause> {
     if dial.hello.len() > MAX_HELLO_BYTES {
         return Err(CloseCause::HelloTooLarge { bytes: dial.hello.len() });
     }
@@ -123,7 +136,7 @@ async fn shake_hands(dial: &Dial, meter: &Arc<Meter>) -> Result<Box<Session>, Cl
                 .map(|()| socket)
             });
             match authentic {
-                Ok(socket) => return Some(socket),
+                Ok(socket) => return Some((index, socket)),
                 Err(cause) => {
                     if is_outage(&cause) {
                         attempts.push(attempt(index, true));
@@ -135,7 +148,7 @@ async fn shake_hands(dial: &Dial, meter: &Arc<Meter>) -> Result<Box<Session>, Cl
         None
     };
     match patiently(dial.limits.handshake_timeout, race).await.flatten() {
-        Some(socket) => Ok(Session::new(socket, handshake, stream, Vec::new())),
+        Some((index, socket)) => Ok((index, Session::new(socket, handshake, stream, Vec::new()))),
         None => Err(most_telling(failures)),
     }
 }

@@ -49,6 +49,8 @@ pub enum CloseCause {
     HandshakeTimeout,
     #[error("the peer has been silent for too long")]
     IdleTimeout,
+    #[error("another server of the group has taken over")]
+    TakenOver,
     #[error("the peer sent bytes that are not this protocol's, or were changed on the way")]
     Corrupt,
     #[error("a frame of {bytes} bytes is over the limit of {limit_bytes}")]

@@ -11,6 +11,7 @@ mod noise;
 mod outbox;
 mod pace;
 mod socket;
+mod standby;
 mod switchboard;
 mod timers;
 

@@ -18,7 +18,7 @@ use crate::framing::Opening;
 
 const READ_BYTES: usize = 64 * 1024;
 
-/// TCP payload bytes of a whole switchboard, handshakes and keep-alives included.
+/// TCP and UDP payload bytes of a whole switchboard, handshakes and keep-alives included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traffic {
     pub sent_bytes: u64,
@@ -32,6 +32,14 @@ pub struct Meter {
 }
 
 impl Meter {
+    pub fn count_sent(&self, bytes: usize) {
+        self.sent_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub fn count_received(&self, bytes: usize) {
+        self.received_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
     pub fn traffic(&self) -> Traffic {
         Traffic {
             sent_bytes: self.sent_bytes.load(Relaxed),
@@ -75,7 +83,7 @@ impl Reader {
         let mut scratch = ReadBuf::uninit(&mut scratch);
         ready!(Pin::new(&mut self.half).poll_read(context, &mut scratch))?;
         let arrived = scratch.filled();
-        self.meter.received_bytes.fetch_add(arrived.len() as u64, Relaxed);
+        self.meter.count_received(arrived.len());
         self.received.extend_from_slice(arrived);
         Poll::Ready(if arrived.is_empty() { Err(CloseCause::PeerClosed) } else { Ok(()) })
     }
@@ -104,7 +112,7 @@ pub struct Writer {
 impl Writer {
     pub async fn write(&mut self, bytes: &[u8]) -> Result<(), CloseCause> {
         self.half.as_mut().ok_or(CloseCause::PeerClosed)?.write_all(bytes).await?;
-        self.meter.sent_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        self.meter.count_sent(bytes.len());
         Ok(())
     }
 

@@ -2,13 +2,12 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tallyfern_wire::crypto::{DhKey, DhPublic};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
@@ -17,6 +16,7 @@ use crate::connection::{CLOSE_TIMEOUT, Connection};
 use crate::listen::{self, Listener};
 use crate::outbox::{Ending, Outbox};
 use crate::socket::{Meter, Reader};
+use crate::standby::{self, Post};
 use crate::{ConnectionId, Dial, Event, Limits, LinkId, ListenError, Traffic, dial};
 
 const MAX_QUEUED_EVENTS: usize = 1024;
@@ -31,7 +31,8 @@ pub struct Switchboard(Arc<Shared>);
 struct Shared {
     runtime: Handle,
     events: mpsc::Sender<Event>,
-    accepting: AtomicBool,
+    accepting: watch::Sender<bool>,
+    post: Post,
     meter: Arc<Meter>,
     epoch: Instant,
     table: Mutex<Table>,
@@ -65,7 +66,8 @@ impl Switchboard {
         let switchboard = Self(Arc::new(Shared {
             runtime: Handle::current(),
             events,
-            accepting: AtomicBool::new(true),
+            accepting: watch::Sender::new(true),
+            post: Post::default(),
             meter: Arc::default(),
             epoch: Instant::now(),
             table: Mutex::default(),
@@ -90,19 +92,19 @@ impl Switchboard {
         let socket = listen::bind(address).await.map_err(explain)?;
         let bound = socket.local_addr().map_err(explain)?;
         let listener = Listener::new(self.clone(), key, Box::new(limits_for));
-        let events = self.0.events.clone();
-        self.0.runtime.spawn(async move {
-            tokio::select! {
-                () = listener.accept_all(socket) => {}
-                () = events.closed() => {}
-            }
-        });
+        self.spawn(listener.accept_all(socket));
         Ok(bound)
+    }
+
+    /// For one server of a group, with the address that `listen` gave. Whenever it starts to accept,
+    /// it tells the phones that are connected to the others, which then see `TakenOver`.
+    pub fn announce_takeovers(&self, address: SocketAddr) {
+        self.spawn(standby::keep_tokens(address, self.0.accepting.subscribe()));
     }
 
     /// While false, every listener closes new sockets at once, with no cryptography. Starts true.
     pub fn set_accepting(&self, accepting: bool) {
-        self.0.accepting.store(accepting, Relaxed);
+        self.0.accepting.send_replace(accepting);
     }
 
     /// Asks all addresses at once; the first authentic answer wins. Frames sent meanwhile wait.
@@ -245,7 +247,22 @@ impl Switchboard {
     }
 
     pub(crate) fn is_accepting(&self) -> bool {
-        self.0.accepting.load(Relaxed)
+        *self.0.accepting.borrow()
+    }
+
+    /// Runs `work` for as long as the owner takes events.
+    pub(crate) fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        let events = self.0.events.clone();
+        self.0.runtime.spawn(async move {
+            tokio::select! {
+                () = work => {}
+                () = events.closed() => {}
+            }
+        });
+    }
+
+    pub(crate) fn post(&self) -> &Post {
+        &self.0.post
     }
 
     pub(crate) fn meter(&self) -> &Arc<Meter> {

@@ -38,6 +38,7 @@ pub async fn run(config: Config) -> Result<()> {
         Some(directory.relay_with_key(key).map_or_else(Limits::phones, |_| Limits::servers()))
     };
     let address = switchboard.listen(&config.listen, link_key.clone(), limits_for).await?;
+    switchboard.announce_takeovers(address);
     let (replica, replica_events) = Replica::start(config.replica_config()).await?;
     tracing::info!(id = %config.id, replica = config.replica, %address, "the relay is listening");
 

@@ -7,3 +7,4 @@ mod frames;
 mod liveness;
 mod raw;
 mod rig;
+mod takeovers;

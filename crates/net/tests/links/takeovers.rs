@@ -1,0 +1,111 @@
+//! An idle phone hears of a new leader from that leader, not from the silence of the old one.
+
+use std::time::Duration;
+
+use tallyfern_net::{CloseCause, ConnectionId, Limits};
+use tallyfern_wire::limits::PROTOCOL_VERSION;
+use tokio::net::UdpSocket;
+
+use crate::rig::{Node, dial_to, eventually, stay_quiet};
+
+const ENLIST: u8 = 7;
+const RECEIPT: u8 = 9;
+const TAKEN_OVER: u8 = 10;
+const A_WHILE: Duration = Duration::from_millis(50);
+
+fn datagram(kind: u8, token: &[u8]) -> Vec<u8> {
+    [&[b'T', b'F', PROTOCOL_VERSION, kind], token].concat()
+}
+
+/// A follower, and the UDP port of its address.
+async fn follower() -> (Node, UdpSocket) {
+    loop {
+        let node = Node::server(Limits::phones()).await;
+        node.board.set_accepting(false);
+        if let Ok(port) = UdpSocket::bind(&node.address).await {
+            return (node, port);
+        }
+    }
+}
+
+fn announce(node: &Node) {
+    node.board.announce_takeovers(node.address.parse().unwrap());
+}
+
+async fn idle_phone(leader: &mut Node, follower: &Node) -> (Node, ConnectionId) {
+    let mut phone = Node::client();
+    let outbound =
+        phone.board.dial(dial_to(&[&follower.address, &leader.address], Limits::phones()));
+    leader.answer(b"").await;
+    phone.frame(outbound).await;
+    (phone, outbound)
+}
+
+async fn until_receipt(phone: &Node) {
+    let before = phone.board.traffic().received_bytes;
+    eventually(async {
+        while phone.board.traffic().received_bytes == before {
+            tokio::time::sleep(A_WHILE).await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_takeover_ends_an_idle_connection_though_its_first_token_was_lost() {
+    let (mut leader, (successor, port)) = (Node::server(Limits::phones()).await, follower().await);
+    let (mut phone, outbound) = idle_phone(&mut leader, &successor).await;
+    // The successor waits for its port, and the first token goes astray meanwhile.
+    announce(&successor);
+    eventually(port.recv(&mut [0; 64])).await.unwrap();
+    drop(port);
+    until_receipt(&phone).await;
+    stay_quiet(std::slice::from_mut(&mut phone), A_WHILE).await;
+    successor.board.set_accepting(true);
+    assert_eq!(phone.closed(outbound).await, CloseCause::TakenOver);
+}
+
+#[tokio::test]
+async fn only_the_phones_own_token_ends_its_connection() {
+    let (mut leader, (other, port)) = (Node::server(Limits::phones()).await, follower().await);
+    let (mut phone, outbound) = idle_phone(&mut leader, &other).await;
+    let mut enlisting = [0; 12];
+    let (_, from) = eventually(port.recv_from(&mut enlisting)).await.unwrap();
+    let right = datagram(TAKEN_OVER, &enlisting[4..]);
+    let too_long = [&right[..], &[0]].concat();
+    for wrong in [&datagram(TAKEN_OVER, &[0; 8]), &right[..11], &too_long, &enlisting, &[]] {
+        port.send_to(wrong, from).await.unwrap();
+    }
+    until_receipt(&phone).await;
+    stay_quiet(std::slice::from_mut(&mut phone), A_WHILE).await;
+    port.send_to(&right, from).await.unwrap();
+    assert_eq!(phone.closed(outbound).await, CloseCause::TakenOver);
+}
+
+#[tokio::test]
+async fn a_server_answers_no_junk_and_takes_no_token_while_it_leads() {
+    let (server, _) = follower().await;
+    server.board.set_accepting(true);
+    announce(&server);
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let mut answer = [0; 64];
+    let mut ask = async |question: &[u8]| {
+        for junk in [&b""[..], b"TF", &[0xff; 2000], &datagram(RECEIPT, &[3; 8]), question] {
+            socket.send_to(junk, &server.address).await.unwrap();
+        }
+        let length = tokio::time::timeout(4 * A_WHILE, socket.recv(&mut answer)).await.ok()?;
+        Some(answer[..length.unwrap()].to_vec())
+    };
+    for _ in 0..3 {
+        assert_eq!(ask(&datagram(ENLIST, &[1; 8])).await, None);
+    }
+    server.board.set_accepting(false);
+    let first = eventually(async {
+        loop {
+            if let Some(answer) = ask(&datagram(ENLIST, &[1; 8])).await {
+                return answer;
+            }
+        }
+    });
+    assert_eq!(first.await, datagram(RECEIPT, &[1; 8]));
+}
