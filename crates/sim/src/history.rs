@@ -51,6 +51,8 @@ pub struct History {
     pub logs: Vec<Noted<String>>,
     /// Each party's first broadcast of each commitment.
     pub commitments: Vec<Noted<Transaction>>,
+    /// The transactions that reorgs have undone, with the height at which each first confirmed.
+    pub undone: BTreeMap<bitcoin::Txid, Height>,
     /// No promise is made to these, and nothing that they do is a finding.
     pub cheats: BTreeSet<Party>,
     /// Those made while the world ran.

@@ -214,7 +214,9 @@ impl World {
                     self.channels_of(trail.order.from).filter_map(|it| self.commitment_of(it));
                 self.env.directory.status(RelayId(other)) != RelayStatus::Serving
                     || joined.min().is_none_or(|height| height >= decided)
-                    || closes.any(|it| it.height <= decided)
+                    || closes.any(|it| {
+                        *history.undone.get(&it.tx.compute_txid()).unwrap_or(&it.height) <= decided
+                    })
             }
             OutgoingStage::Refunded { decided } => {
                 let is_in_doubt = decided >= expiry;

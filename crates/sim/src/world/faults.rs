@@ -151,6 +151,11 @@ impl World {
 
     pub fn reorg(&mut self, depth: u32) {
         self.env.trace(Party::Chain, format_args!("reorg of depth {depth}"));
+        for height in self.height().saturating_sub(depth) + 1..=self.height() {
+            for tx in self.ledger().block(height).into_iter().flat_map(|block| block.txs) {
+                self.env.history.undone.entry(tx.compute_txid()).or_insert(height);
+            }
+        }
         self.env.chain.ledger.reorg(depth).expect("the chain is that long");
         self.env.feed_followers();
     }
