@@ -365,6 +365,11 @@ impl Relay {
         self.edit_close(tag).fee_coin.inspect(|&coin| self.purse.release(coin));
         self.set_followed(tag, false);
         self.chain.unsettled.remove(&tag);
+        let record = self.channels.get(&tag).expect("it is closing");
+        // A phone that closed a splice's new channel may never have named it.
+        if let Party::Phone { id, .. } = record.party {
+            self.leave_replaced(id, record.signed_at);
+        }
         self.delete_channel(tag);
     }
 }

@@ -4,7 +4,7 @@ use bitcoin::{OutPoint, Transaction};
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::Funded;
 use tallyfern_wire::deadlines::{BURIED_BLOCKS, FINALITY_BLOCKS, is_final};
-use tallyfern_wire::{Height, Tag};
+use tallyfern_wire::{Height, PhoneId, Tag};
 
 use crate::Relay;
 use crate::blocks::Due;
@@ -176,6 +176,17 @@ impl Relay {
             }
         };
         self.chain.due.insert((look_again_at, Due::Funding(tag)));
+    }
+
+    /// A phone that asks again has dropped the attempts that it never signed. Otherwise a few phones
+    /// with bad coverage would hold all of the relay's coins.
+    pub(crate) fn abandon_unsigned(&mut self, phone: PhoneId) {
+        let attempts = self.accounts.get(&phone).into_iter().flat_map(|account| &account.attempts);
+        let is_unsigned =
+            |tag: &Tag| self.funding(tag).is_some_and(|it| it.tx.is_none() && it.spent.is_none());
+        for tag in attempts.copied().filter(is_unsigned).collect::<Vec<_>>() {
+            self.abandon(tag);
+        }
     }
 
     fn abandon(&mut self, tag: Tag) {

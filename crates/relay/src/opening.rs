@@ -84,6 +84,7 @@ impl Relay {
             (session.phone, session.offered.take(), session.splice == Splice::Invited);
         let replaces = session.tag.filter(|_| invited);
         self.drop_offered(earlier);
+        self.abandon_unsigned(id);
         let Open::Request { kind: ChannelKind::Phone, guest, host_balance, splice_fee } = request
         else {
             return Err(Violation("a request that is not for a phone's channel"));

@@ -4,7 +4,7 @@ use tallyfern_channel::{Violation, require};
 use tallyfern_wire::forwarding::MAX_LOOKUPS;
 use tallyfern_wire::frame::Frames;
 use tallyfern_wire::phone::{ChannelStatus, Hello, Outcome, ToPhone, ToRelay};
-use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, StateNumber, Tag, codec};
+use tallyfern_wire::{ConnectionId, Height, PaymentHash, PhoneId, StateNumber, Tag, codec};
 
 use crate::channels::{Party, Phase};
 use crate::claims::Letters;
@@ -115,7 +115,7 @@ impl Relay {
         let Hello { attempt, channel, question, .. } = hello;
         let tag = channel.map(|(tag, _)| tag).filter(is_theirs);
         if tag.is_some() && tag == self.account(phone).channel {
-            self.leave_replaced(phone);
+            self.leave_replaced(phone, Height::MAX);
         }
         let session = Session {
             phone,

@@ -5,7 +5,7 @@ use tallyfern_channel::{Violation, require};
 use tallyfern_wire::crypto::{Signature, VerifyKey};
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::phone::ToPhone;
-use tallyfern_wire::{ConnectionId, PhoneId, RevocationSecret, Tag};
+use tallyfern_wire::{ConnectionId, Height, PhoneId, RevocationSecret, Tag};
 
 use crate::Relay;
 use crate::blocks::Due;
@@ -119,9 +119,11 @@ impl Relay {
         replaced.map_or(Ok(()), |record| record.channel.take_last_secret(secret))
     }
 
-    /// The phone has named its newest channel, so it needs nothing more of those before it.
-    pub(crate) fn leave_replaced(&mut self, phone: PhoneId) {
-        for old in std::mem::take(&mut self.account(phone).replaced) {
+    /// The phone needs nothing more of its spliced channels that were signed by this height.
+    pub(crate) fn leave_replaced(&mut self, phone: PhoneId, signed_by: Height) {
+        let Some(account) = self.accounts.get_mut(&phone) else { return };
+        let is_old = |tag: &Tag| self.channels.get(tag).is_none_or(|it| it.signed_at <= signed_by);
+        for old in account.replaced.extract_if(.., is_old).collect::<Vec<_>>() {
             if let Some(Phase::Replaced { phone_has_left }) =
                 self.channels.edit(&old).map(|it| &mut it.phase)
             {

@@ -135,3 +135,44 @@ fn a_printed_invoice_still_works_after_a_move_from_a_cheating_or_a_draining_rela
         world.finish();
     }
 }
+
+#[test]
+fn a_spliced_channel_is_forgotten_though_the_phone_never_names_its_successor() {
+    let mut world = without_room(0);
+    world.wake(1);
+    assert!(world.run_until(20_000, |world| shown!(world, 1, Spliced) == 1));
+    world.tap(|frame, _| {
+        let is_for_relay = frame.from == Party::Phone(1) && matches!(frame.to, Party::Replica(..));
+        if is_for_relay { Action::Drop } else { Action::Pass }
+    });
+    world.close(1).unwrap();
+    assert!(world.run_until(120_000, |world| !closers(world).is_empty()));
+    world.run_for(10_000);
+    world.remove_taps();
+    world.finish();
+}
+
+#[test]
+fn attempts_that_a_phone_breaks_off_do_not_use_up_the_relays_coins() {
+    let mut world = without_room(0);
+    let inputs = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+    let seen = inputs.clone();
+    world.tap(move |frame, _| {
+        let messages = if frame.to == Party::Phone(1) { frame.messages() } else { Vec::new() };
+        let mut action = Action::Pass;
+        for message in messages {
+            let ToPhone::Open(open) = message else { continue };
+            match *open {
+                Open::Accept { host, .. } => seen.borrow_mut().push(host.coins[0].outpoint),
+                Open::Fund { .. } => action = Action::Drop,
+                _ => {}
+            }
+        }
+        action
+    });
+    (0..5).for_each(|_| stay_awake(&mut world, 1, 3000));
+    let inputs = inputs.take();
+    assert!(inputs.len() >= 5 && inputs.iter().all(|it| *it == inputs[0]), "{inputs:?}");
+    world.remove_taps();
+    world.finish();
+}
