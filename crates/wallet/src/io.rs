@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction};
+use serde::{Deserialize, Serialize};
 use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::{DhKey, DhPublic, VerifyKey};
 use tallyfern_wire::directory::Directory;
@@ -87,7 +88,8 @@ pub struct Turn {
     pub wake_at_ms: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// A wallet's file keeps these, so a new kind goes at the end and no kind's fields change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event {
     /// The channel's funding is final.
     Opened,

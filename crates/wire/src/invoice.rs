@@ -123,7 +123,7 @@ impl FromStr for Invoice {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
 
     fn directory(authority: u8) -> Directory {
@@ -138,7 +138,7 @@ mod tests {
         }
     }
 
-    fn invoice() -> Invoice {
+    pub fn invoice() -> Invoice {
         Invoice::new(&directory(1), RelayId(3), &Secret([7; 32]))
     }
 

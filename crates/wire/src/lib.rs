@@ -17,6 +17,7 @@ pub mod limits;
 pub mod payment;
 pub mod peer;
 pub mod phone;
+pub mod request;
 pub mod tower;
 
 pub use ids::*;

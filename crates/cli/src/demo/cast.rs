@@ -7,8 +7,9 @@ use std::time::Instant;
 use anyhow::{Context, bail, ensure};
 use tallyfern_channel::Channel;
 use tallyfern_lab::cluster::Cluster;
-use tallyfern_wallet::phone::Phone;
+use tallyfern_wallet::phone::{Key, Phone};
 use tallyfern_wallet::{Event, Order, Outgoing, OutgoingStage, Wallet};
+use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::{Amount, RelayId, StateNumber, TowerId};
 
 use super::PATIENCE;
@@ -47,7 +48,8 @@ impl Person {
         narrator: Narrator,
     ) -> anyhow::Result<Self> {
         let path = cluster.folder().0.join(name).with_extension("wallet");
-        let phone = Phone::create(&path, (**cluster.directory()).clone(), relay)?;
+        let key = Key::Raw(Secret::random());
+        let phone = Phone::create(&path, &key, (**cluster.directory()).clone(), relay)?;
         Ok(Self { name, phone, guards: BTreeMap::new(), narrator })
     }
 

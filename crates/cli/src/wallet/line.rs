@@ -27,6 +27,9 @@ pub enum Line {
         resumed: bool,
     },
     Opened,
+    Refused {
+        reason: String,
+    },
     Words {
         words: String,
         /// With advice on keeping them.
@@ -63,6 +66,11 @@ pub enum Line {
     },
     Invoice {
         invoice: String,
+        uri: String,
+        #[serde(skip)]
+        qr: Option<String>,
+        #[serde(skip)]
+        as_uri: bool,
     },
     Queued {
         id: u64,
@@ -121,6 +129,16 @@ pub enum Line {
     Trouble {
         message: String,
     },
+    Rekeyed {
+        key: String,
+    },
+    Event {
+        number: u64,
+        event: Box<Line>,
+    },
+    Error {
+        message: String,
+    },
     Balance(Figures),
     Payment(Row),
 }
@@ -138,6 +156,7 @@ pub struct Figures {
 
 #[derive(Serialize)]
 pub struct Row {
+    number: u64,
     time: String,
     direction: &'static str,
     status: &'static str,
@@ -154,7 +173,7 @@ pub const HISTORY_HEADING: &str =
     "time                  status            amount      fee  id            memo";
 
 impl Line {
-    /// `None` for what a user need not see, and for a refusal, which is the command's error.
+    /// `None` for what a user need not see.
     pub fn of_event(event: Event) -> Option<Self> {
         Some(match event {
             Event::Opened => Self::Opened,
@@ -175,12 +194,9 @@ impl Line {
             Event::Delayed(reason) => Self::Delayed { reason },
             Event::Moved { from, to } => Self::Moved { from, to },
             Event::Restored { found } => Self::Restored { found },
-            Event::OpenRefused(_) | Event::TowerAck { .. } | Event::Spliced { .. } => return None,
+            Event::OpenRefused(reason) => Self::Refused { reason },
+            Event::TowerAck { .. } | Event::Spliced { .. } => return None,
         })
-    }
-
-    pub fn invoice(wallet: &Wallet) -> Self {
-        Self::Invoice { invoice: wallet.invoice().to_string() }
     }
 
     pub fn balance(wallet: &Wallet) -> Self {
@@ -207,6 +223,7 @@ impl Line {
     pub fn payment(entry: Entry) -> Self {
         let created = UNIX_EPOCH + Duration::from_millis(entry.created_ms.min(LAST_DATE_MS));
         let (time, id) = (humantime::format_rfc3339_seconds(created), entry.payment.order_id());
+        let number = entry.payment.number;
         let (direction, status, face, fee, memo, reason) = match entry.payment.direction {
             Direction::Outgoing(sent) => {
                 let (fee, reason) = match sent.stage {
@@ -226,7 +243,7 @@ impl Line {
             }
         };
         let (time, amount, hash) = (time.to_string(), face.amount, face.hash);
-        Self::Payment(Row { time, direction, status, amount, fee, id, hash, memo, reason })
+        Self::Payment(Row { number, time, direction, status, amount, fee, id, hash, memo, reason })
     }
 
     /// JSON leaves some characters that steer terminals as they are, so they are escaped here.
@@ -265,7 +282,16 @@ impl fmt::Display for Line {
                 )
             }
             Self::Opened => write!(f, "The channel is open."),
-            Self::Invoice { invoice } => write!(f, "{invoice}"),
+            Self::Invoice { invoice, uri, qr, as_uri } => {
+                qr.iter().try_for_each(|qr| writeln!(f, "{qr}"))?;
+                f.write_str(if *as_uri { uri } else { invoice })
+            }
+            Self::Rekeyed { key } => write!(f, "The wallet is now encrypted under {key}."),
+            Self::Event { number, event } => write!(f, "{number:>6}  {event}"),
+            Self::Error { message } => f.write_str(message),
+            Self::Refused { reason } => {
+                write!(f, "The relay refused the channel: {}.", harmless(reason))
+            }
             Self::Words { words, are_new: false } => write!(f, "{words}"),
             Self::Words { words, are_new: true } => write!(
                 f,

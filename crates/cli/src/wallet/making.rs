@@ -1,24 +1,23 @@
-//! `new` and `restore`: the commands that make a wallet's file.
+//! `new`, `restore` and `rekey`: the commands that make a wallet's file, or give it a key.
 
 use std::io::{self, IsTerminal};
 use std::path::Path;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use rand::seq::IteratorRandom;
-use tallyfern_wallet::phone::{Error, FIRST_ROOM, Phone, Problem, Status, Words};
+use tallyfern_wallet::phone::{FIRST_ROOM, Phone, Status, Store, Words};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::directory::{Directory, RelayStatus};
 
 use super::line::Line;
 use super::online::{Needs, Online, by, is_synced};
 use super::options::{Budget, Common, Network, New};
-use super::{Printer, online, read_input};
+use super::{Printer, is_absent, online, read_input};
 use crate::terminal::{shell_word, warn};
 
-/// The wallet that is at `path` already, if there is one.
-fn existing(path: &Path) -> anyhow::Result<Option<Phone>> {
-    match Phone::open(path) {
-        Err(Error::Store { problem: Problem::Missing | Problem::Blank, .. }) => Ok(None),
+fn existing(common: &Common) -> anyhow::Result<Option<Phone>> {
+    match common.keys.open(&common.wallet_path(), Phone::open) {
+        Err(error) if is_absent(&error) => Ok(None),
         opened => Ok(Some(opened?)),
     }
 }
@@ -45,7 +44,7 @@ fn make_folder_of(path: &Path) -> anyhow::Result<()> {
 
 pub async fn new(common: &Common, options: &New, printer: &Printer) -> anyhow::Result<()> {
     let path = &common.wallet_path();
-    let (phone, resumed) = match existing(path)? {
+    let (phone, resumed) = match existing(common)? {
         Some(phone) => (phone, true),
         None => (create(common, options)?, false),
     };
@@ -56,7 +55,7 @@ pub async fn new(common: &Common, options: &New, printer: &Printer) -> anyhow::R
         options.relay.is_none_or(|wanted| wanted == relay.0),
         "the unfinished wallet {wallet} belongs to {relay}; leave --relay out to carry on"
     );
-    printer.line(&Line::Words { words: phone.store().words()?.reveal(), are_new: true });
+    printer.line(&Line::Words { words: phone.store().words().reveal(), are_new: true });
     printer.line(&Line::Opening { wallet, relay, resumed });
     let mut online = online(phone, &options.budget, printer);
     open_channel(&mut online, options)
@@ -76,7 +75,7 @@ fn create(common: &Common, options: &New) -> anyhow::Result<Phone> {
         "{relay} is being retired, and takes no new wallets"
     );
     make_folder_of(&path)?;
-    Ok(Phone::create(&path, directory, relay)?)
+    Ok(Phone::create(&path, &common.keys.for_encrypting()?, directory, relay)?)
 }
 
 async fn open_channel(online: &mut Online<'_>, options: &New) -> anyhow::Result<()> {
@@ -87,26 +86,39 @@ async fn open_channel(online: &mut Online<'_>, options: &New) -> anyhow::Result<
     online.until(Needs::RelayAndChain, is_open).await?.map_err(anyhow::Error::msg)
 }
 
+fn read_words() -> anyhow::Result<Words> {
+    if io::stdin().is_terminal() {
+        warn("Type the wallet's twelve words, then Enter and Ctrl-D.");
+    }
+    Ok(read_input("the words")?.parse()?)
+}
+
+pub fn rekey(common: &Common, printer: &Printer) -> anyhow::Result<()> {
+    let path = &common.wallet_path();
+    Store::key_kind(path)?;
+    let (words, key) = (read_words()?, common.keys.for_encrypting()?);
+    Store::change_key(path, &words, &key)?;
+    printer.line(&Line::Rekeyed { key: common.keys.describe(&key) });
+    Ok(())
+}
+
 pub async fn restore(
     common: &Common,
     network: &Network,
     budget: &Budget,
     printer: &Printer,
 ) -> anyhow::Result<()> {
-    if io::stdin().is_terminal() {
-        warn("Type the wallet's twelve words, then Enter and Ctrl-D.");
-    }
-    let (path, words): (_, Words) = (&common.wallet_path(), read_input("the words")?.parse()?);
-    let phone = match existing(path)? {
+    let (path, words) = (&common.wallet_path(), read_words()?);
+    let phone = match existing(common)? {
         Some(phone) => {
             let is_unfinished = phone.wallet().status() == Status::Restoring;
-            ensure!(is_unfinished && phone.store().words()? == words, exists_already(path));
+            ensure!(is_unfinished && phone.store().words() == &words, exists_already(path));
             phone
         }
         None => {
             let directory = read_directory(common, network)?;
             make_folder_of(path)?;
-            Phone::restore(path, directory, &words)?
+            Phone::restore(path, &common.keys.for_encrypting()?, directory, &words)?
         }
     };
     printer.line(&Line::Restoring);

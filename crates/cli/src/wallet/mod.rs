@@ -1,8 +1,10 @@
 //! `wallet`: a phone on the command line.
 
 mod chain;
+mod keys;
 mod line;
 mod making;
+mod offline;
 mod online;
 mod options;
 
@@ -14,17 +16,18 @@ use std::process::ExitCode;
 use anyhow::{Context, anyhow, bail};
 use tallyfern_wallet::phone::{Error, Phone, Problem, Status, Store};
 use tallyfern_wallet::{Event, Expiry, Order, OutgoingStage};
-use tallyfern_wire::invoice::{Invoice, InvoiceError};
+use tallyfern_wire::invoice::InvoiceError;
+use tallyfern_wire::request::PaymentRequest;
 use tokio::time::Instant;
 use tracing::level_filters::LevelFilter;
 
 pub use options::Options;
 
-use self::line::{HISTORY_HEADING, Line, stage_name};
+use self::line::{Line, stage_name};
 use self::online::{Needs, Online, by, is_synced};
-use self::options::{Budget, Command, Pay};
+use self::options::{Budget, Command, Common, Pay};
 use crate::process;
-use crate::terminal::{say, warn};
+use crate::terminal::say;
 
 /// More than any invoice, so that the invoice's own check names an oversized one.
 const MAX_INPUT_BYTES: u64 = 64 * 1024;
@@ -55,83 +58,73 @@ impl Printer {
 
 pub fn run(Options { command, common }: &Options) -> anyhow::Result<ExitCode> {
     process::start_logging(LevelFilter::WARN);
-    let (path, printer) =
-        (&common.wallet_path(), Printer { json: common.json, failure: OnceCell::new() });
+    let printer = Printer { json: common.json, failure: OnceCell::new() };
     let runtime = process::runtime(NonZeroUsize::MIN)?;
-    let outcome = runtime.block_on(async {
-        let phone = || Phone::open(path).map_err(explain);
-        let store = || Store::open(path).map_err(explain);
-        match command {
-            Command::New(options) => making::new(common, options, &printer).await,
-            Command::Words => words(&store()?, &printer),
-            Command::Restore { network, budget } => {
-                making::restore(common, network, budget, &printer).await
-            }
-            Command::Invoice => invoice(&store()?, &printer),
-            Command::Pay(options) => {
-                let invoice = read_invoice(&options.invoice)?;
-                if options.quote {
-                    return quote(&store()?, &invoice, options, &printer);
-                }
-                pay(online(phone()?, &options.budget, &printer), invoice, options).await
-            }
-            Command::Sync { budget, stay } => sync(online(phone()?, budget, &printer), *stay).await,
-            Command::Balance => balance(&store()?, &printer),
-            Command::History { limit } => history(&store()?, *limit, &printer),
-            Command::Deposit { offline: true, .. } => address(&store()?, &printer),
-            Command::Deposit { faucet, budget, .. } => {
-                chain::deposit(online(phone()?, budget, &printer), *faucet).await
-            }
-            Command::Withdraw { amount, address, budget } => {
-                chain::withdraw(online(phone()?, budget, &printer), *amount, *address).await
-            }
-            Command::Leave { address, budget } => {
-                chain::leave(online(phone()?, budget, &printer), *address).await
-            }
-            Command::Close { unchecked, budget } => {
-                chain::close(online(phone()?, budget, &printer), *unchecked).await
-            }
-        }
-    });
+    let outcome = runtime.block_on(carry_out(command, common, &printer));
     runtime.shutdown_background();
+    if let (Err(error), true) = (&outcome, printer.json) {
+        printer.line(&Line::Error { message: format!("{error:#}") });
+    }
     outcome?;
     let failure = printer.failure.into_inner();
     failure.map_or(Ok(ExitCode::SUCCESS), Err).context("it is done, but could not be printed")
+}
+
+async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> anyhow::Result<()> {
+    let path = &common.wallet_path();
+    let store = || common.keys.open(path, Store::open).map_err(explain);
+    let phone = |budget| {
+        common.keys.open(path, Phone::open).map(|it| online(it, budget, printer)).map_err(explain)
+    };
+    match command {
+        Command::New(options) => making::new(common, options, printer).await,
+        Command::Words => offline::words(&store()?, printer),
+        Command::Restore { network, budget } => {
+            making::restore(common, network, budget, printer).await
+        }
+        Command::Rekey => making::rekey(common, printer).map_err(explain),
+        Command::Invoice(options) => offline::invoice(&store()?, options, printer),
+        Command::Pay(options) => {
+            let request = read_request(&options.invoice)?;
+            if options.quote {
+                let amount = request.amount_to_pay(options.amount)?;
+                return offline::quote(&store()?, &request.invoice, amount, printer);
+            }
+            pay(phone(&options.budget)?, request, options).await
+        }
+        Command::Sync { budget, stay } => sync(phone(budget)?, *stay).await,
+        Command::Balance => offline::balance(&store()?, printer),
+        Command::History { limit, before } => offline::history(&store()?, *before, *limit, printer),
+        Command::Events { limit, ack } => offline::events(&store()?, *ack, *limit, printer),
+        Command::Deposit { offline: true, .. } => offline::address(&store()?, printer),
+        Command::Deposit { faucet, budget, .. } => chain::deposit(phone(budget)?, *faucet).await,
+        Command::Withdraw { amount, address, budget } => {
+            chain::withdraw(phone(budget)?, *amount, *address).await
+        }
+        Command::Leave { address, budget } => chain::leave(phone(budget)?, *address).await,
+        Command::Close { unchecked, budget } => chain::close(phone(budget)?, *unchecked).await,
+    }
 }
 
 fn online<'a>(phone: Phone, budget: &Budget, printer: &'a Printer) -> Online<'a> {
     Online { phone, printer, deadline: Instant::now() + budget.duration() }
 }
 
-fn explain(error: Error) -> anyhow::Error {
-    match &error {
-        Error::Store { problem: Problem::Missing | Problem::Blank, .. } => {
-            anyhow!("{error}; name another with --wallet, or make it with `tallyfern wallet new`")
-        }
-        _ => error.into(),
+fn is_absent(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(Error::Store { problem: Problem::Missing | Problem::Blank, .. })
+    )
+}
+
+fn explain(error: anyhow::Error) -> anyhow::Error {
+    if !is_absent(&error) {
+        return error;
     }
+    anyhow!("{error}; name another with --wallet, or make it with `tallyfern wallet new`")
 }
 
-fn words(store: &Store, printer: &Printer) -> anyhow::Result<()> {
-    printer.line(&Line::Words { words: store.words()?.reveal(), are_new: false });
-    Ok(())
-}
-
-fn address(store: &Store, printer: &Printer) -> anyhow::Result<()> {
-    printer.line(&Line::Address { address: store.wallet()?.address().to_string() });
-    Ok(())
-}
-
-fn invoice(store: &Store, printer: &Printer) -> anyhow::Result<()> {
-    let wallet = store.wallet()?;
-    if wallet.status() != Status::Open {
-        warn("warning: this wallet has no open channel, so it cannot collect what is paid to it");
-    }
-    printer.line(&Line::invoice(&wallet));
-    Ok(())
-}
-
-fn read_invoice(argument: &str) -> anyhow::Result<Invoice> {
+fn read_request(argument: &str) -> anyhow::Result<PaymentRequest> {
     if argument != "-" {
         return Ok(argument.parse()?);
     }
@@ -143,19 +136,11 @@ fn read_input(what: &str) -> anyhow::Result<String> {
     text.with_context(|| format!("cannot read {what} from standard input"))
 }
 
-fn quote(store: &Store, invoice: &Invoice, options: &Pay, printer: &Printer) -> anyhow::Result<()> {
-    let wallet = store.wallet()?;
-    // The fee is the payer's relay's, so it is known even for a relay that is too new to be.
-    if let Err(error @ InvoiceError::Network) = invoice.payee.check_network(wallet.directory()) {
-        return Err(error.into());
-    }
-    printer.line(&Line::quote(options.amount, wallet.fee(options.amount)));
-    Ok(())
-}
-
-async fn pay(mut online: Online<'_>, invoice: Invoice, options: &Pay) -> anyhow::Result<()> {
+async fn pay(mut online: Online<'_>, request: PaymentRequest, options: &Pay) -> anyhow::Result<()> {
     let id = options.id.map_or_else(|| unused_id(&online.phone), Ok)?;
-    let (wallet, amount) = (online.phone.wallet(), options.amount);
+    let amount = request.amount_to_pay(options.amount)?;
+    let memo = options.memo.as_deref().unwrap_or(request.memo()).to_owned();
+    let (wallet, invoice) = (online.phone.wallet(), request.invoice);
     let is_new_relay = matches!(
         invoice.payee.check_network(wallet.directory()),
         Err(InvoiceError::UnknownRelay(_))
@@ -169,7 +154,7 @@ async fn pay(mut online: Online<'_>, invoice: Invoice, options: &Pay) -> anyhow:
     if !is_repeat {
         online.printer.line(&Line::quote(amount, online.phone.wallet().fee(amount)));
     }
-    let (memo, expiry) = (options.memo.clone(), Expiry::After(options.expiry));
+    let expiry = Expiry::After(options.expiry);
     let sent = online.phone.pay(Order { id, invoice, amount, memo, expiry })?;
     online.phone.take_events().for_each(|event| online.printer.event(event));
     if is_repeat {
@@ -220,18 +205,4 @@ async fn sync(mut online: Online<'_>, stay: bool) -> anyhow::Result<()> {
     }
     online.finish().await;
     synced.map_err(|cause| anyhow!("the sync did not finish: {cause}. The next one carries on."))
-}
-
-fn balance(store: &Store, printer: &Printer) -> anyhow::Result<()> {
-    printer.line(&Line::balance(&store.wallet()?));
-    Ok(())
-}
-
-fn history(store: &Store, limit: u32, printer: &Printer) -> anyhow::Result<()> {
-    let entries = store.history(None, limit)?;
-    if !printer.json {
-        printer.text(if entries.is_empty() { "No payments." } else { HISTORY_HEADING });
-    }
-    entries.into_iter().rev().for_each(|entry| printer.line(&Line::payment(entry)));
-    Ok(())
 }

@@ -10,6 +10,7 @@ use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::limits::MAX_AMOUNT;
 
+use super::keys::Keys;
 use crate::terminal::money;
 use crate::up::DEFAULT_DATA_DIR;
 
@@ -43,6 +44,8 @@ pub struct Common {
     /// Print one JSON object a line.
     #[arg(long, global = true)]
     pub json: bool,
+    #[command(flatten)]
+    pub keys: Keys,
 }
 
 impl Common {
@@ -62,6 +65,8 @@ pub enum Command {
   tallyfern wallet new --wallet ./shop.wallet --directory directory.toml --balance 0")]
     New(New),
     /// Print the wallet's twelve words. Whoever has them has its money.
+    #[command(after_help = "Example:
+  tallyfern wallet words --wallet alice")]
     Words,
     /// Get a lost wallet back from its words, which are read from standard input.
     #[command(after_help = "Example:\n  tallyfern wallet restore --wallet alice < words.txt")]
@@ -71,11 +76,21 @@ pub enum Command {
         #[command(flatten)]
         budget: Budget,
     },
+    /// Encrypt the wallet under another key or passphrase. Its words are read from standard input.
+    #[command(after_help = "Examples:
+  tallyfern wallet words | tallyfern wallet rekey --passphrase
+  tallyfern wallet rekey --key-file new.key < words.txt    # the old key is lost")]
+    Rekey,
     /// Print the invoice that others pay. It is reusable, and keeps working for good.
-    Invoice,
+    #[command(after_help = "Examples:
+  tallyfern wallet invoice
+  tallyfern wallet invoice --amount 2500 --memo lunch --qr
+  tallyfern wallet invoice --png stall.png")]
+    Invoice(Request),
     /// Pay an invoice. With no coverage, the payment waits in the outbox.
     #[command(after_help = "Examples:
   tallyfern wallet pay tally1... 2500 --memo lunch
+  tallyfern wallet pay 'tallyfern:tally1...?amount=2500'
   tallyfern wallet pay - 2500 --id 17 < invoice.txt    # safe to repeat
   tallyfern wallet pay tally1... 2500 --offline
   tallyfern wallet pay tally1... 2500 --quote")]
@@ -92,12 +107,32 @@ pub enum Command {
         stay: bool,
     },
     /// Show the balance as of the last sync.
+    #[command(after_help = "Example:
+  tallyfern wallet balance --json")]
     Balance,
     /// List the latest payments, oldest first.
+    #[command(after_help = "Examples:
+  tallyfern wallet history --limit 10
+  tallyfern wallet history --json --before 120")]
     History {
         /// How many.
         #[arg(long, default_value_t = 50)]
         limit: u32,
+        /// Only those with a lower `number` than this, which --json shows.
+        #[arg(long, value_name = "NUMBER")]
+        before: Option<u64>,
+    },
+    /// List what has happened and is not yet acknowledged, so that a script misses nothing.
+    #[command(after_help = "Examples:
+  tallyfern wallet events --json
+  tallyfern wallet events --json --ack 12    # all up to 12 have been handled")]
+    Events {
+        /// How many, from the oldest.
+        #[arg(long, default_value_t = 50)]
+        limit: u32,
+        /// First forget the event with this number, and all before it.
+        #[arg(long, value_name = "NUMBER")]
+        ack: Option<u64>,
     },
     /// Show the wallet's address on chain, and take in the coins that were sent to it.
     #[command(after_help = "Examples:
@@ -114,6 +149,8 @@ pub enum Command {
         budget: Budget,
     },
     /// Send part of the balance to an address on chain.
+    #[command(after_help = "Example:
+  tallyfern wallet withdraw 20000 bcrt1p...")]
     Withdraw {
         /// What the address gets. The fee comes on top.
         #[arg(value_parser = amount, allow_negative_numbers = true)]
@@ -124,6 +161,8 @@ pub enum Command {
         budget: Budget,
     },
     /// Send the whole balance to an address on chain, and keep no channel.
+    #[command(after_help = "Example:
+  tallyfern wallet leave bcrt1p...")]
     Leave {
         /// A Taproot address [default: the wallet's own]
         address: Option<Address>,
@@ -131,6 +170,8 @@ pub enum Command {
         budget: Budget,
     },
     /// Close the channel without the relay's help. The money is free after the penalty window.
+    #[command(after_help = "Example:
+  tallyfern wallet close --wait 60")]
     Close {
         /// Do not ask the watchtowers first. From an old copy of a wallet, this loses all its money.
         #[arg(long)]
@@ -179,15 +220,34 @@ pub struct Network {
 }
 
 #[derive(Args)]
-pub struct Pay {
-    /// The payee's invoice, or - to read it from standard input.
-    pub invoice: String,
-    /// What the payee gets. The relay's fee comes on top.
-    #[arg(value_parser = amount, allow_negative_numbers = true)]
-    pub amount: Amount,
-    /// A note that only the payee can read.
+pub struct Request {
+    /// Ask for this much. It makes the invoice a URI.
+    #[arg(long, value_parser = amount, allow_negative_numbers = true)]
+    pub amount: Option<Amount>,
+    /// Suggest a memo to the payer. It makes the invoice a URI.
     #[arg(long, short, default_value = "", hide_default_value = true)]
     pub memo: String,
+    /// Print it as a URI.
+    #[arg(long)]
+    pub uri: bool,
+    /// Draw its QR code in the terminal.
+    #[arg(long, conflicts_with = "json")]
+    pub qr: bool,
+    /// Write its QR code to an image.
+    #[arg(long, value_name = "FILE")]
+    pub png: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct Pay {
+    /// The payee's invoice or URI, or - to read it from standard input.
+    pub invoice: String,
+    /// What the payee gets. The relay's fee comes on top [default: the URI's]
+    #[arg(value_parser = amount, allow_negative_numbers = true)]
+    pub amount: Option<Amount>,
+    /// A note that only the payee can read [default: the URI's]
+    #[arg(long, short)]
+    pub memo: Option<String>,
     /// Your own number for the payment. An id is paid once, however often it is given.
     #[arg(long)]
     pub id: Option<u64>,

@@ -11,7 +11,7 @@ use crate::rig::Shell;
 const WALLET: &str = "tallyfern-data/wallets/default.wallet";
 
 /// A wallet without a channel, of a cluster that never starts. The cluster keeps its ports.
-async fn lone_wallet(shell: &Shell) -> Cluster {
+pub async fn lone_wallet(shell: &Shell) -> Cluster {
     let (dir, shape) = (shell.path("tallyfern-data"), Shape::of(&World::new(1)));
     let cluster = Cluster::create(&dir, shape, "never started".as_ref()).await.unwrap();
     shell.fails("wallet new", 1, "run `new` again");
@@ -36,11 +36,12 @@ fn a_missing_wallet_or_cluster_is_named_and_nothing_is_made() {
 #[tokio::test]
 async fn a_damaged_wallet_is_named_and_never_replaced() {
     let shell = Shell::new();
-    let cluster = lone_wallet(&shell).await;
+    let _cluster = lone_wallet(&shell).await;
     let (good, invoice) = (fs::read(shell.path(WALLET)).unwrap(), shell.invoice("default"));
-    let address = cluster.directory().chain.as_bytes();
+    let name = b"directory";
     let mut flipped = good.clone();
-    flipped[good.windows(address.len()).position(|bytes| bytes == address).unwrap()] ^= 1;
+    // The row's value follows its name.
+    flipped[good.windows(name.len()).position(|bytes| bytes == name).unwrap() + 50] ^= 1;
     let mut newer = good.clone();
     const USER_VERSION_LAST_BYTE: usize = 63;
     newer[USER_VERSION_LAST_BYTE] = 9;

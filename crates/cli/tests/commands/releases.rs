@@ -10,13 +10,13 @@ use serde_json::Value;
 use tallyfern_channel::Channel;
 use tallyfern_lab::cluster::Cluster;
 use tallyfern_lab::thief::Loot;
-use tallyfern_wallet::phone::Store;
+use tallyfern_wallet::phone::{Key, Store};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::sha256;
 use tokio::net::TcpSocket;
 
-use crate::rig::{Shell, eventually};
+use crate::rig::{KEY, Shell, eventually};
 
 const PENALTY_WINDOW: u32 = 600;
 
@@ -73,7 +73,9 @@ impl Network {
 
     fn channel(&self, wallet: &str) -> Channel {
         let path = self.shell.path(&format!("tallyfern-data/wallets/{wallet}.wallet"));
-        Store::open(&path).unwrap().wallet().unwrap().channel().unwrap().clone()
+        self.shell.balance(wallet);
+        let key = Key::Raw(serde_json::from_value(self.text(KEY).trim().into()).unwrap());
+        Store::open(&path, &key).unwrap().wallet().unwrap().channel().unwrap().clone()
     }
 
     /// What `side` could publish of the state in the wallet's old copy.

@@ -16,6 +16,8 @@ use tempfile::TempDir;
 
 /// Only a test that has already failed waits this long.
 const PATIENCE: Duration = Duration::from_secs(90);
+/// What the wallet commands make when they first need a key.
+pub const KEY: &str = "config/tallyfern/wallet.key";
 pub const SMALL_CLUSTER: &str = "--replicas 1 --block-ms 200";
 
 pub struct Shell(TempDir);
@@ -34,6 +36,8 @@ impl Shell {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tallyfern"));
         command.args(shlex::split(line).unwrap()).current_dir(self.0.path());
         command.env_remove("TALLYFERN_DATA").env_remove("TALLYFERN_WALLET").env_remove("RUST_LOG");
+        command.env_remove("TALLYFERN_KEY_FILE").env_remove("TALLYFERN_PASSPHRASE");
+        command.env("XDG_CONFIG_HOME", self.path("config"));
         command.env("TMPDIR", self.0.path()).stdin(Stdio::null());
         command
     }

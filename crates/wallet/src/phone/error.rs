@@ -8,6 +8,7 @@ use tallyfern_chain::ChainError;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::codec::DecodeError;
 
+use super::KeyKind;
 use crate::{CloseError, FundsError, OpenError, PayError};
 
 #[derive(Debug, thiserror::Error)]
@@ -18,6 +19,8 @@ pub enum Error {
     UnknownRelay(RelayId),
     #[error("id {0} already names a payment with another invoice, amount or memo")]
     IdTaken(u64),
+    #[error("no event has had the number {0} yet")]
+    UnknownEvent(u64),
     #[error(transparent)]
     Open(#[from] OpenError),
     #[error(transparent)]
@@ -39,6 +42,9 @@ pub enum Problem {
     Exists,
     InUse,
     NotAWallet,
+    /// With the kind that the file needs.
+    WrongKey(KeyKind),
+    WrongWords,
     Version {
         found: i64,
         supported: i64,
@@ -57,6 +63,8 @@ impl fmt::Display for Problem {
             Self::Exists => write!(f, "exists already"),
             Self::InUse => write!(f, "is in use by another process"),
             Self::NotAWallet => write!(f, "is not a wallet file, or its first bytes are damaged"),
+            Self::WrongKey(kind) => write!(f, "is encrypted under another {kind}"),
+            Self::WrongWords => write!(f, "has other words"),
             Self::Version { found, supported } => {
                 write!(f, "has format version {found}, and this release reads version {supported}")
             }

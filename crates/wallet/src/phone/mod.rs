@@ -3,6 +3,7 @@
 mod address;
 mod coins;
 mod error;
+mod qr;
 mod radio;
 mod status;
 mod store;
@@ -24,9 +25,10 @@ use tokio::time::{Instant, sleep_until, timeout};
 pub use address::{Address, AddressError};
 pub use coins::FIRST_ROOM;
 pub use error::{Error, Problem};
+pub use qr::Qr;
 pub use radio::{Outage, ask_chain};
 pub use status::{Obstacle, Status};
-pub use store::{Entry, Store};
+pub use store::{Entry, KeptEvent, Key, KeyKind, Store};
 pub use words::{Words, WordsError};
 
 use self::radio::Radio;
@@ -52,18 +54,29 @@ pub struct Phone {
 
 impl Phone {
     /// Makes a wallet with fresh words and no channel. `directory` must have been verified.
-    pub fn create(path: &Path, directory: Directory, relay: RelayId) -> Result<Self, Error> {
+    pub fn create(
+        path: &Path,
+        key: &Key,
+        directory: Directory,
+        relay: RelayId,
+    ) -> Result<Self, Error> {
         directory.relay(relay).ok_or(Error::UnknownRelay(relay))?;
-        Self::make(path, directory, &Words::random(), |setup| Wallet::new(setup, relay))
+        Self::make(path, key, directory, &Words::random(), |setup| Wallet::new(setup, relay))
     }
 
     /// Makes a wallet that looks for its channel under coverage. [`Event::Restored`] follows.
-    pub fn restore(path: &Path, directory: Directory, words: &Words) -> Result<Self, Error> {
-        Self::make(path, directory, words, Wallet::recover)
+    pub fn restore(
+        path: &Path,
+        key: &Key,
+        directory: Directory,
+        words: &Words,
+    ) -> Result<Self, Error> {
+        Self::make(path, key, directory, words, Wallet::recover)
     }
 
     fn make(
         path: &Path,
+        key: &Key,
         directory: Directory,
         words: &Words,
         start: impl FnOnce(Setup) -> Wallet,
@@ -71,7 +84,7 @@ impl Phone {
         let (directory, seed, entropy) = (Arc::new(directory), words.seed(), Secret::random());
         let account = start(Setup { directory: directory.clone(), seed, entropy }).poll(0).account;
         let account = account.expect("a new account is unsaved");
-        Self::with_store(Store::create(path, &directory, words, &account)?)
+        Self::with_store(Store::create(path, key, &directory, words, &account)?)
     }
 
     /// Removes the wallet's file, if it has never had a channel and has no coin. Tells whether.
@@ -82,8 +95,8 @@ impl Phone {
     }
 
     /// Waits a few seconds if another process has the wallet open. The phone starts offline.
-    pub fn open(path: &Path) -> Result<Self, Error> {
-        Self::with_store(Store::open_locked(path)?)
+    pub fn open(path: &Path, key: &Key) -> Result<Self, Error> {
+        Self::with_store(Store::open_locked(path, key)?)
     }
 
     fn with_store(store: Store) -> Result<Self, Error> {
@@ -98,7 +111,7 @@ impl Phone {
         &self.wallet
     }
 
-    /// For the history.
+    /// For the history and the kept events.
     pub fn store(&self) -> &Store {
         &self.store
     }
@@ -118,8 +131,10 @@ impl Phone {
     pub fn pay(&mut self, order: Order) -> Result<Outgoing, Error> {
         let id = order.id;
         if let Some(sent) = self.sent(id)? {
-            let same = (sent.payee, sent.face.amount, &sent.memo)
-                == (Some(order.invoice.payee), order.amount, &order.memo);
+            // A payee's invoice changes with its relay, and a restore does not bring it back.
+            let same =
+                sent.payee.is_none_or(|it| it.payment_key == order.invoice.payee.payment_key)
+                    && (sent.face.amount, &sent.memo) == (order.amount, &order.memo);
             return if same { Ok(sent) } else { Err(Error::IdTaken(id)) };
         }
         self.wallet.pay(order)?;
@@ -237,6 +252,11 @@ impl Phone {
         let now_ms = self.clock.unix_ms();
         let turn = self.wallet.poll(now_ms);
         self.store.write(&turn, now_ms).inspect_err(|_| self.write_failed = true)?;
+        tracing::debug!(
+            payments = turn.payments.len(),
+            outputs = turn.outputs.len(),
+            "a turn is stored"
+        );
         if let Some(radio) = &mut self.radio {
             let directory = &self.wallet.setup.directory;
             turn.outputs.into_iter().for_each(|output| radio.carry_out(output, directory));

@@ -10,15 +10,17 @@ use super::*;
 use crate::payment::Book;
 use crate::{Incoming, IncomingStage, Turn};
 
+pub const KEY: Key = Key::Raw(Secret([7; 32]));
+
 /// A phone whose every server is one listener that never answers.
-struct Rig {
-    phone: Phone,
+pub struct Rig {
+    pub phone: Phone,
     server: TcpListener,
-    dir: TempDir,
+    pub dir: TempDir,
 }
 
 impl Rig {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let (dir, server) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
         server.set_nonblocking(true).unwrap();
         let (seed, address) = (Secret([1; 32]), server.local_addr().unwrap().to_string());
@@ -40,7 +42,7 @@ impl Rig {
             }],
             towers: vec![TowerEntry { id: TowerId(0), group: GroupId(0), link_key, address }],
         };
-        let phone = Phone::create(&dir.path().join("w"), directory, RelayId(0)).unwrap();
+        let phone = Phone::create(&dir.path().join("w"), &KEY, directory, RelayId(0)).unwrap();
         Self { phone, server, dir }
     }
 
@@ -49,7 +51,7 @@ impl Rig {
         self.sql(&format!("CREATE TRIGGER full BEFORE INSERT ON {target} {failure}"));
     }
 
-    fn sql(&self, statements: &str) {
+    pub fn sql(&self, statements: &str) {
         let connection = rusqlite::Connection::open(self.dir.path().join("w")).unwrap();
         connection.execute_batch(statements).unwrap();
     }
@@ -61,7 +63,7 @@ fn opening() -> Opening {
 }
 
 /// Stores pending payments whose amounts are their numbers, and finishes some.
-fn turn(numbers: std::ops::Range<u8>, finished: &[u8]) -> Turn {
+pub fn turn(numbers: std::ops::Range<u8>, finished: &[u8]) -> Turn {
     let (mut book, mut turn) = (Book::default(), Turn::default());
     for number in numbers {
         let preimage = Preimage([number; 32]);
@@ -115,9 +117,10 @@ fn a_later_directory_is_stored() {
 fn a_turn_is_stored_whole_or_not_at_all() {
     let mut rig = Rig::new();
     rig.fail_inserts("payments WHEN NEW.number = 2");
-    let turn = Turn { account: Some(vec![0]), ..turn(1..4, &[]) };
+    let turn = Turn { account: Some(vec![0]), events: vec![Event::Opened], ..turn(1..4, &[]) };
     rig.phone.store.write(&turn, 0).unwrap_err();
     assert_eq!(rig.phone.store.history(None, 9).unwrap(), []);
+    assert_eq!(rig.phone.store.events(9).unwrap(), []);
     assert_eq!(rig.phone.store.wallet().unwrap().status(), Status::NoChannel);
 }
 
@@ -132,7 +135,7 @@ async fn after_a_failed_write_a_phone_says_nothing_even_if_the_disk_recovers() {
     assert!(rig.server.accept().is_err());
 
     drop(rig.phone);
-    let mut phone = Phone::open(&rig.dir.path().join("w")).unwrap();
+    let mut phone = Phone::open(&rig.dir.path().join("w"), &KEY).unwrap();
     phone.open_channel(opening()).unwrap();
     assert_eq!(phone.store().wallet().unwrap().status(), Status::Opening);
 }
@@ -148,11 +151,11 @@ async fn a_sync_with_a_silent_relay_ends_when_its_budget_does() {
 fn only_a_blank_file_is_ever_replaced() {
     let rig = Rig::new();
     let path = |name| rig.dir.path().join(name);
-    let create = |name| match Phone::create(&path(name), rig.phone.directory().clone(), RelayId(0))
-    {
-        Err(Error::Store { problem, .. }) => Some(problem),
-        made => made.map(|_| None).unwrap(),
-    };
+    let create =
+        |name| match Phone::create(&path(name), &KEY, rig.phone.directory().clone(), RelayId(0)) {
+            Err(Error::Store { problem, .. }) => Some(problem),
+            made => made.map(|_| None).unwrap(),
+        };
     std::fs::write(path("blank"), "").unwrap();
     rusqlite::Connection::open(path("other")).unwrap().execute_batch("CREATE TABLE t (x)").unwrap();
     let problems = ["w", "other", "blank"].map(create);

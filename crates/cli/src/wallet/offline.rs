@@ -1,0 +1,95 @@
+//! The commands that need no network, and work while another has the wallet open.
+
+use anyhow::{Context, ensure};
+use tallyfern_wallet::phone::{KeptEvent, Qr, Status, Store};
+use tallyfern_wire::Amount;
+use tallyfern_wire::invoice::{Invoice, InvoiceError};
+use tallyfern_wire::request::PaymentRequest;
+
+use super::Printer;
+use super::line::{HISTORY_HEADING, Line};
+use super::options::Request;
+use crate::terminal::warn;
+
+pub fn words(store: &Store, printer: &Printer) -> anyhow::Result<()> {
+    printer.line(&Line::Words { words: store.words().reveal(), are_new: false });
+    Ok(())
+}
+
+pub fn address(store: &Store, printer: &Printer) -> anyhow::Result<()> {
+    printer.line(&Line::Address { address: store.wallet()?.address().to_string() });
+    Ok(())
+}
+
+pub fn invoice(store: &Store, options: &Request, printer: &Printer) -> anyhow::Result<()> {
+    let wallet = store.wallet()?;
+    if wallet.status() != Status::Open {
+        warn("warning: this wallet has no open channel, so it cannot collect what is paid to it");
+    }
+    let request = PaymentRequest::new(wallet.invoice(), options.amount, options.memo.clone())?;
+    if let Some(file) = &options.png {
+        let is_png = file.extension().is_some_and(|it| it.eq_ignore_ascii_case("png"));
+        ensure!(is_png, "the image's name must end in .png, so that it replaces no other file");
+        let written = std::fs::write(file, Qr::new(&request).to_png());
+        written.with_context(|| format!("cannot write {}", file.display()))?;
+    }
+    printer.line(&Line::Invoice {
+        invoice: request.invoice.to_string(),
+        uri: request.to_string(),
+        qr: options.qr.then(|| Qr::new(&request).for_terminal()),
+        as_uri: options.uri || options.amount.is_some() || !options.memo.is_empty(),
+    });
+    Ok(())
+}
+
+pub fn quote(
+    store: &Store,
+    invoice: &Invoice,
+    amount: Amount,
+    printer: &Printer,
+) -> anyhow::Result<()> {
+    let wallet = store.wallet()?;
+    // The fee is the payer's relay's, so it is known even for a relay that is too new to be.
+    if let Err(error @ InvoiceError::Network) = invoice.payee.check_network(wallet.directory()) {
+        return Err(error.into());
+    }
+    printer.line(&Line::quote(amount, wallet.fee(amount)));
+    Ok(())
+}
+
+pub fn balance(store: &Store, printer: &Printer) -> anyhow::Result<()> {
+    printer.line(&Line::balance(&store.wallet()?));
+    Ok(())
+}
+
+pub fn history(
+    store: &Store,
+    before: Option<u64>,
+    limit: u32,
+    printer: &Printer,
+) -> anyhow::Result<()> {
+    let entries = store.history(before, limit)?;
+    if !printer.json {
+        printer.text(if entries.is_empty() { "No payments." } else { HISTORY_HEADING });
+    }
+    entries.into_iter().rev().for_each(|entry| printer.line(&Line::payment(entry)));
+    Ok(())
+}
+
+pub fn events(
+    store: &Store,
+    handled: Option<u64>,
+    limit: u32,
+    printer: &Printer,
+) -> anyhow::Result<()> {
+    handled.map(|number| store.acknowledge(number)).transpose()?;
+    let line = |kept: KeptEvent| {
+        Line::of_event(kept.event).map(|it| Line::Event { number: kept.number, event: it.into() })
+    };
+    let lines: Vec<_> = store.events(limit)?.into_iter().filter_map(line).collect();
+    if lines.is_empty() && !printer.json {
+        printer.text("No events.");
+    }
+    lines.iter().for_each(|line| printer.line(line));
+    Ok(())
+}

@@ -1,0 +1,51 @@
+//! Payment requests, kept events, and what scripts and readers of the help rely on.
+
+use serde_json::{Value, json};
+
+use crate::rig::{SMALL_CLUSTER, Shell};
+
+#[test]
+fn a_request_is_paid_as_asked_and_its_events_wait_for_a_script() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let bob = shell.alice_and_bob();
+    let uri = shell.ok("wallet invoice -w bob --amount 2,500 --memo 'Hot tea'");
+    assert_eq!(uri, format!("tallyfern:{bob}?amount=2500&memo=Hot%20tea\n"));
+    shell.fails(&format!("wallet pay -w alice '{uri}' 25"), 1, "asks for 2500, not 25");
+    shell.fails(&format!("wallet pay -w alice {bob}"), 1, "names no amount");
+    shell.feed("wallet pay -w alice - --wait 90", &uri).unwrap();
+    shell.sync_until("bob", |balance| balance["spendable"] == 1_002_500);
+
+    let events = shell.json("wallet events -w bob");
+    let kinds: Vec<_> = events.iter().map(|line| &line["event"]["kind"]).collect();
+    assert_eq!(kinds, ["opened", "pending", "received"]);
+    assert_eq!(events[2]["event"]["memo"], "Hot tea");
+    assert_eq!(
+        shell.json(&format!("wallet events -w bob --ack {}", events[1]["number"])),
+        events[2..]
+    );
+    shell.fails("wallet events -w bob --ack 99", 1, "no event has had the number 99");
+    assert!(shell.json("wallet history -w bob --before 0").is_empty());
+}
+
+#[test]
+fn with_json_a_failure_is_json_too() {
+    let output = Shell::new().command("wallet balance --json").output().unwrap();
+    let line: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&line["kind"], output.status.code()), (&json!("error"), Some(1)));
+    assert!(line["message"].as_str().unwrap().contains("does not exist"));
+}
+
+#[test]
+fn every_wallet_command_has_an_example_in_its_help() {
+    let shell = Shell::new();
+    let help = shell.ok("wallet --help");
+    let listed = help.lines().skip_while(|line| *line != "Commands:").skip(1);
+    let names: Vec<_> = listed.map_while(|line| line.split_whitespace().next()).collect();
+    assert!(names.len() > 10, "{help}");
+    for name in names.into_iter().filter(|name| *name != "help") {
+        let help = shell.ok(&format!("wallet {name} --help"));
+        let (_, examples) = help.split_once("Example").unwrap_or_default();
+        assert!(examples.contains(&format!("tallyfern wallet {name}")), "{help}");
+    }
+}

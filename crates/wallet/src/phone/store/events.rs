@@ -1,0 +1,83 @@
+//! Events, kept from the step that caused them until the app has acknowledged them.
+
+use rusqlite::Connection;
+use tallyfern_wire::codec;
+
+use super::sealing::{Cipher, Place};
+use super::{Store, at};
+use crate::Event;
+use crate::phone::{Error, Problem};
+
+const EVENT_VERSION: u8 = 1;
+/// `AUTOINCREMENT` never gives a number out twice. An event replaces the last one of its `topic`.
+pub const SCHEMA: &str = "
+    CREATE TABLE events (
+        number INTEGER PRIMARY KEY AUTOINCREMENT,
+        topic TEXT UNIQUE,
+        created_ms INTEGER NOT NULL,
+        body BLOB NOT NULL
+    ) STRICT;";
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeptEvent {
+    /// From 1, and rising for the life of the file.
+    pub number: u64,
+    /// From the Unix epoch.
+    pub created_ms: u64,
+    pub event: Event,
+}
+
+/// The others change nothing that a user sees.
+pub(super) fn is_kept(event: &Event) -> bool {
+    !matches!(event, Event::TowerAck { .. } | Event::Spliced { fee: 0, .. })
+}
+
+/// A relay can cause these without end, so only the latest of each is kept.
+fn topic(event: &Event) -> Option<&'static str> {
+    match event {
+        Event::Delayed(_) => Some("delayed"),
+        Event::Trouble(_) => Some("trouble"),
+        _ => None,
+    }
+}
+
+pub(super) fn keep(
+    connection: &Connection,
+    cipher: &Cipher,
+    event: &Event,
+    now_ms: u64,
+) -> Result<(), Problem> {
+    let body = cipher.seal(Place::Event, &codec::encode_versioned(EVENT_VERSION, event));
+    let insert = "INSERT OR REPLACE INTO events (topic, created_ms, body) VALUES (?, ?, ?)";
+    connection.prepare_cached(insert)?.execute((topic(event), now_ms, body))?;
+    Ok(())
+}
+
+impl Store {
+    /// Up to `limit` events that have not been acknowledged, oldest first.
+    pub fn events(&self, limit: u32) -> Result<Vec<KeptEvent>, Error> {
+        at(&self.path, || {
+            let query = "SELECT number, created_ms, body FROM events ORDER BY number LIMIT ?";
+            let mut statement = self.connection.prepare_cached(query)?;
+            let rows = statement.query_and_then([limit], |row| {
+                let (number, created_ms, stored): (_, _, Vec<u8>) = row.try_into()?;
+                let body = self.cipher.open(Place::Event, &stored)?;
+                let event = codec::decode_versioned(EVENT_VERSION, &body)?;
+                Ok(KeptEvent { number, created_ms, event })
+            })?;
+            rows.collect()
+        })
+    }
+
+    /// Forgets the event with this number, and all before it. Safe to repeat.
+    pub fn acknowledge(&self, number: u64) -> Result<(), Error> {
+        let query = "SELECT coalesce(max(seq), 0) FROM sqlite_sequence WHERE name = 'events'";
+        let latest =
+            at(&self.path, || Ok(self.connection.query_row(query, [], |row| row.get(0))?))?;
+        if number > latest {
+            return Err(Error::UnknownEvent(number));
+        }
+        let delete = "DELETE FROM events WHERE number <= ?";
+        at(&self.path, || Ok(self.connection.execute(delete, [number]).map(drop)?))
+    }
+}

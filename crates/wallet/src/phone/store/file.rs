@@ -1,0 +1,88 @@
+//! Opening and locking a wallet's file.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use rusqlite::{Connection, OpenFlags};
+use rustix::fs::{FlockOperation, flock};
+use rustix::io::Errno;
+
+use crate::phone::Problem;
+
+pub const APPLICATION_ID: i32 = i32::from_be_bytes(*b"TFwl");
+pub const SCHEMA_VERSION: i64 = 2;
+pub const OWNER_ONLY: u32 = 0o600;
+/// Long enough for another command to finish a payment.
+const LOCK_WAIT: Duration = Duration::from_secs(5);
+const LOCK_PAUSE: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Format {
+    Blank,
+    /// Version 1.
+    Unencrypted,
+    Current,
+}
+
+pub fn connect(path: &Path) -> Result<Connection, Problem> {
+    // An absolute path is never taken for a URI or for ":memory:".
+    let path = match fs::canonicalize(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(Problem::Missing),
+        path => path?,
+    };
+    if !path.is_file() {
+        return Err(Problem::NotAWallet);
+    }
+    let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+    connection.busy_timeout(LOCK_WAIT)?;
+    // On Apple's systems a plain fsync stops at the drive's cache. Android has no folder for
+    // temporary files, and during an upgrade they would hold plain text.
+    connection.execute_batch(
+        "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA temp_store = MEMORY",
+    )?;
+    Ok(connection)
+}
+
+/// An error for any database but a wallet that this release can read.
+pub fn format(connection: &Connection) -> Result<Format, Problem> {
+    let query = "SELECT application_id, user_version, (SELECT count(*) FROM sqlite_schema)
+        FROM pragma_application_id, pragma_user_version";
+    let header: (i32, i64, i64) = connection.query_row(query, [], |row| row.try_into())?;
+    match header {
+        (0, 0, 0) => Ok(Format::Blank),
+        (APPLICATION_ID, 1, _) => Ok(Format::Unencrypted),
+        (APPLICATION_ID, SCHEMA_VERSION, _) => Ok(Format::Current),
+        (APPLICATION_ID, found, _) => Err(Problem::Version { found, supported: SCHEMA_VERSION }),
+        _ => Err(Problem::NotAWallet),
+    }
+}
+
+/// As [`connect`], for a file that holds a wallet already.
+pub fn connect_to_wallet(path: &Path) -> Result<(Connection, Format), Problem> {
+    let connection = connect(path)?;
+    match format(&connection)? {
+        Format::Blank => Err(Problem::Blank),
+        format => Ok((connection, format)),
+    }
+}
+
+/// Two writers would sign different states under one number. The lock has a file of its own, as
+/// closing a second descriptor of the database would drop SQLite's locks.
+pub fn lock(wallet: &Path) -> Result<File, Problem> {
+    let mut path = fs::canonicalize(wallet)?.into_os_string();
+    path.push("-lock");
+    let file = File::options().append(true).create(true).mode(OWNER_ONLY).open(path)?;
+    let started = Instant::now();
+    loop {
+        // The standard library's `try_lock` is not implemented on every phone's system.
+        match flock(&file, FlockOperation::NonBlockingLockExclusive) {
+            Ok(()) => return Ok(file),
+            Err(Errno::WOULDBLOCK) if started.elapsed() > LOCK_WAIT => return Err(Problem::InUse),
+            Err(Errno::WOULDBLOCK) => std::thread::sleep(LOCK_PAUSE),
+            Err(error) => return Err(io::Error::from(error).into()),
+        }
+    }
+}

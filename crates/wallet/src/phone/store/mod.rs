@@ -1,0 +1,257 @@
+//! A wallet's file: one SQLite database.
+
+mod events;
+mod file;
+mod sealing;
+#[cfg(test)]
+mod tests;
+mod upgrade;
+
+use std::fs::{self, File, Permissions};
+use std::io;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rusqlite::{Connection, Params, TransactionBehavior, params};
+use tallyfern_wire::codec;
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::directory::{DIRECTORY_VERSION, Directory};
+
+pub use events::KeptEvent;
+pub use sealing::{Key, KeyKind};
+
+use self::file::{APPLICATION_ID, Format, OWNER_ONLY, SCHEMA_VERSION, connect_to_wallet, lock};
+use self::sealing::{Cipher, Place, SealedWords};
+use super::{Error, Problem, Words};
+use crate::{Payment, Setup, Turn, Wallet};
+
+const SCHEMA: &str = "
+    CREATE TABLE parts (name TEXT PRIMARY KEY, body BLOB NOT NULL) STRICT;
+    CREATE TABLE payments (
+        number INTEGER PRIMARY KEY,
+        order_id INTEGER UNIQUE,
+        is_open INTEGER NOT NULL,
+        created_ms INTEGER NOT NULL,
+        body BLOB NOT NULL
+    ) STRICT;
+    CREATE INDEX open_payments ON payments (number) WHERE is_open;";
+const PUT_PART: &str = "INSERT OR REPLACE INTO parts VALUES (?, ?)";
+/// A wallet that starts its restore afresh gets its payments again, under new numbers.
+const PUT_PAYMENT: &str = "INSERT INTO payments VALUES (?, ?, ?, ?, ?)
+    ON CONFLICT (number) DO UPDATE SET is_open = excluded.is_open, body = excluded.body
+    ON CONFLICT (order_id) DO UPDATE
+    SET number = excluded.number, is_open = excluded.is_open, body = excluded.body";
+
+/// A payment, and when this wallet first stored it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// From the Unix epoch.
+    pub created_ms: u64,
+    pub payment: Payment,
+}
+
+/// Reads a wallet's file, and acknowledges its events. It works while a [`super::Phone`] has the file open.
+pub struct Store {
+    path: PathBuf,
+    connection: Connection,
+    words: Words,
+    seed: Secret,
+    cipher: Cipher,
+    /// After the connection, so that it is released last.
+    lock: Option<File>,
+}
+
+impl Store {
+    /// A version 1 file, which has no key, is first encrypted under `key`.
+    pub fn open(path: &Path, key: &Key) -> Result<Self, Error> {
+        at(path, || {
+            let (mut connection, format) = connect_to_wallet(path)?;
+            if format == Format::Unencrypted {
+                let _lock = lock(path)?;
+                upgrade::encrypt(&mut connection, key)?;
+            }
+            upgrade::wipe_if_due(&connection)?;
+            let words = SealedWords::decode(&raw_part(&connection, "words")?)?.open(key)?;
+            Ok(Self::new(path, connection, words))
+        })
+    }
+
+    fn new(path: &Path, connection: Connection, words: Words) -> Self {
+        let seed = words.seed();
+        Self { path: path.into(), connection, words, seed, cipher: Cipher::of(&seed), lock: None }
+    }
+
+    /// `None` for a version 1 file.
+    pub fn key_kind(path: &Path) -> Result<Option<KeyKind>, Error> {
+        at(path, || match connect_to_wallet(path)? {
+            (_, Format::Unencrypted) => Ok(None),
+            (connection, _) => {
+                Ok(Some(SealedWords::decode(&raw_part(&connection, "words")?)?.kind))
+            }
+        })
+    }
+
+    /// Makes `key` the only one that opens the file. It takes the words, so the old key may be lost.
+    pub fn change_key(path: &Path, words: &Words, key: &Key) -> Result<(), Error> {
+        at(path, || {
+            let (mut connection, _) = connect_to_wallet(path)?;
+            let _lock = lock(path)?;
+            if file::format(&connection)? == Format::Current {
+                upgrade::change_key(&mut connection, words, key)?;
+            } else if upgrade::plain_words(&connection)? == *words {
+                upgrade::encrypt(&mut connection, key)?;
+            } else {
+                return Err(Problem::WrongWords);
+            }
+            upgrade::wipe_if_due(&connection)
+        })
+    }
+
+    /// The wallet as it is stored now. Nothing that is done to it is kept.
+    pub fn wallet(&self) -> Result<Wallet, Error> {
+        at(&self.path, || {
+            let _one_moment = self.connection.unchecked_transaction()?;
+            let setup = Setup {
+                directory: Arc::new(codec::decode_versioned(
+                    DIRECTORY_VERSION,
+                    &self.part("directory")?,
+                )?),
+                seed: self.seed,
+                entropy: Secret::random(),
+            };
+            let open = self.entries("WHERE is_open", [])?.into_iter().map(|entry| entry.payment);
+            Ok(Wallet::restore(setup, &self.part("account")?, open.collect())?)
+        })
+    }
+
+    pub fn words(&self) -> &Words {
+        &self.words
+    }
+
+    /// The payment that this wallet made under `id`, finished or not.
+    pub fn order(&self, id: u64) -> Result<Option<Entry>, Error> {
+        at(&self.path, || Ok(self.entries("WHERE order_id = ?", [id.cast_signed()])?.pop()))
+    }
+
+    /// Up to `limit` payments, newest first. For the next page, pass the last one's number.
+    pub fn history(&self, before: Option<u64>, limit: u32) -> Result<Vec<Entry>, Error> {
+        let before = before.and_then(|number| number.try_into().ok()).unwrap_or(i64::MAX);
+        let page = "WHERE number < ? ORDER BY number DESC LIMIT ?";
+        at(&self.path, || self.entries(page, params![before, limit]))
+    }
+
+    fn part(&self, name: &str) -> Result<Vec<u8>, Problem> {
+        self.cipher.open(Place::Part(name), &raw_part(&self.connection, name)?)
+    }
+
+    fn entries(&self, filter: &str, values: impl Params) -> Result<Vec<Entry>, Problem> {
+        let query = format!("SELECT number, created_ms, body FROM payments {filter}");
+        let mut statement = self.connection.prepare_cached(&query)?;
+        let rows = statement.query_and_then(values, |row| {
+            let (number, created_ms, stored): (_, _, Vec<u8>) = row.try_into()?;
+            let body = self.cipher.open(Place::Payment(number), &stored)?;
+            Ok(Entry { created_ms, payment: Payment::decode(&body)? })
+        })?;
+        rows.collect()
+    }
+
+    /// As [`Self::open`], for the one process that may write.
+    pub(super) fn open_locked(path: &Path, key: &Key) -> Result<Self, Error> {
+        let mut store = Self::open(path, key)?;
+        store.lock = Some(at(path, || lock(path))?);
+        Ok(store)
+    }
+
+    /// Never replaces anything but a blank file, which is all that a crash in here can leave.
+    pub(super) fn create(
+        path: &Path,
+        key: &Key,
+        directory: &Directory,
+        words: &Words,
+        account: &[u8],
+    ) -> Result<Self, Error> {
+        at(path, || {
+            match File::options().write(true).create_new(true).mode(OWNER_ONLY).open(path) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                made => drop(made?),
+            }
+            let mut store = Self::new(path, file::connect(path)?, words.clone());
+            let still_blank = |connection: &Connection| match file::format(connection)? {
+                Format::Blank => Ok(()),
+                _ => Err(Problem::Exists),
+            };
+            still_blank(&store.connection)?;
+            store.lock = Some(lock(path)?);
+            still_blank(&store.connection)?;
+            fs::set_permissions(path, Permissions::from_mode(OWNER_ONLY))?;
+            store.connection.pragma_update(None, "journal_mode", "WAL")?;
+            let making =
+                store.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+            making.execute_batch(SCHEMA)?;
+            making.execute_batch(events::SCHEMA)?;
+            making.pragma_update(None, "application_id", APPLICATION_ID)?;
+            making.pragma_update(None, "user_version", SCHEMA_VERSION)?;
+            making.execute(PUT_PART, ("words", SealedWords::encode(words, key)))?;
+            put_directory(&making, &store.cipher, directory)?;
+            put_part(&making, &store.cipher, "account", account)?;
+            making.commit()?;
+            Ok(store)
+        })
+    }
+
+    /// All of the turn's writes or none, and on the disk when this returns.
+    pub(super) fn write(&mut self, turn: &Turn, now_ms: u64) -> Result<(), Error> {
+        let mut events = turn.events.iter().filter(|event| events::is_kept(event)).peekable();
+        let is_unchanged =
+            turn.account.is_none() && turn.directory.is_none() && turn.payments.is_empty();
+        if is_unchanged && events.peek().is_none() {
+            return Ok(());
+        }
+        at(&self.path, || {
+            let writing =
+                self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+            if let Some(account) = &turn.account {
+                put_part(&writing, &self.cipher, "account", account)?;
+            }
+            if let Some(directory) = &turn.directory {
+                put_directory(&writing, &self.cipher, directory)?;
+            }
+            for payment in &turn.payments {
+                let id = payment.order_id().map(u64::cast_signed);
+                let body = self.cipher.seal(Place::Payment(payment.number), &payment.encode());
+                let row = (payment.number, id, payment.is_open(), now_ms, body);
+                writing.prepare_cached(PUT_PAYMENT)?.execute(row)?;
+            }
+            events.try_for_each(|event| events::keep(&writing, &self.cipher, event, now_ms))?;
+            Ok(writing.commit()?)
+        })
+    }
+
+    /// The lock's file stays, as another process may be waiting on it.
+    pub(super) fn remove(self) -> Result<(), Error> {
+        drop(self.connection);
+        at(&self.path, || Ok(fs::remove_file(&self.path)?))
+    }
+
+    pub(super) fn error(&self, problem: Problem) -> Error {
+        Error::Store { path: self.path.clone(), problem }
+    }
+}
+
+fn raw_part(connection: &Connection, name: &str) -> Result<Vec<u8>, Problem> {
+    Ok(connection.query_row("SELECT body FROM parts WHERE name = ?", [name], |row| row.get(0))?)
+}
+
+fn put_part(to: &Connection, cipher: &Cipher, name: &str, body: &[u8]) -> Result<(), Problem> {
+    to.prepare_cached(PUT_PART)?.execute((name, cipher.seal(Place::Part(name), body)))?;
+    Ok(())
+}
+
+fn put_directory(to: &Connection, cipher: &Cipher, directory: &Directory) -> Result<(), Problem> {
+    put_part(to, cipher, "directory", &codec::encode_versioned(DIRECTORY_VERSION, directory))
+}
+
+fn at<T>(path: &Path, work: impl FnOnce() -> Result<T, Problem>) -> Result<T, Error> {
+    work().map_err(|problem| Error::Store { path: path.into(), problem })
+}

@@ -1,0 +1,205 @@
+use tallyfern_wire::phone::Rejection;
+use tallyfern_wire::{PaymentHash, RelayId, TowerId};
+use tempfile::TempDir;
+
+use super::*;
+use crate::phone::Phone;
+use crate::phone::tests::{KEY, Rig, turn};
+use crate::{Direction, Event};
+
+/// Made by the first release: a delivered, a received, a saved and a queued payment.
+const VERSION_1: &[u8] = include_bytes!("../../../fixtures/version-1.wallet");
+const ITS_WORDS: &str =
+    "flat amateur cruise art more home announce canyon mule become enough sting";
+const OTHER_KEY: Key = Key::Raw(Secret([8; 32]));
+/// Shorter than any secret, and too long to match by chance.
+const TRACE_BYTES: usize = 16;
+
+/// A version 1 file as a crash leaves it, with old values in its log and in free pages.
+struct OldFile {
+    dir: TempDir,
+    path: PathBuf,
+    values: Vec<Vec<u8>>,
+}
+
+impl OldFile {
+    fn new() -> Self {
+        let (dir, live) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        fs::write(live.path().join("w"), VERSION_1).unwrap();
+        let connection = Connection::open(live.path().join("w")).unwrap();
+        let churn = "PRAGMA secure_delete = OFF;
+            CREATE TABLE old AS SELECT parts.body FROM parts, payments, payments; DROP TABLE old;";
+        connection.execute_batch(&format!("{churn} PRAGMA wal_checkpoint; {churn}")).unwrap();
+        let values = connection
+            .prepare("SELECT body FROM parts UNION ALL SELECT body FROM payments")
+            .and_then(|mut all| all.query_map([], |row| row.get(0))?.collect())
+            .unwrap();
+        for name in ["w", "w-wal"] {
+            fs::copy(live.path().join(name), dir.path().join(name)).unwrap();
+        }
+        Self { path: dir.path().join("w"), dir, values }
+    }
+
+    fn shows_plain_text(&self) -> bool {
+        self.values.iter().any(|value| shows(self.dir.path(), value))
+    }
+}
+
+/// Whether a file in `dir` has any stretch of `value` that is not mere padding.
+fn shows(dir: &Path, value: &[u8]) -> bool {
+    let is_varied = |trace: &&[u8]| trace.iter().filter(|&&byte| byte == 0).count() < 8;
+    let traces: std::collections::BTreeSet<_> =
+        value.windows(TRACE_BYTES).filter(is_varied).collect();
+    let mut files = fs::read_dir(dir).unwrap().map(|file| fs::read(file.unwrap().path()).unwrap());
+    files.any(|bytes| bytes.windows(TRACE_BYTES).any(|stretch| traces.contains(stretch)))
+}
+
+fn problem<T>(result: Result<T, Error>) -> Problem {
+    match result.err() {
+        Some(Error::Store { problem, .. }) => problem,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn assert_whole(store: &Store) {
+    let memo = |entry: Entry| match entry.payment.direction {
+        Direction::Outgoing(sent) => sent.memo,
+        Direction::Incoming(got) => got.memo,
+    };
+    let memos: Vec<_> = store.history(None, 9).unwrap().into_iter().map(memo).collect();
+    assert_eq!(memos, ["memo queued", "memo saved", "memo received", "memo delivered"]);
+    assert_eq!(store.order(1).unwrap().map(memo).unwrap(), "memo delivered");
+    let balance = store.wallet().unwrap().balance();
+    assert_eq!((balance.spendable, balance.sending), (997_750, 47));
+    assert_eq!(store.words().reveal(), ITS_WORDS);
+}
+
+#[test]
+fn a_version_1_file_opens_whole_and_no_plain_text_is_left() {
+    let old = OldFile::new();
+    assert!(old.shows_plain_text());
+    let phone = Phone::open(&old.path, &KEY).unwrap();
+    assert!(!old.shows_plain_text());
+    assert_whole(phone.store());
+    assert_eq!(problem(Store::open(&old.path, &OTHER_KEY)), Problem::WrongKey(KeyKind::Raw));
+}
+
+#[test]
+fn an_upgrade_that_was_cut_short_before_its_wipe_is_finished() {
+    let old = OldFile::new();
+    let mut killed = file::connect(&old.path).unwrap();
+    upgrade::encrypt(&mut killed, &KEY).unwrap();
+    assert!(old.shows_plain_text());
+    let store = Store::open(&old.path, &KEY).unwrap();
+    assert!(!old.shows_plain_text());
+    assert_whole(&store);
+}
+
+#[test]
+fn an_upgrade_that_fails_midway_leaves_version_1() {
+    let old = OldFile::new();
+    let sql = |statements| Connection::open(&old.path).unwrap().execute_batch(statements).unwrap();
+    sql("CREATE TRIGGER full BEFORE UPDATE ON payments WHEN NEW.number = 2
+        BEGIN SELECT RAISE(FAIL, 'full'); END");
+    assert!(matches!(problem(Store::open(&old.path, &OTHER_KEY)), Problem::Io(_)));
+    assert_eq!(Store::key_kind(&old.path).unwrap(), None);
+    sql("DROP TRIGGER full");
+    assert_whole(&Store::open(&old.path, &KEY).unwrap());
+}
+
+#[test]
+fn a_damaged_row_of_version_1_stays_damaged_and_blocks_nothing_else() {
+    let old = OldFile::new();
+    let cut = "UPDATE payments SET body = substr(body, 1, length(body) - 1) WHERE number = 0";
+    Connection::open(&old.path).unwrap().execute_batch(cut).unwrap();
+    let store = Store::open(&old.path, &KEY).unwrap();
+    assert!(!old.shows_plain_text());
+    assert!(matches!(problem(store.order(1)), Problem::Damaged(_)));
+    assert_eq!(store.history(None, 3).unwrap().len(), 3);
+}
+
+#[test]
+fn a_new_file_shows_no_words_account_payment_or_event() {
+    let mut rig = Rig::new();
+    let (account, memo) = (Secret::random().0.repeat(2), "a memo of some length");
+    let events = vec![Event::Trouble(memo.into())];
+    let turn = Turn { account: Some(account.clone()), events, ..turn(1..2, &[]) };
+    rig.phone.store.write(&turn, 0).unwrap();
+    let (words, payment) = (rig.phone.store.words.reveal(), turn.payments[0].encode());
+    for value in [words.as_bytes(), &rig.phone.store.seed.0, &account, &payment, memo.as_bytes()] {
+        assert!(!shows(rig.dir.path(), value));
+    }
+}
+
+#[test]
+fn a_payment_does_not_open_in_another_row() {
+    let mut rig = Rig::new();
+    rig.phone.store.write(&turn(1..3, &[]), 0).unwrap();
+    rig.sql("UPDATE payments SET body = (SELECT body FROM payments WHERE number = 1)");
+    assert!(matches!(problem(rig.phone.store.wallet()), Problem::Damaged(_)));
+}
+
+#[test]
+fn the_words_alone_change_the_key_and_the_old_one_opens_nothing_in_the_file() {
+    let (old, words) = (OldFile::new(), ITS_WORDS.parse().unwrap());
+    let change = |words, key| Store::change_key(&old.path, words, key);
+    let (strange, composed) = (Words::random(), Key::Passphrase("caf\u{e9} au lait".into()));
+    assert_eq!(problem(change(&strange, &KEY)), Problem::WrongWords);
+    change(&words, &KEY).unwrap();
+    let under_old_key = raw_part(&file::connect(&old.path).unwrap(), "words").unwrap();
+    assert_eq!(problem(change(&strange, &OTHER_KEY)), Problem::WrongWords);
+
+    change(&words, &composed).unwrap();
+    assert!(!shows(old.dir.path(), &under_old_key));
+    for wrong in [KEY, Key::Passphrase("cafe au lait".into())] {
+        assert_eq!(problem(Store::open(&old.path, &wrong)), Problem::WrongKey(KeyKind::Passphrase));
+    }
+    assert_whole(&Store::open(&old.path, &Key::Passphrase("cafe\u{301} au lait".into())).unwrap());
+}
+
+#[test]
+fn an_event_comes_back_until_it_is_acknowledged_and_its_number_never_does() {
+    let Rig { mut phone, dir, .. } = Rig::new();
+    let mut happen = |events: &[Event]| {
+        phone.store.write(&Turn { events: events.into(), ..Turn::default() }, 0).unwrap();
+    };
+    let reopened = || Store::open(&dir.path().join("w"), &KEY).unwrap();
+    let kept = || -> Vec<_> {
+        reopened().events(9).unwrap().into_iter().map(|it| (it.number, it.event)).collect()
+    };
+    happen(&[Event::Opened, Event::TowerAck { state: 0, tower: TowerId(0) }, Event::Closing]);
+    assert_eq!(kept(), [(1, Event::Opened), (2, Event::Closing)]);
+    reopened().acknowledge(1).unwrap();
+    assert_eq!(kept(), [(2, Event::Closing)]);
+    assert!(matches!(reopened().acknowledge(3), Err(Error::UnknownEvent(3))));
+    (0..2).for_each(|_| reopened().acknowledge(2).unwrap());
+    happen(&[Event::Trouble("a".into()), Event::Closed, Event::Trouble("b".into())]);
+    assert_eq!(kept(), [(4, Event::Closed), (5, Event::Trouble("b".into()))]);
+}
+
+#[test]
+fn events_are_stored_as_they_always_were() {
+    let (hash, text) = (PaymentHash([9; 32]), || String::from("a"));
+    let hashed = |before: &[u8], after: &[u8]| [before, &hash.0, after].concat();
+    for (event, stored) in [
+        (Event::Opened, vec![0]),
+        (Event::OpenRefused(text()), vec![1, 1, b'a']),
+        (Event::Delayed(text()), vec![2, 1, b'a']),
+        (Event::Spliced { fee: 1, withdrawn: 2 }, vec![3, 1, 2]),
+        (Event::Moved { from: RelayId(1), to: RelayId(2) }, vec![4, 1, 2]),
+        (Event::Restored { found: true }, vec![5, 1]),
+        (Event::Queued { id: 1, amount: 2, fee: 3 }, vec![6, 1, 2, 3]),
+        (Event::Rejected { id: 1, reason: Rejection::Lapsed }, vec![7, 1, 10]),
+        (Event::Saved { id: 1, hash, expiry: 2, cutoff: 3, fee: 4 }, hashed(&[8, 1], &[2, 3, 4])),
+        (Event::Delivered { id: 1, decided: 2 }, vec![9, 1, 2]),
+        (Event::Refunded { id: 1, decided: 2 }, vec![10, 1, 2]),
+        (Event::Pending { hash, amount: 2, memo: text() }, hashed(&[11], &[2, 1, b'a'])),
+        (Event::Received { hash, amount: 2, memo: text() }, hashed(&[12], &[2, 1, b'a'])),
+        (Event::Lapsed { hash, amount: 2 }, hashed(&[13], &[2])),
+        (Event::Closing, vec![15]),
+        (Event::Closed, vec![16]),
+        (Event::Trouble(text()), vec![17, 1, b'a']),
+    ] {
+        assert_eq!(codec::decode(&stored), Ok(event));
+    }
+}

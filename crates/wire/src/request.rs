@@ -1,0 +1,206 @@
+//! A payment request: an invoice as a URI, with an optional amount and memo.
+
+use std::fmt;
+use std::str::FromStr;
+
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+
+use crate::Amount;
+use crate::invoice::{Invoice, InvoiceError};
+use crate::limits::{MAX_AMOUNT, MAX_MEMO_BYTES};
+
+const SCHEME: &str = "tallyfern";
+/// Well above any request, with room for stray spaces.
+const MAX_TEXT_BYTES: usize = 4096;
+
+/// Only the invoice is signed. The amount and the memo are for the payer to confirm.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PaymentRequest {
+    pub invoice: Invoice,
+    amount: Option<Amount>,
+    memo: String,
+}
+
+#[derive(Clone, Debug, thiserror::Error, PartialEq, Eq)]
+pub enum RequestError {
+    #[error(transparent)]
+    Invoice(#[from] InvoiceError),
+    #[error("the request is over {MAX_TEXT_BYTES} bytes")]
+    TooLong,
+    #[error("the request's amount must be a whole number from 1 to {MAX_AMOUNT}")]
+    Amount,
+    #[error("the request's memo must be text of up to {MAX_MEMO_BYTES} bytes")]
+    Memo,
+    #[error("the request gives its {0} twice")]
+    Repeated(String),
+    #[error("the request needs {0:?}, which this wallet does not know")]
+    Unknown(String),
+    #[error("the invoice names no amount, so one must be given")]
+    NoAmount,
+    #[error("the request asks for {asked}, not {given}")]
+    OtherAmount { asked: Amount, given: Amount },
+}
+
+impl PaymentRequest {
+    pub fn new(
+        invoice: Invoice,
+        amount: Option<Amount>,
+        memo: String,
+    ) -> Result<Self, RequestError> {
+        if amount.is_some_and(|amount| !(1..=MAX_AMOUNT).contains(&amount)) {
+            return Err(RequestError::Amount);
+        }
+        if memo.len() > MAX_MEMO_BYTES {
+            return Err(RequestError::Memo);
+        }
+        Ok(Self { invoice, amount, memo })
+    }
+
+    pub fn amount(&self) -> Option<Amount> {
+        self.amount
+    }
+
+    pub fn memo(&self) -> &str {
+        &self.memo
+    }
+
+    /// What to pay, if the payer has `given` an amount or none. Two that differ are an error.
+    pub fn amount_to_pay(&self, given: Option<Amount>) -> Result<Amount, RequestError> {
+        match (self.amount, given) {
+            (Some(asked), Some(given)) if asked != given => {
+                Err(RequestError::OtherAmount { asked, given })
+            }
+            _ => self.amount.or(given).ok_or(RequestError::NoAmount),
+        }
+    }
+
+    /// With the scheme and the invoice in capitals, which take a third less room in a QR code.
+    pub fn to_upper_uri(&self) -> String {
+        let mut uri = self.to_string();
+        let query_at = uri.find('?').unwrap_or(uri.len());
+        uri[..query_at].make_ascii_uppercase();
+        uri
+    }
+}
+
+impl fmt::Display for PaymentRequest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{SCHEME}:{}", self.invoice)?;
+        let mut separator = '?';
+        if let Some(amount) = self.amount {
+            write!(f, "?amount={amount}")?;
+            separator = '&';
+        }
+        if !self.memo.is_empty() {
+            write!(f, "{separator}memo={}", utf8_percent_encode(&self.memo, NON_ALPHANUMERIC))?;
+        }
+        Ok(())
+    }
+}
+
+/// Takes a URI or a bare invoice, in either letter case and with stray spaces and line breaks.
+/// Only the memo keeps its case and its inner spaces.
+impl FromStr for PaymentRequest {
+    type Err = RequestError;
+
+    fn from_str(text: &str) -> Result<Self, RequestError> {
+        if text.len() > MAX_TEXT_BYTES {
+            return Err(RequestError::TooLong);
+        }
+        let (head, query) = text.split_once('?').unwrap_or((text, ""));
+        let head = squeezed(head);
+        let invoice = match head.split_once(':') {
+            Some((SCHEME, rest)) => rest.trim_matches('/').parse()?,
+            _ => head.parse()?,
+        };
+        let (mut amount, mut memo) = (None, None);
+        for field in query.split('&') {
+            let (name, value) = field.split_once('=').unwrap_or((field, ""));
+            let name = squeezed(name);
+            let is_repeat = match name.as_str() {
+                "amount" => {
+                    amount.replace(squeezed(value).parse().or(Err(RequestError::Amount))?).is_some()
+                }
+                "memo" => memo.replace(read_memo(value)?).is_some(),
+                // As in BIP 21, only this prefix makes an unknown field matter.
+                _ if name.starts_with("req-") => return Err(RequestError::Unknown(name)),
+                _ => false,
+            };
+            if is_repeat {
+                return Err(RequestError::Repeated(name));
+            }
+        }
+        Self::new(invoice, amount, memo.unwrap_or_default())
+    }
+}
+
+/// In lower case, without spaces or the invisible marks that editors and chat apps add.
+fn squeezed(text: &str) -> String {
+    let is_blank =
+        |it: char| it.is_whitespace() || matches!(it, '\u{200b}'..='\u{200f}' | '\u{feff}');
+    text.replace(is_blank, "").to_ascii_lowercase()
+}
+
+/// Many URI libraries write a space as `+`.
+fn read_memo(value: &str) -> Result<String, RequestError> {
+    let value = value.trim().replace(['\r', '\n'], "").replace('+', " ");
+    Ok(percent_decode_str(&value).decode_utf8().or(Err(RequestError::Memo))?.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::invoice::tests::invoice;
+
+    fn request(amount: Option<Amount>, memo: &str) -> PaymentRequest {
+        PaymentRequest::new(invoice(), amount, memo.into()).unwrap()
+    }
+
+    #[test]
+    fn a_request_reads_back_however_it_was_copied() {
+        for request in [request(None, ""), request(Some(7), ""), request(None, " a+b &c=?% चाय")]
+        {
+            assert_eq!(request.to_string().parse(), Ok(request.clone()));
+            assert_eq!(request.to_upper_uri().parse(), Ok(request));
+        }
+        let text = invoice().to_string();
+        let (start, end) = text.split_at(50);
+        for copied in [
+            format!(
+                "\u{feff} TallyFern: {start}\r\n\u{200b}{end} ? AMOUNT = 25 00&Memo=Hot%2\n0tea\r\n"
+            ),
+            format!("tallyfern://{text}/?memo=Hot+tea&shop=7&amount=2500&"),
+            format!("{text}?amount=2500&memo=Hot tea"),
+        ] {
+            assert_eq!(copied.parse(), Ok(request(Some(2500), "Hot tea")), "{copied}");
+        }
+        assert_eq!(text.parse(), Ok(request(None, "")));
+    }
+
+    #[test]
+    fn a_doubtful_request_is_refused_and_never_guessed() {
+        let error = |query| format!("{}?{query}", invoice()).parse::<PaymentRequest>().unwrap_err();
+        for amount in ["", "0", "-5", "2.500", "2,500", "1e3", "2100000000000001"] {
+            assert_eq!(error(format!("amount={amount}")), RequestError::Amount, "{amount}");
+        }
+        assert_eq!(error("amount=1&AMOUNT=2".into()), RequestError::Repeated("amount".into()));
+        assert_eq!(error("memo=%ff".into()), RequestError::Memo);
+        assert_eq!(error(format!("memo={}", "x".repeat(141))), RequestError::Memo);
+        assert_eq!(error("req-by=9".into()), RequestError::Unknown("req-by".into()));
+        assert_eq!(error("x".repeat(5000)), RequestError::TooLong);
+        let foreign = format!("bitcoin:{}", invoice()).parse::<PaymentRequest>();
+        assert_eq!(foreign, Err(InvoiceError::NotAnInvoice.into()));
+    }
+
+    #[test]
+    fn the_payer_and_the_request_must_agree_on_the_amount() {
+        let (open, fixed) = (request(None, ""), request(Some(5), ""));
+        assert_eq!([None, Some(5)].map(|given| fixed.amount_to_pay(given)), [Ok(5), Ok(5)]);
+        assert_eq!(
+            fixed.amount_to_pay(Some(6)),
+            Err(RequestError::OtherAmount { asked: 5, given: 6 })
+        );
+        assert_eq!(open.amount_to_pay(Some(6)), Ok(6));
+        assert_eq!(open.amount_to_pay(None), Err(RequestError::NoAmount));
+    }
+}
