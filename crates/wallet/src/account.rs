@@ -56,6 +56,17 @@ pub(crate) enum Wish {
     Withdraw { amount: Amount, to: VerifyKey },
     Leave { to: VerifyKey },
     Close,
+    PayOut(Payout),
+}
+
+/// A withdrawal from plain coins.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Payout {
+    /// `None` for all that there is.
+    pub amount: Option<Amount>,
+    pub to: VerifyKey,
+    /// It spends this many of the account's first coins. 0 until they are chosen.
+    pub coins: u8,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -66,8 +66,12 @@ impl Wallet {
         }
     }
 
-    /// Pays `amount` to the key `to` on chain, for `SPLICE_FEE`.
+    /// Pays `amount` to the key `to` on chain, for `SPLICE_FEE`. With no channel it is paid from
+    /// the wallet's coins, and needs no relay.
     pub fn withdraw(&mut self, amount: Amount, to: VerifyKey) -> Result<(), FundsError> {
+        if self.has_only_coins() {
+            return self.pay_out(Some(amount), to);
+        }
         let (needed, spendable) = (amount.saturating_add(SPLICE_FEE), self.balance().spendable);
         self.check_wish(&to)?;
         if amount == 0 || needed > spendable {
@@ -78,11 +82,19 @@ impl Wallet {
     }
 
     /// Closes the channel as friends once every payment has ended, and pays the balance to `to`.
+    /// With no channel it pays the wallet's coins there, for `SPLICE_FEE`, and opens none.
     pub fn leave(&mut self, to: VerifyKey) -> Result<(), FundsError> {
+        if self.has_only_coins() {
+            return self.pay_out(None, to);
+        }
         self.check_wish(&to)?;
         let account = self.account.edit();
         (account.wish, account.stays) = (Some(Wish::Leave { to }), false);
         Ok(())
+    }
+
+    fn has_only_coins(&self) -> bool {
+        self.account.home.is_none() && self.account.recovery.is_none()
     }
 
     fn check_wish(&self, to: &VerifyKey) -> Result<(), FundsError> {

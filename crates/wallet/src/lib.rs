@@ -4,6 +4,7 @@
 //! [`phone::Phone`] runs it on a disk and a network.
 
 mod account;
+mod choosing;
 mod closing;
 mod funds;
 mod io;
@@ -13,6 +14,7 @@ mod opening;
 mod paying;
 mod payment;
 pub mod phone;
+mod plain;
 mod reading;
 mod receiving;
 mod recovery;

@@ -1,21 +1,21 @@
-//! A new channel after a close, at another relay if need be, and finding payees that have moved.
+//! A new channel after a close, telling every relay where it is, and finding payees that have moved.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tallyfern_channel::closing::Standing;
 use tallyfern_channel::{Violation, require};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::chain::USUAL_FEE_RATE;
-use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::directory::{RelayStatus, SignedDirectory};
-use tallyfern_wire::forwarding::{Bucket, Forwarding, MAX_LOOKUPS, MAX_PAST_RELAYS};
+use tallyfern_wire::directory::SignedDirectory;
+use tallyfern_wire::forwarding::{Bucket, Forwarding, MAX_LOOKUPS};
 use tallyfern_wire::invoice::Payee;
 use tallyfern_wire::phone::ToRelay;
 
 use crate::account::{Home, OwnCoin};
-use crate::{Event, IncomingStage, OutgoingStage, Wallet};
+use crate::choosing::was_cheated;
+use crate::session::Session;
+use crate::{IncomingStage, OutgoingStage, Wallet};
 
 const MAX_KNOWN_RECORDS: usize = 65_536;
 
@@ -49,11 +49,6 @@ impl Lookups {
     }
 }
 
-fn was_cheated(home: &Home) -> bool {
-    let published = home.report().and_then(|report| report.ending?.commitment);
-    published.is_some_and(|it| it.by == Side::Host && it.standing == Standing::Revoked)
-}
-
 impl Wallet {
     pub(crate) fn lookups(&self) -> Vec<Bucket> {
         let queued = self.outgoing.iter().filter(|sent| sent.stage == OutgoingStage::Queued);
@@ -71,17 +66,6 @@ impl Wallet {
             self.turn.directory = Some(self.setup.directory.clone());
         }
         Ok(())
-    }
-
-    /// The relays that take new phones, and have not cheated this one.
-    pub(crate) fn serving_relays(&self) -> impl Iterator<Item = RelayId> {
-        let cheated = |relay| {
-            self.account.ended.iter().any(|home| home.ticket.relay == relay && was_cheated(home))
-        };
-        let relays = self.setup.directory.relays.iter();
-        relays
-            .filter(move |it| it.status == RelayStatus::Serving && !cheated(it.id))
-            .map(|it| it.id)
     }
 
     pub(crate) fn lacks_channel(&self) -> bool {
@@ -106,34 +90,6 @@ impl Wallet {
         self.unspent_coins().filter(|_| can_open)
     }
 
-    /// Moves away from a relay that has cheated, or that takes no more channels.
-    pub(crate) fn choose_relay(&mut self) {
-        let is_new = self.account.home.is_none()
-            && self.account.next.is_none()
-            && self.account.opening.is_some();
-        let old = self.account.relay;
-        if !(is_new || self.reopening_coins().is_some())
-            || self.serving_relays().any(|relay| relay == old)
-        {
-            return;
-        }
-        let Some(relay) = self.draw_other_relay() else { return };
-        let account = self.account.edit();
-        account.past_relays.retain(|&past| past != old);
-        account.past_relays.insert(0, old);
-        account.past_relays.truncate(MAX_PAST_RELAYS);
-        (account.relay, account.moves, account.move_is_stored) = (relay, account.moves + 1, false);
-        self.emit(Event::Moved { from: old, to: relay });
-        self.plan_visits();
-        self.redial();
-    }
-
-    fn draw_other_relay(&mut self) -> Option<RelayId> {
-        let others: Vec<_> = self.serving_relays().filter(|&it| it != self.account.relay).collect();
-        let draw = u32::from_le_bytes(self.draw_bytes());
-        others.get(draw as usize % others.len().max(1)).copied()
-    }
-
     /// A relay that was retired while the phone slept is not there to say so. So a phone that needs
     /// a channel from a silent relay visits another, once in each coverage, for its directory.
     pub(crate) fn seek_directory(&mut self) {
@@ -147,10 +103,15 @@ impl Wallet {
         }
     }
 
-    /// Printed invoices name earlier relays, so every relay is told where the phone is now.
+    /// Printed invoices name earlier relays, so every relay is told where the phone is now. That
+    /// goes with its signature on the new channel, so that a phone lost later has been heard of.
     pub(crate) fn announce_move(&mut self) {
+        let is_known = |it: &&Session| {
+            self.trading_session().is_some()
+                || it.applying.as_ref().is_some_and(|it| it.is_committed())
+        };
         if !self.account.move_is_stored
-            && self.trading_session().is_some_and(|it| it.unstored_moves.is_none())
+            && self.session().filter(is_known).is_some_and(|it| it.unstored_moves.is_none())
         {
             let (identity, account) = (self.setup.seed.identity_key(), &self.account);
             let record = |&from| Forwarding::new(&identity, from, account.relay, account.moves);

@@ -8,8 +8,7 @@ use tallyfern_wire::Amount;
 use tallyfern_wire::backup::KeySalt;
 use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::channel::{ChannelKind, Open, SPLICE_FEE};
-use tallyfern_wire::crypto::{DhKey, DhPublic, Secret, SignKey, VerifyKey};
-use tallyfern_wire::deadlines::is_final;
+use tallyfern_wire::crypto::{DhKey, DhPublic, Secret, VerifyKey};
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::tower::Ticket;
 
@@ -61,6 +60,12 @@ pub(crate) struct Applying {
     index: u32,
 }
 
+impl Applying {
+    pub fn is_committed(&self) -> bool {
+        matches!(self.stage, Stage::Committed(_))
+    }
+}
+
 enum Stage {
     Requested(Box<Stake>),
     Committed(Box<Draft>),
@@ -89,6 +94,7 @@ impl Wallet {
             || account.next.is_some()
             || account.opening.is_some()
             || account.stays
+            || account.wish.is_some()
             || account.recovery.is_some()
         {
             return Err(OpenError::Exists);
@@ -111,7 +117,8 @@ impl Wallet {
         let Some(session) = self.session().filter(|it| is_free(it) && !self.is_visiting()) else {
             return;
         };
-        let (is_invited, not_before_ms) = (session.invited, session.apply_at_ms);
+        let is_invited = session.invited;
+        let not_before_ms = session.apply_at_ms.max(self.shunned_until_ms(self.account.relay));
         if self.account.next.is_some() || self.account.recovery.is_some() {
             return;
         }
@@ -126,7 +133,9 @@ impl Wallet {
             )),
             None => self.reopening_coins().map(|coins| (coins.clone(), OwnCoin::sum(&coins))),
         };
-        if let Some((coins, balance)) = wanted.filter(|_| self.is_due(not_before_ms)) {
+        if let Some((coins, balance)) =
+            wanted.filter(|_| self.account.wish.is_none() && self.is_due(not_before_ms))
+        {
             self.request((&coins, balance), seed.coin_key().public(), None, 0);
         }
     }
@@ -162,11 +171,10 @@ impl Wallet {
         let (seed, index) = (self.setup.seed, self.account.next_channel);
         let salt = KeySalt { index, nonce: self.draw_bytes() };
         let keys = channel_keys(&seed, salt);
-        let key = |own: &OwnCoin| {
-            own.channel.map_or_else(|| seed.coin_key(), |it| SignKey::new(payout_secret(&seed, it)))
-        };
-        let coins =
-            coins.iter().map(|own| (own.coin.outpoint, own.coin.amount, key(own))).collect();
+        let coins = coins
+            .iter()
+            .map(|own| (own.coin.outpoint, own.coin.amount, self.key_of(own)))
+            .collect();
         let uploader = uploader(&keys);
         let stake = Stake::new(keys, balance, coins, change_key);
         let (guest, host_balance) = (stake.contribution.clone(), self.account.room);
@@ -237,13 +245,16 @@ impl Wallet {
     pub(crate) fn on_open_refused(&mut self, reason: &str) {
         let Some(applying) = self.talk().applying.take() else { return };
         self.talk().apply_at_ms = self.now_ms + REFUSAL_PAUSE_MS;
+        let goes_on = self.take_refusal(applying.fee.is_some(), reason);
         let printable = reason.chars().filter(|character| !character.is_control());
         let reason = printable.take(MAX_REFUSAL_CHARS).collect();
-        if applying.fee.is_none() && self.account.edit().opening.take().is_some() {
-            self.emit(Event::OpenRefused(reason));
-        } else {
-            self.emit(Event::Delayed(reason));
+        if goes_on {
+            return self.emit(Event::Delayed(reason));
         }
+        for coin in self.account.edit().opening.take().into_iter().flat_map(|it| it.coins) {
+            self.keep_coin(OwnCoin { coin, channel: None });
+        }
+        self.emit(Event::OpenRefused(reason));
     }
 
     /// The phone sees the funding for itself, never on its relay's word (R12).
@@ -252,10 +263,7 @@ impl Wallet {
             return;
         };
         let (txid, inputs) = (next.tx.compute_txid(), next.inputs());
-        let spends = inputs.iter().filter_map(|input| Some((input, facts.spends.get(input)?)));
-        let spends: Vec<_> =
-            spends.filter(|(_, spend)| is_final(spend.height, facts.tip)).collect();
-        let Some((_, spend)) = spends.first() else { return };
+        let Some(spend) = inputs.iter().find_map(|input| facts.final_spend(input)) else { return };
         let account = self.account.edit();
         if spend.tx.compute_txid() == txid {
             account.coins.retain(|own| !inputs.contains(&own.coin.outpoint));

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Transaction};
-use tallyfern_wire::chain::{OutputStatus, Spend};
+use tallyfern_wire::chain::{Coin, OutputStatus, Spend};
+use tallyfern_wire::deadlines::is_final;
 use tallyfern_wire::{Amount, Height};
 
-use crate::account::Phase;
+use crate::account::{OwnCoin, Phase, Wish};
+use crate::plain::Calm;
 use crate::wallet::Coverage;
 use crate::{ChainAnswer, ChainQuery, Output, Wallet};
 
@@ -26,6 +28,7 @@ pub(crate) struct ChainWatch {
     /// The phone has acted on a whole answer in this coverage.
     pub up_to_date: bool,
     pub seen_coins: Option<SeenCoins>,
+    pub calm: Calm,
     tip: Option<Height>,
 }
 
@@ -45,6 +48,15 @@ impl Facts {
     /// `None` if it was not asked.
     pub fn status(&self, outpoint: &OutPoint) -> Option<&OutputStatus> {
         self.statuses.get(outpoint)
+    }
+
+    pub fn final_spend(&self, outpoint: &OutPoint) -> Option<&Spend> {
+        self.spends.get(outpoint).filter(|spend| is_final(spend.height, self.tip))
+    }
+
+    pub fn is_unspent(&self, coin: &Coin) -> bool {
+        let status = self.status(&coin.outpoint);
+        matches!(status, Some(OutputStatus::Unspent { amount, .. }) if *amount == coin.amount)
     }
 }
 
@@ -75,6 +87,7 @@ impl Wallet {
             || self.is_closing()
             || awaits_coins
             || awaits_deposit
+            || matches!(self.account.wish, Some(Wish::PayOut(_)))
     }
 
     pub(crate) fn watch_chain(&mut self) {
@@ -124,8 +137,11 @@ impl Wallet {
         (chain.tip, chain.suspicious) = (Some(tip), false);
         let facts = Facts { tip, fee_rate, spends, statuses };
 
+        self.follow_own_spends(&facts);
         self.follow_next(&facts);
         self.see_coins(&facts);
+        self.advance_payout(&facts);
+        self.cancel_stuck_funding(&facts);
         if keys > 0 {
             self.on_scan(coins);
         }
@@ -139,18 +155,13 @@ impl Wallet {
     }
 
     fn see_coins(&mut self, facts: &Facts) {
-        let is_spent = |own: &crate::account::OwnCoin| {
-            facts
-                .spends
-                .get(&own.coin.outpoint)
-                .is_some_and(|it| tallyfern_wire::deadlines::is_final(it.height, facts.tip))
-        };
+        let is_spent = |own: &OwnCoin| facts.final_spend(&own.coin.outpoint).is_some();
         if self.account.coins.iter().any(is_spent) {
             self.account.edit().coins.retain(|own| !is_spent(own));
         }
         let all_asked = self.coins().all(|coin| facts.status(&coin.outpoint).is_some());
-        let is_unspent = |coin: &tallyfern_wire::chain::Coin| matches!(facts.status(&coin.outpoint), Some(OutputStatus::Unspent { amount, .. }) if *amount == coin.amount);
-        let unspent = self.coins().filter(is_unspent).map(|coin| coin.outpoint).collect();
+        let unspent =
+            self.coins().filter(|it| facts.is_unspent(it)).map(|it| it.outpoint).collect();
         self.covered().chain.seen_coins =
             all_asked.then_some(SeenCoins { unspent, fee_rate: facts.fee_rate });
     }

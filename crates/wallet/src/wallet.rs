@@ -12,6 +12,7 @@ use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::{Amount, RelayId, StateNumber};
 
 use crate::account::{Line, OwnCoin, Phase, StoredAccount, Wish};
+use crate::choosing::Search;
 use crate::link::RelayLink;
 use crate::payment::Book;
 use crate::reading::ChainWatch;
@@ -54,6 +55,7 @@ pub(crate) struct Coverage {
     /// Earlier relays to hear from before the current one.
     pub visits: BTreeSet<RelayId>,
     pub has_sought_directory: bool,
+    pub search: Search,
     /// The state whose short claims await their settlement, and since when.
     pub stalled: Option<(StateNumber, u64)>,
     /// A close over that is near.
@@ -164,6 +166,7 @@ impl Wallet {
     pub(crate) fn withdrawing(&self) -> Amount {
         match self.account.wish {
             Some(Wish::Withdraw { amount, .. }) => amount + SPLICE_FEE,
+            Some(Wish::PayOut(payout)) => payout.amount.map_or(0, |amount| amount + SPLICE_FEE),
             _ => 0,
         }
     }

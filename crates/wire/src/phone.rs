@@ -15,6 +15,9 @@ use crate::{
     ReleaseToken, RevocationSecret, StateNumber, Tag, TowerId,
 };
 
+/// The one reason for `OpenRefused` that a wallet acts on.
+pub const HAS_CHANNEL: &str = "this phone has a channel with the relay already";
+
 /// Rides in the handshake's first message.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {

@@ -4,12 +4,17 @@ use bitcoin::hashes::Hash;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::{TapSighashType, Transaction, TxOut, Witness};
 use tallyfern_wire::Amount;
-use tallyfern_wire::channel::Coin;
-use tallyfern_wire::crypto::SignKey;
+use tallyfern_wire::chain::{self, USUAL_FEE_RATE};
+use tallyfern_wire::channel::{Coin, SPLICE_FEE};
+use tallyfern_wire::crypto::{SignKey, VerifyKey};
 
 use super::fees::{COIN_INPUT_VBYTES, FRAME_VBYTES, OUTPUT_VBYTES};
 use super::path::{input, output, transaction};
 use super::scripts::pay_to;
+
+/// As many as `SPLICE_FEE` pays for.
+pub const MAX_PAYOUT_COINS: usize =
+    ((SPLICE_FEE / USUAL_FEE_RATE - FRAME_VBYTES - 2 * OUTPUT_VBYTES) / COIN_INPUT_VBYTES) as usize;
 
 /// What the key of the coin at input `at` signs.
 pub(super) fn coin_digest(
@@ -37,9 +42,33 @@ pub fn recoin(
         .iter()
         .try_fold(coin.amount.checked_sub(fee)?, |rest, piece| rest.checked_sub(*piece))?;
     let outputs = pieces.iter().chain([&rest]).map(|&amount| output(amount, pay_to(&coin.key)));
-    let mut tx = transaction(0, vec![input(coin.outpoint, 0)], outputs.collect());
-    let digest =
-        coin_digest(&mut SighashCache::new(&tx), 0, &[output(coin.amount, pay_to(&coin.key))]);
-    tx.input[0].witness = Witness::from_slice(&[key.sign(digest).0]);
-    Some(tx)
+    let coin = chain::Coin { outpoint: coin.outpoint, amount: coin.amount };
+    Some(spend(&[(coin, key.clone())], outputs.collect()))
+}
+
+/// Pays `to` the `amount`, or else all, for `SPLICE_FEE`. The rest goes to the first coin's key.
+/// `None` if the coins are too small.
+pub fn payout(
+    coins: &[(chain::Coin, SignKey)],
+    amount: Option<Amount>,
+    to: &VerifyKey,
+) -> Option<Transaction> {
+    let worth = coins.iter().try_fold(0, |sum, (coin, _)| coin.amount.checked_add(sum))?;
+    let free = worth.checked_sub(SPLICE_FEE)?;
+    let amount = amount.unwrap_or(free);
+    let rest = free.checked_sub(amount)?;
+    let change = (rest > 0).then(|| output(rest, pay_to(&coins[0].1.public())));
+    Some(spend(coins, [output(amount, pay_to(to))].into_iter().chain(change).collect()))
+}
+
+fn spend(coins: &[(chain::Coin, SignKey)], outputs: Vec<TxOut>) -> Transaction {
+    let inputs = coins.iter().map(|(coin, _)| input(coin.outpoint, 0));
+    let spent: Vec<_> =
+        coins.iter().map(|(it, key)| output(it.amount, pay_to(&key.public()))).collect();
+    let mut tx = transaction(0, inputs.collect(), outputs);
+    for (at, (_, key)) in coins.iter().enumerate() {
+        let digest = coin_digest(&mut SighashCache::new(&tx), at, &spent);
+        tx.input[at].witness = Witness::from_slice(&[key.sign(digest).0]);
+    }
+    tx
 }

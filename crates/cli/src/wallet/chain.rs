@@ -40,29 +40,49 @@ pub async fn deposit(mut online: Online<'_>, faucet: Option<Amount>) -> anyhow::
     Ok(())
 }
 
+/// Tells whose help it takes to move the wallet's money: with no channel, only the chain's.
+async fn prepare(online: &mut Online<'_>) -> anyhow::Result<Needs> {
+    let has_only_coins = |phone: &Phone| {
+        phone.wallet().channel().is_none() && phone.wallet().status() != Status::Restoring
+    };
+    if !has_only_coins(&online.phone) && online.phone.wallet().status() != Status::Leaving {
+        online.catch_up().await?;
+    }
+    if !has_only_coins(&online.phone) {
+        return Ok(Needs::RelayAndChain);
+    }
+    online.refuse_old_copy()?;
+    by(online.deadline, online.phone.find_coins()).await?;
+    Ok(Needs::Chain)
+}
+
 pub async fn withdraw(mut online: Online<'_>, amount: Amount, to: Address) -> anyhow::Result<()> {
-    online.catch_up().await?;
+    let needs = prepare(&mut online).await?;
     online.printer.line(&Line::quote(amount, SPLICE_FEE));
     online.phone.withdraw(amount, to)?;
     let fees = online.phone.wallet().chain_fees();
     let is_over = |phone: &Phone| phone.wallet().awaited_withdrawal() == 0;
-    let over = online.until(Needs::RelayAndChain, is_over).await?;
+    let over = online.until(needs, is_over).await?;
     online.refuse_old_copy()?;
     online.finish().await;
     over.map_err(unfinished("the withdrawal"))?;
     let wallet = online.phone.wallet();
-    let is_paid = wallet.status() == Status::Open && wallet.chain_fees() > fees;
+    let is_unbroken = needs == Needs::Chain || wallet.status() == Status::Open;
+    let is_paid = is_unbroken && wallet.chain_fees() > fees;
     ensure!(is_paid, "the channel closed first, and nothing was withdrawn; sync, and try again");
     Ok(())
 }
 
 pub async fn leave(mut online: Online<'_>, to: Option<Address>) -> anyhow::Result<()> {
-    if online.phone.wallet().status() != Status::Leaving {
-        online.catch_up().await?;
-    }
+    let needs = prepare(&mut online).await?;
     let own = online.phone.wallet().address();
     let to = to.unwrap_or(own);
     online.phone.leave(to)?;
+    if needs == Needs::Chain {
+        let over = online.until(needs, |phone| phone.wallet().status() != Status::Leaving).await?;
+        online.finish().await;
+        return over.map_err(unfinished("leaving"));
+    }
     let must_wait = |phone: &Phone| phone.wallet().status() == Status::Leaving && is_synced(phone);
     let is_over = |phone: &Phone| phone.wallet().status() == Status::Closed || must_wait(phone);
     let over = online.until(Needs::RelayAndChain, is_over).await?;

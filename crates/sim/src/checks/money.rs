@@ -164,6 +164,18 @@ impl World {
                 }
             }
         }
+        // A withdrawal from plain coins, or a stuck funding's cancellation.
+        let blocks = (1..=self.height()).filter_map(|height| self.ledger().block(height));
+        let mut own = BTreeMap::new();
+        for tx in blocks.flat_map(|block| block.txs) {
+            let spent: Option<Amount> =
+                tx.input.iter().map(|it| own.get(&it.previous_output)).sum();
+            let paid: Amount = tx.output.iter().map(|output| output.value.to_sat()).sum();
+            holdings.fees += spent.map_or(0, |spent| spent.saturating_sub(paid));
+            for (output, vout) in tx.output.iter().zip(0..).filter(|(it, _)| is_own(it)) {
+                own.insert(OutPoint::new(tx.compute_txid(), vout), output.value.to_sat());
+            }
+        }
         holdings.fees += holdings.closes.iter().map(|close| close.chain_fees).sum::<Amount>();
         holdings
     }

@@ -1,11 +1,11 @@
-//! A host lies about the coins that it brings to a new channel.
+//! A host lies about the coins that it brings to a new channel, or gives no channel.
 
 use tallyfern_channel::{Basis, ChannelKeys, Draft, Stake};
 use tallyfern_sim::cheats::say;
-use tallyfern_sim::{Party, World};
-use tallyfern_wallet::CloseError;
+use tallyfern_sim::{Death, Party, World};
+use tallyfern_wallet::{Event, Expiry, FundsError};
 use tallyfern_wire::RelayId;
-use tallyfern_wire::channel::Open;
+use tallyfern_wire::channel::{Open, SPLICE_FEE};
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 use tallyfern_wire::tower::Ticket;
@@ -39,20 +39,18 @@ fn a_guest_signs_no_trunk_whose_host_names_the_guests_own_coins() {
     assert!(!heard.borrow().iter().any(is_commit));
 }
 
-#[test]
-fn known_limit_a_funding_that_never_confirms_keeps_a_wallet_waiting_with_its_coins_unspent() {
-    let mut world = World::without_channels(shape(1));
-    let (seed, lost) =
-        (world.env.shape.seed_of(RELAY), bitcoin::OutPoint { vout: 9, ..Default::default() });
+/// The first relay signs the payer's first channel with a coin that is not on the chain.
+fn fund_with(world: &mut World, lost: bitcoin::OutPoint) {
+    let seed = world.env.shape.seed_of(RELAY);
     let keys = ChannelKeys::new(seed);
     let coins = vec![(lost, START, seed.coin_key())];
     let stake = Stake::new(keys, 0, coins, seed.coin_key().public());
     let mut draft = None;
     world.open(PAYER);
-    let heard = overhear(&mut world, (PHONE, RELAY));
+    let heard = overhear(world, (PHONE, RELAY));
     world.rewrite((PHONE, RELAY), |all| all.retain(|it| matches!(it, ToRelay::Ping)));
     while !heard.borrow().iter().any(|it| signed_funding(it).is_some()) {
-        wait(&mut world, |_| !heard.borrow().is_empty());
+        wait(world, |_| !heard.borrow().is_empty());
         for message in heard.take() {
             let answer = match message {
                 ToRelay::Request { request, uploader, .. } => {
@@ -72,9 +70,114 @@ fn known_limit_a_funding_that_never_confirms_keeps_a_wallet_waiting_with_its_coi
         }
         world.run_for(100);
     }
-    pass_blocks(&mut world, 120);
-    let own = world.env.shape.seed_of(PHONE).coin_key().public();
-    assert_eq!(world.ledger().coins(&own)[0].amount, START);
-    assert_eq!(world.close(PAYER), Err(CloseError::NoChannel));
-    assert!(!world.wallet(PAYER).is_settled());
+}
+
+fn stuck(relays: u16) -> World {
+    let mut world = World::without_channels(shape(relays));
+    fund_with(&mut world, bitcoin::OutPoint { vout: 9, ..Default::default() });
+    world
+}
+
+fn at_bank(world: &World) -> u64 {
+    world.ledger().coins(&world.bank_key(PAYER)).iter().map(|coin| coin.amount).sum()
+}
+
+#[track_caller]
+fn assert_opens_elsewhere(world: &mut World) {
+    wait(world, |world| world.wallet(PAYER).status() == tallyfern_wallet::phone::Status::Open);
+    assert_eq!((world.wallet(PAYER).relay(), worth(world, PAYER)), (RelayId(1), START));
+}
+
+#[test]
+fn a_funding_that_never_confirms_is_cancelled_and_made_with_another_relay() {
+    let mut world = stuck(2);
+    assert_opens_elsewhere(&mut world);
+    assert!(world.wallet(PAYER).chain_fees() < 200);
+}
+
+#[test]
+fn a_funding_that_never_confirms_is_cancelled_only_once_and_its_coins_can_be_withdrawn() {
+    let mut world = stuck(1);
+    world.remove_taps();
+    world.run_for(100_000);
+    let fees = world.wallet(PAYER).chain_fees();
+    assert!((1..200).contains(&fees) && world.wallet(PAYER).channel().is_none());
+    world.leave(PAYER).unwrap();
+    wait(&mut world, |world| world.wallet(PAYER).is_settled());
+    assert_eq!(at_bank(&world), START - fees - SPLICE_FEE);
+}
+
+#[test]
+fn a_withdrawal_from_coins_is_paid_once_however_often_the_wallet_restarts() {
+    let mut world = stuck(1);
+    let funds = FundsError::Funds { needed: START + SPLICE_FEE, spendable: START };
+    assert_eq!(world.withdraw(PAYER, START), Err(funds));
+    world.withdraw(PAYER, AMOUNT).unwrap();
+    for _ in 0..12 {
+        world.restart_phone(PAYER);
+        visit(&mut world, PAYER);
+    }
+    assert_eq!((at_bank(&world), worth(&world, PAYER)), (AMOUNT, START - AMOUNT));
+    assert_eq!(world.wallet(PAYER).chain_fees(), SPLICE_FEE);
+}
+
+#[test]
+fn a_withdrawal_that_a_funding_overtakes_is_paid_from_the_channel() {
+    let mut world = World::without_channels(shape(1));
+    let heard = overhear::<ToRelay>(&mut world, (PHONE, RELAY));
+    world.open(PAYER);
+    wait(&mut world, |_| heard.borrow().iter().any(|it| signed_funding(it).is_some()));
+    world.sleep(PAYER);
+    world.withdraw(PAYER, AMOUNT).unwrap();
+    world.run_for(6000);
+    world.wake(PAYER);
+    wait(&mut world, |world| world.wallet(PAYER).is_settled());
+    let channel = world.wallet(PAYER).balance().channel;
+    assert_eq!((at_bank(&world), channel), (AMOUNT, START - AMOUNT - SPLICE_FEE));
+}
+
+/// What the first relay makes of each request for a channel.
+fn answer_requests(world: &mut World, answer: Option<ToPhone>) {
+    world.rewrite((RELAY, PHONE), move |all: &mut Vec<ToPhone>| {
+        let count = all.len();
+        all.retain(|it| !matches!(it, ToPhone::Open(_)));
+        all.extend(answer.clone().filter(|_| all.len() < count));
+    });
+}
+
+#[test]
+fn a_relay_that_refuses_or_ignores_a_first_opening_is_left_for_another() {
+    for answer in [Some(ToPhone::OpenRefused("no".into())), None] {
+        let mut world = World::without_channels(shape(2));
+        answer_requests(&mut world, answer);
+        world.open(PAYER);
+        assert_opens_elsewhere(&mut world);
+    }
+}
+
+#[test]
+fn a_wallet_that_every_relay_refuses_says_so_and_can_withdraw_its_coins() {
+    let mut world = World::without_channels(shape(1));
+    answer_requests(&mut world, Some(ToPhone::OpenRefused("no".into())));
+    world.open(PAYER);
+    wait(&mut world, |world| shows(world, PAYER, |it| *it == Event::OpenRefused("no".into())));
+    world.leave(PAYER).unwrap();
+    wait(&mut world, |world| world.wallet(PAYER).is_settled());
+    assert_eq!(at_bank(&world), START - SPLICE_FEE);
+}
+
+#[test]
+fn after_a_close_a_relay_that_refuses_or_is_dead_is_left_and_the_invoice_still_works() {
+    for is_dead in [false, true] {
+        let mut world = World::new(shape(2));
+        answer_requests(&mut world, Some(ToPhone::OpenRefused("no".into())));
+        is_dead.then(|| world.kill(RELAY, Death::Crash));
+        cash_out(&mut world, PAYER);
+        world.wake(PAYER);
+        wait(&mut world, |world| world.wallet(PAYER).balance().channel > START - 2 * SWEEPS);
+        assert_eq!(world.wallet(PAYER).relay(), RelayId(1));
+        world.pay(PAYEE, PAYER, 1000, Expiry::After(FAR)).unwrap();
+        world.wake(PAYEE);
+        wait(&mut world, |world| shows(world, PAYER, is_received));
+    }
 }

@@ -55,6 +55,9 @@ impl Wallet {
         let Some(home) = &account.home else {
             return match account.ended.last() {
                 _ if account.recovery.is_some() => Status::Restoring,
+                _ if matches!(account.wish, Some(Wish::PayOut(it)) if it.amount.is_none()) => {
+                    Status::Leaving
+                }
                 _ if account.stays => Status::Reopening,
                 _ if account.opening.is_some() => Status::Opening,
                 Some(home) if home.stale => Status::OldCopy,

@@ -1,0 +1,139 @@
+//! Which relay is asked for the next channel, and when the wallet gives up on it.
+
+use std::collections::BTreeMap;
+
+use tallyfern_channel::closing::Standing;
+use tallyfern_wire::RelayId;
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::forwarding::MAX_PAST_RELAYS;
+use tallyfern_wire::phone::HAS_CHANNEL;
+
+use crate::account::Home;
+use crate::{Event, Wallet};
+
+/// For a relay to sign a funding: five round trips on the slowest link, and as long again.
+const PATIENCE_MS: u64 = 20_000;
+/// A relay that had no channel to give may have one soon.
+const SHORT_PAUSE_MS: u64 = 60_000;
+/// Each stuck funding costs the phone a transaction.
+const LONG_PAUSE_MS: u64 = 3_600_000;
+/// A relay takes only so many fruitless requests in a session.
+const SESSION_REFUSALS: u32 = 8;
+
+/// How the search for a channel has gone in this coverage.
+#[derive(Default)]
+pub(crate) struct Search {
+    /// When the current relay could first have been asked.
+    since_ms: Option<u64>,
+    /// Relays that are not asked, and until when.
+    shunned: BTreeMap<RelayId, u64>,
+    refusals: u32,
+}
+
+pub(crate) fn was_cheated(home: &Home) -> bool {
+    let published = home.report().and_then(|report| report.ending?.commitment);
+    published.is_some_and(|it| it.by == Side::Host && it.standing == Standing::Revoked)
+}
+
+impl Wallet {
+    /// The relays that take new phones, and have not cheated this one.
+    pub(crate) fn serving_relays(&self) -> impl Iterator<Item = RelayId> {
+        let cheated = |relay| {
+            self.account.ended.iter().any(|home| home.ticket.relay == relay && was_cheated(home))
+        };
+        let relays = self.setup.directory.relays.iter();
+        relays
+            .filter(move |it| it.status == RelayStatus::Serving && !cheated(it.id))
+            .map(|it| it.id)
+    }
+
+    pub(crate) fn shunned_until_ms(&self, relay: RelayId) -> u64 {
+        self.coverage.as_ref().and_then(|it| it.search.shunned.get(&relay)).map_or(0, |&ms| ms)
+    }
+
+    fn shun_for(&mut self, pause_ms: u64) {
+        let (relay, until_ms) = (self.account.relay, self.now_ms + pause_ms);
+        self.covered().search.shunned.insert(relay, until_ms);
+    }
+
+    pub(crate) fn shun_relay(&mut self, cause: &str) {
+        self.emit(Event::Delayed(format!("{} is passed over, as {cause}", self.account.relay)));
+        self.shun_for(LONG_PAUSE_MS);
+    }
+
+    fn other_relays(&self) -> Vec<RelayId> {
+        let is_fit = |&it: &_| it != self.account.relay && self.shunned_until_ms(it) <= self.now_ms;
+        self.serving_relays().filter(is_fit).collect()
+    }
+
+    pub(crate) fn draw_other_relay(&mut self) -> Option<RelayId> {
+        let (others, draw) = (self.other_relays(), u32::from_le_bytes(self.draw_bytes()));
+        others.get(draw as usize % others.len().max(1)).copied()
+    }
+
+    /// Tells whether the wallet goes on asking. A user who waits for a first channel is told as
+    /// soon as every relay has refused.
+    pub(crate) fn take_refusal(&mut self, is_splice: bool, reason: &str) -> bool {
+        self.covered().search.refusals += 1;
+        if self.covered().search.refusals.is_multiple_of(SESSION_REFUSALS) {
+            self.redial();
+        }
+        if is_splice {
+            return true;
+        }
+        if self.account.opening.is_some() {
+            let goes_on = reason != HAS_CHANNEL && !self.other_relays().is_empty();
+            goes_on.then(|| self.shun_for(LONG_PAUSE_MS));
+            return goes_on;
+        }
+        // An old copy, whose coins the newest has taken, must not draw its payments elsewhere.
+        if reason == HAS_CHANNEL && self.account.coins.is_empty() {
+            self.covered().search.since_ms = None;
+        }
+        true
+    }
+
+    /// Moves away from a relay that has cheated, takes no more channels, or does not give one.
+    pub(crate) fn choose_relay(&mut self) {
+        let account = &self.account;
+        if account.home.is_none() && account.next.is_some() {
+            return;
+        }
+        let is_first = account.home.is_none() && account.opening.is_some();
+        let (relay, now_ms) = (account.relay, self.now_ms);
+        let is_wanted = (is_first || self.reopening_coins().is_some()) && account.wish.is_none();
+        // Before a first channel, only an answer shows that the phone has a network at all.
+        let can_ask = is_wanted && !self.is_visiting();
+        let starts = (!is_first || self.session().is_some()).then_some(now_ms);
+        let since_ms = &mut self.covered().search.since_ms;
+        *since_ms = since_ms.or(starts).filter(|_| can_ask);
+        let is_late = since_ms.map(|ms| ms + PATIENCE_MS).is_some_and(|ms| self.is_due(ms));
+        let is_shunned = self.shunned_until_ms(relay) > now_ms;
+        if !is_wanted || !(is_late || is_shunned || self.serving_relays().all(|it| it != relay)) {
+            return;
+        }
+        if let Some(other) = self.draw_other_relay() {
+            (!is_shunned).then(|| self.shun_for(SHORT_PAUSE_MS));
+            self.move_to(other);
+        }
+    }
+
+    fn move_to(&mut self, relay: RelayId) {
+        let account = self.account.edit();
+        let old = account.relay;
+        // Relays that were only tried must not push out those that printed invoices name.
+        if account.ended.last().is_some_and(|home| home.ticket.relay == old) {
+            account.past_relays.retain(|&past| past != old);
+            account.past_relays.insert(0, old);
+        } else if !account.past_relays.contains(&old) {
+            account.past_relays.push(old);
+        }
+        account.past_relays.truncate(MAX_PAST_RELAYS);
+        (account.relay, account.moves, account.move_is_stored) = (relay, account.moves + 1, false);
+        self.covered().search.since_ms = None;
+        self.emit(Event::Moved { from: old, to: relay });
+        self.plan_visits();
+        self.redial();
+    }
+}

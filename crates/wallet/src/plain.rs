@@ -1,0 +1,224 @@
+//! Spending coins with no relay's help: paying them out, and cancelling a funding that is stuck.
+
+use bitcoin::{Transaction, Txid};
+use tallyfern_channel::tx::{MAX_PAYOUT_COINS, payout, recoin};
+use tallyfern_wire::chain::{Coin, OutputStatus, USUAL_FEE_RATE, coin_script};
+use tallyfern_wire::channel::{self, SPLICE_FEE};
+use tallyfern_wire::crypto::{SignKey, VerifyKey};
+use tallyfern_wire::deadlines::SETTLE_BLOCKS;
+use tallyfern_wire::{Amount, Height};
+
+use crate::account::{OwnCoin, Payout, Wish};
+use crate::opening::payout_secret;
+use crate::reading::Facts;
+use crate::{Event, FundsError, Wallet};
+
+/// A funding that blocks with room have left out for this long is not valid.
+const STUCK_BLOCKS: Height = 2 * SETTLE_BLOCKS;
+
+/// The funding that is awaited, and the height since which blocks have had room for it.
+pub(crate) type Calm = Option<(Txid, Height)>;
+
+impl Wallet {
+    pub(crate) fn key_of(&self, own: &OwnCoin) -> SignKey {
+        let seed = &self.setup.seed;
+        own.channel.map_or_else(|| seed.coin_key(), |it| SignKey::new(payout_secret(seed, it)))
+    }
+
+    /// Those of a first opening too, largest first.
+    fn plain_coins(&self) -> Vec<OwnCoin> {
+        let brought = self.account.opening.iter().flat_map(|opening| &opening.coins);
+        let brought = brought.map(|&coin| OwnCoin { coin, channel: None });
+        let mut coins: Vec<_> = self.account.coins.iter().copied().chain(brought).collect();
+        coins.sort_by_key(|own| (std::cmp::Reverse(own.coin.amount), own.coin.outpoint));
+        coins.dedup_by_key(|own| own.coin.outpoint);
+        coins
+    }
+
+    /// The coins that a payout would spend, of those that pass `test`.
+    fn coins_for(&self, wish: Payout, test: impl Fn(&OwnCoin) -> bool) -> Vec<OwnCoin> {
+        let moves = |own: &OwnCoin| wish.amount.is_some() || self.key_of(own).public() != wish.to;
+        self.plain_coins().into_iter().filter(test).filter(moves).take(MAX_PAYOUT_COINS).collect()
+    }
+
+    /// `withdraw`, or with no amount `leave`, for a wallet that has no channel.
+    pub(crate) fn pay_out(
+        &mut self,
+        amount: Option<Amount>,
+        to: VerifyKey,
+    ) -> Result<(), FundsError> {
+        let wish = Payout { amount, to, coins: 0 };
+        let wants_channel = self.account.stays || self.account.opening.is_some();
+        let spendable = OwnCoin::sum(&self.coins_for(wish, |_| true));
+        let needed = amount.unwrap_or(1).saturating_add(SPLICE_FEE);
+        let ends_opening = amount.is_none() && wants_channel;
+        to.point().ok_or(FundsError::Key)?;
+        match self.account.wish {
+            Some(Wish::PayOut(it)) if (it.amount, amount, it.to) == (None, None, to) => {
+                return Ok(());
+            }
+            Some(_) => return Err(FundsError::Busy),
+            None if ends_opening => {}
+            None if spendable == 0 => return Err(FundsError::NoChannel),
+            None if amount == Some(0) || needed > spendable => {
+                return Err(FundsError::Funds { needed, spendable });
+            }
+            None => {}
+        }
+        let coins = self.plain_coins();
+        let account = self.account.edit();
+        (account.coins, account.opening, account.wish) = (coins, None, Some(Wish::PayOut(wish)));
+        account.stays = wants_channel && !ends_opening;
+        Ok(())
+    }
+
+    /// Always the same transaction, so that no crash can make it pay twice.
+    fn payout_tx(&self, Payout { amount, to, coins }: Payout) -> Option<Transaction> {
+        let coins = self.account.coins.get(..coins.into()).filter(|coins| !coins.is_empty())?;
+        let coins: Vec<_> = coins.iter().map(|own| (own.coin, self.key_of(own))).collect();
+        payout(&coins, amount, &to)
+    }
+
+    /// Takes note of the wallet's own transactions, before their coins are forgotten.
+    pub(crate) fn follow_own_spends(&mut self, facts: &Facts) {
+        if let Some(Wish::PayOut(wish)) = self.account.wish
+            && let Some(tx) = self.payout_tx(wish)
+            && let Some(spend) =
+                tx.input.iter().find_map(|it| facts.final_spend(&it.previous_output))
+        {
+            let is_paid = spend.tx.compute_txid() == tx.compute_txid();
+            let is_over = is_paid && wish.amount.is_some();
+            self.account.edit().wish =
+                (!is_over).then_some(Wish::PayOut(Payout { coins: 0, ..wish }));
+            if is_paid {
+                self.emit(Event::Spliced {
+                    fee: SPLICE_FEE,
+                    withdrawn: tx.output[0].value.to_sat(),
+                });
+            }
+        }
+        let coins = self.plain_coins();
+        let find = |outpoint| coins.iter().find(|own| own.coin.outpoint == outpoint).copied();
+        for first in &coins {
+            let spend = facts.final_spend(&first.coin.outpoint);
+            let Some(spend) = spend.filter(|it| it.inputs().next() == Some(first.coin.outpoint))
+            else {
+                continue;
+            };
+            if let Some(spent) = spend.inputs().map(find).collect::<Option<Vec<_>>>() {
+                self.on_own_spend(&spent, &spend.tx);
+            }
+        }
+    }
+
+    /// Its change is at the key of its first coin.
+    fn on_own_spend(&mut self, spent: &[OwnCoin], tx: &Transaction) {
+        let (script, txid) = (coin_script(&self.key_of(&spent[0]).public()), tx.compute_txid());
+        let outputs = tx.output.iter().zip(0..);
+        let change = outputs.filter(|(it, _)| Some(&it.script_pubkey) == script.as_ref());
+        let change: Vec<_> = change
+            .map(|(it, vout)| Coin {
+                outpoint: bitcoin::OutPoint { txid, vout },
+                amount: it.value.to_sat(),
+            })
+            .collect();
+        let paid: Amount = tx.output.iter().map(|output| output.value.to_sat()).sum();
+        let is_spent = |coin: &Coin| spent.iter().any(|own| own.coin.outpoint == coin.outpoint);
+        let account = self.account.edit();
+        account.past_fees += OwnCoin::sum(spent).saturating_sub(paid);
+        account.coins.retain(|own| !is_spent(&own.coin));
+        let cancels = account.home.is_none()
+            && account
+                .next
+                .as_ref()
+                .is_some_and(|next| next.inputs().contains(&spent[0].coin.outpoint));
+        match account.opening.as_mut().filter(|it| cancels && it.coins.iter().any(is_spent)) {
+            Some(opening) => {
+                opening.coins.retain(|coin| !is_spent(coin));
+                opening.coins.extend(change);
+                opening.balance =
+                    opening.balance.min(opening.coins.iter().map(|it| it.amount).sum());
+            }
+            None => {
+                let channel = spent[0].channel;
+                change.into_iter().for_each(|coin| self.keep_coin(OwnCoin { coin, channel }));
+            }
+        }
+        if cancels && self.account.wish.is_none() && tx.output.len() == 1 {
+            self.shun_relay("the channel that it signed never confirmed");
+        }
+    }
+
+    /// Plans a payout, and offers it to the chain.
+    pub(crate) fn advance_payout(&mut self, facts: &Facts) {
+        let Some(Wish::PayOut(mut wish)) = self.account.wish else { return };
+        if wish.coins == 0 && self.account.home.is_some() {
+            // A funding took the coins first.
+            let Payout { amount, to, .. } = wish;
+            let account = self.account.edit();
+            account.stays = amount.is_some();
+            account.wish =
+                Some(amount.map_or(Wish::Leave { to }, |amount| Wish::Withdraw { amount, to }));
+            return;
+        }
+        if wish.coins == 0 {
+            let statuses: Option<Vec<_>> =
+                self.coins().map(|it| facts.status(&it.outpoint)).collect();
+            let is_settled = |status: &&OutputStatus| !matches!(status, OutputStatus::Spent(_));
+            if !statuses.is_some_and(|all| all.iter().all(is_settled)) {
+                return;
+            }
+            let chosen = self.coins_for(wish, |own| facts.is_unspent(&own.coin));
+            if OwnCoin::sum(&chosen) < wish.amount.unwrap_or(1) + SPLICE_FEE {
+                return self.drop_payout(wish);
+            }
+            wish.coins = chosen.len() as u8;
+            let account = self.account.edit();
+            account.coins.retain(|own| chosen.iter().all(|it| it.coin != own.coin));
+            account.coins.splice(..0, chosen);
+            account.wish = Some(Wish::PayOut(wish));
+        }
+        let package = self.payout_tx(wish).map(|tx| vec![tx]);
+        self.covered().chain.packages.extend(package);
+    }
+
+    fn drop_payout(&mut self, wish: Payout) {
+        if self.account.next.is_none() {
+            self.account.edit().wish = None;
+            let cause = "nothing was withdrawn, as the chain lacks the wallet's coins";
+            wish.amount.inspect(|_| self.emit(Event::Trouble(cause.into())));
+        }
+    }
+
+    /// A relay can sign with a coin that does not exist, and make it later. So the channel is
+    /// forgotten only once one of the phone's own coins in it has gone elsewhere.
+    pub(crate) fn cancel_stuck_funding(&mut self, facts: &Facts) {
+        let Some(next) = self.account.next.as_ref().filter(|_| self.account.home.is_none()) else {
+            return;
+        };
+        let (txid, inputs) = (next.tx.compute_txid(), next.inputs());
+        let is_waiting = |input| facts.status(input).is_some() && !facts.spends.contains_key(input);
+        let has_room = facts.fee_rate <= USUAL_FEE_RATE && inputs.iter().all(is_waiting);
+        let calm = &mut self.covered().chain.calm;
+        *calm = has_room.then(|| calm.filter(|it| it.0 == txid).unwrap_or((txid, facts.tip)));
+        let is_stuck = calm.is_some_and(|(_, since)| facts.tip >= since + STUCK_BLOCKS);
+        if !is_stuck || matches!(self.account.wish, Some(Wish::PayOut(it)) if it.coins > 0) {
+            return;
+        }
+        let largest =
+            self.plain_coins().into_iter().find(|own| inputs.contains(&own.coin.outpoint));
+        let cancel = largest.and_then(|own| {
+            let (key, Coin { outpoint, amount }) = (self.key_of(&own), own.coin);
+            let coin = channel::Coin { outpoint, amount, key: key.public() };
+            recoin(&coin, &key, &[], USUAL_FEE_RATE, 0)
+        });
+        match cancel {
+            Some(tx) => self.covered().chain.packages.push(vec![tx]),
+            None => {
+                self.account.edit().next = None;
+                self.shun_relay("the channel that it signed never confirmed");
+                self.redial();
+            }
+        }
+    }
+}
