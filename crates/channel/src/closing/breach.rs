@@ -5,6 +5,7 @@ use tallyfern_wire::{Amount, Height, RevocationSecret};
 
 use super::Fate;
 use super::resolver::{Allowance, Resolver, worth_taking};
+use crate::tx::BUDGET;
 use crate::tx::bidding::{Urgency, together_or_apart};
 use crate::tx::commitment::VAULT;
 use crate::tx::published::{Outline, secrets_shown};
@@ -33,7 +34,11 @@ impl Resolver<'_> {
                 Some(staged) => {
                     self.punish_revocable(staged, spend.height, &mut open);
                 }
-                None => self.penalized(outline.publisher, claim.value),
+                None if secrets_shown(&spend.tx, claim.outpoint) == [secret.0] => {
+                    self.penalized(outline.publisher, claim.value);
+                }
+                // Taken with the claim record: its budget pays the fee, and the rest goes back.
+                None => self.penalized(outline.publisher, claim.value.saturating_sub(BUDGET)),
             }
         }
         let wait = self.scripts.penalty_wait();

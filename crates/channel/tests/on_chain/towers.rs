@@ -240,3 +240,14 @@ fn a_rewrapped_penalty_still_pays_the_victim_and_ends_the_watch() {
     assert!(!tower.finish(&mut ledger).missed);
     assert!(channel.on_chain(&ledger, Guest) > BALANCES);
 }
+
+#[test]
+fn the_budget_that_a_claim_record_returns_to_a_thief_is_no_fee_of_the_victims() {
+    let (mut ledger, channel, tower) = claim_lock_published(CLAIM);
+    tower.finish(&mut ledger);
+    let [victim] = finish(&mut ledger, [&channel.victim(Guest)]);
+    let (vault, claim) =
+        (victim.penalty_taken - 5000, victim.coins.iter().find(|it| it.amount == 5000));
+    assert!(claim.is_some() && vault < channel.terms.capacity - BUDGET);
+    assert!(victim.chain_fees < BUDGET / 10, "it pays only for the vault: {}", victim.chain_fees);
+}
