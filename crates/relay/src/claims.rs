@@ -141,6 +141,7 @@ impl Relay {
         let mail = account.mailbox.iter().filter_map(|(_, hash)| self.mail.get(hash));
         session.letters.unannounced =
             mail.filter(|mail| mail.is_waiting()).map(Mail::turn).collect();
+        self.gauges.on_greeted(connection, session.letters.unannounced.len());
         self.announce_letters(connection);
     }
 

@@ -234,6 +234,7 @@ impl Relay {
         });
         self.chain.unresolved.remove(&tag);
         self.pass_fates_on(tag, &resolution);
+        self.gauge_close(tag, &resolution);
 
         let tip = self.height();
         let last_spend = resolution.last_spend.unwrap_or(tip);
@@ -371,6 +372,7 @@ impl Relay {
             self.leave_replaced(id, record.signed_at);
         }
         self.delete_channel(tag);
+        self.gauges.forget_breach(tag);
     }
 }
 

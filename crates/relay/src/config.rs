@@ -3,11 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use tallyfern_admin as admin;
 use tallyfern_wire::config::{FileError, anchor_paths, read_toml};
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::directory::{Directory, SignedDirectory};
+use tallyfern_wire::directory::{Directory, OwnDirectory, SignedDirectory};
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::{Amount, RelayId};
 
@@ -32,6 +33,8 @@ pub struct Config {
     pub seed: Secret,
     pub trunk_balance: Option<Amount>,
     pub max_room: Option<Amount>,
+    #[serde(default, skip_serializing_if = "admin::Config::is_default")]
+    pub admin: admin::Config,
 }
 
 #[derive(Clone)]
@@ -76,17 +79,15 @@ impl Config {
 
     /// Checks the config against its directory.
     pub(crate) fn settings(&self) -> Result<Settings> {
-        let (id, file) = (self.id, self.directory.display());
-        let directory = Arc::new(Directory::read(&self.directory, None)?);
-        let entry = directory.relay(id).with_context(|| format!("{file} has no {id}"))?;
-        let own_key = self.seed.link_key().public();
-        ensure!(entry.link_key == own_key, "the seed is not that of {id} in {file}");
+        let id = self.id;
+        let listed_key = |directory: &Directory| Some(directory.relay(id)?.link_key);
+        let own = OwnDirectory::read(&self.directory, id, &self.seed, listed_key)?;
+        let (directory, signed_directory) = (Arc::new(own.directory), Some(Arc::new(own.signed)));
         let trunk_balance = self.trunk_balance.unwrap_or(DEFAULT_TRUNK_BALANCE);
         let balances = MIN_TRUNK_BALANCE..=MAX_AMOUNT / 4;
         ensure!(balances.contains(&trunk_balance), "trunk_balance must be within {balances:?}");
         let max_room = self.max_room.unwrap_or(DEFAULT_MAX_ROOM);
         ensure!(max_room <= MAX_AMOUNT / 2, "max_room must be at most {}", MAX_AMOUNT / 2);
-        let signed_directory = Some(Arc::new(SignedDirectory::read(&self.directory)?));
         Ok(Settings { id, seed: self.seed, directory, signed_directory, trunk_balance, max_room })
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use tallyfern_admin::Remains;
 use tallyfern_chain::{ChainClient, ChainEvent};
 use tallyfern_net::{self as net, Dial, Limits, LinkId, Switchboard};
 use tallyfern_replica::{self as replica, Replica};
@@ -13,7 +14,7 @@ use tallyfern_wire::crypto::DhKey;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
-use crate::remains::Remains;
+use crate::admin::Desk;
 use crate::{Config, Input, Node, Output, Relay, Sentry, Settings};
 
 /// A turn takes inputs for this long at most, so that its answers are not held up by the next ones.
@@ -40,6 +41,7 @@ pub async fn run(config: Config) -> Result<()> {
     let address = switchboard.listen(&config.listen, link_key.clone(), limits_for).await?;
     switchboard.announce_takeovers(address);
     let (replica, replica_events) = Replica::start(config.replica_config()).await?;
+    let desk = Desk::open(&config, &settings, &replica).await?;
     tracing::info!(id = %config.id, replica = config.replica, %address, "the relay is listening");
 
     let chain = ChainClient::new(&settings.directory.chain);
@@ -56,6 +58,7 @@ pub async fn run(config: Config) -> Result<()> {
         chain,
         broadcasts,
         fee_rate,
+        desk,
         started: Instant::now(),
     };
     while let Some(event) = driver.follow().await? {
@@ -101,6 +104,7 @@ struct Driver {
     chain: ChainClient,
     broadcasts: mpsc::Sender<Vec<Vec<bitcoin::Transaction>>>,
     fee_rate: watch::Receiver<Amount>,
+    desk: Desk,
     started: Instant,
 }
 
@@ -137,6 +141,8 @@ impl Driver {
             tokio::select! {
                 biased;
                 event = self.replica_events.recv() => return Ok(event),
+                // Only a leader has answers.
+                Some(_) = self.desk.questions.recv() => {}
                 // What the last term's connections left behind.
                 _ = self.net_events.recv() => {}
                 Some((event, sentry)) = block => {
@@ -164,6 +170,7 @@ impl Driver {
         let mut blocks = self.chain.follow(Some(relay.cursor()));
         let mut term =
             Term { relay, links: None, held: VecDeque::new(), proposals: 0, told_remains: None };
+        self.desk.begin_term();
         let (mut wake_at_ms, mut behind_since) = (None, None);
         loop {
             let wake_at = self.started + Duration::from_millis(wake_at_ms.unwrap_or(0));
@@ -175,6 +182,11 @@ impl Driver {
                     while let Some((_, outputs)) = term.held.pop_front_if(|(held, _)| *held <= sequence) {
                         outputs.into_iter().for_each(|output| self.perform(output));
                     }
+                    self.desk.on_committed(sequence);
+                    continue;
+                }
+                Some(question) = self.desk.questions.recv() => {
+                    self.desk.answer(question, &term.relay, term.told_remains, term.proposals);
                     continue;
                 }
                 Some(event) = blocks.recv(), if has_room => self.on_chain_event(&mut term, event),
@@ -205,6 +217,7 @@ impl Driver {
                 term.proposals += 1;
                 self.replica.propose(number, term.proposals, turn.batch);
                 term.held.push_back((term.proposals, turn.after_commit));
+                self.desk.on_proposed(term.proposals, turn.receipts);
             }
             wake_at_ms = turn.wake_at_ms;
         }

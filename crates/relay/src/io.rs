@@ -61,6 +61,8 @@ pub struct Turn {
     pub after_commit: Vec<Output>,
     /// These only pass on what a phone said to its towers.
     pub at_once: Vec<Output>,
+    /// The payments that `batch` ends.
+    pub receipts: Vec<crate::Receipt>,
     /// Poll again by this time, even with no input.
     pub wake_at_ms: Option<u64>,
 }

@@ -3,6 +3,7 @@
 //! [`Relay`] is the leader's logic alone: inputs in, and a [`Turn`] of writes and outputs out.
 //! [`run`] drives it on sockets and a replicated log.
 
+mod admin;
 mod blocks;
 mod channels;
 mod claims;
@@ -33,6 +34,7 @@ mod towers;
 mod trunk_life;
 mod trunks;
 
+pub use admin::Receipt;
 pub use config::{Config, Settings};
 pub use driver::run;
 pub use io::{Input, Node, Output, Turn};

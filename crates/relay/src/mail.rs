@@ -239,6 +239,7 @@ impl Relay {
             let mail = self.mail.edit(&hash).expect("it was just found");
             mail.verdict = Some(verdict);
             let (payee, untold) = (mail.payee, mail.untold_verdict());
+            self.gauge_verdict(&payee);
             if let Some((verdict, session)) = untold.zip(self.touch(&payee)) {
                 session.tell(&ToPhone::Verdict(hash, verdict));
             }

@@ -105,7 +105,11 @@ impl Payment {
         self.outcome().is_some_and(|outcome| matches!(outcome.ending, Ending::RefundedInDoubt(_)))
     }
 
-    fn is_forwarded(&self) -> bool {
+    pub fn is_proposed(&self) -> bool {
+        matches!(self.status, Status::Proposed)
+    }
+
+    pub fn is_forwarded(&self) -> bool {
         matches!(self.status, Status::Forwarded { .. })
     }
 
@@ -130,10 +134,14 @@ impl Relay {
             self.chain.due.insert((height + FINALITY_BLOCKS, Due::Payment(hash)));
         }
         let is_new = self.account(payer).payments.insert(hash);
-        let peer = self.peer(payee_relay);
         if is_new && !matches!(status, Status::Ended(_)) {
-            peer.held += face.amount;
+            self.peer(payee_relay).held += face.amount;
+            self.gauges.on_undecided(face);
         }
+        if matches!(status, Status::Forwarded { .. }) {
+            self.gauges.on_forwarded(face);
+        }
+        let peer = self.peer(payee_relay);
         errands.into_iter().flatten().for_each(|errand| peer.outbox.push(errand, face));
         if let Some(trunk) = trunk.and_then(|tag| peer.trunks.get_mut(&tag)) {
             trunk.offer(face);
@@ -221,6 +229,7 @@ impl Relay {
             let (relay, face, errand) =
                 (payment.payee_relay, payment.face, payment.notice_errand());
             self.peer(relay).outbox.push(errand, face);
+            self.gauges.on_saved();
         }
     }
 
@@ -288,6 +297,7 @@ impl Relay {
         let payment = self.payments.edit(&hash).expect("it was just found");
         (payment.status, payment.trunk) = (Status::Forwarded { sighted: None }, trunk);
         payment.notice = None;
+        self.gauges.on_forwarded(face);
         match trunk {
             Some(tag) => self.wish_for(relay, tag, hash),
             None if self.on_upstream_lock(relay, face, None) => {}
@@ -302,6 +312,7 @@ impl Relay {
             return;
         };
         payment.status = Status::Held;
+        self.gauges.on_unlocked(payment.face);
         if !payment.has_hold || height > deadlines::cutoff(payment.face.expiry) {
             self.end_payment(Ending::Refunded(hash));
         } else {
@@ -392,6 +403,7 @@ impl Relay {
         payment.owes_peer = payment.is_debt();
         let Payment { payer, channel, face, payee_relay, owes_peer, crowded, .. } = *payment;
         self.peer(payee_relay).held -= face.amount;
+        self.turn.receipts.push(self.gauges.on_ended(face, outcome));
         self.peer(payee_relay).debts.extend(owes_peer.then_some(hash));
         self.peer(payee_relay).outbox.cancel(Errand::Notice { crowded }, face);
         self.chain.sighted.remove(&hash);

@@ -7,6 +7,7 @@ use tallyfern_wire::crypto::{DhKey, DhPublic, SignKey};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::{ConnectionId, Height, PaymentHash, PhoneId, RelayId, Tag, frame};
 
+use crate::admin::Gauges;
 use crate::blocks::ChainState;
 use crate::channels::ChannelRecord;
 use crate::coins::Purse;
@@ -51,6 +52,7 @@ pub struct Relay {
     pub(crate) turn: Turn,
     pub(crate) is_sentry: bool,
     pub(crate) pace: Pace,
+    pub(crate) gauges: Gauges,
 }
 
 /// Where one phone's records are.
@@ -108,6 +110,7 @@ impl Relay {
             turn: Turn::default(),
             is_sentry: false,
             pace: Pace::default(),
+            gauges: Gauges::default(),
             settings,
         }
     }
@@ -133,6 +136,7 @@ impl Relay {
                     Some(relay) => self.on_peer_accepted(connection, relay),
                     None => self.on_hello(connection, peer, &hello),
                 }
+                self.gauge_wake(connection);
             }
             Input::Dialled { connection, node } => {
                 self.servers.insert(connection, node);
@@ -187,6 +191,7 @@ impl Relay {
     }
 
     fn forget(&mut self, connection: ConnectionId) {
+        self.gauges.on_gone(connection);
         match self.servers.remove(&connection) {
             Some(Node::Relay(relay)) => self.on_link_lost(relay, connection),
             Some(Node::Tower(tower)) => self.towers.set_link(tower, None),

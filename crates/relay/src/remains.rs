@@ -1,19 +1,10 @@
 //! What keeps a draining or retired relay from being stopped.
 
+use tallyfern_admin::Remains;
 use tallyfern_wire::directory::RelayStatus;
 
 use crate::Relay;
 use crate::channels::{Party, Phase};
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Remains {
-    channels: usize,
-    trunks: usize,
-    /// Ended channels and trunks that are not yet buried.
-    closing: usize,
-    /// Undecided ones, either way.
-    payments: usize,
-}
 
 impl Relay {
     /// Tells the operator of a relay that is winding down what is left, if that differs from `told`.
@@ -27,7 +18,8 @@ impl Relay {
         let can_deliver = status == RelayStatus::Draining;
         let coming = (self.mail.iter())
             .filter(|(_, it)| it.upstream.is_some() || (can_deliver && it.is_waiting()));
-        let mut left = Remains { payments: sent.count() + coming.count(), ..Remains::default() };
+        let mut left =
+            Remains { payments: (sent.count() + coming.count()) as u64, ..Remains::default() };
         for (_, record) in self.channels.iter() {
             match record.party {
                 _ if !record.is_alive() && !matches!(record.phase, Phase::Splicing) => {

@@ -43,6 +43,10 @@ impl Towers {
         self.links[usize::from(tower.0)] = connection.map(|it| (it, Frames::default()));
     }
 
+    pub fn is_linked(&self, tower: TowerId) -> bool {
+        self.links[usize::from(tower.0)].is_some()
+    }
+
     pub fn forget(&mut self, connection: ConnectionId, number: u32) {
         self.requests.remove(&(connection, number));
     }

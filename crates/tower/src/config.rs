@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tallyfern_admin as admin;
 use tallyfern_wire::config::{FileError, anchor_paths, read_toml};
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::directory::Directory;
+use tallyfern_wire::directory::{Directory, OwnDirectory};
 use tallyfern_wire::{Height, TowerId};
 
 use crate::{Quotas, Settings};
@@ -36,6 +37,8 @@ pub struct Config {
     pub max_ticket_mib: Option<NonZeroU32>,
     /// No less than the penalty window.
     pub bury_blocks: Option<Height>,
+    #[serde(default, skip_serializing_if = "admin::Config::is_default")]
+    pub admin: admin::Config,
 }
 
 impl Config {
@@ -57,6 +60,7 @@ impl Config {
             max_relay_mib: None,
             max_ticket_mib: None,
             bury_blocks: None,
+            admin: admin::Config::default(),
         }
     }
 
@@ -69,11 +73,10 @@ impl Config {
 
     /// Checks the config against its directory, and makes the data folder.
     pub(crate) fn settings(&self) -> Result<Settings> {
-        let (id, file) = (self.id, self.directory.display());
-        let directory = Arc::new(Directory::read(&self.directory, None)?);
-        let entry = directory.tower(id).with_context(|| format!("{file} has no {id}"))?;
-        let own_key = self.seed.link_key().public();
-        ensure!(entry.link_key == own_key, "the seed is not that of {id} in {file}");
+        let id = self.id;
+        let listed_key = |directory: &Directory| Some(directory.tower(id)?.link_key);
+        let directory =
+            Arc::new(OwnDirectory::read(&self.directory, id, &self.seed, listed_key)?.directory);
         let window = Height::from(directory.penalty_window);
         let bury_blocks = self.bury_blocks.unwrap_or(window + DEFAULT_EXTRA_BURY_BLOCKS);
         ensure!(bury_blocks >= window, "bury_blocks is below the penalty window of {window}");

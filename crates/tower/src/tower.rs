@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use tallyfern_admin::TowerStatus;
 use tallyfern_chain::{ChainEvent, Cursor};
 use tallyfern_net::{ConnectionId, Event, LinkId};
 use tallyfern_wire::crypto::{DhPublic, Secret};
@@ -173,6 +174,33 @@ impl<S: Store> Tower<S> {
             height: totals.cursor.height,
             open_cases: self.watch.open_cases() as u64,
             unexamined_closings: self.watch.unexamined() as u64,
+        }
+    }
+
+    /// Without its coins, which only the chain knows.
+    pub fn status(&self, now_ms: u64) -> TowerStatus {
+        let (Settings { id, directory, quotas, .. }, totals) =
+            (&self.settings, &self.archive.totals);
+        TowerStatus {
+            id: *id,
+            group: directory.tower(*id).expect("the config was checked").group,
+            directory_serial: directory.serial,
+            height: totals.cursor.height,
+            is_fresh: self.freshness.is_fresh(now_ms),
+            is_writable: self.archive.disk == DiskState::Sound,
+            is_refilled: self.desk.is_refilled,
+            records: totals.records,
+            record_bytes: totals.bytes,
+            quota_bytes: quotas.disk_bytes,
+            fullest_relay_bytes: totals.fullest_relay_bytes(),
+            relay_quota_bytes: quotas.relay_bytes,
+            fee_coins: None,
+            open_cases: self.watch.open_cases() as u64,
+            case_blocks_left: self
+                .watch
+                .first_deadline()
+                .map(|it| it.saturating_sub(totals.cursor.height)),
+            breaches: self.watch.breaches.summary(),
         }
     }
 

@@ -1,12 +1,13 @@
 //! The signed list of a network's relays, towers and parameters.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
 use crate::config::{FileError, read_toml};
-use crate::crypto::{DhPublic, SignKey, Signature, VerifyKey, digest};
+use crate::crypto::{DhPublic, Secret, SignKey, Signature, VerifyKey, digest};
 use crate::deadlines::MIN_CLAIM_WINDOW_BLOCKS;
 use crate::{Amount, GroupId, RelayId, Tag, TowerId, codec};
 
@@ -103,6 +104,30 @@ impl SignedDirectory {
             return Err("the directory was changed after it was signed".into());
         }
         directory.check().map(|()| directory)
+    }
+}
+
+/// A directory as a server reads it at its start.
+pub struct OwnDirectory {
+    pub signed: SignedDirectory,
+    pub directory: Directory,
+}
+
+impl OwnDirectory {
+    /// Also checks that the key which `listed_key` finds for the server `name` is that of its `seed`.
+    pub fn read(
+        path: &Path,
+        name: impl Display,
+        seed: &Secret,
+        listed_key: impl FnOnce(&Directory) -> Option<DhPublic>,
+    ) -> Result<Self, FileError> {
+        let signed = SignedDirectory::read(path)?;
+        let directory = signed.verified(None).map_err(|cause| FileError::new(path, cause))?.clone();
+        match listed_key(&directory) {
+            None => Err(FileError::new(path, format!("the directory has no {name}"))),
+            Some(key) if key == seed.link_key().public() => Ok(Self { signed, directory }),
+            Some(_) => Err(FileError::new(path, format!("the seed is not that of {name}"))),
+        }
     }
 }
 

@@ -1,5 +1,8 @@
 //! Numbers and fixed-size byte strings that name things.
 
+mod reference;
+
+pub use reference::{NotAReference, Reference};
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::{DhPublic, sha256};

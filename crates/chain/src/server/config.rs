@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use tallyfern_admin as admin;
 use tallyfern_wire::config::{FileError, anchor_paths, read_toml};
 
 use crate::{Params, Refusal};
@@ -24,6 +25,8 @@ pub struct Config {
     pub block_txs: u32,
     #[serde(default = "default_max_mempool_mib")]
     pub max_mempool_mib: u32,
+    #[serde(default, skip_serializing_if = "admin::Config::is_default")]
+    pub admin: admin::Config,
 }
 
 fn default_block_ms() -> u64 {
@@ -48,6 +51,7 @@ impl Config {
             block_ms: default_block_ms(),
             block_txs: default_block_txs(),
             max_mempool_mib: default_max_mempool_mib(),
+            admin: admin::Config::default(),
         }
     }
 

@@ -1,5 +1,6 @@
 //! The chain as a process: a ledger on disk, a miner on a timer, and two ports.
 
+mod admin;
 mod config;
 mod disk;
 mod node;
@@ -43,6 +44,7 @@ pub async fn run(config: Config) -> Result<()> {
 pub struct Server {
     address: SocketAddr,
     control_address: Option<SocketAddr>,
+    admin: tallyfern_admin::Server,
     tasks: JoinSet<()>,
     failures: mpsc::Receiver<anyhow::Error>,
 }
@@ -58,8 +60,10 @@ impl Server {
         let address = listener.local_addr()?;
         let control_address = control.as_ref().map(TcpListener::local_addr).transpose()?;
         let (failed, failures) = mpsc::channel(1);
+        let (admin, data_dir) = (config.admin, config.data_dir.clone());
         let node =
             Arc::new(tokio::task::spawn_blocking(move || Node::open(&config, failed)).await??);
+        let admin = tallyfern_admin::serve(admin, &data_dir, admin::Clerk(node.clone())).await?;
         tracing::info!(%address, height = node.tip().height, "the chain is up");
 
         let mut tasks = JoinSet::new();
@@ -72,7 +76,7 @@ impl Server {
                 node.failures.try_send(failure).ok();
             }
         });
-        Ok(Self { address, control_address, tasks, failures })
+        Ok(Self { address, control_address, admin, tasks, failures })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -85,6 +89,7 @@ impl Server {
 
     /// Returns once the ports and the data folder are free. It saves nothing that a kill would not.
     pub async fn stop(mut self) {
+        self.admin.stop().await;
         self.tasks.shutdown().await;
         while self.failures.recv().await.is_some() {}
     }

@@ -7,6 +7,7 @@ use anyhow::Result;
 use bitcoin::{OutPoint, Transaction};
 use rayon::prelude::*;
 use serde::Serialize;
+use tallyfern_admin::ChainStatus;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::codec;
 use tokio::sync::{Mutex, mpsc, watch};
@@ -62,6 +63,17 @@ impl Node {
 
     pub fn tip(&self) -> Cursor {
         self.published.borrow().tip
+    }
+
+    pub async fn status(self: &Arc<Self>) -> Result<ChainStatus> {
+        let block_ms = *self.block_ms.borrow();
+        self.with_ledger(move |ledger| ChainStatus {
+            height: ledger.tip().height,
+            block_ms,
+            mempool_txs: ledger.mempool_len() as u64,
+            fee_rate: ledger.fee_rate(),
+        })
+        .await
     }
 
     pub async fn answer(self: Arc<Self>, request: Request) -> Result<Answer> {

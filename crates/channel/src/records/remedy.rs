@@ -98,6 +98,11 @@ impl Remedy {
         self.kind
     }
 
+    /// What it takes, before fees.
+    pub fn value(&self) -> Amount {
+        self.work.parts.iter().map(|part| part.spend.take.value).fold(0, Amount::saturating_add)
+    }
+
     /// The outputs whose spends `plan` needs. They never change, and some may never exist.
     pub fn watch(&self) -> Vec<OutPoint> {
         let Work { parts, stages } = &self.work;

@@ -297,7 +297,10 @@ pub fn finish<const N: usize>(ledger: &mut Ledger, nodes: [&Node; N]) -> [Resolu
             for (node, resolution) in nodes.iter().zip(&all) {
                 assert!(resolution.done, "{:?} is stuck", node.side);
                 let on_chain = ledger.coins(&node.key.public());
-                assert_eq!(received(resolution), on_chain.iter().map(|coin| coin.amount).sum());
+                assert_eq!(
+                    received(resolution),
+                    on_chain.iter().map(|coin| coin.amount).sum::<u64>()
+                );
             }
             return all;
         };

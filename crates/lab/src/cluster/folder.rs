@@ -304,6 +304,7 @@ fn config(
                 seed: shape.relay_seed(id),
                 trunk_balance: None,
                 max_room: shape.max_room,
+                admin: Default::default(),
             })?
         }
     })

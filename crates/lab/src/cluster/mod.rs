@@ -1,6 +1,7 @@
 //! A whole network, on this machine or on several: each node a process of its own, with faults
 //! staged from outside.
 
+mod admin;
 mod folder;
 mod funds;
 mod hosts;

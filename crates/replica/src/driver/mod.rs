@@ -10,12 +10,13 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedReceiver, UnboundedSender};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 use crate::store::{DiskStore, Store};
 use crate::{
-    Batch, Config, Error, Event, Identity, Machine, Output, StateView, TICK, Tuning, Write,
+    Batch, Config, Error, Event, Identity, Machine, Output, Standing, StateView, TICK, Tuning,
+    Write,
 };
 use links::Links;
 
@@ -35,8 +36,27 @@ enum Command {
 /// One replica of a group. Dropping it stops it, and waits for the write under way.
 pub struct Replica {
     commands: UnboundedSender<Command>,
-    store: Arc<dyn Store>,
+    observer: Observer,
     thread: Option<JoinHandle<Result<(), Error>>>,
+}
+
+/// Looks at a replica from anywhere. The data folder stays locked while one is left.
+#[derive(Clone)]
+pub struct Observer {
+    store: Arc<dyn Store>,
+    standing: watch::Receiver<Standing>,
+}
+
+impl Observer {
+    /// See [`Replica::applied`].
+    pub fn applied(&self) -> StateView {
+        StateView::of(&*self.store)
+    }
+
+    /// As of the last tick.
+    pub fn standing(&self) -> Standing {
+        *self.standing.borrow()
+    }
 }
 
 impl Replica {
@@ -58,14 +78,16 @@ impl Replica {
         let (commands, inbox) = mpsc::unbounded_channel();
         let (events, receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
         let (started, has_started) = oneshot::channel();
+        let (stands, standing) = watch::channel(Standing::default());
         let (own_store, span) = (store.clone(), tracing::Span::current());
         let thread = thread::Builder::new().name("replica".into()).spawn(move || {
             let _in_span = span.enter();
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            let result = runtime.block_on(run(&config, own_store, started, inbox, events));
+            let result = runtime.block_on(run(&config, own_store, started, inbox, events, stands));
             result.inspect_err(|error| tracing::error!("replica stopped: {error}"))
         })?;
-        let replica = Self { commands, store, thread: Some(thread) };
+        let replica =
+            Self { commands, observer: Observer { store, standing }, thread: Some(thread) };
         match has_started.await {
             Ok(()) => Ok((replica, receiver)),
             Err(_) => Err(replica.stop().expect_err("only an error ends a start")),
@@ -80,7 +102,11 @@ impl Replica {
 
     /// What this replica has applied, on any role. It trails `Committed` by a tick or a heartbeat.
     pub fn applied(&self) -> StateView {
-        StateView::of(&*self.store)
+        self.observer.applied()
+    }
+
+    pub fn observer(&self) -> Observer {
+        self.observer.clone()
     }
 
     /// Stops the replica. An error is the one that had already stopped it.
@@ -114,6 +140,7 @@ async fn run(
     started: oneshot::Sender<()>,
     mut commands: UnboundedReceiver<Command>,
     events: Sender<Event>,
+    standing: watch::Sender<Standing>,
 ) -> Result<(), Error> {
     let run = rand::random();
     let mut machine = Machine::new(identity(config), store.clone(), run, Tuning::default())?;
@@ -135,6 +162,7 @@ async fn run(
             }
             _ = ticks.tick() => {
                 machine.tick();
+                standing.send_replace(machine.standing());
                 links.dial_missing();
             }
             Some(result) = disk.results.recv() => {

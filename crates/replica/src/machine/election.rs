@@ -14,7 +14,7 @@ pub(super) const ELECTION_TICKS: usize = 12;
 /// Replicas stand in turn rather than at random, so that a simulation repeats. Their ticks are not
 /// in step, so turns one tick apart could coincide.
 const TURN_TICKS: usize = 2;
-const MAX_WRITE_TICKS: u64 = 100;
+pub(super) const MAX_WRITE_TICKS: u64 = 100;
 const MAX_PATIENCE: u64 = 8;
 
 pub(super) fn timeout_ticks(index: usize) -> usize {

@@ -5,6 +5,7 @@ mod leading;
 mod log;
 mod message;
 mod recovery;
+mod standing;
 mod transfer;
 
 use std::collections::VecDeque;
@@ -21,6 +22,7 @@ use leading::Leadership;
 use log::Log;
 use message::{Body, ChunkId, Envelope};
 use recovery::Recovery;
+pub use standing::Standing;
 
 use crate::layout::Position;
 use crate::store::Store;

@@ -49,6 +49,10 @@ pub(crate) struct Totals {
 }
 
 impl Totals {
+    pub fn fullest_relay_bytes(&self) -> u64 {
+        self.relay_bytes.values().copied().max().unwrap_or(0)
+    }
+
     pub fn is_new(&self) -> bool {
         self.next_shelf_id == 0
     }

@@ -1,5 +1,6 @@
 //! A tower on real sockets and a real disk.
 
+mod admin;
 mod chain;
 mod salvage;
 mod shift;
@@ -21,7 +22,7 @@ use crate::{Config, Settings, StoreError, Tower};
 
 /// Serves until an error that it cannot get over. It is safe to kill at any moment.
 pub async fn run(config: Config) -> Result<()> {
-    let Server { task, stop: _running, .. } = Server::start(config).await?;
+    let Server { task, stop: _running, admin: _serving, .. } = Server::start(config).await?;
     task.await?
 }
 
@@ -29,6 +30,7 @@ pub async fn run(config: Config) -> Result<()> {
 pub struct Server {
     address: SocketAddr,
     stop: oneshot::Sender<()>,
+    admin: tallyfern_admin::Server,
     task: JoinHandle<Result<()>>,
 }
 
@@ -38,6 +40,7 @@ struct Post {
     data_dir: PathBuf,
     switchboard: Switchboard,
     links: mpsc::Receiver<Event>,
+    questions: mpsc::Receiver<admin::Question>,
     stopped: oneshot::Receiver<()>,
 }
 
@@ -53,11 +56,14 @@ impl Server {
         };
         let link_key = Arc::new(settings.seed.link_key());
         let address = switchboard.listen(&config.listen, link_key, limits_for).await?;
+        let (clerk, questions) = admin::Clerk::new(&settings);
+        let admin = tallyfern_admin::serve(config.admin, &config.data_dir, clerk).await?;
         let records = opened.0.stats().records;
         tracing::info!(id = %settings.id, %address, records, "the tower is up");
         let (stop, stopped) = oneshot::channel();
-        let post = Post { settings, data_dir: config.data_dir, switchboard, links, stopped };
-        Ok(Self { address, stop, task: tokio::spawn(post.serve(opened)) })
+        let post =
+            Post { settings, data_dir: config.data_dir, switchboard, links, questions, stopped };
+        Ok(Self { address, stop, admin, task: tokio::spawn(post.serve(opened)) })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -66,6 +72,7 @@ impl Server {
 
     /// Returns once the port and the data folder are free, with the error if it had failed.
     pub async fn stop(self) -> Result<()> {
+        self.admin.stop().await;
         drop(self.stop);
         self.task.await?
     }

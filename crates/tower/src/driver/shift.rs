@@ -97,6 +97,10 @@ impl<'a> Shift<'a> {
                     }
                     None
                 }
+                Some(asker) = self.post.questions.recv() => {
+                    asker.send(self.tower.status(self.now_ms())).ok();
+                    None
+                }
                 Some(report) = self.reports.1.recv() => Some(report?),
                 Some(event) = self.blocks.recv() => Some(Input::Chain(event)),
                 Some(event) = self.post.links.recv(), if listening => Some(Input::Link(event)),

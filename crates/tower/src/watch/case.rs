@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
+use tallyfern_admin::{Breach, BreachOutcome};
 use tallyfern_chain::Rejection;
 use tallyfern_channel::records::{Plan, Remedy};
 use tallyfern_channel::tx::{ChainView, FeeCoin};
@@ -75,6 +76,11 @@ impl Case {
 
     pub fn is_penalty(&self) -> bool {
         self.remedy.kind() == RecordKind::Penalty
+    }
+
+    pub fn breach(&self, tag: Tag, outcome: BreachOutcome) -> Option<Breach> {
+        let (height, penalty) = (self.published, self.remedy.value());
+        self.is_penalty().then_some(Breach { tag, height, penalty, outcome })
     }
 
     pub fn rank(&self, tag: &Tag, purse: &Purse) -> Rank {

@@ -15,6 +15,7 @@ use case::{Case, Purse, Rank};
 use pace::Pace;
 use rounds::Stage;
 pub use rounds::{ChainAnswer, ChainRequest, Round, Survey};
+use tallyfern_admin::{BreachLog, BreachOutcome};
 use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::envelope::Record;
 use tallyfern_wire::{Height, StateNumber, Tag};
@@ -38,6 +39,7 @@ pub(crate) struct Watch {
     next_round: Round,
     pace: Pace,
     purse: Purse,
+    pub breaches: BreachLog,
     pub requests: Vec<(Round, ChainRequest)>,
 }
 
@@ -60,6 +62,7 @@ impl Watch {
             next_round: Round(0),
             pace: Pace::default(),
             purse: Purse::new(coin_key),
+            breaches: BreachLog::default(),
             requests: Vec::new(),
         };
         for closing in archive.closings_from(0) {
@@ -70,6 +73,10 @@ impl Watch {
 
     pub fn open_cases(&self) -> usize {
         self.cases.len()
+    }
+
+    pub fn first_deadline(&self) -> Option<Height> {
+        self.cases.values().map(|case| case.deadline).min()
     }
 
     pub fn unexamined(&self) -> usize {
@@ -89,6 +96,7 @@ impl Watch {
     pub fn rewind(&mut self, to: Height, unspent: &[Tag]) {
         for tag in unspent {
             self.cases.remove(tag);
+            self.breaches.forget(*tag);
             self.clearing.remove(tag);
         }
         let undone = self.resting.split_off(&(to.saturating_add(1), Tag([0; 16])));
@@ -156,6 +164,7 @@ impl Watch {
 
     fn open_case(&mut self, tag: Tag, case: Case) {
         self.clearing.remove(&tag);
+        case.breach(tag, BreachOutcome::Open).inspect(|&breach| self.breaches.note(breach));
         self.due.insert((case.rank(&tag, &self.purse), tag));
         self.cases.insert(tag, case);
     }
@@ -164,6 +173,7 @@ impl Watch {
     fn rest(&mut self, tag: Tag, last_spend: Height, tip: Height) {
         if self.is_deep(last_spend, tip) {
             self.clearing.entry(tag).or_insert(0);
+            self.breaches.forget(tag);
         } else {
             self.resting.insert((last_spend, tag));
         }

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Transaction};
+use tallyfern_admin::BreachOutcome;
 use tallyfern_chain::Rejection;
 use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::VerifyKey;
@@ -108,6 +109,9 @@ impl Watch {
                 if last_spend == tip && case.is_penalty() {
                     self.pace.note_finished();
                 }
+                let outcome =
+                    if plan.missed { BreachOutcome::Missed } else { BreachOutcome::Penalized };
+                case.breach(tag, outcome).inspect(|&breach| self.breaches.note(breach));
                 if plan.missed && !self.is_deep(last_spend, tip) {
                     tracing::warn!(%tag, "a commitment's publisher took an output first");
                 }

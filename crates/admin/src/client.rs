@@ -1,0 +1,86 @@
+//! Asking one node.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use http_body_util::{BodyExt, Empty, Limited};
+use hyper::body::Bytes;
+use hyper::header::{AUTHORIZATION, HOST};
+use hyper_util::rt::TokioIo;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::Reference;
+use tallyfern_wire::config::read_toml;
+use tallyfern_wire::crypto::Secret;
+use tokio::net::TcpStream;
+
+use crate::server::NODE_TIMEOUT;
+use crate::{Status, Trace};
+
+const TIMEOUT: Duration = NODE_TIMEOUT.saturating_add(Duration::from_secs(1));
+const MAX_ANSWER_BYTES: usize = 4 << 20;
+
+/// What it takes to ask a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Access {
+    /// `host:port`.
+    pub address: String,
+    pub token: Secret,
+}
+
+impl Access {
+    /// A running node leaves its own in its data folder, under this name.
+    pub const FILE: &str = "admin.toml";
+}
+
+#[derive(Clone, Debug)]
+pub enum Endpoint {
+    At(Access),
+    /// A node on this machine, by its data folder.
+    Local(PathBuf),
+}
+
+impl Endpoint {
+    pub async fn status(&self) -> Result<Status> {
+        self.get("/status").await
+    }
+
+    pub async fn trace(&self, reference: Reference) -> Result<Trace> {
+        self.get(&format!("/payments/{reference}")).await
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        let access = match self {
+            Self::At(access) => access,
+            Self::Local(data_dir) => &left_in(data_dir)?,
+        };
+        let body = tokio::time::timeout(TIMEOUT, fetch(access, path)).await;
+        let body = body.map_err(|_| anyhow!("no answer in {TIMEOUT:?}")).flatten();
+        let answer =
+            body.and_then(|body| serde_json::from_slice(&body).context("a strange answer"));
+        answer.context(access.address.clone())
+    }
+}
+
+fn left_in(data_dir: &Path) -> Result<Access> {
+    Ok(read_toml(&data_dir.join(Access::FILE))?)
+}
+
+async fn fetch(Access { address, token }: &Access, path: &str) -> Result<Bytes> {
+    let stream = TokioIo::new(TcpStream::connect(address).await?);
+    let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
+    let request = hyper::Request::get(path)
+        .header(HOST, address)
+        .header(AUTHORIZATION, format!("Bearer {}", hex::encode(token.0)))
+        .body(Empty::<Bytes>::new())?;
+    let exchange = async move {
+        let (head, body) = sender.send_request(request).await?.into_parts();
+        let body = Limited::new(body, MAX_ANSWER_BYTES).collect().await;
+        let body = body.map_err(anyhow::Error::from_boxed)?.to_bytes();
+        ensure!(head.status.is_success(), "{}", String::from_utf8_lossy(&body).trim());
+        Ok(body)
+    };
+    tokio::join!(exchange, connection).0
+}

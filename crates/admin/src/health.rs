@@ -1,0 +1,41 @@
+//! Whether one node can do its job now.
+
+use tallyfern_wire::envelope::MAX_ENVELOPE_BYTES;
+
+use crate::{Role, Status, TowerStatus};
+
+impl TowerStatus {
+    /// Whether it counts towards its group's quorum.
+    pub fn acknowledges(&self) -> bool {
+        self.is_fresh && self.is_writable && !self.is_over_quota()
+    }
+
+    /// A tower stops short of its quota, by up to one envelope.
+    fn is_over_quota(&self) -> bool {
+        self.record_bytes.saturating_add(MAX_ENVELOPE_BYTES as u64) > self.quota_bytes
+    }
+}
+
+impl Status {
+    /// Empty if it is healthy.
+    pub fn problems(&self) -> Vec<&'static str> {
+        let checks = match &self.role {
+            Role::Chain(chain) => vec![(chain.block_ms.is_none(), "is not mining")],
+            Role::Tower(tower) => vec![
+                (!tower.is_fresh, "does not have the chain's tip"),
+                (!tower.is_writable, "refuses records: its disk is full or failing"),
+                (tower.is_over_quota(), "refuses records: its quota is used up"),
+                (!tower.is_refilled, "has yet to catch up with the other towers of its group"),
+            ],
+            Role::Relay(relay) => vec![
+                (relay.is_recovering, "is recovering, for which both other replicas must be up"),
+                (!relay.is_recovering && !relay.is_ready, "knows no leader, or its disk hangs"),
+                (
+                    relay.leader.as_ref().is_some_and(|leader| !leader.is_fresh),
+                    "does not have the chain's tip",
+                ),
+            ],
+        };
+        checks.into_iter().filter_map(|(fails, problem)| fails.then_some(problem)).collect()
+    }
+}

@@ -1,0 +1,24 @@
+//! Each node's admin interface, and what operators' tools make of it. `docs/monitoring.md` is the manual.
+//!
+//! A node [`serve`]s a [`Status`] over HTTP. An [`Endpoint`] asks one node, and an [`Overview`] asks
+//! a whole network. Nothing is gathered until somebody asks.
+
+mod breaches;
+mod client;
+mod health;
+mod latency;
+mod overview;
+mod payment;
+mod server;
+mod status;
+
+pub use breaches::{Breach, BreachLog, BreachOutcome, Breaches};
+pub use client::{Access, Endpoint};
+pub use latency::Latencies;
+pub use overview::{GroupView, Network, Overview, RelayView, Report};
+pub use payment::{Ended, Ending, Incoming, Outgoing, Sighting, Trace};
+pub use server::{Config, Server, Source, serve};
+pub use status::{
+    ChainStatus, Disk, EXPIRY_BANDS, HeldBand, LeaderStatus, Liquidity, Peer, RelayStatus, Remains,
+    Role, Status, Tally, TowerStatus,
+};

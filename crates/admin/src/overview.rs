@@ -1,0 +1,187 @@
+//! A whole network at one moment.
+
+use std::collections::BTreeSet;
+
+use futures_util::future::join_all;
+use serde::Serialize;
+use tallyfern_wire::{GroupId, Height, RelayId};
+
+use crate::{ChainStatus, Endpoint, LeaderStatus, RelayStatus, Role, Status, TowerStatus};
+
+/// A node this far behind the chain is not just reading the last block.
+const LAG_BLOCKS: Height = 5;
+
+/// The nodes that should run, by name, and how to ask them.
+#[derive(Clone, Debug)]
+pub struct Network {
+    pub chain: (String, Endpoint),
+    pub relays: Vec<(RelayId, Vec<(String, Endpoint)>)>,
+    pub groups: Vec<(GroupId, Vec<(String, Endpoint)>)>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Overview {
+    pub chain: Report,
+    pub relays: Vec<RelayView>,
+    pub groups: Vec<GroupView>,
+    /// What needs an operator, in words. Empty if all is well.
+    pub problems: Vec<String>,
+}
+
+/// One node's answer: `status`, or else `error`.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub node: String,
+    pub status: Option<Status>,
+    pub error: Option<String>,
+    /// Behind the chain, if both answered.
+    pub lag_blocks: Option<Height>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct RelayView {
+    pub id: RelayId,
+    /// The place in `replicas` of the one that serves.
+    pub leader: Option<usize>,
+    /// How many more replicas it can lose and still serve. Below 0 it does not serve.
+    pub slack: i64,
+    pub replicas: Vec<Report>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct GroupView {
+    pub id: GroupId,
+    /// How many more towers it can lose and still give phones a quorum.
+    pub slack: i64,
+    pub towers: Vec<Report>,
+}
+
+impl Network {
+    pub fn nodes(&self) -> impl Iterator<Item = &(String, Endpoint)> {
+        let towers = self.groups.iter().flat_map(|(_, towers)| towers);
+        let replicas = self.relays.iter().flat_map(|(_, replicas)| replicas);
+        [&self.chain].into_iter().chain(towers).chain(replicas)
+    }
+
+    /// Asks every node at once. One that hangs delays it by five seconds.
+    pub async fn overview(&self) -> Overview {
+        let mut reports = join_all(self.nodes().map(Report::ask)).await;
+        let tip = reports[0].status.as_ref().map(Status::height);
+        for report in &mut reports {
+            let height = report.status.as_ref().map(Status::height);
+            report.lag_blocks = tip.zip(height).map(|(tip, height)| tip.saturating_sub(height));
+        }
+        let mut reports = reports.into_iter();
+        let chain = reports.next().expect("the chain comes first");
+        let mut next = |count| reports.by_ref().take(count).collect();
+        let groups = self.groups.iter().map(|(id, it)| GroupView::new(*id, next(it.len())));
+        let groups = groups.collect();
+        let relays = self.relays.iter().map(|(id, it)| RelayView::new(*id, next(it.len())));
+        let mut overview = Overview { chain, groups, relays: relays.collect(), problems: vec![] };
+        overview.problems = overview.find_problems();
+        overview
+    }
+}
+
+impl Report {
+    async fn ask((node, endpoint): &(String, Endpoint)) -> Self {
+        let answer = endpoint.status().await;
+        let error = answer.as_ref().err().map(|error| format!("{error:#}"));
+        Self { node: node.clone(), status: answer.ok(), error, lag_blocks: None }
+    }
+
+    pub fn chain(&self) -> Option<&ChainStatus> {
+        let Role::Chain(chain) = &self.status.as_ref()?.role else { return None };
+        Some(chain)
+    }
+
+    pub fn tower(&self) -> Option<&TowerStatus> {
+        let Role::Tower(tower) = &self.status.as_ref()?.role else { return None };
+        Some(tower)
+    }
+
+    pub fn replica(&self) -> Option<&RelayStatus> {
+        let Role::Relay(relay) = &self.status.as_ref()?.role else { return None };
+        Some(relay)
+    }
+
+    /// Empty if it answers, is healthy and keeps up with the chain.
+    pub fn problems(&self) -> Vec<String> {
+        let silence = self.error.iter().map(|error| format!("does not answer ({error})"));
+        let own = self.status.iter().flat_map(Status::problems).map(String::from);
+        let lag = self.lag_blocks.filter(|&lag| lag > LAG_BLOCKS);
+        let lag = lag.map(|lag| format!("is {lag} blocks behind the chain"));
+        silence.chain(own).chain(lag).map(|problem| format!("{} {problem}", self.node)).collect()
+    }
+}
+
+impl RelayView {
+    fn new(id: RelayId, replicas: Vec<Report>) -> Self {
+        let statuses = || replicas.iter().filter_map(Report::replica);
+        // A leader that is cut off takes a second to find out.
+        let leader = statuses().filter(|it| it.leader.is_some()).max_by_key(|it| it.term);
+        let in_step = leader.and_then(|it| it.leader.as_ref()).map_or(0, |it| it.replicas_in_step);
+        let sound = statuses().filter(|it| it.is_ready).count().min(in_step);
+        let slack = sound as i64 - (replicas.len() / 2 + 1) as i64;
+        let leader = leader.and_then(|it| replicas.iter().position(|of| of.replica() == Some(it)));
+        Self { id, leader, slack, replicas }
+    }
+
+    pub fn leader_status(&self) -> Option<&LeaderStatus> {
+        self.replicas[self.leader?].replica()?.leader.as_deref()
+    }
+
+    fn problems(&self) -> Vec<String> {
+        let Some(leader) = self.leader_status() else {
+            return vec![format!("{} has no leader that answers", self.id)];
+        };
+        let cut_off = leader.peers.iter().filter(|peer| !peer.is_linked && peer.owed > 0);
+        let cut_off =
+            cut_off.map(|peer| format!("holds payments for {}, but has no link to it", peer.relay));
+        let checks = [
+            (self.slack < 1 && self.replicas.len() > 1, "has no slack: restart no other replica"),
+            (leader.liquidity.is_short && leader.remains.is_none(), "is short of funds"),
+            (leader.breaches.missed.count > 0, "has missed a penalty"),
+            (!leader.own_breaches.latest.is_empty(), "has published an old state"),
+        ];
+        let failed = checks.into_iter().filter_map(|(fails, text)| fails.then_some(text.into()));
+        failed.chain(cut_off).map(|problem: String| format!("{} {problem}", self.id)).collect()
+    }
+}
+
+impl GroupView {
+    fn new(id: GroupId, towers: Vec<Report>) -> Self {
+        let acknowledges = |tower: &&TowerStatus| tower.acknowledges();
+        let sound = towers.iter().filter_map(Report::tower).filter(acknowledges).count();
+        Self { id, slack: sound as i64 - towers.len().min(2) as i64, towers }
+    }
+
+    fn problems(&self) -> Vec<String> {
+        let has_missed = |tower: &TowerStatus| tower.breaches.missed.count > 0;
+        let checks = [
+            (self.slack < 0, "cannot give phones a quorum"),
+            (self.slack == 0 && self.towers.len() > 2, "has no slack: restart no other tower"),
+            (self.towers.iter().filter_map(Report::tower).any(has_missed), "has missed a penalty"),
+        ];
+        let failed = checks.into_iter().filter(|(fails, _)| *fails);
+        failed.map(|(_, problem)| format!("{} {problem}", self.id)).collect()
+    }
+}
+
+impl Overview {
+    pub fn reports(&self) -> impl Iterator<Item = &Report> {
+        let towers = self.groups.iter().flat_map(|group| &group.towers);
+        let replicas = self.relays.iter().flat_map(|relay| &relay.replicas);
+        [&self.chain].into_iter().chain(towers).chain(replicas)
+    }
+
+    fn find_problems(&self) -> Vec<String> {
+        let relays = self.relays.iter().flat_map(RelayView::problems);
+        let groups = self.groups.iter().flat_map(GroupView::problems);
+        let serials: BTreeSet<_> =
+            self.reports().filter_map(|it| it.status.as_ref()?.directory_serial()).collect();
+        let mixed =
+            (serials.len() > 1).then(|| format!("nodes run on different directories: {serials:?}"));
+        relays.chain(groups).chain(self.reports().flat_map(Report::problems)).chain(mixed).collect()
+    }
+}

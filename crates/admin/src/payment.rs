@@ -1,0 +1,69 @@
+//! What a relay tells support about one payment. It names no phone and no channel, and has no secret.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::{Amount, Height, RelayId};
+
+/// One replica's answer. Only a leader has more than `ended`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trace {
+    /// The leader's height. `None` from a replica that does not lead.
+    pub height: Option<Height>,
+    /// The payer is this relay's phone.
+    pub outgoing: Option<Sighting<Outgoing>>,
+    /// The payee is.
+    pub incoming: Option<Sighting<Incoming>>,
+    /// From the replica's receipts, which outlast the records.
+    pub ended: Option<Ended>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting<Stage> {
+    pub stage: Stage,
+    pub amount: Amount,
+    pub expiry: Height,
+    pub other_relay: RelayId,
+    /// This relay's own phone is connected.
+    pub is_online: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outgoing {
+    /// The payer has yet to finish signing it.
+    Offered,
+    /// Saved, and the payee's relay has yet to take the notice.
+    Unannounced,
+    Held,
+    Forwarded,
+    Ended(Ended),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Incoming {
+    Waiting,
+    /// The payee has asked for it, and has yet to reveal.
+    Claiming,
+    /// The payee has revealed, and the payer's relay has yet to answer.
+    Claimed,
+    Delivered,
+    Refunded,
+    /// The payee could not read it, or did not want it.
+    Declined,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ended {
+    pub ending: Ending,
+    pub height: Height,
+}
+
+/// Receipts store the variant's number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ending {
+    Delivered,
+    Refunded,
+    RefundedInDoubt,
+    NeverSaved,
+}

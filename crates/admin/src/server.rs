@@ -1,0 +1,206 @@
+//! The HTTP side. It only reads: nothing that it serves can change a node.
+
+use std::convert::Infallible;
+use std::io::{self, Write};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use http_body_util::Full;
+use hyper::body::{Bytes, Incoming};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, WWW_AUTHENTICATE};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use serde::{Deserialize, Serialize};
+use subtle::ConstantTimeEq;
+use tallyfern_wire::Reference;
+use tallyfern_wire::crypto::Secret;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::{Access, Disk, Role, Status, Trace};
+
+const MAX_CONNECTIONS: usize = 64;
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+/// A connection carries one request, and gets this long in all.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Accepting fails while file descriptors are short, and must not spin.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The `[admin]` table of a node's config.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    pub listen: SocketAddr,
+    /// By default a new one is drawn at each start.
+    pub token: Option<Secret>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { listen: (Ipv4Addr::LOCALHOST, 0).into(), token: None }
+    }
+}
+
+impl Config {
+    /// Such a table is left out of a config, which then suits every release.
+    pub fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// A node, as its admin interface sees it.
+pub trait Source: Send + Sync + 'static {
+    fn status(&self) -> impl Future<Output = Result<Role>> + Send;
+
+    /// Only relays know of payments.
+    fn trace(&self, _: Reference) -> impl Future<Output = Result<Trace>> + Send {
+        async { Ok(Trace::default()) }
+    }
+}
+
+/// It stops when dropped.
+pub struct Server {
+    pub access: Access,
+    task: JoinSet<()>,
+}
+
+impl Server {
+    /// Returns once the port is free.
+    pub async fn stop(mut self) {
+        self.task.shutdown().await;
+    }
+}
+
+struct Desk<S> {
+    source: S,
+    token: Secret,
+    data_dir: PathBuf,
+    run: u32,
+    started: Instant,
+}
+
+/// Call it once the node has locked `data_dir`: the address and token are left there for local tools.
+pub async fn serve(config: Config, data_dir: &Path, source: impl Source) -> Result<Server> {
+    let listener = (TcpListener::bind(config.listen).await)
+        .with_context(|| format!("the admin interface cannot listen on {}", config.listen))?;
+    let token = config.token.unwrap_or_else(Secret::random);
+    let access = Access { address: listener.local_addr()?.to_string(), token };
+    // A tower on a full disk must still watch.
+    if let Err(error) = leave(&access, data_dir) {
+        tracing::warn!(%error, "cannot write {}", Access::FILE);
+    }
+    tracing::info!(address = access.address, "the admin interface is listening");
+    let run = u32::from_le_bytes(*Secret::random().0.first_chunk().expect("it is longer"));
+    let desk = Desk { source, token, data_dir: data_dir.into(), run, started: Instant::now() };
+    let mut task = JoinSet::new();
+    task.spawn(accept(listener, Arc::new(desk)));
+    Ok(Server { access, task })
+}
+
+/// Only its owner can read a temporary file.
+fn leave(access: &Access, data_dir: &Path) -> Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(data_dir)?;
+    file.write_all(toml::to_string(access)?.as_bytes())?;
+    Ok(file.persist(data_dir.join(Access::FILE)).map(drop)?)
+}
+
+async fn accept(listener: TcpListener, desk: Arc<Desk<impl Source>>) {
+    let mut connections = JoinSet::new();
+    loop {
+        let accepted = listener.accept().await;
+        while connections.try_join_next().is_some() {}
+        match accepted {
+            Ok(_) if connections.len() >= MAX_CONNECTIONS => {}
+            Ok((stream, _)) => drop(connections.spawn(converse(stream, desk.clone()))),
+            Err(_) => sleep(ACCEPT_RETRY_DELAY).await,
+        }
+    }
+}
+
+async fn converse(stream: TcpStream, desk: Arc<Desk<impl Source>>) {
+    let desk = &desk;
+    let service = service_fn(|request| async { Ok::<_, Infallible>(desk.answer(request).await) });
+    let mut http = http1::Builder::new();
+    http.keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);
+    timeout(CONNECTION_TIMEOUT, http.serve_connection(TokioIo::new(stream), service)).await.ok();
+}
+
+type Answer = Response<Full<Bytes>>;
+
+impl<S: Source> Desk<S> {
+    async fn answer(&self, request: Request<Incoming>) -> Answer {
+        if !self.admits(&request) {
+            let mut refusal = text(StatusCode::UNAUTHORIZED, "the token is missing or wrong");
+            refusal.headers_mut().insert(WWW_AUTHENTICATE, "Bearer".try_into().expect("plain"));
+            return refusal;
+        }
+        if request.method() != Method::GET {
+            return text(StatusCode::METHOD_NOT_ALLOWED, "only GET is served");
+        }
+        let answer = timeout(NODE_TIMEOUT, self.get(request.uri().path())).await;
+        let answer = answer.context("the node is too busy to answer").flatten();
+        answer.unwrap_or_else(|error| text(StatusCode::SERVICE_UNAVAILABLE, &format!("{error:#}")))
+    }
+
+    fn admits(&self, request: &Request<Incoming>) -> bool {
+        let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let offered = header.and_then(|header| header.split_once(' '));
+        let offered = offered.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+        let token = offered.and_then(|(_, token)| hex::decode(token.trim()).ok());
+        token.is_some_and(|token| token.ct_eq(&self.token.0).into())
+    }
+
+    async fn get(&self, path: &str) -> Result<Answer> {
+        if let Some(reference) = path.strip_prefix("/payments/") {
+            return match reference.parse() {
+                Ok(reference) => json(&self.source.trace(reference).await?),
+                Err(error) => Ok(text(StatusCode::BAD_REQUEST, &error.to_string())),
+            };
+        }
+        Ok(match path {
+            "/status" => json(&self.status().await?)?,
+            "/health" => match &self.status().await?.problems()[..] {
+                [] => text(StatusCode::OK, "ok"),
+                problems => text(StatusCode::SERVICE_UNAVAILABLE, &problems.join("\n")),
+            },
+            _ => {
+                text(StatusCode::NOT_FOUND, "try /status, /health, /metrics or /payments/REFERENCE")
+            }
+        })
+    }
+
+    async fn status(&self) -> Result<Status> {
+        let folder = self.data_dir.clone();
+        let disk = tokio::task::spawn_blocking(move || -> io::Result<_> {
+            let stats = fs4::statvfs(folder)?;
+            Ok(Disk { free_bytes: stats.available_space(), total_bytes: stats.total_space() })
+        });
+        Ok(Status {
+            version: env!("CARGO_PKG_VERSION").into(),
+            run: self.run,
+            uptime_ms: self.started.elapsed().as_millis() as u64,
+            disk: disk.await?.context("cannot look at the data folder")?,
+            role: self.source.status().await?,
+        })
+    }
+}
+
+fn json(value: &impl Serialize) -> Result<Answer> {
+    Ok(answer(StatusCode::OK, "application/json", serde_json::to_string(value)? + "\n"))
+}
+
+fn text(status: StatusCode, line: &str) -> Answer {
+    answer(status, "text/plain; charset=utf-8", format!("{line}\n"))
+}
+
+fn answer(status: StatusCode, content_type: &'static str, body: String) -> Answer {
+    let head = Response::builder().status(status).header(CONTENT_TYPE, content_type);
+    head.body(body.into()).expect("the head is well formed")
+}

@@ -1,0 +1,226 @@
+//! What a node says of itself.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, MAX_EXPIRY_BLOCKS};
+use tallyfern_wire::{Amount, GroupId, Height, RelayId, TowerId, directory};
+
+use crate::{Breaches, Latencies};
+
+/// At two seconds a block: ten minutes, an hour, six hours, a day, and all the rest.
+pub const EXPIRY_BANDS: [Height; 5] = [300, 1800, 10_800, DEFAULT_EXPIRY_BLOCKS, MAX_EXPIRY_BLOCKS];
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// The release.
+    pub version: String,
+    /// A random number that is drawn at each start.
+    pub run: u32,
+    pub uptime_ms: u64,
+    pub disk: Disk,
+    #[serde(flatten)]
+    pub role: Role,
+}
+
+/// The file system of the node's data folder.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Disk {
+    pub free_bytes: u64,
+    pub total_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "role", rename_all = "lowercase")]
+pub enum Role {
+    Chain(ChainStatus),
+    Tower(TowerStatus),
+    Relay(RelayStatus),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChainStatus {
+    pub height: Height,
+    /// `None` while mining is paused.
+    pub block_ms: Option<u64>,
+    pub mempool_txs: u64,
+    pub fee_rate: Amount,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TowerStatus {
+    pub id: TowerId,
+    pub group: GroupId,
+    pub directory_serial: u32,
+    pub height: Height,
+    /// It had the chain's tip a moment ago. If not, it acknowledges nothing.
+    pub is_fresh: bool,
+    /// Its disk has room, and takes writes.
+    pub is_writable: bool,
+    /// It has caught up with every mate since it started.
+    pub is_refilled: bool,
+    pub records: u64,
+    pub record_bytes: u64,
+    pub quota_bytes: u64,
+    /// What the relay that uses the most has stored, and may store.
+    pub fullest_relay_bytes: u64,
+    pub relay_quota_bytes: u64,
+    /// Its coins for fees. `None` if the chain did not say.
+    pub fee_coins: Option<Tally>,
+    /// Penalties and claims that are yet to confirm.
+    pub open_cases: u64,
+    /// Until the nearest deadline among them.
+    pub case_blocks_left: Option<Height>,
+    pub breaches: Breaches,
+}
+
+/// One replica.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RelayStatus {
+    pub id: RelayId,
+    pub replica: usize,
+    pub replicas: usize,
+    pub directory_serial: u32,
+    pub listed_as: directory::RelayStatus,
+    /// The last block that the relay has committed to this replica.
+    pub height: Height,
+    pub term: u64,
+    /// It has yet to catch up after its start (R17).
+    pub is_recovering: bool,
+    /// It has recovered, knows a leader, and its disk responds.
+    pub is_ready: bool,
+    /// Only from the replica that serves.
+    pub leader: Option<Box<LeaderStatus>>,
+}
+
+/// Totals count from the moment when this replica took the lead.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LeaderStatus {
+    /// The replicas that take its log as it grows, itself included.
+    pub replicas_in_step: usize,
+    /// It had the chain's tip a moment ago. If not, it forwards nothing.
+    pub is_fresh: bool,
+    pub phones_online: u64,
+    /// With phones and relays, closing ones included.
+    pub channels: u64,
+    /// Its own phones' undecided payments, one entry for each of [`EXPIRY_BANDS`].
+    pub held: Vec<HeldBand>,
+    /// Until the expiry of the most urgent payment that is forwarded and undecided.
+    pub lock_blocks_left: Option<Height>,
+    /// Payments to its own phones.
+    pub mailbox_letters: u64,
+    pub saved: u64,
+    pub delivered: Tally,
+    pub refunded: Tally,
+    /// Those refunds whose payee may have been paid too.
+    pub refunded_in_doubt: Tally,
+    /// From a phone's hello until all that waited for it is decided.
+    pub wake_to_paid: Latencies,
+    /// Phones that left, or were cut off, before that.
+    pub wakes_unpaid: u64,
+    pub liquidity: Liquidity,
+    pub peers: Vec<Peer>,
+    /// The towers that it has no link to.
+    pub towers_unreached: Vec<TowerId>,
+    /// Old states that its phones or other relays have published.
+    pub breaches: Breaches,
+    /// Old states of its own.
+    pub own_breaches: Breaches,
+    /// While it is draining or retired.
+    pub remains: Option<Remains>,
+}
+
+/// So many things, worth so much.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    pub count: u64,
+    pub amount: Amount,
+}
+
+impl Tally {
+    pub fn one(amount: Amount) -> Self {
+        Self { count: 1, amount }
+    }
+}
+
+/// A figure for operators must never stop a node, so these saturate.
+impl std::ops::AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.count = self.count.saturating_add(other.count);
+        self.amount = self.amount.saturating_add(other.amount);
+    }
+}
+
+impl std::ops::SubAssign for Tally {
+    fn sub_assign(&mut self, other: Self) {
+        self.count = self.count.saturating_sub(other.count);
+        self.amount = self.amount.saturating_sub(other.amount);
+    }
+}
+
+impl std::iter::Sum for Tally {
+    fn sum<I: Iterator<Item = Self>>(tallies: I) -> Self {
+        let mut sum = Self::default();
+        tallies.for_each(|tally| sum += tally);
+        sum
+    }
+}
+
+/// The payments that expire within so many blocks, and are in no earlier band.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldBand {
+    pub within_blocks: Height,
+    #[serde(flatten)]
+    pub payments: Tally,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Liquidity {
+    /// All that it has outside channels.
+    pub coins: Amount,
+    /// The part of that which it keeps for fees.
+    pub fee_reserve: Amount,
+    /// What it can still send over its trunks.
+    pub trunk_spare: Amount,
+    /// What it holds for other relays' phones.
+    pub owed: Amount,
+    /// It has lacked funds in the last few blocks.
+    pub is_short: bool,
+}
+
+/// Another relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    pub relay: RelayId,
+    pub is_linked: bool,
+    pub open_trunks: u64,
+    pub spare: Amount,
+    pub owed: Amount,
+}
+
+/// What keeps a draining or retired relay from being stopped.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remains {
+    pub channels: u64,
+    pub trunks: u64,
+    /// Ended channels and trunks that are not yet buried.
+    pub closing: u64,
+    /// Undecided ones, either way.
+    pub payments: u64,
+}
+
+impl Status {
+    pub fn height(&self) -> Height {
+        match &self.role {
+            Role::Chain(chain) => chain.height,
+            Role::Tower(tower) => tower.height,
+            Role::Relay(relay) => relay.height,
+        }
+    }
+
+    pub fn directory_serial(&self) -> Option<u32> {
+        match &self.role {
+            Role::Chain(_) => None,
+            Role::Tower(tower) => Some(tower.directory_serial),
+            Role::Relay(relay) => Some(relay.directory_serial),
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Between the admin interface and the driver, which answers in between its turns.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tallyfern_admin::{self as admin, LeaderStatus, RelayStatus, Remains, Role, Source, Trace};
+use tallyfern_replica::{Observer, Replica};
+use tallyfern_wire::Reference;
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::task::spawn_blocking;
+
+use super::receipts::{Receipt, Receipts};
+use crate::{Config, Relay, Sentry, Settings};
+
+const QUEUED_QUESTIONS: usize = 16;
+/// Receipts past this are dropped: a slow disk must not hold up payments.
+const QUEUED_RECEIPTS: usize = 1 << 16;
+const WRITE_PAUSE: Duration = Duration::from_millis(100);
+
+/// A replica that does not lead drops it.
+pub(crate) enum Question {
+    Status(oneshot::Sender<LeaderStatus>),
+    Trace(Reference, oneshot::Sender<Trace>),
+}
+
+/// What must not be told before it is committed.
+enum News {
+    Receipts(Vec<Receipt>),
+    Trace(Trace, oneshot::Sender<Trace>),
+}
+
+pub(crate) struct Desk {
+    pub questions: mpsc::Receiver<Question>,
+    /// Each with the proposal that it waits for.
+    held: VecDeque<(u64, News)>,
+    committed: u64,
+    receipts: mpsc::Sender<Receipt>,
+    _server: admin::Server,
+}
+
+impl Desk {
+    pub async fn open(config: &Config, settings: &Settings, replica: &Replica) -> Result<Self> {
+        let (asked, questions) = mpsc::channel(QUEUED_QUESTIONS);
+        let (receipts, unwritten) = mpsc::channel(QUEUED_RECEIPTS);
+        let files = Receipts::new(&config.data_dir);
+        tokio::spawn(write_receipts(files.clone(), unwritten));
+        let clerk = Clerk {
+            settings: settings.clone(),
+            replica: config.replica,
+            replicas: config.raft_addresses.len(),
+            observer: replica.observer(),
+            questions: asked,
+            receipts: Arc::new(Mutex::new(files)),
+        };
+        let _server = admin::serve(config.admin, &config.data_dir, clerk).await?;
+        Ok(Self { questions, held: VecDeque::new(), committed: 0, receipts, _server })
+    }
+
+    pub fn begin_term(&mut self) {
+        (self.held, self.committed) = Default::default();
+    }
+
+    /// `proposal` is the relay's latest.
+    pub fn answer(
+        &mut self,
+        question: Question,
+        relay: &Relay,
+        remains: Option<Remains>,
+        proposal: u64,
+    ) {
+        match question {
+            _ if !relay.is_ready() => {}
+            Question::Status(asker) => {
+                _ = asker.send(LeaderStatus { remains, ..relay.status() });
+            }
+            Question::Trace(reference, asker) => {
+                self.held.push_back((proposal, News::Trace(relay.trace(reference), asker)));
+                self.on_committed(self.committed);
+            }
+        }
+    }
+
+    pub fn on_proposed(&mut self, proposal: u64, receipts: Vec<Receipt>) {
+        if !receipts.is_empty() {
+            self.held.push_back((proposal, News::Receipts(receipts)));
+        }
+    }
+
+    pub fn on_committed(&mut self, proposal: u64) {
+        self.committed = proposal;
+        while let Some((_, news)) = self.held.pop_front_if(|(held, _)| *held <= proposal) {
+            match news {
+                News::Receipts(all) => {
+                    all.into_iter().for_each(|it| _ = self.receipts.try_send(it))
+                }
+                News::Trace(trace, asker) => _ = asker.send(trace),
+            }
+        }
+    }
+}
+
+async fn write_receipts(files: Receipts, mut unwritten: mpsc::Receiver<Receipt>) {
+    let (mut batch, mut was_written) = (Vec::new(), true);
+    while unwritten.recv_many(&mut batch, QUEUED_RECEIPTS).await > 0 {
+        let (files, batch) = (files.clone(), std::mem::take(&mut batch));
+        let Ok(written) = spawn_blocking(move || files.append(&batch)).await else { return };
+        if let (true, Err(error)) = (std::mem::replace(&mut was_written, written.is_ok()), written)
+        {
+            tracing::warn!(%error, "cannot write receipts");
+        }
+        tokio::time::sleep(WRITE_PAUSE).await;
+    }
+}
+
+struct Clerk {
+    settings: Settings,
+    replica: usize,
+    replicas: usize,
+    observer: Observer,
+    questions: mpsc::Sender<Question>,
+    /// One search at a time.
+    receipts: Arc<Mutex<Receipts>>,
+}
+
+impl Clerk {
+    async fn ask<T>(&self, question: impl FnOnce(oneshot::Sender<T>) -> Question) -> Option<T> {
+        let (asker, answer) = oneshot::channel();
+        self.questions.send(question(asker)).await.ok()?;
+        answer.await.ok()
+    }
+}
+
+impl Source for Clerk {
+    async fn status(&self) -> Result<Role> {
+        let (leader, standing) = (self.ask(Question::Status).await, self.observer.standing());
+        let (Settings { id, directory, .. }, state) = (&self.settings, self.observer.applied());
+        Ok(Role::Relay(RelayStatus {
+            id: *id,
+            replica: self.replica,
+            replicas: self.replicas,
+            directory_serial: directory.serial,
+            listed_as: directory.status(*id),
+            height: spawn_blocking(move || Sentry::committed_cursor(&state)).await??.height,
+            term: standing.term,
+            is_recovering: standing.is_recovering,
+            is_ready: standing.is_ready,
+            leader: leader
+                .map(|it| LeaderStatus { replicas_in_step: standing.in_step, ..it }.into()),
+        }))
+    }
+
+    async fn trace(&self, reference: Reference) -> Result<Trace> {
+        let trace = self.ask(|asker| Question::Trace(reference, asker)).await.unwrap_or_default();
+        if trace.outgoing.is_some() {
+            return Ok(trace);
+        }
+        let files = self.receipts.clone().lock_owned().await;
+        let ended = spawn_blocking(move || files.find(reference)).await?;
+        Ok(Trace { ended: ended.context("cannot read the receipts")?, ..trace })
+    }
+}

@@ -1,0 +1,11 @@
+//! What a relay tells its operator. None of it is replicated, and none of it decides anything.
+
+mod desk;
+mod expiries;
+mod gauges;
+mod receipts;
+mod report;
+
+pub(crate) use desk::Desk;
+pub(crate) use gauges::Gauges;
+pub use receipts::Receipt;

@@ -1,0 +1,95 @@
+//! The leader's answers. Their cost grows with the directory, and not with channels or payments.
+
+use tallyfern_admin::{Incoming, LeaderStatus, Liquidity, Outgoing, Peer, Sighting, Trace};
+use tallyfern_wire::phone::Verdict;
+use tallyfern_wire::{Reference, RelayId};
+
+use super::gauges::ended;
+use crate::mail::Mail;
+use crate::payments::Payment;
+use crate::{FEE_RESERVE, Relay};
+
+impl Relay {
+    /// Without what only the driver knows.
+    pub fn status(&self) -> LeaderStatus {
+        let (gauges, tip) = (&self.gauges, self.height());
+        let peers: Vec<_> = self.other_relays().map(|relay| self.peer_status(relay)).collect();
+        let towers = self.settings.directory.towers.iter().map(|tower| tower.id);
+        LeaderStatus {
+            is_fresh: self.is_fresh(),
+            phones_online: self.sessions.len() as u64,
+            channels: self.channels.len() as u64,
+            held: gauges.held.bands(tip),
+            lock_blocks_left: gauges.locks.first().map(|(expiry, _)| expiry.saturating_sub(tip)),
+            mailbox_letters: self.mail.len() as u64,
+            saved: gauges.saved,
+            delivered: gauges.delivered,
+            refunded: gauges.refunded,
+            refunded_in_doubt: gauges.refunded_in_doubt,
+            wake_to_paid: gauges.wake_to_paid,
+            wakes_unpaid: gauges.wakes_unpaid,
+            liquidity: Liquidity {
+                coins: self.purse.total(),
+                fee_reserve: FEE_RESERVE,
+                trunk_spare: peers.iter().map(|peer| peer.spare).sum(),
+                owed: peers.iter().map(|peer| peer.owed).sum(),
+                is_short: self.is_short(),
+            },
+            peers,
+            towers_unreached: towers.filter(|&tower| !self.towers.is_linked(tower)).collect(),
+            breaches: gauges.breaches.summary(),
+            own_breaches: gauges.own_breaches.summary(),
+            ..LeaderStatus::default()
+        }
+    }
+
+    fn peer_status(&self, relay: RelayId) -> Peer {
+        let peer = &self.peers[usize::from(relay.0)];
+        Peer {
+            relay,
+            is_linked: self.link_to(relay).is_some(),
+            open_trunks: peer.trunks.keys().filter_map(|tag| self.open_channel(tag)).count() as u64,
+            spare: self.spare_on_trunks(relay),
+            owed: peer.held,
+        }
+    }
+
+    pub fn trace(&self, reference: Reference) -> Trace {
+        let outgoing = self.payments.range(reference.hashes()).next().map(|payment| Sighting {
+            stage: outgoing_stage(payment),
+            amount: payment.face.amount,
+            expiry: payment.face.expiry,
+            other_relay: payment.payee_relay,
+            is_online: self.session_of.contains_key(&payment.payer),
+        });
+        let incoming = self.mail.range(reference.hashes()).next().map(|mail| Sighting {
+            stage: incoming_stage(mail),
+            amount: mail.letter.face.amount,
+            expiry: mail.letter.face.expiry,
+            other_relay: mail.origin,
+            is_online: self.session_of.contains_key(&mail.payee),
+        });
+        Trace { height: Some(self.height()), outgoing, incoming, ended: None }
+    }
+}
+
+fn outgoing_stage(payment: &Payment) -> Outgoing {
+    match payment.outcome() {
+        Some(outcome) => Outgoing::Ended(ended(outcome)),
+        None if payment.is_proposed() => Outgoing::Offered,
+        None if payment.is_forwarded() => Outgoing::Forwarded,
+        None if payment.notice.is_some() => Outgoing::Unannounced,
+        None => Outgoing::Held,
+    }
+}
+
+fn incoming_stage(mail: &Mail) -> Incoming {
+    match mail.verdict {
+        Some(Verdict::Delivered) => Incoming::Delivered,
+        Some(Verdict::Refunded(_)) => Incoming::Refunded,
+        None if mail.preimage.is_some() => Incoming::Claimed,
+        None if !mail.is_waiting() => Incoming::Declined,
+        None if mail.upstream.is_some() || mail.claim.is_some() => Incoming::Claiming,
+        None => Incoming::Waiting,
+    }
+}

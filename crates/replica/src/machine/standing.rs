@@ -1,0 +1,34 @@
+//! What a replica tells its operator.
+
+use raft::{ProgressState, StateRole};
+
+use super::election::MAX_WRITE_TICKS;
+use super::{Machine, raft_id};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Standing {
+    pub term: u64,
+    /// See [`Machine::is_recovering`].
+    pub is_recovering: bool,
+    /// It has recovered, knows a leader, and its disk responds.
+    pub is_ready: bool,
+    /// On a leader: the replicas that take its log as it grows, itself included.
+    pub in_step: usize,
+}
+
+impl Machine {
+    pub fn standing(&self) -> Standing {
+        let raft = &self.node.raft;
+        let is_stuck = self.write_started_tick.is_some_and(|at| self.ticks - at > MAX_WRITE_TICKS);
+        let is_in_step = |&peer: &usize| {
+            raft.prs().get(raft_id(peer)).is_some_and(|it| it.state == ProgressState::Replicate)
+        };
+        let leads = raft.state == StateRole::Leader;
+        Standing {
+            term: raft.term,
+            is_recovering: self.is_recovering(),
+            is_ready: !self.is_recovering() && raft.leader_id != raft::INVALID_ID && !is_stuck,
+            in_step: if leads { 1 + self.others().filter(is_in_step).count() } else { 0 },
+        }
+    }
+}
