@@ -67,14 +67,10 @@ impl Network {
         Self { shell, _ports: ports }
     }
 
-    fn text(&self, name: &str) -> String {
-        fs::read_to_string(self.shell.path(name)).unwrap()
-    }
-
     fn channel(&self, wallet: &str) -> Channel {
         let path = self.shell.path(&format!("tallyfern-data/wallets/{wallet}.wallet"));
         self.shell.balance(wallet);
-        let key = Key::Raw(serde_json::from_value(self.text(KEY).trim().into()).unwrap());
+        let key = Key::Raw(serde_json::from_value(self.shell.read(KEY).trim().into()).unwrap());
         Store::open(&path, &key).unwrap().wallet().unwrap().channel().unwrap().clone()
     }
 
@@ -138,14 +134,14 @@ fn every_wallet_shows_the_balance_history_and_words_that_its_release_showed() {
             let name = entry.unwrap().file_name().into_string().unwrap();
             let mut rows = vec![shell.balance(&name)];
             rows.extend(shell.json(&format!("wallet history -w {name}")));
-            let shown = network.text(&format!("shown/{name}"));
+            let shown = shell.read(&format!("shown/{name}"));
             assert_eq!(rows.len(), shown.lines().count(), "{name}");
             for (now, then) in rows.iter().zip(shown.lines()) {
                 let Ok(Value::Object(then)) = serde_json::from_str(then) else { panic!("{then}") };
                 assert!(then.iter().all(|(key, value)| now[key] == *value), "{now} was {then:?}");
             }
         }
-        assert_eq!(shell.ok("wallet words -w lost"), network.text("lost.words"));
+        assert_eq!(shell.ok("wallet words -w lost"), shell.read("lost.words"));
     }
 }
 
@@ -161,7 +157,7 @@ async fn what_a_release_left_unfinished_is_finished_and_nothing_is_lost() {
         has("payee", 1_002_500 + 7000 + 900);
         has("splicer", 978_999);
         // One from the outbox, and a new one. Both name the relay that the mover has left.
-        let invoice = network.text("invoices/mover");
+        let invoice = shell.read("invoices/mover");
         shell.ok(&format!("wallet pay -w payer {} 1000 --id 7 --wait 90", invoice.trim()));
         has("mover", 1_000_000 + 50 + 1000);
         has("payer", 959_806 - 1002);
@@ -169,7 +165,7 @@ async fn what_a_release_left_unfinished_is_finished_and_nothing_is_lost() {
         outcomes[2] = "refunded";
         assert_eq!(shell.statuses("payer"), outcomes);
 
-        shell.feed("wallet restore -w found --wait 90", &network.text("lost.words")).unwrap();
+        shell.feed("wallet restore -w found --wait 90", &shell.read("lost.words")).unwrap();
         has("found", 1_040_000);
 
         shell.control().mine(PENALTY_WINDOW).await.unwrap();

@@ -1,8 +1,8 @@
 //! A folder to work in, and commands run in it.
 
-use std::io::{BufRead, BufReader, Lines, Seek, Write};
+use std::io::{BufRead, BufReader, Lines, Read, Seek, Write};
 use std::path::PathBuf;
-use std::process::{Child, ChildStdout, Command, ExitStatus, Output, Stdio};
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use bitcoin::Transaction;
@@ -25,6 +25,21 @@ pub struct Shell(TempDir);
 impl Shell {
     pub fn new() -> Self {
         Self(TempDir::new().unwrap())
+    }
+
+    /// With `script` in a file of that name.
+    pub fn with_script(script: &str) -> Self {
+        let shell = Self::new();
+        std::fs::write(shell.path("script"), script).unwrap();
+        shell
+    }
+
+    pub fn read(&self, relative: &str) -> String {
+        std::fs::read_to_string(self.path(relative)).unwrap()
+    }
+
+    pub fn read_json(&self, relative: &str) -> Value {
+        serde_json::from_str(&self.read(relative)).unwrap()
     }
 
     pub fn path(&self, relative: &str) -> PathBuf {
@@ -73,8 +88,13 @@ impl Shell {
 
     pub fn start(&self, line: &str) -> Running {
         let mut child = self.command(line).stdout(Stdio::piped()).spawn().unwrap();
-        let lines = BufReader::new(child.stdout.take().unwrap()).lines();
-        Running { child, lines }
+        Running::new(child.stdout.take().unwrap(), child)
+    }
+
+    /// As [`Self::start`], but what can be read is standard error.
+    pub fn start_with_progress(&self, line: &str) -> Running {
+        let mut child = self.command(line).stderr(Stdio::piped()).spawn().unwrap();
+        Running::new(child.stderr.take().unwrap(), child)
     }
 
     pub fn up(&self, options: &str) -> Running {
@@ -173,10 +193,20 @@ pub fn eventually<T>(mut attempt: impl FnMut() -> Result<T, String>) -> T {
 /// Killed when dropped.
 pub struct Running {
     child: Child,
-    lines: Lines<BufReader<ChildStdout>>,
+    lines: Lines<BufReader<Box<dyn Read + Send>>>,
 }
 
 impl Running {
+    fn new(output: impl Read + Send + 'static, child: Child) -> Self {
+        Self { child, lines: BufReader::new(Box::new(output) as Box<_>).lines() }
+    }
+
+    #[track_caller]
+    pub fn succeeds(mut self) {
+        let rest: Vec<_> = self.lines.by_ref().collect();
+        assert!(self.child.wait().unwrap().success(), "{rest:?}");
+    }
+
     #[track_caller]
     pub fn read_until(&mut self, words: &str) -> String {
         let mut read = String::new();

@@ -1,54 +1,35 @@
 //! `tallyfern run` on real processes.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
-use std::process::{Command, Output, Stdio};
-use std::thread::sleep;
-use std::time::Duration;
+use std::process::{Command, Output};
 
 use serde_json::Value;
-use tempfile::TempDir;
 
-struct Lab(TempDir);
+use crate::rig::{Shell, assert_all_end};
 
-impl Lab {
-    fn new(script: &str) -> Self {
-        let dir = TempDir::new().unwrap();
-        fs::write(dir.path().join("script"), script).unwrap();
-        Self(dir)
-    }
+const RUN: &str = "run script --out out";
 
-    fn command(&self) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_tallyfern"));
-        command.current_dir(self.0.path()).args(["run", "script", "--out", "out"]);
-        command
-    }
-
+impl Shell {
     /// Runs to a clean audit, with no node dying by itself, and returns the report.
     fn run(&self) -> Value {
-        let Output { status, stdout, stderr } = self.command().output().unwrap();
+        let Output { status, stdout, stderr } = self.command(RUN).output().unwrap();
         let printed = [stderr, stdout].concat();
         assert!(status.success(), "{}", String::from_utf8_lossy(&printed));
-        let report: Value = serde_json::from_str(&self.read("report.json")).unwrap();
+        let report = self.read_json("out/report.json");
         assert_eq!(report["chain_checked"], true);
         assert_eq!(report["drain_gave_up"], Value::Null);
         assert_eq!(report["crashes"], 0, "{}", String::from_utf8_lossy(&printed));
         report
     }
 
-    fn refusal(&self) -> String {
-        let output = self.command().output().unwrap();
-        assert_eq!(output.status.code(), Some(2));
-        assert!(!self.0.path().join("out/logs").exists());
-        String::from_utf8(output.stderr).unwrap()
-    }
-
-    fn read(&self, name: &str) -> String {
-        fs::read_to_string(self.0.path().join("out").join(name)).unwrap()
+    #[track_caller]
+    fn refuses_to_run(&self, cause: &str) {
+        self.fails(RUN, 2, cause);
+        assert!(!self.path("out/logs").exists());
     }
 
     fn lines(&self, ev: &str) -> Vec<Value> {
-        let history = self.read("history.jsonl");
+        let history = self.read("out/history.jsonl");
         let lines = history.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
         lines.filter(|line| line["ev"] == ev).collect()
     }
@@ -60,7 +41,7 @@ fn outcomes(report: &Value) -> [u64; 3] {
 
 #[test]
 fn every_payment_gets_its_outcome_and_held_ones_wait_for_the_start() {
-    let lab = Lab::new(
+    let lab = Shell::with_script(
         r#"{"world": {"phones": 6, "relays": 2, "replicas": 1, "towers": 3, "block_ms": 500, "rtt_ms": 20}}
         {"t": -1, "op": "pay", "id": 1, "from": 0, "to": 1, "amount": 1000}
         {"t": -1, "op": "pay", "id": 2, "from": 1, "to": 0, "amount": 2000}
@@ -85,7 +66,7 @@ fn every_payment_gets_its_outcome_and_held_ones_wait_for_the_start() {
 
 #[test]
 fn saved_payments_survive_the_death_of_every_node() {
-    let lab = Lab::new(
+    let lab = Shell::with_script(
         r#"{"world": {"phones": 4, "relays": 2, "towers": 2, "block_ms": 500}}
         {"t": -1, "op": "pay", "id": 1, "from": 0, "to": 1, "amount": 1000}
         {"t": -1, "op": "pay", "id": 2, "from": 3, "to": 2, "amount": 2000}
@@ -113,7 +94,7 @@ fn saved_payments_survive_the_death_of_every_node() {
 /// A payer's first state is revoked, and with its towers, by the time that the set-up ends.
 #[test]
 fn a_breach_and_a_cheat_are_penalized() {
-    let lab = Lab::new(
+    let lab = Shell::with_script(
         r#"{"world": {"phones": 6, "relays": 2, "replicas": 1, "towers": 3, "block_ms": 250}}
         {"t": -1, "op": "pay", "id": 1, "from": 0, "to": 5, "amount": 1000}
         {"t": -1, "op": "pay", "id": 2, "from": 2, "to": 5, "amount": 2000}
@@ -133,21 +114,21 @@ fn a_breach_and_a_cheat_are_penalized() {
 
 #[test]
 fn a_thief_whom_no_tower_watches_takes_the_vault() {
-    let lab = Lab::new(
+    let lab = Shell::with_script(
         r#"{"world": {"phones": 2, "relays": 1, "replicas": 1, "towers": 1, "block_ms": 100, "penalty_window": 5}}
         {"t": -1, "op": "pay", "id": 1, "from": 0, "to": 1, "amount": 1000, "expiry": 200}
         {"t": 0, "op": "kill", "node": "tower-0"}
         {"t": 0, "op": "breach", "relay": 0, "channels": 1}
         {"t": 6000, "op": "end"}"#,
     );
-    lab.command().output().unwrap();
+    lab.command(RUN).output().unwrap();
     assert_eq!(lab.lines("published").len(), 1);
     assert!(lab.lines("penalized").is_empty());
 }
 
 #[test]
 fn a_lost_phone_gets_back_all_but_its_outbox_and_a_payee_with_no_room_is_topped_up() {
-    let lab = Lab::new(
+    let lab = Shell::with_script(
         r#"{"world": {"phones": 4, "relays": 2, "replicas": 1, "towers": 3, "block_ms": 250, "phone_inbound": 0, "relay_funds": 20000000}}
         {"t": -1, "op": "pay", "id": 1, "from": 1, "to": 2, "amount": 1000}
         {"t": -1, "op": "pay", "id": 2, "from": 0, "to": 1, "amount": 2000}
@@ -165,53 +146,45 @@ fn a_lost_phone_gets_back_all_but_its_outbox_and_a_payee_with_no_room_is_topped_
 
 #[test]
 fn what_cannot_be_played_is_refused_with_its_line_before_any_node_starts() {
-    let stranger = Lab::new(
+    let stranger = Shell::with_script(
         r#"{"world": {"phones": 2}}
         {"t": 0, "op": "restart", "phone": 2}
         {"t": 0, "op": "end"}"#,
     );
-    let refusal = stranger.refusal();
-    assert!(refusal.contains("line 2"), "{refusal}");
-    let poor =
-        Lab::new("{\"world\": {\"phones\": 2, \"relay_funds\": 5}}\n{\"t\": 0, \"op\": \"end\"}");
-    assert!(poor.refusal().contains("`relay_funds` is 5"));
+    stranger.refuses_to_run("line 2");
+    let poor = Shell::with_script(
+        "{\"world\": {\"phones\": 2, \"relay_funds\": 5}}\n{\"t\": 0, \"op\": \"end\"}",
+    );
+    poor.refuses_to_run("`relay_funds` is 5");
 }
 
 #[test]
 fn files_that_no_run_wrote_are_left_alone() {
-    let lab = Lab::new("{\"world\": {\"phones\": 2}}\n{\"t\": 0, \"op\": \"end\"}");
-    fs::create_dir_all(lab.0.path().join("out/data")).unwrap();
-    fs::write(lab.0.path().join("out/data/mine"), "kept").unwrap();
-    assert!(lab.refusal().contains("not from an earlier run"));
-    assert_eq!(lab.read("data/mine"), "kept");
+    let lab = Shell::with_script("{\"world\": {\"phones\": 2}}\n{\"t\": 0, \"op\": \"end\"}");
+    fs::create_dir_all(lab.path("out/data")).unwrap();
+    fs::write(lab.path("out/data/mine"), "kept").unwrap();
+    lab.refuses_to_run("not from an earlier run");
+    assert_eq!(lab.read("out/data/mine"), "kept");
 }
 
 #[test]
 fn nodes_die_with_a_run_that_is_killed() {
-    let lab = Lab::new(
+    let lab = Shell::with_script(
         r#"{"world": {"phones": 1, "relays": 1, "replicas": 1, "towers": 1}}
         {"t": 600000, "op": "end"}"#,
     );
-    let mut run = lab.command().stderr(Stdio::piped()).spawn().unwrap();
-    let mut progress = BufReader::new(run.stderr.take().unwrap()).lines();
-    assert!(progress.any(|line| line.unwrap().starts_with("playing")));
-    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", run.id())).unwrap();
-    assert_eq!(children.split_whitespace().count(), 5, "three nodes, their guard and the fleet");
-    run.kill().unwrap();
-    run.wait().unwrap();
-    // A process that has ended has no command line, whether or not it has been reaped.
-    let runs = |pid| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| !line.is_empty());
-    let all_end = (0..3000).any(|_| {
-        sleep(Duration::from_millis(10));
-        !children.split_whitespace().any(runs)
-    });
-    assert!(all_end);
+    let mut run = lab.start_with_progress(RUN);
+    run.read_until("playing");
+    let children = run.children();
+    assert_eq!(children.len(), 5, "three nodes, their guard and the fleet");
+    drop(run);
+    assert_all_end(&children);
 }
 
 #[test]
 fn more_awake_phones_than_one_process_has_files_for_are_spread_over_several() {
     let wake = |phone| format!("{{\"t\": 0, \"op\": \"wake\", \"phone\": {phone}}}\n");
-    let lab = Lab::new(&format!(
+    let lab = Shell::with_script(&format!(
         r#"{{"world": {{"phones": 200, "relays": 2, "replicas": 1, "towers": 1}}}}
         {}{{"t": 0, "op": "pay", "id": 1, "from": 0, "to": 199, "amount": 1000}}
         {{"t": 500, "op": "end"}}"#,
@@ -219,7 +192,7 @@ fn more_awake_phones_than_one_process_has_files_for_are_spread_over_several() {
     ));
     let mut limited = Command::new("sh");
     limited.args(["-c", r#"ulimit -n 512 && exec "$0" run script --out out"#]);
-    let limited = limited.arg(env!("CARGO_BIN_EXE_tallyfern")).current_dir(lab.0.path());
+    let limited = limited.arg(env!("CARGO_BIN_EXE_tallyfern")).current_dir(lab.path(""));
     let Output { status, stderr, .. } = limited.output().unwrap();
     let printed = String::from_utf8_lossy(&stderr);
     assert!(status.success() && printed.contains("3 processes"), "{printed}");
