@@ -8,6 +8,7 @@ use tallyfern_wire::{Amount, Height, PaymentHash, Preimage};
 use super::resolver::{Allowance, Resolver, worth_taking};
 use super::{Fate, HoldChoice};
 use crate::tx::bidding::{Urgency, Window};
+use crate::tx::path::Path;
 use crate::tx::published::secrets_shown;
 use crate::tx::scripts::Wait;
 use crate::tx::sweep::Take;
@@ -108,8 +109,13 @@ impl Resolver<'_> {
             (vec![preimage.0], Wait::default(), wait.window(outputs.height), group)
         };
         let value = outputs.tx.output[outpoint.vout as usize].value.to_sat();
-        let take =
-            Take { outpoint, value, path: self.scripts.lock(kind, lock, side), secrets, wait };
+        let take = Take {
+            outpoint,
+            value,
+            path: Path::p2wsh(self.scripts.lock(kind, lock)),
+            secrets,
+            wait,
+        };
         if worth_taking(&take) {
             group.push((take, window));
         } else {

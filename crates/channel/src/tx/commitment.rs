@@ -84,7 +84,7 @@ impl Shared {
                 ChannelKind::Phone => split_fees.hold_value(lock.amount, locked),
                 ChannelKind::Trunk { .. } => lock.amount + LOCK_SPEND_FEE,
             };
-            scripts.lock(terms.kind, lock, lock.offered_by).output(value)
+            output(value, scripts.lock(terms.kind, lock).to_p2wsh())
         });
         let masked = state.number ^ number_mask(&terms.keys, terms.funding);
         let sequence = Sequence(SEQUENCE_MARK | ((masked >> 24) as u32 & LOW_24_BITS));

@@ -85,16 +85,9 @@ impl Scripts {
         }
     }
 
-    /// `taker`'s way to spend a hold or a trunk lock.
-    pub fn lock(&self, kind: ChannelKind, lock: &Lock, taker: Side) -> Path {
-        let (receiver, wait) = (lock.offered_by.other(), self.lock_wait(kind, lock));
-        if kind == ChannelKind::Phone {
-            return Path::p2wsh(self.secret_or_wait(&lock.hash.0, receiver, wait));
-        }
-        let success = one_signs(reveal(Builder::new(), &lock.hash.0), &self.keys[receiver]);
-        let timeout = one_signs(wait_for(Builder::new(), wait), &self.keys[lock.offered_by]);
-        let (own, other) = if taker == receiver { (success, timeout) } else { (timeout, success) };
-        Path::taproot(own, &[leaf_node(&other)])
+    /// A hold or a trunk lock. The preimage picks the branch.
+    pub fn lock(&self, kind: ChannelKind, lock: &Lock) -> ScriptBuf {
+        self.secret_or_wait(&lock.hash.0, lock.offered_by.other(), self.lock_wait(kind, lock))
     }
 
     /// The leaves of a claim lock. The publisher's own leaf needs both signatures, which forces it

@@ -180,7 +180,7 @@ fn every_path_of_a_trunk_has_its_guards() {
             node
         })
     });
-    let (success, timeout) = ("taproot: 1 to sign, secret", "taproot: 1 to sign, height");
+    let (success, timeout) = ("p2wsh: 1 to sign, secret", "p2wsh: 1 to sign, height");
     assert_eq!(met, set(["taproot: 2 to sign", success, timeout, "p2wsh: 1 to sign, delay"]));
 }
 
@@ -237,11 +237,14 @@ fn a_true_preimage_of_33_bytes_opens_no_lock() {
         let at = script.windows(32).position(|bytes| bytes == preimage(0).hash().0).unwrap();
         script[at..at + 32].copy_from_slice(&hash.0);
         let script = Script::from_bytes(script).to_owned();
-        let tree = bitcoin::taproot::TaprootBuilder::new().add_leaf(0, script.clone()).unwrap();
-        let tree = tree.finalize(&SECP, key("internal").public().point().unwrap()).unwrap();
-        attempt.spent.script_pubkey = bitcoin::ScriptBuf::new_p2tr_tweaked(tree.output_key());
-        attempt.proof[1] =
-            tree.control_block(&(script, LeafVersion::TapScript)).unwrap().serialize();
+        attempt.spent.script_pubkey = script.to_p2wsh();
+        if kind == Phone {
+            let tree = bitcoin::taproot::TaprootBuilder::new().add_leaf(0, script.clone()).unwrap();
+            let tree = tree.finalize(&SECP, key("internal").public().point().unwrap()).unwrap();
+            attempt.spent.script_pubkey = bitcoin::ScriptBuf::new_p2tr_tweaked(tree.output_key());
+            attempt.proof[1] =
+                tree.control_block(&(script, LeafVersion::TapScript)).unwrap().serialize();
+        }
         let funded = ledger.fund(attempt.spent.script_pubkey.clone(), attempt.spent.value.to_sat());
         attempt.tx.input[0].previous_output = funded.unwrap();
         ledger.mine(1);
