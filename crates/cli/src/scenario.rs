@@ -1,5 +1,6 @@
 //! `scenario`.
 
+use std::io;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -19,15 +20,28 @@ pub struct Options {
     #[command(flatten)]
     scenario: scenarios::Options,
     /// The folder for the script, the history, the figures and the nodes' files.
-    #[arg(long, value_name = "DIR")]
-    out: PathBuf,
+    #[arg(long, value_name = "DIR", required_unless_present = "script_only")]
+    out: Option<PathBuf>,
+    /// Write the script to standard output, and play nothing.
+    #[arg(long, conflicts_with_all = ["out", "judge_only"])]
+    script_only: bool,
+    /// Play nothing, and judge the finished run of this script in DIR.
+    #[arg(long)]
+    judge_only: bool,
 }
 
-pub fn run(Options { scenario, out }: &Options) -> anyhow::Result<ExitCode> {
-    process::raise_open_file_limit()?;
-    let options = run::Options::new(local::this_program()?);
-    let runtime = process::runtime(options.fleet_threads)?;
-    let outcome = runtime.block_on(scenarios::play(scenario, out, options))?;
+pub fn run(Options { scenario, out, judge_only, .. }: &Options) -> anyhow::Result<ExitCode> {
+    let Some(out) = out else {
+        return scenarios::write_script(scenario, io::stdout().lock()).map(|()| ExitCode::SUCCESS);
+    };
+    let outcome = if *judge_only {
+        scenarios::judge(scenario, out)?
+    } else {
+        process::raise_open_file_limit()?;
+        let options = run::Options::new(local::this_program()?);
+        process::runtime(options.fleet_threads)?
+            .block_on(scenarios::play(scenario, out, options))?
+    };
     say(outcome.to_string().trim_end())?;
     Ok(match (outcome.report.violations, outcome.met_targets()) {
         (0, true) => ExitCode::SUCCESS,

@@ -11,8 +11,8 @@ use tallyfern_wire::{Amount, Height, RelayId, StateNumber, TowerId};
 use super::faults::Faults;
 use super::time::{Clock, Coverage, Edge, Moment};
 use super::{Kind, Violations};
-use crate::history::{self, Balance, Channel, Event, Fault, Publisher};
-use crate::script::{self, Millis, PaymentId, Phone, RunHeight, World};
+use crate::history::{self, Balance, Channel, Event, Fault, FaultOp, Publisher};
+use crate::script::{self, Millis, Node, PaymentId, Phone, RunHeight, World};
 
 /// The 30 s promise is for links at least this good.
 const MAX_RTT_MS: u32 = 2000;
@@ -141,6 +141,9 @@ pub struct Record {
     /// lines, and the last one counts.
     pub published: BTreeMap<(CloseId, Option<Txid>), Published>,
     pub penalized: BTreeMap<CloseId, Vec<Penalized>>,
+    /// When each payer heard of its refund, and the height at which its relay decided it.
+    pub refunds: HashMap<PaymentId, (Millis, RunHeight)>,
+    pub kills: Vec<(Millis, Node)>,
     pub coverage: Coverage,
     pub clock: Clock,
     pub faults: Faults,
@@ -172,6 +175,8 @@ impl Record {
             acks: HashMap::new(),
             published: BTreeMap::new(),
             penalized: BTreeMap::new(),
+            refunds: HashMap::new(),
+            kills: Vec::new(),
             coverage: Coverage::default(),
             clock: Clock::default(),
         };
@@ -276,6 +281,7 @@ impl Record {
                 self.add_outcome(id, Outcome::Delivered { decided: narrow(decided) }, found);
             }
             Event::Refunded { id, decided } => {
+                self.refunds.insert(id, (at.t, decided));
                 self.add_outcome(id, Outcome::Refunded { decided: narrow(decided) }, found);
             }
             Event::TowerAck { phone, state, tower } => {
@@ -296,7 +302,12 @@ impl Record {
                 let close = CloseId::new(channel, state);
                 self.penalized.entry(close).or_default().push(Penalized { at, txid });
             }
-            Event::Fault(fault) => unsorted.faults.push((at, fault)),
+            Event::Fault(fault) => {
+                let killed = fault.nodes.iter().filter(|_| fault.op == FaultOp::Kill);
+                let nodes = killed.flat_map(|target| target.nodes(self.world.replicas));
+                self.kills.extend(nodes.map(|node| (at.t, node)));
+                unsorted.faults.push((at, fault));
+            }
             Event::Balance(balance) => {
                 let phone = balance.phone;
                 if self.phone(phone).balance.replace(Box::new(balance)).is_some() {

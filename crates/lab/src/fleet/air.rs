@@ -1,18 +1,19 @@
 //! All that lies between wallets and real sockets: coverage, delay, bandwidth and loss.
 
 use std::collections::{BTreeMap, HashMap};
-use std::time::Instant;
+use std::iter::zip;
+use std::time::{Duration, Instant};
 
 use bitcoin::Transaction;
 use tallyfern_chain::ChainClient;
 use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard};
-use tallyfern_wallet::phone::ask_chain;
 use tallyfern_wallet::{ChainAnswer, ChainQuery, Input, LinkId, Output};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::crypto::DhPublic;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use super::gateway::ask_together;
 use super::radio::{Coverage, Lane};
 use crate::script::Phone;
 
@@ -59,6 +60,7 @@ enum Step {
     /// As `Close`, but a hello that is under way reaches the server first.
     Fade(LinkKey),
     Ask(Stay, ChainQuery),
+    AskGathered,
     Arrive(Stay, Input),
     Poll(Stay),
 }
@@ -75,7 +77,10 @@ pub(super) struct Air {
     pub switchboard: Switchboard,
     events: mpsc::Receiver<Event>,
     chain: ChainClient,
-    queries: JoinSet<(Stay, Option<ChainAnswer>)>,
+    queries: JoinSet<Vec<(Stay, Option<ChainAnswer>)>>,
+    /// Questions to the chain wait this long for others, while channels open.
+    gathering: Duration,
+    gathered: Vec<(Stay, ChainQuery)>,
     radios: HashMap<Phone, Radio>,
     sockets: HashMap<LinkKey, Socket>,
     owners: HashMap<ConnectionId, LinkKey>,
@@ -97,18 +102,35 @@ impl Radio {
 }
 
 impl Air {
-    pub fn new(chain_address: &str) -> Self {
+    pub fn new(chain_address: &str, gathering: Duration) -> Self {
         let (switchboard, events) = Switchboard::new();
-        let (radios, sockets, owners, steps) = Default::default();
-        let (chain, queries) = (ChainClient::new(chain_address), JoinSet::new());
-        Self { switchboard, events, chain, queries, radios, sockets, owners, steps, last_number: 0 }
+        let (radios, sockets, owners, steps, gathered) = Default::default();
+        let (chain, queries, last_number) = (ChainClient::new(chain_address), JoinSet::new(), 0);
+        Self {
+            switchboard,
+            events,
+            chain,
+            queries,
+            gathering,
+            gathered,
+            radios,
+            sockets,
+            owners,
+            steps,
+            last_number,
+        }
+    }
+
+    /// From now on each phone asks the chain by itself, and at once.
+    pub fn ask_singly(&mut self) {
+        self.gathering = Duration::ZERO;
     }
 
     pub fn covers(&self, phone: Phone) -> bool {
         self.radios.contains_key(&phone)
     }
 
-    pub fn covered(&self) -> impl Iterator<Item = Phone> {
+    pub fn covered(&self) -> impl ExactSizeIterator<Item = Phone> {
         self.radios.keys().copied()
     }
 
@@ -237,9 +259,14 @@ impl Air {
             }
             Step::Ask(stay, query) => {
                 self.radio(stay)?;
-                let chain = self.chain.clone();
-                self.queries.spawn(async move { (stay, ask_chain(&chain, query).await.ok()) });
+                self.gathered.push((stay, query));
+                if self.gathering.is_zero() {
+                    self.ask_gathered();
+                } else if self.gathered.len() == 1 {
+                    self.schedule(due + self.gathering, Step::AskGathered);
+                }
             }
+            Step::AskGathered => self.ask_gathered(),
             Step::Arrive(stay, input) => return self.arrive(stay, input),
             Step::Poll(stay) => {
                 self.radio(stay)?.poll_at.take_if(|at| *at == due)?;
@@ -247,6 +274,13 @@ impl Air {
             }
         }
         None
+    }
+
+    fn ask_gathered(&mut self) {
+        let (stays, queries): (Vec<_>, _) = self.gathered.drain(..).unzip();
+        let chain = self.chain.clone();
+        self.queries
+            .spawn(async move { zip(stays, ask_together(&chain, queries).await).collect() });
     }
 
     fn arrive(&mut self, stay: Stay, input: Input) -> Option<Arrival> {
@@ -273,9 +307,11 @@ impl Air {
                 self.take_in(event);
                 self.take_in_waiting();
             }
-            Some(Ok((stay, answer))) = self.queries.join_next() => {
-                let bytes = answer.iter().flat_map(|answer| &answer.outputs).map(status_bytes).sum();
-                self.send_down(stay, bytes, Input::Chain(answer));
+            Some(Ok(answers)) = self.queries.join_next() => {
+                for (stay, answer) in answers {
+                    let outputs = answer.iter().flat_map(|answer| &answer.outputs);
+                    self.send_down(stay, outputs.map(status_bytes).sum(), Input::Chain(answer));
+                }
             }
             else => std::future::pending().await,
         }

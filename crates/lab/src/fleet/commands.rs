@@ -6,7 +6,7 @@ use tallyfern_net::{Dial, Limits};
 use tallyfern_wallet::{Expiry, Input, Opening, Order};
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::Side;
-use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
+use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, cutoff};
 use tallyfern_wire::frame::Frames;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::phone::{Hello, ToRelay};
@@ -14,7 +14,7 @@ use tallyfern_wire::{RelayId, codec};
 
 use super::handset::Undecided;
 use super::shard::{Common, Shard};
-use super::{Command, Coverage, Needs, Open, Prey, Publication, Survey};
+use super::{Command, Coverage, Deadline, Needs, Prey, Publication, Pulse, Survey};
 use crate::history::{self, Channel};
 use crate::script::{Disk, Event, Pay, Phone};
 use crate::thief::Theft;
@@ -23,13 +23,18 @@ impl Shard {
     pub fn obey(&mut self, command: Command) {
         match command {
             Command::Script(event) => self.play(&event),
+            Command::Hold(pay) => {
+                let handset = self.handset(pay.from);
+                handset.named = true;
+                handset.held.push(pay);
+            }
             Command::Name(phone) => self.handset(phone).named = true,
             Command::Open(phone, coin) => self.open(phone, coin),
             Command::UseDirectory(directory) => self.common.directory = directory,
             Command::Prepare(needs, reply) => {
-                reply
-                    .send(self.phones().flat_map(|phone| self.prepare(phone, &needs)).collect())
-                    .ok();
+                self.phones().for_each(|phone| self.prepare(phone, &needs));
+                self.air.ask_singly();
+                reply.send(std::mem::take(&mut self.reopened)).ok();
             }
             Command::Reopened(reply) => drop(reply.send(std::mem::take(&mut self.reopened))),
             Command::Published(publication) => self.note_published(&publication),
@@ -39,13 +44,10 @@ impl Shard {
                 handset.named = true;
                 reply.send(handset.spy.as_ref().and_then(|spy| spy.own_loot.clone())).ok();
             }
-            Command::Round(others, done) => {
-                let mut phones = self.phones().collect::<Vec<_>>();
-                phones.retain(|&phone| {
-                    let wanted = others.as_ref().map(|others| others.contains(&phone));
-                    wanted.unwrap_or_else(|| self.handset(phone).is_unfinished())
-                });
-                self.start_round(phones.into_iter().collect(), done);
+            Command::Round(guests, done) => self.start_round(&guests, done),
+            Command::Pulse(reply) => {
+                reply.send(Pulse { awake: self.air.covered().len() as u64, ..self.pulse }).ok();
+                self.pulse.lag_ms = 0.0;
             }
             Command::Survey(reply) => drop(reply.send(self.survey())),
             Command::Tally(reply) => {
@@ -70,7 +72,10 @@ impl Shard {
             }
             Event::Sleep { silent, .. } => self.sleep(phone, silent),
             Event::Restart { disk, .. } => self.restart(phone, disk),
-            Event::Pay(pay) => self.pay(pay),
+            Event::Pay(pay) => {
+                self.tap(pay);
+                self.turn(phone, false);
+            }
             Event::Replay { .. } => drop(self.replay(phone)),
             Event::Close { .. } => self.close(phone),
             _ => {}
@@ -78,9 +83,12 @@ impl Shard {
     }
 
     fn open(&mut self, phone: Phone, coin: Coin) {
+        if self.handset(phone).opened {
+            return;
+        }
         let world = &self.common.world;
         let (balance, room) = (world.phone_balance, world.phone_inbound);
-        // It fails only for a phone that is asked again, and has its channel by now.
+        // It fails only for a phone that is asked again, and is opening already.
         self.wallet(phone).open(Opening { coins: vec![coin], balance, room }).ok();
         self.turn(phone, false);
     }
@@ -100,7 +108,8 @@ impl Shard {
         self.turn(phone, false);
     }
 
-    fn pay(&mut self, Pay { id, from, to, amount, expiry, expires_at }: Pay) {
+    /// Follow it with a turn.
+    pub fn tap(&mut self, Pay { id, from, to, amount, expiry, expires_at }: Pay) {
         let Common { world, shape, directory, recorder, .. } = &self.common;
         let order = Order {
             id: id.cast_unsigned(),
@@ -122,7 +131,6 @@ impl Shard {
                 self.common.recorder.record(history::Event::Rejected { id, reason });
             }
         }
-        self.turn(from, false);
     }
 
     fn replay(&mut self, phone: Phone) -> Option<()> {
@@ -163,9 +171,11 @@ impl Shard {
         commitment.into_iter().for_each(|tx| self.air.publish(tx));
     }
 
-    fn prepare(&mut self, phone: Phone, needs: &Needs) -> Option<(bitcoin::OutPoint, Phone)> {
-        let funding = self.wallet(phone).channel().map(|channel| channel.terms().funding);
+    fn prepare(&mut self, phone: Phone, needs: &Needs) {
         let relay = self.common.world.relay_of(phone);
+        if needs.breached.contains(&relay) || needs.cheaters.contains(&phone) {
+            self.wallet(phone);
+        }
         let handset = self.handset(phone);
         if needs.breached.contains(&relay) {
             handset.keep_loot(Side::Host);
@@ -180,7 +190,6 @@ impl Shard {
             handset.spy.get_or_insert_default().shown = Some(Default::default());
         }
         handset.rest();
-        Some((funding?, phone))
     }
 
     fn note_published(&mut self, publication: &Publication) {
@@ -217,6 +226,7 @@ impl Shard {
     fn survey(&mut self) -> Survey {
         let mut survey =
             Survey { progress: self.progress, trouble: self.trouble.clone(), ..Survey::default() };
+        let tip = self.common.recorder.tip();
         for (phone, handset) in self.phones().zip(&self.handsets) {
             if survey.example.is_none() && handset.is_unfinished() {
                 survey.example = Some(format!("phone {phone}: {}", handset.describe()));
@@ -227,13 +237,12 @@ impl Shard {
                 .wallet
                 .as_ref()
                 .is_some_and(|it| it.close_report().is_some() && !it.is_closed());
-            let open = |it: &Undecided| Open {
-                payee: it.to,
-                expiry: it.expiry,
-                saved: it.saved,
-                payer_closed,
-            };
-            survey.payments.extend(handset.undecided.values().map(open));
+            survey.payments += (handset.undecided.len() + handset.held.len()) as u64;
+            survey.unsaved += handset.unsaved() as u64;
+            for Undecided { to, expiry, .. } in handset.undecided.values() {
+                survey.deadlines.extend(expiry.map(|expiry| Deadline { expiry, payer_closed }));
+                survey.payees.extend(expiry.is_none_or(|it| tip <= cutoff(it)).then_some(to));
+            }
         }
         survey
     }

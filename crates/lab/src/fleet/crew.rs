@@ -1,6 +1,6 @@
 //! All of the fleet's processes, as the run sees them.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::Write;
 use std::net::SocketAddr;
@@ -21,7 +21,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use super::link::{self, Hello, JOIN_TIMEOUT, LIMITS, Question, Share, ToFleet};
-use super::{Needs, Publication, Survey, Tally};
+use super::{Guests, Needs, Publication, Pulse, Survey, Tally};
 use crate::cluster::{Shape, Usage};
 use crate::script::Phone;
 
@@ -206,21 +206,27 @@ impl Crew {
         }
     }
 
-    /// Wakes these phones, or else all that are unfinished, each until it has done what it can.
-    /// Afterwards every phone sleeps.
-    pub async fn round(&self, phones: Option<BTreeSet<Phone>>) -> anyhow::Result<()> {
-        let own = |member: &Member| {
-            Some(phones.as_ref()?.iter().copied().filter(|&phone| member.has(phone)).collect())
+    /// Wakes the guests, each until it has done what it can. Afterwards every phone sleeps.
+    pub async fn round(&self, guests: Guests) -> anyhow::Result<()> {
+        let own = |member: &Member| match &guests {
+            Guests::These(phones) => {
+                Guests::These(phones.iter().copied().filter(|&phone| member.has(phone)).collect())
+            }
+            guests => guests.clone(),
         };
         self.ask::<()>(|member| Question::Round(own(member))).await.map(drop)
     }
 
+    pub async fn pulse(&self) -> anyhow::Result<Pulse> {
+        Ok(self.ask::<Pulse>(|_| Question::Pulse).await?.into_iter().sum())
+    }
+
     pub async fn survey(&self) -> anyhow::Result<Survey> {
-        self.ask(|_| Question::Survey).await.map(Survey::sum)
+        Ok(self.ask::<Survey>(|_| Question::Survey).await?.into_iter().sum())
     }
 
     pub async fn tally(&self) -> anyhow::Result<Tally> {
-        self.ask(|_| Question::Tally).await.map(Tally::sum)
+        Ok(self.ask::<Tally>(|_| Question::Tally).await?.into_iter().sum())
     }
 
     /// Of each process.

@@ -11,16 +11,20 @@ use tallyfern_wire::{Amount, Height, RelayId};
 use super::Recorder;
 use super::purse::Purse;
 use crate::history::{self, Balance, Line};
-use crate::script::{PaymentId, Phone};
+use crate::script::{Pay, PaymentId, Phone};
 use crate::thief::Loot;
 
 const MAX_DESCRIBED: usize = 5;
+/// With more open payments, a wallet is dearer to restore than to keep.
+const MAX_SHELVED_PAYMENTS: usize = 32;
 const LOST_OUTBOX: &str = "the phone was lost before the payment was saved";
 
 #[derive(Default)]
 pub(super) struct Handset {
-    /// Only while the phone is awake or has unfinished business.
+    /// Only while the phone is awake, or has more to do than wait for saved payments.
     pub wallet: Option<Box<Wallet>>,
+    /// What it is to pay in the set-up.
+    pub held: Vec<Pay>,
     account: Box<[u8]>,
     /// The open ones, by number. The others are never read again.
     payments: BTreeMap<u64, Box<[u8]>>,
@@ -82,11 +86,21 @@ impl Handset {
 
     /// For a phone that is asleep.
     pub fn rest(&mut self) {
-        if self.wallet.take_if(|wallet| wallet.is_settled()).is_some() && self.undecided.is_empty()
-        {
+        // Those payments keep it unfinished, so the drain wakes it whatever else its wallet has left.
+        let only_waits = (1..=MAX_SHELVED_PAYMENTS).contains(&self.undecided.len())
+            && self.payments.len() == self.undecided.len()
+            && self.unsaved() == 0;
+        let is_idle = |wallet: &mut Box<Wallet>| {
+            wallet.is_settled() || only_waits && wallet.close_report().is_none()
+        };
+        if self.wallet.take_if(is_idle).is_some() && self.undecided.is_empty() {
             // An emptied map keeps its root.
             (self.payments, self.undecided) = Default::default();
         }
+    }
+
+    pub fn unsaved(&self) -> usize {
+        self.held.len() + self.undecided.values().filter(|payment| !payment.saved).count()
     }
 
     pub fn store(&mut self, turn: &mut Turn) {
@@ -230,6 +244,7 @@ impl Handset {
 
     pub fn is_unfinished(&self) -> bool {
         self.published
+            || !self.held.is_empty()
             || !self.undecided.is_empty()
             || self.wallet.as_ref().is_some_and(|wallet| !wallet.is_settled())
     }

@@ -16,14 +16,14 @@ use tallyfern_wire::Height;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::crypto::DhKey;
 
-use super::{Needs, Publication};
+use super::{Guests, Needs, Publication};
 use crate::cluster::{Folder, Shape};
 use crate::script::{self, Phone};
 
 /// For all the fleet's processes to find their run.
 pub(super) const JOIN_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// A survey lists every held payment, and a busy machine may be silent for a while.
+/// A survey lists every payee, and a busy machine may be silent for a while.
 pub(super) const LIMITS: Limits = Limits {
     max_frame_bytes: 1 << 30,
     max_queued_bytes: 1 << 31,
@@ -57,7 +57,8 @@ pub(super) fn fingerprint(dir: &Path) -> anyhow::Result<[u8; 32]> {
     Ok(sha256::Hash::from_engine(hasher).to_byte_array())
 }
 
-/// Phone `p` is in shard `p % all`. A process has `count` shards, from `first` on.
+/// Phones are dealt out in rows of `all`, each of which starts one shard further on, so that no
+/// shard has the phones of one relay only. A process has `count` shards, from `first` on.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Share {
     pub first: u32,
@@ -66,9 +67,25 @@ pub(super) struct Share {
 }
 
 impl Share {
+    pub fn shard_of(self, phone: Phone) -> u32 {
+        (phone % self.all + self.row_of(phone) % self.all) % self.all
+    }
+
+    /// The phone's place within its shard.
+    pub fn row_of(self, phone: Phone) -> u32 {
+        phone / self.all
+    }
+
+    /// In order of row.
+    pub fn phones_of(self, shard: u32, phones: u32) -> impl Iterator<Item = Phone> + use<> {
+        let all = self.all;
+        let in_row = move |row: u32| (row * all).checked_add((shard + all - row % all) % all);
+        (0..phones.div_ceil(all)).filter_map(in_row).filter(move |&phone| phone < phones)
+    }
+
     /// Which of this process's shards has the phone, if one has.
     pub fn place_of(self, phone: Phone) -> Option<usize> {
-        let place = (phone % self.all).checked_sub(self.first)?;
+        let place = self.shard_of(phone).checked_sub(self.first)?;
         (place < self.count).then_some(place as usize)
     }
 }
@@ -98,10 +115,31 @@ pub(super) enum Question {
     Case,
     Steal(Vec<(Phone, OutPoint)>),
     Pursue,
-    Round(Option<Vec<Phone>>),
+    Round(Guests),
+    Pulse,
     Survey,
     Tally,
     Usage { forget_peak: bool },
     RecordBalances,
     History { offset: u64 },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_phone_has_one_place_and_each_shard_has_phones_of_every_relay() {
+        let (share, phones, relays) = (Share { first: 0, count: 8, all: 8 }, 1001, 4);
+        let mut dealt = 0;
+        for shard in 0..share.all {
+            for (row, phone) in (0..).zip(share.phones_of(shard, phones)) {
+                assert_eq!((share.shard_of(phone), share.row_of(phone)), (shard, row));
+                dealt += 1;
+            }
+            let has = |relay| share.phones_of(shard, phones).any(|phone| phone % relays == relay);
+            assert!((0..relays).all(has));
+        }
+        assert_eq!(dealt, phones);
+    }
 }

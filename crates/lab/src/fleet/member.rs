@@ -19,7 +19,7 @@ use tokio::time::sleep;
 
 use super::link::{self, Hello, JOIN_TIMEOUT, LIMITS, Question, Share, ToFleet};
 use super::robbery::Robbery;
-use super::{Fleet, Recorder, SET_UP_BLOCK};
+use super::{Fleet, Recorder, set_up_block};
 use crate::cluster::{Folder, Shape, Usage};
 use crate::history::Writer;
 use crate::script::{self, Line, LineError, Reader};
@@ -107,7 +107,7 @@ impl Member {
         let recorder = recorder.with_context(|| format!("cannot write {}", history.display()))?;
         let directory = Arc::new(Directory::read(&folder.directory(), None)?);
         // Wallets look for their funding as often as their directory says that blocks come.
-        let block_ms = SET_UP_BLOCK.as_millis() as u64;
+        let block_ms = set_up_block(world).as_millis() as u64;
         let hurried = Arc::new(Directory { block_ms, ..Directory::clone(&directory) });
         let fleet = Fleet::start(world, hurried, recorder.clone(), share)?;
         let robbery = Robbery::new(Shape::of(world), &directory.chain, recorder.clone());
@@ -143,7 +143,8 @@ impl Member {
             Question::Case => encode(&robbery.case().await?),
             Question::Steal(phones) => encode(&robbery.steal(phones).await),
             Question::Pursue => encode(&robbery.pursue().await),
-            Question::Round(phones) => encode(&fleet.round(phones).await?),
+            Question::Round(guests) => encode(&fleet.round(guests).await?),
+            Question::Pulse => encode(&fleet.pulse().await?),
             Question::Survey => encode(&fleet.survey().await?),
             Question::Tally => encode(&fleet.tally().await?),
             Question::Usage { forget_peak } => {
@@ -170,6 +171,7 @@ impl Member {
                 script::Event::Cheat { phone } => {
                     self.robbery.plan_cheat(phone, self.fleet.cheat(due, phone).await?).await;
                 }
+                script::Event::Pay(pay) if t < 0 => self.fleet.hold(pay).await?,
                 _ if event.phones().any(|phone| self.share.place_of(phone).is_some()) => {
                     self.fleet.play(due, event).await?;
                 }
@@ -185,6 +187,10 @@ impl Member {
         let (mut file, mut lines) = (BufReader::new(File::open(&self.history)?), String::new());
         file.seek(SeekFrom::Start(offset))?;
         while lines.len() < HISTORY_CHUNK_BYTES && file.read_line(&mut lines)? > 0 {}
+        if lines.is_empty() {
+            // The run has it all now, and a large history must not need its room twice.
+            File::create(&self.history)?;
+        }
         Ok(lines)
     }
 }

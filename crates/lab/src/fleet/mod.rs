@@ -7,6 +7,7 @@ mod air;
 mod alarm;
 mod commands;
 mod crew;
+mod gateway;
 mod handset;
 mod link;
 mod member;
@@ -16,6 +17,7 @@ mod recorder;
 mod robbery;
 mod rounds;
 mod shard;
+mod survey;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -36,16 +38,21 @@ pub use self::member::join;
 use self::radio::Coverage;
 pub use self::recorder::Recorder;
 pub(crate) use self::robbery::patiently;
+pub use self::rounds::Guests;
 use self::shard::{Common, Shard};
+pub use self::survey::{Deadline, Pulse, Survey, Tally};
 use crate::cluster::Shape;
 use crate::history::{Line, Publisher};
-use crate::script::{Event, Phone, World};
+use crate::script::{Event, Pay, Phone, World};
 use crate::thief::Loot;
 
-/// How often blocks come while channels open.
-pub(crate) const SET_UP_BLOCK: Duration = Duration::from_millis(100);
 const MAX_QUEUED_ORDERS: usize = 16 * 1024;
 const STOPPED: &str = "a thread of the fleet has stopped";
+
+/// How often blocks come while channels open. Each block costs every relay and tower a write.
+pub(crate) fn set_up_block(world: &World) -> Duration {
+    Duration::from_millis((u64::from(world.relays) * 10).clamp(100, 400))
+}
 
 /// This process's shards. Dropping it stops their phones.
 struct Fleet {
@@ -61,6 +68,8 @@ struct Order {
 
 enum Command {
     Script(Event),
+    /// A payment that is held at the start. Its payer taps it at its next visit.
+    Hold(Pay),
     Name(Phone),
     Open(Phone, Coin),
     UseDirectory(Arc<Directory>),
@@ -69,7 +78,8 @@ enum Command {
     Published(Publication),
     Rob(RelayId, oneshot::Sender<Vec<Prey>>),
     Cheat(Phone, oneshot::Sender<Option<Loot>>),
-    Round(Option<Arc<BTreeSet<Phone>>>, oneshot::Sender<()>),
+    Round(Arc<Guests>, oneshot::Sender<()>),
+    Pulse(oneshot::Sender<Pulse>),
     Survey(oneshot::Sender<Survey>),
     Tally(oneshot::Sender<Tally>),
     RecordBalances(oneshot::Sender<()>),
@@ -105,69 +115,6 @@ pub struct Prey {
     pub acks: Vec<Line>,
 }
 
-/// A payment whose payer has not seen its outcome.
-#[derive(Serialize, Deserialize)]
-pub struct Open {
-    pub payee: Phone,
-    /// `None` until it is offered.
-    pub expiry: Option<Height>,
-    pub saved: bool,
-    pub payer_closed: bool,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub struct Survey {
-    /// Grows with each wallet event that moves a payment or a channel on.
-    pub progress: u64,
-    pub opened: u32,
-    /// Phones with a payment, an update, a tower record or a close still to finish.
-    pub unfinished: u32,
-    /// One of those phones, in words.
-    pub example: Option<String>,
-    pub payments: Vec<Open>,
-    /// A recent complaint of a wallet.
-    pub trouble: Option<String>,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub struct Tally {
-    /// On the phones' links to relays and towers, since the fleet started.
-    pub bytes: u64,
-    /// The rest counts from the last tally.
-    pub troubles: u64,
-    pub script_lags_ms: Vec<f32>,
-    /// How late the emulated links moved a sample of frames.
-    pub link_lags_ms: Vec<f32>,
-}
-
-impl Survey {
-    fn sum(parts: Vec<Self>) -> Self {
-        let mut sum = Self::default();
-        for part in parts {
-            sum.progress += part.progress;
-            sum.opened += part.opened;
-            sum.unfinished += part.unfinished;
-            sum.payments.extend(part.payments);
-            sum.example = sum.example.or(part.example);
-            sum.trouble = sum.trouble.or(part.trouble);
-        }
-        sum
-    }
-}
-
-impl Tally {
-    fn sum(parts: Vec<Self>) -> Self {
-        let mut sum = Self::default();
-        for part in parts {
-            sum.bytes += part.bytes;
-            sum.troubles += part.troubles;
-            sum.script_lags_ms.extend(part.script_lags_ms);
-            sum.link_lags_ms.extend(part.link_lags_ms);
-        }
-        sum
-    }
-}
-
 /// What the shards will answer.
 pub struct Answers<T>(Vec<oneshot::Receiver<T>>);
 
@@ -189,9 +136,8 @@ impl Fleet {
         recorder: Recorder,
         share: Share,
     ) -> anyhow::Result<Self> {
-        let shards = share.all;
         let common =
-            Common { world: world.clone(), shape: Shape::of(world), directory, recorder, shards };
+            Common { world: world.clone(), shape: Shape::of(world), directory, recorder, share };
         let start = |index| {
             let (common, (sender, orders)) = (common.clone(), mpsc::channel(MAX_QUEUED_ORDERS));
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -210,6 +156,12 @@ impl Fleet {
         }
         let phone = event.phone().context("the event is not a phone's")?;
         self.tell(phone, due, Command::Script(event)).await
+    }
+
+    pub async fn hold(&self, pay: Pay) -> anyhow::Result<()> {
+        let now = Instant::now();
+        self.tell(pay.to, now, Command::Name(pay.to)).await?;
+        self.tell(pay.from, now, Command::Hold(pay)).await
     }
 
     pub async fn open(&self, phone: Phone, coin: Coin) -> anyhow::Result<()> {
@@ -249,17 +201,21 @@ impl Fleet {
         Ok(Answers(self.share.place_of(phone).map(|_| answer).into_iter().collect()))
     }
 
-    pub async fn round(&self, phones: Option<Vec<Phone>>) -> anyhow::Result<()> {
-        let phones = phones.map(|phones| Arc::new(BTreeSet::from_iter(phones)));
-        self.ask_now(|done| Command::Round(phones.clone(), done)).await.map(drop)
+    pub async fn round(&self, guests: Guests) -> anyhow::Result<()> {
+        let guests = Arc::new(guests);
+        self.ask_now(|done| Command::Round(guests.clone(), done)).await.map(drop)
+    }
+
+    pub async fn pulse(&self) -> anyhow::Result<Pulse> {
+        Ok(self.ask_now(Command::Pulse).await?.into_iter().sum())
     }
 
     pub async fn survey(&self) -> anyhow::Result<Survey> {
-        self.ask_now(Command::Survey).await.map(Survey::sum)
+        Ok(self.ask_now(Command::Survey).await?.into_iter().sum())
     }
 
     pub async fn tally(&self) -> anyhow::Result<Tally> {
-        self.ask_now(Command::Tally).await.map(Tally::sum)
+        Ok(self.ask_now(Command::Tally).await?.into_iter().sum())
     }
 
     pub async fn record_balances(&self) -> anyhow::Result<()> {

@@ -3,20 +3,39 @@
 use std::collections::{BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use super::Coverage;
 use super::shard::Shard;
 use crate::script::Phone;
 
-/// In the whole fleet. A dial holds three open files, and a listener takes 1,024 hellos at once.
-const MAX_VISITS: u32 = 1024;
+/// Visits at once in the whole fleet: enough to keep every server busy, and so few that no phone
+/// takes its relay's silence for a failure.
+const VISITS_PER_RELAY: u32 = 128;
+const MIN_VISITS: u32 = 1024;
+/// An opening spends most of its visit waiting for blocks.
+const OPENING_VISITS_PER_RELAY: u32 = 512;
+/// A dial holds three open files.
+const MAX_VISITS_PER_PROCESS: u32 = 4096;
 /// A phone whose wallet shows nothing new for this long goes back to sleep.
 const PATIENCE: Duration = Duration::from_secs(5);
 const CHECK_PAUSE: Duration = Duration::from_millis(100);
 
+/// Who is woken in a round.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Guests {
+    /// Those that have been given a coin, and have no channel yet.
+    Opening,
+    /// Those with a payment that is not saved yet.
+    Paying,
+    Unfinished,
+    These(Vec<Phone>),
+}
+
 pub(super) struct Round {
     pub check_at: Instant,
+    max_visits: usize,
     waiting: BTreeSet<Phone>,
     /// With the time at which each is given up.
     visits: HashMap<Phone, Instant>,
@@ -25,11 +44,30 @@ pub(super) struct Round {
 
 impl Shard {
     /// Phones that are awake join the round, on a perfect link like the others.
-    pub fn start_round(&mut self, mut waiting: BTreeSet<Phone>, done: oneshot::Sender<()>) {
+    pub fn start_round(&mut self, guests: &Guests, done: oneshot::Sender<()>) {
+        let share = self.common.share;
+        let phones = self.phones().zip(&self.handsets);
+        let chosen = phones.filter(|(_, handset)| match guests {
+            Guests::Opening => !handset.opened && handset.is_unfinished(),
+            Guests::Paying => handset.unsaved() > 0,
+            Guests::Unfinished => handset.is_unfinished(),
+            Guests::These(_) => false,
+        });
+        let mut waiting: BTreeSet<_> = chosen.map(|(phone, _)| phone).collect();
+        if let Guests::These(phones) = guests {
+            waiting.extend(phones.iter().filter(|&&phone| share.shard_of(phone) == self.index));
+        }
         let awake: Vec<_> = self.air.covered().collect();
         awake.iter().for_each(|phone| _ = waiting.remove(phone));
-        self.round =
-            Some(Round { check_at: Instant::now(), waiting, visits: HashMap::new(), done });
+        let per_relay = match guests {
+            Guests::Opening => OPENING_VISITS_PER_RELAY,
+            _ => VISITS_PER_RELAY,
+        };
+        let in_fleet = (per_relay * u32::from(self.common.world.relays)).max(MIN_VISITS);
+        let max_visits =
+            in_fleet.div_ceil(share.all).min(MAX_VISITS_PER_PROCESS.div_ceil(share.count)) as usize;
+        let (check_at, visits) = (Instant::now(), HashMap::new());
+        self.round = Some(Round { check_at, max_visits, waiting, visits, done });
         awake.into_iter().for_each(|phone| self.visit(phone));
     }
 
@@ -37,8 +75,7 @@ impl Shard {
         let (Some(round), now) = (&mut self.round, Instant::now()) else { return };
         round.check_at = now + CHECK_PAUSE;
         let given_up: Vec<_> = round.visits.extract_if(|_, until| *until <= now).collect();
-        let room = MAX_VISITS.div_ceil(self.common.shards) as usize;
-        let next = (round.visits.len()..room).map_while(|_| round.waiting.pop_first());
+        let next = (round.visits.len()..round.max_visits).map_while(|_| round.waiting.pop_first());
         let next: Vec<_> = next.collect();
         given_up.into_iter().for_each(|(phone, _)| self.sleep(phone, false));
         next.into_iter().for_each(|phone| self.visit(phone));
@@ -51,6 +88,9 @@ impl Shard {
     fn visit(&mut self, phone: Phone) {
         if let Some(round) = &mut self.round {
             round.visits.insert(phone, Instant::now() + PATIENCE);
+            for pay in std::mem::take(&mut self.handset(phone).held) {
+                self.tap(pay);
+            }
             self.wake(phone, Coverage::default());
         }
     }

@@ -17,8 +17,9 @@ use tokio::task::yield_now;
 use super::air::{Air, Arrival};
 use super::alarm::Alarm;
 use super::handset::Handset;
+use super::link::Share;
 use super::rounds::Round;
-use super::{Command, Coverage, Order, Recorder, Tally};
+use super::{Command, Coverage, Order, Pulse, Recorder, Tally};
 use crate::cluster::Shape;
 use crate::history;
 use crate::script::{Phone, World};
@@ -36,7 +37,7 @@ pub(super) struct Common {
     pub shape: Shape,
     pub directory: Arc<Directory>,
     pub recorder: Recorder,
-    pub shards: u32,
+    pub share: Share,
 }
 
 impl Common {
@@ -46,7 +47,6 @@ impl Common {
     }
 }
 
-/// Phone `p` is in shard `p % shards`.
 pub(super) struct Shard {
     pub common: Common,
     pub index: u32,
@@ -54,10 +54,11 @@ pub(super) struct Shard {
     pub air: Air,
     pub round: Option<Round>,
     pub tally: Tally,
+    pub pulse: Pulse,
     /// Of the wallets' events that move a payment or a channel on.
     pub progress: u64,
     pub trouble: Option<String>,
-    /// Fundings since the set-up, until the run asks for them.
+    /// New fundings, until the run asks for them.
     pub reopened: Vec<(OutPoint, Phone)>,
     orders: VecDeque<Order>,
     steps: u64,
@@ -67,15 +68,16 @@ pub(super) struct Shard {
 
 impl Shard {
     pub fn new(common: Common, index: u32) -> Self {
-        let phones = (index..common.world.phones).step_by(common.shards as usize);
+        let phones = common.share.phones_of(index, common.world.phones);
         let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Self {
             handsets: phones.map(|_| Handset::default()).collect(),
-            air: Air::new(&common.directory.chain),
+            air: Air::new(&common.directory.chain, super::set_up_block(&common.world)),
             common,
             index,
             round: None,
             tally: Tally::default(),
+            pulse: Pulse::default(),
             progress: 0,
             trouble: None,
             reopened: Vec::new(),
@@ -119,6 +121,7 @@ impl Shard {
         let now = Instant::now();
         let Some(due) = self.next_due().filter(|&due| due <= now) else { return false };
         let lag_ms = (now - due).as_secs_f32() * 1000.0;
+        self.pulse.lag_ms = self.pulse.lag_ms.max(lag_ms);
         if let Some(Order { command, .. }) = self.orders.pop_front_if(|order| order.due == due) {
             if matches!(command, Command::Script(_)) {
                 self.tally.script_lags_ms.push(lag_ms);
@@ -126,7 +129,7 @@ impl Shard {
             self.obey(command);
         } else if self.air.next_due() == Some(due) {
             self.steps += 1;
-            if self.steps.is_multiple_of(LAG_SAMPLING) {
+            if self.steps.is_multiple_of(LAG_SAMPLING) && self.round.is_none() {
                 self.tally.link_lags_ms.push(lag_ms);
             }
             self.air.step().into_iter().for_each(|arrival| self.deliver(arrival));
@@ -137,17 +140,17 @@ impl Shard {
     }
 
     pub fn phones(&self) -> impl Iterator<Item = Phone> + use<> {
-        (self.index..self.common.world.phones).step_by(self.common.shards as usize)
+        self.common.share.phones_of(self.index, self.common.world.phones)
     }
 
     pub fn handset(&mut self, phone: Phone) -> &mut Handset {
-        &mut self.handsets[(phone / self.common.shards) as usize]
+        &mut self.handsets[self.common.share.row_of(phone) as usize]
     }
 
     /// Follow any use with [`Self::turn`], which stores what has changed.
     pub fn wallet(&mut self, phone: Phone) -> &mut Wallet {
-        let Common { world, shards, .. } = &self.common;
-        let handset = &mut self.handsets[(phone / shards) as usize];
+        let Common { world, share, .. } = &self.common;
+        let handset = &mut self.handsets[share.row_of(phone) as usize];
         handset.wallet(world.relay_of(phone), || self.common.setup(phone))
     }
 
@@ -200,7 +203,7 @@ impl Shard {
     }
 
     pub fn relay_link(&self, phone: Phone) -> Option<tallyfern_wallet::LinkId> {
-        let wallet = self.handsets[(phone / self.common.shards) as usize].wallet.as_ref()?;
+        let wallet = self.handsets[self.common.share.row_of(phone) as usize].wallet.as_ref()?;
         let relay = self.common.directory.relay(wallet.relay())?;
         self.air.link_to(phone, &relay.link_key)
     }
@@ -231,8 +234,17 @@ impl Shard {
     }
 
     fn note(&mut self, phone: Phone, event: Event) {
-        let handset = &mut self.handsets[(phone / self.common.shards) as usize];
+        let handset = &mut self.handsets[self.common.share.row_of(phone) as usize];
         handset.record(phone, &event, &self.common.recorder);
+        match event {
+            Event::Opened => self.pulse.opened += 1,
+            Event::Saved { .. } => self.pulse.saved += 1,
+            Event::Received { .. } => self.pulse.received += 1,
+            Event::Delivered { .. } | Event::Refunded { .. } | Event::Rejected { .. } => {
+                self.pulse.decided += 1;
+            }
+            _ => {}
+        }
         match event {
             Event::Trouble(cause) | Event::OpenRefused(cause) | Event::Delayed(cause) => {
                 self.tally.troubles += 1;
@@ -242,9 +254,7 @@ impl Shard {
             Event::TowerAck { .. } => {}
             event => {
                 handset.published &= event != Event::Closed;
-                if matches!(event, Event::Opened | Event::Restored { .. })
-                    && self.common.recorder.has_started()
-                {
+                if matches!(event, Event::Opened | Event::Restored { .. }) {
                     let channel = handset.wallet.as_ref().and_then(|wallet| wallet.channel());
                     self.reopened.extend(channel.map(|channel| (channel.terms().funding, phone)));
                 }

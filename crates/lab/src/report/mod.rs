@@ -74,7 +74,15 @@ pub struct Report {
 
 /// Audits a run's folder and writes its report there.
 pub fn write(dir: &Path, measured: &Measured) -> anyhow::Result<Report> {
-    let report = Report::new(&audit::audit(dir)?, measured);
+    write_audited(dir, &audit::audit(dir)?, measured)
+}
+
+pub(crate) fn write_audited(
+    dir: &Path,
+    audit: &Audit,
+    measured: &Measured,
+) -> anyhow::Result<Report> {
+    let report = Report::new(audit, measured);
     let path = dir.join(FILE_NAME);
     std::fs::write(&path, serde_json::to_string_pretty(&report)? + "\n")
         .with_context(|| format!("cannot write {}", path.display()))?;

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::pace::Pace;
 use super::{Run, say};
-use crate::fleet::{Open, Survey};
+use crate::fleet::{Deadline, Guests, Survey};
 
 /// How long phones are woken again and again with nothing moving, before the chain is moved on.
 const PATIENCE: Duration = Duration::from_millis(300);
@@ -51,7 +51,7 @@ pub(super) async fn drain(run: &Run) -> anyhow::Result<()> {
         let mut stops = stops(run, &survey, tip);
         stops.extend((waiting_txs > 0).then_some(tip + 1));
         spare_windows += u32::from(stops.is_empty());
-        let (phones, payments) = (survey.unfinished, survey.payments.len());
+        let (phones, payments) = (survey.unfinished, survey.payments);
         ensure!(
             idle < MAX_IDLE && spare_windows <= SPARE_WINDOWS,
             "{phones} phones are stuck, with {payments} payments; {}",
@@ -60,7 +60,7 @@ pub(super) async fn drain(run: &Run) -> anyhow::Result<()> {
         let target = next_stop(&stops, tip).unwrap_or(tip + Height::from(run.world.penalty_window));
         let height = run.recorder.run_height(target);
         say(format_args!("{phones} phones and {payments} payments wait; mining to {height}"));
-        pace.mine_to(target, &survey.payments).await?;
+        pace.mine_to(target, &survey.deadlines).await?;
     }
     bail!("the chain was moved on {MAX_TURNS} times")
 }
@@ -90,20 +90,23 @@ async fn confirm_fundings(run: &Run, settled: &Notify, is_paused: bool) -> anyho
     Ok(())
 }
 
-/// Wakes unfinished phones and the payees of held payments, for as long as that gets anywhere.
+/// Wakes the payees of held payments and then the unfinished phones, for as long as that gets
+/// anywhere. In that order, most payers need one wake to learn all their outcomes.
 async fn settle(run: &Run, patience: Duration) -> anyhow::Result<()> {
     let (mut progress, mut since) = (None, Instant::now());
+    let mut payees = run.fleet.survey().await?.payees;
     loop {
-        run.fleet.round(None).await?;
+        run.fleet.round(Guests::These(payees)).await?;
+        run.fleet.round(Guests::Unfinished).await?;
         let (survey, tip) = (run.fleet.survey().await?, run.recorder.tip());
         if survey.unfinished == 0 {
             return Ok(());
         }
-        let lapsed = |open: &Open| open.expiry.is_some_and(|expiry| tip > cutoff(expiry));
-        let refund_due =
-            |open: &Open| lapsed(open) && !open.payer_closed && open.expiry >= Some(tip);
+        let refund_due = |&Deadline { expiry, payer_closed }: &Deadline| {
+            !payer_closed && (cutoff(expiry) + 1..=expiry).contains(&tip)
+        };
         let patience =
-            if survey.payments.iter().any(refund_due) { REFUND_PATIENCE } else { patience };
+            if survey.deadlines.iter().any(refund_due) { REFUND_PATIENCE } else { patience };
         if progress.replace(survey.progress) != Some(survey.progress) {
             since = Instant::now();
         } else if since.elapsed() >= patience {
@@ -111,8 +114,7 @@ async fn settle(run: &Run, patience: Duration) -> anyhow::Result<()> {
         } else {
             sleep(ROUND_PAUSE.max(since.elapsed() / 2)).await;
         }
-        let payees = survey.payments.iter().filter(|open| !lapsed(open)).map(|open| open.payee);
-        run.fleet.round(Some(payees.collect())).await?;
+        payees = survey.payees;
     }
 }
 
@@ -120,10 +122,9 @@ async fn settle(run: &Run, patience: Duration) -> anyhow::Result<()> {
 fn stops(run: &Run, survey: &Survey, tip: Height) -> BTreeSet<Height> {
     let window = Height::from(run.world.penalty_window);
     let mut stops = BTreeSet::from([run.seen.borrow().last_used + SETTLE_BLOCKS]);
-    for open in &survey.payments {
-        let Some(expiry) = open.expiry else { continue };
+    for &Deadline { expiry, payer_closed } in &survey.deadlines {
         stops.extend([cutoff(expiry) + 1, expiry.saturating_add(SETTLE_BLOCKS)]);
-        stops.extend(open.payer_closed.then_some(expiry.saturating_add(window + 1)));
+        stops.extend(payer_closed.then_some(expiry.saturating_add(window + 1)));
     }
     for &height in &run.seen.borrow().activity {
         stops.extend([height + SETTLE_BLOCKS, height + window + 1]);

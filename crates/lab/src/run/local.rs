@@ -4,6 +4,7 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::thread;
+use std::time::Instant;
 
 use anyhow::{Context, bail};
 use rustix::process::{Resource, getrlimit};
@@ -12,6 +13,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 use super::outline::Outline;
 use super::{folder, say};
+use crate::audit::Audit;
 use crate::cluster::{Cluster, Shape};
 use crate::fleet::Muster;
 use crate::report::Report;
@@ -20,7 +22,9 @@ use crate::thief::in_parallel;
 const MAX_FLEET_THREADS: usize = 16;
 const MAX_FLEET_PROCESSES: usize = 256;
 /// When a leader dies, each of its phones dials three replicas, and may have a tower's link too.
-const FILES_PER_PHONE: usize = 4;
+const FILES_PER_PHONE: f64 = 4.0;
+/// Past one process for each thread, more cost CPU. A third of the phones can still dial at once.
+const FILES_PER_PHONE_IN_A_CROWD: f64 = 1.5;
 /// The silent sockets that one thread keeps.
 const MAX_SILENT: usize = 2048;
 
@@ -43,6 +47,15 @@ impl Options {
 /// Progress and warnings go to standard error. A script that cannot be played gives a
 /// [`crate::script::LineError`], before any node starts. Dropping the future ends every process.
 pub async fn run(script: &Path, out: &Path, options: Options) -> anyhow::Result<Report> {
+    Ok(run_and_keep_audit(script, out, options).await?.0)
+}
+
+pub(crate) async fn run_and_keep_audit(
+    script: &Path,
+    out: &Path,
+    options: Options,
+) -> anyhow::Result<(Report, Audit)> {
+    let began = Instant::now();
     let paths = (script.to_owned(), out.to_owned());
     let accepted = spawn_blocking(move || folder::accept(&paths.0, &paths.1, false)).await??;
     let (world, outline) = (&accepted.checked.world, &accepted.outline);
@@ -71,9 +84,9 @@ pub async fn run(script: &Path, out: &Path, options: Options) -> anyhow::Result<
         crew = muster.gather(processes) => crew?,
         _ = fleet.join_next() => bail!("a fleet process ended before it joined the run"),
     };
-    let report = super::conduct(&accepted, cluster, crew).await?;
+    let verdict = super::conduct(&accepted, cluster, crew, began).await?;
     fleet.join_all().await;
-    Ok(report)
+    Ok(verdict)
 }
 
 /// Gives each tower of this machine that has no disk yet its older records.
@@ -93,7 +106,8 @@ fn processes_for(outline: &Outline, threads: usize, files: usize) -> NonZeroUsiz
     let fits = |&processes: &usize| {
         let silent =
             (outline.silent_sleeps / processes).min(MAX_SILENT * threads.div_ceil(processes));
-        FILES_PER_PHONE * outline.most_awake / processes + silent <= files / 4 * 3
+        let each = if processes < threads { FILES_PER_PHONE } else { FILES_PER_PHONE_IN_A_CROWD };
+        (each * outline.most_awake as f64) as usize / processes + silent <= files / 4 * 3
     };
     let processes = (1..MAX_FLEET_PROCESSES).find(fits).unwrap_or(MAX_FLEET_PROCESSES);
     NonZeroUsize::new(processes).expect("the range starts at 1")
@@ -110,7 +124,9 @@ mod tests {
             processes_for(&outline, 16, 20_000).get()
         };
         assert_eq!(processes(3000, 0), 1);
-        assert_eq!(processes(100_000, 0), 27);
+        assert_eq!(processes(30_000, 0), 8);
+        assert_eq!(processes(100_000, 0), 16);
+        assert_eq!(processes(400_000, 0), 40);
         assert_eq!(processes(0, 1_000_000), 3);
     }
 }

@@ -35,7 +35,14 @@ impl Meter {
             phones: rounded(now.phones - before.phones),
         };
         let peak_rss_mb = by_role(cluster, fleet, |usage| usage.peak_rss_mb.round());
-        Ok(Measured { cpu_s, peak_rss_mb, ..Measured::default() })
+        let mut measured = Measured { cpu_s, peak_rss_mb, ..Measured::default() };
+        if !run.is_remote() {
+            let shape = cluster.shape();
+            let replicas = shape.relay_ids().flat_map(|relay| shape.replicas_of(relay));
+            let largest = replicas.map(|node| cluster.usage(node).peak_rss_mb).fold(0.0, f64::max);
+            measured.extra.insert("largest_replica_mb".into(), largest.round().into());
+        }
+        Ok(measured)
     }
 }
 

@@ -10,6 +10,7 @@ mod outline;
 pub mod outside;
 mod pace;
 mod play;
+mod progress;
 pub mod remote;
 mod setup;
 mod verdict;
@@ -23,12 +24,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
 use tokio::time::sleep_until;
 
 use self::faults::Faults;
 use self::folder::Accepted;
+pub(crate) use self::local::run_and_keep_audit;
 pub use self::local::{Options, run};
 use self::measure::Meter;
+use crate::audit::Audit;
 use crate::cluster::Cluster;
 use crate::fleet::{Crew, Recorder};
 use crate::history::{self, Event, Writer};
@@ -47,6 +51,7 @@ struct Run {
     recorder: Recorder,
     seen: tokio::sync::watch::Sender<watch::Seen>,
     crashes: AtomicU32,
+    began: Instant,
 }
 
 impl Run {
@@ -56,13 +61,18 @@ impl Run {
     }
 }
 
-/// From a cluster with no money to the report.
-async fn conduct(script: &Accepted, cluster: Cluster, fleet: Crew) -> anyhow::Result<Report> {
+/// From a cluster with no money to the report. The set-up `began` before, with its files.
+async fn conduct(
+    script: &Accepted,
+    cluster: Cluster,
+    fleet: Crew,
+    began: Instant,
+) -> anyhow::Result<(Report, Audit)> {
     let history = cluster.folder().0.join(history::FILE_NAME);
     let recorder = Writer::create(&history).and_then(Recorder::new);
     let recorder = recorder.context("cannot write the history")?;
     let (world, (seen, crashes)) = (script.checked.world.clone(), Default::default());
-    let run = Run { world, cluster: Arc::new(cluster), fleet, recorder, seen, crashes };
+    let run = Run { world, cluster: Arc::new(cluster), fleet, recorder, seen, crashes, began };
     let played = async {
         let phones = run.cluster.unless_a_node_exits(setup::set_up(&run, &script.outline)).await?;
         let measured = tokio::select! {
@@ -73,7 +83,13 @@ async fn conduct(script: &Accepted, cluster: Cluster, fleet: Crew) -> anyhow::Re
         run.recorder.flush()?;
         run.fleet.merge_histories(&history).await.map(|()| measured)
     };
-    let measured = run.fleet.attend(played).await?;
+    let shown = async {
+        tokio::select! {
+            measured = played => measured,
+            Err(error) = progress::show(&run.fleet) => Err(error),
+        }
+    };
+    let measured = run.fleet.attend(shown).await?;
     run.fleet.dismiss().await;
     say("auditing");
     verdict::report(run.cluster, measured).await
@@ -85,13 +101,23 @@ async fn perform(run: &Run, checked: &Checked) -> anyhow::Result<Measured> {
     if checked.held_at_start > 0 {
         say(format_args!("saving {} held payments", checked.held_at_start));
         run.fleet.hold().await?;
-        lines.by_ref().take(checked.held_at_start as usize).for_each(drop);
-        setup::save_payments(&run.fleet).await?;
+        let held = checked.held_at_start as usize;
+        let skipping = spawn_blocking(move || {
+            lines.by_ref().take(held).for_each(drop);
+            lines
+        });
+        setup::save_payments(run).await?;
+        lines = skipping.await?;
     }
     drain::stop_chain(run).await?;
     let bytes_before = run.fleet.tally().await?.bytes;
 
-    say(format_args!("playing {} events over {} s", checked.events, checked.end_ms / 1000));
+    let (set_up_s, events) =
+        (run.began.elapsed().as_secs(), checked.events - checked.held_at_start);
+    say(format_args!(
+        "set up in {set_up_s} s; playing {events} events over {} s",
+        checked.end_ms / 1000
+    ));
     let (meter, start) = (Meter::start(run).await?, Instant::now() + START_NOTICE);
     run.recorder.start(start);
     let (to_faults, fault_events) = mpsc::channel(MAX_WAITING_EVENTS);
@@ -102,6 +128,7 @@ async fn perform(run: &Run, checked: &Checked) -> anyhow::Result<Measured> {
         heists::carry_out(run, heists),
     )?;
 
+    let draining = Instant::now();
     run.cluster.wait_for_chain().await?;
     if let Err(error) = run.cluster.wait_until_serving().await {
         say(format_args!("warning: {error:#}"));
@@ -112,6 +139,8 @@ async fn perform(run: &Run, checked: &Checked) -> anyhow::Result<Measured> {
     }
     run.fleet.record_balances().await?;
     measured.phone_bytes = run.fleet.tally().await?.bytes - bytes_before;
+    measured.extra.insert("set_up_s".into(), set_up_s.into());
+    measured.extra.insert("drain_s".into(), draining.elapsed().as_secs().into());
     measured.extra.insert("nodes_measured".into(), (!run.is_remote()).into());
     if !run.is_remote() {
         measured.extra.insert("crashes".into(), run.crashes.load(Relaxed).into());

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use super::Run;
 use super::drain::follow_to;
-use crate::fleet::Open;
+use crate::fleet::Deadline;
 
 /// For nodes to read a step's blocks and answer them.
 const STEP_PAUSE_MS: (u64, u64) = (100, 250);
@@ -35,9 +35,13 @@ impl<'a> Pace<'a> {
     }
 
     /// Goes on past `target` until the last move of a close is final. The chain must be paused.
-    pub async fn mine_to(&mut self, target: Height, payments: &[Open]) -> anyhow::Result<()> {
+    pub async fn mine_to(
+        &mut self,
+        target: Height,
+        deadlines: &BTreeSet<Deadline>,
+    ) -> anyhow::Result<()> {
         let (control, block_ms) = (self.run.cluster.control(), self.run.world.block_ms);
-        let expiries: BTreeSet<_> = payments.iter().filter_map(|open| open.expiry).collect();
+        let expiries: BTreeSet<_> = deadlines.iter().map(|deadline| deadline.expiry).collect();
         loop {
             let (tip, activity, awaits_penalty) = self.look();
             let settling = activity.is_some_and(|height| tip < height + SETTLE_BLOCKS);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::path::Path;
+use std::time::Instant;
 
 use anyhow::ensure;
 
@@ -68,5 +69,6 @@ pub async fn run(
     let accepted = folder::planned(dir)?;
     let muster = Muster::listen(dir, cluster.shape(), listen).await?;
     say(format_args!("waiting for {processes} fleet processes at {}", muster.address));
-    super::conduct(&accepted, cluster, muster.gather(processes).await?).await
+    let crew = muster.gather(processes).await?;
+    Ok(super::conduct(&accepted, cluster, crew, Instant::now()).await?.0)
 }

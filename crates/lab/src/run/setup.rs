@@ -1,25 +1,29 @@
 //! From an empty folder to a cluster in which every phone sleeps, with an open channel.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use bitcoin::OutPoint;
 use tallyfern_tower::Stats;
 use tallyfern_wire::Height;
+use tallyfern_wire::chain::Coin;
 use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tokio::time::{sleep, timeout};
 
 use super::outline::Outline;
 use super::{Run, say};
 use crate::cluster::Cluster;
-use crate::fleet::{Crew, SET_UP_BLOCK, Survey};
+use crate::fleet::{Guests, Survey, set_up_block};
 use crate::history::{Event, Line};
 use crate::script::{Node, Phone};
 use crate::thief::in_parallel;
 
 /// Wallets that are in memory at once, waiting to open.
-const OPENING_BATCH: usize = 20_000;
+const OPENING_BATCH_PER_RELAY: u32 = 4000;
+const MIN_OPENING_BATCH: u32 = 20_000;
+const TOWER_POLL_PAUSE: Duration = Duration::from_millis(25);
 const TRUNKS_TIMEOUT: Duration = Duration::from_secs(180);
 /// With nothing moving for this long, the set-up fails.
 const STALL: Duration = Duration::from_secs(60);
@@ -39,7 +43,7 @@ pub(super) async fn set_up(
     cluster.start_all().await?;
     let control = cluster.control();
     control.set_block_txs(u32::MAX).await?;
-    control.set_block_ms(Some(SET_UP_BLOCK.as_millis() as u64)).await?;
+    control.set_block_ms(Some(set_up_block(world).as_millis() as u64)).await?;
     let funded = timeout(TRUNKS_TIMEOUT, cluster.fund()).await;
     funded.with_context(|| format!("the relays opened no trunks within {TRUNKS_TIMEOUT:?}"))??;
 
@@ -49,7 +53,7 @@ pub(super) async fn set_up(
         // No reorg of the script may undo the set-up.
         control.mine(outline.deepest_reorg).await?;
     }
-    wait_blocks(SETTLE_BLOCKS).await;
+    wait_blocks(run, SETTLE_BLOCKS).await;
     control.set_block_ms(None).await?;
     control.set_block_txs(world.block_txs).await?;
     let base = cluster.chain().tip().await?.height;
@@ -63,51 +67,62 @@ pub(super) async fn set_up(
     Ok(phones)
 }
 
+/// The next batch gets its coins while the last one opens.
 async fn open_channels(run: &Run) -> anyhow::Result<()> {
-    let Run { world, cluster, fleet, .. } = run;
+    let Run { world, fleet, .. } = run;
     say(format_args!("opening {} channels", world.phones));
-    for relay in cluster.shape().relay_ids() {
-        let hosted = (u32::from(relay.0)..world.phones).step_by(world.relays.into()).len();
-        cluster.fund_hosting("set-up", relay, hosted, world.phone_inbound).await?;
-    }
-    let (shape, amount) = (cluster.shape().clone(), world.phone_balance.max(1));
-    let grant = move |phone| (shape.phone_seed(phone).coin_key().public(), amount);
-    let grants = in_parallel((0..world.phones).collect(), grant).await;
-    let coins = cluster.grant("phones", &grants).await?;
-    wait_blocks(SETTLE_BLOCKS).await;
-
-    for (first, batch) in (0..).step_by(OPENING_BATCH).zip(coins.chunks(OPENING_BATCH)) {
-        let wanted = first + batch.len() as u32;
-        let batch: Vec<_> = (first..).zip(batch.iter().copied()).collect();
-        let open = || fleet.open(&batch);
-        let missing = |survey: &Survey| (wanted - survey.opened) as usize;
-        rounds_until_none(fleet, "channels did not open", open, missing).await?;
-        if wanted < world.phones {
-            say(format_args!("{wanted} channels are open"));
-        }
+    let size = (OPENING_BATCH_PER_RELAY * u32::from(world.relays)).max(MIN_OPENING_BATCH);
+    let batch = |first: Phone| first..first.saturating_add(size).min(world.phones);
+    let mut coins = grant_coins(run, batch(0)).await?;
+    while let Some(opened) = coins.last().map(|(last, _)| last + 1) {
+        let missing = |survey: &Survey| (opened - survey.opened).into();
+        let open = || fleet.open(&coins);
+        let opening =
+            rounds_until_none(run, Guests::Opening, "channels did not open", open, missing);
+        coins = tokio::try_join!(grant_coins(run, batch(opened)), opening)?.0;
     }
     Ok(())
 }
 
+/// One coin for each of the phones, and one for its relay.
+async fn grant_coins(run: &Run, phones: Range<Phone>) -> anyhow::Result<Vec<(Phone, Coin)>> {
+    let Run { world, cluster, .. } = run;
+    if phones.is_empty() {
+        return Ok(Vec::new());
+    }
+    let purpose = format!("set-up from {}", phones.start);
+    for relay in cluster.shape().relay_ids() {
+        let hosted = phones.clone().filter(|&phone| world.relay_of(phone) == relay).count();
+        cluster.fund_hosting(&purpose, relay, hosted, world.phone_inbound).await?;
+    }
+    let (shape, amount) = (cluster.shape().clone(), world.phone_balance.max(1));
+    let grant = move |phone| (shape.phone_seed(phone).coin_key().public(), amount);
+    let grants = in_parallel(phones.clone().collect(), grant).await;
+    let coins = cluster.grant(&purpose, &grants).await?;
+    wait_blocks(run, SETTLE_BLOCKS).await;
+    Ok(phones.zip(coins).collect())
+}
+
 /// Wakes the payers of the payments that the fleet has been given, until all are saved.
-pub(super) async fn save_payments(fleet: &Crew) -> anyhow::Result<()> {
-    let unsaved = |survey: &Survey| survey.payments.iter().filter(|open| !open.saved).count();
-    rounds_until_none(fleet, "payments were not saved", || (), unsaved).await?;
+pub(super) async fn save_payments(run: &Run) -> anyhow::Result<()> {
+    let unsaved = |survey: &Survey| survey.unsaved;
+    rounds_until_none(run, Guests::Paying, "payments were not saved", || (), unsaved).await?;
     sleep(NOTICES_PAUSE).await;
     Ok(())
 }
 
 async fn rounds_until_none(
-    fleet: &Crew,
+    run: &Run,
+    guests: Guests,
     failure: &str,
     prepare: impl Fn(),
-    missing: impl Fn(&Survey) -> usize,
+    missing: impl Fn(&Survey) -> u64,
 ) -> anyhow::Result<()> {
-    let (mut fewest, mut since) = (usize::MAX, Instant::now());
+    let (mut fewest, mut since) = (u64::MAX, Instant::now());
     loop {
         prepare();
-        fleet.round(None).await?;
-        let survey = fleet.survey().await?;
+        run.fleet.round(guests.clone()).await?;
+        let survey = run.fleet.survey().await?;
         match missing(&survey) {
             0 => return Ok(()),
             left if left < fewest => (fewest, since) = (left, Instant::now()),
@@ -115,7 +130,7 @@ async fn rounds_until_none(
                 let cause = survey.trouble.unwrap_or_else(|| "see the nodes' logs".into());
                 bail!("in the set-up, {left} {failure} within {STALL:?}; {cause}");
             }
-            _ => wait_blocks(1).await,
+            _ => wait_blocks(run, 1).await,
         }
     }
 }
@@ -126,7 +141,7 @@ async fn wait_for_towers(cluster: &Cluster, height: Height) -> anyhow::Result<()
         let data = cluster.folder().data(Node::Tower(tower));
         let caught_up = async {
             while !Stats::read(&data).is_ok_and(|stats| stats.height >= height) {
-                sleep(SET_UP_BLOCK / 4).await;
+                sleep(TOWER_POLL_PAUSE).await;
             }
         };
         timeout(STALL, caught_up)
@@ -136,6 +151,6 @@ async fn wait_for_towers(cluster: &Cluster, height: Height) -> anyhow::Result<()
     Ok(())
 }
 
-async fn wait_blocks(blocks: Height) {
-    sleep(SET_UP_BLOCK * blocks).await;
+async fn wait_blocks(run: &Run, blocks: Height) {
+    sleep(set_up_block(&run.world) * blocks).await;
 }

@@ -1,16 +1,16 @@
 //! The audit at the end of a run, wherever the chain's data is.
 
+use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, iter};
 
-use anyhow::{Context, anyhow};
+use anyhow::anyhow;
 use tallyfern_chain::{Block, ChainEvent, Cursor};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::audit::Audit;
+use crate::audit::{self, Audit};
 use crate::cluster::Cluster;
 use crate::report::{self, Measured, Report};
 use crate::script::Node;
@@ -19,19 +19,21 @@ use crate::{history, script};
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Ends the nodes, if they are this machine's.
-pub(super) async fn report(cluster: Arc<Cluster>, measured: Measured) -> anyhow::Result<Report> {
+pub(super) async fn report(
+    cluster: Arc<Cluster>,
+    measured: Measured,
+) -> anyhow::Result<(Report, Audit)> {
     let finish = move || {
         let dir = &cluster.folder().0;
-        if cluster.is_here(Node::Chain) {
+        let audit = if cluster.is_here(Node::Chain) {
             cluster.kill_all()?;
-            return report::write(dir, &measured);
-        }
-        let script = script::Reader::open(&dir.join(script::FILE_NAME))?;
-        let history = history::Reader::open(&dir.join(history::FILE_NAME))?;
-        let audit = Audit::of_history(script, history)?.with_chain(served_blocks(&cluster))?;
-        let (report, path) = (Report::new(&audit, &measured), dir.join(report::FILE_NAME));
-        let written = fs::write(&path, serde_json::to_string_pretty(&report)? + "\n");
-        written.map(|()| report).with_context(|| format!("cannot write {}", path.display()))
+            audit::audit(dir)?
+        } else {
+            let script = script::Reader::open(&dir.join(script::FILE_NAME))?;
+            let history = history::Reader::open(&dir.join(history::FILE_NAME))?;
+            Audit::of_history(script, history)?.with_chain(served_blocks(&cluster))?
+        };
+        Ok((report::write_audited(dir, &audit, &measured)?, audit))
     };
     spawn_blocking(finish).await?
 }

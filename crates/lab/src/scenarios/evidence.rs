@@ -1,17 +1,15 @@
 //! What a finished run shows.
 
-use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::Context;
 
 use super::Figure;
 use super::draft::Probe;
-use crate::audit::{Audit, Payment, Record};
+use crate::audit::{Payment, Record};
 use crate::cluster::{Folder, Shape};
-use crate::history::{self, Event};
 use crate::report::{Percentiles, Report};
-use crate::script::{self, Millis, PaymentId, RunHeight};
+use crate::script::{Millis, PaymentId};
 
 /// What a replica logs when it has won an election.
 const ELECTED: &str = "replica leads";
@@ -20,8 +18,6 @@ pub(super) struct Evidence<'a> {
     pub dir: &'a Path,
     pub report: &'a Report,
     pub record: Record,
-    /// When each payer heard of its refund, and the height at which its relay decided it.
-    pub refunds: HashMap<PaymentId, (Millis, RunHeight)>,
 }
 
 /// Times in milliseconds. What never happened took for ever.
@@ -44,20 +40,7 @@ impl Waits {
     }
 }
 
-impl<'a> Evidence<'a> {
-    pub fn read(dir: &'a Path, report: &'a Report) -> anyhow::Result<Self> {
-        let history = || history::Reader::open(&dir.join(history::FILE_NAME));
-        let script = script::Reader::open(&dir.join(script::FILE_NAME))?;
-        let record = Audit::of_history(script, history()?)?.record;
-        let mut refunds = HashMap::new();
-        for line in history()? {
-            if let history::Line { t, event: Event::Refunded { id, decided }, .. } = line? {
-                refunds.insert(id, (t, decided));
-            }
-        }
-        Ok(Self { dir, report, record, refunds })
-    }
-
+impl Evidence<'_> {
     pub fn payment(&self, id: PaymentId) -> &Payment {
         &self.record.payments[id as usize - 1]
     }

@@ -14,11 +14,15 @@ pub struct Figure {
     pub at_least: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub at_most: Option<f64>,
+    /// The p99 of the run that gave it. If that is large, the load was lighter than the script's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub script_lag_ms: Option<f64>,
 }
 
 impl Figure {
     pub(super) fn new(name: impl Into<String>, value: impl Into<Option<f64>>) -> Self {
-        Self { name: name.into(), value: value.into(), at_least: None, at_most: None }
+        let (name, value) = (name.into(), value.into());
+        Self { name, value, at_least: None, at_most: None, script_lag_ms: None }
     }
 
     pub(super) fn count<T>(name: impl Into<String>, items: impl IntoIterator<Item = T>) -> Self {
@@ -31,6 +35,10 @@ impl Figure {
 
     pub(super) fn at_least(self, limit: impl Into<f64>) -> Self {
         Self { at_least: Some(limit.into()), ..self }
+    }
+
+    pub(super) fn with_lag(self, script_lag_ms: f64) -> Self {
+        Self { script_lag_ms: Some(script_lag_ms), ..self }
     }
 
     pub fn is_met(&self) -> bool {
@@ -47,6 +55,7 @@ impl fmt::Display for Figure {
             Some(value) => format!("{value:.0}"),
         };
         write!(f, "{:<62}{value:>8}", self.name)?;
+        self.script_lag_ms.iter().try_for_each(|ms| write!(f, "  (script lag {ms:.0} ms)"))?;
         let verdict = if self.is_met() { "met" } else { "MISSED" };
         [("at least", self.at_least), ("at most", self.at_most)]
             .into_iter()

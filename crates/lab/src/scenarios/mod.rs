@@ -6,15 +6,19 @@ mod draft;
 mod evidence;
 mod failover;
 mod figure;
+mod headline;
 mod liquidity;
 mod outage;
 mod saturation;
 mod storm;
 
 use std::fmt;
+use std::fs::File;
+use std::io::{self, BufReader, Write};
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use bitcoin::hashes::{Hash, sha256};
 use clap::{Args, ValueEnum};
 use procfs::{Current, LoadAverage};
 use serde::Serialize;
@@ -25,9 +29,10 @@ use self::breach::Hardship;
 use self::draft::Draft;
 use self::evidence::Evidence;
 use self::failover::Blow;
-use crate::report::Report;
-use crate::run;
+use crate::audit::{self, Audit};
+use crate::report::{self, Report};
 use crate::script::json::within;
+use crate::{generate, run};
 
 /// The figures in a scenario's folder.
 pub const FILE_NAME: &str = "scenario.json";
@@ -36,6 +41,8 @@ const VERSION: u8 = 1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Name {
+    /// 2 million phones pay 3,000 times a second, in a storm, while a machine fails.
+    Headline,
     /// Two relays are offered 4,000 payments a second: server CPU for each.
     Saturation,
     /// 20,000 channels of one relay are breached in one block.
@@ -106,22 +113,59 @@ pub struct Options {
     /// The same name, scale and seed give the same script.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
+    /// Multiplies the rates of payments and of everyday wakes, and nothing else [default: 1]
+    #[arg(long, help_heading = "Headline")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub load: Option<f64>,
+    /// The storm's length. A shorter one is as fierce, with fewer phones [default: 600]
+    #[arg(long, help_heading = "Headline")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub seconds: Option<u32>,
+    /// Older records on each tower, at 145 bytes of disk each [default: 5000000, a day's]
+    #[arg(long, value_name = "RECORDS", help_heading = "Headline")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tower_history: Option<u64>,
+    /// Leaves the machine's failure out of the script, as `remote` needs.
+    #[arg(long, help_heading = "Headline")]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub no_kill: bool,
 }
 
 /// Reads a scenario's figures from its finished run.
 type Judge = Box<dyn FnOnce(&Evidence) -> anyhow::Result<Vec<Figure>> + Send>;
 
+enum Script {
+    Drafted(Box<Draft>),
+    /// Written as it is generated, as it may be too long to keep.
+    Generated(Box<generate::Options>),
+}
+
+impl From<Draft> for Script {
+    fn from(draft: Draft) -> Self {
+        Self::Drafted(Box::new(draft))
+    }
+}
+
+impl Script {
+    fn write(self, out: impl Write) -> anyhow::Result<()> {
+        match self {
+            Self::Drafted(draft) => Ok(draft.write(out)?),
+            Self::Generated(traffic) => generate::write(&traffic, out),
+        }
+    }
+}
+
 struct Scenario {
-    draft: Draft,
+    script: Script,
     judge: Judge,
 }
 
 impl Scenario {
     fn new(
-        draft: Draft,
+        script: impl Into<Script>,
         judge: impl FnOnce(&Evidence) -> anyhow::Result<Vec<Figure>> + Send + 'static,
     ) -> anyhow::Result<Self> {
-        Ok(Self { draft, judge: Box::new(judge) })
+        Ok(Self { script: script.into(), judge: Box::new(judge) })
     }
 }
 
@@ -133,7 +177,18 @@ impl Options {
 
     fn scenario(&self) -> anyhow::Result<Scenario> {
         within("--scale", self.scale, 0.001..=20.0).map_err(anyhow::Error::msg)?;
+        within("--load", self.load.unwrap_or(1.0), 0.01..=100.0).map_err(anyhow::Error::msg)?;
+        within("--seconds", self.seconds.unwrap_or(20), 20..=1800).map_err(anyhow::Error::msg)?;
+        let is_tuned = self.load.is_some()
+            || self.seconds.is_some()
+            || self.tower_history.is_some()
+            || self.no_kill;
+        ensure!(
+            !is_tuned || self.name == Name::Headline,
+            "only `headline` takes --load, --seconds, --tower-history and --no-kill"
+        );
         match self.name {
+            Name::Headline => headline::headline(self),
             Name::Saturation => saturation::saturation(self),
             Name::Breach => breach::mass(self, 20_000, Hardship::None),
             Name::BreachAll => breach::mass(self, 50_000, Hardship::None),
@@ -193,14 +248,46 @@ impl fmt::Display for Outcome {
     }
 }
 
+/// Writes the script, and plays nothing.
+pub fn write_script(options: &Options, out: impl Write) -> anyhow::Result<()> {
+    options.scenario()?.script.write(out)
+}
+
 /// As [`run::run`], which gets the scenario's script.
 pub async fn play(options: &Options, out: &Path, run: run::Options) -> anyhow::Result<Outcome> {
-    let Scenario { draft, judge } = options.scenario()?;
-    let script = tempfile::NamedTempFile::new().context("cannot make a temporary file")?;
-    draft.write(script.as_file()).context("cannot write the script")?;
-    let report = run::run(script.path(), out, run).await?;
+    let Scenario { script, judge } = options.scenario()?;
+    let file = tempfile::NamedTempFile::new().context("cannot make a temporary file")?;
+    script.write(file.as_file()).context("cannot write the script")?;
+    let (report, audit) = run::run_and_keep_audit(file.path(), out, run).await?;
+    conclude(options, out, judge, report, audit)
+}
+
+/// Audits a finished run of the scenario's script again, and gives its figures.
+pub fn judge(options: &Options, dir: &Path) -> anyhow::Result<Outcome> {
+    let Scenario { script, judge } = options.scenario()?;
+    let (mut wanted, mut played) = (sha256::Hash::engine(), sha256::Hash::engine());
+    script.write(&mut wanted)?;
+    let read = |name| File::open(dir.join(name)).with_context(|| format!("cannot read {name}"));
+    io::copy(&mut read(crate::script::FILE_NAME)?, &mut played)?;
+    ensure!(
+        sha256::Hash::from_engine(wanted) == sha256::Hash::from_engine(played),
+        "{} played another script; give the options that wrote it",
+        dir.display()
+    );
+    let measured = serde_json::from_reader(BufReader::new(read(report::FILE_NAME)?));
+    let (measured, audit) = (measured.context(report::FILE_NAME)?, audit::audit(dir)?);
+    conclude(options, dir, judge, Report::new(&audit, &measured), audit)
+}
+
+fn conclude(
+    options: &Options,
+    out: &Path,
+    judge: Judge,
+    report: Report,
+    audit: Audit,
+) -> anyhow::Result<Outcome> {
     let load_average = LoadAverage::current()?.one;
-    let figures = judge(&Evidence::read(out, &report)?)?;
+    let figures = judge(&Evidence { dir: out, report: &report, record: audit.record })?;
     let outcome = Outcome { version: VERSION, options: *options, figures, load_average, report };
     let path = out.join(FILE_NAME);
     std::fs::write(&path, serde_json::to_string_pretty(&outcome)? + "\n")
@@ -213,9 +300,21 @@ mod tests {
     use super::*;
     use crate::script;
 
+    fn options(name: Name, scale: f64, seed: u64) -> Options {
+        Options {
+            name,
+            scale,
+            seed,
+            load: None,
+            seconds: None,
+            tower_history: None,
+            no_kill: false,
+        }
+    }
+
     fn script_of(name: Name, scale: f64, seed: u64) -> Vec<u8> {
         let mut script = Vec::new();
-        Options { name, scale, seed }.scenario().unwrap().draft.write(&mut script).unwrap();
+        write_script(&options(name, scale, seed), &mut script).unwrap();
         script
     }
 
@@ -236,7 +335,7 @@ mod tests {
     #[test]
     fn a_senseless_scale_is_refused_by_name() {
         for scale in [0.0, -1.0, f64::NAN, 1e9] {
-            let error = Options { name: Name::Till, scale, seed: 0 }.scenario().err().unwrap();
+            let error = options(Name::Till, scale, 0).scenario().err().unwrap();
             assert!(error.to_string().contains("--scale"), "{error}");
         }
     }

@@ -84,7 +84,7 @@ fn slowest_refund(evidence: &Evidence) -> Figure {
     let record = &evidence.record;
     let last_height =
         record.drain_t / record.world.block_ms as Millis - RunHeight::from(REFUND_BLOCKS);
-    let delays = evidence.refunds.iter().filter_map(|(&id, &(_, decided))| {
+    let delays = evidence.record.refunds.iter().filter_map(|(&id, &(_, decided))| {
         let (payee, cutoff) = (evidence.payment(id).to, evidence.payment(id).saved?.cutoff.into());
         let slept = record.coverage.since(payee, 0).all(|stay| stay.from.height > cutoff);
         (slept && cutoff < last_height).then_some(decided - cutoff)
@@ -117,7 +117,8 @@ pub(super) fn overload(options: &Options) -> anyhow::Result<Scenario> {
     }
     draft.end_t = flood.end + 30_000;
     Scenario::new(draft, move |evidence| {
-        let heard = |probe: &Probe| (probe.from_t, evidence.refunds.get(&probe.id).map(|it| it.0));
+        let heard =
+            |probe: &Probe| (probe.from_t, evidence.record.refunds.get(&probe.id).map(|it| it.0));
         let refunds = Waits::of(refunds.iter().map(heard));
         Ok(vec![
             Figure::new("new payments: p99 until saved, ms", evidence.until_saved(&new).p99()),

@@ -1,0 +1,29 @@
+//! The set-up's questions to the chain, put together: millions of phones cannot each ask alone.
+
+use std::mem::take;
+
+use tallyfern_chain::ChainClient;
+use tallyfern_wallet::phone::ask_chain;
+use tallyfern_wallet::{ChainAnswer, ChainQuery};
+
+/// One answer for each query, in order.
+pub(super) async fn ask_together(
+    chain: &ChainClient,
+    mut queries: Vec<ChainQuery>,
+) -> Vec<Option<ChainAnswer>> {
+    let all = ChainQuery {
+        broadcast: queries.iter_mut().flat_map(|query| take(&mut query.broadcast)).collect(),
+        outputs: queries.iter().flat_map(|query| query.outputs.iter().copied()).collect(),
+        keys: queries.iter().flat_map(|query| query.keys.iter().copied()).collect(),
+    };
+    let Ok(ChainAnswer { tip, fee_rate, outputs, coins }) = ask_chain(chain, all).await else {
+        return queries.iter().map(|_| None).collect();
+    };
+    let (mut outputs, mut coins) = (outputs.into_iter(), coins.into_iter());
+    let answer = |query: &ChainQuery| {
+        let outputs = outputs.by_ref().take(query.outputs.len()).collect();
+        let coins = coins.by_ref().take(query.keys.len()).collect();
+        Some(ChainAnswer { tip, fee_rate, outputs, coins })
+    };
+    queries.iter().map(answer).collect()
+}

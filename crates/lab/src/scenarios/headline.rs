@@ -1,0 +1,134 @@
+//! The run that counts: 2 million phones, a storm, and a machine that fails at its peak.
+
+use std::collections::HashSet;
+
+use super::evidence::{Evidence, Waits};
+use super::{Figure, Options, Scenario, Script};
+use crate::audit::Payment;
+use crate::generate;
+use crate::script::{Millis, Node};
+
+const RTT_MS: u32 = 300;
+const RATE: f64 = 3000.0;
+/// The phones that are awake at the start have all connected by then.
+const STORM_AT_S: u32 = 40;
+const STORM_S: u32 = 600;
+/// What one tower stores in a day, at any scale.
+const TOWER_DAY_RECORDS: u64 = 5_000_000;
+const PAID_MS: u32 = 5 * RTT_MS + 250;
+const PAID_AT_WORST_MS: u32 = PAID_MS + 3000;
+const SAVED_MS: u32 = 4 * RTT_MS + 150;
+/// A wait that touches this long after the kill counts as the failed machine's.
+const FAILOVER_MS: Millis = 10_000;
+const SET_UP_S: u32 = 600;
+const REPLICA_MB: u32 = 300;
+
+fn traffic(options: &Options) -> generate::Options {
+    let (size, load) = (options.scale, options.load.unwrap_or(1.0));
+    let storm_s = options.seconds.unwrap_or(STORM_S);
+    // A shorter storm is as fierce, with fewer phones.
+    let in_storm = |count: f64| (count * size * f64::from(storm_s) / f64::from(STORM_S)) as u32;
+    let relays = ((40.0 * size).round() as u16).max(2);
+    generate::Options {
+        seed: options.seed,
+        phones: options.scaled(2_000_000),
+        relays,
+        towers: relays.div_ceil(2) * 3,
+        rate: RATE * size * load,
+        // Wakes keep pace with payments, so that batches and mailboxes keep their sizes.
+        cycle_s: (3600.0 / load).round() as u32,
+        merchants: ((10.0 * size * load).round() as u32).max(1),
+        seconds: STORM_AT_S + storm_s,
+        rtt_ms: RTT_MS,
+        held: Some(options.scaled(5_000_000).into()),
+        tower_history: options.tower_history.unwrap_or(TOWER_DAY_RECORDS),
+        storm_phones: in_storm(400_000.0).max(1),
+        storm_near_cutoff: in_storm(50_000.0),
+        storm_at_s: Some(STORM_AT_S),
+        storm_s,
+        // Halfway through the storm's first tenth, in which half of its phones wake.
+        kill_machine_at_s: (!options.no_kill).then_some(STORM_AT_S + storm_s / 20),
+        down_s: storm_s / 5,
+        ..generate::Options::default()
+    }
+}
+
+pub(super) fn headline(options: &Options) -> anyhow::Result<Scenario> {
+    let traffic = traffic(options);
+    let script = Script::Generated(Box::new(traffic.clone()));
+    Scenario::new(script, move |evidence| {
+        let lag_ms = evidence.report.measured.script_lag_ms.p99;
+        let figures = waits(evidence, &traffic).into_iter().chain(costs(evidence, &traffic));
+        Ok(figures.map(|figure| figure.with_lag(lag_ms)).collect())
+    })
+}
+
+fn waits(evidence: &Evidence, traffic: &generate::Options) -> Vec<Figure> {
+    let (report, record) = (evidence.report, &evidence.record);
+    let storm_t = Millis::from(STORM_AT_S) * 1000;
+    let peak = storm_t..storm_t + Millis::from(traffic.storm_s) * 100;
+    let at_peak = evidence.wake_to_paid(|_, from_t| peak.contains(&from_t));
+    let after_peak = evidence.wake_to_paid(|_, from_t| from_t >= peak.end + FAILOVER_MS);
+    let mut figures = vec![
+        Figure::new("wake-to-paid p50, ms", report.wake_to_paid_ms.p50),
+        Figure::new("wake-to-paid p99, ms", report.wake_to_paid_ms.p99).at_most(PAID_MS),
+        Figure::new("  of payments that waited for the wake", report.held_wake_to_paid_ms.p99),
+        Figure::new("  in the storm's peak", at_peak.p99()),
+        Figure::new("  after the peak", after_peak.p99()),
+        Figure::new("wake-to-paid p99.9, ms", report.wake_to_paid_ms.p999)
+            .at_most(PAID_AT_WORST_MS),
+    ];
+    if let Some(failed) = failed_machines_waits(evidence) {
+        figures.extend([
+            Figure::new("the failed machine's phones: wake-to-paid p99, ms", failed.p99()),
+            Figure::new("the failed machine's phones: the longest, ms", failed.longest())
+                .at_most(PAID_AT_WORST_MS),
+        ]);
+    }
+    figures.extend([
+        evidence.no_misses(),
+        Figure::new("pay-to-saved p99, ms", report.pay_to_saved_ms.p99).at_most(SAVED_MS),
+        Figure::new("payments delivered a second", report.delivered_per_s).at_least(traffic.rate),
+        Figure::count("channels closed", &record.published),
+    ]);
+    figures
+}
+
+/// Of the payments to or from a relay that lost a replica in the first failure, around that time.
+fn failed_machines_waits(evidence: &Evidence) -> Option<Waits> {
+    let record = &evidence.record;
+    let kill_t = record.kills.iter().map(|&(t, _)| t).min()?;
+    let relay = |&(t, node): &(Millis, Node)| match node {
+        Node::Replica(relay, _) if t < kill_t + FAILOVER_MS => Some(relay),
+        _ => None,
+    };
+    let relays: HashSet<_> = record.kills.iter().filter_map(relay).collect();
+    let is_hit = |payment: &Payment| {
+        [payment.from, payment.to].iter().any(|&it| relays.contains(&record.world.relay_of(it)))
+    };
+    Some(evidence.wake_to_paid(|payment, from_t| {
+        from_t < kill_t + FAILOVER_MS && payment.received_t >= Some(kill_t) && is_hit(payment)
+    }))
+}
+
+fn costs(evidence: &Evidence, traffic: &generate::Options) -> Vec<Figure> {
+    let (report, measured) = (evidence.report, &evidence.report.measured);
+    let extra = |key: &str| measured.extra.get(key)?.as_f64();
+    let mut figures = vec![
+        Figure::new("set-up, s", extra("set_up_s")).at_most(SET_UP_S),
+        Figure::new("drain, s", extra("drain_s")),
+        Figure::new("older records on each tower", traffic.tower_history as f64),
+        Figure::new("phones' bytes for a payment", evidence.phone_bytes_each()),
+        Figure::new("phones' cores", measured.cpu_s.phones / report.scripted_s),
+    ];
+    if let Some(largest_mb) = extra("largest_replica_mb") {
+        let servers_s = measured.cpu_s.relay + measured.cpu_s.tower + measured.cpu_s.chain;
+        let delivered = report.delivered_per_s * report.scripted_s;
+        figures.extend([
+            Figure::new("servers' cores", servers_s / report.scripted_s),
+            Figure::new("server CPU for a delivered payment, µs", servers_s * 1e6 / delivered),
+            Figure::new("memory of the largest replica, MB", largest_mb).at_most(REPLICA_MB),
+        ]);
+    }
+    figures
+}
