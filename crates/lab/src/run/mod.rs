@@ -114,10 +114,8 @@ async fn perform(run: &Run, checked: &Checked) -> anyhow::Result<Measured> {
 
     let (set_up_s, events) =
         (run.began.elapsed().as_secs(), checked.events - checked.held_at_start);
-    say(format_args!(
-        "set up in {set_up_s} s; playing {events} events over {} s",
-        checked.end_ms / 1000
-    ));
+    say(format_args!("the set-up took {set_up_s} s"));
+    say(format_args!("playing {events} events over {} s", checked.end_ms / 1000));
     let (meter, start) = (Meter::start(run).await?, Instant::now() + START_NOTICE);
     run.recorder.start(start);
     let (to_faults, fault_events) = mpsc::channel(MAX_WAITING_EVENTS);
