@@ -6,6 +6,7 @@
 mod breaches;
 mod client;
 mod health;
+pub mod http;
 mod latency;
 mod overview;
 mod payment;

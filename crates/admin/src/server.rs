@@ -1,6 +1,5 @@
 //! The HTTP side. It only reads: nothing that it serves can change a node.
 
-use std::convert::Infallible;
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -8,30 +7,20 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use http_body_util::Full;
-use hyper::body::{Bytes, Incoming};
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, WWW_AUTHENTICATE};
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper::{Method, Request, Response, StatusCode};
-use hyper_util::rt::TokioIo;
+use hyper::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use hyper::{Method, StatusCode};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use tallyfern_wire::Reference;
 use tallyfern_wire::crypto::Secret;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
+use crate::http::{self, Answer, Handler, Request, answer, text};
 use crate::{Access, Disk, Role, Status, Trace};
 
-const MAX_CONNECTIONS: usize = 64;
-const MAX_REQUEST_BYTES: usize = 16 << 10;
-/// A connection carries one request, and gets this long in all.
-const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(4);
-/// Accepting fails while file descriptors are short, and must not spin.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The `[admin]` table of a node's config.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,7 +89,7 @@ pub async fn serve(config: Config, data_dir: &Path, source: impl Source) -> Resu
     let run = u32::from_le_bytes(*Secret::random().0.first_chunk().expect("it is longer"));
     let desk = Desk { source, token, data_dir: data_dir.into(), run, started: Instant::now() };
     let mut task = JoinSet::new();
-    task.spawn(accept(listener, Arc::new(desk)));
+    task.spawn(http::serve(listener, Arc::new(desk)));
     Ok(Server { access, task })
 }
 
@@ -111,31 +100,8 @@ fn leave(access: &Access, data_dir: &Path) -> Result<()> {
     Ok(file.persist(data_dir.join(Access::FILE)).map(drop)?)
 }
 
-async fn accept(listener: TcpListener, desk: Arc<Desk<impl Source>>) {
-    let mut connections = JoinSet::new();
-    loop {
-        let accepted = listener.accept().await;
-        while connections.try_join_next().is_some() {}
-        match accepted {
-            Ok(_) if connections.len() >= MAX_CONNECTIONS => {}
-            Ok((stream, _)) => drop(connections.spawn(converse(stream, desk.clone()))),
-            Err(_) => sleep(ACCEPT_RETRY_DELAY).await,
-        }
-    }
-}
-
-async fn converse(stream: TcpStream, desk: Arc<Desk<impl Source>>) {
-    let desk = &desk;
-    let service = service_fn(|request| async { Ok::<_, Infallible>(desk.answer(request).await) });
-    let mut http = http1::Builder::new();
-    http.keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);
-    timeout(CONNECTION_TIMEOUT, http.serve_connection(TokioIo::new(stream), service)).await.ok();
-}
-
-type Answer = Response<Full<Bytes>>;
-
-impl<S: Source> Desk<S> {
-    async fn answer(&self, request: Request<Incoming>) -> Answer {
+impl<S: Source> Handler for Desk<S> {
+    async fn answer(&self, request: Request) -> Answer {
         if !self.admits(&request) {
             let mut refusal = text(StatusCode::UNAUTHORIZED, "the token is missing or wrong");
             refusal.headers_mut().insert(WWW_AUTHENTICATE, "Bearer".try_into().expect("plain"));
@@ -148,8 +114,10 @@ impl<S: Source> Desk<S> {
         let answer = answer.context("the node is too busy to answer").flatten();
         answer.unwrap_or_else(|error| text(StatusCode::SERVICE_UNAVAILABLE, &format!("{error:#}")))
     }
+}
 
-    fn admits(&self, request: &Request<Incoming>) -> bool {
+impl<S: Source> Desk<S> {
+    fn admits(&self, request: &Request) -> bool {
         let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
         let offered = header.and_then(|header| header.split_once(' '));
         let offered = offered.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
@@ -194,13 +162,4 @@ impl<S: Source> Desk<S> {
 
 fn json(value: &impl Serialize) -> Result<Answer> {
     Ok(answer(StatusCode::OK, "application/json", serde_json::to_string(value)? + "\n"))
-}
-
-fn text(status: StatusCode, line: &str) -> Answer {
-    answer(status, "text/plain; charset=utf-8", format!("{line}\n"))
-}
-
-fn answer(status: StatusCode, content_type: &'static str, body: String) -> Answer {
-    let head = Response::builder().status(status).header(CONTENT_TYPE, content_type);
-    head.body(body.into()).expect("the head is well formed")
 }

@@ -1,0 +1,109 @@
+//! A live web page of a whole network. `docs/dashboard.md` is the manual.
+//!
+//! It asks the nodes' admin interfaces, with their tokens, and shows the answers only to whoever
+//! has its link. The tokens never reach the browser.
+
+mod trend;
+mod view;
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use subtle::ConstantTimeEq;
+use tallyfern_admin::Network;
+use tallyfern_admin::http::{self, Answer, Request, StatusCode};
+use tallyfern_wire::crypto::Secret;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, interval};
+
+use self::trend::Trend;
+
+const ROUND: Duration = Duration::from_secs(2);
+const KEY_BYTES: usize = 16;
+const HEADERS: [(&str, &str); 4] = [
+    (
+        "content-security-policy",
+        "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'unsafe-inline'; \
+         img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
+    ),
+    ("referrer-policy", "no-referrer"),
+    ("cache-control", "no-store"),
+    ("x-content-type-options", "nosniff"),
+];
+
+/// It stops when dropped.
+pub struct Dashboard {
+    /// With a key that is new at each start.
+    pub link: String,
+    _tasks: JoinSet<()>,
+}
+
+impl Dashboard {
+    /// Listens on loopback; port 0 takes a free one. `network` is asked in every round, so that
+    /// nodes can come and go.
+    pub async fn start(
+        port: u16,
+        network: impl Fn() -> Result<Network> + Send + 'static,
+    ) -> Result<Self> {
+        let listener = (TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await)
+            .with_context(|| format!("the dashboard cannot listen on port {port}"))?;
+        // Browsers would send a cookie to every port of this host, so the key stays in the path.
+        let folder = format!("/{}/", hex::encode(&Secret::random().0[..KEY_BYTES]));
+        let link = format!("http://{}{folder}", listener.local_addr()?);
+        let (publish, page) = watch::channel(view::notice("Asking the nodes…", ""));
+        let mut tasks = JoinSet::new();
+        tasks.spawn(keep_current(network, publish));
+        tasks.spawn(http::serve(listener, Arc::new(Site { folder, page })));
+        Ok(Self { link, _tasks: tasks })
+    }
+}
+
+/// Readers get the last page that was made, so the nodes do the same work for any number of them.
+async fn keep_current(network: impl Fn() -> Result<Network>, publish: watch::Sender<String>) {
+    let (mut trend, mut rounds) = (Trend::default(), interval(ROUND));
+    rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        rounds.tick().await;
+        publish.send_replace(match network() {
+            Ok(network) => {
+                let asked = Instant::now();
+                let overview = network.overview().await;
+                trend.record(asked, &overview.relays);
+                view::page(&overview, &trend)
+            }
+            Err(error) => view::notice("Cannot tell which nodes to ask", &format!("{error:#}")),
+        });
+    }
+}
+
+struct Site {
+    /// The key, between slashes.
+    folder: String,
+    page: watch::Receiver<String>,
+}
+
+impl http::Handler for Site {
+    async fn answer(&self, request: Request) -> Answer {
+        let (folder, file) =
+            request.uri().path().split_at_checked(self.folder.len()).unwrap_or_default();
+        let has_key = folder.as_bytes().ct_eq(self.folder.as_bytes()).into();
+        let found = |kind, body: &str| http::answer(StatusCode::OK, kind, body.into());
+        let mut answer = match (has_key, file) {
+            (false, _) => http::text(
+                StatusCode::FORBIDDEN,
+                "open the whole link that was printed when the dashboard started",
+            ),
+            (true, "") => found("text/html; charset=utf-8", &self.page.borrow()),
+            (true, "live.js") => found("text/javascript", include_str!("live.js")),
+            (true, _) => http::text(StatusCode::NOT_FOUND, "the dashboard is one page"),
+        };
+        for (name, value) in HEADERS {
+            answer.headers_mut().insert(name, value.try_into().expect("it is plain text"));
+        }
+        answer
+    }
+}

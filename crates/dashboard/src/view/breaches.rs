@@ -1,0 +1,101 @@
+//! Old states that were published, as towers and relays report them.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use maud::{Markup, html};
+use tallyfern_admin::{Breach, BreachOutcome, Breaches, Overview, Report, Tally};
+use tallyfern_page::{Tone, grouped, table, tile};
+use tallyfern_wire::Tag;
+
+use super::{amount, brief};
+
+const LISTED: usize = 6;
+
+#[derive(Default)]
+pub struct Cases {
+    open: Tally,
+    penalized: Tally,
+    missed: Tally,
+    latest: BTreeMap<Tag, Case>,
+}
+
+struct Case {
+    breach: Breach,
+    cheat: String,
+    guard: String,
+}
+
+impl Cases {
+    pub fn of(overview: &Overview) -> Self {
+        let mut cases = Self::default();
+        for group in &overview.groups {
+            // The towers of a group have the same records, so only the best informed one counts.
+            let all = group.towers.iter().filter_map(Report::tower).map(|tower| &tower.breaches);
+            let best = all.max_by_key(|it| (it.missed.count, it.penalized.count, it.open.count));
+            best.into_iter().for_each(|it| cases.add(it, "a relay", &group.id.to_string()));
+        }
+        let leaders = || overview.relays.iter().filter_map(|it| Some((it.id, it.leader_status()?)));
+        for (relay, leader) in leaders() {
+            cases.add(&leader.breaches, "a phone or peer", &relay.to_string());
+        }
+        // A tower cannot tell whose channel it guards, but a relay knows its own.
+        for (relay, leader) in leaders() {
+            for own in &leader.own_breaches.latest {
+                cases.latest.entry(own.tag).and_modify(|case| case.cheat = relay.to_string());
+            }
+        }
+        cases
+    }
+
+    fn add(&mut self, breaches: &Breaches, cheat: &str, guard: &str) {
+        self.open += breaches.open;
+        self.penalized += breaches.penalized;
+        self.missed += breaches.missed;
+        for &breach in &breaches.latest {
+            self.latest
+                .insert(breach.tag, Case { breach, cheat: cheat.into(), guard: guard.into() });
+        }
+    }
+
+    fn all(&self) -> Tally {
+        [self.open, self.penalized, self.missed].into_iter().sum()
+    }
+
+    pub fn tile(&self) -> Markup {
+        let (tone, detail) = match (self.missed.count, self.open.count) {
+            (0, 0) => (Tone::Plain, format!("{} taken from cheats", brief(self.penalized.amount))),
+            (0, open) => (Tone::Warning, format!("{} under way", grouped(open))),
+            (missed, _) => (Tone::Bad, format!("{} missed", grouped(missed))),
+        };
+        let value = format!("{} of {}", grouped(self.penalized.count), grouped(self.all().count));
+        tile("Breaches penalized", tone, &value, &detail)
+    }
+
+    pub fn section(&self) -> Markup {
+        let mut latest: Vec<_> = self.latest.values().collect();
+        latest.sort_by_key(|it| {
+            (it.breach.outcome != BreachOutcome::Missed, Reverse(it.breach.height))
+        });
+        latest.truncate(LISTED);
+        let rows = html! { @for Case { breach, cheat, guard } in &latest { tr {
+            td { code title=(hex::encode(breach.tag.0)) { (hex::encode(&breach.tag.0[..4])) } }
+            @match breach.outcome {
+                BreachOutcome::Open => td.warning { "under way" },
+                BreachOutcome::Penalized => td.good { "penalized" },
+                BreachOutcome::Missed => td.bad { "missed" },
+            }
+            td { (amount(breach.penalty)) }
+            td { (grouped(breach.height.into())) }
+            td { (cheat) }
+            td { (guard) }
+        } } };
+        let unlisted = self.all().count.saturating_sub(latest.len() as u64);
+        html! { section #breaches {
+            h2 { "Breaches and their penalties" }
+            @if latest.is_empty() { p.note { "No node that answers has seen an old state published." } }
+            @else { (table(&["channel", "", "penalty", "block", "cheat", "guard"], rows)) }
+            @if unlisted > 0 { p.note { "and " (grouped(unlisted)) " more" } }
+        } }
+    }
+}

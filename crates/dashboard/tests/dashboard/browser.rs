@@ -1,0 +1,84 @@
+//! Headless Chromium, driven over WebDriver.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::{Value, json};
+
+use crate::client;
+
+const FLAGS: &str = "--headless --disable-gpu --disable-quic --no-first-run --no-proxy-server \
+    --disable-background-networking --disable-component-update --disable-sync --hide-scrollbars";
+
+pub struct Browser {
+    driver: Child,
+    session: String,
+}
+
+impl Browser {
+    pub fn open(url: &str) -> Self {
+        let driver = Command::new("chromedriver").arg("--port=0").stdout(Stdio::piped()).spawn();
+        let mut driver = driver.expect("cannot start chromedriver");
+        let mut lines = BufReader::new(driver.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+        let started = lines.find(|line| line.contains("successfully")).unwrap();
+        let port = started.trim_end_matches('.').rsplit(' ').next().unwrap();
+        let mut browser = Self { driver, session: format!("http://127.0.0.1:{port}/session") };
+
+        // Chromium refuses to run its sandbox as root.
+        let as_root = rustix::process::geteuid().is_root().then_some("--no-sandbox");
+        let args: Vec<_> = FLAGS.split(' ').chain(as_root).collect();
+        let wishes =
+            json!({"capabilities": {"alwaysMatch": {"goog:chromeOptions": {"args": args}}}});
+        let session = browser.post("", &wishes);
+        browser.session += &format!("/{}", session["sessionId"].as_str().unwrap());
+        browser.resize(1360);
+        browser.post("/url", &json!({"url": url}));
+        browser
+    }
+
+    pub fn run(&self, script: &str) -> Value {
+        self.post("/execute/sync", &json!({"script": script, "args": []}))
+    }
+
+    /// What a reader sees there: nothing, if it is missing or hidden.
+    pub fn text(&self, selector: &str) -> String {
+        let element = format!("const it = document.querySelector({selector:?})");
+        let text =
+            self.run(&format!("{element}; return it?.checkVisibility() ? it.innerText : ''"));
+        text.as_str().unwrap().split_whitespace().collect::<Vec<_>>().join(" ")
+    }
+
+    pub fn resize(&self, width: u32) {
+        let size = json!({"width": width, "height": 900, "deviceScaleFactor": 1, "mobile": false});
+        self.devtools("Emulation.setDeviceMetricsOverride", size);
+    }
+
+    /// Leaves the whole page in `target/tmp`, for people to look at.
+    pub fn screenshot(&self, name: &str) {
+        let shot = self.devtools("Page.captureScreenshot", json!({"captureBeyondViewport": true}));
+        let png = BASE64_STANDARD.decode(shot["data"].as_str().unwrap()).unwrap();
+        let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("dashboard-{name}.png"));
+        std::fs::write(path, png).unwrap();
+    }
+
+    fn devtools(&self, command: &str, params: Value) -> Value {
+        self.post("/goog/cdp/execute", &json!({"cmd": command, "params": params}))
+    }
+
+    fn post(&self, path: &str, body: &Value) -> Value {
+        let mut answer =
+            client().post(format!("{}{path}", self.session)).send(body.to_string()).unwrap();
+        let mut said: Value = serde_json::from_reader(answer.body_mut().as_reader()).unwrap();
+        assert!(answer.status().is_success(), "{body}: {said}");
+        said["value"].take()
+    }
+}
+
+impl Drop for Browser {
+    fn drop(&mut self) {
+        client().delete(&self.session).call().ok();
+        self.driver.kill().and_then(|()| self.driver.wait()).ok();
+    }
+}

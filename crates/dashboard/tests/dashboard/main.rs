@@ -1,0 +1,111 @@
+//! The dashboard over stand-in nodes with real admin interfaces.
+
+mod browser;
+mod nodes;
+
+use std::time::{Duration, Instant};
+
+use serde_json::json;
+use tallyfern_admin::{Breach, BreachLog, BreachOutcome, Role};
+use tallyfern_wire::Tag;
+
+use browser::Browser;
+use nodes::{HOSTILE_TEXT, Nodes};
+
+/// Only a test that has already failed waits this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[track_caller]
+fn wait_for(words: &str, read: impl Fn() -> String) -> String {
+    let started = Instant::now();
+    loop {
+        let text = read();
+        if text.contains(words) {
+            return text;
+        }
+        assert!(started.elapsed() < PATIENCE, "no {words:?} in:\n{text}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+fn client() -> ureq::Agent {
+    ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().into()
+}
+
+fn get(url: &str) -> (u16, String) {
+    let mut answer = client().get(url).call().unwrap();
+    (answer.status().as_u16(), answer.body_mut().read_to_string().unwrap())
+}
+
+#[test]
+fn only_the_whole_link_opens_it_and_no_token_is_on_the_page() {
+    let nodes = Nodes::start(1, 1);
+    let dashboard = nodes.dashboard();
+    let link = &dashboard.link;
+    let page = wait_for("All is well", || get(link).1);
+    assert!(nodes.tokens().all(|token| !page.contains(&token)));
+
+    let (root, key) = link.trim_end_matches('/').rsplit_once('/').unwrap();
+    let wrong = key.replace(&key[..1], "g");
+    for path in ["", "live.js", "status", &format!("{}/", &key[1..]), &format!("{wrong}/")] {
+        let (status, body) = get(&format!("{root}/{path}"));
+        assert_eq!((status, body.contains("relay-0")), (403, false), "{path}");
+    }
+    assert!(!nodes.dashboard().link.contains(key));
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver on the PATH"]
+fn a_browser_follows_a_full_size_network_through_its_failures() {
+    let mut nodes = Nodes::start(40, 20);
+    let dashboard = nodes.dashboard();
+    let browser = Browser::open(&dashboard.link);
+    let sees = |place: &str, words: &str| wait_for(words, || browser.text(place));
+    sees("#verdict", "All is well");
+    browser.run("window.isFirstLoad = true");
+    sees(".tiles", "40 of 40");
+    sees("#relay-39 .leads", "0");
+    sees("#held", "10 min 1,200 3.00 M");
+    sees(".tiles", "≤ 1.50 s");
+    browser.screenshot("well");
+
+    nodes.stop("relay-1.0");
+    nodes.make_leader("relay-1.2");
+    ["relay-4.0", "relay-4.1", "tower-4", "tower-9"].into_iter().for_each(|it| nodes.stop(it));
+    nodes.fail("tower-10");
+    let mut log = BreachLog::default();
+    for (at, outcome) in [(1, BreachOutcome::Penalized), (2, BreachOutcome::Open)] {
+        log.note(Breach { tag: Tag([at; 16]), height: 900, penalty: 123_456, outcome });
+    }
+    for tower in ["tower-0", "tower-1", "tower-2"] {
+        nodes.edit(tower, |role| {
+            let Role::Tower(tower) = role else { unreachable!() };
+            tower.breaches = log.summary();
+        });
+    }
+    sees("#relay-1 .leads", "2");
+    sees("#relay-1", "no slack");
+    sees("#relay-4", "no leader");
+    sees("#group-3", "no quorum");
+    sees("#breaches", "01010101 penalized 123,456");
+    sees(".tiles", "1 of 2");
+    sees("#problems", HOSTILE_TEXT);
+    assert_eq!(browser.run("return document.querySelectorAll('main img, main b').length"), 0);
+    browser.screenshot("failing");
+
+    browser.resize(360);
+    assert_eq!(browser.run("return [innerWidth, document.body.scrollWidth]"), json!([360, 360]));
+    browser.run("document.querySelector('#relays .scroll').scrollLeft = 50");
+    nodes.stop("chain");
+    sees("header", "The chain does not answer");
+    assert_eq!(browser.run("return document.querySelector('#relays .scroll').scrollLeft"), 50);
+    browser.screenshot("narrow");
+
+    let asked = browser.run("return performance.getEntriesByType('resource').map(it => it.name)");
+    let is_own = |url: &serde_json::Value| url.as_str().unwrap().starts_with(&dashboard.link);
+    assert!(asked.as_array().unwrap().iter().all(is_own), "{asked}");
+    assert_eq!(browser.run("return window.isFirstLoad"), true);
+    assert_eq!(browser.text("#lost"), "");
+    drop(dashboard);
+    sees("#lost", "What you see is old");
+}

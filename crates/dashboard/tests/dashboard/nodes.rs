@@ -1,0 +1,149 @@
+//! Nodes that say what the test tells them to.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use tallyfern_admin::{
+    Breaches, ChainStatus, Config, EXPIRY_BANDS, Endpoint, HeldBand, LeaderStatus, Liquidity,
+    Network, RelayStatus, Role, Server, Source, Tally, serve,
+};
+use tallyfern_dashboard::Dashboard;
+use tallyfern_wire::{GroupId, RelayId, directory};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+pub const HOSTILE_TEXT: &str = "<b>bold</b><img src=x onerror=\"alert('&amp;')\">";
+const HEIGHT: u32 = 912;
+
+/// With no role it answers with an error.
+#[derive(Clone)]
+struct Script(Arc<Mutex<Option<Role>>>);
+
+impl Source for Script {
+    async fn status(&self) -> Result<Role> {
+        let mut role = self.0.lock().unwrap();
+        if let Some(Role::Relay(RelayStatus { leader: Some(leader), .. })) = &mut *role {
+            leader.saved += 160;
+            leader.delivered.count += 150;
+            leader.refunded.count += 3;
+            [700, 700, 1400].into_iter().for_each(|ms| leader.wake_to_paid.record(ms));
+        }
+        role.clone().context(HOSTILE_TEXT)
+    }
+}
+
+pub struct Nodes {
+    running: BTreeMap<String, (Script, Server)>,
+    network: Network,
+    runtime: Runtime,
+    _data_dir: TempDir,
+}
+
+impl Nodes {
+    /// Three replicas to a relay, of which the first leads, and three towers to a group.
+    pub fn start(relays: u16, groups: u16) -> Self {
+        let (runtime, data_dir) = (Runtime::new().unwrap(), TempDir::new().unwrap());
+        let mut running = BTreeMap::new();
+        let mut start = |name: String, role| {
+            let script = Script(Arc::new(Mutex::new(Some(role))));
+            let server =
+                runtime.block_on(serve(Config::default(), data_dir.path(), script.clone()));
+            let server = server.unwrap();
+            let endpoint = Endpoint::At(server.access.clone());
+            running.insert(name.clone(), (script, server));
+            (name, endpoint)
+        };
+        let chain =
+            ChainStatus { height: HEIGHT, block_ms: Some(2000), mempool_txs: 3, fee_rate: 1 };
+        let chain = start("chain".into(), Role::Chain(chain));
+        let relays = (0..relays).map(RelayId).map(|id| {
+            (id, (0..3).map(|at| start(format!("{id}.{at}"), replica(id, at))).collect())
+        });
+        let relays = relays.collect();
+        let groups = (0..groups).map(|group| {
+            let ids = 3 * group..3 * group + 3;
+            (GroupId(group), ids.map(|id| start(format!("tower-{id}"), tower(id))).collect())
+        });
+        let network = Network { chain, relays, groups: groups.collect() };
+        Self { running, network, runtime, _data_dir: data_dir }
+    }
+
+    pub fn dashboard(&self) -> Dashboard {
+        let network = self.network.clone();
+        self.runtime.block_on(Dashboard::start(0, move || Ok(network.clone()))).unwrap()
+    }
+
+    pub fn tokens(&self) -> impl Iterator<Item = String> {
+        self.running.values().map(|(_, server)| hex::encode(server.access.token.0))
+    }
+
+    pub fn stop(&mut self, name: &str) {
+        self.runtime.block_on(self.running.remove(name).unwrap().1.stop());
+    }
+
+    pub fn fail(&self, name: &str) {
+        self.running[name].0.0.lock().unwrap().take();
+    }
+
+    pub fn edit(&self, name: &str, change: impl FnOnce(&mut Role)) {
+        change(self.running[name].0.0.lock().unwrap().as_mut().unwrap());
+    }
+
+    pub fn make_leader(&self, name: &str) {
+        self.edit(name, |role| {
+            let Role::Relay(replica) = role else { panic!("{name} is no replica") };
+            (replica.term, replica.leader) = (2, Some(leader(replica.id)));
+        });
+    }
+}
+
+fn replica(id: RelayId, at: usize) -> Role {
+    Role::Relay(RelayStatus {
+        id,
+        replica: at,
+        replicas: 3,
+        directory_serial: 0,
+        listed_as: directory::RelayStatus::Serving,
+        height: HEIGHT,
+        term: 1,
+        is_recovering: false,
+        is_ready: true,
+        leader: (at == 0).then(|| leader(id)),
+    })
+}
+
+fn leader(id: RelayId) -> Box<LeaderStatus> {
+    let band = |(within_blocks, count)| HeldBand {
+        within_blocks,
+        payments: Tally { count, amount: count * 2500 },
+    };
+    let spread = u64::from(id.0) * 37 % 40;
+    Box::new(LeaderStatus {
+        replicas_in_step: 3,
+        is_fresh: true,
+        phones_online: 2400 + 9 * spread,
+        channels: 50_000 + spread,
+        held: EXPIRY_BANDS.into_iter().zip([30, 900, 7000, 120_000, 400]).map(band).collect(),
+        liquidity: Liquidity {
+            coins: 40_000_000_000 + spread * 900_000_000,
+            trunk_spare: 780_000_000,
+            owed: 100_000_000 + spread * 11_000_000,
+            ..Liquidity::default()
+        },
+        ..LeaderStatus::default()
+    })
+}
+
+fn tower(id: u16) -> Role {
+    let records = 80_000_000 + u64::from(id / 3) * 1_700_000;
+    let status = json!({
+        "role": "tower", "id": id, "group": id / 3, "directory_serial": 0, "height": HEIGHT,
+        "is_fresh": true, "is_writable": true, "is_refilled": true,
+        "records": records, "record_bytes": records * 140, "quota_bytes": 1u64 << 36,
+        "fullest_relay_bytes": 0, "relay_quota_bytes": 1u64 << 32, "open_cases": 0,
+        "breaches": Breaches::default(),
+    });
+    serde_json::from_value(status).unwrap()
+}
