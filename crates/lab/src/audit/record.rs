@@ -147,6 +147,7 @@ pub struct Record {
     pub coverage: Coverage,
     pub clock: Clock,
     pub faults: Faults,
+    pub fault_lines: Vec<(Millis, Fault)>,
 }
 
 /// What can be used only once all of it is sorted.
@@ -166,6 +167,7 @@ impl Record {
         let world = script.world().clone();
         let mut record = Self {
             faults: Faults::new(&world, Vec::new()),
+            fault_lines: Vec::new(),
             world,
             base_height: None,
             drain_t: 0,
@@ -196,6 +198,7 @@ impl Record {
             None => found.add(Kind::BadHistory, "the run", "no `drain` line: it did not finish"),
         }
         record.coverage = Coverage::new(unsorted.edges);
+        record.fault_lines = unsorted.faults.iter().map(|(at, it)| (at.t, it.clone())).collect();
         record.faults = Faults::new(&record.world, unsorted.faults);
         Ok(record)
     }

@@ -1,21 +1,28 @@
-//! A run's figures: `report.json`, and a summary for people.
+//! A run's figures: `report.json`, and a summary and a page of plots for people.
 
+mod page;
 mod percentiles;
+mod timeline;
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::path::Path;
+use std::{fmt, fs};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 pub use percentiles::Percentiles;
+pub use timeline::Timeline;
 
 use crate::audit::{self, Audit, ChainUse, Counts, Record, Violations};
+use crate::scenarios::Figure;
 use crate::script::{Millis, World};
 
 /// The report in a run's folder.
 pub const FILE_NAME: &str = "report.json";
+pub const PAGE_NAME: &str = "report.html";
+/// The folder of the page's plots, each an SVG file.
+pub const PLOTS_NAME: &str = "plots";
 const VERSION: u8 = 1;
 
 /// A sum over all the processes of each role.
@@ -70,6 +77,8 @@ pub struct Report {
     pub chain_txs_per_1000: f64,
     #[serde(flatten)]
     pub measured: Measured,
+    #[serde(skip)]
+    pub timeline: Timeline,
 }
 
 /// Audits a run's folder and writes its report there.
@@ -83,13 +92,33 @@ pub(crate) fn write_audited(
     measured: &Measured,
 ) -> anyhow::Result<Report> {
     let report = Report::new(audit, measured);
-    let path = dir.join(FILE_NAME);
-    std::fs::write(&path, serde_json::to_string_pretty(&report)? + "\n")
-        .with_context(|| format!("cannot write {}", path.display()))?;
-    Ok(report)
+    report.save(dir).map(|()| report)
+}
+
+fn write_file(path: &Path, text: &str) -> anyhow::Result<()> {
+    fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }
 
 impl Report {
+    fn save(&self, dir: &Path) -> anyhow::Result<()> {
+        write_file(&dir.join(FILE_NAME), &(serde_json::to_string_pretty(self)? + "\n"))?;
+        let plots = dir.join(PLOTS_NAME);
+        fs::create_dir_all(&plots).with_context(|| format!("cannot make {}", plots.display()))?;
+        for (name, plot) in &self.timeline.plots {
+            write_file(&plots.join(name).with_extension("svg"), &plot.svg())?;
+        }
+        self.save_page(dir, "run", &[])
+    }
+
+    pub(crate) fn save_page(
+        &self,
+        dir: &Path,
+        title: &str,
+        figures: &[Figure],
+    ) -> anyhow::Result<()> {
+        write_file(&dir.join(PAGE_NAME), &page::render(self, title, figures))
+    }
+
     pub fn new(audit: &Audit, measured: &Measured) -> Self {
         let record = &audit.record;
         let scripted_s = record.drain_t as f64 / 1000.0;
@@ -116,35 +145,44 @@ impl Report {
             held_wake_to_paid_ms: Percentiles::of(held.map(|wait| wait.ms as f64)),
             wake_to_paid_round_trips: (rtt_ms > 0)
                 .then(|| wake_to_paid_ms.in_units_of(rtt_ms.into())),
-            pay_to_saved_ms: Percentiles::of(waits_to_saved_ms(record).map(|ms| ms as f64)),
+            pay_to_saved_ms: Percentiles::of(waits_to_saved(record).map(|wait| wait.ms as f64)),
             chain_use: audit.chain_use,
             relay_capital_per_1000: per_1000(audit.chain_use.relay_capital),
             chain_txs_per_1000: per_1000(audit.chain_use.chain_txs),
             measured: measured.clone(),
+            timeline: Timeline::of(record),
         }
     }
 }
 
-struct WaitToPaid {
+struct Wait {
+    end_t: Millis,
     ms: Millis,
+    /// The payment was there before the coverage.
     was_held: bool,
 }
 
-fn waits_to_paid(record: &Record) -> impl Iterator<Item = WaitToPaid> {
+impl Wait {
+    fn new(due_t: Millis, woke_t: Millis, end_t: Millis) -> Self {
+        Self { end_t, ms: (end_t - woke_t.max(due_t)).max(0), was_held: due_t <= woke_t }
+    }
+}
+
+fn waits_to_paid(record: &Record) -> impl Iterator<Item = Wait> {
     record.payments.iter().filter_map(|payment| {
         let paid_t = payment.received_t.filter(|t| (0..record.drain_t).contains(t))?;
         let woke_t = record.coverage.start_before(payment.to, paid_t)?;
         let saved_t = payment.saved?.t;
         // A payer on a slow link can hear `saved` after the payee has the money.
-        Some(WaitToPaid { ms: (paid_t - woke_t.max(saved_t)).max(0), was_held: saved_t <= woke_t })
+        Some(Wait::new(saved_t, woke_t, paid_t))
     })
 }
 
-fn waits_to_saved_ms(record: &Record) -> impl Iterator<Item = Millis> {
+fn waits_to_saved(record: &Record) -> impl Iterator<Item = Wait> {
     record.payments.iter().filter(|payment| payment.tap_t >= 0).filter_map(|payment| {
         let saved_t = payment.saved.filter(|saved| saved.t < record.drain_t)?.t;
         let woke_t = record.coverage.start_before(payment.from, saved_t)?;
-        Some((saved_t - woke_t.max(payment.tap_t)).max(0))
+        Some(Wait::new(payment.tap_t, woke_t, saved_t))
     })
 }
 

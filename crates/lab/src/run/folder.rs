@@ -72,7 +72,8 @@ fn check(script: &Path, is_remote: bool) -> Result<(Checked, Outline), LineError
 }
 
 fn clear(script: &Path, out: &Path) -> anyhow::Result<()> {
-    let names = [history::FILE_NAME, report::FILE_NAME].into_iter().chain(Folder::CONTENTS);
+    let names = [history::FILE_NAME, report::FILE_NAME, report::PAGE_NAME, report::PLOTS_NAME];
+    let names = names.into_iter().chain(Folder::CONTENTS);
     let mut paths: Vec<_> = names.map(|name| out.join(name)).collect();
     let copy = out.join(script::FILE_NAME);
     let is_a_runs = out.join(history::FILE_NAME).exists() || Cluster::placement(out).is_ok();

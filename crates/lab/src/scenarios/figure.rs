@@ -45,22 +45,27 @@ impl Figure {
         self.at_most.is_none_or(|limit| self.value.is_some_and(|value| value <= limit))
             && self.at_least.is_none_or(|limit| self.value.is_some_and(|value| value >= limit))
     }
+
+    pub fn shown_value(&self) -> String {
+        match self.value {
+            None => "none".into(),
+            Some(f64::INFINITY) => "never".into(),
+            Some(value) => format!("{value:.0}"),
+        }
+    }
+
+    pub fn targets(&self) -> impl Iterator<Item = String> {
+        let bounds = [("at least", self.at_least), ("at most", self.at_most)].into_iter();
+        bounds.filter_map(|(bound, limit)| Some(format!("{bound} {:.0}", limit?)))
+    }
 }
 
 impl fmt::Display for Figure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let value = match self.value {
-            None => "none".into(),
-            Some(f64::INFINITY) => "never".into(),
-            Some(value) => format!("{value:.0}"),
-        };
-        write!(f, "{:<62}{value:>8}", self.name)?;
+        write!(f, "{:<62}{:>8}", self.name, self.shown_value())?;
         self.script_lag_ms.iter().try_for_each(|ms| write!(f, "  (script lag {ms:.0} ms)"))?;
         let verdict = if self.is_met() { "met" } else { "MISSED" };
-        [("at least", self.at_least), ("at most", self.at_most)]
-            .into_iter()
-            .filter_map(|(bound, limit)| Some((bound, limit?)))
-            .try_for_each(|(bound, limit)| write!(f, "  {verdict}: {bound} {limit:.0}"))
+        self.targets().try_for_each(|target| write!(f, "  {verdict}: {target}"))
     }
 }
 

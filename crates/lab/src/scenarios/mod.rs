@@ -288,6 +288,8 @@ fn conclude(
 ) -> anyhow::Result<Outcome> {
     let load_average = LoadAverage::current()?.one;
     let figures = judge(&Evidence { dir: out, report: &report, record: audit.record })?;
+    let name = options.name.to_possible_value().expect("no scenario is hidden");
+    report.save_page(out, &format!("scenario {}", name.get_name()), &figures)?;
     let outcome = Outcome { version: VERSION, options: *options, figures, load_average, report };
     let path = out.join(FILE_NAME);
     std::fs::write(&path, serde_json::to_string_pretty(&outcome)? + "\n")

@@ -47,6 +47,36 @@ fn waits_start_at_saved_if_that_is_later_and_leave_out_the_drain() {
 }
 
 #[test]
+fn the_plots_show_each_wait_and_payment_where_it_ended_and_mark_the_faults() {
+    let dir = tempfile::tempdir().unwrap();
+    let run = Run::clean().outage(&["relay-1.2"], 20.0, 30.0).fault(350.0, "pause", &["tower-1"]);
+    let breach =
+        json!({"ev": "published", "trunk": "<b>", "by": "relay", "state": 1, "revoked": true});
+    run.with(at(40.0, breach)).save_in(dir.path());
+    let timeline = report::write(dir.path(), &Measured::default()).unwrap().timeline;
+    let seen = |plot: usize, series: usize| -> Vec<_> {
+        let points = timeline.plots[plot].1.series[series].points.iter();
+        points.filter_map(|&(x, y)| Some((x, y?))).filter(|&(_, y)| y > 0.0).collect()
+    };
+    assert_eq!(timeline.step_ms, 2000);
+    assert_eq!(
+        [seen(0, 1), seen(1, 0), seen(1, 1)],
+        [[(11.0, 600.0)], [(11.0, 0.5)], [(5.0, 1.0)]]
+    );
+    assert_eq!([seen(2, 0), seen(2, 2)], [[(5.0, 400.0)], [(5.0, 500.0)]]);
+    let marks: Vec<_> = timeline.faults.iter().map(|it| (it.x, &*it.label, it.is_harm)).collect();
+    assert_eq!(marks, [(20.0, "kill relay-1.2", true), (30.0, "start relay-1.2", false)]);
+
+    let read = |name: &str| std::fs::read_to_string(dir.path().join(name)).unwrap();
+    let page = read("report.html");
+    for name in ["wake-to-paid", "throughput", "pay-to-saved", "penalties"] {
+        assert!(page.contains(&read(&format!("plots/{name}.svg"))), "{name}");
+    }
+    assert!(read("plots/throughput.svg").contains("kill relay-1.2"));
+    assert!(page.contains("&lt;b&gt;") && !page.contains("<b>") && !page.contains(" src="));
+}
+
+#[test]
 fn percentiles_go_by_nearest_rank() {
     let Percentiles { p50, p99, p999, max, .. } = Percentiles::of((1..=2000).rev().map(f64::from));
     assert_eq!([p50, p99, p999, max], [1000.0, 1980.0, 1998.0, 2000.0]);
