@@ -1,5 +1,6 @@
 //! The `tallyfern` command.
 
+mod dashboard;
 mod demo;
 mod lab;
 mod local;
@@ -28,13 +29,19 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Watch a payment, a refund and a punished cheat, on a throwaway cluster.
-    Demo,
+    Demo {
+        /// Keep the cluster and its dashboard running after the story, until Ctrl-C.
+        #[arg(long)]
+        stay: bool,
+    },
     /// Run a cluster on this machine until Ctrl-C. It keeps its data for the next time.
     Up(up::Options),
     /// Be a phone: make a wallet, pay and get paid.
     Wallet(wallet::Options),
     /// Add, drain and retire a cluster's relays while it runs.
     Relays(relays::Options),
+    /// Serve a live web page of a running cluster, to this machine only.
+    Dashboard(dashboard::Options),
     /// Run the simulated chain.
     Chain(node::Options),
     /// Run one replica of a relay.
@@ -82,10 +89,11 @@ impl Command {
 
     fn run(self) -> anyhow::Result<ExitCode> {
         match self {
-            Self::Demo => demo::run(),
+            Self::Demo { stay } => demo::run(stay),
             Self::Up(options) => up::run(&options),
             Self::Wallet(options) => wallet::run(&options),
             Self::Relays(options) => relays::run(&options),
+            Self::Dashboard(options) => dashboard::run(options),
             Self::Chain(options) => node::chain(&options),
             Self::Relay(options) => node::relay(&options),
             Self::Tower(options) => node::tower(&options),

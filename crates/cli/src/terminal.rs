@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io::{self, Write};
 use std::path::Path;
 
-use tallyfern_wire::Amount;
+pub use tallyfern_page::{count, grouped as money};
 
 /// A line on standard output. A reader that has gone away must not cut a payment short.
 pub fn say(line: impl Display) -> io::Result<()> {
@@ -39,19 +39,6 @@ pub fn shell_word(path: &Path) -> String {
     shlex::try_quote(&text).unwrap_or_default().into_owned()
 }
 
-/// "1 relay", "2 relays".
-pub fn count(number: impl Into<u64>, thing: &str) -> String {
-    let number = number.into();
-    format!("{number} {thing}{}", if number == 1 { "" } else { "s" })
-}
-
-/// With commas between thousands.
-pub fn money(amount: Amount) -> String {
-    let digits = amount.to_string();
-    let groups = digits.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy);
-    groups.collect::<Vec<_>>().join(",")
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -60,10 +47,5 @@ mod tests {
     fn a_memo_keeps_its_letters_and_loses_its_power_over_the_terminal() {
         assert_eq!(harmless("chai \"मसाला\" ☕"), "chai \"मसाला\" ☕");
         assert_eq!(harmless("a\n\x1b[2J\u{9b}\u{202e}b"), r"a\n\u{1b}[2J\u{9b}\u{202e}b");
-    }
-
-    #[test]
-    fn money_is_grouped_from_the_right() {
-        assert_eq!([0, 999, 1000, 12_345_678].map(money), ["0", "999", "1,000", "12,345,678"]);
     }
 }

@@ -14,7 +14,7 @@ use tallyfern_lab::script::{Disk, Node, World};
 use tallyfern_wire::crypto::Secret;
 
 use crate::terminal::{count, say, shell_word, warn};
-use crate::{local, process};
+use crate::{dashboard, local, process};
 
 pub const DEFAULT_DATA_DIR: &str = "tallyfern-data";
 
@@ -140,6 +140,7 @@ async fn stay_up(options: &Options, new_shape: Shape) -> anyhow::Result<Infallib
     }
     cluster.unless_a_node_exits(local::fund(&cluster)).await?;
     cluster.mark_applied()?;
+    let _dashboard = dashboard::serve(0, cluster.folder().clone()).await?;
     say(next_steps(dir, existed))?;
     let mut keeper = Keeper::default();
     loop {

@@ -8,6 +8,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use tallyfern_dashboard::Dashboard;
 use tallyfern_lab::cluster::{Cluster, Shape};
 use tallyfern_lab::script::World;
 use tallyfern_lab::thief::Loot;
@@ -20,7 +21,7 @@ use tallyfern_wire::{Amount, RelayId};
 
 use self::cast::{Narrator, Person};
 use crate::terminal::{count, money, say};
-use crate::{local, process};
+use crate::{dashboard, local, process};
 
 const BLOCK_MS: u64 = 500;
 const BALANCE: Amount = 100_000;
@@ -30,29 +31,41 @@ const BLOCKS_TO_COLLECT: u32 = 12;
 /// Ten times what the story takes on an idle machine.
 const PATIENCE: Duration = Duration::from_secs(200);
 
-pub fn run() -> anyhow::Result<ExitCode> {
+pub fn run(stay: bool) -> anyhow::Result<ExitCode> {
+    let mut finished = false;
     let told = process::unless_stopped(async {
         let dir = tempfile::Builder::new().prefix("tallyfern-demo-").tempdir();
         let dir = dir.context("cannot make a temporary folder")?;
         let told = tokio::time::timeout(PATIENCE, tell(dir.path())).await;
-        told.with_context(|| format!("the demo did not finish within {PATIENCE:?}"))?
+        let _running =
+            told.with_context(|| format!("the demo did not finish within {PATIENCE:?}"))??;
+        finished = true;
+        if stay {
+            say("\nThe story is over. The cluster and its dashboard stay until Ctrl-C.")?;
+            std::future::pending::<()>().await;
+        }
+        anyhow::Ok(())
     })?;
-    let finished = told.transpose()?.is_some();
+    told.transpose()?;
     say("\nEvery process is stopped, and the temporary folder is gone.")?;
     if !finished {
         return Ok(ExitCode::FAILURE);
+    }
+    if !stay {
+        say("To have time for the dashboard, run `tallyfern demo --stay`.")?;
     }
     say("For a cluster that stays, and wallets of your own, run `tallyfern up`.")?;
     Ok(ExitCode::SUCCESS)
 }
 
-async fn tell(dir: &Path) -> anyhow::Result<()> {
+async fn tell(dir: &Path) -> anyhow::Result<(Dashboard, Cluster)> {
     let world = World { relays: 2, replicas: 3, towers: 3, block_ms: BLOCK_MS, ..World::new(1) };
     let shape = Shape { secret: Secret::random(), ..Shape::of(&world) };
     let narrator = Narrator::new();
     say(format_args!("Starting a cluster in {}", dir.display()))?;
     let cluster = local::create(dir, shape).await?;
     cluster.start_all().await?;
+    let dashboard = dashboard::serve(0, cluster.folder().clone()).await?;
     let shape = cluster.shape();
     narrator.tell(
         "cluster",
@@ -66,7 +79,8 @@ async fn tell(dir: &Path) -> anyhow::Result<()> {
     );
     cluster.unless_a_node_exits(local::fund(&cluster)).await?;
     narrator.tell("cluster", "the relays have opened a channel with each other");
-    cluster.unless_a_node_exits(story(&cluster, narrator)).await
+    cluster.unless_a_node_exits(story(&cluster, narrator)).await?;
+    Ok((dashboard, cluster))
 }
 
 async fn story(cluster: &Cluster, narrator: Narrator) -> anyhow::Result<()> {
