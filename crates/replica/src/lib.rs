@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use tallyfern_wire::crypto::Secret;
 
 pub use batch::{Batch, Change, MAX_KEY_BYTES, MAX_VALUE_BYTES};
-pub use driver::{Observer, Replica};
+pub use driver::{LINK_LIMITS, Observer, Replica};
 pub use error::Error;
 pub use layout::Identity;
 pub use machine::{Machine, Output, Standing, TICK, Tuning, Write};

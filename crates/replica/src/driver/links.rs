@@ -16,7 +16,7 @@ use crate::machine::MAX_MESSAGES_IN_FLIGHT;
 use crate::{Config, Error, MAX_VALUE_BYTES, Machine};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
-const LIMITS: Limits = Limits {
+pub const LINK_LIMITS: Limits = Limits {
     max_frame_bytes: MAX_VALUE_BYTES + (1 << 20),
     max_connections: 32,
     max_queued_bytes: (MAX_MESSAGES_IN_FLIGHT + 2) * MAX_VALUE_BYTES,
@@ -63,7 +63,7 @@ impl Links {
                 own_key: own_key.clone(),
                 peer_key: link_key(config, index).public(),
                 hello: Vec::new(),
-                limits: LIMITS,
+                limits: LINK_LIMITS,
             };
             peers.insert(
                 index,
@@ -73,7 +73,7 @@ impl Links {
         peers.remove(&config.index);
         if !peers.is_empty() {
             let keys: Vec<_> = peers.values().map(|peer| peer.dial.peer_key).collect();
-            let limits_for = move |key: &_| keys.contains(key).then_some(LIMITS);
+            let limits_for = move |key: &_| keys.contains(key).then_some(LINK_LIMITS);
             let listening =
                 switchboard.listen(&config.addresses[config.index], own_key, limits_for);
             listening.await?;

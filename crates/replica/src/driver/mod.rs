@@ -18,6 +18,7 @@ use crate::{
     Batch, Config, Error, Event, Identity, Machine, Output, Standing, StateView, TICK, Tuning,
     Write,
 };
+pub use links::LINK_LIMITS;
 use links::Links;
 
 const MAX_QUEUED_EVENTS: usize = 16;

@@ -1,6 +1,6 @@
 //! A group on loopback sockets and temporary folders.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -147,12 +147,7 @@ impl Group {
 
     pub async fn commit(&mut self, batches: impl IntoIterator<Item = Batch>) {
         for batch in batches {
-            for (key, value) in batch.iter() {
-                match value {
-                    Some(value) => self.expected.insert(key.to_vec(), value.to_vec()),
-                    None => self.expected.remove(key),
-                };
-            }
+            self.expect(&batch);
             self.propose(batch);
         }
         loop {
@@ -161,6 +156,44 @@ impl Group {
                 (_, Some(Event::Committed { .. })) => {}
                 other => panic!("instead of a commit: {other:?}"),
             }
+        }
+    }
+
+    /// A new leader must hold all that was committed, and whole batches in order. It gets the rest.
+    pub async fn commit_under_any_leader(&mut self, batches: Vec<Batch>) {
+        let mut left = VecDeque::from(batches);
+        left.iter().for_each(|batch| self.propose(batch.clone()));
+        let commits = async {
+            while !left.is_empty() {
+                match self.next_event().await {
+                    (_, Some(Event::Committed { term, sequence })) if term == self.term => {
+                        let done = left.len() - (self.sequence - sequence) as usize;
+                        left.drain(..done).for_each(|batch| self.expect(&batch));
+                    }
+                    (index, Some(Event::Leading { term, state })) if term > self.term => {
+                        (self.leader, self.term, self.sequence) = (index, term, 0);
+                        let found = contents(&state);
+                        while found != self.expected {
+                            self.expect(&left.pop_front().expect("the new leader's state differs"));
+                        }
+                        left.iter().for_each(|batch| self.propose(batch.clone()));
+                    }
+                    (_, event) => assert!(event.is_some(), "a replica stopped"),
+                }
+            }
+        };
+        tokio::time::timeout(5 * PATIENCE, commits).await.expect("the batches never commit");
+        for index in 0..self.addresses.len() {
+            self.catch_up(index).await;
+        }
+    }
+
+    fn expect(&mut self, batch: &Batch) {
+        for (key, value) in batch.iter() {
+            match value {
+                Some(value) => self.expected.insert(key.to_vec(), value.to_vec()),
+                None => self.expected.remove(key),
+            };
         }
     }
 

@@ -124,16 +124,21 @@ async fn a_batch_past_a_limit_deposes_the_leader_and_is_not_applied() {
     }
 }
 
+/// That these cause no election is checked in simulated time, which a busy machine cannot stretch.
 #[tokio::test]
-async fn a_burst_of_large_batches_causes_no_election() {
+async fn a_burst_of_large_batches_commits() {
     let mut group = Group::started(3).await;
-    let batch = put("large", 6 << 20);
-    group.commit(std::iter::repeat_n(batch, 30)).await;
+    let numbered = |number| {
+        let mut batch = put("large", 6 << 20);
+        batch.append(put("number", number));
+        batch
+    };
+    group.commit_under_any_leader((0..30).map(numbered).collect()).await;
 }
 
 #[tokio::test]
 async fn a_batch_larger_than_any_frame_commits_whole() {
     let (mut group, mut batch) = (Group::started(3).await, Batch::default());
     (0..40).for_each(|number| batch.append(put(format!("large {number}"), 1 << 20)));
-    group.commit([batch]).await;
+    group.commit_under_any_leader(vec![batch]).await;
 }

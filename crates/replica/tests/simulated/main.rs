@@ -2,6 +2,7 @@
 //!
 //! `SEEDS=0..100000 cargo test --release -p tallyfern-replica --test simulated` runs more.
 
+mod bursts;
 mod cluster;
 
 use std::hash::Hasher;
