@@ -243,8 +243,9 @@ impl Stage {
         self.wait(0);
         let is_paid = (0..PAYMENT_MS / TICK_MS).any(|tick| {
             self.world.is_paid(order) || {
-                // A villain's payment can start a top-up of a bystander's channel, which needs blocks.
-                if (tick * TICK_MS + TICK_MS).is_multiple_of(DIRECTORY.block_ms) {
+                // A villain's payment can start a top-up. Nothing else may wait for a block.
+                let is_block_due = (tick * TICK_MS + TICK_MS).is_multiple_of(DIRECTORY.block_ms);
+                if is_block_due && (self.world.is_splicing(from) || self.world.is_splicing(to)) {
                     self.world.disks.ledger.mine(1);
                 }
                 self.wait(TICK_MS);

@@ -11,7 +11,7 @@ pub use network::{Network, Packet, Payload, Route};
 use tallyfern_relay::Relay;
 use tallyfern_tower::{MemoryStore, Tower};
 use tallyfern_wallet::{Event, Expiry, Input, Opening, Order, Wallet};
-use tallyfern_wire::chain::Coin;
+use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::{Amount, Height};
 
@@ -116,6 +116,19 @@ impl World {
         let taken = self.wallets[from].pay(order);
         self.set_online(from, true);
         taken.ok().map(|()| id)
+    }
+
+    /// Whether the phone waits for a transaction that replaces its channel to become final.
+    pub fn is_splicing(&self, phone: usize) -> bool {
+        let Some(own) = self.wallets[phone].channel() else { return false };
+        let ledger = &self.disks.ledger;
+        let is_spent = matches!(ledger.output(own.terms().funding), OutputStatus::Spent(_));
+        self.disks.relay_channels(relay_of(phone)).iter().any(|(other, next)| {
+            let funding = next.terms().funding;
+            *other == Who::Phone(phone)
+                && funding != own.terms().funding
+                && (is_spent || ledger.in_mempool(funding.txid))
+        })
     }
 
     /// Whether both ends have seen the order through.
