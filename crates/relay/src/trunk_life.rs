@@ -326,6 +326,9 @@ impl Relay {
     }
 
     pub(crate) fn on_retire(&mut self, relay: RelayId, tag: Tag) {
+        if !self.peer(relay).trunks.contains_key(&tag) {
+            return;
+        }
         let is_drained = self.open_channel(&tag).is_some_and(|it| {
             Trunk::spare(it, Side::Host).min(Trunk::spare(it, Side::Guest)) < in_flight_cap(it) / 2
         });
@@ -333,7 +336,7 @@ impl Relay {
             .lasting_trunks(relay)
             .any(|(other, ..)| other != tag && self.open_channel(&other).is_some());
         let at = self.height() + if is_drained && has_successor { 0 } else { HANDOVER_BLOCKS };
-        self.peer(relay).trunks.get_mut(&tag).map(|trunk| trunk.retire_at.get_or_insert(at));
+        self.trunk(relay, &tag).retire_at.get_or_insert(at);
     }
 
     /// A friendly close of the current state is always safe to finish.

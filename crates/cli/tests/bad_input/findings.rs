@@ -8,6 +8,7 @@ use tallyfern_wire::channel::Step;
 use tallyfern_wire::envelope::Finding;
 use tallyfern_wire::limits::{MAX_ANNOUNCED_LETTERS, MAX_BATCH};
 
+use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{Height, PaymentHash, RefundToken};
 
@@ -99,5 +100,14 @@ fn a_tower_that_acknowledges_but_withholds_its_share_closes_no_channel() {
     stage.world.network.cut_all(Who::Tower(2));
     stage.must_pay(0, 2);
     stage.mine(10);
+    stage.check();
+}
+
+#[test]
+fn a_peer_that_retires_a_phones_channel_harms_nobody() {
+    let mut stage = Stage::new(Plot::HostRelay);
+    let tag = stage.world.wallets[2].channel().unwrap().terms().tag();
+    Villain::say(&mut stage.world, Who::Relay(0), Who::Relay(1), &ToPeer::Retire(tag));
+    stage.wait(0);
     stage.check();
 }
