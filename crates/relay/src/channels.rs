@@ -45,6 +45,15 @@ impl ChannelRecord {
         matches!(self.phase, Phase::Open)
     }
 
+    pub fn has_claims(&self) -> bool {
+        self.channel.live_states().any(|live| !live.state.claims.is_empty())
+    }
+
+    /// Whether no height or transaction matters to it, but the spend of its funding.
+    pub fn is_resting(&self) -> bool {
+        self.is_open() && !self.has_claims()
+    }
+
     /// Open, or still expected to open.
     pub fn is_alive(&self) -> bool {
         match &self.phase {
@@ -67,7 +76,7 @@ impl Relay {
     pub(crate) fn index_channel(&mut self, tag: Tag) {
         let record = self.channels.get(&tag).expect("it is in the table");
         self.chain.watched.insert((record.channel.terms().funding, tag));
-        let has_claims = record.channel.live_states().any(|live| !live.state.claims.is_empty());
+        let has_claims = record.has_claims();
         match (record.party, &record.phase) {
             (Party::Phone { id, .. }, Phase::Open | Phase::Splicing) => {
                 self.account(id).channel = Some(tag)

@@ -15,6 +15,8 @@ use tallyfern_wire::{Amount, RelayId};
 const DEFAULT_TRUNK_BALANCE: Amount = 100_000_000_000;
 const MIN_TRUNK_BALANCE: Amount = 1000;
 const DEFAULT_MAX_ROOM: Amount = 10_000_000_000;
+/// Enough to outlast a session at thousands of payments a second.
+const RESIDENT_RECORDS: usize = 16_384;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -48,6 +50,9 @@ pub struct Settings {
     pub trunk_balance: Amount,
     /// The most that the relay puts into one phone's channel.
     pub max_room: Amount,
+    /// How many payments stay in memory once they are stored. As much mail does, and half as many
+    /// channels.
+    pub resident_records: usize,
 }
 
 impl Settings {
@@ -60,6 +65,7 @@ impl Settings {
             signed_directory: None,
             trunk_balance: DEFAULT_TRUNK_BALANCE,
             max_room: DEFAULT_MAX_ROOM,
+            resident_records: RESIDENT_RECORDS,
         }
     }
 
@@ -78,7 +84,7 @@ impl Config {
     }
 
     /// Checks the config against its directory.
-    pub(crate) fn settings(&self) -> Result<Settings> {
+    pub fn settings(&self) -> Result<Settings> {
         let id = self.id;
         let listed_key = |directory: &Directory| Some(directory.relay(id)?.link_key);
         let own = OwnDirectory::read(&self.directory, id, &self.seed, listed_key)?;
@@ -88,7 +94,8 @@ impl Config {
         ensure!(balances.contains(&trunk_balance), "trunk_balance must be within {balances:?}");
         let max_room = self.max_room.unwrap_or(DEFAULT_MAX_ROOM);
         ensure!(max_room <= MAX_AMOUNT / 2, "max_room must be at most {}", MAX_AMOUNT / 2);
-        Ok(Settings { id, seed: self.seed, directory, signed_directory, trunk_balance, max_room })
+        let defaults = Settings::new(id, self.seed, directory);
+        Ok(Settings { signed_directory, trunk_balance, max_room, ..defaults })
     }
 
     pub(crate) fn replica_config(&self) -> tallyfern_replica::Config {

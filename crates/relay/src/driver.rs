@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 use crate::admin::Desk;
-use crate::{Config, Input, Node, Output, Relay, Sentry, Settings};
+use crate::{Config, Input, Node, Output, Relay, Sentry, Settings, remains};
 
 /// A turn takes inputs for this long at most, so that its answers are not held up by the next ones.
 const TURN: Duration = Duration::from_millis(2);
@@ -116,7 +116,7 @@ struct Term {
     /// The outputs of each proposal that is not yet committed, by its sequence number.
     held: VecDeque<(u64, Vec<Output>)>,
     proposals: u64,
-    told_remains: Option<Remains>,
+    remains: watch::Receiver<Option<Remains>>,
 }
 
 impl Driver {
@@ -168,8 +168,8 @@ impl Driver {
 
     async fn lead(&mut self, number: u64, relay: Relay) {
         let mut blocks = self.chain.follow(Some(relay.cursor()));
-        let mut term =
-            Term { relay, links: None, held: VecDeque::new(), proposals: 0, told_remains: None };
+        let remains = remains::keep_counting(relay.own_status(), self.replica.observer());
+        let mut term = Term { relay, links: None, held: VecDeque::new(), proposals: 0, remains };
         self.desk.begin_term();
         let (mut wake_at_ms, mut behind_since) = (None, None);
         loop {
@@ -186,7 +186,7 @@ impl Driver {
                     continue;
                 }
                 Some(question) = self.desk.questions.recv() => {
-                    self.desk.answer(question, &term.relay, term.told_remains, term.proposals);
+                    self.desk.answer(question, &term.relay, *term.remains.borrow(), term.proposals);
                     continue;
                 }
                 Some(event) = blocks.recv(), if has_room => self.on_chain_event(&mut term, event),
@@ -230,7 +230,7 @@ impl Driver {
             term.relay.handle(self.now_ms(), Input::FeeRate(rate));
         }
         if matches!(event, ChainEvent::AtTip { .. }) {
-            term.relay.log_remains(&mut term.told_remains);
+            term.relay.handle(self.now_ms(), Input::Applied(self.replica.applied()));
         }
         term.relay.handle(self.now_ms(), Input::Chain(event));
         if term.links.is_none() && term.relay.is_ready() {

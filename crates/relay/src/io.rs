@@ -2,7 +2,7 @@
 
 use bitcoin::Transaction;
 use tallyfern_chain::ChainEvent;
-use tallyfern_replica::Batch;
+use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::{Amount, ConnectionId, RelayId, TowerId};
 
@@ -37,6 +37,8 @@ pub enum Input {
     Chain(ChainEvent),
     /// What gets into the next block.
     FeeRate(Amount),
+    /// What its replica has applied by now. About once a second, so that it can free memory.
+    Applied(StateView),
     /// Inputs have been queueing. New payments then wait, so that claims and refunds need not.
     Overloaded,
 }

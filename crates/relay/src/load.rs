@@ -1,19 +1,23 @@
 //! Rebuilding a leader's indexes from the replicated tables.
 
+use std::thread;
+
 use bitcoin::OutPoint;
 use tallyfern_chain::Cursor;
 use tallyfern_replica::StateView;
 use tallyfern_wire::codec::DecodeError;
 use tallyfern_wire::{PaymentHash, PhoneId, RelayId, Tag};
 
-use crate::channels::{ChannelRecord, Party};
+use crate::channels::ChannelRecord;
 use crate::coins::OwnCoin;
 use crate::forwardings::Forwardings;
 use crate::mail::Mail;
 use crate::members::Member;
+use crate::paged::PagedTable;
+use crate::paging::Paging;
 use crate::payments::Payment;
 use crate::table::Table;
-use crate::{Relay, Settings};
+use crate::{Relay, Settings, resting};
 
 pub(crate) const CURSOR_PREFIX: u8 = b'h';
 
@@ -28,9 +32,10 @@ pub enum LoadError {
 }
 
 pub(crate) struct Tables {
-    pub channels: Table<Tag, ChannelRecord>,
-    pub payments: Table<PaymentHash, Payment>,
-    pub mail: Table<PaymentHash, Mail>,
+    pub channels: PagedTable<Tag, ChannelRecord>,
+    pub payments: PagedTable<PaymentHash, Payment>,
+    pub mail: PagedTable<PaymentHash, Mail>,
+    pub paging: Paging,
     pub members: Table<PhoneId, Member>,
     pub forwardings: Forwardings,
     pub coins: Table<OutPoint, OwnCoin>,
@@ -38,41 +43,39 @@ pub(crate) struct Tables {
 }
 
 impl Relay {
-    /// The relay then needs the chain from its `cursor` on before it `is_ready`.
+    /// The relay then needs the chain from its `cursor` on before it `is_ready`. It goes on reading
+    /// from `state`, until `Input::Applied` gives it a later one.
     pub fn load(settings: Settings, state: &StateView, now_ms: u64) -> Result<Self, LoadError> {
+        // Nobody is served meanwhile, so the large tables are read side by side.
+        let (channels, payments, mail, members) = thread::scope(|scope| {
+            let payments = scope.spawn(|| resting::payments(state));
+            let mail = scope.spawn(|| resting::mail(state));
+            let (channels, members) = (resting::channels(state), Table::load(state, b'f'));
+            let payments = payments.join().expect("bad records are errors");
+            (channels, payments, mail.join().expect("bad records are errors"), members)
+        });
+        let (channels, payments, mail) = (channels?, payments?, mail?);
+        let last = channels.1.last_relay.max(payments.1.last_relay).max(mail.1.last_relay);
+        if let Some(missing) = last.filter(|&relay| settings.directory.relay(relay).is_none()) {
+            return Err(LoadError::MissingRelay(missing));
+        }
         let tables = Tables {
-            channels: Table::load(state, b'c')?,
-            payments: Table::load(state, b'p')?,
-            mail: Table::load(state, b'm')?,
-            members: Table::load(state, b'f')?,
+            channels: channels.0,
+            payments: payments.0,
+            mail: mail.0,
+            paging: Paging::load(state)?,
+            members: members?,
             forwardings: Forwardings::load(state)?,
             coins: Table::load(state, b'o')?,
             cursor: Table::load(state, CURSOR_PREFIX)?,
         };
-        let trunks = tables.channels.iter().filter_map(|(_, record)| match record.party {
-            Party::Relay(relay) => Some(relay),
-            Party::Phone { .. } => None,
-        });
-        let payees = tables.payments.iter().map(|(_, payment)| payment.payee_relay);
-        let origins = tables.mail.iter().map(|(_, mail)| mail.origin);
-        let last = trunks.chain(payees).chain(origins).max();
-        if let Some(missing) = last.filter(|&relay| settings.directory.relay(relay).is_none()) {
-            return Err(LoadError::MissingRelay(missing));
-        }
-
+        let (channels, payments, mail) = (channels.1, payments.1, mail.1);
         let mut relay = Self::with_tables(settings, tables, now_ms);
-        keys(&relay.channels).into_iter().for_each(|tag| relay.index_channel(tag));
-        keys(&relay.payments).into_iter().for_each(|hash| relay.index_payment(hash));
-        keys(&relay.mail).into_iter().for_each(|hash| relay.index_mail(hash));
+        relay.index_resting(channels.resting, payments.resting, mail.resting);
+        channels.active.into_iter().for_each(|tag| relay.index_channel(tag));
+        payments.active.into_iter().for_each(|hash| relay.index_payment(hash));
+        mail.active.into_iter().for_each(|hash| relay.index_mail(hash));
         relay.other_relays().for_each(|peer| relay.recall_unproposed_locks(peer));
         Ok(relay)
     }
-}
-
-fn keys<K, V>(table: &Table<K, V>) -> Vec<K>
-where
-    K: Copy + Ord + serde::Serialize + serde::de::DeserializeOwned,
-    V: serde::Serialize + serde::de::DeserializeOwned,
-{
-    table.iter().map(|(key, _)| *key).collect()
 }

@@ -65,7 +65,12 @@ impl Mail {
             .filter(|_| self.preimage.is_some() && (!self.payee_done || self.claim.is_some()))
     }
 
-    fn past_cutoff(&self) -> (Height, Due) {
+    /// Whether it only waits for its payee.
+    pub fn is_resting(&self) -> bool {
+        self.upstream.is_none() && (self.preimage.is_none() || self.verdict.is_some())
+    }
+
+    pub fn past_cutoff(&self) -> (Height, Due) {
         (deadlines::cutoff(self.letter.face.expiry) + 1, Due::Mail(self.letter.face.hash))
     }
 }

@@ -113,7 +113,16 @@ impl Payment {
         matches!(self.status, Status::Forwarded { .. })
     }
 
-    fn past_cutoff(&self) -> (Height, Due) {
+    /// Whether it only waits for its payee or its payer.
+    pub fn is_resting(&self) -> bool {
+        matches!(self.status, Status::Held | Status::Ended(_))
+            && self.notice.is_none()
+            && self.trunk.is_none()
+            && self.refund_token.is_none()
+            && !self.owes_peer
+    }
+
+    pub fn past_cutoff(&self) -> (Height, Due) {
         (deadlines::cutoff(self.face.expiry) + 1, Due::Payment(self.face.hash))
     }
 }
@@ -371,10 +380,10 @@ impl Relay {
         if !peers.any(|(relay, peer)| peer.held > 0 && is_retired(relay)) {
             return;
         }
-        let stranded = (self.payments.iter())
-            .filter(|(_, it)| matches!(it.status, Status::Held) && is_retired(it.payee_relay));
-        let hashes: Vec<_> = stranded.map(|(hash, _)| *hash).take(DEADLINES_PER_TURN).collect();
-        hashes.into_iter().for_each(|hash| self.end_payment(Ending::Refunded(hash)));
+        let mut stranded = (self.payments)
+            .find(|it| matches!(it.status, Status::Held) && is_retired(it.payee_relay));
+        stranded.truncate(DEADLINES_PER_TURN);
+        stranded.into_iter().for_each(|hash| self.end_payment(Ending::Refunded(hash)));
     }
 
     pub(crate) fn on_payment_due(&mut self, hash: PaymentHash) {

@@ -16,6 +16,8 @@ use crate::liquidity::Liquidity;
 use crate::mail::Mail;
 use crate::members::Member;
 use crate::pace::Pace;
+use crate::paged::PagedTable;
+use crate::paging::Paging;
 use crate::payments::Payment;
 use crate::peers::Peer;
 use crate::sessions::Session;
@@ -28,11 +30,12 @@ pub struct Relay {
     pub(crate) settings: Settings,
     pub(crate) link_key: DhKey,
     pub(crate) identity_key: SignKey,
-    pub(crate) channels: Table<Tag, ChannelRecord>,
+    pub(crate) channels: PagedTable<Tag, ChannelRecord>,
     /// What this relay's phones pay (R1).
-    pub(crate) payments: Table<PaymentHash, Payment>,
+    pub(crate) payments: PagedTable<PaymentHash, Payment>,
     /// What they are paid.
-    pub(crate) mail: Table<PaymentHash, Mail>,
+    pub(crate) mail: PagedTable<PaymentHash, Mail>,
+    pub(crate) paging: Paging,
     pub(crate) members: Table<PhoneId, Member>,
     pub(crate) forwardings: Forwardings,
     pub(crate) liquidity: Liquidity,
@@ -85,14 +88,23 @@ impl Relay {
         tables: crate::load::Tables,
         now_ms: u64,
     ) -> Self {
-        let crate::load::Tables { channels, payments, mail, members, forwardings, coins, cursor } =
-            tables;
+        let crate::load::Tables {
+            channels,
+            payments,
+            mail,
+            paging,
+            members,
+            forwardings,
+            coins,
+            cursor,
+        } = tables;
         Self {
             link_key: settings.seed.link_key(),
             identity_key: settings.seed.identity_key(),
             channels,
             payments,
             mail,
+            paging,
             members,
             forwardings,
             liquidity: Liquidity::default(),
@@ -153,6 +165,7 @@ impl Relay {
             Input::Closed { connection } => self.forget(connection),
             Input::Chain(event) => self.on_chain_event(event),
             Input::FeeRate(rate) => self.chain.fee_rate = rate,
+            Input::Applied(state) => self.page_out(&state),
             Input::Overloaded => self.pace.on_overload(now_ms),
         }
     }
@@ -243,6 +256,7 @@ impl Relay {
         self.channels.write_changes(&mut turn.batch);
         self.payments.write_changes(&mut turn.batch);
         self.mail.write_changes(&mut turn.batch);
+        self.paging.write_changes(&mut turn.batch);
         self.members.write_changes(&mut turn.batch);
         self.forwardings.write_changes(&mut turn.batch);
         self.purse.write_changes(&mut turn.batch);

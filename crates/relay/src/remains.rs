@@ -1,37 +1,71 @@
 //! What keeps a draining or retired relay from being stopped.
 
+use std::time::{Duration, Instant};
+
 use tallyfern_admin::Remains;
+use tallyfern_replica::{Observer, StateView};
 use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::{PaymentHash, Tag};
+use tokio::sync::watch;
 
-use crate::Relay;
-use crate::channels::{Party, Phase};
+use crate::LoadError;
+use crate::channels::{ChannelRecord, Party, Phase};
+use crate::mail::Mail;
+use crate::payments::Payment;
+use crate::resting::{CHANNELS_PREFIX, MAIL_PREFIX, PAYMENTS_PREFIX};
+use crate::table::read_all;
 
-impl Relay {
-    /// Tells the operator of a relay that is winding down what is left, if that differs from `told`.
-    pub(crate) fn log_remains(&self, told: &mut Option<Remains>) {
-        let status = self.own_status();
-        if status == RelayStatus::Serving {
-            return;
-        }
-        let sent = self.payments.iter().filter(|(_, it)| it.outcome().is_none() || it.owes_peer);
-        // What only waits in a retired relay's mailboxes is refunded by its payer's relay.
-        let can_deliver = status == RelayStatus::Draining;
-        let coming = (self.mail.iter())
-            .filter(|(_, it)| it.upstream.is_some() || (can_deliver && it.is_waiting()));
-        let mut left =
-            Remains { payments: (sent.count() + coming.count()) as u64, ..Remains::default() };
-        for (_, record) in self.channels.iter() {
-            match record.party {
-                _ if !record.is_alive() && !matches!(record.phase, Phase::Splicing) => {
-                    left.closing += 1
+const PAUSE: Duration = Duration::from_millis(500);
+/// A count reads every record, so it takes no more than this part of the time.
+const TIME_PART: u32 = 10;
+
+/// Tells the operator of a relay that is winding down what is left, until the receiver is dropped.
+pub(crate) fn keep_counting(
+    status: RelayStatus,
+    replica: Observer,
+) -> watch::Receiver<Option<Remains>> {
+    let (told, receiver) = watch::channel(None);
+    tokio::spawn(async move {
+        while status != RelayStatus::Serving && !told.is_closed() {
+            let (started, state) = (Instant::now(), replica.applied());
+            let Ok(counted) = tokio::task::spawn_blocking(move || count(status, &state)).await
+            else {
+                return;
+            };
+            match counted {
+                Ok(left) if told.send_replace(Some(left)) == Some(left) => {}
+                Ok(Remains { channels, trunks, closing, payments }) => {
+                    tracing::info!(?status, channels, trunks, closing, payments, "winding down");
                 }
-                Party::Phone { .. } => left.channels += 1,
-                Party::Relay(_) => left.trunks += 1,
+                Err(error) => tracing::error!(%error, "cannot count what is left"),
             }
+            tokio::time::sleep(PAUSE.max(TIME_PART * started.elapsed())).await;
         }
-        if told.replace(left) != Some(left) {
-            let Remains { channels, trunks, closing, payments } = left;
-            tracing::info!(?status, channels, trunks, closing, payments, "winding down");
+    });
+    receiver
+}
+
+fn count(status: RelayStatus, state: &StateView) -> Result<Remains, LoadError> {
+    let mut left = Remains::default();
+    for entry in read_all::<PaymentHash, Payment>(state, PAYMENTS_PREFIX) {
+        let (_, sent) = entry?;
+        left.payments += u64::from(sent.outcome().is_none() || sent.owes_peer);
+    }
+    // What only waits in a retired relay's mailboxes is refunded by its payer's relay.
+    let can_deliver = status == RelayStatus::Draining;
+    for entry in read_all::<PaymentHash, Mail>(state, MAIL_PREFIX) {
+        let (_, mail) = entry?;
+        left.payments += u64::from(mail.upstream.is_some() || (can_deliver && mail.is_waiting()));
+    }
+    for entry in read_all::<Tag, ChannelRecord>(state, CHANNELS_PREFIX) {
+        let (_, record) = entry?;
+        match record.party {
+            _ if !record.is_alive() && !matches!(record.phase, Phase::Splicing) => {
+                left.closing += 1
+            }
+            Party::Phone { .. } => left.channels += 1,
+            Party::Relay(_) => left.trunks += 1,
         }
     }
+    Ok(left)
 }

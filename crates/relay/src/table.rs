@@ -24,11 +24,7 @@ where
     V: Serialize + DeserializeOwned,
 {
     pub fn load(state: &StateView, prefix: u8) -> Result<Self, LoadError> {
-        let records = state.scan(&[prefix]).map(|entry| {
-            let (key, value) = entry?;
-            Ok((codec::decode(&key[1..])?, codec::decode_versioned(RECORD_VERSION, &value)?))
-        });
-        let records = records.collect::<Result<_, LoadError>>()?;
+        let records = read_all(state, prefix).collect::<Result<_, LoadError>>()?;
         Ok(Self { prefix, records, changed: BTreeSet::new() })
     }
 
@@ -53,10 +49,6 @@ where
         Some(record)
     }
 
-    pub fn len(&self) -> usize {
-        self.records.len()
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
         self.records.iter()
     }
@@ -67,13 +59,39 @@ where
 
     pub fn write_changes(&mut self, batch: &mut Batch) {
         for key in std::mem::take(&mut self.changed) {
-            let stored_key = codec::encode_versioned(self.prefix, &key);
-            match self.records.get(&key) {
-                Some(record) => {
-                    batch.put(stored_key, codec::encode_versioned(RECORD_VERSION, record))
-                }
-                None => batch.delete(stored_key),
-            }
+            write_one(batch, self.prefix, &key, self.records.get(&key));
         }
+    }
+}
+
+pub(crate) fn read_all<K: DeserializeOwned, V: DeserializeOwned>(
+    state: &StateView,
+    prefix: u8,
+) -> impl Iterator<Item = Result<(K, V), LoadError>> {
+    state.scan(&[prefix]).map(|entry| {
+        let (key, value) = entry?;
+        Ok((codec::decode(&key[1..])?, codec::decode_versioned(RECORD_VERSION, &value)?))
+    })
+}
+
+pub(crate) fn read_one<V: DeserializeOwned>(
+    state: &StateView,
+    prefix: u8,
+    key: &impl Serialize,
+) -> Result<Option<V>, LoadError> {
+    let value = state.get(&codec::encode_versioned(prefix, key))?;
+    Ok(value.map(|value| codec::decode_versioned(RECORD_VERSION, &value)).transpose()?)
+}
+
+pub(crate) fn write_one(
+    batch: &mut Batch,
+    prefix: u8,
+    key: &impl Serialize,
+    record: Option<&impl Serialize>,
+) {
+    let stored_key = codec::encode_versioned(prefix, key);
+    match record {
+        Some(record) => batch.put(stored_key, codec::encode_versioned(RECORD_VERSION, record)),
+        None => batch.delete(stored_key),
     }
 }

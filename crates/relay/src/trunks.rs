@@ -13,9 +13,9 @@ use crate::Relay;
 use crate::closing::Settled;
 use crate::mail::{Mail, Upstream};
 
+use crate::paged::PagedTable;
 use crate::payments::Payment;
 use crate::relay::Timer;
-use crate::table::Table;
 use crate::trunk_life::CAP_TO_PAYMENT;
 
 /// An add and a removal for every lock, and the repayments.
@@ -107,7 +107,7 @@ fn is_new(channel: &Channel, wish: &Wish, wisher: Side) -> bool {
 }
 
 impl Relay {
-    fn trunk(&mut self, relay: RelayId, tag: &Tag) -> &mut Trunk {
+    pub(crate) fn trunk(&mut self, relay: RelayId, tag: &Tag) -> &mut Trunk {
         self.peer(relay).trunks.get_mut(tag).expect("the caller has seen the trunk")
     }
 
@@ -424,7 +424,7 @@ impl Relay {
 }
 
 fn kept_mail<'a>(
-    mail: &'a Table<PaymentHash, Mail>,
+    mail: &'a PagedTable<PaymentHash, Mail>,
     tag: Tag,
     hash: &PaymentHash,
 ) -> Option<&'a Mail> {
@@ -435,8 +435,8 @@ fn kept_mail<'a>(
 fn approve(
     changes: &Changes,
     tag: Tag,
-    payments: &Table<PaymentHash, Payment>,
-    mail: &Table<PaymentHash, Mail>,
+    payments: &PagedTable<PaymentHash, Payment>,
+    mail: &PagedTable<PaymentHash, Mail>,
 ) -> Result<(), Violation> {
     let was_wished = |wish: Wish| {
         let payment = payments.get(&wish_hash(&wish));

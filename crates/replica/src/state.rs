@@ -1,6 +1,6 @@
 //! Reading the replicated state.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crate::layout::{Header, PREFIX_BYTES, state_key};
 use crate::store::{Bytes, Store, View};
@@ -8,14 +8,19 @@ use crate::{Error, MAX_KEY_BYTES};
 
 /// The state at one moment. Drop it soon: it keeps overwritten values on the disk.
 #[derive(Clone)]
-pub struct StateView(Arc<dyn View>);
+pub struct StateView(Arc<dyn View>, Arc<OnceLock<Header>>);
 
 type Pair = Result<(Bytes, Bytes), Error>;
 
 impl StateView {
     /// What the replica that owns `store` has applied. It need not be running.
     pub fn of(store: &dyn Store) -> Self {
-        Self(store.view().into())
+        Self(store.view().into(), Arc::default())
+    }
+
+    /// The term of the leader that last changed it.
+    pub fn term(&self) -> Result<u64, Error> {
+        Ok(self.header()?.applied.term)
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Error> {
@@ -44,8 +49,12 @@ impl StateView {
         pairs.map(|pair| pair.map(|(key, value)| (key.skip(PREFIX_BYTES), value)))
     }
 
-    pub(crate) fn header(&self) -> Result<Header, Error> {
-        Ok(Header::read(&*self.0)?.unwrap_or_default())
+    pub(crate) fn header(&self) -> Result<&Header, Error> {
+        if let Some(header) = self.1.get() {
+            return Ok(header);
+        }
+        let header = Header::read(&*self.0)?.unwrap_or_default();
+        Ok(self.1.get_or_init(|| header))
     }
 }
 

@@ -52,7 +52,9 @@ pub(crate) fn relay_settings(env: &Env, relay: u16) -> Settings {
     let max_room = defaults.max_room.max(env.shape.phone_room);
     let sign = || Arc::new(env.directory.signed(&env.shape.seed_of(Party::Chain).identity_key()));
     let signed_directory = (env.directory.serial > 0).then(sign);
-    Settings { trunk_balance: env.shape.trunk_balance, signed_directory, max_room, ..defaults }
+    // So few that records leave memory and come back all the time.
+    let (trunk_balance, resident_records) = (env.shape.trunk_balance, usize::from(relay % 2) * 3);
+    Settings { trunk_balance, signed_directory, max_room, resident_records, ..defaults }
 }
 
 impl ReplicaNode {
@@ -148,6 +150,9 @@ impl ReplicaNode {
         if matches!(event, ChainEvent::AtTip { .. }) && term.relay.has_closes() {
             perform(env, self.me, Output::Broadcast(Vec::new()));
             self.tell_relay(env, relay::Input::FeeRate(self.fee_rate));
+        }
+        if matches!(event, ChainEvent::AtTip { .. }) {
+            self.tell_relay(env, relay::Input::Applied(StateView::of(&*self.store)));
         }
         self.tell_relay(env, relay::Input::Chain(event));
         let term = self.term.as_mut().expect("it was just seen");

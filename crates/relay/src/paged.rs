@@ -1,0 +1,156 @@
+//! A table too large to keep decoded. Its keys and its recently used records are in memory, and the
+//! others are read from the replica's own copy.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::hash::Hash;
+use std::ops::RangeBounds;
+
+use elsa::FrozenMap;
+use serde::{Serialize, de::DeserializeOwned};
+use tallyfern_replica::{Batch, StateView};
+
+use crate::LoadError;
+use crate::paging::read_mark;
+use crate::table::{read_all, read_one, write_one};
+
+pub(crate) struct PagedTable<K, V> {
+    prefix: u8,
+    keys: BTreeSet<K>,
+    residents: FrozenMap<K, Box<Resident<V>>>,
+    changed: BTreeSet<K>,
+    /// Holds every record that is not resident.
+    state: StateView,
+    uses: Cell<u64>,
+    /// A state with a higher mark holds what changes now.
+    mark: u64,
+}
+
+struct Resident<V> {
+    record: V,
+    last_use: Cell<u64>,
+    /// The least mark of a state that holds it as it is.
+    stored_at_mark: u64,
+}
+
+/// The records were readable when the term began. A relay that has lost one must not go on as if
+/// it had never been there, so its process ends and another replica takes over.
+pub(crate) fn still_readable<T>(read: Result<T, LoadError>) -> T {
+    read.unwrap_or_else(|error| panic!("this replica's disk has failed: {error}"))
+}
+
+impl<K, V> PagedTable<K, V>
+where
+    K: Copy + Ord + Hash + Serialize + DeserializeOwned,
+    V: Serialize + DeserializeOwned,
+{
+    /// Shows each record to `keep`, in the order of keys, which says whether it stays resident.
+    pub fn load(
+        state: &StateView,
+        prefix: u8,
+        mut keep: impl FnMut(K, &V) -> bool,
+    ) -> Result<Self, LoadError> {
+        let residents = FrozenMap::new();
+        let keys = read_all(state, prefix).map(|entry| {
+            let (key, record) = entry?;
+            if keep(key, &record) {
+                residents.insert(key, Resident::new(record, 0));
+            }
+            Ok(key)
+        });
+        let keys = keys.collect::<Result<_, LoadError>>()?;
+        let (changed, uses, mark) = (BTreeSet::new(), Cell::new(0), read_mark(state)?);
+        Ok(Self { prefix, keys, residents, changed, state: state.clone(), uses, mark })
+    }
+
+    pub fn get(&self, key: &K) -> Option<&V> {
+        let resident = match self.residents.get(key) {
+            Some(resident) => resident,
+            None => {
+                let record =
+                    still_readable(read_one(&self.state, self.prefix, self.keys.get(key)?));
+                let record = record.expect("this replica's disk has lost a record");
+                self.residents.insert(*key, Resident::new(record, 0))
+            }
+        };
+        resident.last_use.set(self.next_use());
+        Some(&resident.record)
+    }
+
+    pub fn edit(&mut self, key: &K) -> Option<&mut V> {
+        self.get(key)?;
+        self.changed.insert(*key);
+        let resident = self.residents.as_mut().get_mut(key)?;
+        resident.stored_at_mark = self.mark + 1;
+        Some(&mut resident.record)
+    }
+
+    pub fn insert(&mut self, key: K, record: V) {
+        let resident = Resident::new(record, self.mark + 1);
+        resident.last_use.set(self.next_use());
+        self.residents.as_mut().insert(key, resident);
+        self.keys.insert(key);
+        self.changed.insert(key);
+    }
+
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        self.edit(key)?;
+        self.keys.remove(key);
+        self.residents.as_mut().remove(key).map(|resident| resident.record)
+    }
+
+    pub fn len(&self) -> usize {
+        self.keys.len()
+    }
+
+    pub fn range(&self, keys: impl RangeBounds<K>) -> impl Iterator<Item = &V> {
+        self.keys.range(keys).filter_map(|key| self.get(key))
+    }
+
+    /// The keys of the records that pass `test`, in order. It reads the whole table.
+    pub fn find(&self, test: impl Fn(&V) -> bool) -> Vec<K> {
+        let stored = read_all(&self.state, self.prefix).map(still_readable);
+        let passed: BTreeSet<K> = stored.filter(|(_, it)| test(it)).map(|(key, _)| key).collect();
+        let passes = |key: &K| {
+            self.residents.get(key).map_or_else(|| passed.contains(key), |it| test(&it.record))
+        };
+        self.keys.iter().copied().filter(passes).collect()
+    }
+
+    pub fn write_changes(&mut self, batch: &mut Batch) {
+        for key in std::mem::take(&mut self.changed) {
+            write_one(batch, self.prefix, &key, self.residents.get(&key).map(|it| &it.record));
+        }
+    }
+
+    /// Reads from `state` from now on, and forgets what it holds of all but the `most` latest
+    /// records. Tells whether more than that are left.
+    pub fn page_out(&mut self, state: &StateView, its_mark: u64, most: usize) -> bool {
+        self.state = state.clone();
+        let residents = self.residents.as_mut();
+        if residents.len() <= most {
+            return false;
+        }
+        let mut uses: Vec<_> = residents.values().map(|it| it.last_use.get()).collect();
+        let (_, &mut stale, _) = uses.select_nth_unstable(residents.len() - most - 1);
+        residents.retain(|_, it| it.last_use.get() > stale || it.stored_at_mark > its_mark);
+        residents.shrink_to(2 * most);
+        residents.len() > most
+    }
+
+    /// The relay writes this mark together with all changes so far, or after them.
+    pub fn set_mark(&mut self, mark: u64) {
+        self.mark = mark;
+    }
+
+    fn next_use(&self) -> u64 {
+        self.uses.update(|uses| uses + 1);
+        self.uses.get()
+    }
+}
+
+impl<V> Resident<V> {
+    fn new(record: V, stored_at_mark: u64) -> Box<Self> {
+        Box::new(Self { record, last_use: Cell::new(0), stored_at_mark })
+    }
+}

@@ -1,0 +1,50 @@
+//! Knowing which changes the replica's copy holds, so that their records can leave memory.
+//!
+//! The leader now and then raises a stored number, the *mark*. Batches are applied in order, so a
+//! state that shows a mark holds every change that was made before it was raised.
+
+use tallyfern_replica::{Batch, StateView};
+
+use crate::paged::still_readable;
+use crate::table::{Table, read_one};
+use crate::{LoadError, Relay};
+
+const MARK_PREFIX: u8 = b'k';
+
+pub(crate) struct Paging {
+    term: u64,
+    mark: Table<(), u64>,
+}
+
+pub(crate) fn read_mark(state: &StateView) -> Result<u64, LoadError> {
+    Ok(read_one(state, MARK_PREFIX, &())?.unwrap_or(0))
+}
+
+impl Paging {
+    pub fn load(state: &StateView) -> Result<Self, LoadError> {
+        Ok(Self { term: state.term()?, mark: Table::load(state, MARK_PREFIX)? })
+    }
+
+    pub fn write_changes(&mut self, batch: &mut Batch) {
+        self.mark.write_changes(batch);
+    }
+}
+
+impl Relay {
+    pub(crate) fn page_out(&mut self, state: &StateView) {
+        // A later term's changes are another leader's, and this one is about to hear of it.
+        if still_readable(state.term().map_err(LoadError::from)) != self.paging.term {
+            return;
+        }
+        let (stored, most) = (still_readable(read_mark(state)), self.settings.resident_records);
+        let has_excess = self.channels.page_out(state, stored, most / 2)
+            | self.payments.page_out(state, stored, most)
+            | self.mail.page_out(state, stored, most);
+        if has_excess && stored == self.paging.mark.get(&()).copied().unwrap_or(0) {
+            self.paging.mark.insert((), stored + 1);
+            self.channels.set_mark(stored + 1);
+            self.payments.set_mark(stored + 1);
+            self.mail.set_mark(stored + 1);
+        }
+    }
+}
