@@ -153,23 +153,13 @@ async fn shake_hands(dial: &Dial, meter: &Arc<Meter>) -> Result<(usize, Box<Sess
     }
 }
 
-/// Message 1 rides on the SYN if the kernel has a cookie. Listeners need `net.ipv4.tcp_fastopen=0x403`.
-async fn connect(address: &str) -> std::io::Result<TcpStream> {
-    use nix::sys::socket::{setsockopt, sockopt::TcpFastOpenConnect};
-    use tokio::net::{TcpSocket, lookup_host};
-    let address = lookup_host(address).await?.next().ok_or(std::io::ErrorKind::AddrNotAvailable)?;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    setsockopt(&socket, TcpFastOpenConnect, &true)?;
-    socket.connect(address).await
-}
-
 async fn ask(
     address: &str,
     opening: &[u8],
     meter: &Arc<Meter>,
 ) -> Result<(Socket, BytesMut), CloseCause> {
     let exchange = async {
-        let stream = connect(address).await.map_err(|error| match error.kind() {
+        let stream = TcpStream::connect(address).await.map_err(|error| match error.kind() {
             std::io::ErrorKind::ConnectionReset => CloseCause::PeerClosed,
             _ => CloseCause::Unreachable { address: address.into(), reason: error.to_string() },
         })?;

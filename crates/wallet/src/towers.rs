@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tallyfern_channel::records;
 use tallyfern_wire::crypto::DhKey;
 use tallyfern_wire::envelope::{
-    Attestation, Challenge, Envelope, Finding, PairKey, Record, RecordKind, Subject,
+    Attestation, Challenge, Envelope, Finding, GatedReveal, PairKey, Record, RecordKind, Subject,
 };
 use tallyfern_wire::phone::{Question, ToRelay, Upload};
 use tallyfern_wire::tower::{FromTower, RequestId, ToTower};
@@ -223,7 +223,8 @@ impl Wallet {
                 body: envelope.body.clone(),
             });
         }
-        let reveal = None;
+        let shares: Vec<_> = keys.iter().map(|key| key.share(&subject)).collect();
+        let reveal = preimages.map(|preimages| GatedReveal::seal(self.draw(), &preimages, &shares));
         self.say(&ToRelay::Upload(Box::new(Upload { request, group, envelope, reveal })));
     }
 

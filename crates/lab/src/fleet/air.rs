@@ -166,7 +166,7 @@ impl Air {
         match output {
             Output::Dial { link, addresses, own_key, peer_key, hello } => {
                 let bytes = (hello.len() + HANDSHAKE_BYTES) * addresses.len();
-                let due = radio.up.carry(&coverage, now, bytes);
+                let due = radio.up.carry(&coverage, now, bytes) + coverage.round_trip();
                 radio.links.push(RadioLink { id: link, peer: peer_key, waiting: Some(Vec::new()) });
                 self.sockets.insert((stay, link), Socket::default());
                 let dial = Dial { addresses, own_key, peer_key, hello, limits: Limits::phones() };
