@@ -25,6 +25,7 @@ const TEXT_PX: f64 = 12.5;
 const LETTER_PX: i32 = 7;
 const ROW_PX: i32 = 16;
 const HEADING_PX: i32 = 36;
+const NARROW_PX: (u32, u32) = (340, 260);
 const LABEL_ROWS: usize = 3;
 
 #[derive(Clone, Debug)]
@@ -74,7 +75,7 @@ impl Plot {
         let top = values.fold(0.0, f64::max).max(1.0) * 1.08;
         let label_rows = self.marks.len().min(LABEL_ROWS) as i32;
         let mut chart = ChartBuilder::on(canvas)
-            .margin_top(HEADING_PX + label_rows * ROW_PX)
+            .margin_top(self.heading_px() + label_rows * ROW_PX)
             .margin_right(20)
             .x_label_area_size(42)
             .y_label_area_size(60)
@@ -101,14 +102,19 @@ impl Plot {
         canvas.present()
     }
 
+    /// A narrow plot's legend has a row of its own.
+    fn heading_px(&self) -> i32 {
+        HEADING_PX + if self.size_px.0 <= NARROW_PX.0 { ROW_PX + 4 } else { 0 }
+    }
+
     fn draw_heading(&self, canvas: &Canvas) -> Drawn {
         let title = (FONT, 19, FontStyle::Bold).into_font().color(&INK);
         canvas.draw_text(&self.title, &title.pos(Pos::new(HPos::Left, VPos::Center)), (2, 14))?;
-        let mut x = self.size_px.0 as i32 - 10;
+        let (mut x, y) = (self.size_px.0 as i32, self.heading_px() - 22);
         for (series, colour) in self.series.iter().zip(LINES).rev() {
             x -= width_px(series.name) + 36;
-            canvas.draw(&Rectangle::new([(x, 12), (x + 16, 16)], colour.filled()))?;
-            canvas.draw_text(series.name, &label(&INK), (x + 21, 14))?;
+            canvas.draw(&Rectangle::new([(x, y - 2), (x + 16, y + 2)], colour.filled()))?;
+            canvas.draw_text(series.name, &label(&INK), (x + 21, y))?;
         }
         Ok(())
     }
@@ -124,7 +130,7 @@ impl Plot {
             let mut top = plot_y.start;
             if let Some(row) = free_from.iter().position(|&free| free <= left) {
                 free_from[row] = left + width + 8;
-                top = HEADING_PX + row as i32 * ROW_PX;
+                top = self.heading_px() + row as i32 * ROW_PX;
                 canvas.draw_text(&mark.label, &label(colour), (left, top + ROW_PX / 2))?;
             } else if last_line == Some(x) {
                 continue;
@@ -138,8 +144,13 @@ impl Plot {
 
 impl Render for Plot {
     fn render(&self) -> Markup {
-        // `plotters` escapes the text in its drawing.
-        html! { figure.scroll role="img" aria-label=(self.title) { (PreEscaped(self.svg())) } }
+        // Shrinking the wide drawing would make its text too small for a phone.
+        let narrow = Self { size_px: NARROW_PX, ..self.clone() };
+        // `plotters` escapes the text in its drawings.
+        html! { figure role="img" aria-label=(self.title) {
+            .on-wide { (PreEscaped(self.svg())) }
+            .on-narrow { (PreEscaped(narrow.svg())) }
+        } }
     }
 }
 

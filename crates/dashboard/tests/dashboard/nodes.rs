@@ -12,6 +12,7 @@ use tallyfern_admin::{
 use tallyfern_dashboard::Dashboard;
 use tallyfern_wire::{GroupId, RelayId, directory};
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 use tokio::runtime::Runtime;
 
 pub const HOSTILE_TEXT: &str = "<b>bold</b><img src=x onerror=\"alert('&amp;')\">";
@@ -36,6 +37,8 @@ impl Source for Script {
 
 pub struct Nodes {
     running: BTreeMap<String, (Script, Server)>,
+    /// Kept, so that no other program gets them while the dashboard still asks.
+    dead_ports: Vec<TcpSocket>,
     network: Network,
     runtime: Runtime,
     _data_dir: TempDir,
@@ -67,7 +70,7 @@ impl Nodes {
             (GroupId(group), ids.map(|id| start(format!("tower-{id}"), tower(id))).collect())
         });
         let network = Network { chain, relays, groups: groups.collect() };
-        Self { running, network, runtime, _data_dir: data_dir }
+        Self { running, dead_ports: Vec::new(), network, runtime, _data_dir: data_dir }
     }
 
     pub fn dashboard(&self) -> Dashboard {
@@ -80,7 +83,12 @@ impl Nodes {
     }
 
     pub fn stop(&mut self, name: &str) {
-        self.runtime.block_on(self.running.remove(name).unwrap().1.stop());
+        let (_, server) = self.running.remove(name).unwrap();
+        let (address, port) =
+            (server.access.address.parse().unwrap(), TcpSocket::new_v4().unwrap());
+        self.runtime.block_on(server.stop());
+        port.set_reuseaddr(true).and_then(|()| port.bind(address)).unwrap();
+        self.dead_ports.push(port);
     }
 
     pub fn fail(&self, name: &str) {
