@@ -84,8 +84,8 @@ fn report(sides: &[Side], meters: &[Vec<Meter>], batch: usize, payments: usize) 
     println!("\nBatches of {batch}: CPU in µs and bytes for each payment, median (range)\n");
     println!(
         "| side | four parties | LDK ÷ this | payer | its relay | payee's relay | payee | towers \
-         | payer's link | payee's link | both links |\n|{}",
-        " --- |".repeat(11)
+         | handshakes | payer's link | payee's link | both links |\n|{}",
+        " --- |".repeat(12)
     );
     let ldk = sides.iter().position(|&side| side == Side::Ldk).map(|at| &meters[at]);
     for (side, runs) in sides.iter().zip(meters) {
@@ -100,7 +100,7 @@ fn report(sides: &[Side], meters: &[Vec<Meter>], batch: usize, payments: usize) 
             Some([least, median, most]) => print!(" {median:.1} ({least:.1}–{most:.1}) |"),
             None => print!(" |"),
         }
-        for party in Party::PATH.into_iter().chain([Party::Towers]) {
+        for party in Party::PATH.into_iter().chain([Party::Towers, Party::Handshakes]) {
             print!(" {:.0} |", each(&|meter| meter.cpu_ns[party], 1000.0)[1]);
         }
         let [payer, payee] =

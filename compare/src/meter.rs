@@ -13,6 +13,8 @@ pub enum Party {
     Payee,
     /// All three. Lightning's side has none.
     Towers,
+    /// The curve operations of Noise's handshakes, at both ends.
+    Handshakes,
 }
 
 impl Party {
@@ -20,7 +22,7 @@ impl Party {
 }
 
 #[derive(Clone, Copy, Default)]
-pub struct PerParty([u64; 5]);
+pub struct PerParty([u64; 6]);
 
 impl Index<Party> for PerParty {
     type Output = u64;

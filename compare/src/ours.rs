@@ -1,9 +1,11 @@
 //! The real wallet, relay and tower logic, in the fuzzer's world.
 
 use std::collections::BTreeMap;
+use std::hint::black_box;
 
 use tallyfern_fuzz::world::{DIRECTORY, Disks, KEYS, Payload, Who, World};
 use tallyfern_wallet::{Event, Expiry, Opening, Order};
+use tallyfern_wire::crypto::{DhKey, DhPublic, Secret};
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 
 use crate::Path;
@@ -29,6 +31,14 @@ fn party(who: Who) -> Party {
         Who::Relay(0) => Party::PayersRelay,
         Who::Relay(_) => Party::PayeesRelay,
         Who::Tower(_) => Party::Towers,
+    }
+}
+
+/// The work of Noise IK: at each end, a new key and four agreements.
+fn shake_hands(other: &DhPublic) {
+    for _end in 0..2 {
+        let key = DhKey::new(Secret::random());
+        (0..4).for_each(|_| _ = black_box(key.agree(other)));
     }
 }
 
@@ -71,7 +81,10 @@ impl Network {
     fn deliver_all(&mut self, meter: &mut Meter) {
         while let Some(packet) = self.world.network.queue.pop_front() {
             let bytes = match &packet.payload {
-                Payload::Hello(_, hello) => hello.len() + HANDSHAKE_BYTES,
+                Payload::Hello(key, hello) => {
+                    meter.charge(Party::Handshakes, || shake_hands(key));
+                    hello.len() + HANDSHAKE_BYTES
+                }
                 Payload::Frame(frame) => frame.len() + FRAME_OVERHEAD_BYTES,
                 Payload::Closed => 0,
             };
