@@ -27,16 +27,19 @@ impl<S: Store> Ledger<S> {
         id: FaucetId,
         grants: &[(VerifyKey, Amount)],
     ) -> Result<Vec<Coin>, Refusal> {
-        Refusal::unless_within("faucet outputs", grants.len() as u64, MAX_FAUCET_OUTPUTS as u64)?;
-        let output = |&(key, amount): &(VerifyKey, Amount)| {
-            Refusal::unless_within("a coin's amount", amount, MAX_AMOUNT)?;
-            let script = coin_script(&key);
-            Ok(pay(script.ok_or_else(|| Refusal(format!("{key} is not a valid key")))?, amount))
-        };
-        let txid = self.mint(id, grants.iter().map(output).collect::<Result<_, Refusal>>()?)?;
+        self.grant(id, outputs(grants)?)
+    }
+
+    pub(crate) fn grant(
+        &mut self,
+        id: FaucetId,
+        outputs: Vec<TxOut>,
+    ) -> Result<Vec<Coin>, Refusal> {
+        let amounts: Vec<_> = outputs.iter().map(|out| out.value.to_sat()).collect();
+        let txid = self.mint(id, outputs)?;
         self.store_promises();
-        let coin = |(vout, &(_, amount))| Coin { outpoint: OutPoint::new(txid, vout), amount };
-        Ok((0..).zip(grants).map(coin).collect())
+        let coin = |(vout, amount)| Coin { outpoint: OutPoint::new(txid, vout), amount };
+        Ok((0..).zip(amounts).map(coin).collect())
     }
 
     /// A new output with any script, confirmed in the next block and spendable at once.
@@ -61,6 +64,22 @@ impl<S: Store> Ledger<S> {
         }
         Ok(txid)
     }
+}
+
+/// Checking the keys is most of a grant's work, and needs no ledger.
+pub(crate) fn outputs(grants: &[(VerifyKey, Amount)]) -> Result<Vec<TxOut>, Refusal> {
+    Refusal::unless_within("faucet outputs", grants.len() as u64, MAX_FAUCET_OUTPUTS as u64)?;
+    let mut outputs = Vec::with_capacity(grants.len());
+    for same_key in grants.chunk_by(|a, b| a.0 == b.0) {
+        let key = same_key[0].0;
+        let script =
+            coin_script(&key).ok_or_else(|| Refusal(format!("{key} is not a valid key")))?;
+        for &(_, amount) in same_key {
+            Refusal::unless_within("a coin's amount", amount, MAX_AMOUNT)?;
+            outputs.push(pay(script.clone(), amount));
+        }
+    }
+    Ok(outputs)
 }
 
 pub(super) fn pay(script_pubkey: ScriptBuf, amount: Amount) -> TxOut {

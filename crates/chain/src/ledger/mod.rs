@@ -2,7 +2,7 @@
 //! the same blocks.
 
 pub(crate) mod admission;
-mod faucet;
+pub(crate) mod faucet;
 mod flood;
 mod mempool;
 mod mining;

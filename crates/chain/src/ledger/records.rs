@@ -136,7 +136,7 @@ impl<'a, R: Read> History<'a, R> {
     }
 
     /// Every transaction has an output 0, and spent outputs are kept.
-    pub(super) fn height_of(&self, txid: Txid) -> Option<Height> {
+    pub fn height_of(&self, txid: Txid) -> Option<Height> {
         self.output(OutPoint::new(txid, 0)).map(|output| output.height)
     }
 

@@ -5,6 +5,7 @@ mod config;
 mod disk;
 mod node;
 mod pages;
+mod turns;
 
 use std::convert::Infallible;
 use std::io;

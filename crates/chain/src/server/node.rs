@@ -17,12 +17,16 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use super::config::{Config, check_block_ms, check_block_txs};
 use super::disk::{DiskStore, DiskView};
 use super::pages::{PageCache, page};
-use crate::ledger::admission::{self, Route};
+use super::turns::Turns;
+use crate::ledger::admission::{self, Package, Route};
+use crate::ledger::faucet;
 use crate::ledger::records::History;
 use crate::protocol::{BATCH_BYTES, ControlRequest, MAX_REQUEST_ITEMS, Position, Request};
 use crate::{Cursor, Ledger, Refusal, Rejection};
 
 const TIP_WAIT: Duration = Duration::from_secs(1);
+/// Waking every core costs more than checking fewer packages than this.
+const MIN_PARALLEL_ITEMS: usize = 128;
 const MAX_MINED_BLOCKS: u64 = 1_000_000;
 
 pub(super) type Answer = Arc<Vec<u8>>;
@@ -38,8 +42,7 @@ struct Published {
 pub(super) struct Node {
     ledger: Mutex<Ledger<DiskStore>>,
     published: watch::Sender<Published>,
-    /// Broadcasts take turns, so that three towers' copies of a penalty cost one script check.
-    broadcast_turn: Mutex<()>,
+    turns: Turns,
     block_ms: watch::Sender<Option<u64>>,
     pages: PageCache,
     /// The last field, so that its channel closes only once the disk is free.
@@ -54,7 +57,7 @@ impl Node {
         Ok(Self {
             published: watch::Sender::new(Published { tip: ledger.tip(), view }),
             ledger: Mutex::new(ledger),
-            broadcast_turn: Mutex::default(),
+            turns: Turns::default(),
             block_ms: watch::Sender::new(Some(config.block_ms)),
             pages: PageCache::default(),
             failures,
@@ -96,13 +99,11 @@ impl Node {
             Request::Coins(key) => {
                 self.read(published.view, move |view| ok(History(view).coins(&key))).await?
             }
-            Request::Broadcast(packages) => {
-                let _turn = self.broadcast_turn.lock().await;
-                ok(self.offer(packages, Route::Mempool).await?)
-            }
+            Request::Broadcast(packages) => ok(self.broadcast(published.view, packages).await?),
             Request::FeeRate => ok(self.with_ledger(|ledger| ledger.fee_rate()).await?),
             Request::Faucet(id, grants) => {
-                encode(self.with_ledger(move |ledger| ledger.faucet_once(id, &grants)).await?)
+                let outputs = spawn_blocking(move || faucet::outputs(&grants)).await?;
+                encode(self.with_ledger(move |ledger| ledger.grant(id, outputs?)).await?)
             }
             Request::Blocks(position) => self.next_page(position).await?,
         })
@@ -112,7 +113,8 @@ impl Node {
         Ok(match request {
             ControlRequest::Mine { blocks } => encode(self.mine(blocks).await?),
             ControlRequest::Force(txs) => {
-                ok(self.offer(txs.into_iter().map(|tx| vec![tx]).collect(), Route::Forced).await?)
+                let packages = in_parallel(txs, |tx| admission::package(vec![tx])).await?;
+                ok(self.offer(packages, Route::Forced).await?)
             }
             ControlRequest::Flood { txs, blocks, fee_multiple } => encode(
                 self.with_ledger(move |ledger| ledger.flood(txs, blocks, fee_multiple)).await?,
@@ -162,13 +164,37 @@ impl Node {
         Ok(allowed.map(|()| self.tip()))
     }
 
-    /// Hashes and script checks run on every core, with the ledger unlocked.
+    /// Nodes offer a transaction until they see it confirm, so many are in `view` already.
+    async fn broadcast(
+        self: &Arc<Self>,
+        view: DiskView,
+        packages: Vec<Vec<Transaction>>,
+    ) -> Result<Vec<Result<(), Rejection>>> {
+        let unconfirmed = move |view: &DiskView| {
+            let new = |txs| {
+                let mut offers = admission::package(txs)?;
+                if offers.iter().all(|offer| History(view).height_of(offer.txid).is_some()) {
+                    offers.clear();
+                }
+                Ok(offers)
+            };
+            packages.into_iter().map(new).collect::<Vec<Package>>()
+        };
+        let packages = self.read(view, unconfirmed).await?;
+        let txids: Vec<_> = packages.iter().flatten().flatten().map(|offer| offer.txid).collect();
+        if txids.is_empty() {
+            return Ok(packages.into_iter().map(|package| package.map(drop)).collect());
+        }
+        let _turn = self.turns.take(txids).await;
+        self.offer(packages, Route::Mempool).await
+    }
+
+    /// Script checks run on every core, with the ledger unlocked.
     async fn offer(
         self: &Arc<Self>,
-        packages: Vec<Vec<Transaction>>,
+        packages: Vec<Package>,
         route: Route,
     ) -> Result<Vec<Result<(), Rejection>>> {
-        let packages = in_parallel(packages, admission::package).await?;
         let screened = self.with_ledger(move |ledger| ledger.screen(packages, route)).await?;
         let verified = in_parallel(screened, |package| package?.check_scripts()).await?;
         self.with_ledger(move |ledger| ledger.admit(verified, route)).await
@@ -201,11 +227,11 @@ impl Node {
         .await?
     }
 
-    async fn read(
+    async fn read<T: Send + 'static>(
         self: &Arc<Self>,
         view: DiskView,
-        work: impl FnOnce(&DiskView) -> Answer + Send + 'static,
-    ) -> Result<Answer> {
+        work: impl FnOnce(&DiskView) -> T + Send + 'static,
+    ) -> Result<T> {
         let node = self.clone();
         spawn_blocking(move || {
             let answer = work(&view);
@@ -222,7 +248,11 @@ async fn in_parallel<T: Send + 'static, U: Send + 'static>(
     items: Vec<T>,
     work: fn(T) -> U,
 ) -> Result<Vec<U>> {
-    Ok(spawn_blocking(move || items.into_par_iter().map(work).collect()).await?)
+    let all = move || match items.len() {
+        ..MIN_PARALLEL_ITEMS => items.into_iter().map(work).collect(),
+        _ => items.into_par_iter().with_min_len(MIN_PARALLEL_ITEMS / 4).map(work).collect(),
+    };
+    Ok(spawn_blocking(all).await?)
 }
 
 fn statuses(view: &DiskView, outpoints: &[OutPoint]) -> Vec<OutputStatus> {

@@ -89,7 +89,7 @@ impl Shard {
 
     /// Until `orders` closes.
     pub async fn run(mut self, mut orders: mpsc::Receiver<Order>) -> io::Result<()> {
-        let (mut alarm, mut arrived) = (Alarm::new()?, Vec::new());
+        let (mut alarm, mut arrived) = (Alarm::new(self.common.world.rtt_ms)?, Vec::new());
         while !orders.is_closed() {
             let slice_end = Instant::now() + SLICE;
             while Instant::now() < slice_end && self.do_next() {}
