@@ -45,6 +45,8 @@ struct Friendly {
 
 /// A peer finishes a friendly close at once. A phone may sleep first.
 const FRIENDLY_BLOCKS: (Height, Height) = (DEFAULT_EXPIRY_BLOCKS / 24, DEFAULT_EXPIRY_BLOCKS);
+/// How long an ended channel is kept for a phone that may be lost and still needs it.
+const BACKUP_BLOCKS: Height = 2 * MAX_EXPIRY_BLOCKS;
 /// Leaves most of each block to others.
 const RETIREMENT_CLOSES_PER_BLOCK: usize = 200;
 
@@ -116,6 +118,11 @@ impl Relay {
             self.height() + if is_trunk { FRIENDLY_BLOCKS.0 } else { FRIENDLY_BLOCKS.1 };
         let friendly = Some(Friendly { guest_payout, tx, patient_until });
         self.begin_close(tag, Close { friendly, ..Close::default() });
+    }
+
+    /// For a restored wallet. The relay gets the same from either transaction.
+    pub(crate) fn redirect_farewell(&mut self, tag: Tag, payout: VerifyKey) {
+        self.edit_close(tag).friendly.iter_mut().for_each(|it| it.guest_payout = payout);
     }
 
     pub(crate) fn agreed_payout(&self, tag: &Tag) -> Option<VerifyKey> {
@@ -241,7 +248,9 @@ impl Relay {
         if is_final(last_spend, tip) {
             self.collect(tag, &resolution.coins);
         }
-        if is_buried(&resolution, tip) {
+        let news_until = (is_buried(&resolution, tip) && self.has_news_in(tag))
+            .then_some(last_spend + BACKUP_BLOCKS);
+        if is_buried(&resolution, tip) && news_until.is_none_or(|height| height <= tip) {
             return self.bury(tag);
         }
         let friendly = self
@@ -255,6 +264,7 @@ impl Relay {
         let looks = [
             resolution.wake_at,
             patient_until,
+            news_until,
             (!resolution.packages.is_empty()).then_some(tip + 1),
             resolution.last_spend.map(|height| height + FINALITY_BLOCKS),
             resolution.done.then_some(last_spend + kept_blocks(&resolution)),
@@ -363,9 +373,11 @@ impl Relay {
     }
 
     fn bury(&mut self, tag: Tag) {
+        self.drop_news_in(tag);
         self.edit_close(tag).fee_coin.inspect(|&coin| self.purse.release(coin));
         self.set_followed(tag, false);
         self.chain.unsettled.remove(&tag);
+        self.chain.unresolved.remove(&tag);
         let record = self.channels.get(&tag).expect("it is closing");
         // A phone that closed a splice's new channel may never have named it.
         if let Party::Phone { id, .. } = record.party {
@@ -383,7 +395,7 @@ fn is_buried(resolution: &Resolution, tip: tallyfern_wire::Height) -> bool {
 
 /// A lost phone needs the channel's backup for as long as any of its money is under a script.
 fn kept_blocks(resolution: &Resolution) -> Height {
-    if resolution.guest_has_more { 2 * MAX_EXPIRY_BLOCKS } else { BURIED_BLOCKS }
+    if resolution.guest_has_more { BACKUP_BLOCKS } else { BURIED_BLOCKS }
 }
 
 fn spends_from(tx: &Transaction, parent: bitcoin::Txid) -> bool {

@@ -18,6 +18,7 @@ mod liquidity;
 mod load;
 mod mail;
 mod members;
+mod news;
 mod opening;
 mod outbox;
 mod pace;

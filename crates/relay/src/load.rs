@@ -5,6 +5,7 @@ use std::thread;
 use bitcoin::OutPoint;
 use tallyfern_chain::Cursor;
 use tallyfern_replica::StateView;
+use tallyfern_wire::backup::Receipt;
 use tallyfern_wire::codec::DecodeError;
 use tallyfern_wire::{PaymentHash, PhoneId, RelayId, Tag};
 
@@ -37,6 +38,7 @@ pub(crate) struct Tables {
     pub mail: PagedTable<PaymentHash, Mail>,
     pub paging: Paging,
     pub members: Table<PhoneId, Member>,
+    pub receipts: Table<PaymentHash, Vec<Receipt>>,
     pub forwardings: Forwardings,
     pub coins: Table<OutPoint, OwnCoin>,
     pub cursor: Table<(), Cursor>,
@@ -65,6 +67,7 @@ impl Relay {
             mail: mail.0,
             paging: Paging::load(state)?,
             members: members?,
+            receipts: Table::load(state, b'x')?,
             forwardings: Forwardings::load(state)?,
             coins: Table::load(state, b'o')?,
             cursor: Table::load(state, CURSOR_PREFIX)?,

@@ -263,6 +263,7 @@ impl Relay {
                 session.letters.forget(face);
             }
             self.give_back(hash);
+            self.on_news_shown(phone);
         }
     }
 
@@ -295,6 +296,7 @@ impl Relay {
         }
         let mail = self.mail.remove(&hash).expect("it was just found");
         let face = mail.letter.face;
+        self.tidy_receipts(&hash);
         self.chain.due.remove(&mail.past_cutoff());
         self.account(mail.payee).mailbox.remove(&(face.expiry, hash));
         if let Some(session) = self.touch(&mail.payee)

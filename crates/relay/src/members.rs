@@ -3,11 +3,12 @@
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::backup::{Backup, ChannelBackup, SentBackup};
 use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::{ConnectionId, PhoneId, Tag, codec};
 
 use crate::Relay;
-use crate::channels::{Party, Phase};
+use crate::channels::Party;
 use crate::relay::Account;
 
 const BACKUP_PART_BYTES: usize = 8000;
@@ -60,31 +61,38 @@ impl Relay {
         }
     }
 
+    pub(crate) fn close_spare(&mut self, phone: PhoneId, tag: Tag) {
+        let is_theirs = |it: &Account| it.channel == Some(tag) || it.closing.contains(&tag);
+        if self.accounts.get(&phone).is_some_and(is_theirs) && !self.is_published(&tag) {
+            self.force_close(tag, "its phone was restored, and has another channel");
+        }
+    }
+
     fn channel_backup(&self, account: &Account, tag: &Tag) -> Option<ChannelBackup> {
         let record = self.channels.get(tag)?;
         let Party::Phone { ticket, salt, .. } = record.party else { return None };
-        let is_closing = matches!(record.phase, Phase::Closing(_));
-        let payments = account.payments.iter().filter_map(|hash| self.payments.get(hash));
-        let sent = payments.filter(|it| it.channel == *tag && it.is_backed_up(is_closing)).map(
-            |payment| SentBackup {
-                face: payment.face,
-                fee: payment.fee,
-                label: payment.label.to_vec(),
-            },
-        );
+        // A restored wallet can finish a friendly close, if that is the only one it has to see to.
+        let awaits_phone =
+            |tag: &&Tag| self.agreed_payout(tag).is_some() && !self.is_published(tag);
+        let current =
+            account.channel.as_ref().or_else(|| account.closing.iter().find(awaits_phone));
+        let is_closing = current != Some(tag);
+        let sent: Vec<_> = (self.payments_in(*tag).filter(|it| it.has_hold || it.is_unshown()))
+            .map(|it| SentBackup { face: it.face, fee: it.fee, label: it.label.to_vec() })
+            .collect();
+        // Money whose claim lock is gone belongs to no channel, and goes with the latest.
+        let signed_at = |tag: &Tag| self.channels.get(tag).map(|record| record.signed_at);
+        let latest = account.channel.or(account.closing.iter().copied().max_by_key(signed_at));
         let mail = account.mailbox.iter().filter_map(|(_, hash)| self.mail.get(hash));
-        let is_here = |claim: Option<Tag>| claim.map_or(!is_closing, |claim| claim == *tag);
-        let claimed =
-            mail.filter(|it| is_here(it.claim) && (it.claim.is_some() || it.is_pending()));
-        let (sent, claimed) =
-            (sent.collect(), claimed.map(|mail| (mail.letter.clone(), mail.preimage)).collect());
-        Some(ChannelBackup {
-            salt,
-            ticket,
-            mirror: record.channel.mirror(),
-            is_closing,
-            sent,
-            claimed,
-        })
+        let claimed: Vec<_> = mail
+            .filter(|it| it.claim.or(latest.filter(|_| it.is_pending())) == Some(*tag))
+            .map(|mail| (mail.letter.clone(), mail.preimage))
+            .collect();
+        let faces = sent.iter().map(|it| it.face).chain(claimed.iter().map(|it| it.0.face));
+        let receipts = faces.flat_map(|Face { hash, .. }| {
+            self.receipts.get(&hash).into_iter().flatten().map(move |&receipt| (hash, receipt))
+        });
+        let (receipts, mirror) = (receipts.collect(), record.channel.mirror());
+        Some(ChannelBackup { salt, ticket, mirror, is_closing, sent, claimed, receipts })
     }
 }

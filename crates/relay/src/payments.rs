@@ -39,7 +39,7 @@ pub(crate) struct Payment {
     pub trunk: Option<Tag>,
     /// The hold is in a live state, or on chain.
     pub has_hold: bool,
-    /// The payer has the outcome and, if that is in doubt, has handed out its token.
+    /// The payer has shown the outcome and, if that is in doubt, has handed out its token.
     payer_done: bool,
     /// Until the payee's relay has it.
     pub refund_token: Option<Box<RefundToken>>,
@@ -67,14 +67,13 @@ impl Payment {
         }
     }
 
-    /// While its hold stands it is in the backup, and so a restored wallet may need to hear it.
+    /// A wallet that was restored while the hold stood may need to hear it too.
     pub fn untold_outcome(&self) -> Option<Outcome> {
         self.outcome().filter(|_| !self.payer_done || self.has_hold)
     }
 
-    /// A breach ends every hold at once, and the payer has yet to hear how its payments ended.
-    pub fn is_backed_up(&self, is_closing: bool) -> bool {
-        self.has_hold || is_closing && !self.payer_done
+    pub fn is_unshown(&self) -> bool {
+        !self.payer_done
     }
 
     pub fn preimage(&self) -> Option<Preimage> {
@@ -242,11 +241,12 @@ impl Relay {
         }
     }
 
-    /// The payer stored the outcome before it signed the hold away.
+    /// The payer showed a delivery as it signed the hold away. A refund it shows only once towers
+    /// have made that safe (R5), and then it says so.
     pub(crate) fn on_hold_gone(&mut self, hash: PaymentHash) {
         let payment = self.payments.edit(&hash).expect("a hold keeps its record");
         payment.has_hold = false;
-        payment.payer_done |= !payment.is_in_doubt();
+        payment.payer_done |= payment.preimage().is_some();
         self.tidy_payment(hash);
     }
 
@@ -428,6 +428,7 @@ impl Relay {
         if self.payments.get(&hash).is_some_and(is_told) {
             self.payments.edit(&hash).expect("it was just found").payer_done = true;
             self.tidy_payment(hash);
+            self.on_news_shown(phone);
         }
     }
 
@@ -443,6 +444,7 @@ impl Relay {
             (payment.payer_done, payment.refund_token) = (true, Some(Box::new(token)));
             let (relay, face) = (payment.payee_relay, payment.face);
             self.peer(relay).outbox.push(Errand::Verdict, face);
+            self.on_news_shown(phone);
         }
         self.touch(&phone).expect("it has just spoken").tell(&ToPhone::TokenStored(hash));
     }
@@ -469,6 +471,7 @@ impl Relay {
             self.chain.due.remove(&payment.past_cutoff());
             self.chain.due.remove(&(payment.face.expiry, Due::Payment(hash)));
             self.account(payment.payer).payments.remove(&hash);
+            self.tidy_receipts(&hash);
         }
     }
 }

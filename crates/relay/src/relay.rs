@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_channel::Violation;
+use tallyfern_wire::backup::Receipt;
 use tallyfern_wire::crypto::{DhKey, DhPublic, SignKey};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::{ConnectionId, Height, PaymentHash, PhoneId, RelayId, Tag, frame};
@@ -37,6 +38,8 @@ pub struct Relay {
     pub(crate) mail: PagedTable<PaymentHash, Mail>,
     pub(crate) paging: Paging,
     pub(crate) members: Table<PhoneId, Member>,
+    /// For backups, newest first.
+    pub(crate) receipts: Table<PaymentHash, Vec<Receipt>>,
     pub(crate) forwardings: Forwardings,
     pub(crate) liquidity: Liquidity,
     pub(crate) purse: Purse,
@@ -89,6 +92,7 @@ impl Relay {
         now_ms: u64,
     ) -> Self {
         let crate::load::Tables {
+            receipts,
             channels,
             payments,
             mail,
@@ -107,6 +111,7 @@ impl Relay {
             paging,
             members,
             forwardings,
+            receipts,
             liquidity: Liquidity::default(),
             purse: Purse::new(settings.seed.coin_key(), coins),
             chain: ChainState::new(cursor),
@@ -258,6 +263,7 @@ impl Relay {
         self.mail.write_changes(&mut turn.batch);
         self.paging.write_changes(&mut turn.batch);
         self.members.write_changes(&mut turn.batch);
+        self.receipts.write_changes(&mut turn.batch);
         self.forwardings.write_changes(&mut turn.batch);
         self.purse.write_changes(&mut turn.batch);
         self.chain.write_changes(&mut turn.batch);

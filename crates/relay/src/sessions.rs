@@ -27,6 +27,8 @@ pub(crate) struct Session {
     unpaid_efforts: u32,
     /// The phone's channel, if this relay has the one that the hello named.
     pub tag: Option<Tag>,
+    /// The hello named a channel that has been spliced or forgotten.
+    pub names_gone_channel: bool,
     pub stage: Stage,
     frames: Frames,
     pub agenda: Agenda,
@@ -117,8 +119,11 @@ impl Relay {
         if tag.is_some() && tag == self.account(phone).channel {
             self.leave_replaced(phone, Height::MAX);
         }
+        let record = tag.and_then(|tag| self.channels.get(&tag));
+        let is_gone = record.is_none_or(|it| matches!(it.phase, Phase::Replaced { .. }));
         let session = Session {
             phone,
+            names_gone_channel: channel.is_some() && is_gone,
             attempt,
             tag,
             stage: Stage::Greeting { at_ms: self.now_ms + TOWER_WAIT_MS },
@@ -280,6 +285,11 @@ impl Relay {
                 tag.into_iter().for_each(|tag| self.on_reveal(tag, &preimages))
             }
             ToRelay::AskVerdict(hash) => self.answer_verdict(connection, hash),
+            ToRelay::CloseSpare(tag) => self.close_spare(phone, tag),
+            ToRelay::AskOutcome(hash) => self.answer_outcome(connection, hash),
+            ToRelay::Receipt(hash, receipt) => self.on_receipt(phone, hash, receipt),
+            ToRelay::VerdictStored(_) | ToRelay::OutcomeStored(_)
+                if !self.is_newest_copy(connection) => {}
             ToRelay::Decline(hash) | ToRelay::VerdictStored(hash) => {
                 self.on_payee_done(phone, hash)
             }

@@ -90,9 +90,9 @@ impl Relay {
     }
 
     pub(crate) fn on_spliced(&mut self, old: Tag, new: Tag) {
-        let holds = self.edit_channel(&new).channel.state().locks.clone();
-        for hold in holds {
-            self.payments.edit(&hold.hash).into_iter().for_each(|payment| payment.channel = new);
+        // Those whose refund the phone has yet to show go along with those that are held.
+        for hash in self.payments_in(old).map(|it| it.face.hash).collect::<Vec<_>>() {
+            self.payments.edit(&hash).into_iter().for_each(|payment| payment.channel = new);
         }
         let Some(record) =
             self.channels.edit(&old).filter(|it| matches!(it.phase, Phase::Splicing))
@@ -165,6 +165,13 @@ impl Relay {
             .filter(|_| self.session(connection).splice != Splice::Invited);
         if let Some(tag) = tag.filter(|tag| self.can_part(tag)) {
             self.close_as_friends(tag, payout, None);
+        } else if let Some(tag) =
+            tag.filter(|tag| self.agreed_payout(tag).is_some_and(|it| it != payout))
+        {
+            self.session(connection).count_unpaid_effort()?;
+            self.redirect_farewell(tag, payout);
+            let news = self.closing_news(&tag);
+            self.session(connection).tell(&news);
         }
         Ok(())
     }

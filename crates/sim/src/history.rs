@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use bitcoin::Transaction;
 use tallyfern_channel::Channel;
 use tallyfern_wallet::{Event, Payment};
-use tallyfern_wire::channel::Side;
+use tallyfern_wire::channel::{ClaimLock, Side};
 use tallyfern_wire::phone::Release;
 use tallyfern_wire::{Amount, Height, PaymentHash, Tag};
 
@@ -59,6 +59,8 @@ pub struct History {
     pub findings: Vec<Finding>,
     /// Each phone's side of each of its channels, in the newest state that it has stored.
     pub channels: BTreeMap<Tag, (usize, Channel)>,
+    /// The claim locks of each channel when a copy of its wallet first stored it as closing.
+    pub closing_claims: BTreeMap<Tag, Vec<ClaimLock>>,
     /// The channels whose users asked for a close.
     pub user_closes: BTreeSet<Tag>,
     /// The channels in which a revoked state was published, with their phone and the side that did it.

@@ -1,5 +1,6 @@
 //! All that the wallet stores besides its payments.
 
+use std::collections::BTreeMap;
 use std::ops::Deref;
 
 use bitcoin::Transaction;
@@ -18,7 +19,9 @@ use crate::opening::Next;
 use crate::recovery::Recovery;
 use crate::{CloseReport, Opening};
 
-const ACCOUNT_VERSION: u8 = 1;
+const ACCOUNT_VERSION: u8 = 2;
+/// The fields that version 2 added at the end, all empty.
+const ADDED_SINCE_VERSION_1: [u8; 3] = [0; 3];
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Account {
@@ -46,6 +49,18 @@ pub(crate) struct Account {
     pub recovery: Option<Recovery>,
     /// A restored wallet has yet to look for its coins.
     pub scans: bool,
+    /// Relays that may not have heard that their news was shown, and the tries left for each.
+    pub owed_visits: BTreeMap<RelayId, u8>,
+    /// Relays that have yet to give a restored wallet their backup, likewise.
+    pub unasked: BTreeMap<RelayId, u8>,
+    /// The channel index that the look for coins has reached.
+    pub scanned: u32,
+}
+
+/// Drops a relay that has no tries left.
+pub(crate) fn spend_try(tries: &mut BTreeMap<RelayId, u8>, relay: RelayId) {
+    let left = tries.remove(&relay).and_then(|left| left.checked_sub(1));
+    tries.extend(left.map(|left| (relay, left)));
 }
 
 /// Names a channel and all its splices: the index of the first.
@@ -115,6 +130,8 @@ pub(crate) enum Claims {
     Guarded,
     /// A backup has locks that its letters do not explain. They are neither opened nor cancelled.
     Unknown,
+    /// The phone has given its word that it will not reveal.
+    Refused,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,6 +173,11 @@ impl Home {
         }
     }
 
+    /// Of a channel that is not the current one: it came from a backup, and only its relay can end it.
+    pub fn is_spare(&self) -> bool {
+        self.restored && self.report().is_some_and(|report| report.ending.is_none())
+    }
+
     pub fn is_closed(&self) -> bool {
         matches!(self.phase, Phase::Closed(_))
     }
@@ -181,7 +203,7 @@ impl Home {
     }
 
     pub fn has_revealed(&self) -> bool {
-        self.claims != Claims::Untouched
+        !matches!(self.claims, Claims::Untouched | Claims::Refused)
     }
 }
 
@@ -211,12 +233,19 @@ impl StoredAccount {
             move_is_stored: true,
             recovery: None,
             scans: false,
+            owed_visits: BTreeMap::new(),
+            unasked: BTreeMap::new(),
+            scanned: 0,
         };
         Self { account, changed: true }
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        Ok(Self { account: codec::decode_versioned(ACCOUNT_VERSION, bytes)?, changed: false })
+        let account = match bytes {
+            [1, fields @ ..] => codec::decode(&[fields, &ADDED_SINCE_VERSION_1].concat())?,
+            _ => codec::decode_versioned(ACCOUNT_VERSION, bytes)?,
+        };
+        Ok(Self { account, changed: false })
     }
 
     pub fn edit(&mut self) -> &mut Account {

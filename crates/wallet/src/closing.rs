@@ -6,7 +6,7 @@ use bitcoin::OutPoint;
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::closing::{Closing, Ending, Fate, HoldChoice, Resolution, Standing};
 use tallyfern_channel::tx::ChainView;
-use tallyfern_channel::{Channel, LiveState};
+use tallyfern_channel::{Channel, LiveState, records};
 use tallyfern_wire::chain::{self, Spend, is_commitment};
 use tallyfern_wire::channel::{Coin, Lock};
 use tallyfern_wire::deadlines::{SETTLE_BLOCKS, is_final};
@@ -15,7 +15,7 @@ use tallyfern_wire::{Amount, Height, PaymentHash};
 
 use crate::account::{Claims, Home, Line, OwnCoin, Phase, Wish};
 use crate::reading::Facts;
-use crate::{Event, IncomingStage, OutgoingStage, Wallet};
+use crate::{Event, Incoming, IncomingStage, OutgoingStage, Wallet};
 
 /// A relay could stall many claims with windows this short, and publish more than they can hold.
 const SHORT_WINDOW_BLOCKS: u16 = 30;
@@ -110,7 +110,11 @@ impl Wallet {
                 && sent.returned_after.is_none()
                 && !self.is_locked(&sent.face.hash)
         });
-        unsigned.iter().for_each(|hash| self.reject(hash, Rejection::ChannelClosed));
+        // An old copy cannot say that no money moved, as the newest may have paid from the same outbox.
+        match self.account.line(line).is_some_and(|home| home.stale) {
+            true => unsigned.iter().for_each(|hash| self.leave_to_other_copy(hash)),
+            false => unsigned.iter().for_each(|hash| self.reject(hash, Rejection::ChannelClosed)),
+        }
         let proven =
             self.outgoing.select(|sent| matches!(sent.stage, OutgoingStage::Delivered { .. }));
         proven.iter().for_each(|hash| self.outgoing.finish(hash));
@@ -167,39 +171,46 @@ impl Wallet {
             && self.account.line(line).and_then(Home::report).is_some_and(|it| it.ending.is_some())
     }
 
-    /// A relay that never got the preimages has no verdict to send, and says so only when asked.
-    pub(crate) fn ask_verdicts(&mut self) {
-        let Some(at_ms) = self
-            .session()
-            .filter(|it| it.welcomed && self.close_report().is_some())
-            .map(|it| it.ask_verdicts_at_ms)
+    /// The relay says only when asked that it has no news: it never got the preimages, or another
+    /// copy of the wallet has had the news.
+    pub(crate) fn ask_for_news(&mut self) {
+        let Some(at_ms) = self.session().filter(|it| it.welcomed).map(|it| it.ask_for_news_at_ms)
         else {
             return;
         };
-        let pending = self
-            .incoming
-            .select(|got| got.stage == IncomingStage::Pending && self.has_ended_here(got.line));
-        if !pending.is_empty() && self.is_due(at_ms) {
-            pending.into_iter().for_each(|hash| self.say(&ToRelay::AskVerdict(hash)));
+        let got = self.incoming.select(|got| self.awaits_verdict(got));
+        let sent = self.outgoing.select(|sent| sent.awaits_outcome() && self.is_here(sent.line));
+        if got.len() + sent.len() > 0 && self.is_due(at_ms) {
+            got.into_iter().for_each(|hash| self.say(&ToRelay::AskVerdict(hash)));
+            sent.into_iter().for_each(|hash| self.say(&ToRelay::AskOutcome(hash)));
             let next_ms = self.now_ms + self.setup.directory.block_ms;
-            self.talk().ask_verdicts_at_ms = next_ms;
+            self.talk().ask_for_news_at_ms = next_ms;
             self.is_due(next_ms);
         }
     }
 
+    fn awaits_verdict(&self, got: &Incoming) -> bool {
+        let is_restored = got.refund_hash.is_none() && got.settled && got.guarded;
+        got.stage == IncomingStage::Pending
+            && (self.has_ended_here(got.line) || (is_restored && self.is_here(got.line)))
+    }
+
     pub(crate) fn on_unclaimed(&mut self, hash: &PaymentHash) {
+        let Some(got) = self.incoming.get(hash).filter(|got| self.awaits_verdict(got)) else {
+            return;
+        };
         // While the claim can still be taken, only the chain decides it.
-        let is_lost = self.incoming.get(hash).is_some_and(|got| {
-            let is_over = got.settled || self.account.line(got.line).is_some_and(Home::is_closed);
-            got.stage == IncomingStage::Pending
-                && is_over
-                && !(got.delivered && got.settled)
-                && self.has_ended_here(got.line)
-        });
-        if is_lost {
-            self.show_lapsed(hash);
-            self.incoming.finish(hash);
+        let is_over = got.settled || self.account.line(got.line).is_some_and(Home::is_closed);
+        if !is_over || (got.delivered && got.settled) {
+            return;
         }
+        // A relay that has had the preimage drops it only once a verdict has been shown.
+        if got.known_to_relay && got.settled {
+            self.incoming.edit(hash).expect("it is open").stage = IncomingStage::Elsewhere;
+        } else {
+            self.show_lapsed(hash);
+        }
+        self.incoming.finish(hash);
     }
 
     /// Tells whether `facts` had every output that the closes depend on.
@@ -215,7 +226,13 @@ impl Wallet {
         };
         let mut skipped = None;
         match self.account.home.as_ref().zip(spend) {
-            Some((_, spend)) if is_commitment(&spend.tx) => self.begin_closing(false),
+            Some((home, spend)) if is_commitment(&spend.tx) => {
+                let newest = home.channel.newest_state().number;
+                if !home.restored && records::state_number(&spend.tx) > Some(newest) {
+                    self.mark_stale("its channel has closed in a later state");
+                }
+                self.begin_closing(false);
+            }
             Some((home, _)) if own(home) => skipped = home.farewell.is_none().then_some(home.line),
             Some((home, spend)) if !is_final(spend.height, facts.tip) => {
                 skipped = Some(home.line);
@@ -364,6 +381,13 @@ impl Wallet {
         }
         let latest = CloseReport { ending, coins, chain_fees, penalty_taken, penalty_suffered };
         if done {
+            // What looked like a close may have been another copy's splice, into a channel of its own.
+            let home =
+                self.account.line(line).filter(|home| home.restored && home.farewell.is_none());
+            let relay = home
+                .map(|home| home.ticket.relay)
+                .filter(|_| ending.is_some_and(|it| it.commitment.is_none()));
+            relay.into_iter().for_each(|relay| self.ask_later(relay));
             self.account.edit_line(line).phase = Phase::Closed(latest);
             self.emit(Event::Closed);
         } else if known != latest

@@ -209,9 +209,19 @@ impl Wallet {
         host: Signature,
     ) -> Result<(), Violation> {
         let wanted = self.farewell_payout();
+        // The lost phone was leaving, to a key that only the relay's word would give.
+        let own = self
+            .account
+            .usable_home()
+            .filter(|it| it.restored)
+            .map(|it| it.channel.terms().keys.guest);
+        if let Some(own) = own.filter(|&own| own != payout && self.account.next.is_none()) {
+            self.say(&ToRelay::Leave(own));
+            return Ok(());
+        }
         // A signed splice could still win, and the close would then hide the new channel.
         let home = self.account.usable_home().filter(|home| {
-            home.channel.is_at_rest() && !home.restored && self.account.next.is_none()
+            home.channel.is_at_rest() && !self.is_unvouched() && self.account.next.is_none()
         });
         let channel = home
             .map(|home| &home.channel)

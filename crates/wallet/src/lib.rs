@@ -4,6 +4,7 @@
 //! [`phone::Phone`] runs it on a disk and a network.
 
 mod account;
+mod canvass;
 mod choosing;
 mod closing;
 mod funds;
@@ -16,11 +17,14 @@ mod payment;
 pub mod phone;
 mod plain;
 mod reading;
+mod receipts;
 mod receiving;
 mod recovery;
+mod scanning;
 mod session;
 mod towers;
 mod update;
+mod visits;
 mod wallet;
 
 pub use closing::{CloseError, CloseReport};

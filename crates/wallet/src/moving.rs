@@ -15,7 +15,7 @@ use tallyfern_wire::phone::ToRelay;
 use crate::account::{Home, OwnCoin};
 use crate::choosing::was_cheated;
 use crate::session::Session;
-use crate::{IncomingStage, OutgoingStage, Wallet};
+use crate::{OutgoingStage, Wallet};
 
 const MAX_KNOWN_RECORDS: usize = 65_536;
 
@@ -127,36 +127,5 @@ impl Wallet {
         if *unstored == Some(0) {
             self.account.edit().move_is_stored = true;
         }
-    }
-
-    /// An earlier relay is visited, once in each coverage, while it has word of a payment (R3).
-    pub(crate) fn plan_visits(&mut self) {
-        let awaits = |home: &&Home| {
-            let is_untold = |sent: &crate::Outgoing| sent.outcome.is_none() || !sent.is_undecided();
-            self.outgoing.iter().any(|sent| sent.line == home.line && is_untold(sent))
-                || self
-                    .incoming
-                    .iter()
-                    .any(|got| got.line == home.line && got.stage == IncomingStage::Pending)
-        };
-        let relays = self.account.ended.iter().filter(awaits).map(|home| home.ticket.relay);
-        let visits = relays.filter(|&relay| relay != self.account.relay).collect();
-        self.covered().visits = visits;
-    }
-
-    pub(crate) fn is_visiting(&self) -> bool {
-        self.dialled_relay() != self.account.relay
-    }
-
-    pub(crate) fn dialled_relay(&self) -> RelayId {
-        let visit = self.coverage.as_ref().and_then(|coverage| coverage.visits.first().copied());
-        // A wallet that is being restored goes round the relays in its own order.
-        let visit = visit.filter(|_| self.account.recovery.is_none());
-        visit.unwrap_or(self.account.relay)
-    }
-
-    pub(crate) fn end_visit(&mut self) {
-        self.covered().visits.pop_first();
-        self.redial();
     }
 }

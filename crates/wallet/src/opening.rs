@@ -215,7 +215,9 @@ impl Wallet {
                 let (draft, commit) =
                     drafted.or(Err(Violation("the channel that it offers is not valid")))?;
                 // The relay may sign now, and the same keys and coins would make the same channel again.
-                self.account.edit().next_channel = applying.index + 1;
+                self.account.edit().next_channel =
+                    self.account.next_channel.max(applying.index + 1);
+                self.carry_receipts_over(draft.tag());
                 applying.stage = Stage::Committed(Box::new(draft));
                 self.talk().applying = Some(applying);
                 self.say(&ToRelay::Open(Box::new(commit)));

@@ -13,6 +13,7 @@ use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RefundToken, StateNu
 
 use crate::account::{Home, Phase, Wish};
 use crate::payment::Sealing;
+use crate::receipts::Receipts;
 use crate::update::MAX_OWED_RECORDS;
 use crate::{Event, Expiry, Outgoing, OutgoingStage, Wallet};
 
@@ -109,6 +110,7 @@ impl Wallet {
         let unproposed = |sent: &Outgoing| {
             sent.stage == OutgoingStage::Queued
                 && sent.outcome.is_none()
+                && sent.returned_after.is_none()
                 && !self.is_locked(&sent.face.hash)
                 && sent.line == home.line
         };
@@ -244,8 +246,20 @@ impl Wallet {
         let is_open = line
             .and_then(|line| self.account.line(line))
             .is_some_and(|home| home.phase == Phase::Open);
-        if !is_open && !matches!(outcome.ending, Ending::RefundedInDoubt(_)) {
-            self.say(&ToRelay::OutcomeStored(hash));
+        let is_unsigned = |it: &Outgoing| {
+            it.payee.is_some() && it.stage == OutgoingStage::Queued && it.returned_after.is_none()
+        };
+        let was_saved = !matches!(outcome.ending, Ending::NeverSaved(_));
+        if was_saved && self.outgoing.get(&hash).is_some_and(is_unsigned) && !self.is_locked(&hash)
+        {
+            // Another copy has made it, on terms that this one does not know.
+            return self.leave_to_other_copy(&hash);
+        }
+        match (line, outcome.ending) {
+            (None, Ending::RefundedInDoubt(_)) => {}
+            (None, _) => self.acknowledge_repeat(&ToRelay::OutcomeStored(hash)),
+            (_, Ending::Delivered(_)) if !is_open => self.say(&ToRelay::OutcomeStored(hash)),
+            _ => {}
         }
         let is_locked = self.is_locked(&hash);
         let Some(sent) = self.outgoing.edit(&hash) else { return };
@@ -327,17 +341,36 @@ impl Wallet {
     fn show_refunded(&mut self, hash: &PaymentHash) {
         let Some(sent) = self.outgoing.get(hash).filter(|sent| sent.safe) else { return };
         let (Some(Outcome { ending, decided }), id) = (sent.outcome, sent.id) else { return };
-        if sent.stage == OutgoingStage::Queued && matches!(ending, Ending::NeverSaved(_)) {
+        let is_unsaved =
+            sent.stage == OutgoingStage::Queued && matches!(ending, Ending::NeverSaved(_));
+        let is_in_doubt = matches!(ending, Ending::RefundedInDoubt(_));
+        if !is_in_doubt && self.is_here(sent.line) {
+            self.say(&ToRelay::OutcomeStored(*hash));
+        }
+        if is_unsaved {
             return self.reject(hash, Rejection::Lapsed);
         }
         self.mark_saved(hash);
         self.outgoing.edit(hash).expect("it is open").stage = OutgoingStage::Refunded { decided };
         self.emit(Event::Refunded { id, decided });
-        if matches!(ending, Ending::RefundedInDoubt(_)) {
+        if is_in_doubt {
             self.hand_out_token(*hash);
+            self.revisit_soon();
         } else {
             self.outgoing.finish(hash);
         }
+    }
+
+    pub(crate) fn on_forgotten(&mut self, hash: &PaymentHash) {
+        if self.outgoing.get(hash).is_some_and(|it| it.awaits_outcome() && self.is_here(it.line)) {
+            self.leave_to_other_copy(hash);
+        }
+    }
+
+    pub(crate) fn leave_to_other_copy(&mut self, hash: &PaymentHash) {
+        let undecided = self.outgoing.edit(hash).filter(|sent| sent.is_undecided());
+        undecided.into_iter().for_each(|sent| sent.stage = OutgoingStage::Elsewhere);
+        self.outgoing.finish(hash);
     }
 
     fn hand_out_token(&mut self, hash: PaymentHash) {
@@ -361,11 +394,12 @@ impl Wallet {
         untold.iter().for_each(|hash| self.on_token_stored(hash));
     }
 
-    /// A hold that the backup's state lacks can only be one that the relay is proposing, so it must
-    /// be too new to have come and gone. Otherwise the relay could have any old payment made again.
+    /// A hold that the backup's state lacks needs a receipt for its return, or must be too new to have
+    /// come and gone. Otherwise the relay could have any old payment made again, or called refunded.
     pub(crate) fn restore_sent(
         &mut self,
         home: &Home,
+        receipts: &Receipts,
         SentBackup { face, fee, label }: &SentBackup,
     ) {
         let Ok((offered_in, sealed)) = codec::decode::<(_, Vec<u8>)>(label) else { return };
@@ -373,10 +407,12 @@ impl Wallet {
         let Some((id, memo)) = opened.and_then(|plain| codec::decode(&plain).ok()) else { return };
         let (state, (index, number)) = (home.channel.state(), offered_in);
         let is_new = home.phase == Phase::Open && index == home.index && state.number <= number + 1;
-        let is_live = state.lock(&face.hash).is_some() || is_new;
-        if is_live && self.outgoing.get(&face.hash).is_none() {
+        let is_held = state.lock(&face.hash).is_some();
+        let is_returned = !is_held && self.was_returned(home, receipts, face.hash);
+        if (is_held || is_new || is_returned) && self.outgoing.get(&face.hash).is_none() {
             let (face, fee, stage, line) = (*face, *fee, OutgoingStage::Queued, home.line);
-            let (payee, sealing, outcome, returned_after) = (None, None, None, None);
+            let (payee, sealing, outcome) = (None, None, None);
+            let returned_after = is_returned.then_some(StateNumber::MAX);
             let sent = Outgoing {
                 id,
                 payee,

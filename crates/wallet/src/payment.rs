@@ -99,6 +99,8 @@ pub enum OutgoingStage {
         decided: Height,
     },
     Rejected(Rejection),
+    /// Another copy of this wallet was told how it ended. Nothing is held for it any more.
+    Elsewhere,
 }
 
 impl Outgoing {
@@ -110,6 +112,11 @@ impl Outgoing {
     pub(crate) fn hold(&self) -> Lock {
         let Face { hash, expiry, .. } = self.face;
         Lock { hash, amount: self.total(), expiry, offered_by: Side::Guest }
+    }
+
+    /// Its money is back, and only the relay's word is missing.
+    pub(crate) fn awaits_outcome(&self) -> bool {
+        self.is_undecided() && self.safe && self.outcome.is_none()
     }
 
     pub(crate) fn is_undecided(&self) -> bool {
@@ -143,6 +150,8 @@ pub enum IncomingStage {
     Received,
     /// The payer was refunded.
     Lapsed,
+    /// Another copy of this wallet was told how it ended. What the claim paid is kept.
+    Elsewhere,
 }
 
 /// The open payments of one direction, and what of them has yet to be stored.
@@ -192,6 +201,11 @@ impl<T: Clone> Book<T> {
         let mut passed: Vec<_> = passed.map(|(hash, (number, _))| (*number, *hash)).collect();
         passed.sort_unstable();
         passed.into_iter().map(|(_, hash)| hash).collect()
+    }
+
+    /// Those that have finished in this turn.
+    pub fn finished(&self) -> impl Iterator<Item = &T> {
+        self.finished.iter().map(|(_, payment)| payment)
     }
 
     pub fn len(&self) -> usize {

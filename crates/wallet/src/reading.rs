@@ -1,6 +1,7 @@
 //! One question to the chain at a time, for all that the wallet has to see for itself.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_wire::chain::{Coin, OutputStatus, Spend};
@@ -17,8 +18,8 @@ const UNREACHABLE_AFTER: u32 = 12;
 
 #[derive(Default)]
 pub(crate) struct ChainWatch {
-    /// The outputs, and the number of keys, of the unanswered query.
-    asked: Option<(Vec<OutPoint>, usize)>,
+    /// The outputs, and the channels whose keys are scanned, of the unanswered query.
+    asked: Option<(Vec<OutPoint>, Range<u32>)>,
     not_before_ms: u64,
     /// What the closes watch and offer.
     pub watch: BTreeSet<OutPoint>,
@@ -110,22 +111,24 @@ impl Wallet {
             account.next.iter().filter(|next| next.confirmed.is_none()).map(|next| next.tx.clone());
         let farewells = unclosed().filter_map(|home| home.farewell.clone());
         let mut broadcast: Vec<_> = funding.chain(farewells).map(|tx| vec![tx]).collect();
-        let keys: Vec<_> = self.keys_to_scan().into_iter().map(|(_, key)| key).collect();
+        let page = self.page_to_scan();
+        let keys = self.payout_keys(page.clone());
         let chain = &mut self.covered().chain;
         outputs.extend(&chain.watch);
         broadcast.extend(chain.packages.iter().cloned());
         chain.offered = std::mem::take(&mut chain.packages);
         let outputs: Vec<_> = outputs.into_iter().collect();
-        chain.asked = Some((outputs.clone(), keys.len()));
+        chain.asked = Some((outputs.clone(), page));
         self.output(Output::AskChain(ChainQuery { broadcast, outputs, keys }));
     }
 
     pub(crate) fn on_chain_answer(&mut self, answer: Option<ChainAnswer>) {
         let next_ms = self.now_ms + self.setup.directory.block_ms / 2;
         let chain = &mut self.covered().chain;
-        let Some((asked, keys)) = chain.asked.take() else { return };
+        let Some((asked, page)) = chain.asked.take() else { return };
         chain.not_before_ms = next_ms;
-        let answer = answer.filter(|it| (it.outputs.len(), it.coins.len()) == (asked.len(), keys));
+        let answer =
+            answer.filter(|it| (it.outputs.len(), it.coins.len()) == (asked.len(), page.len()));
         let Some(ChainAnswer { tip, fee_rate, outputs, coins }) = answer else { return };
         let statuses: BTreeMap<_, _> = asked.into_iter().zip(outputs).collect();
         let spent = statuses.iter().filter_map(|(outpoint, status)| match status {
@@ -142,10 +145,8 @@ impl Wallet {
         self.see_coins(&facts);
         self.advance_payout(&facts);
         self.cancel_stuck_funding(&facts);
-        if keys > 0 {
-            self.on_scan(coins);
-        }
-        let is_whole = self.follow_closes(&facts);
+        self.on_scan(page, coins);
+        let is_whole = self.follow_closes(&facts) && !self.account.scans;
         let chain = &mut self.covered().chain;
         chain.up_to_date =
             is_whole && (chain.packages.is_empty() || chain.packages == chain.offered);

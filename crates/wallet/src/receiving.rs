@@ -11,6 +11,7 @@ use tallyfern_wire::phone::{Release, ToRelay, Verdict};
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RefundHash};
 
 use crate::account::{Claims, Home, Line};
+use crate::receipts::Receipts;
 use crate::towers::Heights;
 use crate::{Event, Incoming, IncomingStage, Wallet};
 
@@ -84,8 +85,12 @@ impl Wallet {
                 }
                 // In case the fault is in this phone's reckoning of the height.
                 self.forget_height();
+                self.account.edit_home().claims = Claims::Refused;
+                self.decide_claims();
+            }
+            (Claims::Refused, _) => {
                 self.talk().answered = Some(number);
-                self.say(&ToRelay::CancelClaims(number));
+                self.say_cancel();
             }
             (Claims::Guarded, _) => {
                 self.talk().answered = Some(number);
@@ -148,6 +153,7 @@ impl Wallet {
     pub(crate) fn restore_claimed(
         &mut self,
         home: &mut Home,
+        receipts: &Receipts,
         claimed: &[(Letter, Option<Preimage>)],
     ) {
         let (key, state) = (self.setup.seed.payment_key(), home.channel.state());
@@ -157,24 +163,33 @@ impl Wallet {
             .collect();
         let locked: BTreeSet<_> = state.claimed_hashes().copied().collect();
         let proven: BTreeSet<_> = claimed.iter().filter_map(|it| Some(it.1?.hash())).collect();
-        let is_whole = pays_in_full(state, &letters);
+        let is_refused = self.was_refused(home, receipts);
+        let is_whole = !is_refused && pays_in_full(state, &letters);
         for (hash, letter) in letters {
             let is_settled = !locked.contains(&hash);
-            let is_proven = if is_settled { proven.contains(&hash) } else { is_whole };
-            if is_proven && self.incoming.get(&hash).is_none() {
+            let is_revealed = proven.contains(&hash);
+            if (is_revealed || (is_whole && !is_settled)) && self.incoming.get(&hash).is_none() {
                 self.add_incoming(letter, home.line, None);
-                self.incoming.edit(&hash).expect("it was just added").settled = is_settled;
+                let got = self.incoming.edit(&hash).expect("it was just added");
+                (got.settled, got.known_to_relay) = (is_settled, is_revealed);
             }
         }
-        // The lost phone may have revealed, so these locks are never cancelled.
-        if !locked.is_empty() {
+        // Unless it left its word, the lost phone may have revealed, so the locks are never cancelled.
+        if is_refused {
+            home.claims = Claims::Refused;
+        } else if !locked.is_empty() {
             home.claims = if is_whole { Claims::Sent } else { Claims::Unknown };
         }
     }
 
     pub(crate) fn on_verdict(&mut self, hash: PaymentHash, verdict: Verdict) {
         match (verdict, self.incoming.get(&hash)) {
+            (_, None) => return self.acknowledge_repeat(&ToRelay::VerdictStored(hash)),
             (_, Some(got)) if !self.is_here(got.line) => {}
+            // The relay keeps it for a restored wallet until the payment is shown.
+            (Verdict::Delivered, Some(got)) if got.stage == IncomingStage::Pending => {
+                return self.note_progress(&hash, |got| got.delivered = true);
+            }
             (Verdict::Refunded(token), Some(got)) if got.stage != IncomingStage::Received => {
                 // No relay can check a token, so an honest one passes on a payer's forgery too.
                 if got.refund_hash.is_some_and(|hash| hash != token.hash()) {
@@ -188,8 +203,7 @@ impl Wallet {
                 }
                 self.incoming.finish(&hash);
             }
-            (Verdict::Refunded(_), _) => {}
-            (Verdict::Delivered, _) => self.note_progress(&hash, |got| got.delivered = true),
+            _ => {}
         }
         self.say(&ToRelay::VerdictStored(hash));
     }
@@ -213,8 +227,12 @@ impl Wallet {
         got.stage = IncomingStage::Received;
         let event =
             Event::Received { hash: *hash, amount: got.face.amount, memo: got.memo.clone() };
+        let (is_told, line) = (got.delivered, got.line);
         if got.settled {
             self.incoming.finish(hash);
+        }
+        if is_told && self.is_here(line) {
+            self.say(&ToRelay::VerdictStored(*hash));
         }
         self.emit(event);
     }
@@ -232,7 +250,7 @@ impl Wallet {
         got.settled = true;
         match got.stage {
             IncomingStage::Pending => {}
-            IncomingStage::Received => self.incoming.finish(hash),
+            IncomingStage::Received | IncomingStage::Elsewhere => self.incoming.finish(hash),
             IncomingStage::Lapsed => self.offer_repayment(*hash),
         }
     }

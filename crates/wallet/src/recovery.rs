@@ -5,18 +5,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::{Channel, Violation, require};
 use tallyfern_wire::backup::{Backup, ChannelBackup, MAX_BACKUP_BYTES};
-use tallyfern_wire::crypto::{SignKey, VerifyKey};
+
 use tallyfern_wire::directory::{RelayEntry, RelayStatus};
 use tallyfern_wire::envelope::{Attestation, Challenge, Finding, Subject};
+use tallyfern_wire::forwarding::MAX_PAST_RELAYS;
+use tallyfern_wire::phone::{Rejection, ToRelay};
 use tallyfern_wire::tower::ToTower;
 use tallyfern_wire::{GroupId, RelayId, TowerId, codec};
 
-use crate::account::{Home, OwnCoin, Phase, StoredAccount, Wish};
-use crate::opening::{channel_keys, payout_secret, uploader};
-use crate::{CloseReport, Event, Setup, Wallet};
+use crate::account::{Account, Home, Line, Phase, StoredAccount, Wish};
+use crate::canvass::RETIRED_TRIES;
+use crate::opening::{channel_keys, uploader};
+use crate::receipts::Receipts;
+use crate::{CloseReport, Event, IncomingStage, Setup, Wallet};
 
-/// Each close that has not been swept is at one of the latest channels' keys.
-const SCANNED_CHANNELS: u32 = 32;
+/// Leaves the wallet as many indexes again.
+const MAX_SAID_INDEX: u32 = 1 << 30;
+/// Lines from here on are no channel's index.
+const BORROWED_LINES: Line = 1 << 31;
 const CHECK_RETRY_MS: u64 = 1000;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -43,17 +49,31 @@ impl Wallet {
         wallet
     }
 
-    /// For a restored wallet whose channel was spliced by the lost phone.
+    /// For a restored wallet whose channel was spliced by the lost phone. The next backup has those
+    /// of its payments that are still open.
     pub(crate) fn recover_again(&mut self) {
-        self.outgoing.select(|_| true).iter().for_each(|hash| self.outgoing.finish(hash));
-        self.incoming.select(|_| true).iter().for_each(|hash| self.incoming.finish(hash));
-        let (relay, next_number) = (self.account.relay, self.account.next_number);
+        let unsent = self.outgoing.select(|sent| sent.payee.is_some());
+        unsent.iter().for_each(|hash| self.reject(hash, Rejection::ChannelClosed));
+        self.leave_payments_to_others();
+        let Account { relay, next_number, .. } = *self.account;
+        let coins = self.account.coins.clone();
         self.account = StoredAccount::new(relay);
-        (self.account.edit().next_number, self.account.edit().recovery) =
-            (next_number, Some(Recovery::default()));
+        let account = self.account.edit();
+        (account.next_number, account.coins) = (next_number, coins);
+        account.recovery = Some(Recovery::default());
         self.forget_towers();
         // The same relay is asked last, as it may offer the same channel for ever.
-        self.ask_next_relay();
+        self.dial_next_relay();
+    }
+
+    fn leave_payments_to_others(&mut self) {
+        self.outgoing.select(|_| true).iter().for_each(|hash| self.leave_to_other_copy(hash));
+        for hash in self.incoming.select(|_| true) {
+            let pending =
+                self.incoming.edit(&hash).filter(|got| got.stage == IncomingStage::Pending);
+            pending.into_iter().for_each(|got| got.stage = IncomingStage::Elsewhere);
+            self.incoming.finish(&hash);
+        }
     }
 
     /// The restored channel has ended, so the phone's real one may be with another relay.
@@ -61,7 +81,8 @@ impl Wallet {
         let relay = self.account.relay;
         self.account.edit().recovery =
             Some(Recovery { answered: [relay].into(), known_at: Some(relay) });
-        self.ask_next_relay();
+        self.account.edit().unasked.clear();
+        self.dial_next_relay();
     }
 
     pub(crate) fn on_backup_part(&mut self, part: &[u8]) -> Result<(), Violation> {
@@ -70,34 +91,109 @@ impl Wallet {
     }
 
     pub(crate) fn on_backup(&mut self) -> Result<(), Violation> {
-        let backup: Backup =
-            codec::decode(&self.talk().backup).or(Err(Violation("a backup cannot be read")))?;
-        let homes: Vec<_> =
-            backup.channels.iter().map(|it| self.read_channel(it)).collect::<Result<_, _>>()?;
-        let (relay, identity) = (self.account.relay, self.setup.seed.identity_key().public());
-        let own = backup.forwardings.iter().filter(|it| it.identity == identity && it.is_signed());
-        let account = self.account.edit();
-        let recovery =
-            account.recovery.as_mut().expect("only a recovering wallet asks for a backup");
-        recovery.answered.insert(relay);
-        if let Some(index) =
-            backup.last_index.filter(|&index| index < u32::MAX / 2 && index >= account.next_channel)
-        {
-            (recovery.known_at, account.next_channel) = (Some(relay), index + 1);
-            account.past_relays = own.clone().map(|it| it.from).collect();
-            account.moves = own.map(|it| it.moves).max().unwrap_or(0);
-        }
+        let (relay, bytes) = (self.account.relay, std::mem::take(&mut self.talk().backup));
+        let (backup, homes) = self.read_backup(relay, &bytes)?;
+        let is_latest = backup.last_index.is_some_and(|index| index >= self.account.next_channel);
+        self.take_history(relay, &backup);
+        let mut has_spare = false;
         for (home, backup) in homes.into_iter().zip(&backup.channels) {
-            self.restore_channel(home, backup);
+            match backup.is_closing || self.account.home.is_none() {
+                true => self.restore_channel(home, backup),
+                false => has_spare = true,
+            }
         }
-        self.ask_next_relay();
+        let recovery = self.account.edit().recovery.as_mut().expect("it asked for a backup");
+        recovery.known_at = is_latest.then_some(relay).or(recovery.known_at);
+        if has_spare {
+            self.ask_later(relay);
+        } else {
+            recovery.answered.insert(relay);
+        }
+        self.dial_next_relay();
         Ok(())
     }
 
-    fn read_channel(&self, backup: &ChannelBackup) -> Result<Home, Violation> {
+    /// The wallet has a channel or is opening one, so an open one in this backup must be closed.
+    pub(crate) fn take_late_backup(
+        &mut self,
+        relay: RelayId,
+        bytes: &[u8],
+    ) -> Result<(), Violation> {
+        let (backup, homes) = self.read_backup(relay, bytes)?;
+        let is_home = self.account.home.as_ref().is_some_and(|home| home.ticket.relay == relay);
+        self.account.edit().unasked.remove(&relay);
+        if backup.last_index.is_none() {
+            return Ok(());
+        }
+        self.take_history(relay, &backup);
+        self.renew_forwardings();
+        self.start_scan();
+        for (mut home, backup) in homes.into_iter().zip(&backup.channels) {
+            if backup.is_closing || !is_home {
+                home.phase = Phase::Closing { publish: false, report: CloseReport::default() };
+                // A channel that this wallet is asking for may have the same index.
+                home.line |= BORROWED_LINES;
+                self.restore_channel(home, backup);
+            }
+        }
+        self.covered().chain.up_to_date = false;
+        self.revisit_soon();
+        self.close_spare_channels();
+        Ok(())
+    }
+
+    pub(crate) fn ask_later(&mut self, relay: RelayId) {
+        self.account.edit().unasked.insert(relay, RETIRED_TRIES);
+    }
+
+    /// A restored wallet never publishes, so it has the relay do that.
+    pub(crate) fn close_spare_channels(&mut self) {
+        let spare = self.account.ended.iter().filter(|it| it.is_spare() && self.is_here(it.line));
+        for tag in spare.map(|home| home.ticket.tag).collect::<Vec<_>>() {
+            self.say(&ToRelay::CloseSpare(tag));
+        }
+    }
+
+    /// What a backup tells of the indexes that the phone has used, and the relays that it has had.
+    fn take_history(&mut self, relay: RelayId, backup: &Backup) {
+        let Some(index) = backup.last_index else { return };
+        let identity = self.setup.seed.identity_key().public();
+        let own = backup.forwardings.iter().filter(|it| it.identity == identity && it.is_signed());
+        let account = self.account.edit();
+        account.next_channel = account.next_channel.max(index + 1);
+        account.moves = own.clone().map(|it| it.moves).fold(account.moves, u32::max);
+        for past in own.map(|it| it.from).chain([relay]) {
+            if !account.past_relays.contains(&past) && account.past_relays.len() < MAX_PAST_RELAYS {
+                account.past_relays.push(past);
+            }
+        }
+    }
+
+    /// The lost phone may not have said where it went, or an old copy may have said otherwise.
+    fn renew_forwardings(&mut self) {
+        let account = self.account.edit();
+        if account.past_relays.iter().all(|&past| past == account.relay) {
+            return account.past_relays.clear();
+        }
+        (account.moves, account.move_is_stored) = (account.moves + 1, false);
+        self.session_mut().into_iter().for_each(|session| session.unstored_moves = None);
+    }
+
+    fn read_backup(&self, relay: RelayId, bytes: &[u8]) -> Result<(Backup, Vec<Home>), Violation> {
+        let mut backup: Backup =
+            codec::decode(bytes).or(Err(Violation("a backup cannot be read")))?;
+        let homes = backup.channels.iter().map(|it| self.read_channel(relay, it));
+        let homes: Vec<_> = homes.collect::<Result<_, _>>()?;
+        // The relay's word alone on the last index could have a key used twice.
+        let said = backup.last_index.filter(|&index| index < MAX_SAID_INDEX);
+        backup.last_index = homes.iter().map(|home| home.index).chain(said).max();
+        Ok((backup, homes))
+    }
+
+    fn read_channel(&self, relay: RelayId, backup: &ChannelBackup) -> Result<Home, Violation> {
         let (ChannelBackup { salt, ticket, .. }, directory) = (backup, &self.setup.directory);
         let channel = Channel::from_mirror(&backup.mirror, channel_keys(&self.setup.seed, *salt))?;
-        let fits = (ticket.relay, ticket.tag) == (self.account.relay, channel.terms().tag())
+        let fits = (ticket.relay, ticket.tag) == (relay, channel.terms().tag())
             && ticket.uploader == uploader(channel.keys())
             && ticket.is_valid(directory);
         require(fits, "the ticket is not valid")?;
@@ -111,73 +207,61 @@ impl Wallet {
     }
 
     fn restore_channel(&mut self, mut home: Home, backup: &ChannelBackup) {
-        if self.account.homes().any(|known| known.ticket.tag == home.ticket.tag) {
+        let next = self.account.next.iter().map(|next| &next.home);
+        if self.account.homes().chain(next).any(|known| known.ticket.tag == home.ticket.tag) {
             return;
         }
         // An old copy of the wallet may have given a second channel the same index.
         while self.account.line(home.line).is_some() {
-            home.line = home.line.wrapping_sub(1) | 1 << 31;
+            home.line = home.line.wrapping_sub(1) | BORROWED_LINES;
         }
-        backup.sent.iter().for_each(|sent| self.restore_sent(&home, sent));
-        self.restore_claimed(&mut home, &backup.claimed);
+        let receipts = Receipts::new(&backup.receipts);
+        backup.sent.iter().for_each(|sent| self.restore_sent(&home, &receipts, sent));
+        self.restore_claimed(&mut home, &receipts, &backup.claimed);
         let account = self.account.edit();
-        // The relay's word on the last index could have a key used twice.
-        account.next_channel = account.next_channel.max(home.index + 1);
         account.room = account.room.max(home.channel.state().balances.host);
-        match backup.is_closing {
-            true => account.ended.push(home),
-            false => account.home = Some(home),
+        match home.phase {
+            Phase::Open => account.home = Some(home),
+            _ => account.ended.push(home),
         }
     }
 
-    /// Goes on to a relay that has not answered.
+    /// The relay has not answered. Only one that may have the phone's channel is waited for.
     pub(crate) fn ask_next_relay(&mut self) {
-        let (recovery, current) =
-            (self.account.recovery.as_ref().expect("it is recovering"), self.account.relay);
-        let relays =
-            self.setup.directory.relays.iter().filter(|it| it.status != RelayStatus::Retired);
-        // Once the channel is found, only a relay that the phone has left can still owe it a close.
-        let matters = |it: &&RelayEntry| {
-            self.account.home.is_none()
-                || it.status == RelayStatus::Draining
-                || self.account.past_relays.contains(&it.id)
+        let relay = self.account.relay;
+        if self.account.home.is_some() || self.setup.directory.status(relay) == RelayStatus::Retired
+        {
+            self.ask_later(relay);
+        }
+        self.dial_next_relay();
+    }
+
+    fn dial_next_relay(&mut self) {
+        let (account, directory) = (&self.account, self.setup.directory.clone());
+        let Recovery { answered, known_at } = account.recovery.as_ref().expect("it is recovering");
+        let unanswered = directory.relays.iter().filter(|it| !answered.contains(&it.id));
+        // Once the channel is found, only a relay that the phone has left is likely to have more.
+        let is_next = |it: &&RelayEntry| {
+            let is_left =
+                it.status == RelayStatus::Draining || account.past_relays.contains(&it.id);
+            (account.home.is_none() || is_left) && !account.unasked.contains_key(&it.id)
         };
-        let unanswered: Vec<_> = relays
-            .filter(matters)
-            .map(|it| it.id)
-            .filter(|it| !recovery.answered.contains(it))
-            .collect();
-        let next = unanswered.iter().find(|&&relay| relay > current).or(unanswered.first());
-        let (next, known_at) = (next.copied(), recovery.known_at);
+        let relays = unanswered.clone().filter(is_next).map(|it| it.id);
+        if let Some(next) = relays.min_by_key(|&relay| (relay <= account.relay, relay)) {
+            self.account.edit().relay = next;
+            return self.redial();
+        }
+        let relay = account.home.as_ref().map(|home| home.ticket.relay).or(*known_at);
+        let later: Vec<_> = unanswered.map(|it| it.id).collect();
+        later.into_iter().for_each(|relay| self.ask_later(relay));
         let account = self.account.edit();
-        if next.is_none() {
-            (account.recovery, account.stays, account.scans) = (None, known_at.is_some(), true);
-        }
-        account.relay = next
-            .or(account.home.as_ref().map(|home| home.ticket.relay))
-            .or(known_at)
-            .unwrap_or(current);
-        if next.is_none() {
-            self.emit(Event::Restored { found: known_at.is_some() });
-            self.plan_visits();
-        }
+        (account.recovery, account.stays) = (None, relay.is_some());
+        account.relay = relay.unwrap_or(account.relay);
+        self.renew_forwardings();
+        self.start_scan();
+        self.emit(Event::Restored { found: relay.is_some() });
+        self.plan_visits();
         self.redial();
-    }
-
-    /// The keys that may hold a restored wallet's coins, each with its channel's index.
-    pub(crate) fn keys_to_scan(&self) -> Vec<(Option<u32>, VerifyKey)> {
-        let (seed, last) = (&self.setup.seed, self.account.next_channel);
-        let channels = last.saturating_sub(SCANNED_CHANNELS)..last.max(SCANNED_CHANNELS);
-        let keys =
-            channels.map(|index| (Some(index), SignKey::new(payout_secret(seed, index)).public()));
-        keys.take(if self.account.scans { usize::MAX } else { 0 }).collect()
-    }
-
-    pub(crate) fn on_scan(&mut self, found: Vec<Vec<tallyfern_wire::chain::Coin>>) {
-        for ((channel, _), coins) in self.keys_to_scan().into_iter().zip(found) {
-            coins.into_iter().for_each(|coin| self.keep_coin(OwnCoin { coin, channel }));
-        }
-        self.account.edit().scans = false;
     }
 
     /// A relay can push a phone's records to the next group, and no further.

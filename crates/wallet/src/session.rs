@@ -33,7 +33,7 @@ pub(crate) struct Session {
     pub unstored_moves: Option<usize>,
     pub lookups: Lookups,
     pub backup: Vec<u8>,
-    pub ask_verdicts_at_ms: u64,
+    pub ask_for_news_at_ms: u64,
     /// Offered in this session, and not yet in a proposal.
     pub offered: BTreeSet<PaymentHash>,
     /// The payments whose outcome the relay has told in its greeting.
@@ -50,6 +50,10 @@ pub(crate) struct Session {
 impl Session {
     pub fn is_quiet(&self) -> bool {
         self.letters.is_empty()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.welcomed && self.is_quiet() && !self.invited && self.applying.is_none()
     }
 
     /// `Ready` goes last, so that the relay's first update takes in all that the phone wants.
@@ -77,6 +81,13 @@ impl Wallet {
         self.account.line(line).is_some_and(|home| home.ticket.relay == self.dialled_relay())
     }
 
+    /// For news of a payment that is not open. An old copy must leave that to the newest one.
+    pub(crate) fn acknowledge_repeat(&mut self, answer: &ToRelay) {
+        if self.account.homes().last().is_none_or(|home| !home.stale) {
+            self.say(answer);
+        }
+    }
+
     pub(crate) fn on_message(&mut self, message: ToPhone) -> Result<(), Violation> {
         match message {
             ToPhone::Directory(signed) => return self.on_directory(&signed),
@@ -93,7 +104,8 @@ impl Wallet {
             }
             ToPhone::Unclaimed(hash) => self.on_unclaimed(&hash),
             ToPhone::TokenStored(hash) => self.on_token_stored(&hash),
-            ToPhone::Pong if self.is_visiting() => self.end_visit(),
+            ToPhone::Forgotten(hash) => self.on_forgotten(&hash),
+            ToPhone::Pong if self.is_visiting() => self.complete_visit(),
             ToPhone::Pong => {}
             // An earlier relay has no say on the current channel.
             _ if self.is_visiting() => {}
@@ -130,8 +142,9 @@ impl Wallet {
             return;
         }
         self.finish_untold_refunds();
+        self.close_spare_channels();
         if self.is_visiting() {
-            self.ask_verdicts();
+            self.ask_for_news();
             return self.say(&ToRelay::Ping);
         }
         self.covered().link.failures = 0;
@@ -145,9 +158,7 @@ impl Wallet {
             ChannelStatus::Open(state) => {
                 self.on_saved(state);
                 let steps = self.account.usable_home().map(|home| home.channel.resume(state));
-                for step in steps.unwrap_or_default() {
-                    self.say(&ToRelay::Step(Box::new(step)));
-                }
+                steps.into_iter().flatten().for_each(|step| self.say_step(step));
             }
             ChannelStatus::Funding => {}
             ChannelStatus::Unknown | ChannelStatus::Splicing | ChannelStatus::Closing => {

@@ -1,9 +1,9 @@
 //! Which of the relay's proposals the phone signs, and what a finished update means for it.
 
 use tallyfern_channel::{Completed, Violation, require};
+use tallyfern_wire::StateNumber;
 use tallyfern_wire::channel::{Changes, ClaimEnd, Side, Step};
 use tallyfern_wire::envelope::MAX_ENVELOPE_RECORDS;
-use tallyfern_wire::phone::ToRelay;
 
 use crate::account::Claims;
 use crate::payment::Book;
@@ -37,7 +37,7 @@ impl Wallet {
         let decided = self.height().map_or(0, |height| height.high);
         taken.iter().for_each(|preimage| self.show_delivered(preimage, decided));
         if let Some(reply) = progress.reply {
-            self.say(&ToRelay::Step(Box::new(reply)));
+            self.say_step(reply);
         }
         if let Some(completed) = progress.completed {
             self.on_update(&completed);
@@ -50,11 +50,13 @@ impl Wallet {
         home.owe_penalty(revoked, secret);
         home.uncovered.extend((!revoked.locks.is_empty()).then(|| revoked.clone()));
         home.claims = Claims::Untouched;
+        // The lost phone may have owed towers earlier states, so only the channel's end is safe.
+        let covers = if home.restored { StateNumber::MAX } else { revoked.number };
         for preimage in &changes.settled {
             self.on_hold_taken(preimage);
         }
         for hash in &changes.returned {
-            self.on_hold_returned(hash, revoked.number);
+            self.on_hold_returned(hash, covers);
         }
         if changes.claim_end == Some(ClaimEnd::Settled) {
             revoked.claimed_hashes().for_each(|hash| self.on_claim_settled(hash));

@@ -12,12 +12,15 @@ use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::{Amount, RelayId, StateNumber};
 
 use crate::account::{Line, OwnCoin, Phase, StoredAccount, Wish};
+use crate::canvass::Canvass;
 use crate::choosing::Search;
 use crate::link::RelayLink;
 use crate::payment::Book;
 use crate::reading::ChainWatch;
 use crate::recovery::Check;
+use crate::session::Session;
 use crate::towers::Towers;
+use crate::visits::Revisit;
 use crate::{
     Direction, Event, Incoming, IncomingStage, Input, LinkId, Outgoing, OutgoingStage, Output,
     Payment, Turn,
@@ -54,6 +57,8 @@ pub(crate) struct Coverage {
     pub check: Check,
     /// Earlier relays to hear from before the current one.
     pub visits: BTreeSet<RelayId>,
+    pub revisit: Revisit,
+    pub canvass: Canvass,
     pub has_sought_directory: bool,
     pub search: Search,
     /// The state whose short claims await their settlement, and since when.
@@ -181,6 +186,7 @@ impl Wallet {
         self.outgoing.len() + self.incoming.len() == 0
             && self.account.wish.is_none()
             && !self.is_closing()
+            && !self.awaits_backups()
             && !self.has_funding_work()
             && !self.has_channel_work()
     }
@@ -189,9 +195,9 @@ impl Wallet {
     pub fn is_synced(&self) -> bool {
         let can_leave = self.farewell_payout().is_some()
             && self.account.home.as_ref().is_some_and(|home| !self.has_payments(home.line));
-        self.session()
-            .is_some_and(|it| it.welcomed && it.is_quiet() && !it.invited && it.applying.is_none())
+        self.session().is_some_and(Session::is_idle)
             && !self.is_visiting()
+            && !self.is_canvassing()
             && !can_leave
             && self.account.wish.is_none_or(|wish| matches!(wish, Wish::Leave { .. }))
             && !self.has_funding_work()
@@ -215,7 +221,7 @@ impl Wallet {
             })
     }
 
-    fn has_channel_work(&self) -> bool {
+    pub(crate) fn has_channel_work(&self) -> bool {
         self.account.home.as_ref().is_some_and(|home| {
             let is_moving =
                 home.channel.pending_changes().is_some() || !home.channel.state().claims.is_empty();
@@ -246,8 +252,12 @@ impl Wallet {
             Input::Offline => self.coverage = None,
             _ if self.coverage.is_none() => {}
             Input::Frame { link, bytes } if self.is_relay_link(link) => self.on_relay_frame(&bytes),
+            Input::Frame { link, bytes } if self.is_canvass_link(link) => {
+                self.on_canvass_frame(link, &bytes)
+            }
             Input::Frame { link, bytes } => self.on_tower_frame(link, &bytes),
             Input::Closed { link } if self.is_relay_link(link) => self.lose_link(),
+            Input::Closed { link } if self.is_canvass_link(link) => self.fail_call(link),
             Input::Closed { link } => self.on_tower_closed(link),
             Input::Chain(answer) => self.on_chain_answer(answer),
         }
@@ -269,7 +279,10 @@ impl Wallet {
             self.apply_for_channel();
             self.announce_move();
             self.ask_to_leave();
-            self.ask_verdicts();
+            self.ask_for_news();
+            self.owe_visits();
+            self.revisit();
+            self.canvass();
             self.watch_chain();
             self.flush_link();
         }

@@ -7,11 +7,13 @@ use serde::{Deserialize, Serialize};
 use crate::forwarding::Forwarding;
 use crate::payment::{Face, Letter};
 use crate::tower::Ticket;
-use crate::{Amount, Preimage};
+use crate::{Amount, PaymentHash, Preimage, StateNumber};
 
 /// The channel's index and state, and then a sealed id and the longest memo.
 pub const MAX_LABEL_BYTES: usize =
     29 + crate::limits::MAX_MEMO_BYTES + crate::crypto::SEAL_OVERHEAD_BYTES;
+/// For one payment: its channel's, and those of attempts to splice that.
+pub const MAX_RECEIPTS: usize = 4;
 pub const MAX_BACKUP_BYTES: usize = 4 << 20;
 
 /// With the seed, it gives a phone's keys in one channel.
@@ -39,11 +41,23 @@ pub struct ChannelBackup {
     #[serde(with = "serde_bytes")]
     pub mirror: Vec<u8>,
     pub is_closing: bool,
-    /// The payments whose holds stand in it.
+    /// The payments whose holds stand in it, or whose outcome the phone has not shown.
     pub sent: Vec<SentBackup>,
     /// The payments that the phone has revealed, and whose verdict it has not stored.
     /// The preimage is the proof for one whose claim lock is gone.
     pub claimed: Vec<(Letter, Option<Preimage>)>,
+    /// For the payments of both kinds.
+    pub receipts: Vec<(PaymentHash, Receipt)>,
+}
+
+/// A phone's note to itself that it has signed a hold back, or refused a claim. A relay could say
+/// either falsely, so a restored wallet believes only this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The first state without the hold, or the state with the claim.
+    pub state: StateNumber,
+    /// Only the phone can check it, and a forger gets a few tries in each restore.
+    pub mac: [u8; 8],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::backup::KeySalt;
+use crate::backup::{KeySalt, Receipt};
 use crate::channel::{Open, Presigned, Step};
 use crate::crypto::{DhPublic, Signature, VerifyKey};
 use crate::directory::SignedDirectory;
@@ -105,14 +105,20 @@ pub enum ToRelay {
     CancelClaims(StateNumber),
     /// For a pending payment whose channel has ended.
     AskVerdict(PaymentHash),
-    /// The phone has stored this verdict.
+    /// The phone has shown what this verdict means.
     VerdictStored(PaymentHash),
-    /// The phone has stored the outcome of a payment whose channel has ended.
+    /// The phone has shown a refund, or a delivery whose channel has ended.
     OutcomeStored(PaymentHash),
     /// For a payment that was refunded in doubt, once the money is safe.
     RefundToken(PaymentHash, RefundToken),
     /// The phone will hand back a refunded payment that it was paid.
     Repay(PaymentHash),
+    /// For the phone's backup. It comes before the signature or the refusal that it stands for.
+    Receipt(PaymentHash, Receipt),
+    /// For a payment whose money is back, and whose outcome has not been told.
+    AskOutcome(PaymentHash),
+    /// From a restored wallet that has found more than one channel of its own.
+    CloseSpare(Tag),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -162,6 +168,8 @@ pub enum ToPhone {
     Closing,
     /// In a greeting, for a claim lock that still stands: a late claim would give nothing away.
     Revealed(Preimage),
+    /// Another copy of the wallet has shown the outcome, and the relay has dropped it.
+    Forgotten(PaymentHash),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

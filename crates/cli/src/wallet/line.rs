@@ -238,6 +238,7 @@ impl Line {
                     IncomingStage::Pending => "pending",
                     IncomingStage::Received => "received",
                     IncomingStage::Lapsed => "lapsed",
+                    IncomingStage::Elsewhere => "elsewhere",
                 };
                 ("in", status, got.face, 0, got.memo, None)
             }
@@ -260,6 +261,7 @@ pub fn stage_name(stage: OutgoingStage) -> &'static str {
         OutgoingStage::Delivered { .. } => "delivered",
         OutgoingStage::Refunded { .. } => "refunded",
         OutgoingStage::Rejected(_) => "rejected",
+        OutgoingStage::Elsewhere => "elsewhere",
     }
 }
 

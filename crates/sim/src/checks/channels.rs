@@ -58,18 +58,6 @@ impl World {
             })
     }
 
-    /// A relay keeps news for a phone that does not come back for it.
-    pub(super) fn is_deserted(&self, relay: u16) -> bool {
-        self.env.history.channels.iter().any(|(&tag, &(phone, _))| {
-            let is_gone =
-                self.wallet(phone).relay().0 != relay || self.has_lost_a_store(Party::Phone(phone));
-            is_gone
-                && self.env.hosted(tag).is_some_and(|(host, it)| {
-                    host == relay && self.commitment_of(&it.channel).is_some()
-                })
-        })
-    }
-
     /// Whether a phone that cheated has left this payment's lock lying on chain.
     pub(super) fn is_left_by_a_cheat(&self, hash: &[u8]) -> bool {
         let cheated = self.env.history.thefts.iter().filter(|(_, (_, side))| *side == Side::Guest);

@@ -4,7 +4,7 @@ use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::{Channel, records};
 use tallyfern_wallet::Event;
 use tallyfern_wire::channel::{ClaimLock, Side};
-use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, cutoff, trunk_close};
+use tallyfern_wire::deadlines::{cutoff, trunk_close};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::{Height, RelayId, Tag};
 
@@ -52,8 +52,8 @@ impl World {
                 (Party::Phone(_), _, Some((_, channel))) => self.phone_had_cause(channel, close),
                 (_, Some((relay, stored)), Some((phone, _))) => {
                     self.env.directory.status(RelayId(*relay)) == RelayStatus::Retired
-// A friendly close that a lost phone never finished.
-|| (*height > DEFAULT_EXPIRY_BLOCKS && self.has_lost_a_store(Party::Phone(phone))) || self.payee_vanished(phone, &stored.channel, close)
+                        || self.was_spare(phone, &stored.channel, *height)
+                        || self.payee_vanished(phone, &stored.channel, close)
                 }
                 (_, Some((relay, stored)), None) => stored.peer().is_some_and(|peer| {
                     self.trunk_lock_was_overdue(trails, [*relay, peer], *height)
@@ -94,7 +94,19 @@ impl World {
             .iter()
             .any(|asked| history.channels.get(asked).is_some_and(|it| it.0 == phone))
             || self.env.hosted(tag).is_some_and(|(relay, _)| !self.is_honest_relay(relay))
-            || (was_stalled && claims(channel).any(is_short))
+            || (was_stalled
+                && history.closing_claims.get(&tag).is_some_and(|it| it.iter().any(is_short)))
+    }
+
+    /// Copies of the wallet had two channels at once, and a restored one has asked to close this.
+    fn was_spare(&self, phone: usize, channel: &Channel, height: Height) -> bool {
+        let (tag, opened) = (channel.terms().tag(), self.funded_at(channel));
+        let overlaps = |other: &Channel| {
+            other.terms().tag() != tag
+                && self.funded_at(other) <= Some(height)
+                && self.spend(other.terms().funding).is_none_or(|spend| Some(spend.height) > opened)
+        };
+        self.env.wiretap.spares.contains(&tag) && self.channels_of(phone).any(overlaps)
     }
 
     fn payee_vanished(&self, phone: usize, channel: &Channel, close: &Noted<Transaction>) -> bool {

@@ -273,8 +273,7 @@ impl World {
                 Some((OutgoingStage::Refunded { decided }, expiry)) if decided >= expiry => {
                     in_doubt += towards_guest.abs() * amount;
                 }
-                // Its payer was lost before it could show how the payment ended.
-                Some((OutgoingStage::Saved, _)) => in_doubt += towards_guest.abs() * amount,
+
                 _ => {}
             }
         }

@@ -22,9 +22,8 @@ pub(crate) struct Trail<'a> {
     pub got: Vec<&'a Incoming>,
     /// The payer's and the payee's.
     pub relays: [u16; 2],
-    /// What the payer's relay has said of it.
-    said_delivered: bool,
-    /// The payer or the payee has lost a store, and with it perhaps the end of the story.
+
+    /// The payer or the payee has lost a store, so its story is spread over several.
     forgetful: [bool; 2],
     /// Two of the payer's stores disagree.
     is_contradicted: bool,
@@ -46,21 +45,11 @@ impl<'a> Trail<'a> {
     }
 
     pub fn is_delivered(&self) -> bool {
-        self.sent.is_some_and(|sent| {
-            shows_delivered(sent) || (self.forgetful[0] && is_open(sent) && self.said_delivered)
-        })
+        self.sent.is_some_and(shows_delivered)
     }
 
-    /// What a lost phone or an old copy has not shown received has ended as its payer's relay said.
-    /// The check of its money holds it to that.
     pub fn count(&self, stage: IncomingStage) -> usize {
-        let ending =
-            if self.is_delivered() { IncomingStage::Received } else { IncomingStage::Lapsed };
-        let stages = self.got.iter().map(|got| match got.stage {
-            IncomingStage::Pending | IncomingStage::Lapsed if self.forgetful[1] => ending,
-            stage => stage,
-        });
-        stages.filter(|&it| it == stage).count()
+        self.got.iter().filter(|got| got.stage == stage).count()
     }
 
     /// An old copy may be turned down for a payment that another has made, but no store may show
@@ -68,7 +57,7 @@ impl<'a> Trail<'a> {
     fn add_sent(&mut self, sent: &'a Outgoing) {
         let rank = |sent: &Outgoing| match sent.stage {
             OutgoingStage::Queued => u8::from(sent.face.expiry > 0),
-            OutgoingStage::Rejected(_) => 2,
+            OutgoingStage::Rejected(_) | OutgoingStage::Elsewhere => 2,
             OutgoingStage::Saved => 3,
             OutgoingStage::Refunded { .. } => 4,
             OutgoingStage::Delivered { .. } => 5,
@@ -82,7 +71,7 @@ impl<'a> Trail<'a> {
         self.got.push(got);
         if self.forgetful[1] {
             self.got.sort_by_key(|it| {
-                (it.stage != IncomingStage::Received, it.stage == IncomingStage::Pending)
+                (it.stage != IncomingStage::Received, it.stage != IncomingStage::Lapsed)
             });
             self.got.truncate(1);
         }
@@ -96,8 +85,8 @@ impl World {
             let ends = [order.from, order.to];
             let relays = ends.map(|phone| self.wallet(phone).relay().0);
             let forgetful = ends.map(|phone| history.lost_payments.contains_key(&phone));
-            let (sent, got, said_delivered, is_contradicted) = Default::default();
-            (id, Trail { order, sent, got, relays, said_delivered, forgetful, is_contradicted })
+            let (sent, got, is_contradicted) = Default::default();
+            (id, Trail { order, sent, got, relays, forgetful, is_contradicted })
         };
         let mut trails: Trails = history.orders.iter().map(trail).collect();
         for (phone, store) in self.env.phone_stores.iter().enumerate() {
@@ -108,8 +97,7 @@ impl World {
                         let Some(trail) = trails.get_mut(&sent.id) else { continue };
                         trail.relays =
                             history.routes.get(&sent.face.hash).copied().unwrap_or(trail.relays);
-                        trail.said_delivered =
-                            self.env.wiretap.endings.get(&sent.face.hash) == Some(&true);
+
                         trail.add_sent(sent);
                     }
                     Direction::Incoming(got) => {
@@ -181,9 +169,11 @@ impl World {
         let agrees = received == delivered || (self.env.history.chain_is_harsh && received == 1);
         agrees
             && trail.got.iter().all(is_exact)
-            && trail.count(IncomingStage::Pending) == 0
+            && trail.count(IncomingStage::Elsewhere) == 0
+// A lost phone may have revealed to nobody, and then no copy has more to hear.
+&& (trail.count(IncomingStage::Pending) == 0 || trail.forgetful[1])
             && !trail.is_contradicted
-            && (trail.forgetful[0] || !trail.sent.is_some_and(is_open))
+            && trail.sent.is_none_or(|it| !is_open(it) || (trail.forgetful[0] && it.stage == OutgoingStage::Queued))
     }
 
     /// Only an outage of a relay excuses a late outcome, or a release taken past the cutoff.

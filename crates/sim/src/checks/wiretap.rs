@@ -1,6 +1,6 @@
 //! The rules that show on the wire, checked as each frame leaves against what is durable then.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::Transaction;
 use tallyfern_channel::{Channel, records};
@@ -24,10 +24,12 @@ pub(crate) struct Wiretap {
     /// The last channel that has had each hold, as a splice carries holds over.
     holders: BTreeMap<PaymentHash, Tag>,
     /// Whether each payment's own relay has first called it delivered.
-    pub(super) endings: BTreeMap<PaymentHash, bool>,
+    endings: BTreeMap<PaymentHash, bool>,
     /// The channel that each of the relays' connections with phones is about.
     named: BTreeMap<ConnectionId, Tag>,
     pub(super) envelopes: Envelopes,
+    /// The channels that a wallet has asked its relay to close.
+    pub(super) spares: BTreeSet<Tag>,
     /// The rare paths that the run has been seen to take.
     pub rarities: Vec<&'static str>,
 }
@@ -121,6 +123,7 @@ impl Env {
             ToRelay::Offer(offer) => {
                 self.history.routes.insert(offer.face.hash, [relay, offer.payee_relay.0]);
             }
+            ToRelay::CloseSpare(tag) => drop(self.wiretap.spares.insert(tag)),
             ToRelay::Release(release) => {
                 let noted = self.noted(me, release);
                 self.history.releases.entry(release.hash).or_insert(noted);

@@ -165,6 +165,10 @@ impl Phone {
     }
 
     fn note_channel(&mut self, env: &mut Env) {
+        for (channel, _) in self.wallet.closes() {
+            let claims = || channel.live_states().flat_map(|it| it.state.claims.clone()).collect();
+            env.history.closing_claims.entry(channel.terms().tag()).or_insert_with(claims);
+        }
         let closed = self.wallet.closes().map(|(channel, _)| channel);
         let age = |it: &Channel| {
             (it.state().number, it.newest_state().number, it.publishable().state.number)

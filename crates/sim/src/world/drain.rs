@@ -2,7 +2,6 @@
 
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::chain::OutputStatus;
-use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 
 use super::{Disk, World};
 use crate::{Party, Weather};
@@ -41,12 +40,7 @@ impl World {
         self.run_in_slices(RECOVERY_MS, |world| world.is_healthy());
         self.run_in_slices(DELIVERY_MS, |world| world.deliverable().next().is_none());
         self.mine_until_settled();
-        if !self.env.history.lost_payments.is_empty() && self.leftovers().next().is_some() {
-            // A friendly close that a lost phone began waits for its relay's patience to end.
-            self.mine(DEFAULT_EXPIRY_BLOCKS);
-            self.run_for(1000);
-            self.mine_until_settled();
-        }
+
         // A phone counts blocks by its clock, which the quick ones have outrun.
         phones.iter().for_each(|&phone| self.sleep(phone));
         let open: Vec<_> = phones.iter().filter(|&&it| self.funding_is_unspent(it)).collect();

@@ -10,7 +10,7 @@ use tallyfern_wallet::{CloseError, Event};
 use tallyfern_wire::backup::{ChannelBackup, SentBackup};
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Lock, Open, SPLICE_FEE, Side};
 use tallyfern_wire::payment::Letter;
-use tallyfern_wire::phone::{Ending, Outcome, ToPhone, ToRelay, Verdict};
+use tallyfern_wire::phone::{Ending, Offer, Outcome, ToPhone, ToRelay, Verdict};
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{RelayId, codec};
 
@@ -210,6 +210,36 @@ fn a_paid_hold_in_a_backup_is_not_paid_again_and_draws_out_no_token() {
     assert!(!forger.state().heard.iter().any(|it| matches!(it, ToRelay::RefundToken(..))));
     assert!(forger.state().channel.publishable().state.locks.is_empty(), "it pays twice");
     assert_eq!(world.wallet(PAYER).balance().spendable, START - COST);
+}
+
+#[test]
+fn a_delivered_payment_is_not_restored_as_a_refund_with_another_payments_receipt() {
+    let mut world = world();
+    let asked = overhear(&mut world, (Party::Phone(PAYER), RELAY));
+    paid(&mut world);
+    hold(&mut world, 34);
+    pass_blocks(&mut world, 6);
+    visit(&mut world, PAYER);
+    let (mut offers, mut receipts) = (Vec::new(), Vec::new());
+    for message in asked.borrow().iter() {
+        match message {
+            ToRelay::Offer(offer) => offers.push(offer.clone()),
+            ToRelay::Receipt(_, receipt) => receipts.push(*receipt),
+            _ => {}
+        }
+    }
+    let (Offer { face, fee, label, .. }, receipt) = (*offers.remove(0), receipts[0]);
+    let heard = restore(&mut world, PAYER, move |backup| {
+        backup.sent.push(SentBackup { face, fee, label: label.clone() });
+        backup.receipts.push((face.hash, receipt));
+    });
+    wait(&mut world, |world| shows(world, PAYER, is_spliced));
+    world.run_for(1000);
+    let outcome = Outcome { ending: Ending::RefundedInDoubt(face.hash), decided: 1 };
+    assert!(say(&mut world.env, RELAY, Party::Phone(PAYER), &ToPhone::Outcome(outcome)));
+    world.run_for(1000);
+    assert!(!shows(&world, PAYER, |it| matches!(it, Event::Refunded { id: 0, .. })));
+    assert!(!heard.borrow().iter().any(|it| matches!(it, ToRelay::RefundToken(..))));
 }
 
 /// The payee has seen the letter of a held payment, and not released it.

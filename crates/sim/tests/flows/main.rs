@@ -3,6 +3,7 @@
 mod breaches;
 mod cuts;
 mod lives;
+mod losses;
 mod outages;
 mod payments;
 

@@ -1,0 +1,83 @@
+//! Keeping each outcome and verdict until the phone has shown it, as the phone may be lost before.
+
+use tallyfern_wire::backup::{MAX_RECEIPTS, Receipt};
+use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, Tag};
+
+use crate::Relay;
+use crate::channels::Party;
+use crate::mail::Mail;
+use crate::payments::Payment;
+
+impl Relay {
+    /// An old copy of a wallet knows nothing of later payments, and takes their news for repeats.
+    pub(crate) fn is_newest_copy(&self, connection: ConnectionId) -> bool {
+        let session = &self.sessions[&connection];
+        match self.accounts.get(&session.phone).and_then(|account| account.channel) {
+            Some(tag) => session.tag == Some(tag),
+            None => !session.names_gone_channel,
+        }
+    }
+
+    pub(crate) fn on_receipt(&mut self, phone: PhoneId, hash: PaymentHash, receipt: Receipt) {
+        let is_returned = |it: &Payment| it.payer == phone && it.outcome().is_some();
+        let is_locked = |it: &Mail| it.payee == phone && it.claim.is_some();
+        if self.payments.get(&hash).is_some_and(is_returned)
+            || self.mail.get(&hash).is_some_and(is_locked)
+        {
+            let older = self.receipts.get(&hash).into_iter().flatten().filter(|&&it| it != receipt);
+            let newest = [&receipt].into_iter().chain(older).take(MAX_RECEIPTS).copied().collect();
+            self.receipts.insert(hash, newest);
+        }
+    }
+
+    /// For a payment or a letter whose record has just gone. One relay may have both.
+    pub(crate) fn tidy_receipts(&mut self, hash: &PaymentHash) {
+        if self.payments.get(hash).is_none() && self.mail.get(hash).is_none() {
+            self.receipts.remove(hash);
+        }
+    }
+
+    pub(crate) fn answer_outcome(&mut self, connection: ConnectionId, hash: PaymentHash) {
+        let phone = self.session(connection).phone;
+        let answer = match self.payments.get(&hash).filter(|it| it.payer == phone) {
+            Some(payment) => payment.outcome().map(ToPhone::Outcome),
+            None => Some(ToPhone::Forgotten(hash)),
+        };
+        answer.inspect(|answer| self.session(connection).tell(answer));
+    }
+
+    pub(crate) fn payments_in(&self, tag: Tag) -> impl Iterator<Item = &Payment> {
+        let account = self.phone_of(&tag).and_then(|phone| self.accounts.get(&phone));
+        let hashes = account.into_iter().flat_map(|account| &account.payments);
+        hashes.filter_map(|hash| self.payments.get(hash)).filter(move |it| it.channel == tag)
+    }
+
+    /// Whether a restored phone would need this ended channel to hear of its payments.
+    pub(crate) fn has_news_in(&self, tag: Tag) -> bool {
+        let account = self.phone_of(&tag).and_then(|phone| self.accounts.get(&phone));
+        let homeless = account.filter(|account| account.channel.is_none());
+        let mailbox = homeless.into_iter().flat_map(|account| &account.mailbox);
+        self.payments_in(tag).any(Payment::is_unshown)
+            || mailbox.filter_map(|(_, hash)| self.mail.get(hash)).any(Mail::is_pending)
+    }
+
+    /// The phone's ended channels may have been kept only for what it has now shown.
+    pub(crate) fn on_news_shown(&mut self, phone: PhoneId) {
+        let closing = self.accounts.get(&phone).into_iter().flat_map(|account| &account.closing);
+        self.chain.unresolved.extend(closing);
+    }
+
+    /// The channel is about to be forgotten, and its phone has never come back.
+    pub(crate) fn drop_news_in(&mut self, tag: Tag) {
+        let unshown: Vec<_> = self.payments_in(tag).map(|it| (it.payer, it.face.hash)).collect();
+        unshown.into_iter().for_each(|(payer, hash)| self.on_outcome_stored(payer, hash));
+    }
+
+    fn phone_of(&self, tag: &Tag) -> Option<PhoneId> {
+        match self.channels.get(tag)?.party {
+            Party::Phone { id, .. } => Some(id),
+            Party::Relay(_) => None,
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! A phone is lost at the worst moment, and the restored one must still show how everything ended.
+
+use tallyfern_sim::{Action, Death, Party, PhoneStore, Shape, World};
+use tallyfern_wallet::{Direction, Event, Expiry, OutgoingStage, Setup, Wallet};
+use tallyfern_wire::RelayId;
+use tallyfern_wire::channel::{Open, Side};
+use tallyfern_wire::phone::{ToPhone, ToRelay};
+
+use crate::{BALANCE, LONG, closers, hold, run_until_dropped, shown, visit};
+
+/// Phone 0 sleeps with a hold whose refund is decided.
+fn with_refund_due() -> World {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    hold(&mut world, 0, 1, Expiry::After(34));
+    world.run_to_height(world.height() + 6);
+    world
+}
+
+/// Phone 0 has signed the hold away, and no tower has heard.
+fn with_unsafe_refund() -> World {
+    let mut world = with_refund_due();
+    world.wake(0);
+    let is_upload = |it: &ToRelay| matches!(it, ToRelay::Upload(_));
+    world.rewrite((Party::Phone(0), Party::Replica(0, 0)), move |all| {
+        all.retain(|it| !is_upload(it))
+    });
+    world.run_for(600);
+    world.sleep(0);
+    world.remove_taps();
+    assert!(world.hosted_channel(0).state().locks.is_empty() && shown!(world, 0, Refunded) == 0);
+    world
+}
+
+/// Phone 1 has been paid by phone 0, so its relay has a state to steal with.
+fn with_history() -> World {
+    let mut world = World::new(Shape::default());
+    hold(&mut world, 0, 1, LONG);
+    visit(&mut world, 1);
+    world
+}
+
+fn times_received(world: &World, phone: usize, id: u64) -> usize {
+    let is_it = |it: &&Event| matches!(it, Event::Received { memo, .. } if *memo == id.to_string());
+    world.events(phone).filter(is_it).count()
+}
+
+fn outlast_burial(world: &mut World) {
+    world.run_to_height(world.height() + 30);
+    world.mine(300);
+    world.run_for(2000);
+}
+
+#[test]
+fn a_refund_is_shown_whichever_frames_its_phone_is_lost_after_twice() {
+    for (first, second) in (1..=9).flat_map(|it| [0, 10, 14, 16, 18].map(|second| (it, second))) {
+        let mut world = with_refund_due();
+        for frames in [first, second].into_iter().filter(|&it| it > 0) {
+            world.cut_after(0, frames);
+            visit(&mut world, 0);
+            world.restore_from_seed(0);
+            world.run_for(6000);
+        }
+        world.finish();
+        assert!(shown!(world, 0, Refunded) > 0, "lost after {first} and {second} frames");
+        assert_eq!(closers(&world), []);
+    }
+}
+
+#[test]
+fn a_restored_refund_is_shown_only_once_the_old_channel_is_gone() {
+    let mut world = with_unsafe_refund();
+    world.restore_from_seed(0);
+    world.wake(0);
+    assert!(world.run_until(30_000, |world| shown!(world, 0, Refunded) == 1));
+    assert_eq!((shown!(world, 0, Spliced), world.wallet(0).balance().spendable), (1, BALANCE));
+    world.finish();
+}
+
+#[test]
+fn a_refund_that_was_shown_is_not_shown_again_by_a_restored_wallet() {
+    let mut world = with_refund_due();
+    visit(&mut world, 0);
+    world.restore_from_seed(0);
+    world.finish();
+    assert_eq!(shown!(world, 0, Refunded), 1);
+}
+
+#[test]
+fn an_old_copy_does_not_use_up_a_refund_that_it_never_knew() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let copy = world.env.phone_stores[0].clone();
+    world.withdraw(0, 1000).unwrap();
+    world.wake(0);
+    assert!(world.run_until(30_000, |world| shown!(world, 0, Spliced) == 1));
+    hold(&mut world, 0, 1, Expiry::After(34));
+    world.run_to_height(world.height() + 6);
+    world.run_copy(0, copy);
+    visit(&mut world, 0);
+    world.finish();
+    assert_eq!(shown!(world, 0, Refunded), 1);
+}
+
+#[test]
+fn a_victim_that_is_restored_long_after_the_penalty_hears_how_all_its_payments_ended() {
+    let mut world = with_history();
+    hold(&mut world, 1, 0, LONG);
+    visit(&mut world, 0);
+    hold(&mut world, 1, 2, LONG);
+    hold(&mut world, 0, 1, LONG);
+    world.wake(1);
+    run_until_dropped(&mut world, |frame| {
+        frame.to == Party::Phone(1)
+            && frame.messages().iter().any(|it| matches!(it, ToPhone::Verdict(..)))
+    });
+    world.sleep(1);
+    assert!(world.steal(1, Side::Host));
+    outlast_burial(&mut world);
+    world.restore_from_seed(1);
+    world.finish();
+    assert_eq!((times_received(&world, 1, 3), shown!(world, 1, Refunded)), (1, 1));
+}
+
+#[test]
+fn a_restored_wallet_stops_waiting_for_an_outcome_that_another_copy_has_had() {
+    let mut world = with_history();
+    hold(&mut world, 1, 0, LONG);
+    assert!(world.steal(1, Side::Host));
+    world.run_to_height(world.height() + 5);
+    let original = world.env.phone_stores[1].clone();
+    world.restore_from_seed(1);
+    world.wake(1);
+    assert!(world.run_until(5000, |world| world.wallet(1).close_report().is_some()));
+    world.sleep(1);
+    let restored = world.run_copy(1, original);
+    visit(&mut world, 1);
+    assert_eq!(shown!(world, 1, Refunded), 1);
+    world.run_copy(1, restored);
+    world.wake(1);
+    world.run_for(20_000);
+    let mut payments = world.env.phone_stores[1].payments.values();
+    assert!(payments.any(|it| {
+        matches!(&it.direction, Direction::Outgoing(sent) if sent.stage == OutgoingStage::Elsewhere)
+    }));
+    assert_eq!(world.wallet(1).balance().sending, 0);
+}
+
+#[test]
+fn a_claim_that_the_lost_phone_refused_is_cancelled_with_no_close() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    let ends = (Party::Phone(1), Party::Replica(1, 0));
+    // A wallet that is restored before it has signed the claim lock refuses it.
+    world.wake(1);
+    run_until_dropped(&mut world, move |frame| {
+        frame.from == ends.0 && frame.messages().iter().any(|it| matches!(it, ToRelay::Step(_)))
+    });
+    world.restore_from_seed(1);
+    run_until_dropped(&mut world, move |frame| {
+        let cancels = |it: &ToPhone| matches!(it, ToPhone::Step(step) if step.changes.iter().any(|it| it.claim_end.is_some()));
+        frame.to == ends.0 && frame.messages().iter().any(cancels)
+    });
+    world.restore_from_seed(1);
+    world.finish();
+    assert_eq!((times_received(&world, 1, 0), closers(&world)), (1, vec![]));
+}
+
+#[test]
+fn a_phone_that_stays_awake_goes_back_to_its_earlier_relay_for_later_news() {
+    let mut world = with_history();
+    hold(&mut world, 1, 0, LONG);
+    assert!(world.steal(1, Side::Host));
+    world.tap(|frame, _| match (frame.from, frame.to) {
+        (Party::Replica(1, _), Party::Phone(1)) => Action::Cut,
+        _ => Action::Pass,
+    });
+    world.wake(1);
+    assert!(world.run_until(60_000, |world| shown!(world, 1, Opened) == 2));
+    world.kill(Party::Replica(1, 0), Death::Crash);
+    world.remove_taps();
+    world.run_for(5000);
+    assert_eq!(shown!(world, 1, Refunded), 0);
+    world.start_relay(1);
+    assert!(world.run_until(120_000, |world| shown!(world, 1, Refunded) == 1));
+    world.finish();
+}
+
+#[test]
+fn a_phone_that_is_lost_while_it_leaves_finishes_the_friendly_close_itself() {
+    let mut world = with_history();
+    world.leave(1).unwrap();
+    world.wake(1);
+    run_until_dropped(&mut world, |frame| {
+        frame.to == Party::Phone(1)
+            && frame.messages().iter().any(|it| matches!(it, ToPhone::Farewell(..)))
+    });
+    world.restore_from_seed(1);
+    assert!(world.run_until(30_000, |world| shown!(world, 1, Opened) == 2));
+    world.finish();
+    assert_eq!(closers(&world), []);
+}
+
+/// Phone 1 moves to relay 0, which a restore asks first.
+fn moved(world: &mut World) {
+    world.wake(1);
+    assert!(world.run_until(60_000, |world| shown!(world, 1, Opened) == 2));
+    assert_eq!(world.wallet(1).relay(), RelayId(0));
+}
+
+#[test]
+fn a_restore_finds_the_holds_at_an_earlier_relay_that_is_down_or_that_no_record_names() {
+    let mut world = with_history();
+    hold(&mut world, 1, 0, Expiry::After(50));
+    world.close(1).unwrap();
+    visit(&mut world, 1);
+    world.kill_relay(1);
+    world.rewrite((Party::Phone(1), Party::Replica(0, 0)), |all| {
+        all.retain(|it| !matches!(it, ToRelay::Moved(_)))
+    });
+    moved(&mut world);
+    world.remove_taps();
+    world.restore_from_seed(1);
+    assert!(world.run_until(30_000, |world| shown!(world, 1, Restored) == 1));
+    world.sleep(0);
+    world.run_to_height(world.height() + 30);
+    world.finish();
+    assert_eq!(shown!(world, 1, Refunded), 1);
+    assert!(world.wallet(1).balance().spendable > BALANCE);
+}
+
+#[test]
+fn a_second_channel_that_an_old_copy_opened_is_closed_and_its_money_joins_the_first() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    // A user who does not know that the words have a channel already opens one at the other relay.
+    let (phone, directory) = (Party::Phone(1), world.env.directory.clone());
+    let seed = world.env.shape.seed_of(phone);
+    let setup = Setup { directory: directory.clone(), seed, entropy: seed };
+    let account = Wallet::new(setup, RelayId(0)).poll(0).account.unwrap();
+    world.run_copy(1, PhoneStore { account, ..PhoneStore::new(directory) });
+    world.deposit(1, BALANCE).unwrap_err();
+    world.run_for(6000);
+    world.open(1);
+    assert!(world.run_until(30_000, |world| shown!(world, 1, Opened) == 2));
+    world.finish();
+    assert!(world.wallet(1).balance().spendable > 2 * BALANCE - 2000);
+    assert_eq!(closers(&world), [Party::Replica(1, 0)]);
+}
+
+#[test]
+fn a_payout_is_found_behind_any_number_of_broken_off_openings() {
+    let mut world = with_history();
+    world.close(1).unwrap();
+    let mut attempts = 0;
+    world.tap(move |frame, _| {
+        let commits = |it: &ToRelay| matches!(it, ToRelay::Open(open) if matches!(**open, Open::Commit { .. }));
+        let is_attempt = frame.from == Party::Phone(1) && frame.messages().iter().any(commits);
+        attempts += usize::from(is_attempt);
+        if is_attempt && attempts <= 100 { Action::Cut } else { Action::Pass }
+    });
+    world.wake(1);
+    assert!(world.run_until(600_000, |world| shown!(world, 1, Opened) == 2));
+    world.sleep(1);
+    // The first channel's key gets a payout, as from a sweep that the lost phone never saw confirm.
+    let key = world.wallet(1).closes().next().unwrap().0.terms().keys.guest;
+    world.env.chain.ledger.faucet(&[(key, 50_000)]).unwrap();
+    *world.env.history.deposits.entry(1).or_default() += 50_000;
+    world.run_for(6000);
+    world.restore_from_seed(1);
+    world.finish();
+    assert!(world.wallet(1).balance().spendable > BALANCE + 50_000);
+}

@@ -1,0 +1,133 @@
+//! Asking the remaining relays for backups, beside the session, once a restored wallet is in use.
+//!
+//! Any relay may have a close of the phone's, or a channel that an old copy of the wallet opened.
+
+use std::collections::BTreeMap;
+
+use tallyfern_channel::{Violation, require};
+use tallyfern_wire::backup::MAX_BACKUP_BYTES;
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::phone::{Hello, ToPhone};
+use tallyfern_wire::{RelayId, codec, frame};
+
+use crate::account::spend_try;
+use crate::link::BYTES_PER_MS;
+use crate::{Event, LinkId, Output, Wallet};
+
+const AT_ONCE: usize = 8;
+const PATIENCE_MS: u64 = 10_000;
+/// The pause after a failure doubles within these bounds.
+const PAUSE_MS: (u64, u64) = (1000, 16_000);
+/// A retired relay may be gone for good. Any other is asked until it answers.
+pub(crate) const RETIRED_TRIES: u8 = 64;
+
+#[derive(Default)]
+pub(crate) struct Canvass {
+    calls: BTreeMap<LinkId, Call>,
+    /// For each relay that has failed in this coverage: when to try again, and the last pause.
+    pauses: BTreeMap<RelayId, (u64, u64)>,
+}
+
+struct Call {
+    relay: RelayId,
+    since_ms: u64,
+    backup: Vec<u8>,
+}
+
+impl Wallet {
+    /// Not before the restored channel has proved real, as any other that turns up is closed.
+    fn unasked_relays(&self) -> impl Iterator<Item = RelayId> {
+        let is_sure = self.account.home.as_ref().is_none_or(|home| !home.restored && !home.stale);
+        let may_ask = is_sure && self.account.recovery.is_none();
+        self.account.unasked.keys().copied().filter(move |_| may_ask)
+    }
+
+    pub(crate) fn is_canvassing(&self) -> bool {
+        let has_failed =
+            |relay| self.coverage.iter().any(|it| it.canvass.pauses.contains_key(&relay));
+        self.unasked_relays().any(|relay| !has_failed(relay))
+    }
+
+    pub(crate) fn awaits_backups(&self) -> bool {
+        self.unasked_relays().any(|it| self.setup.directory.status(it) != RelayStatus::Retired)
+    }
+
+    pub(crate) fn is_canvass_link(&self, link: LinkId) -> bool {
+        self.coverage.as_ref().is_some_and(|coverage| coverage.canvass.calls.contains_key(&link))
+    }
+
+    pub(crate) fn canvass(&mut self) {
+        let calls = self.covered().canvass.calls.iter();
+        let until_ms =
+            |it: &Call| it.since_ms + PATIENCE_MS + it.backup.len() as u64 / BYTES_PER_MS;
+        for (link, at_ms) in calls.map(|(&link, it)| (link, until_ms(it))).collect::<Vec<_>>() {
+            if self.is_due(at_ms) {
+                self.fail_call(link);
+            }
+        }
+        for relay in self.unasked_relays().collect::<Vec<_>>() {
+            let Canvass { calls, pauses } = &self.covered().canvass;
+            let is_free = calls.len() < AT_ONCE && calls.values().all(|it| it.relay != relay);
+            let at_ms = pauses.get(&relay).map_or(0, |&(at_ms, _)| at_ms);
+            if is_free && self.is_due(at_ms) {
+                self.call(relay);
+            }
+        }
+    }
+
+    fn call(&mut self, relay: RelayId) {
+        let (link, since_ms) = (self.new_link(), self.now_ms);
+        self.last_attempt = since_ms.max(self.last_attempt + 1);
+        let (attempt, directory) = (self.last_attempt, self.setup.directory.serial);
+        let hello = codec::encode(&Hello { attempt, directory, restore: true, ..Hello::default() });
+        let entry = self.setup.directory.relay(relay).expect("relays keep their numbers");
+        let (addresses, peer_key) = (entry.addresses.clone(), entry.link_key);
+        let own_key = self.setup.seed.link_key().into();
+        self.output(Output::Dial { link, addresses, own_key, peer_key, hello });
+        self.covered().canvass.calls.insert(link, Call { relay, since_ms, backup: Vec::new() });
+        self.is_due(since_ms + PATIENCE_MS);
+    }
+
+    pub(crate) fn fail_call(&mut self, link: LinkId) {
+        self.output(Output::Close { link });
+        let (now_ms, canvass) = (self.now_ms, &mut self.covered().canvass);
+        let Some(Call { relay, .. }) = canvass.calls.remove(&link) else { return };
+        let (at_ms, pause_ms) = canvass.pauses.entry(relay).or_default();
+        *pause_ms = (2 * *pause_ms).clamp(PAUSE_MS.0, PAUSE_MS.1);
+        *at_ms = now_ms + *pause_ms;
+        if self.setup.directory.status(relay) == RelayStatus::Retired {
+            spend_try(&mut self.account.edit().unasked, relay);
+        }
+    }
+
+    pub(crate) fn on_canvass_frame(&mut self, link: LinkId, bytes: &[u8]) {
+        if let Err(cause) = self.read_canvass_frame(link, bytes) {
+            self.emit(Event::Trouble(format!("a relay broke the protocol: {cause}")));
+            self.fail_call(link);
+        }
+    }
+
+    fn read_canvass_frame(&mut self, link: LinkId, bytes: &[u8]) -> Result<(), Violation> {
+        for message in frame::messages(bytes).or(Err(Violation("a frame cannot be read")))? {
+            let call = self.covered().canvass.calls.get_mut(&link).expect("the link is a call's");
+            match message {
+                ToPhone::BackupPart(part) => {
+                    call.backup.extend(part);
+                    require(call.backup.len() <= MAX_BACKUP_BYTES, "a backup is too long")?;
+                }
+                ToPhone::Directory(signed) => self.on_directory(&signed)?,
+                ToPhone::Welcome(_) => {
+                    let (relay, backup) = (call.relay, std::mem::take(&mut call.backup));
+                    if self.unasked_relays().any(|it| it == relay) {
+                        self.take_late_backup(relay, &backup)?;
+                    }
+                    self.covered().canvass.calls.remove(&link);
+                    self.output(Output::Close { link });
+                    break;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,48 @@
+//! Finding a restored wallet's payouts on chain, at the key of every channel that it may have had.
+
+use std::ops::Range;
+
+use tallyfern_wire::chain::Coin;
+use tallyfern_wire::crypto::{SignKey, VerifyKey};
+
+use crate::Wallet;
+use crate::account::OwnCoin;
+use crate::opening::payout_secret;
+
+const PAGE_KEYS: u32 = 64;
+/// Past the last index that a relay has named, in case one that knew more is gone.
+const SPARE_KEYS: u32 = 32;
+/// Only a relay's lie takes an index so far that the first and the last this many leave a gap.
+const END_KEYS: u32 = 8192;
+
+impl Wallet {
+    pub(crate) fn start_scan(&mut self) {
+        let account = self.account.edit();
+        (account.scans, account.scanned) = (true, 0);
+    }
+
+    /// The channel indexes to look at next.
+    pub(crate) fn page_to_scan(&self) -> Range<u32> {
+        let first = self.account.scanned;
+        first..first + if self.account.scans { PAGE_KEYS } else { 0 }
+    }
+
+    pub(crate) fn payout_keys(&self, page: Range<u32>) -> Vec<VerifyKey> {
+        page.map(|index| SignKey::new(payout_secret(&self.setup.seed, index)).public()).collect()
+    }
+
+    pub(crate) fn on_scan(&mut self, page: Range<u32>, found: Vec<Vec<Coin>>) {
+        for (index, coins) in page.clone().zip(found).filter(|(_, coins)| !coins.is_empty()) {
+            coins
+                .into_iter()
+                .for_each(|coin| self.keep_coin(OwnCoin { coin, channel: Some(index) }));
+            self.account.edit().next_channel = self.account.next_channel.max(index + 1);
+        }
+        if !page.is_empty() && page == self.page_to_scan() {
+            let account = self.account.edit();
+            let last_ones = account.next_channel.saturating_sub(END_KEYS);
+            account.scanned = if page.end < END_KEYS { page.end } else { page.end.max(last_ones) };
+            account.scans = account.scanned < account.next_channel + SPARE_KEYS;
+        }
+    }
+}

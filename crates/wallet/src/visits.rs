@@ -1,0 +1,104 @@
+//! Going back to earlier relays, which keep the last word on the payments made there (R3).
+
+use std::collections::BTreeSet;
+
+use tallyfern_wire::RelayId;
+
+use crate::account::{Home, Phase, spend_try};
+use crate::{IncomingStage, Outgoing, Wallet};
+
+/// The pause between visits in one coverage doubles within these bounds.
+const PAUSE_MS: (u64, u64) = (2000, 64_000);
+/// A relay that only waits to hear that its news was shown is given up after this many failures.
+const OWED_TRIES: u8 = 32;
+
+#[derive(Default)]
+pub(crate) struct Revisit {
+    at_ms: Option<u64>,
+    pause_ms: u64,
+}
+
+impl Wallet {
+    /// The earlier relays that have word of a payment, wait for a refund token, or must close a channel.
+    fn awaited_relays(&self) -> BTreeSet<RelayId> {
+        let is_untold = |sent: &Outgoing| sent.outcome.is_none() || !sent.is_undecided();
+        let awaits = |home: &&Home| {
+            home.is_spare()
+                || self.outgoing.iter().any(|sent| sent.line == home.line && is_untold(sent))
+                || (self.incoming.iter())
+                    .any(|got| got.line == home.line && got.stage == IncomingStage::Pending)
+        };
+        let earlier = self.account.ended.iter().filter(|it| it.ticket.relay != self.account.relay);
+        earlier.filter(awaits).map(|home| home.ticket.relay).collect()
+    }
+
+    pub(crate) fn plan_visits(&mut self) {
+        self.covered().visits = self.awaited_relays();
+    }
+
+    /// A payment of an ended channel may finish with its relay out of earshot. That relay keeps the
+    /// payment, and the channel, until it hears.
+    pub(crate) fn owe_visits(&mut self) {
+        let sent = self.outgoing.finished().map(|sent| sent.line);
+        let lines = sent.chain(self.incoming.finished().map(|got| got.line));
+        let ended =
+            lines.filter_map(|it| self.account.line(it)).filter(|it| it.phase != Phase::Open);
+        for relay in ended.map(|home| home.ticket.relay).collect::<BTreeSet<_>>() {
+            self.account.edit().owed_visits.insert(relay, OWED_TRIES);
+            self.revisit_soon();
+        }
+    }
+
+    pub(crate) fn revisit_soon(&mut self) {
+        self.covered().revisit = Revisit::default();
+    }
+
+    /// News can come while the phone is awake. It goes for that only when it has nothing else to do.
+    pub(crate) fn revisit(&mut self) {
+        let mut relays = self.awaited_relays();
+        relays.extend(self.account.owed_visits.keys().filter(|&&it| it != self.account.relay));
+        if relays.is_empty() || self.is_visiting() || self.account.recovery.is_some() {
+            return;
+        }
+        let (now_ms, revisit) = (self.now_ms, &mut self.covered().revisit);
+        let pause_ms = (2 * revisit.pause_ms).clamp(PAUSE_MS.0, PAUSE_MS.1);
+        let at_ms = *revisit.at_ms.get_or_insert(now_ms + pause_ms);
+        let is_idle = self.session().is_some_and(|it| it.is_idle() && it.offered.is_empty())
+            && self.account.next.is_none()
+            && !self.has_channel_work();
+        if self.is_due(at_ms) && is_idle {
+            let coverage = self.covered();
+            (coverage.visits, coverage.revisit) = (relays, Revisit { at_ms: None, pause_ms });
+            self.redial();
+        }
+    }
+
+    pub(crate) fn is_visiting(&self) -> bool {
+        self.dialled_relay() != self.account.relay
+    }
+
+    pub(crate) fn dialled_relay(&self) -> RelayId {
+        let visit = self.coverage.as_ref().and_then(|coverage| coverage.visits.first().copied());
+        // A wallet that is being restored goes round the relays in its own order.
+        let visit = visit.filter(|_| self.account.recovery.is_none());
+        visit.unwrap_or(self.account.relay)
+    }
+
+    /// The relay has answered all that the phone had to say to its greeting.
+    pub(crate) fn complete_visit(&mut self) {
+        let relay = self.dialled_relay();
+        if self.account.owed_visits.contains_key(&relay) {
+            self.account.edit().owed_visits.remove(&relay);
+        }
+        self.end_visit();
+    }
+
+    pub(crate) fn end_visit(&mut self) {
+        let relay = self.dialled_relay();
+        if self.account.owed_visits.contains_key(&relay) {
+            spend_try(&mut self.account.edit().owed_visits, relay);
+        }
+        self.covered().visits.pop_first();
+        self.redial();
+    }
+}
