@@ -73,6 +73,8 @@ impl Plot {
         self.draw_heading(canvas)?;
         let values = self.series.iter().flat_map(|it| &it.points).filter_map(|point| point.1);
         let top = values.fold(0.0, f64::max).max(1.0) * 1.08;
+        // Blocks have no halves.
+        let x_ticks = (self.size_px.0 as usize / 70).min((self.x.end - self.x.start) as usize + 2);
         let label_rows = self.marks.len().min(LABEL_ROWS) as i32;
         let mut chart = ChartBuilder::on(canvas)
             .margin_top(self.heading_px() + label_rows * ROW_PX)
@@ -85,7 +87,7 @@ impl Plot {
             .axis_style(GRID)
             .label_style(text(&MUTED))
             .x_desc(self.x_name)
-            .x_labels(self.size_px.0 as usize / 70)
+            .x_labels(x_ticks)
             .y_labels(7)
             .x_label_formatter(&tick)
             .y_label_formatter(&tick)

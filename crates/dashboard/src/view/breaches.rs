@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use maud::{Markup, html};
 use tallyfern_admin::{Breach, BreachOutcome, Breaches, Overview, Report, Tally};
 use tallyfern_page::{Tone, grouped, table, tile};
-use tallyfern_wire::Tag;
+use tallyfern_wire::{RelayId, Tag};
 
 use super::{amount, brief};
 
@@ -22,8 +22,15 @@ pub struct Cases {
 
 struct Case {
     breach: Breach,
-    cheat: String,
+    cheat: Cheat,
     guard: String,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Cheat {
+    Relay(RelayId),
+    SomeRelay,
+    PhoneOrPeer,
 }
 
 impl Cases {
@@ -33,29 +40,32 @@ impl Cases {
             // The towers of a group have the same records, so only the best informed one counts.
             let all = group.towers.iter().filter_map(Report::tower).map(|tower| &tower.breaches);
             let best = all.max_by_key(|it| (it.missed.count, it.penalized.count, it.open.count));
-            best.into_iter().for_each(|it| cases.add(it, "a relay", &group.id.to_string()));
+            best.into_iter().for_each(|it| cases.add(it, Cheat::SomeRelay, &group.id.to_string()));
         }
         let leaders = || overview.relays.iter().filter_map(|it| Some((it.id, it.leader_status()?)));
         for (relay, leader) in leaders() {
-            cases.add(&leader.breaches, "a phone or peer", &relay.to_string());
+            cases.add(&leader.breaches, Cheat::PhoneOrPeer, &relay.to_string());
         }
         // A tower cannot tell whose channel it guards, but a relay knows its own.
         for (relay, leader) in leaders() {
             for own in &leader.own_breaches.latest {
-                cases.latest.entry(own.tag).and_modify(|case| case.cheat = relay.to_string());
+                cases.latest.entry(own.tag).and_modify(|case| case.cheat = Cheat::Relay(relay));
             }
         }
         cases
     }
 
-    fn add(&mut self, breaches: &Breaches, cheat: &str, guard: &str) {
+    fn add(&mut self, breaches: &Breaches, cheat: Cheat, guard: &str) {
         self.open += breaches.open;
         self.penalized += breaches.penalized;
         self.missed += breaches.missed;
         for &breach in &breaches.latest {
-            self.latest
-                .insert(breach.tag, Case { breach, cheat: cheat.into(), guard: guard.into() });
+            self.latest.insert(breach.tag, Case { breach, cheat, guard: guard.into() });
         }
+    }
+
+    pub fn has_missed(&self) -> bool {
+        self.missed.count > 0
     }
 
     fn all(&self) -> Tally {
@@ -64,7 +74,7 @@ impl Cases {
 
     pub fn tile(&self) -> Markup {
         let (tone, detail) = match (self.missed.count, self.open.count) {
-            (0, 0) => (Tone::Plain, format!("{} taken from cheats", brief(self.penalized.amount))),
+            (0, 0) => (Tone::Plain, format!("{} in penalties", brief(self.penalized.amount))),
             (0, open) => (Tone::Warning, format!("{} under way", grouped(open))),
             (missed, _) => (Tone::Bad, format!("{} missed", grouped(missed))),
         };
@@ -75,7 +85,7 @@ impl Cases {
     pub fn section(&self) -> Markup {
         let mut latest: Vec<_> = self.latest.values().collect();
         latest.sort_by_key(|it| {
-            (it.breach.outcome != BreachOutcome::Missed, Reverse(it.breach.height))
+            (it.breach.outcome != BreachOutcome::Missed, Reverse(it.breach.height), it.cheat)
         });
         latest.truncate(LISTED);
         let rows = html! { @for Case { breach, cheat, guard } in &latest { tr {
@@ -87,7 +97,11 @@ impl Cases {
             }
             td { (amount(breach.penalty)) }
             td { (grouped(breach.height.into())) }
-            td { (cheat) }
+            td { @match cheat {
+                Cheat::Relay(relay) => (relay.to_string()),
+                Cheat::SomeRelay => "a relay",
+                Cheat::PhoneOrPeer => "a phone or peer",
+            } }
             td { (guard) }
         } } };
         let unlisted = self.all().count.saturating_sub(latest.len() as u64);

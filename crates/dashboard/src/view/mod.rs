@@ -14,13 +14,13 @@ use crate::trend::Trend;
 const LISTED_PROBLEMS: usize = 12;
 
 pub fn page(overview: &Overview, trend: &Trend) -> String {
-    let (tone, verdict) = verdict(overview);
+    let cases = breaches::Cases::of(overview);
+    let (tone, verdict) = verdict(overview, &cases);
     let chain = overview.chain.chain().map_or("The chain does not answer".into(), |chain| {
         let (height, waiting) =
             (grouped(chain.height.into()), count(chain.mempool_txs, "transaction"));
         format!("Block {height} · {waiting} waiting · fee rate {}", chain.fee_rate)
     });
-    let cases = breaches::Cases::of(overview);
     let content = html! {
         (banner("network", tone, &verdict, chain))
         .tiles {
@@ -56,11 +56,13 @@ fn frame(title: &str, content: Markup) -> String {
     document(title, head, body)
 }
 
-fn verdict(overview: &Overview) -> (Tone, String) {
+fn verdict(overview: &Overview, cases: &breaches::Cases) -> (Tone, String) {
     if overview.problems.is_empty() {
         return (Tone::Good, "All is well".into());
     }
     let is_failing = overview.chain.status.is_none()
+        || cases.has_missed()
+        || leaders(overview).any(|leader| !leader.own_breaches.latest.is_empty())
         || overview.relays.iter().any(|relay| relay.slack < 0)
         || overview.groups.iter().any(|group| group.slack < 0);
     let tone = if is_failing { Tone::Bad } else { Tone::Warning };

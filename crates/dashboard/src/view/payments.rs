@@ -28,8 +28,8 @@ pub fn tiles(overview: &Overview, trend: &Trend) -> Markup {
     let ((tone, p99), (_, p50)) =
         (quantile(&work.wake_to_paid, 0.99), quantile(&work.wake_to_paid, 0.5));
     let wakes = match work.wake_to_paid.count() {
-        0 => "no phone was paid lately".into(),
-        wakes => format!("p50 {p50}, {}", count(wakes, "wake")),
+        0 => "nobody paid lately".into(),
+        _ => format!("p50 {p50}"),
     };
     let per_s = rate(work.delivered as f64 / length_s.max(1.0));
     let delivered = format!("{} in {}", grouped(work.delivered), span(length_s));

@@ -17,7 +17,7 @@ pub fn tile(overview: &Overview) -> Markup {
         0 if sound == all => {
             (Tone::Plain, format!("in {}", count(overview.groups.len() as u64, "group")))
         }
-        0 => (Tone::Warning, "every group has a quorum".into()),
+        0 => (Tone::Warning, "every group works".into()),
         _ => (Tone::Bad, format!("no quorum in {}", count(failing, "group"))),
     };
     tallyfern_page::tile("Towers guarding", tone, &format!("{sound} of {all}"), &detail)

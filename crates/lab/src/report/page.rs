@@ -54,12 +54,14 @@ fn tiles(report: &Report) -> Markup {
     let others = format!("{refunded} refunded, {rejected} rejected");
     let closes = format!("and {}", count(counts.force_closes, "force-close"));
     let penalized = format!("{} of {}", grouped(counts.penalized), grouped(counts.breaches));
+    // Faults can excuse a miss, so the verdict is the audit's.
+    let missed_tone = if counts.missed > 0 { Tone::Warning } else { Tone::Plain };
     let is_unpunished = counts.penalized < counts.breaches;
     html! { .tiles {
         (tile("Wake to paid, p99", Tone::Plain, &shown(paid.p99), &tail))
         (tile("Delivered a second", Tone::Plain, &rate(report.delivered_per_s), &drained))
         (tile("Delivered", Tone::Plain, &delivered, &others))
-        (tile("Missed", Tone::bad_if(counts.missed > 0), &missed, "unpaid after 30 s online"))
+        (tile("Missed", missed_tone, &missed, "unpaid after 30 s online"))
         (tile("Breaches penalized", Tone::bad_if(is_unpunished), &penalized, &closes))
     } }
 }
