@@ -14,7 +14,7 @@ use tallyfern_wire::deadlines::{
 };
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToPhone;
-use tallyfern_wire::{Height, PaymentHash, Tag};
+use tallyfern_wire::{Height, PaymentHash, PhoneId, Tag};
 
 use crate::Relay;
 use crate::blocks::Due;
@@ -210,6 +210,12 @@ impl Relay {
         if self.close(&tag).is_some() {
             self.chain.unresolved.insert(tag);
         }
+    }
+
+    /// Whether `old` was spent by a splice that the phone closed before the relay saw it final.
+    pub(crate) fn has_closed_splice(&self, phone: PhoneId, old: Tag) -> bool {
+        let closing = self.accounts.get(&phone).into_iter().flat_map(|account| &account.closing);
+        closing.filter_map(|tag| self.close(tag)).any(|close| close.replaces == Some(old))
     }
 
     /// The holds must follow the splice, or their preimages would be kept for the old channel.

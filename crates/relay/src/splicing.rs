@@ -78,7 +78,7 @@ impl Relay {
         let frozen =
             self.channels.get(&old).filter(|record| matches!(record.phase, Phase::Splicing));
         let Some(Party::Phone { id, .. }) = frozen.map(|record| record.party) else { return };
-        if self.splices_of(id, old).next().is_none() {
+        if self.splices_of(id, old).next().is_none() && !self.has_closed_splice(id, old) {
             self.edit_channel(&old).phase = Phase::Open;
         }
         // The phone learns the channel's standing when it connects.

@@ -3,7 +3,7 @@ use tallyfern_wallet::{CloseError, Expiry};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::channel::{Open, Side};
 use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
 
 use crate::{AMOUNT, BALANCE, FEE, LONG, closers, hold, shown, visit};
 
@@ -141,14 +141,13 @@ fn a_spliced_channel_is_forgotten_though_the_phone_never_names_its_successor() {
     let mut world = without_room(0);
     world.wake(1);
     assert!(world.run_until(20_000, |world| shown!(world, 1, Spliced) == 1));
-    world.tap(|frame, _| {
-        let is_for_relay = frame.from == Party::Phone(1) && matches!(frame.to, Party::Replica(..));
-        if is_for_relay { Action::Drop } else { Action::Pass }
-    });
+    world.sleep(1);
+    // So the phone's next channel is with another relay.
+    world.set_status(1, RelayStatus::Draining);
+    world.kill_relay(1);
     world.close(1).unwrap();
-    assert!(world.run_until(120_000, |world| !closers(world).is_empty()));
-    world.run_for(10_000);
-    world.remove_taps();
+    stay_awake(&mut world, 1, 30_000);
+    assert_eq!(closers(&world), [Party::Phone(1)]);
     world.finish();
 }
 
@@ -175,4 +174,30 @@ fn attempts_that_a_phone_breaks_off_do_not_use_up_the_relays_coins() {
     assert!(inputs.len() >= 5 && inputs.iter().all(|it| *it == inputs[0]), "{inputs:?}");
     world.remove_taps();
     world.finish();
+}
+
+#[test]
+fn a_spliced_channel_stays_dead_when_one_attempt_has_lost_and_the_other_is_closed() {
+    let mut world = without_room(0);
+    let old = world.wallet(1).channel().unwrap().terms().tag();
+    let funds = |frame: &tallyfern_sim::Frame| {
+        let is_fund =
+            |it: &ToPhone| matches!(it, ToPhone::Open(open) if matches!(**open, Open::Fund { .. }));
+        frame.to == Party::Phone(1) && frame.messages().iter().any(is_fund)
+    };
+    world.wake(1);
+    crate::run_until_dropped(&mut world, funds);
+    world.sleep(1);
+    world.wake(1);
+    crate::run_until_dropped(&mut world, |frame| {
+        let is_signed =
+            |it: &ToRelay| matches!(it, ToRelay::Open(open) if matches!(**open, Open::Signed(_)));
+        frame.from == Party::Phone(1) && frame.messages().iter().any(is_signed)
+    });
+    world.kill_relay(1);
+    world.close(1).unwrap();
+    world.run_to_height(world.height() + 8);
+    world.start_relay(1);
+    world.finish();
+    assert!(world.env.relay_stores[1].kept_channels().all(|it| it.channel.terms().tag() != old));
 }
