@@ -53,7 +53,7 @@ enum OtherSide {
 }
 
 impl StoredChannel {
-    fn decode(value: &[u8]) -> Self {
+    pub fn decode(value: &[u8]) -> Self {
         postcard::take_from_bytes(&value[1..]).expect("a record starts with its channel").0
     }
 
@@ -62,7 +62,7 @@ impl StoredChannel {
         if let OtherSide::Relay(relay) = self.party { Some(relay.0) } else { None }
     }
 
-    pub(crate) fn is_with(&self, phone: PhoneId) -> bool {
+    pub fn is_with(&self, phone: PhoneId) -> bool {
         matches!(self.party, OtherSide::Phone { id, .. } if id == phone)
     }
 

@@ -8,14 +8,13 @@ use tallyfern_channel::Channel;
 use tallyfern_relay::Relay;
 use tallyfern_replica::store::{MemoryStore, Store};
 use tallyfern_replica::{Batch, StateView};
+use tallyfern_sim::StoredChannel;
 use tallyfern_tower::{Quotas, Tower};
 use tallyfern_wallet::{Payment, Setup, Wallet};
-use tallyfern_wire::backup::KeySalt;
 use tallyfern_wire::crypto::{DhPublic, Secret};
 use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, RelayStatus, TowerEntry};
 use tallyfern_wire::invoice::Invoice;
-use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{GroupId, PhoneId, RelayId, TowerId};
+use tallyfern_wire::{GroupId, RelayId, TowerId};
 
 use super::Who;
 
@@ -125,18 +124,10 @@ impl Disks {
 
     /// A relay's own side of each of its channels, and who has the other.
     pub fn relay_channels(&self, relay: usize) -> Vec<(Who, Channel)> {
-        #[derive(serde::Deserialize)]
-        enum Party {
-            Phone(PhoneId, #[expect(dead_code)] (Ticket, KeySalt)),
-            Relay(RelayId),
-        }
         let read = |record: &[u8]| {
-            let ((_version, party, channel), _): ((u8, Party, Channel), _) =
-                postcard::take_from_bytes(record).expect("a record starts with these");
-            match party {
-                Party::Phone(key, _) => Some((Who::with_key(&key)?, channel)),
-                Party::Relay(id) => Some((Who::Relay(id.0.into()), channel)),
-            }
+            let stored = StoredChannel::decode(record);
+            let phone = KEYS.links.iter().find(|(_, key)| stored.is_with(**key)).map(|it| *it.0);
+            Some((stored.peer().map(|id| Who::Relay(id.into())).or(phone)?, stored.channel))
         };
         self.relay_state(relay).scan(b"c").filter_map(|entry| read(&entry.unwrap().1)).collect()
     }
