@@ -187,9 +187,9 @@ impl Relay {
             self.send_backup(connection);
         } else {
             hello.lookups.iter().for_each(|&bucket| self.show_bucket(connection, bucket));
-            // The phone must store each outcome before it signs the hold away.
+            // The phone must store each outcome before it signs the hold away, or calls it saved.
             let (steps, standing): (Vec<_>, Vec<_>) =
-                news.into_iter().partition(|it| matches!(it, ToPhone::Step(_)));
+                news.into_iter().partition(|it| matches!(it, ToPhone::Step(_) | ToPhone::Saved(_)));
             standing.iter().for_each(|message| self.session(connection).tell(message));
             self.tell_endings(connection);
             steps.iter().for_each(|message| self.session(connection).tell(message));

@@ -418,9 +418,9 @@ impl Wallet {
         // An old copy leaves the next channel to the newest one.
         account.stays &= !home.stale;
         account.wish = None;
-        let was_restored = home.restored;
+        let (was_restored, relay) = (home.restored, home.ticket.relay);
         account.ended.push(home);
         self.forget_towers();
-        if was_restored { self.recover_elsewhere() } else { self.redial() }
+        if was_restored { self.recover_elsewhere(relay) } else { self.redial() }
     }
 }

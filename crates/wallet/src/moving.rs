@@ -61,6 +61,11 @@ impl Wallet {
         let newer = signed
             .verified(Some(&known.authority))
             .or(Err(Violation("a directory is not signed")))?;
+        // Other groups would vouch for any old state, as they have none of a channel's records (R8).
+        require(
+            newer.group_count() == known.group_count(),
+            "a directory changes the number of tower groups",
+        )?;
         if newer.serial > known.serial && newer.relays.len() >= known.relays.len() {
             self.setup.directory = Arc::new(newer.clone());
             self.turn.directory = Some(self.setup.directory.clone());

@@ -76,9 +76,8 @@ impl Wallet {
         }
     }
 
-    /// The restored channel has ended, so the phone's real one may be with another relay.
-    pub(crate) fn recover_elsewhere(&mut self) {
-        let relay = self.account.relay;
+    /// The channel that was restored from `relay` has ended, so the phone's real one may be with another relay.
+    pub(crate) fn recover_elsewhere(&mut self, relay: RelayId) {
         self.account.edit().recovery =
             Some(Recovery { answered: [relay].into(), known_at: Some(relay) });
         self.account.edit().unasked.clear();
@@ -343,6 +342,10 @@ impl Wallet {
             (Finding::Spent, _) => self.suspect_close(),
             _ => {}
         }
+    }
+
+    pub(crate) fn is_stale(&self) -> bool {
+        self.account.home.as_ref().is_some_and(|home| home.stale)
     }
 
     pub(crate) fn mark_stale(&mut self, proof: &str) {

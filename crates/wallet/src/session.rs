@@ -95,8 +95,7 @@ impl Wallet {
             ToPhone::Welcome(_) if self.account.recovery.is_some() => return self.on_backup(),
             ToPhone::Welcome(status) => self.on_welcome(status),
             // An old copy must not tell the relay that it has stored news meant for the newest one.
-            ToPhone::Outcome(_) | ToPhone::Verdict(..)
-                if self.account.home.as_ref().is_some_and(|it| it.stale) => {}
+            ToPhone::Outcome(_) | ToPhone::Verdict(..) if self.is_stale() => {}
             ToPhone::Outcome(outcome) => self.on_outcome(outcome),
             ToPhone::Verdict(hash, verdict) => self.on_verdict(hash, verdict),
             ToPhone::Revealed(preimage) => {
@@ -120,6 +119,8 @@ impl Wallet {
             ToPhone::Closing => self.begin_closing(false),
             ToPhone::Step(step) => return self.on_step(*step),
             ToPhone::LastRevoked(state, secret) => self.on_last_revoked(state, secret),
+            // An old copy hears no outcomes, so it cannot tell which holds were saved in time.
+            ToPhone::Saved(_) if self.is_stale() => {}
             ToPhone::Saved(state) => self.on_saved(state),
             ToPhone::Rejected(hash, reason) => self.on_rejected(hash, reason),
             ToPhone::Forwarding(record) => return self.talk().lookups.keep(*record),
@@ -155,6 +156,7 @@ impl Wallet {
         }
         self.talk().trading = matches!(status, ChannelStatus::Funding | ChannelStatus::Open(_));
         match status {
+            ChannelStatus::Open(_) if self.is_stale() => {}
             ChannelStatus::Open(state) => {
                 self.on_saved(state);
                 let steps = self.account.usable_home().map(|home| home.channel.resume(state));

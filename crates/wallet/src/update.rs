@@ -12,6 +12,9 @@ use crate::{Incoming, IncomingStage, Outgoing, OutgoingStage, Wallet};
 /// All that is owed must fit one envelope, beside a claim record (R4).
 pub(crate) const MAX_OWED_RECORDS: usize = MAX_ENVELOPE_RECORDS - 1;
 
+const NOT_OFFERED: &str = "it adds a hold that was not offered, unless by another copy of this \
+    wallet. If there is one, use that, or restore this one from its words";
+
 impl Wallet {
     pub(crate) fn on_step(&mut self, step: Step) -> Result<(), Violation> {
         // A phone that may publish its commitment must never revoke it, and a splice stops all updates.
@@ -80,7 +83,7 @@ fn approve_debits(
     let mut added = changes.added.iter();
     let asked = added
         .all(|hold| outgoing.get(&hold.hash).filter(offered).map(Outgoing::hold) == Some(*hold));
-    require(asked, "it adds a hold that was not offered")?;
+    require(asked, NOT_OFFERED)?;
     let due = |got: &&Incoming| got.stage == IncomingStage::Lapsed && got.settled;
     let owed = changes.repaid.is_sorted_by(|a, b| a.hash < b.hash)
         && changes.repaid.iter().all(|repaid| {

@@ -1,9 +1,11 @@
 //! A phone is lost at the worst moment, and the restored one must still show how everything ended.
 
+use tallyfern_sim::cheats::say;
 use tallyfern_sim::{Action, Death, Party, PhoneStore, Shape, World};
 use tallyfern_wallet::{Direction, Event, Expiry, OutgoingStage, Setup, Wallet};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::channel::{Open, Side};
+use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 
 use crate::{BALANCE, LONG, closers, hold, run_until_dropped, shown, visit};
@@ -267,4 +269,63 @@ fn a_payout_is_found_behind_any_number_of_broken_off_openings() {
     world.restore_from_seed(1);
     world.finish();
     assert!(world.wallet(1).balance().spendable > BALANCE + 50_000);
+}
+
+#[test]
+fn a_restore_still_asks_an_earlier_relay_if_the_channel_that_it_has_found_ends_meanwhile() {
+    let mut world = with_history();
+    hold(&mut world, 1, 0, Expiry::After(60));
+    world.close(1).unwrap();
+    visit(&mut world, 1);
+    world.kill_relay(1);
+    moved(&mut world);
+    world.run_until_quiet();
+    world.start_relay(1);
+    world.restore_from_seed(1);
+    assert!(world.run_until(5000, |world| world.wallet(1).channel().is_some()));
+    world.sleep(1);
+    world.set_status(0, RelayStatus::Retired);
+    world.run_to_height(world.height() + 40);
+    world.finish();
+    assert!(shown!(world, 1, Refunded) > 0);
+}
+
+#[test]
+fn a_hold_that_came_too_late_is_never_shown_as_saved_when_its_channel_closes() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.pay(0, 1, 5000, Expiry::After(33)).unwrap();
+    world.wake(0);
+    run_until_dropped(&mut world, |frame| {
+        let revokes = |it: &ToRelay| matches!(it, ToRelay::Step(step) if step.revocation.is_some());
+        frame.from == Party::Phone(0) && frame.messages().iter().any(revokes)
+    });
+    world.sleep(0);
+    world.run_to_height(world.height() + 6);
+    world.wake(0);
+    run_until_dropped(&mut world, |frame| {
+        frame.to == Party::Phone(0)
+            && frame.messages().iter().any(|it| matches!(it, ToPhone::Saved(_)))
+    });
+    world.restore_from_seed(0);
+    assert!(world.run_until(5000, |world| world.wallet(0).channel().is_some()));
+    world.sleep(0);
+    world.set_status(0, RelayStatus::Retired);
+    assert!(world.run_until(5000, |world| !closers(world).is_empty()));
+    world.finish();
+    assert!(!world.events(0).any(|it| matches!(it, Event::Saved { id: 0, .. })));
+}
+
+#[test]
+fn a_wallet_keeps_its_directory_if_a_later_one_has_another_number_of_tower_groups() {
+    let mut world = World::new(Shape { towers: 6, ..Shape::default() });
+    let mut changed = (*world.env.directory).clone();
+    changed.serial += 1;
+    changed.towers.truncate(3);
+    let signed = changed.signed(&world.env.shape.seed_of(Party::Chain).identity_key());
+    world.wake(0);
+    world.run_until_quiet();
+    let news = ToPhone::Directory(Box::new(signed));
+    assert!(say(&mut world.env, Party::Replica(0, 0), Party::Phone(0), &news));
+    world.run_for(500);
+    assert_eq!((world.env.phone_stores[0].directory.serial, shown!(world, 0, Trouble)), (0, 1));
 }
