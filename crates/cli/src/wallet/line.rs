@@ -4,8 +4,8 @@ use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
-use tallyfern_wallet::phone::{Entry, Status};
-use tallyfern_wallet::{Balance, Direction, Event, IncomingStage, OutgoingStage, Wallet};
+use tallyfern_wallet::phone::{Entry, Holdings, PaymentSummary, Status};
+use tallyfern_wallet::{Event, Wallet};
 use tallyfern_wire::{Amount, Height, PaymentHash, RelayId};
 
 use crate::terminal::{harmless, money};
@@ -80,7 +80,7 @@ pub enum Line {
     /// The order's id was used before.
     Repeated {
         id: u64,
-        status: &'static str,
+        status: String,
     },
     /// The command ends with the payment still in the outbox.
     Waiting {
@@ -94,6 +94,7 @@ pub enum Line {
     Saved {
         id: u64,
         hash: PaymentHash,
+        reference: String,
         fee: Amount,
         cutoff: Height,
         expiry: Height,
@@ -139,19 +140,8 @@ pub enum Line {
     Error {
         message: String,
     },
-    Balance(Figures),
+    Balance(Holdings),
     Payment(Row),
-}
-
-#[derive(Serialize)]
-pub struct Figures {
-    status: Status,
-    spendable: Amount,
-    sending: Amount,
-    pending: Amount,
-    withdrawing: Amount,
-    closing: Amount,
-    on_chain: Amount,
 }
 
 #[derive(Serialize)]
@@ -159,18 +149,18 @@ pub struct Row {
     number: u64,
     time: String,
     direction: &'static str,
-    status: &'static str,
+    status: String,
     amount: Amount,
     fee: Amount,
     id: Option<u64>,
     hash: PaymentHash,
+    reference: String,
     memo: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<String>,
 }
 
-pub const HISTORY_HEADING: &str =
-    "time                  status            amount      fee  id            memo";
+pub const HISTORY_HEADING: &str = "time                  status            amount      fee  id            reference            memo";
 
 impl Line {
     /// `None` for what a user need not see.
@@ -179,9 +169,14 @@ impl Line {
             Event::Opened => Self::Opened,
             Event::Queued { id, amount, fee } => Self::Queued { id, amount, fee },
             Event::Rejected { id, reason } => Self::Rejected { id, reason: reason.to_string() },
-            Event::Saved { id, hash, expiry, cutoff, fee } => {
-                Self::Saved { id, hash, fee, cutoff, expiry }
-            }
+            Event::Saved { id, hash, expiry, cutoff, fee } => Self::Saved {
+                id,
+                hash,
+                reference: hash.reference().to_string(),
+                fee,
+                cutoff,
+                expiry,
+            },
             Event::Delivered { id, decided } => Self::Delivered { id, decided },
             Event::Refunded { id, decided } => Self::Refunded { id, decided },
             Event::Pending { hash, amount, memo } => Self::Pending { hash, amount, memo },
@@ -200,20 +195,7 @@ impl Line {
     }
 
     pub fn balance(wallet: &Wallet) -> Self {
-        let (Balance { spendable, sending, pending, on_chain, .. }, status) =
-            (wallet.balance(), wallet.status());
-        let (withdrawing, closing) = (wallet.awaited_withdrawal(), wallet.awaited_from_closes());
-        // What an old copy remembers is not there to be spent.
-        let spendable = if status == Status::OldCopy { 0 } else { spendable };
-        Self::Balance(Figures {
-            status,
-            spendable,
-            sending,
-            pending,
-            withdrawing,
-            closing,
-            on_chain,
-        })
+        Self::Balance(wallet.holdings())
     }
 
     pub fn quote(amount: Amount, fee: Amount) -> Self {
@@ -221,47 +203,31 @@ impl Line {
     }
 
     pub fn payment(entry: Entry) -> Self {
-        let created = UNIX_EPOCH + Duration::from_millis(entry.created_ms.min(LAST_DATE_MS));
-        let (time, id) = (humantime::format_rfc3339_seconds(created), entry.payment.order_id());
-        let number = entry.payment.number;
-        let (direction, status, face, fee, memo, reason) = match entry.payment.direction {
-            Direction::Outgoing(sent) => {
-                let (fee, reason) = match sent.stage {
-                    OutgoingStage::Rejected(reason) => (0, Some(reason.to_string())),
-                    OutgoingStage::Refunded { .. } => (0, None),
-                    _ => (sent.fee, None),
-                };
-                ("out", stage_name(sent.stage), sent.face, fee, sent.memo, reason)
-            }
-            Direction::Incoming(got) => {
-                let status = match got.stage {
-                    IncomingStage::Pending => "pending",
-                    IncomingStage::Received => "received",
-                    IncomingStage::Lapsed => "lapsed",
-                    IncomingStage::Elsewhere => "elsewhere",
-                };
-                ("in", status, got.face, 0, got.memo, None)
-            }
-        };
-        let (time, amount, hash) = (time.to_string(), face.amount, face.hash);
-        Self::Payment(Row { number, time, direction, status, amount, fee, id, hash, memo, reason })
+        let PaymentSummary { number, created_ms, id, hash, status, amount, fee, memo, reason } =
+            entry.into();
+        let created = UNIX_EPOCH + Duration::from_millis(created_ms.min(LAST_DATE_MS));
+        let time = humantime::format_rfc3339_seconds(created).to_string();
+        let direction = if id.is_some() { "out" } else { "in" };
+        let (status, reference) = (status.name(), hash.reference().to_string());
+        Self::Payment(Row {
+            number,
+            time,
+            direction,
+            status,
+            amount,
+            fee,
+            id,
+            hash,
+            reference,
+            memo,
+            reason,
+        })
     }
 
     /// JSON leaves some characters that steer terminals as they are, so they are escaped here.
     pub fn to_json(&self) -> String {
         let json = serde_json::to_string(self).expect("lines are plain data");
         crate::terminal::escape_steering(&json, |character| format!("\\u{:04x}", character as u32))
-    }
-}
-
-pub fn stage_name(stage: OutgoingStage) -> &'static str {
-    match stage {
-        OutgoingStage::Queued => "queued",
-        OutgoingStage::Saved => "saved",
-        OutgoingStage::Delivered { .. } => "delivered",
-        OutgoingStage::Refunded { .. } => "refunded",
-        OutgoingStage::Rejected(_) => "rejected",
-        OutgoingStage::Elsewhere => "elsewhere",
     }
 }
 
@@ -336,9 +302,10 @@ impl fmt::Display for Line {
             Self::Rejected { id, reason } => {
                 write!(f, "Payment {id} rejected: {reason}. No money moved.")
             }
-            Self::Saved { id, cutoff, .. } => write!(
+            Self::Saved { id, cutoff, reference, .. } => write!(
                 f,
-                "Payment {id} saved by the relay. The payee can collect it until block {cutoff}."
+                "Payment {id} saved by the relay. The payee can collect it until block {cutoff}. \
+                 Its reference is {reference}."
             ),
             Self::Delivered { id, .. } => write!(f, "Payment {id} delivered."),
             Self::Refunded { id, .. } => write!(f, "Payment {id} refunded, with its fee."),
@@ -359,51 +326,50 @@ impl fmt::Display for Line {
             ),
             Self::Closed => write!(f, "The closed channel has paid out."),
             Self::Trouble { message } => write!(f, "Warning: {}", harmless(message)),
-            Self::Balance(figures) => figures.fmt(f),
+            Self::Balance(holdings) => write_balance(holdings, f),
             Self::Payment(row) => row.fmt(f),
         }
     }
 }
 
-impl fmt::Display for Figures {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Balance: {} to spend", money(self.spendable))?;
-        let others = [
-            (self.sending, "on its way out"),
-            (self.pending, "pending"),
-            (self.withdrawing, "being withdrawn"),
-            (self.closing, "waiting for the close"),
-            (self.on_chain, "on chain"),
-        ];
-        for (amount, meaning) in others.into_iter().filter(|(amount, _)| *amount > 0) {
-            write!(f, "; {} {meaning}", money(amount))?;
-        }
-        f.write_str(match self.status {
-            Status::Open => ".",
-            Status::NoChannel if self.on_chain > 0 => {
-                ". `tallyfern wallet deposit` opens a channel."
-            }
-            Status::NoChannel | Status::Opening => {
-                ". The channel is not open yet: run `tallyfern wallet new` again."
-            }
-            Status::Restoring => ". The restore is not finished: a sync carries on.",
-            Status::OldCopy => return write!(f, ". This wallet is {OLD_COPY}."),
-            Status::Leaving => ". The wallet leaves at a sync, once its payments have ended.",
-            Status::Closing => ". The channel is closing.",
-            Status::Reopening => ". A sync opens the next channel.",
-            Status::Closed => ". There is no channel: `tallyfern wallet deposit` opens one.",
-        })
+fn write_balance(holdings: &Holdings, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+    write!(f, "Balance: {} to spend", money(holdings.spendable))?;
+    let others = [
+        (holdings.sending, "on its way out"),
+        (holdings.pending, "pending"),
+        (holdings.withdrawing, "being withdrawn"),
+        (holdings.closing, "waiting for the close"),
+        (holdings.on_chain, "on chain"),
+    ];
+    for (amount, meaning) in others.into_iter().filter(|(amount, _)| *amount > 0) {
+        write!(f, "; {} {meaning}", money(amount))?;
     }
+    f.write_str(match holdings.status {
+        Status::Open => ".",
+        Status::NoChannel if holdings.on_chain > 0 => {
+            ". `tallyfern wallet deposit` opens a channel."
+        }
+        Status::NoChannel | Status::Opening => {
+            ". The channel is not open yet: run `tallyfern wallet new` again."
+        }
+        Status::Restoring => ". The restore is not finished: a sync carries on.",
+        Status::OldCopy => return write!(f, ". This wallet is {OLD_COPY}."),
+        Status::Leaving => ". The wallet leaves at a sync, once its payments have ended.",
+        Status::Closing => ". The channel is closing.",
+        Status::Reopening => ". A sync opens the next channel.",
+        Status::Closed => ". There is no channel: `tallyfern wallet deposit` opens one.",
+    })
 }
 
 impl fmt::Display for Row {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { time, status, .. } = self;
+        let Self { time, status, reference, .. } = self;
         let amount = format!("{}{}", if self.id.is_some() { '-' } else { '+' }, money(self.amount));
         let fee = if self.fee > 0 { money(self.fee) } else { String::new() };
         let (id, memo) =
             (self.id.map(|id| id.to_string()).unwrap_or_default(), harmless(&self.memo));
-        let row = format!("{time}  {status:<9}  {amount:>13}  {fee:>7}  {id:<12}  {memo}");
+        let row =
+            format!("{time}  {status:<9}  {amount:>13}  {fee:>7}  {id:<12}  {reference}  {memo}");
         f.write_str(row.trim_end())?;
         self.reason.iter().try_for_each(|reason| write!(f, "\n{:22}{reason}", ""))
     }

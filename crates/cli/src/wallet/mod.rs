@@ -14,7 +14,7 @@ use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
 use anyhow::{Context, anyhow, bail};
-use tallyfern_wallet::phone::{Error, Phone, Problem, Status, Store};
+use tallyfern_wallet::phone::{Error, PaymentStatus, Phone, Problem, Status, Store};
 use tallyfern_wallet::{Event, Expiry, Order, OutgoingStage};
 use tallyfern_wire::invoice::InvoiceError;
 use tallyfern_wire::request::PaymentRequest;
@@ -23,7 +23,7 @@ use tracing::level_filters::LevelFilter;
 
 pub use options::Options;
 
-use self::line::{Line, stage_name};
+use self::line::Line;
 use self::online::{Needs, Online, by, is_synced};
 use self::options::{Budget, Command, Common, Pay};
 use crate::process;
@@ -158,7 +158,7 @@ async fn pay(mut online: Online<'_>, request: PaymentRequest, options: &Pay) -> 
     let sent = online.phone.pay(Order { id, invoice, amount, memo, expiry })?;
     online.phone.take_events().for_each(|event| online.printer.event(event));
     if is_repeat {
-        online.printer.line(&Line::Repeated { id, status: stage_name(sent.stage) });
+        online.printer.line(&Line::Repeated { id, status: PaymentStatus::from(sent.stage).name() });
     }
     let mut cause = "--offline was given".into();
     if sent.stage == OutgoingStage::Queued && !options.offline {
@@ -188,10 +188,7 @@ fn unused_id(phone: &Phone) -> anyhow::Result<u64> {
 }
 
 async fn sync(mut online: Online<'_>, stay: bool) -> anyhow::Result<()> {
-    let is_done = |phone: &Phone| {
-        let wallet = phone.wallet();
-        wallet.is_synced() || (wallet.status() == Status::Closed && wallet.is_settled())
-    };
+    let is_done = |phone: &Phone| phone.wallet().is_up_to_date();
     let synced = if stay {
         let cause = online.until(Needs::Nobody, |_| false).await?;
         if is_done(&online.phone) { Ok(()) } else { cause }

@@ -7,6 +7,7 @@ mod qr;
 mod radio;
 mod status;
 mod store;
+mod summary;
 #[cfg(test)]
 mod tests;
 mod words;
@@ -29,6 +30,7 @@ pub use qr::Qr;
 pub use radio::{Outage, ask_chain};
 pub use status::{Obstacle, Status};
 pub use store::{Entry, KeptEvent, Key, KeyKind, Store};
+pub use summary::{Holdings, PaymentStatus, PaymentSummary};
 pub use words::{Words, WordsError};
 
 use self::radio::Radio;

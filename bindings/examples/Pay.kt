@@ -1,0 +1,76 @@
+// Alice pays Bob, on the cluster that `tallyfern up` runs. Its argument is the directory file.
+
+import tallyfern.Cancellation
+import tallyfern.EventKind
+import tallyfern.Network
+import tallyfern.Wallet
+import tallyfern.WalletException
+import tallyfern.qrPng
+import tallyfern.readRequest
+import java.io.File
+import java.security.SecureRandom
+import kotlin.concurrent.thread
+import kotlin.io.path.createTempDirectory
+
+fun openOrCreate(
+    file: File,
+    key: ByteArray,
+    network: Network,
+): Wallet =
+    try {
+        Wallet.open(file.path, key)
+    } catch (_: WalletException.Missing) {
+        Wallet.create(file.path, key, network)
+    }
+
+/** A shop's till: it shows a QR code, and stays online until it is paid. */
+fun sell(
+    shop: Wallet,
+    price: ULong,
+    show: (uri: String, png: ByteArray) -> Unit,
+) {
+    val request = shop.request(price, "lunch")
+    val screenClosed = Cancellation()
+    val online = thread { shop.sync(120_000u, screenClosed, stay = true) }
+    show(request.uri, qrPng(request.uri))
+    while (online.isAlive) {
+        for (event in shop.events(waitMs = 200u)) {
+            val kind = event.kind
+            if (kind is EventKind.Received) {
+                println("Bob received ${kind.amount} for ${kind.memo}")
+                if (kind.amount >= price && kind.memo == request.memo) screenClosed.cancel()
+            }
+            shop.acknowledge(event.number)
+        }
+    }
+}
+
+/** The app stores `orderId` before this call, and after a crash makes the same call again. */
+fun buy(
+    wallet: Wallet,
+    orderId: ULong,
+    scanned: String,
+) {
+    val request = readRequest(scanned)
+    println("Alice pays ${request.amount} and a fee of ${wallet.fee(request.amount ?: 0u)}")
+    wallet.pay(orderId, request.uri)
+    wallet.sync(20_000u)
+}
+
+fun main(arguments: Array<String>) {
+    val directory = File(arguments[0]).readText()
+    val network = Network(directory, directory.substringAfter("authority = \"").take(64))
+    val folder = createTempDirectory().toFile()
+    val key = ByteArray(32).also(SecureRandom()::nextBytes)
+    openOrCreate(folder.resolve("bob"), key, network).use { bob ->
+        openOrCreate(folder.resolve("alice"), key, network).use { alice ->
+            alice.findDeposits(60_000u, faucet = 50_000u)
+            alice.sync(60_000u)
+            bob.sync(60_000u)
+            sell(bob, 2500u) { uri, _ -> buy(alice, 1u, uri) }
+            while (alice.balance().sending > 0u) alice.sync(20_000u)
+            println("Alice's payment is ${alice.payment(1u)?.status}")
+        }
+    }
+    folder.deleteRecursively()
+}

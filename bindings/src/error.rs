@@ -1,0 +1,86 @@
+//! Failures, sorted by what an app can do about them.
+
+use tallyfern_wallet::phone::{AddressError, Error, Problem, WordsError};
+use tallyfern_wallet::{FundsError, PayError};
+use tallyfern_wire::invoice::InvoiceError;
+use tallyfern_wire::request::RequestError;
+
+/// A call that fails has changed nothing, unless it fails with `Storage`.
+#[derive(Debug, thiserror::Error, uniffi::Error)]
+#[uniffi(flat_error)]
+pub enum WalletError {
+    /// An argument cannot be used. The message names the cause.
+    #[error("{0}")]
+    BadInput(String),
+    /// There is no wallet at the path.
+    #[error("{0}")]
+    Missing(String),
+    /// There is a wallet at the path already.
+    #[error("{0}")]
+    Exists(String),
+    /// The key, or the words, are not this wallet's.
+    #[error("{0}")]
+    WrongKey(String),
+    /// The wallet is open elsewhere, or another call is online.
+    #[error("{0}")]
+    Busy(String),
+    /// The id names a payment with another payee, amount or memo.
+    #[error("{0}")]
+    IdTaken(String),
+    #[error("{0}")]
+    TooLittleMoney(String),
+    /// The wallet cannot do that in its present status. A sync may change that.
+    #[error("{0}")]
+    NotReady(String),
+    /// The chain did not answer in time, or refused.
+    #[error("{0}")]
+    Chain(String),
+    /// The disk failed, or the file is damaged or too new. Open the wallet again.
+    #[error("{0}")]
+    Storage(String),
+}
+
+impl WalletError {
+    pub fn bad_input(cause: impl ToString) -> Self {
+        Self::BadInput(cause.to_string())
+    }
+}
+
+impl From<Error> for WalletError {
+    fn from(error: Error) -> Self {
+        let kind = match &error {
+            Error::Store { problem, .. } => match problem {
+                Problem::Missing | Problem::Blank => Self::Missing,
+                Problem::Exists => Self::Exists,
+                Problem::WrongKey(_) | Problem::WrongWords => Self::WrongKey,
+                Problem::InUse => Self::Busy,
+                _ => Self::Storage,
+            },
+            Error::IdTaken(_) => Self::IdTaken,
+            Error::Pay(PayError::Funds { .. }) | Error::Funds(FundsError::Funds { .. }) => {
+                Self::TooLittleMoney
+            }
+            Error::Pay(PayError::NoChannel | PayError::TooMany)
+            | Error::Pay(PayError::Invoice(InvoiceError::UnknownRelay(_)))
+            | Error::Funds(FundsError::NoChannel | FundsError::Busy)
+            | Error::Open(_)
+            | Error::Close(_) => Self::NotReady,
+            Error::Chain(_) => Self::Chain,
+            Error::Pay(_) | Error::Funds(_) | Error::UnknownRelay(_) | Error::UnknownEvent(_) => {
+                Self::BadInput
+            }
+        };
+        kind(error.to_string())
+    }
+}
+
+macro_rules! bad_input {
+    ($($error:ty),*) => {$(
+        impl From<$error> for WalletError {
+            fn from(error: $error) -> Self {
+                Self::bad_input(error)
+            }
+        }
+    )*};
+}
+bad_input!(AddressError, RequestError, WordsError);

@@ -1,0 +1,9 @@
+//! The wallet for apps, exported through UniFFI. See `docs/apps.md`.
+
+mod error;
+mod making;
+mod online;
+mod records;
+mod wallet;
+
+uniffi::setup_scaffolding!("tallyfern");

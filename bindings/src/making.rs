@@ -1,0 +1,80 @@
+//! Making, opening and restoring a wallet, and changing its key.
+
+use std::path::Path;
+
+use rand::seq::IteratorRandom;
+use tallyfern_wallet::phone::{Key, Phone, Store};
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::directory::{Directory, RelayStatus, SignedDirectory};
+
+use crate::error::WalletError;
+use crate::wallet::Wallet;
+
+/// What the network's operator hands out.
+#[derive(uniffi::Record)]
+pub struct Network {
+    /// The text of `directory.toml`. The wallet's relay brings later ones.
+    directory: String,
+    /// The key that must have signed it, in hex. Build this into the app.
+    authority: String,
+}
+
+impl Network {
+    fn verified(&self) -> Result<Directory, WalletError> {
+        let authority = serde_json::from_value(self.authority.trim().into())
+            .map_err(|_| WalletError::bad_input("the authority is 64 hex digits"))?;
+        let signed: SignedDirectory = toml::from_str(&self.directory).map_err(|error| {
+            WalletError::BadInput(format!("the directory cannot be read: {}", error.message()))
+        })?;
+        signed.verified(Some(&authority)).cloned().map_err(WalletError::BadInput)
+    }
+}
+
+fn read_key(bytes: Vec<u8>) -> Result<Key, WalletError> {
+    // An array that the app forgot to fill would otherwise pass for a key.
+    let bytes = <[u8; 32]>::try_from(bytes).ok().filter(|bytes| *bytes != [0; 32]);
+    let key = bytes.map(|bytes| Key::Raw(Secret(bytes)));
+    key.ok_or_else(|| WalletError::bad_input("the key must be 32 random bytes"))
+}
+
+#[uniffi::export]
+impl Wallet {
+    /// Makes a wallet with fresh words, encrypted under `key`: 32 random bytes from the app's
+    /// keystore. Its first sync opens its channel. It never replaces a wallet.
+    #[uniffi::constructor]
+    fn create(path: String, key: Vec<u8>, network: Network) -> Result<Self, WalletError> {
+        let (path, key, directory) = (Path::new(&path), read_key(key)?, network.verified()?);
+        let serving = directory.relays.iter().filter(|relay| relay.status == RelayStatus::Serving);
+        let relay = serving.map(|relay| relay.id).choose(&mut rand::rng());
+        let relay = relay.ok_or_else(|| WalletError::bad_input("no relay takes new wallets"))?;
+        let mut phone = Phone::create(path, &key, directory, relay)?;
+        phone.open_with_coins()?;
+        Self::new(phone, Store::open(path, &key)?)
+    }
+
+    /// Makes a wallet from a lost one's words. Its syncs get the money back.
+    #[uniffi::constructor]
+    fn restore(
+        path: String,
+        key: Vec<u8>,
+        network: Network,
+        words: String,
+    ) -> Result<Self, WalletError> {
+        let (path, key) = (Path::new(&path), read_key(key)?);
+        let phone = Phone::restore(path, &key, network.verified()?, &words.parse()?)?;
+        Self::new(phone, Store::open(path, &key)?)
+    }
+
+    /// A wallet can be open only once at a time. It starts offline.
+    #[uniffi::constructor]
+    fn open(path: String, key: Vec<u8>) -> Result<Self, WalletError> {
+        let (path, key) = (Path::new(&path), read_key(key)?);
+        Self::new(Phone::open(path, &key)?, Store::open(path, &key)?)
+    }
+}
+
+/// Puts a wallet that is not open under another key. It takes the words, so the old key may be lost.
+#[uniffi::export]
+fn change_key(path: String, words: String, key: Vec<u8>) -> Result<(), WalletError> {
+    Ok(Store::change_key(path.as_ref(), &words.parse()?, &read_key(key)?)?)
+}

@@ -1,0 +1,170 @@
+//! The calls that use the network. They run on the caller's thread: the library starts none.
+
+use std::future::pending;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyfern_wallet::phone::{Error, Phone, Status};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::error::WalletError;
+use crate::wallet::Wallet;
+
+/// Of a sync's budget, kept for its last frames to leave.
+const GOODBYE_SHARE: u32 = 10;
+const MAX_GOODBYE: Duration = Duration::from_millis(500);
+
+/// Ends the syncs that it is given to, from any thread, even before they start.
+#[derive(uniffi::Object)]
+pub struct Cancellation(watch::Sender<bool>);
+
+#[uniffi::export]
+impl Cancellation {
+    #[uniffi::constructor]
+    fn new() -> Self {
+        Self(watch::Sender::new(false))
+    }
+
+    fn cancel(&self) {
+        self.0.send_replace(true);
+    }
+}
+
+/// However a sync ends, nothing is lost, and the next one carries on.
+#[derive(uniffi::Enum)]
+pub enum SyncOutcome {
+    /// Nothing more can be done now.
+    Finished,
+    /// The budget ran out. `cause` names what held the wallet up.
+    Unfinished {
+        cause: String,
+    },
+    Cancelled,
+}
+
+/// A phone that a sync lends to other calls between two of its turns.
+pub struct SharedPhone {
+    phone: Mutex<Phone>,
+    waiting_calls: watch::Sender<usize>,
+    online: Mutex<()>,
+    runtime: Runtime,
+}
+
+impl SharedPhone {
+    pub fn new(phone: Phone) -> io::Result<Self> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let (waiting_calls, online) = Default::default();
+        Ok(Self { phone: Mutex::new(phone), waiting_calls, online, runtime })
+    }
+
+    pub fn interrupt<T>(&self, call: impl FnOnce(&mut Phone) -> T) -> T {
+        let _may_dial = self.runtime.enter();
+        self.waiting_calls.send_modify(|count| *count += 1);
+        let mut phone = self.phone.blocking_lock();
+        self.waiting_calls.send_modify(|count| *count -= 1);
+        let outcome = call(&mut phone);
+        drop(phone.take_events());
+        outcome
+    }
+
+    fn go_online<T>(
+        &self,
+        work: impl Future<Output = Result<T, WalletError>>,
+    ) -> Result<T, WalletError> {
+        let busy = |_| WalletError::Busy("another call of this wallet is online".into());
+        let _alone = self.online.try_lock().map_err(busy)?;
+        self.runtime.block_on(work)
+    }
+
+    /// The lock is fair, so a call that waits for it gets it before this loop does again.
+    async fn work_until(
+        &self,
+        is_done: impl Fn(&Phone) -> bool,
+        on_event: impl Fn(),
+    ) -> Result<(), Error> {
+        let mut waiting_calls = self.waiting_calls.subscribe();
+        loop {
+            let mut phone = self.phone.lock().await;
+            tokio::select! {
+                biased;
+                done = phone.run_until(Duration::MAX, |_| on_event(), &is_done) => return done.map(drop),
+                _ = waiting_calls.wait_for(|count| *count > 0) => {}
+            }
+            drop(phone);
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+fn is_finished(phone: &Phone) -> bool {
+    phone.wallet().is_up_to_date() || phone.wallet().status() == Status::OldCopy
+}
+
+fn outcome_so_far(phone: &Phone) -> SyncOutcome {
+    if is_finished(phone) {
+        return SyncOutcome::Finished;
+    }
+    let outage = phone.relay_outage().or(phone.chain_outage()).map(|outage| outage.cause.clone());
+    let cause = outage.or(phone.wallet().obstacle().map(|obstacle| obstacle.to_string()));
+    SyncOutcome::Unfinished { cause: cause.unwrap_or_else(|| "the time ran out".into()) }
+}
+
+async fn cancelled(cancellation: Option<Arc<Cancellation>>) {
+    match cancellation {
+        Some(it) => drop(it.0.subscribe().wait_for(|is_cancelled| *is_cancelled).await),
+        None => pending().await,
+    }
+}
+
+#[uniffi::export]
+impl Wallet {
+    /// Goes online for at most `budget_ms`: sends the outbox, collects payments and learns outcomes.
+    /// It returns once that is done, or with `stay` only when the budget ends. Then it is offline.
+    #[uniffi::method(default(cancellation = None, stay = false))]
+    fn sync(
+        &self,
+        budget_ms: u32,
+        cancellation: Option<Arc<Cancellation>>,
+        stay: bool,
+    ) -> Result<SyncOutcome, WalletError> {
+        let budget = Duration::from_millis(budget_ms.into());
+        let goodbye = MAX_GOODBYE.min(budget / GOODBYE_SHARE);
+        self.phone.go_online(async {
+            let is_done = |phone: &Phone| !stay && is_finished(phone);
+            let work = self.phone.work_until(is_done, || self.announce_events());
+            let ending = tokio::select! {
+                biased;
+                () = cancelled(cancellation) => Ok(Some(SyncOutcome::Cancelled)),
+                worked = timeout(budget - goodbye, work) => match worked {
+                    Ok(done) => done.map(|()| Some(SyncOutcome::Finished)),
+                    Err(_) => Ok(None),
+                },
+            };
+            let mut phone = self.phone.phone.lock().await;
+            let outcome = ending.map(|ending| ending.unwrap_or_else(|| outcome_so_far(&phone)));
+            let _ = timeout(goodbye, phone.go_offline()).await;
+            Ok(outcome?)
+        })
+    }
+
+    /// Looks for coins at the wallet's address, which a sync does not. The next sync takes them in.
+    /// On the simulated chain, `faucet` first sends that much there.
+    #[uniffi::method(default(faucet = None))]
+    fn find_deposits(&self, budget_ms: u32, faucet: Option<u64>) -> Result<(), WalletError> {
+        let deadline = Instant::now() + Duration::from_millis(budget_ms.into());
+        self.phone.go_online(async {
+            let work = async {
+                let mut phone = self.phone.phone.lock().await;
+                if let Some(amount) = faucet {
+                    phone.ask_faucet(amount).await?;
+                }
+                phone.find_coins().await
+            };
+            let late = |_| WalletError::Chain("the chain did not answer in time".into());
+            Ok(timeout_at(deadline, work).await.map_err(late)??)
+        })
+    }
+}

@@ -1,0 +1,223 @@
+//! The plain data that an app is given.
+
+use tallyfern_wallet::Event as Happened;
+use tallyfern_wallet::phone::{
+    Entry, Holdings, KeptEvent, PaymentStatus, PaymentSummary, Qr, Status,
+};
+use tallyfern_wire::request::PaymentRequest;
+
+use crate::error::WalletError;
+
+#[uniffi::remote(Enum)]
+enum Status {
+    /// `open_channel` asks for one.
+    NoChannel,
+    Opening,
+    Restoring,
+    /// The only status in which the wallet can pay.
+    Open,
+    /// A newer copy of this wallet exists. Use that, or restore from the words.
+    OldCopy,
+    Leaving,
+    Closing,
+    Reopening,
+    /// The wallet has left. `open_channel` comes back.
+    Closed,
+}
+
+/// As of the last time online.
+#[uniffi::remote(Record)]
+struct Holdings {
+    status: Status,
+    /// What a new payment can use.
+    spendable: u64,
+    /// Queued and saved payments, with their fees.
+    sending: u64,
+    /// Being collected.
+    pending: u64,
+    withdrawing: u64,
+    /// What closed channels have yet to pay out.
+    closing: u64,
+    on_chain: u64,
+}
+
+#[uniffi::remote(Enum)]
+enum PaymentStatus {
+    Queued,
+    Saved,
+    Delivered,
+    Refunded,
+    Rejected,
+    Pending,
+    Received,
+    Lapsed,
+    /// Another copy of this wallet was told how it ended. The balance is right.
+    Elsewhere,
+}
+
+#[derive(uniffi::Record)]
+pub struct Payment {
+    /// Its place in the history.
+    number: u64,
+    /// From the Unix epoch.
+    created_ms: u64,
+    /// What `pay` was given. Absent for a payment to this wallet.
+    id: Option<u64>,
+    /// The same for payer and payee, in hex.
+    hash: String,
+    /// What a relay's support asks for.
+    reference: String,
+    status: PaymentStatus,
+    amount: u64,
+    fee: u64,
+    /// Text from a stranger, if the payment came in.
+    memo: String,
+    /// Why it was rejected.
+    reason: Option<String>,
+}
+
+impl From<Entry> for Payment {
+    fn from(entry: Entry) -> Self {
+        let PaymentSummary { number, created_ms, id, hash, status, amount, fee, memo, reason } =
+            entry.into();
+        let (hash, reference) = (hash.to_string(), hash.reference().to_string());
+        Self { number, created_ms, id, hash, reference, status, amount, fee, memo, reason }
+    }
+}
+
+#[derive(uniffi::Record)]
+pub struct Event {
+    /// For `acknowledge`. It rises for the life of the wallet's file.
+    number: u64,
+    created_ms: u64,
+    kind: EventKind,
+}
+
+#[derive(uniffi::Enum)]
+pub enum EventKind {
+    /// The payment is in the outbox.
+    Queued {
+        id: u64,
+    },
+    /// The relay holds the payment, and the phone can go offline.
+    Saved {
+        id: u64,
+    },
+    Delivered {
+        id: u64,
+    },
+    /// The amount and the fee are back.
+    Refunded {
+        id: u64,
+    },
+    /// No money moved.
+    Rejected {
+        id: u64,
+        reason: String,
+    },
+    /// A payment is being collected. Hand over no goods yet.
+    Pending {
+        hash: String,
+        amount: u64,
+        memo: String,
+    },
+    /// The money is this wallet's.
+    Received {
+        hash: String,
+        amount: u64,
+        memo: String,
+    },
+    /// A pending payment went back to its payer.
+    Lapsed {
+        hash: String,
+        amount: u64,
+    },
+    Opened,
+    /// The relay gives no channel. `open_channel` asks again.
+    OpenRefused {
+        reason: String,
+    },
+    /// Whether any relay knows the words.
+    Restored {
+        found: bool,
+    },
+    Deposited {
+        fee: u64,
+    },
+    Withdrawn {
+        amount: u64,
+        fee: u64,
+    },
+    /// The wallet has another relay. Old invoices keep working.
+    Moved,
+    Closing,
+    Closed,
+    /// For the app's log. The wallet carries on by itself.
+    Warning {
+        text: String,
+    },
+}
+
+impl Event {
+    pub fn of(KeptEvent { number, created_ms, event }: KeptEvent) -> Option<Self> {
+        let kind = match event {
+            Happened::Queued { id, .. } => EventKind::Queued { id },
+            Happened::Saved { id, .. } => EventKind::Saved { id },
+            Happened::Delivered { id, .. } => EventKind::Delivered { id },
+            Happened::Refunded { id, .. } => EventKind::Refunded { id },
+            Happened::Rejected { id, reason } => {
+                EventKind::Rejected { id, reason: reason.to_string() }
+            }
+            Happened::Pending { hash, amount, memo } => {
+                EventKind::Pending { hash: hash.to_string(), amount, memo }
+            }
+            Happened::Received { hash, amount, memo } => {
+                EventKind::Received { hash: hash.to_string(), amount, memo }
+            }
+            Happened::Lapsed { hash, amount } => {
+                EventKind::Lapsed { hash: hash.to_string(), amount }
+            }
+            Happened::Opened => EventKind::Opened,
+            Happened::OpenRefused(reason) => EventKind::OpenRefused { reason },
+            Happened::Restored { found } => EventKind::Restored { found },
+            Happened::Spliced { fee, withdrawn: 0 } => EventKind::Deposited { fee },
+            Happened::Spliced { fee, withdrawn: amount } => EventKind::Withdrawn { amount, fee },
+            Happened::Moved { .. } => EventKind::Moved,
+            Happened::Closing => EventKind::Closing,
+            Happened::Closed => EventKind::Closed,
+            Happened::Delayed(text) | Happened::Trouble(text) => EventKind::Warning { text },
+            Happened::TowerAck { .. } => return None,
+        };
+        Some(Self { number, created_ms, kind })
+    }
+}
+
+/// An invoice, with what its URI asks for.
+#[derive(uniffi::Record)]
+pub struct Request {
+    /// Show, share or `pay` this.
+    uri: String,
+    /// The payee alone. It is signed, and the amount and the memo are not.
+    invoice: String,
+    amount: Option<u64>,
+    memo: String,
+}
+
+impl From<PaymentRequest> for Request {
+    fn from(request: PaymentRequest) -> Self {
+        let (uri, invoice) = (request.to_string(), request.invoice.to_string());
+        Self { uri, invoice, amount: request.amount(), memo: request.memo().into() }
+    }
+}
+
+/// Checks a scanned or pasted URI or invoice. Letter case and stray spaces do not matter.
+#[uniffi::export]
+fn read_request(text: String) -> Result<Request, WalletError> {
+    Ok(text.parse::<PaymentRequest>()?.into())
+}
+
+/// The QR code of a URI or an invoice, as a PNG file.
+#[uniffi::export]
+fn qr_png(request: String) -> Result<Vec<u8>, WalletError> {
+    Ok(Qr::new(&request.parse()?).to_png())
+}

@@ -1,0 +1,151 @@
+//! The wallet object, and its calls that need no coverage.
+
+use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use tallyfern_wallet::phone::{Error, Holdings, Phone, Store};
+use tallyfern_wallet::{Expiry, Order};
+use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
+use tallyfern_wire::request::PaymentRequest;
+
+use crate::error::WalletError;
+use crate::online::SharedPhone;
+use crate::records::{Event, Payment, Request};
+
+const MAX_PAGE: u32 = 1000;
+const EVENTS_AT_ONCE: u32 = 100;
+
+/// Every call blocks, and may be made from any thread, during a sync too.
+#[derive(uniffi::Object)]
+pub struct Wallet {
+    /// A connection of its own, so that reading never holds up a sync.
+    reader: Mutex<Store>,
+    has_events: Condvar,
+    pub(crate) phone: SharedPhone,
+}
+
+impl Wallet {
+    pub fn new(phone: Phone, reader: Store) -> Result<Self, WalletError> {
+        let phone = SharedPhone::new(phone).map_err(|it| WalletError::Storage(it.to_string()))?;
+        Ok(Self { reader: Mutex::new(reader), has_events: Condvar::new(), phone })
+    }
+
+    fn reader(&self) -> MutexGuard<'_, Store> {
+        self.reader.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn announce_events(&self) {
+        let _not_between_look_and_wait = self.reader();
+        self.has_events.notify_all();
+    }
+
+    fn change<T>(
+        &self,
+        call: impl FnOnce(&mut Phone) -> Result<T, Error>,
+    ) -> Result<T, WalletError> {
+        let outcome = self.phone.interrupt(call);
+        self.announce_events();
+        Ok(outcome?)
+    }
+}
+
+#[uniffi::export]
+impl Wallet {
+    /// Puts a payment into the outbox, and returns it as it stands. An `id` is paid once, however
+    /// often and however late the call is repeated. `amount` and `memo` default to the request's.
+    #[uniffi::method(default(amount = None, memo = None, expiry_blocks = None))]
+    fn pay(
+        &self,
+        id: u64,
+        request: String,
+        amount: Option<u64>,
+        memo: Option<String>,
+        expiry_blocks: Option<u32>,
+    ) -> Result<Payment, WalletError> {
+        let request: PaymentRequest = request.parse()?;
+        let (amount, memo) =
+            (request.amount_to_pay(amount)?, memo.unwrap_or(request.memo().into()));
+        let expiry = Expiry::After(expiry_blocks.unwrap_or(DEFAULT_EXPIRY_BLOCKS));
+        self.change(|phone| {
+            phone.pay(Order { id, invoice: request.invoice, amount, memo, expiry })
+        })?;
+        self.payment(id)?.ok_or_else(|| WalletError::Storage("the payment cannot be found".into()))
+    }
+
+    /// What comes on top of `amount`. A refund returns it.
+    fn fee(&self, amount: u64) -> Result<u64, WalletError> {
+        Ok(self.reader().wallet()?.fee(amount))
+    }
+
+    /// What others pay. It is reusable, and keeps working for good.
+    #[uniffi::method(default(amount = None, memo = ""))]
+    fn request(&self, amount: Option<u64>, memo: String) -> Result<Request, WalletError> {
+        Ok(PaymentRequest::new(self.reader().wallet()?.invoice(), amount, memo)?.into())
+    }
+
+    /// Up to 100 events, oldest first, waiting up to `wait_ms` for the first. Each comes again, after
+    /// a crash too, until it is acknowledged.
+    #[uniffi::method(default(wait_ms = 0))]
+    fn events(&self, wait_ms: u32) -> Result<Vec<Event>, WalletError> {
+        let is_quiet = |reader: &mut Store| reader.events(1).is_ok_and(|kept| kept.is_empty());
+        let patience = Duration::from_millis(wait_ms.into());
+        let waited = self.has_events.wait_timeout_while(self.reader(), patience, is_quiet);
+        let (reader, _) = waited.unwrap_or_else(PoisonError::into_inner);
+        Ok(reader.events(EVENTS_AT_ONCE)?.into_iter().filter_map(Event::of).collect())
+    }
+
+    /// Forgets the event with this number, and all before it.
+    fn acknowledge(&self, number: u64) -> Result<(), WalletError> {
+        Ok(self.reader().acknowledge(number)?)
+    }
+
+    fn balance(&self) -> Result<Holdings, WalletError> {
+        Ok(self.reader().wallet()?.holdings())
+    }
+
+    /// The payment that was made under `id`.
+    fn payment(&self, id: u64) -> Result<Option<Payment>, WalletError> {
+        Ok(self.reader().order(id)?.map(Payment::from))
+    }
+
+    /// Up to `limit` payments, newest first. For the next page, pass the last one's `number`.
+    #[uniffi::method(default(before = None, limit = 50))]
+    fn history(&self, before: Option<u64>, limit: u32) -> Result<Vec<Payment>, WalletError> {
+        if limit > MAX_PAGE {
+            return Err(WalletError::BadInput(format!("a page has at most {MAX_PAGE} payments")));
+        }
+        Ok(self.reader().history(before, limit)?.into_iter().map(Payment::from).collect())
+    }
+
+    /// For the user to write down. Whoever has them has the money.
+    fn words(&self) -> String {
+        self.reader().words().reveal()
+    }
+
+    /// Where coins are sent on chain, for `find_deposits`. It never changes.
+    fn address(&self) -> Result<String, WalletError> {
+        Ok(self.reader().wallet()?.address().to_string())
+    }
+
+    /// For a wallet whose status is no channel, or closed. The next sync opens it.
+    fn open_channel(&self) -> Result<(), WalletError> {
+        self.change(Phone::open_with_coins)
+    }
+
+    /// The next sync pays `amount` on chain. Unlike `pay`, it must not be repeated.
+    fn withdraw(&self, amount: u64, address: String) -> Result<(), WalletError> {
+        let address = address.parse()?;
+        self.change(|phone| phone.withdraw(amount, address))
+    }
+
+    /// Once every payment has ended, a sync pays the whole balance on chain and keeps no channel.
+    fn leave(&self, address: String) -> Result<(), WalletError> {
+        let address = address.parse()?;
+        self.change(|phone| phone.leave(address))
+    }
+
+    /// The next sync ends the channel without the relay. The money waits for the penalty window.
+    fn close_channel(&self) -> Result<(), WalletError> {
+        self.change(Phone::close_channel)
+    }
+}

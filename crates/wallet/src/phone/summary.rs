@@ -1,0 +1,112 @@
+//! A wallet's payments and money as a user is shown them.
+
+use serde::Serialize;
+use tallyfern_wire::{Amount, PaymentHash};
+
+use super::{Entry, Status};
+use crate::{Balance, Direction, IncomingStage, OutgoingStage, Wallet};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PaymentStatus {
+    Queued,
+    Saved,
+    Delivered,
+    Refunded,
+    Rejected,
+    Pending,
+    Received,
+    Lapsed,
+    Elsewhere,
+}
+
+impl PaymentStatus {
+    pub fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+}
+
+impl From<OutgoingStage> for PaymentStatus {
+    fn from(stage: OutgoingStage) -> Self {
+        match stage {
+            OutgoingStage::Queued => Self::Queued,
+            OutgoingStage::Saved => Self::Saved,
+            OutgoingStage::Delivered { .. } => Self::Delivered,
+            OutgoingStage::Refunded { .. } => Self::Refunded,
+            OutgoingStage::Rejected(_) => Self::Rejected,
+            OutgoingStage::Elsewhere => Self::Elsewhere,
+        }
+    }
+}
+
+impl From<IncomingStage> for PaymentStatus {
+    fn from(stage: IncomingStage) -> Self {
+        match stage {
+            IncomingStage::Pending => Self::Pending,
+            IncomingStage::Received => Self::Received,
+            IncomingStage::Lapsed => Self::Lapsed,
+            IncomingStage::Elsewhere => Self::Elsewhere,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PaymentSummary {
+    pub number: u64,
+    pub created_ms: u64,
+    /// `None` for a payment to this wallet.
+    pub id: Option<u64>,
+    pub hash: PaymentHash,
+    pub status: PaymentStatus,
+    pub amount: Amount,
+    /// 0 once it has come back.
+    pub fee: Amount,
+    pub memo: String,
+    /// Why it was rejected.
+    pub reason: Option<String>,
+}
+
+impl From<Entry> for PaymentSummary {
+    fn from(Entry { created_ms, payment }: Entry) -> Self {
+        let (number, id) = (payment.number, payment.order_id());
+        let (status, face, fee, memo, reason) = match payment.direction {
+            Direction::Outgoing(sent) => {
+                let (fee, reason) = match sent.stage {
+                    OutgoingStage::Rejected(reason) => (0, Some(reason.to_string())),
+                    OutgoingStage::Refunded { .. } => (0, None),
+                    _ => (sent.fee, None),
+                };
+                (sent.stage.into(), sent.face, fee, sent.memo, reason)
+            }
+            Direction::Incoming(got) => (got.stage.into(), got.face, 0, got.memo, None),
+        };
+        let (hash, amount) = (face.hash, face.amount);
+        Self { number, created_ms, id, hash, status, amount, fee, memo, reason }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Holdings {
+    pub status: Status,
+    pub spendable: Amount,
+    pub sending: Amount,
+    pub pending: Amount,
+    pub withdrawing: Amount,
+    pub closing: Amount,
+    pub on_chain: Amount,
+}
+
+impl Wallet {
+    /// Whether a sync has nothing left to do. A wallet that has left needs no relay for that.
+    pub fn is_up_to_date(&self) -> bool {
+        self.is_synced() || (self.status() == Status::Closed && self.is_settled())
+    }
+
+    pub fn holdings(&self) -> Holdings {
+        let (Balance { spendable, sending, pending, on_chain, .. }, status) =
+            (self.balance(), self.status());
+        let (withdrawing, closing) = (self.awaited_withdrawal(), self.awaited_from_closes());
+        // What an old copy remembers is not there to be spent.
+        let spendable = if status == Status::OldCopy { 0 } else { spendable };
+        Holdings { status, spendable, sending, pending, withdrawing, closing, on_chain }
+    }
+}
