@@ -132,6 +132,11 @@ pub enum EventKind {
         hash: String,
         amount: u64,
     },
+    /// Another copy of this wallet was told how the payment ended, or will be.
+    Elsewhere {
+        id: Option<u64>,
+        hash: String,
+    },
     Opened,
     /// The relay gives no channel. `open_channel` asks again.
     OpenRefused {
@@ -177,6 +182,7 @@ impl Event {
             Happened::Lapsed { hash, amount } => {
                 EventKind::Lapsed { hash: hash.to_string(), amount }
             }
+            Happened::Elsewhere { id, hash } => EventKind::Elsewhere { id, hash: hash.to_string() },
             Happened::Opened => EventKind::Opened,
             Happened::OpenRefused(reason) => EventKind::OpenRefused { reason },
             Happened::Restored { found } => EventKind::Restored { found },

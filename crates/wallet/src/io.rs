@@ -166,4 +166,10 @@ pub enum Event {
     Closed,
     /// Something that the user or the log should know. The wallet carries on.
     Trouble(String),
+    /// A payment ended on another copy of this wallet, which alone was told how. Only
+    /// [`crate::phone::Phone`] gives it.
+    Elsewhere {
+        id: Option<u64>,
+        hash: PaymentHash,
+    },
 }

@@ -121,6 +121,10 @@ pub enum Line {
         hash: PaymentHash,
         amount: Amount,
     },
+    Elsewhere {
+        id: Option<u64>,
+        hash: PaymentHash,
+    },
     Closing,
     Published {
         height: Height,
@@ -182,6 +186,7 @@ impl Line {
             Event::Pending { hash, amount, memo } => Self::Pending { hash, amount, memo },
             Event::Received { hash, amount, memo } => Self::Received { hash, amount, memo },
             Event::Lapsed { hash, amount } => Self::Lapsed { hash, amount },
+            Event::Elsewhere { id, hash } => Self::Elsewhere { id, hash },
             Event::Closing => Self::Closing,
             Event::Closed => Self::Closed,
             Event::Trouble(message) => Self::Trouble { message },
@@ -318,6 +323,11 @@ impl fmt::Display for Line {
             Self::Lapsed { amount, .. } => {
                 write!(f, "A pending payment of {} went back to its payer.", money(*amount))
             }
+            Self::Elsewhere { hash, .. } => write!(
+                f,
+                "The payment with reference {} is left to another copy of this wallet.",
+                hash.reference()
+            ),
             Self::Closing => write!(f, "The channel is closing, and takes no more payments."),
             Self::Published { height, penalty_window } => write!(
                 f,

@@ -252,7 +252,8 @@ impl Phone {
             return Err(self.store.error(Problem::WriteFailedEarlier));
         }
         let now_ms = self.clock.unix_ms();
-        let turn = self.wallet.poll(now_ms);
+        let mut turn = self.wallet.poll(now_ms);
+        turn.events.extend(turn.payments.iter().filter_map(summary::ended_elsewhere));
         self.store.write(&turn, now_ms).inspect_err(|_| self.write_failed = true)?;
         tracing::debug!(
             payments = turn.payments.len(),

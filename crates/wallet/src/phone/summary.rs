@@ -4,7 +4,7 @@ use serde::Serialize;
 use tallyfern_wire::{Amount, PaymentHash};
 
 use super::{Entry, Status};
-use crate::{Balance, Direction, IncomingStage, OutgoingStage, Wallet};
+use crate::{Balance, Direction, Event, IncomingStage, OutgoingStage, Payment, Wallet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PaymentStatus {
@@ -47,6 +47,16 @@ impl From<IncomingStage> for PaymentStatus {
             IncomingStage::Elsewhere => Self::Elsewhere,
         }
     }
+}
+
+/// So that an app that waits for a payment's last event always gets one.
+pub(super) fn ended_elsewhere(payment: &Payment) -> Option<Event> {
+    let (status, hash): (PaymentStatus, _) = match &payment.direction {
+        Direction::Outgoing(sent) => (sent.stage.into(), sent.face.hash),
+        Direction::Incoming(got) => (got.stage.into(), got.face.hash),
+    };
+    let is_over = status == PaymentStatus::Elsewhere && !payment.is_open();
+    is_over.then(|| Event::Elsewhere { id: payment.order_id(), hash })
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -108,5 +118,21 @@ impl Wallet {
         // What an old copy remembers is not there to be spent.
         let spendable = if status == Status::OldCopy { 0 } else { spendable };
         Holdings { status, spendable, sending, pending, withdrawing, closing, on_chain }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::phone::tests::turn;
+
+    #[test]
+    fn a_payment_that_is_left_to_another_copy_gets_a_last_event() {
+        let mut payment = turn(1..2, &[1]).payments.remove(0);
+        assert_eq!(ended_elsewhere(&payment), None);
+        let Direction::Incoming(got) = &mut payment.direction else { unreachable!() };
+        got.stage = IncomingStage::Elsewhere;
+        let hash = got.face.hash;
+        assert_eq!(ended_elsewhere(&payment), Some(Event::Elsewhere { id: None, hash }));
     }
 }

@@ -199,6 +199,7 @@ fn events_are_stored_as_they_always_were() {
         (Event::Closing, vec![15]),
         (Event::Closed, vec![16]),
         (Event::Trouble(text()), vec![17, 1, b'a']),
+        (Event::Elsewhere { id: Some(2), hash }, hashed(&[18, 1, 2], &[])),
     ] {
         assert_eq!(codec::decode(&stored), Ok(event));
     }
