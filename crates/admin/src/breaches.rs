@@ -39,6 +39,12 @@ pub struct Breaches {
     pub latest: Vec<Breach>,
 }
 
+impl Breaches {
+    pub fn count(&self) -> u64 {
+        [self.open, self.penalized, self.missed].into_iter().sum::<Tally>().count
+    }
+}
+
 /// Keeps [`Breaches`] up to date, so that reading them takes no longer after a mass breach.
 #[derive(Default)]
 pub struct BreachLog {

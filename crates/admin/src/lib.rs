@@ -8,16 +8,21 @@ mod client;
 mod health;
 pub mod http;
 mod latency;
+mod metrics;
 mod overview;
 mod payment;
+mod rolling;
+mod search;
 mod server;
 mod status;
 
 pub use breaches::{Breach, BreachLog, BreachOutcome, Breaches};
 pub use client::{Access, Endpoint};
 pub use latency::Latencies;
+pub use metrics::ALERT_RULES;
 pub use overview::{GroupView, Network, Overview, RelayView, Report};
 pub use payment::{Ended, Ending, Incoming, Outgoing, Sighting, Trace};
+pub use search::Findings;
 pub use server::{Config, Server, Source, serve};
 pub use status::{
     ChainStatus, Disk, EXPIRY_BANDS, HeldBand, LeaderStatus, Liquidity, Peer, RelayStatus, Remains,

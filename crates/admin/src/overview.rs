@@ -175,6 +175,10 @@ impl Overview {
         [&self.chain].into_iter().chain(towers).chain(replicas)
     }
 
+    pub fn report(&self, node: &str) -> Option<&Report> {
+        self.reports().find(|report| report.node == node)
+    }
+
     fn find_problems(&self) -> Vec<String> {
         let relays = self.relays.iter().flat_map(RelayView::problems);
         let groups = self.groups.iter().flat_map(GroupView::problems);

@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::http::{self, Answer, Handler, Request, answer, text};
-use crate::{Access, Disk, Role, Status, Trace};
+use crate::{Access, Disk, Role, Status, Trace, metrics};
 
 pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -134,6 +134,11 @@ impl<S: Source> Desk<S> {
         }
         Ok(match path {
             "/status" => json(&self.status().await?)?,
+            "/metrics" => answer(
+                StatusCode::OK,
+                metrics::CONTENT_TYPE,
+                metrics::encode(self.status().await?)?,
+            ),
             "/health" => match &self.status().await?.problems()[..] {
                 [] => text(StatusCode::OK, "ok"),
                 problems => text(StatusCode::SERVICE_UNAVAILABLE, &problems.join("\n")),

@@ -5,6 +5,7 @@ mod demo;
 mod lab;
 mod local;
 mod node;
+mod operator;
 mod process;
 mod relays;
 mod remote;
@@ -40,6 +41,12 @@ enum Command {
     Wallet(wallet::Options),
     /// Add, drain and retire a cluster's relays while it runs.
     Relays(relays::Options),
+    /// Put a network on your own machines, and start, restart and change it.
+    Deploy(operator::deploy::Options),
+    /// Show how a running network is: leaders, slack, held payments, funds, towers and breaches.
+    Status(operator::status::Options),
+    /// Say where a payment is, from the reference that a wallet shows.
+    Payment(operator::payment::Options),
     /// Serve a live web page of a running cluster, to this machine only.
     Dashboard(dashboard::Options),
     /// Run the simulated chain.
@@ -75,10 +82,12 @@ enum Command {
 }
 
 impl Command {
-    /// For the lab's commands, 1 means a broken promise and nothing else.
+    /// Where 1 is a verdict, such as a broken promise, it means nothing else.
     fn error_code(&self) -> ExitCode {
         match self {
             Self::Generate(_)
+            | Self::Status(_)
+            | Self::Payment(_)
             | Self::Run { .. }
             | Self::Scenario(_)
             | Self::Remote(_)
@@ -93,6 +102,9 @@ impl Command {
             Self::Up(options) => up::run(&options),
             Self::Wallet(options) => wallet::run(&options),
             Self::Relays(options) => relays::run(&options),
+            Self::Deploy(options) => operator::deploy::run(&options),
+            Self::Status(options) => operator::status::run(&options),
+            Self::Payment(options) => operator::payment::run(&options),
             Self::Dashboard(options) => dashboard::run(options),
             Self::Chain(options) => node::chain(&options),
             Self::Relay(options) => node::relay(&options),

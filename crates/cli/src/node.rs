@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use clap::Args;
 use tracing::level_filters::LevelFilter;
 
-use crate::process;
+use crate::process::{self, LogFormat};
 
 #[derive(Args)]
 pub struct Options {
@@ -17,6 +17,9 @@ pub struct Options {
     /// Threads that serve connections.
     #[arg(long, env = "TALLYFERN_THREADS", default_value = "2")]
     threads: NonZeroU8,
+    /// How the log on standard error is written.
+    #[arg(long, env = "TALLYFERN_LOG_FORMAT", default_value = "text", ignore_case = true)]
+    log_format: LogFormat,
 }
 
 pub fn chain(options: &Options) -> anyhow::Result<ExitCode> {
@@ -36,11 +39,17 @@ fn serve(
     options: &Options,
     node: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<ExitCode> {
-    process::start_logging(LevelFilter::INFO);
+    process::start_logging_as(options.log_format, LevelFilter::INFO);
     process::raise_open_file_limit()?;
     let runtime = process::runtime(options.threads.into())?;
     let outcome = runtime.block_on(node);
     // A failed node must exit even if one of its threads is stuck on the disk.
     runtime.shutdown_background();
-    outcome.map(|()| ExitCode::SUCCESS)
+    match (outcome, options.log_format) {
+        (Err(error), LogFormat::Json) => {
+            tracing::error!(error = format!("{error:#}"), "the node has stopped");
+            Ok(ExitCode::FAILURE)
+        }
+        (outcome, _) => outcome.map(|()| ExitCode::SUCCESS),
+    }
 }

@@ -9,21 +9,35 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
-/// An operator, or `up`, waits for the lines of these.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum LogFormat {
+    Text,
+    /// One object a line.
+    Json,
+}
+
+/// An operator may wait for the lines of these.
 const ALWAYS_LOGGED: [&str; 2] =
     ["tallyfern_replica::machine::recovery=info", "tallyfern_relay::remains=info"];
 
 /// Logs to standard error at `level`, unless `RUST_LOG` says otherwise.
 pub fn start_logging(level: LevelFilter) {
+    start_logging_as(LogFormat::Text, level);
+}
+
+pub fn start_logging_as(format: LogFormat, level: LevelFilter) {
     let wanted = EnvFilter::builder().with_default_directive(level.into()).from_env_lossy();
     let always = ALWAYS_LOGGED.map(|directive| directive.parse().expect("it is well formed"));
-    tracing_subscriber::fmt()
+    let logger = tracing_subscriber::fmt()
         .with_env_filter(always.into_iter().fold(wanted, EnvFilter::add_directive))
         .with_writer(io::stderr)
         .with_ansi(io::stderr().is_terminal())
         // Its report of a closed standard error would panic.
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    match format {
+        LogFormat::Text => logger.init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
 }
 
 /// Every phone is a socket, and the usual soft limit is 1,024.

@@ -4,13 +4,14 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use tallyfern_lab::cluster::{Folder, Remains, Roster, Stage};
+use tallyfern_lab::cluster::{Folder, Roster, Stage};
 use tallyfern_wallet::phone::Address;
 use tallyfern_wire::RelayId;
 
-use crate::terminal::{count, say};
+use crate::operator::winding::{self, describe, name};
+use crate::terminal::say;
 use crate::up::{self, DEFAULT_DATA_DIR};
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
@@ -86,46 +87,21 @@ pub fn run(Options { command, data, wait }: &Options) -> anyhow::Result<ExitCode
 
 fn step(roster: &mut Roster, relay: RelayId, stage: Stage, force: bool) -> anyhow::Result<()> {
     if roster.check_step(relay, stage)? && !force {
-        let remains = roster.remains(relay);
-        let left = describe(remains);
-        match stage {
-            Stage::Retired if remains.is_none_or(|it| it.channels > 0) => bail!(
-                "{relay} {left}. Wait for its phones to move, or add --force to have it close \
-                 their channels on chain"
-            ),
-            Stage::Stopped if remains != Some(Remains::default()) => {
-                bail!("{relay} {left}. It must run until nothing is left")
-            }
-            _ => {}
-        }
+        winding::check_step(&roster.network(), relay, stage)?;
     }
     roster.step(relay, stage)?;
     let (_, stage) = roster.relays().find(|&(id, _)| id == relay).context("it is not listed")?;
     Ok(say(format_args!("{relay} is now listed as {}.", name(stage)))?)
 }
 
-fn name(stage: Stage) -> String {
-    format!("{stage:?}").to_lowercase()
-}
-
-fn describe(remains: Option<Remains>) -> String {
-    match remains {
-        None => "has not logged here what it has left".into(),
-        Some(remains) if remains == Remains::default() => "has nothing left".into(),
-        Some(Remains { channels, trunks, closing, payments }) => format!(
-            "has {}, {}, {} and {}",
-            count(channels, "channel"),
-            count(trunks, "trunk"),
-            count(closing, "unfinished close"),
-            count(payments, "held payment"),
-        ),
-    }
-}
-
 fn list(roster: &Roster) -> anyhow::Result<()> {
     for (relay, stage) in roster.relays() {
         let is_winding_down = matches!(stage, Stage::Draining | Stage::Retired);
-        let left = if is_winding_down { describe(roster.remains(relay)) } else { String::new() };
+        let left = if is_winding_down {
+            describe(winding::remains(&roster.network(), relay, stage)?)
+        } else {
+            String::new()
+        };
         say(format!("{:<9} {:<9} {left}", relay.to_string(), name(stage)).trim_end())?;
     }
     Ok(())

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
+use tallyfern_lab::cluster::deployment::Deployment;
 use tallyfern_lab::cluster::{Cluster, Shape, Stage};
 use tallyfern_lab::script::{Disk, Node, World};
 use tallyfern_wire::crypto::Secret;
@@ -38,7 +39,7 @@ pub struct Options {
 
 #[derive(Args)]
 #[command(next_help_heading = "Fixed when the cluster is first made")]
-struct Wishes {
+pub struct Wishes {
     /// Relays [default: 2]
     #[arg(long)]
     relays: Option<u16>,
@@ -57,7 +58,7 @@ struct Wishes {
 }
 
 impl Wishes {
-    fn new_shape(&self) -> anyhow::Result<Shape> {
+    pub fn new_shape(&self) -> anyhow::Result<Shape> {
         let usual = World::new(1);
         let world = World {
             relays: self.relays.unwrap_or(2),
@@ -121,6 +122,11 @@ pub fn is_running(dir: &Path) -> bool {
 
 async fn stay_up(options: &Options, new_shape: Shape) -> anyhow::Result<Infallible> {
     let dir = &options.data;
+    ensure!(
+        !Deployment::exists(dir),
+        "{} is a deployment, which `tallyfern deploy start` starts",
+        dir.display()
+    );
     let existed = Cluster::exists(dir);
     let mut cluster =
         if existed { local::open(dir)? } else { local::create(dir, new_shape).await? };

@@ -3,7 +3,9 @@
 mod bad_input;
 mod crashes;
 mod demo;
+mod deploying;
 mod funds;
+mod installing;
 mod keys;
 mod paying;
 mod relays;
@@ -14,3 +16,4 @@ mod restoring;
 mod rig;
 mod scenarios;
 mod scripts;
+mod support;

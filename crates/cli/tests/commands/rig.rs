@@ -253,3 +253,31 @@ pub fn assert_all_end(processes: &[i32]) {
         }
     });
 }
+
+/// A deployment on four loopback hosts. Its nodes are stopped when it is dropped.
+pub struct Rehearsal(Shell);
+
+impl Rehearsal {
+    pub fn start(options: &str) -> Self {
+        let shell = Self(Shell::new());
+        std::fs::write(shell.path("hosts.txt"), "127.0.0.2\n127.0.0.3\n127.0.0.4\n127.0.0.5\n")
+            .unwrap();
+        shell.ok(&format!("deploy init hosts.txt --key signing.key --rehearsal {options}"));
+        shell.ok("deploy apply");
+        shell
+    }
+}
+
+impl std::ops::Deref for Rehearsal {
+    type Target = Shell;
+
+    fn deref(&self) -> &Shell {
+        &self.0
+    }
+}
+
+impl Drop for Rehearsal {
+    fn drop(&mut self) {
+        self.command("deploy stop --force").output().ok();
+    }
+}

@@ -1,36 +1,122 @@
 //! Where a cluster's admin interfaces are.
 
-use tallyfern_admin::{Endpoint, Network};
+use std::path::PathBuf;
 
-use super::folder::Plan;
-use super::{Cluster, Folder, Stage};
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use tallyfern_admin::{Access, Endpoint, Network};
+use tallyfern_wire::config::read_toml;
+use tallyfern_wire::{GroupId, RelayId};
+
+use super::plan::Plan;
+use super::{Cluster, Folder};
 use crate::script::Node;
 
+const LIST_VERSION: u8 = 1;
+
+/// A deployment's nodes, for those who may look at them. It has no key to any money.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct NodeList {
+    version: u8,
+    chain: Access,
+    relays: Vec<Family<RelayId>>,
+    groups: Vec<Family<GroupId>>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Family<Id> {
+    id: Id,
+    nodes: Vec<Listed>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Listed {
+    name: String,
+    #[serde(flatten)]
+    access: Access,
+}
+
+impl NodeList {
+    pub fn new(plan: &Plan, access: impl Fn(Node) -> Access) -> Self {
+        let listed = |node: Node| Listed { name: node.to_string(), access: access(node) };
+        let relays = plan
+            .running_relays()
+            .map(|id| Family { id, nodes: plan.shape.replicas_of(id).map(listed).collect() });
+        let groups = plan
+            .shape
+            .group_ids()
+            .map(|id| Family { id, nodes: plan.shape.towers_of(id).map(listed).collect() });
+        Self {
+            version: LIST_VERSION,
+            chain: access(Node::Chain),
+            relays: relays.collect(),
+            groups: groups.collect(),
+        }
+    }
+
+    pub fn into_network(self) -> Network {
+        fn named<Id>(Family { id, nodes }: Family<Id>) -> (Id, Vec<(String, Endpoint)>) {
+            (id, nodes.into_iter().map(|it| (it.name, Endpoint::At(it.access))).collect())
+        }
+        Network {
+            chain: (Node::Chain.to_string(), Endpoint::At(self.chain)),
+            relays: self.relays.into_iter().map(named).collect(),
+            groups: self.groups.into_iter().map(named).collect(),
+        }
+    }
+}
+
 impl Plan {
-    /// Without the relays that have been stopped for good.
-    pub(super) fn network(&self, endpoint: impl Fn(Node) -> Endpoint) -> Network {
-        let (shape, directory) = (&self.shape, self.directory());
-        let named = |node: Node| (node.to_string(), endpoint(node));
-        let relays = shape.relay_ids().filter(|&relay| self.stage(relay) != Stage::Stopped);
-        let groups = (0..directory.group_count()).map(tallyfern_wire::GroupId);
-        let towers = |group| directory.group(group).map(|tower| named(Node::Tower(tower.id)));
+    /// For nodes that run from `folder`.
+    pub(super) fn network_in(&self, folder: &Folder) -> Network {
+        let (shape, named) =
+            (&self.shape, |node: Node| (node.to_string(), Endpoint::Local(folder.data(node))));
         Network {
             chain: named(Node::Chain),
-            relays: relays.map(|id| (id, shape.replicas_of(id).map(named).collect())).collect(),
-            groups: groups.map(|id| (id, towers(id).collect())).collect(),
+            relays: self
+                .running_relays()
+                .map(|id| (id, shape.replicas_of(id).map(named).collect()))
+                .collect(),
+            groups: shape
+                .group_ids()
+                .map(|id| (id, shape.towers_of(id).map(named).collect()))
+                .collect(),
         }
     }
 }
 
 impl Folder {
-    /// For a cluster that runs from this folder.
+    pub(super) fn node_list(&self) -> PathBuf {
+        self.0.join("nodes.toml")
+    }
+
+    /// Of a deployment, or of a cluster that runs from this folder.
     pub fn network(&self) -> anyhow::Result<Network> {
-        Ok(Plan::read(&self.plan())?.network(|node| Endpoint::Local(self.data(node))))
+        let path = self.node_list();
+        if path.exists() {
+            let list: NodeList = read_toml(&path)?;
+            ensure!(
+                list.version == LIST_VERSION,
+                "{}: version {} is not supported",
+                path.display(),
+                list.version
+            );
+            return Ok(list.into_network());
+        }
+        let plan = self.plan().exists().then(|| Plan::read(&self.plan())).with_context(|| {
+            format!(
+                "{} has no cluster and no nodes.toml; name another folder with --data",
+                self.0.display()
+            )
+        })?;
+        Ok(plan?.network_in(self))
     }
 }
 
 impl Cluster {
     pub fn network(&self) -> Network {
-        self.plan.network(|node| Endpoint::Local(self.folder.data(node)))
+        self.plan.network_in(&self.folder)
     }
 }

@@ -11,8 +11,10 @@ use tallyfern_wire::channel::ChannelKind;
 use tallyfern_wire::crypto::{VerifyKey, digest};
 use tallyfern_wire::{Amount, RelayId};
 
+use super::plan::Plan;
 use super::shape::PLENTY_FOR_A_PEER;
 use super::{Cluster, Shape};
+use crate::script::Node;
 
 /// For the fees that a tower adds when a record's own budget is too small.
 const TOWER_COINS: usize = 64;
@@ -22,19 +24,36 @@ const TRUNK_DEPTH_BLOCKS: u32 = 3;
 /// Relays with limited funds that open no trunk for this long cannot afford another.
 const TRUNK_PATIENCE_BLOCKS: u32 = 60;
 
+impl Plan {
+    /// What the node starts with. Later changes to the cluster make no difference to it.
+    pub(super) fn first_coins(&self, node: Node) -> Vec<(VerifyKey, Amount)> {
+        let Node::Replica(relay, _) = node else {
+            return self.coins(node, TOWER_COIN * TOWER_COINS as Amount);
+        };
+        let first_relays = self.added_relays().next().map_or(self.shape.relays, |added| added.0);
+        self.coins(
+            node,
+            Shape { relays: first_relays.max(relay.0 + 1), ..self.shape.clone() }.funds(),
+        )
+    }
+
+    /// A relay breaks its coins up by itself, and a tower does not.
+    pub(super) fn coins(&self, node: Node, amount: Amount) -> Vec<(VerifyKey, Amount)> {
+        let count = if matches!(node, Node::Tower(_)) { TOWER_COINS as Amount } else { 1 };
+        let piece = |place| amount / count + Amount::from(place < amount % count);
+        let key = self.shape.coin_key(node);
+        (0..count).filter_map(|place| Some((key?, piece(place)))).collect()
+    }
+}
+
 impl Cluster {
     /// Gives relays and towers their own money, once in the chain's life, and waits until each two
     /// relays have a trunk, if they can afford it. That takes about seven blocks.
     pub async fn fund(&self) -> anyhow::Result<()> {
         let shape = self.shape();
-        let mut grants = Vec::new();
-        for relay in shape.relay_ids() {
-            let key = shape.relay_seed(relay).coin_key().public();
-            grants.push((key, shape.funds()));
-        }
-        for tower in shape.tower_ids() {
-            grants.extend([(shape.tower_seed(tower).coin_key().public(), TOWER_COIN); TOWER_COINS]);
-        }
+        let relays = shape.relay_ids().map(|relay| Node::Replica(relay, 0));
+        let owners = relays.chain(shape.tower_ids().map(Node::Tower));
+        let grants: Vec<_> = owners.flat_map(|node| self.plan.first_coins(node)).collect();
         self.grant("own funds", &grants).await?;
         self.wait_for_trunks().await
     }

@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use anyhow::{Context, ensure};
 
 use super::Shape;
-use super::folder::Addresses;
+use super::plan::Addresses;
 use super::ports::Reservations;
 use crate::script::Node;
 
@@ -24,12 +24,18 @@ impl Hosts {
         ensure!(!self.names.is_empty(), "no host is named");
         let is_plain = |c: char| c.is_ascii_alphanumeric() || ".-_".contains(c);
         for name in self.names.iter().chain(&self.chain) {
-            let is_name = !name.is_empty() && name.chars().all(is_plain);
+            let is_name =
+                name.starts_with(|c: char| c.is_ascii_alphanumeric()) && name.chars().all(is_plain);
             ensure!(is_name, "{name:?} is not a host's name or an IPv4 address");
         }
         let mut seen = BTreeSet::new();
         let twice = self.names.iter().find(|name| !seen.insert(name.to_ascii_lowercase()));
         twice.map_or(Ok(()), |name| anyhow::bail!("the host {name} is named twice"))
+    }
+
+    /// A machine's own name often means loopback to it, so only an address is bound.
+    pub(super) fn listen_on(host: &str, port: u16) -> SocketAddr {
+        (host.parse().unwrap_or(Ipv4Addr::UNSPECIFIED), port).into()
     }
 
     /// In the order of [`Shape::nodes`]. Hosts take turns, so neighbours never share one: the
@@ -51,18 +57,16 @@ impl Hosts {
                 Some(turn) => &self.names[turn % self.names.len()],
                 None => self.chain.as_ref().unwrap_or(&self.names[0]),
             };
-            // A machine's own name often means loopback to it.
-            let ip = host.parse().unwrap_or(Ipv4Addr::UNSPECIFIED);
             let mut address = || -> anyhow::Result<SocketAddr> {
                 let port = match self.first_port {
                     0 => free.any()?.port(),
                     _ => ports.next().context("the ports run past 65535")?,
                 };
-                Ok((ip, port).into())
+                Ok(Self::listen_on(host, port))
             };
             let public = address()?;
             let private = (!matches!(node, Node::Tower(_))).then(address).transpose()?;
-            Ok(Addresses { host: Some(host.clone()), public, private })
+            Ok(Addresses { host: Some(host.clone()), public, private, admin: None })
         };
         shape.nodes().into_iter().map(&mut place).collect()
     }

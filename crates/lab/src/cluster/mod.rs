@@ -2,10 +2,11 @@
 //! staged from outside.
 
 mod admin;
+pub mod deployment;
 mod folder;
 mod funds;
 mod hosts;
-mod logs;
+mod plan;
 mod ports;
 mod probe;
 mod processes;
@@ -31,11 +32,11 @@ pub use funds::{Trunk, TrunkFinder};
 pub use hosts::Hosts;
 pub use processes::Exit;
 pub(crate) use processes::remove;
-pub use roster::{Remains, Roster, Stage};
+pub use roster::{Roster, Stage};
 pub use shape::Shape;
 pub use usage::Usage;
 
-use self::folder::Plan;
+use self::plan::Plan;
 use self::ports::Reservations;
 use self::processes::Processes;
 use self::proxy::Proxies;

@@ -67,16 +67,7 @@ impl Processes {
             Disk::Old if snapshot.exists() => replace_with_copy(&data, &snapshot)?,
             Disk::Kept | Disk::Old => {}
         }
-        let role = match node {
-            Node::Chain => "chain",
-            Node::Tower(_) => "tower",
-            Node::Replica(..) => "relay",
-        };
-        let log = File::options().create(true).append(true).open(self.folder.log(node));
-        let log = log.with_context(|| format!("cannot open the log of {node}"))?;
-        let mut command = Command::new(&self.program);
-        command.args([role, "--config"]).arg(self.folder.config(node)).env("NO_COLOR", "1");
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let mut command = command(&self.program, &self.folder, node)?;
         let child = command.process_group(self.guard.id().try_into()?).spawn();
         let child = child.with_context(|| format!("cannot start {}", self.program.display()))?;
         self.running.insert(node, Process { child, paused: false });
@@ -160,6 +151,24 @@ impl Drop for Processes {
 }
 
 /// Removes a file or a folder, if it is there.
+pub(super) fn role(node: Node) -> &'static str {
+    match node {
+        Node::Chain => "chain",
+        Node::Tower(_) => "tower",
+        Node::Replica(..) => "relay",
+    }
+}
+
+/// Runs the node from `folder`, with its log there.
+pub(super) fn command(program: &Path, folder: &Folder, node: Node) -> anyhow::Result<Command> {
+    let log = File::options().create(true).append(true).open(folder.log(node));
+    let log = log.with_context(|| format!("cannot open the log of {node}"))?;
+    let mut command = Command::new(program);
+    command.args([role(node), "--config"]).arg(folder.config(node)).env("NO_COLOR", "1");
+    command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+    Ok(command)
+}
+
 pub(crate) fn remove(path: &Path) -> anyhow::Result<()> {
     match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

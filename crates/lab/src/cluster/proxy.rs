@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::folder::Plan;
+use super::plan::Plan;
 use crate::script::Node;
 
 /// Each takes a listener and two sockets of this process's open files.

@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use tallyfern_wire::RelayId;
 
-use super::folder::Plan;
-use super::logs::lines_from;
+use super::plan::Plan;
 use super::roster::Change;
-use super::{Cluster, Roster, Shape, Stage};
+use super::{Cluster, READY_TIMEOUT, Roster, Stage};
 use crate::script::{Disk, Node};
 
 impl Cluster {
@@ -21,7 +20,7 @@ impl Cluster {
 
     /// The relays that the cluster was not made with.
     pub fn added_relays(&self) -> impl Iterator<Item = RelayId> {
-        self.plan.changes.iter().filter(|it| it.to == Stage::Serving).map(|it| it.relay)
+        self.plan.added_relays()
     }
 
     /// Reads the plan again, and tells whether it has changes that the nodes have not taken in.
@@ -45,17 +44,13 @@ impl Cluster {
         self.folder.write_applied(self.plan.changes.len())
     }
 
-    fn running_relays(&self) -> impl Iterator<Item = RelayId> {
-        self.shape().relay_ids().filter(|&relay| self.stage(relay) != Stage::Stopped)
-    }
-
     /// As [`Self::start_all`], without the relays that have been stopped for good.
     pub async fn resume(&self) -> anyhow::Result<()> {
         Roster::open(&self.folder.0)?.publish()?;
         self.start(Node::Chain, Disk::Kept)?;
         self.wait_for_chain().await?;
         let shape = self.shape();
-        let replicas = self.running_relays().flat_map(|relay| shape.replicas_of(relay));
+        let replicas = self.plan.running_relays().flat_map(|relay| shape.replicas_of(relay));
         let nodes: Vec<_> = shape.tower_ids().map(Node::Tower).chain(replicas).collect();
         nodes.iter().try_for_each(|&node| self.start(node, Disk::Kept).map(drop))?;
         for node in nodes {
@@ -66,9 +61,8 @@ impl Cluster {
 
     /// Gives an added relay its own money, once in the chain's life.
     pub async fn fund_added(&self, relay: RelayId) -> anyhow::Result<()> {
-        let shape = Shape { relays: relay.0 + 1, ..self.shape().clone() };
-        let grant = (shape.relay_seed(relay).coin_key().public(), shape.funds());
-        self.grant(&format!("own funds of {relay}"), &[grant]).await.map(drop)
+        let grants = self.plan.first_coins(Node::Replica(relay, 0));
+        self.grant(&format!("own funds of {relay}"), &grants).await.map(drop)
     }
 
     /// Towers go first, so that they know a new relay before any phone moves to it.
@@ -76,10 +70,7 @@ impl Cluster {
         Roster::open(&self.folder.0)?.publish()?;
         let (shape, changes) = (self.shape(), self.unapplied());
         if changes.iter().any(|change| change.to == Stage::Serving) {
-            for tower in shape.tower_ids().map(Node::Tower) {
-                tell("Restarting", tower);
-                self.restart(tower).await?;
-            }
+            self.restart(&Vec::from_iter(shape.tower_ids().map(Node::Tower)), &tell).await?;
         }
         let mut to_restart = Vec::new();
         for relay in shape.relay_ids() {
@@ -93,33 +84,19 @@ impl Cluster {
                 }
                 self.wait_for_service(replicas[0]).await?;
             } else if changes.iter().any(|change| change.to != Stage::Stopped) {
-                to_restart.push((relay, replicas));
+                to_restart.extend(replicas);
             }
         }
-        for (relay, mut replicas) in to_restart {
-            // With the leader last, the relay's phones see one failover.
-            let leader = self.leader(relay).await;
-            replicas.sort_by_key(|&node| Some(node) == leader);
-            for node in replicas {
-                tell("Restarting", node);
-                self.restart(node).await?;
-            }
-        }
-        Ok(())
+        self.restart(&to_restart, tell).await
     }
 
-    /// Returns once the next node can go: a replica counts only when it has recovered (R17).
-    async fn restart(&self, node: Node) -> anyhow::Result<()> {
-        self.kill(&[node])?;
-        let log = self.folder.log(node);
-        let offset = log.metadata().map_or(0, |it| it.len());
-        self.start(node, Disk::Kept)?;
-        if matches!(node, Node::Replica(..)) && self.shape().replicas > 1 {
-            let is_back =
-                async || lines_from(&log, offset).any(|it| it.contains("replica recovered"));
-            self.wait_for(&node.to_string(), is_back).await?;
-        }
-        self.wait_for_service(node).await
+    async fn restart(&self, nodes: &[Node], tell: impl Fn(&str, Node)) -> anyhow::Result<()> {
+        let restart = |node| {
+            tell("Restarting", node);
+            self.kill(&[node])?;
+            self.start(node, Disk::Kept).map(drop)
+        };
+        self.network().restart(nodes, READY_TIMEOUT, restart).await
     }
 
     /// Until the tower answers, or the replica's relay does.

@@ -1,18 +1,19 @@
 //! Adding, draining and retiring relays: the changes to a cluster's files.
 
 use std::fs::{self, File};
-use std::net::Ipv4Addr;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use tallyfern_admin::Network;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::directory::RelayStatus;
 
-use super::Folder;
-use super::folder::{Addresses, Plan};
-use super::logs::lines_from;
+use super::deployment::Deployment;
+use super::plan::{Addresses, Plan};
 use super::ports::Reservations;
+use super::{Folder, Hosts};
 use crate::script::{Node, World};
 
 /// A relay goes through these in order.
@@ -34,16 +35,37 @@ pub(super) struct Change {
     pub to: Stage,
 }
 
-/// What a relay that is winding down last said that it has.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Remains {
-    pub channels: u64,
-    pub trunks: u64,
-    pub closing: u64,
-    pub payments: u64,
+impl Stage {
+    pub fn listed_as(self) -> RelayStatus {
+        match self {
+            Self::Serving => RelayStatus::Serving,
+            Self::Draining => RelayStatus::Draining,
+            Self::Retired | Self::Stopped => RelayStatus::Retired,
+        }
+    }
 }
 
 impl Plan {
+    /// The relays that the cluster was not made with.
+    pub fn added_relays(&self) -> impl Iterator<Item = RelayId> {
+        self.changes.iter().filter(|it| it.to == Stage::Serving).map(|it| it.relay)
+    }
+
+    pub fn running_relays(&self) -> impl Iterator<Item = RelayId> {
+        self.shape.relay_ids().filter(|&relay| self.stage(relay) != Stage::Stopped)
+    }
+
+    pub fn check_step(&self, relay: RelayId, stage: Stage) -> anyhow::Result<bool> {
+        ensure!(relay.0 < self.shape.relays, "the cluster has no {relay}");
+        let now = self.stage(relay);
+        ensure!(now != Stage::Serving || stage == Stage::Draining, "drain {relay} first");
+        ensure!(now != Stage::Draining || stage != Stage::Stopped, "retire {relay} first");
+        let has_other =
+            self.shape.relay_ids().any(|it| it != relay && self.stage(it) == Stage::Serving);
+        ensure!(has_other, "the phones of {relay} would have nowhere to go; add a relay first");
+        Ok(now < stage)
+    }
+
     pub fn stage(&self, relay: RelayId) -> Stage {
         let last = self.changes.iter().rfind(|change| change.relay == relay);
         last.map_or(Stage::Serving, |change| change.to)
@@ -60,6 +82,11 @@ pub struct Roster {
 impl Roster {
     pub fn open(dir: &Path) -> anyhow::Result<Self> {
         let folder = Folder(dir.into());
+        ensure!(
+            !Deployment::exists(dir),
+            "{} is a deployment, which `tallyfern deploy` changes",
+            dir.display()
+        );
         ensure!(folder.plan().exists(), "there is no cluster in {}", dir.display());
         let lock = File::create(dir.join("roster.lock")).and_then(|it| it.lock().map(|()| it));
         let _lock = lock.with_context(|| format!("cannot lock {}", dir.display()))?;
@@ -80,20 +107,8 @@ impl Roster {
         self.plan.changes.len()
     }
 
-    /// From the replicas' logs, if those are here and the relay has said so in its current stage.
-    pub fn remains(&self, relay: RelayId) -> Option<Remains> {
-        let mark = format!("winding down status={:?} ", self.plan.stage(relay));
-        let logs = self.plan.shape.replicas_of(relay).map(|node| self.folder.log(node));
-        // Each line starts with its time.
-        let line =
-            logs.flat_map(|log| lines_from(&log, 0)).filter(|it| it.contains(&mark)).max()?;
-        let field = |name| line.split(' ').find_map(|it| it.strip_prefix(name)?.parse().ok());
-        Some(Remains {
-            channels: field("channels=")?,
-            trunks: field("trunks=")?,
-            closing: field("closing=")?,
-            payments: field("payments=")?,
-        })
+    pub fn network(&self) -> Network {
+        self.plan.network_in(&self.folder)
     }
 
     /// In a cluster on several machines, `places` has each replica's host and its first of two ports.
@@ -106,16 +121,21 @@ impl Roster {
             ensure!(places.is_empty(), "this cluster is on one machine, so leave --at out");
             for _ in 0..replicas {
                 let (public, private) = (ports.any()?, Some(ports.any()?));
-                self.plan.addresses.push(Addresses { host: None, public, private });
+                self.plan.addresses.push(Addresses { host: None, public, private, admin: None });
             }
         } else {
             let is_placed = places.len() == usize::from(replicas);
             ensure!(is_placed, "give --at HOST:PORT for each of the relay's {replicas} replicas");
             for (host, port) in places {
-                let ip = host.parse().unwrap_or(Ipv4Addr::UNSPECIFIED);
                 let raft_port = port.checked_add(1).context("the ports run past 65535")?;
-                let (public, private) = ((ip, *port).into(), Some((ip, raft_port).into()));
-                self.plan.addresses.push(Addresses { host: Some(host.clone()), public, private });
+                let (public, private) =
+                    (Hosts::listen_on(host, *port), Some(Hosts::listen_on(host, raft_port)));
+                self.plan.addresses.push(Addresses {
+                    host: Some(host.clone()),
+                    public,
+                    private,
+                    admin: None,
+                });
             }
         }
         self.plan.shape.relays = relays;
@@ -124,13 +144,7 @@ impl Roster {
 
     /// Says why `relay` cannot go on to `stage`. False if it is there already.
     pub fn check_step(&self, relay: RelayId, stage: Stage) -> anyhow::Result<bool> {
-        ensure!(relay.0 < self.plan.shape.relays, "the cluster has no {relay}");
-        let now = self.plan.stage(relay);
-        ensure!(now != Stage::Serving || stage == Stage::Draining, "drain {relay} first");
-        ensure!(now != Stage::Draining || stage != Stage::Stopped, "retire {relay} first");
-        let has_other = self.relays().any(|(other, it)| other != relay && it == Stage::Serving);
-        ensure!(has_other, "the phones of {relay} would have nowhere to go; add a relay first");
-        Ok(now < stage)
+        self.plan.check_step(relay, stage)
     }
 
     /// Finishes a change that was cut short between its two files.

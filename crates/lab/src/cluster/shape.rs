@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use tallyfern_relay::FEE_RESERVE;
-use tallyfern_wire::crypto::{Secret, SignKey};
+use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::{Amount, GroupId, RelayId, TowerId};
 
@@ -30,6 +30,9 @@ pub struct Shape {
     pub max_room: Option<Amount>,
     /// Every key of the cluster comes from it.
     pub secret: Secret,
+    /// Each tower's group, where towers can be added. If empty, their numbers decide.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tower_groups: Vec<GroupId>,
 }
 
 impl Shape {
@@ -45,6 +48,7 @@ impl Shape {
             relay_funds: world.relay_funds,
             max_room: (world.phone_inbound > LARGE_ROOM).then_some(world.phone_inbound),
             secret: Secret([0; 32]).derive("lab", &[&world.seed.to_le_bytes()]),
+            tower_groups: Vec::new(),
         }
     }
 
@@ -70,7 +74,36 @@ impl Shape {
     pub fn group_of(&self, tower: TowerId) -> GroupId {
         let groups = (self.towers / GROUP_TOWERS).max(1);
         let left_over = tower.0.checked_sub(groups * GROUP_TOWERS);
-        GroupId(left_over.map_or(tower.0 / GROUP_TOWERS, |place| place % groups))
+        let usual = GroupId(left_over.map_or(tower.0 / GROUP_TOWERS, |place| place % groups));
+        self.tower_groups.get(usize::from(tower.0)).copied().unwrap_or(usual)
+    }
+
+    pub fn group_ids(&self) -> impl Iterator<Item = GroupId> + use<> {
+        (0..self.tower_ids().map(|tower| self.group_of(tower).0 + 1).max().unwrap_or(0))
+            .map(GroupId)
+    }
+
+    pub fn towers_of(&self, group: GroupId) -> impl Iterator<Item = Node> {
+        self.tower_ids().filter(move |&tower| self.group_of(tower) == group).map(Node::Tower)
+    }
+
+    /// The node, and those that stand in for it.
+    pub fn family_of(&self, node: Node) -> Vec<Node> {
+        match node {
+            Node::Chain => vec![node],
+            Node::Tower(tower) => self.towers_of(self.group_of(tower)).collect(),
+            Node::Replica(relay, _) => self.replicas_of(relay).collect(),
+        }
+    }
+
+    /// The node's own money is what is paid to this key.
+    pub fn coin_key(&self, node: Node) -> Option<VerifyKey> {
+        let seed = match node {
+            Node::Chain => return None,
+            Node::Tower(tower) => self.tower_seed(tower),
+            Node::Replica(relay, _) => self.relay_seed(relay),
+        };
+        Some(seed.coin_key().public())
     }
 
     pub fn authority(&self) -> SignKey {

@@ -1,0 +1,167 @@
+# Tallyfern's alert rules. "page" means that money is at risk or payments have stopped.
+# Targets carry the labels role and node, and relay or group with its size in members.
+groups:
+  - name: tallyfern
+    rules:
+      - alert: NodeDown
+        expr: up{job="tallyfern"} == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} on {{ $labels.host }} does not answer."
+          action: Read its log, and start or replace it.
+
+      - alert: ChainStalled
+        expr: changes(tallyfern_height{role="chain"}[1m]) == 0 or up{job="tallyfern", role="chain"} == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: The chain makes no blocks, so no payment or penalty goes through.
+          action: Start the chain, or check its disk.
+
+      # A scrape can be 10 s, or 5 blocks, older than the chain's.
+      - alert: ChainLag
+        expr: >
+          scalar(tallyfern_height{role="chain"}) - tallyfern_height{role!="chain"} > 15
+          or tallyfern_chain_fresh == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} is behind the chain, and can miss a deadline or a breach."
+          action: Check its route to the chain, its load and its disk.
+
+      - alert: RelayWithoutLeader
+        expr: >
+          count by (relay) (up{job="tallyfern", role="relay"})
+          unless on (relay) tallyfern_replica_leader == 1
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.relay }} does not serve."
+          action: Bring all of its replicas up. Replace one that is gone with an empty one.
+
+      - alert: RelayWithoutSlack
+        expr: >
+          sum by (relay) (tallyfern_replica_ready{members="3"}) < 3
+          or max by (relay) (tallyfern_replicas_in_step{members="3"}) < 3
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.relay }} stops if one more replica fails or restarts."
+          action: Restart none of its other replicas. Bring the missing one back, or replace it.
+
+      - record: group:tallyfern_tower_acknowledging:sum
+        expr: >
+          sum by (group, members) (tallyfern_tower_acknowledging)
+          or 0 * count by (group, members) (up{job="tallyfern", role="tower"})
+
+      - alert: TowerGroupWithoutSlack
+        expr: group:tallyfern_tower_acknowledging:sum{members!~"1|2"} < 3
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Only {{ $value }} towers of {{ $labels.group }} acknowledge, and phones need two."
+          action: Restart none of its other towers. Bring the missing one back, or replace it.
+
+      - alert: LockNearDeadline
+        expr: tallyfern_lock_blocks_left < 300
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "A payment that {{ $labels.relay }} has forwarded is undecided {{ $value }} blocks before its expiry."
+          action: Bring the payee's relay, and the link to it, back before the trunk has to close.
+
+      - alert: RefundInDoubt
+        expr: increase(tallyfern_payments_refunded_in_doubt_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.relay }} has refunded a payment that the payee may have too."
+          action: Find the outage that outlasted the lock. The payee's wallet hands the money back.
+
+      - alert: PeerUnreachable
+        expr: tallyfern_peer_linked == 0 and tallyfern_trunk_owed > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.relay }} holds payments for {{ $labels.peer }}, and has no link to it."
+          action: Check that relay, and the network between the two.
+
+      - alert: LiquidityLow
+        expr: tallyfern_short_of_funds == 1 unless on (node) tallyfern_winding_down == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.relay }} is short of funds, and may refuse payments and channels."
+          action: Send it money.
+
+      - alert: RelayFeeFundsLow
+        expr: tallyfern_own_funds < 2 * tallyfern_fee_reserve
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.relay }} is nearly down to what it keeps for the fees of closes."
+          action: Send it money.
+
+      - alert: TowerFeeFundsLow
+        expr: tallyfern_tower_fee_coins < 16 or tallyfern_tower_fee_funds < 1000000
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has too few coins to raise its penalties' fees."
+          action: Send it coins. Each serves one transaction a block.
+
+      - alert: TowerQuotaFilling
+        expr: >
+          tallyfern_tower_record_bytes / tallyfern_tower_quota_bytes > 0.8
+          or tallyfern_tower_fullest_relay_bytes / tallyfern_tower_relay_quota_bytes > 0.8
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has used {{ $value | humanizePercentage }} of a quota."
+          action: Give it a larger disk. The other towers of its group hold the same records.
+
+      - alert: DiskFilling
+        expr: >
+          tallyfern_disk_free_bytes / tallyfern_disk_size_bytes < 0.1
+          or (
+            predict_linear(tallyfern_disk_free_bytes[6h], 3 * 86400) < 0
+            and tallyfern_disk_free_bytes / tallyfern_disk_size_bytes < 0.4
+            and tallyfern_uptime_seconds > 6 * 3600
+          )
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.node }} on {{ $labels.host }} is nearly full, or will be in three days."
+          action: Free some space, or enlarge the disk.
+
+      - alert: Breach
+        expr: >
+          max by (group) (sum by (group, node) (tallyfern_breaches{role="tower"})) > 0
+          or max by (relay) (tallyfern_own_breaches) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.group }}{{ $labels.relay }} has seen a relay publish an old state."
+          action: An honest relay never does that, so take its keys to be stolen, and drain it.
+
+      - alert: PenaltyNearDeadline
+        expr: tallyfern_tower_case_blocks_left < 300
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "A penalty or claim of {{ $labels.node }} has {{ $value }} blocks left to confirm."
+          action: Send the towers of its group coins, and check their route to the chain.
+
+      - alert: PenaltyMissed
+        expr: tallyfern_breaches{outcome="missed"} > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has seen a cheat keep money."
+          action: Its /status names the channel. Find out why nobody acted within the window.
+
+      - alert: WakeToPaidSlow
+        expr: histogram_quantile(0.99, sum by (relay, le) (rate(tallyfern_wake_to_paid_seconds_bucket[5m]))) > 10
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Phones of {{ $labels.relay }} wait over 10 s for their payments."
+          action: Check its load, its funds, and its links to towers and relays.

@@ -1,0 +1,214 @@
+//! A status as Prometheus reads it. The scrape config adds the labels that name the node.
+
+use std::fmt;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+
+use crate::{
+    Breaches, ChainStatus, Latencies, LeaderStatus, RelayStatus, Role, Status, Tally, TowerStatus,
+};
+
+pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// The rules for what loses money, for Prometheus.
+pub const ALERT_RULES: &str = include_str!("../alerts.yml");
+
+pub(crate) fn encode(status: Status) -> Result<String, fmt::Error> {
+    let (mut registry, mut page) = (Registry::with_prefix("tallyfern"), String::new());
+    registry.register_collector(Box::new(status));
+    text::encode(&mut page, &registry).map(|()| page)
+}
+
+/// A metric's name, its help and its value.
+type Row = (&'static str, &'static str, u64);
+
+struct Page<'a>(DescriptorEncoder<'a>);
+
+impl Collector for Status {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let mut page = Page(encoder);
+        page.gauges_by("version", ("build", "The release."), [(&self.version, 1)])?;
+        page.gauges(&[
+            ("healthy", "1 if /health is well.", self.problems().is_empty().into()),
+            ("uptime_seconds", "Since the node started.", self.uptime_ms / 1000),
+            ("height", "The last block that the node has.", self.height().into()),
+            ("disk_free_bytes", "On the data folder's file system.", self.disk.free_bytes),
+            ("disk_size_bytes", "Of the data folder's file system.", self.disk.total_bytes),
+        ])?;
+        page.gauge_if(
+            "directory_serial",
+            "The directory that it runs on.",
+            self.directory_serial(),
+        )?;
+        match &self.role {
+            Role::Chain(chain) => page.chain(chain),
+            Role::Tower(tower) => page.tower(tower),
+            Role::Relay(relay) => page.replica(relay),
+        }
+    }
+}
+
+impl Page<'_> {
+    fn chain(&mut self, chain: &ChainStatus) -> fmt::Result {
+        self.gauges(&[
+            ("mempool_transactions", "Waiting for a block.", chain.mempool_txs),
+            ("fee_rate", "For each vbyte, to be in the next block.", chain.fee_rate),
+        ])
+    }
+
+    fn tower(&mut self, tower: &TowerStatus) -> fmt::Result {
+        self.gauges(&[
+            ("chain_fresh", "1 if it had the tip a moment ago.", tower.is_fresh.into()),
+            ("tower_acknowledging", "1 if it counts for a quorum.", tower.acknowledges().into()),
+            ("tower_records", "Records held.", tower.records),
+            ("tower_record_bytes", "What the quota counts.", tower.record_bytes),
+            ("tower_quota_bytes", "For all records.", tower.quota_bytes),
+            ("tower_fullest_relay_bytes", "Of the relay with the most.", tower.fullest_relay_bytes),
+            ("tower_relay_quota_bytes", "For one relay's records.", tower.relay_quota_bytes),
+            ("tower_open_cases", "Penalties and claims yet to confirm.", tower.open_cases),
+        ])?;
+        self.gauge_if(
+            "tower_case_blocks_left",
+            "To the nearest deadline.",
+            tower.case_blocks_left,
+        )?;
+        self.gauge_if("tower_fee_coins", "Coins for fees.", tower.fee_coins.map(|it| it.count))?;
+        self.gauge_if("tower_fee_funds", "Their value.", tower.fee_coins.map(|it| it.amount))?;
+        self.breaches(&tower.breaches)
+    }
+
+    fn replica(&mut self, relay: &RelayStatus) -> fmt::Result {
+        self.gauges(&[
+            ("replica_leader", "1 if it serves.", relay.leader.is_some().into()),
+            ("replica_ready", "1 if it has recovered and knows a leader.", relay.is_ready.into()),
+            ("replica_term", "It rises with each election.", relay.term),
+        ])?;
+        relay.leader.as_deref().map_or(Ok(()), |leader| {
+            self.leader(leader)?;
+            self.payments(leader)
+        })
+    }
+
+    fn leader(&mut self, leader: &LeaderStatus) -> fmt::Result {
+        let LeaderStatus { liquidity, peers, own_breaches: own, .. } = leader;
+        self.gauges(&[
+            ("chain_fresh", "1 if it had the tip a moment ago.", leader.is_fresh.into()),
+            ("replicas_in_step", "Those that take its log.", leader.replicas_in_step as u64),
+            ("winding_down", "1 if it is draining or retired.", leader.remains.is_some().into()),
+            ("phones_online", "Connected now.", leader.phones_online),
+            ("channels", "With phones and relays, closing ones too.", leader.channels),
+            ("mailbox_letters", "Payments to its phones.", leader.mailbox_letters),
+            ("towers_unreached", "Towers with no link.", leader.towers_unreached.len() as u64),
+            ("own_funds", "All that it has outside channels.", liquidity.coins),
+            ("fee_reserve", "The part of that which is for fees.", liquidity.fee_reserve),
+            ("short_of_funds", "1 if it has just lacked funds.", liquidity.is_short.into()),
+            ("own_breaches", "Its own old states on chain.", own.count()),
+        ])?;
+        let by_peer =
+            |value: fn(&crate::Peer) -> u64| peers.iter().map(move |it| (it.relay, value(it)));
+        self.gauges_by(
+            "peer",
+            ("peer_linked", "1 if it has a link."),
+            by_peer(|it| it.is_linked.into()),
+        )?;
+        self.gauges_by("peer", ("trunk_spare", "What it can still send."), by_peer(|it| it.spare))?;
+        self.gauges_by("peer", ("trunk_owed", "What it holds to send."), by_peer(|it| it.owed))?;
+        self.breaches(&leader.breaches)
+    }
+
+    fn payments(&mut self, leader: &LeaderStatus) -> fmt::Result {
+        let bands = leader.held.iter().map(|band| (band.within_blocks, band.payments));
+        let held =
+            [("held_payments", "Undecided, by blocks to expiry."), ("held_value", "Their value.")];
+        self.tallies_by("within_blocks", held, bands)?;
+        self.gauge_if(
+            "lock_blocks_left",
+            "To a forwarded payment's expiry.",
+            leader.lock_blocks_left,
+        )?;
+        for (name, help, value) in [
+            ("payments_saved", "Taken from payers.", leader.saved),
+            ("payments_delivered", "Of its own payers.", leader.delivered.count),
+            ("delivered_value", "Their value.", leader.delivered.amount),
+            ("payments_refunded", "Of its own payers.", leader.refunded.count),
+            (
+                "payments_refunded_in_doubt",
+                "The payee may have them too.",
+                leader.refunded_in_doubt.count,
+            ),
+            ("wakes_unpaid", "Phones that left before they had everything.", leader.wakes_unpaid),
+        ] {
+            self.metric(name, help, MetricType::Counter)?
+                .encode_counter::<NoLabelSet, _, u64>(&value, None)?;
+        }
+        let waits = &leader.wake_to_paid;
+        let bounds =
+            Latencies::BOUNDS_MS.map(|ms| ms as f64 / 1000.0).into_iter().chain([f64::MAX]);
+        let buckets: Vec<_> = bounds.zip(waits.counts).collect();
+        let help = "From a phone's hello until all that waited for it is decided.";
+        self.metric("wake_to_paid_seconds", help, MetricType::Histogram)?
+            .encode_histogram::<NoLabelSet>(
+                waits.sum_ms as f64 / 1000.0,
+                waits.count(),
+                &buckets,
+                None,
+            )
+    }
+
+    fn breaches(&mut self, breaches: &Breaches) -> fmt::Result {
+        let Breaches { open, penalized, missed, .. } = *breaches;
+        let names =
+            [("breaches", "Others' old states on chain."), ("penalty_value", "Their penalties.")];
+        let outcomes = [("open", open), ("penalized", penalized), ("missed", missed)];
+        self.tallies_by("outcome", names, outcomes.into_iter())
+    }
+
+    fn metric<'s>(
+        &'s mut self,
+        name: &'s str,
+        help: &str,
+        kind: MetricType,
+    ) -> Result<MetricEncoder<'s>, fmt::Error> {
+        self.0.encode_descriptor(name, help, None, kind)
+    }
+
+    fn gauges(&mut self, rows: &[Row]) -> fmt::Result {
+        rows.iter().try_for_each(|(name, help, value)| {
+            self.metric(name, help, MetricType::Gauge)?.encode_gauge(&(*value as f64))
+        })
+    }
+
+    fn gauge_if(
+        &mut self,
+        name: &'static str,
+        help: &'static str,
+        value: Option<impl Into<u64>>,
+    ) -> fmt::Result {
+        self.gauges(value.map(|value| (name, help, value.into())).as_slice())
+    }
+
+    fn gauges_by(
+        &mut self,
+        label: &str,
+        (name, help): (&str, &str),
+        values: impl IntoIterator<Item = (impl ToString, u64)>,
+    ) -> fmt::Result {
+        let mut metric = self.metric(name, help, MetricType::Gauge)?;
+        values.into_iter().try_for_each(|(key, value)| {
+            metric.encode_family(&[(label, key.to_string())])?.encode_gauge(&(value as f64))
+        })
+    }
+
+    fn tallies_by(
+        &mut self,
+        label: &str,
+        [count, amount]: [(&str, &str); 2],
+        tallies: impl Iterator<Item = (impl ToString, Tally)> + Clone,
+    ) -> fmt::Result {
+        self.gauges_by(label, count, tallies.clone().map(|(key, it)| (key, it.count)))?;
+        self.gauges_by(label, amount, tallies.map(|(key, it)| (key, it.amount)))
+    }
+}

@@ -1,0 +1,121 @@
+//! Restarting nodes so that every relay and every group of towers goes on serving.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use tokio::time::{Instant, sleep};
+
+use crate::{Network, Overview, Report};
+
+const POLL_PAUSE: Duration = Duration::from_millis(100);
+
+impl Network {
+    /// The chain, and the relay or group that `node` is in.
+    pub fn around(&self, node: &str) -> Self {
+        let has_it = |nodes: &[(String, _)]| nodes.iter().any(|(name, _)| name == node);
+        Self {
+            chain: self.chain.clone(),
+            relays: self.relays.iter().filter(|(_, it)| has_it(it)).cloned().collect(),
+            groups: self.groups.iter().filter(|(_, it)| has_it(it)).cloned().collect(),
+        }
+    }
+
+    /// Asks until `obstacles` finds none, and otherwise fails with the last ones.
+    pub async fn wait_until(
+        &self,
+        patience: Duration,
+        obstacles: impl Fn(&Overview) -> Vec<String>,
+    ) -> Result<Overview> {
+        let started = Instant::now();
+        loop {
+            let overview = self.overview().await;
+            match obstacles(&overview) {
+                none if none.is_empty() => return Ok(overview),
+                some if started.elapsed() >= patience => bail!("{}", some.join("; ")),
+                _ => sleep(POLL_PAUSE).await,
+            }
+        }
+    }
+
+    /// Calls `restart` for one node at a time, each only while the others of its relay or group are
+    /// sound. A relay's leader goes last, so that its phones see one failover.
+    pub async fn restart<N: Copy + Display>(
+        &self,
+        nodes: &[N],
+        patience: Duration,
+        restart: impl Fn(N) -> Result<()>,
+    ) -> Result<()> {
+        let mut left = nodes.to_vec();
+        while let Some(first) = left.first() {
+            let family = self.around(&first.to_string());
+            let overview = family.overview().await;
+            let rank = |report: &Report| {
+                (
+                    report.problems().is_empty(),
+                    report.replica().is_some_and(|it| it.leader.is_some()),
+                )
+            };
+            let is_chain = |report: &&Report| {
+                report.node == overview.chain.node && report.node != first.to_string()
+            };
+            let ranked = left.iter().enumerate().filter_map(|(place, node)| {
+                Some((rank(overview.report(&node.to_string()).filter(|it| !is_chain(it))?), place))
+            });
+            let node = left.remove(ranked.min().map_or(0, |(_, place)| place));
+            let name = &node.to_string();
+            let before = (family.wait_until(patience, |it| it.why_needed(name)).await)
+                .with_context(|| format!("{name} cannot be spared, and was left alone"))?;
+            restart(node)?;
+            (family.wait_until(patience, |it| it.why_not_back(name, before.run_of(name))).await)
+                .with_context(|| {
+                    format!("{name} has not come back, so no other node was touched")
+                })?;
+        }
+        Ok(())
+    }
+}
+
+/// These are for an overview [`Network::around`] the node.
+impl Overview {
+    /// Empty if its relay or group can do without it. A replica that restarts needs both others
+    /// (R17), and a tower all its mates.
+    pub fn why_needed(&self, node: &str) -> Vec<String> {
+        let is_sound = self.report(node).is_some_and(|it| it.problems().is_empty());
+        let stragglers = self.stragglers().filter(|_| is_sound);
+        self.problems_beside(node).chain(stragglers).collect()
+    }
+
+    fn why_not_back(&self, node: &str, old_run: Option<u32>) -> Vec<String> {
+        let is_old = old_run.is_some() && self.run_of(node) == old_run;
+        let old = is_old.then(|| format!("the old process of {node} still answers"));
+        let own = self.report(node).into_iter().flat_map(Report::problems);
+        own.chain(old).chain(self.stragglers()).collect()
+    }
+
+    fn problems_beside(&self, node: &str) -> impl Iterator<Item = String> {
+        let serial = |report: &Report| report.status.as_ref()?.directory_serial();
+        let oldest = self.reports().filter_map(serial).min();
+        // An added tower cannot catch up until its mates have restarted, and know it.
+        let is_new = move |report: &Report| {
+            serial(report) > oldest && report.tower().is_some_and(|it| it.acknowledges())
+        };
+        let others = self.reports().skip(1).filter(move |it| it.node != node && !is_new(it));
+        others.flat_map(Report::problems)
+    }
+
+    fn run_of(&self, node: &str) -> Option<u32> {
+        Some(self.report(node)?.status.as_ref()?.run)
+    }
+
+    /// What only a leader can tell.
+    fn stragglers(&self) -> impl Iterator<Item = String> {
+        self.relays.iter().filter_map(|relay| match relay.leader_status() {
+            None => Some(format!("{} has no leader", relay.id)),
+            Some(leader) if leader.replicas_in_step < relay.replicas.len() => {
+                Some(format!("a replica of {} is not in step with its leader", relay.id))
+            }
+            Some(_) => None,
+        })
+    }
+}

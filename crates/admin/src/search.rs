@@ -1,0 +1,67 @@
+//! Asking every replica about one payment.
+
+use futures_util::future::join_all;
+use serde::Serialize;
+use tallyfern_wire::{Height, Reference, RelayId};
+
+use crate::{Ended, Ending, Incoming, Network, Outgoing, Sighting, Trace};
+
+/// All that the relays know of one payment.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Findings {
+    pub payer_relay: Option<RelayId>,
+    pub payee_relay: Option<RelayId>,
+    /// The leaders' highest.
+    pub height: Option<Height>,
+    pub outgoing: Option<Sighting<Outgoing>>,
+    pub incoming: Option<Sighting<Incoming>>,
+    /// From the payer's relay, which alone decides (R1).
+    pub ended: Option<Ended>,
+    /// Relays whose records could not be searched.
+    pub leaderless: Vec<RelayId>,
+    /// Replicas whose receipts could not be.
+    pub silent: Vec<String>,
+}
+
+impl Network {
+    pub async fn find_payment(&self, reference: Reference) -> Findings {
+        let asked = self.relays.iter().map(|(_, replicas)| {
+            join_all(replicas.iter().map(|(_, endpoint)| endpoint.trace(reference)))
+        });
+        let mut findings = Findings::default();
+        for ((relay, replicas), answers) in self.relays.iter().zip(join_all(asked).await) {
+            if !answers.iter().flatten().any(|trace| trace.height.is_some()) {
+                findings.leaderless.push(*relay);
+            }
+            for ((name, _), answer) in replicas.iter().zip(answers) {
+                match answer {
+                    Ok(trace) => findings.add(*relay, &trace),
+                    Err(_) => findings.silent.push(name.clone()),
+                }
+            }
+        }
+        findings
+    }
+}
+
+impl Findings {
+    fn add(&mut self, relay: RelayId, trace: &Trace) {
+        self.height = self.height.max(trace.height);
+        if let Some(incoming) = trace.incoming {
+            (self.incoming, self.payee_relay) = (Some(incoming), Some(relay));
+            self.payer_relay.get_or_insert(incoming.other_relay);
+        }
+        // A payment that was never saved can be offered again, so a record counts before a receipt.
+        let rank = |it: &Ended| (it.ending != Ending::NeverSaved, it.height);
+        if let Some(outgoing) = trace.outgoing {
+            (self.outgoing, self.payer_relay) = (Some(outgoing), Some(relay));
+            self.payee_relay = Some(outgoing.other_relay);
+            self.ended =
+                if let Outgoing::Ended(ended) = outgoing.stage { Some(ended) } else { None };
+        } else if self.outgoing.is_none()
+            && trace.ended.as_ref().map(rank) > self.ended.as_ref().map(rank)
+        {
+            (self.ended, self.payer_relay) = (trace.ended, Some(relay));
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! `deploy`: a network on the operator's own machines.
+
+mod options;
+
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+pub use options::Options;
+use options::{Command, Init, Key};
+use tallyfern_lab::cluster::deployment::{Deployment, Machine, Operation, Shell, Site};
+use tallyfern_lab::cluster::{Shape, Stage};
+use tallyfern_lab::script::Node;
+use tallyfern_wallet::phone::Address;
+use tallyfern_wire::{GroupId, RelayId, TowerId};
+
+use super::{block_on, headings, table, winding};
+use crate::local;
+use crate::terminal::{count, money, say};
+
+const FIRST_PORT: u16 = 7000;
+
+pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
+    let open = || Deployment::open(&options.data);
+    match &options.command {
+        Command::Init(wishes) => init(&options.data, wishes)?,
+        Command::List => say(list(&open()?))?,
+        Command::Apply { .. }
+        | Command::Start { .. }
+        | Command::Stop { .. }
+        | Command::Restart { .. }
+        | Command::Fund { .. } => {
+            say(block_on(operate(&open()?, options))?)?;
+        }
+        command => {
+            let done = change(&mut open()?, command)?;
+            say(format_args!("{done} `tallyfern deploy apply` takes the change to the hosts."))?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn init(dir: &Path, wishes: &Init) -> anyhow::Result<()> {
+    let site = Site {
+        is_rehearsal: wishes.rehearsal,
+        root: wishes.root.clone(),
+        first_port: wishes.first_port.unwrap_or(if wishes.rehearsal { 0 } else { FIRST_PORT }),
+        machines: Machine::read_list(&wishes.hosts)?,
+    };
+    let hosts = count(site.machines.len() as u64, "host");
+    let is_closed = !site.is_rehearsal && site.machines.iter().any(|it| it.private.is_none());
+    let shape = Shape { relay_funds: wishes.relay_funds, ..wishes.wishes.new_shape()? };
+    let deployment = Deployment::create(dir, &wishes.key.path, shape, site)?;
+    say(format_args!(
+        "{}\n\nWrote {} for {hosts}. It has every node's key: keep it private, and back it up.\n\
+         {} signs the directory. Only changes to the directory need it.\n\
+         The network's name, which wallets can check with --authority: {}",
+        list(&deployment),
+        dir.display(),
+        wishes.key.path.display(),
+        deployment.directory().authority,
+    ))?;
+    if is_closed {
+        say(
+            "On a host with no private address the admin interfaces listen on loopback. Open the\n\
+             tunnels first, and leave them open: sh tunnels.sh, in that folder.",
+        )?;
+    }
+    Ok(say("Next: tallyfern deploy apply")?)
+}
+
+fn list(deployment: &Deployment) -> String {
+    let row = |node: Node| {
+        let (public, raft, admin) = deployment.addresses(node);
+        let part = match node {
+            Node::Chain => "simulated".into(),
+            Node::Tower(tower) => deployment.shape().group_of(tower).to_string(),
+            Node::Replica(relay, _) => winding::name(deployment.stage(relay)),
+        };
+        let is_first = !matches!(node, Node::Replica(_, 1..));
+        let coins = deployment.shape().coin_key(node).and_then(Address::of).filter(|_| is_first);
+        let coins = coins.map_or(String::new(), |address| address.to_string());
+        vec![node.to_string(), part, public, raft.unwrap_or("-".into()), admin, coins]
+    };
+    let head = headings("NODE||PUBLIC|RAFT|ADMIN|ITS MONEY");
+    table([head].into_iter().chain(deployment.nodes().into_iter().map(row)))
+}
+
+async fn operate(deployment: &Deployment, options: &Options) -> anyhow::Result<String> {
+    let operation = Operation {
+        deployment,
+        shell: Shell(shlex::split(&options.ssh).context("--ssh has an unclosed quote")?),
+        program: &local::this_program()?,
+        patience: Duration::from_secs(options.wait.into()),
+        tell: &|line| drop(say(line)),
+    };
+    match &options.command {
+        Command::Apply { names } => operation.apply(&deployment.select(names)?).await?,
+        Command::Start { names } => operation.start(&deployment.select(names)?).await?,
+        Command::Stop { names, force } => {
+            operation.stop(&deployment.select(names)?, *force).await?
+        }
+        Command::Restart { names } => operation.restart(&deployment.select(names)?).await?,
+        Command::Fund { name, amount } => {
+            let nodes = deployment.select(std::slice::from_ref(name))?;
+            let key = |node: &Node| deployment.shape().coin_key(*node);
+            ensure!(
+                key(&nodes[0]).is_some() && nodes.iter().all(|it| key(it) == key(&nodes[0])),
+                "name one relay or one tower"
+            );
+            operation.fund(nodes[0], *amount).await?;
+            return Ok(format!("It gets {} in the next block.", money(*amount)));
+        }
+        _ => unreachable!("the others do not touch the hosts"),
+    }
+    Ok("Done.".into())
+}
+
+fn change(deployment: &mut Deployment, command: &Command) -> anyhow::Result<String> {
+    Ok(match command {
+        Command::Host { name, private } => {
+            let line = format!("{name} {}", private.as_deref().unwrap_or_default());
+            deployment.set_host(line.parse()?)?;
+            format!("{name} is a host.")
+        }
+        Command::AddRelay { on, key } => {
+            let relay = deployment.add_relay(on, &deployment.signing_key(&key.path)?)?;
+            let hosts: Vec<_> =
+                deployment.shape().replicas_of(relay).map(|it| deployment.host(it)).collect();
+            format!("Added {relay} on {}.", hosts.join(", "))
+        }
+        Command::AddTower { group, on, key } => {
+            let key = deployment.signing_key(&key.path)?;
+            let tower = deployment.add_tower(GroupId(*group), on.as_ref(), &key)?;
+            format!("Added {tower} on {}.", deployment.host(Node::Tower(tower)))
+        }
+        Command::MoveTower { tower, host, key } => {
+            deployment.move_tower(TowerId(*tower), host, &deployment.signing_key(&key.path)?)?;
+            format!("{} is now on {host}.", TowerId(*tower))
+        }
+        Command::Drain { relay, key } => {
+            step(deployment, *relay, Stage::Draining, Some(key), false)?
+        }
+        Command::Retire { relay, force, key } => {
+            step(deployment, *relay, Stage::Retired, Some(key), *force)?
+        }
+        Command::Remove { relay } => step(deployment, *relay, Stage::Stopped, None, false)?,
+        _ => unreachable!("the others change no file"),
+    })
+}
+
+fn step(
+    deployment: &mut Deployment,
+    relay: u16,
+    stage: Stage,
+    key: Option<&Key>,
+    force: bool,
+) -> anyhow::Result<String> {
+    let (relay, key) =
+        (RelayId(relay), key.map(|key| deployment.signing_key(&key.path)).transpose()?);
+    if deployment.check_step(relay, stage)? && !force {
+        winding::check_step(&deployment.network(), relay, stage)?;
+    }
+    deployment.step(relay, stage, key.as_ref())?;
+    Ok(format!("{relay} is now listed as {}.", winding::name(deployment.stage(relay))))
+}

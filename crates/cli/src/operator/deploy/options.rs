@@ -1,0 +1,144 @@
+//! The arguments of `deploy`.
+
+use std::path::PathBuf;
+
+use clap::{Args, Subcommand};
+use tallyfern_wire::Amount;
+
+use crate::up::{DEFAULT_DATA_DIR, Wishes};
+
+#[derive(Args)]
+#[command(after_help = "Example, with three hosts in hosts.txt:
+  tallyfern deploy init hosts.txt --key ~/signing.key
+  tallyfern deploy apply
+  tallyfern status
+  tallyfern deploy restart
+
+A NAME is a node (relay-1.2, tower-0, chain), a relay (relay-1), a group of towers (group-0) or a host.")]
+pub struct Options {
+    #[command(subcommand)]
+    pub command: Command,
+    /// The deployment's folder.
+    #[arg(long, global = true, value_name = "DIR")]
+    #[arg(env = "TALLYFERN_DATA", default_value = DEFAULT_DATA_DIR)]
+    pub data: PathBuf,
+    /// Given a host and a script, this command runs the script there as root.
+    #[arg(long, global = true, value_name = "COMMAND", env = "TALLYFERN_SSH")]
+    #[arg(default_value = "ssh -l root -o BatchMode=yes -o ConnectTimeout=10")]
+    pub ssh: String,
+    /// The longest time to wait for one node.
+    #[arg(long, global = true, value_name = "SECONDS", default_value_t = 120)]
+    pub wait: u32,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Write a new network's keys, directory, configs, systemd units and Prometheus config.
+    Init(Init),
+    /// Show each node's host and addresses.
+    List,
+    /// Install on the hosts, start what does not run, and restart what has an older directory.
+    Apply { names: Vec<String> },
+    /// Start nodes, and wait until they are well.
+    Start { names: Vec<String> },
+    /// Stop nodes that can be spared.
+    Stop {
+        names: Vec<String>,
+        /// Also those without which payments stop.
+        #[arg(long)]
+        force: bool,
+    },
+    /// Restart nodes one at a time, each only while its relay or group can spare it.
+    Restart { names: Vec<String> },
+    /// Give a relay or a tower money from the simulated chain's faucet.
+    Fund { name: String, amount: Amount },
+    /// Add a host, or give one a new private address.
+    Host { name: String, private: Option<String> },
+    /// Add a relay.
+    AddRelay {
+        /// Its replicas' hosts, separated by commas [default: those with the fewest nodes]
+        #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
+        on: Vec<String>,
+        #[command(flatten)]
+        key: Key,
+    },
+    /// Add a tower to a group, which can have five.
+    AddTower {
+        #[arg(value_parser = |text: &str| number(text, "group-"))]
+        group: u16,
+        /// [default: the one with the fewest nodes]
+        #[arg(long, value_name = "HOST")]
+        on: Option<String>,
+        #[command(flatten)]
+        key: Key,
+    },
+    /// Run a tower on another host, where it copies its group's records.
+    MoveTower {
+        #[arg(value_parser = |text: &str| number(text, "tower-"))]
+        tower: u16,
+        host: String,
+        #[command(flatten)]
+        key: Key,
+    },
+    /// Have a relay open no more channels, and its phones move away as they wake. This is for good.
+    Drain {
+        #[arg(value_parser = relay)]
+        relay: u16,
+        #[command(flatten)]
+        key: Key,
+    },
+    /// Have a drained relay take no more payments, and close its trunks.
+    Retire {
+        #[arg(value_parser = relay)]
+        relay: u16,
+        /// Go ahead even if it has channels left. It closes those on chain.
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        key: Key,
+    },
+    /// Run a retired relay no more, once it has nothing left.
+    Remove {
+        #[arg(value_parser = relay)]
+        relay: u16,
+    },
+}
+
+#[derive(Args)]
+pub struct Key {
+    /// The file of the key that signs the directory. Keep it away from the hosts.
+    #[arg(long = "key", value_name = "FILE", env = "TALLYFERN_SIGNING_KEY")]
+    pub path: PathBuf,
+}
+
+#[derive(Args)]
+pub struct Init {
+    /// A text file. Each line has a host's name or IPv4 address, and perhaps its private address.
+    pub hosts: PathBuf,
+    #[command(flatten)]
+    pub key: Key,
+    /// Run the nodes on this machine, with no ssh or systemd. The hosts are 127.0.0.2 and so on.
+    #[arg(long)]
+    pub rehearsal: bool,
+    /// The folder on each host.
+    #[arg(long, value_name = "DIR", default_value = "/opt/tallyfern")]
+    pub root: String,
+    /// Ports count up from here [default: 7000, or in a rehearsal free ones]
+    #[arg(long, value_name = "PORT")]
+    pub first_port: Option<u16>,
+    /// What each relay first gets from the faucet [default: plenty]
+    #[arg(long, value_name = "AMOUNT")]
+    pub relay_funds: Option<Amount>,
+    #[command(flatten)]
+    pub wishes: Wishes,
+}
+
+fn relay(text: &str) -> Result<u16, String> {
+    number(text, "relay-")
+}
+
+fn number(text: &str, prefix: &str) -> Result<u16, String> {
+    let text = text.trim().to_ascii_lowercase();
+    let digits = text.strip_prefix(prefix).unwrap_or(&text);
+    digits.parse().map_err(|_| format!("expected a name such as {prefix}1"))
+}

@@ -1,0 +1,113 @@
+//! `payment`: where is it?
+
+use std::process::ExitCode;
+
+use clap::Args;
+use tallyfern_admin::{Ended, Ending, Findings, Incoming, Outgoing, Sighting};
+use tallyfern_wire::{Reference, RelayId, deadlines};
+
+use super::{Target, block_on};
+use crate::terminal::{harmless, money, say};
+
+#[derive(Args)]
+#[command(after_help = "Example:\n  tallyfern payment 3f9a-07c2-55e1-b0d4\n\n\
+    Exit codes: 0 if a relay knows it, 1 if none does, 2 if it cannot ask.")]
+pub struct Options {
+    /// As either wallet's history shows it. The payment's whole hash will do too.
+    reference: Reference,
+    #[command(flatten)]
+    target: Target,
+    /// Print what the relays said, as one JSON object.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(Options { reference, target, json }: &Options) -> anyhow::Result<ExitCode> {
+    let network = target.network()?;
+    let findings = block_on(async { Ok(network.find_payment(*reference).await) })?;
+    say(if *json { serde_json::to_string(&findings)? } else { page(*reference, &findings) })?;
+    Ok(match findings.payer_relay {
+        Some(_) => ExitCode::SUCCESS,
+        None if findings.leaderless.is_empty() => ExitCode::FAILURE,
+        None => ExitCode::from(2),
+    })
+}
+
+fn page(reference: Reference, findings: &Findings) -> String {
+    let mut lines = vec![format!("Payment {reference} {}", story(findings))];
+    let terms = findings.outgoing.map(|it| (it.amount, it.expiry));
+    let terms = terms.or(findings.incoming.map(|it| (it.amount, it.expiry)));
+    lines.extend(terms.map(|(amount, _)| format!("  amount   {}", money(amount))));
+    let side = |name, relay: Option<RelayId>, is_online: Option<bool>| {
+        let phone = is_online.map_or("", |is| if is { ", online" } else { ", offline" });
+        relay.map(|relay| format!("  {name}    at {relay}{phone}"))
+    };
+    lines.extend(side("payer", findings.payer_relay, findings.outgoing.map(|it| it.is_online)));
+    lines.extend(side("payee", findings.payee_relay, findings.incoming.map(|it| it.is_online)));
+    if let (Some((_, expiry)), Some(height), None) = (terms, findings.height, findings.ended) {
+        let cutoff = deadlines::cutoff(expiry);
+        let left = money(cutoff.saturating_sub(height).into());
+        lines.push(format!("  cutoff   block {cutoff}, in {left} blocks; it is refunded if it is not collected by then"));
+    }
+    if findings.ended.is_none() && findings.outgoing.is_none() {
+        let leaderless = findings
+            .leaderless
+            .iter()
+            .map(|it| format!("{it} has no leader that answers, and may have it."));
+        lines.extend(leaderless);
+        if !findings.silent.is_empty() {
+            lines.push(format!(
+                "These did not answer, and may have its receipt: {}.",
+                harmless(&findings.silent.join(", "))
+            ));
+        }
+    }
+    lines.join("\n")
+}
+
+fn story(findings: &Findings) -> String {
+    if let Some(ended) = findings.ended {
+        return ending(ended, findings);
+    }
+    let (outgoing, incoming) =
+        (findings.outgoing.map(|it| it.stage), findings.incoming.map(|it| it.stage));
+    let payee_is_online = findings.incoming.is_some_and(|it| it.is_online);
+    match (outgoing, incoming) {
+        (_, Some(Incoming::Delivered)) => "was delivered. The payee's wallet shows it at its next sync.",
+        (_, Some(Incoming::Refunded)) => "was refunded. The payee's wallet hands it back at its next sync.",
+        (Some(Outgoing::Offered), _) => "is not saved yet. The payer's wallet must sync again.",
+        (_, Some(Incoming::Claimed)) => "has been collected, and the payer's relay has yet to confirm that.",
+        (Some(Outgoing::Forwarded), _) | (_, Some(Incoming::Claiming)) => "is being collected. If that lasts, the payee's wallet must sync again.",
+        (_, Some(Incoming::Declined)) => "was turned down by the payee's wallet, and will be refunded.",
+        (None, Some(Incoming::Waiting)) => "is in the payee's mailbox, but the payer's relay does not confirm that it still holds it.",
+        (_, Some(Incoming::Waiting)) if payee_is_online => "is held, and the payee is online. If that lasts, a relay lacks funds or a link: see `tallyfern status`.",
+        (_, Some(Incoming::Waiting)) => "is held, and waits for the payee's wallet to sync.",
+        (Some(Outgoing::Unannounced), None) => "is held, and the payee's relay has not taken word of it yet: see `tallyfern status`.",
+        (Some(_), None) => "is held, and the payee's relay does not show it: it is down, or the payee has turned the payment down.",
+        (None, None) => "is not known to any relay that answered. It may be mistyped, be still in the payer's outbox, have been rejected, or have ended long ago. The payer's wallet can tell, after a sync.",
+    }
+    .into()
+}
+
+fn ending(Ended { ending, height }: Ended, findings: &Findings) -> String {
+    let what = match ending {
+        Ending::Delivered => format!("was delivered at block {height}."),
+        Ending::Refunded => format!("was refunded at block {height}, with its fee."),
+        Ending::RefundedInDoubt => format!(
+            "was refunded at block {height}, with its fee. If the payee's wallet shows it as pending, that will lapse."
+        ),
+        Ending::NeverSaved => {
+            format!("was never saved, and was given up at block {height}. No money moved.")
+        }
+    };
+    let is_payee_untold = matches!(
+        findings.incoming,
+        Some(Sighting { stage: Incoming::Claimed | Incoming::Delivered, .. })
+    );
+    match (findings.outgoing.is_some(), is_payee_untold) {
+        (true, true) => what + " Each wallet shows that once it has synced.",
+        (true, false) => what + " The payer's wallet shows that once it has synced.",
+        (false, true) => what + " The payee's wallet shows that once it has synced.",
+        (false, false) => what,
+    }
+}

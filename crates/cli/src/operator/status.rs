@@ -1,0 +1,141 @@
+//! `status`: a whole network on one screen.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+
+use clap::Args;
+use tallyfern_admin::{
+    Breach, EXPIRY_BANDS, GroupView, Latencies, LeaderStatus, Overview, RelayView, Report, Tally,
+};
+
+use super::{Target, block_on, headings, table, winding};
+use crate::terminal::{count, harmless, money, say};
+
+const LISTED_BREACHES: usize = 10;
+
+#[derive(Args)]
+#[command(
+    after_help = "Exit codes: 0 if all is well, 1 if there is a problem, 2 if it cannot ask."
+)]
+pub struct Options {
+    #[command(flatten)]
+    target: Target,
+    /// Print every node's whole answer, as one JSON object.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(Options { target, json }: &Options) -> anyhow::Result<ExitCode> {
+    let network = target.network()?;
+    let overview = block_on(async { Ok(network.overview().await) })?;
+    say(if *json { serde_json::to_string(&overview)? } else { page(&overview) })?;
+    Ok(if overview.problems.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn page(overview: &Overview) -> String {
+    let chain = overview.chain.chain().map(|it| {
+        format!("Chain: block {}, {} waiting.", it.height, count(it.mempool_txs, "transaction"))
+    });
+    let relays =
+        [headings("RELAY|LEADER|SLACK|LAG|ONLINE|HELD|MAIL|DELIVERED|WAKE P99|FUNDS|TRUNK SPARE")];
+    let relays = table(relays.into_iter().chain(overview.relays.iter().map(relay_row)));
+    let towers =
+        [headings("TOWER|GROUP|SLACK|LAG|RECORDS|QUOTA USED|DISK FREE|FEE COINS|OPEN CASES")];
+    let towers = table(towers.into_iter().chain(overview.groups.iter().flat_map(tower_rows)));
+    let winding = overview.relays.iter().filter_map(|relay| {
+        let stage =
+            format!("{:?}", relay.replicas[relay.leader?].replica()?.listed_as).to_lowercase();
+        let left = winding::describe(Some(relay.leader_status()?.remains?));
+        Some(format!("{} is {stage}, and {left}.", relay.id))
+    });
+    let verdict = match &overview.problems[..] {
+        [] => "All is well.".into(),
+        problems => problems
+            .iter()
+            .fold("Problems:".into(), |text: String, it| text + "\n  " + &harmless(it)),
+    };
+    let parts = chain.into_iter().chain([relays, held(overview), towers]).chain(breaches(overview));
+    parts.chain(winding).chain([verdict]).collect::<Vec<_>>().join("\n\n")
+}
+
+fn lag<'a>(reports: impl IntoIterator<Item = &'a Report>) -> String {
+    let most = reports.into_iter().filter_map(|report| report.lag_blocks).max();
+    most.map_or("?".into(), |blocks| blocks.to_string())
+}
+
+fn relay_row(relay: &RelayView) -> Vec<String> {
+    let Some((place, leader)) = relay.leader.zip(relay.leader_status()) else {
+        return vec![relay.id.to_string(), "none".into(), "-".into(), lag(&relay.replicas)];
+    };
+    vec![
+        relay.id.to_string(),
+        relay.replicas[place].node.clone(),
+        relay.slack.to_string(),
+        lag(&relay.replicas),
+        money(leader.phones_online),
+        money(leader.held.iter().map(|band| band.payments).sum::<Tally>().count),
+        money(leader.mailbox_letters),
+        money(leader.delivered.count),
+        p99(&leader.wake_to_paid),
+        money(leader.liquidity.coins),
+        money(leader.liquidity.trunk_spare),
+    ]
+}
+
+fn p99(waits: &Latencies) -> String {
+    match waits.quantile_ms(0.99) {
+        None => "-".into(),
+        Some(u64::MAX) => "over a minute".into(),
+        Some(bound_ms) => format!("< {bound_ms} ms"),
+    }
+}
+
+fn leaders(overview: &Overview) -> impl Iterator<Item = &LeaderStatus> {
+    overview.relays.iter().filter_map(RelayView::leader_status)
+}
+
+fn held(overview: &Overview) -> String {
+    let row = |(place, blocks): (usize, u32)| {
+        let bands = leaders(overview).filter_map(|leader| leader.held.get(place));
+        let Tally { count, amount } = bands.map(|band| band.payments).sum();
+        vec![format!("within {} blocks", money(blocks.into())), money(count), money(amount)]
+    };
+    let rows = EXPIRY_BANDS.into_iter().enumerate().map(row);
+    table([headings("HELD, EXPIRING|PAYMENTS|VALUE")].into_iter().chain(rows))
+}
+
+fn tower_rows(group: &GroupView) -> impl Iterator<Item = Vec<String>> {
+    let percent =
+        |part: u64, whole: u64| format!("{:.0}%", 100.0 * part as f64 / whole.max(1) as f64);
+    group.towers.iter().map(move |report| {
+        let mut row =
+            vec![report.node.clone(), group.id.to_string(), group.slack.to_string(), lag([report])];
+        if let Some((tower, status)) = report.tower().zip(report.status.as_ref()) {
+            row.extend([
+                money(tower.records),
+                percent(tower.record_bytes, tower.quota_bytes),
+                percent(status.disk.free_bytes, status.disk.total_bytes),
+                tower.fee_coins.map_or("?".into(), |coins| coins.count.to_string()),
+                money(tower.open_cases),
+            ]);
+        }
+        row
+    })
+}
+
+fn breaches(overview: &Overview) -> Option<String> {
+    let towers = overview.reports().filter_map(Report::tower).map(|tower| &tower.breaches);
+    let relays = leaders(overview).flat_map(|leader| [&leader.own_breaches, &leader.breaches]);
+    let mut latest = BTreeMap::<_, Breach>::new();
+    for breach in relays.chain(towers).flat_map(|breaches| &breaches.latest) {
+        let known = latest.entry((breach.height, breach.tag)).or_insert(*breach);
+        *known = std::cmp::max_by_key(*known, *breach, |it| (it.outcome as u8, it.penalty));
+    }
+    let row = |it: &Breach| {
+        let outcome = format!("{:?}", it.outcome).to_lowercase();
+        vec![it.tag.to_string(), it.height.to_string(), money(it.penalty), outcome]
+    };
+    let rows = latest.values().rev().take(LISTED_BREACHES).map(row);
+    let head = headings("LATEST BREACHES|BLOCK|PENALTY|OUTCOME");
+    (!latest.is_empty()).then(|| table([head].into_iter().chain(rows)))
+}

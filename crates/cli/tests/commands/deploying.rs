@@ -1,0 +1,198 @@
+//! An operator runs, restarts, grows and repairs a deployment while phones pay each other.
+//!
+//! `PHONES=40 cargo test --release -p tallyfern --test commands deploying -- --nocapture` is a larger load.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use serde_json::Value;
+
+use crate::rig::{Rehearsal, Shell, eventually};
+
+const BALANCE: u64 = 1_000_000;
+
+struct Phones<'a> {
+    shell: &'a Shell,
+    invoices: Vec<String>,
+}
+
+impl<'a> Phones<'a> {
+    fn new(shell: &'a Shell) -> Self {
+        let count = std::env::var("PHONES").map_or(4, |text| text.parse().unwrap());
+        shell.ok("wallet new -w p0 --relay 0 --wait 90");
+        let mut phones = Self { shell, invoices: vec![String::new(); count] };
+        phones.each(|n| {
+            drop(
+                (n > 0)
+                    .then(|| shell.ok(&format!("wallet new -w p{n} --relay {} --wait 90", n % 2))),
+            )
+        });
+        phones.invoices = (0..count).map(|n| shell.invoice(&format!("p{n}"))).collect();
+        phones
+    }
+
+    fn each(&self, work: impl Fn(usize) + Sync) {
+        let work = &work;
+        std::thread::scope(|scope| {
+            (0..self.invoices.len()).for_each(|n| drop(scope.spawn(move || work(n))))
+        });
+    }
+
+    /// Each phone pays the others in turn, and collects, while `work` runs.
+    fn pay_during(&self, work: impl FnOnce() + Send) {
+        let (is_over, count) = (AtomicBool::new(false), self.invoices.len());
+        std::thread::scope(|scope| {
+            let paying = scope.spawn(|| {
+                self.each(|n| {
+                    for step in (1..count).cycle().take_while(|_| !is_over.load(Ordering::Relaxed))
+                    {
+                        let invoice = &self.invoices[(n + step) % count];
+                        let paid = self.shell.feed(
+                            &format!("wallet pay -w p{n} {invoice} {} --wait 90", 10 + step),
+                            "",
+                        );
+                        assert!(
+                            paid.as_ref().err().is_none_or(|it| it.contains("was refunded")),
+                            "{paid:?}"
+                        );
+                        std::thread::sleep(Duration::from_millis(100));
+                    }
+                })
+            });
+            let worked = scope.spawn(work).join();
+            is_over.store(true, Ordering::Relaxed);
+            worked.and(paying.join()).unwrap()
+        })
+    }
+
+    /// Every payment is delivered once or refunded, and every balance is right. Gives those refunded.
+    fn settle(&self) -> usize {
+        self.each(|n| {
+            drop(self.shell.sync_until(&format!("p{n}"), |it| {
+                it["sending"] == 0
+                    && it["pending"] == 0
+                    && it["status"] == "open"
+                    && self.nothing_is_held()
+            }))
+        });
+        let (mut delivered, mut received, mut refunded) = (BTreeSet::new(), BTreeSet::new(), 0);
+        for wallet in (0..self.invoices.len()).map(|n| format!("p{n}")) {
+            let mut balance = BALANCE;
+            let shown = self.shell.sync_until(&wallet, |it| it["pending"] == 0);
+            for row in self.shell.json(&format!("wallet history -w {wallet} --limit 999999")) {
+                let (amount, hash) = (row["amount"].as_u64().unwrap(), row["hash"].to_string());
+                match row["status"].as_str().unwrap() {
+                    "delivered" if delivered.insert((hash.clone(), amount)) => {
+                        balance -= amount + row["fee"].as_u64().unwrap()
+                    }
+                    "received" if received.insert((hash, amount)) => balance += amount,
+                    "refunded" => refunded += 1,
+                    _ => panic!("{wallet} has {row}"),
+                }
+            }
+            assert_eq!(shown["spendable"], balance, "{wallet}");
+        }
+        assert!(!delivered.is_empty() && delivered == received);
+        println!("{} payments delivered, {refunded} refunded", delivered.len());
+        refunded
+    }
+
+    fn nothing_is_held(&self) -> bool {
+        let is_empty = |band: &Value| band["count"] == 0;
+        let status = status(self.shell);
+        let mut leaders = status["relays"].as_array().unwrap().iter().map(leader);
+        leaders.all(|leader| leader["held"].as_array().is_some_and(|it| it.iter().all(is_empty)))
+    }
+}
+
+fn status(shell: &Shell) -> Value {
+    serde_json::from_slice(&shell.command("status --json").output().unwrap().stdout).unwrap()
+}
+
+fn leader(relay: &Value) -> &Value {
+    &relay["replicas"][relay["leader"].as_u64().unwrap_or(0) as usize]["status"]["leader"]
+}
+
+fn wipe(shell: &Shell, node: &str) {
+    let hosts = fs::read_dir(shell.path("tallyfern-data/hosts")).unwrap();
+    let mut disks = hosts.map(|host| host.unwrap().path().join("data").join(node));
+    fs::remove_dir_all(disks.find(|disk| disk.exists()).unwrap()).unwrap();
+}
+
+fn restarted(output: &str) -> Vec<&str> {
+    output.lines().filter_map(|line| line.strip_prefix("Restarting ")?.split(' ').next()).collect()
+}
+
+#[tokio::test]
+async fn no_payment_is_lost_or_refunded_while_nodes_are_restarted_replaced_and_added() {
+    let shell = Rehearsal::start("--block-ms 300");
+    let phones = Phones::new(&shell);
+    phones.pay_during(|| {
+        let leader = format!("relay-1.{}", status(&shell)["relays"][1]["leader"]);
+        let output = shell.ok("deploy restart");
+        assert_eq!((restarted(&output).len(), *restarted(&output).last().unwrap()), (10, &*leader));
+
+        eventually(|| shell.feed("deploy stop relay-0.1", ""));
+        shell.fails("deploy stop relay-0.0", 1, "relay-0.1 does not answer");
+        shell.fails("deploy restart relay-0.2 --wait 1", 1, "cannot be spared, and was left alone");
+        assert!(shell.feed("status", "").unwrap_err().contains("relay-0 has no slack"));
+        wipe(&shell, "relay-0.1");
+        shell.ok("deploy apply relay-0.1");
+
+        eventually(|| shell.feed("deploy stop tower-1", ""));
+        shell.fails("deploy stop tower-0", 1, "tower-1 does not answer");
+        wipe(&shell, "tower-1");
+        shell.ok("deploy apply");
+
+        shell.ok("deploy host 127.0.0.6");
+        shell.ok("deploy move-tower tower-2 127.0.0.6 --key signing.key");
+        shell.ok("deploy apply");
+        shell.ok("deploy add-tower group-0 --key signing.key");
+        shell.ok("deploy add-relay --key signing.key");
+        shell.ok("deploy apply");
+        assert!(restarted(&shell.ok("deploy apply")).is_empty());
+    });
+    shell.ok(&format!("wallet pay -w p0 {} 5", phones.invoices[1]));
+    shell.fails("deploy stop", 1, "payments would stop");
+    shell.ok("deploy stop --force");
+    shell.ok("deploy start");
+    assert_eq!(phones.settle(), 0);
+    assert_eq!(shell.force_closes().await, 0);
+    eventually(|| {
+        let status = status(&shell);
+        let towers = status["groups"][0]["towers"].as_array().unwrap();
+        let records: BTreeSet<_> =
+            towers.iter().map(|it| it["status"]["records"].as_u64()).collect();
+        let is_copied = towers.len() == 4 && records.len() == 1 && records.first() > Some(&Some(0));
+        if is_copied { shell.feed("status", "") } else { Err(status.to_string()) }
+    });
+}
+
+#[tokio::test]
+async fn a_deployed_relay_is_replaced_while_its_phones_pay() {
+    let shell = Rehearsal::start("--block-ms 100 --penalty-window 20");
+    let phones = Phones::new(&shell);
+    phones.pay_during(|| {
+        shell.ok("deploy add-relay --key signing.key");
+        shell.ok("deploy apply");
+        shell.ok("deploy drain relay-1 --key signing.key");
+        shell.fails("deploy retire relay-1 --key signing.key", 1, "on an older directory");
+        shell.ok("deploy apply");
+    });
+    // A phone moves only once its own payments have ended.
+    phones.each(|n| {
+        drop(shell.sync_until(&format!("p{n}"), |_| {
+            leader(&status(&shell)["relays"][1])["remains"]["channels"] == 0
+        }))
+    });
+    shell.ok("deploy retire relay-1 --key signing.key");
+    shell.fails("deploy remove relay-1", 1, "must run until nothing is left");
+    shell.ok("deploy apply");
+    phones.settle();
+    eventually(|| shell.feed("deploy remove relay-1", ""));
+    shell.ok("deploy apply");
+    assert!(!eventually(|| shell.feed("status", "")).contains("relay-1"));
+    assert_eq!(shell.force_closes().await, 0);
+}

@@ -1,0 +1,115 @@
+//! What `deploy` writes, and what it does on a host.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use crate::rig::Shell;
+
+const HOSTS: &str = "\u{feff}# ours\r\nA.example 10.0.0.1\r\n\r\nb.example\t10.0.0.2 # rack 2\r\nc.example\r\nd.example\r\n";
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+}
+
+fn values_of(key: &str, path: &Path) -> Vec<String> {
+    let text = fs::read_to_string(path).unwrap();
+    text.lines()
+        .filter_map(|line| {
+            Some(line.strip_prefix(key)?.strip_prefix(" = ")?.trim_matches('"').into())
+        })
+        .collect()
+}
+
+#[test]
+fn a_host_gets_only_its_own_secrets_and_only_their_owner_can_read_them() {
+    let shell = Shell::new();
+    fs::write(shell.path("hosts.txt"), HOSTS).unwrap();
+    let list = shell.ok("deploy init hosts.txt --key signing.key --relays 3 --towers 6");
+    assert!(list.contains("a.example:7000") && list.contains("10.0.0.2:"), "{list}");
+    shell.ok("deploy init hosts.txt --key other.key --data other");
+    let folder = shell.path("tallyfern-data");
+    let master = values_of("secret", &folder.join("deployment.toml")).remove(0);
+    assert_ne!([master.clone()], values_of("secret", &shell.path("other/deployment.toml"))[..]);
+    let signing = values_of("seed", &shell.path("signing.key")).remove(0);
+    let mut secrets = BTreeSet::from([master.clone()]);
+    for host in ["a", "b", "c", "d"].map(|name| folder.join(format!("hosts/{name}.example"))) {
+        let seeds: Vec<_> = files_in(&host).iter().flat_map(|it| values_of("seed", it)).collect();
+        assert_eq!(seeds.len(), BTreeSet::from_iter(&seeds).len(), "two replicas in {host:?}");
+        assert!(
+            files_in(&host).iter().all(|it| !fs::read_to_string(it).unwrap().contains(&master))
+        );
+        secrets.extend(
+            seeds.into_iter().chain(files_in(&host).iter().flat_map(|it| values_of("token", it))),
+        );
+    }
+    assert_eq!(secrets.len(), 1 + (3 + 6) + (1 + 9 + 6));
+    let is_private = |path: &Path| path.metadata().unwrap().permissions().mode() & 0o077 == 0;
+    assert!(is_private(&folder) && is_private(&shell.path("signing.key")));
+    for path in files_in(&folder) {
+        let text = fs::read_to_string(&path).unwrap();
+        assert!(!text.contains(&signing) && values_of("control", &path).is_empty(), "{path:?}");
+        assert!(is_private(&path) || !secrets.iter().any(|it| text.contains(it)), "{path:?}");
+    }
+    let admins = values_of("listen", &files_in(&folder.join("hosts/c.example/config"))[0]);
+    assert!(admins[1].starts_with("127.0.0.1:"), "with no private address it is loopback");
+
+    for (line, cause) in [
+        ("init hosts.txt --key new.key", "is in use"),
+        ("init hosts.txt --key signing.key --data new", "never replaced"),
+        ("init hosts.txt --key new/signing.key --data new", "outside new"),
+        ("init hosts.txt --key new.key --data new --towers 5", "5 hosts are needed"),
+        ("init hosts.txt --key new.key --data new --rehearsal", "which a.example is not"),
+        ("init hosts.txt --key new.key --data new --root /usr", "a folder of its own"),
+        ("init hosts.txt --key new.key --data new --first-port 65520", "past 65535"),
+        ("init signing.key --key new.key --data new", "line 1"),
+        ("add-relay --key other.key", "another network"),
+        ("add-relay --key signing.key --on a.example,b.example,A.example", "two nodes of relay-3"),
+        ("add-tower 2 --key signing.key", "number of groups cannot change"),
+        ("host 'e;f'", "not a host's name"),
+        ("restart relay-9", "\"relay-9\""),
+    ] {
+        shell.fails(&format!("deploy {line}"), 1, cause);
+    }
+    assert!(!shell.path("new").exists() && !shell.path("new.key").exists());
+    for (settings, cause) in
+        [("[relay]\nmax_rom = 5", "max_rom"), ("[tower]\nid = 5", "`id` cannot be set")]
+    {
+        fs::write(folder.join("settings.toml"), settings).unwrap();
+        shell.fails("deploy apply --ssh false", 1, cause);
+    }
+}
+
+/// Stands in for ssh: runs the script here, under a folder for the host, and records what needs root.
+const REMOTE_SHELL: &str = r#"
+here=$PWD host=$1
+systemctl() { echo "$host $*" >> "$here/done.log"; [ "$1" != start ] || exit 9; }
+useradd() { :; }
+chown() { :; }
+eval "$(printf %s "$2" | sed "s|/opt/tallyfern|$here/$host|g")"
+"#;
+
+#[test]
+fn installing_gives_a_host_its_nodes_and_takes_away_one_that_has_moved() {
+    let shell = Shell::new();
+    fs::write(shell.path("hosts.txt"), "127.0.0.2\n127.0.0.3\n127.0.0.4\n127.0.0.5\n").unwrap();
+    fs::write(shell.path("remote.sh"), REMOTE_SHELL).unwrap();
+    shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
+    fs::write(shell.path("tallyfern-data/settings.toml"), "[tower]\nmax_disk_mib = 77").unwrap();
+    let apply = |names: &str| {
+        shell.fails(&format!("deploy apply {names} --ssh 'sh remote.sh'"), 1, "exit status: 9")
+    };
+    apply("127.0.0.4");
+    let config = shell.path("127.0.0.4/config/tower-0.toml");
+    assert_eq!(tallyfern_tower::Config::read(&config).unwrap().max_disk_mib.unwrap().get(), 77);
+    assert_eq!(config.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert!(!shell.path("127.0.0.2").exists());
+
+    shell.ok("deploy move-tower 0 127.0.0.3 --key signing.key");
+    apply("127.0.0.4");
+    assert!(!config.exists() && shell.path("127.0.0.4/config/relay-0.2.toml").exists());
+    let done = fs::read_to_string(shell.path("done.log")).unwrap();
+    assert!(done.contains("127.0.0.4 stop tallyfern-tower-0.service\n127.0.0.4 disable"), "{done}");
+}

@@ -1,0 +1,135 @@
+//! Changes to a deployment's files. [`super::Operation::apply`] takes them to the hosts.
+
+use anyhow::{Context, ensure};
+use tallyfern_wire::crypto::SignKey;
+use tallyfern_wire::directory::MAX_GROUP_TOWERS;
+use tallyfern_wire::{GroupId, RelayId, TowerId};
+
+use super::{Deployment, Machine};
+use crate::cluster::plan::Addresses;
+use crate::cluster::roster::Change;
+use crate::cluster::{Hosts, Stage};
+use crate::script::{Node, World};
+
+impl Deployment {
+    /// Adds a host, or gives one a new private address.
+    pub fn set_host(&mut self, machine: Machine) -> anyhow::Result<()> {
+        let machines = &mut self.state.site.machines;
+        match machines.iter_mut().find(|it| it.name == machine.name) {
+            Some(known) => *known = machine,
+            None => machines.push(machine),
+        }
+        self.state.site.check()?;
+        self.shape().nodes().into_iter().try_for_each(|node| self.state.settle(node))?;
+        self.save(None)
+    }
+
+    pub fn add_relay(&mut self, wanted: &[String], key: &SignKey) -> anyhow::Result<RelayId> {
+        let (relay, replicas) = (RelayId(self.shape().relays), usize::from(self.shape().replicas));
+        World { relays: relay.0 + 1, ..World::new(1) }.check().map_err(anyhow::Error::msg)?;
+        ensure!([0, replicas].contains(&wanted.len()), "name {replicas} hosts, or none");
+        let mut hosts = Vec::new();
+        for place in 0..replicas {
+            hosts.push(self.choose_host(wanted.get(place), &hosts, relay)?);
+        }
+        self.state.plan.shape.relays += 1;
+        for (node, host) in self.shape().replicas_of(relay).zip(hosts) {
+            self.insert(node, &host)?;
+        }
+        self.state.plan.changes.push(Change { relay, to: Stage::Serving });
+        self.save(Some(key)).map(|()| relay)
+    }
+
+    /// The number of groups never changes: a wallet finds its records by it.
+    pub fn add_tower(
+        &mut self,
+        group: GroupId,
+        wanted: Option<&String>,
+        key: &SignKey,
+    ) -> anyhow::Result<TowerId> {
+        let (tower, mates) = (TowerId(self.shape().towers), self.hosts_of(group));
+        ensure!(!mates.is_empty(), "there is no {group}, and the number of groups cannot change");
+        ensure!(
+            mates.len() < MAX_GROUP_TOWERS,
+            "{group} has {MAX_GROUP_TOWERS} towers, which is the most"
+        );
+        let host = self.choose_host(wanted, &mates, group)?;
+        self.state.plan.shape.towers += 1;
+        self.state.plan.shape.tower_groups.push(group);
+        self.insert(Node::Tower(tower), &host)?;
+        self.state.tower_changes += 1;
+        self.save(Some(key)).map(|()| tower)
+    }
+
+    /// A replica cannot move: a sleeping phone would not find it when it leads.
+    pub fn move_tower(
+        &mut self,
+        tower: TowerId,
+        wanted: &String,
+        key: &SignKey,
+    ) -> anyhow::Result<()> {
+        ensure!(tower.0 < self.shape().towers, "there is no {tower}");
+        let (node, group) = (Node::Tower(tower), self.shape().group_of(tower));
+        let host = self.choose_host(Some(wanted), &self.hosts_of(group), group)?;
+        let at = self.state.plan.addresses_mut(node);
+        (at.public, at.host) = (Hosts::listen_on(&host, at.public.port()), Some(host));
+        self.state.settle(node)?;
+        self.state.tower_changes += 1;
+        self.save(Some(key))
+    }
+
+    /// False if it is there already.
+    pub fn check_step(&self, relay: RelayId, stage: Stage) -> anyhow::Result<bool> {
+        self.state.plan.check_step(relay, stage)
+    }
+
+    /// Safe to repeat. Only [`Stage::Stopped`] needs no key.
+    pub fn step(
+        &mut self,
+        relay: RelayId,
+        stage: Stage,
+        key: Option<&SignKey>,
+    ) -> anyhow::Result<()> {
+        if self.check_step(relay, stage)? {
+            self.state.plan.changes.push(Change { relay, to: stage });
+        }
+        self.save(key)
+    }
+
+    fn hosts_of(&self, group: GroupId) -> Vec<String> {
+        self.shape().towers_of(group).map(|node| self.host(node).into()).collect()
+    }
+
+    /// By default, the one with the fewest nodes that has none of `family` yet.
+    fn choose_host(
+        &self,
+        wanted: Option<&String>,
+        taken: &[String],
+        family: impl std::fmt::Display,
+    ) -> anyhow::Result<String> {
+        let (site, nodes) = (&self.state.site, self.nodes());
+        let load = |name: &&String| nodes.iter().filter(|&&node| self.host(node) == *name).count();
+        let free = site.machines.iter().map(|it| &it.name).filter(|name| !taken.contains(name));
+        let host = match wanted {
+            Some(name) => &site.machine(name)?.name,
+            None => free.min_by_key(load).with_context(|| {
+                format!("every host has a node of {family}; `deploy host` adds one")
+            })?,
+        };
+        ensure!(!taken.contains(host), "{host} would have two nodes of {family}");
+        Ok(host.clone())
+    }
+
+    /// For a node that the shape has just got.
+    fn insert(&mut self, node: Node, host: &str) -> anyhow::Result<()> {
+        let public = Hosts::listen_on(host, self.state.next_port()?);
+        let at = Addresses { host: Some(host.into()), public, private: None, admin: None };
+        let place = self.state.plan.place_of(node);
+        self.state.plan.addresses.insert(place, at);
+        if matches!(node, Node::Replica(..)) {
+            let private = Hosts::listen_on(host, self.state.next_port()?);
+            self.state.plan.addresses_mut(node).private = Some(private);
+        }
+        self.state.settle(node)
+    }
+}

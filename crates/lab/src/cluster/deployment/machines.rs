@@ -1,0 +1,150 @@
+//! The list of hosts, and the addresses that nodes get on them.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::str::FromStr;
+
+use anyhow::{Context, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::{Site, State};
+use crate::cluster::Hosts;
+use crate::cluster::ports::Reservations;
+use crate::script::Node;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Machine {
+    /// By which phones and other machines reach it.
+    pub name: String,
+    /// On a network that only the operator's machines reach. It carries Raft and the admin interface.
+    pub private: Option<Ipv4Addr>,
+}
+
+impl FromStr for Machine {
+    type Err = anyhow::Error;
+
+    fn from_str(line: &str) -> anyhow::Result<Self> {
+        let (name, private) = match line.split_whitespace().collect::<Vec<_>>()[..] {
+            [name] => (name, None),
+            [name, private] => {
+                let address = private.parse().ok().filter(|it: &Ipv4Addr| !it.is_unspecified());
+                (
+                    name,
+                    Some(
+                        address
+                            .with_context(|| format!("{private:?} is not a host's IPv4 address"))?,
+                    ),
+                )
+            }
+            _ => bail!("expected a host's name, and perhaps its private address"),
+        };
+        Hosts { names: vec![name.into()], chain: None, first_port: 0 }.check()?;
+        Ok(Self { name: name.to_ascii_lowercase(), private })
+    }
+}
+
+impl Machine {
+    /// One host a line. `#` starts a comment.
+    pub fn read_list(path: &Path) -> anyhow::Result<Vec<Self>> {
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines());
+        lines
+            .map(|(number, line)| (number, line.split('#').next().unwrap_or_default()))
+            .filter(|(_, line)| !line.trim().is_empty())
+            .map(|(number, line)| {
+                line.parse().with_context(|| format!("{}: line {number}", path.display()))
+            })
+            .collect()
+    }
+
+    fn loopback(&self) -> Option<Ipv4Addr> {
+        self.name.parse().ok().filter(Ipv4Addr::is_loopback)
+    }
+}
+
+impl Site {
+    pub(super) fn check(&self) -> anyhow::Result<()> {
+        let names = self.machines.iter().map(|machine| machine.name.clone()).collect();
+        Hosts { names, chain: None, first_port: self.first_port }.check()?;
+        for (place, machine) in self.machines.iter().enumerate() {
+            let Machine { name, private } = machine;
+            let is_here = machine.loopback().is_some() && private.is_none_or(|it| it.is_loopback());
+            ensure!(
+                is_here || !self.is_rehearsal,
+                "a rehearsal's hosts are addresses such as 127.0.0.2, which {name} is not"
+            );
+            let is_repeated =
+                private.is_some() && self.machines[..place].iter().any(|it| it.private == *private);
+            ensure!(!is_repeated, "{name} has the private address of another host");
+        }
+        // It goes into units and shell commands as it is.
+        let is_plain = |c: char| c.is_ascii_alphanumeric() || "/._-".contains(c);
+        let is_own = Path::new(&self.root).components().count() > 2 && !self.root.contains("..");
+        ensure!(
+            self.root.starts_with('/') && self.root.chars().all(is_plain) && is_own,
+            "--root must be a folder of its own such as /opt/tallyfern, with only letters, digits and /._-"
+        );
+        ensure!(
+            self.first_port > 0 || self.machines.iter().all(|it| it.loopback().is_some()),
+            "free ports are known only on this machine; give --first-port"
+        );
+        Ok(())
+    }
+
+    pub(super) fn machine(&self, name: &str) -> anyhow::Result<&Machine> {
+        let machine = self.machines.iter().find(|it| it.name.eq_ignore_ascii_case(name.trim()));
+        machine.with_context(|| format!("there is no host {name:?}; `deploy host` adds one"))
+    }
+}
+
+impl State {
+    pub(super) fn check(&self) -> anyhow::Result<()> {
+        self.site.check()?;
+        self.plan.check()?;
+        let shape = &self.plan.shape;
+        ensure!(shape.tower_groups.len() == usize::from(shape.towers), "a tower has no group");
+        self.plan.addresses.iter().try_for_each(|at| {
+            ensure!(at.admin.is_some(), "a node has no admin address");
+            self.site.machine(at.host.as_deref().unwrap_or_default()).map(drop)
+        })
+    }
+
+    /// No two nodes have a port in common, so one machine can tunnel to them all.
+    pub(super) fn next_port(&self) -> anyhow::Result<u16> {
+        let addresses =
+            self.plan.addresses.iter().flat_map(|at| [Some(at.public), at.private, at.admin]);
+        let taken: Vec<_> = addresses.flatten().map(|address| address.port()).collect();
+        if self.site.first_port > 0 {
+            return taken
+                .iter()
+                .max()
+                .and_then(|port| port.checked_add(1))
+                .context("the ports run past 65535");
+        }
+        let mut free = Reservations::default();
+        loop {
+            let port = free.any()?.port();
+            if !taken.contains(&port) {
+                return Ok(port);
+            }
+        }
+    }
+
+    /// Puts the node's Raft and admin ports on its host's private address.
+    pub(super) fn settle(&mut self, node: Node) -> anyhow::Result<()> {
+        let machine = self.site.machine(self.plan.host(node).unwrap_or_default())?.clone();
+        let port = self
+            .plan
+            .addresses_of(node)
+            .admin
+            .map_or_else(|| self.next_port(), |it| Ok(it.port()))?;
+        let at = self.plan.addresses_mut(node);
+        let admin_ip = machine.private.or(machine.loopback()).unwrap_or(Ipv4Addr::LOCALHOST);
+        at.admin = Some((admin_ip, port).into());
+        let raft_ip = machine.private.map_or(at.public.ip(), Into::into);
+        at.private = at.private.map(|it| SocketAddr::new(raft_ip, it.port()));
+        Ok(())
+    }
+}

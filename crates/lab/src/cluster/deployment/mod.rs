@@ -1,0 +1,228 @@
+//! A network on an operator's own machines. `docs/operating.md` is the manual.
+//!
+//! Its plan is a cluster's, but its secret is random, its directory is signed by a key that is kept
+//! elsewhere, and each host gets a folder with only its own nodes' secrets.
+
+mod changes;
+mod files;
+mod machines;
+mod rehearsal;
+mod remote;
+mod running;
+
+use std::fs::{self, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, ensure};
+pub use machines::Machine;
+pub use remote::Shell;
+pub use running::Operation;
+use serde::{Deserialize, Serialize};
+use tallyfern_admin::Network;
+use tallyfern_wire::RelayId;
+use tallyfern_wire::config::read_toml;
+use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
+use tallyfern_wire::directory::Directory;
+
+use super::admin::NodeList;
+use super::folder::{SECRET, replace_file};
+use super::plan::Plan;
+use super::{Folder, Hosts, Shape, Stage};
+use crate::script::{Node, Target};
+
+const VERSION: u8 = 1;
+const STATE_FILE: &str = "deployment.toml";
+
+/// What is chosen once, besides the shape.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Site {
+    /// The hosts are loopback addresses, and the nodes run from the deployment's own folder.
+    pub is_rehearsal: bool,
+    /// Where each host keeps its folder.
+    pub root: String,
+    /// With 0, ports are this machine's free ones.
+    pub first_port: u16,
+    pub machines: Vec<Machine>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct State {
+    version: u8,
+    authority: VerifyKey,
+    /// Changes to the directory that are not among the plan's.
+    tower_changes: u32,
+    site: Site,
+    plan: Plan,
+}
+
+/// The file of the key that signs the directory.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeyFile {
+    version: u8,
+    seed: Secret,
+}
+
+/// One process at a time has it.
+pub struct Deployment {
+    folder: Folder,
+    state: State,
+    _lock: File,
+}
+
+impl Deployment {
+    /// Replaces the shape's secret with a random one, and writes every file.
+    pub fn create(dir: &Path, key_path: &Path, shape: Shape, site: Site) -> anyhow::Result<Self> {
+        site.check()?;
+        shape.check()?;
+        let is_free = fs::read_dir(dir).map_or(!dir.exists(), |mut it| it.next().is_none());
+        ensure!(is_free, "{} is in use; name another folder with --data", dir.display());
+        ensure!(
+            !key_path.exists(),
+            "{} exists already, and a key is never replaced",
+            key_path.display()
+        );
+        ensure!(
+            !std::path::absolute(key_path)?.starts_with(std::path::absolute(dir)?),
+            "keep the signing key outside {}",
+            dir.display()
+        );
+        let names = site.machines.iter().map(|machine| machine.name.clone()).collect();
+        let hosts = Hosts { names, chain: None, first_port: site.first_port };
+        let tower_groups = shape.tower_ids().map(|tower| shape.group_of(tower)).collect();
+        let shape = Shape { secret: Secret::random(), tower_groups, ..shape };
+        let (plan, seed) = (Plan::for_hosts(shape, &hosts)?, Secret::random());
+        let authority = seed.identity_key();
+        let mut state =
+            State { version: VERSION, authority: authority.public(), tower_changes: 0, site, plan };
+        state.plan.shape.nodes().into_iter().try_for_each(|node| state.settle(node))?;
+
+        replace_file(key_path, &toml::to_string(&KeyFile { version: VERSION, seed })?, SECRET)?;
+        make_folder(dir)?;
+        let deployment = Self { folder: Folder(dir.into()), state, _lock: lock(dir)? };
+        deployment.save(Some(&authority)).map(|()| deployment)
+    }
+
+    pub fn exists(dir: &Path) -> bool {
+        dir.join(STATE_FILE).exists()
+    }
+
+    pub fn open(dir: &Path) -> anyhow::Result<Self> {
+        ensure!(
+            Self::exists(dir),
+            "there is no deployment in {}; `deploy init` makes one",
+            dir.display()
+        );
+        let (_lock, path) = (lock(dir)?, dir.join(STATE_FILE));
+        let state: State = read_toml(&path)?;
+        ensure!(
+            state.version == VERSION,
+            "{}: version {} is not supported",
+            path.display(),
+            state.version
+        );
+        state.check().with_context(|| path.display().to_string())?;
+        Ok(Self { folder: Folder(dir.into()), state, _lock })
+    }
+
+    /// The key in that file, if it is this network's.
+    pub fn signing_key(&self, path: &Path) -> anyhow::Result<SignKey> {
+        let KeyFile { version, seed } = read_toml(path)?;
+        ensure!(version == VERSION, "{}: version {version} is not supported", path.display());
+        let key = seed.identity_key();
+        ensure!(
+            key.public() == self.state.authority,
+            "{} is the key of another network",
+            path.display()
+        );
+        Ok(key)
+    }
+
+    pub fn directory(&self) -> Directory {
+        let (State { authority, tower_changes, .. }, listed) =
+            (&self.state, self.state.plan.directory());
+        Directory { authority: *authority, serial: listed.serial + tower_changes, ..listed }
+    }
+
+    pub fn network(&self) -> Network {
+        self.node_list().into_network()
+    }
+
+    fn node_list(&self) -> NodeList {
+        NodeList::new(&self.state.plan, |node| self.access(node))
+    }
+
+    pub fn shape(&self) -> &Shape {
+        &self.state.plan.shape
+    }
+
+    pub fn stage(&self, relay: RelayId) -> Stage {
+        self.state.plan.stage(relay)
+    }
+
+    /// Those that should run: the chain, the towers and then the replicas.
+    pub fn nodes(&self) -> Vec<Node> {
+        self.shape().nodes().into_iter().filter(|&node| !self.is_removed(node)).collect()
+    }
+
+    fn is_removed(&self, node: Node) -> bool {
+        matches!(node, Node::Replica(relay, _) if self.stage(relay) == Stage::Stopped)
+    }
+
+    pub fn host(&self, node: Node) -> &str {
+        self.state.plan.host(node).expect("the plan was checked")
+    }
+
+    /// What phones dial, what its relay's replicas dial, and where its admin interface listens.
+    pub fn addresses(&self, node: Node) -> (String, Option<String>, String) {
+        let plan = &self.state.plan;
+        let raft = matches!(node, Node::Replica(..)).then(|| plan.reach_private(node));
+        (plan.reach_public(node), raft, self.access(node).address)
+    }
+
+    /// The nodes that these names of nodes, relays, groups and hosts mean. No names mean all.
+    pub fn select(&self, names: &[String]) -> anyhow::Result<Vec<Node>> {
+        let means = |name: &str, node: Node| {
+            let family = match node {
+                Node::Chain => node.to_string(),
+                Node::Tower(tower) => self.shape().group_of(tower).to_string(),
+                Node::Replica(relay, _) => Target::Relay(relay).to_string(),
+            };
+            [&node.to_string(), &family, self.host(node)]
+                .iter()
+                .any(|it| it.eq_ignore_ascii_case(name.trim()))
+        };
+        let mut nodes = self.nodes();
+        if let Some(name) = names.iter().find(|name| !nodes.iter().any(|&node| means(name, node))) {
+            return Err(anyhow!(
+                "no node, relay, group or host with nodes is called {name:?}; see `deploy list`"
+            ));
+        }
+        nodes.retain(|&node| names.is_empty() || names.iter().any(|name| means(name, node)));
+        Ok(nodes)
+    }
+
+    fn host_folder(&self, host: &str) -> Folder {
+        Folder(self.folder.0.join("hosts").join(host))
+    }
+
+    fn state_path(&self) -> PathBuf {
+        self.folder.0.join(STATE_FILE)
+    }
+}
+
+/// Only its owner can enter it.
+fn make_folder(path: &Path) -> anyhow::Result<()> {
+    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
+    made.with_context(|| format!("cannot create {}", path.display()))
+}
+
+fn lock(dir: &Path) -> anyhow::Result<File> {
+    let file = File::open(dir).with_context(|| format!("cannot open {}", dir.display()))?;
+    file.try_lock()
+        .map_err(|_| anyhow!("another `deploy` command is at work in {}", dir.display()))?;
+    Ok(file)
+}

@@ -1,0 +1,48 @@
+//! Nodes that run in the background on this machine, straight from their hosts' folders.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::make_folder;
+use crate::cluster::Folder;
+use crate::cluster::processes::command;
+use crate::script::Node;
+
+/// The node has it as its standard input, locked. So an id in a locked file is never a stranger's.
+fn pid_path(folder: &Folder, node: Node) -> PathBuf {
+    folder.log(node).with_extension("pid")
+}
+
+pub(super) fn start(folder: &Folder, node: Node, program: &Path) -> anyhow::Result<()> {
+    make_folder(&folder.0.join("logs"))?;
+    let mut file = File::options().create(true).append(true).open(pid_path(folder, node))?;
+    if file.try_lock().is_ok() {
+        file.set_len(0)?;
+        let child =
+            command(program, folder, node)?.stdin(file.try_clone()?).process_group(0).spawn();
+        write!(
+            file,
+            "{}",
+            child.with_context(|| format!("cannot start {}", program.display()))?.id()
+        )?;
+    }
+    Ok(())
+}
+
+pub(super) fn stop(folder: &Folder, node: Node) -> anyhow::Result<()> {
+    let path = pid_path(folder, node);
+    if let Some(file) = File::open(&path).ok().filter(|file| file.try_lock().is_err()) {
+        let id = fs::read_to_string(&path)?.parse().ok().and_then(Pid::from_raw);
+        kill_process(
+            id.with_context(|| format!("{} has no process id", path.display()))?,
+            Signal::KILL,
+        )?;
+        file.lock()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,60 @@
+//! Hosts that are reached by a remote shell, and run their nodes under systemd.
+
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, ensure};
+
+use super::files::unit_name;
+use crate::cluster::Folder;
+use crate::script::Node;
+
+/// A program and its options. Given a host and a script, it runs the script there as root.
+pub struct Shell(pub Vec<String>);
+
+impl Shell {
+    /// Makes the host's configs and units those of `folder`. Nodes that it no longer has are
+    /// stopped, and their data stays.
+    pub(super) fn install(
+        &self,
+        host: &str,
+        root: &str,
+        folder: &Folder,
+        program: &Path,
+    ) -> anyhow::Result<()> {
+        let binary = std::fs::File::open(program)
+            .with_context(|| format!("cannot read {}", program.display()))?;
+        self.run(
+            host,
+            &format!("set -e; mkdir -p {root}/bin; cat > {root}/bin/next"),
+            binary.into(),
+        )?;
+        let mut tar = Command::new("tar");
+        tar.arg("-cC").arg(&folder.0).args(["directory.toml", "config", "systemd"]);
+        let mut tar = tar.stdout(Stdio::piped()).spawn().context("cannot start `tar`")?;
+        let script = format!("root={root}\n{}", include_str!("install.sh"));
+        let installed = self.run(host, &script, tar.stdout.take().expect("it is piped").into());
+        let packed = tar.wait()?;
+        installed?;
+        ensure!(packed.success(), "`tar` could not pack {}", folder.0.display());
+        Ok(())
+    }
+
+    pub(super) fn systemctl(&self, host: &str, verb: &str, node: Node) -> anyhow::Result<()> {
+        self.run(host, &format!("systemctl {verb} {}", unit_name(node)), Stdio::null())
+    }
+
+    fn run(&self, host: &str, script: &str, input: Stdio) -> anyhow::Result<()> {
+        let (program, options) = self.0.split_first().context("the remote shell is empty")?;
+        let output = Command::new(program).args(options).args([host, script]).stdin(input).output();
+        let output = output.with_context(|| format!("cannot start `{program}`"))?;
+        let said = String::from_utf8_lossy(&output.stderr);
+        ensure!(
+            output.status.success(),
+            "`{program}` failed on {host} ({}): {}",
+            output.status,
+            said.trim()
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,189 @@
+//! Starting, stopping and restarting a deployment's nodes, in an order that keeps payments going.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Context;
+use tallyfern_admin::{Overview, Report};
+use tallyfern_chain::ChainClient;
+use tallyfern_wire::Amount;
+use tallyfern_wire::crypto::digest;
+
+use super::{Deployment, Shell, rehearsal};
+use crate::cluster::Stage;
+use crate::script::Node;
+
+/// One command's work on the hosts. Each call can be repeated after a failure.
+pub struct Operation<'a> {
+    pub deployment: &'a Deployment,
+    pub shell: Shell,
+    /// The `tallyfern` that hosts are given.
+    pub program: &'a Path,
+    /// For each wait.
+    pub patience: Duration,
+    pub tell: &'a dyn Fn(String),
+}
+
+impl Operation<'_> {
+    /// Gives the hosts of `nodes` their files, starts what does not run, and restarts what runs on
+    /// an older directory. Towers go first, so that they know a new relay before it has phones.
+    pub async fn apply(&self, nodes: &[Node]) -> anyhow::Result<()> {
+        let deployment = self.deployment;
+        deployment.write_files()?;
+        let is_whole = nodes == deployment.nodes();
+        let has_any =
+            |host: &&str| is_whole || nodes.iter().any(|&node| deployment.host(node) == *host);
+        for host in deployment.state.site.machines.iter().map(|it| &*it.name).filter(has_any) {
+            self.install(host)?;
+        }
+        let (overview, serial) =
+            (deployment.network().overview().await, deployment.directory().serial);
+        let status = |node: &Node| overview.report(&node.to_string())?.status.as_ref();
+        let is_old = |node: &Node| {
+            status(node).and_then(|it| it.directory_serial()).is_some_and(|it| it != serial)
+        };
+        let (replicas, others): (Vec<_>, Vec<_>) =
+            nodes.iter().partition(|it| matches!(it, Node::Replica(..)));
+        for nodes in [others, replicas] {
+            let missing: Vec<_> =
+                nodes.iter().copied().filter(|node| status(node).is_none()).collect();
+            self.launch(&missing).await?;
+            let old: Vec<_> = nodes.into_iter().filter(is_old).collect();
+            self.restart(&old).await?;
+            self.wait_until_sound(&missing).await?;
+        }
+        if is_whole {
+            self.wait_for_trunks().await?;
+            deployment.publish()?;
+        }
+        Ok(())
+    }
+
+    pub async fn start(&self, nodes: &[Node]) -> anyhow::Result<()> {
+        self.launch(nodes).await?;
+        self.wait_until_sound(nodes).await
+    }
+
+    /// Unless it is forced, it stops only what its relay or group can spare.
+    pub async fn stop(&self, nodes: &[Node], is_forced: bool) -> anyhow::Result<()> {
+        let network = self.deployment.network();
+        if !is_forced {
+            for (place, &node) in nodes.iter().enumerate() {
+                let family = self.deployment.shape().family_of(node);
+                let is_needed =
+                    family.len() < 3 || nodes[..place].iter().any(|it| family.contains(it));
+                anyhow::ensure!(
+                    !is_needed,
+                    "payments would stop without {node}; add --force to stop it all the same"
+                );
+                let name = &node.to_string();
+                (network.around(name).wait_until(Duration::ZERO, |it| it.why_needed(name)).await)
+                    .with_context(|| {
+                    format!("{node} cannot be spared; add --force to stop it all the same")
+                })?;
+            }
+        }
+        // The chain and the towers watch to the last.
+        nodes.iter().rev().try_for_each(|&node| self.control("Stopping", "stop", node))
+    }
+
+    /// One at a time, each only while all others of its relay or group are sound.
+    pub async fn restart(&self, nodes: &[Node]) -> anyhow::Result<()> {
+        let restart = |node| self.control("Restarting", "restart", node);
+        self.deployment.network().restart(nodes, self.patience, restart).await
+    }
+
+    /// From the simulated chain's faucet. A tower gets it as many coins.
+    pub async fn fund(&self, node: Node, amount: Amount) -> anyhow::Result<()> {
+        let coins = self.deployment.state.plan.coins(node, amount);
+        self.chain().faucet(coins).await.map(drop).context("the faucet gave nothing")
+    }
+
+    fn chain(&self) -> ChainClient {
+        ChainClient::new(self.deployment.directory().chain)
+    }
+
+    async fn launch(&self, nodes: &[Node]) -> anyhow::Result<()> {
+        for &node in nodes {
+            self.control("Starting", "start", node)?;
+            if node == Node::Chain {
+                self.wait_until_sound(&[node]).await?;
+                continue;
+            }
+            // Once in the chain's life.
+            let coins = self.deployment.state.plan.first_coins(node);
+            let (chain, key) = (self.chain(), coins[0].0);
+            let given = chain.faucet_once(digest("first coins", &[&key.0]), coins).await;
+            given.context("the chain does not answer; start it first")?;
+        }
+        Ok(())
+    }
+
+    async fn wait_until_sound(&self, nodes: &[Node]) -> anyhow::Result<()> {
+        let names: BTreeSet<_> = nodes.iter().map(Node::to_string).collect();
+        let problems = |overview: &Overview| {
+            overview
+                .reports()
+                .filter(|it| names.contains(&it.node))
+                .flat_map(Report::problems)
+                .collect()
+        };
+        let waited = self.deployment.network().wait_until(self.patience, problems).await;
+        waited.map(drop).with_context(|| format!("not well after {:?}", self.patience))
+    }
+
+    /// Until then a relay takes payments for another, but cannot deliver them.
+    async fn wait_for_trunks(&self) -> anyhow::Result<()> {
+        let is_serving = |relay| self.deployment.stage(relay) == Stage::Serving;
+        let lacking = |overview: &Overview| {
+            let relays = overview.relays.iter().filter(|relay| is_serving(relay.id));
+            let lack = |relay: &tallyfern_admin::RelayView| {
+                let Some(leader) = relay.leader_status() else {
+                    return Some(format!("{} has no leader", relay.id));
+                };
+                let mut peers = leader.peers.iter().filter(|peer| is_serving(peer.relay));
+                let peer = peers.find(|peer| !peer.is_linked || peer.open_trunks == 0)?;
+                Some(format!("{} has no trunk or no link to {}", relay.id, peer.relay))
+            };
+            relays.filter_map(lack).collect::<Vec<_>>()
+        };
+        let network = self.deployment.network();
+        if !lacking(&network.overview().await).is_empty() {
+            (self.tell)("Waiting for the relays' trunks".into());
+        }
+        network.wait_until(self.patience, lacking).await.map(drop)
+    }
+
+    fn install(&self, host: &str) -> anyhow::Result<()> {
+        let (deployment, folder) = (self.deployment, self.deployment.host_folder(host));
+        if !deployment.state.site.is_rehearsal {
+            (self.tell)(format!("Installing on {host}"));
+            return self.shell.install(
+                host,
+                deployment.state.site.root.trim_end_matches('/'),
+                &folder,
+                self.program,
+            );
+        }
+        let mut gone =
+            deployment.shape().nodes().into_iter().filter(|&node| !folder.config(node).exists());
+        gone.try_for_each(|node| rehearsal::stop(&folder, node))
+    }
+
+    fn control(&self, doing: &str, verb: &str, node: Node) -> anyhow::Result<()> {
+        let host = self.deployment.host(node);
+        (self.tell)(format!("{doing} {node} on {host}"));
+        if !self.deployment.state.site.is_rehearsal {
+            return self.shell.systemctl(host, verb, node);
+        }
+        let folder = self.deployment.host_folder(host);
+        if verb != "start" {
+            rehearsal::stop(&folder, node)?;
+        }
+        if verb != "stop" {
+            rehearsal::start(&folder, node, self.program)?;
+        }
+        Ok(())
+    }
+}

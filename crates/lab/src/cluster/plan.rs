@@ -1,0 +1,155 @@
+//! A cluster's nodes and their addresses.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::config::read_toml;
+use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, TowerEntry};
+
+use super::ports::Reservations;
+use super::roster::Change;
+use super::{Hosts, Shape, Stage};
+use crate::script::Node;
+
+const PLAN_VERSION: u8 = 1;
+const FEE: FeeRate = FeeRate { base: 1, parts_per_million: 1000 };
+
+/// All that is needed to start the same cluster again.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Plan {
+    version: u8,
+    pub shape: Shape,
+    /// In the order of [`Shape::nodes`].
+    pub addresses: Vec<Addresses>,
+    /// Oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub changes: Vec<Change>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Addresses {
+    /// How others reach the node's machine. `None` in a cluster on one machine.
+    pub host: Option<String>,
+    pub public: SocketAddr,
+    /// The chain's control port, or a replica's Raft port.
+    pub private: Option<SocketAddr>,
+    /// Only in a deployment. Elsewhere a node takes a free port.
+    pub admin: Option<SocketAddr>,
+}
+
+impl Plan {
+    pub fn new(shape: Shape, ports: &mut Reservations) -> anyhow::Result<Self> {
+        let mut addresses = Vec::new();
+        for node in shape.nodes() {
+            let private = (!matches!(node, Node::Tower(_))).then(|| ports.any()).transpose()?;
+            addresses.push(Addresses { host: None, public: ports.any()?, private, admin: None });
+        }
+        Ok(Self { version: PLAN_VERSION, shape, addresses, changes: Vec::new() })
+    }
+
+    pub fn for_hosts(shape: Shape, hosts: &Hosts) -> anyhow::Result<Self> {
+        let addresses = hosts.place(&shape)?;
+        Ok(Self { version: PLAN_VERSION, shape, addresses, changes: Vec::new() })
+    }
+
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let plan: Self = read_toml(path)?;
+        plan.check().with_context(|| path.display().to_string()).map(|()| plan)
+    }
+
+    pub fn check(&self) -> anyhow::Result<()> {
+        ensure!(self.version == PLAN_VERSION, "version {} is not supported", self.version);
+        let nodes = self.shape.nodes();
+        let fits = |(node, at): (&Node, &Addresses)| {
+            at.private.is_some() != matches!(node, Node::Tower(_))
+        };
+        let complete = nodes.len() == self.addresses.len();
+        ensure!(
+            complete && nodes.iter().zip(&self.addresses).all(fits),
+            "the addresses do not match the nodes"
+        );
+        Ok(())
+    }
+
+    /// Where the node listens.
+    pub fn public(&self, node: Node) -> SocketAddr {
+        self.addresses_of(node).public
+    }
+
+    pub fn private(&self, node: Node) -> SocketAddr {
+        self.addresses_of(node).private.expect("only towers have none")
+    }
+
+    pub fn host(&self, node: Node) -> Option<&str> {
+        self.addresses_of(node).host.as_deref()
+    }
+
+    /// What others dial.
+    pub fn reach_public(&self, node: Node) -> String {
+        let at = self.public(node);
+        self.host(node).map_or_else(|| at.to_string(), |host| format!("{host}:{}", at.port()))
+    }
+
+    pub fn reach_private(&self, node: Node) -> String {
+        let at = self.private(node);
+        let name = self.host(node).filter(|_| at.ip().is_unspecified());
+        name.map_or_else(|| at.to_string(), |host| format!("{host}:{}", at.port()))
+    }
+
+    pub fn admin(&self, node: Node) -> tallyfern_admin::Config {
+        let token = Some(self.shape.secret.derive("admin token", &[node.to_string().as_bytes()]));
+        let fixed = self.addresses_of(node).admin;
+        fixed.map(|listen| tallyfern_admin::Config { listen, token }).unwrap_or_default()
+    }
+
+    pub fn addresses_of(&self, node: Node) -> &Addresses {
+        &self.addresses[self.place_of(node)]
+    }
+
+    pub fn addresses_mut(&mut self, node: Node) -> &mut Addresses {
+        let place = self.place_of(node);
+        &mut self.addresses[place]
+    }
+
+    pub fn place_of(&self, node: Node) -> usize {
+        let (towers, replicas) = (usize::from(self.shape.towers), usize::from(self.shape.replicas));
+        match node {
+            Node::Chain => 0,
+            Node::Tower(tower) => 1 + usize::from(tower.0),
+            Node::Replica(relay, replica) => {
+                1 + towers + usize::from(relay.0) * replicas + usize::from(replica)
+            }
+        }
+    }
+
+    pub fn directory(&self) -> Directory {
+        let shape = &self.shape;
+        let relay = |id| RelayEntry {
+            status: self.stage(id).listed_as(),
+            id,
+            link_key: shape.relay_seed(id).link_key().public(),
+            identity_key: shape.relay_seed(id).identity_key().public(),
+            addresses: shape.replicas_of(id).map(|node| self.reach_public(node)).collect(),
+            fee: FEE,
+        };
+        let tower = |id| TowerEntry {
+            id,
+            group: shape.group_of(id),
+            link_key: shape.tower_seed(id).link_key().public(),
+            address: self.reach_public(Node::Tower(id)),
+        };
+        Directory {
+            authority: shape.authority().public(),
+            serial: self.changes.iter().filter(|it| it.to != Stage::Stopped).count() as u32,
+            chain: self.reach_public(Node::Chain),
+            block_ms: shape.block_ms,
+            penalty_window: shape.penalty_window,
+            relays: shape.relay_ids().map(relay).collect(),
+            towers: shape.tower_ids().map(tower).collect(),
+        }
+    }
+}
