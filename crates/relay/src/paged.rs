@@ -154,3 +154,50 @@ impl<V> Resident<V> {
         Box::new(Self { record, last_use: Cell::new(0), stored_at_mark })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use tallyfern_replica::store::{MemoryStore, Store};
+
+    use super::*;
+
+    /// The first copy of the state, as a replica lays it out.
+    fn apply(store: &MemoryStore, batch: &Batch) {
+        let mut stored = Batch::default();
+        for (key, value) in batch.iter() {
+            stored.push((&[b"s\0\0\0\0\0\0\0\0", key].concat(), value));
+        }
+        store.write(&stored, true).unwrap();
+    }
+
+    #[test]
+    fn records_leave_memory_only_once_stored_and_come_back_as_they_were() {
+        let (store, mut model) = (MemoryStore::default(), BTreeMap::new());
+        let mut table = PagedTable::load(&StateView::of(&store), b't', |_, _| false).unwrap();
+        let mut in_flight = Batch::default();
+        for mark in 1..200u64 {
+            for key in (0..7).map(|step| ((mark * 11 + step * step) % 40) as u8) {
+                match (mark + u64::from(key)) % 3 {
+                    0 => assert_eq!(table.remove(&key), model.remove(&key)),
+                    1 if model.contains_key(&key) => {
+                        *table.edit(&key).unwrap() += mark;
+                        *model.get_mut(&key).unwrap() += mark;
+                    }
+                    _ => {
+                        table.insert(key, mark);
+                        model.insert(key, mark);
+                    }
+                }
+            }
+            // The store is always one batch behind.
+            apply(&store, &std::mem::take(&mut in_flight));
+            table.write_changes(&mut in_flight);
+            table.set_mark(mark);
+            table.page_out(&StateView::of(&store), mark - 1, 2);
+            assert!(table.residents.len() <= 2 + 7);
+            assert!((0..40).all(|key| table.get(&key) == model.get(&key)));
+        }
+    }
+}

@@ -14,6 +14,7 @@ const LEADER: Target = Target::Leader(RELAY);
 const ALL: Target = Target::Relay(RELAY);
 const FAILOVER_MS: u32 = 2000;
 const RESTART_MS: u32 = 5000;
+const REPLICA_MB: u32 = 300;
 const DOWN_MS: Millis = 6000;
 
 #[derive(Clone, Copy)]
@@ -153,18 +154,21 @@ pub(super) fn restart(options: &Options) -> anyhow::Result<Scenario> {
     for (from, step) in phones.clone().flat_map(|from| (1..=6).map(move |step| (from, step))) {
         draft.hold(from, (from + step) % phones.end);
     }
-    let (start_t, kill_t) = (3000, 20_000);
+    let (start_t, kill_t, pause_t) = (3000, 20_000, 36_000);
     draft.kill(start_t - 1000, ALL);
     draft.start(start_t, ALL, Disk::Kept);
     draft.kill(kill_t, LEADER);
-    let [restarted, failed_over] =
-        [start_t, kill_t].map(|t| (t, draft.wakers(RELAY, RELAY, every(100, t + 100..t + 10_000))));
-    draft.end_t = kill_t + 12_000;
+    draft.start(kill_t + 11_000, ALL, Disk::Kept);
+    draft.at(pause_t, Event::Pause { node: LEADER });
+    let [restarted, failed_over, hung] = [start_t, kill_t, pause_t]
+        .map(|t| (t, draft.wakers(RELAY, RELAY, every(100, t + 100..t + 10_000))));
+    draft.end_t = pause_t + 12_000;
     Scenario::new(draft, move |evidence| {
         let first_paid = |(t, probes): &(Millis, Vec<Probe>)| {
             let paid_t = probes.iter().filter_map(|it| evidence.payment(it.id).received_t).min();
             Waits::of([(*t, paid_t)]).longest()
         };
+        let largest_mb = evidence.report.measured.extra.get("largest_replica_mb");
         Ok(vec![
             Figure::new("from the restart until a phone is paid, ms", first_paid(&restarted))
                 .at_most(RESTART_MS),
@@ -173,8 +177,12 @@ pub(super) fn restart(options: &Options) -> anyhow::Result<Scenario> {
                 first_paid(&failed_over),
             )
             .at_most(FAILOVER_MS),
+            Figure::new("from the leader's hang until a phone is paid, ms", first_paid(&hung))
+                .at_most(FAILOVER_MS),
             evidence.relay_memory(),
-            evidence.needless_elections(2)?,
+            Figure::new("memory of the largest replica, MB", largest_mb.and_then(|it| it.as_f64()))
+                .at_most(REPLICA_MB),
+            evidence.needless_elections(3)?,
             evidence.no_closes(),
         ])
     })
