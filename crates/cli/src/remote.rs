@@ -42,7 +42,7 @@ pub enum Command {
         /// This machine, as the plan names it.
         name: String,
     },
-    /// Play a share of the phones. One process can hold about 4,000 awake.
+    /// Play a share of the phones. One process can hold about 10,000 awake.
     Fleet {
         dir: PathBuf,
         /// Where `remote run` listens.

@@ -121,14 +121,15 @@ impl Shard {
         let now = Instant::now();
         let Some(due) = self.next_due().filter(|&due| due <= now) else { return false };
         let lag_ms = (now - due).as_secs_f32() * 1000.0;
-        self.pulse.lag_ms = self.pulse.lag_ms.max(lag_ms);
         if let Some(Order { command, .. }) = self.orders.pop_front_if(|order| order.due == due) {
             if matches!(command, Command::Script(_)) {
                 self.tally.script_lags_ms.push(lag_ms);
+                self.pulse.lag_ms = self.pulse.lag_ms.max(lag_ms);
             }
             self.obey(command);
         } else if self.air.next_due() == Some(due) {
             self.steps += 1;
+            self.pulse.lag_ms = self.pulse.lag_ms.max(lag_ms);
             if self.steps.is_multiple_of(LAG_SAMPLING) && self.round.is_none() {
                 self.tally.link_lags_ms.push(lag_ms);
             }

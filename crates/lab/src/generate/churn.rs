@@ -45,6 +45,8 @@ pub struct Churn<'a> {
     /// The ordinary phones that are awake, and by phone its place among them.
     awake: Vec<Phone>,
     places: Vec<Option<u32>>,
+    /// In order. The script wakes them in its first seconds.
+    awake_before: Vec<Phone>,
     pub wakers: Vec<Waker>,
     pub storm: Vec<(Phone, Millis)>,
 }
@@ -69,6 +71,7 @@ impl<'a> Churn<'a> {
             faults: options.faults_among(&[Cut, Silent, Restart, LostPhone]),
             awake: Vec::new(),
             places: vec![None; options.phones as usize],
+            awake_before: Vec::new(),
             wakers: Vec::new(),
             storm: Vec::new(),
         };
@@ -105,6 +108,7 @@ impl<'a> Churn<'a> {
             if slept_t > 0 {
                 let t = self.rng.random_range(0..MAX_RAMP_MS.min(end_t / 10).min(slept_t));
                 self.agenda.add(t, Step::Wake { phone, stay_ms: slept_t - t });
+                self.awake_before.push(phone);
             } else if next_wake_t < end_t || self.storm_t(phone).is_some() {
                 self.wakers.push(Waker { phone, asleep_ms: -slept_t });
             }
@@ -211,6 +215,10 @@ impl<'a> Churn<'a> {
     pub fn any_about_to_wake(&self, within_ms: Millis, rng: &mut impl Rng) -> Phone {
         let wakes = self.ring.len() as Millis * within_ms / self.cycle_ms;
         self.turn(self.turns + rng.random_range(0..=wakes as usize)).0
+    }
+
+    pub fn was_awake_before(&self, phone: Phone) -> bool {
+        self.awake_before.binary_search(&phone).is_ok()
     }
 
     pub fn sleeps_through(&self, phone: Phone, from_t: Millis, until_t: Millis) -> bool {

@@ -101,7 +101,10 @@ impl<'a> Traffic<'a> {
         for count in 0..options.held.unwrap_or(waiting) {
             let to = match &wakers {
                 Some(wakers) if count < waiting => churn.wakers[self.rng.sample(wakers)].phone,
-                _ => self.sleeper(churn, 0, ms(options.seconds)),
+                _ => self.payee(churn, |phone| {
+                    churn.sleeps_through(phone, 0, ms(options.seconds))
+                        && !churn.was_awake_before(phone)
+                }),
             };
             emit(self.pay(to, |rng| churn.any_ordinary(rng)))?;
         }
@@ -124,7 +127,8 @@ impl<'a> Traffic<'a> {
         let to = if self.rng.random_bool(self.options.expiring_share) {
             let blocks = self.rng.random_range(SHORT_HOLD_BLOCKS);
             expiry = Some(blocks + cutoff_blocks());
-            self.sleeper(churn, t, t + Millis::from(blocks + 1) * self.options.block_ms as Millis)
+            let until_t = t + Millis::from(blocks + 1) * self.options.block_ms as Millis;
+            self.payee(churn, |phone| churn.sleeps_through(phone, t, until_t))
         } else if let Some(merchants) = &self.merchants
             && self.rng.random_bool(self.options.merchant_share)
         {
@@ -139,9 +143,9 @@ impl<'a> Traffic<'a> {
         Some(Pay { expiry, ..self.pay(to, payer) })
     }
 
-    fn sleeper(&mut self, churn: &Churn, from_t: Millis, until_t: Millis) -> Phone {
+    fn payee(&mut self, churn: &Churn, fits: impl Fn(Phone) -> bool) -> Phone {
         let mut draws = std::iter::repeat_with(|| churn.any_ordinary(&mut self.rng)).take(TRIES);
-        let found = draws.find(|&phone| churn.sleeps_through(phone, from_t, until_t));
+        let found = draws.find(|&phone| fits(phone));
         found.unwrap_or_else(|| churn.any_ordinary(&mut self.rng))
     }
 

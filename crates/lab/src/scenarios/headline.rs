@@ -85,10 +85,13 @@ fn waits(evidence: &Evidence, traffic: &generate::Options) -> Vec<Figure> {
                 .at_most(PAID_AT_WORST_MS),
         ]);
     }
+    let racing = || record.payments.iter().filter(|payment| payment.expires_at.is_some());
     figures.extend([
         evidence.no_misses(),
         Figure::new("pay-to-saved p99, ms", report.pay_to_saved_ms.p99).at_most(SAVED_MS),
         Figure::new("payments delivered a second", report.delivered_per_s).at_least(traffic.rate),
+        Figure::count("payments that raced their cutoff", racing()),
+        Figure::count("  delivered", racing().filter(|payment| payment.received_t.is_some())),
         Figure::count("channels closed", &record.published),
     ]);
     figures
