@@ -15,7 +15,7 @@ use crate::{Output, Relay};
 /// The chain repeats its tip every second. Past this, the relay's height may be old.
 const FRESH_MS: u64 = 4000;
 /// Bounds on one turn, so that a crowded height does not hold up the phones that are awake.
-pub(crate) const DEADLINES_PER_TURN: usize = 2000;
+const DEADLINES_PER_TURN: usize = 2000;
 const CLOSES_PER_TURN: usize = 16;
 
 /// A deadline only says when to look again, so one that is no longer needed does no harm.
@@ -156,7 +156,6 @@ impl Relay {
             self.other_relays().for_each(|relay| self.tend_trunks(relay));
             self.tend_coins();
             self.close_if_retired();
-            self.refund_for_retired();
         }
         let is_due = |chain: &ChainState| chain.due.first().is_some_and(|(at, _)| *at <= height);
         for _ in 0..DEADLINES_PER_TURN {

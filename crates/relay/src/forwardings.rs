@@ -11,6 +11,7 @@ use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::{ConnectionId, RelayId};
 
+use crate::following::Addresses;
 use crate::table::Table;
 use crate::{LoadError, Relay};
 
@@ -24,6 +25,7 @@ pub(crate) struct Forwardings {
     log: Table<u64, Forwarding>,
     /// How much of each relay's log this one has, its own included.
     read: Table<RelayId, u64>,
+    pub addresses: Addresses,
 }
 
 impl Forwardings {
@@ -32,6 +34,7 @@ impl Forwardings {
             all: Table::load(state, b'w')?,
             log: Table::load(state, b'l')?,
             read: Table::load(state, b'r')?,
+            addresses: Addresses::load(state)?,
         })
     }
 
@@ -39,9 +42,10 @@ impl Forwardings {
         self.all.write_changes(batch);
         self.log.write_changes(batch);
         self.read.write_changes(batch);
+        self.addresses.write_changes(batch);
     }
 
-    fn bucket(&self, bucket: Bucket) -> impl Iterator<Item = &Forwarding> {
+    pub fn bucket(&self, bucket: Bucket) -> impl Iterator<Item = &Forwarding> {
         self.all.range((bucket, VerifyKey([0; 32]))..=(bucket, VerifyKey([0xff; 32])))
     }
 
@@ -104,6 +108,7 @@ impl Relay {
             self.forwardings.log.insert(number, record);
             self.forwardings.read.insert(own, number + 1);
             self.other_relays().for_each(|relay| self.send_forwardings(relay, number));
+            self.follow_record(&record);
         }
         self.session(connection).tell(&ToPhone::MoveStored);
         Ok(())
@@ -131,7 +136,9 @@ impl Relay {
         if next - read <= page.len() as u64 {
             let is_valid = |record: &Forwarding| record.to == relay && record.is_signed();
             require(page.iter().all(is_valid), "a forwarding record is not valid")?;
-            page.iter().for_each(|&record| _ = self.forwardings.keep(record));
+            for record in page {
+                self.forwardings.keep(*record).then(|| self.follow_record(record));
+            }
             self.forwardings.read.insert(relay, next);
         }
         self.tell_peer(relay, ToPeer::WantForwardings(self.forwardings.read(relay)));

@@ -11,6 +11,7 @@ mod closing;
 mod coins;
 mod config;
 mod driver;
+mod following;
 mod forwardings;
 mod funding;
 mod io;

@@ -1,7 +1,7 @@
 //! The payee's side: one replicated record for each payment in a phone's mailbox.
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::limits::{MAX_AMOUNT, MAX_MAILBOX};
 use tallyfern_wire::payment::{Face, Letter, Notice};
 use tallyfern_wire::peer::{ToPeer, Wish};
@@ -95,7 +95,7 @@ impl Relay {
         &mut self,
         origin: RelayId,
         face: Face,
-        notice: &Notice,
+        notice: (&Notice, Option<Secret>),
         crowded: bool,
     ) {
         let taken = match self.mail.get(&face.hash) {
@@ -108,17 +108,22 @@ impl Relay {
         self.tell_peer(origin, answer(face.hash));
     }
 
-    fn post(&mut self, origin: RelayId, face: Face, notice: &Notice, crowded: bool) -> Option<()> {
+    fn post(
+        &mut self,
+        origin: RelayId,
+        face: Face,
+        (notice, key): (&Notice, Option<Secret>),
+        crowded: bool,
+    ) -> Option<()> {
         let latest = self.height() + 2 * deadlines::MAX_EXPIRY_BLOCKS;
         ((1..=MAX_AMOUNT).contains(&face.amount) && face.expiry <= latest).then_some(())?;
         // A trunk has one lock for each hash, so no hash may be paid in both directions.
         (origin == self.settings.id || self.payments.get(&face.hash).is_none()).then_some(())?;
-        let (payee, letter) = notice.open(&self.link_key, face)?;
+        let (payee, letter) = match key {
+            Some(key) => notice.open_with(key, face)?,
+            None => notice.open(&self.link_key, face)?,
+        };
         self.members.get(&payee)?;
-        // A relay that is winding down opens no channel, so its payee could never collect.
-        let can_collect =
-            self.own_status() == RelayStatus::Serving || self.account(payee).channel.is_some();
-        can_collect.then_some(())?;
         (self.account(payee).mailbox.len() < if crowded { MAX_MAILBOX / 2 } else { MAX_MAILBOX })
             .then_some(())?;
         let (upstream, claim, preimage, verdict) = (None, None, None, None);

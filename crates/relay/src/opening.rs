@@ -7,7 +7,7 @@ use tallyfern_wire::backup::KeySalt;
 use tallyfern_wire::channel::{ChannelKind, Contribution, Open, SPLICE_FEE};
 use tallyfern_wire::crypto::{DhPublic, Secret};
 use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::phone::{HAS_CHANNEL, ToPhone};
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Amount, ConnectionId, Tag, codec};
 
@@ -135,7 +135,7 @@ impl Relay {
                 && it.can_confirm(self.height())
         });
         if is_coming || account.is_some_and(|account| account.channel.is_some()) {
-            return Err("this phone has a channel with the relay already".into());
+            return Err(HAS_CHANNEL.into());
         } else if self.own_status() != RelayStatus::Serving {
             return Err("the relay is being retired".into());
         } else if room > self.settings.max_room {

@@ -39,12 +39,14 @@ impl Relay {
         let (stored, most) = (still_readable(read_mark(state)), self.settings.resident_records);
         let has_excess = self.channels.page_out(state, stored, most / 2)
             | self.payments.page_out(state, stored, most)
-            | self.mail.page_out(state, stored, most);
+            | self.mail.page_out(state, stored, most)
+            | self.forwardings.addresses.table.page_out(state, stored, most / 4);
         if has_excess && stored == self.paging.mark.get(&()).copied().unwrap_or(0) {
             self.paging.mark.insert((), stored + 1);
             self.channels.set_mark(stored + 1);
             self.payments.set_mark(stored + 1);
             self.mail.set_mark(stored + 1);
+            self.forwardings.addresses.table.set_mark(stored + 1);
         }
     }
 }

@@ -13,7 +13,7 @@ use tallyfern_wire::{
 };
 
 use crate::Relay;
-use crate::blocks::{DEADLINES_PER_TURN, Due};
+use crate::blocks::Due;
 use crate::closing::Settled;
 use crate::outbox::Errand;
 
@@ -108,6 +108,10 @@ impl Payment {
         matches!(self.status, Status::Proposed)
     }
 
+    pub fn is_held(&self) -> bool {
+        matches!(self.status, Status::Held)
+    }
+
     pub fn is_forwarded(&self) -> bool {
         matches!(self.status, Status::Forwarded { .. })
     }
@@ -159,6 +163,11 @@ impl Relay {
         }
     }
 
+    pub(crate) fn largest_payment(&self, payee_relay: RelayId) -> Amount {
+        // Half of one direction's share of the cap, so that it fits beside other locks.
+        if payee_relay == self.settings.id { MAX_AMOUNT } else { self.settings.in_flight_cap() / 4 }
+    }
+
     /// The hold that `offer` asks for, if the payer's `funds` and the relay's rules allow it.
     pub(crate) fn admit(
         &mut self,
@@ -167,15 +176,10 @@ impl Relay {
         offer: Offer,
         funds: Amount,
     ) -> Result<Lock, Rejection> {
-        let Offer { face, fee, release_hash, payee_relay, notice, label, .. } = offer;
+        let Offer { face, fee, release_hash, payee_relay, .. } = offer;
         let (directory, height) = (&self.settings.directory, self.height());
         let rate = directory.relay(self.settings.id).expect("the config was checked").fee;
-        let largest = if payee_relay == self.settings.id {
-            MAX_AMOUNT
-        } else {
-            // Half of one direction's share of the cap, so that it fits beside other locks.
-            self.settings.in_flight_cap() / 4
-        };
+        let largest = self.largest_payment(payee_relay);
         let open_payments = self.accounts.get(&payer).map_or(0, |account| account.payments.len());
         let checks = [
             ((1..=largest).contains(&face.amount), Rejection::Amount),
@@ -202,16 +206,17 @@ impl Relay {
         if payee_relay != self.settings.id && !self.can_carry(face.amount) {
             return Err(Rejection::RelayFunds);
         }
+        self.forwardings.addresses.keep(&offer);
         let payment = Payment {
             payer,
             channel,
             face,
             fee,
-            label: label.into(),
+            label: offer.label.into(),
             crowded: open_payments >= CROWD,
             release_hash,
             payee_relay,
-            notice: Some(Box::new(notice)),
+            notice: Some(Box::new(offer.notice)),
             status: Status::Proposed,
             trunk: None,
             has_hold: true,
@@ -238,6 +243,7 @@ impl Relay {
                 (payment.payee_relay, payment.face, payment.notice_errand());
             self.peer(relay).outbox.push(errand, face);
             self.gauges.on_saved();
+            self.follow_payee(hash);
         }
     }
 
@@ -327,6 +333,7 @@ impl Relay {
         } else {
             // In the middle of a reorg, the cutoff may have been passed once already.
             self.chain.due.insert(payment.past_cutoff());
+            self.follow_payee(hash);
         }
     }
 
@@ -342,7 +349,7 @@ impl Relay {
             self.deliver(preimage);
         }
         // A claimed payment's record goes only once it is delivered, or the refund's verdict taken.
-        let answer = match self.payment_to(relay, &hash).is_none_or(|it| it.preimage().is_some()) {
+        let answer = match self.payments.get(&hash).is_none_or(|it| it.preimage().is_some()) {
             true => ToPeer::Verdict(hash, Verdict::Delivered),
             false => ToPeer::AwaitToken(hash),
         };
@@ -371,19 +378,6 @@ impl Relay {
             sighted.take_if(|(_, height)| *height > tip);
             self.index_payment(hash);
         }
-    }
-
-    /// A retired relay has no channel to deliver into, and would be sent trunks until the cutoff.
-    pub(crate) fn refund_for_retired(&mut self) {
-        let is_retired = |relay| self.settings.directory.status(relay) == RelayStatus::Retired;
-        let mut peers = (0..).map(RelayId).zip(&self.peers);
-        if !peers.any(|(relay, peer)| peer.held > 0 && is_retired(relay)) {
-            return;
-        }
-        let mut stranded = (self.payments)
-            .find(|it| matches!(it.status, Status::Held) && is_retired(it.payee_relay));
-        stranded.truncate(DEADLINES_PER_TURN);
-        stranded.into_iter().for_each(|hash| self.end_payment(Ending::Refunded(hash)));
     }
 
     pub(crate) fn on_payment_due(&mut self, hash: PaymentHash) {
@@ -416,6 +410,7 @@ impl Relay {
         self.peer(payee_relay).debts.extend(owes_peer.then_some(hash));
         self.peer(payee_relay).outbox.cancel(Errand::Notice { crowded }, face);
         self.chain.sighted.remove(&hash);
+        self.forwardings.addresses.forget(hash);
         self.resolve_again(channel);
         if let Some(session) = self.touch(&payer) {
             session.tell_outcome(outcome);

@@ -123,9 +123,10 @@ impl Relay {
             ToPeer::Forwardings(page, next) => return self.on_forwardings(relay, &page, next),
             ToPeer::Step(tag, step) => return self.on_trunk_step(relay, tag, *step),
             ToPeer::Wish(tag, wish) => return self.on_guest_wish(relay, tag, wish),
-            ToPeer::Notice { face, notice, crowded } => {
-                self.on_notice(relay, face, &notice, crowded)
+            ToPeer::Notice { face, notice, crowded, key } => {
+                self.on_notice(relay, face, (&notice, key), crowded)
             }
+            ToPeer::Withdrawn(hash) => self.on_withdrawn(relay, hash),
             ToPeer::NoticeTaken(hash) => self.on_notice_answer(relay, hash, true),
             ToPeer::NoticeRefused(hash) => self.on_notice_answer(relay, hash, false),
             ToPeer::Release(release) => self.on_release(relay, release),
@@ -158,10 +159,11 @@ impl Relay {
 
     fn run_errands(&mut self, relay: RelayId) {
         while let Some((errand, hash)) = self.peer(relay).outbox.next() {
-            let payment = || self.payments.get(&hash);
+            let payment = || self.payments.get(&hash).filter(|it| it.payee_relay == relay);
             let message = match errand {
                 Errand::Notice { crowded } => payment().and_then(|it| {
-                    Some(ToPeer::Notice { face: it.face, notice: it.notice.clone()?, crowded })
+                    let (notice, key) = (it.notice.clone()?, self.forwardings.addresses.key(&hash));
+                    Some(ToPeer::Notice { face: it.face, notice, crowded, key })
                 }),
                 Errand::Verdict => payment()
                     .and_then(|it| it.refund_token.as_deref())

@@ -51,7 +51,7 @@ fn count(status: RelayStatus, state: &StateView) -> Result<Remains, LoadError> {
         let (_, sent) = entry?;
         left.payments += u64::from(sent.outcome().is_none() || sent.owes_peer);
     }
-    // What only waits in a retired relay's mailboxes is refunded by its payer's relay.
+    // What only waits in a retired relay's mailboxes follows its payee from the payer's relay.
     let can_deliver = status == RelayStatus::Draining;
     for entry in read_all::<PaymentHash, Mail>(state, MAIL_PREFIX) {
         let (_, mail) = entry?;

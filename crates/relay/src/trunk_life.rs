@@ -86,7 +86,10 @@ impl Relay {
     pub(crate) fn need(&self, relay: RelayId) -> Amount {
         let peer = &self.peers[usize::from(relay.0)];
         let debts = peer.debts.iter().filter_map(|hash| self.payments.get(hash));
-        peer.held + debts.map(|payment| payment.face.amount).sum::<Amount>()
+        // What is held for a retired relay's phones waits for them to move.
+        let is_retired = self.settings.directory.status(relay) == RelayStatus::Retired;
+        let held = if is_retired { 0 } else { peer.held };
+        held + debts.map(|payment| payment.face.amount).sum::<Amount>()
     }
 
     /// The balance and the cap of the trunk that this relay lacks, if it lacks one and can pay.

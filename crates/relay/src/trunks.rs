@@ -338,6 +338,7 @@ impl Relay {
         if self.payments.get(&hash).is_some_and(Payment::is_debt) {
             self.peer(relay).debts.insert(hash);
         }
+        self.follow_payee(hash);
         self.tidy_payment(hash);
     }
 

@@ -158,14 +158,16 @@ impl Wallet {
             Notice::seal(
                 &DhKey::new(ephemeral),
                 &secret,
-                (&relay.link_key, &payee.phone),
+                (&relay.link_key, &payee.phone, &payee.identity_key),
                 &face,
                 &note,
             )
         });
-        let Some(notice) = notice else { return self.reject(&hash, Rejection::UnknownRelay) };
+        let Some((notice, spare)) = notice else {
+            return self.reject(&hash, Rejection::UnknownRelay);
+        };
         let release_hash = secret.release_token().hash();
-        let offer = Offer { face, fee, release_hash, payee_relay, notice, bucket, label };
+        let offer = Offer { face, fee, release_hash, payee_relay, notice, spare, bucket, label };
         self.say(&ToRelay::Offer(Box::new(offer)));
         self.talk().offered.insert(hash);
         self.talk().can_presign = true;

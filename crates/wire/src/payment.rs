@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::crypto::{DhKey, DhPublic, Nonce, SEAL_OVERHEAD_BYTES, Secret};
+use crate::crypto::{DhKey, DhPublic, Nonce, SEAL_OVERHEAD_BYTES, Secret, VerifyKey, digest};
+use crate::ids::byte_string;
 use crate::invoice::Payee;
 use crate::limits::MAX_MEMO_BYTES;
 use crate::{Amount, Height, PaymentHash, PhoneId, Preimage, RefundHash, ReleaseToken, codec};
@@ -36,6 +37,13 @@ pub struct Notice {
     #[serde(with = "serde_bytes")]
     sealed: Vec<u8>,
 }
+
+byte_string!(
+    /// A notice's key, sealed under its payee's identity key. A forwarding record names that key,
+    /// so the payer's relay can then send the notice after the payee.
+    public SpareKey,
+    48
+);
 
 /// A payment as it waits in the payee's mailbox.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,14 +103,27 @@ impl Notice {
     pub fn seal(
         ephemeral: &DhKey,
         secret: &PaymentSecret,
-        (relay_key, payee): (&DhPublic, &PhoneId),
+        (relay_key, payee, identity): (&DhPublic, &PhoneId, &VerifyKey),
         face: &Face,
         note: &Note,
-    ) -> Option<Self> {
+    ) -> Option<(Self, SpareKey)> {
         let key = notice_key(ephemeral.agree(relay_key)?, &ephemeral.public());
         let note = face.seal(secret.note_key(), codec::encode(note));
         let sealed = face.seal(key, [&payee.0[..], &note].concat());
-        Some(Self { ephemeral: ephemeral.public(), sealed })
+        let notice = Self { ephemeral: ephemeral.public(), sealed };
+        let spare = notice.spare_lock(identity).seal(Nonce::default(), &[], key.0.to_vec());
+        Some((notice, SpareKey(spare.try_into().expect("a key and a seal"))))
+    }
+
+    /// It differs for each notice, so it seals only one key.
+    fn spare_lock(&self, identity: &VerifyKey) -> Secret {
+        Secret(digest("spare key", &[&identity.0, &self.sealed]))
+    }
+
+    /// `None` unless the notice is for the phone with this identity.
+    pub fn key_from(&self, spare: &SpareKey, identity: &VerifyKey) -> Option<Secret> {
+        let key = self.spare_lock(identity).open(Nonce::default(), &[], &spare.0)?;
+        key.try_into().ok().map(Secret)
     }
 
     pub fn is_within_limit(&self) -> bool {
@@ -110,7 +131,10 @@ impl Notice {
     }
 
     pub fn open(&self, relay_key: &DhKey, face: Face) -> Option<(PhoneId, Letter)> {
-        let key = notice_key(relay_key.agree(&self.ephemeral)?, &self.ephemeral);
+        self.open_with(notice_key(relay_key.agree(&self.ephemeral)?, &self.ephemeral), face)
+    }
+
+    pub fn open_with(&self, key: Secret, face: Face) -> Option<(PhoneId, Letter)> {
         let plain = face.open(key, &self.sealed).filter(|_| self.is_within_limit())?;
         let (payee, note) = plain.split_first_chunk()?;
         Some((DhPublic(*payee), Letter { face, ephemeral: self.ephemeral, note: note.to_vec() }))
@@ -141,8 +165,13 @@ mod tests {
         let face = Face { hash: secret.preimage().hash(), amount: 500, expiry: 900 };
         let memo = "x".repeat(MAX_MEMO_BYTES);
         let note = Note { refund_hash: RefundToken([5; 32]).hash(), memo };
-        let to = (&relay.public(), &phone);
-        let notice = Notice::seal(&ephemeral, &secret, to, &face, &note).unwrap();
+        let (identity, stranger) = (VerifyKey([6; 32]), VerifyKey([7; 32]));
+        let to = (&relay.public(), &phone, &identity);
+        let (notice, spare) = Notice::seal(&ephemeral, &secret, to, &face, &note).unwrap();
+
+        assert_eq!(notice.key_from(&spare, &stranger), None);
+        let key = notice.key_from(&spare, &identity).unwrap();
+        assert_eq!(notice.open_with(key, face), notice.open(&relay, face));
 
         assert_eq!(notice.open(&relay, Face { amount: 499, ..face }), None);
         let (addressee, mut letter) = notice.open(&relay, face).unwrap();

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::channel::{Lock, Open, Repayment, Step};
-use crate::crypto::Signature;
+use crate::crypto::{Secret, Signature};
 use crate::forwarding::Forwarding;
 use crate::payment::{Face, Notice};
 use crate::phone::{Release, Verdict};
@@ -33,10 +33,12 @@ pub enum ToPeer {
     Wish(Tag, Wish),
     /// Sent until `NoticeTaken` or `NoticeRefused`.
     /// `crowded` if its payer has many payments held, so that it must not delay others.
+    /// `key` opens a notice that was sealed to the payee's earlier relay.
     Notice {
         face: Face,
         notice: Box<Notice>,
         crowded: bool,
+        key: Option<Secret>,
     },
     NoticeTaken(PaymentHash),
     /// The notice does not open, names no phone of this relay, or meets a full mailbox.
@@ -51,6 +53,8 @@ pub enum ToPeer {
     /// The payment was refunded. Its verdict follows when the payer hands out the token.
     AwaitToken(PaymentHash),
     VerdictTaken(PaymentHash),
+    /// The payee has moved, and the notice has gone to its new relay.
+    Withdrawn(PaymentHash),
 }
 
 /// A change that one side wants in a trunk's next update.

@@ -8,7 +8,7 @@ use crate::crypto::{DhPublic, Signature, VerifyKey};
 use crate::directory::SignedDirectory;
 use crate::envelope::{Attestation, Challenge, Envelope, GatedReveal};
 use crate::forwarding::{Bucket, Forwarding};
-use crate::payment::{Face, Letter, Notice};
+use crate::payment::{Face, Letter, Notice, SpareKey};
 use crate::tower::Ticket;
 use crate::{
     Amount, GroupId, Height, PaymentHash, Preimage, RefundToken, RelayId, ReleaseHash,
@@ -50,6 +50,7 @@ pub struct Offer {
     pub release_hash: ReleaseHash,
     pub payee_relay: RelayId,
     pub notice: Notice,
+    pub spare: SpareKey,
     /// Of the invoice's payee, and its version as the phone knows it.
     pub bucket: (Bucket, u64),
     /// Sealed by the phone for itself, should it be lost.

@@ -13,11 +13,7 @@ fn while_paying(shell: &Shell, invoice: &str, work: impl FnOnce() + Send) {
     std::thread::scope(|scope| {
         let payer = scope.spawn(|| {
             while !is_over.load(Ordering::Relaxed) {
-                if let Err(said) =
-                    shell.feed(&format!("wallet pay -w alice {invoice} 10 --wait 90"), "")
-                {
-                    assert!(said.contains("the payment was refunded"), "{said}");
-                }
+                shell.ok(&format!("wallet pay -w alice {invoice} 10 --wait 90"));
                 std::thread::sleep(Duration::from_millis(100));
             }
         });
@@ -72,10 +68,9 @@ async fn a_relay_is_replaced_while_payments_flow_and_old_invoices_keep_working()
     shell.sync_until("sleeper", |balance| balance["spendable"] == 1_000_005);
     shell.sync_until("bob", |_| true);
     shell.sync_until("alice", |balance| balance["sending"] == 0);
-    // Only those that were sent in the few blocks of Bob's move come back.
     let history = shell.json("wallet history -w alice --limit 9999");
     let delivered = history.iter().filter(|row| row["status"] == "delivered").count() as u64;
-    assert_eq!([&history[0]["status"], &history[history.len() - 1]["status"]], ["delivered"; 2]);
+    assert_eq!(delivered, history.len() as u64);
     assert_eq!(shell.balance("alice")["spendable"], 1_000_000 - 11 * delivered);
     assert_eq!(shell.balance("bob")["spendable"], 1_000_000 + 7 - 108 + 10 * delivered);
     assert_eq!(shell.force_closes().await, 1);

@@ -20,6 +20,10 @@ pub struct Loot {
     current: LiveState,
     /// Revoked by the relay, and not yet acknowledged by towers. A wallet owes only a few.
     unacknowledged: VecDeque<LiveState>,
+    /// The phone has sent its revocation of `current`, so the relay's will show that it arrived.
+    has_revoked: bool,
+    /// The phone revoked it with an update's last message, which the relay may never have got.
+    unanswered: Option<LiveState>,
     best: Option<LiveState>,
 }
 
@@ -32,22 +36,30 @@ impl Loot {
             phone_keys: channel.keys().clone(),
             current: complete_state(channel),
             unacknowledged: VecDeque::new(),
+            has_revoked: false,
+            unanswered: None,
             best: None,
         }
     }
 
     /// Call it after every turn of the wallet.
     pub fn observe(&mut self, channel: &Channel) {
-        if channel.state().number == self.current.state.number {
-            return;
+        let has_moved = channel.state().number != self.current.state.number;
+        let is_answered = has_moved || channel.pending_changes().is_some();
+        if let Some(revoked) = self.unanswered.take_if(|_| is_answered) {
+            self.consider(revoked);
         }
-        let revoked = std::mem::replace(&mut self.current, complete_state(channel));
-        match self.side {
-            Side::Host => self.unacknowledged.push_back(revoked),
-            // A backup need not have the relay's signatures.
-            Side::Guest if revoked.their_commitment.is_none() => {}
-            Side::Guest => self.consider(revoked),
+        if has_moved {
+            let revoked = std::mem::replace(&mut self.current, complete_state(channel));
+            match self.side {
+                Side::Host => self.unacknowledged.push_back(revoked),
+                // A backup need not have the relay's signatures.
+                Side::Guest if revoked.their_commitment.is_none() => {}
+                Side::Guest if self.has_revoked => self.consider(revoked),
+                Side::Guest => self.unanswered = Some(revoked),
+            }
         }
+        self.has_revoked = channel.publishable().state.number > channel.state().number;
     }
 
     /// Call it for every `TowerAck`. Records are acknowledged in order.

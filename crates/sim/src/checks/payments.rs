@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 
 use tallyfern_channel::Channel;
 use tallyfern_wallet::{Direction, Event, Incoming, IncomingStage, Outgoing, OutgoingStage};
+use tallyfern_wire::Height;
 use tallyfern_wire::deadlines::cutoff;
-use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::{Height, RelayId};
 
 use super::Findings;
 use crate::history::Order;
@@ -192,7 +191,7 @@ impl World {
                     && (decided <= expiry || was_out(own, cutoff..=expiry))
             }
             OutgoingStage::Refunded { decided } if decided <= cutoff => {
-                // A relay turns away mail for a phone that has never had a channel there, or has left it to drain.
+                // A relay turns away mail for a phone that has never had a channel there.
                 let hosted = |it: &&Channel| {
                     self.env.hosted(it.terms().tag()).is_some_and(|(relay, _)| relay == other)
                 };
@@ -202,8 +201,7 @@ impl World {
                     .filter_map(|it| self.funded_at(it));
                 let mut closes =
                     self.channels_of(trail.order.from).filter_map(|it| self.commitment_of(it));
-                self.env.directory.status(RelayId(other)) != RelayStatus::Serving
-                    || joined.min().is_none_or(|height| height >= decided)
+                joined.min().is_none_or(|height| height >= decided)
                     || closes.any(|it| {
                         *history.undone.get(&it.tx.compute_txid()).unwrap_or(&it.height) <= decided
                     })
@@ -240,9 +238,9 @@ impl World {
                 && self.is_among_honest(&trail)
                 && self.is_in_business(from)
                 && self.is_in_business(to)
-                && trail.relays[1] == payee.wallet.relay().0
+                && self.is_honest_relay(payee.wallet.relay().0)
                 && self.is_still_payable(from, sent)
-&& !self.is_claimed_on_chain(to, sent.face.hash)
+                && !self.is_claimed_on_chain(to, sent.face.hash)
                 // A relay that is short may have no room to give, or no trunk.
                 && self.env.shape.relay_funds.is_none();
             let is_queued = sent.stage == OutgoingStage::Queued;

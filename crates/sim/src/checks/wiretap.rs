@@ -125,6 +125,10 @@ impl Env {
             }
             ToRelay::CloseSpare(tag) => drop(self.wiretap.spares.insert(tag)),
             ToRelay::Release(release) => {
+                // A payment follows its payee to the relay at which it is claimed.
+                let is_open = !self.wiretap.endings.contains_key(&release.hash);
+                let route = self.history.routes.get_mut(&release.hash).filter(|_| is_open);
+                route.into_iter().for_each(|route| route[1] = relay);
                 let noted = self.noted(me, release);
                 self.history.releases.entry(release.hash).or_insert(noted);
             }

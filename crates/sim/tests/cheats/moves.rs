@@ -1,10 +1,13 @@
 //! Lies about where a phone or a relay is, and a relay that a phone has left.
 
 use tallyfern_sim::cheats::{Job, Miner, say};
-use tallyfern_sim::{Party, World};
+use tallyfern_sim::{Action, Death, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::forwarding::Forwarding;
 use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::phone::Release;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 use tallyfern_wire::{RelayId, RevocationSecret, codec};
 
@@ -156,4 +159,99 @@ fn an_earlier_relay_cannot_pass_its_ended_channel_off_as_the_one_to_restore() {
     edit_backups(&mut world, PAYER, |backup| backup.channels[0].is_closing = false);
     world.wake(PAYER);
     wait(&mut world, |world| world.wallet(PAYER).balance().channel == balance);
+}
+
+/// The payee's relay has cheated it. One payment was held before that, and one is held since.
+fn robbed_payee(relays: u16, seed: u64) -> World {
+    let mut world = World::new(Shape { seed, ..shape(relays) });
+    hold(&mut world, FAR);
+    visit(&mut world, PAYEE);
+    hold(&mut world, FAR);
+    assert!(world.steal(PAYEE, Side::Host));
+    hold(&mut world, FAR);
+    world
+}
+
+fn received(world: &World) -> usize {
+    world.events(PAYEE).filter(|it| is_received(it)).count()
+}
+
+#[track_caller]
+fn assert_paid_after_move(world: &mut World) {
+    world.wake(PAYEE);
+    wait(world, |it| {
+        it.wallet(PAYEE).relay() != RelayId(1) && it.wallet(PAYEE).channel().is_some()
+    });
+    assert!(world.run_until(30_000, |world| received(world) == 3), "{}", received(world));
+}
+
+#[test]
+fn held_payments_follow_their_payee_whether_its_old_relay_helps_or_is_dead() {
+    for (relays, seed, is_dead) in (0..8).map(|it| (2 + it as u16 % 2, it, it % 4 >= 2)) {
+        let mut world = robbed_payee(relays, seed);
+        is_dead.then(|| world.kill(OTHER, Death::Crash));
+        assert_paid_after_move(&mut world);
+        world.finish();
+    }
+}
+
+#[test]
+fn a_payment_follows_its_payee_after_its_payers_relay_was_down_for_the_move() {
+    let mut world = robbed_payee(3, 0);
+    world.set_status(0, RelayStatus::Draining);
+    world.kill(RELAY, Death::PowerCut);
+    world.wake(PAYEE);
+    wait(&mut world, |it| it.wallet(PAYEE).relay() == RelayId(2) && it.wallet(PAYEE).is_synced());
+    world.start_relay(0);
+    assert_paid_after_move(&mut world);
+}
+
+#[test]
+fn an_old_relay_gets_no_lock_for_a_payment_that_has_followed_its_payee_even_with_the_token() {
+    let mut world = robbed_payee(2, 0);
+    world.distrust(OTHER);
+    // The payee's new relay is the payer's, and does not hear its releases for now.
+    world.rewrite((Party::Phone(PAYEE), RELAY), |all| {
+        all.retain(|it| !matches!(it, ToRelay::Release(_)));
+    });
+    let told = overhear::<ToPeer>(&mut world, (RELAY, OTHER));
+    world.wake(PAYEE);
+    wait(&mut world, |_| told.borrow().iter().any(|it| matches!(it, ToPeer::Withdrawn(_))));
+    let secret = payment_secret(&world, PAYER, 1);
+    let hash = secret.preimage().hash();
+    let release = ToPeer::Release(Release { hash, token: secret.release_token() });
+    for theft in [release, ToPeer::Claimed(secret.preimage())] {
+        assert!(say(&mut world.env, OTHER, RELAY, &theft));
+    }
+    world.run_for(1000);
+    assert!(told.borrow().ends_with(&[ToPeer::ReleaseRefused(hash), ToPeer::AwaitToken(hash)]));
+    world.sleep(PAYEE);
+    world.remove_taps();
+    assert_paid_after_move(&mut world);
+}
+
+#[test]
+fn a_payment_stays_with_the_old_relay_for_as_long_as_a_lock_for_it_stands_there() {
+    let mut world = robbed_payee(2, 0);
+    // The old relay has the token, takes the lock, and will not give it back.
+    let holds_on = std::rc::Rc::new(std::cell::Cell::new(true));
+    let (secret, is_holding) = (payment_secret(&world, PAYER, 1), holds_on.clone());
+    let hash = secret.preimage().hash();
+    world.distrust(OTHER);
+    world.tap(move |frame, _| {
+        let returns = |it: &ToPeer| matches!(it, ToPeer::Wish(..));
+        let is_kept = (frame.from, frame.to) == (OTHER, RELAY) && is_holding.get();
+        is_kept.then(|| tallyfern_sim::cheats::edit(frame, |all| all.retain(|it| !returns(it))));
+        Action::Pass
+    });
+    let release = ToPeer::Release(Release { hash, token: secret.release_token() });
+    assert!(say(&mut world.env, OTHER, RELAY, &release));
+    world.wake(PAYEE);
+    wait(&mut world, |world| received(world) == 2);
+    world.run_for(10_000);
+    assert_eq!(received(&world), 2);
+    holds_on.set(false);
+    world.kill(OTHER, Death::Crash);
+    world.start_relay(1);
+    assert_paid_after_move(&mut world);
 }

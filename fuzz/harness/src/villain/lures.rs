@@ -46,8 +46,8 @@ impl Villain {
         let (face, token) = (Face { hash, amount, expiry }, RefundToken([0; 32]));
         let note = Note { refund_hash: token.hash(), memo: String::new() };
         let relay = Who::Relay(relay_of(lure.payee));
-        let notice =
-            Notice::seal(&ephemeral, &secret, (&KEYS.links[&relay], &payee.phone), &face, &note)?;
+        let to = (&KEYS.links[&relay], &payee.phone, &payee.identity_key);
+        let (notice, spare) = Notice::seal(&ephemeral, &secret, to, &face, &note)?;
         self.forge.remember(&(face, preimage, release, token));
         self.lures.push(Lure { hash: Some(hash), ..lure });
         if let Who::Phone(phone) = from {
@@ -61,6 +61,7 @@ impl Villain {
                 },
                 payee_relay: payee.relay,
                 notice,
+                spare,
                 bucket: (
                     tallyfern_wire::forwarding::Bucket::of(&payee.identity_key, payee.relay),
                     0,
@@ -76,7 +77,7 @@ impl Villain {
                 world,
                 from,
                 relay,
-                &ToPeer::Notice { face, notice: Box::new(notice), crowded: false },
+                &ToPeer::Notice { face, notice: Box::new(notice), crowded: false, key: None },
             );
         }
         Some(hash)

@@ -1,0 +1,124 @@
+//! Sending a held payment after a payee that has moved. It takes no help from the payee's old relay.
+//!
+//! The payer's relay keeps each notice with its spare key, which a forwarding record unlocks. The
+//! payment's one record still decides (R1), and names one payee's relay at a time.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tallyfern_replica::{Batch, StateView};
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::forwarding::{Bucket, Forwarding};
+use tallyfern_wire::payment::{Notice, SpareKey};
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::phone::Offer;
+use tallyfern_wire::{PaymentHash, RelayId};
+
+use crate::mail::Mail;
+use crate::outbox::Errand;
+use crate::paged::PagedTable;
+use crate::{LoadError, Relay};
+
+/// What it takes to send an undecided payment elsewhere.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Address {
+    /// With the version that the payer knew.
+    bucket: (Bucket, u64),
+    notice: Notice,
+    spare: SpareKey,
+    /// The notice's key, once it has gone to a relay that it was not sealed to.
+    key: Option<Secret>,
+}
+
+pub(crate) struct Addresses {
+    pub table: PagedTable<PaymentHash, Address>,
+    by_bucket: BTreeSet<(Bucket, PaymentHash)>,
+}
+
+impl Addresses {
+    pub fn load(state: &StateView) -> Result<Self, LoadError> {
+        let mut by_bucket = Vec::new();
+        let table = PagedTable::load(state, b'a', |hash, address: &Address| {
+            by_bucket.push((address.bucket.0, hash));
+            false
+        })?;
+        Ok(Self { table, by_bucket: by_bucket.into_iter().collect() })
+    }
+
+    pub fn write_changes(&mut self, batch: &mut Batch) {
+        self.table.write_changes(batch);
+    }
+
+    pub fn keep(&mut self, offer: &Offer) {
+        let Offer { face, bucket, spare, .. } = *offer;
+        self.table
+            .insert(face.hash, Address { bucket, notice: offer.notice.clone(), spare, key: None });
+        self.by_bucket.insert((bucket.0, face.hash));
+    }
+
+    pub fn forget(&mut self, hash: PaymentHash) {
+        if let Some(address) = self.table.remove(&hash) {
+            self.by_bucket.remove(&(address.bucket.0, hash));
+        }
+    }
+
+    pub fn key(&self, hash: &PaymentHash) -> Option<Secret> {
+        self.table.get(hash)?.key
+    }
+}
+
+impl Relay {
+    /// For a record that is news.
+    pub(crate) fn follow_record(&mut self, record: &Forwarding) {
+        let [first, last] = [0, 0xff].map(|byte| (record.bucket(), PaymentHash([byte; 32])));
+        let held = self.forwardings.addresses.by_bucket.range(first..=last);
+        for hash in held.map(|(_, hash)| *hash).collect::<Vec<_>>() {
+            self.follow(hash, record);
+        }
+    }
+
+    /// For a payment that could not be moved when its payee's record may have come.
+    pub(crate) fn follow_payee(&mut self, hash: PaymentHash) {
+        if self.movable_from(&hash).is_none() {
+            return;
+        }
+        let bucket = self.forwardings.addresses.table.get(&hash).map(|it| it.bucket);
+        let changed = bucket.filter(|&(bucket, known)| self.forwardings.version(bucket) != known);
+        let records = changed.into_iter().flat_map(|(bucket, _)| self.forwardings.bucket(bucket));
+        for record in records.copied().collect::<Vec<_>>() {
+            self.follow(hash, &record);
+        }
+    }
+
+    /// R2: a payment moves only while no lock for it stands downstream.
+    fn movable_from(&self, hash: &PaymentHash) -> Option<RelayId> {
+        let payment = self.payments.get(hash)?;
+        (payment.is_held() && payment.trunk.is_none()).then_some(payment.payee_relay)
+    }
+
+    fn follow(&mut self, hash: PaymentHash, record: &Forwarding) -> Option<()> {
+        let address = self.forwardings.addresses.table.get(&hash)?;
+        let key = address.notice.key_from(&address.spare, &record.identity)?;
+        let (notice, to) = (Box::new(address.notice.clone()), record.to);
+        let from = self.movable_from(&hash).filter(|&from| from != to)?;
+        (self.payments.get(&hash)?.face.amount <= self.largest_payment(to)).then_some(())?;
+        self.forwardings.addresses.table.edit(&hash)?.key = Some(key);
+        let payment = self.payments.edit(&hash)?;
+        (payment.payee_relay, payment.notice) = (to, Some(notice));
+        let (face, errand) = (payment.face, Errand::Notice { crowded: payment.crowded });
+        self.peer(from).held -= face.amount;
+        self.peer(from).outbox.cancel(errand, face);
+        self.tell_peer(from, ToPeer::Withdrawn(hash));
+        self.peer(to).held += face.amount;
+        self.peer(to).outbox.push(errand, face);
+        Some(())
+    }
+
+    /// If this is lost, the letter lapses at its cutoff, and no release of it is taken.
+    pub(crate) fn on_withdrawn(&mut self, origin: RelayId, hash: PaymentHash) {
+        let is_idle = |it: &&Mail| it.is_waiting() && it.claim.is_none() && it.upstream.is_none();
+        if let Some(mail) = self.mail.get(&hash).filter(is_idle).filter(|it| it.origin == origin) {
+            self.on_payee_done(mail.payee, hash);
+        }
+    }
+}
