@@ -107,16 +107,6 @@ where
         self.keys.range(keys).filter_map(|key| self.get(key))
     }
 
-    /// The keys of the records that pass `test`, in order. It reads the whole table.
-    pub fn find(&self, test: impl Fn(&V) -> bool) -> Vec<K> {
-        let stored = read_all(&self.state, self.prefix).map(still_readable);
-        let passed: BTreeSet<K> = stored.filter(|(_, it)| test(it)).map(|(key, _)| key).collect();
-        let passes = |key: &K| {
-            self.residents.get(key).map_or_else(|| passed.contains(key), |it| test(&it.record))
-        };
-        self.keys.iter().copied().filter(passes).collect()
-    }
-
     pub fn write_changes(&mut self, batch: &mut Batch) {
         for key in std::mem::take(&mut self.changed) {
             write_one(batch, self.prefix, &key, self.residents.get(&key).map(|it| &it.record));

@@ -44,20 +44,23 @@ impl Loot {
 
     /// Call it after every turn of the wallet.
     pub fn observe(&mut self, channel: &Channel) {
-        let has_moved = channel.state().number != self.current.state.number;
-        let is_answered = has_moved || channel.pending_changes().is_some();
-        if let Some(revoked) = self.unanswered.take_if(|_| is_answered) {
-            self.consider(revoked);
-        }
-        if has_moved {
+        if channel.state().number != self.current.state.number {
             let revoked = std::mem::replace(&mut self.current, complete_state(channel));
             match self.side {
                 Side::Host => self.unacknowledged.push_back(revoked),
                 // A backup need not have the relay's signatures.
                 Side::Guest if revoked.their_commitment.is_none() => {}
                 Side::Guest if self.has_revoked => self.consider(revoked),
-                Side::Guest => self.unanswered = Some(revoked),
+                Side::Guest => {
+                    let earlier = self.unanswered.replace(revoked);
+                    earlier.into_iter().for_each(|earlier| self.consider(earlier));
+                }
             }
+        }
+        // A relay proposes only once the update before is complete.
+        let is_passed = |it: &mut LiveState| channel.newest_state().number > it.state.number + 1;
+        if let Some(revoked) = self.unanswered.take_if(is_passed) {
+            self.consider(revoked);
         }
         self.has_revoked = channel.publishable().state.number > channel.state().number;
     }

@@ -125,10 +125,7 @@ impl Env {
             }
             ToRelay::CloseSpare(tag) => drop(self.wiretap.spares.insert(tag)),
             ToRelay::Release(release) => {
-                // A payment follows its payee to the relay at which it is claimed.
-                let is_open = !self.wiretap.endings.contains_key(&release.hash);
-                let route = self.history.routes.get_mut(&release.hash).filter(|_| is_open);
-                route.into_iter().for_each(|route| route[1] = relay);
+                self.note_claim_at(relay, &release.hash);
                 let noted = self.noted(me, release);
                 self.history.releases.entry(release.hash).or_insert(noted);
             }
@@ -197,13 +194,25 @@ impl Env {
         }
         let Some(&tag) = self.wiretap.named.get(&connection) else { return };
         match message {
-            ToPhone::Step(step) => self.check_relay_step(me, relay, tag, &step),
+            ToPhone::Step(step) => {
+                let claims = step.changes.iter().flat_map(|changes| &changes.claims);
+                claims.flat_map(|it| &it.hashes).for_each(|hash| self.note_claim_at(relay, hash));
+                self.check_relay_step(me, relay, tag, &step);
+            }
             ToPhone::Saved(state) => {
                 let stored = self.relay_stores[usize::from(relay)].channel(tag);
                 let is_stored = stored.is_some_and(|it| it.channel.state().number >= state);
                 self.require(me, is_stored, "R7", "it says saved before the state is committed");
             }
             _ => {}
+        }
+    }
+
+    /// A payment follows its payee to the relay at which it is claimed.
+    fn note_claim_at(&mut self, relay: u16, hash: &PaymentHash) {
+        let is_open = !self.wiretap.endings.contains_key(hash);
+        if let Some(route) = self.history.routes.get_mut(hash).filter(|_| is_open) {
+            route[1] = relay;
         }
     }
 
