@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use bitcoin::{OutPoint, Txid};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tallyfern_wire::{Amount, Height, StateNumber, TowerId};
+use tallyfern_wire::{Amount, Height, RelayId, StateNumber, TowerId};
 
 use crate::script::json::{self, Fields, Lines};
 use crate::script::{Disk, LineError, Millis, PaymentId, Phone, RunHeight, Target};
@@ -36,6 +36,11 @@ pub enum Event {
     },
     Offline {
         phone: Phone,
+    },
+    /// The phone has a channel again.
+    Opened {
+        phone: Phone,
+        relay: RelayId,
     },
     Rejected {
         id: PaymentId,
@@ -207,6 +212,10 @@ impl Event {
             },
             "online" => Self::Online { phone: keys.required("phone")? },
             "offline" => Self::Offline { phone: keys.required("phone")? },
+            "opened" => Self::Opened {
+                phone: keys.required("phone")?,
+                relay: RelayId(keys.node_number("relay")?),
+            },
             "rejected" => {
                 Self::Rejected { id: keys.required("id")?, reason: keys.required("reason")? }
             }

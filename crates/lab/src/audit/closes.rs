@@ -32,7 +32,8 @@ fn check_was_scripted(
     let scripted = match (close.phone, published.by) {
         (Some(phone), Publisher::Phone) => record.phones[&phone].cheated,
         (Some(phone), Publisher::Relay) => {
-            record.breaches_t.contains_key(&record.world.relay_of(phone))
+            let relays = [record.world.relay_of(phone), record.relay_at(phone, published.at.t)];
+            relays.iter().any(|relay| record.breaches_t.contains_key(relay))
         }
         (None, _) => !record.breaches_t.is_empty(),
     };
@@ -66,7 +67,7 @@ fn check_penalty(
             tower.map(ToString::to_string)
         }
         (Some(phone), Publisher::Phone) => {
-            let relay = record.world.relay_of(phone);
+            let relay = record.relay_at(phone, published.at.t);
             faults.relay_could_punish(relay, height).then(|| relay.to_string())
         }
         (None, _) => Some("the other relay".into()),

@@ -6,6 +6,7 @@ mod closes;
 mod faults;
 mod payments;
 mod record;
+mod spells;
 mod time;
 mod usage;
 mod violations;

@@ -3,10 +3,12 @@
 use super::record::{Outcome, Payment, Record, Saved};
 use super::time::NEVER;
 use super::{Counts, Kind, Violations};
-use crate::script::Millis;
+use crate::script::{Millis, Phone};
 
 /// A payee with this much coverage before the cutoff is paid in it.
 const PROMISE_MS: Millis = 30_000;
+/// A phone and its relay may go on this long after a theft, until its block has reached them.
+const CLOSING_MS: Millis = 10_000;
 
 pub fn check(record: &Record, counts: &mut Counts, found: &mut Violations) {
     for payment in &record.payments {
@@ -60,14 +62,15 @@ fn check_deadlines(record: &Record, payment: &Payment, saved: &Saved, found: &mu
     else {
         return;
     };
-    let relay = record.world.relay_of(payment.from);
+    let relay = record.relay_at(payment.from, payment.tap_t);
     if decided > expiry && !record.faults.could_not_commit(relay, expiry.into()) {
         let cause = format_args!("{outcome} at {decided}, but {relay} worked at expiry {expiry}");
         found.add(Kind::DecidedLate, payment, cause);
     }
     if matches!(outcome, Outcome::Refunded { .. }) && decided < cutoff {
         let decided_by_t = record.clock.time_until(i64::from(decided) + 1, record.world.block_ms);
-        if closing_t(record, payment) > decided_by_t {
+        let ends = [payment.from, payment.to];
+        if ends.into_iter().all(|phone| closing_t(record, phone, payment) > decided_by_t) {
             let cause =
                 format_args!("at {decided}, before cutoff {cutoff}, with no channel closed");
             found.add(Kind::RefundedEarly, payment, cause);
@@ -75,13 +78,9 @@ fn check_deadlines(record: &Record, payment: &Payment, saved: &Saved, found: &mu
     }
 }
 
-/// When either channel began to close. A breach counts from the theft, not from the confirmation.
-fn closing_t(record: &Record, payment: &Payment) -> Millis {
-    let closing = |phone| {
-        let t = record.phones.get(&phone)?.closing_t?;
-        Some(record.breaches_t.get(&record.world.relay_of(phone)).map_or(t, |&theft| theft.min(t)))
-    };
-    [payment.from, payment.to].into_iter().filter_map(closing).min().unwrap_or(NEVER.t)
+/// When the channel that the phone had at the payment's tap began to close.
+fn closing_t(record: &Record, phone: Phone, payment: &Payment) -> Millis {
+    record.gaps_since(phone, payment.tap_t).map(|gap| gap.from_t).min().unwrap_or(NEVER.t)
 }
 
 fn check_cutoff_refusal(record: &Record, payment: &Payment, saved: &Saved, found: &mut Violations) {
@@ -128,24 +127,47 @@ fn check_paid_promptly(
         return;
     }
     counts.missed += 1;
-    let relays = [payment.from, payment.to].map(|phone| record.world.relay_of(phone));
-    let closing_t = closing_t(record, payment);
-    let payee = &record.phones[&payment.to];
-    let unexcused = unpaid.find_map(|(mut from_t, until_t, stay)| {
-        if payee.had_poor_link(stay.from.t) {
-            return None;
-        }
-        loop {
-            let range = (from_t, until_t.min(closing_t));
-            let clear_t = record.faults.could_deliver_for(relays, range, PROMISE_MS)?;
-            match payee.restarts_t.iter().rfind(|&&t| clear_t < t && t < clear_t + PROMISE_MS) {
-                Some(&restart_t) => from_t = restart_t,
-                None => return Some(clear_t),
-            }
-        }
+    let unexcused = unpaid.find_map(|(from_t, until_t, stay)| {
+        let has_link = !record.phones[&payment.to].had_poor_link(stay.from.t);
+        has_link.then(|| first_chance_t(record, payment, saved, (from_t, until_t)))?
     });
     if let Some(t) = unexcused {
         let cause = format_args!("phone {} had 30 s of coverage from t={t}, unpaid", payment.to);
         found.add(Kind::Missed, payment, cause);
+    }
+}
+
+/// The start of 30 s within the range in which nothing excuses a wait. A payee's close excuses only
+/// the time until its next channel, as what is held for it follows it there.
+fn first_chance_t(
+    record: &Record,
+    payment: &Payment,
+    saved: &Saved,
+    (mut from_t, mut until_t): (Millis, Millis),
+) -> Option<Millis> {
+    let (payee, payers_relay) = (payment.to, record.relay_at(payment.from, payment.tap_t));
+    let gaps: Vec<_> = record.gaps_since(payee, payment.tap_t).collect();
+    until_t = until_t.min(closing_t(record, payment.from, payment));
+    // A payee that was awake may have been in mid-claim. Then the chain or its old relay has a say.
+    let woke_t = record.coverage.since(payee, saved.t).next().map_or(NEVER.t, |it| it.from.t);
+    let mut old_relays = Vec::new();
+    for gap in gaps.iter().filter(|gap| woke_t.max(saved.t) <= gap.from_t + CLOSING_MS) {
+        old_relays.push(record.relay_at(payee, gap.from_t));
+        until_t = if gap.keeps_claims { until_t.min(gap.from_t) } else { until_t };
+    }
+    loop {
+        let end_t = from_t + PROMISE_MS;
+        let restarts = record.phones[&payee].restarts_t.iter().copied().filter(|&t| t < end_t);
+        let closed = gaps.iter().filter(|gap| gap.from_t < end_t).map(|gap| gap.until_t);
+        let open_t = restarts.chain(closed).fold(from_t, Millis::max);
+        let relays = old_relays.iter().copied().chain([record.relay_at(payee, open_t)]);
+        let can_deliver = |relay| {
+            record.faults.could_deliver_for([payers_relay, relay], (open_t, until_t), PROMISE_MS)
+        };
+        let clear_t = relays.map(can_deliver).try_fold(open_t, |t, it| Some(t.max(it?)))?;
+        if clear_t == from_t {
+            return Some(from_t);
+        }
+        from_t = clear_t;
     }
 }

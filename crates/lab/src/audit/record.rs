@@ -9,6 +9,7 @@ use bitcoin::Txid;
 use tallyfern_wire::{Amount, Height, RelayId, StateNumber, TowerId};
 
 use super::faults::Faults;
+use super::spells::{self, Gap, Spells};
 use super::time::{Clock, Coverage, Edge, Moment};
 use super::{Kind, Violations};
 use crate::history::{self, Balance, Channel, Event, Fault, FaultOp, Publisher};
@@ -67,8 +68,7 @@ pub struct PhoneRecord {
     /// What its `received` lines add up to.
     pub received: i128,
     pub balance: Option<Box<Balance>>,
-    /// When the script first told it to close or cheat, or its commitment first confirmed.
-    pub closing_t: Option<Millis>,
+    spells: Option<Box<Spells>>,
     pub cheated: bool,
     pub restarts_t: Vec<Millis>,
     /// Each change in whether its wakes have a link good enough for the 30 s promise.
@@ -135,7 +135,7 @@ pub struct Record {
     pub payments: Vec<Payment>,
     /// The phones that the script or the history names.
     pub phones: HashMap<Phone, PhoneRecord>,
-    pub breaches_t: HashMap<RelayId, Millis>,
+    pub breaches_t: HashMap<RelayId, Vec<Millis>>,
     pub acks: HashMap<(Phone, StateNumber), Vec<TowerId>>,
     /// Also by txid, as a phone's next channel counts its states from 0 again. A reorg repeats
     /// lines, and the last one counts.
@@ -219,9 +219,20 @@ impl Record {
         self.phones.entry(phone).or_default()
     }
 
-    fn note_closing(&mut self, phone: Phone, t: Millis) {
-        let closing_t = &mut self.phone(phone).closing_t;
-        *closing_t = Some(closing_t.map_or(t, |earlier| earlier.min(t)));
+    fn spells(&mut self, phone: Phone) -> &mut Spells {
+        self.phone(phone).spells.get_or_insert_default()
+    }
+
+    pub fn relay_at(&self, phone: Phone, t: Millis) -> RelayId {
+        let spells = self.phones.get(&phone).and_then(|it| it.spells.as_ref());
+        spells.and_then(|it| it.relay_at(t)).unwrap_or(self.world.relay_of(phone))
+    }
+
+    /// The phone's times without a channel that had not ended by `t`.
+    pub fn gaps_since(&self, phone: Phone, t: Millis) -> impl Iterator<Item = Gap> {
+        let spells = self.phones.get(&phone).and_then(|it| it.spells.as_ref());
+        let gaps = spells.map(|it| it.gaps(self.world.relay_of(phone), &self.breaches_t));
+        gaps.into_iter().flatten().filter(move |gap| gap.until_t > t)
     }
 
     fn add_scripted(&mut self, script::Line { t, event }: script::Line) {
@@ -250,12 +261,12 @@ impl Record {
                 }
             }
             Restart { phone, .. } => self.phone(phone).restarts_t.push(t),
-            Close { phone } => self.note_closing(phone, t),
+            Close { phone } => self.spells(phone).closes.push(spells::Close::Scripted(t)),
             Cheat { phone } => {
-                self.note_closing(phone, t);
+                self.spells(phone).closes.push(spells::Close::Scripted(t));
                 self.phone(phone).cheated = true;
             }
-            Breach { relay, .. } => _ = self.breaches_t.entry(relay).or_insert(t),
+            Breach { relay, .. } => self.breaches_t.entry(relay).or_default().push(t),
             End => self.drain_t = t,
             _ => {}
         }
@@ -271,6 +282,7 @@ impl Record {
             Event::Start { base_height } => self.base_height = Some(base_height),
             Event::Online { phone } => unsorted.edges.push(Edge { phone, online: true, at }),
             Event::Offline { phone } => unsorted.edges.push(Edge { phone, online: false, at }),
+            Event::Opened { phone, relay } => self.spells(phone).openings.push((at, relay)),
             Event::Rejected { id, .. } => self.add_outcome(id, Outcome::Rejected, found),
             Event::Saved { id, expiry, cutoff, fee } => {
                 let saved = Saved { t: at.t, fee, expiry: narrow(expiry), cutoff: narrow(cutoff) };
@@ -293,7 +305,7 @@ impl Record {
             Event::Published { channel, by, state, revoked, txid } => {
                 let close = CloseId::new(channel, state);
                 if let Some(phone) = close.phone {
-                    self.note_closing(phone, at.t);
+                    self.spells(phone).closes.push(spells::Close::Confirmed { at, revoked });
                 }
                 let new = Published { at, txid, by, revoked };
                 let known = self.published.entry((close, txid)).or_insert(new);

@@ -186,7 +186,12 @@ impl Handset {
     pub fn record(&mut self, phone: Phone, event: &Event, recorder: &Recorder) {
         let at = |height| recorder.run_height(height);
         let line = match *event {
-            Event::Opened => return self.opened = true,
+            Event::Opened => {
+                self.opened = true;
+                let relay = self.wallet.as_ref().map(|wallet| wallet.relay());
+                let Some(relay) = relay.filter(|_| recorder.has_started()) else { return };
+                history::Event::Opened { phone, relay }
+            }
             Event::Spliced { fee, .. } => return self.purse.splice_fees += fee,
             Event::Lapsed { amount, .. } => return self.purse.lapsed += amount,
             Event::Closed => return self.wallet.iter().for_each(|it| self.purse.note_closes(it)),

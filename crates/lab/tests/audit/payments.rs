@@ -161,3 +161,30 @@ fn a_flood_of_violations_is_counted_in_full_and_listed_in_part() {
     assert_eq!(audit.violations(), 500);
     assert!(shown.contains("payment 10: never saved") && shown.lines().count() < 20, "{shown}");
 }
+
+#[test]
+fn a_payees_close_excuses_a_wait_only_until_its_next_channel_opens() {
+    let closed = |s| paid_at(s).scripted(json!({"t": 1000, "op": "close", "phone": 1}));
+    let opened = || at(20.0, json!({"ev": "opened", "phone": 1, "relay": 0}));
+    let reopened = |s| closed(s).with(opened());
+    closed(69.0).finds(&[]);
+    reopened(50.0).finds(&[]);
+    reopened(50.1).finds(&[Missed]);
+    reopened(69.0).outage(&["relay-0"], 15.0, 60.0).finds(&[]);
+    // Its old relay's help is needed only if the payee could have been in mid-claim there.
+    let old_relay_out = |run: Run| run.outage(&["relay-1"], 15.0, 60.0);
+    old_relay_out(reopened(69.0)).finds(&[]);
+    old_relay_out(reopened(69.0).edit(json!({"ev": "online", "phone": 1}), at(14.0, json!({}))))
+        .finds(&[Missed]);
+}
+
+#[test]
+fn a_payers_close_excuses_only_the_payments_that_it_made_before_its_next_channel() {
+    let closed = || paid_at(69.0).scripted(json!({"t": 0, "op": "close", "phone": 0}));
+    let opened = || at(1.0, json!({"ev": "opened", "phone": 0, "relay": 0}));
+    closed().with(opened()).finds(&[]);
+    let mut later = closed().with(opened());
+    later.script.iter_mut().filter(|it| it["id"] == 1).for_each(|it| it["t"] = json!(2000));
+    later.script[1..].sort_by_key(|line| line["t"].as_i64());
+    later.finds(&[Missed]);
+}
