@@ -21,11 +21,14 @@ struct Node {
     write: Option<(usize, Write)>,
 }
 
+/// The frames on their way, and when each arrives.
+type Link = VecDeque<(usize, Vec<u8>)>;
+
 struct Group {
     now_ms: usize,
     nodes: [Node; 3],
-    /// By sender and receiver: the frames on their way, and when each arrives.
-    links: [[VecDeque<(usize, Vec<u8>)>; 3]; 3],
+    /// By sender and receiver.
+    links: [[Link; 3]; 3],
 }
 
 impl Group {

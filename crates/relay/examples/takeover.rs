@@ -1,6 +1,6 @@
 //! What taking over costs, on the data of a stopped replica.
 //!
-//!     load CONFIG
+//!     takeover CONFIG
 
 use std::time::Instant;
 
@@ -10,7 +10,7 @@ use tallyfern_replica::StateView;
 use tallyfern_replica::store::DiskStore;
 
 fn main() -> Result<()> {
-    let config = Config::read(std::env::args().nth(1).context("usage: load CONFIG")?)?;
+    let config = Config::read(std::env::args().nth(1).context("usage: takeover CONFIG")?)?;
     let (settings, started) = (config.settings()?, Instant::now());
     let state = StateView::of(&DiskStore::open(&config.data_dir)?);
     println!("opened in {:?}; {}", started.elapsed(), memory()?);
