@@ -20,6 +20,7 @@ use crate::payments::Payment;
 use crate::table::Table;
 use crate::{Relay, Settings, resting};
 
+pub(crate) const COINS_PREFIX: u8 = b'o';
 pub(crate) const CURSOR_PREFIX: u8 = b'h';
 
 #[derive(Debug, thiserror::Error)]
@@ -69,7 +70,7 @@ impl Relay {
             members: members?,
             receipts: Table::load(state, b'x')?,
             forwardings: Forwardings::load(state)?,
-            coins: Table::load(state, b'o')?,
+            coins: Table::load(state, COINS_PREFIX)?,
             cursor: Table::load(state, CURSOR_PREFIX)?,
         };
         let (channels, payments, mail) = (channels.1, payments.1, mail.1);

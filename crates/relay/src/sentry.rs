@@ -2,11 +2,13 @@
 
 use bitcoin::Transaction;
 use tallyfern_chain::{ChainEvent, Cursor};
-use tallyfern_replica::StateView;
+use tallyfern_replica::{Bytes, StateView};
 use tallyfern_wire::Amount;
 
-use crate::load::CURSOR_PREFIX;
-use crate::table::Table;
+use crate::load::{COINS_PREFIX, CURSOR_PREFIX};
+use crate::mail::Mail;
+use crate::resting::{CHANNELS_PREFIX, MAIL_PREFIX};
+use crate::table::{Table, read_record};
 use crate::{Input, LoadError, Output, Relay, Settings};
 
 /// A relay's logic on a replica's own copy of the records, which may be old. It writes nothing and
@@ -21,7 +23,14 @@ impl Sentry {
     }
 
     pub fn load(settings: Settings, state: &StateView) -> Result<Self, LoadError> {
-        let mut relay = Relay::load(settings, state, 0)?;
+        // A penalty needs no record of a payment, but the preimage of a lock on a trunk is of use.
+        let is_active = |(_, value): &(Bytes, Bytes)| {
+            !read_record::<Mail>(value).is_ok_and(|mail| mail.is_resting())
+        };
+        let mail = state.scan(&[MAIL_PREFIX]).filter(|it| it.as_ref().map_or(true, is_active));
+        let whole = [CHANNELS_PREFIX, COINS_PREFIX, CURSOR_PREFIX].map(|it| state.scan(&[it]));
+        let copy = StateView::of_pairs(whole.into_iter().flatten().chain(mail))?;
+        let mut relay = Relay::load(settings, &copy, 0)?;
         relay.is_sentry = true;
         Ok(Self(relay))
     }

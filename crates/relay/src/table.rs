@@ -70,7 +70,7 @@ pub(crate) fn read_all<K: DeserializeOwned, V: DeserializeOwned>(
 ) -> impl Iterator<Item = Result<(K, V), LoadError>> {
     state.scan(&[prefix]).map(|entry| {
         let (key, value) = entry?;
-        Ok((codec::decode(&key[1..])?, codec::decode_versioned(RECORD_VERSION, &value)?))
+        Ok((codec::decode(&key[1..])?, read_record(&value)?))
     })
 }
 
@@ -80,7 +80,11 @@ pub(crate) fn read_one<V: DeserializeOwned>(
     key: &impl Serialize,
 ) -> Result<Option<V>, LoadError> {
     let value = state.get(&codec::encode_versioned(prefix, key))?;
-    Ok(value.map(|value| codec::decode_versioned(RECORD_VERSION, &value)).transpose()?)
+    value.map(|value| read_record(&value)).transpose()
+}
+
+pub(crate) fn read_record<V: DeserializeOwned>(value: &[u8]) -> Result<V, LoadError> {
+    Ok(codec::decode_versioned(RECORD_VERSION, value)?)
 }
 
 pub(crate) fn write_one(

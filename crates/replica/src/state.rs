@@ -3,10 +3,10 @@
 use std::sync::{Arc, OnceLock};
 
 use crate::layout::{Header, PREFIX_BYTES, state_key};
-use crate::store::{Bytes, Store, View};
-use crate::{Error, MAX_KEY_BYTES};
+use crate::store::{Bytes, MemoryStore, Store, View};
+use crate::{Batch, Error, MAX_KEY_BYTES};
 
-/// The state at one moment. Drop it soon: it keeps overwritten values on the disk.
+/// The state at one moment. Drop it soon: it keeps all later writes in memory.
 #[derive(Clone)]
 pub struct StateView(Arc<dyn View>, Arc<OnceLock<Header>>);
 
@@ -34,6 +34,17 @@ impl StateView {
     pub fn scan<'a>(&'a self, prefix: &[u8]) -> impl Iterator<Item = Pair> + use<'a> {
         let prefix = &prefix[..prefix.len().min(MAX_KEY_BYTES + 1)];
         self.scan_from(prefix, prefix)
+    }
+
+    /// A state in memory with just these pairs, which may be kept for any time.
+    pub fn of_pairs<E>(pairs: impl Iterator<Item = Result<(Bytes, Bytes), E>>) -> Result<Self, E> {
+        let store = MemoryStore::default();
+        for pair in pairs {
+            let ((key, value), mut batch) = (pair?, Batch::default());
+            batch.push((&state_key(0, &key), Some(&value)));
+            store.write(&batch, true).expect("memory does not fail");
+        }
+        Ok(Self::of(&store))
     }
 
     pub(crate) fn scan_from<'a>(
