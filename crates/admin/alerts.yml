@@ -71,8 +71,11 @@ groups:
           summary: "A payment that {{ $labels.relay }} has forwarded is undecided {{ $value }} blocks before its expiry."
           action: Bring the payee's relay, and the link to it, back before the trunk has to close.
 
+      # Not increase(): after an outage, a new leader's first sample already has the refund.
       - alert: RefundInDoubt
-        expr: increase(tallyfern_payments_refunded_in_doubt_total[10m]) > 0
+        expr: >
+          tallyfern_payments_refunded_in_doubt_total > 0
+          unless tallyfern_payments_refunded_in_doubt_total == tallyfern_payments_refunded_in_doubt_total offset 1h
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.relay }} has refunded a payment that the payee may have too."

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
 use serde::Serialize;
-use tallyfern_wire::{GroupId, Height, RelayId};
+use tallyfern_wire::{GroupId, Height, RelayId, deadlines};
 
 use crate::{ChainStatus, Endpoint, LeaderStatus, RelayStatus, Role, Status, TowerStatus};
 
@@ -135,12 +135,18 @@ impl RelayView {
         let Some(leader) = self.leader_status() else {
             return vec![format!("{} has no leader that answers", self.id)];
         };
+        let is_overdue = |blocks_left| blocks_left < deadlines::MIN_EXPIRY_BLOCKS / 2;
         let cut_off = leader.peers.iter().filter(|peer| !peer.is_linked && peer.owed > 0);
         let cut_off =
             cut_off.map(|peer| format!("holds payments for {}, but has no link to it", peer.relay));
         let checks = [
             (self.slack < 1 && self.replicas.len() > 1, "has no slack: restart no other replica"),
             (leader.liquidity.is_short && leader.remains.is_none(), "is short of funds"),
+            (leader.liquidity.coins < 2 * leader.liquidity.fee_reserve, "has little left for fees"),
+            (
+                leader.lock_blocks_left.is_some_and(is_overdue),
+                "has a forwarded payment that is about to expire",
+            ),
             (leader.breaches.missed.count > 0, "has missed a penalty"),
             (!leader.own_breaches.latest.is_empty(), "has published an old state"),
         ];
@@ -157,11 +163,17 @@ impl GroupView {
     }
 
     fn problems(&self) -> Vec<String> {
+        let towers = || self.towers.iter().filter_map(Report::tower);
+        let is_filling = |it: &TowerStatus| {
+            it.record_bytes > it.quota_bytes / 5 * 4
+                || it.fullest_relay_bytes > it.relay_quota_bytes / 5 * 4
+        };
         let has_missed = |tower: &TowerStatus| tower.breaches.missed.count > 0;
         let checks = [
             (self.slack < 0, "cannot give phones a quorum"),
             (self.slack == 0 && self.towers.len() > 2, "has no slack: restart no other tower"),
-            (self.towers.iter().filter_map(Report::tower).any(has_missed), "has missed a penalty"),
+            (towers().any(has_missed), "has missed a penalty"),
+            (towers().any(is_filling), "has a tower that has used over 80% of a quota"),
         ];
         let failed = checks.into_iter().filter(|(fails, _)| *fails);
         failed.map(|(_, problem)| format!("{} {problem}", self.id)).collect()

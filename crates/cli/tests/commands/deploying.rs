@@ -147,7 +147,8 @@ async fn no_payment_is_lost_or_refunded_while_nodes_are_restarted_replaced_and_a
         shell.ok("deploy apply");
 
         shell.ok("deploy host 127.0.0.6");
-        shell.ok("deploy move-tower tower-2 127.0.0.6 --key signing.key");
+        eventually(|| shell.feed("deploy move-tower tower-2 127.0.0.6 --key signing.key", ""));
+        shell.fails("deploy move-tower tower-1 127.0.0.3 --key signing.key", 1, "cannot be spared");
         shell.ok("deploy apply");
         shell.ok("deploy add-tower group-0 --key signing.key");
         shell.ok("deploy add-relay --key signing.key");

@@ -69,6 +69,7 @@ fn a_host_gets_only_its_own_secrets_and_only_their_owner_can_read_them() {
         ("add-relay --key signing.key --on a.example,b.example,A.example", "two nodes of relay-3"),
         ("add-tower 2 --key signing.key", "number of groups cannot change"),
         ("host 'e;f'", "not a host's name"),
+        ("forget-host a.example", "chain is still on"),
         ("restart relay-9", "\"relay-9\""),
     ] {
         shell.fails(&format!("deploy {line}"), 1, cause);
@@ -88,7 +89,8 @@ here=$PWD host=$1
 systemctl() { echo "$host $*" >> "$here/done.log"; [ "$1" != start ] || exit 9; }
 useradd() { :; }
 chown() { :; }
-eval "$(printf %s "$2" | sed "s|/opt/tallyfern|$here/$host|g")"
+mkdir -p "$host/units"
+eval "$(printf %s "$2" | sed "s|/opt/tallyfern|$here/$host|g; s|/etc/systemd/system|$here/$host/units|")"
 "#;
 
 #[test]
@@ -105,11 +107,20 @@ fn installing_gives_a_host_its_nodes_and_takes_away_one_that_has_moved() {
     let config = shell.path("127.0.0.4/config/tower-0.toml");
     assert_eq!(tallyfern_tower::Config::read(&config).unwrap().max_disk_mib.unwrap().get(), 77);
     assert_eq!(config.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert!(shell.path("127.0.0.4/units/tallyfern-tower-0.service").exists());
     assert!(!shell.path("127.0.0.2").exists());
 
-    shell.ok("deploy move-tower 0 127.0.0.3 --key signing.key");
+    // A tower that the deployment no longer has here.
+    for name in ["config/tower-0.toml", "systemd/tallyfern-tower-0.service"] {
+        let other = name.replace("tower-0", "tower-7");
+        fs::rename(
+            shell.path(&format!("127.0.0.4/{name}")),
+            shell.path(&format!("127.0.0.4/{other}")),
+        )
+        .unwrap();
+    }
     apply("127.0.0.4");
-    assert!(!config.exists() && shell.path("127.0.0.4/config/relay-0.2.toml").exists());
+    assert!(config.exists() && !shell.path("127.0.0.4/config/tower-7.toml").exists());
     let done = fs::read_to_string(shell.path("done.log")).unwrap();
-    assert!(done.contains("127.0.0.4 stop tallyfern-tower-0.service\n127.0.0.4 disable"), "{done}");
+    assert!(done.contains("127.0.0.4 stop tallyfern-tower-7.service\n127.0.0.4 disable"), "{done}");
 }

@@ -124,6 +124,10 @@ fn change(deployment: &mut Deployment, command: &Command) -> anyhow::Result<Stri
             deployment.set_host(line.parse()?)?;
             format!("{name} is a host.")
         }
+        Command::ForgetHost { name } => {
+            deployment.forget_host(name)?;
+            format!("{name} is no longer a host.")
+        }
         Command::AddRelay { on, key } => {
             let relay = deployment.add_relay(on, &deployment.signing_key(&key.path)?)?;
             let hosts: Vec<_> =
@@ -136,7 +140,8 @@ fn change(deployment: &mut Deployment, command: &Command) -> anyhow::Result<Stri
             format!("Added {tower} on {}.", deployment.host(Node::Tower(tower)))
         }
         Command::MoveTower { tower, host, key } => {
-            deployment.move_tower(TowerId(*tower), host, &deployment.signing_key(&key.path)?)?;
+            let key = deployment.signing_key(&key.path)?;
+            block_on(deployment.move_tower(TowerId(*tower), host, &key))?;
             format!("{} is now on {host}.", TowerId(*tower))
         }
         Command::Drain { relay, key } => {

@@ -54,6 +54,8 @@ pub enum Command {
     Fund { name: String, amount: Amount },
     /// Add a host, or give one a new private address.
     Host { name: String, private: Option<String> },
+    /// Reach a host no more, once it has no nodes.
+    ForgetHost { name: String },
     /// Add a relay.
     AddRelay {
         /// Its replicas' hosts, separated by commas [default: those with the fewest nodes]

@@ -20,7 +20,17 @@ impl Deployment {
             None => machines.push(machine),
         }
         self.state.site.check()?;
-        self.shape().nodes().into_iter().try_for_each(|node| self.state.settle(node))?;
+        self.nodes().into_iter().try_for_each(|node| self.state.settle(node))?;
+        self.save(None)
+    }
+
+    /// Its folder stays, as a rehearsal has its disks there.
+    pub fn forget_host(&mut self, name: &str) -> anyhow::Result<()> {
+        let name = self.state.site.machine(name)?.name.clone();
+        if let Some(node) = self.nodes().into_iter().find(|&node| self.host(node) == name) {
+            anyhow::bail!("{node} is still on {name}");
+        }
+        self.state.site.machines.retain(|machine| machine.name != name);
         self.save(None)
     }
 
@@ -62,7 +72,7 @@ impl Deployment {
     }
 
     /// A replica cannot move: a sleeping phone would not find it when it leads.
-    pub fn move_tower(
+    pub async fn move_tower(
         &mut self,
         tower: TowerId,
         wanted: &String,
@@ -71,6 +81,8 @@ impl Deployment {
         ensure!(tower.0 < self.shape().towers, "there is no {tower}");
         let (node, group) = (Node::Tower(tower), self.shape().group_of(tower));
         let host = self.choose_host(Some(wanted), &self.hosts_of(group), group)?;
+        // It starts empty, so its mates must have everything. One that has just moved does not.
+        self.check_spare(node).await.with_context(|| format!("{tower} cannot be spared"))?;
         let at = self.state.plan.addresses_mut(node);
         (at.public, at.host) = (Hosts::listen_on(&host, at.public.port()), Some(host));
         self.state.settle(node)?;

@@ -118,6 +118,7 @@ impl Deployment {
 Description=Tallyfern {node}
 Wants=network-online.target
 After=network-online.target
+RequiresMountsFor={root}/data {root}/chain
 # A node that is down costs slack, so it is never given up on.
 StartLimitIntervalSec=0
 

@@ -2,6 +2,7 @@
 # Runs as root on one host, with its folder as a tar on standard input and the program in $root/bin/next.
 set -eu
 umask 022
+units=/etc/systemd/system
 cd "$root"
 chmod 755 . bin bin/next
 # Nothing is changed if the program cannot run here, or the folder does not arrive whole.
@@ -21,7 +22,7 @@ for unit in systemd/*.service; do
     node=${unit#systemd/tallyfern-}
     systemctl stop "${unit#systemd/}"
     systemctl disable "${unit#systemd/}"
-    rm "$unit" "config/${node%.service}.toml"
+    rm -f "$units/${unit#systemd/}" "$unit" "config/${node%.service}.toml"
 done
 
 mv bin/next bin/tallyfern
@@ -31,8 +32,10 @@ for unit in incoming/systemd/*.service; do
     [ -e "$unit" ] || continue
     node=${unit#incoming/systemd/tallyfern-}
     mv "incoming/config/${node%.service}.toml" config
+    # A copy, as $root may not be mounted when systemd reads its units.
+    cp "$unit" "$units"
     mv "$unit" systemd
-    systemctl enable --no-reload "$root/${unit#incoming/}"
+    systemctl enable --no-reload "tallyfern-$node"
 done
 rm -r incoming
 systemctl daemon-reload

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Site, State};
 use crate::cluster::Hosts;
+use crate::cluster::plan::Addresses;
 use crate::cluster::ports::Reservations;
 use crate::script::Node;
 
@@ -105,10 +106,12 @@ impl State {
         self.plan.check()?;
         let shape = &self.plan.shape;
         ensure!(shape.tower_groups.len() == usize::from(shape.towers), "a tower has no group");
-        self.plan.addresses.iter().try_for_each(|at| {
-            ensure!(at.admin.is_some(), "a node has no admin address");
-            self.site.machine(at.host.as_deref().unwrap_or_default()).map(drop)
-        })
+        let is_placed = |at: &Addresses| at.host.is_some() && at.admin.is_some();
+        ensure!(
+            self.plan.addresses.iter().all(is_placed),
+            "a node has no host or no admin address"
+        );
+        Ok(())
     }
 
     /// No two nodes have a port in common, so one machine can tunnel to them all.

@@ -25,9 +25,17 @@ pub struct Operation<'a> {
     pub tell: &'a dyn Fn(String),
 }
 
+impl Deployment {
+    /// Says why its relay or group cannot do without the node now.
+    pub async fn check_spare(&self, node: Node) -> anyhow::Result<()> {
+        let (network, name) = (self.network(), &node.to_string());
+        network.around(name).wait_until(Duration::ZERO, |it| it.why_needed(name)).await.map(drop)
+    }
+}
+
 impl Operation<'_> {
     /// Gives the hosts of `nodes` their files, starts what does not run, and restarts what runs on
-    /// an older directory. Towers go first, so that they know a new relay before it has phones.
+    /// an older directory.
     pub async fn apply(&self, nodes: &[Node]) -> anyhow::Result<()> {
         let deployment = self.deployment;
         deployment.write_files()?;
@@ -43,16 +51,27 @@ impl Operation<'_> {
         let is_old = |node: &Node| {
             status(node).and_then(|it| it.directory_serial()).is_some_and(|it| it != serial)
         };
-        let (replicas, others): (Vec<_>, Vec<_>) =
-            nodes.iter().partition(|it| matches!(it, Node::Replica(..)));
-        for nodes in [others, replicas] {
-            let missing: Vec<_> =
-                nodes.iter().copied().filter(|node| status(node).is_none()).collect();
-            self.launch(&missing).await?;
-            let old: Vec<_> = nodes.into_iter().filter(is_old).collect();
-            self.restart(&old).await?;
-            self.wait_until_sound(&missing).await?;
+        let (missing, old): (Vec<_>, Vec<_>) = (
+            nodes.iter().copied().filter(|node| status(node).is_none()).collect(),
+            nodes.iter().copied().filter(is_old).collect(),
+        );
+        let is_replica = |node: &Node| matches!(node, Node::Replica(..));
+        let (new_replicas, new_others): (Vec<_>, Vec<_>) =
+            missing.iter().copied().partition(is_replica);
+        let (old_replicas, mut old_towers): (Vec<_>, Vec<_>) =
+            old.into_iter().partition(is_replica);
+        self.launch(&new_others).await?;
+        // Towers must know a new relay before it has phones. Otherwise they go last: until the
+        // relays know where a moved tower is, its group has no slack.
+        let is_all_new =
+            |&node: &Node| deployment.shape().family_of(node).iter().all(|it| missing.contains(it));
+        if new_replicas.iter().any(is_all_new) {
+            self.restart(&std::mem::take(&mut old_towers)).await?;
         }
+        self.launch(&new_replicas).await?;
+        self.restart(&old_replicas).await?;
+        self.restart(&old_towers).await?;
+        self.wait_until_sound(&missing).await?;
         if is_whole {
             self.wait_for_trunks().await?;
             deployment.publish()?;
@@ -67,7 +86,6 @@ impl Operation<'_> {
 
     /// Unless it is forced, it stops only what its relay or group can spare.
     pub async fn stop(&self, nodes: &[Node], is_forced: bool) -> anyhow::Result<()> {
-        let network = self.deployment.network();
         if !is_forced {
             for (place, &node) in nodes.iter().enumerate() {
                 let family = self.deployment.shape().family_of(node);
@@ -77,9 +95,7 @@ impl Operation<'_> {
                     !is_needed,
                     "payments would stop without {node}; add --force to stop it all the same"
                 );
-                let name = &node.to_string();
-                (network.around(name).wait_until(Duration::ZERO, |it| it.why_needed(name)).await)
-                    .with_context(|| {
+                (self.deployment.check_spare(node).await).with_context(|| {
                     format!("{node} cannot be spared; add --force to stop it all the same")
                 })?;
             }
