@@ -16,6 +16,9 @@ const VISITS_PER_RELAY: u32 = 128;
 const MIN_VISITS: u32 = 1024;
 /// An opening spends most of its visit waiting for blocks.
 const OPENING_VISITS_PER_RELAY: u32 = 512;
+/// Payees wake this many relays at a time. In a full mesh, payments share a trunk's updates only
+/// if few trunks are in use.
+const PAYEES_RELAYS: u16 = 8;
 /// A dial holds three open files.
 const MAX_VISITS_PER_PROCESS: u32 = 4096;
 /// A phone whose wallet shows nothing new for this long goes back to sleep.
@@ -36,7 +39,8 @@ pub enum Guests {
 pub(super) struct Round {
     pub check_at: Instant,
     max_visits: usize,
-    waiting: BTreeSet<Phone>,
+    /// The last is next.
+    waiting: Vec<Phone>,
     /// With the time at which each is given up.
     visits: HashMap<Phone, Instant>,
     done: oneshot::Sender<()>,
@@ -59,6 +63,10 @@ impl Shard {
         }
         let awake: Vec<_> = self.air.covered().collect();
         awake.iter().for_each(|phone| _ = waiting.remove(phone));
+        let mut waiting: Vec<_> = waiting.into_iter().rev().collect();
+        if matches!(guests, Guests::These(_)) {
+            waiting.sort_by_key(|&phone| self.common.world.relay_of(phone).0 / PAYEES_RELAYS);
+        }
         let per_relay = match guests {
             Guests::Opening => OPENING_VISITS_PER_RELAY,
             _ => VISITS_PER_RELAY,
@@ -75,7 +83,7 @@ impl Shard {
         let (Some(round), now) = (&mut self.round, Instant::now()) else { return };
         round.check_at = now + CHECK_PAUSE;
         let given_up: Vec<_> = round.visits.extract_if(|_, until| *until <= now).collect();
-        let next = (round.visits.len()..round.max_visits).map_while(|_| round.waiting.pop_first());
+        let next = (round.visits.len()..round.max_visits).map_while(|_| round.waiting.pop());
         let next: Vec<_> = next.collect();
         given_up.into_iter().for_each(|(phone, _)| self.sleep(phone, false));
         next.into_iter().for_each(|phone| self.visit(phone));
