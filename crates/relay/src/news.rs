@@ -19,6 +19,24 @@ impl Relay {
         }
     }
 
+    /// A phone with no open channel here cannot show that it is the newest copy, so it is given
+    /// what it needs to tell for itself.
+    pub(crate) fn name_ended_channels(&mut self, connection: ConnectionId) {
+        let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
+        let account = self.accounts.get(&session.phone).filter(|it| it.channel.is_none());
+        let (named, closing) = (session.tag, account.into_iter().flat_map(|it| &it.closing));
+        for record in
+            closing.filter(|&&tag| Some(tag) != named).filter_map(|it| self.channels.get(it))
+        {
+            let last = record.channel.state().number.checked_sub(1);
+            if let Some((state, secret)) =
+                last.and_then(|it| Some((it, record.channel.their_secret(it)?)))
+            {
+                session.tell(&ToPhone::LastRevoked(state, secret));
+            }
+        }
+    }
+
     pub(crate) fn on_receipt(&mut self, phone: PhoneId, hash: PaymentHash, receipt: Receipt) {
         let is_returned = |it: &Payment| it.payer == phone && it.outcome().is_some();
         let is_locked = |it: &Mail| it.payee == phone && it.claim.is_some();

@@ -108,7 +108,7 @@ impl Relay {
         }) else {
             return self.turn.at_once.push(Output::Close { connection });
         };
-        older.into_iter().for_each(|old| self.hang_up(old));
+        older.into_iter().for_each(|old| self.displace(old));
         let is_theirs = |tag: &Tag| {
             self.channels.get(tag).is_some_and(
                 |record| matches!(record.party, Party::Phone { id, .. } if id == phone),
@@ -143,6 +143,14 @@ impl Relay {
         if !question.is_some_and(|question| self.ask_towers(connection, question)) {
             self.session(connection).greet_now();
         }
+    }
+
+    fn displace(&mut self, connection: ConnectionId) {
+        if self.sessions[&connection].stage == Stage::Ready {
+            let bytes = codec::encode(&ToPhone::Displaced);
+            self.turn.after_commit.push(Output::Send { connection, bytes });
+        }
+        self.hang_up(connection);
     }
 
     pub(crate) fn end_session(&mut self, connection: ConnectionId) {
@@ -191,6 +199,7 @@ impl Relay {
             let (steps, standing): (Vec<_>, Vec<_>) =
                 news.into_iter().partition(|it| matches!(it, ToPhone::Step(_) | ToPhone::Saved(_)));
             standing.iter().for_each(|message| self.session(connection).tell(message));
+            self.name_ended_channels(connection);
             self.tell_endings(connection);
             steps.iter().for_each(|message| self.session(connection).tell(message));
             self.show_mailbox(connection);

@@ -71,6 +71,8 @@ pub struct History {
     pub lost_payments: BTreeMap<usize, Vec<Payment>>,
     /// The phones that run a copy of their wallet that may be old.
     pub old_copies: BTreeSet<usize>,
+    /// The phones whose words are in use on a second handset.
+    pub twins: BTreeSet<usize>,
     /// The payer's and the payee's relay, by each payment's last offer.
     pub routes: BTreeMap<PaymentHash, [u16; 2]>,
     /// The first that was sent for each payment.

@@ -58,9 +58,11 @@ impl fmt::Debug for Party {
 #[derive(Clone, Debug)]
 pub struct Shape {
     pub seed: u64,
-    /// Phone `p` belongs to relay `p % relays`.
+    /// Phone `p` starts at relay `p % relays`.
     pub phones: usize,
     pub relays: u16,
+    /// How many of them were added while the world ran.
+    pub added_relays: u16,
     /// 1 or 3.
     pub replicas: usize,
     /// In groups of three.
@@ -86,6 +88,7 @@ impl Default for Shape {
             seed: 0,
             phones: 4,
             relays: 2,
+            added_relays: 0,
             replicas: 1,
             towers: 3,
             block_ms: 2000,
@@ -104,15 +107,25 @@ impl Default for Shape {
 }
 
 impl Shape {
-    /// The replicas of a relay share one.
+    /// A second handset with the same words as `phone`.
+    pub fn twin_of(&self, phone: usize) -> usize {
+        self.phones + phone
+    }
+
+    /// The phone that a twin stands for, or the party itself.
+    pub fn owner(&self, party: Party) -> Party {
+        if let Party::Phone(phone) = party { Party::Phone(phone % self.phones) } else { party }
+    }
+
+    /// The replicas of a relay share one, and so do a phone and its twin.
     pub fn seed_of(&self, party: Party) -> Secret {
-        let party = party.relay().map_or(party, |relay| Party::Replica(relay, 0));
+        let party = party.relay().map_or(self.owner(party), |relay| Party::Replica(relay, 0));
         Secret([0; 32])
             .derive("party", &[&self.seed.to_le_bytes(), format!("{party:?}").as_bytes()])
     }
 
     pub fn relay_of(&self, phone: usize) -> u16 {
-        (phone % usize::from(self.relays)) as u16
+        (phone % usize::from(self.relays - self.added_relays)) as u16
     }
 
     pub fn replicas_of(&self, relay: u16) -> impl Iterator<Item = Party> + use<> {

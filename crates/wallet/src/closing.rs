@@ -420,6 +420,7 @@ impl Wallet {
         account.wish = None;
         let (was_restored, relay) = (home.restored, home.ticket.relay);
         account.ended.push(home);
+        self.owe_visit(relay);
         self.forget_towers();
         if was_restored { self.recover_elsewhere(relay) } else { self.redial() }
     }

@@ -25,6 +25,9 @@ const MAX_RETRY_MS: u64 = 5000;
 const GIVE_UP_AFTER: u32 = 1;
 /// And after this much talk, since it could talk for ever.
 const PASSING_MS: u64 = 10_000;
+/// Time for another copy of the wallet to pay or be paid, and at most twice that.
+const GIVE_WAY_MS: u64 = 4000;
+const STALE_GIVE_WAY_MS: u64 = 3_600_000;
 const MAX_DOUBLINGS: u32 = 4;
 
 #[derive(Default)]
@@ -35,6 +38,7 @@ pub(crate) struct RelayLink {
     pub failures: u32,
     /// Each silence doubles the patience, so that an overloaded relay is not dialled to death.
     silences: u32,
+    has_given_way: bool,
 }
 
 enum State {
@@ -181,6 +185,22 @@ impl Wallet {
         let delay_ms = (FIRST_RETRY_MS << doublings).min(MAX_RETRY_MS);
         link.state = State::Waiting { until_ms: now_ms + delay_ms / 2 + delay_ms * jitter / 256 };
         link.failures += 1;
+    }
+
+    /// Two copies that took the link from each other at once would never finish an update. After one
+    /// has, the other is out of date, and leaves the link to it.
+    pub(crate) fn give_way(&mut self) {
+        // A restored wallet may be asking this very relay for its backup.
+        if self.account.unasked.contains_key(&self.dialled_relay()) {
+            return self.hang_up();
+        }
+        if !std::mem::replace(&mut self.covered().link.has_given_way, true) {
+            self.emit(Event::Trouble("this wallet's words are in use on another phone".into()));
+        }
+        self.hang_up();
+        let pause_ms = GIVE_WAY_MS + GIVE_WAY_MS * u64::from(self.draw().0[0]) / 256;
+        let pause_ms = if self.is_stale() { STALE_GIVE_WAY_MS } else { pause_ms };
+        self.covered().link.state = State::Waiting { until_ms: self.now_ms + pause_ms };
     }
 
     /// Starts a new session at once, as the channel or the relay has changed. What the turn has said

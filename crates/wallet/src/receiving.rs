@@ -184,6 +184,7 @@ impl Wallet {
 
     pub(crate) fn on_verdict(&mut self, hash: PaymentHash, verdict: Verdict) {
         match (verdict, self.incoming.get(&hash)) {
+            (_, None) if self.has_unrevealed_claim(&hash) => return,
             (_, None) => return self.acknowledge_repeat(&ToRelay::VerdictStored(hash)),
             (_, Some(got)) if !self.is_here(got.line) => {}
             // The relay keeps it for a restored wallet until the payment is shown.
@@ -206,6 +207,13 @@ impl Wallet {
             _ => {}
         }
         self.say(&ToRelay::VerdictStored(hash));
+    }
+
+    /// A verdict on such a claim is for the copy of the wallet that did reveal.
+    fn has_unrevealed_claim(&self, hash: &PaymentHash) -> bool {
+        let unrevealed = self.account.homes().filter(|home| !home.has_revealed());
+        let mut states = unrevealed.flat_map(|home| home.channel.live_states());
+        states.any(|live| live.state.claimed_hashes().any(|claimed| claimed == hash))
     }
 
     pub(crate) fn on_claim_guarded(&mut self, hash: &PaymentHash) {

@@ -221,7 +221,10 @@ impl Wallet {
         account.room = account.room.max(home.channel.state().balances.host);
         match home.phase {
             Phase::Open => account.home = Some(home),
-            _ => account.ended.push(home),
+            _ => {
+                account.ended.push(home);
+                self.owe_visit(backup.ticket.relay);
+            }
         }
     }
 

@@ -10,7 +10,7 @@ use tallyfern_wire::phone::{ChannelStatus, ToPhone, ToRelay};
 use tallyfern_wire::{PaymentHash, RevocationSecret, StateNumber};
 
 use crate::Wallet;
-use crate::account::Line;
+use crate::account::{Home, Line};
 use crate::moving::Lookups;
 use crate::opening::Applying;
 use crate::receiving::OpenLetter;
@@ -20,6 +20,8 @@ pub(crate) struct Session {
     pub frames: Frames,
     pub welcomed: bool,
     owes_ready: bool,
+    /// The relay has a channel of this phone's, or a state of one, that this copy has never seen.
+    is_behind: bool,
     /// The relay will take updates on the phone's channel.
     pub trading: bool,
     /// The relay has the channel that the hello named, and so can reach its towers.
@@ -83,7 +85,7 @@ impl Wallet {
 
     /// For news of a payment that is not open. An old copy must leave that to the newest one.
     pub(crate) fn acknowledge_repeat(&mut self, answer: &ToRelay) {
-        if self.account.homes().last().is_none_or(|home| !home.stale) {
+        if !self.talk().is_behind && self.account.homes().last().is_none_or(|home| !home.stale) {
             self.say(answer);
         }
     }
@@ -106,6 +108,8 @@ impl Wallet {
             ToPhone::Forgotten(hash) => self.on_forgotten(&hash),
             ToPhone::Pong if self.is_visiting() => self.complete_visit(),
             ToPhone::Pong => {}
+            ToPhone::LastRevoked(state, secret) => self.on_last_revoked(state, secret),
+            ToPhone::Displaced => self.give_way(),
             // An earlier relay has no say on the current channel.
             _ if self.is_visiting() => {}
             ToPhone::Ticket(ticket) => self.on_ticket(*ticket),
@@ -118,7 +122,7 @@ impl Wallet {
             ToPhone::Farewell(payout, signature) => return self.on_farewell(payout, signature),
             ToPhone::Closing => self.begin_closing(false),
             ToPhone::Step(step) => return self.on_step(*step),
-            ToPhone::LastRevoked(state, secret) => self.on_last_revoked(state, secret),
+
             // An old copy hears no outcomes, so it cannot tell which holds were saved in time.
             ToPhone::Saved(_) if self.is_stale() => {}
             ToPhone::Saved(state) => self.on_saved(state),
@@ -171,13 +175,18 @@ impl Wallet {
     }
 
     fn on_last_revoked(&mut self, state: StateNumber, secret: RevocationSecret) {
-        let proves_stale = self.account.home.as_ref().is_some_and(|home| {
-            !home.stale
-                && (home.channel.publishable().state.number..1 << 48).contains(&state)
+        let relay = self.dialled_relay();
+        let is_of = |home: &&Home| {
+            state < 1 << 48
+                && home.ticket.relay == relay
                 && home.channel.keys().revocation_secret(state) == secret
-        });
-        if proves_stale {
-            self.mark_stale("its relay has a later state");
+        };
+        let is_passed = |home: &Home| state < home.channel.publishable().state.number;
+        if !self.account.homes().find(is_of).is_some_and(is_passed) {
+            self.talk().is_behind = true;
+            if self.account.home.as_ref().is_some_and(|home| is_of(&home)) {
+                self.mark_stale("its relay has a later state");
+            }
         }
     }
 }

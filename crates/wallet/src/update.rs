@@ -15,6 +15,9 @@ pub(crate) const MAX_OWED_RECORDS: usize = MAX_ENVELOPE_RECORDS - 1;
 const NOT_OFFERED: &str = "it adds a hold that was not offered, unless by another copy of this \
     wallet. If there is one, use that, or restore this one from its words";
 
+const NOT_REVEALED: &str = "it settles a claim that was not revealed, unless by another copy of \
+    this wallet. If there is one, use that, or restore this one from its words";
+
 impl Wallet {
     pub(crate) fn on_step(&mut self, step: Step) -> Result<(), Violation> {
         // A phone that may publish its commitment must never revoke it, and a splice stops all updates.
@@ -34,6 +37,8 @@ impl Wallet {
             // R4: once the preimages are out, only a settlement may end the locks.
             let takes_back = revealed && changes.claim_end == Some(ClaimEnd::Cancelled);
             require(!takes_back, "it cancels a claim that was revealed")?;
+            // Money would arrive with nothing to show for it.
+            require(revealed || changes.claim_end != Some(ClaimEnd::Settled), NOT_REVEALED)?;
             approve_debits(changes, &self.outgoing, &self.incoming)
         })?;
         // Recorded with the signature, as the relay can then publish a state without these holds.

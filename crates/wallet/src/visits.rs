@@ -44,9 +44,14 @@ impl Wallet {
         let ended =
             lines.filter_map(|it| self.account.line(it)).filter(|it| it.phase != Phase::Open);
         for relay in ended.map(|home| home.ticket.relay).collect::<BTreeSet<_>>() {
-            self.account.edit().owed_visits.insert(relay, OWED_TRIES);
-            self.revisit_soon();
+            self.owe_visit(relay);
         }
+    }
+
+    /// Also when a channel ends, as its relay may have news of payments that the phone never signed.
+    pub(crate) fn owe_visit(&mut self, relay: RelayId) {
+        self.account.edit().owed_visits.insert(relay, OWED_TRIES);
+        self.revisit_soon();
     }
 
     pub(crate) fn revisit_soon(&mut self) {

@@ -146,7 +146,7 @@ pub enum ToPhone {
     MoveStored,
     OpenRefused(String),
     Step(Box<Step>),
-    /// The last secret that the phone revealed, for one that seems behind. It proves to a wallet
+    /// The last secret that the phone revealed, for one that seems behind or names no channel. It proves to a wallet
     /// with old storage that it must not publish (R8).
     LastRevoked(StateNumber, RevocationSecret),
     /// The holds of this state are irrevocable and replicated.
@@ -171,6 +171,8 @@ pub enum ToPhone {
     Revealed(Preimage),
     /// Another copy of the wallet has shown the outcome, and the relay has dropped it.
     Forgotten(PaymentHash),
+    /// The same phone has connected again. One that hears this is not the only copy of its wallet.
+    Displaced,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

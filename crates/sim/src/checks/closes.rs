@@ -98,7 +98,8 @@ impl World {
                 && history.closing_claims.get(&tag).is_some_and(|it| it.iter().any(is_short)))
     }
 
-    /// Copies of the wallet had two channels at once, and a restored one has asked to close this.
+    /// A restored wallet has asked for the close: copies had two channels at once, or a reorg has
+    /// undone a close that the lost phone can no longer repeat.
     fn was_spare(&self, phone: usize, channel: &Channel, height: Height) -> bool {
         let (tag, opened) = (channel.terms().tag(), self.funded_at(channel));
         let overlaps = |other: &Channel| {
@@ -106,7 +107,12 @@ impl World {
                 && self.funded_at(other) <= Some(height)
                 && self.spend(other.terms().funding).is_none_or(|spend| Some(spend.height) > opened)
         };
-        self.env.wiretap.spares.contains(&tag) && self.channels_of(phone).any(overlaps)
+        let mut closes = self.env.history.commitments.iter().filter(|it| it.height <= height);
+        let was_closed = closes
+            .any(|it| it.party.relay().is_none() && records::funding_tag(&it.what) == Some(tag))
+            || self.env.history.thefts.contains_key(&tag);
+        self.env.wiretap.spares.contains(&tag)
+            && (was_closed || self.channels_of(phone).any(overlaps))
     }
 
     fn payee_vanished(&self, phone: usize, channel: &Channel, close: &Noted<Transaction>) -> bool {

@@ -10,6 +10,7 @@ mod wiretap;
 use tallyfern_wallet::Event;
 use tallyfern_wire::chain::is_commitment;
 use tallyfern_wire::channel::Side;
+use tallyfern_wire::directory::RelayStatus;
 
 pub(crate) use wiretap::Wiretap;
 
@@ -91,7 +92,7 @@ impl World {
         }
         let troubles = history.events.iter().filter_map(|it| match &it.what {
             Event::Trouble(text)
-                if ["out of date", "cancels a claim"].iter().any(|it| text.contains(it))
+                if ["out of date", "on another phone"].iter().any(|it| text.contains(it))
                     && self.has_lost_a_store(it.party) =>
             {
                 None
@@ -123,8 +124,9 @@ impl World {
             let has_missed_close = wallet.channel().is_some() && !self.funding_is_unspent(phone);
             // Its relay has cheated it, and the only other one is draining.
             let is_robbed = self.env.history.thefts.values().any(|it| *it == (phone, Side::Host));
-            let is_homeless =
-                is_robbed && self.env.directory.serial > 0 && wallet.channel().is_none();
+            let is_homeless = is_robbed
+                && self.env.directory.status(wallet.relay()) != RelayStatus::Serving
+                && wallet.channel().is_none();
             if is_served && !is_homeless {
                 !wallet.is_settled() || has_missed_close
             } else {

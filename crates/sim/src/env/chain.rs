@@ -153,6 +153,7 @@ impl Env {
 
     /// Offers a package to the mempool at once, in `by`'s name.
     pub fn broadcast(&mut self, by: Party, package: Vec<Transaction>) -> Result<(), Rejection> {
+        let by = self.shape.owner(by);
         for tx in package.iter().filter(|tx| is_commitment(tx)) {
             if !self.history.commitments.iter().any(|seen| seen.party == by && seen.what == *tx) {
                 self.history.commitments.push(self.noted(by, tx.clone()));

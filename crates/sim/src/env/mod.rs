@@ -292,7 +292,7 @@ impl Env {
     }
 
     pub(crate) fn noted<T>(&self, party: Party, what: T) -> Noted<T> {
-        Noted { at_ms: self.now_ms, height: self.height(), party, what }
+        Noted { at_ms: self.now_ms, height: self.height(), party: self.shape.owner(party), what }
     }
 
     pub(crate) fn find(&mut self, party: Party, check: &'static str, detail: Arguments) {

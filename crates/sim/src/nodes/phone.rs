@@ -18,6 +18,8 @@ const EPOCH_MS: u64 = 1_800_000_000_000;
 
 pub struct Phone {
     number: usize,
+    /// Differs from `number` for a twin.
+    owner: usize,
     pub wallet: Wallet,
     /// What a thief could publish, with the relay's keys or the phone's.
     pub loot: Option<Sides<Loot>>,
@@ -36,6 +38,7 @@ impl Phone {
         let links = BTreeMap::new();
         Self {
             number,
+            owner: number % env.shape.phones,
             wallet,
             loot: None,
             is_online: false,
@@ -176,7 +179,7 @@ impl Phone {
         for channel in closed.chain(self.wallet.channel()) {
             let known = env.history.channels.get(&channel.terms().tag());
             if known.is_none_or(|(_, known)| age(known) <= age(channel)) {
-                env.history.channels.insert(channel.terms().tag(), (self.number, channel.clone()));
+                env.history.channels.insert(channel.terms().tag(), (self.owner, channel.clone()));
             }
         }
         // An old copy would make the thief think that a live state is revoked.
@@ -193,11 +196,11 @@ impl Phone {
             loot[Side::Host].acknowledge(*state);
         }
         if let Event::Refunded { id, .. } = event {
-            env.check_refund(self.number, id);
+            env.check_refund(self.owner, id);
         }
         env.trace(self.me(), format_args!("shows {event:?}"));
         // An old copy has reason to complain of what the newest one has agreed to.
-        if !(matches!(event, Event::Trouble(_)) && env.history.old_copies.contains(&self.number)) {
+        if !(matches!(event, Event::Trouble(_)) && env.history.old_copies.contains(&self.owner)) {
             env.history.events.push(env.noted(self.me(), event));
         }
     }

@@ -137,7 +137,9 @@ impl Run {
         let (mut relay, mut phone) =
             (self.below(self.mix.shape.relays.into()) as u16, self.any_phone());
         match (!near.is_empty() && self.chance(0.8)).then(|| self.pick(near)) {
-            Some(Party::Phone(it)) => (relay, phone) = (self.mix.shape.relay_of(it), it),
+            Some(Party::Phone(it)) => {
+                (relay, phone) = (self.world.wallet(it).relay().0, it % self.mix.shape.phones)
+            }
             Some(Party::Replica(it, _)) => relay = it,
             _ => {}
         }

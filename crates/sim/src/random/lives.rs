@@ -3,6 +3,7 @@
 use tallyfern_wire::directory::RelayStatus;
 
 use super::Run;
+use crate::PhoneStore;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum LifeEvent {
@@ -11,17 +12,21 @@ pub(super) enum LifeEvent {
     Leave,
     LosePhone,
     OldCopy,
+    Twin,
     DrainRelay,
+    AddRelay,
 }
 
 impl LifeEvent {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 8] = [
         Self::Deposit,
         Self::Withdraw,
         Self::Leave,
         Self::LosePhone,
         Self::OldCopy,
+        Self::Twin,
         Self::DrainRelay,
+        Self::AddRelay,
     ];
 }
 
@@ -54,7 +59,9 @@ impl Run {
                 Some("restores from a seed")
             }
             LifeEvent::OldCopy => self.use_old_copy(phone),
+            LifeEvent::Twin => self.use_twin(phone),
             LifeEvent::DrainRelay => self.drain_relay(),
+            LifeEvent::AddRelay => self.add_relay(),
         }
     }
 
@@ -72,11 +79,58 @@ impl Run {
         Some("old copies")
     }
 
+    /// A second handset, from the file or from the words, is used for a while beside the first.
+    fn use_twin(&mut self, phone: usize) -> Option<&'static str> {
+        (!self.world.env.history.twins.contains(&phone)).then_some(())?;
+        let store = match self.chance(0.6) {
+            true => self.world.env.phone_stores[phone].clone(),
+            false => PhoneStore::new(self.world.env.directory.clone()),
+        };
+        let (twin, use_ms) = (self.world.start_twin(phone, store), self.scale(1000, 40_000));
+        self.world.wake(twin);
+        for _ in 0..self.below(8) {
+            let at_ms = self.below(use_ms);
+            self.after(at_ms, move |run| run.handle_twin(twin));
+        }
+        self.after(use_ms, move |run| {
+            run.world.end_twin(phone);
+            run.world.restore_from_seed(phone);
+        });
+        Some("twins")
+    }
+
+    fn handle_twin(&mut self, twin: usize) {
+        let (amount, frames) = (self.scale(2000, 200_000), 1 + self.below(18) as u32);
+        match self.below(12) {
+            0 => drop(self.world.close(twin)),
+            1 => drop(self.world.withdraw(twin, amount)),
+            2 => drop(self.world.leave(twin)),
+            3 | 4 => self.world.cut_after(twin, frames),
+            5..=7 => self.world.wake(twin),
+            _ => self.pay_from(twin),
+        }
+    }
+
+    /// Half of them are retired later, whatever they still have.
     fn drain_relay(&mut self) -> Option<&'static str> {
-        let relay = self.mix.shape.relays.checked_sub(1).filter(|&last| last > 0)?;
-        let status = self.world.env.directory.relays[usize::from(relay)].status;
-        (status == RelayStatus::Serving)
-            .then(|| self.world.set_status(relay, RelayStatus::Draining))?;
+        let serving = self.world.env.directory.relays.iter();
+        let serving: Vec<_> =
+            serving.filter(|it| it.status == RelayStatus::Serving).map(|it| it.id.0).collect();
+        let relay = (serving.len() > 1).then(|| self.pick(&serving))?;
+        self.world.set_status(relay, RelayStatus::Draining);
+        if self.chance(0.5) {
+            let delay_ms = self.scale(1000, 60_000);
+            self.after(delay_ms, move |run| {
+                run.world.set_status(relay, RelayStatus::Retired);
+                run.count("relays retired");
+            });
+        }
         Some("relays drained")
+    }
+
+    fn add_relay(&mut self) -> Option<&'static str> {
+        (self.mix.shape.added_relays == 0).then(|| self.world.add_relay())?;
+        self.mix.shape = self.world.env.shape.clone();
+        Some("relays added")
     }
 }

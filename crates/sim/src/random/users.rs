@@ -55,7 +55,14 @@ impl Run {
     }
 
     fn pay(&mut self) {
-        let (from, to) = (self.any_phone(), self.any_phone());
+        let from = self.any_phone();
+        self.pay_from(from);
+        let gap_ms = self.below(self.mix.pay_gap_ms);
+        self.after(gap_ms, Run::pay);
+    }
+
+    pub(super) fn pay_from(&mut self, from: usize) {
+        let to = self.any_phone();
         let to = if from == to && self.chance(0.9) { (to + 1) % self.mix.shape.phones } else { to };
         for _ in 0..self.pick(&[1, 1, 1, 1, 2, 4]) {
             let blocks = MIN_EXPIRY_BLOCKS + self.below(self.mix.lifetime_blocks.into()) as u32;
@@ -66,7 +73,5 @@ impl Run {
             // A wallet may lack the money or the channel.
             self.world.pay(from, to, amount, expiry).ok();
         }
-        let gap_ms = self.below(self.mix.pay_gap_ms);
-        self.after(gap_ms, Run::pay);
     }
 }

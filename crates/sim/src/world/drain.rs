@@ -68,6 +68,9 @@ impl World {
         self.env.fuses.clear();
         self.env.chain.is_mining = true;
         self.phones.iter_mut().for_each(|phone| phone.frames_left = None);
+        for phone in self.env.history.twins.clone() {
+            self.end_twin(phone);
+        }
         self.heal();
         for server in self.env.shape.servers().into_iter().chain([Party::Chain]) {
             self.env.set_paused(server, false);
@@ -95,7 +98,7 @@ impl World {
         // Nothing is promised to a former liar's phones, but they get the time to finish.
         let is_busy = |world: &World| {
             world.env.history.liars_have_reformed
-                && world.phones.iter().any(|phone| !phone.wallet.is_settled())
+                && (0..world.env.shape.phones).any(|phone| !world.wallet(phone).is_settled())
         };
         while self.height() < last_height && (is_busy(self) || self.leftovers().next().is_some()) {
             self.run_for(QUICK_BLOCK_MS);

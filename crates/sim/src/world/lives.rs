@@ -1,4 +1,4 @@
-//! A channel's whole life: money in and out, lost phones, and relays that retire.
+//! A channel's whole life: money in and out, lost phones, and relays that come and go.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::directory::RelayStatus;
 
 use super::World;
-use crate::{Party, PhoneStore};
+use crate::{Death, Disk, Party, Phone, PhoneStore, RelayStore};
 
 impl World {
     /// Where a phone's user has withdrawals paid.
@@ -41,7 +41,9 @@ impl World {
     pub fn restore_from_seed(&mut self, phone: usize) {
         self.env.trace(Party::Phone(phone), format_args!("is restored from its seed"));
         self.swap_store(phone, PhoneStore::new(self.env.directory.clone()));
-        self.env.history.old_copies.remove(&phone);
+        if !self.env.history.twins.contains(&phone) {
+            self.env.history.old_copies.remove(&phone);
+        }
     }
 
     /// Starts another copy of the wallet in the phone's place, and gives the one that it had.
@@ -51,10 +53,39 @@ impl World {
         self.swap_store(phone, copy)
     }
 
+    /// Puts `store` on a second handset, and gives the number by which that is woken, pays and closes.
+    pub fn start_twin(&mut self, phone: usize, store: PhoneStore) -> usize {
+        let twin = self.env.shape.twin_of(phone);
+        self.env.trace(Party::Phone(phone), format_args!("gets a twin, phone-{twin}"));
+        while self.phones.len() <= twin {
+            self.env.phone_stores.push(PhoneStore::new(self.env.directory.clone()));
+            self.phones.push(Phone::new(&mut self.env, self.phones.len()));
+        }
+        self.env.history.old_copies.insert(phone);
+        self.env.history.twins.insert(phone);
+        self.swap_store(twin, store);
+        twin
+    }
+
+    /// The twin is switched off for good. The phone may have fallen behind it.
+    pub fn end_twin(&mut self, phone: usize) {
+        if self.env.history.twins.remove(&phone) {
+            let twin = self.env.shape.twin_of(phone);
+            self.sleep(twin);
+            self.swap_store(twin, PhoneStore::new(self.env.directory.clone()));
+            self.env.history.old_copies.insert(phone);
+        }
+    }
+
     fn swap_store(&mut self, phone: usize, store: PhoneStore) -> PhoneStore {
         let lost = std::mem::replace(&mut self.env.phone_stores[phone], store);
         let payments = lost.payments.values().cloned();
-        self.env.history.lost_payments.entry(phone).or_default().extend(payments);
+        self.env
+            .history
+            .lost_payments
+            .entry(phone % self.env.shape.phones)
+            .or_default()
+            .extend(payments);
         self.restart_phone(phone);
         lost
     }
@@ -62,9 +93,30 @@ impl World {
     /// Signs a new directory, and restarts every relay with it.
     pub fn set_status(&mut self, relay: u16, status: RelayStatus) {
         self.env.trace(Party::Replica(relay, 0), format_args!("is now {status:?}"));
-        let directory = Arc::make_mut(&mut self.env.directory);
-        directory.relays[usize::from(relay)].status = status;
-        directory.serial += 1;
+        Arc::make_mut(&mut self.env.directory).relays[usize::from(relay)].status = status;
+        self.publish_directory();
+    }
+
+    /// As an operator would: the other relays and the towers restart, and the new relay is paid its funds.
+    pub fn add_relay(&mut self) -> u16 {
+        let (relay, shape) = (self.env.shape.relays, &mut self.env.shape);
+        (shape.relays, shape.added_relays) = (relay + 1, shape.added_relays + 1);
+        let entry = shape.directory().relays.pop().expect("it has just been added");
+        self.env.trace(Party::Replica(relay, 0), format_args!("is added"));
+        Arc::make_mut(&mut self.env.directory).relays.push(entry);
+        self.env.relay_stores.push(RelayStore::default());
+        let grants = super::relay_grants(&self.env.shape, relay);
+        self.env.chain.ledger.faucet(&grants).expect("the faucet can afford a relay");
+        for tower in (0..self.env.shape.towers).map(Party::Tower) {
+            self.kill(tower, Death::Crash);
+            self.start(tower, Disk::Kept);
+        }
+        self.publish_directory();
+        relay
+    }
+
+    fn publish_directory(&mut self) {
+        Arc::make_mut(&mut self.env.directory).serial += 1;
         self.env.note_disturbance();
         for relay in 0..self.env.shape.relays {
             self.kill_relay(relay);

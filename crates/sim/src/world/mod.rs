@@ -12,6 +12,7 @@ use tallyfern_chain::Ledger;
 use tallyfern_replica::StateView;
 use tallyfern_replica::store::MemoryStore;
 use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::deadlines::is_final;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::{Amount, Height, Tag};
@@ -36,6 +37,7 @@ const QUIET_MS: u64 = 1200;
 
 pub struct World {
     pub env: Env,
+    /// And after them their twins, as far as any has run.
     phones: Vec<Phone>,
     /// The running servers, and whatever a test has put in.
     actors: BTreeMap<Party, Box<dyn Actor>>,
@@ -66,17 +68,8 @@ impl World {
     pub fn without_channels(shape: Shape) -> Self {
         logs::catch();
         let mut env = Env::new(shape.clone());
-        let mut grants = Vec::new();
-        let overhead = if shape.relay_funds.is_some() { BARE_OVERHEAD } else { CHANNEL_OVERHEAD };
-        for relay in 0..shape.relays {
-            let trunks = TRUNKS_PER_PEER * usize::from(shape.relays - 1);
-            let phones = shape.phones.div_ceil(shape.relays.into()) + SPARE_COINS;
-            let plenty = vec![shape.trunk_balance; trunks];
-            let own_funds = shape.relay_funds.map_or(plenty, |funds| vec![funds]);
-            let sizes = [own_funds, vec![shape.phone_room; phones]].concat();
-            let key = shape.seed_of(Party::Replica(relay, 0)).coin_key().public();
-            grants.extend(sizes.into_iter().map(|size| (key, size + overhead)));
-        }
+        let mut grants: Vec<_> =
+            (0..shape.relays).flat_map(|it| relay_grants(&shape, it)).collect();
         for tower in 0..shape.towers {
             let key = shape.seed_of(Party::Tower(tower)).coin_key().public();
             grants.extend(TOWER_COINS.map(|size| (key, size)));
@@ -246,4 +239,15 @@ impl World {
     pub fn tower_store(&self, tower: u16) -> &tallyfern_tower::MemoryStore {
         &self.tower_disks[&Party::Tower(tower)].current
     }
+}
+
+fn relay_grants(shape: &Shape, relay: u16) -> Vec<(VerifyKey, Amount)> {
+    let overhead = if shape.relay_funds.is_some() { BARE_OVERHEAD } else { CHANNEL_OVERHEAD };
+    let trunks = TRUNKS_PER_PEER * usize::from(shape.relays - 1);
+    let phones = shape.phones.div_ceil(shape.relays.into()) + SPARE_COINS;
+    let plenty = vec![shape.trunk_balance; trunks];
+    let own_funds = shape.relay_funds.map_or(plenty, |funds| vec![funds]);
+    let sizes = [own_funds, vec![shape.phone_room; phones]].concat();
+    let key = shape.seed_of(Party::Replica(relay, 0)).coin_key().public();
+    sizes.into_iter().map(|size| (key, size + overhead)).collect()
 }

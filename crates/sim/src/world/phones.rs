@@ -81,7 +81,10 @@ impl World {
         self.env.trace(Party::Phone(from), format_args!("pays phone-{to}: id {id}, {expiry:?}"));
         let order = Order { id, invoice, amount, memo: id.to_string(), expiry };
         self.with_wallet(from, |wallet| wallet.pay(order))?;
-        self.env.history.orders.insert(id, history::Order { from, to, amount });
+        self.env
+            .history
+            .orders
+            .insert(id, history::Order { from: from % self.env.shape.phones, to, amount });
         Ok(id)
     }
 

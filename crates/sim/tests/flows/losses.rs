@@ -329,3 +329,17 @@ fn a_wallet_keeps_its_directory_if_a_later_one_has_another_number_of_tower_group
     world.run_for(500);
     assert_eq!((world.env.phone_stores[0].directory.serial, shown!(world, 0, Trouble)), (0, 1));
 }
+
+#[test]
+fn a_relay_that_is_added_takes_the_phones_of_one_that_is_drained_and_retired() {
+    let mut world = World::new(Shape { phones: 2, relays: 1, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    let added = world.add_relay();
+    world.set_status(0, RelayStatus::Draining);
+    [0, 1].into_iter().for_each(|phone| world.wake(phone));
+    let has_moved = |world: &World| (0..2).all(|phone| shown!(world, phone, Opened) == 2);
+    assert!(world.run_until(60_000, has_moved));
+    world.set_status(0, RelayStatus::Retired);
+    world.finish();
+    assert_eq!((world.wallet(1).relay(), closers(&world)), (RelayId(added), vec![]));
+}

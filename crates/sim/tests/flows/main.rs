@@ -1,6 +1,7 @@
 //! The plain flows, each scripted and then put through every check.
 
 mod breaches;
+mod copies;
 mod cuts;
 mod lives;
 mod losses;

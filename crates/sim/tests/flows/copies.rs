@@ -1,0 +1,87 @@
+//! Old copies of a wallet, and two copies at once.
+
+use tallyfern_sim::{Party, PhoneStore, Shape, World};
+use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::phone::ToPhone;
+
+use crate::{AMOUNT, BALANCE, LONG, closers, hold, run_until_dropped, shown, visit};
+
+fn has_shown(world: &World, phone: usize, test: impl Fn(&Event) -> bool) -> bool {
+    world.events(phone).any(test)
+}
+
+#[test]
+fn two_copies_that_are_awake_at_once_are_paid_once_and_publish_nothing() {
+    for (is_restored, lag_ms) in
+        [false, true].into_iter().flat_map(|it| [0, 150, 300, 450].map(|ms| (it, ms)))
+    {
+        let mut world = World::new(Shape { phones: 2, phone_rtt_ms: 200, ..Shape::default() });
+        hold(&mut world, 0, 1, LONG);
+        let blank = PhoneStore::new(world.env.directory.clone());
+        let twin = world
+            .start_twin(1, if is_restored { blank } else { world.env.phone_stores[1].clone() });
+        world.wake(1);
+        world.run_for(lag_ms);
+        world.wake(twin);
+        let is_paid = world.run_until(30_000, |world| shown!(world, 1, Received) > 0);
+        assert!(is_paid, "restored: {is_restored}, {lag_ms} ms apart");
+        world.finish();
+        assert_eq!(closers(&world), []);
+        assert!(world.wallet(1).balance().spendable < BALANCE + 2 * AMOUNT);
+    }
+}
+
+#[test]
+fn an_old_copy_that_stays_awake_leaves_the_link_to_the_newest() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let old = world.env.phone_stores[1].clone();
+    hold(&mut world, 0, 1, LONG);
+    visit(&mut world, 1);
+    let twin = world.start_twin(1, old);
+    world.wake(twin);
+    world.run_for(2000);
+    world.wake(1);
+    world.run_for(30_000);
+    let is_linked =
+        |phone| world.env.connection(Party::Phone(phone), Party::Replica(1, 0)).is_some();
+    assert_eq!((is_linked(1), is_linked(twin)), (true, false));
+    world.finish();
+}
+
+#[test]
+fn a_copy_from_just_before_a_reveal_does_not_use_up_the_verdict() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    world.wake(1);
+    let has_claim =
+        |world: &World| !world.wallet(1).channel().unwrap().newest_state().claims.is_empty();
+    assert!(world.run_until(2000, has_claim));
+    let copy = world.env.phone_stores[1].clone();
+    run_until_dropped(&mut world, |frame| {
+        frame.to == Party::Phone(1)
+            && frame.messages().iter().any(|it| matches!(it, ToPhone::Verdict(..)))
+    });
+    world.run_copy(1, copy);
+    world.run_for(3000);
+    world.finish();
+    assert!(has_shown(&world, 1, |it| matches!(it, Event::Received { memo, .. } if memo == "0")));
+}
+
+#[test]
+fn an_old_copy_that_sees_only_a_breach_does_not_use_up_later_outcomes() {
+    let mut world = World::new(Shape::default());
+    hold(&mut world, 0, 1, LONG);
+    visit(&mut world, 1);
+    let copy = world.env.phone_stores[1].clone();
+    hold(&mut world, 1, 0, Expiry::After(60));
+    assert!(world.steal(1, Side::Host));
+    world.kill_relay(1);
+    world.run_copy(1, copy);
+    world.wake(1);
+    assert!(world.run_until(60_000, |world| shown!(world, 1, Opened) == 2));
+    world.start_relay(1);
+    world.run_for(130_000);
+    world.finish();
+    assert_eq!(shown!(world, 1, Refunded), 1);
+}
