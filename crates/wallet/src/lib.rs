@@ -24,6 +24,8 @@ mod scanning;
 mod session;
 mod towers;
 mod update;
+#[cfg(test)]
+mod vectors;
 mod visits;
 mod wallet;
 

@@ -1,0 +1,173 @@
+"""A second client, as far as the vectors go, that follows docs/wire.md and shares no code."""
+
+import hashlib
+import json
+import secrets
+import socket
+import tomllib
+from io import BytesIO
+from itertools import combinations
+from pathlib import Path
+
+from conftest import PATIENCE_S
+from embit import bech32
+from noise.connection import Keypair, NoiseConnection
+from wire_crypto import (
+    bolt3_secret,
+    derive,
+    dh,
+    dh_public,
+    digest,
+    le,
+    seal,
+    sha,
+    sign,
+    verifies,
+    verify_key,
+)
+from wire_schema import DOCS, TYPES, dec, enc, read
+
+VECTORS = json.loads((DOCS / "wire-vectors.json").read_text())
+PHONE, PAYMENT, OPENING, TOWERS = (VECTORS[it] for it in ["phone", "payment", "opening", "towers"])
+SEED = digest(
+    "wallet seed", hashlib.pbkdf2_hmac("sha512", PHONE["words"].encode(), b"mnemonic", 2048)
+)
+SIGNED = dec("SignedDirectory", PHONE["directory"])
+DIRECTORY, RELAY = SIGNED["directory"], SIGNED["directory"]["relays"][0]
+SALT = dec("KeySalt", OPENING["salt"])
+CHANNEL_KEY = derive(SEED, "channel payout key", le(SALT["index"], 4))
+PREIMAGE = bytes.fromhex(PAYMENT["preimage"])
+
+
+def revocation_secret(state: int) -> bytes:
+    channel_seed = derive(SEED, "channel seed", le(SALT["index"], 4), SALT["nonce"])
+    return bolt3_secret(derive(channel_seed, "shachain seed"), 2**48 - 1 - state)
+
+
+def agree(ours: object, theirs: object) -> bool:
+    """Whether a decoded value is the one that a sample gives in JSON, with its fields in order."""
+    match ours, theirs:
+        case bytes(), str():
+            return ours.hex() == theirs
+        case bytes(), list():
+            return list(ours) == theirs
+        case {"txid": txid, "vout": vout}, str():
+            return f"{txid[::-1].hex()}:{vout}" == theirs
+        case tuple((name, None)), str():
+            return name.lower() == theirs.lower()
+        case tuple((name, fields)), dict():
+            return agree({name: fields}, theirs)
+        case dict(), dict():
+            return list(ours) == list(theirs) and agree([*ours.values()], [*theirs.values()])
+        case list(), list():
+            return len(ours) == len(theirs) and all(map(agree, ours, theirs))
+    return ours == theirs
+
+
+def test_the_pages_types_read_and_write_every_sample() -> None:
+    samples = [json.loads(line) for line in (DOCS / "wire-messages.jsonl").read_text().splitlines()]
+    for sample in samples:
+        value = dec(sample["type"], sample["hex"])
+        assert agree(value, sample["value"]), sample
+        assert enc(sample["type"], value).hex() == sample["hex"]
+    for name, kind in TYPES.items():
+        if kind[0] == "enum":
+            assert len(kind[1]) == sum(sample["type"] == name for sample in samples), name
+
+
+def test_the_directory_the_invoice_and_a_forwarding_record() -> None:
+    assert SEED.hex() == PHONE["seed"]
+    message = digest("directory", b"\1", enc("Directory", DIRECTORY))
+    assert verifies(DIRECTORY["authority"], message, SIGNED["signature"])
+    identity = derive(SEED, "identity key")
+    payee = {
+        "network": DIRECTORY["authority"][:4],
+        "relay": 0,
+        "phone": dh_public(derive(SEED, "link key")),
+        "payment_key": dh_public(derive(SEED, "payment key")),
+        "identity_key": verify_key(identity),
+    }
+    signature = sign(identity, digest("invoice", b"\1", enc("Payee", payee)))
+    data = bech32.convertbits(
+        b"\1" + enc("Invoice", {"payee": payee, "signature": signature}), 8, 5
+    )
+    assert bech32.bech32_encode(bech32.Encoding.BECH32M, "tally", data) == PHONE["invoice"]
+    moved = sign(identity, digest("forwarding", enc("(u16, u16, u32)", [0, 1, 1])))
+    assert dec("Forwarding", PHONE["forwarding"])["signature"] == moved
+    prefix = int.from_bytes(digest("forwarding bucket", verify_key(identity))[:2]) >> 6
+    assert dec("Bucket", PHONE["bucket"]) == {"relay": 0, "prefix": prefix}
+
+
+def test_a_sealed_payment() -> None:
+    own = bytes.fromhex(PAYMENT["ephemeral secret"])
+    public = dh_public(own)
+    secret = derive(dh(own, dh_public(derive(SEED, "payment key"))), "payment secret", public)
+    assert derive(secret, "preimage") == PREIMAGE
+    assert derive(secret, "release token").hex() == PAYMENT["release token"]
+    face = PAYMENT["face"] | {"hash": sha(PREIMAGE)}
+    note = PAYMENT["note"] | {"refund_hash": bytes.fromhex(PAYMENT["note"]["refund_hash"])}
+    context = le(face["expiry"], 12), enc("Face", face)
+    note = seal(derive(secret, "note key"), enc("Note", note), *context)
+    assert dec("Letter", PAYMENT["letter"]) == {"face": face, "ephemeral": public, "note": note}
+    key = derive(dh(own, RELAY["link_key"]), "notice key", public)
+    sealed = seal(key, dh_public(derive(SEED, "link key")) + note, *context)
+    assert dec("Notice", PAYMENT["notice"]) == {"ephemeral": public, "sealed": sealed}
+    lock = digest("spare key", verify_key(derive(SEED, "identity key")), sealed)
+    assert seal(lock, key).hex() == PAYMENT["spare"]
+
+
+def test_an_envelope_its_attestation_and_the_gated_reveal() -> None:
+    uploader, ticket = derive(CHANNEL_KEY, "uploader key"), dec("Ticket", OPENING["ticket"])
+    message = digest("ticket", ticket["tag"], dh_public(uploader))
+    assert verifies(RELAY["identity_key"], message, ticket["signature"])
+    key, gate = (bytes.fromhex(TOWERS[it]) for it in ["envelope key", "reveal key"])
+    body = seal(key, bytes.fromhex(TOWERS["records of state 1"]))
+    subject, towers = sha(body), DIRECTORY["towers"]
+    pairs = [derive(dh(uploader, it["link_key"]), "tower pair key", ticket["tag"]) for it in towers]
+    keys = [seal(derive(pair, "wrapping key", subject), key) for pair in pairs]
+    assert dec("Envelope", TOWERS["envelope"]) == {"body": body, "keys": keys}
+    mac = derive(pairs[0], "attestation", subject, le(7000, 4), b"\0", le(1, 8))[:16]
+    assert dec("Attestation", TOWERS["attestation of tower 0"])["mac"] == mac
+    shares = [derive(pair, "share", subject) for pair in pairs]
+    assert dec("GatedReveal", TOWERS["gated reveal"]) == {
+        "sealed": seal(gate, enc("list<Secret>", [PREIMAGE])),
+        "keys": [seal(derive(a, "gate key", b), gate) for a, b in combinations(shares, 2)],
+    }
+
+
+def test_a_live_relay_greets_this_client_and_answers_its_ping(directory: Path) -> None:
+    relay = tomllib.loads(directory.read_text())["directory"]["relays"][0]
+    noise = NoiseConnection.from_name(b"Noise_IK_25519_ChaChaPoly_SHA256")
+    noise.set_as_initiator()
+    noise.set_prologue(b"TF\1")
+    noise.set_keypair_from_private_bytes(Keypair.STATIC, secrets.token_bytes(32))
+    noise.set_keypair_from_public_bytes(Keypair.REMOTE_STATIC, bytes.fromhex(relay["link_key"]))
+    noise.start_handshake()
+    host, port = relay["addresses"][0].split(":")
+    with (
+        socket.create_connection((host, int(port)), PATIENCE_S) as link,
+        link.makefile("rb") as got,
+    ):
+
+        def prefixed(data: bytes, width: int) -> bytes:
+            return len(data).to_bytes(width) + data
+
+        def record() -> bytes:
+            return got.read(int.from_bytes(got.read(2)))
+
+        def messages(payload: bytes) -> list[object]:
+            while len(payload) < 4 + int.from_bytes(payload[:4]):
+                payload += noise.decrypt(record())
+            frame, found = BytesIO(payload[4:]), []
+            while frame.tell() < len(payload) - 4:
+                found.append(read("ToPhone", frame))
+            return found
+
+        hello = dict.fromkeys(TYPES["Hello"][1], 0) | {"channel": None, "question": None}
+        hello = enc("Hello", hello | {"attempt": 1, "lookups": []})
+        link.sendall(b"TF\1\1" + prefixed(noise.write_message(hello), 2))
+        assert got.read(4) == b"TF\1\2"
+        assert messages(bytes(noise.read_message(record())))[-1] == ("Welcome", ("Unknown", None))
+        ping = prefixed(enc("ToRelay", ("Ping", None)), 4)
+        link.sendall(prefixed(noise.encrypt(ping), 2))
+        assert messages(b"") == [("Pong", None)]

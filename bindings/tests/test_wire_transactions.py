@@ -1,0 +1,180 @@
+"""Builds a channel's transactions by docs/wire-transactions.md, and signs them."""
+
+from typing import Any
+
+from test_wire import CHANNEL_KEY, DIRECTORY, OPENING, PREIMAGE, SEED, TOWERS, VECTORS
+from test_wire import revocation_secret as own_secret
+from wire_crypto import (
+    SINGLE_ANYONE,
+    Output,
+    Tx,
+    branch,
+    crypt,
+    derive,
+    digest,
+    le,
+    leaf,
+    p2wsh,
+    pay,
+    sha,
+    sign,
+    sign_ecdsa,
+    sized,
+    taproot,
+    verifies,
+    verify_key,
+)
+from wire_schema import dec, enc
+
+D, RESERVE, BUDGET, ANCHOR = DIRECTORY["penalty_window"], 61_112, 12_000, (0, b"\x51\x02\x4e\x73")
+SIDES = {
+    "host": dec("Open", OPENING["accept"])[1]["host"],
+    "guest": dec("Contribution", OPENING["guest's contribution"]),
+}
+KEYS = {side: SIDES[side]["channel_key"] for side in SIDES}
+OTHER = {"host": "guest", "guest": "host"}
+BOTH = sized(KEYS["host"]) + b"\xad" + sized(KEYS["guest"]) + b"\xac"
+STEPS = [dec("Step", step) for step in VECTORS["update"]["steps"]]
+STATE = dec("Mirror", VECTORS["update"]["mirror"])["state"]
+
+
+def alone(side: str) -> bytes:
+    return sized(KEYS[side]) + b"\xac"
+
+
+def reveal(hashed: bytes) -> bytes:
+    return b"\x82\x01\x20\x88\xa8" + sized(hashed) + b"\x88"
+
+
+def wait(until: int, blocks: int) -> bytes:
+    parts = [(until, b"\xb1\x75"), (blocks, b"\xb2\x75")]
+    return b"".join(sized(le(n, n.bit_length() // 8 + 1)) + check for n, check in parts if n)
+
+
+def either(hashed: bytes, taker: str, waiting: bytes) -> bytes:
+    first, second = (sized(b"\2" + KEYS[side]) for side in [taker, OTHER[taker]])
+    start = b"\x82\x01\x20\x87\x63\xa8" + sized(hashed) + b"\x88"
+    return start + first + b"\x67\x75" + waiting + second + b"\x68\xac"
+
+
+def funding() -> Tx:
+    coins = [side["coins"][0] for side in SIDES.values()]
+    points = [it["outpoint"]["txid"] + le(it["outpoint"]["vout"], 4) for it in coins]
+    inputs = [(at, (it["amount"], pay(it["key"]))) for at, it in zip(points, coins, strict=True)]
+    host, guest = SIDES.values()
+    agreed = [("Phone", None), D, host, guest, None]
+    agreed = enc("(ChannelKind, u16, Contribution, Contribution, option<State>)", agreed)
+    needs = host["balance"] + RESERVE + 2 * (185 + 58 * len(coins))
+    outputs = [
+        (host["balance"] + guest["balance"] + RESERVE, taproot(leaf(BOTH))),
+        (coins[0]["amount"] - needs, pay(host["change_key"])),
+        (coins[1]["amount"] - guest["balance"], pay(guest["change_key"])),
+        (0, b"\x6a" + sized(digest("first state", agreed))),
+    ]
+    return Tx(inputs, outputs)
+
+
+FUNDING = funding()
+CHANNEL = KEYS["host"], KEYS["guest"], FUNDING.txid, le(0, 4)
+
+
+class Commitment:
+    """Of a state with one hold and one claim lock, or with neither."""
+
+    def __init__(self, state: dict[str, Any], side: str) -> None:
+        revocation, holds, claims = (
+            state["revocation_hashes"][side],
+            state["locks"],
+            state["claims"],
+        )
+        for_split = len(holds) * (180 + 43 + 160)
+        balances = dict(state["balances"])
+        balances["host"] += RESERVE - 2 * (212 + 86 * len(claims)) - for_split
+        balances["host"] -= BUDGET * len(claims)
+        self.revocable = either(revocation, OTHER[side], wait(0, D))
+        self.penalty, self.splitting = reveal(revocation) + alone(OTHER[side]), wait(0, D) + BOTH
+        vault = taproot(branch(leaf(self.splitting), leaf(self.penalty)))
+        value = balances[side] + sum(hold["amount"] for hold in holds) + for_split
+        outputs = [(value, vault if holds else p2wsh(self.revocable)), ANCHOR]
+        outputs.append((balances[OTHER[side]], pay(KEYS[OTHER[side]])))
+        for claim in claims:
+            ends = {it: BOTH if it == side else alone(it) for it in KEYS}
+            self.leaves = {
+                "guest": reveal(claim["hashes"][0]) + ends["guest"],
+                "host": wait(claim["timeout"], claim["window"]) + ends["host"],
+            }
+            hint = branch(*map(leaf, self.leaves.values()))
+            outputs.append((claim["amount"] + BUDGET, taproot(branch(hint, leaf(self.penalty)))))
+            outputs.append((0, b"\x6a" + sized(hint)))
+        mask = int.from_bytes(digest("state number mask", *CHANNEL)[:8], "little") >> 16
+        high, low = divmod(state["number"] ^ mask, 1 << 24)
+        self.tx = Tx([FUNDING.output(0)], outputs, 0x20000000 + low, 0x80000000 + high)
+        for hold in holds:
+            script = p2wsh(either(hold["hash"], "host", wait(hold["expiry"] + D, D)))
+            outputs = [(balances[side], pay(KEYS[side])), ANCHOR, (hold["amount"] + 160, script)]
+            self.split = Tx([self.tx.output(0)], outputs, sequence=D).bip341(self.splitting)
+        for claim in claims:
+            left, *waits = (11_620, claim["timeout"], claim["window"]) if side == "host" else (0,)
+            outputs = [(claim["amount"] + left, p2wsh(self.revocable)), ANCHOR]
+            self.stage = Tx([self.tx.output(3)], outputs, *waits)
+            self.stage_digest = self.stage.bip341(self.leaves[side])
+
+
+def take(spent: tuple[bytes, Output], script: bytes, budget: int) -> bytes:
+    value, form = spent[1]
+    tx = Tx([spent], [(max(value - budget, 0), pay(KEYS["guest"]))])
+    if form == p2wsh(script):
+        return sign_ecdsa(CHANNEL_KEY, tx.bip143_single_anyone(script))
+    return sign(CHANNEL_KEY, tx.bip341(script, flag=SINGLE_ANYONE))
+
+
+def test_an_opening_and_a_friendly_close() -> None:
+    assert KEYS["guest"] == verify_key(CHANNEL_KEY)
+    assert SIDES["guest"]["revocation_hashes"] == [sha(own_secret(0)), sha(own_secret(1))]
+    assert dec("Ticket", OPENING["ticket"])["tag"] == digest("channel tag", *CHANNEL)[:16]
+    balances = {side: SIDES[side]["balance"] for side in SIDES}
+    hashes = {side: SIDES[side]["revocation_hashes"][0] for side in SIDES}
+    state = dict(number=0, balances=balances, locks=[], claims=[], revocation_hashes=hashes)
+    commit, fund, signed = (dec("Open", OPENING[it])[1] for it in ["commit", "fund", "signed"])
+    assert commit["commitment"] == sign(CHANNEL_KEY, Commitment(state, "host").tx.bip341(BOTH))
+    assert verifies(KEYS["host"], Commitment(state, "guest").tx.bip341(BOTH), fund["commitment"])
+    coin_key = derive(SEED, "coin key")
+    assert signed["input"][1]["witness"] == [sign(coin_key, FUNDING.bip341(None, 1))]
+    outputs = [(balances["host"] + 60_688, pay(KEYS["host"]))]
+    close = Tx([FUNDING.output(0)], [*outputs, (balances["guest"], pay(verify_key(coin_key)))])
+    assert close.bip341(BOTH).hex() == OPENING["digest of a friendly close to the coin key"]
+
+
+def test_an_update_with_a_hold_and_a_claim_lock() -> None:
+    host, guest = Commitment(STATE, "host"), Commitment(STATE, "guest")
+    splits = {"host": sign(CHANNEL_KEY, host.split), "guest": sign(CHANNEL_KEY, guest.split)}
+    assert STEPS[1]["splits"] == splits
+    assert STEPS[1]["commitment"] == {
+        "commitment": sign(CHANNEL_KEY, host.tx.bip341(BOTH)),
+        "second_stages": [sign(CHANNEL_KEY, host.stage_digest)],
+    }
+    assert verifies(KEYS["host"], guest.tx.bip341(BOTH), STEPS[2]["commitment"]["commitment"])
+    assert STEPS[3]["revocation"] == {"secret": own_secret(0), "next_hash": sha(own_secret(2))}
+
+
+def test_a_penalty_record_and_a_claim_record() -> None:
+    host, guest = Commitment(STATE, "host"), Commitment(STATE, "guest")
+    penalty, claim = (it["bytes"] for it in dec("list<Record>", TOWERS["records of state 1"]))
+    timing = le(STATE["claims"][0]["timeout"], 4) + le(STATE["claims"][0]["window"], 2)
+    text = crypt(digest("penalty record 1", host.tx.txid), penalty)
+    assert sha(text[:32]) == STATE["revocation_hashes"]["host"]
+    assert text[32:] == (
+        take(host.tx.output(0), host.penalty, BUDGET)
+        + (timing + le(380, 2))
+        + take(host.stage.output(0), host.revocable, 11_620)
+        + take(host.tx.output(3), host.penalty, BUDGET)
+    )
+    hosts_key, guests_key = (digest("claim record 2", it.tx.txid) for it in [host, guest])
+    text = (
+        b"".join(STATE["revocation_hashes"].values())
+        + take(host.tx.output(3), host.leaves["guest"], BUDGET)
+        + STEPS[2]["commitment"]["second_stages"][0]
+        + sign(CHANNEL_KEY, guest.stage_digest)
+        + (timing + le(1, 2) + PREIMAGE)
+    )
+    assert claim == crypt(guests_key, hosts_key) + crypt(hosts_key, text)

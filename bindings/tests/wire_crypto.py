@@ -1,0 +1,149 @@
+"""The notation of docs/wire.md and docs/wire-transactions.md, on other libraries."""
+
+import hashlib
+import hmac
+
+import coincurve
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms
+from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
+
+UNSPENDABLE = bytes.fromhex("50929b74c1a04954b78b4b6035e97a5e078a5a0f28ec96d547bfee9ace803ac0")
+ORDER = 0xFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFEBAAEDCE6AF48A03BBFD25E8CD0364141
+SINGLE_ANYONE = 0x83
+Output = tuple[int, bytes]
+
+
+def le(number: int, width: int) -> bytes:
+    return number.to_bytes(width, "little")
+
+
+def sha(*parts: bytes) -> bytes:
+    return hashlib.sha256(b"".join(parts)).digest()
+
+
+def derive(key: bytes, purpose: str, *parts: bytes) -> bytes:
+    return hmac.digest(key, purpose.encode() + b"\0" + b"".join(parts), "sha256")
+
+
+def digest(purpose: str, *parts: bytes) -> bytes:
+    return derive(bytes(32), purpose, *parts)
+
+
+def seal(key: bytes, text: bytes, nonce: bytes = bytes(12), associated: bytes = b"") -> bytes:
+    return ChaCha20Poly1305(key).encrypt(nonce, text, associated)
+
+
+def crypt(key: bytes, text: bytes) -> bytes:
+    return Cipher(algorithms.ChaCha20(key, bytes(16)), None).encryptor().update(text)
+
+
+def dh_public(secret: bytes) -> bytes:
+    return X25519PrivateKey.from_private_bytes(secret).public_key().public_bytes_raw()
+
+
+def dh(secret: bytes, public: bytes) -> bytes:
+    own = X25519PrivateKey.from_private_bytes(secret)
+    return own.exchange(X25519PublicKey.from_public_bytes(public))
+
+
+def verify_key(secret: bytes) -> bytes:
+    return coincurve.PublicKeyXOnly.from_secret(secret).format()
+
+
+def sign(secret: bytes, message: bytes) -> bytes:
+    return coincurve.PrivateKey(secret).sign_schnorr(message, bytes(32))
+
+
+def sign_ecdsa(secret: bytes, message: bytes) -> bytes:
+    key = coincurve.PrivateKey(secret)
+    if key.public_key.format()[0] == 3:
+        key = coincurve.PrivateKey.from_int(ORDER - key.to_int())
+    return key.sign_recoverable(message, hasher=None)[:64]
+
+
+def verifies(key: bytes, message: bytes, signature: bytes) -> bool:
+    return coincurve.PublicKeyXOnly(key).verify(signature, message)
+
+
+def bolt3_secret(seed: bytes, index: int) -> bytes:
+    for bit in reversed(range(48)):
+        if index >> bit & 1:
+            seed = sha(le(int.from_bytes(seed, "little") ^ 1 << bit, 32))
+    return seed
+
+
+def tagged(tag: str, *parts: bytes) -> bytes:
+    return sha(sha(tag.encode()) * 2, *parts)
+
+
+def sized(data: bytes) -> bytes:
+    """Both a script's push and Bitcoin's length prefix, for the short runs used here."""
+    return le(len(data), 1) + data
+
+
+def leaf(script: bytes) -> bytes:
+    return tagged("TapLeaf", b"\xc0", sized(script))
+
+
+def branch(*pair: bytes) -> bytes:
+    return tagged("TapBranch", *sorted(pair))
+
+
+def pay(key: bytes) -> bytes:
+    return b"\x51" + sized(key)
+
+
+def taproot(root: bytes) -> bytes:
+    key = coincurve.PublicKeyXOnly(UNSPENDABLE)
+    key.tweak_add(tagged("TapTweak", UNSPENDABLE, root))
+    return pay(key.format())
+
+
+def p2wsh(script: bytes) -> bytes:
+    return b"\0" + sized(sha(script))
+
+
+def written(*outputs: Output) -> bytes:
+    return b"".join(le(value, 8) + sized(script) for value, script in outputs)
+
+
+class Tx:
+    """All of its inputs have one sequence. An input is its outpoint and the output there."""
+
+    def __init__(
+        self,
+        inputs: list[tuple[bytes, Output]],
+        outputs: list[Output],
+        lock_time: int = 0,
+        sequence: int = 0,
+    ) -> None:
+        self.points, self.spent = zip(*inputs, strict=True)
+        self.outputs, self.lock_time, self.sequence = outputs, le(lock_time, 4), le(sequence, 4)
+        ins = b"".join(point + b"\0" + self.sequence for point in self.points)
+        outs = le(len(outputs), 1) + written(*outputs)
+        self.txid = sha(sha(le(2, 4), le(len(inputs), 1), ins, outs, self.lock_time))
+
+    def output(self, index: int) -> tuple[bytes, Output]:
+        return self.txid + le(index, 4), self.outputs[index]
+
+    def bip341(self, script: bytes | None, index: int = 0, flag: int = 0) -> bytes:
+        """By the key path if there is no script."""
+        head = b"\0" + le(flag, 1) + le(2, 4) + self.lock_time
+        path, tail = (b"\2", leaf(script) + b"\0" + b"\xff" * 4) if script else (b"\0", b"")
+        if flag == SINGLE_ANYONE:
+            own = self.points[0] + written(self.spent[0]) + self.sequence
+            return tagged("TapSighash", head, path, own, sha(written(self.outputs[0])), tail)
+        hashes = [
+            sha(*self.points),
+            sha(*(le(value, 8) for value, _ in self.spent)),
+            sha(*(sized(script) for _, script in self.spent)),
+            sha(self.sequence * len(self.points)),
+            sha(written(*self.outputs)),
+        ]
+        return tagged("TapSighash", head, *hashes, path, le(index, 4), tail)
+
+    def bip143_single_anyone(self, script: bytes) -> bytes:
+        own = self.points[0] + sized(script) + le(self.spent[0][0], 8) + self.sequence
+        output = sha(sha(written(self.outputs[0])))
+        return sha(sha(le(2, 4), bytes(64), own, output, self.lock_time, le(SINGLE_ANYONE, 4)))

@@ -1,0 +1,24 @@
+//! Makes the test vectors of `docs/wire.md` again, and compares them with the published ones.
+
+mod messages;
+mod story;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+fn doc(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs").join(name)
+}
+
+fn assert_published(name: &str, made: &str) {
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        fs::write(doc(name), made).unwrap();
+    }
+    let published = fs::read_to_string(doc(name)).unwrap();
+    let change = made.lines().find(|line| !published.contains(line));
+    assert!(
+        made.lines().eq(published.lines()),
+        "the wire protocol has changed: {change:?}\nDescribe that in docs/wire.md, then run \
+         `UPDATE_VECTORS=1 cargo test -p tallyfern-wallet vectors && .ci/bindings`."
+    );
+}
