@@ -2,7 +2,9 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde_reflection::{ContainerFormat, Tracer, TracerConfig};
+use serde_reflection::{
+    ContainerFormat, Format, Named, Registry, Tracer, TracerConfig, VariantFormat,
+};
 use tallyfern_wire::backup::Backup;
 use tallyfern_wire::channel::{ChannelKind, ClaimEnd, Open, Side};
 use tallyfern_wire::codec;
@@ -18,52 +20,76 @@ use super::{assert_published, doc};
 /// A txid is the one run of bytes whose length is checked.
 const BYTES: [u8; 32] = [0xcd; 32];
 
-/// Each width of integer has its own value, so that a change of width shows.
-fn tracer() -> Tracer {
-    Tracer::new(
-        TracerConfig::default()
-            .default_bool_value(true)
-            .default_u8_value(0xab)
-            .default_u16_value(1_000)
-            .default_u32_value(100_000)
-            .default_u64_value(10_000_000_000)
-            .default_i32_value(2)
-            .default_string_value("é".into())
-            .default_borrowed_str_value("é")
-            .default_byte_buf_value(BYTES.into())
-            .default_borrowed_bytes_value(&BYTES),
-    )
-}
-
-struct Samples {
-    lines: String,
-    /// Sees every type, and so can tell if an enum's variants were not all sampled.
-    all: Tracer,
-}
-
-impl Samples {
-    fn add<T: Serialize + DeserializeOwned>(&mut self) -> &mut Self {
-        self.all.trace_simple_type::<T>().unwrap();
-        let name = std::any::type_name::<T>().rsplit("::").next().unwrap();
-        for value in tracer().trace_simple_type::<T>().unwrap().1 {
-            let (hex, json) = (hex::encode(codec::encode(&value)), serde_json::to_string(&value));
-            let json = json.unwrap();
-            self.lines += &format!("{{\"type\":\"{name}\",\"value\":{json},\"hex\":\"{hex}\"}}\n");
-        }
-        self
+/// Every option is present and every list has an item, so that no field goes unsampled. Each width
+/// of integer has its own value.
+fn filler(format: &Format, types: &Registry) -> Vec<u8> {
+    match format {
+        Format::TypeName(name) => samples(name, types).remove(0),
+        Format::Bool => codec::encode(&true),
+        Format::U8 => codec::encode(&0xab_u8),
+        Format::U16 => codec::encode(&1_000_u16),
+        Format::U32 => codec::encode(&100_000_u32),
+        Format::U64 => codec::encode(&10_000_000_000_u64),
+        Format::I32 => codec::encode(&2_i32),
+        Format::Str => codec::encode("é"),
+        Format::Bytes => codec::encode(&BYTES[..]),
+        Format::Option(item) | Format::Seq(item) => [vec![1], filler(item, types)].concat(),
+        Format::Tuple(items) => items.iter().flat_map(|item| filler(item, types)).collect(),
+        Format::TupleArray { content, size } => filler(content, types).repeat(*size),
+        other => panic!("docs/wire.md has no encoding for {other:?}"),
     }
+}
+
+/// One for each variant of an enum.
+fn samples(name: &str, types: &Registry) -> Vec<Vec<u8>> {
+    let named = |fields: &[Named<Format>]| -> Vec<u8> {
+        fields.iter().flat_map(|field| filler(&field.value, types)).collect()
+    };
+    let variant = |(number, variant): (&u32, &Named<VariantFormat>)| {
+        let fields = match &variant.value {
+            VariantFormat::NewType(field) => filler(field, types),
+            VariantFormat::Tuple(fields) => filler(&Format::Tuple(fields.clone()), types),
+            VariantFormat::Struct(fields) => named(fields),
+            _ => Vec::new(),
+        };
+        [codec::encode(number), fields].concat()
+    };
+    match &types[name] {
+        ContainerFormat::Enum(variants) => variants.iter().map(variant).collect(),
+        ContainerFormat::Struct(fields) => vec![named(fields)],
+        ContainerFormat::NewTypeStruct(field) => vec![filler(field, types)],
+        other => panic!("docs/wire.md has no encoding for {other:?}"),
+    }
+}
+
+fn lines<T: Serialize + DeserializeOwned>(name: &str, types: &Registry) -> String {
+    let line = |bytes: Vec<u8>| {
+        let json = serde_json::to_string(&codec::decode::<T>(&bytes).unwrap()).unwrap();
+        format!("{{\"type\":\"{name}\",\"value\":{json},\"hex\":\"{}\"}}\n", hex::encode(bytes))
+    };
+    samples(name, types).into_iter().map(line).collect()
+}
+
+/// Gives every type that these contain, and the samples of these.
+macro_rules! sample {
+    ($($name:ident),*) => {{
+        let config = TracerConfig::default().default_borrowed_bytes_value(&BYTES);
+        let mut tracer = Tracer::new(config.default_byte_buf_value(BYTES.into()));
+        $(tracer.trace_simple_type::<$name>().unwrap();)*
+        let types = tracer.registry().expect("every enum in a message is in the list of samples");
+        let lines = [$(lines::<$name>(stringify!($name), &types)),*].concat();
+        (types, lines)
+    }};
 }
 
 #[test]
 fn every_message_is_encoded_as_published_and_is_named_on_the_page() {
-    let mut samples = Samples { lines: String::new(), all: tracer() };
-    samples.add::<Hello>().add::<ToRelay>().add::<ToPhone>().add::<ToTower>().add::<FromTower>();
-    samples.add::<Invoice>().add::<Note>().add::<Record>().add::<Backup>();
-    samples.add::<Open>().add::<ChannelKind>().add::<Side>().add::<ClaimEnd>();
-    samples.add::<ChannelStatus>().add::<Rejection>().add::<Ending>().add::<Verdict>();
-    samples.add::<RecordKind>().add::<Finding>().add::<RelayStatus>();
-    let types = samples.all.registry().expect("every enum of a message is in the list above");
-    assert_published("wire-messages.jsonl", &samples.lines);
+    let (types, lines) = sample! {
+        Hello, ToRelay, ToPhone, ToTower, FromTower, Invoice, Note, Record, Backup, Open,
+        ChannelKind, Side, ClaimEnd, ChannelStatus, Rejection, Ending, Verdict, RecordKind, Finding,
+        RelayStatus
+    };
+    assert_published("wire-messages.jsonl", &lines);
 
     let page = std::fs::read_to_string(doc("wire.md")).unwrap().to_lowercase();
     for format in types.values() {
