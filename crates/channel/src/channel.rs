@@ -6,7 +6,7 @@
 use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::channel::{Changes, Presigned, Revocation, Side, Sides, Step};
+use tallyfern_wire::channel::{Changes, Presigned, Revocation, Side, Sides, SplitSignatures, Step};
 use tallyfern_wire::{RevocationHash, RevocationSecret, StateNumber};
 
 use crate::shachain::RevealedSecrets;
@@ -50,6 +50,30 @@ pub struct Completed {
     pub revoked: State,
     pub secret: RevocationSecret,
 }
+
+/// The costly part of taking a step, which [`Channel::examine`] can do on any thread.
+pub struct Examined {
+    step: Step,
+    position: Position,
+    /// The update after the step, and the reply. `None` for a step that is over.
+    outcome: Result<Option<(Box<Pending>, Option<Step>)>, Violation>,
+}
+
+impl Examined {
+    pub fn step(&self) -> &Step {
+        &self.step
+    }
+}
+
+/// The costly part of a proposal, which [`Channel::sign_plan`] can do on any thread.
+pub struct SignedPlan {
+    their_splits: Option<SplitSignatures>,
+    step: Step,
+}
+
+/// The last complete state, and whether the next has their splits and their commitment. A state
+/// number has one content (R10), so this tells whether a channel has moved.
+type Position = (StateNumber, Option<(bool, bool)>);
 
 /// How far this side may go with its parts of an update.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -155,17 +179,32 @@ impl Channel {
         changes: Changes,
         presigned: Option<&Presigned>,
     ) -> Result<Step, Violation> {
+        self.plan(changes)?;
+        Ok(self.adopt_plan(self.sign_plan(presigned)))
+    }
+
+    /// The first of `propose`'s three parts. The channel takes no step until the last.
+    pub fn plan(&mut self, changes: Changes) -> Result<(), Violation> {
         require(self.side == Side::Host && self.pending.is_none(), "a proposal out of turn")?;
-        let mut pending = self.begin(changes)?;
+        self.pending = Some(self.begin(changes)?);
+        Ok(())
+    }
+
+    pub fn sign_plan(&self, presigned: Option<&Presigned>) -> SignedPlan {
+        let pending = self.pending.as_ref().expect("the caller has made a plan");
         let digests = pending.digests(&self.terms);
         let usable = presigned.filter(|presigned| {
             presigned.guess == digests.guess
                 && digests.check_splits(&self.terms.keys.guest, &presigned.splits).is_ok()
         });
-        pending.next.their_splits = usable.map(|presigned| presigned.splits);
-        let step = self.parts_after(Turn::Unproposed, &pending).expect("a proposal has a part");
-        self.pending = Some(pending);
-        Ok(step)
+        let turn = usable.map_or_else(|| pending.turn(&self.terms), |_| Turn::Commitment);
+        let step = self.parts(Turn::Unproposed, turn, pending).expect("a proposal has a part");
+        SignedPlan { their_splits: usable.map(|presigned| presigned.splits), step }
+    }
+
+    pub fn adopt_plan(&mut self, SignedPlan { their_splits, step }: SignedPlan) -> Step {
+        self.pending.as_mut().expect("the caller has made a plan").next.their_splits = their_splits;
+        step
     }
 
     /// The guest's split signatures for the update that it expects next. They commit it to nothing.
@@ -182,16 +221,49 @@ impl Channel {
         step: Step,
         approve: impl FnOnce(&Changes) -> Result<(), Violation>,
     ) -> Result<Progress, Violation> {
+        self.take(self.examine(step), approve)
+    }
+
+    /// The first half of `receive`: checks the step's signatures, and signs the reply.
+    pub fn examine(&self, step: Step) -> Examined {
+        Examined { outcome: self.outcome_of(&step), position: self.position(), step }
+    }
+
+    /// The second half. If the channel has moved meanwhile, the step is examined again.
+    pub fn take(
+        &mut self,
+        examined: Examined,
+        approve: impl FnOnce(&Changes) -> Result<(), Violation>,
+    ) -> Result<Progress, Violation> {
+        let is_current = examined.position == self.position();
+        let Examined { step, outcome, .. } =
+            if is_current { examined } else { self.examine(examined.step) };
+        let Some((pending, reply)) = outcome? else { return Ok(Progress::default()) };
+        if self.pending.is_none() {
+            approve(&pending.changes)?;
+        }
+        let Some(revocation) = step.revocation else {
+            self.pending = Some(pending);
+            return Ok(Progress { reply, completed: None });
+        };
+        Ok(Progress { reply, completed: Some(self.complete(*pending, revocation)?) })
+    }
+
+    fn position(&self) -> Position {
+        let next = self.pending.as_ref().map(|pending| &pending.next);
+        let parts = next.map(|it| (it.their_splits.is_some(), it.their_commitment.is_some()));
+        (self.state().number, parts)
+    }
+
+    fn outcome_of(&self, step: &Step) -> Result<Option<(Box<Pending>, Option<Step>)>, Violation> {
         if step.state <= self.state().number {
-            return Ok(Progress::default());
+            return Ok(None);
         }
         require(step.state == self.state().number + 1, "a step skips a state")?;
-        let (mut pending, before) = match (&self.pending, step.changes) {
+        let (mut pending, before) = match (&self.pending, &step.changes) {
             (Some(pending), _) => (pending.clone(), pending.turn(&self.terms)),
             (None, Some(changes)) if self.side == Side::Guest => {
-                let pending = self.begin(changes)?;
-                approve(&pending.changes)?;
-                (pending, Turn::Unproposed)
+                (self.begin(changes.clone())?, Turn::Unproposed)
             }
             (None, _) => return Err(Violation("a step for an update that was not proposed")),
         };
@@ -200,17 +272,13 @@ impl Channel {
             pending.digests(&self.terms).check_splits(their_key, &splits)?;
             pending.next.their_splits = Some(splits);
         }
-        if let (None, Some(signatures)) = (&pending.next.their_commitment, step.commitment) {
+        if let (None, Some(signatures)) = (&pending.next.their_commitment, &step.commitment) {
             require(pending.turn(&self.terms) == Turn::Commitment, "a commitment before splits")?;
-            pending.digests(&self.terms).check_commitment(their_key, self.side, &signatures)?;
-            pending.next.their_commitment = Some(signatures);
+            pending.digests(&self.terms).check_commitment(their_key, self.side, signatures)?;
+            pending.next.their_commitment = Some(signatures.clone());
         }
         let reply = self.parts_after(before, &pending);
-        let Some(revocation) = step.revocation else {
-            self.pending = Some(pending);
-            return Ok(Progress { reply, completed: None });
-        };
-        Ok(Progress { reply, completed: Some(self.complete(*pending, revocation)?) })
+        Ok(Some((pending, reply)))
     }
 
     /// All that a peer whose last complete state is `their_state` may have missed.
@@ -241,7 +309,10 @@ impl Channel {
 
     /// This side's parts that have become due since `before`.
     fn parts_after(&self, before: Turn, pending: &Pending) -> Option<Step> {
-        let now = pending.turn(&self.terms);
+        self.parts(before, pending.turn(&self.terms), pending)
+    }
+
+    fn parts(&self, before: Turn, now: Turn, pending: &Pending) -> Option<Step> {
         let (digests, key) = (pending.digests(&self.terms), self.keys.signer());
         let due = |turn| before < turn && turn <= now;
         // Whoever has signed a commitment holds the splits already, and the changes too.

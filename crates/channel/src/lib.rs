@@ -13,7 +13,7 @@ mod state;
 pub mod tx;
 
 pub use changes::require;
-pub use channel::{Channel, Completed, Progress};
+pub use channel::{Channel, Completed, Examined, Progress};
 pub use keys::ChannelKeys;
 pub use open::{Basis, Draft, Funded, OpenError, Stake};
 pub use state::{LiveState, State, Terms};

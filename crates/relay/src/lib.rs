@@ -10,6 +10,7 @@ mod claims;
 mod closing;
 mod coins;
 mod config;
+mod cores;
 mod driver;
 mod following;
 mod forwardings;

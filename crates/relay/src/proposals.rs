@@ -10,6 +10,7 @@ use tallyfern_wire::limits::{MAX_BATCH, MAX_HOLDS};
 use tallyfern_wire::phone::{Offer, ToPhone, Verdict};
 use tallyfern_wire::{Amount, ConnectionId, PaymentHash, StateNumber, Tag, codec};
 
+use crate::cores::Counterparty;
 use crate::sessions::Stage;
 use crate::splicing::Splice;
 use crate::{Relay, pace};
@@ -106,9 +107,8 @@ impl Relay {
         }
         self.pace.count_proposal(locks + changes.added.len());
         let presigned = self.session(connection).agenda.presigned.take();
-        let step = self.edit_channel(&tag).channel.propose(changes, presigned.as_deref());
-        let step = step.expect("every part was checked against the channel's rules");
-        self.session(connection).tell(&ToPhone::Step(Box::new(step)));
+        let planned = self.plan_update(tag, changes, Counterparty::Phone(connection, presigned));
+        planned.expect("every part was checked against the channel's rules");
         self.watch_claim_deadline(tag);
     }
 
@@ -183,8 +183,9 @@ impl Relay {
     ) -> Result<(), Violation> {
         let tag = self.session(connection).tag;
         let Some(tag) = tag.filter(|tag| self.open_channel(tag).is_some()) else { return Ok(()) };
+        let examined = self.examined(tag, step);
         let channel = &mut self.edit_channel(&tag).channel;
-        let progress = channel.receive(step, |_| Err(Violation("a phone proposes")))?;
+        let progress = channel.take(examined, |_| Err(Violation("a phone proposes")))?;
         let state = channel.state().number;
         if progress.reply.is_none() && progress.completed.is_none() {
             return self.session(connection).count_unpaid_effort();

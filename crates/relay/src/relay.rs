@@ -12,6 +12,7 @@ use crate::admin::Gauges;
 use crate::blocks::ChainState;
 use crate::channels::ChannelRecord;
 use crate::coins::Purse;
+use crate::cores::Signing;
 use crate::forwardings::Forwardings;
 use crate::liquidity::Liquidity;
 use crate::mail::Mail;
@@ -58,6 +59,7 @@ pub struct Relay {
     pub(crate) turn: Turn,
     pub(crate) is_sentry: bool,
     pub(crate) pace: Pace,
+    pub(crate) signing: Signing,
     pub(crate) gauges: Gauges,
 }
 
@@ -127,6 +129,7 @@ impl Relay {
             turn: Turn::default(),
             is_sentry: false,
             pace: Pace::default(),
+            signing: Signing::default(),
             gauges: Gauges::default(),
             settings,
         }
@@ -240,6 +243,7 @@ impl Relay {
         for relay in self.other_relays() {
             self.advance_peer(relay);
         }
+        self.sign_plans();
         let has_line = self.rest();
         self.finish_turn(&talkers, has_backlog || has_line)
     }

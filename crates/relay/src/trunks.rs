@@ -11,6 +11,7 @@ use tallyfern_wire::{Amount, Height, PaymentHash, RelayId, StateNumber, Tag, dea
 
 use crate::Relay;
 use crate::closing::Settled;
+use crate::cores::Counterparty;
 use crate::mail::{Mail, Upstream};
 
 use crate::paged::PagedTable;
@@ -274,8 +275,7 @@ impl Relay {
                 }
             }
             let settled = changes.settled.clone();
-            let step = self.edit_channel(&tag).channel.propose(changes, None)?;
-            self.tell_peer(relay, ToPeer::Step(tag, Box::new(step)));
+            self.plan_update(tag, changes, Counterparty::Relay(relay))?;
             settled.into_iter().for_each(|preimage| self.deliver_over(tag, preimage));
         }
         Ok(())
@@ -298,9 +298,10 @@ impl Relay {
             return Ok(());
         }
         let settled = step.changes.as_ref().map(|changes| changes.settled.clone());
+        let examined = self.examined(tag, step);
         let channel = &mut self.channels.edit(&tag).expect("it is open").channel;
         let side = channel.side();
-        let progress = channel.receive(step, |it| approve(it, tag, &self.payments, &self.mail))?;
+        let progress = channel.take(examined, |it| approve(it, tag, &self.payments, &self.mail))?;
         settled.into_iter().flatten().for_each(|preimage| self.deliver_over(tag, preimage));
         if let Some(reply) = progress.reply {
             self.tell_peer(relay, ToPeer::Step(tag, Box::new(reply)));
