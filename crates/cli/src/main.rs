@@ -1,6 +1,5 @@
 //! The `tallyfern` command.
 
-mod dashboard;
 mod demo;
 mod lab;
 mod local;
@@ -48,7 +47,7 @@ enum Command {
     /// Say where a payment is, from the reference that a wallet shows.
     Payment(operator::payment::Options),
     /// Serve a live web page of a running cluster, to this machine only.
-    Dashboard(dashboard::Options),
+    Dashboard(operator::dashboard::Options),
     /// Run the simulated chain.
     Chain(node::Options),
     /// Run one replica of a relay.
@@ -105,7 +104,7 @@ impl Command {
             Self::Deploy(options) => operator::deploy::run(&options),
             Self::Status(options) => operator::status::run(&options),
             Self::Payment(options) => operator::payment::run(&options),
-            Self::Dashboard(options) => dashboard::run(options),
+            Self::Dashboard(options) => operator::dashboard::run(options),
             Self::Chain(options) => node::chain(&options),
             Self::Relay(options) => node::relay(&options),
             Self::Tower(options) => node::tower(&options),

@@ -14,8 +14,9 @@ use tallyfern_lab::cluster::{Cluster, Shape, Stage};
 use tallyfern_lab::script::{Disk, Node, World};
 use tallyfern_wire::crypto::Secret;
 
+use crate::operator::dashboard;
 use crate::terminal::{count, say, shell_word, warn};
-use crate::{dashboard, local, process};
+use crate::{local, process};
 
 pub const DEFAULT_DATA_DIR: &str = "tallyfern-data";
 

@@ -20,8 +20,9 @@ use tallyfern_wire::deadlines::{self, DEFAULT_EXPIRY_BLOCKS, MIN_EXPIRY_BLOCKS};
 use tallyfern_wire::{Amount, RelayId};
 
 use self::cast::{Narrator, Person};
+use crate::operator::dashboard;
 use crate::terminal::{count, money, say};
-use crate::{dashboard, local, process};
+use crate::{local, process};
 
 const BLOCK_MS: u64 = 500;
 const BALANCE: Amount = 100_000;

@@ -2,7 +2,7 @@
 
 use rustix::process::Signal;
 
-use crate::rig::{Running, Shell, assert_all_end, eventually};
+use crate::rig::{Shell, assert_all_end, wait_for_page};
 
 fn assert_no_files_left(shell: &Shell) {
     let left: Vec<_> = shell.path("").read_dir().unwrap().collect();
@@ -23,23 +23,11 @@ fn the_demo_delivers_refunds_punishes_and_moves() {
     assert_no_files_left(&shell);
 }
 
-fn dashboard_link(program: &mut Running) -> String {
-    program.read_until("Dashboard: ").rsplit(' ').next().unwrap().into()
-}
-
-fn wait_for_page(link: &str, words: &[&str]) {
-    let client: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
-    eventually(|| {
-        let page = client.get(link).call().unwrap().body_mut().read_to_string().unwrap();
-        if words.iter().all(|it| page.contains(it)) { Ok(()) } else { Err(page) }
-    });
-}
-
 #[test]
 fn the_dashboard_of_a_demo_that_stays_shows_its_payments_and_its_penalty() {
     let shell = Shell::new();
     let mut demo = shell.start("demo --stay");
-    let link = dashboard_link(&mut demo);
+    let link = demo.dashboard_link();
     demo.read_until("until Ctrl-C");
     wait_for_page(&link, &[">2 of 2<", ">3 of 3<", ">1 of 1<", ">penalized<", ">2 in "]);
     let nodes = demo.children();
@@ -51,11 +39,11 @@ fn the_dashboard_of_a_demo_that_stays_shows_its_payments_and_its_penalty() {
 #[test]
 fn up_serves_a_dashboard_and_one_that_runs_apart_outlives_the_cluster() {
     let shell = Shell::new();
-    shell.fails("dashboard", 1, "cluster.toml");
+    shell.fails("dashboard", 1, "has no cluster");
     let mut up = shell.start("up --relays 1 --block-ms 200");
-    wait_for_page(&dashboard_link(&mut up), &["All is well"]);
+    wait_for_page(&up.dashboard_link(), &["All is well"]);
     let mut apart = shell.start("dashboard");
-    let link = dashboard_link(&mut apart);
+    let link = apart.dashboard_link();
     wait_for_page(&link, &["All is well"]);
     drop(up);
     wait_for_page(&link, &["no leader", "no quorum", "The chain does not answer"]);

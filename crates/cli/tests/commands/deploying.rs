@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 
-use crate::rig::{Rehearsal, Shell, eventually};
+use crate::rig::{Rehearsal, Shell, eventually, wait_for_page};
 
 const BALANCE: u64 = 1_000_000;
 
@@ -138,6 +138,7 @@ async fn no_payment_is_lost_or_refunded_while_nodes_are_restarted_replaced_and_a
         shell.fails("deploy stop relay-0.0", 1, "relay-0.1 does not answer");
         shell.fails("deploy restart relay-0.2 --wait 1", 1, "cannot be spared, and was left alone");
         assert!(shell.feed("status", "").unwrap_err().contains("relay-0 has no slack"));
+        wait_for_page(&shell.start("dashboard").dashboard_link(), &["relay-0.1 does not answer"]);
         wipe(&shell, "relay-0.1");
         shell.ok("deploy apply relay-0.1");
 

@@ -190,6 +190,14 @@ pub fn eventually<T>(mut attempt: impl FnMut() -> Result<T, String>) -> T {
     }
 }
 
+pub fn wait_for_page(link: &str, words: &[&str]) {
+    let client: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    eventually(|| {
+        let page = client.get(link).call().unwrap().body_mut().read_to_string().unwrap();
+        if words.iter().all(|it| page.contains(it)) { Ok(()) } else { Err(page) }
+    });
+}
+
 /// Killed when dropped.
 pub struct Running {
     child: Child,
@@ -217,6 +225,10 @@ impl Running {
             read += &(line + "\n");
         }
         panic!("it ended without saying {words:?}:\n{read}");
+    }
+
+    pub fn dashboard_link(&mut self) -> String {
+        self.read_until("Dashboard: ").rsplit(' ').next().unwrap().into()
     }
 
     /// The process ids of its children.

@@ -1,32 +1,30 @@
 //! `dashboard`.
 
-use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Args;
 use tallyfern_dashboard::Dashboard;
 use tallyfern_lab::cluster::Folder;
 
+use super::Target;
 use crate::process;
 use crate::terminal::say;
-use crate::up::DEFAULT_DATA_DIR;
 
 #[derive(Args)]
 pub struct Options {
-    /// The cluster's folder.
-    #[arg(long, value_name = "DIR", env = "TALLYFERN_DATA", default_value = DEFAULT_DATA_DIR)]
-    data: PathBuf,
+    #[command(flatten)]
+    target: Target,
     /// The port on 127.0.0.1 [default: a free one]
     #[arg(long)]
     port: Option<u16>,
 }
 
-pub fn run(Options { data, port }: Options) -> anyhow::Result<ExitCode> {
+pub fn run(Options { target, port }: Options) -> anyhow::Result<ExitCode> {
     process::raise_open_file_limit()?;
-    let folder = Folder(data);
-    folder.network()?;
+    // A wrong folder is refused here. Later trouble is shown on the page.
+    target.network()?;
     let served = process::unless_stopped(async {
-        let _dashboard = serve(port.unwrap_or(0), folder).await?;
+        let _dashboard = serve(port.unwrap_or(0), Folder(target.data)).await?;
         std::future::pending::<anyhow::Result<()>>().await
     })?;
     served.transpose().map(|_| ExitCode::SUCCESS)
