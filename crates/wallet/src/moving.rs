@@ -1,6 +1,6 @@
 //! A new channel after a close, telling every relay where it is, and finding payees that have moved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tallyfern_channel::{Violation, require};
@@ -52,8 +52,10 @@ impl Lookups {
 impl Wallet {
     pub(crate) fn lookups(&self) -> Vec<Bucket> {
         let queued = self.outgoing.iter().filter(|sent| sent.stage == OutgoingStage::Queued);
-        let payees = queued.filter_map(|sent| sent.payee).take(MAX_LOOKUPS);
-        payees.map(|payee| Bucket::of(&payee.identity_key, payee.relay)).collect()
+        let payees = queued.filter_map(|sent| sent.payee);
+        let buckets: BTreeSet<_> =
+            payees.map(|payee| Bucket::of(&payee.identity_key, payee.relay)).collect();
+        buckets.into_iter().take(MAX_LOOKUPS).collect()
     }
 
     pub(crate) fn on_directory(&mut self, signed: &SignedDirectory) -> Result<(), Violation> {

@@ -13,10 +13,12 @@ use tallyfern_wire::tower::{FromTower, RequestId, ToTower};
 use tallyfern_wire::{GroupId, Height, Preimage, StateNumber, TowerId, codec, frame};
 
 use crate::account::{Claims, Home};
-use crate::{Event, LinkId, Output, Wallet};
+use crate::{Event, LinkId, OutgoingStage, Output, Wallet};
 
 /// Between answers the phone counts blocks by its clock. Towers enforce the deadline themselves.
 const HEIGHT_LIFETIME_MS: u64 = 60_000;
+/// A phone with no use for the height asks only to hear of a close.
+const IDLE_QUESTION_MS: u64 = 600_000;
 /// Honest towers' heights differ by no more than the blocks of this long, and one on its way.
 const TOWER_SKEW_MS: u64 = 5000;
 const MAX_REQUESTS: usize = 8;
@@ -108,6 +110,14 @@ impl Wallet {
             .then(|| Heights { low: low.saturating_add(blocks), high: high.saturating_add(blocks) })
     }
 
+    /// Whether a payment is moving, or the phone has yet to hear from its towers.
+    pub(crate) fn wants_height(&self) -> bool {
+        self.coverage.as_ref().is_none_or(|coverage| coverage.towers.height.is_none())
+            || self.session().is_some_and(|session| !session.is_quiet())
+            || self.channel().is_some_and(|channel| !channel.state().claims.is_empty())
+            || self.outgoing.iter().any(|sent| sent.stage == OutgoingStage::Queued)
+    }
+
     pub(crate) fn forget_height(&mut self) {
         self.towers().height = None;
     }
@@ -151,6 +161,7 @@ impl Wallet {
         if is_question && self.account.next.is_some() {
             return;
         }
+        let lifetime_ms = if self.wants_height() { HEIGHT_LIFETIME_MS } else { IDLE_QUESTION_MS };
         let towers = self.towers();
         towers.owed_since_ms = (!is_question).then(|| towers.owed_since_ms.unwrap_or(now_ms));
         let mut waiting = towers.requests.values().filter(|sent| sent.give_up_at_ms.is_some());
@@ -162,7 +173,7 @@ impl Wallet {
         if waiting.any(covers) {
             return;
         }
-        let stale_at_ms = towers.height.map_or(0, |(_, at_ms)| at_ms + HEIGHT_LIFETIME_MS);
+        let stale_at_ms = towers.height.map_or(0, |(_, at_ms)| at_ms + lifetime_ms);
         let due_ms = towers.not_before_ms.max(if is_question { stale_at_ms } else { 0 });
         let owed_since_ms = towers.owed_since_ms;
         let is_overdue = owed_since_ms.is_some_and(|ms| self.is_due(ms + OWED_PATIENCE_MS));

@@ -44,7 +44,8 @@ impl Wallet {
             return Some(Obstacle::Towers);
         }
         let letters = self.trading_session()?.letters.len();
-        if self.height().is_none() || !self.account.usable_home()?.owed.is_empty() {
+        let lacks_height = self.height().is_none() && self.wants_height();
+        if lacks_height || !self.account.usable_home()?.owed.is_empty() {
             return Some(Obstacle::Towers);
         }
         (letters > 0).then_some(Obstacle::Uncollected(letters))
