@@ -140,10 +140,25 @@ impl Relay {
     }
 
     pub(crate) fn force_close(&mut self, tag: Tag, cause: &str) {
-        if !self.is_sentry && self.close(&tag).is_none_or(|close| !close.publish) {
+        if !self.is_sentry
+            && self.close(&tag).is_none_or(|close| !close.publish)
+            && !self.is_spent_by_splice(tag)
+        {
             tracing::warn!(%tag, cause, "closing a channel");
             self.edit_close(tag).publish = true;
         }
+    }
+
+    /// A close that began now would wait for a spend that has already been.
+    fn is_spent_by_splice(&self, old: Tag) -> bool {
+        let Some(Party::Phone { id, .. }) = self.channels.get(&old).map(|it| it.party) else {
+            return false;
+        };
+        let Some(account) = self.accounts.get(&id) else { return false };
+        let mut attempts = account.attempts.iter().filter_map(|tag| self.funding(tag));
+        let mut closes = account.closing.iter().filter_map(|tag| self.close(tag));
+        attempts.any(|it| it.replaces == Some(old) && it.is_in_a_block())
+            || closes.any(|it| it.replaces == Some(old))
     }
 
     pub(crate) fn is_published(&self, tag: &Tag) -> bool {

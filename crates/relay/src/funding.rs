@@ -33,6 +33,10 @@ struct Spent {
 }
 
 impl Unconfirmed {
+    pub fn is_in_a_block(&self) -> bool {
+        self.spent.is_some_and(|spent| spent.by_funding)
+    }
+
     pub fn can_confirm(&self, tip: Height) -> bool {
         self.spent.is_none_or(|spent| spent.by_funding || !is_final(spent.height, tip))
     }
@@ -198,6 +202,13 @@ impl Relay {
 
     fn on_funding_final(&mut self, tag: Tag) {
         let replaces = self.funding(&tag).and_then(|funding| funding.replaces);
+        // Two copies of a wallet can each sign a funding, and a phone has only one open channel here.
+        if let Party::Phone { id, .. } = self.edit_channel(&tag).party
+            && replaces.is_none()
+            && self.account(id).channel.is_some()
+        {
+            return self.force_close(tag, "its phone has opened another channel meanwhile");
+        }
         self.unindex_funding(tag);
         self.edit_channel(&tag).phase = Phase::Open;
         self.index_channel(tag);

@@ -29,6 +29,7 @@ pub(crate) struct Search {
     /// Relays that are not asked, and until when.
     shunned: BTreeMap<RelayId, u64>,
     refusals: u32,
+    has_asked_again: bool,
 }
 
 pub(crate) fn was_cheated(home: &Home) -> bool {
@@ -86,6 +87,14 @@ impl Wallet {
             let goes_on = reason != HAS_CHANNEL && !self.other_relays().is_empty();
             goes_on.then(|| self.shun_for(LONG_PAUSE_MS));
             return goes_on;
+        }
+        // The lost phone may have opened it since the relay gave its backup.
+        let is_restored = self.account.ended.last().is_none_or(|home| home.restored);
+        if reason == HAS_CHANNEL
+            && is_restored
+            && !std::mem::replace(&mut self.covered().search.has_asked_again, true)
+        {
+            self.ask_later(self.account.relay);
         }
         // An old copy, whose coins the newest has taken, must not draw its payments elsewhere.
         if reason == HAS_CHANNEL && self.account.coins.is_empty() {

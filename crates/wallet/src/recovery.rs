@@ -112,7 +112,7 @@ impl Wallet {
         Ok(())
     }
 
-    /// The wallet has a channel or is opening one, so an open one in this backup must be closed.
+    /// An open channel in it is taken up if the wallet has none, and otherwise closed.
     pub(crate) fn take_late_backup(
         &mut self,
         relay: RelayId,
@@ -122,6 +122,14 @@ impl Wallet {
         let is_home = self.account.home.as_ref().is_some_and(|home| home.ticket.relay == relay);
         self.account.edit().unasked.remove(&relay);
         if backup.last_index.is_none() {
+            return Ok(());
+        }
+        let is_new = |it: &Home| self.account.homes().all(|known| known.ticket != it.ticket);
+        if self.lacks_channel() && homes.iter().any(|it| it.phase == Phase::Open && is_new(it)) {
+            let account = self.account.edit();
+            (account.relay, account.recovery) = (relay, Some(Recovery::default()));
+            account.unasked.clear();
+            self.redial();
             return Ok(());
         }
         self.take_history(relay, &backup);

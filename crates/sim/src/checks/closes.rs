@@ -98,8 +98,8 @@ impl World {
                 && history.closing_claims.get(&tag).is_some_and(|it| it.iter().any(is_short)))
     }
 
-    /// A restored wallet has asked for the close: copies had two channels at once, or a reorg has
-    /// undone a close that the lost phone can no longer repeat.
+    /// Copies of the wallet had two channels at once, and the relay has both or was asked to close
+    /// this one. Or it was asked after a reorg undid a close that the lost phone cannot repeat.
     fn was_spare(&self, phone: usize, channel: &Channel, height: Height) -> bool {
         let (tag, opened) = (channel.terms().tag(), self.funded_at(channel));
         let overlaps = |other: &Channel| {
@@ -111,8 +111,15 @@ impl World {
         let was_closed = closes
             .any(|it| it.party.relay().is_none() && records::funding_tag(&it.what) == Some(tag))
             || self.env.history.thefts.contains_key(&tag);
-        self.env.wiretap.spares.contains(&tag)
-            && (was_closed || self.channels_of(phone).any(overlaps))
+        let hosted = self.env.relay_stores.iter().flat_map(|store| store.channels());
+        let id = self.env.shape.seed_of(Party::Phone(phone)).link_key().public();
+        let mut own = hosted.filter(|it| it.is_with(id) && self.funded_at(&it.channel).is_some());
+        let is_asked = self.env.wiretap.spares.contains(&tag);
+        let relay_of = |channel: &Channel| self.env.hosted(channel.terms().tag()).map(|it| it.0);
+        let is_seen = |other: &Channel| is_asked || relay_of(other) == relay_of(channel);
+        self.has_lost_a_store(Party::Phone(phone))
+            && ((is_asked && was_closed)
+                || own.any(|it| overlaps(&it.channel) && is_seen(&it.channel)))
     }
 
     fn payee_vanished(&self, phone: usize, channel: &Channel, close: &Noted<Transaction>) -> bool {

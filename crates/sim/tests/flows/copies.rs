@@ -1,9 +1,10 @@
 //! Old copies of a wallet, and two copies at once.
 
 use tallyfern_sim::{Party, PhoneStore, Shape, World};
-use tallyfern_wallet::{Event, Expiry};
-use tallyfern_wire::channel::Side;
-use tallyfern_wire::phone::ToPhone;
+use tallyfern_wallet::{Event, Expiry, Opening};
+use tallyfern_wire::channel::{Open, Side};
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
 
 use crate::{AMOUNT, BALANCE, LONG, closers, hold, run_until_dropped, shown, visit};
 
@@ -84,4 +85,60 @@ fn an_old_copy_that_sees_only_a_breach_does_not_use_up_later_outcomes() {
     world.run_for(130_000);
     world.finish();
     assert_eq!(shown!(world, 1, Refunded), 1);
+}
+
+#[test]
+fn the_money_in_two_channels_that_copies_open_at_one_relay_ends_in_one() {
+    let mut world = World::without_channels(Shape { phones: 2, relays: 1, ..Shape::default() });
+    let blank = world.env.phone_stores[1].clone();
+    world.open(1);
+    run_until_dropped(&mut world, |frame| {
+        let is_signed =
+            |it: &ToRelay| matches!(it, ToRelay::Open(open) if matches!(**open, Open::Signed(_)));
+        frame.from == Party::Phone(1) && frame.messages().iter().any(is_signed)
+    });
+    world.sleep(1);
+    world.run_to_height(world.height() + 1);
+    let twin = world.start_twin(1, blank);
+    let opening = Opening { coins: Vec::new(), balance: 0, room: 0 };
+    world.with_wallet(twin, |wallet| wallet.open(opening)).unwrap();
+    world.wake(twin);
+
+    world.run_for(10_000);
+    world.open(0);
+    world.finish();
+    assert!(world.wallet(1).balance().spendable > BALANCE - AMOUNT);
+    assert_eq!(closers(&world), [Party::Replica(0, 0)]);
+}
+
+#[test]
+fn a_restored_wallet_takes_up_the_channel_that_the_lost_phone_opens_afterwards() {
+    let mut world = World::new(Shape { phones: 2, relays: 1, ..Shape::default() });
+    world.close(1).unwrap();
+    world.wake(1);
+    assert!(world.run_until(20_000, |world| world.wallet(1).channel().is_none()));
+    world.sleep(1);
+    let twin = world.start_twin(1, world.env.phone_stores[1].clone());
+    world.restore_from_seed(1);
+    world.wake(1);
+    assert!(world.run_until(20_000, |world| shown!(world, 1, Restored) == 1));
+    world.sleep(1);
+    world.wake(twin);
+    assert!(world.run_until(30_000, |world| shown!(world, 1, Opened) == 2));
+    world.end_twin(1);
+    world.env.history.old_copies.clear();
+    world.finish();
+    assert_eq!(closers(&world), [Party::Phone(1)]);
+}
+
+#[test]
+fn a_relay_that_is_retired_in_mid_splice_closes_whichever_channel_the_chain_keeps() {
+    for wait_ms in [500, 2000, 3500] {
+        let mut world = World::new(Shape::default());
+        world.withdraw(1, AMOUNT).unwrap();
+        world.wake(1);
+        world.run_for(wait_ms);
+        world.set_status(1, RelayStatus::Retired);
+        world.finish();
+    }
 }
