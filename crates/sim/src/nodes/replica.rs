@@ -44,6 +44,8 @@ struct Term {
     held: VecDeque<(u64, Vec<Output>)>,
     proposals: u64,
     turn_at_ms: Option<u64>,
+    /// What the next turn begins with.
+    inputs: Vec<relay::Input>,
 }
 
 pub(crate) fn relay_settings(env: &Env, relay: u16) -> Settings {
@@ -113,7 +115,15 @@ impl ReplicaNode {
         env.stop_following(self.me);
         env.follow_chain(self.me, relay.cursor());
         let held = VecDeque::new();
-        self.term = Some(Term { number, relay, links: None, held, proposals: 0, turn_at_ms: None });
+        self.term = Some(Term {
+            number,
+            relay,
+            links: None,
+            held,
+            proposals: 0,
+            turn_at_ms: None,
+            inputs: Vec::new(),
+        });
     }
 
     fn release(&mut self, env: &mut Env, number: u64, sequence: u64) {
@@ -184,7 +194,11 @@ impl ReplicaNode {
     /// The turn comes once the inputs of this instant are in, or a moment later.
     fn tell_relay(&mut self, env: &mut Env, input: relay::Input) {
         let term = self.term.as_mut().expect("the caller has seen the term");
-        term.relay.handle(env.now_ms() - self.started_ms, input);
+        let is_urgent = matches!(input, relay::Input::Chain(_));
+        term.inputs.push(input);
+        if is_urgent {
+            term.handle_inputs(env.now_ms() - self.started_ms);
+        }
         let at_ms = env.now_ms() + env.between(0..=env.weather.jitter_ms.min(2));
         term.turn_by(env, self.me, at_ms);
     }
@@ -193,6 +207,7 @@ impl ReplicaNode {
         let is_due = |term: &&mut Term| term.turn_at_ms.is_some_and(|at_ms| at_ms <= env.now_ms());
         let Some(term) = self.term.as_mut().filter(is_due) else { return };
         term.turn_at_ms = None;
+        term.handle_inputs(env.now_ms() - self.started_ms);
         if env.chance(env.weather.overloads) {
             term.relay.handle(env.now_ms() - self.started_ms, relay::Input::Overloaded);
         }
@@ -213,6 +228,10 @@ impl ReplicaNode {
 }
 
 impl Term {
+    fn handle_inputs(&mut self, now_ms: u64) {
+        self.relay.handle_all(now_ms, std::mem::take(&mut self.inputs));
+    }
+
     fn turn_by(&mut self, env: &mut Env, me: Party, at_ms: u64) {
         if self.turn_at_ms.is_none_or(|set_ms| at_ms < set_ms) {
             self.turn_at_ms = Some(at_ms);

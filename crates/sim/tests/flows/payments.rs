@@ -100,3 +100,22 @@ fn a_user_who_closes_with_a_payment_held_pays_it_or_gets_it_back() {
         assert_eq!(report.on_chain() + report.chain_fees, BALANCE - paid);
     }
 }
+
+/// Enough for a relay to share its signing among threads.
+#[test]
+fn a_crowd_that_pays_and_is_paid_in_the_same_instant_has_the_same_run_every_time() {
+    const PHONES: usize = 80;
+    let run = || {
+        let mut world = World::new(Shape { phones: PHONES, block_txs: 200, ..Shape::default() });
+        for phone in 0..PHONES {
+            world.pay(phone, (phone + 1) % PHONES, AMOUNT, LONG).unwrap();
+            world.wake(phone);
+        }
+        world.run_until_quiet();
+        assert!((0..PHONES).all(|phone| shown!(world, phone, Received) == 1));
+        world.finish();
+        assert_eq!(closers(&world), []);
+        world.env.history.events.iter().map(|it| format!("{it:?}")).collect::<Vec<_>>()
+    };
+    assert_eq!(run(), run());
+}
