@@ -7,8 +7,10 @@ use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::channel::{Changes, Presigned, Revocation, Side, Sides, SplitSignatures, Step};
+use tallyfern_wire::crypto::Verifier;
 use tallyfern_wire::{RevocationHash, RevocationSecret, StateNumber};
 
+use crate::memo::Memo;
 use crate::shachain::RevealedSecrets;
 use crate::signing::Digests;
 use crate::{ChannelKeys, LiveState, State, Terms, Violation, require};
@@ -25,6 +27,8 @@ pub struct Channel {
     pub(crate) their_secrets: RevealedSecrets,
     /// For their commitment after `current`.
     their_next_hash: RevocationHash,
+    #[serde(skip)]
+    their_key: Memo<(), Verifier, 1>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -109,8 +113,17 @@ impl Channel {
         current: LiveState,
         their_next_hash: RevocationHash,
     ) -> Self {
-        let their_secrets = RevealedSecrets::default();
-        Self { terms, side, keys, current, pending: None, their_secrets, their_next_hash }
+        let (their_secrets, their_key) = Default::default();
+        Self {
+            terms,
+            side,
+            keys,
+            current,
+            pending: None,
+            their_secrets,
+            their_next_hash,
+            their_key,
+        }
     }
 
     pub fn terms(&self) -> &Terms {
@@ -195,7 +208,7 @@ impl Channel {
         let digests = pending.digests(&self.terms);
         let usable = presigned.filter(|presigned| {
             presigned.guess == digests.guess
-                && digests.check_splits(&self.terms.keys.guest, &presigned.splits).is_ok()
+                && digests.check_splits(self.their_key(), &presigned.splits).is_ok()
         });
         let turn = usable.map_or_else(|| pending.turn(&self.terms), |_| Turn::Commitment);
         let step = self.parts(Turn::Unproposed, turn, pending).expect("a proposal has a part");
@@ -249,6 +262,10 @@ impl Channel {
         Ok(Progress { reply, completed: Some(self.complete(*pending, revocation)?) })
     }
 
+    fn their_key(&self) -> Verifier {
+        self.their_key.get((), || self.terms.keys[self.side.other()].verifier())
+    }
+
     fn position(&self) -> Position {
         let next = self.pending.as_ref().map(|pending| &pending.next);
         let parts = next.map(|it| (it.their_splits.is_some(), it.their_commitment.is_some()));
@@ -267,7 +284,7 @@ impl Channel {
             }
             (None, _) => return Err(Violation("a step for an update that was not proposed")),
         };
-        let their_key = &self.terms.keys[self.side.other()];
+        let their_key = self.their_key();
         if let (None, Some(splits)) = (&pending.next.their_splits, step.splits) {
             pending.digests(&self.terms).check_splits(their_key, &splits)?;
             pending.next.their_splits = Some(splits);

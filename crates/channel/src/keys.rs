@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::{Secret, SignKey};
 use tallyfern_wire::{RevocationSecret, StateNumber};
 
-use crate::shachain;
+use crate::shachain::Stretches;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ChannelKeys {
@@ -15,6 +15,8 @@ pub struct ChannelKeys {
     /// Costs a curve multiplication, which loading thousands of idle channels should not pay.
     #[serde(skip)]
     signer: OnceLock<SignKey>,
+    #[serde(skip)]
+    stretches: Stretches,
 }
 
 impl ChannelKeys {
@@ -25,7 +27,7 @@ impl ChannelKeys {
 
     /// For a side that must be able to find its payouts without `seed`.
     pub fn with_signer(seed: Secret, signing_secret: Secret) -> Self {
-        Self { seed, signing_secret, signer: OnceLock::new() }
+        Self { seed, signing_secret, signer: OnceLock::new(), stretches: Stretches::default() }
     }
 
     /// Owns everything that the channel pays this side.
@@ -38,7 +40,7 @@ impl ChannelKeys {
     }
 
     pub fn revocation_secret(&self, state: StateNumber) -> RevocationSecret {
-        shachain::secret(&self.seed.derive("shachain seed", &[]), state)
+        self.stretches.secret(|| self.seed.derive("shachain seed", &[]), state)
     }
 
     /// Names the channel's records at towers. It follows from the key that signs, so that a backup

@@ -4,6 +4,7 @@ mod changes;
 mod channel;
 pub mod closing;
 mod keys;
+mod memo;
 mod mirror;
 mod open;
 pub mod records;

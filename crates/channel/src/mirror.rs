@@ -64,8 +64,8 @@ impl Channel {
         let own =
             agreed.their_commitment.ok_or(Violation("a backup lacks this wallet's signature"))?;
         let signed = [
-            (&terms.keys.guest, Side::Host, &own, agreed.their_splits),
-            (&terms.keys.host, Side::Guest, &host_commitment, host_splits),
+            (terms.keys.guest.verifier(), Side::Host, &own, agreed.their_splits),
+            (terms.keys.host.verifier(), Side::Guest, &host_commitment, host_splits),
         ];
         for (key, publisher, commitment, splits) in signed {
             digests.check_commitment(key, publisher, commitment)?;

@@ -125,7 +125,10 @@ impl Draft {
         let old_key = self.old_keys.iter().map(|(_, theirs)| theirs);
         let keys = old_key.chain(self.theirs.coins.iter().map(|coin| &coin.key));
         let digests = self.funding.input_digests(Side::Host);
-        require(all_verify(keys, &digests, &host), "an input's signature is wrong or missing")?;
+        require(
+            all_verify(keys.map(VerifyKey::verifier), &digests, &host),
+            "an input's signature is wrong or missing",
+        )?;
         let (funded, guest) = self.sign_inputs(commitment)?;
         Ok((funded, self.funding.signed(Sides { host, guest })))
     }
@@ -171,9 +174,9 @@ impl Draft {
     /// R9: before this side signs the other's commitment.
     fn take_splits(&mut self, splits: Option<SplitSignatures>) -> Result<(), Violation> {
         require(splits.is_some() || !self.digests.has_splits(), "split signatures are missing")?;
-        splits
-            .iter()
-            .try_for_each(|given| self.digests.check_splits(&self.theirs.channel_key, given))?;
+        splits.iter().try_for_each(|given| {
+            self.digests.check_splits(self.theirs.channel_key.verifier(), given)
+        })?;
         self.their_splits = splits;
         Ok(())
     }
@@ -185,7 +188,7 @@ impl Draft {
     /// Inputs are signed only once this side can get its money out again.
     fn sign_inputs(&self, commitment: Signature) -> Result<(Funded, Vec<Signature>), Violation> {
         let given = CommitmentSignatures { commitment, second_stages: Vec::new() };
-        self.digests.check_commitment(&self.theirs.channel_key, self.side, &given)?;
+        self.digests.check_commitment(self.theirs.channel_key.verifier(), self.side, &given)?;
         let keys = self.old_keys.iter().map(|(own, _)| own).chain(&self.stake.coin_keys);
         let signatures =
             keys.zip(self.funding.input_digests(self.side)).map(|(key, d)| key.sign(d));

@@ -4,11 +4,29 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::{Secret, sha256};
 use tallyfern_wire::{RevocationSecret, StateNumber};
 
+use crate::memo::Memo;
+
 const INDEX_BITS: u32 = 48;
 /// States count up from 0, and BOLT 3's indexes count down from here.
 pub const LAST_STATE: StateNumber = (1 << INDEX_BITS) - 1;
 
-pub fn secret(seed: &Secret, state: StateNumber) -> RevocationSecret {
+/// Neighbouring states share all but this many of the 48 hashes from the seed.
+const STRETCH_BITS: u32 = 5;
+
+/// One's own secrets. It remembers where the stretches in use begin.
+#[derive(Clone, Default)]
+pub struct Stretches(Memo<StateNumber, RevocationSecret, 2>);
+
+impl Stretches {
+    /// `seed` must always give the same.
+    pub fn secret(&self, seed: impl FnOnce() -> Secret, state: StateNumber) -> RevocationSecret {
+        let last = state | ((1 << STRETCH_BITS) - 1);
+        let root = self.0.get(last, || secret(&seed(), last));
+        descend(root.0, STRETCH_BITS, LAST_STATE - state)
+    }
+}
+
+fn secret(seed: &Secret, state: StateNumber) -> RevocationSecret {
     descend(seed.0, INDEX_BITS, LAST_STATE - state)
 }
 
@@ -95,6 +113,14 @@ mod tests {
         ];
         for (seed, index, expected) in vectors {
             assert_eq!(secret(&Secret([seed; 32]), LAST_STATE - index), from_hex(expected));
+        }
+    }
+
+    #[test]
+    fn remembered_stretches_give_the_same_secrets_in_any_order() {
+        let (seed, stretches) = (Secret([5; 32]), Stretches::default());
+        for state in (0..200).chain([LAST_STATE, 31, 1 << 40, 32, 0]) {
+            assert_eq!(stretches.secret(|| seed, state), secret(&seed, state));
         }
     }
 

@@ -4,7 +4,7 @@ use std::iter::repeat;
 
 use bitcoin::hashes::Hash;
 use tallyfern_wire::channel::{CommitmentSignatures, Side, Sides, SplitSignatures};
-use tallyfern_wire::crypto::{SignKey, Signature, VerifyKey};
+use tallyfern_wire::crypto::{SignKey, Signature, Verifier};
 
 use crate::tx::Commitment;
 use crate::{State, Terms, Violation, require};
@@ -48,7 +48,7 @@ impl Digests {
         }
     }
 
-    pub fn check_splits(&self, key: &VerifyKey, given: &SplitSignatures) -> Result<(), Violation> {
+    pub fn check_splits(&self, key: Verifier, given: &SplitSignatures) -> Result<(), Violation> {
         let digests = self.splits.ok_or(Violation("split signatures for a state without holds"))?;
         let valid =
             all_verify(repeat(key), &[digests.host, digests.guest], &[given.host, given.guest]);
@@ -57,7 +57,7 @@ impl Digests {
 
     pub fn check_commitment(
         &self,
-        key: &VerifyKey,
+        key: Verifier,
         publisher: Side,
         given: &CommitmentSignatures,
     ) -> Result<(), Violation> {
@@ -68,8 +68,8 @@ impl Digests {
     }
 }
 
-pub(crate) fn all_verify<'a>(
-    keys: impl Iterator<Item = &'a VerifyKey>,
+pub(crate) fn all_verify(
+    keys: impl Iterator<Item = Verifier>,
     digests: &[Digest],
     signatures: &[Signature],
 ) -> bool {

@@ -8,6 +8,8 @@ use tallyfern_wire::channel::{
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::{Amount, RevocationHash, StateNumber};
 
+use crate::tx::path::Tweaks;
+
 /// What never changes in a channel.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
@@ -20,6 +22,8 @@ pub struct Terms {
     /// The funding output's Taproot key. It follows from `keys`, but at the cost of a tweak.
     pub funding_key: VerifyKey,
     pub penalty_window: u16,
+    #[serde(skip)]
+    pub(crate) tweaks: Tweaks,
 }
 
 /// What both commitments with one state number pay.

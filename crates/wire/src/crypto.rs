@@ -149,10 +149,24 @@ impl VerifyKey {
         XOnlyPublicKey::from_slice(&self.0).ok()
     }
 
+    pub fn verifier(&self) -> Verifier {
+        Verifier(self.point())
+    }
+
     #[must_use]
     pub fn verifies(&self, digest: [u8; 32], signature: &Signature) -> bool {
-        let (Some(key), Ok(signature)) =
-            (self.point(), schnorr::Signature::from_slice(&signature.0))
+        self.verifier().verifies(digest, signature)
+    }
+}
+
+/// A parsed key, which saves a square root at each use. One that is off the curve verifies nothing.
+#[derive(Clone, Copy)]
+pub struct Verifier(Option<XOnlyPublicKey>);
+
+impl Verifier {
+    #[must_use]
+    pub fn verifies(&self, digest: [u8; 32], signature: &Signature) -> bool {
+        let (Some(key), Ok(signature)) = (self.0, schnorr::Signature::from_slice(&signature.0))
         else {
             return false;
         };

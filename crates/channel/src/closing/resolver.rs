@@ -32,7 +32,7 @@ pub(super) enum Allowance {
 pub(super) struct Resolver<'a> {
     pub closing: Closing<'a>,
     pub chain: ChainView<'a>,
-    pub scripts: Scripts,
+    pub scripts: Scripts<'a>,
     pub out: Resolution,
     /// What this side's coins would add up to if the chain were free.
     won: Amount,

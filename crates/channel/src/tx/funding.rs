@@ -12,7 +12,7 @@ use tallyfern_wire::{Amount, Tag, codec};
 
 use super::coins::coin_digest;
 use super::fees::{COIN_INPUT_VBYTES, FRAME_VBYTES, OUTPUT_VBYTES, PREPAID_FEE_RATE, reserve};
-use super::path::{Path, input, leaf_hash, output, transaction};
+use super::path::{Path, Tweaks, input, leaf_hash, output, transaction};
 use super::scripts::{Scripts, funding_leaf, pay_to};
 use crate::{State, Terms};
 
@@ -128,9 +128,9 @@ impl Funding {
         let agreed = codec::encode(&(kind, penalty_window, sides, old.map(|old| old.state)));
         let seal = output(0, ScriptBuf::new_op_return(digest("first state", &[&agreed])));
         let tx = transaction(0, inputs, [vec![channel], change, vec![seal]].concat());
-        let funding = OutPoint::new(tx.compute_txid(), 0);
+        let (funding, tweaks) = (OutPoint::new(tx.compute_txid(), 0), Tweaks::default());
         Ok(Self {
-            terms: Terms { kind, funding, capacity, keys, funding_key, penalty_window },
+            terms: Terms { kind, funding, capacity, keys, funding_key, penalty_window, tweaks },
             tx,
             spent,
             old: old.map(|old| funding_path(&old.terms.keys)),
@@ -218,7 +218,7 @@ fn check(
 }
 
 pub(super) fn funding_path(keys: &Sides<VerifyKey>) -> Path {
-    Path::taproot(funding_leaf(keys), &[])
+    Path::taproot(funding_leaf(keys), &[], None)
 }
 
 /// A hash of a funding script's keys and its outpoint, which only the two sides know until it is
@@ -250,7 +250,7 @@ impl Terms {
             && self.penalty_window > 0
     }
 
-    pub(crate) fn scripts(&self) -> Scripts {
-        Scripts { keys: self.keys, penalty_window: self.penalty_window }
+    pub(crate) fn scripts(&self) -> Scripts<'_> {
+        Scripts { keys: self.keys, penalty_window: self.penalty_window, tweaks: Some(&self.tweaks) }
     }
 }

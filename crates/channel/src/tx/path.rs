@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use bitcoin::hashes::Hash;
 use bitcoin::key::TapTweak;
-use bitcoin::secp256k1::XOnlyPublicKey;
+use bitcoin::secp256k1::{Parity, XOnlyPublicKey};
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::taproot::{LeafVersion, TAPROOT_LEAF_TAPSCRIPT};
 use bitcoin::transaction::Version;
@@ -14,7 +14,14 @@ use bitcoin::{
 };
 use tallyfern_wire::Amount;
 use tallyfern_wire::channel::Sides;
-use tallyfern_wire::crypto::{SECP, Signature};
+use tallyfern_wire::crypto::{SECP, Signature, VerifyKey};
+
+use super::scripts::pay_to;
+use crate::memo::Memo;
+
+/// Output keys by their tree's root. A phone builds each output several times: to foresee it, to
+/// sign it, and for its towers' records. These are the usual outputs of two states.
+pub(crate) type Tweaks = Memo<TapNodeHash, (VerifyKey, Parity), 8>;
 
 /// BIP 341's point with no known secret, which rules out key-path spends.
 static UNSPENDABLE: LazyLock<XOnlyPublicKey> = LazyLock::new(|| {
@@ -35,14 +42,18 @@ impl Path {
         Self { script_pubkey: script.to_p2wsh(), script, control: None }
     }
 
-    /// Costs one Taproot tweak. `siblings` run from the leaf to the root.
-    pub fn taproot(script: ScriptBuf, siblings: &[TapNodeHash]) -> Self {
+    /// Costs one Taproot tweak, unless `tweaks` has it. `siblings` run from the leaf to the root.
+    pub fn taproot(script: ScriptBuf, siblings: &[TapNodeHash], tweaks: Option<&Tweaks>) -> Self {
         let root = siblings.iter().copied().fold(leaf_node(&script), TapNodeHash::from_node_hashes);
-        let (key, parity) = UNSPENDABLE.tap_tweak(&SECP, Some(root));
+        let tweak = || {
+            let (key, parity) = UNSPENDABLE.tap_tweak(&SECP, Some(root));
+            (VerifyKey(key.serialize()), parity)
+        };
+        let (key, parity) = tweaks.map_or_else(tweak, |known| known.get(root, tweak));
         let mut control = vec![TAPROOT_LEAF_TAPSCRIPT | parity.to_u8()];
         control.extend(UNSPENDABLE.serialize());
         control.extend(siblings.iter().flat_map(|node| node.to_byte_array()));
-        Self { script, script_pubkey: ScriptBuf::new_p2tr_tweaked(key), control: Some(control) }
+        Self { script, script_pubkey: pay_to(&key), control: Some(control) }
     }
 
     pub fn output(&self, value: Amount) -> TxOut {

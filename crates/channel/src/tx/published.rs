@@ -34,13 +34,13 @@ fn funding_keys(input: &TxIn) -> Option<Sides<VerifyKey>> {
 pub(crate) struct Outline<'a> {
     pub tx: &'a Transaction,
     pub txid: Txid,
-    pub scripts: Scripts,
+    pub scripts: Scripts<'a>,
     pub publisher: Side,
     pub number: StateNumber,
 }
 
 impl<'a> Outline<'a> {
-    pub fn read(tx: &'a Transaction, scripts: Scripts) -> Option<Self> {
+    pub fn read(tx: &'a Transaction, scripts: Scripts<'a>) -> Option<Self> {
         let number = read_number(&scripts.keys, tx)?;
         let paid_at_once = &tx.output.get(OTHER_BALANCE as usize)?.script_pubkey;
         let other = [Side::Host, Side::Guest]
@@ -51,7 +51,10 @@ impl<'a> Outline<'a> {
 
     /// Takes the keys from the witness.
     pub fn read_signed(tx: &'a Transaction, penalty_window: u16) -> Option<Self> {
-        Self::read(tx, Scripts { keys: funding_keys(tx.input.first()?)?, penalty_window })
+        Self::read(
+            tx,
+            Scripts { keys: funding_keys(tx.input.first()?)?, penalty_window, tweaks: None },
+        )
     }
 
     pub fn outpoint(&self, index: u32) -> OutPoint {

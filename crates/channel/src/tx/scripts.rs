@@ -11,13 +11,14 @@ use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::deadlines::{hold_timeout, trunk_timeout};
 use tallyfern_wire::{Height, RevocationHash};
 
-use super::path::{Path, leaf_node, output};
+use super::path::{Path, Tweaks, leaf_node, output};
 
 /// What every script of one channel is made from.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Scripts {
+pub(crate) struct Scripts<'a> {
     pub keys: Sides<VerifyKey>,
     pub penalty_window: u16,
+    pub tweaks: Option<&'a Tweaks>,
 }
 
 /// When an output may be spent without its secret.
@@ -43,7 +44,7 @@ pub(crate) fn funding_leaf(keys: &Sides<VerifyKey>) -> ScriptBuf {
     both_sign(Builder::new(), keys)
 }
 
-impl Scripts {
+impl<'a> Scripts<'a> {
     pub fn pay_to(&self, side: Side) -> ScriptBuf {
         pay_to(&self.keys[side])
     }
@@ -59,11 +60,11 @@ impl Scripts {
 
     /// The path from a vault with holds to its split.
     pub fn vault_split(&self, publisher: Side, revocation: &RevocationHash) -> Path {
-        Path::taproot(self.split_leaf(), &[leaf_node(&self.penalty_leaf(publisher, revocation))])
+        self.taproot(self.split_leaf(), &[leaf_node(&self.penalty_leaf(publisher, revocation))])
     }
 
     pub fn vault_penalty(&self, publisher: Side, revocation: &RevocationHash) -> Path {
-        Path::taproot(self.penalty_leaf(publisher, revocation), &[leaf_node(&self.split_leaf())])
+        self.taproot(self.penalty_leaf(publisher, revocation), &[leaf_node(&self.split_leaf())])
     }
 
     pub fn claim_penalty(
@@ -72,7 +73,7 @@ impl Scripts {
         revocation: &RevocationHash,
         hint: TapNodeHash,
     ) -> Path {
-        Path::taproot(self.penalty_leaf(publisher, revocation), &[hint])
+        self.taproot(self.penalty_leaf(publisher, revocation), &[hint])
     }
 
     pub fn lock_wait(&self, kind: ChannelKind, lock: &Lock) -> Wait {
@@ -97,7 +98,7 @@ impl Scripts {
         publisher: Side,
         revocation: &RevocationHash,
         claim: &ClaimLock,
-    ) -> ClaimLeaves {
+    ) -> ClaimLeaves<'a> {
         let end = |builder, taker: Side| match taker == publisher {
             true => both_sign(builder, &self.keys),
             false => one_signs(builder, &self.keys[taker]),
@@ -107,7 +108,12 @@ impl Scripts {
             success: end(preimages, Side::Guest),
             timeout: end(wait_for(Builder::new(), claim_wait(claim)), Side::Host),
             penalty: leaf_node(&self.penalty_leaf(publisher, revocation)),
+            tweaks: self.tweaks,
         }
+    }
+
+    fn taproot(&self, leaf: ScriptBuf, siblings: &[TapNodeHash]) -> Path {
+        Path::taproot(leaf, siblings, self.tweaks)
     }
 
     fn split_leaf(&self) -> ScriptBuf {
@@ -143,13 +149,14 @@ pub(crate) fn claim_wait(claim: &ClaimLock) -> Wait {
 }
 
 /// The tree ((success, timeout), penalty).
-pub(crate) struct ClaimLeaves {
+pub(crate) struct ClaimLeaves<'a> {
     success: ScriptBuf,
     timeout: ScriptBuf,
     penalty: TapNodeHash,
+    tweaks: Option<&'a Tweaks>,
 }
 
-impl ClaimLeaves {
+impl ClaimLeaves<'_> {
     /// All that a penalty needs to know of the lock.
     pub fn hint(&self) -> TapNodeHash {
         TapNodeHash::from_node_hashes(leaf_node(&self.success), leaf_node(&self.timeout))
@@ -161,7 +168,7 @@ impl ClaimLeaves {
             Side::Guest => (self.success, self.timeout),
             Side::Host => (self.timeout, self.success),
         };
-        Path::taproot(own, &[leaf_node(&other), self.penalty])
+        Path::taproot(own, &[leaf_node(&other), self.penalty], self.tweaks)
     }
 }
 
