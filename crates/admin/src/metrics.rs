@@ -146,7 +146,7 @@ impl Page<'_> {
         }
         let waits = &leader.wake_to_paid;
         let bounds =
-            Latencies::BOUNDS_MS.map(|ms| ms as f64 / 1000.0).into_iter().chain([f64::MAX]);
+            Latencies::BOUNDS_MS.map(|ms| ms as f64 / 1000.0).into_iter().chain([f64::INFINITY]);
         let buckets: Vec<_> = bounds.zip(waits.counts).collect();
         let help = "From a phone's hello until all that waited for it is decided.";
         self.metric("wake_to_paid_seconds", help, MetricType::Histogram)?

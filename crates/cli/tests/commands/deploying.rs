@@ -147,9 +147,16 @@ async fn no_payment_is_lost_or_refunded_while_nodes_are_restarted_replaced_and_a
         wipe(&shell, "tower-1");
         shell.ok("deploy apply");
 
-        shell.ok("deploy host 127.0.0.6");
-        eventually(|| shell.feed("deploy move-tower tower-2 127.0.0.6 --key signing.key", ""));
-        shell.fails("deploy move-tower tower-1 127.0.0.3 --key signing.key", 1, "cannot be spared");
+        shell.ok(&format!("deploy host {}", shell.host(6)));
+        eventually(|| {
+            shell
+                .feed(&format!("deploy move-tower tower-2 {} --key signing.key", shell.host(6)), "")
+        });
+        shell.fails(
+            &format!("deploy move-tower tower-1 {} --key signing.key", shell.host(3)),
+            1,
+            "cannot be spared",
+        );
         shell.ok("deploy apply");
         shell.ok("deploy add-tower group-0 --key signing.key");
         shell.ok("deploy add-relay --key signing.key");

@@ -267,12 +267,17 @@ pub fn assert_all_end(processes: &[i32]) {
 }
 
 /// A deployment on four loopback hosts. Its nodes are stopped when it is dropped.
-pub struct Rehearsal(Shell);
+pub struct Rehearsal(Shell, [u8; 2]);
 
 impl Rehearsal {
+    /// Each has addresses of its own, as nothing keeps a port for a node that is down.
+    pub fn host(&self, number: u8) -> String {
+        format!("127.{}.{}.{number}", self.1[0].max(1), self.1[1])
+    }
+
     pub fn start(options: &str) -> Self {
-        let shell = Self(Shell::new());
-        std::fs::write(shell.path("hosts.txt"), "127.0.0.2\n127.0.0.3\n127.0.0.4\n127.0.0.5\n")
+        let shell = Self(Shell::new(), rand::random());
+        std::fs::write(shell.path("hosts.txt"), [2, 3, 4, 5].map(|it| shell.host(it)).join("\n"))
             .unwrap();
         shell.ok(&format!("deploy init hosts.txt --key signing.key --rehearsal {options}"));
         shell.ok("deploy apply");

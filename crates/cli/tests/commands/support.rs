@@ -83,6 +83,10 @@ fn every_node_serves_on_loopback_and_only_to_its_token() {
                 .ok_or(folder.into())
         });
         assert!(ask("GET /metrics", &token).contains("\ntallyfern_height "));
+        assert_eq!(
+            ask("GET /metrics", &token).contains(r#"{le="+Inf"}"#),
+            folder.contains("relay")
+        );
         for (line, code) in [("POST /status", "405"), ("GET /", "404"), ("GET /payments/7", "400")]
         {
             assert_eq!(&ask(line, &token)[9..12], code);

@@ -38,6 +38,11 @@ impl Hosts {
         (host.parse().unwrap_or(Ipv4Addr::UNSPECIFIED), port).into()
     }
 
+    /// A port can be free on one loopback address, and taken on another.
+    pub(super) fn free_port_of(host: &str) -> SocketAddr {
+        (host.parse().ok().filter(Ipv4Addr::is_loopback).unwrap_or(Ipv4Addr::LOCALHOST), 0).into()
+    }
+
     /// In the order of [`Shape::nodes`]. Hosts take turns, so neighbours never share one: the
     /// replicas of a relay, and the towers of a group.
     pub(super) fn place(&self, shape: &Shape) -> anyhow::Result<Vec<Addresses>> {
@@ -59,7 +64,7 @@ impl Hosts {
             };
             let mut address = || -> anyhow::Result<SocketAddr> {
                 let port = match self.first_port {
-                    0 => free.any()?.port(),
+                    0 => free.take(Self::free_port_of(host))?.port(),
                     _ => ports.next().context("the ports run past 65535")?,
                 };
                 Ok(Self::listen_on(host, port))

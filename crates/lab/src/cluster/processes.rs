@@ -186,7 +186,7 @@ fn replace_with_copy(target: &Path, source: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn last_line(log: &Path) -> io::Result<String> {
+pub(super) fn last_line(log: &Path) -> io::Result<String> {
     let mut file = File::open(log)?;
     file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
     let mut tail = Vec::new();

@@ -134,12 +134,12 @@ impl Deployment {
 
     /// For a node that the shape has just got.
     fn insert(&mut self, node: Node, host: &str) -> anyhow::Result<()> {
-        let public = Hosts::listen_on(host, self.state.next_port()?);
+        let public = Hosts::listen_on(host, self.state.next_port(host)?);
         let at = Addresses { host: Some(host.into()), public, private: None, admin: None };
         let place = self.state.plan.place_of(node);
         self.state.plan.addresses.insert(place, at);
         if matches!(node, Node::Replica(..)) {
-            let private = Hosts::listen_on(host, self.state.next_port()?);
+            let private = Hosts::listen_on(host, self.state.next_port(host)?);
             self.state.plan.addresses_mut(node).private = Some(private);
         }
         self.state.settle(node)

@@ -115,7 +115,7 @@ impl State {
     }
 
     /// No two nodes have a port in common, so one machine can tunnel to them all.
-    pub(super) fn next_port(&self) -> anyhow::Result<u16> {
+    pub(super) fn next_port(&self, host: &str) -> anyhow::Result<u16> {
         let addresses =
             self.plan.addresses.iter().flat_map(|at| [Some(at.public), at.private, at.admin]);
         let taken: Vec<_> = addresses.flatten().map(|address| address.port()).collect();
@@ -128,7 +128,7 @@ impl State {
         }
         let mut free = Reservations::default();
         loop {
-            let port = free.any()?.port();
+            let port = free.take(Hosts::free_port_of(host))?.port();
             if !taken.contains(&port) {
                 return Ok(port);
             }
@@ -142,7 +142,7 @@ impl State {
             .plan
             .addresses_of(node)
             .admin
-            .map_or_else(|| self.next_port(), |it| Ok(it.port()))?;
+            .map_or_else(|| self.next_port(&machine.name), |it| Ok(it.port()))?;
         let at = self.plan.addresses_mut(node);
         let admin_ip = machine.private.or(machine.loopback()).unwrap_or(Ipv4Addr::LOCALHOST);
         at.admin = Some((admin_ip, port).into());

@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::make_folder;
 use crate::cluster::Folder;
-use crate::cluster::processes::command;
+use crate::cluster::processes::{command, last_line};
 use crate::script::Node;
 
 /// The node has it as its standard input, locked. So an id in a locked file is never a stranger's.
@@ -34,9 +34,21 @@ pub(super) fn start(folder: &Folder, node: Node, program: &Path) -> anyhow::Resu
     Ok(())
 }
 
+/// Held by the node.
+fn locked_pid_file(folder: &Folder, node: Node) -> Option<File> {
+    File::open(pid_path(folder, node)).ok().filter(|file| file.try_lock().is_err())
+}
+
+/// The last line of its log, if it has ended.
+pub(super) fn cause_of_end(folder: &Folder, node: Node) -> Option<String> {
+    locked_pid_file(folder, node)
+        .is_none()
+        .then(|| last_line(&folder.log(node)).unwrap_or_default())
+}
+
 pub(super) fn stop(folder: &Folder, node: Node) -> anyhow::Result<()> {
     let path = pid_path(folder, node);
-    if let Some(file) = File::open(&path).ok().filter(|file| file.try_lock().is_err()) {
+    if let Some(file) = locked_pid_file(folder, node) {
         let id = fs::read_to_string(&path)?.parse().ok().and_then(Pid::from_raw);
         kill_process(
             id.with_context(|| format!("{} has no process id", path.display()))?,

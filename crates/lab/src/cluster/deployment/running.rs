@@ -14,6 +14,8 @@ use super::{Deployment, Shell, rehearsal};
 use crate::cluster::Stage;
 use crate::script::Node;
 
+const POLL_PAUSE: Duration = Duration::from_millis(250);
+
 /// One command's work on the hosts. Each call can be repeated after a failure.
 pub struct Operation<'a> {
     pub deployment: &'a Deployment,
@@ -145,8 +147,29 @@ impl Operation<'_> {
                 .flat_map(Report::problems)
                 .collect()
         };
-        let waited = self.deployment.network().wait_until(self.patience, problems).await;
-        waited.map(drop).with_context(|| format!("not well after {:?}", self.patience))
+        let network = self.deployment.network();
+        tokio::select! {
+            waited = network.wait_until(self.patience, problems) => {
+                waited.map(drop).with_context(|| format!("not well after {:?}", self.patience))
+            }
+            ended = self.first_to_end(nodes), if self.deployment.state.site.is_rehearsal => Err(ended),
+        }
+    }
+
+    /// Nothing restarts a rehearsal's node, so there is no use in waiting for one.
+    async fn first_to_end(&self, nodes: &[Node]) -> anyhow::Error {
+        loop {
+            for &node in nodes {
+                let folder = self.deployment.host_folder(self.deployment.host(node));
+                if let Some(cause) = rehearsal::cause_of_end(&folder, node) {
+                    return anyhow::anyhow!(
+                        "{node} has ended; the last line of {}: {cause}",
+                        folder.log(node).display()
+                    );
+                }
+            }
+            tokio::time::sleep(POLL_PAUSE).await;
+        }
     }
 
     /// Until then a relay takes payments for another, but cannot deliver them.
