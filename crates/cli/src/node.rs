@@ -1,6 +1,6 @@
 //! `chain`, `relay` and `tower`: one node from its config file.
 
-use std::num::NonZeroU8;
+use std::num::{NonZeroU8, NonZeroUsize};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -14,7 +14,7 @@ pub struct Options {
     /// The node's TOML file. Relative paths in it count from its folder.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Threads that serve connections.
+    /// Threads that serve the chain's connections. Relays and towers choose their own.
     #[arg(long, env = "TALLYFERN_THREADS", default_value = "2")]
     threads: NonZeroU8,
     /// How the log on standard error is written.
@@ -23,29 +23,36 @@ pub struct Options {
 }
 
 pub fn chain(options: &Options) -> anyhow::Result<ExitCode> {
-    serve(options, tallyfern_chain::run(tallyfern_chain::Config::read(&options.config)?))
+    let config = tallyfern_chain::Config::read(&options.config)?;
+    serve(options, || block_on(options.threads.into(), tallyfern_chain::run(config)))
 }
 
 pub fn tower(options: &Options) -> anyhow::Result<ExitCode> {
-    serve(options, tallyfern_tower::run(tallyfern_tower::Config::read(&options.config)?))
+    let config = tallyfern_tower::Config::read(&options.config)?;
+    serve(options, || block_on(NonZeroUsize::MIN, tallyfern_tower::run(config)))
 }
 
 pub fn relay(options: &Options) -> anyhow::Result<ExitCode> {
-    serve(options, tallyfern_relay::run(tallyfern_relay::Config::read(&options.config)?))
+    let config = tallyfern_relay::Config::read(&options.config)?;
+    serve(options, || tallyfern_relay::run(config))
 }
 
-/// No signal is handled: all that a node has acknowledged is on disk, so any end is a clean one.
-fn serve(
-    options: &Options,
+fn block_on(
+    threads: NonZeroUsize,
     node: impl Future<Output = anyhow::Result<()>>,
-) -> anyhow::Result<ExitCode> {
-    process::start_logging_as(options.log_format, LevelFilter::INFO);
-    process::raise_open_file_limit()?;
-    let runtime = process::runtime(options.threads.into())?;
+) -> anyhow::Result<()> {
+    let runtime = process::runtime(threads)?;
     let outcome = runtime.block_on(node);
     // A failed node must exit even if one of its threads is stuck on the disk.
     runtime.shutdown_background();
-    match (outcome, options.log_format) {
+    outcome
+}
+
+/// No signal is handled: all that a node has acknowledged is on disk, so any end is a clean one.
+fn serve(options: &Options, node: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<ExitCode> {
+    process::start_logging_as(options.log_format, LevelFilter::INFO);
+    process::raise_open_file_limit()?;
+    match (node(), options.log_format) {
         (Err(error), LogFormat::Json) => {
             tracing::error!(error = format!("{error:#}"), "the node has stopped");
             Ok(ExitCode::FAILURE)

@@ -4,6 +4,7 @@ mod budget;
 mod connection;
 mod dial;
 mod event;
+pub mod event_loop;
 mod framing;
 mod limits;
 mod listen;

@@ -66,4 +66,10 @@ impl Limits {
             keep_alive: Some(Duration::from_millis(250)),
         }
     }
+
+    /// Nobody waits for one tower, and there are thousands of such links, so they are quieter.
+    pub const fn towers() -> Self {
+        let (idle_timeout, keep_alive) = (Duration::from_secs(6), Some(Duration::from_secs(2)));
+        Self { idle_timeout, keep_alive, ..Self::servers() }
+    }
 }

@@ -10,6 +10,7 @@ use snow::HandshakeState;
 use tallyfern_wire::crypto::{DhKey, DhPublic};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::budget::Budget;
@@ -28,6 +29,9 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// Replaces `HELLO_TIMEOUT` while others wait for a place. Message 1 travels right behind TCP's
 /// own handshake, so this need not cover a round trip.
 const CROWDED_HELLO_TIMEOUT: Duration = Duration::from_millis(250);
+/// With this many handshakes waiting, as after a failover, more threads do their cryptography.
+const RUSH_HANDSHAKES: usize = 64;
+const RUSH_THREADS: usize = 4;
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 
 #[derive(Debug, thiserror::Error)]
@@ -53,6 +57,7 @@ pub struct Listener {
     limits_for: LimitsFor,
     pending: Arc<Semaphore>,
     crowded: Notify,
+    rush_threads: Semaphore,
     rooms: Mutex<HashMap<Limits, Room>>,
 }
 
@@ -76,7 +81,20 @@ impl Listener {
     pub fn new(switchboard: Switchboard, key: Arc<DhKey>, limits_for: LimitsFor) -> Arc<Self> {
         let pending = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
         let (crowded, rooms) = Default::default();
-        Arc::new(Self { switchboard, key, limits_for, pending, crowded, rooms })
+        let rush_threads = Semaphore::new(RUSH_THREADS);
+        Arc::new(Self { switchboard, key, limits_for, pending, crowded, rush_threads, rooms })
+    }
+
+    async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        if MAX_PENDING_HANDSHAKES - self.pending.available_permits() < RUSH_HANDSHAKES {
+            return work();
+        }
+        let _thread = self.rush_threads.acquire().await;
+        match spawn_blocking(work).await {
+            Ok(result) => result,
+            // The runtime is ending, and this task with it.
+            Err(_) => std::future::pending().await,
+        }
     }
 
     pub async fn accept_all(self: Arc<Self>, socket: TcpListener) {
@@ -125,13 +143,16 @@ impl Listener {
     }
 
     async fn shake_hands(
-        &self,
+        self: &Arc<Self>,
         stream: TcpStream,
         place: OwnedSemaphorePermit,
     ) -> Option<(Connection, Result<Box<Session>, CloseCause>, OwnedSemaphorePermit)> {
         let mut socket = Socket::new(stream, self.switchboard.meter()).ok()?;
         let admitted = match self.read_message_1(&mut socket).await? {
-            Ok(message) if self.switchboard.is_accepting() => self.admit(&message),
+            Ok(message) if self.switchboard.is_accepting() => {
+                let listener = self.clone();
+                self.compute(move || listener.admit(&message)).await
+            }
             Err(CloseCause::VersionMismatch { .. }) => Err(Opening::OtherVersion),
             Ok(_) | Err(_) => return None,
         };
@@ -145,7 +166,7 @@ impl Listener {
         let connection = self.switchboard.register(limits, Some(budget));
         self.switchboard.report(Event::Accepted { connection: connection.id, peer, hello }).await;
         drop(place);
-        let session = answer(&connection, socket, handshake).await;
+        let session = answer(self, &connection, socket, handshake).await;
         Some((connection, session, seat))
     }
 
@@ -181,6 +202,7 @@ impl Listener {
 
 /// Waits for the owner's first frame, and seals as much of it as fits into message 2.
 async fn answer(
+    listener: &Listener,
     connection: &Connection,
     mut socket: Socket,
     mut handshake: HandshakeState,
@@ -204,10 +226,13 @@ async fn answer(
             return Err(CloseCause::PeerClosed);
         }
     };
-    let mut opening = Opening::Message2.start();
-    put_record(&mut opening, MESSAGE_2_OVERHEAD_BYTES + payload.len(), |out| {
-        handshake.write_message(&payload, out)
-    })
-    .map_err(|_| CloseCause::Corrupt)?;
-    Ok(Session::new(socket, handshake, BytesMut::new(), opening))
+    let seal = move || {
+        let mut opening = Opening::Message2.start();
+        put_record(&mut opening, MESSAGE_2_OVERHEAD_BYTES + payload.len(), |out| {
+            handshake.write_message(&payload, out)
+        })
+        .map_err(|_| CloseCause::Corrupt)?;
+        Ok(Session::new(socket, handshake, BytesMut::new(), opening))
+    };
+    listener.compute(seal).await
 }

@@ -1,12 +1,14 @@
 //! Runs the relay's logic on sockets, the chain and the replicated log, for as long as it leads.
 
 use std::collections::{HashMap, VecDeque};
+use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use tallyfern_admin::Remains;
 use tallyfern_chain::{ChainClient, ChainEvent};
+use tallyfern_net::event_loop::{self, Beat};
 use tallyfern_net::{self as net, Dial, Limits, LinkId, Switchboard};
 use tallyfern_replica::{self as replica, Replica};
 use tallyfern_wire::Amount;
@@ -17,8 +19,15 @@ use tokio::time::Instant;
 use crate::admin::Desk;
 use crate::{Config, Input, Node, Output, Relay, Sentry, Settings, remains};
 
-/// A turn takes inputs for this long at most, so that its answers are not held up by the next ones.
-const TURN: Duration = Duration::from_millis(2);
+/// A busy leader takes a turn this often. Each costs a round of replication whatever it carries, and
+/// a payment waits for about a dozen.
+const BEAT: Duration = Duration::from_millis(8);
+/// Nobody waits for a follower's refusals and receipts, so it sees to them together.
+const FOLLOWER_BEAT: Duration = Duration::from_millis(100);
+/// Sockets cost about as much again, so past this share of its thread the logic gets all of it.
+const BUSY_SHARE: f32 = 0.33;
+/// A turn takes this many at most, so that its answers are not held up by the next ones.
+const TURN_EVENTS: usize = 256;
 /// With this many turns uncommitted, the relay stops reading its sockets.
 const MAX_UNCOMMITTED_TURNS: usize = 256;
 /// The relay is overloaded once it has not got to the end of its inputs for this long.
@@ -30,7 +39,11 @@ const MIN_STALL_BLOCK: Duration = Duration::from_secs(1);
 const MAX_QUEUED_BROADCASTS: usize = 4096;
 
 /// Serves until storage fails.
-pub async fn run(config: Config) -> Result<()> {
+pub fn run(config: Config) -> Result<()> {
+    event_loop::run(BUSY_SHARE, serve(config))?
+}
+
+async fn serve(config: Config) -> Result<()> {
     let settings = config.settings()?;
     let (switchboard, net_events) = Switchboard::new();
     switchboard.set_accepting(false);
@@ -119,6 +132,22 @@ struct Term {
     remains: watch::Receiver<Option<Remains>>,
 }
 
+impl Term {
+    fn input_of(&self, event: net::Event) -> Option<Input> {
+        let links = self.links.as_ref()?;
+        Some(match event {
+            net::Event::Accepted { connection, peer, hello } => {
+                Input::Accepted { connection, peer, hello }
+            }
+            net::Event::Dialled { link, connection } => {
+                Input::Dialled { connection, node: *links.get(&link)? }
+            }
+            net::Event::Frame { connection, bytes } => Input::Frame { connection, bytes },
+            net::Event::Closed { connection, .. } => Input::Closed { connection },
+        })
+    }
+}
+
 impl Driver {
     fn now_ms(&self) -> u64 {
         self.started.elapsed().as_millis() as u64
@@ -131,6 +160,7 @@ impl Driver {
         looks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let (mut last_cursor, mut sentry) = (None, None);
         loop {
+            let is_idle = sentry.is_none();
             let block = async {
                 let Some((sentry, blocks)): &mut Option<(Sentry, mpsc::Receiver<_>)> = &mut sentry
                 else {
@@ -152,6 +182,7 @@ impl Driver {
                         self.perform(Output::Broadcast(packages));
                     }
                 }
+                () = event_loop::doze_until(Instant::now().into_std() + FOLLOWER_BEAT), if is_idle => {}
                 _ = looks.tick() => {
                     let state = self.replica.applied();
                     let cursor = Sentry::committed_cursor(&state)?;
@@ -172,9 +203,11 @@ impl Driver {
         let mut term = Term { relay, links: None, held: VecDeque::new(), proposals: 0, remains };
         self.desk.begin_term();
         let (mut wake_at_ms, mut behind_since) = (None, None);
+        let (mut beat, mut events) = (Beat::new(BEAT), Vec::new());
         loop {
             let wake_at = self.started + Duration::from_millis(wake_at_ms.unwrap_or(0));
-            let has_room = term.held.len() < MAX_UNCOMMITTED_TURNS;
+            let is_due = beat.is_due();
+            let has_room = is_due && term.held.len() < MAX_UNCOMMITTED_TURNS;
             tokio::select! {
                 biased;
                 event = self.replica_events.recv() => {
@@ -189,29 +222,31 @@ impl Driver {
                     self.desk.answer(question, &term.relay, *term.remains.borrow(), term.proposals);
                     continue;
                 }
+                () = beat.due_asleep(), if !is_due => continue,
                 Some(event) = blocks.recv(), if has_room => self.on_chain_event(&mut term, event),
-                Some(event) = self.net_events.recv(), if has_room => self.on_net_event(&mut term, event),
+                Some(event) = self.net_events.recv(), if has_room => events.push(event),
                 () = std::future::ready(()), if has_room && wake_at_ms.is_some_and(|ms| ms <= self.now_ms()) => {}
                 () = tokio::time::sleep_until(wake_at), if has_room && wake_at_ms.is_some() => {}
             }
-            let turn_ends = Instant::now() + TURN;
-            behind_since.get_or_insert(turn_ends);
-            while Instant::now() < turn_ends {
-                match blocks.try_recv().map_err(|_| self.net_events.try_recv()) {
-                    Ok(event) => self.on_chain_event(&mut term, event),
-                    Err(Ok(event)) => self.on_net_event(&mut term, event),
-                    Err(Err(_)) => {
-                        behind_since = None;
-                        break;
-                    }
+            let started = Instant::now();
+            while let Ok(event) = blocks.try_recv() {
+                self.on_chain_event(&mut term, event);
+                if started.elapsed() >= BEAT {
+                    break;
                 }
             }
+            events.extend(iter::from_fn(|| self.net_events.try_recv().ok()).take(TURN_EVENTS));
+            let is_behind = events.len() >= TURN_EVENTS || !blocks.is_empty();
+            behind_since = is_behind.then(|| behind_since.unwrap_or(started));
+            let inputs = events.drain(..).filter_map(|event| term.input_of(event)).collect();
+            term.relay.handle_all(self.now_ms(), inputs);
             if behind_since.is_some_and(|since| since.elapsed() >= OVERLOAD_AFTER)
                 || term.held.len() >= MAX_UNCOMMITTED_TURNS / 2
             {
                 term.relay.handle(self.now_ms(), Input::Overloaded);
             }
-            let turn = term.relay.poll(self.now_ms());
+            let polled_ms = self.now_ms();
+            let turn = term.relay.poll(polled_ms);
             turn.at_once.into_iter().for_each(|output| self.perform(output));
             if !turn.batch.is_empty() || !turn.after_commit.is_empty() {
                 term.proposals += 1;
@@ -220,6 +255,11 @@ impl Driver {
                 self.desk.on_proposed(term.proposals, turn.receipts);
             }
             wake_at_ms = turn.wake_at_ms;
+            if behind_since.is_none() && wake_at_ms.is_none_or(|ms| ms > polled_ms) {
+                beat.take();
+            } else {
+                tokio::task::yield_now().await;
+            }
         }
     }
 
@@ -235,7 +275,11 @@ impl Driver {
         term.relay.handle(self.now_ms(), Input::Chain(event));
         if term.links.is_none() && term.relay.is_ready() {
             let dial = |(node, addresses, peer_key)| {
-                let (own_key, limits) = (self.link_key.clone(), Limits::servers());
+                let own_key = self.link_key.clone();
+                let limits = match node {
+                    Node::Relay(_) => Limits::servers(),
+                    Node::Tower(_) => Limits::towers(),
+                };
                 let dial = Dial { addresses, own_key, peer_key, hello: Vec::new(), limits };
                 (self.switchboard.keep_dialling(dial), node)
             };
@@ -243,22 +287,6 @@ impl Driver {
             self.switchboard.set_accepting(true);
             tracing::info!(height = term.relay.cursor().height, "serving as the leader");
         }
-    }
-
-    fn on_net_event(&mut self, term: &mut Term, event: net::Event) {
-        let Some(links) = &term.links else { return };
-        let input = match event {
-            net::Event::Accepted { connection, peer, hello } => {
-                Input::Accepted { connection, peer, hello }
-            }
-            net::Event::Dialled { link, connection } => match links.get(&link) {
-                Some(&node) => Input::Dialled { connection, node },
-                None => return,
-            },
-            net::Event::Frame { connection, bytes } => Input::Frame { connection, bytes },
-            net::Event::Closed { connection, .. } => Input::Closed { connection },
-        };
-        term.relay.handle(self.now_ms(), input);
     }
 
     fn perform(&self, output: Output) {

@@ -1,7 +1,7 @@
 //! Runs a `Machine` on real sockets and a real disk.
 //!
-//! It has a thread of its own, so that a busy owner cannot delay heartbeats, and one for the disk,
-//! so that a slow fsync cannot.
+//! It has a thread of its own, so that a busy owner cannot delay heartbeats. That thread also writes:
+//! the machine is one of the event loop's tasks, which go on beside a slow fsync.
 
 mod links;
 
@@ -9,9 +9,11 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use tallyfern_net::event_loop::{self, Beat};
 use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedReceiver, UnboundedSender};
 use tokio::sync::{oneshot, watch};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
+use tokio::time::{Instant, MissedTickBehavior, interval};
+use tracing::Instrument;
 
 use crate::store::{DiskStore, Store};
 use crate::{
@@ -26,8 +28,8 @@ const MAX_INPUTS_PER_TURN: usize = 4096;
 /// A round of replication costs three fsyncs and a dozen wake-ups whatever it carries, so a busy
 /// leader starts one this often and no more.
 const ROUND_INTERVAL: Duration = Duration::from_millis(8);
-/// A leader that has been quiet may start this many rounds more without waiting.
-const SPARE_ROUNDS: u32 = 4;
+/// Payments wait this long too, so the operator should know.
+const SLOW_WRITE: Duration = Duration::from_millis(500);
 
 enum Command {
     Propose { term: u64, sequence: u64, batch: Batch },
@@ -83,8 +85,13 @@ impl Replica {
         let (own_store, span) = (store.clone(), tracing::Span::current());
         let thread = thread::Builder::new().name("replica".into()).spawn(move || {
             let _in_span = span.enter();
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            let result = runtime.block_on(run(&config, own_store, started, inbox, events, stands));
+            let (disk, writer) = Disk::new(own_store.clone());
+            let machine = run(config, (own_store, disk), started, inbox, events, stands);
+            let result = event_loop::run(event_loop::WRITER_SHARE, async {
+                let machine = tokio::spawn(machine.in_current_span());
+                writer.await;
+                machine.await.expect("the replica panicked")
+            })?;
             result.inspect_err(|error| tracing::error!("replica stopped: {error}"))
         })?;
         let replica =
@@ -136,25 +143,24 @@ fn identity(config: &Config) -> Identity {
 }
 
 async fn run(
-    config: &Config,
-    store: Arc<dyn Store>,
+    config: Config,
+    (store, mut disk): (Arc<dyn Store>, Disk),
     started: oneshot::Sender<()>,
     mut commands: UnboundedReceiver<Command>,
     events: Sender<Event>,
     standing: watch::Sender<Standing>,
 ) -> Result<(), Error> {
     let run = rand::random();
-    let mut machine = Machine::new(identity(config), store.clone(), run, Tuning::default())?;
-    let (mut links, mut arrivals) = Links::listen(config).await?;
-    let mut disk = Disk::start(store)?;
+    let mut machine = Machine::new(identity(&config), store, run, Tuning::default())?;
+    let (mut links, mut arrivals) = Links::listen(&config).await?;
     let _ = started.send(());
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut new_commands, mut new_arrivals) = (Vec::new(), Vec::new());
-    let mut next_round = Instant::now();
+    let mut rounds = Beat::new(ROUND_INTERVAL);
     loop {
         let Output { frames, write } = machine.poll()?;
-        write.into_iter().for_each(|write| disk.begin(write));
+        write.into_iter().for_each(|write| drop(disk.writes.send(write)));
         frames.into_iter().for_each(|(peer, frame)| links.send(peer, frame));
         tokio::select! {
             biased;
@@ -171,7 +177,7 @@ async fn run(
                 machine.written();
             }
             1.. = arrivals.recv_many(&mut new_arrivals, MAX_INPUTS_PER_TURN) => {}
-            () = gather(&mut commands, &mut new_commands, &mut next_round) => {}
+            () = gather(&mut commands, &mut new_commands, &mut rounds) => {}
         }
         for arrival in new_arrivals.drain(..) {
             links.handle(arrival, &mut machine)?;
@@ -187,47 +193,35 @@ async fn run(
 async fn gather(
     commands: &mut UnboundedReceiver<Command>,
     gathered: &mut Vec<Command>,
-    next_round: &mut Instant,
+    rounds: &mut Beat,
 ) {
-    if *next_round > Instant::now() {
-        sleep_until(*next_round).await;
-    }
+    rounds.due_awake().await;
     if commands.recv_many(gathered, MAX_INPUTS_PER_TURN).await == 0 {
         gathered.push(Command::Stop);
     }
-    *next_round =
-        (*next_round).max(Instant::now() - SPARE_ROUNDS * ROUND_INTERVAL) + ROUND_INTERVAL;
+    rounds.take();
 }
 
-/// The thread that writes.
+/// The machine's end of the writer.
 struct Disk {
-    /// `None` ends the thread.
-    writes: UnboundedSender<Option<Write>>,
+    writes: UnboundedSender<Write>,
     results: UnboundedReceiver<Result<(), Error>>,
-    thread: Option<JoinHandle<()>>,
 }
 
 impl Disk {
-    fn start(store: Arc<dyn Store>) -> Result<Self, Error> {
+    /// The writer blocks while it writes, and ends once the `Disk` is dropped.
+    fn new(store: Arc<dyn Store>) -> (Self, impl Future<Output = ()>) {
         let (writes, mut inbox) = mpsc::unbounded_channel();
         let (outbox, results) = mpsc::unbounded_channel();
-        let thread = thread::Builder::new().name("replica-disk".into()).spawn(move || {
-            while let Some(Some(Write { batch, sync })) = inbox.blocking_recv() {
+        let writer = async move {
+            while let Some(Write { batch, sync }) = inbox.recv().await {
+                let started = Instant::now();
                 let _ = outbox.send(store.write(&batch, sync));
+                if started.elapsed() >= SLOW_WRITE {
+                    tracing::warn!(took = ?started.elapsed(), bytes = batch.bytes(), "a slow write");
+                }
             }
-        })?;
-        Ok(Self { writes, results, thread: Some(thread) })
-    }
-
-    fn begin(&self, write: Write) {
-        let _ = self.writes.send(Some(write));
-    }
-}
-
-/// Waits, so that the data folder is free once the replica has stopped.
-impl Drop for Disk {
-    fn drop(&mut self) {
-        let _ = self.writes.send(None);
-        let _ = self.thread.take().map(JoinHandle::join);
+        };
+        (Self { writes, results }, writer)
     }
 }

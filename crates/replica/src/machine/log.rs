@@ -33,6 +33,9 @@ pub(super) struct Log {
     /// As of the last finished write.
     stored: Header,
     unwritten: Batch,
+    /// The last entry applied, and the changes to the state since `header.applied`. They gather,
+    /// as the log already makes them durable and most keys soon change again.
+    applied: (Position, Batch),
     slots: VecDeque<Slot>,
     total_bytes: usize,
     /// The committed parts of a batch whose last part is still to come, and their term.
@@ -69,6 +72,7 @@ impl Log {
             store,
             writing: header.clone(),
             stored: header.clone(),
+            applied: (header.applied, Batch::default()),
             header,
             unwritten: Batch::default(),
             total_bytes: slots.iter().map(|slot| slot.bytes).sum(),
@@ -86,7 +90,7 @@ impl Log {
     }
 
     pub fn applied(&self) -> Position {
-        self.header.applied
+        self.applied.0
     }
 
     pub fn state(&self) -> StateView {
@@ -131,20 +135,22 @@ impl Log {
             self.parts = (entry.term, parts);
             return Ok(());
         }
-        self.header.applied = Position { term: entry.term, index: entry.index };
+        self.applied.0 = Position { term: entry.term, index: entry.index };
         let batch = entry.data.strip_prefix(&LAST_PART).map_or(&entry.data[..], |part| {
             parts.extend_from_slice(part);
             &parts
         });
-        self.change_copy(self.header.live_copy, batch)
+        change_copy(&mut self.applied.1, self.header.live_copy, batch)
     }
 
-    fn change_copy(&mut self, copy: u64, encoded_batch: &[u8]) -> Result<(), Error> {
-        for change in changes(encoded_batch) {
-            let (key, value) = change.map_err(Error::damaged)?;
-            self.unwritten.push((&state_key(copy, key), value));
-        }
-        Ok(())
+    pub fn gathered_bytes(&self) -> usize {
+        self.applied.1.bytes()
+    }
+
+    /// Puts all that has been applied into the next write.
+    pub fn write_applied(&mut self) {
+        self.header.applied = self.applied.0;
+        self.unwritten.append(std::mem::take(&mut self.applied.1));
     }
 
     /// Drops applied entries that every replica holds, and others while the log is too large.
@@ -212,7 +218,7 @@ impl Log {
     pub fn receive_pairs(&mut self, encoded_batch: &[u8]) -> Result<(), Error> {
         let copy = *self.incoming_copy.get_or_insert(self.header.newest_copy + 1);
         self.header.newest_copy = copy;
-        self.change_copy(copy, encoded_batch)
+        change_copy(&mut self.unwritten, copy, encoded_batch)
     }
 
     pub fn abandon_incoming(&mut self) {
@@ -222,6 +228,7 @@ impl Log {
     /// Makes the received pairs the state as of `position`, with an empty log.
     pub fn install_incoming(&mut self, position: Position) {
         self.truncate_from(self.header.compacted.index + 1);
+        self.applied = (position, Batch::default());
         let header = &mut self.header;
         (header.compacted, header.applied, header.last) = (position, position, position);
         header.swept_below = header.swept_below.min(header.live_copy);
@@ -252,6 +259,14 @@ impl Log {
         }
         Ok(())
     }
+}
+
+fn change_copy(writes: &mut Batch, copy: u64, encoded_batch: &[u8]) -> Result<(), Error> {
+    for change in changes(encoded_batch) {
+        let (key, value) = change.map_err(Error::damaged)?;
+        writes.push((&state_key(copy, key), value));
+    }
+    Ok(())
 }
 
 fn split_entry(value: &[u8]) -> Result<(u64, &[u8]), Error> {

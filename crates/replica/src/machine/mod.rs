@@ -5,6 +5,7 @@ mod leading;
 mod log;
 mod message;
 mod recovery;
+mod spare;
 mod standing;
 mod transfer;
 
@@ -22,6 +23,7 @@ use leading::Leadership;
 use log::Log;
 use message::{Body, ChunkId, Envelope};
 use recovery::Recovery;
+use spare::Spare;
 pub use standing::Standing;
 
 use crate::layout::Position;
@@ -31,6 +33,10 @@ use crate::{Batch, Error, Event, Identity};
 pub(crate) const MAX_MESSAGES_IN_FLIGHT: usize = 8;
 /// A follower whose disk is this far behind drops new entries; the leader sends them again.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
+/// What has been applied is written after this many ticks, or this many messages' worth.
+const WRITE_APPLIED_AFTER: (u64, usize) = (10, 2);
+/// Or at the next tick, if it is as little as this. A quiet group has nothing to gather.
+const TRICKLE_BYTES: usize = 1024;
 
 /// Sizes that a simulation shrinks to meet compaction and snapshots early.
 #[derive(Clone, Copy, Debug)]
@@ -93,6 +99,8 @@ pub struct Machine {
     patience: u64,
     /// Set by each tick: work that needs no fsync waits for that or for a synced write.
     chores_due: bool,
+    applied_written_tick: u64,
+    spare: Spare,
     write_started_tick: Option<u64>,
     current_sync: Option<Sync>,
     next_sync: Option<Sync>,
@@ -151,6 +159,8 @@ impl Machine {
             ticks: 0,
             patience: 1,
             chores_due: false,
+            applied_written_tick: 0,
+            spare: Spare::default(),
             write_started_tick: None,
             current_sync: None,
             next_sync: None,
@@ -166,6 +176,7 @@ impl Machine {
         self.tick_raft();
         self.tick_recovery();
         self.tick_transfers();
+        self.tick_spare();
     }
 
     /// `frame` must be known to come from `peer`: Raft's decoder is not safe on hostile input.
@@ -213,7 +224,7 @@ impl Machine {
         self.report_progress();
         self.finish_recovery_if_due();
         let write = self.next_write()?;
-        Ok(Output { frames: std::mem::take(&mut self.frames), write })
+        Ok(Output { frames: self.take_due_frames(), write })
     }
 
     fn others(&self) -> impl Iterator<Item = usize> + use<> {
@@ -303,8 +314,19 @@ impl Machine {
             let matched = self.node.raft.prs().iter().map(|(_, progress)| progress.matched);
             self.settled_index = matched.min().unwrap_or(0);
         }
+        let (ticks, messages) = WRITE_APPLIED_AFTER;
+        let is_applying = self.is_taking_over()
+            || self.chores_due && self.node.store().gathered_bytes() <= TRICKLE_BYTES
+            || self.ticks >= self.applied_written_tick + ticks
+            || self.node.store().gathered_bytes() >= messages * self.tuning.message_bytes;
         let log = self.node.mut_store();
-        log.compact(self.settled_index, self.tuning.max_log_bytes);
+        if is_applying {
+            self.applied_written_tick = self.ticks;
+            log.write_applied();
+        }
+        if is_applying || self.next_sync.is_some() {
+            log.compact(self.settled_index, self.tuning.max_log_bytes);
+        }
         if std::mem::take(&mut self.chores_due) {
             log.sweep()?;
         }

@@ -35,6 +35,9 @@ pub(super) struct Dialling {
 impl Env {
     pub fn set_accepting(&mut self, me: Party, accepting: bool) {
         super::set_member(&mut self.links.accepting, me, accepting);
+        if accepting && me.relay().is_some() {
+            self.announce_takeover(me);
+        }
     }
 
     pub fn is_accepting(&self, party: Party) -> bool {

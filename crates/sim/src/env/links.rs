@@ -52,7 +52,11 @@ impl Links {
 }
 
 pub(super) fn limits(one: Party, other: Party) -> Limits {
-    if one.is_server() && other.is_server() { Limits::servers() } else { Limits::phones() }
+    match (one, other) {
+        _ if !one.is_server() || !other.is_server() => Limits::phones(),
+        (Party::Tower(_), _) | (_, Party::Tower(_)) => Limits::towers(),
+        _ => Limits::servers(),
+    }
 }
 
 impl Env {
@@ -173,6 +177,23 @@ impl Env {
         let end = self.links.ends.remove(&connection)?;
         end.link.inspect(|&link| self.redial_later(end.owner, link));
         Some(end)
+    }
+
+    /// Tells the phones that are connected to the relay's other replicas. Some never hear it.
+    pub(super) fn announce_takeover(&mut self, leader: Party) {
+        let is_stale = |peer: Party| peer != leader && peer.relay() == leader.relay();
+        for connection in self.links.select(|end| {
+            !end.owner.is_server() && matches!(end.state, State::Joined(peer, _) if is_stale(peer))
+        }) {
+            let phone = self.links.ends[&connection].owner;
+            let at_ms = self.now_ms + self.latency_ms(leader, phone);
+            if self.between(0..=3) > 0 {
+                self.errand(leader, phone, at_ms, move |env| {
+                    env.tell_owner(connection, CloseCause::TakenOver);
+                    env.close(connection);
+                });
+            }
+        }
     }
 
     /// Ends all of the party's connections and kept links.

@@ -8,13 +8,15 @@ mod upkeep;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::pin::Pin;
 use std::sync::Arc;
+use std::thread;
 
 use anyhow::{Context, Result};
 use shift::{Ending, Shift};
-use tallyfern_net::{Dial, Event, Limits, Switchboard};
+use tallyfern_net::{Dial, Event, Limits, Switchboard, event_loop};
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::spawn_blocking;
 
 use crate::store::DiskStore;
 use crate::tower::Role;
@@ -22,8 +24,8 @@ use crate::{Config, Settings, StoreError, Tower};
 
 /// Serves until an error that it cannot get over. It is safe to kill at any moment.
 pub async fn run(config: Config) -> Result<()> {
-    let Server { task, stop: _running, admin: _serving, .. } = Server::start(config).await?;
-    task.await?
+    let Server { ended, stop: _running, admin: _serving, .. } = Server::start(config).await?;
+    ended.await?
 }
 
 /// A tower inside this process. It stops when dropped.
@@ -31,7 +33,7 @@ pub struct Server {
     address: SocketAddr,
     stop: oneshot::Sender<()>,
     admin: tallyfern_admin::Server,
-    task: JoinHandle<Result<()>>,
+    ended: oneshot::Receiver<Result<()>>,
 }
 
 /// What outlasts the reopening of a store.
@@ -42,28 +44,41 @@ struct Post {
     links: mpsc::Receiver<Event>,
     questions: mpsc::Receiver<admin::Question>,
     stopped: oneshot::Receiver<()>,
+    /// They run in turn as the event loop's logic, where they may block.
+    writers: mpsc::UnboundedSender<Pin<Box<dyn Future<Output = ()> + Send>>>,
 }
 
 impl Server {
     pub async fn start(config: Config) -> Result<Self> {
         let settings = config.settings()?;
         let opened = open(&settings, &config.data_dir, false).await?;
-        let (switchboard, links) = Switchboard::new();
-        let roles = settings.clone();
-        let limits_for = move |key: &_| match roles.role_of(key) {
-            Role::Phone => Some(Limits::phones()),
-            Role::Relay | Role::Mate => Some(Limits::servers()),
-        };
-        let link_key = Arc::new(settings.seed.link_key());
-        let address = switchboard.listen(&config.listen, link_key, limits_for).await?;
+        let (id, records) = (settings.id, opened.0.stats().records);
         let (clerk, questions) = admin::Clerk::new(&settings);
+        let ((stop, stopped), (ending, ended)) = (oneshot::channel(), oneshot::channel());
+        let (listening, bound) = oneshot::channel();
+        let (wanted, data_dir) = (config.listen, config.data_dir.clone());
+        let serving = async move {
+            let (switchboard, links) = Switchboard::new();
+            let address = listen(&switchboard, &wanted, &settings).await?;
+            listening.send(address).ok();
+            let (writers, mut waiting) = mpsc::unbounded_channel();
+            let post = Post { settings, data_dir, switchboard, links, questions, stopped, writers };
+            let post = tokio::spawn(post.serve(opened));
+            while let Some(writer) = waiting.recv().await {
+                writer.await;
+            }
+            post.await?
+        };
+        thread::Builder::new().name("tower".into()).spawn(move || {
+            let outcome = event_loop::run(event_loop::WRITER_SHARE, serving);
+            ending.send(outcome.unwrap_or_else(|error| Err(error.into()))).ok();
+        })?;
+        let Ok(address) = bound.await else {
+            return Err(ended.await?.expect_err("only an error ends a start"));
+        };
         let admin = tallyfern_admin::serve(config.admin, &config.data_dir, clerk).await?;
-        let records = opened.0.stats().records;
-        tracing::info!(id = %settings.id, %address, records, "the tower is up");
-        let (stop, stopped) = oneshot::channel();
-        let post =
-            Post { settings, data_dir: config.data_dir, switchboard, links, questions, stopped };
-        Ok(Self { address, stop, admin, task: tokio::spawn(post.serve(opened)) })
+        tracing::info!(%id, %address, records, "the tower is up");
+        Ok(Self { address, stop, admin, ended })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -74,8 +89,17 @@ impl Server {
     pub async fn stop(self) -> Result<()> {
         self.admin.stop().await;
         drop(self.stop);
-        self.task.await?
+        self.ended.await?
     }
+}
+
+async fn listen(board: &Switchboard, address: &str, settings: &Settings) -> Result<SocketAddr> {
+    let roles = settings.clone();
+    let limits_for = move |key: &_| match roles.role_of(key) {
+        Role::Phone => Some(Limits::phones()),
+        Role::Relay | Role::Mate => Some(Limits::towers()),
+    };
+    Ok(board.listen(address, Arc::new(settings.seed.link_key()), limits_for).await?)
 }
 
 impl Post {
@@ -108,7 +132,7 @@ impl Post {
                 own_key: own_key.clone(),
                 peer_key: mate.link_key,
                 hello: Vec::new(),
-                limits: Limits::servers(),
+                limits: Limits::towers(),
             });
         }
     }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tallyfern_chain::{ChainClient, ChainEvent};
-use tokio::sync::{mpsc, watch};
+use tallyfern_net::event_loop::Beat;
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -15,6 +16,8 @@ use crate::{Input, Output, Stats, Store, Tower, Writes};
 const TICK: Duration = Duration::from_millis(500);
 /// How long one turn goes on taking input before it sends what it has.
 const TURN: Duration = Duration::from_micros(500);
+/// A busy tower takes its links' input, and so writes, this often.
+const BEAT: Duration = Duration::from_millis(8);
 /// How long a tower whose disk refused a write serves from memory before it tries the disk again.
 const REOPEN_DELAY: Duration = Duration::from_secs(60);
 const QUEUED_REPORTS: usize = 16;
@@ -55,8 +58,13 @@ impl<'a> Shift<'a> {
         let (mut helpers, folder) = (JoinSet::new(), post.data_dir.clone());
         helpers.spawn(upkeep::run(store.clone(), folder.clone(), latest_stats, reports.0.clone()));
         helpers.spawn_blocking(move || salvage::run(&folder, &found));
-        let written = reports.0.clone();
-        helpers.spawn_blocking(move || write_batches(&store, unwritten, &written));
+        let (written, (writing, has_written)) = (reports.0.clone(), oneshot::channel::<()>());
+        let writer = async move {
+            write_batches(store, unwritten, written).await;
+            drop(writing);
+        };
+        post.writers.send(Box::pin(writer)).ok();
+        helpers.spawn(async { _ = has_written.await });
 
         let chain = ChainClient::new(&post.settings.directory.chain);
         let shift = Self {
@@ -81,9 +89,10 @@ impl<'a> Shift<'a> {
     async fn take_turns(mut self) -> Result<Ending> {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut busy = false;
+        let (mut busy, mut beat) = (false, Beat::new(BEAT));
         loop {
-            let listening = !self.tower.is_congested();
+            let is_due = beat.is_due();
+            let listening = is_due && !self.tower.is_congested();
             let input = tokio::select! {
                 biased;
                 _ = &mut self.post.stopped => {
@@ -106,12 +115,17 @@ impl<'a> Shift<'a> {
                 Some(event) = self.post.links.recv(), if listening => Some(Input::Link(event)),
                 Some(input) = self.salvaged.recv(), if listening => Some(input),
                 () = std::future::ready(()), if busy => None,
+                () = beat.due_asleep(), if !is_due => continue,
             };
+            let is_from_link = matches!(input, Some(Input::Link(_)));
             self.take_inputs(input)?;
+            if is_from_link && self.post.links.is_empty() {
+                beat.take();
+            }
             self.carry_out();
             busy = self.tower.step(self.now_ms())?;
             self.carry_out();
-            if busy {
+            if busy || !self.post.links.is_empty() && listening {
                 yield_now().await;
             }
         }
@@ -158,12 +172,13 @@ impl<'a> Shift<'a> {
     }
 }
 
-fn write_batches(
-    store: &DiskStore,
+/// It blocks while it writes.
+async fn write_batches(
+    store: DiskStore,
     mut batches: mpsc::UnboundedReceiver<Arc<Writes>>,
-    reports: &Reports,
+    reports: Reports,
 ) {
-    while let Some(batch) = batches.blocking_recv() {
+    while let Some(batch) = batches.recv().await {
         let report = store.write(&batch).map_or_else(
             |error| {
                 tracing::error!(%error, "the disk refused a write: refusing uploads, still watching");
@@ -171,6 +186,6 @@ fn write_batches(
             },
             |()| Input::Written,
         );
-        reports.blocking_send(Ok(report)).ok();
+        reports.send(Ok(report)).await.ok();
     }
 }

@@ -1,0 +1,209 @@
+//! One thread for a node's logic and its sockets.
+//!
+//! Waking a thread costs more than most messages do, so work is not handed from one to another, and
+//! a busy node sleeps through what arrives between two beats. Only while the logic needs most of its
+//! thread, or is stuck on a disk, does a second thread stand in and serve the sockets.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::io;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, Wake, Waker};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Notify;
+use tokio::task::yield_now;
+
+/// Tasks wait for a stuck logic one and a half times this long at most.
+const LOOK_EVERY: Duration = Duration::from_millis(150);
+/// The `busy_share` for logic that only waits for a disk.
+pub const WRITER_SHARE: f32 = 0.6;
+const TASKS_IN_A_PASS: u32 = 1024;
+/// A new socket is accepted in one pass over the tasks, and read in the next.
+const PASSES: usize = 2;
+
+thread_local! {
+    /// Set on a thread that is in `run`.
+    static DOZER: RefCell<Option<Dozer>> = const { RefCell::new(None) };
+}
+
+struct Dozer {
+    alarm: Arc<Alarm>,
+    next_beat: Option<(Instant, Waker)>,
+}
+
+/// Wakes the logic.
+struct Alarm {
+    thread: Thread,
+    has_rung: AtomicBool,
+    rung: Notify,
+}
+
+impl Wake for Alarm {
+    fn wake(self: Arc<Self>) {
+        self.has_rung.store(true, SeqCst);
+        self.rung.notify_one();
+        self.thread.unpark();
+    }
+}
+
+/// Runs `logic` on this thread, and the tasks that it spawns whenever it waits. It may block.
+/// The stand-in comes when it takes more than `busy_share` of the time.
+pub fn run<F: Future>(busy_share: f32, logic: F) -> io::Result<F::Output> {
+    let mut builder = Builder::new_current_thread();
+    let runtime =
+        builder.enable_all().event_interval(TASKS_IN_A_PASS).on_thread_park(doze).build()?;
+    let (has_rung, rung) = Default::default();
+    let alarm = Arc::new(Alarm { thread: thread::current(), has_rung, rung });
+    DOZER.set(Some(Dozer { alarm: alarm.clone(), next_beat: None }));
+    let (work, waker) = (Work::default(), Waker::from(alarm.clone()));
+    let output = thread::scope(|scope| {
+        let ((_running, ended), shared) = (mpsc::channel(), (&runtime, &work));
+        thread::Builder::new().name("stand-in".into()).spawn_scoped(scope, move || {
+            stand_in(shared.0, shared.1, busy_share, &ended);
+        })?;
+        let _in_runtime = runtime.enter();
+        let mut logic = pin!(logic);
+        loop {
+            alarm.has_rung.store(false, SeqCst);
+            if let Poll::Ready(output) =
+                work.time(|| logic.as_mut().poll(&mut Context::from_waker(&waker)))
+            {
+                return Ok(output);
+            }
+            runtime.block_on(async {
+                alarm.rung.notified().await;
+                // So that what the logic has sent leaves, and it finds all that has arrived.
+                for _ in 0..PASSES {
+                    yield_now().await;
+                }
+            });
+        }
+    });
+    DOZER.take();
+    // A failed node must end even if one of its threads is stuck on the disk.
+    runtime.shutdown_background();
+    output
+}
+
+/// Every task waits. Unlike the runtime's own sleep, this one does not end when a socket is ready.
+fn doze() {
+    let beat = DOZER.with_borrow(|dozer| {
+        dozer.as_ref().and_then(|it| Some((it.alarm.clone(), it.next_beat.clone()?)))
+    });
+    let Some((alarm, (at, waiter))) = beat else { return };
+    while !alarm.has_rung.load(SeqCst) {
+        match at.checked_duration_since(Instant::now()) {
+            Some(left) => thread::park_timeout(left),
+            None => {
+                set_next_beat(None);
+                return waiter.wake();
+            }
+        }
+    }
+}
+
+fn set_next_beat(beat: Option<(Instant, Waker)>) {
+    DOZER.with_borrow_mut(|dozer| dozer.as_mut().map(|it| it.next_beat = beat));
+}
+
+/// How long the logic has run since the last look, and since when it is running now.
+#[derive(Default)]
+struct Work(Mutex<(Duration, Option<Instant>)>);
+
+impl Work {
+    fn times(&self) -> MutexGuard<'_, (Duration, Option<Instant>)> {
+        self.0.lock().expect("no holder panics")
+    }
+
+    fn time<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.times().1 = Some(Instant::now());
+        let output = work();
+        let (spent, since) = &mut *self.times();
+        *spent += since.take().map_or(Duration::ZERO, |since| since.elapsed());
+        output
+    }
+
+    fn take_share(&self) -> f32 {
+        let (spent, since) = &mut *self.times();
+        let running =
+            since.as_mut().map(|since| std::mem::replace(since, Instant::now()).elapsed());
+        (std::mem::take(spent) + running.unwrap_or_default()).div_duration_f32(LOOK_EVERY)
+    }
+}
+
+/// The runtime's tasks are run by whichever thread has entered it first.
+fn stand_in(runtime: &Runtime, work: &Work, busy_share: f32, ended: &mpsc::Receiver<()>) {
+    while ended.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout) {
+        if work.take_share() > busy_share {
+            runtime.block_on(async {
+                loop {
+                    tokio::time::sleep(LOOK_EVERY).await;
+                    if work.take_share() < 0.7 * busy_share {
+                        return;
+                    }
+                }
+            });
+        }
+    }
+}
+
+/// Paces work that costs much the same however much it carries.
+pub struct Beat {
+    interval: Duration,
+    next: Instant,
+}
+
+impl Beat {
+    /// After a quiet spell this many more may come without waiting.
+    const SPARE: u32 = 4;
+
+    pub fn new(interval: Duration) -> Self {
+        Self { interval, next: Instant::now() }
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.next <= Instant::now()
+    }
+
+    pub fn take(&mut self) {
+        self.next = self.next.max(Instant::now() - Self::SPARE * self.interval) + self.interval;
+    }
+
+    /// Serves sockets and timers meanwhile.
+    pub async fn due_awake(&self) {
+        if !self.is_due() {
+            tokio::time::sleep_until(self.next.into()).await;
+        }
+    }
+
+    /// See [`doze_until`].
+    pub async fn due_asleep(&self) {
+        doze_until(self.next).await;
+    }
+}
+
+/// Under [`run`], the thread sleeps through its sockets and timers meanwhile. Only another thread
+/// that wakes the logic gets it up earlier.
+pub async fn doze_until(at: Instant) {
+    struct Dozing;
+    impl Drop for Dozing {
+        fn drop(&mut self) {
+            set_next_beat(None);
+        }
+    }
+    let (_dozing, mut timer) = (Dozing, pin!(tokio::time::sleep_until(at.into())));
+    poll_fn(|context| {
+        if at <= Instant::now() {
+            return Poll::Ready(());
+        }
+        set_next_beat(Some((at, context.waker().clone())));
+        timer.as_mut().poll(context)
+    })
+    .await;
+}
