@@ -10,6 +10,8 @@ use crate::{ChainStatus, Endpoint, LeaderStatus, RelayStatus, Role, Status, Towe
 
 /// A node this far behind the chain is not just reading the last block.
 const LAG_BLOCKS: Height = 5;
+/// A replica shows the height in its store, which it brings up to date this much later.
+const REPLICA_DELAY_MS: u64 = 800;
 
 /// The nodes that should run, by name, and how to ask them.
 #[derive(Clone, Debug)]
@@ -36,6 +38,8 @@ pub struct Report {
     pub error: Option<String>,
     /// Behind the chain, if both answered.
     pub lag_blocks: Option<Height>,
+    #[serde(skip)]
+    usual_lag_blocks: Height,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -67,7 +71,10 @@ impl Network {
     pub async fn overview(&self) -> Overview {
         let mut reports = join_all(self.nodes().map(Report::ask)).await;
         let tip = reports[0].status.as_ref().map(Status::height);
+        let block_ms = reports[0].chain().and_then(|chain| chain.block_ms);
+        let delay_blocks = block_ms.map_or(0, |ms| (REPLICA_DELAY_MS / ms.max(1)) as Height);
         for report in &mut reports {
+            report.usual_lag_blocks += report.replica().map_or(0, |_| delay_blocks);
             let height = report.status.as_ref().map(Status::height);
             report.lag_blocks = tip.zip(height).map(|(tip, height)| tip.saturating_sub(height));
         }
@@ -87,7 +94,13 @@ impl Report {
     async fn ask((node, endpoint): &(String, Endpoint)) -> Self {
         let answer = endpoint.status().await;
         let error = answer.as_ref().err().map(|error| format!("{error:#}"));
-        Self { node: node.clone(), status: answer.ok(), error, lag_blocks: None }
+        Self {
+            node: node.clone(),
+            status: answer.ok(),
+            error,
+            lag_blocks: None,
+            usual_lag_blocks: LAG_BLOCKS,
+        }
     }
 
     pub fn chain(&self) -> Option<&ChainStatus> {
@@ -109,7 +122,7 @@ impl Report {
     pub fn problems(&self) -> Vec<String> {
         let silence = self.error.iter().map(|error| format!("does not answer ({error})"));
         let own = self.status.iter().flat_map(Status::problems).map(String::from);
-        let lag = self.lag_blocks.filter(|&lag| lag > LAG_BLOCKS);
+        let lag = self.lag_blocks.filter(|&lag| lag > self.usual_lag_blocks);
         let lag = lag.map(|lag| format!("is {lag} blocks behind the chain"));
         silence.chain(own).chain(lag).map(|problem| format!("{} {problem}", self.node)).collect()
     }
