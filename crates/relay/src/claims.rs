@@ -28,6 +28,8 @@ const RELEASE_RETRY_MS: u64 = 500;
 const CROWDED_LETTERS: usize = MAX_CLAIM_HASHES * 9 / 10;
 /// Expiries this close to the first in line count as just as urgent.
 const SAME_URGENCY_BLOCKS: Height = 100;
+/// A top-up on the slowest link takes less.
+const TOP_UP_BLOCKS: Height = 15;
 /// Blocks that the payee gets to sign and reveal.
 const REVEAL_BLOCKS: Height = 2;
 
@@ -84,6 +86,10 @@ impl Letters {
             }
             self.awaited.insert(hash);
         }
+    }
+
+    pub fn look_again(&mut self) {
+        (self.blocked, self.next_look_ms) = (None, 0);
     }
 
     pub fn is_ready(&self, face: Face) -> bool {
@@ -211,8 +217,13 @@ impl Relay {
                 blocked = blocked.into_iter().chain(left.is_none().then_some(*amount)).min();
                 left.map(|left| room = left).is_some()
             });
-            // New room is used before more is added, or a busy payee would go from splice to splice.
-            blocked.take_if(|_| is_unused && (promised > 0 || !due.is_empty()));
+            if self.tops_up_first(connection, blocked) {
+                let latest = self.height() + TOP_UP_BLOCKS;
+                due.retain(|(face, ..)| deadlines::cutoff(face.expiry) <= latest);
+            } else {
+                // New room is used before more is added, or a busy payee would go from splice to splice.
+                blocked.take_if(|_| is_unused && (promised > 0 || !due.is_empty()));
+            }
             let deadline = due.first().map(|(face, ..)| face.expiry);
             // Payments that have time do not jump the line along with an urgent one.
             let latest = self.pace.first_deadline().saturating_add(SAME_URGENCY_BLOCKS);
@@ -235,6 +246,16 @@ impl Relay {
         }
         let next_look_ms = self.session(connection).letters.next_look_ms;
         self.is_due(next_look_ms, Timer::Session(connection));
+    }
+
+    /// On a slow link, claiming what fits would add three round trips to the wait of all the rest.
+    fn tops_up_first(&mut self, connection: ConnectionId, blocked: Option<Amount>) -> bool {
+        let session = &self.sessions[&connection];
+        if session.splices_first && session.splice == Splice::NotBefore(0) && blocked.is_some() {
+            self.session(connection).letters.blocked = blocked;
+            return self.wanted_room(connection).is_some();
+        }
+        false
     }
 
     /// The releases to send now, nearest expiry first, and the room that earlier ones will take.

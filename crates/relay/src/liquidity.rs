@@ -8,6 +8,7 @@ use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::{Amount, ConnectionId, Height};
 
 use crate::Relay;
+use crate::trunk_life::{SHORT_CAP_PART, TRUNK_RESERVE};
 
 /// Kept out of channels, to bump closes with.
 pub const FEE_RESERVE: Amount = 300_000;
@@ -86,11 +87,13 @@ impl Relay {
     }
 
     /// The relay's best estimate of whether it could forward `amount` beside all that it holds.
-    /// A fifth of a new trunk is not free to flow (R11).
+    /// A drained trunk gives its cap back (R11), but the last one's and its reserve never flow.
     pub(crate) fn can_carry(&mut self, amount: Amount) -> bool {
         let held: Amount =
             self.other_relays().map(|relay| self.peers[usize::from(relay.0)].held).sum();
-        let capacity = self.spare_on_all_trunks() + self.funds() / 5 * 4;
+        let on_trunks: Amount = self.other_relays().map(|relay| self.own_on_trunks(relay)).sum();
+        let owned = (on_trunks + self.funds()).saturating_sub(TRUNK_RESERVE);
+        let capacity = (owned - owned / SHORT_CAP_PART).max(self.spare_on_all_trunks());
         if held + amount > capacity / 2 {
             self.note_shortage();
         }

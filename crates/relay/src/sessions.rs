@@ -18,6 +18,9 @@ use crate::{Output, Relay};
 /// How long the greeting waits for a quorum of towers, so that the height can ride on it.
 const TOWER_WAIT_MS: u64 = 150;
 
+/// From this round trip on, a top-up goes before the payments that would fit without it.
+const SLOW_LINK_MS: u64 = 700;
+
 /// An honest phone sends a few in a session. Each costs the relay far more than it costs the phone.
 const MAX_UNPAID_EFFORTS: u32 = 32;
 
@@ -30,6 +33,8 @@ pub(crate) struct Session {
     /// The hello named a channel that has been spliced or forgotten.
     pub names_gone_channel: bool,
     pub stage: Stage,
+    /// Its link is slow, and it has had no top-up yet.
+    pub splices_first: bool,
     frames: Frames,
     pub agenda: Agenda,
     pub letters: Letters,
@@ -49,7 +54,9 @@ pub(crate) enum Stage {
         at_ms: u64,
     },
     /// The hello may be a replay, and the phone has yet to say what it wants.
-    Welcomed,
+    Welcomed {
+        at_ms: u64,
+    },
     Ready,
 }
 
@@ -74,6 +81,15 @@ impl Session {
     pub fn count_unpaid_effort(&mut self) -> Result<(), Violation> {
         self.unpaid_efforts += 1;
         require(self.unpaid_efforts <= MAX_UNPAID_EFFORTS, "too many messages that lead nowhere")
+    }
+
+    /// Letters and their releases carry over a splice. Offers are made again.
+    pub fn switch_channel(&mut self, tag: Tag) {
+        (self.tag, self.splice, self.wants_splice) = (Some(tag), Splice::NotBefore(0), false);
+        (self.unpaid_efforts, self.splices_first) = (0, false);
+        self.names_gone_channel = false;
+        self.letters.look_again();
+        self.agenda = Agenda::default();
     }
 
     pub fn greet_now(&mut self) {
@@ -127,6 +143,7 @@ impl Relay {
             attempt,
             tag,
             stage: Stage::Greeting { at_ms: self.now_ms + TOWER_WAIT_MS },
+            splices_first: false,
             unpaid_efforts: 0,
             frames: Frames::default(),
             agenda: Agenda::default(),
@@ -182,9 +199,9 @@ impl Relay {
 
     /// The welcome comes last, so the phone acts on the whole greeting even if it takes many frames.
     fn greet(&mut self, connection: ConnectionId) {
-        let signed = self.settings.signed_directory.clone();
+        let (signed, at_ms) = (self.settings.signed_directory.clone(), self.now_ms);
         let (serial, session) = (self.settings.directory.serial, self.session(connection));
-        session.stage = Stage::Welcomed;
+        session.stage = Stage::Welcomed { at_ms };
         let hello = session.hello.take().expect("a session is greeted once");
         if let Some(signed) = signed.filter(|_| hello.directory < serial) {
             session.tell(&ToPhone::Directory(Box::new((*signed).clone())));
@@ -240,7 +257,7 @@ impl Relay {
         (status, news)
     }
 
-    fn tell_endings(&mut self, connection: ConnectionId) {
+    pub(crate) fn tell_endings(&mut self, connection: ConnectionId) {
         let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
         let Some(account) = self.accounts.get(&session.phone) else { return };
         for payment in account.payments.iter().filter_map(|hash| self.payments.get(hash)) {
@@ -265,7 +282,13 @@ impl Relay {
         require(session.is_greeted(), "a message before the welcome")?;
         let (phone, tag) = (session.phone, session.tag);
         match message {
-            ToRelay::Ready => session.stage = Stage::Ready,
+            ToRelay::Ready => {
+                if let Stage::Welcomed { at_ms } = session.stage {
+                    session.splices_first = self.now_ms >= at_ms + SLOW_LINK_MS;
+                }
+                session.stage = Stage::Ready;
+            }
+            ToRelay::Switch(new) => self.on_switch(connection, new),
             ToRelay::Ping => session.tell(&ToPhone::Pong),
             ToRelay::Request { request, uploader, salt } => {
                 session.count_unpaid_effort()?;

@@ -133,6 +133,18 @@ impl Relay {
         }
     }
 
+    /// Saves the phone a new connection, and its releases. In any doubt it connects again.
+    pub(crate) fn on_switch(&mut self, connection: ConnectionId, new: Tag) {
+        let (phone, old) = (self.session(connection).phone, self.session(connection).tag);
+        let account = self.account(phone);
+        if account.channel != Some(new) || !old.is_some_and(|old| account.replaced.contains(&old)) {
+            return self.hang_up(connection);
+        }
+        self.leave_replaced(phone, Height::MAX);
+        self.session(connection).switch_channel(new);
+        self.tell_endings(connection);
+    }
+
     pub(crate) fn index_replaced(&mut self, tag: Tag) {
         let record = self.channels.get(&tag).expect("it is in the table");
         match (&record.phase, record.party) {

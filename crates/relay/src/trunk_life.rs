@@ -30,6 +30,10 @@ const MAX_CAP_HALVINGS: u32 = 12;
 const FORGIVEN_REFUSALS: u32 = 2;
 /// Each direction has half of a cap, and a large payment must fit beside the small ones.
 pub(crate) const CAP_TO_PAYMENT: Amount = 3;
+/// A cap is this part of a trunk's balance. A smaller one ties less up, and lets less through at once.
+const CAP_PART: Amount = 5;
+pub(crate) const SHORT_CAP_PART: Amount = 10;
+pub(crate) const TRUNK_RESERVE: Amount = reserve(ChannelKind::Trunk { in_flight_cap: 0 });
 
 /// The guest's part in opening a trunk.
 pub(crate) enum Applying {
@@ -65,14 +69,26 @@ impl Relay {
         })
     }
 
-    /// What the relay can send on its trunks with `relay`, or will have back from them at once.
-    pub(crate) fn spare_on_trunks(&self, relay: RelayId) -> Amount {
-        let trunks = self.peers[usize::from(relay.0)].trunks.keys();
-        let counted = trunks.filter_map(|tag| {
+    /// The trunks that are funded and in use, or whose money will be back at once.
+    fn counted_trunks(&self, relay: RelayId) -> impl Iterator<Item = &Channel> {
+        self.peers[usize::from(relay.0)].trunks.keys().filter_map(|tag| {
             let is_live = |it: &&ChannelRecord| it.is_alive() || self.agreed_payout(tag).is_some();
-            self.channels.get(tag).filter(is_live).filter(|_| !self.is_still_in_purse(tag))
-        });
-        counted.map(|record| Trunk::spare(&record.channel, record.channel.side())).sum()
+            let record = self.channels.get(tag).filter(is_live)?;
+            (!self.is_still_in_purse(tag)).then_some(&*record.channel)
+        })
+    }
+
+    /// What the relay can send `relay` as its trunks stand.
+    pub(crate) fn spare_on_trunks(&self, relay: RelayId) -> Amount {
+        self.counted_trunks(relay).map(|channel| Trunk::spare(channel, channel.side())).sum()
+    }
+
+    /// What it would have back from them.
+    pub(crate) fn own_on_trunks(&self, relay: RelayId) -> Amount {
+        let own = |it: &Channel| {
+            it.state().balances[it.side()] + if it.side() == Side::Host { TRUNK_RESERVE } else { 0 }
+        };
+        self.counted_trunks(relay).map(own).sum()
     }
 
     /// Until a funding confirms, its coins count as the purse's.
@@ -111,7 +127,7 @@ impl Relay {
         if (is_served && spare >= need) || (need == 0 && (is_leaving || self.is_short())) {
             return None;
         }
-        let funds = self.funds().saturating_sub(reserve(ChannelKind::Trunk { in_flight_cap: 0 }));
+        let funds = self.funds().saturating_sub(TRUNK_RESERVE);
         let even_share = funds / (4 * self.other_relays().count() as Amount);
         let wanted = even_share.max(need.saturating_sub(spare) * 2).max(2 * CAP_TO_PAYMENT * unmet);
         let balance = wanted.min(self.settings.trunk_balance).min(funds / 4 * 3);
@@ -121,7 +137,8 @@ impl Relay {
         let host_extra =
             host_cost(ChannelKind::Trunk { in_flight_cap: 0 }, 0, 2 * MAX_FUNDING_COINS);
         let balance = balance.min(self.purse.reach().saturating_sub(host_extra));
-        let cap = ((balance / 5) >> halvings)
+        let part = if self.is_short() { SHORT_CAP_PART } else { CAP_PART };
+        let cap = ((balance / part) >> halvings)
             .max(CAP_TO_PAYMENT * unmet)
             .min(self.settings.in_flight_cap());
         let least =
@@ -168,7 +185,7 @@ impl Relay {
             self.wanted_trunk(relay).map(|(balance, _)| balance).filter(|&balance| balance > cap);
         if cap > self.settings.in_flight_cap() {
             return None;
-        } else if wanted.is_none() && cap >= self.funds() / 4 * 3 {
+        } else if wanted.is_none() && cost(cap, 1) >= self.funds() / 4 * 3 {
             self.note_shortage();
             return None;
         }
@@ -178,8 +195,17 @@ impl Relay {
         Some(stake)
     }
 
+    /// Whichever relay asks first names the cap, and the other may have far more to send. One that
+    /// has been refused takes what it is offered.
+    fn larger_cap(&mut self, relay: RelayId, asked: Amount) -> Option<Amount> {
+        let (_, cap) = self.wanted_trunk(relay)?;
+        let is_too_small = asked < (cap / 2).max(CAP_TO_PAYMENT * self.peer(relay).unmet).min(cap);
+        (is_too_small && self.peer(relay).cap_halvings == 0).then_some(cap)
+    }
+
     pub(crate) fn on_want_trunk(&mut self, relay: RelayId, cap: Amount) {
         if self.own_side(relay) == Side::Guest && !self.is_opening_trunk(relay) {
+            let cap = self.larger_cap(relay, cap).unwrap_or(cap);
             self.request_trunk(relay, cap);
             if self.peer(relay).applying.is_none() {
                 self.tell_peer(relay, ToPeer::OpenRefused);
@@ -260,6 +286,10 @@ impl Relay {
         let ChannelKind::Trunk { in_flight_cap } = kind else { return None };
         (self.peer(relay).trunks.len() < 8 * MAX_TRUNKS && !self.purse.has_any(&guest.coins))
             .then_some(())?;
+        if let Some(cap) = self.larger_cap(relay, in_flight_cap) {
+            self.tell_peer(relay, ToPeer::OpenRefused);
+            return Some(ToPeer::WantTrunk(cap));
+        }
         let guest_coins = guest.coins.len().min(MAX_FUNDING_COINS);
         let stake = self.trunk_stake(relay, in_flight_cap, |balance, coins| {
             host_cost(kind, balance, coins + guest_coins)
@@ -321,9 +351,11 @@ impl Relay {
                 && !self.is_opening_trunk(relay);
             let is_drained =
                 is_crowded && spare[side.other()] < cap / 2 && spare[side] >= 2 * peer.held;
+            // Its cap and its reserve are wanted for the next.
+            let is_spent = self.is_short() && spare[side] < (cap / 2).min(peer.held);
             is_settled
                 && !is_handing_over
-                && (is_leaving || is_surplus || is_too_small || is_drained)
+                && (is_leaving || is_surplus || is_too_small || is_drained || is_spent)
         });
         idle.max_by_key(|(.., channel)| Trunk::spare(channel, side)).map(|(tag, ..)| tag)
     }

@@ -18,6 +18,8 @@ const PATIENCE_MS: u64 = 20_000;
 const SHORT_PAUSE_MS: u64 = 60_000;
 /// Each stuck funding costs the phone a transaction.
 const LONG_PAUSE_MS: u64 = 3_600_000;
+/// The relay that the user chose may only lack a free coin for a block or two.
+const FIRST_REFUSALS: u32 = 3;
 /// A relay takes only so many fruitless requests in a session.
 const SESSION_REFUSALS: u32 = 8;
 
@@ -80,7 +82,8 @@ impl Wallet {
         if self.covered().search.refusals.is_multiple_of(SESSION_REFUSALS) {
             self.redial();
         }
-        if is_splice {
+        let is_early = self.covered().search.refusals < FIRST_REFUSALS;
+        if is_splice || (is_early && self.account.opening.is_some()) {
             return true;
         }
         if self.account.opening.is_some() {

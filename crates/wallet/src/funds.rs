@@ -166,12 +166,19 @@ impl Wallet {
             account.home.take().expect("it is spliced"),
         );
         let crate::opening::Next { mut home, fee, withdrawn, .. } = *next;
+        // The relay has revoked the old channel, so it has seen the new one too.
+        let is_plain = old.replaced && old.owed.is_empty() && old.is_usable() && !old.restored;
+        let tag = home.ticket.tag;
         home.phase = old.phase;
         (account.home, account.past_fees) = (Some(home), account.past_fees + fee);
         account.wish.take_if(|wish| withdrawn > 0 && matches!(wish, Wish::Withdraw { .. }));
         self.emit(Event::Spliced { fee, withdrawn });
         self.forget_towers();
-        self.redial();
+        if !is_plain || self.is_visiting() || self.session().is_none_or(|session| !session.named) {
+            return self.redial();
+        }
+        self.talk().switch_channel();
+        self.say(&ToRelay::Switch(tag));
     }
 
     /// Where a friendly close is to pay, if the user or a draining relay calls for one.

@@ -16,6 +16,9 @@ use crate::{Event, FundsError, Wallet};
 /// A funding that blocks with room have left out for this long is not valid.
 const STUCK_BLOCKS: Height = 2 * SETTLE_BLOCKS;
 
+/// Only a close gets rid of a splice, and it costs the phone a penalty window.
+const STUCK_SPLICE_BLOCKS: Height = 30;
+
 /// The funding that is awaited, and the height since which blocks have had room for it.
 pub(crate) type Calm = Option<(Txid, Height)>;
 
@@ -193,7 +196,7 @@ impl Wallet {
     /// A relay can sign with a coin that does not exist, and make it later. So the channel is
     /// forgotten only once one of the phone's own coins in it has gone elsewhere.
     pub(crate) fn cancel_stuck_funding(&mut self, facts: &Facts) {
-        let Some(next) = self.account.next.as_ref().filter(|_| self.account.home.is_none()) else {
+        let Some(next) = self.account.next.as_ref() else {
             return;
         };
         let (txid, inputs) = (next.tx.compute_txid(), next.inputs());
@@ -201,8 +204,18 @@ impl Wallet {
         let has_room = facts.fee_rate <= USUAL_FEE_RATE && inputs.iter().all(is_waiting);
         let calm = &mut self.covered().chain.calm;
         *calm = has_room.then(|| calm.filter(|it| it.0 == txid).unwrap_or((txid, facts.tip)));
-        let is_stuck = calm.is_some_and(|(_, since)| facts.tip >= since + STUCK_BLOCKS);
-        if !is_stuck || matches!(self.account.wish, Some(Wish::PayOut(it)) if it.coins > 0) {
+        let blocks = calm.map_or(0, |(_, since)| facts.tip.saturating_sub(since));
+        if self.account.home.is_some() {
+            let is_closing =
+                self.account.wish == Some(Wish::Close) || self.account.usable_home().is_none();
+            if blocks >= STUCK_SPLICE_BLOCKS && !is_closing && self.close().is_ok() {
+                self.shun_relay("the splice that it signed never confirmed");
+            }
+            return;
+        }
+        if blocks < STUCK_BLOCKS
+            || matches!(self.account.wish, Some(Wish::PayOut(it)) if it.coins > 0)
+        {
             return;
         }
         let largest =

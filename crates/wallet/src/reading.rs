@@ -96,8 +96,11 @@ impl Wallet {
         if link.failures >= UNREACHABLE_AFTER && !chain.up_to_date {
             self.suspect_close();
         }
+        // The relay's last secret says that a splice is final, so most of the pause is left out.
+        let is_news = self.session().is_some_and(|session| session.last_secret.is_some());
+        let haste_ms = if is_news { self.setup.directory.block_ms * 9 / 20 } else { 0 };
         let (has_work, chain) = (self.has_chain_work(), &self.covered().chain);
-        let not_before_ms = chain.not_before_ms;
+        let not_before_ms = chain.not_before_ms.saturating_sub(haste_ms);
         if chain.asked.is_some() || !(has_work || chain.suspicious) || !self.is_due(not_before_ms) {
             return;
         }

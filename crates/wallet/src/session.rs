@@ -58,6 +58,13 @@ impl Session {
         self.welcomed && self.is_quiet() && !self.invited && self.applying.is_none()
     }
 
+    /// Letters and their releases carry over a splice. Offers are made again.
+    pub fn switch_channel(&mut self) {
+        (self.trading, self.asked_splice, self.invited) = (true, false, false);
+        (self.last_secret, self.asked_to_leave, self.answered) = (None, None, None);
+        self.offered.clear();
+    }
+
     /// `Ready` goes last, so that the relay's first update takes in all that the phone wants.
     pub fn take_frames(&mut self) -> impl Iterator<Item = Vec<u8>> + use<> {
         if std::mem::take(&mut self.owes_ready) {

@@ -284,7 +284,9 @@ impl Wallet {
     /// Keys and answers belong to one channel.
     pub(crate) fn forget_towers(&mut self) {
         self.covered().check = Default::default();
-        let links = std::mem::take(self.towers()).links;
+        // The session may go on, and the relay tells requests apart by number.
+        let fresh = Towers { next_request: self.towers().next_request, ..Towers::default() };
+        let links = std::mem::replace(self.towers(), fresh).links;
         links.into_values().for_each(|link| self.output(Output::Close { link }));
     }
 

@@ -114,6 +114,8 @@ pub enum ToRelay {
     RefundToken(PaymentHash, RefundToken),
     /// The phone will hand back a refunded payment that it was paid.
     Repay(PaymentHash),
+    /// The phone has covered its spliced channel, and the session goes on in this one.
+    Switch(Tag),
     /// For the phone's backup. It comes before the signature or the refusal that it stands for.
     Receipt(PaymentHash, Receipt),
     /// For a payment whose money is back, and whose outcome has not been told.

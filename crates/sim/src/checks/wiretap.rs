@@ -39,6 +39,12 @@ impl Env {
         let (from, to) = (frame.from, frame.to);
         match (from, to) {
             (Party::Phone(phone), Party::Replica(relay, _)) => {
+                for message in frame.messages() {
+                    if let ToRelay::Switch(tag) = message {
+                        let relays_end = self.connection(to, from);
+                        self.wiretap.named.extend(relays_end.map(|connection| (connection, tag)));
+                    }
+                }
                 frame
                     .messages()
                     .into_iter()

@@ -39,14 +39,15 @@ fn a_guest_signs_no_trunk_whose_host_names_the_guests_own_coins() {
     assert!(!heard.borrow().iter().any(is_commit));
 }
 
-/// The first relay signs the payer's first channel with a coin that is not on the chain.
-fn fund_with(world: &mut World, lost: bitcoin::OutPoint) {
+/// The first relay signs the payer's next channel with a coin that is not on the chain.
+fn fund_with_no_coin(world: &mut World) {
+    let lost = bitcoin::OutPoint { vout: 9, ..Default::default() };
+    let old = world.wallet(PAYER).channel().map(|_| world.hosted_channel(PAYER));
     let seed = world.env.shape.seed_of(RELAY);
     let keys = ChannelKeys::new(seed);
     let coins = vec![(lost, START, seed.coin_key())];
     let stake = Stake::new(keys, 0, coins, seed.coin_key().public());
     let mut draft = None;
-    world.open(PAYER);
     let heard = overhear(world, (PHONE, RELAY));
     world.rewrite((PHONE, RELAY), |all| all.retain(|it| matches!(it, ToRelay::Ping)));
     while !heard.borrow().iter().any(|it| signed_funding(it).is_some()) {
@@ -54,8 +55,14 @@ fn fund_with(world: &mut World, lost: bitcoin::OutPoint) {
         for message in heard.take() {
             let answer = match message {
                 ToRelay::Request { request, uploader, .. } => {
-                    let Open::Request { kind, guest, .. } = *request else { unreachable!() };
-                    let basis = Basis { kind, penalty_window: WINDOW, splice: None };
+                    let Open::Request { kind, guest, splice_fee, .. } = *request else {
+                        unreachable!()
+                    };
+                    let basis = Basis {
+                        kind,
+                        penalty_window: WINDOW,
+                        splice: old.as_ref().zip(splice_fee),
+                    };
                     let (drafted, accept) = Draft::accept(basis, stake.clone(), guest).unwrap();
                     let ticket =
                         Ticket::new(RelayId(0), &seed.identity_key(), drafted.tag(), uploader);
@@ -74,7 +81,8 @@ fn fund_with(world: &mut World, lost: bitcoin::OutPoint) {
 
 fn stuck(relays: u16) -> World {
     let mut world = World::without_channels(shape(relays));
-    fund_with(&mut world, bitcoin::OutPoint { vout: 9, ..Default::default() });
+    world.open(PAYER);
+    fund_with_no_coin(&mut world);
     world
 }
 
@@ -105,6 +113,21 @@ fn a_funding_that_never_confirms_is_cancelled_only_once_and_its_coins_can_be_wit
     world.leave(PAYER).unwrap();
     wait(&mut world, |world| world.wallet(PAYER).is_settled());
     assert_eq!(at_bank(&world), START - fees - SPLICE_FEE);
+}
+
+#[test]
+fn a_splice_that_never_confirms_ends_in_a_close_and_a_channel_with_another_relay() {
+    let mut world = World::new(shape(2));
+    world.wake(PAYER);
+    world.run_for(1000);
+    assert!(say(&mut world.env, RELAY, PHONE, &ToPhone::Invitation));
+    fund_with_no_coin(&mut world);
+    pass_blocks(&mut world, 40 + u32::from(WINDOW));
+    wait(&mut world, |world| {
+        world.wallet(PAYER).balance().channel > START - 2 * SWEEPS
+            && world.wallet(PAYER).is_closed()
+    });
+    assert_opens_elsewhere(&mut world);
 }
 
 #[test]

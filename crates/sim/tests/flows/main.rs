@@ -3,6 +3,7 @@
 mod breaches;
 mod copies;
 mod cuts;
+mod liquidity;
 mod lives;
 mod losses;
 mod outages;
