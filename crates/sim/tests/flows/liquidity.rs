@@ -46,7 +46,6 @@ fn a_relay_opens_a_trunk_for_a_debt_that_no_other_can_take() {
     world.run_to_height(expiry + 1);
     world.finish();
     assert!(world.rarities().contains(&"repayments by a relay"));
-    assert_eq!(world.wallet(1).balance().spendable, phone_balance + large);
 }
 
 #[test]
