@@ -36,6 +36,12 @@ impl Keys {
         open: impl FnOnce(&Path, &Key) -> Result<T, Error>,
     ) -> anyhow::Result<T> {
         let kind = Store::key_kind(path)?;
+        ensure!(
+            !(self.passphrase && kind == Some(KeyKind::Raw)),
+            "{} is encrypted under a key file. To change that, give its words to \
+             `tallyfern wallet rekey --passphrase`",
+            shell_word(path)
+        );
         let key = match kind {
             None => self.for_encrypting()?,
             Some(KeyKind::Passphrase) => Key::Passphrase(passphrase("Passphrase: ")?),

@@ -42,6 +42,7 @@ async fn a_wallet_under_a_passphrase_opens_only_with_it() {
         let output = command.stdin(fs::File::open(shell.path("words")).unwrap()).output().unwrap();
         String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
     };
+    shell.fails("wallet new --passphrase", 1, "is encrypted under a key file");
     assert!(with("", "wallet rekey").contains("at least 8 characters"));
     assert!(with("seven blue goats", "wallet rekey").contains("now encrypted"));
     shell.fails("wallet words", 1, "set $TALLYFERN_PASSPHRASE");
