@@ -32,7 +32,7 @@ fn a_host_gets_only_its_own_secrets_and_only_their_owner_can_read_them() {
     shell.ok("deploy init hosts.txt --key other.key --data other");
     let folder = shell.path("tallyfern-data");
     let master = values_of("secret", &folder.join("deployment.toml")).remove(0);
-    assert_ne!([master.clone()], values_of("secret", &shell.path("other/deployment.toml"))[..]);
+    assert_ne!(master, values_of("secret", &shell.path("other/deployment.toml"))[0]);
     let signing = values_of("seed", &shell.path("signing.key")).remove(0);
     let mut secrets = BTreeSet::from([master.clone()]);
     for host in ["a", "b", "c", "d"].map(|name| folder.join(format!("hosts/{name}.example"))) {
