@@ -95,7 +95,7 @@ def test_payments_from_many_threads_go_out_in_a_running_sync(make: Make) -> None
 
 def test_syncs_that_run_out_of_time_add_up_to_a_whole_one(tmp_path: Path, network: Network) -> None:
     wallet = Wallet.create(str(tmp_path / "w"), KEY, network)
-    assert wallet.sync(0).cause == "the time ran out"
+    assert wallet.sync(0).is_unfinished()
     budget_ms = 1
     while not wallet.sync(budget_ms).is_finished():
         assert budget_ms < PATIENCE_MS

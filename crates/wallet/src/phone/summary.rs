@@ -111,6 +111,10 @@ impl Wallet {
         self.is_synced() || (self.status() == Status::Closed && self.is_settled())
     }
 
+    pub fn has_reached_relay(&self) -> bool {
+        self.session().is_some_and(|session| session.welcomed)
+    }
+
     pub fn holdings(&self) -> Holdings {
         let (Balance { spendable, sending, pending, on_chain, .. }, status) =
             (self.balance(), self.status());
