@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::channel::{Changes, Presigned, Revocation, Side, Sides, SplitSignatures, Step};
 use tallyfern_wire::crypto::Verifier;
-use tallyfern_wire::{RevocationHash, RevocationSecret, StateNumber};
+use tallyfern_wire::{Height, RevocationHash, RevocationSecret, StateNumber};
 
 use crate::memo::Memo;
 use crate::shachain::RevealedSecrets;
@@ -221,10 +221,16 @@ impl Channel {
     }
 
     /// The guest's split signatures for the update that it expects next. They commit it to nothing.
-    pub fn presign(&self, expected: Changes) -> Option<Presigned> {
+    pub fn presign(&self, expected: Changes, height: Height) -> Option<Presigned> {
         let pending = self.pending.is_none().then(|| self.begin(expected).ok())??;
         let digests = pending.digests(&self.terms);
-        Some(Presigned { guess: digests.guess, splits: digests.sign_splits(self.keys.signer())? })
+        Some(Presigned {
+            state: pending.next.state.number,
+            resolved: pending.changes.resolved().map(|hash| hash.start()).collect(),
+            height,
+            guess: digests.guess,
+            splits: digests.sign_splits(self.keys.signer())?,
+        })
     }
 
     /// Takes the other side's step. The guest's `approve` sees a new proposal before it is signed.

@@ -1,5 +1,6 @@
 //! Channel transactions, updates and on-chain resolution.
 
+mod batch;
 mod changes;
 mod channel;
 pub mod closing;
@@ -13,6 +14,7 @@ mod signing;
 mod state;
 pub mod tx;
 
+pub use batch::ClaimBatch;
 pub use changes::require;
 pub use channel::{Channel, Completed, Examined, Progress};
 pub use keys::ChannelKeys;

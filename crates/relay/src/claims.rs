@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tallyfern_channel::ClaimBatch;
 use tallyfern_wire::channel::ClaimLock;
-use tallyfern_wire::deadlines::{self, claim_timeout, claim_window};
-use tallyfern_wire::limits::{MAX_ANNOUNCED_LETTERS, MAX_CLAIM_HASHES, MAX_CLAIM_LOCKS};
+use tallyfern_wire::deadlines::{self, claim_timeout};
+use tallyfern_wire::limits::{MAX_ANNOUNCED_LETTERS, MAX_CLAIM_HASHES};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Release, ToPhone};
@@ -32,6 +33,8 @@ const SAME_URGENCY_BLOCKS: Height = 100;
 const TOP_UP_BLOCKS: Height = 15;
 /// Blocks that the payee gets to sign and reveal.
 const REVEAL_BLOCKS: Height = 2;
+/// It moves a window by one block at most.
+const HEIGHT_LEEWAY_BLOCKS: Height = 2;
 
 /// The last height at which a claim lock for this payment leaves its payee time to reveal.
 pub(crate) fn last_chance(face: Face) -> Height {
@@ -76,11 +79,18 @@ impl Letters {
         self.attempts.remove(&face.hash).is_some() && self.ready.insert((face.expiry, face.hash))
     }
 
-    /// The next batch waits for a first attempt, unless it could be made already.
-    fn on_sent(&mut self, hash: PaymentHash, link: Option<ConnectionId>, now_ms: u64) {
+    /// The next batch waits for a first attempt, unless it could be made already and the phone has
+    /// not foreseen it.
+    fn on_sent(
+        &mut self,
+        hash: PaymentHash,
+        link: Option<ConnectionId>,
+        now_ms: u64,
+        is_foreseen: bool,
+    ) {
         let is_first =
             self.attempts.insert(hash, Attempt::Sent(link)) == Some(Attempt::NotBefore(0));
-        if is_first && self.ready.is_empty() {
+        if is_first && (self.ready.is_empty() || is_foreseen) {
             if self.awaited.is_empty() {
                 self.gather_until_ms = now_ms + GATHER_MS;
             }
@@ -235,7 +245,8 @@ impl Relay {
             }
             for (_, release, origin) in due {
                 let link = self.link_to(origin).expect("only releases that can go are due");
-                self.session(connection).letters.on_sent(release.hash, link, now_ms);
+                let session = self.session(connection);
+                session.letters.on_sent(release.hash, link, now_ms, session.agenda.is_foreseen());
                 self.tell_peer(origin, ToPeer::Release(release));
             }
             let letters = &mut self.session(connection).letters;
@@ -310,48 +321,39 @@ impl Relay {
         is_gathering
     }
 
-    /// Takes ready payments, nearest expiry first, into locks worth at most `room`.
+    /// Takes ready payments, nearest expiry first, into locks worth at most `room`. Their windows
+    /// count from `phones_height` if that is near enough, so that the phone's guess holds.
     pub(crate) fn batch_claims(
         &mut self,
         connection: ConnectionId,
         tag: Tag,
         mut room: Amount,
+        phones_height: Option<Height>,
     ) -> Vec<ClaimLock> {
         let (height, penalty_window) = (self.height(), self.settings.directory.penalty_window);
-        let (mut claims, mut count) = (Vec::<ClaimLock>::new(), 0);
-        while count < MAX_CLAIM_HASHES
-            && let Some(&(expiry, hash)) = self.session(connection).letters.ready.first()
+        let near = phones_height.filter(|it| it.abs_diff(height) <= HEIGHT_LEEWAY_BLOCKS);
+        let mut batch = ClaimBatch::new(near.unwrap_or(height), penalty_window);
+        while let Some(&(expiry, hash)) = self.session(connection).letters.ready.first()
+            && batch.has_place(expiry)
         {
-            let timeout = claim_timeout(expiry);
-            let window = claim_window(timeout, height, penalty_window);
-            // The payee asks for half of a payment's own window. The rest allows for its height.
-            let joins = claims
-                .last()
-                .is_some_and(|last| u32::from(last.window) * 3 >= u32::from(window) * 2);
-            if !joins && claims.len() == MAX_CLAIM_LOCKS {
-                break;
-            }
             self.session(connection).letters.ready.pop_first();
             let Some(mail) = self.mail.get(&hash).filter(|mail| mail.claim.is_none()) else {
                 continue;
             };
-            let amount = mail.letter.face.amount;
-            let in_time = height + REVEAL_BLOCKS <= deadlines::payee_deadline(timeout, window);
+            let face @ Face { amount, .. } = mail.letter.face;
+            let deadline = deadlines::payee_deadline(claim_timeout(expiry), batch.window(expiry));
+            let in_time = height + REVEAL_BLOCKS <= deadline;
             if !(in_time && self.is_fresh() && amount <= room && mail.upstream.is_some()) {
                 self.give_back(hash);
                 let at_ms = self.now_ms + RELEASE_RETRY_MS;
                 self.session(connection).letters.try_again(hash, at_ms);
                 continue;
             }
-            if !joins {
-                claims.push(ClaimLock { hashes: Vec::new(), amount: 0, timeout, window });
-            }
-            let claim = claims.last_mut().expect("one was just made");
-            claim.hashes.push(hash);
-            (claim.amount, room, count) = (claim.amount + amount, room - amount, count + 1);
+            batch.add(face);
+            room -= amount;
             self.mail.edit(&hash).expect("it was just found").claim = Some(tag);
         }
-        claims
+        batch.into_locks()
     }
 
     /// R4: all the locks of a state, or none. A channel that is closing takes no reveal (R3).

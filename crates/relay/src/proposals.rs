@@ -11,11 +11,18 @@ use tallyfern_wire::phone::{Offer, ToPhone, Verdict};
 use tallyfern_wire::{Amount, ConnectionId, PaymentHash, StateNumber, Tag, codec};
 
 use crate::cores::Counterparty;
+use crate::relay::Timer;
 use crate::sessions::Stage;
 use crate::splicing::Splice;
 use crate::{Relay, pace};
 
 const MAX_LOOKS: usize = 2 * MAX_HOLDS;
+/// With this many phones awake, a delivered hold waits for an update that it can ride on.
+const BUSY_SESSIONS: usize = 64;
+const SETTLE_WAIT_MS: u64 = 60_000;
+const MAX_WAITING_HOLDS: usize = 32;
+/// What waits is missing from the phone's room to receive, and may be one part in this many of it.
+const ROOM_TO_WAITING: Amount = 8;
 
 /// What a session has for the next update, besides claims.
 #[derive(Default)]
@@ -26,6 +33,10 @@ pub(crate) struct Agenda {
     last_look: Option<(Bucket, u64)>,
     /// Payments with an outcome, whose holds may still stand.
     pub ended: BTreeSet<PaymentHash>,
+    /// When they stop waiting.
+    settle_at_ms: Option<u64>,
+    /// The outcomes of the greeting, which never wait, have had their update.
+    is_under_way: bool,
     repayments: BTreeSet<PaymentHash>,
     pub presigned: Option<Box<Presigned>>,
     /// The state whose claim locks the phone has cancelled.
@@ -33,6 +44,11 @@ pub(crate) struct Agenda {
 }
 
 impl Agenda {
+    /// Whether a payer is waiting, and has guessed the update.
+    pub fn is_foreseen(&self) -> bool {
+        self.presigned.is_some() && !self.offers.is_empty()
+    }
+
     fn add_offer(&mut self, offer: Offer) -> Result<(), Violation> {
         require(self.offers.len() < 2 * MAX_BATCH, "too many offers at once")?;
         require(
@@ -89,32 +105,70 @@ impl Relay {
         };
         // What this update frees is left to the next one, so the sums hold in any order.
         let (mut funds, room) = (state.balances.guest, state.balances.host);
-        let locks = state.locks.len();
+        let (locks, next_number) = (state.locks.len(), state.number + 1);
         let claimed: Amount = state.claims.iter().map(|claim| claim.amount).sum();
         if self.is_gathering(connection) {
             return;
         }
         funds += if claim_end == Some(ClaimEnd::Settled) { claimed } else { 0 };
         let mut changes = Changes { claim_end, ..Changes::default() };
+        let presigned = self.session(connection).agenda.presigned.take();
+        let presigned = presigned.filter(|it| it.state == next_number);
+        changes.claims =
+            self.batch_claims(connection, tag, room, presigned.as_ref().map(|it| it.height));
         if splice != Splice::Wanted {
-            self.resolve_holds(connection, tag, &mut changes);
             changes.repaid = self.take_repayments(connection, &mut funds);
             self.admit_offers(connection, tag, funds, &mut changes);
+            if changes != Changes::default() || !self.may_holds_wait(connection, room) {
+                self.resolve_holds(connection, tag, presigned.as_deref(), &mut changes);
+            }
         }
-        changes.claims = self.batch_claims(connection, tag, room);
         if changes == Changes::default() {
+            self.session(connection).agenda.presigned = presigned;
             return;
         }
         self.pace.count_proposal(locks + changes.added.len());
-        let presigned = self.session(connection).agenda.presigned.take();
         let planned = self.plan_update(tag, changes, Counterparty::Phone(connection, presigned));
         planned.expect("every part was checked against the channel's rules");
         self.watch_claim_deadline(tag);
     }
 
-    fn resolve_holds(&mut self, connection: ConnectionId, tag: Tag, changes: &mut Changes) {
+    /// An update of their own would cost as much as the payments did, and nobody is waiting for it.
+    fn may_holds_wait(&mut self, connection: ConnectionId, room: Amount) -> bool {
+        let Agenda { ended, is_under_way, .. } = &self.sessions[&connection].agenda;
+        let is_busy = self.sessions.len() >= BUSY_SESSIONS;
+        if !(is_busy && *is_under_way && (1..=MAX_WAITING_HOLDS).contains(&ended.len())) {
+            return false;
+        }
+        let delivered = |hash| {
+            self.payments.get(hash).filter(|it| it.preimage().is_some()).map(|it| it.face.amount)
+        };
+        let waiting: Option<Amount> = ended.iter().map(delivered).sum();
+        let latest_ms = self.now_ms + SETTLE_WAIT_MS;
+        let at_ms = *self.session(connection).agenda.settle_at_ms.get_or_insert(latest_ms);
+        waiting.is_some_and(|amount| amount <= room / ROOM_TO_WAITING)
+            && !self.is_due(at_ms, Timer::Session(connection))
+    }
+
+    /// Outcomes that have crossed the phone's guess on the way are left to the next update.
+    fn resolve_holds(
+        &mut self,
+        connection: ConnectionId,
+        tag: Tag,
+        presigned: Option<&Presigned>,
+        changes: &mut Changes,
+    ) {
+        let guess =
+            presigned.filter(|it| !it.resolved.is_empty() || *changes != Changes::default());
+        let heard: Option<BTreeSet<_>> = guess.map(|it| it.resolved.iter().collect());
+        let is_heard =
+            |hash: &PaymentHash| heard.as_ref().is_none_or(|it| it.contains(&hash.start()));
+        let agenda = &mut self.session(connection).agenda;
+        (agenda.is_under_way, agenda.settle_at_ms) = (true, None);
+        let mut ended = std::mem::take(&mut agenda.ended);
+        let mut due = ended.extract_if(.., is_heard);
         while changes.settled.len() + changes.returned.len() < MAX_BATCH
-            && let Some(hash) = self.session(connection).agenda.ended.pop_first()
+            && let Some(hash) = due.next()
         {
             let stands = self.open_channel(&tag).is_some_and(|it| it.state().lock(&hash).is_some());
             let ended = self.payments.get(&hash).filter(|it| stands && it.outcome().is_some());
@@ -124,6 +178,8 @@ impl Relay {
                 None => {}
             }
         }
+        drop(due);
+        self.session(connection).agenda.ended = ended;
     }
 
     fn take_repayments(&mut self, connection: ConnectionId, funds: &mut Amount) -> Vec<Repayment> {
@@ -194,8 +250,7 @@ impl Relay {
             self.session(connection).tell(&ToPhone::Step(Box::new(reply)));
         }
         let Some(Completed { changes, revoked, .. }) = progress.completed else { return Ok(()) };
-        let settled = changes.settled.iter().map(|preimage| preimage.hash());
-        settled.chain(changes.returned).for_each(|hash| self.on_hold_gone(hash));
+        changes.resolved().for_each(|hash| self.on_hold_gone(hash));
         changes.added.iter().for_each(|hold| self.on_hold_irrevocable(hold.hash));
         if !changes.added.is_empty() {
             self.session(connection).tell(&ToPhone::Saved(state));

@@ -7,6 +7,7 @@ mod account;
 mod canvass;
 mod choosing;
 mod closing;
+mod foresight;
 mod funds;
 mod io;
 mod link;

@@ -1,7 +1,6 @@
 //! The payer's side: from the outbox to delivered or refunded.
 
 use tallyfern_wire::backup::SentBackup;
-use tallyfern_wire::channel::Changes;
 use tallyfern_wire::codec;
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::deadlines::{self, MAX_EXPIRY_BLOCKS};
@@ -12,6 +11,7 @@ use tallyfern_wire::phone::{Ending, Offer, Outcome, Rejection, ToRelay};
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RefundToken, StateNumber};
 
 use crate::account::{Home, Phase, Wish};
+use crate::foresight::Cue;
 use crate::payment::Sealing;
 use crate::receipts::Receipts;
 use crate::update::MAX_OWED_RECORDS;
@@ -132,7 +132,6 @@ impl Wallet {
                 waiting.iter().take(room).take_while(affordable).copied().collect();
             chosen.into_iter().for_each(|hash| self.offer(hash, height.low));
         }
-        self.presign();
     }
 
     fn offer(&mut self, hash: PaymentHash, height: Height) {
@@ -170,32 +169,7 @@ impl Wallet {
         let offer = Offer { face, fee, release_hash, payee_relay, notice, spare, bucket, label };
         self.say(&ToRelay::Offer(Box::new(offer)));
         self.talk().offered.insert(hash);
-        self.talk().can_presign = true;
-    }
-
-    /// Guesses that the relay's next update resolves every told hold and adds every offered one.
-    fn presign(&mut self) {
-        if !std::mem::take(&mut self.talk().can_presign) {
-            return;
-        }
-        let (Some(session), Some(channel)) = (self.session(), self.channel()) else { return };
-        let mut expected = Changes::default();
-        for sent in self.outgoing.iter() {
-            match (channel.state().lock(&sent.face.hash), sent.outcome.map(|told| told.ending)) {
-                (Some(_), Some(Ending::Delivered(preimage))) => expected.settled.push(preimage),
-                (Some(_), Some(_)) => expected.returned.push(sent.face.hash),
-                (None, _) if session.offered.contains(&sent.face.hash) => {
-                    expected.added.push(sent.hold())
-                }
-                _ => {}
-            }
-        }
-        // Letters bring claim locks, which the phone cannot foresee.
-        if let Some(presigned) =
-            session.letters.is_empty().then(|| channel.presign(expected)).flatten()
-        {
-            self.say(&ToRelay::Presigned(Box::new(presigned)));
-        }
+        self.cue(Cue::Change);
     }
 
     pub(crate) fn on_saved(&mut self, state: StateNumber) {
@@ -281,8 +255,9 @@ impl Wallet {
         }
         if !self.talk().welcomed {
             self.talk().told.insert(hash);
+        } else if is_locked && matches!(outcome.ending, Ending::Delivered(_)) {
+            self.talk().lingering.insert(hash);
         }
-        self.talk().can_presign = true;
     }
 
     /// The preimage is the proof, so this need not wait for the hold to be gone.

@@ -11,6 +11,7 @@ use tallyfern_wire::phone::{Release, ToRelay, Verdict};
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RefundHash};
 
 use crate::account::{Claims, Home, Line};
+use crate::foresight::Cue;
 use crate::receipts::Receipts;
 use crate::towers::Heights;
 use crate::{Event, Incoming, IncomingStage, Wallet};
@@ -19,7 +20,7 @@ use crate::{Event, Incoming, IncomingStage, Wallet};
 const TOKEN_WAIT_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
 
 pub(crate) struct OpenLetter {
-    face: Face,
+    pub face: Face,
     secret: PaymentSecret,
     note: Note,
 }
@@ -58,6 +59,7 @@ impl Wallet {
             if let Some(letter) = session.letters.get(&hash) {
                 let token = letter.secret.release_token();
                 session.frames.push(&ToRelay::Release(Release { hash, token }));
+                session.cue = session.cue.max(Cue::Release);
             }
         }
     }

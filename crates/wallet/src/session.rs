@@ -11,6 +11,7 @@ use tallyfern_wire::{PaymentHash, RevocationSecret, StateNumber};
 
 use crate::Wallet;
 use crate::account::{Home, Line};
+use crate::foresight::Cue;
 use crate::moving::Lookups;
 use crate::opening::Applying;
 use crate::receiving::OpenLetter;
@@ -40,8 +41,9 @@ pub(crate) struct Session {
     pub offered: BTreeSet<PaymentHash>,
     /// The payments whose outcome the relay has told in its greeting.
     pub told: BTreeSet<PaymentHash>,
-    /// An outcome or an offer has made the next update foreseeable.
-    pub can_presign: bool,
+    /// Delivered since the greeting. A busy relay leaves their holds for its next update.
+    pub lingering: BTreeSet<PaymentHash>,
+    pub cue: Cue,
     pub payment_key: Option<DhKey>,
     pub letters: BTreeMap<PaymentHash, OpenLetter>,
     pub unreleased: Vec<PaymentHash>,
@@ -161,6 +163,7 @@ impl Wallet {
         }
         self.covered().link.failures = 0;
         self.talk().owes_ready = true;
+        self.cue(Cue::Greeting);
         self.talk().named = !matches!(status, ChannelStatus::Unknown | ChannelStatus::Closing);
         if let Some(next) = self.account.next.as_ref().filter(|next| next.confirmed.is_none()) {
             self.say(&ToRelay::Open(Box::new(Open::Signed(next.tx.clone()))));

@@ -6,6 +6,7 @@ use tallyfern_wire::channel::{Changes, ClaimEnd, Side, Step};
 use tallyfern_wire::envelope::MAX_ENVELOPE_RECORDS;
 
 use crate::account::Claims;
+use crate::foresight::Cue;
 use crate::payment::Book;
 use crate::{Incoming, IncomingStage, Outgoing, OutgoingStage, Wallet};
 
@@ -73,6 +74,8 @@ impl Wallet {
         for hold in &changes.added {
             self.talk().offered.remove(&hold.hash);
         }
+        changes.resolved().for_each(|hash| _ = self.talk().lingering.remove(&hash));
+        self.cue(Cue::Change);
     }
 }
 

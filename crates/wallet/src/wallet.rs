@@ -230,8 +230,11 @@ impl Wallet {
     }
 
     fn has_payment_work(&self) -> bool {
-        let moving =
-            |sent: &Outgoing| sent.outcome.is_some() || sent.stage == OutgoingStage::Queued;
+        let lingers = |hash| self.session().is_some_and(|it| it.lingering.contains(&hash));
+        let moving = |sent: &Outgoing| {
+            (sent.outcome.is_some() && !lingers(sent.face.hash))
+                || sent.stage == OutgoingStage::Queued
+        };
         let owes_token = |sent: &Outgoing| matches!(sent.stage, OutgoingStage::Refunded { .. });
         self.incoming.len() > 0
             || self.outgoing.iter().any(owes_token)
@@ -276,6 +279,7 @@ impl Wallet {
             self.consult_towers();
             self.release_letters();
             self.offer_payments();
+            self.presign();
             self.apply_for_channel();
             self.announce_move();
             self.ask_to_leave();

@@ -102,6 +102,18 @@ pub struct Changes {
     pub repaid: Vec<Repayment>,
 }
 
+impl Changes {
+    /// The locks that end, settled or returned.
+    pub fn resolved(&self) -> impl Iterator<Item = PaymentHash> {
+        self.settled.iter().map(Preimage::hash).chain(self.returned.iter().copied())
+    }
+
+    pub fn only_settles(&self) -> bool {
+        let Self { settled: _, returned, added, claim_end, claims, repaid } = self;
+        claim_end.is_none() && returned.len() + added.len() + claims.len() + repaid.len() == 0
+    }
+}
+
 /// Money that one side hands the other outright, because payment `hash` left it on the wrong side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Repayment {
@@ -146,11 +158,25 @@ pub struct Step {
 
 /// The guest's split signatures for the update that it expects, which save a round trip if it
 /// guessed right.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Presigned {
+    pub state: StateNumber,
+    /// The holds that it expects to end. It has not heard of any other outcome.
+    pub resolved: Vec<HashStart>,
+    /// From which it reckoned the claim windows.
+    pub height: Height,
     /// The first bytes of the expected host commitment's txid.
     pub guess: [u8; 8],
     pub splits: SplitSignatures,
+}
+
+/// Enough of a hash where a mix-up costs only a wrong guess.
+pub type HashStart = [u8; 2];
+
+impl PaymentHash {
+    pub fn start(&self) -> HashStart {
+        *self.0.first_chunk().expect("a hash is longer")
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ mod lives;
 mod losses;
 mod outages;
 mod payments;
+mod round_trips;
 
 use tallyfern_sim::{Action, Frame, Party, World};
 use tallyfern_wallet::{Event, Expiry};
