@@ -149,6 +149,13 @@ impl Relay {
         }
     }
 
+    /// The phone has resolved to publish. If it never does, a restored one asks the relay to.
+    pub(crate) fn await_close(&mut self, tag: Tag) {
+        if self.open_channel(&tag).is_some() {
+            self.edit_close(tag);
+        }
+    }
+
     /// A close that began now would wait for a spend that has already been.
     fn is_spent_by_splice(&self, old: Tag) -> bool {
         let Some(Party::Phone { id, .. }) = self.channels.get(&old).map(|it| it.party) else {

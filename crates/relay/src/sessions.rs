@@ -266,7 +266,9 @@ impl Relay {
         }
         for (_, hash) in &account.mailbox {
             let mail = self.mail.get(hash);
-            let revealed = mail.and_then(|mail| mail.claim.and(mail.preimage));
+            let revealed = mail
+                .filter(|it| it.claim.is_some() || it.verdict.is_none())
+                .and_then(|it| it.preimage);
             revealed.inspect(|&preimage| session.tell(&ToPhone::Revealed(preimage)));
             let verdict = mail.and_then(|mail| mail.untold_verdict());
             verdict.inspect(|&verdict| session.tell(&ToPhone::Verdict(*hash, verdict)));
@@ -317,6 +319,7 @@ impl Relay {
                 tag.into_iter().for_each(|tag| self.on_reveal(tag, &preimages))
             }
             ToRelay::AskVerdict(hash) => self.answer_verdict(connection, hash),
+            ToRelay::Closing => tag.into_iter().for_each(|tag| self.await_close(tag)),
             ToRelay::CloseSpare(tag) => self.close_spare(phone, tag),
             ToRelay::AskOutcome(hash) => self.answer_outcome(connection, hash),
             ToRelay::Receipt(hash, receipt) => self.on_receipt(phone, hash, receipt),

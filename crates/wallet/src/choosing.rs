@@ -91,10 +91,11 @@ impl Wallet {
             goes_on.then(|| self.shun_for(LONG_PAUSE_MS));
             return goes_on;
         }
-        // The lost phone may have opened it since the relay gave its backup.
+        // The lost phone may have opened it since the relay gave its backup. And coins are better
+        // taken into that channel than into a second one elsewhere.
         let is_restored = self.account.ended.last().is_none_or(|home| home.restored);
         if reason == HAS_CHANNEL
-            && is_restored
+            && (is_restored || !self.account.coins.is_empty())
             && !std::mem::replace(&mut self.covered().search.has_asked_again, true)
         {
             self.ask_later(self.account.relay);

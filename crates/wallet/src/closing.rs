@@ -15,11 +15,13 @@ use tallyfern_wire::{Amount, Height, PaymentHash};
 
 use crate::account::{Claims, Home, Line, OwnCoin, Phase, Wish};
 use crate::reading::Facts;
+use crate::wallet::Coverage;
 use crate::{Event, Incoming, IncomingStage, OutgoingStage, Wallet};
 
 /// A relay could stall many claims with windows this short, and publish more than they can hold.
 const SHORT_WINDOW_BLOCKS: u16 = 30;
 const STALL_BLOCKS: u64 = 5;
+const RELAYS_WORD_MS: u64 = 3000;
 /// Finished closes that are kept, to be shown and to remember who cheated.
 const KEPT_CLOSES: usize = 8;
 
@@ -100,6 +102,9 @@ impl Wallet {
                 self.drop_unsigned_payments(line);
             }
         }
+        if resolved && self.session().is_some_and(|it| it.welcomed) && !self.is_visiting() {
+            self.say(&ToRelay::Closing);
+        }
         self.coverage.iter_mut().for_each(|coverage| coverage.chain.up_to_date = false);
     }
 
@@ -150,7 +155,12 @@ impl Wallet {
         let (since_ms, block_ms) = (stalled.map(|(_, ms)| ms), self.setup.directory.block_ms);
         // An old copy looks stalled too, so the towers are asked in good time whether this is one (R8).
         let nearly = since_ms.is_some_and(|ms| self.is_due(ms + (STALL_BLOCKS - 2) * block_ms));
-        if nearly != std::mem::replace(&mut self.covered().is_stalling, nearly) {
+        // And again at the last moment, as another copy may be updating the channel just now.
+        let notice_ms = (2 * self.rtt_ms).min(block_ms);
+        let is_close = nearly
+            && since_ms.is_some_and(|ms| self.is_due(ms + STALL_BLOCKS * block_ms - notice_ms));
+        let checks = u8::from(nearly) + u8::from(is_close);
+        if checks != std::mem::replace(&mut self.covered().stall_checks, checks) {
             self.covered().check = Default::default();
             self.check_with_towers();
         }
@@ -251,7 +261,7 @@ impl Wallet {
             .filter(|it| matches!(it.phase, Phase::Closing { .. }) && Some(it.line) != skipped);
         let resolutions: Vec<_> =
             closing.map(|home| (home.line, self.resolve(home, facts))).collect();
-        let (mut is_whole, chain) = (true, &mut self.covered().chain);
+        let (mut is_whole, chain) = (!self.awaits_relays_word(), &mut self.covered().chain);
         chain.watch = resolutions.iter().flat_map(|(_, it)| it.watch.iter().copied()).collect();
         for (line, mut resolution) in resolutions {
             if resolution.watch.iter().any(|outpoint| facts.status(outpoint).is_none()) {
@@ -263,6 +273,18 @@ impl Wallet {
             self.record_report(line, resolution, facts.tip);
         }
         is_whole
+    }
+
+    /// Another copy may have gone on while this one slept with its commitment unpublished (R6).
+    fn awaits_relays_word(&self) -> bool {
+        let is_due = |home: &Home| {
+            home.is_exposed() && matches!(home.phase, Phase::Closing { publish: true, .. })
+        };
+        let is_early =
+            |it: &Coverage| it.link.failures == 0 && self.now_ms < it.since_ms + RELAYS_WORD_MS;
+        self.account.home.as_ref().is_some_and(is_due)
+            && self.coverage.as_deref().is_some_and(is_early)
+            && !self.session().is_some_and(|it| it.welcomed && !self.is_visiting())
     }
 
     fn resolve(&self, home: &Home, Facts { spends, tip, fee_rate, .. }: &Facts) -> Resolution {
@@ -286,7 +308,8 @@ impl Wallet {
         };
         let unsigned = |state| LiveState { state, their_splits: None, their_commitment: None };
         let uncovered = home.uncovered.iter().cloned().map(unsigned);
-        let can_publish = !(home.stale || home.restored || home.replaced);
+        let can_publish =
+            !(home.stale || home.restored || home.replaced || self.awaits_relays_word());
         let closing = Closing {
             terms: channel.terms(),
             side: channel.side(),

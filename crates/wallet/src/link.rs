@@ -27,7 +27,8 @@ const GIVE_UP_AFTER: u32 = 1;
 const PASSING_MS: u64 = 10_000;
 /// Time for another copy of the wallet to pay or be paid, and at most twice that.
 const GIVE_WAY_MS: u64 = 4000;
-const STALE_GIVE_WAY_MS: u64 = 3_600_000;
+/// A copy in mid-claim would close over a longer pause.
+const BRIEF_GIVE_WAY_MS: u64 = 500;
 const MAX_DOUBLINGS: u32 = 4;
 
 #[derive(Default)]
@@ -111,7 +112,8 @@ impl Wallet {
     }
 
     pub(crate) fn keep_link(&mut self) {
-        if self.is_unvouched() {
+        // An old copy would only take the link from the newest.
+        if self.is_unvouched() || (self.is_stale() && self.relay_link().is_none()) {
             return;
         }
         let is_passing = self.is_visiting() || self.account.recovery.is_some();
@@ -198,8 +200,9 @@ impl Wallet {
             self.emit(Event::Trouble("this wallet's words are in use on another phone".into()));
         }
         self.hang_up();
-        let pause_ms = GIVE_WAY_MS + GIVE_WAY_MS * u64::from(self.draw().0[0]) / 256;
-        let pause_ms = if self.is_stale() { STALE_GIVE_WAY_MS } else { pause_ms };
+        let is_claiming = self.account.usable_home().is_some_and(|home| home.has_revealed());
+        let least_ms = if is_claiming { BRIEF_GIVE_WAY_MS } else { GIVE_WAY_MS };
+        let pause_ms = least_ms + least_ms * u64::from(self.draw().0[0]) / 256;
         self.covered().link.state = State::Waiting { until_ms: self.now_ms + pause_ms };
     }
 

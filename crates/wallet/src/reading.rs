@@ -160,6 +160,11 @@ impl Wallet {
 
     fn see_coins(&mut self, facts: &Facts) {
         let is_spent = |own: &OwnCoin| facts.final_spend(&own.coin.outpoint).is_some();
+        if self.lacks_channel()
+            && self.account.coins.iter().any(|own| own.channel.is_some() && is_spent(own))
+        {
+            self.on_payout_taken();
+        }
         if self.account.coins.iter().any(is_spent) {
             self.account.edit().coins.retain(|own| !is_spent(own));
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallyfern_channel::{State, Violation, require};
+use tallyfern_channel::{Violation, require};
 use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::deadlines::{self, MAX_EXPIRY_BLOCKS};
 use tallyfern_wire::limits::MAX_ANNOUNCED_LETTERS;
@@ -80,7 +80,7 @@ impl Wallet {
             (Claims::Untouched, None) | (Claims::Sent | Claims::Unknown, _) => {}
             (Claims::Untouched, Some(height)) => {
                 let hashes: Vec<_> = state.claimed_hashes().copied().collect();
-                let is_fair = pays_in_full(state, &session.letters)
+                let is_fair = pays_in_full(&state.claims, &session.letters)
                     && state.claims.iter().all(|claim| self.leaves_time(claim, height));
                 if is_fair && !home.restored {
                     return self.reveal(&hashes);
@@ -165,12 +165,21 @@ impl Wallet {
             .collect();
         let locked: BTreeSet<_> = state.claimed_hashes().copied().collect();
         let proven: BTreeSet<_> = claimed.iter().filter_map(|it| Some(it.1?.hash())).collect();
-        let is_refused = self.was_refused(home, receipts);
-        let is_whole = !is_refused && pays_in_full(state, &letters);
+        // One copy may have refused what another then revealed.
+        let is_refused = self.was_refused(home, receipts) && locked.is_disjoint(&proven);
+        let is_whole = !is_refused && pays_in_full(&state.claims, &letters);
+        // On chain each lock goes its own way, and the letters of one that has gone are dropped.
+        let stands_alone = |claim: &&ClaimLock| {
+            home.report().is_some()
+                && !is_refused
+                && pays_in_full(std::slice::from_ref(claim), &letters)
+        };
+        let explained = state.claims.iter().filter(|claim| is_whole || stands_alone(claim));
+        let explained: BTreeSet<_> = explained.flat_map(|claim| claim.hashes.clone()).collect();
         for (hash, letter) in letters {
             let is_settled = !locked.contains(&hash);
             let is_revealed = proven.contains(&hash);
-            if (is_revealed || (is_whole && !is_settled)) && self.incoming.get(&hash).is_none() {
+            if (is_revealed || explained.contains(&hash)) && self.incoming.get(&hash).is_none() {
                 self.add_incoming(letter, home.line, None);
                 let got = self.incoming.edit(&hash).expect("it was just added");
                 (got.settled, got.known_to_relay) = (is_settled, is_revealed);
@@ -282,9 +291,9 @@ impl Wallet {
 }
 
 /// R4: each claimed letter is known, and is paid once, in full, by its own timeout.
-fn pays_in_full(state: &State, letters: &BTreeMap<PaymentHash, OpenLetter>) -> bool {
+fn pays_in_full(claims: &[ClaimLock], letters: &BTreeMap<PaymentHash, OpenLetter>) -> bool {
     let mut seen = BTreeSet::new();
-    state.claims.iter().all(|claim| {
+    claims.iter().all(|claim| {
         let total = claim.hashes.iter().try_fold(0, |sum: Amount, hash| {
             let face = letters.get(hash)?.face;
             let is_in_time = claim.timeout <= deadlines::claim_timeout(face.expiry);

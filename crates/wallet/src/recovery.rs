@@ -285,7 +285,8 @@ impl Wallet {
     pub(crate) fn is_unchecked(&self) -> bool {
         let doubted = |home: &&Home| {
             let must_be_last = home.restored && self.account.next.is_none();
-            let is_stalling = self.coverage.as_ref().is_some_and(|coverage| coverage.is_stalling);
+            let is_stalling =
+                self.coverage.as_ref().is_some_and(|coverage| coverage.stall_checks > 0);
             home.is_exposed()
                 && (must_be_last || is_stalling || self.account.wish == Some(Wish::Close))
         };
@@ -359,13 +360,28 @@ impl Wallet {
         self.account.home.as_ref().is_some_and(|home| home.stale)
     }
 
+    /// Another copy has made its next channel of what the last one paid out. A channel of this
+    /// copy's own would be empty, and would draw the payments away from that one.
+    pub(crate) fn on_payout_taken(&mut self) {
+        if self.account.ended.last().is_none_or(|home| home.restored) {
+            return self.setup.directory.clone().relays.iter().for_each(|it| self.ask_later(it.id));
+        }
+        let account = self.account.edit();
+        account.stays = false;
+        account.ended.last_mut().expect("it was just seen").stale = true;
+        self.warn_of_age("another copy has spent what its channel paid out");
+    }
+
     pub(crate) fn mark_stale(&mut self, proof: &str) {
         if self.account.home.as_ref().is_some_and(|home| !home.stale) {
             self.account.edit_home().stale = true;
             self.account.edit().wish = None;
-            let advice =
-                "It will not pay or close: use the newest copy, or restore it from its words";
-            self.emit(Event::Trouble(format!("this wallet is out of date, as {proof}. {advice}")));
+            self.warn_of_age(proof);
         }
+    }
+
+    fn warn_of_age(&mut self, proof: &str) {
+        let advice = "It will not pay or close: use the newest copy, or restore it from its words";
+        self.emit(Event::Trouble(format!("this wallet is out of date, as {proof}. {advice}")));
     }
 }

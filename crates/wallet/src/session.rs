@@ -10,7 +10,7 @@ use tallyfern_wire::phone::{ChannelStatus, ToPhone, ToRelay};
 use tallyfern_wire::{PaymentHash, RevocationSecret, StateNumber};
 
 use crate::Wallet;
-use crate::account::{Home, Line};
+use crate::account::{Home, Line, Phase};
 use crate::foresight::Cue;
 use crate::moving::Lookups;
 use crate::opening::Applying;
@@ -23,6 +23,8 @@ pub(crate) struct Session {
     owes_ready: bool,
     /// The relay has a channel of this phone's, or a state of one, that this copy has never seen.
     is_behind: bool,
+    /// The relay may have news later that this session cannot have acknowledged.
+    pub expects_news: bool,
     /// The relay will take updates on the phone's channel.
     pub trading: bool,
     /// The relay has the channel that the hello named, and so can reach its towers.
@@ -110,6 +112,7 @@ impl Wallet {
             ToPhone::Outcome(outcome) => self.on_outcome(outcome),
             ToPhone::Verdict(hash, verdict) => self.on_verdict(hash, verdict),
             ToPhone::Revealed(preimage) => {
+                self.talk().expects_news = true;
                 self.note_progress(&preimage.hash(), |got| got.known_to_relay = true)
             }
             ToPhone::Unclaimed(hash) => self.on_unclaimed(&hash),
@@ -162,6 +165,13 @@ impl Wallet {
             return self.say(&ToRelay::Ping);
         }
         self.covered().link.failures = 0;
+        let is_resolved =
+            |it: &Home| !it.stale && matches!(it.phase, Phase::Closing { publish: true, .. });
+        if matches!(status, ChannelStatus::Open(_))
+            && self.account.home.as_ref().is_some_and(is_resolved)
+        {
+            self.say(&ToRelay::Closing);
+        }
         self.talk().owes_ready = true;
         self.cue(Cue::Greeting);
         self.talk().named = !matches!(status, ChannelStatus::Unknown | ChannelStatus::Closing);

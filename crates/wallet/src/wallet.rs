@@ -63,8 +63,9 @@ pub(crate) struct Coverage {
     pub search: Search,
     /// The state whose short claims await their settlement, and since when.
     pub stalled: Option<(StateNumber, u64)>,
-    /// A close over that is near.
-    pub is_stalling: bool,
+    /// How often the towers have been asked, as a close over that comes near.
+    pub stall_checks: u8,
+    pub since_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -193,6 +194,9 @@ impl Wallet {
 
     /// Whether the phone is online and has done all that it can do now.
     pub fn is_synced(&self) -> bool {
+        if self.is_stale() {
+            return self.has_read_chain();
+        }
         let can_leave = self.farewell_payout().is_some()
             && self.account.home.as_ref().is_some_and(|home| !self.has_payments(home.line));
         self.session().is_some_and(Session::is_idle)
@@ -249,7 +253,8 @@ impl Wallet {
         match input {
             Input::Online if self.coverage.is_some() => {}
             Input::Online => {
-                self.coverage = Some(Box::default());
+                self.coverage =
+                    Some(Box::new(Coverage { since_ms: now_ms, ..Coverage::default() }));
                 self.plan_visits();
             }
             Input::Offline => self.coverage = None,

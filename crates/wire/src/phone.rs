@@ -122,6 +122,8 @@ pub enum ToRelay {
     AskOutcome(PaymentHash),
     /// From a restored wallet that has found more than one channel of its own.
     CloseSpare(Tag),
+    /// The phone is publishing its state, so no other copy of its wallet may revoke that.
+    Closing,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,7 +171,8 @@ pub enum ToPhone {
     },
     /// The channel's funding is spent, or the relay has resolved to close it.
     Closing,
-    /// In a greeting, for a claim lock that still stands: a late claim would give nothing away.
+    /// In a greeting, while the claim lock stands or the verdict is to come. A late claim would give
+    /// nothing away.
     Revealed(Preimage),
     /// Another copy of the wallet has shown the outcome, and the relay has dropped it.
     Forgotten(PaymentHash),

@@ -48,7 +48,7 @@ impl World {
 
     /// Whether one copy of a wallet has published what another revoked. If it could have known, the
     /// broadcast was a finding.
-    pub(super) fn has_forfeited(&self, phone: usize) -> bool {
+    pub(crate) fn has_forfeited(&self, phone: usize) -> bool {
         let own = self.env.history.commitments.iter().filter(|it| it.party == Party::Phone(phone));
         let mut published = own
             .filter_map(|it| records::funding_tag(&it.what).zip(records::state_number(&it.what)));

@@ -307,6 +307,13 @@ impl Env {
         self.require(Party::Phone(phone), is_safe, "R5", "it shows a refund that is not safe");
     }
 
+    pub(crate) fn note_race(&mut self, channel: &Channel) {
+        let key @ (tag, state) = (channel.terms().tag(), channel.publishable().state.number);
+        if !self.wiretap.envelopes.has_quorum(tag, state, false) {
+            self.history.races.insert(key, self.now_ms());
+        }
+    }
+
     /// R7 and R8: a commitment goes out only once it is the newest that its publisher has stored.
     pub(crate) fn check_broadcast(&mut self, by: Party, package: &[Transaction]) {
         for (tag, state) in
@@ -319,7 +326,14 @@ impl Env {
                         self.history.commitments.iter().rfind(|it| {
                             records::funding_tag(&it.what) == Some(tag) && it.party == by
                         });
-                    let is_known = first.is_some_and(|it| it.at_ms == self.now_ms())
+                    // A twin can revoke it between the towers' word and the broadcast.
+                    let raced = self
+                        .history
+                        .races
+                        .get(&(tag, state))
+                        .is_some_and(|&at_ms| self.now_ms() <= at_ms + self.shape.block_ms);
+                    let is_known = !raced
+                        && first.is_some_and(|it| it.at_ms == self.now_ms())
                         && self.wiretap.envelopes.has_quorum(tag, state, false);
                     self.require(
                         by,

@@ -195,6 +195,11 @@ impl Phone {
         if let (Event::TowerAck { state, .. }, Some(loot)) = (&event, &mut self.loot) {
             loot[Side::Host].acknowledge(*state);
         }
+        if let (Event::Closing, Some(channel)) = (&event, self.wallet.channel())
+            && env.history.twins.contains(&self.owner)
+        {
+            env.note_race(channel);
+        }
         if let Event::Refunded { id, .. } = event {
             env.check_refund(self.owner, id);
         }

@@ -142,3 +142,61 @@ fn a_relay_that_is_retired_in_mid_splice_closes_whichever_channel_the_chain_keep
         world.finish();
     }
 }
+
+#[test]
+fn a_copy_that_is_cut_off_before_it_publishes_does_not_lose_the_channel_to_the_other() {
+    for is_relay_told in [true, false] {
+        let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+        hold(&mut world, 0, 1, LONG);
+        let twin = world.start_twin(1, world.env.phone_stores[1].clone());
+        world.rewrite((Party::Phone(twin), Party::Replica(1, 0)), move |all| {
+            all.retain(|it| {
+                !matches!(it, ToRelay::Release(_)) && (is_relay_told || *it != ToRelay::Closing)
+            });
+        });
+        world.close(twin).unwrap();
+        world.wake(twin);
+        assert!(world.run_until(5000, |world| shown!(world, 1, Closing) == 1));
+        world.sleep(twin);
+        world.run_for(1000);
+        visit(&mut world, 1);
+        assert_eq!(shown!(world, 1, Received), usize::from(!is_relay_told));
+        world.sleep(1);
+        world.wake(twin);
+        world.run_for(10_000);
+        assert_eq!(closers(&world).len(), usize::from(is_relay_told));
+        world.finish();
+        assert!(world.wallet(1).balance().spendable >= BALANCE);
+    }
+}
+
+#[test]
+fn an_old_copy_whose_payout_has_gone_into_a_new_channel_says_so_and_opens_none() {
+    let mut world = World::new(Shape { phones: 2, relays: 3, ..Shape::default() });
+    let old = world.env.phone_stores[1].clone();
+    world.set_status(1, RelayStatus::Retired);
+    world.wake(1);
+    assert!(world.run_until(30_000, |world| shown!(world, 1, Opened) == 2));
+    world.run_copy(1, old);
+    world.run_for(40_000);
+    assert_eq!((shown!(world, 1, Opened), world.wallet(1).channel().is_some()), (2, false));
+    world.finish();
+}
+
+#[test]
+fn a_restored_payee_takes_a_published_claim_lock_whose_neighbour_has_timed_out() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let near = hold(&mut world, 0, 1, Expiry::After(36));
+    hold(&mut world, 0, 1, LONG);
+    world.wake(1);
+    run_until_dropped(&mut world, |frame| {
+        let reveals = |it: &ToRelay| matches!(it, ToRelay::Upload(it) if it.reveal.is_some());
+        frame.from == Party::Phone(1) && frame.messages().iter().any(reveals)
+    });
+    world.sleep(1);
+    assert_eq!(world.wallet(1).channel().unwrap().state().claims.len(), 2);
+    world.run_to_height(near);
+    world.restore_from_seed(1);
+    world.finish();
+    assert!(has_shown(&world, 1, |it| matches!(it, Event::Received { memo, .. } if memo == "1")));
+}
