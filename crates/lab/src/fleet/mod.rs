@@ -3,6 +3,7 @@
 //! Phones are dealt out to shards, which share nothing but the history. A shard is a thread, in
 //! one of the processes that [`join`] a run.
 
+mod admission;
 mod air;
 mod alarm;
 mod commands;

@@ -6,16 +6,18 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::Coverage;
+use super::admission::Admission;
 use super::shard::Shard;
+use super::{Coverage, set_up_block};
 use crate::script::Phone;
 
-/// Visits at once in the whole fleet: enough to keep every server busy, and so few that no phone
-/// takes its relay's silence for a failure.
-const VISITS_PER_RELAY: u32 = 128;
+/// Visits at once in the whole fleet. Between these, it depends on how fast they finish.
 const MIN_VISITS: u32 = 1024;
-/// An opening spends most of its visit waiting for blocks.
-const OPENING_VISITS_PER_RELAY: u32 = 512;
+const MAX_VISITS_PER_RELAY: u32 = 1024;
+/// Long enough for full batches, and so short that no phone takes its relay's silence for a failure.
+const VISIT: Duration = Duration::from_secs(1);
+/// What an opening waits for besides: two questions to the chain, and its funding to be final.
+const OPENING_BLOCKS: u32 = 4;
 /// Payees wake this many relays at a time. In a full mesh, payments share a trunk's updates only
 /// if few trunks are in use.
 const PAYEES_RELAYS: u16 = 8;
@@ -38,7 +40,7 @@ pub enum Guests {
 
 pub(super) struct Round {
     pub check_at: Instant,
-    max_visits: usize,
+    admission: Admission,
     /// The last is next.
     waiting: Vec<Phone>,
     /// With the time at which each is given up.
@@ -67,23 +69,33 @@ impl Shard {
         if matches!(guests, Guests::These(_)) {
             waiting.sort_by_key(|&phone| self.common.world.relay_of(phone).0 / PAYEES_RELAYS);
         }
-        let per_relay = match guests {
-            Guests::Opening => OPENING_VISITS_PER_RELAY,
-            _ => VISITS_PER_RELAY,
-        };
-        let in_fleet = (per_relay * u32::from(self.common.world.relays)).max(MIN_VISITS);
-        let max_visits =
-            in_fleet.div_ceil(share.all).min(MAX_VISITS_PER_PROCESS.div_ceil(share.count)) as usize;
-        let (check_at, visits) = (Instant::now(), HashMap::new());
-        self.round = Some(Round { check_at, max_visits, waiting, visits, done });
+        let (check_at, visits, admission) =
+            (Instant::now(), HashMap::new(), self.admission(guests));
+        self.round = Some(Round { check_at, admission, waiting, visits, done });
         awake.into_iter().for_each(|phone| self.visit(phone));
+    }
+
+    fn admission(&self, guests: &Guests) -> Admission {
+        let (world, share) = (&self.common.world, self.common.share);
+        let own = |in_fleet: u32| {
+            in_fleet.div_ceil(share.all).min(MAX_VISITS_PER_PROCESS.div_ceil(share.count)) as usize
+        };
+        let most = own(MAX_VISITS_PER_RELAY * u32::from(world.relays));
+        match guests {
+            Guests::Opening => {
+                let least = own(MIN_VISITS.max(MAX_VISITS_PER_RELAY / 4 * u32::from(world.relays)));
+                Admission::new(least..=most, VISIT + OPENING_BLOCKS * set_up_block(world))
+            }
+            _ => Admission::new(own(MIN_VISITS)..=most, VISIT),
+        }
     }
 
     pub fn check_round(&mut self) {
         let (Some(round), now) = (&mut self.round, Instant::now()) else { return };
         round.check_at = now + CHECK_PAUSE;
         let given_up: Vec<_> = round.visits.extract_if(|_, until| *until <= now).collect();
-        let next = (round.visits.len()..round.max_visits).map_while(|_| round.waiting.pop());
+        let next =
+            (round.visits.len()..round.admission.places(now)).map_while(|_| round.waiting.pop());
         let next: Vec<_> = next.collect();
         given_up.into_iter().for_each(|(phone, _)| self.sleep(phone, false));
         next.into_iter().for_each(|phone| self.visit(phone));
@@ -118,6 +130,7 @@ impl Shard {
             && let Some(round) = &mut self.round
         {
             round.visits.remove(&phone);
+            round.admission.note_finished(Instant::now());
             round.check_at = round.check_at.min(Instant::now());
             self.sleep(phone, false);
         }

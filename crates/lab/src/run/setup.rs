@@ -24,6 +24,7 @@ use crate::thief::in_parallel;
 const OPENING_BATCH_PER_RELAY: u32 = 4000;
 const MIN_OPENING_BATCH: u32 = 20_000;
 const TOWER_POLL_PAUSE: Duration = Duration::from_millis(25);
+const TRUNKS_BLOCK_MS: u64 = 100;
 const TRUNKS_TIMEOUT: Duration = Duration::from_secs(180);
 /// With nothing moving for this long, the set-up fails.
 const STALL: Duration = Duration::from_secs(60);
@@ -43,10 +44,11 @@ pub(super) async fn set_up(
     cluster.start_all().await?;
     let control = cluster.control();
     control.set_block_txs(u32::MAX).await?;
-    control.set_block_ms(Some(set_up_block(world).as_millis() as u64)).await?;
+    control.set_block_ms(Some(TRUNKS_BLOCK_MS)).await?;
     let funded = timeout(TRUNKS_TIMEOUT, cluster.fund()).await;
     funded.with_context(|| format!("the relays opened no trunks within {TRUNKS_TIMEOUT:?}"))??;
 
+    control.set_block_ms(Some(set_up_block(world).as_millis() as u64)).await?;
     open_channels(run).await?;
     let phones = fleet.prepare(&outline.needs).await?;
     if outline.deepest_reorg > 0 {
