@@ -100,10 +100,12 @@ async fn a_closed_channels_space_comes_back_and_an_open_ones_oldest_state_is_sti
     let site = site(1).await;
     let channels = site.open_channels(2).await;
     let (open, closed) = (&channels[0], &channels[1]);
+    // Sealing these can keep this thread from its keep-alives for longer than a tower waits.
+    let large = Vec::from_iter((2..500).map(|state| large_upload(closed, state)));
     let _tower = site.start(0);
     let mut link = site.connect(0).await;
     link.upload(&[open.uploader(0).upload(&[open.penalty(0)])]).await;
-    link.upload(&Vec::from_iter((2..500).map(|state| large_upload(closed, state)))).await;
+    link.upload(&large).await;
     let table_bytes = || disk_bytes(&tables(&site.data_dir(0)));
     until("the records are in tables", async || table_bytes() > 16_000_000).await;
 
