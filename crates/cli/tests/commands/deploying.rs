@@ -53,10 +53,9 @@ impl<'a> Phones<'a> {
                             &format!("wallet pay -w p{n} {invoice} {} --wait 90", 10 + step),
                             "",
                         );
-                        assert!(
-                            paid.as_ref().err().is_none_or(|it| it.contains("was refunded")),
-                            "{paid:?}"
-                        );
+                        if let Some(said) = paid.err().filter(|it| !it.contains("was refunded")) {
+                            self.finish_move(n, &said);
+                        }
                         std::thread::sleep(Duration::from_millis(100));
                     }
                 })
@@ -65,6 +64,16 @@ impl<'a> Phones<'a> {
             is_over.store(true, Ordering::Relaxed);
             worked.and(paying.join()).unwrap()
         })
+    }
+
+    /// The only refusal that is allowed: the phone's relay is drained, and its money is between channels.
+    fn finish_move(&self, n: usize, refusal: &str) {
+        let wallet = format!("p{n}");
+        let is_drained = status(self.shell)["relays"][1].to_string().contains("draining");
+        let balance = self.shell.balance(&wallet);
+        let is_between = balance["status"] != "open" || balance["spendable"] == 0;
+        assert!(n % 2 == 1 && is_drained && is_between, "{refusal}{balance}");
+        self.shell.sync_until(&wallet, |it| it["status"] == "open" && it["spendable"] != 0);
     }
 
     /// Every payment is delivered once or refunded, and every balance is right. Gives those refunded.
@@ -141,6 +150,13 @@ async fn no_payment_is_lost_or_refunded_while_nodes_are_restarted_replaced_and_a
         wait_for_page(&shell.start("dashboard").dashboard_link(), &["relay-0.1 does not answer"]);
         wipe(&shell, "relay-0.1");
         shell.ok("deploy apply relay-0.1");
+
+        // A new machine takes over a host's name, with another private address.
+        eventually(|| shell.feed(&format!("deploy stop {}", shell.host(3)), ""));
+        ["relay-0.1", "relay-1.2"].into_iter().for_each(|node| wipe(&shell, node));
+        shell.ok(&format!("deploy host {} {}", shell.host(3), shell.host(13)));
+        shell.ok("deploy apply");
+        shell.ok("deploy restart relay-0 relay-1");
 
         eventually(|| shell.feed("deploy stop tower-1", ""));
         shell.fails("deploy stop tower-0", 1, "tower-1 does not answer");
