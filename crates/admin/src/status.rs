@@ -1,4 +1,6 @@
 //! What a node says of itself.
+//!
+//! In an upgrade, the new `deploy` reads old nodes. So a field that is added needs a default.
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, MAX_EXPIRY_BLOCKS};
