@@ -70,7 +70,7 @@ impl Wishes {
             ..usual
         };
         world.check().map_err(anyhow::Error::msg)?;
-        Ok(Shape { secret: Secret::random(), ..Shape::of(&world) })
+        Ok(Shape { secret: Secret::random(), assured_room: None, ..Shape::of(&world) })
     }
 
     fn check_against(&self, cluster: &Cluster, dir: &Path) -> anyhow::Result<()> {

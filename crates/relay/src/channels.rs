@@ -100,6 +100,7 @@ impl Relay {
         let party = self.channels.get(&tag).expect("the caller has seen the channel").party;
         if let Party::Phone { id, .. } = party {
             self.account(id).channel.take_if(|current| *current == tag);
+            self.count_loan(party);
         }
     }
 

@@ -35,6 +35,7 @@ pub struct Config {
     pub seed: Secret,
     pub trunk_balance: Option<Amount>,
     pub max_room: Option<Amount>,
+    pub assured_room: Option<Amount>,
     #[serde(default, skip_serializing_if = "admin::Config::is_default")]
     pub admin: admin::Config,
 }
@@ -50,6 +51,8 @@ pub struct Settings {
     pub trunk_balance: Amount,
     /// The most that the relay puts into one phone's channel.
     pub max_room: Amount,
+    /// For a network with no strangers: every new phone is taken, and gets this much if it asks.
+    pub assured_room: Option<Amount>,
     /// How many payments stay in memory once they are stored. As much mail does, and half as many
     /// channels.
     pub resident_records: usize,
@@ -65,6 +68,7 @@ impl Settings {
             signed_directory: None,
             trunk_balance: DEFAULT_TRUNK_BALANCE,
             max_room: DEFAULT_MAX_ROOM,
+            assured_room: None,
             resident_records: RESIDENT_RECORDS,
         }
     }
@@ -95,7 +99,8 @@ impl Config {
         let max_room = self.max_room.unwrap_or(DEFAULT_MAX_ROOM);
         ensure!(max_room <= MAX_AMOUNT / 2, "max_room must be at most {}", MAX_AMOUNT / 2);
         let defaults = Settings::new(id, self.seed, directory);
-        Ok(Settings { signed_directory, trunk_balance, max_room, ..defaults })
+        let assured_room = self.assured_room;
+        Ok(Settings { signed_directory, trunk_balance, max_room, assured_room, ..defaults })
     }
 
     pub(crate) fn replica_config(&self) -> tallyfern_replica::Config {

@@ -11,7 +11,7 @@ use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::forwarding::{Bucket, Forwarding};
 use tallyfern_wire::payment::{Notice, SpareKey};
 use tallyfern_wire::peer::ToPeer;
-use tallyfern_wire::phone::Offer;
+use tallyfern_wire::phone::{Ending, Offer};
 use tallyfern_wire::{PaymentHash, RelayId};
 
 use crate::mail::Mail;
@@ -101,7 +101,11 @@ impl Relay {
         let key = address.notice.key_from(&address.spare, &record.identity)?;
         let (notice, to) = (Box::new(address.notice.clone()), record.to);
         let from = self.movable_from(&hash).filter(|&from| from != to)?;
-        (self.payments.get(&hash)?.face.amount <= self.largest_payment(to)).then_some(())?;
+        if self.payments.get(&hash)?.face.amount > self.largest_payment(to) {
+            // It was between two of this relay's phones, and no trunk could carry it.
+            self.end_payment(Ending::Refunded(hash));
+            return None;
+        }
         self.forwardings.addresses.table.edit(&hash)?.key = Some(key);
         let payment = self.payments.edit(&hash)?;
         (payment.payee_relay, payment.notice) = (to, Some(notice));

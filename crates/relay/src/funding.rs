@@ -62,6 +62,7 @@ impl Relay {
             self.enrol(id, salt.index);
         }
         self.index_channel(tag);
+        self.count_loan(party);
         tag
     }
 
@@ -197,6 +198,7 @@ impl Relay {
         let funding = self.edit_funding(&tag);
         if !std::mem::replace(&mut funding.abandoned, true) {
             funding.inputs.clone().into_iter().for_each(|input| self.purse.release(input));
+            self.count_loan(self.channels.get(&tag).expect("it was just edited").party);
         }
     }
 
@@ -213,7 +215,9 @@ impl Relay {
         self.edit_channel(&tag).phase = Phase::Open;
         self.index_channel(tag);
         replaces.into_iter().for_each(|old| self.on_spliced(old, tag));
-        match self.edit_channel(&tag).party {
+        let party = self.edit_channel(&tag).party;
+        self.count_loan(party);
+        match party {
             Party::Phone { id, .. } => drop(self.touch(&id)),
             Party::Relay(relay) => {
                 self.peer(relay).cap_halvings /= 2;

@@ -16,6 +16,7 @@ mod following;
 mod forwardings;
 mod funding;
 mod io;
+mod lending;
 mod liquidity;
 mod load;
 mod mail;

@@ -8,7 +8,7 @@ use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::{Amount, ConnectionId, Height};
 
 use crate::Relay;
-use crate::trunk_life::{SHORT_CAP_PART, TRUNK_RESERVE};
+use crate::trunk_life::TRUNK_RESERVE;
 
 /// Kept out of channels, to bump closes with.
 pub const FEE_RESERVE: Amount = 300_000;
@@ -17,9 +17,9 @@ const SHORTAGE_BLOCKS: Height = 15;
 /// The least that is worth a splice's fee to take back.
 const MIN_TAKE_BACK: Amount = 50_000;
 /// A splice costs about as much as this much idle room is worth, so none gives less.
-const MIN_TOP_UP: Amount = 20_000;
+pub(crate) const MIN_TOP_UP: Amount = 20_000;
 /// The most room that a top-up gives beyond need, as a part of the relay's funds.
-const EXTRA_PART: Amount = 32;
+pub(crate) const EXTRA_PART: Amount = 32;
 /// Room that has not been drawn on for this long is idle.
 const IDLE_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
 /// What a funding pays without a child, and the most that a child brings it to.
@@ -31,6 +31,8 @@ const MAX_PIECES: usize = 1024;
 const MIN_PIECE: Amount = 50_000;
 /// A trunk that fits a payment takes three times its amount from each relay, and more to flow.
 const LARGEST_PART: Amount = 10;
+/// With less to spare, a storm takes so many trunks, one after another, that it lasts over 30 s.
+const SLACK_PART: Amount = 6;
 const SPLIT_BLOCKS: Height = 3;
 
 pub(crate) struct Liquidity {
@@ -87,13 +89,13 @@ impl Relay {
     }
 
     /// The relay's best estimate of whether it could forward `amount` beside all that it holds.
-    /// A drained trunk gives its cap back (R11), but the last one's and its reserve never flow.
+    /// A spent trunk gives its cap back (R11), so caps count.
     pub(crate) fn can_carry(&mut self, amount: Amount) -> bool {
         let held: Amount =
             self.other_relays().map(|relay| self.peers[usize::from(relay.0)].held).sum();
         let on_trunks: Amount = self.other_relays().map(|relay| self.own_on_trunks(relay)).sum();
         let owned = (on_trunks + self.funds()).saturating_sub(TRUNK_RESERVE);
-        let capacity = (owned - owned / SHORT_CAP_PART).max(self.spare_on_all_trunks());
+        let capacity = (owned - owned / SLACK_PART).max(self.spare_on_all_trunks());
         if held + amount > capacity / 2 {
             self.note_shortage();
         }

@@ -12,6 +12,7 @@ use tallyfern_wire::{PaymentHash, PhoneId, RelayId, Tag};
 use crate::channels::ChannelRecord;
 use crate::coins::OwnCoin;
 use crate::forwardings::Forwardings;
+use crate::lending::Loans;
 use crate::mail::Mail;
 use crate::members::Member;
 use crate::paged::PagedTable;
@@ -41,6 +42,7 @@ pub(crate) struct Tables {
     pub members: Table<PhoneId, Member>,
     pub receipts: Table<PaymentHash, Vec<Receipt>>,
     pub forwardings: Forwardings,
+    pub loans: Loans,
     pub coins: Table<OutPoint, OwnCoin>,
     pub cursor: Table<(), Cursor>,
 }
@@ -70,6 +72,7 @@ impl Relay {
             members: members?,
             receipts: Table::load(state, b'x')?,
             forwardings: Forwardings::load(state)?,
+            loans: Loans::load(state)?,
             coins: Table::load(state, COINS_PREFIX)?,
             cursor: Table::load(state, CURSOR_PREFIX)?,
         };

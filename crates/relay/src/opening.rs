@@ -138,15 +138,10 @@ impl Relay {
             return Err(HAS_CHANNEL.into());
         } else if self.own_status() != RelayStatus::Serving {
             return Err("the relay is being retired".into());
-        } else if room > self.settings.max_room {
-            return Err(format!(
-                "the relay gives at most {} of room to receive",
-                self.settings.max_room
-            ));
         }
         let (kind, guest_coins) = (ChannelKind::Phone, guest.coins.len().min(MAX_FUNDING_COINS));
-        // Room can come later, by a splice, when there is something to receive.
-        let room = if self.can_spare(host_cost(kind, room, guest_coins)) { room } else { 0 };
+        let cost = host_cost(kind, 0, guest_coins + 1);
+        let room = self.opening_room(phone, (room, guest.balance), cost).ok_or(NO_FUNDS)?;
         let stake = self.stake(room, None, |coins| host_cost(kind, room, coins + guest_coins));
         let basis =
             Basis { kind, penalty_window: self.settings.directory.penalty_window, splice: None };

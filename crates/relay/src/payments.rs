@@ -399,7 +399,7 @@ impl Relay {
         self.end_payment(ending);
     }
 
-    fn end_payment(&mut self, ending: Ending) {
+    pub(crate) fn end_payment(&mut self, ending: Ending) {
         let (hash, outcome) = (ending.hash(), Outcome { ending, decided: self.height() });
         let payment = self.payments.edit(&hash).expect("the caller has seen the payment");
         (payment.status, payment.notice) = (Status::Ended(outcome), None);

@@ -14,6 +14,7 @@ use crate::channels::ChannelRecord;
 use crate::coins::Purse;
 use crate::cores::Signing;
 use crate::forwardings::Forwardings;
+use crate::lending::Loans;
 use crate::liquidity::Liquidity;
 use crate::mail::Mail;
 use crate::members::Member;
@@ -43,6 +44,7 @@ pub struct Relay {
     pub(crate) receipts: Table<PaymentHash, Vec<Receipt>>,
     pub(crate) forwardings: Forwardings,
     pub(crate) liquidity: Liquidity,
+    pub(crate) loans: Loans,
     pub(crate) purse: Purse,
     pub(crate) chain: ChainState,
     pub(crate) accounts: BTreeMap<PhoneId, Account>,
@@ -101,6 +103,7 @@ impl Relay {
             paging,
             members,
             forwardings,
+            loans,
             coins,
             cursor,
         } = tables;
@@ -115,6 +118,7 @@ impl Relay {
             forwardings,
             receipts,
             liquidity: Liquidity::default(),
+            loans,
             purse: Purse::new(settings.seed.coin_key(), coins),
             chain: ChainState::new(cursor),
             accounts: BTreeMap::new(),
@@ -269,6 +273,7 @@ impl Relay {
         self.members.write_changes(&mut turn.batch);
         self.receipts.write_changes(&mut turn.batch);
         self.forwardings.write_changes(&mut turn.batch);
+        self.loans.write_changes(&mut turn.batch);
         self.purse.write_changes(&mut turn.batch);
         self.chain.write_changes(&mut turn.batch);
         let next_timer_ms = self.timers.first().map(|&(at_ms, _)| at_ms);

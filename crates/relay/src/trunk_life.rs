@@ -32,7 +32,7 @@ const FORGIVEN_REFUSALS: u32 = 2;
 pub(crate) const CAP_TO_PAYMENT: Amount = 3;
 /// A cap is this part of a trunk's balance. A smaller one ties less up, and lets less through at once.
 const CAP_PART: Amount = 5;
-pub(crate) const SHORT_CAP_PART: Amount = 10;
+const SHORT_CAP_PART: Amount = 10;
 pub(crate) const TRUNK_RESERVE: Amount = reserve(ChannelKind::Trunk { in_flight_cap: 0 });
 
 /// The guest's part in opening a trunk.
@@ -196,15 +196,17 @@ impl Relay {
     }
 
     /// Whichever relay asks first names the cap, and the other may have far more to send. One that
-    /// has been refused takes what it is offered.
+    /// has been refused often takes what it is offered.
     fn larger_cap(&mut self, relay: RelayId, asked: Amount) -> Option<Amount> {
         let (_, cap) = self.wanted_trunk(relay)?;
         let is_too_small = asked < (cap / 2).max(CAP_TO_PAYMENT * self.peer(relay).unmet).min(cap);
-        (is_too_small && self.peer(relay).cap_halvings == 0).then_some(cap)
+        (is_too_small && self.peer(relay).cap_halvings <= FORGIVEN_REFUSALS).then_some(cap)
     }
 
     pub(crate) fn on_want_trunk(&mut self, relay: RelayId, cap: Amount) {
         if self.own_side(relay) == Side::Guest && !self.is_opening_trunk(relay) {
+            // A host that asks has funds, whatever it has refused.
+            self.peer(relay).cap_halvings = self.peer(relay).cap_halvings.saturating_sub(1);
             let cap = self.larger_cap(relay, cap).unwrap_or(cap);
             self.request_trunk(relay, cap);
             if self.peer(relay).applying.is_none() {

@@ -72,6 +72,8 @@ pub struct Shape {
     pub penalty_window: u16,
     pub phone_balance: Amount,
     pub phone_room: Amount,
+    /// Without it, relays treat phones as strangers.
+    pub assures_room: bool,
     pub trunk_balance: Amount,
     /// What a relay has beyond its phones' first room. `None` is plenty.
     pub relay_funds: Option<Amount>,
@@ -96,6 +98,7 @@ impl Default for Shape {
             penalty_window: 24,
             phone_balance: 1_000_000,
             phone_room: 1_000_000,
+            assures_room: true,
             trunk_balance: 100_000_000,
             relay_funds: None,
             phone_rtt_ms: 100,

@@ -177,6 +177,7 @@ pub(super) fn config(
                 seed: shape.relay_seed(id),
                 trunk_balance: None,
                 max_room: shape.max_room,
+                assured_room: shape.assured_room,
                 admin,
             })?
         }

@@ -28,6 +28,8 @@ pub struct Shape {
     pub relay_funds: Option<Amount>,
     /// The most that a relay puts into one phone's channel. `None` means its default.
     pub max_room: Option<Amount>,
+    /// What any new phone gets if it asks. `None` means a relay's rules for strangers.
+    pub assured_room: Option<Amount>,
     /// Every key of the cluster comes from it.
     pub secret: Secret,
     /// Each tower's group, where towers can be added. If empty, their numbers decide.
@@ -47,6 +49,7 @@ impl Shape {
             penalty_window: world.penalty_window,
             relay_funds: world.relay_funds,
             max_room: (world.phone_inbound > LARGE_ROOM).then_some(world.phone_inbound),
+            assured_room: Some(world.phone_inbound),
             secret: Secret([0; 32]).derive("lab", &[&world.seed.to_le_bytes()]),
             tower_groups: Vec::new(),
         }

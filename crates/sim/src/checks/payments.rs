@@ -201,7 +201,16 @@ impl World {
                     .filter_map(|it| self.funded_at(it));
                 let mut closes =
                     self.channels_of(trail.order.from).filter_map(|it| self.commitment_of(it));
-                joined.min().is_none_or(|height| height >= decided)
+                let has_left = |it: &Channel| {
+                    !hosted(&it) && self.funded_at(it).is_some_and(|height| height >= decided)
+                };
+                // No trunk can carry it after a payee that has left the payer's relay.
+                let is_too_large = trail.order.amount > self.env.shape.trunk_balance / 20
+                    && own == other
+                    && (self.wallet(trail.order.to).relay().0 != own
+                        || self.channels_of(trail.order.to).any(has_left));
+                is_too_large
+                    || joined.min().is_none_or(|height| height >= decided)
                     || closes.any(|it| {
                         *history.undone.get(&it.tx.compute_txid()).unwrap_or(&it.height) <= decided
                     })

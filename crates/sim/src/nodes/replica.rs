@@ -56,7 +56,15 @@ pub(crate) fn relay_settings(env: &Env, relay: u16) -> Settings {
     let signed_directory = (env.directory.serial > 0).then(sign);
     // So few that records leave memory and come back all the time.
     let (trunk_balance, resident_records) = (env.shape.trunk_balance, usize::from(relay % 2) * 3);
-    Settings { trunk_balance, signed_directory, max_room, resident_records, ..defaults }
+    let assured_room = env.shape.assures_room.then_some(env.shape.phone_room);
+    Settings {
+        trunk_balance,
+        signed_directory,
+        max_room,
+        assured_room,
+        resident_records,
+        ..defaults
+    }
 }
 
 impl ReplicaNode {

@@ -1,9 +1,10 @@
 use tallyfern_sim::{Party, Shape, World};
-use tallyfern_wallet::Expiry;
+use tallyfern_wallet::{Expiry, Opening};
+use tallyfern_wire::Amount;
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::peer::ToPeer;
 
-use crate::{AMOUNT, LONG, hold, run_until_dropped, shown, visit};
+use crate::{AMOUNT, BALANCE, LONG, closers, hold, run_until_dropped, shown, visit};
 
 #[test]
 fn a_payee_with_too_little_room_is_paid_within_30_seconds_at_a_round_trip_of_two() {
@@ -58,4 +59,53 @@ fn a_payment_between_two_phones_of_one_relay_follows_the_payee_that_leaves_it() 
     world.wake(2);
     assert!(world.run_until(45_000, |world| shown!(world, 2, Received) == 2));
     world.finish();
+}
+
+/// Beside a coin of 70,000 for each phone, and a few more.
+const FUNDS: Amount = 1_000_000;
+const STRANGERS: usize = 300;
+
+/// Each stranger brings `balance`, and asks for all the room that there is.
+fn besieged(balance: Amount) -> World {
+    let (phones, relay_funds) = (STRANGERS + 2, Some(FUNDS));
+    let shape = Shape {
+        phones,
+        relays: 1,
+        phone_room: 0,
+        assures_room: false,
+        relay_funds,
+        ..Shape::default()
+    };
+    let mut world = World::without_channels(shape);
+    for phone in 0..phones {
+        let key = world.env.shape.seed_of(Party::Phone(phone)).coin_key().public();
+        let (balance, room) = if phone < 2 { (BALANCE, 0) } else { (balance, 10_000_000_000) };
+        let opening = Opening { coins: world.ledger().coins(&key), balance, room };
+        world.with_wallet(phone, |wallet| wallet.open(opening)).unwrap();
+        world.wake(phone);
+        world.run_for(if phone < 2 { 8000 } else { 20 });
+    }
+    world.run_for(10_000);
+    (0..phones).for_each(|phone| world.sleep(phone));
+    world
+}
+
+#[test]
+fn strangers_get_no_more_room_than_they_bring_and_leave_the_relay_funds_for_top_ups() {
+    for (balance, most) in [(0, 20_000), (300_000, 300_000)] {
+        let mut world = besieged(balance);
+        let channels = (2..STRANGERS + 2).filter_map(|phone| world.wallet(phone).channel());
+        let rooms: Vec<_> = channels.map(|channel| channel.state().balances.host).collect();
+        assert_eq!(rooms.iter().max(), Some(&most));
+        let capital = FUNDS + (STRANGERS as Amount + 7) * 70_000;
+        assert!(rooms.iter().sum::<Amount>() < capital / 2);
+        let relays_key = world.env.shape.seed_of(Party::Replica(0, 0)).coin_key().public();
+        let left: Amount = world.ledger().coins(&relays_key).iter().map(|coin| coin.amount).sum();
+        assert!(left > capital / 16, "{left} of {capital}");
+        world.pay(0, 1, BALANCE / 2, LONG).unwrap();
+        visit(&mut world, 0);
+        world.wake(1);
+        assert!(world.run_until(30_000, |world| shown!(world, 1, Received) == 1));
+        assert_eq!(closers(&world), []);
+    }
 }

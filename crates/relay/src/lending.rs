@@ -1,0 +1,74 @@
+//! How much of its funds a relay puts into new phones' channels, which cost a stranger nothing.
+
+use tallyfern_channel::tx::reserve;
+use tallyfern_replica::{Batch, StateView};
+use tallyfern_wire::channel::ChannelKind;
+use tallyfern_wire::{Amount, PhoneId};
+
+use crate::channels::Party;
+use crate::liquidity::{EXTRA_PART, MIN_TOP_UP};
+use crate::table::Table;
+use crate::{LoadError, Relay};
+
+/// A new channel gets room only while the funds are this many times all that is lent.
+const ROOM_COVER: Amount = 2;
+/// No new phone is taken once what is lent is this many times the funds.
+const MOST_LENT: Amount = 8;
+
+/// What the relay has put into each phone's channel, or has signed for.
+pub(crate) struct Loans {
+    by_phone: Table<PhoneId, Amount>,
+    total: Amount,
+}
+
+impl Loans {
+    pub fn load(state: &StateView) -> Result<Self, LoadError> {
+        let by_phone = Table::load(state, b'g')?;
+        Ok(Self { total: by_phone.iter().map(|(_, amount)| amount).sum(), by_phone })
+    }
+
+    pub fn write_changes(&mut self, batch: &mut Batch) {
+        self.by_phone.write_changes(batch);
+    }
+}
+
+impl Relay {
+    /// Call it whenever the phone's channel or its fundings change.
+    pub(crate) fn count_loan(&mut self, party: Party) {
+        let Party::Phone { id: phone, .. } = party else { return };
+        let account = self.accounts.get(&phone);
+        let tags = account.into_iter().flat_map(|it| it.attempts.iter().chain(&it.channel));
+        let live = tags.filter(|tag| self.funding(tag).is_none_or(|it| !it.abandoned));
+        let room = live.filter_map(|tag| self.channels.get(tag)).map(|it| it.first_room).max();
+        let loans = &mut self.loans;
+        loans.total -= loans.by_phone.remove(&phone).unwrap_or(0);
+        if let Some(amount) = room.map(|room| room + reserve(ChannelKind::Phone)) {
+            loans.by_phone.insert(phone, amount);
+            loans.total += amount;
+        }
+    }
+
+    /// The room of a new channel, or `None` if the relay takes no new phone now. More room comes
+    /// by a splice, when there is something to receive. `cost` is that of a channel with none.
+    pub(crate) fn opening_room(
+        &mut self,
+        phone: PhoneId,
+        (asked, brought): (Amount, Amount),
+        cost: Amount,
+    ) -> Option<Amount> {
+        let (lent, funds) = (self.loans.total + cost, self.funds());
+        let asked = asked.min(self.settings.max_room);
+        let spare = (funds / ROOM_COVER).saturating_sub(lent).min(funds / EXTRA_PART);
+        let assured = self.settings.assured_room.map(|room| room.min(asked));
+        let room = assured.filter(|room| self.can_spare(room + cost)).unwrap_or(0);
+        let room = room.max(asked.min(brought.max(MIN_TOP_UP)).min(spare));
+        // A close gives the relay back what the phone's last channel took.
+        let returns = self.accounts.get(&phone).is_some_and(|it| !it.closing.is_empty());
+        let is_taken =
+            assured.is_some() || returns || lent / MOST_LENT <= funds.saturating_sub(cost);
+        if !is_taken {
+            self.note_shortage();
+        }
+        is_taken.then_some(room)
+    }
+}
