@@ -35,9 +35,15 @@ struct Call {
 }
 
 impl Wallet {
-    /// Not before the restored channel has proved real, as any other that turns up is closed.
+    /// Not while the wallet's own channel is in doubt, as any other that turns up is closed.
     fn unasked_relays(&self) -> impl Iterator<Item = RelayId> {
-        let is_sure = self.account.home.as_ref().is_none_or(|home| !home.restored && !home.stale);
+        let is_sure = match &self.account.home {
+            Some(home) => !home.restored && !home.stale,
+            None => {
+                self.account.next.is_none()
+                    && self.account.ended.last().is_none_or(|home| !home.stale)
+            }
+        };
         let may_ask = is_sure && self.account.recovery.is_none();
         self.account.unasked.keys().copied().filter(move |_| may_ask)
     }

@@ -222,7 +222,8 @@ impl Wallet {
 
     /// A verdict on such a claim is for the copy of the wallet that did reveal.
     fn has_unrevealed_claim(&self, hash: &PaymentHash) -> bool {
-        let unrevealed = self.account.homes().filter(|home| !home.has_revealed());
+        let unrevealed =
+            self.account.homes().filter(|home| !home.has_revealed() && !home.is_closed());
         let mut states = unrevealed.flat_map(|home| home.channel.live_states());
         states.any(|live| live.state.claimed_hashes().any(|claimed| claimed == hash))
     }

@@ -125,12 +125,18 @@ impl Wallet {
             return Ok(());
         }
         let is_new = |it: &Home| self.account.homes().all(|known| known.ticket != it.ticket);
-        if self.lacks_channel() && homes.iter().any(|it| it.phase == Phase::Open && is_new(it)) {
+        let is_homeless = self.account.home.is_none() && self.account.opening.is_none();
+        if is_homeless && homes.iter().any(|it| it.phase == Phase::Open && is_new(it)) {
             let account = self.account.edit();
             (account.relay, account.recovery) = (relay, Some(Recovery::default()));
             account.unasked.clear();
             self.redial();
             return Ok(());
+        }
+        if is_homeless && !self.account.stays && self.account.ended.is_empty() {
+            // The only relay that knows the phone is a retired one, which had not answered.
+            self.account.edit().stays = true;
+            self.emit(Event::Restored { found: true });
         }
         self.take_history(relay, &backup);
         self.renew_forwardings();

@@ -99,7 +99,7 @@ impl World {
     }
 
     /// Copies of the wallet had two channels at once, and the relay has both or was asked to close
-    /// this one. Or it was asked after a reorg undid a close that the lost phone cannot repeat.
+    /// this one. Or it was asked to finish a close that the lost phone began.
     fn was_spare(&self, phone: usize, channel: &Channel, height: Height) -> bool {
         let (tag, opened) = (channel.terms().tag(), self.funded_at(channel));
         let overlaps = |other: &Channel| {
@@ -110,6 +110,7 @@ impl World {
         let mut closes = self.env.history.commitments.iter().filter(|it| it.height <= height);
         let was_closed = closes
             .any(|it| it.party.relay().is_none() && records::funding_tag(&it.what) == Some(tag))
+            || self.env.wiretap.announced.contains(&tag)
             || self.env.history.thefts.contains_key(&tag);
         let hosted = self.env.relay_stores.iter().flat_map(|store| store.channels());
         let id = self.env.shape.seed_of(Party::Phone(phone)).link_key().public();

@@ -30,6 +30,8 @@ pub(crate) struct Wiretap {
     pub(super) envelopes: Envelopes,
     /// The channels that a wallet has asked its relay to close.
     pub(super) spares: BTreeSet<Tag>,
+    /// Those that a wallet has said it will publish.
+    pub(super) announced: BTreeSet<Tag>,
     /// The rare paths that the run has been seen to take.
     pub rarities: Vec<&'static str>,
 }
@@ -130,6 +132,10 @@ impl Env {
                 self.history.routes.insert(offer.face.hash, [relay, offer.payee_relay.0]);
             }
             ToRelay::CloseSpare(tag) => drop(self.wiretap.spares.insert(tag)),
+            ToRelay::Closing => {
+                let tag = self.stored_channel(phone).map(|it| it.terms().tag());
+                self.wiretap.announced.extend(tag);
+            }
             ToRelay::Release(release) => {
                 self.note_claim_at(relay, &release.hash);
                 let noted = self.noted(me, release);

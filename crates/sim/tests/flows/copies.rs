@@ -200,3 +200,18 @@ fn a_restored_payee_takes_a_published_claim_lock_whose_neighbour_has_timed_out()
     world.finish();
     assert!(has_shown(&world, 1, |it| matches!(it, Event::Received { memo, .. } if memo == "1")));
 }
+
+#[test]
+fn a_restore_that_missed_its_retired_relay_opens_a_channel_once_that_answers() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.set_status(1, RelayStatus::Retired);
+    world.run_to_height(world.height() + 4);
+    world.kill_relay(1);
+    world.restore_from_seed(1);
+    world.wake(1);
+    assert!(world.run_until(30_000, |world| has_shown(world, 1, |it| *it
+        == Event::Restored { found: false })));
+    world.start_relay(1);
+    assert!(world.run_until(60_000, |world| world.wallet(1).balance().spendable == BALANCE));
+    world.finish();
+}
