@@ -1,7 +1,7 @@
 //! One thread for a node's logic and its sockets.
 //!
 //! Waking a thread costs more than most messages do, so work is not handed from one to another, and
-//! a busy node sleeps through what arrives between two beats. Only while the logic needs most of its
+//! a busy node sleeps through what arrives between two beats. Only while the logic needs much of its
 //! thread, or is stuck on a disk, does a second thread stand in and serve the sockets.
 
 use std::cell::RefCell;
@@ -15,14 +15,17 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId::ThreadCPUTime, clock_gettime};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
 use tokio::task::yield_now;
 
-/// Tasks wait for a stuck logic one and a half times this long at most.
+/// Tasks wait for a stuck logic as long as these two together, at most.
+const STUCK_AFTER: Duration = Duration::from_millis(75);
 const LOOK_EVERY: Duration = Duration::from_millis(150);
-/// The `busy_share` for logic that only waits for a disk.
-pub const WRITER_SHARE: f32 = 0.6;
+/// The logic's share of a core at which the stand-in comes, and at which it leaves. Sockets cost about
+/// as much again.
+const BUSY_SHARES: (f32, f32) = (0.3, 0.2);
 const TASKS_IN_A_PASS: u32 = 1024;
 /// A new socket is accepted in one pass over the tasks, and read in the next.
 const PASSES: usize = 2;
@@ -53,8 +56,7 @@ impl Wake for Alarm {
 }
 
 /// Runs `logic` on this thread, and the tasks that it spawns whenever it waits. It may block.
-/// The stand-in comes when it takes more than `busy_share` of the time.
-pub fn run<F: Future>(busy_share: f32, logic: F) -> io::Result<F::Output> {
+pub fn run<F: Future>(logic: F) -> io::Result<F::Output> {
     let mut builder = Builder::new_current_thread();
     let runtime =
         builder.enable_all().event_interval(TASKS_IN_A_PASS).on_thread_park(doze).build()?;
@@ -65,7 +67,7 @@ pub fn run<F: Future>(busy_share: f32, logic: F) -> io::Result<F::Output> {
     let output = thread::scope(|scope| {
         let ((_running, ended), shared) = (mpsc::channel(), (&runtime, &work));
         thread::Builder::new().name("stand-in".into()).spawn_scoped(scope, move || {
-            stand_in(shared.0, shared.1, busy_share, &ended);
+            stand_in(shared.0, shared.1, &ended);
         })?;
         let _in_runtime = runtime.enter();
         let mut logic = pin!(logic);
@@ -112,7 +114,9 @@ fn set_next_beat(beat: Option<(Instant, Waker)>) {
     DOZER.with_borrow_mut(|dozer| dozer.as_mut().map(|it| it.next_beat = beat));
 }
 
-/// How long the logic has run since the last look, and since when it is running now.
+/// The CPU time that the logic has used since the last look, and since when it is running now.
+///
+/// Time on the clock would call the stand-in whenever the machine is short of cores.
 #[derive(Default)]
 struct Work(Mutex<(Duration, Option<Instant>)>);
 
@@ -122,29 +126,31 @@ impl Work {
     }
 
     fn time<T>(&self, work: impl FnOnce() -> T) -> T {
+        let cpu_time = || Duration::try_from(clock_gettime(ThreadCPUTime)).unwrap_or_default();
+        let before = cpu_time();
         self.times().1 = Some(Instant::now());
         let output = work();
-        let (spent, since) = &mut *self.times();
-        *spent += since.take().map_or(Duration::ZERO, |since| since.elapsed());
+        let spent = cpu_time().saturating_sub(before);
+        let mut times = self.times();
+        *times = (times.0 + spent, None);
         output
     }
 
-    fn take_share(&self) -> f32 {
+    fn needs_help(&self, most_share: f32) -> bool {
         let (spent, since) = &mut *self.times();
-        let running =
-            since.as_mut().map(|since| std::mem::replace(since, Instant::now()).elapsed());
-        (std::mem::take(spent) + running.unwrap_or_default()).div_duration_f32(LOOK_EVERY)
+        std::mem::take(spent).div_duration_f32(LOOK_EVERY) > most_share
+            || since.is_some_and(|since| since.elapsed() >= STUCK_AFTER)
     }
 }
 
 /// The runtime's tasks are run by whichever thread has entered it first.
-fn stand_in(runtime: &Runtime, work: &Work, busy_share: f32, ended: &mpsc::Receiver<()>) {
+fn stand_in(runtime: &Runtime, work: &Work, ended: &mpsc::Receiver<()>) {
     while ended.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout) {
-        if work.take_share() > busy_share {
+        if work.needs_help(BUSY_SHARES.0) {
             runtime.block_on(async {
                 loop {
                     tokio::time::sleep(LOOK_EVERY).await;
-                    if work.take_share() < 0.7 * busy_share {
+                    if !work.needs_help(BUSY_SHARES.1) {
                         return;
                     }
                 }

@@ -12,7 +12,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 #[test]
 fn tasks_go_on_while_the_logic_is_stuck_and_afterwards() {
-    let rounds = run(0.5, async {
+    let rounds = run(async {
         for _ in 0..3 {
             let (done, is_done) = mpsc::channel();
             tokio::spawn(async move {
@@ -39,7 +39,7 @@ fn another_thread_ends_a_doze() {
         thread::sleep(Duration::from_millis(50));
         news.send(7)
     });
-    let heard = run(0.5, async {
+    let heard = run(async {
         tokio::select! {
             heard = has_news => heard.ok(),
             () = doze_until(Instant::now() + NEVER) => None,
@@ -50,7 +50,7 @@ fn another_thread_ends_a_doze() {
 
 #[test]
 fn what_the_logic_has_started_runs_before_a_doze() {
-    let has_run = run(0.5, async {
+    let has_run = run(async {
         tokio::select! {
             joined = tokio::spawn(async {}) => joined.is_ok(),
             () = doze_until(Instant::now() + NEVER) => false,
@@ -69,6 +69,6 @@ fn beats_come_no_faster_than_their_interval_once_the_spare_ones_are_used() {
             beat.take();
         }
     };
-    run(0.5, beats).unwrap();
+    run(beats).unwrap();
     assert!(started.elapsed() >= 20 * interval);
 }

@@ -24,8 +24,6 @@ use crate::{Config, Input, Node, Output, Relay, Sentry, Settings, remains};
 const BEAT: Duration = Duration::from_millis(8);
 /// Nobody waits for a follower's refusals and receipts, so it sees to them together.
 const FOLLOWER_BEAT: Duration = Duration::from_millis(100);
-/// Sockets cost about as much again, so past this share of its thread the logic gets all of it.
-const BUSY_SHARE: f32 = 0.33;
 /// A turn takes this many at most, so that its answers are not held up by the next ones.
 const TURN_EVENTS: usize = 256;
 /// With this many turns uncommitted, the relay stops reading its sockets.
@@ -40,7 +38,7 @@ const MAX_QUEUED_BROADCASTS: usize = 4096;
 
 /// Serves until storage fails.
 pub fn run(config: Config) -> Result<()> {
-    event_loop::run(BUSY_SHARE, serve(config))?
+    event_loop::run(serve(config))?
 }
 
 async fn serve(config: Config) -> Result<()> {

@@ -87,7 +87,7 @@ impl Replica {
             let _in_span = span.enter();
             let (disk, writer) = Disk::new(own_store.clone());
             let machine = run(config, (own_store, disk), started, inbox, events, stands);
-            let result = event_loop::run(event_loop::WRITER_SHARE, async {
+            let result = event_loop::run(async {
                 let machine = tokio::spawn(machine.in_current_span());
                 writer.await;
                 machine.await.expect("the replica panicked")

@@ -70,7 +70,7 @@ impl Server {
             post.await?
         };
         thread::Builder::new().name("tower".into()).spawn(move || {
-            let outcome = event_loop::run(event_loop::WRITER_SHARE, serving);
+            let outcome = event_loop::run(serving);
             ending.send(outcome.unwrap_or_else(|error| Err(error.into()))).ok();
         })?;
         let Ok(address) = bound.await else {
