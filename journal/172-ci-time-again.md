@@ -7,7 +7,8 @@ loads of 30 to 90, so builds are given in CPU seconds. Each was run once.
 | --- | --- | --- | --- |
 | Dependencies optimized through `"*"`, as before | 889 | 84, cut short by a lint | 225 |
 | Everything at level 1, macros and build scripts at 0 | 834 | 118 | 117 |
-| **Everything at level 2, but our crates, macros and build scripts at 0** | 798 with clippy | | 246, with more tests |
+| Everything at level 2, but our crates, macros and build scripts at 0: the profile now | 798 with clippy | | 246, with more tests |
+| **The same at level 1 and with no debug information: CI now** | 666 with clippy, on more code | | 303, with more again |
 
 `"*"` outranks the default that leaves compile-time code unoptimized, and `syn`, the derive macros and `protobuf`'s
 generator were about a third of the build. Journal 044 had turned down a list of those crates, as it goes stale. Listing our
@@ -20,6 +21,7 @@ and would optimize our crates at every edit.
 tests fewer with two. One tower test then failed 8 of 14 times, against 0 of 10. In seven it had sealed 25 MB on the thread
 that sends its keep-alives, which is fixed; in one it waited in vain. The gain is small, so the default stays.
 
-**Total** on 2 cores: about 400 s of building, 325 s of tests, 8 s in the browser and 167 s for the bindings, the last three
-on cores that others shared. That is 15 minutes, and a sum of parts: no whole run was timed on an idle machine. Of the CPU,
-about 1,250 s or 10.5 minutes, two thirds is building, and aws-lc, SQLite and `protobuf` are its largest parts.
+**Total** on 2 cores: about 333 s of building, 325 s of tests, 8 s in the browser and 167 s for the bindings, the last three
+on cores that others shared. That is 14 minutes before Debian's packages and `.ci/deployment`. It is a sum of parts: no
+whole run was timed on an idle machine. The CPU time alone would fill 2 cores for 10 minutes, so the next saving has to
+come from building less, such as UniFFI's generator, or from overlapping the tests that wait.
