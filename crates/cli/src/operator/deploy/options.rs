@@ -4,8 +4,12 @@ use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
 use tallyfern_wire::Amount;
+use tallyfern_wire::limits::MAX_AMOUNT;
 
 use crate::up::{DEFAULT_DATA_DIR, Wishes};
+
+/// Less would not pay for its own spending.
+const MIN_FUNDING: Amount = 10_000;
 
 #[derive(Args)]
 #[command(after_help = "Example, with three hosts in hosts.txt:
@@ -51,7 +55,11 @@ pub enum Command {
     /// Restart nodes one at a time, each only while its relay or group can spare it.
     Restart { names: Vec<String> },
     /// Give a relay or a tower money from the simulated chain's faucet.
-    Fund { name: String, amount: Amount },
+    Fund {
+        name: String,
+        #[arg(value_parser = clap::value_parser!(Amount).range(MIN_FUNDING..=MAX_AMOUNT))]
+        amount: Amount,
+    },
     /// Add a host, or give one a new private address.
     Host { name: String, private: Option<String> },
     /// Reach a host no more, once it has no nodes.
