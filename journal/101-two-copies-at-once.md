@@ -22,8 +22,8 @@ In about 25,000 seeds over several commits:
 
 ## Taking turns
 
-Each hello displaces the session before it, and a wallet dialled again after 100 ms, which is less than an update takes.
-So the relay now says *displaced*, and the wallet waits 4 to 8 s.
+Each hello displaces the session before it, and a wallet dialled again after 100 ms. A payment still got through in the
+scripted cases, but an idle copy had 99 sessions in a minute. So the relay now says *displaced*, and the wallet waits 4 to 8 s.
 
 That made things worse at first. A copy that was displaced in mid-claim waited for longer than the five blocks after
 which it closes over a stall. In two of 16,000 seeds the other copy then revoked the state. Not closing once

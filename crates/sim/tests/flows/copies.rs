@@ -1,5 +1,8 @@
 //! Old copies of a wallet, and two copies at once.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tallyfern_sim::{Party, PhoneStore, Shape, World};
 use tallyfern_wallet::{Event, Expiry, Opening};
 use tallyfern_wire::channel::{Open, Side};
@@ -214,4 +217,20 @@ fn a_restore_that_missed_its_retired_relay_opens_a_channel_once_that_answers() {
     world.start_relay(1);
     assert!(world.run_until(60_000, |world| world.wallet(1).balance().spendable == BALANCE));
     world.finish();
+}
+
+#[test]
+fn two_idle_copies_take_the_link_from_each_other_only_now_and_then() {
+    let mut world = World::new(Shape::default());
+    let (twin, dials) =
+        (world.start_twin(1, world.env.phone_stores[1].clone()), Rc::new(Cell::new(0)));
+    let counted = dials.clone();
+    world.rewrite((Party::Replica(1, 0), Party::Phone(1)), move |all: &mut Vec<ToPhone>| {
+        counted.set(counted.get() + usize::from(matches!(all.last(), Some(ToPhone::Welcome(_)))));
+    });
+    world.wake(1);
+    world.run_for(1000);
+    world.wake(twin);
+    world.run_for(60_000);
+    assert!((2..=9).contains(&dials.get()), "{} sessions in a minute", dials.get());
 }

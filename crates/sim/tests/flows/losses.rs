@@ -18,9 +18,8 @@ fn with_refund_due() -> World {
     world
 }
 
-/// Phone 0 has signed the hold away, and no tower has heard.
-fn with_unsafe_refund() -> World {
-    let mut world = with_refund_due();
+/// Phone 0 signs the hold away, and no tower hears.
+fn take_unsafe_refund(world: &mut World) {
     world.wake(0);
     let is_upload = |it: &ToRelay| matches!(it, ToRelay::Upload(_));
     world.rewrite((Party::Phone(0), Party::Replica(0, 0)), move |all| {
@@ -30,7 +29,6 @@ fn with_unsafe_refund() -> World {
     world.sleep(0);
     world.remove_taps();
     assert!(world.hosted_channel(0).state().locks.is_empty() && shown!(world, 0, Refunded) == 0);
-    world
 }
 
 /// Phone 1 has been paid by phone 0, so its relay has a state to steal with.
@@ -70,7 +68,8 @@ fn a_refund_is_shown_whichever_frames_its_phone_is_lost_after_twice() {
 
 #[test]
 fn a_restored_refund_is_shown_only_once_the_old_channel_is_gone() {
-    let mut world = with_unsafe_refund();
+    let mut world = with_refund_due();
+    take_unsafe_refund(&mut world);
     world.restore_from_seed(0);
     world.wake(0);
     assert!(world.run_until(30_000, |world| shown!(world, 0, Refunded) == 1));
@@ -96,6 +95,7 @@ fn an_old_copy_does_not_use_up_a_refund_that_it_never_knew() {
     assert!(world.run_until(30_000, |world| shown!(world, 0, Spliced) == 1));
     hold(&mut world, 0, 1, Expiry::After(34));
     world.run_to_height(world.height() + 6);
+    take_unsafe_refund(&mut world);
     world.run_copy(0, copy);
     visit(&mut world, 0);
     world.finish();
