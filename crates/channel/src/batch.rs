@@ -11,12 +11,11 @@ pub struct ClaimBatch {
     height: Height,
     penalty_window: u16,
     locks: Vec<ClaimLock>,
-    payments: usize,
 }
 
 impl ClaimBatch {
     pub fn new(height: Height, penalty_window: u16) -> Self {
-        Self { height, penalty_window, locks: Vec::new(), payments: 0 }
+        Self { height, penalty_window, locks: Vec::new() }
     }
 
     /// The window that a payment would get alone.
@@ -25,8 +24,7 @@ impl ClaimBatch {
     }
 
     pub fn has_place(&self, expiry: Height) -> bool {
-        self.payments < MAX_CLAIM_HASHES
-            && (self.joins_last(expiry) || self.locks.len() < MAX_CLAIM_LOCKS)
+        self.joins_last(expiry) || self.locks.len() < MAX_CLAIM_LOCKS
     }
 
     /// For a payment that has a place.
@@ -38,7 +36,6 @@ impl ClaimBatch {
         let lock = self.locks.last_mut().expect("one was just made");
         lock.hashes.push(hash);
         lock.amount = lock.amount.saturating_add(amount);
-        self.payments += 1;
     }
 
     pub fn into_locks(self) -> Vec<ClaimLock> {
@@ -48,6 +45,8 @@ impl ClaimBatch {
     /// The payee asks for half of a payment's own window. The rest allows for its height.
     fn joins_last(&self, expiry: Height) -> bool {
         let own = u32::from(self.window(expiry));
-        self.locks.last().is_some_and(|last| u32::from(last.window) * 3 >= own * 2)
+        self.locks.last().is_some_and(|last| {
+            last.hashes.len() < MAX_CLAIM_HASHES && u32::from(last.window) * 3 >= own * 2
+        })
     }
 }

@@ -103,7 +103,8 @@ impl State {
             require(offered(Side::Host).next().is_none(), "only the phone offers holds")?;
             require(self.locks.len() <= MAX_HOLDS, "too many holds")?;
             require(self.claims.len() <= MAX_CLAIM_LOCKS, "too many claim locks")?;
-            return require(self.claimed_hashes().count() <= MAX_CLAIM_HASHES, "too many claims");
+            let fits = |claim: &ClaimLock| claim.hashes.len() <= MAX_CLAIM_HASHES;
+            return require(self.claims.iter().all(fits), "too many claims");
         };
         require(self.claims.is_empty(), "a trunk carries no claim locks")?;
         [Side::Host, Side::Guest].into_iter().try_for_each(|side| {

@@ -1,22 +1,21 @@
-//! An awake payee's letters: announced, released, locked upstream, and batched into claim locks.
+//! An awake payee's letters: released, locked upstream, and batched into claim locks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_channel::ClaimBatch;
 use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::deadlines::{self, claim_timeout};
-use tallyfern_wire::limits::{MAX_ANNOUNCED_LETTERS, MAX_CLAIM_HASHES};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Release, ToPhone};
-use tallyfern_wire::{
-    Amount, ConnectionId, Height, PaymentHash, Preimage, RelayId, ReleaseToken, Tag,
-};
+use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, Preimage, RelayId, Tag};
 
 use crate::Relay;
 use crate::blocks::Due;
-use crate::mail::{self, Mail};
+use crate::channels::Party;
+use crate::mail::Mail;
 use crate::relay::Timer;
+use crate::showing::Showing;
 use crate::splicing::Splice;
 
 /// How long a batch waits for the locks of its releases. A slow payer's relay misses the batch.
@@ -25,8 +24,6 @@ const GATHER_MS: u64 = 120;
 const RELEASE_POLL_MS: u64 = 100;
 /// The pause before a release that failed is tried again.
 const RELEASE_RETRY_MS: u64 = 500;
-/// Crowded letters fill less than one batch, so that any other payment joins the next.
-const CROWDED_LETTERS: usize = MAX_CLAIM_HASHES * 9 / 10;
 /// Expiries this close to the first in line count as just as urgent.
 const SAME_URGENCY_BLOCKS: Height = 100;
 /// A top-up on the slowest link takes less.
@@ -43,16 +40,11 @@ pub(crate) fn last_chance(face: Face) -> Height {
     deadline.saturating_sub(REVEAL_BLOCKS)
 }
 
-/// In place of an expiry, for a letter that has given its place to another.
-const SET_ASIDE: Height = Height::MAX;
-
 #[derive(Default)]
 pub(crate) struct Letters {
-    pub unannounced: BTreeSet<mail::Turn>,
+    pub shown: Showing,
     /// The smallest released payment that the channel has no room for.
     pub blocked: Option<Amount>,
-    /// With its release token, once the phone has sent that.
-    announced: BTreeMap<PaymentHash, Option<ReleaseToken>>,
     /// Released, and with no lock upstream yet.
     attempts: BTreeMap<PaymentHash, Attempt>,
     /// Announced, and failed at least once.
@@ -112,36 +104,32 @@ impl Letters {
 
     pub fn try_again(&mut self, hash: PaymentHash, at_ms: u64) {
         self.awaited.remove(&hash);
-        if self.announced.get(&hash).is_some_and(Option::is_some) {
+        if self.shown.token(&hash).is_some() {
             self.attempts.insert(hash, Attempt::NotBefore(at_ms));
             self.failed.extend((at_ms > 0).then_some(hash));
             self.next_look_ms = self.next_look_ms.min(at_ms);
         }
     }
 
-    /// Makes room for a letter that has not been tried, so that those which cannot be claimed do
-    /// not hide it. Gives the letter to withdraw.
+    /// Gives up a letter that has failed, so that those which cannot be claimed do not hide others.
     fn set_one_aside(&mut self) -> Option<PaymentHash> {
-        self.unannounced.first().filter(|(_, expiry, _)| *expiry != SET_ASIDE)?;
-        let is_idle = |hash: &_| matches!(self.attempts.get(hash), Some(Attempt::NotBefore(_)));
+        let is_idle = |hash: &_| {
+            matches!(self.attempts.get(hash), Some(Attempt::NotBefore(_)))
+                && self.shown.is_in_the_way(hash)
+        };
         let hash = self.failed.extract_if(.., is_idle).next()?;
         self.attempts.remove(&hash);
-        self.announced.remove(&hash);
-        self.unannounced.insert((true, SET_ASIDE, hash));
+        self.shown.set_aside(hash);
         Some(hash)
     }
 
     /// Tells whether the phone had been shown the letter.
-    pub fn forget(&mut self, Face { hash, expiry, .. }: Face) -> bool {
-        for crowded in [false, true] {
-            self.unannounced.remove(&(crowded, expiry, hash));
-        }
-        self.unannounced.remove(&(true, SET_ASIDE, hash));
+    pub fn forget(&mut self, face @ Face { hash, expiry, .. }: Face) -> bool {
         self.failed.remove(&hash);
         self.ready.remove(&(expiry, hash));
         self.attempts.remove(&hash);
         self.awaited.remove(&hash);
-        self.announced.remove(&hash).is_some()
+        self.shown.forget(face)
     }
 
     pub fn into_ready(self) -> impl Iterator<Item = PaymentHash> {
@@ -152,12 +140,13 @@ impl Letters {
 impl Relay {
     pub(crate) fn show_mailbox(&mut self, connection: ConnectionId) {
         let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
-        let Some(account) = self.accounts.get(&session.phone) else { return };
-        session.letters = Letters::default();
+        let Some(account) = self.accounts.get_mut(&session.phone) else { return };
         let mail = account.mailbox.iter().filter_map(|(_, hash)| self.mail.get(hash));
-        session.letters.unannounced =
-            mail.filter(|mail| mail.is_waiting()).map(Mail::turn).collect();
-        self.gauges.on_greeted(connection, session.letters.unannounced.len());
+        let waiting: BTreeSet<_> = mail.filter(|mail| mail.is_waiting()).map(Mail::turn).collect();
+        self.gauges.on_greeted(connection, waiting.len());
+        // A phone that now has a slower link gets fewer letters the next time.
+        let shown = Showing::new(waiting, std::mem::take(&mut account.appetite));
+        session.letters = Letters { shown, ..Letters::default() };
         self.announce_letters(connection);
     }
 
@@ -170,17 +159,18 @@ impl Relay {
         {
             return;
         }
-        while let Some(&(crowded, _, hash)) = session.letters.unannounced.first() {
-            let places = if crowded { CROWDED_LETTERS } else { MAX_ANNOUNCED_LETTERS };
-            if session.letters.announced.len() >= places {
-                let Some(hash) = session.letters.set_one_aside() else { break };
+        loop {
+            if let Some(hash) = session.letters.shown.show_next() {
+                match self.mail.get(&hash).filter(|mail| mail.is_waiting()) {
+                    Some(mail) => session.tell(&ToPhone::Letter(Box::new(mail.letter.clone()))),
+                    None => drop(session.letters.shown.withdraw(&hash)),
+                }
+            } else if session.letters.shown.hides_untried()
+                && let Some(hash) = session.letters.set_one_aside()
+            {
                 session.tell(&ToPhone::LetterWithdrawn(hash));
-                continue;
-            }
-            session.letters.unannounced.pop_first();
-            if let Some(mail) = self.mail.get(&hash).filter(|mail| mail.is_waiting()) {
-                session.letters.announced.insert(hash, None);
-                session.tell(&ToPhone::Letter(Box::new(mail.letter.clone())));
+            } else {
+                return;
             }
         }
     }
@@ -192,13 +182,8 @@ impl Relay {
     ) {
         let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
         let letters = &mut session.letters;
-        let (Some(slot @ None), Some(mail)) =
-            (letters.announced.get_mut(&hash), self.mail.get(&hash))
-        else {
-            return;
-        };
-        *slot = Some(token);
-        if mail.claim.is_some() {
+        let Some(mail) = self.mail.get(&hash) else { return };
+        if !letters.shown.take_token(hash, token) || mail.claim.is_some() {
             return;
         }
         letters.try_again(hash, 0);
@@ -275,8 +260,7 @@ impl Relay {
         let (mut due, mut promised) =
             (Vec::new(), letters.ready.iter().map(|(_, hash)| amount(hash)).sum());
         for (&hash, &attempt) in &letters.attempts {
-            let (Some(mail), Some(&Some(token))) =
-                (self.mail.get(&hash), letters.announced.get(&hash))
+            let (Some(mail), Some(token)) = (self.mail.get(&hash), letters.shown.token(&hash))
             else {
                 continue;
             };
@@ -367,6 +351,17 @@ impl Relay {
         });
         if opens_all {
             preimages.iter().for_each(|&preimage| self.on_preimage(preimage));
+            self.count_claimed(tag, preimages.len());
+        }
+    }
+
+    fn count_claimed(&mut self, tag: Tag, payments: usize) {
+        let Some(Party::Phone { id, .. }) = self.channels.get(&tag).map(|it| it.party) else {
+            return;
+        };
+        let now_ms = self.now_ms;
+        if let Some(session) = self.touch(&id) {
+            self.account(id).appetite = session.letters.shown.count_claimed(payments, now_ms);
         }
     }
 

@@ -35,6 +35,7 @@ mod remains;
 mod resting;
 mod sentry;
 mod sessions;
+mod showing;
 mod splicing;
 mod table;
 mod towers;

@@ -141,7 +141,7 @@ impl Relay {
         self.mail.insert(face.hash, mail);
         self.index_mail(face.hash);
         if let Some(session) = self.touch(&payee) {
-            session.letters.unannounced.insert((crowded, face.expiry, face.hash));
+            session.letters.shown.queue((crowded, face.expiry, face.hash));
         }
         Some(())
     }

@@ -24,6 +24,7 @@ use crate::paging::Paging;
 use crate::payments::Payment;
 use crate::peers::Peer;
 use crate::sessions::Session;
+use crate::showing::Appetite;
 use crate::table::Table;
 use crate::towers::Towers;
 use crate::{Input, Node, Output, Settings, Turn};
@@ -78,6 +79,7 @@ pub(crate) struct Account {
     pub payments: BTreeSet<PaymentHash>,
     /// Nearest expiry first.
     pub mailbox: BTreeSet<(Height, PaymentHash)>,
+    pub appetite: Appetite,
 }
 
 /// A timer only says when to look again, so one that is no longer needed does no harm.

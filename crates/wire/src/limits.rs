@@ -17,11 +17,12 @@ pub const MAX_FRAME_MESSAGES: usize = 4096;
 pub const MAX_AMOUNT: Amount = 21_000_000 * 100_000_000;
 pub const MAX_MEMO_BYTES: usize = 140;
 
-/// In all the claim locks of one state. Script's stack limit makes a lock of about twice this size
-/// unclaimable.
+/// In one claim lock. Script's stack limit makes a lock of about twice this size unclaimable.
 pub const MAX_CLAIM_HASHES: usize = 500;
 /// Payments of different urgency need different windows, and so different locks.
 pub const MAX_CLAIM_LOCKS: usize = 4;
+/// In all the claim locks of one state.
+pub const MAX_CLAIMED_PAYMENTS: usize = MAX_CLAIM_LOCKS * MAX_CLAIM_HASHES;
 /// Payments that one phone can have held at once.
 pub const MAX_HOLDS: usize = 8192;
 /// Locks in flight on one trunk, in each direction.
@@ -29,6 +30,6 @@ pub const MAX_TRUNK_LOCKS: usize = 2048;
 /// Entries in any one list of a message.
 pub const MAX_BATCH: usize = 500;
 /// Unclaimed letters that a relay shows its phone at once. The rest follow as these are claimed.
-pub const MAX_ANNOUNCED_LETTERS: usize = 2 * MAX_CLAIM_HASHES;
+pub const MAX_ANNOUNCED_LETTERS: usize = 2 * MAX_CLAIMED_PAYMENTS;
 /// Payments waiting for one phone.
 pub const MAX_MAILBOX: usize = 100_000;

@@ -8,7 +8,7 @@
 use bitcoin::TxOut;
 use tallyfern_wire::channel::{ClaimLock, Side, Sides};
 use tallyfern_wire::crypto::{SignKey, Signature};
-use tallyfern_wire::limits::{MAX_CLAIM_HASHES, MAX_CLAIM_LOCKS};
+use tallyfern_wire::limits::{MAX_CLAIM_LOCKS, MAX_CLAIMED_PAYMENTS};
 use tallyfern_wire::{Preimage, RevocationHash};
 
 use super::remedy::{Part, Stage, Work};
@@ -23,13 +23,15 @@ use crate::{LiveState, Terms};
 
 const PURPOSE: &str = "claim record 2";
 
-pub const MAX_CLAIM_RECORD_BYTES: usize = unpadded_bytes(MAX_CLAIM_LOCKS, MAX_CLAIM_HASHES);
+pub const MAX_CLAIM_RECORD_BYTES: usize = unpadded_bytes(MAX_CLAIM_LOCKS, MAX_CLAIMED_PAYMENTS);
 /// So that a record shows only a batch's rough size.
-const PADDED_BYTES: [usize; 5] = [
+const PADDED_BYTES: [usize; 7] = [
     unpadded_bytes(1, 1),
     unpadded_bytes(1, 5),
     unpadded_bytes(2, 20),
     unpadded_bytes(MAX_CLAIM_LOCKS, 100),
+    unpadded_bytes(MAX_CLAIM_LOCKS, 500),
+    unpadded_bytes(MAX_CLAIM_LOCKS, 1000),
     MAX_CLAIM_RECORD_BYTES,
 ];
 

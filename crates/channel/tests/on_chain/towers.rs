@@ -81,7 +81,12 @@ fn a_claim_record_takes_every_lock_whole_and_returns_the_budget() {
     for (claims, payments, record_bytes) in [
         (vec![claim(0..1, 1)], 1, 328),
         (vec![claim(0..2, 700), claim(2..7, 300)], 7, 1136),
-        (vec![claim(0..500, 5000)], 500, MAX_CLAIM_RECORD_BYTES),
+        (vec![claim(0..500, 5000)], 500, 16_896),
+        (
+            (0..4).map(|at| claim(at * 500..(at + 1) * 500, 5000)).collect(),
+            2000,
+            MAX_CLAIM_RECORD_BYTES,
+        ),
     ] {
         let (mut ledger, channel) = open(Phone);
         let state = channel.state(0, vec![], claims);
@@ -95,7 +100,9 @@ fn a_claim_record_takes_every_lock_whole_and_returns_the_budget() {
             finish(&mut ledger, [&channel.node(Host, &state), &channel.node(Guest, &state)]);
         assert_eq!((received(&guest), guest.chain_fees), (BALANCES - state.balances.host, 0));
         assert_eq!(won(&host) + won(&guest), channel.terms.capacity);
-        assert!(host.chain_fees < 4000 + 20 * u64::from(payments));
+        assert!(
+            host.chain_fees < 4000 * u64::from(payments).div_ceil(500) + 20 * u64::from(payments)
+        );
     }
 }
 

@@ -119,3 +119,33 @@ fn a_crowd_that_pays_and_is_paid_in_the_same_instant_has_the_same_run_every_time
     };
     assert_eq!(run(), run());
 }
+
+#[test]
+fn a_merchant_back_from_a_nap_gets_three_locks_of_payments_in_five_round_trips() {
+    const RTT_MS: u64 = 400;
+    const PAYERS: usize = 25;
+    const EACH: usize = 55;
+    let shape =
+        Shape { phones: PAYERS + 1, phone_rtt_ms: RTT_MS, block_txs: 200, ..Shape::default() };
+    let mut world = World::new(shape);
+    let mut round_trips = [0; 2];
+    for (nap, count) in round_trips.iter_mut().enumerate() {
+        for payer in 1..=PAYERS {
+            (0..EACH).for_each(|_| _ = world.pay(payer, 0, 100, LONG).unwrap());
+            world.wake(payer);
+        }
+        world.run_until_quiet();
+        let woke_ms = world.now_ms();
+        world.wake(0);
+        while shown!(world, 0, Received) < (nap + 1) * PAYERS * EACH {
+            assert!(world.now_ms() < woke_ms + 30_000);
+            world.run_for(RTT_MS / 4);
+        }
+        *count = (world.now_ms() - woke_ms) / RTT_MS;
+        world.run_for(5000);
+        world.sleep(0);
+    }
+    // The first time, its link has yet to prove itself.
+    assert_eq!(round_trips, [8, 5]);
+    world.finish();
+}
