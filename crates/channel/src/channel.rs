@@ -59,8 +59,8 @@ pub struct Completed {
 pub struct Examined {
     step: Step,
     position: Position,
-    /// The update after the step, and the reply. `None` for a step that is over.
-    outcome: Result<Option<(Box<Pending>, Option<Step>)>, Violation>,
+    /// `None` for a step that is over.
+    outcome: Result<Option<Outcome>, Violation>,
 }
 
 impl Examined {
@@ -68,6 +68,9 @@ impl Examined {
         &self.step
     }
 }
+
+/// The update after a step, and the reply.
+type Outcome = (Box<Pending>, Option<Step>);
 
 /// The costly part of a proposal, which [`Channel::sign_plan`] can do on any thread.
 pub struct SignedPlan {
@@ -278,7 +281,7 @@ impl Channel {
         (self.state().number, parts)
     }
 
-    fn outcome_of(&self, step: &Step) -> Result<Option<(Box<Pending>, Option<Step>)>, Violation> {
+    fn outcome_of(&self, step: &Step) -> Result<Option<Outcome>, Violation> {
         if step.state <= self.state().number {
             return Ok(None);
         }
