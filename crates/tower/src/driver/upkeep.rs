@@ -14,6 +14,9 @@ use crate::{Input, Stats};
 const RESERVED_BYTES: u64 = 512 << 20;
 /// At two chores a second, a year's records are read in about three days.
 const SCRUB_BYTES: usize = 512 << 10;
+/// A compaction frees nothing if the deletions have yet to reach the store. So it is tried again,
+/// ever more rarely while the live bytes stay the same.
+const FIRST_RETRY: Duration = Duration::from_secs(2);
 const SCRUB_PAUSE: Duration = Duration::from_secs(60 * 60);
 
 struct Chores {
@@ -41,6 +44,7 @@ pub(super) async fn run(
         scrub_from: Instant::now(),
     };
     let (mut compaction, mut compacted_at_bytes, mut was_low) = (JoinSet::new(), None, false);
+    let (mut busy_at, mut retry_after) = (Instant::now(), FIRST_RETRY);
     while stats.changed().await.is_ok() {
         let latest = *stats.borrow_and_update();
         let turn = spawn_blocking(move || (chores.turn(latest), chores));
@@ -53,13 +57,21 @@ pub(super) async fn run(
         }
         reports.send(free_bytes.map(|_| Input::DiskSpace { low })).await.ok();
 
-        if let Some(Ok(Err(error))) = compaction.try_join_next() {
-            tracing::warn!(%error, "could not reclaim dead space");
+        match compaction.try_join_next() {
+            Some(Ok(Err(error))) => tracing::warn!(%error, "could not reclaim dead space"),
+            // It may have ended in the middle of a release, which then took its tables for done.
+            Some(_) => chores.released_at_table_bytes = u64::MAX,
+            None => {}
         }
         // It writes the live records anew before it frees the old tables.
         let fits = latest.bytes < spare_bytes + RESERVED_BYTES / 2;
         let is_new = compacted_at_bytes != Some(latest.bytes);
-        if compaction.is_empty() && fits && is_new && chores.store.is_wasteful(latest.bytes) {
+        let is_due = is_new || busy_at.elapsed() >= retry_after;
+        if !compaction.is_empty() {
+            busy_at = Instant::now();
+        } else if fits && is_due && chores.store.is_wasteful(latest.bytes) {
+            retry_after = if is_new { FIRST_RETRY } else { retry_after.saturating_mul(4) };
+            busy_at = Instant::now();
             let store = chores.store.clone();
             compacted_at_bytes = Some(latest.bytes);
             compaction.spawn_blocking(move || store.compact());
