@@ -13,8 +13,9 @@ use crate::{Event, LinkId, Output, Wallet};
 const SERVICE_MS: u64 = 600;
 /// The slowest upload that is not taken for a dead link: 16 kbit/s.
 pub(crate) const BYTES_PER_MS: u64 = 2;
-/// An idle link is pinged ever more rarely, within these bounds.
-const IDLE_PING_MS: (u64, u64) = (500, 8000);
+/// An idle link is pinged ever more rarely, within these bounds. A new leader makes itself known
+/// sooner, and the longest still leaves a payee its 30 s where that news is lost.
+const IDLE_PING_MS: (u64, u64) = (500, 20_000);
 /// A connection that has lasted this long shows that earlier silences had another cause.
 const STEADY_MS: u64 = 5000;
 const FIRST_RETRY_MS: u64 = 100;
