@@ -4,9 +4,13 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use fjall::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy};
+use fjall::compaction::Leveled;
+use fjall::config::{
+    BlockSizePolicy, BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry,
+    PartitioningPolicy, PinningPolicy,
+};
 use fjall::{
     AbstractTree, CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable,
 };
@@ -15,11 +19,16 @@ use super::{Bytes, Pairs, Store, View};
 use crate::{Batch, Error};
 
 /// Drawn anew for each memtable, or replicas that share a disk and a load would all flush at once.
-const MEMTABLE_BYTES: Range<u64> = 6 << 20..24 << 20;
+const MEMTABLE_BYTES: Range<u64> = 3 << 20..12 << 20;
 const CACHE_BYTES: u64 = 4 << 20;
 const JOURNAL_BYTES: u64 = 64 << 20;
 /// The state is read by long scans, which large blocks make faster.
 const BLOCK_BYTES: u32 = 32 << 10;
+/// Their product is the size of the first level. At fjall's own it holds the whole state, which every
+/// few flushes then rewrite.
+const TABLE_BYTES: u64 = 3 << 20;
+const FLUSHES_TO_COMPACT: u8 = 8;
+const FILTER_BITS_PER_KEY: f32 = 8.0;
 
 /// Each write adds a numbered mark and deletes the one before. fjall skips the rest of a damaged
 /// journal without a word and goes on with the next, and such a hole leaves a second mark.
@@ -50,13 +59,20 @@ impl DiskStore {
                 error => error.into(),
             })?;
         let keyspace = database.keyspace("replica", || {
+            let levels = Leveled::default().with_table_target_size(TABLE_BYTES);
+            let filter = BloomConstructionPolicy::BitsPerKey(FILTER_BITS_PER_KEY);
             KeyspaceCreateOptions::default()
                 // `write` rotates memtables. Left to fjall, every write past the limit queues a
                 // request, and a lone worker that finds its own queue full waits for ever.
                 .max_memtable_size(u64::MAX)
                 .data_block_size_policy(BlockSizePolicy::all(BLOCK_BYTES))
                 .data_block_compression_policy(CompressionPolicy::disabled())
-                .filter_policy(FilterPolicy::disabled())
+                .compaction_strategy(Arc::new(levels.with_l0_threshold(FLUSHES_TO_COMPACT)))
+                .filter_policy(FilterPolicy::all(FilterPolicyEntry::Bloom(filter)))
+                .filter_block_pinning_policy(PinningPolicy::all(true))
+                .filter_block_partitioning_policy(PartitioningPolicy::all(false))
+                // A leader reads only keys that it has, so the last level needs no filter.
+                .expect_point_read_hits(true)
         })?;
         let last_mark = AtomicU64::new(only_mark(&keyspace)?);
         let snapshot = Mutex::new(database.snapshot());
