@@ -43,10 +43,10 @@ The three runs on one machine ran at once.
 | --- | --- | --- |
 | A | A breach ends every hold, and the backup listed only payments with a hold. A victim that was then lost never heard its outcomes. No money was lost. | Fixed in 1d0f66b, with a test. It remains once the relay has forgotten the channel, 100 blocks after the penalty. |
 | B | The phone stores a refund, or signs its hold away, and is lost before the refund is safe to show. The relay has dropped the record. The money is in the balance, or in the penalty. Read from the histories' timing, not reproduced alone. | Open, and listed as a limit. The checker still fails on it. |
-| C | `cheat` published a state whose revocation had not reached the relay, as the phone slept with the frame on its way. The relay had no secret to punish with, and lost nothing. Inferred from five payments that it never saved. | Open, in the lab's thief. |
+| C | `cheat` published a state whose revocation had not reached the relay, as the phone slept with the frame on its way. The relay had no secret to punish with, and lost nothing. Inferred from five payments that it never saved. | Fixed: the thief takes only a state whose revocation the relay has answered. |
 | D | A tower took a revoked state's claim lock with the claim record, which returns the unused budget to the relay. The victim got the claim and the vault. The manual allows it. | The checker was wrong. It now counts these, and allows only the budget. |
 | E | A punished cheater's `penalty` was written as 0, since its wallet keeps a state as live until towers cover it. | The lab was wrong. Reproduced with four phones. |
-| F | A payee with a round trip of 1,076 ms and too little room was paid after 30,048 ms. It needed a splice, and single servers were failing. Nothing in the manual excused it. | Open: a real miss of promise 3. |
+| F | A payee with a round trip of 1,076 ms and too little room was paid after 30,048 ms. It needed a splice, and single servers were failing. Nothing in the manual excused it. | A real miss of promise 3. See [112](112-a-top-up-on-a-slow-link.md). |
 | G | As D, and the wallet counts the budget that went back to the relay among its own chain fees. The victim still ended ahead. Only this checker reports it. | Open: the figure is wrong, and no money is. |
 
 ## What the clean runs excuse
