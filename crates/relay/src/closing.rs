@@ -168,6 +168,12 @@ impl Relay {
             || closes.any(|it| it.replaces == Some(old))
     }
 
+    pub(crate) fn was_spliced_in_closing(&self, tag: &Tag) -> bool {
+        let ending =
+            self.close(tag).filter(|it| it.friendly.is_none()).and_then(|it| it.spends.first());
+        ending.is_some_and(|spend| !is_commitment(&spend.tx))
+    }
+
     pub(crate) fn is_published(&self, tag: &Tag) -> bool {
         self.close(tag).is_some_and(|close| !close.spends.is_empty())
     }

@@ -20,20 +20,20 @@ impl Relay {
     }
 
     /// A phone with no open channel here cannot show that it is the newest copy, so it is given
-    /// what it needs to tell for itself.
+    /// what it needs to tell for itself. A wallet forgets a channel that it has spliced.
     pub(crate) fn name_ended_channels(&mut self, connection: ConnectionId) {
-        let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
+        let session = &self.sessions[&connection];
         let account = self.accounts.get(&session.phone).filter(|it| it.channel.is_none());
-        let (named, closing) = (session.tag, account.into_iter().flat_map(|it| &it.closing));
-        for record in
-            closing.filter(|&&tag| Some(tag) != named).filter_map(|it| self.channels.get(it))
-        {
-            let last = record.channel.state().number.checked_sub(1);
-            if let Some((state, secret)) =
-                last.and_then(|it| Some((it, record.channel.their_secret(it)?)))
-            {
-                session.tell(&ToPhone::LastRevoked(state, secret));
-            }
+        let closing = account.into_iter().flat_map(|account| &account.closing);
+        let last_revoked = |tag: &Tag| {
+            let channel = &self.channels.get(tag)?.channel;
+            let state = channel.state().number.checked_sub(1)?;
+            Some(ToPhone::LastRevoked(state, channel.their_secret(state)?))
+        };
+        let unnamed =
+            closing.filter(|&tag| Some(*tag) != session.tag && !self.was_spliced_in_closing(tag));
+        for proof in unnamed.filter_map(last_revoked).collect::<Vec<_>>() {
+            self.session(connection).tell(&proof);
         }
     }
 

@@ -73,15 +73,26 @@ impl Wallet {
         }
         for relay in self.unasked_relays().collect::<Vec<_>>() {
             let Canvass { calls, pauses } = &self.covered().canvass;
-            let is_free = calls.len() < AT_ONCE && calls.values().all(|it| it.relay != relay);
+            let is_free = calls.len() < AT_ONCE;
             let at_ms = pauses.get(&relay).map_or(0, |&(at_ms, _)| at_ms);
-            if is_free && self.is_due(at_ms) {
+            if is_free && !self.is_calling(relay) && self.is_due(at_ms) {
                 self.call(relay);
             }
         }
     }
 
+    pub(crate) fn is_calling(&self, relay: RelayId) -> bool {
+        self.coverage
+            .iter()
+            .flat_map(|it| it.canvass.calls.values())
+            .any(|call| call.relay == relay)
+    }
+
     fn call(&mut self, relay: RelayId) {
+        // A relay has one session for each phone.
+        if relay == self.dialled_relay() {
+            self.redial();
+        }
         let (link, since_ms) = (self.new_link(), self.now_ms);
         self.last_attempt = since_ms.max(self.last_attempt + 1);
         let (attempt, directory) = (self.last_attempt, self.setup.directory.serial);

@@ -113,8 +113,9 @@ impl Wallet {
     }
 
     pub(crate) fn keep_link(&mut self) {
-        // An old copy would only take the link from the newest.
-        if self.is_unvouched() || (self.is_stale() && self.relay_link().is_none()) {
+        // An old copy would only take the link from the newest, and any wallet from its own call.
+        let would_displace = self.is_stale() || self.is_calling(self.dialled_relay());
+        if self.is_unvouched() || (would_displace && self.relay_link().is_none()) {
             return;
         }
         let is_passing = self.is_visiting() || self.account.recovery.is_some();
@@ -193,10 +194,6 @@ impl Wallet {
     /// Two copies that took the link from each other at once would never finish an update. After one
     /// has, the other is out of date, and leaves the link to it.
     pub(crate) fn give_way(&mut self) {
-        // A restored wallet may be asking this very relay for its backup.
-        if self.account.unasked.contains_key(&self.dialled_relay()) {
-            return self.hang_up();
-        }
         if !std::mem::replace(&mut self.covered().link.has_given_way, true) {
             self.emit(Event::Trouble("this wallet's words are in use on another phone".into()));
         }

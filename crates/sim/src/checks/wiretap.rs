@@ -43,7 +43,7 @@ impl Env {
             (Party::Phone(phone), Party::Replica(relay, _)) => {
                 for message in frame.messages() {
                     if let ToRelay::Switch(tag) = message {
-                        let relays_end = self.connection(to, from);
+                        let relays_end = self.far_end(frame.connection);
                         self.wiretap.named.extend(relays_end.map(|connection| (connection, tag)));
                     }
                 }

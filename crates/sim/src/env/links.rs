@@ -66,6 +66,13 @@ impl Env {
         self.links.select(|end| end.owner == from && joins(end)).pop()
     }
 
+    pub(crate) fn far_end(&self, connection: ConnectionId) -> Option<ConnectionId> {
+        match self.links.ends.get(&connection)?.state {
+            State::Joined(_, other) => Some(other),
+            State::Dialling(_) => None,
+        }
+    }
+
     pub fn send(&mut self, connection: ConnectionId, bytes: Vec<u8>) {
         let Some(end) = self.links.ends.get_mut(&connection) else { return };
         let (from, to) = match &mut end.state {

@@ -234,3 +234,17 @@ fn two_idle_copies_take_the_link_from_each_other_only_now_and_then() {
     world.run_for(60_000);
     assert!((2..=9).contains(&dials.get()), "{} sessions in a minute", dials.get());
 }
+
+#[test]
+fn a_splice_that_outruns_its_relays_close_keeps_its_holds() {
+    let mut world = World::new(Shape::default());
+    hold(&mut world, 1, 0, Expiry::After(40));
+    world.withdraw(1, AMOUNT).unwrap();
+    world.wake(1);
+    assert!(world.run_until(1900, |world| world.ledger().mempool_len() > 0));
+    world.sleep(0);
+    world.set_status(1, RelayStatus::Retired);
+    world.run_to_height(world.height() + 12);
+    world.finish();
+    assert_eq!(shown!(world, 1, Refunded), 1);
+}
