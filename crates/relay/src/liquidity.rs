@@ -84,6 +84,15 @@ impl Relay {
         coins
     }
 
+    /// For a splice that a phone cannot do without, as a restored one can neither pay nor close before.
+    /// Phones can ask at will, so half of the reserve stays.
+    pub(crate) fn take_from_reserve(
+        &mut self,
+        cost: impl Fn(usize) -> Amount,
+    ) -> Option<Vec<(OutPoint, Amount, SignKey)>> {
+        (self.purse.total() >= FEE_RESERVE / 2 + cost(1)).then(|| self.purse.take(cost))?
+    }
+
     fn spare_on_all_trunks(&self) -> Amount {
         self.other_relays().map(|relay| self.spare_on_trunks(relay)).sum()
     }

@@ -170,12 +170,20 @@ impl Relay {
         let guest_coins = guest.coins.len().min(MAX_FUNDING_COINS);
         let cost = |room| move |coins| splice_cost(balances.host + fee, room, coins + guest_coins);
         let room = self.wanted_room(connection).unwrap_or(balances.host);
-        // With no coin to be had, a splice that the phone needs is paid for out of its room.
+        // With no coin to be had, a splice that the phone needs is paid for out of its room,
+        // or else the reserve.
         let least = balances.host.saturating_sub(cost(balances.host)(0));
         let stake = self.stake(room, Some(terms.funding), cost(room)).or_else(|| {
             let is_needed =
                 self.session(connection).wants_splice || self.open_channel(&old).is_none();
-            is_needed.then(|| self.stake(least, Some(terms.funding), cost(least)))?
+            is_needed.then_some(())?;
+            self.stake(least, Some(terms.funding), cost(least)).or_else(|| {
+                let (coins, keys) = (
+                    self.take_from_reserve(cost(least))?,
+                    channel_keys(&self.settings.seed, terms.funding),
+                );
+                Some(Stake::new(keys, least, coins, self.purse.change_key()))
+            })
         });
         let (kind, penalty_window, stake) =
             (terms.kind, terms.penalty_window, stake.ok_or(NO_FUNDS)?);

@@ -343,3 +343,21 @@ fn a_relay_that_is_added_takes_the_phones_of_one_that_is_drained_and_retired() {
     world.finish();
     assert_eq!((world.wallet(1).relay(), closers(&world)), (RelayId(added), vec![]));
 }
+
+#[test]
+fn a_relay_with_nothing_but_its_fee_reserve_still_splices_a_restored_phone() {
+    let shape =
+        Shape { phones: 1, relays: 1, phone_room: 0, relay_funds: Some(0), ..Shape::default() };
+    let mut world = World::new(shape);
+    let purse = world.env.shape.seed_of(Party::Replica(0, 0)).coin_key().public();
+    let funds =
+        |world: &World| world.ledger().coins(&purse).iter().map(|it| it.amount).sum::<u64>();
+    world.wake(0);
+    // Each restore costs the relay a splice.
+    while funds(&world) > tallyfern_relay::FEE_RESERVE - 2000 {
+        let before = shown!(world, 0, Spliced);
+        world.restore_from_seed(0);
+        assert!(world.run_until(60_000, |world| shown!(world, 0, Spliced) > before));
+    }
+    assert_eq!(world.wallet(0).balance().spendable, BALANCE);
+}
