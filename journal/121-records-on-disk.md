@@ -36,7 +36,7 @@ records, one run each at a load of about 200:
 | 8 KiB | yes | 11, 14, 17 |
 | 4 KiB | yes | 6, 8, 11 |
 
-That is at most 30 µs a payment, and loads were slower in all three, so the blocks stayed. The page cache now holds what
+That is at most 30 µs a payment, and loads were slower in all three, so the blocks stayed. Filters came later, with more levels (122). The page cache now holds what
 the process held; the kernel can take that back, at the price of disk reads on the leader's thread.
 
 ## What went wrong
