@@ -26,6 +26,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(150);
 /// The logic's share of a core at which the stand-in comes, and at which it leaves. Sockets cost about
 /// as much again.
 const BUSY_SHARES: (f32, f32) = (0.3, 0.2);
+/// Each keeps memory of its own, and Tokio starts one whenever none is idle at that instant.
+const MAX_HELPER_THREADS: usize = 8;
 const TASKS_IN_A_PASS: u32 = 1024;
 /// A new socket is accepted in one pass over the tasks, and read in the next.
 const PASSES: usize = 2;
@@ -58,6 +60,7 @@ impl Wake for Alarm {
 /// Runs `logic` on this thread, and the tasks that it spawns whenever it waits. It may block.
 pub fn run<F: Future>(logic: F) -> io::Result<F::Output> {
     let mut builder = Builder::new_current_thread();
+    builder.max_blocking_threads(MAX_HELPER_THREADS);
     let runtime =
         builder.enable_all().event_interval(TASKS_IN_A_PASS).on_thread_park(doze).build()?;
     let (has_rung, rung) = Default::default();

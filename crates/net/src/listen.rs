@@ -101,7 +101,7 @@ impl Listener {
         let mut failing = false;
         loop {
             match socket.accept().await {
-                Ok((stream, _)) if self.switchboard.is_accepting() => {
+                Ok((stream, _)) if self.switchboard.accepts_soon().await => {
                     failing = false;
                     let place = self.pending_place().await;
                     tokio::spawn(self.clone().serve(stream, place));

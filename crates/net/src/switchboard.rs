@@ -9,7 +9,7 @@ use tallyfern_wire::crypto::{DhKey, DhPublic};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::budget::Budget;
 use crate::connection::{CLOSE_TIMEOUT, Connection};
@@ -32,6 +32,7 @@ struct Shared {
     runtime: Handle,
     events: mpsc::Sender<Event>,
     accepting: watch::Sender<bool>,
+    holds_until: Mutex<Instant>,
     post: Post,
     meter: Arc<Meter>,
     epoch: Instant,
@@ -67,6 +68,7 @@ impl Switchboard {
             runtime: Handle::current(),
             events,
             accepting: watch::Sender::new(true),
+            holds_until: Mutex::new(Instant::now()),
             post: Post::default(),
             meter: Arc::default(),
             epoch: Instant::now(),
@@ -105,6 +107,12 @@ impl Switchboard {
     /// While false, every listener closes new sockets at once, with no cryptography. Starts true.
     pub fn set_accepting(&self, accepting: bool) {
         self.0.accepting.send_replace(accepting);
+    }
+
+    /// For a server that is about to accept: new sockets wait for that, for up to `patience`. A
+    /// refusal would cost each phone two more round trips.
+    pub fn hold_dials(&self, patience: Duration) {
+        *self.0.holds_until.lock().expect("no holder panics") = Instant::now() + patience;
     }
 
     /// Asks all addresses at once; the first authentic answer wins. Frames sent meanwhile wait.
@@ -248,6 +256,15 @@ impl Switchboard {
 
     pub(crate) fn is_accepting(&self) -> bool {
         *self.0.accepting.borrow()
+    }
+
+    pub(crate) async fn accepts_soon(&self) -> bool {
+        let until = *self.0.holds_until.lock().expect("no holder panics");
+        if !self.is_accepting() && until > Instant::now() {
+            let mut accepting = self.0.accepting.subscribe();
+            let _ = timeout_at(until, accepting.wait_for(|&it| it)).await;
+        }
+        self.is_accepting()
     }
 
     /// Runs `work` for as long as the owner takes events.

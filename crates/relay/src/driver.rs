@@ -24,6 +24,8 @@ use crate::{Config, Input, Node, Output, Relay, Sentry, Settings, remains};
 const BEAT: Duration = Duration::from_millis(8);
 /// Nobody waits for a follower's refusals and receipts, so it sees to them together.
 const FOLLOWER_BEAT: Duration = Duration::from_millis(100);
+/// How long a new leader keeps dials waiting while it loads, and reads the chain.
+const TAKEOVER_PATIENCE: Duration = Duration::from_millis(1500);
 /// A turn takes this many at most, so that its answers are not held up by the next ones.
 const TURN_EVENTS: usize = 256;
 /// With this many turns uncommitted, the relay stops reading its sockets.
@@ -74,11 +76,14 @@ async fn serve(config: Config) -> Result<()> {
     };
     while let Some(event) = driver.follow().await? {
         if let replica::Event::Leading { term, state } = event {
+            driver.switchboard.hold_dials(TAKEOVER_PATIENCE);
             let relay = Relay::load(driver.settings.clone(), &state, driver.now_ms())?;
             drop(state);
-            driver.lead(term, relay).await;
+            // Freeing the relay takes a while, and its phones should be on their way by then.
+            let _ended = driver.lead(term, relay).await;
             driver.switchboard.set_accepting(false);
             driver.switchboard.close_all();
+            tokio::task::yield_now().await;
             tracing::info!(term, "no longer the leader");
         }
     }
@@ -195,7 +200,7 @@ impl Driver {
         }
     }
 
-    async fn lead(&mut self, number: u64, relay: Relay) {
+    async fn lead(&mut self, number: u64, relay: Relay) -> Term {
         let mut blocks = self.chain.follow(Some(relay.cursor()));
         let remains = remains::keep_counting(relay.own_status(), self.replica.observer());
         let mut term = Term { relay, links: None, held: VecDeque::new(), proposals: 0, remains };
@@ -209,7 +214,7 @@ impl Driver {
             tokio::select! {
                 biased;
                 event = self.replica_events.recv() => {
-                    let Some(replica::Event::Committed { sequence, .. }) = event else { return };
+                    let Some(replica::Event::Committed { sequence, .. }) = event else { return term };
                     while let Some((_, outputs)) = term.held.pop_front_if(|(held, _)| *held <= sequence) {
                         outputs.into_iter().for_each(|output| self.perform(output));
                     }

@@ -55,9 +55,8 @@ impl Relay {
         let (channels, payments, mail, members) = thread::scope(|scope| {
             let payments = scope.spawn(|| resting::payments(state));
             let mail = scope.spawn(|| resting::mail(state));
-            let (channels, members) = (resting::channels(state), Table::load(state, b'f'));
-            let payments = payments.join().expect("bad records are errors");
-            (channels, payments, mail.join().expect("bad records are errors"), members)
+            let members = scope.spawn(|| Table::load(state, b'f'));
+            (resting::channels(state), joined(payments), joined(mail), joined(members))
         });
         let (channels, payments, mail) = (channels?, payments?, mail?);
         let last = channels.1.last_relay.max(payments.1.last_relay).max(mail.1.last_relay);
@@ -85,4 +84,8 @@ impl Relay {
         relay.other_relays().for_each(|peer| relay.recall_unproposed_locks(peer));
         Ok(relay)
     }
+}
+
+fn joined<T>(reader: thread::ScopedJoinHandle<T>) -> T {
+    reader.join().expect("bad records are errors")
 }

@@ -17,6 +17,7 @@ use crate::channels::{ChannelRecord, Party};
 use crate::mail::Mail;
 use crate::paged::PagedTable;
 use crate::payments::Payment;
+use crate::relay::Account;
 use crate::{LoadError, Relay};
 
 pub(crate) const CHANNELS_PREFIX: u8 = b'c';
@@ -57,8 +58,8 @@ where
 
 #[derive(Default)]
 pub(crate) struct Channels {
-    owners: Vec<(PhoneId, Tag)>,
-    watched: Vec<(OutPoint, Tag)>,
+    accounts: BTreeMap<PhoneId, Account>,
+    watched: BTreeSet<(OutPoint, Tag)>,
 }
 
 pub(crate) fn channels(state: &StateView) -> Surveyed<Tag, ChannelRecord, Channels> {
@@ -66,19 +67,26 @@ pub(crate) fn channels(state: &StateView) -> Surveyed<Tag, ChannelRecord, Channe
         Party::Relay(relay) => Some(relay),
         Party::Phone { .. } => None,
     };
-    survey(state, CHANNELS_PREFIX, other_relay, |resting: &mut Channels, tag, record| {
+    let (mut owners, mut watched) = (Vec::new(), Vec::new());
+    let rest = |_: &mut Channels, tag, record: &ChannelRecord| {
         let Party::Phone { id, .. } = record.party else { return false };
         if record.is_resting() {
-            resting.owners.push((id, tag));
-            resting.watched.push((record.channel.terms().funding, tag));
+            owners.push((id, tag));
+            watched.push((record.channel.terms().funding, tag));
         }
         record.is_resting()
-    })
+    };
+    let (table, mut survey) = survey(state, CHANNELS_PREFIX, other_relay, rest)?;
+    owners.sort_unstable();
+    let account = |(phone, tag)| (phone, Account { channel: Some(tag), ..Account::default() });
+    let accounts = owners.into_iter().map(account).collect();
+    survey.resting = Channels { accounts, watched: sorted(watched) };
+    Ok((table, survey))
 }
 
 #[derive(Default)]
 pub(crate) struct Payments {
-    by_payer: HashMap<PhoneId, BTreeSet<PaymentHash>>,
+    by_payer: BTreeMap<PhoneId, BTreeSet<PaymentHash>>,
     due: BTreeSet<(Height, Due)>,
     held: BTreeMap<RelayId, Amount>,
     gauges: Gauges,
@@ -86,10 +94,11 @@ pub(crate) struct Payments {
 
 pub(crate) fn payments(state: &StateView) -> Surveyed<PaymentHash, Payment, Payments> {
     let (other_relay, mut due) = (|payment: &Payment| Some(payment.payee_relay), Vec::new());
+    let mut by_payer = HashMap::<_, BTreeSet<_>>::new();
     let rest = |resting: &mut Payments, hash, payment: &Payment| {
         if payment.is_resting() {
             due.push(payment.past_cutoff());
-            resting.by_payer.entry(payment.payer).or_default().insert(hash);
+            by_payer.entry(payment.payer).or_default().insert(hash);
             if payment.outcome().is_none() {
                 *resting.held.entry(payment.payee_relay).or_default() += payment.face.amount;
                 resting.gauges.on_undecided(payment.face);
@@ -98,26 +107,29 @@ pub(crate) fn payments(state: &StateView) -> Surveyed<PaymentHash, Payment, Paym
         payment.is_resting()
     };
     let (table, mut survey) = survey(state, PAYMENTS_PREFIX, other_relay, rest)?;
+    survey.resting.by_payer = by_payer.into_iter().collect();
     survey.resting.due = sorted(due);
     Ok((table, survey))
 }
 
 #[derive(Default)]
 pub(crate) struct Mailboxes {
-    by_payee: HashMap<PhoneId, BTreeSet<(Height, PaymentHash)>>,
+    by_payee: BTreeMap<PhoneId, BTreeSet<(Height, PaymentHash)>>,
     due: BTreeSet<(Height, Due)>,
 }
 
 pub(crate) fn mail(state: &StateView) -> Surveyed<PaymentHash, Mail, Mailboxes> {
     let (other_relay, mut due) = (|mail: &Mail| Some(mail.origin), Vec::new());
-    let rest = |resting: &mut Mailboxes, hash, mail: &Mail| {
+    let mut by_payee = HashMap::<_, BTreeSet<_>>::new();
+    let rest = |_: &mut Mailboxes, hash, mail: &Mail| {
         if mail.is_resting() {
             due.push(mail.past_cutoff());
-            resting.by_payee.entry(mail.payee).or_default().insert((mail.letter.face.expiry, hash));
+            by_payee.entry(mail.payee).or_default().insert((mail.letter.face.expiry, hash));
         }
         mail.is_resting()
     };
     let (table, mut survey) = survey(state, MAIL_PREFIX, other_relay, rest)?;
+    survey.resting.by_payee = by_payee.into_iter().collect();
     survey.resting.due = sorted(due);
     Ok((table, survey))
 }
@@ -136,14 +148,11 @@ impl Relay {
         payments: Payments,
         mut mail: Mailboxes,
     ) {
-        self.chain.watched = sorted(channels.watched);
-        for (phone, tag) in channels.owners {
-            self.account(phone).channel = Some(tag);
-        }
-        for (phone, hashes) in payments.by_payer.into_iter().collect::<BTreeMap<_, _>>() {
+        (self.accounts, self.chain.watched) = (channels.accounts, channels.watched);
+        for (phone, hashes) in payments.by_payer {
             self.account(phone).payments = hashes;
         }
-        for (phone, mailbox) in mail.by_payee.into_iter().collect::<BTreeMap<_, _>>() {
+        for (phone, mailbox) in mail.by_payee {
             self.account(phone).mailbox = mailbox;
         }
         for (relay, held) in payments.held {

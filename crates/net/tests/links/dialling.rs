@@ -68,6 +68,20 @@ async fn a_dial_held_up_by_a_hung_leader_finds_its_successor() {
 }
 
 #[tokio::test]
+async fn a_server_that_is_about_to_accept_keeps_a_dial_waiting_but_not_for_ever() {
+    let (mut client, mut successor) = (Node::client(), follower().await);
+    let dial = dial_to(&[&successor.address], PATIENT);
+    successor.board.hold_dials(Duration::from_millis(100));
+    assert_eq!(failure(dial.clone()).await, CloseCause::NotAccepting);
+    successor.board.hold_dials(Duration::from_secs(3600));
+    let outbound = client.board.dial(dial);
+    stay_quiet(std::slice::from_mut(&mut client), Duration::from_millis(200)).await;
+    successor.board.set_accepting(true);
+    successor.answer(b"loaded").await;
+    assert_eq!(client.frame(outbound).await, b"loaded");
+}
+
+#[tokio::test]
 async fn a_dial_fails_once_every_address_has() {
     let (follower, (_port, dead)) = (follower().await, dead_port());
     let cause = failure(dial_to(&[&dead, &follower.address, "no port"], PATIENT)).await;
