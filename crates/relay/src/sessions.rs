@@ -286,7 +286,9 @@ impl Relay {
         match message {
             ToRelay::Ready => {
                 if let Stage::Welcomed { at_ms } = session.stage {
-                    session.splices_first = self.now_ms >= at_ms + SLOW_LINK_MS;
+                    let round_trip_ms = self.now_ms - at_ms;
+                    session.splices_first = round_trip_ms >= SLOW_LINK_MS;
+                    session.letters.shown.round_trip_ms = Some(round_trip_ms);
                 }
                 session.stage = Stage::Ready;
             }

@@ -15,6 +15,11 @@ const USUAL_PLACES: usize = 2 * MAX_CLAIM_HASHES;
 const APPETITE_MS: u64 = 5000;
 /// Crowded letters fill less than one lock, so that any other payment joins the next.
 const CROWDED_PLACES: usize = MAX_CLAIM_HASHES * 9 / 10;
+/// Beside other payers they get this many for each millisecond of the round trip, and at least a
+/// third of those. A batch's work then adds little to the others' wait, and the flood still moves.
+const SHARED_PLACES_PER_MS: usize = 2;
+/// After another payer's letter, this many crowded ones go at that pace.
+const SHARED_LETTERS: usize = 2000;
 /// Crowded letters are sure of these, and so are those that were set aside, or a payee that is
 /// never idle would not get to them.
 const SURE_PLACES: usize = 50;
@@ -34,6 +39,10 @@ pub(crate) struct Showing {
     crowded: BTreeSet<PaymentHash>,
     /// Shown again after being set aside.
     retried: BTreeSet<PaymentHash>,
+    /// `None` until it is known.
+    pub round_trip_ms: Option<u64>,
+    /// How many more crowded letters go in small batches.
+    shared_letters: usize,
     appetite: Appetite,
     counted_since_ms: u64,
     /// The payments claimed in the last period, and in this one.
@@ -47,6 +56,13 @@ impl Showing {
 
     pub fn queue(&mut self, turn: Turn) {
         self.line.insert(turn);
+        self.shared_letters = if turn.0 { self.shared_letters } else { SHARED_LETTERS };
+    }
+
+    fn crowded_places(&self) -> usize {
+        let round_trip_ms = self.round_trip_ms.filter(|_| self.shared_letters > 0);
+        let places = round_trip_ms.map_or(usize::MAX, |ms| SHARED_PLACES_PER_MS * ms as usize);
+        places.clamp(CROWDED_PLACES / 3, CROWDED_PLACES)
     }
 
     fn is_full(&self) -> bool {
@@ -65,7 +81,7 @@ impl Showing {
             aside.filter(|_| self.retried.len() < SURE_PLACES),
             crowded.filter(|_| self.crowded.len() < SURE_PLACES),
             front,
-            crowded.filter(|_| self.crowded.len() < CROWDED_PLACES),
+            crowded.filter(|_| self.crowded.len() < self.crowded_places()),
             aside.filter(|_| self.retried.len() < CROWDED_PLACES),
         ];
         let turn @ (is_crowded, expiry, hash) =
@@ -74,6 +90,7 @@ impl Showing {
         self.shown.insert(hash, None);
         let kind = if expiry == SET_ASIDE { &mut self.retried } else { &mut self.crowded };
         kind.extend(is_crowded.then_some(hash));
+        self.shared_letters = self.shared_letters.saturating_sub(is_crowded.into());
         Some(hash)
     }
 
@@ -161,6 +178,19 @@ mod tests {
         assert_eq!(show_all(&mut showing).len(), CROWDED_PLACES);
         showing.queue(turn(false, 5000));
         assert_eq!(show_all(&mut showing), [turn(false, 5000).2]);
+    }
+
+    #[test]
+    fn a_flood_goes_in_smaller_batches_only_beside_other_payers_on_a_fast_link() {
+        for (round_trip_ms, has_others, places) in
+            [(50, true, 150), (50, false, 450), (300, true, 450)]
+        {
+            let mut showing =
+                Showing::new((0..3000).map(|it| turn(true, it)).collect(), Appetite(0));
+            showing.round_trip_ms = Some(round_trip_ms);
+            showing.queue(turn(!has_others, 5000));
+            assert_eq!(show_all(&mut showing).len(), places + usize::from(has_others));
+        }
     }
 
     #[test]

@@ -93,7 +93,7 @@ impl Deployment {
         let names = site.machines.iter().map(|machine| machine.name.clone()).collect();
         let hosts = Hosts { names, chain: None, first_port: site.first_port };
         let tower_groups = shape.tower_ids().map(|tower| shape.group_of(tower)).collect();
-        let shape = Shape { secret: Secret::random(), tower_groups, ..shape };
+        let shape = Shape { secret: Secret::random(), tower_groups, assured_room: None, ..shape };
         let (plan, seed) = (Plan::for_hosts(shape, &hosts)?, Secret::random());
         let authority = seed.identity_key();
         let mut state =
