@@ -58,19 +58,21 @@ impl World {
             })
     }
 
-    /// Whether a phone that cheated has left this payment's lock lying on chain.
-    pub(super) fn is_left_by_a_cheat(&self, hash: &[u8]) -> bool {
+    /// Whether a phone that cheated this relay has left this payment's lock lying on chain.
+    pub(super) fn is_left_by_a_cheat(&self, relay: u16, hash: &[u8]) -> bool {
         let cheated = self.env.history.thefts.iter().filter(|(_, (_, side))| *side == Side::Guest);
-        cheated.filter_map(|(&tag, _)| self.env.hosted(tag)).any(|(_, stored)| {
-            let mut states = stored.channel.live_states().map(|live| &live.state);
-            states.any(|it| {
-                it.locks
-                    .iter()
-                    .map(|lock| &lock.hash)
-                    .chain(it.claimed_hashes())
-                    .any(|it| it.0 == hash)
-            })
-        })
+        cheated.filter_map(|(&tag, _)| self.env.relay_stores[usize::from(relay)].channel(tag)).any(
+            |stored| {
+                let mut states = stored.channel.live_states().map(|live| &live.state);
+                states.any(|it| {
+                    it.locks
+                        .iter()
+                        .map(|lock| &lock.hash)
+                        .chain(it.claimed_hashes())
+                        .any(|it| it.0 == hash)
+                })
+            },
+        )
     }
 
     /// R3: only the chain decides a claim lock of a closed channel.

@@ -140,7 +140,7 @@ impl World {
             PAYMENT_PREFIXES.into_iter().filter_map(move |prefix| {
                 let (key, _) = self.env.relay_stores[usize::from(relay)]
                     .scan(prefix)
-                    .find(|(key, _)| !self.is_left_by_a_cheat(&key[1..]))?;
+                    .find(|(key, _)| !self.is_left_by_a_cheat(relay, &key[1..]))?;
                 Some(format!("relay-{relay} keeps record {} {:02x?}", prefix as char, &key[1..5]))
             })
         });

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use tallyfern_channel::Channel;
 use tallyfern_wallet::{Direction, Event, Incoming, IncomingStage, Outgoing, OutgoingStage};
 use tallyfern_wire::Height;
+use tallyfern_wire::channel::Side;
 use tallyfern_wire::deadlines::cutoff;
 
 use super::Findings;
@@ -130,6 +131,7 @@ impl World {
                 Event::Delivered { id, .. }
                 | Event::Refunded { id, .. }
                 | Event::Rejected { id, .. } => ("an outcome", id.to_string()),
+                Event::Received { .. } if self.has_forfeited_to_a_liar(event.party) => continue,
                 Event::Received { memo, .. } => ("received", memo.clone()),
                 Event::Saved { id, .. } => {
                     let stage = trails.get(id).and_then(|it| it.sent).map(|sent| sent.stage);
@@ -154,6 +156,14 @@ impl World {
             findings.unless(self.has_one_outcome(trail), "promise 1", describe);
             findings.unless(self.is_on_time(trail), "deadline", describe);
         }
+    }
+
+    /// A phone that has published a revoked state has only its relay's word on its claims.
+    fn has_forfeited_to_a_liar(&self, party: Party) -> bool {
+        self.env.history.thefts.iter().any(|(&tag, &(phone, side))| {
+            (Party::Phone(phone), side) == (party, Side::Guest)
+                && self.env.hosted(tag).is_some_and(|(relay, _)| !self.is_honest_relay(relay))
+        })
     }
 
     fn has_one_outcome(&self, trail: &Trail) -> bool {
