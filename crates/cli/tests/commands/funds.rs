@@ -36,7 +36,12 @@ async fn an_empty_wallet_is_paid_any_amount_and_money_goes_on_and_off_the_chain(
     let before = shell.sync_until("alice", |it| it["sending"] == 0)["spendable"].as_u64().unwrap();
     let all = before + 40_000 + bob_has;
     assert_eq!(shell.json("wallet leave -w alice --wait 90").pop().unwrap()["on_chain"], all);
+    // With no channel, both commands spend plain coins.
+    shell.ok(&format!("wallet withdraw -w alice 9000 {bobs} --wait 90"));
+    assert_eq!(on_chain(bobs).await, 9000);
+    shell.ok(&format!("wallet leave -w bob {alices} --wait 90"));
+    assert_eq!(on_chain(bobs).await, 0);
     shell.ok("wallet deposit -w alice --wait 90");
-    assert_eq!(shell.balance("alice")["spendable"], all);
+    assert_eq!(shell.balance("alice")["spendable"], all - 2 * SPLICE_FEE);
     assert_eq!((on_chain(alices).await, shell.force_closes().await), (0, 0));
 }
