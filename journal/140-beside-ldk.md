@@ -37,6 +37,16 @@ tweaks in this very comparison, so each channel has its own. Nothing stored chan
 | Singly, waking | 2,961, 2,982, 2,939 | 2,563, 2,564, 2,534 |
 | In fives, waking | 739, 736, 735 | 658, 659, 650 |
 
+The last run had five rounds, on amounts not used before, at a load of 36 to 49. Median and range:
+
+| | LDK, µs | Awake, µs | LDK ÷ that | Waking, µs | LDK ÷ that |
+| --- | --- | --- | --- | --- | --- |
+| Singly | 9,135 (8,964–12,991) | 2,140 (2,033–2,862) | 4.4 (3.5–4.5) | 2,651 (2,552–3,141) | 3.5 (3.4–4.1) |
+| In fives | 6,447 (6,431–6,508) | 548 (547–550) | 11.8 (11.7–11.9) | 653 (650–656) | 9.9 (9.8–10.0) |
+
+Handshakes would add 699 µs singly and 138 in fives to `waking`, and towers 105 and 20. With both, a single
+payment between sleeping phones is 2.6 times cheaper than LDK's between connected nodes.
+
 What is left on the relays is close to the signatures themselves: a single payment needs 11 made, 11
 checked, 4 tweaks and one ECDH, which is about 700 µs at this machine's 21, 31, 23 and 20.
 
@@ -45,6 +55,7 @@ checked, 4 tweaks and one ECDH, which is about 700 µs at this machine's 21, 31,
 | Tried | Result |
 | --- | --- |
 | mimalloc and jemalloc, preloaded into a cluster at 400 payments a second, three rounds side by side | Relays' CPU in s: glibc 9.2, 8.6, 9.0; mimalloc 9.3, 9.0, 9.0; jemalloc 9.2, 8.7, 9.0. Both used more memory |
+| mimalloc in the `saturation` scenario, twice side by side | µs a payment: glibc 1,543, 1,476; mimalloc 1,559, 1,504 |
 | libsecp256k1 with `-O2`, `-march=x86-64-v3`, more inlining or no vectorizing | Within 8% either way |
 | A tweak as a generator multiplication and an addition | 22.4 µs against 23.1 |
 | P2WSH for vaults with holds and small claim locks (on paper) | 4 tweaks fewer, but ECDSA signs slower: under 70 µs, for a second form of every script and record |

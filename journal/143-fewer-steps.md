@@ -12,7 +12,8 @@ Each saved payment of a run was sorted by what else its phone was doing (23,404 
 | Woke with letters too | 2,125 | It sent no split signatures, as it could not foresee the claim locks |
 | Tapped during an update | 804 | It could not sign ahead then, and did not try again |
 
-Outcomes and forwarding lookups, which were suspected, cost nothing: both ride on the greeting.
+Outcomes, which were suspected, cost nothing. Nobody moved in that run. A tap in mid-session to a bucket
+with forwarding records still costs one round trip for the lookup.
 
 | Option | Why not |
 | --- | --- |
@@ -59,7 +60,8 @@ merchants are delivered while the payer is awake, and these totals include the s
 
 The last misses 1,800. The difference between its columns is nearly all the hello, which goes to the two
 followers as well so that finding the leader costs no round trip. Naming payments by 8 bytes in releases and
-verdicts would save 72, on paper, and was left out. A mixed run costs 2,350 to 2,400, as most taps go alone.
+verdicts would save 72, on paper, and was left out. A mixed run of 30 s costs 2,307, as most taps go alone.
+The landed release costs the same on it: what these cuts saved, an offer's spare key and other additions took.
 
 ## The sixth round trip stays
 

@@ -98,7 +98,10 @@ impl Network {
             if manager.needs_pending_htlc_processing() {
                 manager.process_pending_htlc_forwards();
             }
-            manager.process_pending_events(&|event| Ok(events.borrow_mut().push(event)));
+            manager.process_pending_events(&|event| {
+                events.borrow_mut().push(event);
+                Ok(())
+            });
             let events = events.into_inner();
             if events.is_empty() {
                 messages.extend(

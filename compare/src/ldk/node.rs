@@ -70,7 +70,15 @@ impl KVStoreSync for Store {
 type Env = &'static Quiet;
 type Keys = Arc<KeysManager>;
 type Persister = MonitorUpdatingPersister<Arc<Store>, Env, Keys, Keys, Env, Env>;
-type Monitor = ChainMonitor<InMemorySigner, Arc<dyn Filter>, Env, Env, Env, Arc<Persister>, Keys>;
+type Monitor = ChainMonitor<
+    InMemorySigner,
+    Arc<dyn Filter + Send + Sync>,
+    Env,
+    Env,
+    Env,
+    Arc<Persister>,
+    Keys,
+>;
 /// Never asked, as every payment brings its route.
 type Router = DefaultRouter<
     Arc<NetworkGraph<Env>>,
