@@ -198,6 +198,10 @@ impl Wallet {
             self.emit(Event::Trouble("this wallet's words are in use on another phone".into()));
         }
         self.hang_up();
+        // One that is about to close over a stall must be the copy that the relay hears.
+        if self.covered().stall_checks > 0 {
+            return;
+        }
         let is_claiming = self.account.usable_home().is_some_and(|home| home.has_revealed());
         let least_ms = if is_claiming { BRIEF_GIVE_WAY_MS } else { GIVE_WAY_MS };
         let pause_ms = least_ms + least_ms * u64::from(self.draw().0[0]) / 256;

@@ -25,6 +25,8 @@ const MAX_REQUESTS: usize = 8;
 /// When every route has failed this often, the phone pauses between tries.
 const QUICK_FAILURES: u32 = 8;
 const PAUSE_MS: u64 = 2000;
+/// Full pauses would use up the blocks after which the wallet closes over a claim.
+const CLAIM_PAUSE_MS: u64 = 250;
 /// Records that stay owed this long go directly, whatever the relay has said or done.
 const OWED_PATIENCE_MS: u64 = 4000;
 /// A claim tries its next route after this, or two blocks. A late quorum still counts.
@@ -174,7 +176,12 @@ impl Wallet {
             return;
         }
         let stale_at_ms = towers.height.map_or(0, |(_, at_ms)| at_ms + lifetime_ms);
-        let due_ms = towers.not_before_ms.max(if is_question { stale_at_ms } else { 0 });
+        let spared_ms = errand.claim.map_or(0, |_| PAUSE_MS - CLAIM_PAUSE_MS);
+        let due_ms = towers.not_before_ms.saturating_sub(spared_ms).max(if is_question {
+            stale_at_ms
+        } else {
+            0
+        });
         let owed_since_ms = towers.owed_since_ms;
         let is_overdue = owed_since_ms.is_some_and(|ms| self.is_due(ms + OWED_PATIENCE_MS));
         let has_relay = self.session().is_some_and(|session| session.named) && !is_overdue;
