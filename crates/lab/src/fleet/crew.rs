@@ -209,9 +209,9 @@ impl Crew {
     /// Wakes the guests, each until it has done what it can. Afterwards every phone sleeps.
     pub async fn round(&self, guests: Guests) -> anyhow::Result<()> {
         let own = |member: &Member| match &guests {
-            Guests::These(phones) => {
-                Guests::These(phones.iter().copied().filter(|&phone| member.has(phone)).collect())
-            }
+            Guests::Draining(phones) => Guests::Draining(
+                phones.iter().copied().filter(|&phone| member.has(phone)).collect(),
+            ),
             guests => guests.clone(),
         };
         self.ask::<()>(|member| Question::Round(own(member))).await.map(drop)

@@ -34,8 +34,8 @@ pub enum Guests {
     Opening,
     /// Those with a payment that is not saved yet.
     Paying,
-    Unfinished,
-    These(Vec<Phone>),
+    /// Those that are unfinished, and these payees.
+    Draining(Vec<Phone>),
 }
 
 pub(super) struct Round {
@@ -56,17 +56,16 @@ impl Shard {
         let chosen = phones.filter(|(_, handset)| match guests {
             Guests::Opening => !handset.opened && handset.is_unfinished(),
             Guests::Paying => handset.unsaved() > 0,
-            Guests::Unfinished => handset.is_unfinished(),
-            Guests::These(_) => false,
+            Guests::Draining(_) => handset.is_unfinished(),
         });
         let mut waiting: BTreeSet<_> = chosen.map(|(phone, _)| phone).collect();
-        if let Guests::These(phones) = guests {
+        if let Guests::Draining(phones) = guests {
             waiting.extend(phones.iter().filter(|&&phone| share.shard_of(phone) == self.index));
         }
         let awake: Vec<_> = self.air.covered().collect();
         awake.iter().for_each(|phone| _ = waiting.remove(phone));
         let mut waiting: Vec<_> = waiting.into_iter().rev().collect();
-        if matches!(guests, Guests::These(_)) {
+        if matches!(guests, Guests::Draining(_)) {
             waiting.sort_by_key(|&phone| self.common.world.relay_of(phone).0 / PAYEES_RELAYS);
         }
         let (check_at, visits, admission) =

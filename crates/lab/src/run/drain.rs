@@ -90,14 +90,12 @@ async fn confirm_fundings(run: &Run, settled: &Notify, is_paused: bool) -> anyho
     Ok(())
 }
 
-/// Wakes the payees of held payments and then the unfinished phones, for as long as that gets
-/// anywhere. In that order, most payers need one wake to learn all their outcomes.
+/// Wakes unfinished phones and the payees of held payments, for as long as that gets anywhere.
 async fn settle(run: &Run, patience: Duration) -> anyhow::Result<()> {
-    let (mut progress, mut since) = (None, Instant::now());
-    let mut payees = run.fleet.survey().await?.payees;
+    let Survey { mut progress, mut payees, .. } = run.fleet.survey().await?;
+    let mut since = Instant::now();
     loop {
-        run.fleet.round(Guests::These(payees)).await?;
-        run.fleet.round(Guests::Unfinished).await?;
+        run.fleet.round(Guests::Draining(payees)).await?;
         let (survey, tip) = (run.fleet.survey().await?, run.recorder.tip());
         if survey.unfinished == 0 {
             return Ok(());
@@ -107,7 +105,7 @@ async fn settle(run: &Run, patience: Duration) -> anyhow::Result<()> {
         };
         let patience =
             if survey.deadlines.iter().any(refund_due) { REFUND_PATIENCE } else { patience };
-        if progress.replace(survey.progress) != Some(survey.progress) {
+        if std::mem::replace(&mut progress, survey.progress) != survey.progress {
             since = Instant::now();
         } else if since.elapsed() >= patience {
             return Ok(());
