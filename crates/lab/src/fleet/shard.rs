@@ -27,6 +27,8 @@ use crate::script::{Phone, World};
 const MAX_WAITING_ORDERS: usize = 16 * 1024;
 /// Sockets are served this often, so that a busy thread still notes arrivals on time.
 const SLICE: Duration = Duration::from_micros(500);
+/// While frames are later than this, the script waits.
+const MAX_LINK_LAG: Duration = Duration::from_millis(20);
 /// One in this many steps has its lateness measured.
 const LAG_SAMPLING: u64 = 16;
 
@@ -116,26 +118,31 @@ impl Shard {
         due.into_iter().flatten().min()
     }
 
-    /// False if nothing is due.
+    /// False if nothing is due. A thread that is short of CPU serves the phones that are awake
+    /// before it takes on more, or they would blame their relays for its delay and dial again.
     fn do_next(&mut self) -> bool {
         let now = Instant::now();
-        let Some(due) = self.next_due().filter(|&due| due <= now) else { return false };
-        let lag_ms = (now - due).as_secs_f32() * 1000.0;
-        if let Some(Order { command, .. }) = self.orders.pop_front_if(|order| order.due == due) {
+        let lag_ms = |due: Instant| (now - due).as_secs_f32() * 1000.0;
+        let step_due = self.air.next_due().filter(|&due| due <= now);
+        let links_lag = step_due.is_some_and(|due| due + MAX_LINK_LAG < now);
+        let is_next = |order: &mut Order| !links_lag && order.due <= step_due.unwrap_or(now);
+        if let Some(Order { due, command }) = self.orders.pop_front_if(is_next) {
             if matches!(command, Command::Script(_)) {
-                self.tally.script_lags_ms.push(lag_ms);
-                self.pulse.lag_ms = self.pulse.lag_ms.max(lag_ms);
+                self.tally.script_lags_ms.push(lag_ms(due));
+                self.pulse.lag_ms = self.pulse.lag_ms.max(lag_ms(due));
             }
             self.obey(command);
-        } else if self.air.next_due() == Some(due) {
+        } else if let Some(due) = step_due {
             self.steps += 1;
-            self.pulse.lag_ms = self.pulse.lag_ms.max(lag_ms);
+            self.pulse.lag_ms = self.pulse.lag_ms.max(lag_ms(due));
             if self.steps.is_multiple_of(LAG_SAMPLING) && self.round.is_none() {
-                self.tally.link_lags_ms.push(lag_ms);
+                self.tally.link_lags_ms.push(lag_ms(due));
             }
             self.air.step().into_iter().for_each(|arrival| self.deliver(arrival));
-        } else {
+        } else if self.round.as_ref().is_some_and(|round| round.check_at <= now) {
             self.check_round();
+        } else {
+            return false;
         }
         true
     }

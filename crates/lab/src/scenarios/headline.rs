@@ -20,6 +20,8 @@ const PAID_AT_WORST_MS: u32 = PAID_MS + 3000;
 const SAVED_MS: u32 = 4 * RTT_MS + 150;
 /// A wait that touches this long after the kill counts as the failed machine's.
 const FAILOVER_MS: Millis = 10_000;
+/// With events later than this, the run was not the script's.
+const SCRIPT_LAG_MS: u32 = 100;
 const SET_UP_S: u32 = 600;
 const REPLICA_MB: u32 = 300;
 
@@ -79,7 +81,9 @@ fn waits(evidence: &Evidence, traffic: &generate::Options) -> Vec<Figure> {
             .at_most(PAID_AT_WORST_MS),
     ];
     if let Some(failed) = failed_machines_waits(evidence) {
+        let killed = record.kills.iter().filter(|(_, node)| matches!(node, Node::Replica(..)));
         figures.extend([
+            Figure::count("replicas killed", killed).at_least(traffic.relays.div_ceil(10)),
             Figure::new("the failed machine's phones: wake-to-paid p99, ms", failed.p99()),
             Figure::new("the failed machine's phones: the longest, ms", failed.longest())
                 .at_most(PAID_AT_WORST_MS),
@@ -118,6 +122,7 @@ fn costs(evidence: &Evidence, traffic: &generate::Options) -> Vec<Figure> {
     let (report, measured) = (evidence.report, &evidence.report.measured);
     let extra = |key: &str| measured.extra.get(key)?.as_f64();
     let mut figures = vec![
+        Figure::new("script lag p99, ms", measured.script_lag_ms.p99).at_most(SCRIPT_LAG_MS),
         Figure::new("set-up, s", extra("set_up_s")).at_most(SET_UP_S),
         Figure::new("drain, s", extra("drain_s")),
         Figure::new("older records on each tower", traffic.tower_history as f64),
