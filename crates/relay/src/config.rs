@@ -16,7 +16,7 @@ const DEFAULT_TRUNK_BALANCE: Amount = 100_000_000_000;
 const MIN_TRUNK_BALANCE: Amount = 1000;
 const DEFAULT_MAX_ROOM: Amount = 10_000_000_000;
 /// Enough to outlast a session at thousands of payments a second.
-const RESIDENT_RECORDS: usize = 16_384;
+const RESIDENT_RECORDS: usize = 8192;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -26,6 +26,8 @@ const BEAT: Duration = Duration::from_millis(8);
 const FOLLOWER_BEAT: Duration = Duration::from_millis(100);
 /// How long a new leader keeps dials waiting while it loads, and reads the chain.
 const TAKEOVER_PATIENCE: Duration = Duration::from_millis(1500);
+/// A changed record stays in memory for at least two of these.
+const PAGE_OUT_EVERY: Duration = Duration::from_millis(200);
 /// A turn takes this many at most, so that its answers are not held up by the next ones.
 const TURN_EVENTS: usize = 256;
 /// With this many turns uncommitted, the relay stops reading its sockets.
@@ -132,6 +134,7 @@ struct Term {
     /// The outputs of each proposal that is not yet committed, by its sequence number.
     held: VecDeque<(u64, Vec<Output>)>,
     proposals: u64,
+    paged_out: Instant,
     remains: watch::Receiver<Option<Remains>>,
 }
 
@@ -203,7 +206,8 @@ impl Driver {
     async fn lead(&mut self, number: u64, relay: Relay) -> Term {
         let mut blocks = self.chain.follow(Some(relay.cursor()));
         let remains = remains::keep_counting(relay.own_status(), self.replica.observer());
-        let mut term = Term { relay, links: None, held: VecDeque::new(), proposals: 0, remains };
+        let (held, paged_out) = (VecDeque::new(), Instant::now());
+        let mut term = Term { relay, links: None, held, proposals: 0, paged_out, remains };
         self.desk.begin_term();
         let (mut wake_at_ms, mut behind_since) = (None, None);
         let (mut beat, mut events) = (Beat::new(BEAT), Vec::new());
@@ -219,6 +223,7 @@ impl Driver {
                         outputs.into_iter().for_each(|output| self.perform(output));
                     }
                     self.desk.on_committed(sequence);
+                    self.page_out_if_due(&mut term);
                     continue;
                 }
                 Some(question) = self.desk.questions.recv() => {
@@ -266,15 +271,20 @@ impl Driver {
         }
     }
 
+    fn page_out_if_due(&self, term: &mut Term) {
+        if term.paged_out.elapsed() >= PAGE_OUT_EVERY {
+            term.paged_out = Instant::now();
+            term.relay.handle(self.now_ms(), Input::Applied(self.replica.applied()));
+        }
+    }
+
     fn on_chain_event(&mut self, term: &mut Term, event: ChainEvent) {
         if matches!(event, ChainEvent::AtTip { .. }) && term.relay.has_closes() {
             self.perform(Output::Broadcast(Vec::new()));
             let rate = *self.fee_rate.borrow();
             term.relay.handle(self.now_ms(), Input::FeeRate(rate));
         }
-        if matches!(event, ChainEvent::AtTip { .. }) {
-            term.relay.handle(self.now_ms(), Input::Applied(self.replica.applied()));
-        }
+        self.page_out_if_due(term);
         term.relay.handle(self.now_ms(), Input::Chain(event));
         if term.links.is_none() && term.relay.is_ready() {
             let dial = |(node, addresses, peer_key)| {

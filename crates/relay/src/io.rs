@@ -37,7 +37,7 @@ pub enum Input {
     Chain(ChainEvent),
     /// What gets into the next block.
     FeeRate(Amount),
-    /// What its replica has applied by now. About once a second, so that it can free memory.
+    /// What its replica has applied by now. A few times a second, so that it can free memory.
     Applied(StateView),
     /// Inputs have been queueing. New payments then wait, so that claims and refunds need not.
     Overloaded,

@@ -113,8 +113,8 @@ where
         }
     }
 
-    /// Reads from `state` from now on, and forgets what it holds of all but the `most` latest
-    /// records. Tells whether more than that are left.
+    /// Reads from `state` from now on. Past `most` records it forgets the stalest that `state` holds,
+    /// and some more so that this is rare. Tells whether too many are left.
     pub fn page_out(&mut self, state: &StateView, its_mark: u64, most: usize) -> bool {
         self.state = state.clone();
         let residents = self.residents.as_mut();
@@ -122,7 +122,7 @@ where
             return false;
         }
         let mut uses: Vec<_> = residents.values().map(|it| it.last_use.get()).collect();
-        let (_, &mut stale, _) = uses.select_nth_unstable(residents.len() - most - 1);
+        let (_, &mut stale, _) = uses.select_nth_unstable(residents.len() - most * 7 / 8 - 1);
         residents.retain(|_, it| it.last_use.get() > stale || it.stored_at_mark > its_mark);
         residents.shrink_to(2 * most);
         residents.len() > most
