@@ -32,7 +32,7 @@ const FORGIVEN_REFUSALS: u32 = 2;
 pub(crate) const CAP_TO_PAYMENT: Amount = 3;
 /// A cap is this part of a trunk's balance. A smaller one ties less up, and lets less through at once.
 const CAP_PART: Amount = 5;
-const SHORT_CAP_PART: Amount = 10;
+const SHORT_CAP_PART: Amount = 7;
 pub(crate) const TRUNK_RESERVE: Amount = reserve(ChannelKind::Trunk { in_flight_cap: 0 });
 
 /// The guest's part in opening a trunk.
