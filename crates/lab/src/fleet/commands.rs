@@ -14,7 +14,7 @@ use tallyfern_wire::{RelayId, codec};
 
 use super::handset::Undecided;
 use super::shard::{Common, Shard};
-use super::{Command, Coverage, Deadline, Needs, Prey, Publication, Pulse, Survey};
+use super::{Command, Coverage, Deadline, Needs, Prey, Publication, Survey};
 use crate::history::{self, Channel};
 use crate::script::{Disk, Event, Pay, Phone};
 use crate::thief::Theft;
@@ -45,10 +45,6 @@ impl Shard {
                 reply.send(handset.spy.as_ref().and_then(|spy| spy.own_loot.clone())).ok();
             }
             Command::Round(guests, done) => self.start_round(&guests, done),
-            Command::Pulse(reply) => {
-                reply.send(Pulse { awake: self.air.covered().len() as u64, ..self.pulse }).ok();
-                self.pulse.lag_ms = 0.0;
-            }
             Command::Survey(reply) => drop(reply.send(self.survey())),
             Command::Tally(reply) => {
                 let traffic = self.air.switchboard.traffic();

@@ -144,7 +144,7 @@ impl Member {
             Question::Steal(phones) => encode(&robbery.steal(phones).await),
             Question::Pursue => encode(&robbery.pursue().await),
             Question::Round(guests) => encode(&fleet.round(guests).await?),
-            Question::Pulse => encode(&fleet.pulse().await?),
+            Question::Pulse => encode(&fleet.pulse()),
             Question::Survey => encode(&fleet.survey().await?),
             Question::Tally => encode(&fleet.tally().await?),
             Question::Usage { forget_peak } => {

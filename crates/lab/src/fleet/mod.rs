@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::{Height, RelayId, StateNumber};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::crew::{Crew, Muster};
 use self::link::Share;
@@ -59,6 +59,8 @@ pub(crate) fn set_up_block(world: &World) -> Duration {
 struct Fleet {
     share: Share,
     shards: Vec<mpsc::Sender<Order>>,
+    /// Not asked for with an order, which would wait behind a script that is late.
+    pulses: Vec<watch::Sender<Pulse>>,
 }
 
 /// A shard obeys its orders in turn, none before it is due.
@@ -80,7 +82,6 @@ enum Command {
     Rob(RelayId, oneshot::Sender<Vec<Prey>>),
     Cheat(Phone, oneshot::Sender<Option<Loot>>),
     Round(Arc<Guests>, oneshot::Sender<()>),
-    Pulse(oneshot::Sender<Pulse>),
     Survey(oneshot::Sender<Survey>),
     Tally(oneshot::Sender<Tally>),
     RecordBalances(oneshot::Sender<()>),
@@ -139,15 +140,17 @@ impl Fleet {
     ) -> anyhow::Result<Self> {
         let common =
             Common { world: world.clone(), shape: Shape::of(world), directory, recorder, share };
-        let start = |index| {
+        let pulses: Vec<watch::Sender<_>> = (0..share.count).map(|_| Default::default()).collect();
+        let start = |(index, pulse)| {
             let (common, (sender, orders)) = (common.clone(), mpsc::channel(MAX_QUEUED_ORDERS));
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            let run =
-                move || runtime.block_on(async { Shard::new(common, index).run(orders).await });
+            let run = move || {
+                runtime.block_on(async { Shard::new(common, index).run(orders, pulse).await })
+            };
             thread::Builder::new().name(format!("phones-{index}")).spawn(run).map(|_| sender)
         };
-        let shards = (share.first..share.first + share.count).map(start).collect::<Result<_, _>>();
-        Ok(Self { share, shards: shards.context("cannot start the fleet's threads")? })
+        let shards = (share.first..).zip(pulses.clone()).map(start).collect::<Result<_, _>>();
+        Ok(Self { share, shards: shards.context("cannot start the fleet's threads")?, pulses })
     }
 
     /// Plays a phone's event at `due`. Calls must come in order of time.
@@ -207,8 +210,10 @@ impl Fleet {
         self.ask_now(|done| Command::Round(guests.clone(), done)).await.map(drop)
     }
 
-    pub async fn pulse(&self) -> anyhow::Result<Pulse> {
-        Ok(self.ask_now(Command::Pulse).await?.into_iter().sum())
+    pub fn pulse(&self) -> Pulse {
+        let sum = self.pulses.iter().map(|pulse| *pulse.borrow()).sum();
+        self.pulses.iter().for_each(|pulse| pulse.send_modify(|pulse| pulse.lag_ms = 0.0));
+        sum
     }
 
     pub async fn survey(&self) -> anyhow::Result<Survey> {

@@ -11,7 +11,7 @@ use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::frame::{self, Frames};
 use tallyfern_wire::phone::{ToPhone, ToRelay};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::yield_now;
 
 use super::air::{Air, Arrival};
@@ -56,7 +56,7 @@ pub(super) struct Shard {
     pub air: Air,
     pub round: Option<Round>,
     pub tally: Tally,
-    pub pulse: Pulse,
+    pulse: Pulse,
     /// Of the wallets' events that move a payment or a channel on.
     pub progress: u64,
     pub trouble: Option<String>,
@@ -90,11 +90,19 @@ impl Shard {
     }
 
     /// Until `orders` closes.
-    pub async fn run(mut self, mut orders: mpsc::Receiver<Order>) -> io::Result<()> {
+    pub async fn run(
+        mut self,
+        mut orders: mpsc::Receiver<Order>,
+        shown: watch::Sender<Pulse>,
+    ) -> io::Result<()> {
         let (mut alarm, mut arrived) = (Alarm::new(self.common.world.rtt_ms)?, Vec::new());
         while !orders.is_closed() {
             let slice_end = Instant::now() + SLICE;
             while Instant::now() < slice_end && self.do_next() {}
+            shown.send_modify(|shown| {
+                let lag_ms = shown.lag_ms.max(std::mem::take(&mut self.pulse.lag_ms));
+                *shown = Pulse { awake: self.air.covered().len() as u64, lag_ms, ..self.pulse };
+            });
             let due = self.next_due();
             if due.is_some_and(|due| due <= Instant::now()) {
                 yield_now().await;
