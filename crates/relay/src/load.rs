@@ -29,9 +29,16 @@ pub enum LoadError {
     #[error(transparent)]
     Store(#[from] tallyfern_replica::Error),
     #[error("the relay's records cannot be read: {0}")]
-    Decode(#[from] DecodeError),
+    Decode(DecodeError),
     #[error("the relay has unfinished business with {0}, which is not in the directory")]
     MissingRelay(RelayId),
+}
+
+// Not `#[from]`: the message has the cause, and a chain of sources would print it again.
+impl From<DecodeError> for LoadError {
+    fn from(cause: DecodeError) -> Self {
+        Self::Decode(cause)
+    }
 }
 
 pub(crate) struct Tables {

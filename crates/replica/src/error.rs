@@ -6,7 +6,7 @@ pub enum Error {
     #[error("bad replica configuration: {0}")]
     Config(String),
     #[error("the replica's address is unusable: {0}")]
-    Listen(#[from] tallyfern_net::ListenError),
+    Listen(tallyfern_net::ListenError),
     #[error("another process is using {}: stop it, or choose another data folder", .0.display())]
     Locked(PathBuf),
     #[error("the data folder belongs to {0}: check the data folder and the configuration")]
@@ -22,12 +22,25 @@ pub enum Error {
     )]
     Damaged(String),
     #[error("storage failed ({0}): check the disk's space, permissions and health, then restart")]
-    Io(#[from] std::io::Error),
+    Io(std::io::Error),
     #[error(
         "a background flush or compaction failed: check the disk's space and health, then restart; \
          if that does not help, the data folder is damaged and this replica must be replaced"
     )]
     Compaction,
+}
+
+// Not `#[from]`: the message has the cause, and a chain of sources would print it again.
+impl From<tallyfern_net::ListenError> for Error {
+    fn from(cause: tallyfern_net::ListenError) -> Self {
+        Self::Listen(cause)
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(cause: std::io::Error) -> Self {
+        Self::Io(cause)
+    }
 }
 
 impl Error {

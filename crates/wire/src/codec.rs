@@ -5,13 +5,20 @@ use serde::{Serialize, de::DeserializeOwned};
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]
 pub enum DecodeError {
     #[error("malformed data: {0}")]
-    Malformed(#[from] postcard::Error),
+    Malformed(postcard::Error),
     #[error("{0} unexpected bytes after the data")]
     Trailing(usize),
     #[error("more than {0} messages in one frame")]
     TooMany(usize),
     #[error("stored data has format version {found}, and this release reads version {supported}")]
     Version { found: u8, supported: u8 },
+}
+
+// Not `#[from]`: the message has the cause, and a chain of sources would print it again.
+impl From<postcard::Error> for DecodeError {
+    fn from(cause: postcard::Error) -> Self {
+        Self::Malformed(cause)
+    }
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {

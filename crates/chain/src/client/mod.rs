@@ -33,7 +33,14 @@ pub enum ChainError {
     #[error("no answer from the chain at {address}: {cause}")]
     Unreachable { address: String, cause: io::Error },
     #[error("the chain refused: {0}")]
-    Refused(#[from] Refusal),
+    Refused(Refusal),
+}
+
+// Not `#[from]`: the message has the cause, and a chain of sources would print it again.
+impl From<Refusal> for ChainError {
+    fn from(cause: Refusal) -> Self {
+        Self::Refused(cause)
+    }
 }
 
 /// Cheap to clone. It connects when first used, and again whenever it must.
