@@ -1,5 +1,6 @@
 //! The `tallyfern` command.
 
+mod amounts;
 mod demo;
 mod lab;
 mod local;

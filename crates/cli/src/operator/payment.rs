@@ -14,7 +14,8 @@ use crate::terminal::{harmless, money, say};
     Exit codes: 0 if a relay knows it, 1 if none does, 2 if it cannot ask.")]
 pub struct Options {
     /// As either wallet's history shows it. The payment's whole hash will do too.
-    reference: Reference,
+    #[arg(required = true)]
+    reference: Vec<String>,
     #[command(flatten)]
     target: Target,
     /// Print what the relays said, as one JSON object.
@@ -23,9 +24,11 @@ pub struct Options {
 }
 
 pub fn run(Options { reference, target, json }: &Options) -> anyhow::Result<ExitCode> {
+    // One that was read out over the phone is typed with spaces.
+    let reference: Reference = reference.concat().parse()?;
     let network = target.network()?;
-    let findings = block_on(async { Ok(network.find_payment(*reference).await) })?;
-    say(if *json { serde_json::to_string(&findings)? } else { page(*reference, &findings) })?;
+    let findings = block_on(async { Ok(network.find_payment(reference).await) })?;
+    say(if *json { serde_json::to_string(&findings)? } else { page(reference, &findings) })?;
     Ok(match findings.payer_relay {
         Some(_) => ExitCode::SUCCESS,
         None if findings.leaderless.is_empty() => ExitCode::FAILURE,
@@ -84,6 +87,7 @@ fn story(findings: &Findings) -> String {
         (_, Some(Incoming::Waiting)) => "is held, and waits for the payee's wallet to sync.",
         (Some(Outgoing::Unannounced), None) => "is held, and the payee's relay has not taken word of it yet: see `tallyfern status`.",
         (Some(_), None) => "is held, and the payee's relay does not show it: it is down, or the payee has turned the payment down.",
+        (None, None) if !findings.leaderless.is_empty() => "cannot be looked up while a relay is down: see `tallyfern status`.",
         (None, None) => "is not known to any relay that answered. It may be mistyped, be still in the payer's outbox, have been rejected, or have ended long ago. The payer's wallet can tell, after a sync.",
     }
     .into()

@@ -58,6 +58,10 @@ fn page(overview: &Overview) -> String {
     parts.chain(winding).chain([verdict]).collect::<Vec<_>>().join("\n\n")
 }
 
+fn slack(spare: i64) -> String {
+    if spare < 0 { "down".into() } else { spare.to_string() }
+}
+
 fn lag<'a>(reports: impl IntoIterator<Item = &'a Report>) -> String {
     let most = reports.into_iter().filter_map(|report| report.lag_blocks).max();
     most.map_or("?".into(), |blocks| blocks.to_string())
@@ -70,7 +74,7 @@ fn relay_row(relay: &RelayView) -> Vec<String> {
     vec![
         relay.id.to_string(),
         relay.replicas[place].node.clone(),
-        relay.slack.to_string(),
+        slack(relay.slack),
         lag(&relay.replicas),
         money(leader.phones_online),
         money(leader.held.iter().map(|band| band.payments).sum::<Tally>().count),
@@ -109,7 +113,7 @@ fn tower_rows(group: &GroupView) -> impl Iterator<Item = Vec<String>> {
         |part: u64, whole: u64| format!("{:.0}%", 100.0 * part as f64 / whole.max(1) as f64);
     group.towers.iter().map(move |report| {
         let mut row =
-            vec![report.node.clone(), group.id.to_string(), group.slack.to_string(), lag([report])];
+            vec![report.node.clone(), group.id.to_string(), slack(group.slack), lag([report])];
         if let Some((tower, status)) = report.tower().zip(report.status.as_ref()) {
             row.extend([
                 money(tower.records),

@@ -8,10 +8,9 @@ use tallyfern_wallet::phone::Address;
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
-use tallyfern_wire::limits::MAX_AMOUNT;
 
 use super::keys::Keys;
-use crate::terminal::money;
+use crate::amounts::{amount, amount_or_zero};
 use crate::up::DEFAULT_DATA_DIR;
 
 const MAX_WAIT_SECONDS: u64 = 30 * 86_400;
@@ -37,7 +36,7 @@ pub struct Common {
     #[arg(long, short, global = true, value_name = "NAME-or-PATH")]
     #[arg(env = "TALLYFERN_WALLET", default_value = "default")]
     wallet: PathBuf,
-    /// The folder of `tallyfern up`.
+    /// The folder of `up` or `deploy`, or any with the network's directory.toml.
     #[arg(long, global = true, value_name = "DIR")]
     #[arg(env = "TALLYFERN_DATA", default_value = DEFAULT_DATA_DIR)]
     pub data: PathBuf,
@@ -243,8 +242,10 @@ pub struct Pay {
     /// The payee's invoice or URI, or - to read it from standard input.
     pub invoice: String,
     /// What the payee gets. The relay's fee comes on top [default: the URI's]
-    #[arg(value_parser = amount, allow_negative_numbers = true)]
+    #[arg(value_parser = amount_after_invoice, allow_negative_numbers = true)]
     pub amount: Option<Amount>,
+    #[arg(hide = true, value_name = "MORE", value_parser = stray_word)]
+    _stray_words: Vec<String>,
     /// A note that only the payee can read [default: the URI's]
     #[arg(long, short)]
     pub memo: Option<String>,
@@ -264,33 +265,15 @@ pub struct Pay {
     pub budget: Budget,
 }
 
-/// Commas count only where [`money`] prints them, so that "12,50" is never read as 1250.
-fn amount(text: &str) -> Result<Amount, String> {
-    let text = text.trim();
-    let number = text.replace(',', "").parse().ok();
-    number
-        .filter(|&number| !text.contains(',') || money(number) == text)
-        .filter(|number| (1..=MAX_AMOUNT).contains(number))
-        .ok_or_else(|| format!("an amount is a whole number from 1 to {}", money(MAX_AMOUNT)))
+fn amount_after_invoice(text: &str) -> Result<Amount, String> {
+    amount(text)
+        .map_err(|rule| format!("{rule}. The invoice comes first, in quotes if it has spaces"))
 }
 
-fn amount_or_zero(text: &str) -> Result<Amount, String> {
-    if text.trim() == "0" { Ok(0) } else { amount(text) }
+fn stray_word(_: &str) -> Result<String, &'static str> {
+    Err("nothing follows the amount. Put quotes around an invoice or a memo that has spaces")
 }
 
 fn key(text: &str) -> Result<VerifyKey, &'static str> {
     serde_json::from_value(text.trim().into()).or(Err("a key is 64 hex digits"))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_amount_is_read_as_printed_and_never_guessed() {
-        assert_eq!(["2500", " 2,500 "].map(amount), [Ok(2500), Ok(2500)]);
-        for doubtful in ["12,50", "2.500", "1e3", "0", "-5", "", "2100000000000001"] {
-            assert!(amount(doubtful).is_err(), "{doubtful}");
-        }
-    }
 }

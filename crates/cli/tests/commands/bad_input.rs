@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::TcpListener;
 
+use tallyfern_chain::{ChainError, Refusal, Rejection};
 use tallyfern_lab::cluster::{Cluster, Shape};
 use tallyfern_lab::script::World;
 
@@ -31,6 +32,20 @@ fn a_missing_wallet_or_cluster_is_named_and_nothing_is_made() {
     shell.fails("wallet withdraw 5 bcrt1pnowhere", 2, "mistyped");
     shell.fails("up --replicas 2", 1, "replicas");
     assert_eq!(shell.path("").read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn words_that_lack_their_quotes_are_refused_with_that_advice() {
+    let shell = Shell::new();
+    shell.fails("wallet pay TALLY1QY 6GKRQ7QY KJNK9Q09 2500", 2, "in quotes if it has spaces");
+    shell.fails("wallet pay tally1qy 2500 --memo hot tea", 2, "Put quotes around");
+}
+
+#[test]
+fn an_error_names_its_cause_once() {
+    let cause = Rejection::MempoolFull;
+    let error = anyhow::Error::from(ChainError::from(Refusal::from(cause.clone())));
+    assert_eq!(format!("{error:#}"), format!("the chain refused: {cause}"));
 }
 
 #[tokio::test]

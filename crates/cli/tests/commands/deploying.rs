@@ -183,6 +183,7 @@ async fn no_payment_is_lost_or_refunded_while_nodes_are_restarted_replaced_and_a
     shell.fails("deploy stop", 1, "payments would stop");
     shell.ok("deploy stop --force");
     shell.ok("deploy start");
+    assert!(!shell.ok("deploy start").contains("Starting"), "they all run already");
     assert_eq!(phones.settle(), 0);
     assert_eq!(shell.force_closes().await, 0);
     eventually(|| {

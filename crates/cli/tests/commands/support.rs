@@ -49,7 +49,7 @@ fn support_finds_a_payment_while_it_is_held_and_after_its_records_and_its_leader
     answer(&shell, &paid, "was delivered at block");
     answer(&shell, &lapsing, "was refunded at block");
 
-    let unknown = || shell.command("payment 0000-0000-0000-0000").output().unwrap();
+    let unknown = || shell.command("payment 0000 0000 0000 0000").output().unwrap();
     assert_eq!(unknown().status.code(), Some(1));
     shell.fails("payment 482019375512", 2, "16 hex digits");
     shell.ok("deploy stop relay-1 --force");

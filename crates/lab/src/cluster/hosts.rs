@@ -26,7 +26,10 @@ impl Hosts {
         for name in self.names.iter().chain(&self.chain) {
             let is_name =
                 name.starts_with(|c: char| c.is_ascii_alphanumeric()) && name.chars().all(is_plain);
-            ensure!(is_name, "{name:?} is not a host's name or an IPv4 address");
+            // No name is all digits, so such a one must be a whole address.
+            let is_numeric = name.chars().all(|c| c.is_ascii_digit() || c == '.');
+            let is_sound = if is_numeric { name.parse::<Ipv4Addr>().is_ok() } else { is_name };
+            ensure!(is_sound, "{name:?} is not a host's name or an IPv4 address");
         }
         let mut seen = BTreeSet::new();
         let twice = self.names.iter().find(|name| !seen.insert(name.to_ascii_lowercase()));

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 pub use options::Options;
-use options::{Command, Init, Key};
+use options::{Command, Init, Key, Nodes};
 use tallyfern_lab::cluster::deployment::{Deployment, Machine, Operation, Shell, Site};
 use tallyfern_lab::cluster::{Shape, Stage};
 use tallyfern_lab::script::Node;
@@ -17,7 +17,7 @@ use tallyfern_wire::{GroupId, RelayId, TowerId};
 
 use super::{block_on, headings, table, winding};
 use crate::local;
-use crate::terminal::{count, money, say};
+use crate::terminal::{count, money, say, shell_word};
 
 const FIRST_PORT: u16 = 7000;
 
@@ -62,10 +62,11 @@ fn init(dir: &Path, wishes: &Init) -> anyhow::Result<()> {
         deployment.directory().authority,
     ))?;
     if is_closed {
-        say(
+        say(format_args!(
             "On a host with no private address the admin interfaces listen on loopback. Open the\n\
-             tunnels first, and leave them open: sh tunnels.sh, in that folder.",
-        )?;
+             tunnels first, and leave them open: sh {}",
+            shell_word(&dir.join("tunnels.sh")),
+        ))?;
     }
     Ok(say("Next: tallyfern deploy apply")?)
 }
@@ -95,13 +96,12 @@ async fn operate(deployment: &Deployment, options: &Options) -> anyhow::Result<S
         patience: Duration::from_secs(options.wait.into()),
         tell: &|line| drop(say(line)),
     };
+    let select = |nodes: &Nodes| deployment.select(&nodes.names);
     match &options.command {
-        Command::Apply { names } => operation.apply(&deployment.select(names)?).await?,
-        Command::Start { names } => operation.start(&deployment.select(names)?).await?,
-        Command::Stop { names, force } => {
-            operation.stop(&deployment.select(names)?, *force).await?
-        }
-        Command::Restart { names } => operation.restart(&deployment.select(names)?).await?,
+        Command::Apply(nodes) => operation.apply(&select(nodes)?).await?,
+        Command::Start(nodes) => operation.start(&select(nodes)?).await?,
+        Command::Stop { nodes, force } => operation.stop(&select(nodes)?, *force).await?,
+        Command::Restart(nodes) => operation.restart(&select(nodes)?).await?,
         Command::Fund { name, amount } => {
             let nodes = deployment.select(std::slice::from_ref(name))?;
             let key = |node: &Node| deployment.shape().coin_key(*node);

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
 use tallyfern_wire::Amount;
-use tallyfern_wire::limits::MAX_AMOUNT;
 
+use crate::amounts;
 use crate::up::{DEFAULT_DATA_DIR, Wishes};
 
 /// Less would not pay for its own spending.
@@ -42,28 +42,39 @@ pub enum Command {
     /// Show each node's host and addresses.
     List,
     /// Install on the hosts, start what does not run, and restart what has an older directory.
-    Apply { names: Vec<String> },
+    Apply(Nodes),
     /// Start nodes, and wait until they are well.
-    Start { names: Vec<String> },
+    Start(Nodes),
     /// Stop nodes that can be spared.
     Stop {
-        names: Vec<String>,
+        #[command(flatten)]
+        nodes: Nodes,
         /// Also those without which payments stop.
         #[arg(long)]
         force: bool,
     },
     /// Restart nodes one at a time, each only while its relay or group can spare it.
-    Restart { names: Vec<String> },
+    Restart(Nodes),
     /// Give a relay or a tower money from the simulated chain's faucet.
     Fund {
+        /// Such as relay-1 or tower-0.
         name: String,
-        #[arg(value_parser = clap::value_parser!(Amount).range(MIN_FUNDING..=MAX_AMOUNT))]
+        /// A tower gets it as many small coins.
+        #[arg(value_parser = |text: &str| amounts::at_least(MIN_FUNDING, text))]
         amount: Amount,
     },
     /// Add a host, or give one a new private address.
-    Host { name: String, private: Option<String> },
+    Host {
+        /// Its DNS name or IPv4 address.
+        name: String,
+        /// Its IPv4 address on the network that only your machines reach.
+        private: Option<String>,
+    },
     /// Reach a host no more, once it has no nodes.
-    ForgetHost { name: String },
+    ForgetHost {
+        /// As it was added.
+        name: String,
+    },
     /// Add a relay.
     AddRelay {
         /// Its replicas' hosts, separated by commas [default: those with the fewest nodes]
@@ -74,9 +85,10 @@ pub enum Command {
     },
     /// Add a tower to a group, which can have five.
     AddTower {
+        /// Such as group-0.
         #[arg(value_parser = |text: &str| number(text, "group-"))]
         group: u16,
-        /// [default: the one with the fewest nodes]
+        /// Its host [default: the one with the fewest nodes]
         #[arg(long, value_name = "HOST")]
         on: Option<String>,
         #[command(flatten)]
@@ -84,14 +96,17 @@ pub enum Command {
     },
     /// Run a tower on another host, where it copies its group's records.
     MoveTower {
+        /// Such as tower-1.
         #[arg(value_parser = |text: &str| number(text, "tower-"))]
         tower: u16,
+        /// One that `deploy host` has added, with no tower of that group.
         host: String,
         #[command(flatten)]
         key: Key,
     },
     /// Have a relay open no more channels, and its phones move away as they wake. This is for good.
     Drain {
+        /// Such as relay-1.
         #[arg(value_parser = relay)]
         relay: u16,
         #[command(flatten)]
@@ -99,6 +114,7 @@ pub enum Command {
     },
     /// Have a drained relay take no more payments, and close its trunks.
     Retire {
+        /// Such as relay-1.
         #[arg(value_parser = relay)]
         relay: u16,
         /// Go ahead even if it has channels left. It closes those on chain.
@@ -109,9 +125,16 @@ pub enum Command {
     },
     /// Run a retired relay no more, once it has nothing left.
     Remove {
+        /// Such as relay-1.
         #[arg(value_parser = relay)]
         relay: u16,
     },
+}
+
+#[derive(Args)]
+pub struct Nodes {
+    /// Nodes (relay-1.2, tower-0, chain), relays (relay-1), groups (group-0) or hosts [default: all]
+    pub names: Vec<String>,
 }
 
 #[derive(Args)]
@@ -137,7 +160,7 @@ pub struct Init {
     #[arg(long, value_name = "PORT")]
     pub first_port: Option<u16>,
     /// What each relay first gets from the faucet [default: plenty]
-    #[arg(long, value_name = "AMOUNT")]
+    #[arg(long, value_name = "AMOUNT", value_parser = amounts::amount_or_zero)]
     pub relay_funds: Option<Amount>,
     #[command(flatten)]
     pub wishes: Wishes,

@@ -78,6 +78,7 @@ impl Deployment {
     pub fn create(dir: &Path, key_path: &Path, shape: Shape, site: Site) -> anyhow::Result<Self> {
         site.check()?;
         shape.check()?;
+        ensure!(shape.towers >= 3, "--towers must be 3 or more, so that one can be restarted");
         let is_free = fs::read_dir(dir).map_or(!dir.exists(), |mut it| it.next().is_none());
         ensure!(is_free, "{} is in use; name another folder with --data", dir.display());
         ensure!(
@@ -89,6 +90,11 @@ impl Deployment {
             !std::path::absolute(key_path)?.starts_with(std::path::absolute(dir)?),
             "keep the signing key outside {}",
             dir.display()
+        );
+        ensure!(
+            key_path.with_file_name(".").is_dir(),
+            "there is no folder for {}",
+            key_path.display()
         );
         let names = site.machines.iter().map(|machine| machine.name.clone()).collect();
         let hosts = Hosts { names, chain: None, first_port: site.first_port };
@@ -130,7 +136,8 @@ impl Deployment {
 
     /// The key in that file, if it is this network's.
     pub fn signing_key(&self, path: &Path) -> anyhow::Result<SignKey> {
-        let KeyFile { version, seed } = read_toml(path)?;
+        let KeyFile { version, seed } =
+            read_toml(path).context("--key must name the file that `deploy init` made")?;
         ensure!(version == VERSION, "{}: version {version} is not supported", path.display());
         let key = seed.identity_key();
         ensure!(

@@ -82,7 +82,13 @@ impl Operation<'_> {
     }
 
     pub async fn start(&self, nodes: &[Node]) -> anyhow::Result<()> {
-        self.launch(nodes).await?;
+        let overview = self.deployment.network().overview().await;
+        for &node in nodes {
+            match overview.report(&node.to_string()).is_some_and(|it| it.status.is_some()) {
+                true => self.equip(node).await?,
+                false => self.launch(&[node]).await?,
+            }
+        }
         self.wait_until_sound(nodes).await
     }
 
@@ -125,17 +131,20 @@ impl Operation<'_> {
     async fn launch(&self, nodes: &[Node]) -> anyhow::Result<()> {
         for &node in nodes {
             self.control("Starting", "start", node)?;
-            if node == Node::Chain {
-                self.wait_until_sound(&[node]).await?;
-                continue;
-            }
-            // Once in the chain's life.
-            let coins = self.deployment.state.plan.first_coins(node);
-            let (chain, key) = (self.chain(), coins[0].0);
-            let given = chain.faucet_once(digest("first coins", &[&key.0]), coins).await;
-            given.context("the chain does not answer; start it first")?;
+            self.equip(node).await?;
         }
         Ok(())
+    }
+
+    /// Gives a node its first coins, once in the chain's life. The chain itself is waited for.
+    async fn equip(&self, node: Node) -> anyhow::Result<()> {
+        if node == Node::Chain {
+            return self.wait_until_sound(&[node]).await;
+        }
+        let coins = self.deployment.state.plan.first_coins(node);
+        let (chain, key) = (self.chain(), coins[0].0);
+        let given = chain.faucet_once(digest("first coins", &[&key.0]), coins).await;
+        given.map(drop).context("the chain does not answer; start it first")
     }
 
     async fn wait_until_sound(&self, nodes: &[Node]) -> anyhow::Result<()> {

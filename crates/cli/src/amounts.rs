@@ -1,0 +1,39 @@
+//! Amounts as people type them.
+
+use tallyfern_wire::Amount;
+use tallyfern_wire::limits::MAX_AMOUNT;
+
+use crate::terminal::money;
+
+pub fn amount(text: &str) -> Result<Amount, String> {
+    at_least(1, text)
+}
+
+pub fn amount_or_zero(text: &str) -> Result<Amount, String> {
+    at_least(0, text)
+}
+
+/// Commas count only where [`money`] prints them, so that "12,50" is never read as 1250.
+pub fn at_least(least: Amount, text: &str) -> Result<Amount, String> {
+    let text = text.trim();
+    let number = text.replace(',', "").parse().ok();
+    number
+        .filter(|&number| !text.contains(',') || money(number) == text)
+        .filter(|number| (least..=MAX_AMOUNT).contains(number))
+        .ok_or_else(|| {
+            format!("an amount is a whole number from {} to {}", money(least), money(MAX_AMOUNT))
+        })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_amount_is_read_as_printed_and_never_guessed() {
+        assert_eq!(["2500", " 2,500 "].map(amount), [Ok(2500), Ok(2500)]);
+        for doubtful in ["12,50", "2.500", "1e3", "0", "-5", "", "2100000000000001"] {
+            assert!(amount(doubtful).is_err(), "{doubtful}");
+        }
+    }
+}
