@@ -139,6 +139,20 @@ def test_money_leaves_for_the_chain_and_comes_back(make: Make) -> None:
     sync_until(bob, lambda: bob.balance().closing > 0)
 
 
+def test_a_wallet_with_no_channel_pays_out_its_coins_in_one_sync(make: Make) -> None:
+    alice, bob = make("alice", 50_000), make("bob")
+    alice.leave(alice.address())
+    sync_until(alice, lambda: alice.balance().status == Status.CLOSED)
+    alice.find_deposits(PATIENCE_MS)
+    alice.withdraw(20_000, bob.address())
+    assert alice.sync(PATIENCE_MS).is_finished()
+    assert "WITHDRAWN" in kinds(alice)
+    alice.leave(bob.address())
+    assert alice.sync(PATIENCE_MS).is_finished()
+    bob.find_deposits(PATIENCE_MS)
+    assert bob.balance().on_chain == 50_000 - 3 * DEPOSIT_FEE
+
+
 def test_only_its_key_opens_a_wallet_and_its_words_replace_that(
     tmp_path: Path, network: Network
 ) -> None:
