@@ -18,7 +18,34 @@ The first run's 6: a close over dead tower links (fixed), a trunk asked for agai
 was replaced), a `decided` height guessed from the chain (fixed), and three in which a user's close seems to
 have been lost in a crash that the simulator had left armed (it is now disarmed first).
 
-## Still failing
+## With twins, relays that come and go, and fewer excuses
+
+The checks now demand every outcome of a lost phone, and a deserted relay's records. See
+[080](080-seeds-without-lost-phones.md), [100](100-outcomes-until-shown.md) and [101](101-two-copies-at-once.md) for the 60 below.
+The machine was shared, at loads of 40 to 300, and no run reached 100,000 seeds.
+
+| code | seeds | failed | forfeits between copies |
+| --- | --- | --- | --- |
+| ebe7346, before twins | 10,000 | 2 | not counted |
+| about 8cc8532 | 16,000 | 12 | not counted |
+| 01486b5 | about 18,000, stopped early | 7 | not kept |
+| a099a96 | 20,000, and about 1,500 more | 4, and 1 | 4 |
+| 595af49 | 25,000 | 1 | 2 |
+
+A forfeit is a channel that one copy revoked and another published. The checks allow it if towers could not have known,
+and these six were not read. The last run had 11,237 twins, 15,428 restores, 2,768 added relays and 1,171 retired ones.
+
+| open | seed | what |
+| --- | --- | --- |
+| `left over` | 416317 at 595af49 | A phone that two relays have cheated asks for ever for a channel from one with no funds. Its coins are safe. |
+| `promise 3` | 321466 at a099a96 | The payer spliced for 20 s, and the payee then needed a splice. It was paid 13 s after *saved*. |
+| `promise 3` | 108019 at 01486b5 | A deep reorg took a splice's input away. The wallet closed after a minute, as designed, and the check makes no allowance. |
+
+Three fixes from these runs have no scripted test that fails without them: a claim's shorter pause between tower routes
+(317120), a copy that does not give way just before a close over a stall (312166), and a wallet that was taken for an old
+copy over a channel that it had spliced (110831). For the second, two sweeps of the twin's timing missed the race.
+
+## Failing at aacac76
 
 The 60 of the third run. The remarks are from reading the second run's.
 

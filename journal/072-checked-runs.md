@@ -37,17 +37,25 @@ Every run of `tallyfern-check script`, failed ones included. All have 10,000 pho
 
 The three runs on one machine ran at once.
 
+## With outcomes kept until shown
+
+| commit | where | seed | result |
+| --- | --- | --- | --- |
+| about 8cc8532 | one, at loads of 165 and more | 7104 | **4 violations** of promise 3, paid after 30.1 to 31.7 s. Not looked into. No B or G. |
+| about 8cc8532 | one | 7107 | Clean |
+| about 8cc8532 | one | 7101 | Clean |
+
 ## Causes
 
 | | what | done |
 | --- | --- | --- |
-| A | A breach ends every hold, and the backup listed only payments with a hold. A victim that was then lost never heard its outcomes. No money was lost. | Fixed in 1d0f66b, with a test. It remains once the relay has forgotten the channel, 100 blocks after the penalty. |
-| B | The phone stores a refund, or signs its hold away, and is lost before the refund is safe to show. The relay has dropped the record. The money is in the balance, or in the penalty. Read from the histories' timing, not reproduced alone. | Open, and listed as a limit. The checker still fails on it. |
+| A | A breach ends every hold, and the backup listed only payments with a hold. A victim that was then lost never heard its outcomes. No money was lost. | Fixed in 1d0f66b, with a test. The relay now keeps the channel until its news is shown. |
+| B | The phone stores a refund, or signs its hold away, and is lost before the refund is safe to show. The relay has dropped the record. The money is in the balance, or in the penalty. Read from the histories' timing, not reproduced alone. | Fixed in 152fc5e ([100](100-outcomes-until-shown.md)). |
 | C | `cheat` published a state whose revocation had not reached the relay, as the phone slept with the frame on its way. The relay had no secret to punish with, and lost nothing. Inferred from five payments that it never saved. | Fixed: the thief takes only a state whose revocation the relay has answered. |
 | D | A tower took a revoked state's claim lock with the claim record, which returns the unused budget to the relay. The victim got the claim and the vault. The manual allows it. | The checker was wrong. It now counts these, and allows only the budget. |
 | E | A punished cheater's `penalty` was written as 0, since its wallet keeps a state as live until towers cover it. | The lab was wrong. Reproduced with four phones. |
 | F | A payee with a round trip of 1,076 ms and too little room was paid after 30,048 ms. It needed a splice, and single servers were failing. Nothing in the manual excused it. | A real miss of promise 3. See [112](112-a-top-up-on-a-slow-link.md). |
-| G | As D, and the wallet counts the budget that went back to the relay among its own chain fees. The victim still ended ahead. Only this checker reports it. | Open: the figure is wrong, and no money is. |
+| G | As D, and the wallet counts the budget that went back to the relay among its own chain fees. The victim still ended ahead. Only this checker reports it. | Fixed in 7c04656. Only the figure was wrong. |
 
 ## What the clean runs excuse
 
