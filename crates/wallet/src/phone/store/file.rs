@@ -86,3 +86,9 @@ pub fn lock(wallet: &Path) -> Result<File, Problem> {
         }
     }
 }
+
+/// Syncs the write-ahead log, and moves all of it into the file.
+pub fn empty_log(connection: &Connection) -> Result<(), Problem> {
+    let is_busy = connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))?;
+    if is_busy { Err(Problem::InUse) } else { Ok(()) }
+}

@@ -160,6 +160,8 @@ impl Store {
     pub(super) fn open_locked(path: &Path, key: &Key) -> Result<Self, Error> {
         let mut store = Self::open(path, key)?;
         store.lock = Some(at(path, || lock(path))?);
+        // R7: a killed process can leave a commit that reads back but was never synced.
+        at(path, || file::empty_log(&store.connection))?;
         Ok(store)
     }
 

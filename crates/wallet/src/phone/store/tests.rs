@@ -204,3 +204,20 @@ fn events_are_stored_as_they_always_were() {
         assert_eq!(codec::decode(&stored), Ok(event));
     }
 }
+
+/// Before it, a write that races another connection's checkpoint can be lost. `acknowledge` is such a writer.
+#[test]
+fn sqlite_is_recent_enough_for_two_connections_to_write() {
+    assert!(rusqlite::version_number() >= 3_051_003, "{}", rusqlite::version());
+}
+
+#[test]
+fn a_writer_starts_only_once_all_that_it_reads_is_in_the_synced_file() {
+    let old = OldFile::new();
+    let reader = Store::open(&old.path, &KEY).unwrap();
+    reader.connection.execute(PUT_PART, ("left by a killed process", [])).unwrap();
+    let log_bytes = || fs::metadata(old.dir.path().join("w-wal")).unwrap().len();
+    assert!(log_bytes() > 0);
+    let _writer = Store::open_locked(&old.path, &KEY).unwrap();
+    assert_eq!(log_bytes(), 0);
+}

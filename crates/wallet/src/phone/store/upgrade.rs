@@ -2,7 +2,7 @@
 
 use rusqlite::{Connection, TransactionBehavior};
 
-use super::file::{Format, SCHEMA_VERSION, format};
+use super::file::{Format, SCHEMA_VERSION, empty_log, format};
 use super::sealing::{Cipher, Key, Place, SealedWords, parse_words, without_checksum};
 use super::{PUT_PART, events, raw_part};
 use crate::phone::{Problem, Words};
@@ -67,10 +67,7 @@ pub fn wipe_if_due(connection: &Connection) -> Result<(), Problem> {
         return Ok(());
     }
     connection.execute_batch("VACUUM")?;
-    let is_busy = connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))?;
-    if is_busy {
-        return Err(Problem::InUse);
-    }
+    empty_log(connection)?;
     connection.execute("DELETE FROM parts WHERE name = ?", [UNWIPED])?;
     Ok(())
 }
