@@ -136,8 +136,8 @@ impl Relay {
     /// Saves the phone a new connection, and its releases. In any doubt it connects again.
     pub(crate) fn on_switch(&mut self, connection: ConnectionId, new: Tag) {
         let (phone, old) = (self.session(connection).phone, self.session(connection).tag);
-        let account = self.account(phone);
-        if account.channel != Some(new) || !old.is_some_and(|old| account.replaced.contains(&old)) {
+        let account = self.accounts.get(&phone).filter(|it| it.channel == Some(new));
+        if !account.zip(old).is_some_and(|(account, old)| account.replaced.contains(&old)) {
             return self.hang_up(connection);
         }
         self.leave_replaced(phone, Height::MAX);
