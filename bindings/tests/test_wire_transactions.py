@@ -89,7 +89,7 @@ class Commitment:
         )
         for_split = len(holds) * (180 + 43 + 160)
         balances = dict(state["balances"])
-        balances["host"] += RESERVE - 2 * (212 + 86 * len(claims)) - for_split
+        balances["host"] += RESERVE - 2 * (212 + 86 * len(claims) + 43 * len(holds)) - for_split
         balances["host"] -= BUDGET * len(claims)
         self.revocable = either(revocation, OTHER[side], wait(0, D))
         self.penalty, self.splitting = reveal(revocation) + alone(OTHER[side]), wait(0, D) + BOTH
@@ -106,6 +106,8 @@ class Commitment:
             hint = branch(*map(leaf, self.leaves.values()))
             outputs.append((claim["amount"] + BUDGET, taproot(branch(hint, leaf(self.penalty)))))
             outputs.append((0, b"\x6a" + sized(hint)))
+        if holds:
+            outputs.append((0, b"\x6a" + sized(digest("holds", enc("list<Lock>", holds)))))
         mask = int.from_bytes(digest("state number mask", *CHANNEL)[:8], "little") >> 16
         high, low = divmod(state["number"] ^ mask, 1 << 24)
         self.tx = Tx([FUNDING.output(0)], outputs, 0x20000000 + low, 0x80000000 + high)

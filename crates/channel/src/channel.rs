@@ -6,7 +6,9 @@
 use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::channel::{Changes, Presigned, Revocation, Side, Sides, SplitSignatures, Step};
+use tallyfern_wire::channel::{
+    Changes, ChannelKind, Presigned, Revocation, Side, Sides, SplitSignatures, Step,
+};
 use tallyfern_wire::crypto::Verifier;
 use tallyfern_wire::{Height, RevocationHash, RevocationSecret, StateNumber};
 
@@ -223,9 +225,11 @@ impl Channel {
         step
     }
 
-    /// The guest's split signatures for the update that it expects next. They commit it to nothing.
+    /// The guest's split signatures for the update that it expects next. They commit it to nothing,
+    /// as long as the seal keeps them from fitting any other state's commitment.
     pub fn presign(&self, expected: Changes, height: Height) -> Option<Presigned> {
-        let pending = self.pending.is_none().then(|| self.begin(expected).ok())??;
+        let may_guess = self.pending.is_none() && self.terms.kind == ChannelKind::Phone;
+        let pending = may_guess.then(|| self.begin(expected).ok())??;
         let digests = pending.digests(&self.terms);
         Some(Presigned {
             state: pending.next.state.number,

@@ -4,7 +4,7 @@
 //! whether that state is the last.
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::channel::{ChannelKind, CommitmentSignatures, Side, SplitSignatures};
+use tallyfern_wire::channel::{CommitmentSignatures, Side, SplitSignatures};
 use tallyfern_wire::{RevocationHash, codec};
 
 use crate::shachain::{LAST_STATE, RevealedSecrets};
@@ -51,7 +51,7 @@ impl Channel {
         let mirror: Mirror = codec::decode(mirror).or(Err(Violation("a backup cannot be read")))?;
         let Mirror { terms, agreed, host_splits, host_commitment, host_secrets, .. } = mirror;
         let state = agreed.state;
-        let is_sound = terms.kind == ChannelKind::Phone
+        let is_sound = !terms.kind.is_trunk()
             && terms.is_sound()
             && terms.keys.guest == keys.signer().public()
             && state.number < LAST_STATE / 2

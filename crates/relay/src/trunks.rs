@@ -72,7 +72,9 @@ impl Trunk {
 pub(crate) fn in_flight_cap(channel: &Channel) -> Amount {
     match channel.terms().kind {
         ChannelKind::Trunk { in_flight_cap } => in_flight_cap,
-        ChannelKind::Phone => unreachable!("a peer's channels are trunks"),
+        ChannelKind::Phone | ChannelKind::UnsealedPhone => {
+            unreachable!("a peer's channels are trunks")
+        }
     }
 }
 

@@ -181,11 +181,20 @@ impl PaymentHash {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ChannelKind {
-    Phone,
+    /// A phone's channel from the first release, whose commitments have no seal on their holds.
+    /// It lasts until its next splice.
+    UnsealedPhone,
     /// `in_flight_cap` bounds the locked value of both directions together; each may use half.
     Trunk {
         in_flight_cap: Amount,
     },
+    Phone,
+}
+
+impl ChannelKind {
+    pub fn is_trunk(self) -> bool {
+        matches!(self, Self::Trunk { .. })
+    }
 }
 
 /// A plain output: Taproot, with `key` as its output key, untweaked.

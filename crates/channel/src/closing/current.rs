@@ -125,7 +125,7 @@ impl Resolver<'_> {
             let fate = Fate::Penalized { height: spend.height };
             return self.out.locks.extend(holds.iter().map(|hold| (hold.hash, fate)));
         }
-        let fees = SplitFees::new(holds.len());
+        let fees = SplitFees::new(self.closing.terms.kind, holds.len());
         self.wins(Side::Host, fees.from_reserve);
         self.wins(publisher, split.tx.output[0].value.to_sat());
         let (first, allowance) = (FIRST_HOLD, fees.lock_spend_fee);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_wire::chain::{Spend, USUAL_FEE_RATE};
-use tallyfern_wire::channel::{ChannelKind, Coin, Side, Sides};
+use tallyfern_wire::channel::{Coin, Side, Sides};
 use tallyfern_wire::crypto::Signature;
 use tallyfern_wire::deadlines::{FINALITY_BLOCKS, is_final};
 use tallyfern_wire::{Amount, Height};
@@ -130,7 +130,7 @@ impl<'a> Resolver<'a> {
     }
 
     pub fn is_trunk(&self) -> bool {
-        self.closing.terms.kind != ChannelKind::Phone
+        self.closing.terms.kind.is_trunk()
     }
 
     /// Watches `outpoint`, and counts what its spend pays this side.

@@ -4,8 +4,8 @@ use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Txid};
 use tallyfern_wire::chain::{COMMITMENT_LOCK_TIME_MARK, COMMITMENT_SEQUENCE_MARK};
 use tallyfern_wire::channel::{ChannelKind, ClaimLock, Side, Sides};
-use tallyfern_wire::crypto::{Signature, VerifyKey};
-use tallyfern_wire::{Amount, RevocationHash, StateNumber};
+use tallyfern_wire::crypto::{Signature, VerifyKey, digest};
+use tallyfern_wire::{Amount, RevocationHash, StateNumber, codec};
 
 use super::fees::{
     BUDGET, HOST_SECOND_STAGE_FEE, LOCK_SPEND_FEE, SplitFees, commitment_fee, reserve,
@@ -72,23 +72,32 @@ struct Shared {
     /// In the commitment on a trunk, and in the split otherwise.
     locks: Vec<TxOut>,
     locked: Amount,
+    /// A hash of the holds. Without it, a split that was signed for other holds of the same worth
+    /// could spend this commitment's vault.
+    seal: Option<TxOut>,
 }
 
 impl Shared {
     fn new(terms: &Terms, state: &State) -> Self {
         let scripts = terms.scripts();
         let locked = state.locks.iter().map(|lock| lock.amount).sum();
-        let split_fees = SplitFees::new(state.locks.len());
+        let split_fees = SplitFees::new(terms.kind, state.locks.len());
         let locks = state.locks.iter().map(|lock| {
             let value = match terms.kind {
-                ChannelKind::Phone => split_fees.hold_value(lock.amount, locked),
+                ChannelKind::Phone | ChannelKind::UnsealedPhone => {
+                    split_fees.hold_value(lock.amount, locked)
+                }
                 ChannelKind::Trunk { .. } => lock.amount + LOCK_SPEND_FEE,
             };
             output(value, scripts.lock(terms.kind, lock).to_p2wsh())
         });
         let masked = state.number ^ number_mask(&terms.keys, terms.funding);
         let sequence = Sequence(SEQUENCE_MARK | ((masked >> 24) as u32 & LOW_24_BITS));
+        let seal = (terms.kind == ChannelKind::Phone && !state.locks.is_empty()).then(|| {
+            output(0, ScriptBuf::new_op_return(digest("holds", &[&codec::encode(&state.locks)])))
+        });
         Self {
+            seal,
             input: TxIn { sequence, ..input(terms.funding, 0) },
             lock_time: LOCK_TIME_MARK | (masked as u32 & LOW_24_BITS),
             locks: locks.collect(),
@@ -139,13 +148,15 @@ impl Commitment {
     fn build(terms: &Terms, state: &State, publisher: Side, shared: Shared) -> Self {
         let (scripts, revocation) = (terms.scripts(), &state.revocation_hashes[publisher]);
         let (holds, trunk_locks) = match terms.kind {
-            ChannelKind::Phone => (shared.locks, Vec::new()),
+            ChannelKind::Phone | ChannelKind::UnsealedPhone => (shared.locks, Vec::new()),
             ChannelKind::Trunk { .. } => (Vec::new(), shared.locks),
         };
-        let for_split = if holds.is_empty() { 0 } else { SplitFees::new(holds.len()).from_reserve };
+        let for_split =
+            if holds.is_empty() { 0 } else { SplitFees::new(terms.kind, holds.len()).from_reserve };
         let for_claims = state.claims.len() as u64 * BUDGET;
         let trunk_lock_count = trunk_locks.len() as u64;
-        let fee = commitment_fee(trunk_lock_count + 2 * state.claims.len() as u64);
+        let seals = u64::from(shared.seal.is_some());
+        let fee = commitment_fee(trunk_lock_count + 2 * state.claims.len() as u64 + seals);
         let spent = fee + for_split + for_claims + trunk_lock_count * LOCK_SPEND_FEE;
         let mut balances = state.balances;
         balances.host += reserve(terms.kind).saturating_sub(spent);
@@ -168,6 +179,7 @@ impl Commitment {
             outputs.extend([path.output(claim.amount + BUDGET), output(0, hint)]);
             claims.push((claim, path));
         }
+        outputs.extend(shared.seal);
         let tx = transaction(shared.lock_time, vec![shared.input], outputs);
         let txid = tx.compute_txid();
 

@@ -27,7 +27,7 @@ pub(crate) const LOCK_SPEND_FEE: Amount = 160 * USUAL_FEE_RATE;
 /// use returns to the host.
 pub const fn reserve(kind: ChannelKind) -> Amount {
     match kind {
-        ChannelKind::Phone => {
+        ChannelKind::Phone | ChannelKind::UnsealedPhone => {
             // One budget for the vault, which a split uses instead, and one for each claim lock.
             let claims = MAX_CLAIM_LOCKS as u64;
             commitment_fee(2 * claims) + (1 + claims) * BUDGET
@@ -59,15 +59,18 @@ pub(crate) struct SplitFees {
 }
 
 impl SplitFees {
-    pub fn new(holds: usize) -> Self {
+    pub fn new(kind: ChannelKind, holds: usize) -> Self {
         let holds = holds as u64;
+        // The holds' seal in the commitment is paid from the same budget.
+        let seal = if kind == ChannelKind::Phone { OUTPUT_VBYTES * PREPAID_FEE_RATE } else { 0 };
+        let budget = BUDGET - seal;
         let fee = (SPLIT_VBYTES + holds * OUTPUT_VBYTES) * USUAL_FEE_RATE;
-        let affordable = fee + holds * LOCK_SPEND_FEE <= BUDGET;
+        let affordable = fee + holds * LOCK_SPEND_FEE <= budget;
         let lock_spend_fee = if affordable { LOCK_SPEND_FEE } else { 0 };
         Self {
-            from_reserve: fee.min(BUDGET) + holds * lock_spend_fee,
+            from_reserve: fee.min(budget) + holds * lock_spend_fee,
             lock_spend_fee,
-            from_holds: fee.saturating_sub(BUDGET),
+            from_holds: fee.saturating_sub(budget),
         }
     }
 

@@ -84,7 +84,8 @@ impl Funding {
     }
 
     pub fn splice(old: Spliced, sides: &Sides<Contribution>) -> Result<Self, FundingError> {
-        Self::build(old.terms.kind, old.terms.penalty_window, sides, Some(old))
+        let kind = if old.terms.kind.is_trunk() { old.terms.kind } else { ChannelKind::Phone };
+        Self::build(kind, old.terms.penalty_window, sides, Some(old))
     }
 
     fn build(

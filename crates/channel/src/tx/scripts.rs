@@ -78,7 +78,7 @@ impl<'a> Scripts<'a> {
 
     pub fn lock_wait(&self, kind: ChannelKind, lock: &Lock) -> Wait {
         match kind {
-            ChannelKind::Phone => Wait {
+            ChannelKind::Phone | ChannelKind::UnsealedPhone => Wait {
                 until: hold_timeout(lock.expiry, self.penalty_window),
                 blocks: self.penalty_window,
             },

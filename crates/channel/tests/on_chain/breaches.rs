@@ -13,12 +13,13 @@ fn the_victim_takes_the_whole_channel_in_one_transaction() {
     for cheater in SIDES {
         for (holds, claims) in [(vec![], vec![]), (vec![hold(8, 90), hold(9, 1)], claims.clone())] {
             let (mut ledger, channel) = open(Phone);
+            let seal_fee = if holds.is_empty() { 0 } else { 86 };
             let state = channel.state(70_000, holds, claims);
             let thief = channel.node(cheater, &state).publishing();
             let [victim, thief] = finish(&mut ledger, [&channel.victim(cheater.other()), &thief]);
             assert_eq!(victim.ending.unwrap().commitment.unwrap().standing, Standing::Revoked);
             assert_eq!((victim.last_spend, ledger.block(4).unwrap().txs.len()), (Some(4), 1));
-            assert!(received(&victim) > channel.terms.capacity - 1500);
+            assert!(received(&victim) > channel.terms.capacity - 1500 - seal_fee);
             assert_eq!(won(&victim) + won(&thief), channel.terms.capacity);
             assert_eq!((received(&thief), thief.penalty_suffered), (0, victim.penalty_taken));
             let mut fates = thief.locks.values().chain(thief.claims.values());

@@ -3,6 +3,7 @@
 mod breaches;
 mod closes;
 mod funding;
+mod guesses;
 mod scripts;
 mod splices;
 mod towers;

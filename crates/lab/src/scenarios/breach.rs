@@ -20,8 +20,8 @@ const REORG_DEPTH: u32 = 6;
 const FLOOD_FEE: f64 = 50.0;
 /// For the victims' visits, at a thousand a second.
 const STAY_MS: Millis = 4000;
-/// The vault, the anchor and the other side's balance.
-const PLAIN_OUTPUTS: usize = 3;
+/// The vault, the anchor, the other side's balance and the holds' seal.
+const PLAIN_OUTPUTS: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Hardship {

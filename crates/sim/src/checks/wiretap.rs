@@ -267,7 +267,7 @@ impl Env {
             return;
         };
         match channel.terms().kind {
-            ChannelKind::Phone => {
+            ChannelKind::Phone | ChannelKind::UnsealedPhone => {
                 let is_safe = live.state.locks.is_empty() || live.their_splits.is_some();
                 self.require(
                     me,
