@@ -1,17 +1,17 @@
 //! The payer's side. One replicated record decides each payment (R1).
 
-use serde::{Deserialize, Serialize};
-use tallyfern_wire::channel::{Lock, Repayment, Side};
+mod record;
+
+use tallyfern_wire::channel::{Lock, Side};
 use tallyfern_wire::deadlines::{self, FINALITY_BLOCKS, MAX_EXPIRY_BLOCKS, is_final};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::{MAX_AMOUNT, MAX_HOLDS};
-use tallyfern_wire::payment::{Face, Notice};
-use tallyfern_wire::peer::{ToPeer, Wish};
+use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Ending, Offer, Outcome, Rejection, Release, ToPhone, Verdict};
-use tallyfern_wire::{
-    Amount, Height, PaymentHash, PhoneId, Preimage, RefundToken, RelayId, ReleaseHash, Tag,
-};
+use tallyfern_wire::{Amount, PaymentHash, PhoneId, Preimage, RefundToken, RelayId, Tag};
 
+pub(crate) use self::record::Payment;
+use self::record::Status;
 use crate::Relay;
 use crate::blocks::Due;
 use crate::closing::Settled;
@@ -19,116 +19,6 @@ use crate::outbox::Errand;
 
 /// A payer with this many unfinished payments goes behind others in outboxes and mailboxes.
 const CROWD: usize = 64;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Payment {
-    pub payer: PhoneId,
-    pub channel: Tag,
-    pub face: Face,
-    pub fee: Amount,
-    /// Sealed by the payer, for its backup.
-    pub label: Box<[u8]>,
-    /// Its payer had many payments held.
-    pub crowded: bool,
-    release_hash: ReleaseHash,
-    pub payee_relay: RelayId,
-    /// Until the payee's relay has it.
-    pub notice: Option<Box<Notice>>,
-    status: Status,
-    /// Where a lock for it stands, or has been offered.
-    pub trunk: Option<Tag>,
-    /// The hold is in a live state, or on chain.
-    pub has_hold: bool,
-    /// The payer has shown the outcome and, if that is in doubt, has handed out its token.
-    payer_done: bool,
-    /// Until the payee's relay has it.
-    pub refund_token: Option<Box<RefundToken>>,
-    /// Its trunk lock timed out, so if it is delivered the payee's relay must be repaid (R3).
-    pub owes_peer: bool,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-enum Status {
-    /// The hold is not yet irrevocable.
-    Proposed,
-    Held,
-    /// `sighted` is its preimage, in a block that is not yet final.
-    Forwarded {
-        sighted: Option<(Preimage, Height)>,
-    },
-    Ended(Outcome),
-}
-
-impl Payment {
-    pub fn outcome(&self) -> Option<Outcome> {
-        match self.status {
-            Status::Ended(outcome) => Some(outcome),
-            _ => None,
-        }
-    }
-
-    /// A wallet that was restored while the hold stood may need to hear it too.
-    pub fn untold_outcome(&self) -> Option<Outcome> {
-        self.outcome().filter(|_| !self.payer_done || self.has_hold)
-    }
-
-    pub fn is_unshown(&self) -> bool {
-        !self.payer_done
-    }
-
-    pub fn preimage(&self) -> Option<Preimage> {
-        match self.outcome()?.ending {
-            Ending::Delivered(preimage) => Some(preimage),
-            _ => None,
-        }
-    }
-
-    /// What this relay, as `side`, asks of the payment's trunk.
-    pub fn wish(&self, side: Side) -> Wish {
-        let Face { hash, amount, expiry } = self.face;
-        match self.owes_peer {
-            true => Wish::Repay(Repayment { hash, amount, by: side }),
-            false => Wish::Add(Lock { hash, amount, expiry, offered_by: side }),
-        }
-    }
-
-    pub fn is_debt(&self) -> bool {
-        self.owes_peer && self.preimage().is_some()
-    }
-
-    fn notice_errand(&self) -> Errand {
-        Errand::Notice { crowded: self.crowded }
-    }
-
-    fn is_in_doubt(&self) -> bool {
-        self.outcome().is_some_and(|outcome| matches!(outcome.ending, Ending::RefundedInDoubt(_)))
-    }
-
-    pub fn is_proposed(&self) -> bool {
-        matches!(self.status, Status::Proposed)
-    }
-
-    pub fn is_held(&self) -> bool {
-        matches!(self.status, Status::Held)
-    }
-
-    pub fn is_forwarded(&self) -> bool {
-        matches!(self.status, Status::Forwarded { .. })
-    }
-
-    /// Whether it only waits for its payee or its payer.
-    pub fn is_resting(&self) -> bool {
-        matches!(self.status, Status::Held | Status::Ended(_))
-            && self.notice.is_none()
-            && self.trunk.is_none()
-            && self.refund_token.is_none()
-            && !self.owes_peer
-    }
-
-    pub fn past_cutoff(&self) -> (Height, Due) {
-        (deadlines::cutoff(self.face.expiry) + 1, Due::Payment(self.face.hash))
-    }
-}
 
 impl Relay {
     pub(crate) fn index_payment(&mut self, hash: PaymentHash) {

@@ -1,0 +1,191 @@
+//! Claiming what a close has put on chain, and passing each lock's fate on to its payment.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyfern_channel::closing::{Closing, Fate, HoldChoice, Resolution, Standing};
+use tallyfern_channel::tx::{ChainView, FeeCoin};
+use tallyfern_wire::chain::Spend;
+use tallyfern_wire::channel::{Coin, Lock};
+use tallyfern_wire::deadlines::{BURIED_BLOCKS, FINALITY_BLOCKS, MAX_EXPIRY_BLOCKS, is_final};
+use tallyfern_wire::{Height, PaymentHash, Tag};
+
+use super::Settled;
+use crate::Relay;
+use crate::blocks::Due;
+use crate::channels::Party;
+
+/// How long an ended channel is kept for a phone that may be lost and still needs it.
+const BACKUP_BLOCKS: Height = 2 * MAX_EXPIRY_BLOCKS;
+
+impl Relay {
+    pub(crate) fn resolve(&mut self, tag: Tag) {
+        self.finish_closed_splice(tag);
+        let Some(mut resolution) = self.plan(tag) else { return };
+        if let Some(coin) =
+            resolution.coin_wanted.and_then(|amount| self.purse.take_for_fees(amount))
+        {
+            self.edit_close(tag).fee_coin.replace(coin).inspect(|&old| self.purse.release(old));
+            resolution = self.plan(tag).expect("it is still closing");
+        }
+        let watch: BTreeSet<_> = resolution.watch.iter().collect();
+        self.retain_spends(tag, |spend| {
+            spend.tx.input.iter().any(|i| watch.contains(&i.previous_output))
+        });
+        self.chain.unresolved.remove(&tag);
+        self.pass_fates_on(tag, &resolution);
+        self.gauge_close(tag, &resolution);
+
+        let tip = self.height();
+        let last_spend = resolution.last_spend.unwrap_or(tip);
+        if is_final(last_spend, tip) {
+            self.collect(tag, &resolution.coins);
+        }
+        let news_until = (is_buried(&resolution, tip) && self.has_news_in(tag))
+            .then_some(last_spend + BACKUP_BLOCKS);
+        if is_buried(&resolution, tip) && news_until.is_none_or(|height| height <= tip) {
+            return self.bury(tag);
+        }
+        let friendly = self
+            .close(&tag)
+            .and_then(|close| close.friendly.as_ref().filter(|_| close.spends.is_empty()));
+        let patient_until = friendly.map(|friendly| friendly.patient_until);
+        resolution.packages.extend(friendly.and_then(|friendly| Some(vec![friendly.tx.clone()?])));
+        if patient_until.is_some_and(|height| height <= tip) {
+            self.force_close(tag, "a friendly close has not confirmed");
+        }
+        let looks = [
+            resolution.wake_at,
+            patient_until,
+            news_until,
+            (!resolution.packages.is_empty()).then_some(tip + 1),
+            resolution.last_spend.map(|height| height + FINALITY_BLOCKS),
+            resolution.done.then_some(last_spend + kept_blocks(&resolution)),
+        ];
+        let next = looks.into_iter().flatten().filter(|&height| height > tip).min();
+        self.chain.due.extend(next.map(|height| (height, Due::Close(tag))));
+        let published = resolution.ending.and_then(|ending| ending.commitment);
+        let own_side = self.channels.get(&tag).map(|record| record.channel.side());
+        let punishes =
+            published.is_some_and(|it| it.standing == Standing::Revoked && Some(it.by) != own_side);
+        if punishes || !self.is_sentry {
+            self.chain.packages.extend(resolution.packages);
+        }
+    }
+
+    fn plan(&self, tag: Tag) -> Option<Resolution> {
+        let (close, channel) = (self.close(&tag)?, &self.channels.get(&tag)?.channel);
+        let inputs = |spend| Spend::inputs(spend).map(move |outpoint| (outpoint, spend));
+        let spends: BTreeMap<_, _> = close.spends.iter().flat_map(inputs).collect();
+        let fee_coin = close.fee_coin.and_then(|outpoint| self.purse.spendable(outpoint));
+        let fee_coin = fee_coin.as_ref().map(|(outpoint, amount, key)| FeeCoin {
+            coin: Coin { outpoint: *outpoint, amount: *amount, key: key.public() },
+            key,
+        });
+        let closing = Closing {
+            terms: channel.terms(),
+            side: channel.side(),
+            key: channel.keys().signer(),
+            live: &channel.live_states().cloned().collect::<Vec<_>>(),
+            publish: close.publish,
+            their_secret: &|state| channel.their_secret(state),
+            preimage: &|hash| self.known_preimage(tag, hash),
+            hold: &|hold| self.hold_choice(hold),
+        };
+        let (tip, fee_rate) = (self.height(), self.chain.fee_rate);
+        Some(closing.resolve(ChainView { spends: &spends, tip, fee_rate, fee_coin }))
+    }
+
+    fn known_preimage(&self, tag: Tag, hash: &PaymentHash) -> Option<tallyfern_wire::Preimage> {
+        let own_hold = self.payments.get(hash).filter(|payment| payment.channel == tag);
+        own_hold.and_then(|payment| payment.preimage()).or_else(|| self.mail.get(hash)?.preimage)
+    }
+
+    /// R3: a relay never takes a hold that it refunded.
+    fn hold_choice(&self, hold: &Lock) -> HoldChoice {
+        match self.payments.get(&hold.hash) {
+            Some(payment) if payment.outcome().is_none() => HoldChoice::Wait,
+            Some(payment) if payment.preimage().is_some() => HoldChoice::Take,
+            _ => HoldChoice::Leave,
+        }
+    }
+
+    fn pass_fates_on(&mut self, tag: Tag, resolution: &Resolution) {
+        let tip = self.height();
+        let Some(ending) = resolution.ending.filter(|ending| is_final(ending.height, tip)) else {
+            return;
+        };
+        let is_live = ending.commitment.is_none_or(|it| it.standing == Standing::Live);
+        let settled =
+            |fates: &BTreeMap<PaymentHash, Fate>, hash: &PaymentHash| match fates.get(hash) {
+                _ if !is_live => Settled::Breached,
+                Some(&Fate::Succeeded { preimage, height }) if is_final(height, tip) => {
+                    Settled::Succeeded(preimage)
+                }
+                Some(&Fate::TimedOut { height }) if is_final(height, tip) => Settled::TimedOut,
+                None | Some(Fate::Absent) => Settled::Absent,
+                // The other side has left its own money lying, and is not waited for.
+                Some(_) if resolution.done => Settled::TimedOut,
+                Some(_) => Settled::Open,
+            };
+        match self.channels.get(&tag).expect("it is closing").party {
+            Party::Phone { .. } => {
+                for (hash, fate) in &resolution.locks {
+                    let stands = is_live && *fate == Fate::Open && !is_buried(resolution, tip);
+                    self.on_hold_fate(
+                        tag,
+                        *hash,
+                        if stands { Settled::Open } else { settled(&resolution.locks, hash) },
+                    );
+                }
+                for (hash, fate) in &resolution.claims {
+                    // The mail keeps the preimage, and so the relay's hands off the payee's lock.
+                    if !is_live || *fate != Fate::Open || is_buried(resolution, tip) {
+                        self.on_claim_fate(tag, *hash, settled(&resolution.claims, hash));
+                    }
+                }
+            }
+            Party::Relay(relay) => {
+                let offered = self.peer(relay).trunks[&tag].offered.keys().copied();
+                let hashes: BTreeSet<_> = offered.chain(resolution.locks.keys().copied()).collect();
+                for hash in hashes {
+                    self.on_trunk_lock_fate((relay, tag), hash, settled(&resolution.locks, &hash));
+                }
+            }
+        }
+    }
+
+    fn collect(&mut self, tag: Tag, payouts: &[Coin]) {
+        for coin in payouts {
+            if self.close(&tag).is_some_and(|close| !close.collected.contains(&coin.outpoint)) {
+                self.edit_close(tag).collected.insert(coin.outpoint);
+                let secret = self.edit_channel(&tag).channel.keys().signing_secret();
+                self.purse.add(coin.outpoint, coin.amount, Some(secret));
+            }
+        }
+    }
+
+    fn bury(&mut self, tag: Tag) {
+        self.drop_news_in(tag);
+        self.edit_close(tag).fee_coin.inspect(|&coin| self.purse.release(coin));
+        self.set_followed(tag, false);
+        self.chain.unsettled.remove(&tag);
+        self.chain.unresolved.remove(&tag);
+        let record = self.channels.get(&tag).expect("it is closing");
+        // A phone that closed a splice's new channel may never have named it.
+        if let Party::Phone { id, .. } = record.party {
+            self.leave_replaced(id, record.signed_at);
+        }
+        self.delete_channel(tag);
+        self.gauges.forget_breach(tag);
+    }
+}
+
+fn is_buried(resolution: &Resolution, tip: tallyfern_wire::Height) -> bool {
+    resolution.done
+        && resolution.last_spend.is_some_and(|height| tip >= height + kept_blocks(resolution))
+}
+
+/// A lost phone needs the channel's backup for as long as any of its money is under a script.
+fn kept_blocks(resolution: &Resolution) -> Height {
+    if resolution.guest_has_more { BACKUP_BLOCKS } else { BURIED_BLOCKS }
+}

@@ -1,0 +1,122 @@
+//! What the payer's relay stores of one payment.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::channel::{Lock, Repayment, Side};
+use tallyfern_wire::deadlines;
+use tallyfern_wire::payment::{Face, Notice};
+use tallyfern_wire::peer::Wish;
+use tallyfern_wire::phone::{Ending, Outcome};
+use tallyfern_wire::{Amount, Height, PhoneId, Preimage, RefundToken, RelayId, ReleaseHash, Tag};
+
+use crate::blocks::Due;
+use crate::outbox::Errand;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Payment {
+    pub payer: PhoneId,
+    pub channel: Tag,
+    pub face: Face,
+    pub fee: Amount,
+    /// Sealed by the payer, for its backup.
+    pub label: Box<[u8]>,
+    /// Its payer had many payments held.
+    pub crowded: bool,
+    pub(super) release_hash: ReleaseHash,
+    pub payee_relay: RelayId,
+    /// Until the payee's relay has it.
+    pub notice: Option<Box<Notice>>,
+    pub(super) status: Status,
+    /// Where a lock for it stands, or has been offered.
+    pub trunk: Option<Tag>,
+    /// The hold is in a live state, or on chain.
+    pub has_hold: bool,
+    /// The payer has shown the outcome and, if that is in doubt, has handed out its token.
+    pub(super) payer_done: bool,
+    /// Until the payee's relay has it.
+    pub refund_token: Option<Box<RefundToken>>,
+    /// Its trunk lock timed out, so if it is delivered the payee's relay must be repaid (R3).
+    pub owes_peer: bool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Status {
+    /// The hold is not yet irrevocable.
+    Proposed,
+    Held,
+    /// `sighted` is its preimage, in a block that is not yet final.
+    Forwarded {
+        sighted: Option<(Preimage, Height)>,
+    },
+    Ended(Outcome),
+}
+
+impl Payment {
+    pub fn outcome(&self) -> Option<Outcome> {
+        match self.status {
+            Status::Ended(outcome) => Some(outcome),
+            _ => None,
+        }
+    }
+
+    /// A wallet that was restored while the hold stood may need to hear it too.
+    pub fn untold_outcome(&self) -> Option<Outcome> {
+        self.outcome().filter(|_| !self.payer_done || self.has_hold)
+    }
+
+    pub fn is_unshown(&self) -> bool {
+        !self.payer_done
+    }
+
+    pub fn preimage(&self) -> Option<Preimage> {
+        match self.outcome()?.ending {
+            Ending::Delivered(preimage) => Some(preimage),
+            _ => None,
+        }
+    }
+
+    /// What this relay, as `side`, asks of the payment's trunk.
+    pub fn wish(&self, side: Side) -> Wish {
+        let Face { hash, amount, expiry } = self.face;
+        match self.owes_peer {
+            true => Wish::Repay(Repayment { hash, amount, by: side }),
+            false => Wish::Add(Lock { hash, amount, expiry, offered_by: side }),
+        }
+    }
+
+    pub fn is_debt(&self) -> bool {
+        self.owes_peer && self.preimage().is_some()
+    }
+
+    pub(super) fn notice_errand(&self) -> Errand {
+        Errand::Notice { crowded: self.crowded }
+    }
+
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.outcome().is_some_and(|outcome| matches!(outcome.ending, Ending::RefundedInDoubt(_)))
+    }
+
+    pub fn is_proposed(&self) -> bool {
+        matches!(self.status, Status::Proposed)
+    }
+
+    pub fn is_held(&self) -> bool {
+        matches!(self.status, Status::Held)
+    }
+
+    pub fn is_forwarded(&self) -> bool {
+        matches!(self.status, Status::Forwarded { .. })
+    }
+
+    /// Whether it only waits for its payee or its payer.
+    pub fn is_resting(&self) -> bool {
+        matches!(self.status, Status::Held | Status::Ended(_))
+            && self.notice.is_none()
+            && self.trunk.is_none()
+            && self.refund_token.is_none()
+            && !self.owes_peer
+    }
+
+    pub fn past_cutoff(&self) -> (Height, Due) {
+        (deadlines::cutoff(self.face.expiry) + 1, Due::Payment(self.face.hash))
+    }
+}
