@@ -54,6 +54,12 @@ impl Blocks {
         self.get(*self.spenders.get(&at)?)
     }
 
+    /// Whether a commitment has money past its vault, its anchor and the other side's balance.
+    pub(crate) fn has_locks(&self, commitment: Txid) -> bool {
+        let outputs = self.get(commitment).into_iter().flat_map(|it| &it.tx.output);
+        outputs.skip(3).any(|output| output.value.to_sat() > 0)
+    }
+
     /// The spend of a commitment's vault, if it shows the revocation secret.
     pub(crate) fn penalty(&self, commitment: Txid) -> Option<&Confirmed> {
         let vault = OutPoint::new(commitment, 0);

@@ -4,6 +4,7 @@
 //! mistake cannot both cause a fault and hide it.
 
 mod blocks;
+mod moves;
 mod outages;
 mod promises;
 mod record;

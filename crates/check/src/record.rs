@@ -70,7 +70,9 @@ pub enum Op {
         to: Phone,
         amount: u64,
     },
-    Breach,
+    Breach {
+        relay: u16,
+    },
     Cheat {
         phone: Phone,
     },
@@ -104,6 +106,10 @@ pub enum Event {
     },
     Offline {
         phone: Phone,
+    },
+    Opened {
+        phone: Phone,
+        relay: u16,
     },
     Rejected {
         id: i64,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use crate::moves::{self, Gap, Opening};
 use crate::outages::Outages;
 use crate::record::{Balance, Event, Height, Line, Millis, Op, Phone, Record};
 use crate::verdict::{Kind, Verdict};
@@ -42,10 +43,13 @@ pub struct Life<'a> {
     pub stays: Vec<Range<Millis>>,
     /// When it restarted from its seed alone.
     pub wiped: Vec<Millis>,
-    /// Restarts, and wakes on a link too poor for the third promise.
-    pub hindered: Vec<Millis>,
-    /// The first sign that a channel of its is ending.
-    pub closing: Option<Millis>,
+    pub restarts: Vec<Millis>,
+    /// Wakes on a link too poor for the third promise.
+    pub poor_wakes: Vec<Millis>,
+    /// Of its channels after the first.
+    pub openings: Vec<Opening>,
+    /// In order.
+    pub gaps: Vec<Gap<'a>>,
     pub cheats: bool,
     pub balances: Vec<&'a Balance>,
 }
@@ -53,10 +57,6 @@ pub struct Life<'a> {
 impl Life<'_> {
     pub fn was_wiped(&self, within: Range<Millis>) -> bool {
         self.wiped.iter().any(|t| within.contains(t))
-    }
-
-    fn note_closing(&mut self, t: Millis) {
-        self.closing = Some(self.closing.map_or(t, |earlier| earlier.min(t)));
     }
 }
 
@@ -77,6 +77,9 @@ impl<'a> Run<'a> {
             let example = format_args!("a line at t={t} fits no payment, or no stay");
             verdict.require(fits, Kind::ImpossibleLine, example);
         }
+        for (phone, gaps) in moves::gaps(&run) {
+            run.life_mut(phone).gaps = gaps;
+        }
         run
     }
 
@@ -96,15 +99,14 @@ impl<'a> Run<'a> {
             Op::Wake { phone, rtt_ms, kbit_s } => {
                 let rtt_ms = rtt_ms.unwrap_or(self.record.world.rtt_ms);
                 let is_poor = rtt_ms > 2000 || kbit_s.is_some_and(|kbit_s| kbit_s < 8);
-                self.life_mut(phone).hindered.extend(is_poor.then_some(t));
+                self.life_mut(phone).poor_wakes.extend(is_poor.then_some(t));
             }
             Op::Restart { phone, ref disk } => {
                 let life = self.life_mut(phone);
-                life.hindered.push(t);
+                life.restarts.push(t);
                 life.wiped.extend((disk.as_deref() == Some("empty")).then_some(t));
             }
             Op::Cheat { phone } => self.life_mut(phone).cheats = true,
-            Op::Close { phone } => self.life_mut(phone).note_closing(t),
             _ => {}
         }
     }
@@ -128,8 +130,8 @@ impl<'a> Run<'a> {
             Event::Rejected { id } | Event::Delivered { id, .. } | Event::Refunded { id, .. } => {
                 self.payments.get_mut(&id)?.outcomes.push(line);
             }
-            Event::Published(ref published) => {
-                published.phone.into_iter().for_each(|phone| self.life_mut(phone).note_closing(t));
+            Event::Opened { phone, relay } => {
+                self.life_mut(phone).openings.push(Opening { t, height: line.height, relay });
             }
             Event::Balance(ref balance) => self.life_mut(balance.phone).balances.push(balance),
             _ => {}
@@ -142,8 +144,16 @@ impl<'a> Run<'a> {
         self.heights.range(height..).next().map_or(Millis::MAX, |(_, &t)| t)
     }
 
-    /// The relay that the phone starts at.
-    pub fn relay_of(&self, phone: Phone) -> u16 {
+    pub fn height_at(&self, t: Millis) -> Height {
+        self.heights.iter().take_while(|&(_, &seen_t)| seen_t <= t).last().map_or(0, |it| *it.0)
+    }
+
+    pub fn relay_at(&self, phone: Phone, t: Millis) -> u16 {
+        let openings = self.phones.get(&phone).into_iter().flat_map(|life| &life.openings);
+        openings.rev().find(|it| it.t <= t).map_or(self.first_relay(phone), |it| it.relay)
+    }
+
+    pub fn first_relay(&self, phone: Phone) -> u16 {
         (phone % u32::from(self.record.world.relays.get())) as u16
     }
 }

@@ -15,12 +15,14 @@ pub enum Kind {
     DeliveredNotReceived,
     DecidedLate,
     RefundedEarly,
+    PayerNotTold,
     SavedThenLost,
     NotPaidIn30s,
     PaidPastCutoff,
     Unpunished,
     ThiefPaid,
     UnprovokedBreach,
+    NeedlessClose,
     WrongBalance,
     MoneyNotOnChain,
     ChainDisagrees,
@@ -33,11 +35,12 @@ impl Kind {
         use Kind::*;
         match self {
             Stuck | TwoOutcomes | PaidTwice | WrongPayeeOrAmount | ReceivedNotDelivered
-            | DeliveredNotReceived | DecidedLate | RefundedEarly => "promise 1",
+            | DeliveredNotReceived | DecidedLate | RefundedEarly | PayerNotTold => "promise 1",
             SavedThenLost => "promise 2",
             NotPaidIn30s | PaidPastCutoff => "promise 3",
             Unpunished | ThiefPaid => "promise 4",
             UnprovokedBreach | WrongBalance | MoneyNotOnChain => "promise 5",
+            NeedlessClose => "the protocol",
             ChainDisagrees | ImpossibleLine | ScriptNotPlayed => "the record",
         }
     }

@@ -69,7 +69,7 @@ fn check_breach(
     let name = format_args!("state {} of phone {:?}, {}", line.state, line.phone, commitment.id);
     let is_staged = line.phone.is_some_and(|phone| match commitment.is_by_guest() {
         true => run.phones[&phone].cheats,
-        false => run.record.script.iter().any(|step| matches!(step.op, Op::Breach)),
+        false => run.record.script.iter().any(|step| matches!(step.op, Op::Breach { .. })),
     });
     verdict.require(is_staged, Kind::UnprovokedBreach, name);
 
@@ -105,7 +105,8 @@ fn guard_ran(run: &Run, line: &Published, height: Height, acks: &Acks) -> bool {
     let ran =
         |spans: Vec<_>| first_clear(run.time_of(height)..run.time_of(last), 0, &spans).is_some();
     if line.by == "phone" {
-        return ran(run.outages.spans_without(|it| it.relay_serves(run.relay_of(phone))));
+        let relay = run.relay_at(phone, run.time_of(height));
+        return ran(run.outages.spans_without(|it| it.relay_serves(relay)));
     }
     // The thief takes only acknowledged states, so missing lines excuse nothing.
     acks.get(&(phone, line.state)).is_none_or(|towers| {

@@ -28,7 +28,7 @@ pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
         let [balance] = life.balances[..] else {
             let is_idle = life.balances.is_empty() && !gains.contains_key(phone);
             let example = format_args!("phone {phone} has {} balances", life.balances.len());
-            verdict.require(is_idle && life.closing.is_none(), Kind::WrongBalance, example);
+            verdict.require(is_idle && life.gaps.is_empty(), Kind::WrongBalance, example);
             continue;
         };
         verdict.count("balances");
@@ -36,7 +36,7 @@ pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
         let due = i128::from(run.record.world.phone_balance) + gains.get(phone).unwrap_or(&0);
         let has: i128 = [channel, onchain, chain_fees].map(i128::from).iter().sum();
         // The fleet works `penalty` out as the remainder, so it must not be able to hide a loss.
-        let is_explained = penalty == 0 || life.closing.is_some() && (penalty > 0 || life.cheats);
+        let is_explained = penalty == 0 || !life.gaps.is_empty() && (penalty > 0 || life.cheats);
         let example = format_args!("phone {phone} is due {due}, has {has}, with penalty {penalty}");
         let adds_up = has - i128::from(penalty) == due;
         verdict.require(adds_up && is_explained, Kind::WrongBalance, example);
@@ -63,7 +63,7 @@ fn check_on_chain(
     // Nor may `chain_fees` hide a loss: miners must have been paid that much on the money's way.
     let fees = balance.chain_fees;
     verdict.keep_highest("balances: highest chain fees", fees.try_into().unwrap_or(i64::MAX));
-    let mut allowed = run.phones[&phone].closing.map_or(0, |_| DUST_ALLOWANCE);
+    let mut allowed = run.phones[&phone].gaps.first().map_or(0, |_| DUST_ALLOWANCE);
     let mut to_visit: Vec<_> = funding.into_iter().chain(coins).collect();
     let mut seen = HashSet::new();
     while allowed < fees

@@ -49,11 +49,17 @@ fn check_payer(run: &Run, id: i64, payment: &Payment, verdict: &mut Verdict) {
     let example = format_args!("{name}: cutoff {cutoff}, expiry {expiry}, decided {decided}");
     if decided > expiry {
         verdict.count("payments decided past their expiry");
-        verdict.require(relay_was_out(run, payment, expiry), Kind::DecidedLate, example);
+        verdict.require(
+            relay_was_out(run, run.relay_at(payment.from, saved.t), expiry),
+            Kind::DecidedLate,
+            example,
+        );
     }
     if !payment.is_delivered() && decided < cutoff {
         verdict.count("payments refunded before their cutoff");
-        let closed = payer.closing.or(run.phones[&payment.to].closing).is_some();
+        // One of the two had no channel at some time while the payment was held.
+        let mut gaps = payer.gaps.iter().chain(&run.phones[&payment.to].gaps);
+        let closed = gaps.any(|it| it.end > payment.tapped && it.start <= run.time_of(decided + 2));
         verdict.require(closed, Kind::RefundedEarly, example);
     }
 }
@@ -77,8 +83,8 @@ fn shown_once(phone: &Life, times: impl Iterator<Item = Millis> + Clone) -> bool
     times.clone().zip(times.skip(1)).all(|(earlier, later)| phone.was_wiped(earlier..later))
 }
 
-fn relay_was_out(run: &Run, payment: &Payment, expiry: Height) -> bool {
-    let (relay, t) = (run.relay_of(payment.from), run.time_of(expiry));
+fn relay_was_out(run: &Run, relay: u16, expiry: Height) -> bool {
+    let t = run.time_of(expiry);
     let spans = run.outages.spans_without(|weather| weather.relay_serves(relay));
     first_clear(t..t.saturating_add(1), 1, &spans).is_none()
 }

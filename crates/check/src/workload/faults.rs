@@ -17,8 +17,11 @@ enum Blow {
 
 const GENTLE: [Blow; 3] = [Blow::Kill("kept"), Blow::Pause, Blow::CutOff];
 
-pub(super) fn add_thefts(draft: &mut Draft, workload: &Workload) {
-    let t = draft.end_ms * draft.dice.random_range(50..80) / 100;
+pub(super) fn breach_time(draft: &mut Draft) -> i64 {
+    draft.end_ms * draft.dice.random_range(50..80) / 100
+}
+
+pub(super) fn add_thefts(draft: &mut Draft, workload: &Workload, t: i64) {
     let (relay, spread) = (draft.dice.random_range(0..RELAYS), draft.dice.random_bool(0.3));
     let channels = workload.phones / 25;
     draft.at(t, json!({"op": "breach", "relay": relay, "channels": channels, "spread": spread}));

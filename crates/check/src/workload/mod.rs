@@ -28,6 +28,15 @@ pub struct Workload {
     /// Phones that restart from their seed alone.
     #[arg(long, default_value_t = 100)]
     pub lost_phones: u16,
+    /// The round trip of most wakes.
+    #[arg(long, default_value_t = 80, value_parser = value_parser!(u32).range(..=2000))]
+    pub rtt_ms: u32,
+    /// The longest sleep of a phone that is no shop.
+    #[arg(long, default_value_t = 130, value_parser = value_parser!(i64).range(10..=3600))]
+    pub sleep_s: i64,
+    /// The share of phones that a storm wakes, in the minute around the breach.
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=100))]
+    pub storm_percent: u32,
     /// Leave the servers alone, for a run whose faults are staged from outside.
     #[arg(long)]
     pub no_server_faults: bool,
@@ -52,15 +61,17 @@ impl Workload {
     pub fn lines(&self) -> Vec<Value> {
         let (dice, end_ms) = (ChaCha8Rng::seed_from_u64(self.seed), self.seconds * 1000);
         let mut draft = Draft { dice, end_ms, events: Vec::new() };
-        traffic::add(&mut draft, self);
-        faults::add_thefts(&mut draft, self);
+        let storm_t = (self.storm_percent > 0).then(|| faults::breach_time(&mut draft));
+        traffic::add(&mut draft, self, storm_t);
+        let breach_t = storm_t.unwrap_or_else(|| faults::breach_time(&mut draft));
+        faults::add_thefts(&mut draft, self, breach_t);
         if !self.no_server_faults {
             faults::add_server_faults(&mut draft);
         }
         draft.events.sort_by_key(|&(t, _)| t);
         let world = json!({"world": {
             "phones": self.phones, "relays": RELAYS, "towers": TOWERS, "penalty_window": 100,
-            "phone_inbound": self.room, "rtt_ms": 80, "seed": self.seed,
+            "phone_inbound": self.room, "rtt_ms": self.rtt_ms, "seed": self.seed,
         }});
         let events = draft.events.into_iter().map(|(_, event)| event);
         [world].into_iter().chain(events).chain([json!({"t": end_ms, "op": "end"})]).collect()

@@ -10,9 +10,16 @@ use super::{Draft, Workload};
 /// The first phones. They are nearly always awake, and get a quarter of the payments.
 const SHOPS: u32 = 40;
 const TICK_MS: i64 = 100;
+/// Counted from the breach.
+const STORM_MS: Range<i64> = -25_000..35_000;
 
-pub(super) fn add(draft: &mut Draft, workload: &Workload) {
-    let stays: Vec<_> = (0..workload.phones).map(|phone| add_stays(draft, phone)).collect();
+pub(super) fn add(draft: &mut Draft, workload: &Workload, storm_t: Option<i64>) {
+    let stays_of = |phone| {
+        let is_roused = |_: &i64| draft.dice.random_ratio(workload.storm_percent, 100);
+        let roused_t = storm_t.filter(is_roused).map(|t| t + draft.dice.random_range(STORM_MS));
+        add_stays(draft, workload, phone, roused_t)
+    };
+    let stays: Vec<_> = (0..workload.phones).map(stays_of).collect();
     let (mut id, mut owed) = (0, 0.0);
     for tick in (0..draft.end_ms).step_by(TICK_MS as usize) {
         let burst = if tick % 23_000 >= 21_000 { 3.0 } else { 1.0 };
@@ -30,9 +37,18 @@ pub(super) fn add(draft: &mut Draft, workload: &Workload) {
     }
 }
 
-fn add_stays(draft: &mut Draft, phone: u32) -> Vec<Range<i64>> {
-    let gap_ms = if phone < SHOPS { 500..4000 } else { 5000..130_000 };
-    let (mut stays, mut t) = (Vec::new(), draft.dice.random_range(0..gap_ms.end * 2 / 3));
+fn add_stays(
+    draft: &mut Draft,
+    workload: &Workload,
+    phone: u32,
+    roused_t: Option<i64>,
+) -> Vec<Range<i64>> {
+    let gap_ms = if phone < SHOPS { 500..4000 } else { 5000..workload.sleep_s * 1000 };
+    let wake_after = |slept_t: i64, sleep_ms| {
+        roused_t.filter(|&t| t > slept_t).unwrap_or(i64::MAX).min(slept_t + sleep_ms)
+    };
+    let mut t = wake_after(0, draft.dice.random_range(0..gap_ms.end * 2 / 3));
+    let mut stays = Vec::new();
     while t < draft.end_ms {
         // Only a stay of over 30 s tests the third promise.
         let is_long = phone < SHOPS || draft.dice.random_bool(0.1);
@@ -54,7 +70,7 @@ fn add_stays(draft: &mut Draft, phone: u32) -> Vec<Range<i64>> {
         let silent = draft.dice.random_bool(0.1);
         draft.at(t + length_ms, json!({"op": "sleep", "phone": phone, "silent": silent}));
         stays.push(t..t + length_ms);
-        t += length_ms + draft.dice.random_range(gap_ms.clone());
+        t = wake_after(t + length_ms, draft.dice.random_range(gap_ms.clone()));
     }
     stays
 }

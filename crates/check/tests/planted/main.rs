@@ -1,5 +1,6 @@
 //! Each planted fault is found, and only what the manual excuses is excused.
 
+mod moves;
 mod sample;
 
 use bitcoin::OutPoint;
@@ -59,6 +60,7 @@ fn a_late_decision_is_excused_only_by_its_own_relays_outage() {
     let late = |dead: &[&str]| {
         found(|it| {
             it.line("refunded")["decided"] = 51.into();
+            it.line("refunded")["t"] = 52_000.into();
             it.fault(45_000, "kill", dead);
         })
     };
@@ -88,6 +90,22 @@ fn a_slow_delivery_is_excused_only_while_servers_are_out() {
     for dead in [&["chain"][..], &["relay-1.0", "relay-1.1"], &["tower-0", "tower-1"]] {
         assert_eq!((paid_at(47_000, dead), paid_at(49_000, dead)), (vec![], vec![NotPaidIn30s]));
     }
+}
+
+#[test]
+fn a_restart_only_begins_the_30_seconds_again() {
+    let paid_at = |t: i64| {
+        found(|it| {
+            it.line("received")["t"] = t.into();
+            it.script.push(json!({"t": 9000, "op": "restart", "phone": 1}));
+        })
+    };
+    assert_eq!((paid_at(38_000), paid_at(40_000)), (vec![], vec![NotPaidIn30s]));
+}
+
+#[test]
+fn a_payer_that_is_awake_and_not_told_is_found() {
+    assert_eq!(found(|it| it.line("delivered")["t"] = 37_000.into()), [PayerNotTold]);
 }
 
 #[test]
@@ -175,12 +193,35 @@ fn an_unreadable_line_is_named() {
     assert_eq!(error.to_string(), "line 2 of the history");
 }
 
+fn workload(seed: u64) -> Workload {
+    Workload {
+        seed,
+        phones: 100,
+        rate: 5,
+        seconds: 100,
+        room: 1000,
+        lost_phones: 3,
+        rtt_ms: 80,
+        sleep_s: 130,
+        storm_percent: 0,
+        no_server_faults: false,
+    }
+}
+
+#[test]
+fn a_storm_wakes_its_phones_around_the_breach() {
+    let script =
+        Workload { sleep_s: 3600, storm_percent: 100, seconds: 200, ..workload(1) }.lines();
+    let t = |line: &serde_json::Value| line["t"].as_i64().unwrap();
+    let breach_t = t(script.iter().find(|line| line["op"] == "breach").unwrap());
+    let near = script.iter().filter(|it| it["op"] == "wake" && (t(it) - breach_t).abs() <= 35_000);
+    // The first 40 are shops, which are awake anyway.
+    assert!(near.filter(|line| line["phone"].as_u64() >= Some(40)).count() >= 55);
+}
+
 #[test]
 fn a_seed_gives_one_script_with_every_kind_of_fault() {
-    let (phones, rate, seconds, room, lost_phones) = (100, 5, 100, 1000, 3);
-    let lines = |seed| {
-        Workload { seed, phones, rate, seconds, room, lost_phones, no_server_faults: false }.lines()
-    };
+    let lines = |seed| workload(seed).lines();
     let script = lines(1);
     assert!(script == lines(1) && script[1..] != lines(2)[1..]);
     for op in ["kill", "pause", "partition", "snapshot", "breach", "cheat", "close", "restart"] {

@@ -136,8 +136,8 @@ fn events() -> Vec<Value> {
         json!({"t": 2000, "ev": "tower_ack", "phone": 3, "state": 1, "tower": 0}),
         json!({"t": 5001, "ev": "online", "phone": 1}),
         json!({"t": 5500, "ev": "received", "id": 1, "phone": 1, "amount": 500}),
-        json!({"t": 140_000, "ev": "delivered", "id": 1, "decided": 5}),
-        json!({"t": 140_000, "ev": "refunded", "id": 2, "decided": 21}),
+        json!({"t": 6000, "ev": "delivered", "id": 1, "decided": 5}),
+        json!({"t": 22_000, "ev": "refunded", "id": 2, "decided": 21}),
         json!({"t": 90_000, "ev": "offline", "phone": 1}),
         json!({"t": 150_000, "ev": "drain"}),
     ]

@@ -1,0 +1,63 @@
+//! When each phone had no channel, and with which relay it had one.
+
+use std::collections::HashMap;
+
+use crate::record::{Event, Height, Millis, Op, Phone, Published};
+use crate::run::Run;
+
+/// From the first sign that a channel is ending until the phone's next one is open.
+pub struct Gap<'a> {
+    pub start: Millis,
+    pub end: Millis,
+    pub old_relay: u16,
+    pub is_scripted: bool,
+    pub commitment: Option<&'a Published>,
+}
+
+pub struct Opening {
+    pub t: Millis,
+    pub height: Height,
+    pub relay: u16,
+}
+
+/// Needs the run's openings and heights.
+pub fn gaps<'a>(run: &Run<'a>) -> HashMap<Phone, Vec<Gap<'a>>> {
+    // By phone, and by the number of openings before the channel's end.
+    let mut gaps = std::collections::BTreeMap::<(Phone, usize), Gap>::new();
+    let mut note = |phone, index: usize, t: Millis, commitment: Option<&'a Published>| {
+        let openings = run.phones.get(&phone).map_or(&[][..], |life| &life.openings);
+        let old_relay = openings[..index].last().map_or(run.first_relay(phone), |it| it.relay);
+        let end = openings.get(index).map_or(Millis::MAX, |it| it.t);
+        let new = Gap { start: t, end, old_relay, is_scripted: false, commitment };
+        let gap = gaps.entry((phone, index)).or_insert(new);
+        gap.start = gap.start.min(t);
+        gap.is_scripted |= commitment.is_none();
+        gap.commitment = commitment.or(gap.commitment);
+    };
+    let openings = |phone| run.phones.get(&phone).into_iter().flat_map(|life| &life.openings);
+    let mut thefts = Vec::new();
+    for step in &run.record.script {
+        match step.op {
+            Op::Breach { relay } => thefts.push((step.t, relay)),
+            // A cheat with nothing to publish ends no channel, so only its commitment counts.
+            Op::Close { phone } => {
+                note(phone, openings(phone).filter(|it| it.t <= step.t).count(), step.t, None);
+            }
+            _ => {}
+        }
+    }
+    for line in &run.record.history {
+        let Event::Published(published @ Published { phone: Some(phone), .. }) = &line.event else {
+            continue;
+        };
+        // The line can be written long after its block.
+        let t = line.t.min(run.time_of(line.height));
+        let index = openings(*phone).filter(|it| it.height <= line.height).count();
+        let is_theft = published.revoked && published.by == "relay";
+        let is_its = |it: &&(Millis, u16)| is_theft && it.0 <= t && it.1 == run.relay_at(*phone, t);
+        note(*phone, index, thefts.iter().rfind(is_its).map_or(t, |it| it.0), Some(published));
+    }
+    let mut by_phone = HashMap::<_, Vec<_>>::new();
+    gaps.into_iter().for_each(|((phone, _), gap)| by_phone.entry(phone).or_default().push(gap));
+    by_phone
+}

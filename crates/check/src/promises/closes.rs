@@ -1,0 +1,48 @@
+//! Silence and outages close no phone's channel: each close has a cause that the manual lists.
+
+use std::collections::HashMap;
+
+use crate::blocks::Blocks;
+use crate::moves::Gap;
+use crate::record::{Height, Millis};
+use crate::run::{Payment, Run};
+use crate::verdict::{Kind, Verdict};
+
+pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
+    let mut incoming = HashMap::<_, Vec<_>>::new();
+    for payment in run.payments.values().filter(|it| !run.phones[&it.to].gaps.is_empty()) {
+        incoming.entry(payment.to).or_default().push(payment);
+    }
+    for (phone, life) in &run.phones {
+        for gap in &life.gaps {
+            let Some(commitment) = gap.commitment.filter(|it| !it.revoked) else { continue };
+            let mut payments = incoming.get(phone).into_iter().flatten();
+            let cause = if gap.is_scripted || life.cheats {
+                "closes: the user's"
+            } else if commitment.by == "phone" && blocks.has_locks(commitment.txid) {
+                "closes: over a stalled claim"
+            } else if commitment.by == "relay" && payments.any(|it| was_overdue(run, it, gap)) {
+                "closes: at a payee's deadline"
+            } else {
+                let example = format_args!("phone {phone}, by the {}", commitment.by);
+                let is_restored =
+                    commitment.by == "relay" && life.was_wiped(Millis::MIN..gap.start);
+                verdict.require(is_restored, Kind::NeedlessClose, example);
+                "closes: of restored phones, or needless"
+            };
+            verdict.count(cause);
+        }
+    }
+}
+
+/// Whether the payee may have begun to claim it, and the channel closed between its deadline and
+/// its expiry. The relay's commitment need not have the lock, as the phone signs last.
+fn was_overdue(run: &Run, payment: &Payment, gap: &Gap) -> bool {
+    let Some(saved) = payment.saved.first() else { return false };
+    let claim_timeout = saved.expiry - 15;
+    let longest = Height::from(run.record.world.penalty_window);
+    let window = ((claim_timeout - run.height_at(payment.tapped)) / 4).max(5).min(longest);
+    let stays = &run.phones[&payment.to].stays;
+    stays.iter().any(|stay| stay.end >= payment.tapped && stay.start <= gap.start)
+        && (claim_timeout - 2 - window..=saved.expiry).contains(&run.height_at(gap.start))
+}

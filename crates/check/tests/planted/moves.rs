@@ -1,0 +1,80 @@
+//! A close excuses only the time until the phone's next channel.
+
+use serde_json::json;
+use tallyfern_check::Kind::{self, *};
+
+use crate::found;
+use crate::sample::Sample;
+
+/// Payment 1 goes to the victim of the breach instead, who wakes at `woke_t` and has a channel with
+/// relay 0 at 25 s.
+fn pay_the_victim(it: &mut Sample, woke_t: i64, paid_t: i64) {
+    let payment = it.script.iter_mut().find(|line| line["id"] == 1).unwrap();
+    payment["to"] = 3.into();
+    it.script.push(json!({"t": woke_t, "op": "wake", "phone": 3}));
+    it.history.push(json!({"t": woke_t, "ev": "online", "phone": 3}));
+    it.history.push(json!({"t": 25_000, "ev": "opened", "phone": 3, "relay": 0}));
+    it.line("received")["phone"] = 3.into();
+    it.line("received")["t"] = paid_t.into();
+    it.balance(1)["channel"] = 1_000_000.into();
+    it.balance(3)["penalty"] = 997_500.into();
+}
+
+fn paid_with_the_old_relay_dead(woke_t: i64, paid_t: i64) -> Vec<Kind> {
+    found(|it| {
+        pay_the_victim(it, woke_t, paid_t);
+        it.fault(11_000, "kill", &["relay-1.0", "relay-1.1"]);
+    })
+}
+
+#[test]
+fn a_held_payment_must_follow_its_payee_though_the_old_relay_is_dead() {
+    assert_eq!(paid_with_the_old_relay_dead(20_000, 54_000), []);
+    assert_eq!(paid_with_the_old_relay_dead(20_000, 56_000), [NotPaidIn30s]);
+}
+
+#[test]
+fn a_payee_that_may_have_been_in_mid_claim_needs_its_old_relay() {
+    assert_eq!(paid_with_the_old_relay_dead(8000, 56_000), []);
+    assert_eq!(found(|it| pay_the_victim(it, 8000, 56_000)), [NotPaidIn30s]);
+}
+
+#[test]
+fn a_close_excuses_no_early_refund_of_a_later_payment() {
+    let tapped_at = |t: i64| {
+        found(|it| {
+            pay_the_victim(it, 20_000, 30_000);
+            it.script.push(json!({"t": t, "op": "pay", "id": 3, "from": 0, "to": 3, "amount": 1}));
+            it.history.extend([
+                json!({"t": t, "ev": "saved", "id": 3, "expiry": 130, "cutoff": 100, "fee": 1}),
+                json!({"t": 40_000, "ev": "refunded", "id": 3, "decided": 39}),
+            ]);
+        })
+    };
+    assert!(!tapped_at(24_000).contains(&RefundedEarly));
+    assert!(tapped_at(26_000).contains(&RefundedEarly));
+}
+
+#[test]
+fn a_close_that_nothing_caused_is_found() {
+    let closed = |is_asked: bool| {
+        found(|it| {
+            it.line("published")["revoked"] = false.into();
+            it.script.extend(is_asked.then(|| json!({"t": 9000, "op": "close", "phone": 3})));
+        })
+    };
+    assert_eq!((closed(true), closed(false)), (vec![], vec![NeedlessClose]));
+}
+
+#[test]
+fn a_relay_closes_over_a_claim_only_at_its_deadline() {
+    let is_needless = |expiry: i64| {
+        let kinds = found(|it| {
+            pay_the_victim(it, 8000, 30_000);
+            it.line("published")["revoked"] = false.into();
+            it.line("saved")["expiry"] = expiry.into();
+        });
+        kinds.contains(&NeedlessClose)
+    };
+    assert_eq!((is_needless(32), is_needless(33)), (false, true));
+}
