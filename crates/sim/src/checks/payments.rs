@@ -1,6 +1,6 @@
 //! Promises 1 to 3: one outcome for each payment, the same at both phones, and on time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_channel::Channel;
 use tallyfern_wallet::{Direction, Event, Incoming, IncomingStage, Outgoing, OutgoingStage};
@@ -119,7 +119,7 @@ impl World {
     }
 
     pub(super) fn check_payments(&self, trails: &Trails, findings: &mut Findings) {
-        let mut shown = BTreeMap::<_, usize>::new();
+        let (mut shown, mut forfeited) = (BTreeMap::<_, usize>::new(), BTreeSet::new());
         for event in self
             .env
             .history
@@ -131,7 +131,11 @@ impl World {
                 Event::Delivered { id, .. }
                 | Event::Refunded { id, .. }
                 | Event::Rejected { id, .. } => ("an outcome", id.to_string()),
-                Event::Received { .. } if self.has_forfeited_to_a_liar(event.party) => continue,
+                Event::Received { hash, .. }
+                    if self.was_forfeited_to_a_liar(hash) && forfeited.insert(*hash) =>
+                {
+                    continue;
+                }
                 Event::Received { memo, .. } => ("received", memo.clone()),
                 Event::Saved { id, .. } => {
                     let stage = trails.get(id).and_then(|it| it.sent).map(|sent| sent.stage);
@@ -158,10 +162,12 @@ impl World {
         }
     }
 
-    /// A phone that has published a revoked state has only its relay's word on its claims.
-    fn has_forfeited_to_a_liar(&self, party: Party) -> bool {
-        self.env.history.thefts.iter().any(|(&tag, &(phone, side))| {
-            (Party::Phone(phone), side) == (party, Side::Guest)
+    /// A phone that publishes a revoked state has only its relay's word on that channel's claims.
+    fn was_forfeited_to_a_liar(&self, hash: &tallyfern_wire::PaymentHash) -> bool {
+        self.env.history.thefts.iter().any(|(&tag, &(_, side))| {
+            let mut states = self.env.history.channels[&tag].1.live_states();
+            side == Side::Guest
+                && states.any(|live| live.state.claimed_hashes().any(|it| it == hash))
                 && self.env.hosted(tag).is_some_and(|(relay, _)| !self.is_honest_relay(relay))
         })
     }
