@@ -100,8 +100,7 @@ impl Relay {
     /// The relay's best estimate of whether it could forward `amount` beside all that it holds.
     /// A spent trunk gives its cap back (R11), so caps count.
     pub(crate) fn can_carry(&mut self, amount: Amount) -> bool {
-        let held: Amount =
-            self.other_relays().map(|relay| self.peers[usize::from(relay.0)].held).sum();
+        let held: Amount = self.other_relays().map(|relay| self.peers[relay].held).sum();
         let on_trunks: Amount = self.other_relays().map(|relay| self.own_on_trunks(relay)).sum();
         let owned = (on_trunks + self.funds()).saturating_sub(TRUNK_RESERVE);
         let capacity = (owned - owned / SLACK_PART).max(self.spare_on_all_trunks());

@@ -1,6 +1,7 @@
 //! The link to another relay, and where each of its messages goes.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::{Index, IndexMut};
 
 use tallyfern_channel::Violation;
 use tallyfern_wire::frame::Frames;
@@ -40,15 +41,45 @@ impl Peer {
     }
 }
 
+/// One for each relay of the directory. This relay's own loops back.
+pub(crate) struct Peers(Vec<Peer>);
+
+impl Peers {
+    pub fn new(count: usize) -> Self {
+        Self(std::iter::repeat_with(Peer::default).take(count).collect())
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = RelayId> + use<> {
+        (0..self.0.len() as u16).map(RelayId)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Peer> {
+        self.0.iter_mut()
+    }
+}
+
+impl Index<RelayId> for Peers {
+    type Output = Peer;
+
+    fn index(&self, relay: RelayId) -> &Peer {
+        &self.0[usize::from(relay.0)]
+    }
+}
+
+impl IndexMut<RelayId> for Peers {
+    fn index_mut(&mut self, relay: RelayId) -> &mut Peer {
+        &mut self.0[usize::from(relay.0)]
+    }
+}
+
 impl Relay {
     pub(crate) fn peer(&mut self, relay: RelayId) -> &mut Peer {
-        &mut self.peers[usize::from(relay.0)]
+        &mut self.peers[relay]
     }
 
     /// `Some(None)` is the loopback, which is always up.
     pub(crate) fn link_to(&self, relay: RelayId) -> Option<Option<ConnectionId>> {
-        let link =
-            self.peers[usize::from(relay.0)].link.as_ref().map(|(connection, _)| *connection);
+        let link = self.peers[relay].link.as_ref().map(|(connection, _)| *connection);
         (link.is_some() || relay == self.settings.id).then_some(link)
     }
 

@@ -22,7 +22,7 @@ use crate::pace::Pace;
 use crate::paged::PagedTable;
 use crate::paging::Paging;
 use crate::payments::Payment;
-use crate::peers::Peer;
+use crate::peers::{Peer, Peers};
 use crate::sessions::Session;
 use crate::showing::Appetite;
 use crate::table::Table;
@@ -51,8 +51,7 @@ pub struct Relay {
     pub(crate) accounts: BTreeMap<PhoneId, Account>,
     pub(crate) sessions: BTreeMap<ConnectionId, Session>,
     pub(crate) session_of: BTreeMap<PhoneId, ConnectionId>,
-    /// By relay id. This relay's own place loops back.
-    pub(crate) peers: Vec<Peer>,
+    pub(crate) peers: Peers,
     pub(crate) towers: Towers,
     pub(crate) servers: BTreeMap<ConnectionId, Node>,
     /// Sessions that may have something to propose or send.
@@ -126,7 +125,7 @@ impl Relay {
             accounts: BTreeMap::new(),
             sessions: BTreeMap::new(),
             session_of: BTreeMap::new(),
-            peers: settings.directory.relays.iter().map(|_| Peer::default()).collect(),
+            peers: Peers::new(settings.directory.relays.len()),
             towers: Towers::new(settings.directory.towers.len()),
             servers: BTreeMap::new(),
             touched: BTreeSet::new(),
@@ -290,7 +289,7 @@ impl Relay {
 
     pub(crate) fn other_relays(&self) -> impl Iterator<Item = RelayId> + use<> {
         let own = self.settings.id;
-        (0..self.peers.len() as u16).map(RelayId).filter(move |&relay| relay != own)
+        self.peers.ids().filter(move |&relay| relay != own)
     }
 
     /// Whether `at_ms` has come. If not, `timer` fires then.

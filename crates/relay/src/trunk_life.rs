@@ -57,7 +57,7 @@ impl Relay {
 
     /// The trunks that are open or about to be, and not retiring.
     fn lasting_trunks(&self, relay: RelayId) -> impl Iterator<Item = (Tag, &Trunk, &Channel)> {
-        self.peers[usize::from(relay.0)].trunks.iter().filter_map(|(tag, trunk)| {
+        self.peers[relay].trunks.iter().filter_map(|(tag, trunk)| {
             let record = self.channels.get(tag)?;
             let lasts = match &record.phase {
                 Phase::Funding(funding) => {
@@ -71,7 +71,7 @@ impl Relay {
 
     /// The trunks that are funded and in use, or whose money will be back at once.
     fn counted_trunks(&self, relay: RelayId) -> impl Iterator<Item = &Channel> {
-        self.peers[usize::from(relay.0)].trunks.keys().filter_map(|tag| {
+        self.peers[relay].trunks.keys().filter_map(|tag| {
             let is_live = |it: &&ChannelRecord| it.is_alive() || self.agreed_payout(tag).is_some();
             let record = self.channels.get(tag).filter(is_live)?;
             (!self.is_still_in_purse(tag)).then_some(&*record.channel)
@@ -100,7 +100,7 @@ impl Relay {
 
     /// What the relay has yet to send `relay`: undecided payments, and debts that no trunk has taken.
     pub(crate) fn need(&self, relay: RelayId) -> Amount {
-        let peer = &self.peers[usize::from(relay.0)];
+        let peer = &self.peers[relay];
         let debts = peer.debts.iter().filter_map(|hash| self.payments.get(hash));
         // What is held for a retired relay's phones waits for them to move.
         let is_retired = self.settings.directory.status(relay) == RelayStatus::Retired;
@@ -110,7 +110,7 @@ impl Relay {
 
     /// The balance and the cap of the trunk that this relay lacks, if it lacks one and can pay.
     fn wanted_trunk(&mut self, relay: RelayId) -> Option<(Amount, Amount)> {
-        let (peer, side) = (&self.peers[usize::from(relay.0)], self.own_side(relay));
+        let (peer, side) = (&self.peers[relay], self.own_side(relay));
         let (need, unmet, halvings) =
             (self.need(relay), peer.unmet, peer.cap_halvings.saturating_sub(FORGIVEN_REFUSALS));
         let spare: Amount = self.lasting_trunks(relay).map(|(.., it)| Trunk::spare(it, side)).sum();
@@ -165,7 +165,7 @@ impl Relay {
     }
 
     fn is_opening_trunk(&self, relay: RelayId) -> bool {
-        let peer = &self.peers[usize::from(relay.0)];
+        let peer = &self.peers[relay];
         let unclosed =
             peer.trunks.keys().filter(|tag| self.channels.get(tag).is_some_and(|it| it.is_alive()));
         peer.applying.is_some()
@@ -313,8 +313,7 @@ impl Relay {
     }
 
     fn retire_trunks(&mut self, relay: RelayId) {
-        let (peer, side, height) =
-            (&self.peers[usize::from(relay.0)], self.own_side(relay), self.height());
+        let (peer, side, height) = (&self.peers[relay], self.own_side(relay), self.height());
         let is_empty = |(tag, trunk): &(&Tag, &Trunk)| {
             side == Side::Host
                 && trunk.retire_at.is_some_and(|at| at <= height)
@@ -334,7 +333,7 @@ impl Relay {
 
     /// One at a time, so that the others carry on.
     fn idlest_trunk(&self, relay: RelayId) -> Option<Tag> {
-        let (peer, side) = (&self.peers[usize::from(relay.0)], self.own_side(relay));
+        let (peer, side) = (&self.peers[relay], self.own_side(relay));
         let is_handing_over =
             peer.trunks.values().any(|it| it.retire_at.is_some_and(|at| at > self.height()));
         let is_leaving = self.own_status() == RelayStatus::Retired && peer.held == 0;

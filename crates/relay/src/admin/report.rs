@@ -44,7 +44,7 @@ impl Relay {
     }
 
     fn peer_status(&self, relay: RelayId) -> Peer {
-        let peer = &self.peers[usize::from(relay.0)];
+        let peer = &self.peers[relay];
         Peer {
             relay,
             is_linked: self.link_to(relay).is_some(),

@@ -1,20 +1,21 @@
 //! Trunks: both relays' wishes, the host's proposals, and what each lock's end means.
 
+mod wishes;
+
 use std::collections::BTreeMap;
 
 use tallyfern_channel::{Channel, Completed, Violation, require};
-use tallyfern_wire::channel::{Changes, ChannelKind, Lock, Repayment, Side, Step};
+use tallyfern_wire::channel::{Changes, ChannelKind, Lock, Side, Step};
 use tallyfern_wire::limits::{MAX_BATCH, MAX_TRUNK_LOCKS};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::{ToPeer, Wish};
 use tallyfern_wire::{Amount, Height, PaymentHash, RelayId, StateNumber, Tag, deadlines};
 
+use self::wishes::{approve, is_new, is_proposed, kept_mail, wish_hash};
 use crate::Relay;
 use crate::closing::Settled;
 use crate::cores::Counterparty;
-use crate::mail::{Mail, Upstream};
-
-use crate::paged::PagedTable;
+use crate::mail::Upstream;
 use crate::payments::Payment;
 use crate::relay::Timer;
 use crate::trunk_life::CAP_TO_PAYMENT;
@@ -78,44 +79,13 @@ pub(crate) fn in_flight_cap(channel: &Channel) -> Amount {
     }
 }
 
-fn wish_hash(wish: &Wish) -> PaymentHash {
-    match *wish {
-        Wish::Add(Lock { hash, .. }) | Wish::Return(hash) | Wish::Repay(Repayment { hash, .. }) => {
-            hash
-        }
-        Wish::Settle(preimage) => preimage.hash(),
-    }
-}
-
-/// Whether a live state has a lock with this hash, or the update under way repays it.
-fn is_proposed(channel: &Channel, hash: &PaymentHash) -> bool {
-    channel.live_states().any(|live| live.state.lock(hash).is_some())
-        || channel
-            .pending_changes()
-            .is_some_and(|it| it.repaid.iter().any(|paid| paid.hash == *hash))
-}
-
-/// Whether `wisher` may ask for this, and no update has granted it yet.
-fn is_new(channel: &Channel, wish: &Wish, wisher: Side) -> bool {
-    let hash = wish_hash(wish);
-    let mut locks = channel.live_states().map(|live| live.state.lock(&hash));
-    match wish {
-        Wish::Add(Lock { offered_by: by, .. }) | Wish::Repay(Repayment { by, .. }) => {
-            *by == wisher && !is_proposed(channel, &hash)
-        }
-        Wish::Settle(_) | Wish::Return(_) => {
-            locks.all(|lock| lock.is_some_and(|it| it.offered_by != wisher))
-        }
-    }
-}
-
 impl Relay {
     pub(crate) fn trunk(&mut self, relay: RelayId, tag: &Tag) -> &mut Trunk {
         self.peer(relay).trunks.get_mut(tag).expect("the caller has seen the trunk")
     }
 
     fn open_trunks(&self, relay: RelayId) -> impl Iterator<Item = (Tag, &Trunk, &Channel)> {
-        let trunks = self.peers[usize::from(relay.0)].trunks.iter();
+        let trunks = self.peers[relay].trunks.iter();
         trunks.filter_map(|(tag, trunk)| Some((*tag, trunk, self.open_channel(tag)?)))
     }
 
@@ -396,7 +366,7 @@ impl Relay {
 
     /// Once a block: closes over locks about to expire, repays debts, and keeps a trunk with room.
     pub(crate) fn tend_trunks(&mut self, relay: RelayId) {
-        let (height, peer) = (self.height(), &self.peers[usize::from(relay.0)]);
+        let (height, peer) = (self.height(), &self.peers[relay]);
         let overdue = peer.trunks.iter().filter(|(tag, trunk)| {
             let states = self.channels.get(tag).into_iter().flat_map(|it| it.channel.live_states());
             let locked = states.flat_map(|live| &live.state.locks).map(|lock| lock.expiry);
@@ -425,33 +395,4 @@ impl Relay {
             self.wish_for(relay, tag, hash);
         }
     }
-}
-
-fn kept_mail<'a>(
-    mail: &'a PagedTable<PaymentHash, Mail>,
-    tag: Tag,
-    hash: &PaymentHash,
-) -> Option<&'a Mail> {
-    mail.get(hash).filter(|mail| mail.upstream == Some(Upstream::Trunk(tag)))
-}
-
-/// The guest gives up nothing that it has not wished to.
-fn approve(
-    changes: &Changes,
-    tag: Tag,
-    payments: &PagedTable<PaymentHash, Payment>,
-    mail: &PagedTable<PaymentHash, Mail>,
-) -> Result<(), Violation> {
-    let was_wished = |wish: Wish| {
-        let payment = payments.get(&wish_hash(&wish));
-        payment.is_some_and(|it| it.trunk == Some(tag) && it.wish(Side::Guest) == wish)
-    };
-    let mut added = changes.added.iter().filter(|lock| lock.offered_by == Side::Guest);
-    require(added.all(|&lock| was_wished(Wish::Add(lock))), "it adds a lock that was not offered")?;
-    let is_kept = |hash| kept_mail(mail, tag, hash).is_some();
-    require(!changes.returned.iter().any(is_kept), "it takes back a lock that is in use")?;
-    let repaid = changes.repaid.iter().filter(|repayment| repayment.by == Side::Guest);
-    let is_owed = repaid.clone().is_sorted_by(|a, b| a.hash < b.hash)
-        && repaid.copied().map(Wish::Repay).all(was_wished);
-    require(is_owed, "it takes what is not owed")
 }
