@@ -24,7 +24,10 @@ impl Network {
         let authority = serde_json::from_value(self.authority.trim().into())
             .map_err(|_| WalletError::bad_input("the authority is 64 hex digits"))?;
         let signed: SignedDirectory = toml::from_str(&self.directory).map_err(|error| {
-            WalletError::BadInput(format!("the directory cannot be read: {}", error.message()))
+            WalletError::BadInput(format!(
+                "the directory cannot be read as the text of a directory.toml: {}",
+                error.message()
+            ))
         })?;
         signed.verified(Some(&authority)).cloned().map_err(WalletError::BadInput)
     }

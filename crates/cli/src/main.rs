@@ -1,6 +1,6 @@
 //! The `tallyfern` command.
 
-mod amounts;
+mod arguments;
 mod demo;
 mod lab;
 mod local;

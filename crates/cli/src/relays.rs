@@ -10,6 +10,7 @@ use tallyfern_lab::cluster::{Folder, Roster, Stage};
 use tallyfern_wallet::phone::Address;
 use tallyfern_wire::RelayId;
 
+use crate::arguments;
 use crate::operator::winding::{self, describe, name};
 use crate::terminal::say;
 use crate::up::{self, DEFAULT_DATA_DIR};
@@ -46,16 +47,26 @@ enum Command {
         at: Vec<(String, u16)>,
     },
     /// Have a relay open no more channels, and its phones move away as they wake. This is for good.
-    Drain { relay: u16 },
+    Drain {
+        /// Such as relay-1 or 1.
+        #[arg(value_parser = arguments::relay)]
+        relay: u16,
+    },
     /// Have a drained relay take no more payments, and close its trunks.
     Retire {
+        /// Such as relay-1 or 1.
+        #[arg(value_parser = arguments::relay)]
         relay: u16,
         /// Go ahead even if it has channels left. It closes those on chain.
         #[arg(long)]
         force: bool,
     },
     /// Stop running a retired relay that has nothing left.
-    Stop { relay: u16 },
+    Stop {
+        /// Such as relay-1 or 1.
+        #[arg(value_parser = arguments::relay)]
+        relay: u16,
+    },
 }
 
 fn place(text: &str) -> Result<(String, u16), &'static str> {

@@ -10,7 +10,7 @@ use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 
 use super::keys::Keys;
-use crate::amounts::{amount, amount_or_zero};
+use crate::arguments::{amount, amount_or_zero, relay};
 use crate::up::DEFAULT_DATA_DIR;
 
 const MAX_WAIT_SECONDS: u64 = 30 * 86_400;
@@ -199,8 +199,8 @@ pub struct New {
     /// What the faucet gives the wallet to spend. It can be 0.
     #[arg(long, value_name = "AMOUNT", value_parser = amount_or_zero, default_value = "1000000")]
     pub balance: Amount,
-    /// The relay's number in the directory [default: any]
-    #[arg(long, value_name = "NUMBER")]
+    /// The relay, such as relay-1 or 1 [default: any]
+    #[arg(long, value_parser = relay)]
     pub relay: Option<u16>,
     #[command(flatten)]
     pub network: Network,

@@ -61,7 +61,7 @@ impl fmt::Display for Problem {
             Self::Missing => write!(f, "does not exist"),
             Self::Blank => write!(f, "is empty"),
             Self::Exists => write!(f, "exists already"),
-            Self::InUse => write!(f, "is in use by another process"),
+            Self::InUse => write!(f, "is in use by another process, or open already in this one"),
             Self::NotAWallet => write!(f, "is not a wallet file, or its first bytes are damaged"),
             Self::WrongKey(kind) => write!(f, "is encrypted under another {kind}"),
             Self::WrongWords => write!(f, "has other words"),

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use clap::{Args, Subcommand};
 use tallyfern_wire::Amount;
 
-use crate::amounts;
+use crate::arguments::{self, number, relay};
 use crate::up::{DEFAULT_DATA_DIR, Wishes};
 
 /// Less would not pay for its own spending.
@@ -60,7 +60,7 @@ pub enum Command {
         /// Such as relay-1 or tower-0.
         name: String,
         /// A tower gets it as many small coins.
-        #[arg(value_parser = |text: &str| amounts::at_least(MIN_FUNDING, text))]
+        #[arg(value_parser = |text: &str| arguments::at_least(MIN_FUNDING, text))]
         amount: Amount,
     },
     /// Add a host, or give one a new private address.
@@ -160,18 +160,8 @@ pub struct Init {
     #[arg(long, value_name = "PORT")]
     pub first_port: Option<u16>,
     /// What each relay first gets from the faucet [default: plenty]
-    #[arg(long, value_name = "AMOUNT", value_parser = amounts::amount_or_zero)]
+    #[arg(long, value_name = "AMOUNT", value_parser = arguments::amount_or_zero)]
     pub relay_funds: Option<Amount>,
     #[command(flatten)]
     pub wishes: Wishes,
-}
-
-fn relay(text: &str) -> Result<u16, String> {
-    number(text, "relay-")
-}
-
-fn number(text: &str, prefix: &str) -> Result<u16, String> {
-    let text = text.trim().to_ascii_lowercase();
-    let digits = text.strip_prefix(prefix).unwrap_or(&text);
-    digits.parse().map_err(|_| format!("expected a name such as {prefix}1"))
 }

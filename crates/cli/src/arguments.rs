@@ -1,4 +1,4 @@
-//! Amounts as people type them.
+//! Amounts and names as people type them.
 
 use tallyfern_wire::Amount;
 use tallyfern_wire::limits::MAX_AMOUNT;
@@ -25,9 +25,25 @@ pub fn at_least(least: Amount, text: &str) -> Result<Amount, String> {
         })
 }
 
+pub fn relay(text: &str) -> Result<u16, String> {
+    number(text, "relay-")
+}
+
+pub fn number(text: &str, prefix: &str) -> Result<u16, String> {
+    let text = text.trim().to_ascii_lowercase();
+    let digits = text.strip_prefix(prefix).unwrap_or(&text);
+    digits.parse().map_err(|_| format!("expected a name such as {prefix}1"))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_relay_is_named_as_printed_or_by_its_number() {
+        assert_eq!(["relay-1", " Relay-1", "1"].map(relay), [Ok(1), Ok(1), Ok(1)]);
+        assert!(relay("relay-1.2").is_err() && relay("tower-1").is_err());
+    }
 
     #[test]
     fn an_amount_is_read_as_printed_and_never_guessed() {
