@@ -9,7 +9,7 @@ explained. Each was traced at that commit, and run again there with only its fix
 | 7246, 42986, 47579, 49645, 77990 | A relay kept a spliced channel until the phone named its successor. A phone that closed the successor and went elsewhere never did. | It goes when the successor is buried. |
 | 91385 | See below. | Fixed. |
 | 90558 | Four phones with 1.5 s of coverage at a time broke off 19 openings. Each attempt kept its own coins for 30 blocks, so no coin was left for a top-up. | A phone's next request frees the coins of the attempts that it never signed. |
-| 60626, 72222, 58884 | Refused openings, and an old copy. | With the other work on those. |
+| 60626, 72222, 58884 | Refused openings, and an old copy. | Left to the fixes for openings and for old copies. |
 
 ## 91385: a dead channel that came back
 

@@ -17,5 +17,5 @@ both tower records with other libraries, and completes a handshake with a live r
 page and by its wording, but by the page's author, who had read the Rust: it shows that the page's formulas are right, and
 not that a stranger would find them enough. No second client has made a payment.
 
-**Already needed.** Between the page's draft and its first test, other work added four messages, a field of the backup and a field of the
+**Already needed.** Between the page's draft and its first test, the protocol gained four messages, a field of the backup and a field of the
 offer.

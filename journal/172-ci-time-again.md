@@ -15,7 +15,7 @@ generator were about a third of the build. Journal 044 had turned down a list of
 own instead does not: one that is forgotten is merely optimized. Level 1 for all comes out about even over a whole run,
 and would optimize our crates at every edit.
 
-**Tools** come built from conda-forge. `.ci/lint` takes 6 s, their installation included, from a warm package cache.
+**Linters** are installed ready built. `.ci/lint` takes 6 s with their installation, once they have been downloaded.
 
 **More test threads than cores** was tried, since many tests only wait: 296 s with four on 2 cores, against 325 s for a few
 tests fewer with two. One tower test then failed 8 of 14 times, against 0 of 10. In seven it had sealed 25 MB on the thread
