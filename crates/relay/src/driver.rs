@@ -135,6 +135,8 @@ struct Term {
     held: VecDeque<(u64, Vec<Output>)>,
     proposals: u64,
     paged_out: Instant,
+    /// More blocks are on their way. They come a few at a time, so they must not wait for beats.
+    is_catching_up: bool,
     remains: watch::Receiver<Option<Remains>>,
 }
 
@@ -207,7 +209,15 @@ impl Driver {
         let mut blocks = self.chain.follow(Some(relay.cursor()));
         let remains = remains::keep_counting(relay.own_status(), self.replica.observer());
         let (held, paged_out) = (VecDeque::new(), Instant::now());
-        let mut term = Term { relay, links: None, held, proposals: 0, paged_out, remains };
+        let mut term = Term {
+            relay,
+            links: None,
+            held,
+            proposals: 0,
+            paged_out,
+            is_catching_up: false,
+            remains,
+        };
         self.desk.begin_term();
         let (mut wake_at_ms, mut behind_since) = (None, None);
         let (mut beat, mut events) = (Beat::new(BEAT), Vec::new());
@@ -263,7 +273,8 @@ impl Driver {
                 self.desk.on_proposed(term.proposals, turn.receipts);
             }
             wake_at_ms = turn.wake_at_ms;
-            if behind_since.is_none() && wake_at_ms.is_none_or(|ms| ms > polled_ms) {
+            let has_more = is_behind || term.is_catching_up;
+            if !has_more && wake_at_ms.is_none_or(|ms| ms > polled_ms) {
                 beat.take();
             } else {
                 tokio::task::yield_now().await;
@@ -284,6 +295,7 @@ impl Driver {
             let rate = *self.fee_rate.borrow();
             term.relay.handle(self.now_ms(), Input::FeeRate(rate));
         }
+        term.is_catching_up = matches!(event, ChainEvent::Connected(_));
         self.page_out_if_due(term);
         term.relay.handle(self.now_ms(), Input::Chain(event));
         if term.links.is_none() && term.relay.is_ready() {
