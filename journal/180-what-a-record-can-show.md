@@ -27,7 +27,7 @@ phones, and one restart a whole stay. So "payments follow their payee" could hav
 | A relay punishes a phone's revoked state | Threat model | Yes | `Unpunished` |
 | One dead replica or tower, or one old or empty disk, harms nobody | Replication, Towers | Yes | No excuse is given for them. |
 | A replayed release changes nothing | Protocol | Yes | `PaidTwice` |
-| A wallet reopens after a close | Wallet | In part | Waits with no channel are counted. The manual gives no time. |
+| A wallet reopens after a close | Wallet | Yes, new | `NeverReopened`. The manual gives no time. |
 | Failover in 2 s, restart in 5 s, and the other figures | Scenarios, Figures | Yes, not checked | Each scenario's own targets |
 | A repeated order is paid once | Wallet, Apps | No: a script taps each id once | The commands' tests |
 | Two copies of a wallet; deposits, withdrawals and leaving | Wallet | No: scripts have no such events | The simulator, the commands' tests |

@@ -23,6 +23,7 @@ pub enum Kind {
     ThiefPaid,
     UnprovokedBreach,
     NeedlessClose,
+    NeverReopened,
     WrongBalance,
     MoneyNotOnChain,
     ChainDisagrees,
@@ -40,7 +41,7 @@ impl Kind {
             NotPaidIn30s | PaidPastCutoff => "promise 3",
             Unpunished | ThiefPaid => "promise 4",
             UnprovokedBreach | WrongBalance | MoneyNotOnChain => "promise 5",
-            NeedlessClose => "the protocol",
+            NeedlessClose | NeverReopened => "the protocol",
             ChainDisagrees | ImpossibleLine | ScriptNotPlayed => "the record",
         }
     }

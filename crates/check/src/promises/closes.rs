@@ -1,4 +1,5 @@
 //! Silence and outages close no phone's channel: each close has a cause that the manual lists.
+//! And the phone gets another channel, or the wait for that could excuse everything.
 
 use std::collections::HashMap;
 
@@ -15,6 +16,14 @@ pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
     }
     for (phone, life) in &run.phones {
         for gap in &life.gaps {
+            let is_left =
+                gap.end == Millis::MAX && life.stays.iter().any(|stay| stay.end > gap.start);
+            let has_choice = gap.commitment.is_some() && run.record.world.relays.get() > 1;
+            verdict.require(
+                !(is_left && has_choice),
+                Kind::NeverReopened,
+                format_args!("phone {phone}"),
+            );
             let Some(commitment) = gap.commitment.filter(|it| !it.revoked) else { continue };
             let mut payments = incoming.get(phone).into_iter().flatten();
             let cause = if gap.is_scripted || life.cheats {

@@ -56,6 +56,15 @@ fn a_close_excuses_no_early_refund_of_a_later_payment() {
 }
 
 #[test]
+fn a_phone_that_wakes_and_never_gets_another_channel_is_found() {
+    let kinds = found(|it| {
+        pay_the_victim(it, 20_000, 30_000);
+        it.remove("opened");
+    });
+    assert_eq!(kinds, [NeverReopened]);
+}
+
+#[test]
 fn a_close_that_nothing_caused_is_found() {
     let closed = |is_asked: bool| {
         found(|it| {
