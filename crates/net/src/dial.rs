@@ -7,7 +7,7 @@ use bytes::BytesMut;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tallyfern_wire::crypto::{DhKey, DhPublic};
 use tokio::net::TcpStream;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::connection::{Connection, Session};
 use crate::framing::{Opening, put_payload, put_record};
@@ -20,6 +20,9 @@ use crate::{CloseCause, Event, Limits, LinkId, MAX_HELLO_BYTES, Switchboard};
 
 /// While a hung leader keeps a dial waiting, a follower that turned it away may be elected.
 const ASK_AGAIN_PAUSE: Duration = Duration::from_millis(250);
+/// An election is over by then. After it the pauses double: the leader is more likely busy than
+/// hung, and thousands of waiting dials would swamp its followers.
+const ASK_OFTEN_FOR: Duration = Duration::from_millis(1250);
 const MIN_REDIAL_PAUSE: Duration = Duration::from_millis(100);
 const MAX_REDIAL_PAUSE: Duration = Duration::from_millis(300);
 
@@ -115,10 +118,10 @@ async fn shake_hands(dial: &Dial, meter: &Arc<Meter>) -> Result<(usize, Box<Sess
     })
     .map_err(|_| CloseCause::WrongKey)?;
 
-    let opening = &opening;
+    let (opening, began) = (&opening, Instant::now());
     let attempt = |index: usize, again: bool| async move {
         if again {
-            sleep(ASK_AGAIN_PAUSE).await;
+            sleep(ASK_AGAIN_PAUSE.max(began.elapsed().saturating_sub(ASK_OFTEN_FOR))).await;
         }
         (index, ask(&dial.addresses[index], opening, meter).await)
     };
