@@ -50,6 +50,7 @@ impl Figure {
         match self.value {
             None => "none".into(),
             Some(f64::INFINITY) => "never".into(),
+            Some(value) if value < 100.0 && value.fract() != 0.0 => format!("{value:.1}"),
             Some(value) => format!("{value:.0}"),
         }
     }
