@@ -5,6 +5,7 @@ use std::ops::Deref;
 
 use bitcoin::Transaction;
 use serde::{Deserialize, Serialize};
+use tallyfern_channel::closing::Standing;
 use tallyfern_channel::{Channel, State, records};
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::Side;
@@ -13,7 +14,7 @@ use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::envelope::{Record, RecordKind};
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{Amount, RelayId, RevocationSecret};
+use tallyfern_wire::{Amount, PaymentHash, RelayId, RevocationSecret};
 
 use crate::opening::Next;
 use crate::recovery::Recovery;
@@ -176,6 +177,20 @@ impl Home {
     /// Of a channel that is not the current one: it came from a backup, and only its relay can end it.
     pub fn is_spare(&self) -> bool {
         self.restored && self.report().is_some_and(|report| report.ending.is_none())
+    }
+
+    /// Whether the lost phone may have paid this hold after the backup's state. Towers vouch for no
+    /// ended channel, so only the chain can show that the state was the last.
+    pub fn may_have_paid(&self, hash: &PaymentHash) -> bool {
+        let Some(ending) = self.report().and_then(|it| it.ending).filter(|_| self.restored) else {
+            return false;
+        };
+        ending.commitment.is_none_or(|published| {
+            let has_hold = |it: &State| it.number == published.state && it.lock(hash).is_some();
+            published.standing == Standing::Unknown
+                || (published.state > self.channel.newest_state().number
+                    && !self.uncovered.iter().any(has_hold))
+        })
     }
 
     pub fn is_closed(&self) -> bool {

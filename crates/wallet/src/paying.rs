@@ -324,6 +324,10 @@ impl Wallet {
         if !is_in_doubt && self.is_here(sent.line) {
             self.say(&ToRelay::OutcomeStored(*hash));
         }
+        let sent = self.outgoing.get(hash).filter(|sent| sent.returned_after.is_none());
+        if sent.and_then(|it| self.account.line(it.line)).is_some_and(|it| it.may_have_paid(hash)) {
+            return self.leave_to_other_copy(hash);
+        }
         if is_unsaved {
             return self.reject(hash, Rejection::Lapsed);
         }

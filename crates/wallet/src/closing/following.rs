@@ -126,6 +126,16 @@ impl Wallet {
         let Some(ending) = resolution.ending.filter(|ending| is_final(ending.height, tip)) else {
             return;
         };
+        if self
+            .account
+            .line(line)
+            .and_then(Home::report)
+            .is_some_and(|it| it.ending != Some(ending))
+            && let Phase::Closing { report, .. } = &mut self.account.edit_line(line).phase
+        {
+            // A refund is judged by it, before the rest of the report is made.
+            report.ending = Some(ending);
+        }
         // What a revoked commitment leaves out comes back only with the penalty.
         let is_live = ending.commitment.is_some_and(|it| it.standing == Standing::Live);
         let paid_outright = resolution.done || is_live;

@@ -107,9 +107,13 @@ impl Wallet {
                 && !self.is_locked(&sent.face.hash)
         });
         // An old copy cannot say that no money moved, as the newest may have paid from the same outbox.
-        match self.account.line(line).is_some_and(|home| home.stale) {
-            true => unsigned.iter().for_each(|hash| self.leave_to_other_copy(hash)),
-            false => unsigned.iter().for_each(|hash| self.reject(hash, Rejection::ChannelClosed)),
+        // Nor can one that has a payment from a backup, whose state may be old.
+        let is_stale = self.account.line(line).is_some_and(|home| home.stale);
+        for hash in &unsigned {
+            match is_stale || self.outgoing.get(hash).is_some_and(|sent| sent.payee.is_none()) {
+                true => self.leave_to_other_copy(hash),
+                false => self.reject(hash, Rejection::ChannelClosed),
+            }
         }
         let proven =
             self.outgoing.select(|sent| matches!(sent.stage, OutgoingStage::Delivered { .. }));

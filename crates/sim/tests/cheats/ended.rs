@@ -1,0 +1,81 @@
+//! A relay gives a restored phone an old state of a channel that has ended, which no tower can show up.
+
+use tallyfern_sim::cheats::{Job, Miner, say};
+use tallyfern_sim::{Party, World};
+use tallyfern_wallet::Event;
+use tallyfern_wire::backup::SentBackup;
+use tallyfern_wire::channel::Changes;
+use tallyfern_wire::phone::{Ending, Outcome, ToPhone, ToRelay};
+
+use crate::scene::*;
+
+const PHONE: Party = Party::Phone(PAYER);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Old {
+    /// The phone had offered the payment in it.
+    Offered,
+    Held,
+    /// It comes with the next state, in which the hold was settled.
+    Settling,
+}
+
+/// The payer has paid, its channel has ended, and it is restored in an old state.
+/// Tells whether it then calls the payment unpaid, or hands out its token.
+fn is_deceived(old: Old, is_friendly: bool) -> bool {
+    let mut world = world();
+    let asked = overhear::<ToRelay>(&mut world, (PHONE, RELAY));
+    let offered = world.hosted_channel(PAYER);
+    hold(&mut world, FAR);
+    let mut channel = if old == Old::Offered { offered } else { world.hosted_channel(PAYER) };
+    if old == Old::Settling {
+        let settled = vec![payment_secret(&world, PAYER, 0).preimage()];
+        channel.propose(Changes { settled, ..Changes::default() }, None).unwrap();
+    }
+    visit(&mut world, PAYEE);
+    visit(&mut world, PAYER);
+    end_channel(&mut world, is_friendly);
+    let sent = asked.take().into_iter().find_map(|message| match message {
+        ToRelay::Offer(it) => Some(SentBackup { face: it.face, fee: it.fee, label: it.label }),
+        _ => None,
+    });
+    let (sent, shown) = (sent.unwrap(), world.events(PAYER).count());
+    let outcome = Outcome { ending: Ending::RefundedInDoubt(sent.face.hash), decided: 1 };
+
+    lose_phone(&mut world, PAYER);
+    world.distrust(RELAY);
+    edit_backups(&mut world, PAYER, move |backup| {
+        let given = &mut backup.channels[0];
+        (given.mirror, given.sent) = (channel.mirror(), vec![sent.clone()]);
+        given.is_closing = old != Old::Offered;
+    });
+    world.rewrite((RELAY, PHONE), |all| all.retain(|it| !matches!(it, ToPhone::Forgotten(_))));
+    world.wake(PAYER);
+    for _ in 0..10 {
+        world.run_for(1000);
+        say(&mut world.env, RELAY, PHONE, &ToPhone::Outcome(outcome));
+    }
+    let is_unpaid = |it: &Event| matches!(it, Event::Refunded { .. } | Event::Rejected { .. });
+    assert!(shows(&world, PAYER, |it| matches!(it, Event::Restored { found: true })));
+    world.events(PAYER).skip(shown).any(is_unpaid)
+        || asked.take().iter().any(|it| matches!(it, ToRelay::RefundToken(..)))
+}
+
+fn end_channel(world: &mut World, is_friendly: bool) {
+    let channel = world.hosted_channel(PAYER);
+    if is_friendly {
+        world.with_wallet(PAYER, |wallet| wallet.leave(outside_key("savings"))).unwrap();
+        visit(world, PAYER);
+    } else {
+        world.turn_thief(ACCOMPLICE, vec![Job::new(&channel)], Miner::Bribed);
+    }
+    pass_blocks(world, 4);
+    assert!(is_spent(world, &channel));
+}
+
+#[test]
+fn an_old_state_of_an_ended_channel_does_not_make_a_delivered_payment_look_unpaid() {
+    let cases = [Old::Offered, Old::Held, Old::Settling].map(|old| [(old, false), (old, true)]);
+    let deceiving = cases.into_iter().flatten().filter(|&(old, how)| is_deceived(old, how));
+    assert_eq!(deceiving.collect::<Vec<_>>(), []);
+}
