@@ -2,7 +2,7 @@
 //! others are read from the replica's own copy.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::hash::Hash;
 use std::ops::RangeBounds;
 
@@ -14,6 +14,12 @@ use crate::LoadError;
 use crate::paging::read_mark;
 use crate::table::{read_all, read_one, write_one};
 
+/// A record that had to be read back is in use: its phone is awake, and each step looks at its whole
+/// mailbox. It stays until this many calls of `page_out` have passed with no use, about ten seconds,
+const READ_BACK_CALLS: usize = 50;
+/// while the table holds no more than this many times its usual number.
+const READ_BACK_FACTOR: usize = 24;
+
 pub(crate) struct PagedTable<K, V> {
     prefix: u8,
     keys: BTreeSet<K>,
@@ -22,6 +28,8 @@ pub(crate) struct PagedTable<K, V> {
     /// Holds every record that is not resident.
     state: StateView,
     uses: Cell<u64>,
+    /// At each of the latest calls of `page_out`.
+    earlier_uses: VecDeque<u64>,
     /// A state with a higher mark holds what changes now.
     mark: u64,
 }
@@ -29,6 +37,7 @@ pub(crate) struct PagedTable<K, V> {
 struct Resident<V> {
     record: V,
     last_use: Cell<u64>,
+    was_read_back: bool,
     /// The least mark of a state that holds it as it is.
     stored_at_mark: u64,
 }
@@ -60,7 +69,16 @@ where
         });
         let keys = keys.collect::<Result<_, LoadError>>()?;
         let (changed, uses, mark) = (BTreeSet::new(), Cell::new(0), read_mark(state)?);
-        Ok(Self { prefix, keys, residents, changed, state: state.clone(), uses, mark })
+        Ok(Self {
+            prefix,
+            keys,
+            residents,
+            changed,
+            state: state.clone(),
+            uses,
+            earlier_uses: VecDeque::new(),
+            mark,
+        })
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
@@ -70,7 +88,9 @@ where
                 let record =
                     still_readable(read_one(&self.state, self.prefix, self.keys.get(key)?));
                 let record = record.expect("this replica's disk has lost a record");
-                self.residents.insert(*key, Resident::new(record, 0))
+                let mut resident = Resident::new(record, 0);
+                resident.was_read_back = true;
+                self.residents.insert(*key, resident)
             }
         };
         resident.last_use.set(self.next_use());
@@ -117,13 +137,23 @@ where
     /// and some more so that this is rare. Tells whether too many are left.
     pub fn page_out(&mut self, state: &StateView, its_mark: u64, most: usize) -> bool {
         self.state = state.clone();
+        self.earlier_uses.push_back(self.uses.get());
+        let is_full = self.earlier_uses.len() > READ_BACK_CALLS;
+        let long_ago = self.earlier_uses.pop_front_if(|_| is_full);
         let residents = self.residents.as_mut();
         if residents.len() <= most {
             return false;
         }
         let mut uses: Vec<_> = residents.values().map(|it| it.last_use.get()).collect();
-        let (_, &mut stale, _) = uses.select_nth_unstable(residents.len() - most * 7 / 8 - 1);
-        residents.retain(|_, it| it.last_use.get() > stale || it.stored_at_mark > its_mark);
+        let mut last_use_beyond = |kept: usize| {
+            uses.len().checked_sub(kept + 1).map(|place| *uses.select_nth_unstable(place).1)
+        };
+        let stale = last_use_beyond(most * 7 / 8);
+        let stale_if_read = last_use_beyond(most * READ_BACK_FACTOR).max(long_ago).min(stale);
+        residents.retain(|_, it| {
+            Some(it.last_use.get()) > if it.was_read_back { stale_if_read } else { stale }
+                || it.stored_at_mark > its_mark
+        });
         residents.shrink_to(2 * most);
         residents.len() > most
     }
@@ -141,7 +171,7 @@ where
 
 impl<V> Resident<V> {
     fn new(record: V, stored_at_mark: u64) -> Box<Self> {
-        Box::new(Self { record, last_use: Cell::new(0), stored_at_mark })
+        Box::new(Self { record, last_use: Cell::new(0), was_read_back: false, stored_at_mark })
     }
 }
 
@@ -160,6 +190,22 @@ mod tests {
             stored.push((&[b"s\0\0\0\0\0\0\0\0", key].concat(), value));
         }
         store.write(&stored, true).unwrap();
+    }
+
+    #[test]
+    fn records_that_were_read_back_stay_while_they_are_used_and_then_leave() {
+        let (store, mut batch) = (MemoryStore::default(), Batch::default());
+        (0..40u8).for_each(|key| write_one(&mut batch, b't', &key, Some(&key)));
+        apply(&store, &batch);
+        let state = StateView::of(&store);
+        let mut table = PagedTable::<u8, u8>::load(&state, b't', |_, _| false).unwrap();
+        for _ in 0..2 * READ_BACK_CALLS {
+            assert!((0..40).all(|key| table.get(&key) == Some(&key)));
+            table.page_out(&state, 0, 4);
+            assert_eq!(table.residents.len(), 40);
+        }
+        (0..READ_BACK_CALLS).for_each(|_| _ = table.page_out(&state, 0, 4));
+        assert!(table.residents.len() <= 4);
     }
 
     #[test]
@@ -185,8 +231,8 @@ mod tests {
             apply(&store, &std::mem::take(&mut in_flight));
             table.write_changes(&mut in_flight);
             table.set_mark(mark);
-            table.page_out(&StateView::of(&store), mark - 1, 2);
-            assert!(table.residents.len() <= 2 + 7);
+            table.page_out(&StateView::of(&store), mark - 1, 0);
+            assert!(table.residents.len() <= 7);
             assert!((0..40).all(|key| table.get(&key) == model.get(&key)));
         }
     }
