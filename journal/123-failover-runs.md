@@ -37,6 +37,10 @@ Its audit failed: 150,000 payments were refunded late, and none was delivered in
   Records that are read back now stay while they are in use, and the drain went from 130 payments a second to over 3,000.
 - **Catching up.** Blocks arrive 32 at a time, and each lot waited for a beat, so a day of them took at least 11 s.
 
+With both fixes the audit was clean twice, but claims had a p99 of **24 s** and **10.5 s**, against 2 s. In the first run the phones were 13 s
+late, and the second had a load of 251. The run that failed its audit had 0.9 s, at a load of 139. Builds with and without the
+paging fix were equally slow side by side at a load of 310. Starvation is the likely cause, and a quiet run must show it.
+
 ## `storm`
 
 At loads of 84 and 186 its audit failed with 7 and 15,549 payments later than 30 s. In the second
