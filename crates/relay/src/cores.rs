@@ -19,8 +19,8 @@ use crate::{Input, Node, Relay};
 /// Fewer jobs are not worth waking threads for. A relay that keeps up rarely has this many.
 const MIN_SHARED_JOBS: usize = 24;
 const MIN_JOBS_A_THREAD: usize = 4;
-/// With more, the part that stays on one thread is all that is left.
-const MAX_THREADS: usize = 8;
+/// More cost CPU to wake, and gain little beside the part that stays on one thread.
+const MAX_THREADS: usize = 4;
 
 static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
