@@ -71,9 +71,10 @@ impl<'a> Phones<'a> {
         let wallet = format!("p{n}");
         let is_drained = status(self.shell)["relays"][1].to_string().contains("draining");
         let balance = self.shell.balance(&wallet);
-        let is_between = balance["status"] != "open" || balance["spendable"] == 0;
+        let is_between = (balance["status"] == "closing" || balance["status"] == "reopening")
+            && refusal.contains("this wallet has no open channel");
         assert!(n % 2 == 1 && is_drained && is_between, "{refusal}{balance}");
-        self.shell.sync_until(&wallet, |it| it["status"] == "open" && it["spendable"] != 0);
+        self.shell.sync_until(&wallet, |it| it["status"] == "open");
     }
 
     /// Every payment is delivered once or refunded, and every balance is right. Gives those refunded.
@@ -198,7 +199,8 @@ async fn no_payment_is_lost_or_refunded_while_nodes_are_restarted_replaced_and_a
 
 #[tokio::test]
 async fn a_deployed_relay_is_replaced_while_its_phones_pay() {
-    let shell = Rehearsal::start("--block-ms 100 --penalty-window 20");
+    // With a shorter window a payee closes over five silent blocks, which here is one restart.
+    let shell = Rehearsal::start("--block-ms 100 --penalty-window 30");
     let phones = Phones::new(&shell);
     phones.pay_during(|| {
         shell.ok("deploy add-relay --key signing.key");
@@ -207,6 +209,7 @@ async fn a_deployed_relay_is_replaced_while_its_phones_pay() {
         shell.fails("deploy retire relay-1 --key signing.key", 1, "on an older directory");
         shell.ok("deploy apply");
     });
+    assert_eq!(shell.force_closes().await, 0);
     // A phone moves only once its own payments have ended.
     phones.each(|n| {
         drop(shell.sync_until(&format!("p{n}"), |_| {
