@@ -23,6 +23,9 @@ use crate::{Party, StoredChannel, World};
 /// An output this small does not pay for its own spend.
 pub(super) const DUST: Amount = 400;
 
+/// Of spending one coin to its own key, at the usual rate.
+const CANCELLATION_FEE: Amount = 114 * USUAL_FEE_RATE;
+
 /// All that has followed from a funding output.
 #[derive(Default)]
 struct Aftermath {
@@ -164,14 +167,19 @@ impl World {
                 }
             }
         }
-        // A withdrawal from plain coins, or a stuck funding's cancellation.
+        // A withdrawal from plain coins, or a stuck funding's cancellation. Any more is a loss.
         let blocks = (1..=self.height()).filter_map(|height| self.ledger().block(height));
-        let mut own = BTreeMap::new();
+        let (mut own, bank) = (BTreeMap::new(), coin_script(&self.bank_key(phone)));
         for tx in blocks.flat_map(|block| block.txs) {
             let spent: Option<Amount> =
                 tx.input.iter().map(|it| own.get(&it.previous_output)).sum();
             let paid: Amount = tx.output.iter().map(|output| output.value.to_sat()).sum();
-            holdings.fees += spent.map_or(0, |spent| spent.saturating_sub(paid));
+            let fair = if tx.output.iter().any(|it| Some(&it.script_pubkey) == bank.as_ref()) {
+                SPLICE_FEE
+            } else {
+                CANCELLATION_FEE
+            };
+            holdings.fees += spent.map_or(0, |spent| spent.saturating_sub(paid).min(fair));
             for (output, vout) in tx.output.iter().zip(0..).filter(|(it, _)| is_own(it)) {
                 own.insert(OutPoint::new(tx.compute_txid(), vout), output.value.to_sat());
             }
