@@ -161,7 +161,9 @@ impl Relay {
         }
         loop {
             if let Some(hash) = session.letters.shown.show_next() {
-                match self.mail.get(&hash).filter(|mail| mail.is_waiting()) {
+                // The chain decides a claim lock of an earlier channel, and may take a day over it.
+                let is_free = |mail: &Mail| mail.claim.is_none() || mail.claim == session.tag;
+                match self.mail.get(&hash).filter(|mail| mail.is_waiting() && is_free(mail)) {
                     Some(mail) => session.tell(&ToPhone::Letter(Box::new(mail.letter.clone()))),
                     None => drop(session.letters.shown.withdraw(&hash)),
                 }

@@ -237,6 +237,12 @@ impl Relay {
             Settled::TimedOut | Settled::Absent | Settled::Breached => {}
         }
         self.on_claim_gone(hash);
+        let freed = self.mail.get(&hash).filter(|mail| mail.is_waiting());
+        if let Some((payee, turn)) = freed.map(|mail| (mail.payee, mail.turn()))
+            && let Some(session) = self.touch(&payee).filter(|it| !it.letters.shown.has(&hash))
+        {
+            session.letters.shown.queue(turn);
+        }
     }
 
     pub(crate) fn on_verdict(&mut self, origin: RelayId, hash: PaymentHash, verdict: Verdict) {

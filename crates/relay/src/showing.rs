@@ -130,6 +130,10 @@ impl Showing {
         slot.map(|slot| *slot = Some(token)).is_some()
     }
 
+    pub fn has(&self, hash: &PaymentHash) -> bool {
+        self.shown.contains_key(hash)
+    }
+
     pub fn token(&self, hash: &PaymentHash) -> Option<ReleaseToken> {
         *self.shown.get(hash)?
     }

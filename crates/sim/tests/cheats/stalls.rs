@@ -202,3 +202,25 @@ fn a_late_payee_neither_claims_nor_shows_received_on_its_relays_bare_word() {
     assert_eq!((coins(&world, PAYEE), cash_out(&mut world, PAYEE)), (START, START));
     assert!(!shows(&world, PAYEE, is_received));
 }
+
+#[test]
+fn an_unopened_claim_of_a_closed_channel_does_not_hold_up_the_next_channels_sync() {
+    let mut world = world();
+    let expiry = hold(&mut world, FAR);
+    world.wake(PAYEE);
+    wait(&mut world, |world| !world.hosted_channel(PAYEE).publishable().state.claims.is_empty());
+    world.vanish(PAYEE);
+    let closed = world.hosted_channel(PAYEE);
+    let commitment = Job::new(&closed).commitment(world.ledger());
+    world.env.chain.ledger.force(commitment).unwrap();
+    world.run_for(6000);
+    world.wake(PAYEE);
+    world.run_for(30_000);
+    let wallet = world.wallet(PAYEE);
+    assert!(wallet.channel().is_some_and(|it| it.terms() != closed.terms()));
+    assert!(!shows(&world, PAYEE, is_pending));
+    assert_eq!((wallet.obstacle(), wallet.is_synced()), (None, true));
+    outwait(&mut world, expiry);
+    visit(&mut world, PAYER);
+    assert_eq!(worth(&world, PAYER), START);
+}
