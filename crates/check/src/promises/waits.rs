@@ -27,17 +27,28 @@ pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
     let mut waits = Waits { run, blocks, unserved: HashMap::new() };
     for (&id, payment) in &run.payments {
         let Some(saved) = payment.saved.first() else { continue };
-        let closed_t = run.time_of(saved.cutoff.saturating_add(1));
         if payment.is_delivered() {
-            let stays = &run.phones[&payment.to].stays;
-            let came =
-                stays.iter().any(|stay| stay.start <= closed_t && stay.end >= payment.tapped);
-            let example = format_args!("payment {id}: no coverage by height {}", saved.cutoff);
-            verdict.require(came, Kind::PaidPastCutoff, example);
+            check_cutoff(run, id, payment, saved, verdict);
         }
         waits.check_payee(id, payment, saved, verdict);
         waits.check_payer(id, payment, saved, verdict);
     }
+}
+
+fn check_cutoff(run: &Run, id: i64, payment: &Payment, saved: &Saved, verdict: &mut Verdict) {
+    let stays = &run.phones[&payment.to].stays;
+    let came_by = |t| stays.iter().any(|stay| stay.start <= t && stay.end >= payment.tapped);
+    let closed_t = run.time_of(saved.cutoff.saturating_add(1));
+    if came_by(closed_t) {
+        return;
+    }
+    // A relay that is cut off from the chain cannot know that the cutoff has passed.
+    verdict.count("payments delivered past their cutoff");
+    let relay = run.relay_at(payment.from, saved.t);
+    let spans = run.outages.spans_without(|weather| weather.relay_serves(relay));
+    let seen_t = first_clear(after(closed_t), 1, &spans).unwrap_or(Millis::MAX);
+    let example = format_args!("payment {id}: no coverage by height {}", saved.cutoff);
+    verdict.require(came_by(seen_t), Kind::PaidPastCutoff, example);
 }
 
 impl Waits<'_> {
