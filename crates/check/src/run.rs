@@ -148,6 +148,26 @@ impl<'a> Run<'a> {
         self.heights.iter().take_while(|&(_, &seen_t)| seen_t <= t).last().map_or(0, |it| *it.0)
     }
 
+    /// A moment at which the payer had the channel that it paid from. If that closed over an offer
+    /// that the phone had made, `saved` can be shown long after.
+    pub fn locked_at(&self, payment: &Payment, saved: &Saved) -> Millis {
+        let payer = &self.phones[&payment.from];
+        let stay = payer.stays.iter().find(|stay| stay.end >= payment.tapped);
+        let offered_t = stay.map_or(saved.t, |stay| stay.start.max(payment.tapped));
+        let close = payer.gaps.iter().find(|gap| gap.start >= offered_t);
+        close.map_or(saved.t, |gap| gap.start.min(saved.t))
+    }
+
+    pub fn payers_relay(&self, payment: &Payment, saved: &Saved) -> u16 {
+        self.relay_at(payment.from, self.locked_at(payment, saved))
+    }
+
+    pub fn relay_was_out(&self, relay: u16, height: Height) -> bool {
+        let t = self.time_of(height);
+        let spans = self.outages.spans_without(|weather| weather.relay_serves(relay));
+        spans.iter().any(|span| span.contains(&t))
+    }
+
     pub fn relay_at(&self, phone: Phone, t: Millis) -> u16 {
         let openings = self.phones.get(&phone).into_iter().flat_map(|life| &life.openings);
         openings.rev().find(|it| it.t <= t).map_or(self.first_relay(phone), |it| it.relay)

@@ -45,13 +45,14 @@ pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
 }
 
 /// Whether the payee may have begun to claim it, and the channel closed between its deadline and
-/// its expiry. The relay's commitment need not have the lock, as the phone signs last.
+/// its expiry, or later after an outage. The phone signs last, so only its state may have the lock.
 fn was_overdue(run: &Run, payment: &Payment, gap: &Gap) -> bool {
     let Some(saved) = payment.saved.first() else { return false };
     let claim_timeout = saved.expiry - 15;
     let longest = Height::from(run.record.world.penalty_window);
     let window = ((claim_timeout - run.height_at(payment.tapped)) / 4).max(5).min(longest);
-    let stays = &run.phones[&payment.to].stays;
+    let (stays, height) = (&run.phones[&payment.to].stays, run.height_at(gap.start));
     stays.iter().any(|stay| stay.end >= payment.tapped && stay.start <= gap.start)
-        && (claim_timeout - 2 - window..=saved.expiry).contains(&run.height_at(gap.start))
+        && height >= claim_timeout - 2 - window
+        && (height <= saved.expiry || run.relay_was_out(gap.old_relay, saved.expiry))
 }

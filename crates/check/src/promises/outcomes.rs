@@ -2,8 +2,7 @@
 
 use std::mem::discriminant;
 
-use crate::outages::first_clear;
-use crate::record::{Event, Height, Millis};
+use crate::record::{Event, Millis};
 use crate::run::{Life, Payment, Run};
 use crate::verdict::{Kind, Verdict};
 
@@ -50,7 +49,7 @@ fn check_payer(run: &Run, id: i64, payment: &Payment, verdict: &mut Verdict) {
     if decided > expiry {
         verdict.count("payments decided past their expiry");
         verdict.require(
-            relay_was_out(run, run.relay_at(payment.from, saved.t), expiry),
+            run.relay_was_out(run.payers_relay(payment, saved), expiry),
             Kind::DecidedLate,
             example,
         );
@@ -81,10 +80,4 @@ fn check_payee(run: &Run, id: i64, payment: &Payment, verdict: &mut Verdict) {
 /// A wallet that is restored from its seed may show an event again.
 fn shown_once(phone: &Life, times: impl Iterator<Item = Millis> + Clone) -> bool {
     times.clone().zip(times.skip(1)).all(|(earlier, later)| phone.was_wiped(earlier..later))
-}
-
-fn relay_was_out(run: &Run, relay: u16, expiry: Height) -> bool {
-    let t = run.time_of(expiry);
-    let spans = run.outages.spans_without(|weather| weather.relay_serves(relay));
-    first_clear(t..t.saturating_add(1), 1, &spans).is_none()
 }

@@ -44,7 +44,7 @@ fn check_cutoff(run: &Run, id: i64, payment: &Payment, saved: &Saved, verdict: &
     }
     // A relay that is cut off from the chain cannot know that the cutoff has passed.
     verdict.count("payments delivered past their cutoff");
-    let relay = run.relay_at(payment.from, saved.t);
+    let relay = run.payers_relay(payment, saved);
     let spans = run.outages.spans_without(|weather| weather.relay_serves(relay));
     let seen_t = first_clear(after(closed_t), 1, &spans).unwrap_or(Millis::MAX);
     let example = format_args!("payment {id}: no coverage by height {}", saved.cutoff);
@@ -98,7 +98,7 @@ impl Waits<'_> {
     ) -> [(&'static str, Vec<Span>); 7] {
         let (run, blocks) = (self.run, self.blocks);
         let (payer, payee) = (&run.phones[&payment.from], &run.phones[&payment.to]);
-        let payers_relay = run.relay_at(payment.from, saved.t);
+        let payers_relay = run.payers_relay(payment, saved);
         let moves = payee.gaps.iter().filter(|gap| gap.end > payment.tapped);
         // Only a payee that was awake before its channel ended can have released the payment.
         let first_stay = payee.stays.iter().find(|it| it.end >= payment.tapped).unwrap_or(stay);
@@ -111,7 +111,10 @@ impl Waits<'_> {
         let old_relays = old_relays.collect();
         let is_early = |line: &&Line| matches!(line.event, Event::Refunded { decided, .. } if decided <= saved.cutoff);
         let is_refunded_early = payment.outcomes.iter().any(is_early);
-        let payers_close = payer.gaps.iter().find(|gap| gap.end > saved.t && is_refunded_early);
+        let payers_close = payer
+            .gaps
+            .iter()
+            .find(|gap| gap.end > run.locked_at(payment, saved) && is_refunded_early);
         [
             ("waits over 30 s: a poor link", Vec::from_iter(poor_link(payee, stay))),
             ("waits over 30 s: servers were out", self.unserved_in(payers_relay, payment, wait)),
@@ -137,8 +140,8 @@ impl Waits<'_> {
         else {
             return;
         };
-        let (known_t, relay) = (run.time_of(decided + 1), run.relay_at(payment.from, saved.t));
-        let close = payer.gaps.iter().find(|gap| gap.end > saved.t);
+        let (known_t, relay) = (run.time_of(decided + 1), run.payers_relay(payment, saved));
+        let close = payer.gaps.iter().find(|gap| gap.end > run.locked_at(payment, saved));
         for stay in &payer.stays {
             let wait = stay.start.max(known_t)..stay.end.min(told.t).min(run.drain_t);
             if wait.end.saturating_sub(wait.start) <= PROMISED_MS {

@@ -76,6 +76,20 @@ fn a_close_that_nothing_caused_is_found() {
 }
 
 #[test]
+fn a_payer_whose_channel_closed_over_its_offer_may_hear_of_it_late() {
+    let is_untold = |closed_t: i64| {
+        let kinds = found(|it| {
+            it.script.push(json!({"t": closed_t, "op": "close", "phone": 0}));
+            it.history.push(json!({"t": 3000, "ev": "opened", "phone": 0, "relay": 1}));
+            it.line("saved")["t"] = 60_000.into();
+            it.line("delivered")["t"] = 60_000.into();
+        });
+        kinds.contains(&PayerNotTold)
+    };
+    assert_eq!((is_untold(1050), is_untold(500)), (false, true));
+}
+
+#[test]
 fn a_relay_closes_over_a_claim_only_at_its_deadline() {
     let is_needless = |expiry: i64| {
         let kinds = found(|it| {
