@@ -66,7 +66,8 @@ impl Shard {
         awake.iter().for_each(|phone| _ = waiting.remove(phone));
         let mut waiting: Vec<_> = waiting.into_iter().rev().collect();
         if matches!(guests, Guests::Draining(_)) {
-            waiting.sort_by_key(|&phone| self.common.world.relay_of(phone).0 / PAYEES_RELAYS);
+            let groups = self.common.world.relays.div_ceil(PAYEES_RELAYS);
+            waiting.sort_by_key(|&phone| self.common.world.relay_of(phone).0 % groups);
         }
         let (check_at, visits, admission) =
             (Instant::now(), HashMap::new(), self.admission(guests));
