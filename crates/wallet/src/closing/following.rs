@@ -220,6 +220,10 @@ impl Wallet {
                 .map(|home| home.ticket.relay)
                 .filter(|_| ending.is_some_and(|it| it.commitment.is_none()));
             relay.into_iter().for_each(|relay| self.ask_later(relay));
+            // The phone may have seen a claim on chain before its relay did, and missed the verdict.
+            let has_claims = |home: &&Home| !home.channel.state().claims.is_empty();
+            let relay = self.account.line(line).filter(has_claims).map(|home| home.ticket.relay);
+            relay.into_iter().for_each(|relay| self.owe_visit(relay));
             self.account.edit_line(line).phase = Phase::Closed(latest);
             self.emit(Event::Closed);
         } else if known != latest
