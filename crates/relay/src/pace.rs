@@ -14,8 +14,8 @@ use crate::relay::Timer;
 pub(crate) const LAST: Height = Height::MAX;
 /// What starting costs in the end, at the very least: an update, and each payment in it. The real
 /// cost shows only a round trip later, and these bound what can be started before that.
-const UPDATE_US: u64 = 80;
-const PAYMENT_US: u64 = 10;
+const UPDATE_US: u64 = 200;
+const PAYMENT_US: u64 = 20;
 const BURST_US: u64 = 20_000;
 const OVERLOAD_PAUSE_US: u64 = 20_000;
 /// A turn ends after proposing states with this many locks, which bounds its time and its batch.
