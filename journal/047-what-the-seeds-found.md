@@ -45,6 +45,28 @@ Three fixes from these runs have no scripted test that fails without them: a cla
 (317120), a copy that does not give way just before a close over a stall (312166), and a wallet that was taken for an old
 copy over a channel that it had spliced (110831). For the second, two sweeps of the twin's timing missed the race.
 
+## After the holds' seal
+
+50,000 fresh seeds, from 500000, with a bound on the fees of a phone's own spends ([195](195-a-fee-in-the-deployment-test.md)).
+9 failed, and none failed a check of money. Copies of a wallet forfeited 13 channels, which the checks allow and I did not read.
+
+| code | seeds | failed | forfeits between copies |
+| --- | --- | --- | --- |
+| 8763bfd | 20,000 | 4 | 7 |
+| 415224a | 5,000 | 1 | 1 |
+| eb7bce9 | 12,000 | 1 | 4 |
+| a48d626 | 13,000 | 3 | 1 |
+
+| finding | seed | what |
+| --- | --- | --- |
+| `left over`, fixed | 515538 at 8763bfd | A payee saw its claim on chain before its old relay did, and ended its last visit before the verdict. It now visits again when the close has ended. The seed passes with that change; there is no scripted test. |
+| `promise 1` | 530753 at eb7bce9, 543771 at a48d626 | A wallet that is restored after a close acknowledges a refund that no copy shows. Both pass at 8763bfd. The likely cause is c7d021e, which takes no relay's word for a refund in an ended channel. |
+| `left over` | 549809 at a48d626 | After twins, restores and a breach, a relay keeps a refunded payment and its closed channel. Not explained. |
+| `promise 3` | 553855 at a48d626 | A phone that moved and was then restored waits for four payments. Not explained. |
+| `promise 3` | 515691 at 8763bfd | The payee moved while its old relay had a lock for the payment, which is a stated limit. It was refunded. |
+| `unexpected close` | 513300 at 8763bfd, 522914 at 415224a | Closes over a stall: by an old copy that refused its relay's update, and just as a slow settlement came. |
+| `violation` | 510796 at 8763bfd | A restored wallet with twins took a withdrawal, and then said that the chain lacks its coins. |
+
 ## Failing at aacac76
 
 The 60 of the third run. The remarks are from reading the second run's.
