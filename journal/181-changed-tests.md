@@ -20,4 +20,4 @@ Each was changed by the author of the code that it tests. The question: is it as
 | 35ba2f1, two copies | **Wider than the manual:** a forfeit was allowed whether or not the closing copy could reach its relay. The manual now says so. |
 | The simulator's check of money | **Too loose:** any fee of a spend of the phone's own coins counted as fair. e938ae9 bounds it. |
 
-The checker's own two corrections, 8cd402e and daba256, have had no second reader. [182](182-checked-runs.md) gives their causes.
+The checker's own corrections have had no second reader: I to L in [182](182-checked-runs.md).

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use crate::blocks::Blocks;
 use crate::moves::Gap;
-use crate::record::{Height, Millis};
+use crate::record::{Height, Millis, Phone};
 use crate::run::{Payment, Run};
 use crate::verdict::{Kind, Verdict};
 
@@ -16,14 +16,9 @@ pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
     }
     for (phone, life) in &run.phones {
         for gap in &life.gaps {
-            let is_left =
-                gap.end == Millis::MAX && life.stays.iter().any(|stay| stay.end > gap.start);
-            let has_choice = gap.commitment.is_some() && run.record.world.relays.get() > 1;
-            verdict.require(
-                !(is_left && has_choice),
-                Kind::NeverReopened,
-                format_args!("phone {phone}"),
-            );
+            if gap.end == Millis::MAX && gap.commitment.is_some() {
+                check_reopened(run, *phone, gap, verdict);
+            }
             let Some(commitment) = gap.commitment.filter(|it| !it.revoked) else { continue };
             let mut payments = incoming.get(phone).into_iter().flatten();
             let cause = if gap.is_scripted || life.cheats {
@@ -42,6 +37,19 @@ pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
             verdict.count(cause);
         }
     }
+}
+
+/// For a close with no `opened` line after it.
+fn check_reopened(run: &Run, phone: Phone, gap: &Gap, verdict: &mut Verdict) {
+    let life = &run.phones[&phone];
+    // A phone that is lost while its channel opens restores that channel, which writes no line.
+    if life.was_wiped(gap.start..Millis::MAX) && life.balances.iter().any(|it| it.funding.is_some())
+    {
+        return verdict.count("closes whose next channel only a balance shows");
+    }
+    let had_chance =
+        run.record.world.relays.get() > 1 && life.stays.iter().any(|stay| stay.end > gap.start);
+    verdict.require(!had_chance, Kind::NeverReopened, format_args!("phone {phone}"));
 }
 
 /// Whether the payee may have begun to claim it, and the channel closed between its deadline and

@@ -57,11 +57,19 @@ fn a_close_excuses_no_early_refund_of_a_later_payment() {
 
 #[test]
 fn a_phone_that_wakes_and_never_gets_another_channel_is_found() {
-    let kinds = found(|it| {
-        pay_the_victim(it, 20_000, 30_000);
-        it.remove("opened");
-    });
-    assert_eq!(kinds, [NeverReopened]);
+    let unopened = |is_lost: bool, is_funded: bool| {
+        found(|it| {
+            pay_the_victim(it, 20_000, 30_000);
+            it.remove("opened");
+            let loss = json!({"t": 24_000, "op": "restart", "phone": 3, "disk": "empty"});
+            it.script.extend(is_lost.then_some(loss));
+            let spare = bitcoin::OutPoint::new(it.chain[0].1.compute_txid(), 2);
+            it.balance(3)["funding"] = json!(is_funded.then_some(spare));
+        })
+    };
+    assert_eq!(unopened(false, true), [NeverReopened]);
+    assert_eq!(unopened(true, false), [NeverReopened]);
+    assert_eq!(unopened(true, true), []);
 }
 
 #[test]
