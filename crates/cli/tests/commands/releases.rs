@@ -11,9 +11,9 @@ use tallyfern_channel::Channel;
 use tallyfern_lab::cluster::Cluster;
 use tallyfern_lab::thief::Loot;
 use tallyfern_wallet::phone::{Key, Store};
-use tallyfern_wire::RelayId;
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::sha256;
+use tallyfern_wire::{RelayId, codec};
 use tokio::net::TcpSocket;
 
 use crate::rig::{KEY, Shell, eventually};
@@ -58,7 +58,7 @@ impl Network {
         }
         for file in files("tallyfern-data/wallets") {
             if file.extension().is_some_and(|it| it == "wallet") {
-                move_wallet(&file, &moves);
+                move_wallet(&shell, &file, &moves);
             }
         }
         // Repeating a step signs the directory again.
@@ -70,8 +70,13 @@ impl Network {
     fn channel(&self, wallet: &str) -> Channel {
         let path = self.shell.path(&format!("tallyfern-data/wallets/{wallet}.wallet"));
         self.shell.balance(wallet);
-        let key = Key::Raw(serde_json::from_value(self.shell.read(KEY).trim().into()).unwrap());
-        Store::open(&path, &key).unwrap().wallet().unwrap().channel().unwrap().clone()
+        Store::open(&path, &key_of(&self.shell))
+            .unwrap()
+            .wallet()
+            .unwrap()
+            .channel()
+            .unwrap()
+            .clone()
     }
 
     /// What `side` could publish of the state in the wallet's old copy.
@@ -116,14 +121,30 @@ fn moved(mut bytes: Vec<u8>, moves: &[(&str, String)]) -> Vec<u8> {
 }
 
 /// Edits the wallet's copy of the directory in place, so that the file keeps its old format.
-fn move_wallet(path: &Path, moves: &[(&str, String)]) {
+fn move_wallet(shell: &Shell, path: &Path, moves: &[(&str, String)]) {
     const CHECKSUM_BYTES: usize = 8;
     let file = rusqlite::Connection::open(path).unwrap();
     let read = "SELECT body FROM parts WHERE name = 'directory'";
-    let mut body = moved(file.query_row(read, [], |row| row.get(0)).unwrap(), moves);
-    let (directory, checksum) = body.split_last_chunk_mut::<CHECKSUM_BYTES>().unwrap();
-    checksum.copy_from_slice(&sha256(directory)[..CHECKSUM_BYTES]);
+    let mut body: Vec<u8> = file.query_row(read, [], |row| row.get(0)).unwrap();
+    if file.pragma_query_value(None, "user_version", |row| row.get(0)) == Ok(1) {
+        body = moved(body, moves);
+        let (directory, checksum) = body.split_last_chunk_mut::<CHECKSUM_BYTES>().unwrap();
+        checksum.copy_from_slice(&sha256(directory)[..CHECKSUM_BYTES]);
+    } else {
+        // Opening the file itself might convert it.
+        let copy = shell.path("copy.wallet");
+        fs::copy(path, &copy).unwrap();
+        let seed = Store::open(&copy, &key_of(shell)).unwrap().words().seed();
+        let (cipher, place) = (seed.derive("wallet file", &[]), codec::encode(&(0u8, "directory")));
+        let (nonce, sealed) = body.split_first_chunk().unwrap();
+        let directory = moved(cipher.open(*nonce, &place, sealed).unwrap(), moves);
+        body = [&nonce[..], &cipher.seal(*nonce, &place, directory)].concat();
+    }
     file.execute("UPDATE parts SET body = ? WHERE name = 'directory'", [body]).unwrap();
+}
+
+fn key_of(shell: &Shell) -> Key {
+    Key::Raw(serde_json::from_value(shell.read(KEY).trim().into()).unwrap())
 }
 
 #[test]
