@@ -62,7 +62,7 @@ copy over a channel that it had spliced (110831). For the second, two sweeps of 
 | `left over`, fixed | 515538 at 8763bfd | A payee saw its claim on chain before its old relay did, and ended its last visit before the verdict. It now visits again when the close has ended. The seed passes with that change; there is no scripted test. |
 | `promise 1` | 530753 at eb7bce9, 543771 at a48d626 | A wallet that is restored after a close acknowledges a refund that no copy shows. Both pass at 8763bfd. The likely cause is c7d021e, which takes no relay's word for a refund in an ended channel. The second fits the limit that came with it (a published state that the relay never heard signed), for which the check makes no allowance. |
 | `left over` | 549809 at a48d626 | After twins, restores and a breach, a relay keeps a refunded payment and its closed channel. Not explained. |
-| `promise 3` | 553855 at a48d626 | A phone that moved and was then restored waits for four payments. Not explained. |
+| `promise 3` | 553855 at a48d626 | Two copies moved at once, to different relays, and signed records with the same count. The restored wallet signed a later one, which its relay dropped as it had the phone already. Found after the last check, so not fixed: `on_moved` should keep a later count. |
 | `promise 3` | 515691 at 8763bfd | The payee moved while its old relay had a lock for the payment, which is a stated limit. It was refunded. |
 | `unexpected close` | 513300 at 8763bfd, 522914 at 415224a | Closes over a stall: by an old copy that refused its relay's update, and just as a slow settlement came. |
 | `violation` | 510796 at 8763bfd | A restored wallet with twins took a withdrawal, and then said that the chain lacks its coins. |
