@@ -67,6 +67,15 @@ copy over a channel that it had spliced (110831). For the second, two sweeps of 
 | `unexpected close` | 513300 at 8763bfd, 522914 at 415224a | Closes over a stall: by an old copy that refused its relay's update, and just as a slow settlement came. |
 | `violation` | 510796 at 8763bfd | A restored wallet with twins took a withdrawal, and then said that the chain lacks its coins. |
 
+## At 9a082f7
+
+20,000 seeds from 600000: 3 failed, and copies of a wallet forfeited 6 channels.
+
+| finding | seed | what |
+| --- | --- | --- |
+| `R8` | 614324 | A twin at state 30 published it after the other copy had reached 31 and towers knew. The relay took the penalty. **A loss, and open.** Probably its towers' answer was older than the other copy's upload; not traced further. |
+| `left over` | 602844, 612610 | A phone is not settled. Not traced. |
+
 ## Failing at aacac76
 
 The 60 of the third run. The remarks are from reading the second run's.
