@@ -69,6 +69,14 @@ impl Relay {
         self.channels.get(tag).filter(|record| record.is_open()).map(|record| &*record.channel)
     }
 
+    /// `None` for a trunk.
+    pub(crate) fn phone_of(&self, tag: &Tag) -> Option<PhoneId> {
+        match self.channels.get(tag)?.party {
+            Party::Phone { id, .. } => Some(id),
+            Party::Relay(_) => None,
+        }
+    }
+
     pub(crate) fn edit_channel(&mut self, tag: &Tag) -> &mut ChannelRecord {
         self.channels.edit(tag).expect("the caller has seen the channel")
     }

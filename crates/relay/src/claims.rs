@@ -12,7 +12,6 @@ use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, Preimage, RelayI
 
 use crate::Relay;
 use crate::blocks::Due;
-use crate::channels::Party;
 use crate::mail::Mail;
 use crate::relay::Timer;
 use crate::showing::Showing;
@@ -358,7 +357,7 @@ impl Relay {
     }
 
     fn count_claimed(&mut self, tag: Tag, payments: usize) {
-        let Some(Party::Phone { id, .. }) = self.channels.get(&tag).map(|it| it.party) else {
+        let Some(id) = self.phone_of(&tag) else {
             return;
         };
         let now_ms = self.now_ms;

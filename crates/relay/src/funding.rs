@@ -73,6 +73,12 @@ impl Relay {
         }
     }
 
+    /// The phone's signed fundings that are not final.
+    pub(crate) fn attempts_of(&self, phone: PhoneId) -> impl Iterator<Item = (Tag, &Unconfirmed)> {
+        let tags = self.accounts.get(&phone).into_iter().flat_map(|account| &account.attempts);
+        tags.filter_map(|tag| Some((*tag, self.funding(tag)?)))
+    }
+
     fn edit_funding(&mut self, tag: &Tag) -> &mut Unconfirmed {
         let Phase::Funding(funding) = &mut self.edit_channel(tag).phase else {
             unreachable!("the caller has seen the funding")
@@ -122,7 +128,7 @@ impl Relay {
         for input in self.funding(&tag).map(|funding| funding.inputs.clone()).unwrap_or_default() {
             self.chain.watched.remove(&(input, tag));
         }
-        if let Some(Party::Phone { id, .. }) = self.channels.get(&tag).map(|record| record.party) {
+        if let Some(id) = self.phone_of(&tag) {
             self.account(id).attempts.remove(&tag);
         }
         self.chain.unsettled.remove(&tag);
@@ -186,10 +192,9 @@ impl Relay {
     /// A phone that asks again has dropped the attempts that it never signed. Otherwise a few phones
     /// with bad coverage would hold all of the relay's coins.
     pub(crate) fn abandon_unsigned(&mut self, phone: PhoneId) {
-        let attempts = self.accounts.get(&phone).into_iter().flat_map(|account| &account.attempts);
-        let is_unsigned =
-            |tag: &Tag| self.funding(tag).is_some_and(|it| it.tx.is_none() && it.spent.is_none());
-        for tag in attempts.copied().filter(is_unsigned).collect::<Vec<_>>() {
+        let unsigned =
+            self.attempts_of(phone).filter(|(_, it)| it.tx.is_none() && it.spent.is_none());
+        for tag in unsigned.map(|(tag, _)| tag).collect::<Vec<_>>() {
             self.abandon(tag);
         }
     }

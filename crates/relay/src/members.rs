@@ -31,8 +31,7 @@ impl Relay {
 
     /// A backup now would leave out a channel that is about to exist, so the phone must ask again.
     pub(crate) fn is_opening(&self, phone: &PhoneId) -> bool {
-        let attempts = self.accounts.get(phone).into_iter().flat_map(|account| &account.attempts);
-        attempts.filter_map(|tag| self.funding(tag)).any(|it| {
+        self.attempts_of(*phone).any(|(_, it)| {
             it.replaces.is_none()
                 && (!it.abandoned || it.is_in_a_block())
                 && it.can_confirm(self.height())

@@ -5,7 +5,6 @@ use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, Tag};
 
 use crate::Relay;
-use crate::channels::Party;
 use crate::mail::Mail;
 use crate::payments::Payment;
 
@@ -90,12 +89,5 @@ impl Relay {
     pub(crate) fn drop_news_in(&mut self, tag: Tag) {
         let unshown: Vec<_> = self.payments_in(tag).map(|it| (it.payer, it.face.hash)).collect();
         unshown.into_iter().for_each(|(payer, hash)| self.on_outcome_stored(payer, hash));
-    }
-
-    fn phone_of(&self, tag: &Tag) -> Option<PhoneId> {
-        match self.channels.get(tag)?.party {
-            Party::Phone { id, .. } => Some(id),
-            Party::Relay(_) => None,
-        }
     }
 }

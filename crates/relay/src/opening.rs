@@ -126,9 +126,7 @@ impl Relay {
         let phone = self.session(connection).phone;
         let account = self.accounts.get(&phone);
         // Two fundings with no coins of the phone's do not conflict, so both could confirm.
-        let mut attempts =
-            account.into_iter().flat_map(|it| &it.attempts).filter_map(|tag| self.funding(tag));
-        let is_coming = attempts.any(|it| {
+        let is_coming = self.attempts_of(phone).any(|(_, it)| {
             it.tx.is_some()
                 && it.replaces.is_none()
                 && !it.abandoned

@@ -66,11 +66,9 @@ impl Relay {
 
     /// The signed splices of `old` that may yet confirm.
     fn splices_of(&self, phone: PhoneId, old: Tag) -> impl Iterator<Item = Tag> {
-        let attempts = self.accounts.get(&phone).into_iter().flat_map(|account| &account.attempts);
-        let is_live = move |it: &crate::funding::Unconfirmed| {
-            it.replaces == Some(old) && it.can_confirm(self.height())
-        };
-        attempts.copied().filter(move |tag| self.funding(tag).is_some_and(is_live))
+        self.attempts_of(phone)
+            .filter(move |(_, it)| it.replaces == Some(old) && it.can_confirm(self.height()))
+            .map(|(tag, _)| tag)
     }
 
     /// R12: once every splice has met a conflicting spend, the old channel goes on.

@@ -152,14 +152,9 @@ impl Relay {
 
     /// A close that began now would wait for a spend that has already been.
     fn is_spent_by_splice(&self, old: Tag) -> bool {
-        let Some(Party::Phone { id, .. }) = self.channels.get(&old).map(|it| it.party) else {
-            return false;
-        };
-        let Some(account) = self.accounts.get(&id) else { return false };
-        let mut attempts = account.attempts.iter().filter_map(|tag| self.funding(tag));
-        let mut closes = account.closing.iter().filter_map(|tag| self.close(tag));
-        attempts.any(|it| it.replaces == Some(old) && it.is_in_a_block())
-            || closes.any(|it| it.replaces == Some(old))
+        let Some(id) = self.phone_of(&old) else { return false };
+        self.attempts_of(id).any(|(_, it)| it.replaces == Some(old) && it.is_in_a_block())
+            || self.has_closed_splice(id, old)
     }
 
     pub(crate) fn was_spliced_in_closing(&self, tag: &Tag) -> bool {
