@@ -207,13 +207,17 @@ impl Wallet {
                 if got.refund_hash.is_some_and(|hash| hash != token.hash()) {
                     return self.emit(Event::Trouble("a refund token is forged".into()));
                 }
-                let is_open = self.account.usable_home().is_some_and(|home| home.line == got.line);
-                let waits = is_open && (got.refund_hash.is_some() || !got.settled);
+                let waits = self.is_open(got.line) && (got.refund_hash.is_some() || !got.settled);
+                // R19: a lock that stands opens only with all its preimages. The chain ends it.
+                let is_locked =
+                    !got.settled && self.account.line(got.line).is_some_and(|it| !it.is_closed());
                 self.show_lapsed(&hash);
                 if waits {
                     return self.offer_repayment(hash);
                 }
-                self.incoming.finish(&hash);
+                if !is_locked {
+                    self.incoming.finish(&hash);
+                }
             }
             _ => {}
         }
@@ -276,11 +280,16 @@ impl Wallet {
     }
 
     fn offer_repayment(&mut self, hash: PaymentHash) {
-        match self.incoming.get(&hash).filter(|got| got.settled).map(|got| got.refund_hash) {
-            Some(Some(_)) => self.say(&ToRelay::Repay(hash)),
-            Some(None) => self.incoming.finish(&hash),
+        let settled = self.incoming.get(&hash).filter(|got| got.settled);
+        match settled.map(|got| (got.refund_hash, got.line)) {
+            Some((Some(_), line)) if self.is_open(line) => self.say(&ToRelay::Repay(hash)),
+            Some(_) => self.incoming.finish(&hash),
             None => {}
         }
+    }
+
+    fn is_open(&self, line: Line) -> bool {
+        self.account.usable_home().is_some_and(|home| home.line == line)
     }
 
     pub(crate) fn keep_unclaimed_money(&mut self, height: Height) {

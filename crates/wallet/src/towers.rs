@@ -1,17 +1,19 @@
 //! Getting the height from towers, and the phone's records onto them.
 
+mod owing;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tallyfern_channel::records;
 use tallyfern_wire::crypto::DhKey;
 use tallyfern_wire::envelope::{
-    Attestation, Challenge, Envelope, Finding, GatedReveal, PairKey, Record, RecordKind, Subject,
+    Attestation, Challenge, Envelope, Finding, GatedReveal, PairKey, Subject,
 };
 use tallyfern_wire::phone::{Question, ToRelay, Upload};
 use tallyfern_wire::tower::{FromTower, RequestId, ToTower};
-use tallyfern_wire::{GroupId, Height, Preimage, StateNumber, TowerId, codec, frame};
+use tallyfern_wire::{GroupId, Height, StateNumber, TowerId, codec, frame};
 
+use self::owing::{OWED_PATIENCE_MS, Refusals, claim_record};
 use crate::account::{Claims, Home};
 use crate::{Event, LinkId, OutgoingStage, Output, Wallet};
 
@@ -27,8 +29,8 @@ const QUICK_FAILURES: u32 = 8;
 const PAUSE_MS: u64 = 2000;
 /// Full pauses would use up the blocks after which the wallet closes over a claim.
 const CLAIM_PAUSE_MS: u64 = 250;
-/// Records that stay owed this long go directly, whatever the relay has said or done.
-const OWED_PATIENCE_MS: u64 = 4000;
+/// A phone that has had no word from its towers for this long after it was due reads the chain.
+const UNHEARD_MS: u64 = 20_000;
 /// A claim tries its next route after this, or two blocks. A late quorum still counts.
 const CLAIM_WAIT_MS: u64 = 2000;
 
@@ -44,6 +46,17 @@ pub(crate) struct Towers {
     requests: BTreeMap<u32, Request>,
     next_request: u32,
     height: Option<(Heights, u64)>,
+    refusals: Refusals,
+    /// When towers last gave a height, or the phone turned to the chain for want of one.
+    heard_ms: Option<u64>,
+}
+
+impl Towers {
+    /// While records are owed, only their uploads choose the route and the pauses. A relay can have
+    /// as many questions asked, answered or failed as it likes, by hanging up.
+    fn is_steered_by(&self, errand: Errand) -> bool {
+        errand != Errand::default() || self.owed_since_ms.is_none()
+    }
 }
 
 /// The lowest and highest of a quorum's answers. Each use takes the one that is safe for it.
@@ -74,6 +87,7 @@ struct Request {
     group: GroupId,
     subject: Subject,
     errand: Errand,
+    sent_ms: u64,
     /// `None` once the phone has stopped waiting. A late quorum still counts.
     give_up_at_ms: Option<u64>,
     answers: BTreeMap<TowerId, Attestation>,
@@ -131,10 +145,14 @@ impl Wallet {
             .filter(|_| !self.is_visiting() && self.account.next.is_none())?;
         let towers = self.towers();
         towers.requests.retain(|_, request| request.route.is_direct());
-        if towers.route.is_direct() {
+        let kept = towers.route;
+        if kept.is_direct() {
             towers.route = Route::default();
         }
         let question = self.new_question();
+        if !self.towers().is_steered_by(Errand::default()) {
+            self.towers().route = kept;
+        }
         // The link's own patience covers the dial.
         self.towers().requests.get_mut(&question.request)?.give_up_at_ms = Some(u64::MAX);
         Some(question)
@@ -157,12 +175,16 @@ impl Wallet {
                 self.give_up(number);
             }
         }
-        let exposed = self.account.home.as_ref().filter(|home| home.is_exposed());
-        let Some(errand) = exposed.map(errand_of) else { return };
-        let (is_question, now_ms) = (errand == Errand::default(), self.now_ms);
-        if is_question && self.account.next.is_some() {
+        // A spend of the funding ends nothing until it is final, and the channel is then set aside.
+        if self.account.home.as_ref().is_none_or(|home| home.stale || home.is_closed()) {
             return;
         }
+        let (errand, now_ms) = (self.errand(), self.now_ms);
+        let is_question = errand == Errand::default();
+        if is_question && (self.account.next.is_some() || !self.home().is_exposed()) {
+            return;
+        }
+        self.read_chain_if_unheard();
         let lifetime_ms = if self.wants_height() { HEIGHT_LIFETIME_MS } else { IDLE_QUESTION_MS };
         let towers = self.towers();
         towers.owed_since_ms = (!is_question).then(|| towers.owed_since_ms.unwrap_or(now_ms));
@@ -183,7 +205,8 @@ impl Wallet {
             0
         });
         let owed_since_ms = towers.owed_since_ms;
-        let is_overdue = owed_since_ms.is_some_and(|ms| self.is_due(ms + OWED_PATIENCE_MS));
+        let patience_ms = self.relays_share_ms(errand).min(OWED_PATIENCE_MS);
+        let is_overdue = owed_since_ms.is_some_and(|ms| self.is_due(ms + patience_ms));
         let has_relay = self.session().is_some_and(|session| session.named) && !is_overdue;
         // With the relay out of reach, owed records still go to the towers directly.
         let can_go = has_relay || is_overdue || (!is_question && self.covered().link.failures > 2);
@@ -197,6 +220,16 @@ impl Wallet {
             self.towers().route.0 += 1;
         }
         if is_question { self.ask() } else { self.upload(errand) }
+    }
+
+    /// A relay that talks, but passes no question on, must not hide that it has published.
+    fn read_chain_if_unheard(&mut self) {
+        let since_ms = self.covered().since_ms;
+        let due_ms = self.towers().heard_ms.map_or(since_ms, |ms| ms + IDLE_QUESTION_MS);
+        if self.is_due(due_ms + UNHEARD_MS) {
+            self.towers().heard_ms = Some(self.now_ms);
+            self.suspect_close();
+        }
     }
 
     fn new_question(&mut self) -> Question {
@@ -246,11 +279,6 @@ impl Wallet {
         self.say(&ToRelay::Upload(Box::new(Upload { request, group, envelope, reveal })));
     }
 
-    pub(crate) fn claimed_preimages(&self) -> Vec<Preimage> {
-        let hashes = self.home().channel.state().claimed_hashes();
-        hashes.filter_map(|hash| self.incoming.get(hash)).map(|got| got.preimage).collect()
-    }
-
     fn home(&self) -> &Home {
         self.account.home.as_ref().expect("towers are consulted for a channel")
     }
@@ -266,20 +294,30 @@ impl Wallet {
         let (group, route) = (self.route_group(), self.towers().route);
         // A direct upload sends a copy to each tower, and may have to dial first.
         let (round_trips, copies) = if route.is_direct() { (4, 3) } else { (2, 1) };
-        // After a stall of the relay the link's patience is long, and a claim cannot wait it out.
-        let urgent_ms = errand.claim.map(|_| CLAIM_WAIT_MS.max(2 * self.setup.directory.block_ms));
-        let patience_ms = self.patience_ms(round_trips).min(urgent_ms.unwrap_or(u64::MAX));
-        let wait_ms = patience_ms + copies * bytes / crate::link::BYTES_PER_MS;
-        let (give_up_at_ms, answers) = (Some(self.now_ms + wait_ms), BTreeMap::new());
+        // The link's patience is as long as the relay's stalls have made it, and records cannot wait.
+        let longest_ms = match errand {
+            Errand { claim: Some(_), .. } => CLAIM_WAIT_MS.max(2 * self.setup.directory.block_ms),
+            Errand { penalties: Some(_), .. } => round_trips / 2 * OWED_PATIENCE_MS,
+            _ => u64::MAX,
+        };
+        let patience_ms = self.patience_ms(round_trips).min(longest_ms);
+        let mut wait_ms = patience_ms + copies * bytes / crate::link::BYTES_PER_MS;
+        if !route.is_direct() {
+            // The relay chooses how large a batch is.
+            wait_ms = wait_ms.min(self.relays_share_ms(errand));
+        }
+        let (sent_ms, answers) = (self.now_ms, BTreeMap::new());
+        let give_up_at_ms = Some(sent_ms + wait_ms);
         self.is_due(self.now_ms + wait_ms);
         let towers = self.towers();
         if towers.requests.len() == MAX_REQUESTS {
             towers.requests.pop_first();
         }
         let number = self.new_request_number();
-        self.towers()
-            .requests
-            .insert(number, Request { route, group, subject, errand, give_up_at_ms, answers });
+        self.towers().requests.insert(
+            number,
+            Request { route, group, subject, errand, sent_ms, give_up_at_ms, answers },
+        );
         (number, group)
     }
 
@@ -292,7 +330,8 @@ impl Wallet {
     pub(crate) fn forget_towers(&mut self) {
         self.covered().check = Default::default();
         // The session may go on, and the relay tells requests apart by number.
-        let fresh = Towers { next_request: self.towers().next_request, ..Towers::default() };
+        let (next_request, heard_ms) = (self.towers().next_request, Some(self.now_ms));
+        let fresh = Towers { next_request, heard_ms, ..Towers::default() };
         let links = std::mem::replace(self.towers(), fresh).links;
         links.into_values().for_each(|link| self.output(Output::Close { link }));
     }
@@ -301,8 +340,12 @@ impl Wallet {
         let now_ms = self.now_ms;
         let towers = self.towers();
         let Some(request) = towers.requests.get_mut(&number) else { return };
-        if request.give_up_at_ms.take().is_some() && request.route == towers.route {
-            towers.route.0 += 1;
+        if request.give_up_at_ms.take().is_none() || request.route != towers.route {
+            return;
+        }
+        let errand = request.errand;
+        towers.route.0 += 1;
+        if towers.is_steered_by(errand) {
             towers.failures += 1;
             if towers.failures >= QUICK_FAILURES {
                 towers.not_before_ms = now_ms + PAUSE_MS;
@@ -390,8 +433,13 @@ impl Wallet {
         if self.home().replaced && answer.finding == Finding::Spent {
             answer.finding = Finding::Good;
         }
-        let request = self.towers().requests.get_mut(&number).expect("it was just found");
+        let Towers { requests, refusals, .. } = self.towers();
+        let request = requests.get_mut(&number).expect("it was just found");
         request.answers.insert(tower, answer);
+        if let Some(state) = request.errand.claim {
+            let findings: Vec<_> = request.answers.values().map(|it| it.finding).collect();
+            refusals.note(state, group, &findings, size - quorum + 1);
+        }
         let good =
             request.answers.values().filter(|answer| answer.finding == Finding::Good).count();
         let heights = request.heights(quorum, skew_blocks);
@@ -412,12 +460,13 @@ impl Wallet {
     fn on_quorum(&mut self, request: &Request, heights: Option<Heights>) {
         let good = || request.answers.iter().filter(|(_, answer)| answer.finding == Finding::Good);
 
-        let now_ms = self.now_ms;
-        let towers = self.towers();
-        towers.height = heights.map(|heights| (heights, now_ms)).or(towers.height);
-        (towers.route, towers.failures, towers.not_before_ms) = (request.route, 0, 0);
-        if request.errand != Errand::default() {
-            towers.owed_since_ms = None;
+        // The relay may have sat on the answers, so they are as old as the request.
+        let (sent_ms, towers) = (request.sent_ms, self.towers());
+        if let Some(heights) = heights.filter(|_| towers.height.is_none_or(|it| it.1 <= sent_ms)) {
+            (towers.height, towers.heard_ms) = (Some((heights, sent_ms)), Some(sent_ms));
+        }
+        if towers.is_steered_by(request.errand) {
+            (towers.route, towers.failures, towers.not_before_ms) = (request.route, 0, 0);
         }
         if let Some((first, last)) = request.errand.penalties {
             let home = self.account.edit_home();
@@ -435,25 +484,12 @@ impl Wallet {
             let claimed: Vec<_> = self.home().channel.state().claimed_hashes().copied().collect();
             claimed.iter().for_each(|hash| self.on_claim_guarded(hash));
         }
+        if request.errand != Errand::default() {
+            // Whatever is still owed came after this request.
+            let is_clear = self.errand() == Errand::default();
+            let owed_since_ms = &mut self.towers().owed_since_ms;
+            *owed_since_ms = (*owed_since_ms).max(Some(sent_ms)).filter(|_| !is_clear);
+        }
         heights.inspect(|heights| self.keep_unclaimed_money(heights.low));
     }
-}
-
-fn errand_of(home: &Home) -> Errand {
-    let state = |record: &Record| record.state;
-    let is_unguarded =
-        home.is_usable() && home.claims == Claims::Sent && home.channel.pending_changes().is_none();
-    Errand {
-        penalties: home.owed.first().map(state).zip(home.owed.last().map(state)),
-        claim: is_unguarded.then(|| home.channel.state().number),
-    }
-}
-
-fn claim_record(home: &Home, preimages: &[Preimage]) -> Record {
-    let (channel, state) = (&home.channel, home.channel.state());
-    let (live, key) = (channel.publishable(), channel.keys().signer());
-    let bytes = records::claim_record(channel.terms(), live, key, preimages);
-    let deadline = state.claims.iter().map(|claim| claim.payee_deadline()).min().unwrap_or(0);
-    let bytes = bytes.expect("revealed payments stay open until they are settled");
-    Record { state: state.number, kind: RecordKind::Claim { deadline }, bytes }
 }

@@ -140,8 +140,11 @@ impl Wallet {
             home.has_revealed() && home.is_exposed() && !is_resolved && !home.restored
         });
         let state = waiting.map(|home| home.channel.state());
-        let short =
-            state.filter(|state| state.claims.iter().any(|c| c.window < SHORT_WINDOW_BLOCKS));
+        // A long window helps only a claim that towers will make, and one tower can read the record.
+        let is_alone = self.is_claim_unguardable();
+        let short = state.filter(|state| {
+            is_alone || state.claims.iter().any(|c| c.window < SHORT_WINDOW_BLOCKS)
+        });
         let (number, now_ms) = (short.map(|state| state.number), self.now_ms);
         let stalled = &mut self.covered().stalled;
         *stalled = number.map(|number| {
