@@ -1,5 +1,7 @@
 //! All that the wallet stores besides its payments.
 
+mod earlier;
+
 use std::collections::BTreeMap;
 use std::ops::Deref;
 
@@ -20,9 +22,7 @@ use crate::opening::Next;
 use crate::recovery::Recovery;
 use crate::{CloseReport, Opening};
 
-const ACCOUNT_VERSION: u8 = 2;
-/// The fields that version 2 added at the end, all empty.
-const ADDED_SINCE_VERSION_1: [u8; 3] = [0; 3];
+const ACCOUNT_VERSION: u8 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Account {
@@ -56,6 +56,33 @@ pub(crate) struct Account {
     pub unasked: BTreeMap<RelayId, u8>,
     /// The channel index that the look for coins has reached.
     pub scanned: u32,
+}
+
+impl Account {
+    fn new(relay: RelayId) -> Self {
+        Self {
+            relay,
+            next_number: 0,
+            next_channel: 0,
+            opening: None,
+            stays: false,
+            room: 0,
+            wish: None,
+            next: None,
+            home: None,
+            ended: Vec::new(),
+            coins: Vec::new(),
+            past_fees: 0,
+            past_relays: Vec::new(),
+            moves: 0,
+            move_is_stored: true,
+            recovery: None,
+            scans: false,
+            owed_visits: BTreeMap::new(),
+            unasked: BTreeMap::new(),
+            scanned: 0,
+        }
+    }
 }
 
 /// Drops a relay that has no tries left.
@@ -230,34 +257,13 @@ pub(crate) struct StoredAccount {
 
 impl StoredAccount {
     pub fn new(relay: RelayId) -> Self {
-        let account = Account {
-            relay,
-            next_number: 0,
-            next_channel: 0,
-            opening: None,
-            stays: false,
-            room: 0,
-            wish: None,
-            next: None,
-            home: None,
-            ended: Vec::new(),
-            coins: Vec::new(),
-            past_fees: 0,
-            past_relays: Vec::new(),
-            moves: 0,
-            move_is_stored: true,
-            recovery: None,
-            scans: false,
-            owed_visits: BTreeMap::new(),
-            unasked: BTreeMap::new(),
-            scanned: 0,
-        };
-        Self { account, changed: true }
+        Self { account: Account::new(relay), changed: true }
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let account = match bytes {
-            [1, fields @ ..] => codec::decode(&[fields, &ADDED_SINCE_VERSION_1].concat())?,
+            [1, fields @ ..] => earlier::decode_version_1(fields)?,
+            [2, fields @ ..] => earlier::decode_version_2(fields)?,
             _ => codec::decode_versioned(ACCOUNT_VERSION, bytes)?,
         };
         Ok(Self { account, changed: false })

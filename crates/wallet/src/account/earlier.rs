@@ -1,0 +1,124 @@
+//! The account as releases 0.1.0 and 0.2.0 stored it. Its layout must not change.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::Transaction;
+use serde::Deserialize;
+use tallyfern_channel::{Channel, State};
+use tallyfern_wire::codec::{self, DecodeError};
+use tallyfern_wire::envelope::Record;
+use tallyfern_wire::tower::Ticket;
+use tallyfern_wire::{Amount, Height, RelayId};
+
+use super::{Claims, Line, OwnCoin, Phase, Wish};
+use crate::Opening;
+
+/// The fields that version 2 added at the end, all empty.
+const ADDED_SINCE_VERSION_1: [u8; 3] = [0; 3];
+
+#[derive(Deserialize)]
+struct Account {
+    relay: RelayId,
+    next_number: u64,
+    next_channel: u32,
+    opening: Option<Opening>,
+    stays: bool,
+    room: Amount,
+    wish: Option<Wish>,
+    next: Option<Next>,
+    home: Option<Home>,
+    ended: Vec<Home>,
+    coins: Vec<OwnCoin>,
+    past_fees: Amount,
+    past_relays: Vec<RelayId>,
+    moves: u32,
+    move_is_stored: bool,
+    recovery: Option<Recovery>,
+    scans: bool,
+    owed_visits: BTreeMap<RelayId, u8>,
+    unasked: BTreeMap<RelayId, u8>,
+    scanned: u32,
+}
+
+#[derive(Deserialize)]
+struct Next {
+    home: Home,
+    tx: Transaction,
+    fee: Amount,
+    withdrawn: Amount,
+    confirmed: Option<Height>,
+}
+
+#[derive(Deserialize)]
+struct Home {
+    channel: Channel,
+    ticket: Ticket,
+    index: u32,
+    line: Line,
+    owed: Vec<Record>,
+    uncovered: Vec<State>,
+    claims: Claims,
+    phase: Phase,
+    stale: bool,
+    restored: bool,
+    replaced: bool,
+    farewell: Option<Transaction>,
+}
+
+#[derive(Deserialize)]
+struct Recovery {
+    _answered: BTreeSet<RelayId>,
+    _known_at: Option<RelayId>,
+}
+
+pub(super) fn decode_version_1(fields: &[u8]) -> Result<super::Account, DecodeError> {
+    decode_version_2(&[fields, &ADDED_SINCE_VERSION_1].concat())
+}
+
+pub(super) fn decode_version_2(fields: &[u8]) -> Result<super::Account, DecodeError> {
+    let old: Account = codec::decode(fields)?;
+    Ok(super::Account {
+        next_number: old.next_number,
+        next_channel: old.next_channel,
+        opening: old.opening,
+        stays: old.stays,
+        room: old.room,
+        wish: old.wish,
+        next: old.next.map(|next| Box::new(next.into())),
+        home: old.home.map(Into::into),
+        ended: old.ended.into_iter().map(Into::into).collect(),
+        coins: old.coins,
+        past_fees: old.past_fees,
+        past_relays: old.past_relays,
+        moves: old.moves,
+        move_is_stored: old.move_is_stored,
+        recovery: old.recovery.map(|_| Default::default()),
+        scans: old.scans,
+        owed_visits: old.owed_visits,
+        unasked: old.unasked,
+        scanned: old.scanned,
+        ..super::Account::new(old.relay)
+    })
+}
+
+impl From<Next> for crate::opening::Next {
+    fn from(Next { home, tx, fee, withdrawn, confirmed }: Next) -> Self {
+        Self { home: home.into(), tx, fee, withdrawn, confirmed }
+    }
+}
+
+impl From<Home> for super::Home {
+    fn from(old: Home) -> Self {
+        Self {
+            owed: old.owed,
+            uncovered: old.uncovered,
+            claims: old.claims,
+            phase: old.phase,
+            stale: old.stale,
+            restored: old.restored,
+            replaced: old.replaced,
+            farewell: old.farewell,
+            ..Self::new(old.channel, old.ticket, old.index, old.line)
+        }
+    }
+}
