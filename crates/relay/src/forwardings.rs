@@ -2,10 +2,12 @@
 //!
 //! A phone gives its records to its new relay, and every other relay reads them from that one's log.
 
+use std::collections::BTreeMap;
+
 use tallyfern_channel::{Violation, require};
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::forwarding::{Bucket, Forwarding};
+use tallyfern_wire::forwarding::{Bucket, Forwarding, MAX_PAST_RELAYS};
 use tallyfern_wire::limits::MAX_BATCH;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::ToPhone;
@@ -18,6 +20,8 @@ use crate::{LoadError, Relay};
 /// Bounds on what one relay can make the others store, and on what a lookup can bring a phone.
 const MAX_LOG_RECORDS: u64 = 1_000_000;
 const MAX_BUCKET_RECORDS: usize = 512;
+/// How often a phone that stays here can renew its records under one leader. It does at a restore.
+const MAX_RENEWALS: usize = 16 * MAX_PAST_RELAYS;
 
 pub(crate) struct Forwardings {
     all: Table<(Bucket, VerifyKey), Forwarding>,
@@ -25,6 +29,7 @@ pub(crate) struct Forwardings {
     log: Table<u64, Forwarding>,
     /// How much of each relay's log this one has, its own included.
     read: Table<RelayId, u64>,
+    renewals: BTreeMap<VerifyKey, usize>,
     pub addresses: Addresses,
 }
 
@@ -34,6 +39,7 @@ impl Forwardings {
             all: Table::load(state, b'w')?,
             log: Table::load(state, b'l')?,
             read: Table::load(state, b'r')?,
+            renewals: BTreeMap::new(),
             addresses: Addresses::load(state)?,
         })
     }
@@ -51,7 +57,7 @@ impl Forwardings {
 
     /// Grows whenever a record of the bucket is added or replaced.
     pub fn version(&self, bucket: Bucket) -> u64 {
-        self.bucket(bucket).map(|record| u64::from(record.moves)).sum()
+        self.bucket(bucket).map(Forwarding::rank).sum()
     }
 
     pub fn of(&self, identity: VerifyKey, from: RelayId) -> Option<&Forwarding> {
@@ -62,10 +68,24 @@ impl Forwardings {
         self.read.get(&relay).copied().unwrap_or(0)
     }
 
+    /// A later count is needed even if it names the same relay, as it may have to outrank a record
+    /// that has yet to come. But one phone must not fill the log with them.
+    fn has_place_for(&mut self, record: &Forwarding) -> bool {
+        let is_renewed = |known: &Forwarding| known.to == record.to && known.moves < record.moves;
+        if self.of(record.identity, record.from).is_some_and(is_renewed) {
+            let renewals = self.renewals.entry(record.identity).or_default();
+            *renewals += 1;
+            if *renewals > MAX_RENEWALS {
+                return false;
+            }
+        }
+        self.read(record.to) < MAX_LOG_RECORDS
+    }
+
     /// Tells whether the record was news.
     fn keep(&mut self, record: Forwarding) -> bool {
         let is_news = match self.of(record.identity, record.from) {
-            Some(known) => known.moves < record.moves,
+            Some(known) => known.rank() < record.rank(),
             None => record.moves > 0 && self.bucket(record.bucket()).count() < MAX_BUCKET_RECORDS,
         };
         if is_news {
@@ -102,9 +122,7 @@ impl Relay {
             "a second identity",
         )?;
         let number = self.forwardings.read(own);
-        let is_here =
-            self.forwardings.of(record.identity, record.from).is_some_and(|known| known.to == own);
-        if !is_here && number < MAX_LOG_RECORDS && self.forwardings.keep(record) {
+        if self.forwardings.has_place_for(&record) && self.forwardings.keep(record) {
             self.forwardings.log.insert(number, record);
             self.forwardings.read.insert(own, number + 1);
             self.other_relays().for_each(|relay| self.send_forwardings(relay, number));

@@ -18,7 +18,6 @@ pub struct Forwarding {
     pub identity: VerifyKey,
     pub from: RelayId,
     pub to: RelayId,
-    /// Of two records, the one after more moves holds.
     pub moves: u32,
     signature: Signature,
 }
@@ -45,6 +44,12 @@ impl Forwarding {
     #[must_use]
     pub fn is_signed(&self) -> bool {
         self.identity.verifies(Self::digest(self.from, self.to, self.moves), &self.signature)
+    }
+
+    /// R23: of two records, the one of higher rank holds. More moves rank higher, and then the
+    /// higher relay number, as two copies of a wallet can sign the same count.
+    pub fn rank(&self) -> u64 {
+        u64::from(self.moves) << u16::BITS | u64::from(self.to.0)
     }
 
     pub fn bucket(&self) -> Bucket {

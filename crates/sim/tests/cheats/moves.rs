@@ -255,3 +255,67 @@ fn a_payment_stays_with_the_old_relay_for_as_long_as_a_lock_for_it_stands_there(
     world.start_relay(1);
     assert_paid_after_move(&mut world);
 }
+
+/// Each relay has one phone, which is awake. Those at other relays stand in for copies of the payee.
+fn copies() -> World {
+    let mut world = World::new(Shape { phones: 3, ..shape(3) });
+    (0..3).for_each(|phone| world.wake(phone));
+    world.run_for(500);
+    world
+}
+
+/// The phone at `relay` says that the payee's invoices are to be paid there.
+fn announce(world: &mut World, relay: u16, moves: u32) {
+    let identity = world.env.shape.seed_of(Party::Phone(PAYEE)).identity_key();
+    let record = Forwarding::new(&identity, RelayId(1), RelayId(relay), moves);
+    let (phone, leader) = (Party::Phone(relay.into()), Party::Replica(relay, 0));
+    assert!(say(&mut world.env, phone, leader, &ToRelay::Moved(record.into())));
+    world.run_for(200);
+}
+
+#[test]
+fn of_two_moves_with_one_count_the_higher_relay_holds_in_either_order() {
+    for relays in [[0, 1], [1, 0]] {
+        let mut world = copies();
+        relays.into_iter().for_each(|relay| announce(&mut world, relay, 1));
+        hold(&mut world, FAR);
+        assert!(world.run_until(30_000, |world| received(world) == 1), "{relays:?}");
+    }
+}
+
+#[test]
+fn a_restored_wallets_later_count_outranks_a_tie_whether_its_relay_has_heard_of_that_or_not() {
+    for records in [[(1, 1), (1, 2), (2, 1)], [(1, 1), (2, 1), (1, 2)], [(2, 1), (1, 1), (1, 2)]] {
+        let mut world = copies();
+        records.into_iter().for_each(|(relay, moves)| announce(&mut world, relay, moves));
+        hold(&mut world, FAR);
+        assert!(world.run_until(30_000, |world| received(world) == 1), "{records:?}");
+    }
+}
+
+#[test]
+fn a_buckets_version_grows_when_only_the_relay_of_a_record_changes() {
+    let mut world = copies();
+    let told = overhear::<ToPhone>(&mut world, (RELAY, PHONE));
+    for relay in [1, 2] {
+        announce(&mut world, relay, 1);
+        hold(&mut world, FAR);
+    }
+    let version = |it: &ToPhone| if let ToPhone::Bucket(_, it) = it { Some(*it) } else { None };
+    let versions: Vec<_> = told.borrow().iter().filter_map(version).collect();
+    assert!(versions.first() < versions.last(), "{versions:?}");
+}
+
+#[test]
+fn a_phone_cannot_fill_its_relays_log_by_raising_its_count() {
+    let mut world = World::new(shape(2));
+    let told = overhear::<ToPeer>(&mut world, (OTHER, RELAY));
+    for wake in 0..8 {
+        world.wake(PAYEE);
+        world.run_for(500);
+        (1..=25).for_each(|moves| announce(&mut world, 1, 25 * wake + moves));
+        world.sleep(PAYEE);
+    }
+    let logged = |it: &ToPeer| if let ToPeer::Forwardings(_, it) = it { Some(*it) } else { None };
+    assert_eq!(told.borrow().iter().filter_map(logged).max(), Some(129));
+}
