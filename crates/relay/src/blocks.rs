@@ -10,10 +10,9 @@ use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, Tag};
 
 use crate::table::Table;
+use crate::tip::TipReads;
 use crate::{Output, Relay};
 
-/// The chain repeats its tip every second. Past this, the relay's height may be old.
-const FRESH_MS: u64 = 4000;
 /// Bounds on one turn, so that a crowded height does not hold up the phones that are awake.
 const DEADLINES_PER_TURN: usize = 2000;
 const CLOSES_PER_TURN: usize = 16;
@@ -31,9 +30,9 @@ pub(crate) enum Due {
 
 pub(crate) struct ChainState {
     cursor: Table<(), Cursor>,
-    /// When the relay last knew that it had every block.
-    at_tip_ms: Option<u64>,
-    is_catching_up: bool,
+    has_reached_tip: bool,
+    pub tip: TipReads,
+    pub is_catching_up: bool,
     /// The height at which the trunks were last looked over.
     tended: Option<Height>,
     pub fee_rate: Amount,
@@ -62,7 +61,8 @@ impl ChainState {
     pub fn new(cursor: Table<(), Cursor>) -> Self {
         Self {
             cursor,
-            at_tip_ms: None,
+            has_reached_tip: false,
+            tip: TipReads::default(),
             is_catching_up: true,
             tended: None,
             fee_rate: USUAL_FEE_RATE,
@@ -89,7 +89,7 @@ impl Relay {
 
     /// Whether the relay has read the chain to the tip, as it must before it acts (R6).
     pub fn is_ready(&self) -> bool {
-        self.chain.at_tip_ms.is_some()
+        self.chain.has_reached_tip
     }
 
     /// Whether `Input::FeeRate` is of use.
@@ -101,19 +101,19 @@ impl Relay {
         self.cursor().height
     }
 
-    /// Locks are offered only on a fresh height, or they might leave no time (R2).
-    pub(crate) fn is_fresh(&self) -> bool {
-        self.chain.at_tip_ms.is_some_and(|at_ms| self.now_ms <= at_ms + FRESH_MS)
-    }
-
     pub(crate) fn on_chain_event(&mut self, event: ChainEvent) {
         self.chain.is_catching_up = !matches!(event, ChainEvent::AtTip { .. });
         match event {
             ChainEvent::Connected(block) => self.on_block(&block),
             ChainEvent::Rewound { to } => self.rewind(to),
-            ChainEvent::AtTip { .. } => self.chain.at_tip_ms = Some(self.now_ms),
-            ChainEvent::Lost => {}
+            ChainEvent::AtTip { .. } => {
+                self.chain.has_reached_tip = true;
+                self.chain.tip.want();
+            }
+            ChainEvent::Lost => self.chain.tip.on_chain_lost(),
         }
+        let height = self.height();
+        self.chain.tip.on_height(height);
     }
 
     fn on_block(&mut self, block: &Block) {

@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 use crate::admin::Desk;
+use crate::tip::READ_MS;
 use crate::{Config, Input, Node, Output, Relay, Sentry, Settings, remains};
 
 /// A busy leader takes a turn this often. Each costs a round of replication whatever it carries, and
@@ -110,6 +111,22 @@ async fn serve_chain(
             fee_rate.send_replace(rate);
         }
     }
+}
+
+/// Answers each `Turn::read_tip`, on a link of its own so that none waits behind a broadcast.
+fn read_tips(address: &str) -> (watch::Sender<u64>, mpsc::Receiver<Input>) {
+    let chain = ChainClient::new(address);
+    let ((questions, mut asked), (answers, answered)) = (watch::channel(0), mpsc::channel(1));
+    tokio::spawn(async move {
+        while asked.changed().await.is_ok() {
+            let asked_ms = *asked.borrow_and_update();
+            let tip = tokio::time::timeout(Duration::from_millis(READ_MS), chain.tip()).await;
+            let height = tip.ok().and_then(Result::ok).map(|tip| tip.height);
+            // The term's end drops both channels.
+            answers.send(Input::Tip { asked_ms, height }).await.ok();
+        }
+    });
+    (questions, answered)
 }
 
 struct Driver {
@@ -207,6 +224,7 @@ impl Driver {
 
     async fn lead(&mut self, number: u64, relay: Relay) -> Term {
         let mut blocks = self.chain.follow(Some(relay.cursor()));
+        let (tip_questions, mut tips) = read_tips(&self.settings.directory.chain);
         let remains = remains::keep_counting(relay.own_status(), self.replica.observer());
         let (held, paged_out) = (VecDeque::new(), Instant::now());
         let mut term = Term {
@@ -242,6 +260,7 @@ impl Driver {
                 }
                 () = beat.due_asleep(), if !is_due => continue,
                 Some(event) = blocks.recv(), if has_room => self.on_chain_event(&mut term, event),
+                Some(tip) = tips.recv(), if has_room => term.relay.handle(self.now_ms(), tip),
                 Some(event) = self.net_events.recv(), if has_room => events.push(event),
                 () = std::future::ready(()), if has_room && wake_at_ms.is_some_and(|ms| ms <= self.now_ms()) => {}
                 () = tokio::time::sleep_until(wake_at), if has_room && wake_at_ms.is_some() => {}
@@ -252,6 +271,9 @@ impl Driver {
                 if started.elapsed() >= BEAT {
                     break;
                 }
+            }
+            if let Ok(tip) = tips.try_recv() {
+                term.relay.handle(self.now_ms(), tip);
             }
             events.extend(iter::from_fn(|| self.net_events.try_recv().ok()).take(TURN_EVENTS));
             let is_behind = events.len() >= TURN_EVENTS || !blocks.is_empty();
@@ -265,6 +287,7 @@ impl Driver {
             }
             let polled_ms = self.now_ms();
             let turn = term.relay.poll(polled_ms);
+            turn.read_tip.map(|asked_ms| tip_questions.send_replace(asked_ms));
             turn.at_once.into_iter().for_each(|output| self.perform(output));
             if !turn.batch.is_empty() || !turn.after_commit.is_empty() {
                 term.proposals += 1;

@@ -4,7 +4,7 @@ use bitcoin::Transaction;
 use tallyfern_chain::ChainEvent;
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::crypto::DhPublic;
-use tallyfern_wire::{Amount, ConnectionId, RelayId, TowerId};
+use tallyfern_wire::{Amount, ConnectionId, Height, RelayId, TowerId};
 
 /// A server that this relay dials.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +35,11 @@ pub enum Input {
         connection: ConnectionId,
     },
     Chain(ChainEvent),
+    /// The answer to the `Turn::read_tip` that was `asked_ms`, or none if the read failed.
+    Tip {
+        asked_ms: u64,
+        height: Option<Height>,
+    },
     /// What gets into the next block.
     FeeRate(Amount),
     /// What its replica has applied by now. A few times a second, so that it can free memory.
@@ -63,6 +68,8 @@ pub struct Turn {
     pub after_commit: Vec<Output>,
     /// These only pass on what a phone said to its towers.
     pub at_once: Vec<Output>,
+    /// Ask the chain for its tip, now and in a new request, and pass this back in `Input::Tip`.
+    pub read_tip: Option<u64>,
     /// The payments that `batch` ends.
     pub receipts: Vec<crate::Receipt>,
     /// Poll again by this time, even with no input.

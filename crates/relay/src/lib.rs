@@ -38,6 +38,7 @@ mod sessions;
 mod showing;
 mod splicing;
 mod table;
+mod tip;
 mod towers;
 mod trunk_life;
 mod trunks;

@@ -21,7 +21,7 @@ use crate::members::Member;
 use crate::pace::Pace;
 use crate::paged::PagedTable;
 use crate::paging::Paging;
-use crate::payments::Payment;
+use crate::payments::{Payment, Releases};
 use crate::peers::{Peer, Peers};
 use crate::sessions::Session;
 use crate::showing::Appetite;
@@ -37,6 +37,7 @@ pub struct Relay {
     pub(crate) channels: PagedTable<Tag, ChannelRecord>,
     /// What this relay's phones pay (R1).
     pub(crate) payments: PagedTable<PaymentHash, Payment>,
+    pub(crate) releases: Releases,
     /// What they are paid.
     pub(crate) mail: PagedTable<PaymentHash, Mail>,
     pub(crate) paging: Paging,
@@ -88,6 +89,7 @@ pub(crate) enum Timer {
     TowerRequest(ConnectionId, u32),
     Trunks,
     Line,
+    Tip,
 }
 
 impl Relay {
@@ -113,6 +115,7 @@ impl Relay {
             identity_key: settings.seed.identity_key(),
             channels,
             payments,
+            releases: Releases::default(),
             mail,
             paging,
             members,
@@ -177,6 +180,7 @@ impl Relay {
             }
             Input::Closed { connection } => self.forget(connection),
             Input::Chain(event) => self.on_chain_event(event),
+            Input::Tip { asked_ms, height } => self.on_tip(asked_ms, height),
             Input::FeeRate(rate) => self.chain.fee_rate = rate,
             Input::Applied(state) => self.page_out(&state),
             Input::Overloaded => self.pace.on_overload(now_ms),
@@ -233,9 +237,10 @@ impl Relay {
             match timer {
                 Timer::Session(connection) => drop(self.touched.insert(connection)),
                 Timer::TowerRequest(connection, number) => self.towers.forget(connection, number),
-                Timer::Trunks | Timer::Line => {}
+                Timer::Trunks | Timer::Line | Timer::Tip => {}
             }
         }
+        self.give_up_late_read();
         let has_backlog = self.meet_deadlines();
         let mut talkers = BTreeSet::new();
         // A payment between two of this relay's own phones goes round within the turn.
@@ -250,6 +255,7 @@ impl Relay {
         }
         self.sign_plans();
         let has_line = self.rest();
+        self.read_tip_if_wanted();
         self.finish_turn(&talkers, has_backlog || has_line)
     }
 

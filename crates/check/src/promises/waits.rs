@@ -39,16 +39,8 @@ fn check_cutoff(run: &Run, id: i64, payment: &Payment, saved: &Saved, verdict: &
     let stays = &run.phones[&payment.to].stays;
     let came_by = |t| stays.iter().any(|stay| stay.start <= t && stay.end >= payment.tapped);
     let closed_t = run.time_of(saved.cutoff.saturating_add(1));
-    if came_by(closed_t) {
-        return;
-    }
-    // A relay that is cut off from the chain cannot know that the cutoff has passed.
-    verdict.count("payments delivered past their cutoff");
-    let relay = run.payers_relay(payment, saved);
-    let spans = run.outages.spans_without(|weather| weather.relay_serves(relay));
-    let seen_t = first_clear(after(closed_t), 1, &spans).unwrap_or(Millis::MAX);
     let example = format_args!("payment {id}: no coverage by height {}", saved.cutoff);
-    verdict.require(came_by(seen_t), Kind::PaidPastCutoff, example);
+    verdict.require(came_by(closed_t), Kind::PaidPastCutoff, example);
 }
 
 impl Waits<'_> {

@@ -118,7 +118,7 @@ fn a_delivery_past_the_cutoff_is_found() {
         })
     };
     assert_eq!(with_dead(&["relay-0.0", "relay-1.0", "relay-1.1"]), [PaidPastCutoff]);
-    assert_eq!(with_dead(&["chain"]), []);
+    assert_eq!(with_dead(&["chain"]), [PaidPastCutoff]);
 }
 
 #[test]

@@ -1,17 +1,19 @@
 //! The payer's side. One replicated record decides each payment (R1).
 
 mod record;
+mod releases;
 
 use tallyfern_wire::channel::{Lock, Side};
 use tallyfern_wire::deadlines::{self, FINALITY_BLOCKS, MAX_EXPIRY_BLOCKS, is_final};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::{MAX_AMOUNT, MAX_HOLDS};
 use tallyfern_wire::peer::ToPeer;
-use tallyfern_wire::phone::{Ending, Offer, Outcome, Rejection, Release, ToPhone, Verdict};
+use tallyfern_wire::phone::{Ending, Offer, Outcome, Rejection, ToPhone, Verdict};
 use tallyfern_wire::{Amount, PaymentHash, PhoneId, Preimage, RefundToken, RelayId, Tag};
 
 pub(crate) use self::record::Payment;
 use self::record::Status;
+pub(crate) use self::releases::Releases;
 use crate::Relay;
 use crate::blocks::Due;
 use crate::closing::Settled;
@@ -182,32 +184,6 @@ impl Relay {
 
     fn payment_to(&self, relay: RelayId, hash: &PaymentHash) -> Option<&Payment> {
         self.payments.get(hash).filter(|payment| payment.payee_relay == relay)
-    }
-
-    pub(crate) fn on_release(&mut self, relay: RelayId, Release { hash, token }: Release) {
-        let held = self.payment_to(relay, &hash).filter(|payment| {
-            matches!(payment.status, Status::Held)
-                && payment.release_hash == token.hash()
-                && self.height() <= deadlines::cutoff(payment.face.expiry)
-                && self.is_fresh()
-        });
-        let is_own = relay == self.settings.id;
-        let route = held.map(|payment| payment.face).and_then(|face| match is_own {
-            true => Some((face, None)),
-            false => Some((face, Some(self.reserve_room(relay, face)?))),
-        });
-        let Some((face, trunk)) = route else {
-            return self.tell_peer(relay, ToPeer::ReleaseRefused(hash));
-        };
-        let payment = self.payments.edit(&hash).expect("it was just found");
-        (payment.status, payment.trunk) = (Status::Forwarded { sighted: None }, trunk);
-        payment.notice = None;
-        self.gauges.on_forwarded(face);
-        match trunk {
-            Some(tag) => self.wish_for(relay, tag, hash),
-            None if self.on_upstream_lock(relay, face, None) => {}
-            None => self.on_attempt_failed(hash),
-        }
     }
 
     /// The lock downstream is irrevocably gone, unpaid (R2).

@@ -191,7 +191,7 @@ impl World {
             && trail.sent.is_none_or(|it| !is_open(it) || (trail.forgetful[0] && it.stage == OutgoingStage::Queued))
     }
 
-    /// Only an outage of a relay excuses a late outcome, or a release taken past the cutoff.
+    /// Only an outage of a relay excuses a late outcome. Nothing excuses a late release.
     fn is_on_time(&self, trail: &Trail) -> bool {
         let (history, Some(sent)) = (&self.env.history, trail.sent) else { return true };
         let (expiry, [own, other]) = (sent.face.expiry, trail.relays);
@@ -200,10 +200,7 @@ impl World {
         let was_out = |relay, heights| history.chain_is_harsh || history.had_outage(relay, heights);
         match sent.stage {
             OutgoingStage::Delivered { decided } => {
-                // The relay may hear of a block a moment after the payee has sent.
-                let in_time =
-                    |height: Height| height <= cutoff + 1 || was_out(own, cutoff..=height);
-                released.is_some_and(in_time)
+                released.is_some_and(|height| height <= cutoff)
                     && (decided <= expiry || was_out(own, cutoff..=expiry))
             }
             OutgoingStage::Refunded { decided } if decided <= cutoff => {

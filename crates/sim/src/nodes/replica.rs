@@ -9,7 +9,7 @@ use tallyfern_net::{Event as LinkEvent, LinkId};
 use tallyfern_relay::{self as relay, Node, Output, Relay, Sentry, Settings};
 use tallyfern_replica::store::{MemoryStore, Store};
 use tallyfern_replica::{Event, Identity, Machine, StateView, TICK, Write};
-use tallyfern_wire::{Amount, RelayId};
+use tallyfern_wire::{Amount, Height, RelayId};
 
 use crate::{Actor, Dial, Env, Input, Party};
 
@@ -34,6 +34,12 @@ pub(crate) struct ReplicaNode {
     last_cursor: Option<Cursor>,
     fee_rate: Amount,
     started_ms: u64,
+}
+
+/// What a replica has asked of the chain. Each is answered with the tip and the fee rate.
+enum Call {
+    Broadcast,
+    Tip { asked_ms: u64 },
 }
 
 /// One spell as the leader.
@@ -184,6 +190,17 @@ impl ReplicaNode {
         }
     }
 
+    fn on_reply(&mut self, env: &mut Env, (call, answer): (Call, Option<(Height, Amount)>)) {
+        let (height, fee_rate) = answer.unzip();
+        match call {
+            Call::Broadcast => self.fee_rate = fee_rate.unwrap_or(self.fee_rate),
+            Call::Tip { asked_ms } if self.term.is_some() => {
+                self.tell_relay(env, relay::Input::Tip { asked_ms, height })
+            }
+            Call::Tip { .. } => {}
+        }
+    }
+
     fn on_link_event(&mut self, env: &mut Env, event: LinkEvent) {
         let Some(links) = self.term.as_ref().and_then(|term| term.links.as_ref()) else { return };
         let input = match event {
@@ -220,6 +237,9 @@ impl ReplicaNode {
             term.relay.handle(env.now_ms() - self.started_ms, relay::Input::Overloaded);
         }
         let turn = term.relay.poll(env.now_ms() - self.started_ms);
+        if let Some(asked_ms) = turn.read_tip {
+            env.call_chain(self.me, Call::Tip { asked_ms }, tip_and_fee_rate);
+        }
         turn.at_once.into_iter().for_each(|output| perform(env, self.me, output));
         if !turn.batch.is_empty() || !turn.after_commit.is_empty() {
             term.proposals += 1;
@@ -252,11 +272,15 @@ fn perform(env: &mut Env, me: Party, output: Output) {
     match output {
         Output::Send { connection, bytes } => env.send(connection, bytes),
         Output::Close { connection } => env.close(connection),
-        Output::Broadcast(packages) => env.call_chain(me, (), move |env| {
+        Output::Broadcast(packages) => env.call_chain(me, Call::Broadcast, move |env| {
             packages.into_iter().for_each(|package| drop(env.broadcast(me, package)));
-            env.chain.ledger.fee_rate()
+            tip_and_fee_rate(env)
         }),
     }
+}
+
+fn tip_and_fee_rate(env: &mut Env) -> (Height, Amount) {
+    (env.height(), env.chain.ledger.fee_rate())
 }
 
 impl Actor for ReplicaNode {
@@ -287,9 +311,7 @@ impl Actor for ReplicaNode {
             Input::Raft(peer, None) => self.machine.link_closed(peer),
             Input::Link(event) => return self.on_link_event(env, event),
             Input::Chain(event) => return self.on_chain_event(env, event),
-            Input::Reply(reply) => {
-                return self.fee_rate = super::reply::<(), _>(reply).1.unwrap_or(self.fee_rate);
-            }
+            Input::Reply(reply) => return self.on_reply(env, super::reply(reply)),
         }
         self.run_machine(env);
     }

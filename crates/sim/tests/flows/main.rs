@@ -2,6 +2,7 @@
 
 mod breaches;
 mod copies;
+mod cutoffs;
 mod cuts;
 mod liquidity;
 mod lives;

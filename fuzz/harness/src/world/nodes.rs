@@ -91,7 +91,11 @@ impl World {
                 relay::Output::Broadcast(packages) => self.broadcast(packages),
             }
         }
-        turn.wake_at_ms.is_some_and(|at_ms| at_ms <= self.disks.now_ms)
+        if let Some(asked_ms) = turn.read_tip {
+            let height = Some(self.disks.ledger.height());
+            self.relays[id].handle(self.disks.now_ms, relay::Input::Tip { asked_ms, height });
+        }
+        turn.read_tip.is_some() || turn.wake_at_ms.is_some_and(|at_ms| at_ms <= self.disks.now_ms)
     }
 
     fn tell_tower(&mut self, id: usize, input: tower::Input) {

@@ -1,0 +1,89 @@
+//! Taking a payee's release, and never past the cutoff (R21).
+
+use std::collections::BTreeSet;
+use std::mem::take;
+
+use tallyfern_wire::deadlines::cutoff;
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::phone::Release;
+use tallyfern_wire::{Height, PaymentHash, RelayId};
+
+use super::record::Status;
+use crate::Relay;
+
+/// Further than this from its cutoff, a release need not wait for a read of the tip.
+const NEAR_CUTOFF_BLOCKS: Height = 100;
+
+/// Nearest expiry first. Each has the right token, so there are no more than held payments.
+type Queue = BTreeSet<(Height, PaymentHash, RelayId)>;
+
+/// The releases that wait for the chain's word. A new leader has none: they are sent again.
+#[derive(Default)]
+pub(crate) struct Releases {
+    /// These came before the read that is under way was asked.
+    asked: Queue,
+    unasked: Queue,
+}
+
+impl Releases {
+    pub fn on_tip_asked(&mut self) {
+        self.asked.append(&mut self.unasked);
+    }
+}
+
+impl Relay {
+    pub(crate) fn on_release(&mut self, relay: RelayId, Release { hash, token }: Release) {
+        let is_its_own = self.payments.get(&hash).is_some_and(|it| it.release_hash == token.hash());
+        let Some(face) = self.releasable(relay, &hash).filter(|_| is_its_own) else {
+            return self.tell_peer(relay, ToPeer::ReleaseRefused(hash));
+        };
+        if self.highest_tip().is_some_and(|tip| tip + NEAR_CUTOFF_BLOCKS < cutoff(face.expiry)) {
+            return self.take_release(relay, face);
+        }
+        let waiting = (face.expiry, hash, relay);
+        if !self.releases.asked.contains(&waiting) {
+            self.releases.unasked.insert(waiting);
+            self.chain.tip.want();
+        }
+    }
+
+    /// Ends the wait of the releases that came before `tip` was asked for. A refused one's payment
+    /// stays held.
+    pub(crate) fn judge_releases(&mut self, tip: Option<Height>) {
+        let tip = tip.filter(|_| self.is_fresh());
+        for (expiry, hash, relay) in take(&mut self.releases.asked) {
+            let is_in_time = tip.is_some_and(|tip| tip <= cutoff(expiry));
+            match self.releasable(relay, &hash).filter(|_| is_in_time) {
+                Some(face) => self.take_release(relay, face),
+                None => self.tell_peer(relay, ToPeer::ReleaseRefused(hash)),
+            }
+        }
+    }
+
+    fn releasable(&self, relay: RelayId, hash: &PaymentHash) -> Option<Face> {
+        let held = self.payment_to(relay, hash).filter(|payment| payment.is_held());
+        held.map(|payment| payment.face).filter(|face| self.height() <= cutoff(face.expiry))
+    }
+
+    fn take_release(&mut self, relay: RelayId, face @ Face { hash, .. }: Face) {
+        let trunk = match self.link_to(relay) {
+            Some(None) => Some(None),
+            Some(Some(_)) => self.reserve_room(relay, face).map(Some),
+            // The link was lost while the release waited.
+            None => None,
+        };
+        let Some(trunk) = trunk else {
+            return self.tell_peer(relay, ToPeer::ReleaseRefused(hash));
+        };
+        let payment = self.payments.edit(&hash).expect("the caller has seen the payment");
+        (payment.status, payment.trunk) = (Status::Forwarded { sighted: None }, trunk);
+        payment.notice = None;
+        self.gauges.on_forwarded(face);
+        match trunk {
+            Some(tag) => self.wish_for(relay, tag, hash),
+            None if self.on_upstream_lock(relay, face, None) => {}
+            None => self.on_attempt_failed(hash),
+        }
+    }
+}

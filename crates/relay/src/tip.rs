@@ -1,0 +1,82 @@
+//! How new the relay's height is. A block or a heartbeat may have waited in a queue for any time,
+//! so only the answer to a question of the relay's own can tell (R21).
+
+use tallyfern_wire::Height;
+
+use crate::Relay;
+use crate::relay::Timer;
+
+/// The tip is read about each second. Past this, the relay's height may be old.
+const FRESH_MS: u64 = 4000;
+/// A read with no answer by then has failed.
+pub(crate) const READ_MS: u64 = 2000;
+
+/// One read is under way at a time, and is named by when it was asked.
+#[derive(Default)]
+pub(crate) struct TipReads {
+    is_wanted: bool,
+    asked_ms: Option<u64>,
+    /// An answer whose block the relay has yet to read.
+    ahead: Option<(u64, Height)>,
+    /// The relay has every block that existed at this time.
+    whole_at_ms: Option<u64>,
+}
+
+impl TipReads {
+    pub fn want(&mut self) {
+        self.is_wanted = true;
+    }
+
+    pub fn on_chain_lost(&mut self) {
+        (self.ahead, self.whole_at_ms) = (None, None);
+    }
+
+    pub fn on_height(&mut self, height: Height) {
+        let reached = self.ahead.take_if(|(_, tip)| *tip <= height);
+        self.whole_at_ms = self.whole_at_ms.max(reached.map(|(asked_ms, _)| asked_ms));
+    }
+}
+
+impl Relay {
+    /// Locks are offered only on a fresh height, or they might leave no time (R2).
+    pub(crate) fn is_fresh(&self) -> bool {
+        self.chain.tip.whole_at_ms.is_some_and(|at_ms| self.now_ms <= at_ms + FRESH_MS)
+    }
+
+    /// The highest that the chain should be by now, if the relay can tell without asking.
+    pub(crate) fn highest_tip(&self) -> Option<Height> {
+        let known = self.chain.tip.ahead.map_or(0, |(_, tip)| tip).max(self.height());
+        let unheard = FRESH_MS.div_ceil(self.settings.directory.block_ms.max(1)) as Height;
+        (self.is_fresh() && !self.chain.is_catching_up).then_some(known + unheard)
+    }
+
+    pub(crate) fn on_tip(&mut self, asked_ms: u64, tip: Option<Height>) {
+        let height = self.height();
+        if let Some(tip) = tip {
+            self.chain.tip.ahead = Some((asked_ms, tip));
+            self.chain.tip.on_height(height);
+        }
+        if self.chain.tip.asked_ms.take_if(|it| *it == asked_ms).is_some() {
+            self.judge_releases(tip);
+        }
+    }
+
+    pub(crate) fn give_up_late_read(&mut self) {
+        if let Some(asked_ms) = self.chain.tip.asked_ms
+            && self.is_due(asked_ms + READ_MS, Timer::Tip)
+        {
+            self.on_tip(asked_ms, None);
+        }
+    }
+
+    /// Last in a turn, so that one read serves all of the turn's releases.
+    pub(crate) fn read_tip_if_wanted(&mut self) {
+        let reads = &mut self.chain.tip;
+        if reads.asked_ms.is_none() && std::mem::take(&mut reads.is_wanted) {
+            reads.asked_ms = Some(self.now_ms);
+            self.turn.read_tip = reads.asked_ms;
+            self.releases.on_tip_asked();
+            self.is_due(self.now_ms + READ_MS, Timer::Tip);
+        }
+    }
+}
