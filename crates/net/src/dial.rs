@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytes::BytesMut;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tallyfern_wire::crypto::{DhKey, DhPublic};
-use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep};
 
 use crate::connection::{Connection, Session};
@@ -16,7 +15,7 @@ use crate::outbox::Ending;
 use crate::socket::{Meter, Socket};
 use crate::standby::stand_by;
 use crate::timers::patiently;
-use crate::{CloseCause, Event, Limits, LinkId, MAX_HELLO_BYTES, Switchboard};
+use crate::{CloseCause, Event, Limits, LinkId, MAX_HELLO_BYTES, Switchboard, names};
 
 /// While a hung leader keeps a dial waiting, a follower that turned it away may be elected.
 const ASK_AGAIN_PAUSE: Duration = Duration::from_millis(250);
@@ -162,7 +161,7 @@ async fn ask(
     meter: &Arc<Meter>,
 ) -> Result<(Socket, BytesMut), CloseCause> {
     let exchange = async {
-        let stream = TcpStream::connect(address).await.map_err(|error| match error.kind() {
+        let stream = names::connect(address).await.map_err(|error| match error.kind() {
             std::io::ErrorKind::ConnectionReset => CloseCause::PeerClosed,
             _ => CloseCause::Unreachable { address: address.into(), reason: error.to_string() },
         })?;

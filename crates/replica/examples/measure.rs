@@ -5,12 +5,12 @@
 //! `... -- state KEYS` times a restart, a scan, a failover and a snapshot. Linux only.
 
 use std::collections::VecDeque;
-use std::net::TcpListener;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rand::{Rng, RngCore};
+use tallyfern_net::{Reservations, own_loopback};
 use tallyfern_replica::{Batch, Config, Event, Replica, StateView};
 use tallyfern_wire::crypto::Secret;
 use tokio::sync::mpsc::Receiver;
@@ -40,9 +40,8 @@ async fn start(config: Config) -> Result<Member> {
 }
 
 async fn start_group(folder: &Path) -> Result<Vec<Member>> {
-    let free = |socket: std::io::Result<TcpListener>| Ok(socket?.local_addr()?.to_string());
-    let sockets = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0"));
-    let addresses = sockets.into_iter().map(free).collect::<Result<Vec<_>>>()?;
+    let address = |_| Ok(Reservations::default().any_on(own_loopback())?.to_string());
+    let addresses = (0..3).map(address).collect::<Result<Vec<_>>>()?;
     let (key, mut members) = (Secret::random(), Vec::new());
     for index in 0..3 {
         let data_dir = folder.join(index.to_string());

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use bitcoin::{OutPoint, Transaction};
 use serde::de::DeserializeOwned;
+use tallyfern_net::names;
 use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::{Secret, VerifyKey};
 use tallyfern_wire::deadlines::MAX_HEIGHT;
 use tallyfern_wire::{Amount, Height, codec};
-use tokio::net::TcpStream;
 use tokio::sync::{Mutex, Semaphore, mpsc};
 
 pub use control::ChainControl;
@@ -181,7 +181,7 @@ fn check_height(height: Height) -> Result<(), Refusal> {
 }
 
 async fn connect(address: &str, service: &Service) -> io::Result<Link> {
-    let greeted = async { Link::greet(TcpStream::connect(address).await?, service).await };
+    let greeted = async { Link::greet(names::connect(address).await?, service).await };
     tokio::time::timeout(CONNECT_TIMEOUT, greeted).await?
 }
 

@@ -26,7 +26,8 @@ struct Chain {
 /// Blocks come only when a test mines them.
 fn config(folder: &TempDir) -> Config {
     let control = Some("127.0.0.1:0".into());
-    Config { control, block_ms: 3_600_000, ..Config::new("127.0.0.1:0", folder.path()) }
+    let listen = format!("{}:0", tallyfern_net::own_loopback());
+    Config { control, block_ms: 3_600_000, ..Config::new(listen, folder.path()) }
 }
 
 impl Chain {

@@ -1,11 +1,10 @@
 //! Wallets and clusters that are stopped at bad moments.
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
-use tallyfern_lab::cluster::Cluster;
 
 use crate::rig::{SMALL_CLUSTER, Shell, assert_all_end, command_line, eventually};
 
@@ -19,8 +18,10 @@ async fn a_restarted_cluster_keeps_what_it_held_and_takes_what_was_queued_meanwh
     let nodes = up.children();
     assert!(up.stop(Signal::TERM).success());
     assert_all_end(&nodes);
-    // Keeps other tests off the cluster's ports while it is down.
-    let _ports = Cluster::open(&shell.path("tallyfern-data"), "never started".as_ref()).unwrap();
+    // Another program gets the numbers of its ports meanwhile, unless one has them already.
+    let port_of = |address: &String| address.parse::<SocketAddr>().unwrap().port();
+    let ports = Vec::from_iter(shell.directory().towers.iter().map(|it| port_of(&it.address)));
+    let _strangers = Vec::from_iter(ports.iter().map(|&it| TcpListener::bind(("127.0.0.1", it))));
 
     let queued = shell.ok(&format!("wallet pay -w alice {bob} 20"));
     assert!(queued.contains("in the outbox") && queued.contains("no answer from relay-0"));

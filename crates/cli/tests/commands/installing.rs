@@ -5,6 +5,8 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use tallyfern_net::own_loopback;
+
 use crate::rig::Shell;
 
 const HOSTS: &str = "\u{feff}# ours\r\nA.example 10.0.0.1\r\n\r\nb.example\t10.0.0.2 # rack 2\r\nc.example\r\nd.example\r\n";
@@ -101,31 +103,32 @@ eval "$(printf %s "$2" | sed "s|/opt/tallyfern|$here/$host|g; s|/etc/systemd/sys
 #[test]
 fn installing_gives_a_host_its_nodes_and_takes_away_one_that_has_moved() {
     let shell = Shell::new();
-    fs::write(shell.path("hosts.txt"), "127.0.0.2\n127.0.0.3\n127.0.0.4\n127.0.0.5\n").unwrap();
+    let hosts = [0, 1, 2, 3].map(|_| own_loopback().to_string());
+    let (host, on_host) = (&hosts[2], |name: &str| shell.path(&hosts[2]).join(name));
+    fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
     fs::write(shell.path("remote.sh"), REMOTE_SHELL).unwrap();
     shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
     fs::write(shell.path("tallyfern-data/settings.toml"), "[tower]\nmax_disk_mib = 77").unwrap();
     let apply = |names: &str| {
         shell.fails(&format!("deploy apply {names} --ssh 'sh remote.sh'"), 1, "exit status: 9")
     };
-    apply("127.0.0.4");
-    let config = shell.path("127.0.0.4/config/tower-0.toml");
+    apply(host);
+    let config = on_host("config/tower-0.toml");
     assert_eq!(tallyfern_tower::Config::read(&config).unwrap().max_disk_mib.unwrap().get(), 77);
     assert_eq!(config.metadata().unwrap().permissions().mode() & 0o777, 0o600);
-    assert!(shell.path("127.0.0.4/units/tallyfern-tower-0.service").exists());
-    assert!(!shell.path("127.0.0.2").exists());
+    assert!(on_host("units/tallyfern-tower-0.service").exists());
+    assert!(!shell.path(&hosts[0]).exists());
 
     // A tower that the deployment no longer has here.
     for name in ["config/tower-0.toml", "systemd/tallyfern-tower-0.service"] {
         let other = name.replace("tower-0", "tower-7");
-        fs::rename(
-            shell.path(&format!("127.0.0.4/{name}")),
-            shell.path(&format!("127.0.0.4/{other}")),
-        )
-        .unwrap();
+        fs::rename(on_host(name), on_host(&other)).unwrap();
     }
-    apply("127.0.0.4");
-    assert!(config.exists() && !shell.path("127.0.0.4/config/tower-7.toml").exists());
+    apply(host);
+    assert!(config.exists() && !on_host("config/tower-7.toml").exists());
     let done = fs::read_to_string(shell.path("done.log")).unwrap();
-    assert!(done.contains("127.0.0.4 stop tallyfern-tower-7.service\n127.0.0.4 disable"), "{done}");
+    assert!(
+        done.contains(&format!("{host} stop tallyfern-tower-7.service\n{host} disable")),
+        "{done}"
+    );
 }

@@ -2,6 +2,7 @@
 //! their story.
 
 use std::fs;
+use std::net::SocketAddrV4;
 use std::path::Path;
 use std::process::Command;
 
@@ -10,11 +11,11 @@ use serde_json::Value;
 use tallyfern_channel::Channel;
 use tallyfern_lab::cluster::Cluster;
 use tallyfern_lab::thief::Loot;
+use tallyfern_net::Reservations;
 use tallyfern_wallet::phone::{Key, Store};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::sha256;
 use tallyfern_wire::{RelayId, codec};
-use tokio::net::TcpSocket;
 
 use crate::rig::{KEY, Shell, eventually};
 
@@ -23,7 +24,7 @@ const PENALTY_WINDOW: u32 = 600;
 /// A release's network, moved to ports that are free here.
 struct Network {
     shell: Shell,
-    _ports: Vec<TcpSocket>,
+    _ports: Reservations,
 }
 
 fn releases() -> impl Iterator<Item = Network> {
@@ -47,11 +48,12 @@ impl Network {
 
         let plan = shell.path("tallyfern-data/cluster.toml");
         let text = fs::read_to_string(&plan).unwrap();
-        let old: Vec<_> = text.split('"').filter(|it| it.starts_with("127.0.0.1:")).collect();
-        let is_fresh = |port: &TcpSocket| !old.contains(&&*address(port));
-        let ports: Vec<_> =
-            std::iter::repeat_with(reserve).filter(is_fresh).take(old.len()).collect();
-        let moves: Vec<_> = old.into_iter().zip(ports.iter().map(address)).collect();
+        let old: Vec<_> = text.split('"').filter(|it| it.starts_with("127.")).collect();
+        let (mut ports, host) =
+            (Reservations::default(), *old[0].parse::<SocketAddrV4>().unwrap().ip());
+        let reserved = std::iter::repeat_with(|| ports.any_on(host).unwrap().to_string());
+        let fresh = reserved.filter(|it| !old.contains(&&**it));
+        let moves: Vec<_> = old.iter().copied().zip(fresh).collect();
         let files = |name| fs::read_dir(shell.path(name)).unwrap().map(|it| it.unwrap().path());
         for file in files("tallyfern-data/config").chain([plan]) {
             fs::write(&file, moved(fs::read(&file).unwrap(), &moves)).unwrap();
@@ -97,17 +99,6 @@ impl Network {
         let penalty = self.shell.first_tx(offered_at + PENALTY_WINDOW, takes_vault).await;
         assert!(penalty.is_some(), "the breach went unpunished");
     }
-}
-
-/// Bound but not listening, so that only a node of this test can take the port.
-fn reserve() -> TcpSocket {
-    let socket = TcpSocket::new_v4().unwrap();
-    socket.set_reuseaddr(true).and_then(|()| socket.bind(([127, 0, 0, 1], 0).into())).unwrap();
-    socket
-}
-
-fn address(socket: &TcpSocket) -> String {
-    socket.local_addr().unwrap().to_string()
 }
 
 /// The ports that the system hands out all have five digits, so no length changes.

@@ -2,12 +2,13 @@
 
 use std::process::Command;
 
-use crate::rig::Shell;
+use crate::rig::{Hosts, Shell};
 
-const HOSTS: [&str; 3] = ["127.0.0.2", "127.0.0.3", "127.0.0.4"];
-
-fn plan(shell: &Shell) {
-    shell.ok(&format!("remote plan script --out run --first-port 0 --hosts {}", HOSTS.join(",")));
+fn plan(shell: &Shell) -> [String; 3] {
+    let own = Hosts::new();
+    let hosts = [0, 1, 2].map(|number| own.get(number));
+    shell.ok(&format!("remote plan script --out run --first-port 0 --hosts {}", hosts.join(",")));
+    hosts
 }
 
 #[test]
@@ -22,7 +23,7 @@ fn a_run_drives_nodes_and_fleets_that_were_started_elsewhere_through_a_replaced_
         {"t": 2000, "op": "breach", "relay": 0, "channels": 1}
         {"t": 3000, "op": "end"}"#,
     );
-    plan(&machines);
+    let hosts = plan(&machines);
     for name in ["a", "b", "c", "new-c", "phones", "other"] {
         let mut copy = Command::new("cp");
         assert!(
@@ -34,7 +35,7 @@ fn a_run_drives_nodes_and_fleets_that_were_started_elsewhere_through_a_replaced_
         );
     }
     let host =
-        |dir: &str, place: usize| machines.start(&format!("remote host {dir} {}", HOSTS[place]));
+        |dir: &str, place: usize| machines.start(&format!("remote host {dir} {}", hosts[place]));
     let (_a, _b, c) = (host("a", 0), host("b", 1), host("c", 2));
 
     let mut run = machines.start_with_progress("remote run run --listen 127.0.0.1:0 --fleets 2");
@@ -48,10 +49,10 @@ fn a_run_drives_nodes_and_fleets_that_were_started_elsewhere_through_a_replaced_
 
     run.read_until("breach of 1 channels");
     drop(c);
-    machines.ok("remote note run kill 127.0.0.4");
+    machines.ok(&format!("remote note run kill {}", hosts[2]));
     // The dead machine's nodes may hold their ports for a moment yet, and are then started again.
     let _c = host("new-c", 2);
-    machines.ok("remote note run start 127.0.0.4 --empty");
+    machines.ok(&format!("remote note run start {} --empty", hosts[2]));
     run.succeeds();
     fleets.into_iter().for_each(|fleet| fleet.succeeds());
 

@@ -267,16 +267,30 @@ pub fn assert_all_end(processes: &[i32]) {
 }
 
 /// A deployment on four loopback hosts. Its nodes are stopped when it is dropped.
-pub struct Rehearsal(Shell, [u8; 2]);
+pub struct Rehearsal(Shell, Hosts);
+
+/// Loopback addresses that no other test has, as nothing keeps a port for a node that is down.
+pub struct Hosts([u8; 4]);
+
+impl Hosts {
+    pub fn new() -> Self {
+        Self(tallyfern_net::own_loopback().octets())
+    }
+
+    /// The last byte differs by `number`.
+    pub fn get(&self, number: u8) -> String {
+        let [_, a, b, c] = self.0;
+        format!("127.{a}.{b}.{}", c - number)
+    }
+}
 
 impl Rehearsal {
-    /// Each has addresses of its own, as nothing keeps a port for a node that is down.
     pub fn host(&self, number: u8) -> String {
-        format!("127.{}.{}.{number}", self.1[0].max(1), self.1[1])
+        self.1.get(number)
     }
 
     pub fn start(options: &str) -> Self {
-        let shell = Self(Shell::new(), rand::random());
+        let shell = Self(Shell::new(), Hosts::new());
         std::fs::write(shell.path("hosts.txt"), [2, 3, 4, 5].map(|it| shell.host(it)).join("\n"))
             .unwrap();
         shell.ok(&format!("deploy init hosts.txt --key signing.key --rehearsal {options}"));

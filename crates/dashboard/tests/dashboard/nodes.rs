@@ -10,9 +10,9 @@ use tallyfern_admin::{
     Network, RelayStatus, Role, Server, Source, Tally, serve,
 };
 use tallyfern_dashboard::Dashboard;
+use tallyfern_net::own_loopback;
 use tallyfern_wire::{GroupId, RelayId, directory};
 use tempfile::TempDir;
-use tokio::net::TcpSocket;
 use tokio::runtime::Runtime;
 
 pub const HOSTILE_TEXT: &str = "<b>bold</b><img src=x onerror=\"alert('&amp;')\">";
@@ -37,8 +37,6 @@ impl Source for Script {
 
 pub struct Nodes {
     running: BTreeMap<String, (Script, Server)>,
-    /// Kept, so that no other program gets them while the dashboard still asks.
-    dead_ports: Vec<TcpSocket>,
     network: Network,
     runtime: Runtime,
     _data_dir: TempDir,
@@ -51,8 +49,11 @@ impl Nodes {
         let mut running = BTreeMap::new();
         let mut start = |name: String, role| {
             let script = Script(Arc::new(Mutex::new(Some(role))));
-            let server =
-                runtime.block_on(serve(Config::default(), data_dir.path(), script.clone()));
+            let server = runtime.block_on(serve(
+                Config { listen: (own_loopback(), 0).into(), token: None },
+                data_dir.path(),
+                script.clone(),
+            ));
             let server = server.unwrap();
             let endpoint = Endpoint::At(server.access.clone());
             running.insert(name.clone(), (script, server));
@@ -70,7 +71,7 @@ impl Nodes {
             (GroupId(group), ids.map(|id| start(format!("tower-{id}"), tower(id))).collect())
         });
         let network = Network { chain, relays, groups: groups.collect() };
-        Self { running, dead_ports: Vec::new(), network, runtime, _data_dir: data_dir }
+        Self { running, network, runtime, _data_dir: data_dir }
     }
 
     pub fn dashboard(&self) -> Dashboard {
@@ -84,11 +85,7 @@ impl Nodes {
 
     pub fn stop(&mut self, name: &str) {
         let (_, server) = self.running.remove(name).unwrap();
-        let (address, port) =
-            (server.access.address.parse().unwrap(), TcpSocket::new_v4().unwrap());
         self.runtime.block_on(server.stop());
-        port.set_reuseaddr(true).and_then(|()| port.bind(address)).unwrap();
-        self.dead_ports.push(port);
     }
 
     pub fn fail(&self, name: &str) {

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, ensure};
+use tallyfern_net::Reservations;
 
 use super::Shape;
 use super::plan::Addresses;
-use super::ports::Reservations;
 use crate::script::Node;
 
 pub struct Hosts {
@@ -42,8 +42,8 @@ impl Hosts {
     }
 
     /// A port can be free on one loopback address, and taken on another.
-    pub(super) fn free_port_of(host: &str) -> SocketAddr {
-        (host.parse().ok().filter(Ipv4Addr::is_loopback).unwrap_or(Ipv4Addr::LOCALHOST), 0).into()
+    pub(super) fn loopback_of(host: &str) -> Ipv4Addr {
+        host.parse().ok().filter(Ipv4Addr::is_loopback).unwrap_or(Ipv4Addr::LOCALHOST)
     }
 
     /// In the order of [`Shape::nodes`]. Hosts take turns, so neighbours never share one: the
@@ -67,7 +67,7 @@ impl Hosts {
             };
             let mut address = || -> anyhow::Result<SocketAddr> {
                 let port = match self.first_port {
-                    0 => free.take(Self::free_port_of(host))?.port(),
+                    0 => free.any_on(Self::loopback_of(host))?.port(),
                     _ => ports.next().context("the ports run past 65535")?,
                 };
                 Ok(Self::listen_on(host, port))

@@ -7,7 +7,6 @@ mod folder;
 mod funds;
 mod hosts;
 mod plan;
-mod ports;
 mod probe;
 mod processes;
 mod proxy;
@@ -23,6 +22,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use tallyfern_chain::{ChainClient, ChainControl};
+use tallyfern_net::Reservations;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::directory::Directory;
 use tokio::time::{sleep, timeout};
@@ -37,7 +37,6 @@ pub use shape::Shape;
 pub use usage::Usage;
 
 use self::plan::Plan;
-use self::ports::Reservations;
 use self::processes::Processes;
 use self::proxy::Proxies;
 use crate::script::{Disk, Node};

@@ -1,14 +1,14 @@
 //! A cluster's nodes and their addresses.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use tallyfern_net::{Reservations, own_loopback};
 use tallyfern_wire::config::read_toml;
 use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, TowerEntry};
 
-use super::ports::Reservations;
 use super::roster::Change;
 use super::{Hosts, Shape, Stage};
 use crate::script::Node;
@@ -43,10 +43,11 @@ pub(super) struct Addresses {
 
 impl Plan {
     pub fn new(shape: Shape, ports: &mut Reservations) -> anyhow::Result<Self> {
-        let mut addresses = Vec::new();
+        let (mut addresses, host) = (Vec::new(), own_loopback());
+        let mut any = || ports.any_on(host);
         for node in shape.nodes() {
-            let private = (!matches!(node, Node::Tower(_))).then(|| ports.any()).transpose()?;
-            addresses.push(Addresses { host: None, public: ports.any()?, private, admin: None });
+            let private = (!matches!(node, Node::Tower(_))).then(&mut any).transpose()?;
+            addresses.push(Addresses { host: None, public: any()?, private, admin: None });
         }
         Ok(Self { version: PLAN_VERSION, shape, addresses, changes: Vec::new() })
     }
@@ -73,6 +74,22 @@ impl Plan {
             "the addresses do not match the nodes"
         );
         Ok(())
+    }
+
+    /// One that is free on this machine, and that no node has, whether or not it runs.
+    pub fn free_port_on(&self, host: Ipv4Addr, held: &mut Reservations) -> anyhow::Result<u16> {
+        loop {
+            let port = held.any_on(host)?.port();
+            if self.ports().all(|taken| taken != port) {
+                return Ok(port);
+            }
+        }
+    }
+
+    pub fn ports(&self) -> impl Iterator<Item = u16> {
+        let addresses =
+            self.addresses.iter().flat_map(|at| [Some(at.public), at.private, at.admin]);
+        addresses.flatten().map(|address| address.port())
     }
 
     /// Where the node listens.

@@ -6,13 +6,13 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfern_admin::Network;
+use tallyfern_net::Reservations;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::directory::RelayStatus;
 
 use super::deployment::Deployment;
 use super::plan::{Addresses, Plan};
-use super::ports::Reservations;
 use super::{Folder, Hosts};
 use crate::script::{Node, World};
 
@@ -119,8 +119,11 @@ impl Roster {
         let mut ports = Reservations::default();
         if self.plan.host(Node::Chain).is_none() {
             ensure!(places.is_empty(), "this cluster is on one machine, so leave --at out");
+            let host = Hosts::loopback_of(&self.plan.public(Node::Chain).ip().to_string());
             for _ in 0..replicas {
-                let (public, private) = (ports.any()?, Some(ports.any()?));
+                let mut any =
+                    || anyhow::Ok((host, self.plan.free_port_on(host, &mut ports)?).into());
+                let (public, private) = (any()?, Some(any()?));
                 self.plan.addresses.push(Addresses { host: None, public, private, admin: None });
             }
         } else {

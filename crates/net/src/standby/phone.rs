@@ -9,14 +9,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tokio::net::{UdpSocket, lookup_host};
+use tokio::net::UdpSocket;
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
 
 use super::{DATAGRAM_BYTES, Kind, RENEW_EVERY, Token};
 use crate::connection::Connection;
 use crate::outbox::{Ending, Outbox};
-use crate::{CloseCause, Switchboard};
+use crate::{CloseCause, Switchboard, names};
 
 /// A short visit sends nothing. Until then the owner's own timeouts are short.
 const ENLIST_AFTER: Duration = Duration::from_secs(1);
@@ -64,7 +64,7 @@ pub async fn stand_by(connection: &Connection, others: Vec<String>) -> Infallibl
 }
 
 async fn keep_token_at(connection: &Connection, address: String) -> Option<Infallible> {
-    let server = Box::pin(lookup_host(address)).await.ok()?.next()?;
+    let server = Box::pin(names::resolve(&address)).await.ok()?;
     let board = &connection.switchboard;
     let socket =
         board.post().sockets[usize::from(server.is_ipv6())].get_or_try_init(|| open(board, server));

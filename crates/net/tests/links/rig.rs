@@ -42,8 +42,12 @@ impl Node {
     }
 
     pub async fn server(limits: Limits) -> Self {
+        Self::server_at("127.0.0.1:0", limits).await
+    }
+
+    pub async fn server_at(address: &str, limits: Limits) -> Self {
         let node = Self::client();
-        let bound = node.board.listen("127.0.0.1:0", key(SERVER), move |_| Some(limits)).await;
+        let bound = node.board.listen(address, key(SERVER), move |_| Some(limits)).await;
         Self { address: bound.unwrap().to_string(), ..node }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallyfern_net::{CloseCause, ConnectionId, Limits};
+use tallyfern_net::{CloseCause, ConnectionId, Limits, own_loopback};
 use tallyfern_wire::limits::PROTOCOL_VERSION;
 use tokio::net::UdpSocket;
 
@@ -19,13 +19,11 @@ fn datagram(kind: u8, token: &[u8]) -> Vec<u8> {
 
 /// A follower, and the UDP port of its address.
 async fn follower() -> (Node, UdpSocket) {
-    loop {
-        let node = Node::server(Limits::phones()).await;
-        node.board.set_accepting(false);
-        if let Ok(port) = UdpSocket::bind(&node.address).await {
-            return (node, port);
-        }
-    }
+    // Phones' UDP sockets hold a port on every address, but the system gives them none this low.
+    let node = Node::server_at(&format!("{}:17000", own_loopback()), Limits::phones()).await;
+    node.board.set_accepting(false);
+    let port = UdpSocket::bind(&node.address).await.unwrap();
+    (node, port)
 }
 
 fn announce(node: &Node) {

@@ -8,7 +8,7 @@ use tallyfern_replica::store::{DiskStore, Store};
 use tallyfern_replica::{Batch, Config, Error, Replica};
 use tallyfern_wire::crypto::Secret;
 
-use crate::group::{Group, free_addresses, put};
+use crate::group::{Group, own_addresses, put};
 
 async fn refusal(config: Config) -> Error {
     Replica::start(config).await.err().expect("the start should be refused")
@@ -39,7 +39,7 @@ async fn a_folder_in_use_or_of_another_replica_is_refused() {
     group.stop(0);
     let other_group = Config { key: Secret([8; 32]), ..config.clone() };
     assert!(matches!(refusal(other_group).await, Error::Foreign(_)));
-    let other_size = Config { addresses: free_addresses(3), ..config };
+    let other_size = Config { addresses: own_addresses(3), ..config };
     assert!(matches!(refusal(other_size).await, Error::Foreign(_)));
     group.start_all().await;
 
@@ -53,7 +53,7 @@ async fn a_folder_in_use_or_of_another_replica_is_refused() {
 #[tokio::test]
 async fn a_bad_size_index_or_address_is_refused() {
     let config = Group::stopped(3).config(0);
-    let two = Config { addresses: free_addresses(2), ..config.clone() };
+    let two = Config { addresses: own_addresses(2), ..config.clone() };
     assert!(matches!(refusal(two).await, Error::Config(_)));
     assert!(matches!(refusal(Config { index: 3, ..config }).await, Error::Config(_)));
     let group = Group::stopped(3);

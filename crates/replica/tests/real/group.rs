@@ -1,12 +1,12 @@
 //! A group on loopback sockets and temporary folders.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use tallyfern_net::{Reservations, own_loopback};
 use tallyfern_replica::store::Store;
 use tallyfern_replica::{Batch, Config, Event, Replica, StateView};
 use tallyfern_wire::crypto::Secret;
@@ -29,9 +29,10 @@ pub struct Group {
     pub expected: Contents,
 }
 
-pub fn free_addresses(count: usize) -> Vec<String> {
-    let sockets: Vec<_> = (0..count).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
-    sockets.iter().map(|socket| socket.local_addr().unwrap().to_string()).collect()
+/// Each on a loopback address of its own, where nothing else takes its port while it is unused.
+pub fn own_addresses(count: usize) -> Vec<String> {
+    let address = |_| Reservations::default().any_on(own_loopback()).unwrap().to_string();
+    (0..count).map(address).collect()
 }
 
 pub fn contents(state: &StateView) -> Contents {
@@ -61,7 +62,7 @@ impl Group {
         Self {
             running: BTreeMap::new(),
             folder: tempfile::tempdir().unwrap(),
-            addresses: free_addresses(size),
+            addresses: own_addresses(size),
             leader: 0,
             term: 0,
             sequence: 0,

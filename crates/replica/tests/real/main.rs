@@ -4,7 +4,7 @@ mod folders;
 mod group;
 mod slow_disks;
 
-use group::{Group, copy_folder, free_addresses, put};
+use group::{Group, copy_folder, own_addresses, put};
 use tallyfern_replica::{Batch, Config, Event, MAX_KEY_BYTES, MAX_VALUE_BYTES, Replica};
 use tallyfern_wire::crypto::Secret;
 
@@ -81,7 +81,7 @@ async fn an_empty_replacement_at_a_new_address_copies_the_state_while_the_leader
     group.catch_up(replaced).await;
     group.stop(replaced);
     std::fs::remove_dir_all(group.path(replaced)).unwrap();
-    group.addresses[replaced] = free_addresses(1).remove(0);
+    group.addresses[replaced] = own_addresses(1).remove(0);
     group.start(replaced).await;
     for key in 0..100 {
         group.commit([put(key, 10)]).await;

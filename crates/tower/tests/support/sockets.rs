@@ -8,14 +8,13 @@ use std::time::Duration;
 
 use bitcoin::Transaction;
 use tallyfern_chain::{ChainClient, ChainControl};
-use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard};
+use tallyfern_net::{ConnectionId, Dial, Event, Limits, Reservations, Switchboard, own_loopback};
 use tallyfern_tower::{Config, Stats};
 use tallyfern_wire::TowerId;
 use tallyfern_wire::envelope::Finding;
 use tallyfern_wire::frame::{self, Frames};
 use tallyfern_wire::tower::FromTower;
 use tempfile::TempDir;
-use tokio::net::TcpSocket;
 use tokio::process::{Child, Command};
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{sleep, timeout};
@@ -63,7 +62,7 @@ pub struct Site {
     pub penalty_window: u16,
     _server: tallyfern_chain::Server,
     /// Bound, so that a tower's port stays its own while it is dead.
-    _ports: Vec<TcpSocket>,
+    _ports: Reservations,
     _folder: TempDir,
 }
 
@@ -73,15 +72,9 @@ impl Site {
         let mut config = tallyfern_chain::Config::new("127.0.0.1:0", folder.path().join("chain"));
         (config.control, config.block_ms) = (Some("127.0.0.1:0".into()), 24 * 60 * 60 * 1000);
         let server = tallyfern_chain::Server::start(config).await.unwrap();
-        let reserve_port = |_| {
-            let socket = TcpSocket::new_v4().unwrap();
-            socket.set_reuseaddr(true).unwrap();
-            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
-            socket
-        };
-        let ports: Vec<_> = (0..towers).map(reserve_port).collect();
-        let addresses: Vec<_> =
-            ports.iter().map(|it| it.local_addr().unwrap().to_string()).collect();
+        let (mut ports, host) = (Reservations::default(), own_loopback());
+        let addresses =
+            Vec::from_iter((0..towers).map(|_| ports.any_on(host).unwrap().to_string()));
         let (chain, file) = (server.address().to_string(), folder.path().join("directory.toml"));
         let authority = seed("authority", 0).identity_key();
         let signed = directory(&chain, &addresses, penalty_window).signed_toml(&authority);

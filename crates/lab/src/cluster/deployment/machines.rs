@@ -6,11 +6,11 @@ use std::str::FromStr;
 
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
+use tallyfern_net::Reservations;
 
 use super::{Site, State};
 use crate::cluster::Hosts;
 use crate::cluster::plan::Addresses;
-use crate::cluster::ports::Reservations;
 use crate::script::Node;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,23 +116,11 @@ impl State {
 
     /// No two nodes have a port in common, so one machine can tunnel to them all.
     pub(super) fn next_port(&self, host: &str) -> anyhow::Result<u16> {
-        let addresses =
-            self.plan.addresses.iter().flat_map(|at| [Some(at.public), at.private, at.admin]);
-        let taken: Vec<_> = addresses.flatten().map(|address| address.port()).collect();
-        if self.site.first_port > 0 {
-            return taken
-                .iter()
-                .max()
-                .and_then(|port| port.checked_add(1))
-                .context("the ports run past 65535");
+        if self.site.first_port == 0 {
+            return self.plan.free_port_on(Hosts::loopback_of(host), &mut Reservations::default());
         }
-        let mut free = Reservations::default();
-        loop {
-            let port = free.take(Hosts::free_port_of(host))?.port();
-            if !taken.contains(&port) {
-                return Ok(port);
-            }
-        }
+        let last = self.plan.ports().max();
+        last.and_then(|port| port.checked_add(1)).context("the ports run past 65535")
     }
 
     /// Puts the node's Raft and admin ports on its host's private address.
