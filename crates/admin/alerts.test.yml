@@ -15,6 +15,7 @@ tests:
       - {series: 'tallyfern_lock_blocks_left', values: 40 stale}
       - {series: 'tallyfern_payments_refunded_in_doubt_total', values: 0x33}
       - {series: 'tallyfern_own_breaches', values: 0x33}
+      - {series: 'tallyfern_old_disks{relay="r"}', values: 0x33}
       - {series: 'tallyfern_short_of_funds{node="a"}', values: 1x33}
       - {series: 'tallyfern_winding_down{node="a"}', values: 1x33}
     promql_expr_test:
@@ -34,6 +35,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="ChainLag"}', value: 2}
           - {labels: '{alertname="ChainStalled"}', value: 1}
+
+  - name: a relay whose disks were put back from a backup
+    interval: 10s
+    input_series:
+      - {series: 'tallyfern_old_disks{relay="r", node="a"}', values: 0 1x5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20s
+        exp_samples:
+          - {labels: '{alertname="RelayWithOldDisks"}', value: 1}
 
   - name: a relay with one replica down
     interval: 10s

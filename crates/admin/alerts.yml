@@ -40,6 +40,13 @@ groups:
           summary: "{{ $labels.relay }} does not serve."
           action: Bring all of its replicas up. Replace one that is gone with an empty one.
 
+      - alert: RelayWithOldDisks
+        expr: max by (relay) (tallyfern_old_disks) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.relay }} has lost its latest records, and serves nobody."
+          action: Put its latest disks back. If they are gone, run `tallyfern deploy abandon`.
+
       - alert: RelayWithoutSlack
         expr: >
           sum by (relay) (tallyfern_replica_ready{members="3"}) < 3

@@ -19,6 +19,14 @@ impl TowerStatus {
 impl Status {
     /// Empty if it is healthy.
     pub fn problems(&self) -> Vec<&'static str> {
+        let leader = if let Role::Relay(relay) = &self.role { relay.leader.as_ref() } else { None };
+        let is_old = leader.is_some_and(|leader| leader.old_disks.is_some());
+        [self.own_problems(), Vec::from_iter(is_old.then_some("has old disks, and serves nobody"))]
+            .concat()
+    }
+
+    /// Without old disks, which are the whole relay's problem and must not keep it from a restart.
+    pub(crate) fn own_problems(&self) -> Vec<&'static str> {
         let checks = match &self.role {
             Role::Chain(chain) => vec![(chain.block_ms.is_none(), "is not mining")],
             Role::Tower(tower) => vec![
@@ -33,6 +41,10 @@ impl Status {
                 (
                     relay.leader.as_ref().is_some_and(|leader| !leader.is_fresh),
                     "does not have the chain's tip",
+                ),
+                (
+                    relay.leader.as_ref().is_some_and(|leader| leader.is_unconfirmed),
+                    "has reached no tower or relay to ask whether its disks are old",
                 ),
             ],
         };

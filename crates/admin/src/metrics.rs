@@ -97,7 +97,8 @@ impl Page<'_> {
         self.gauges(&[
             ("chain_fresh", "1 if it had the tip a moment ago.", leader.is_fresh.into()),
             ("replicas_in_step", "Those that take its log.", leader.replicas_in_step as u64),
-            ("winding_down", "1 if it is draining or retired.", leader.remains.is_some().into()),
+            ("winding_down", "1 if it is on its way out.", leader.remains.is_some().into()),
+            ("old_disks", "1 if it knows that all are old.", leader.old_disks.is_some().into()),
             ("phones_online", "Connected now.", leader.phones_online),
             ("channels", "With phones and relays, closing ones too.", leader.channels),
             ("mailbox_letters", "Payments to its phones.", leader.mailbox_letters),

@@ -121,7 +121,7 @@ impl Report {
     /// Empty if it answers, is healthy and keeps up with the chain.
     pub fn problems(&self) -> Vec<String> {
         let silence = self.error.iter().map(|error| format!("does not answer ({error})"));
-        let own = self.status.iter().flat_map(Status::problems).map(String::from);
+        let own = self.status.iter().flat_map(Status::own_problems).map(String::from);
         let lag = self.lag_blocks.filter(|&lag| lag > self.usual_lag_blocks);
         let lag = lag.map(|lag| format!("is {lag} blocks behind the chain"));
         silence.chain(own).chain(lag).map(|problem| format!("{} {problem}", self.node)).collect()
@@ -148,6 +148,13 @@ impl RelayView {
         let Some(leader) = self.leader_status() else {
             return vec![format!("{} has no leader that answers", self.id)];
         };
+        if let Some(proof) = &leader.old_disks {
+            let advice = "Put its latest disks back, or abandon it";
+            return vec![format!(
+                "{} has old disks, and serves nobody: {proof}. {advice}",
+                self.id
+            )];
+        }
         let is_overdue = |blocks_left| blocks_left < deadlines::MIN_EXPIRY_BLOCKS / 2;
         let cut_off = leader.peers.iter().filter(|peer| !peer.is_linked && peer.owed > 0);
         let cut_off =

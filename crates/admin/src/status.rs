@@ -126,8 +126,14 @@ pub struct LeaderStatus {
     pub breaches: Breaches,
     /// Old states of its own.
     pub own_breaches: Breaches,
-    /// While it is draining or retired.
+    /// While it is draining, retired or abandoned.
     pub remains: Option<Remains>,
+    /// How it knows that all its disks are old. It then serves nobody.
+    #[serde(default)]
+    pub old_disks: Option<String>,
+    /// Since all its replicas started, no tower or relay has answered whether they are. It closes no channel.
+    #[serde(default)]
+    pub is_unconfirmed: bool,
 }
 
 /// So many things, worth so much.

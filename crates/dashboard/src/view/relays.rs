@@ -63,6 +63,9 @@ fn state(relay: &RelayView) -> (Tone, &'static str) {
     if relay.leader.is_none() {
         return (Tone::Bad, "no leader");
     }
+    if relay.leader_status().is_some_and(|leader| leader.old_disks.is_some()) {
+        return (Tone::Bad, "old disks");
+    }
     let listing = relay.replicas.iter().filter_map(Report::replica);
     let serves = match listing.max_by_key(|it| it.directory_serial).map(|it| it.listed_as) {
         Some(Listing::Draining) => "draining",

@@ -122,6 +122,9 @@ impl Machine {
 
     pub(super) fn report_progress(&mut self) {
         let (term, applied) = (self.node.raft.term, self.node.store().applied());
+        if self.node.raft.leader_id != raft::INVALID_ID {
+            self.first_term.get_or_insert(term);
+        }
         if let Some(Leadership { waiting, confirmed_sequence, .. }) = self.leadership() {
             // A committed entry also confirms the checks before it.
             let reached = waiting.partition_point(|it| it.index <= applied.index);

@@ -90,6 +90,7 @@ pub struct Machine {
     peers: Vec<Peer>,
     recovery: Option<Recovery>,
     leadership: Option<Leadership>,
+    first_term: Option<u64>,
     /// The chunk that continues the snapshot being received.
     next_chunk: Option<ChunkId>,
     /// Every replica holds the log up to here, as far as the leader knows.
@@ -154,6 +155,7 @@ impl Machine {
             peers: (0..size).map(|_| Peer::default()).collect(),
             recovery: (size > 1).then(Recovery::default),
             leadership: None,
+            first_term: None,
             next_chunk: None,
             settled_index: 0,
             ticks: 0,

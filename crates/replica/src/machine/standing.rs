@@ -8,6 +8,8 @@ use super::{Machine, raft_id};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Standing {
     pub term: u64,
+    /// The first term in which this process has known a leader. All earlier ones it knows only from disks.
+    pub first_term: Option<u64>,
     /// See [`Machine::is_recovering`].
     pub is_recovering: bool,
     /// It has recovered, knows a leader, and its disk responds.
@@ -26,6 +28,7 @@ impl Machine {
         let leads = raft.state == StateRole::Leader;
         Standing {
             term: raft.term,
+            first_term: self.first_term,
             is_recovering: self.is_recovering(),
             is_ready: !self.is_recovering() && raft.leader_id != raft::INVALID_ID && !is_stuck,
             in_step: if leads { 1 + self.others().filter(is_in_step).count() } else { 0 },
