@@ -48,6 +48,7 @@ pub fn run(config: Config) -> Result<()> {
 
 async fn serve(config: Config) -> Result<()> {
     let settings = config.settings()?;
+    tokio::spawn(net::names::keep_ready(dialled_addresses(&config, &settings)));
     let (switchboard, net_events) = Switchboard::new();
     switchboard.set_accepting(false);
     let (link_key, directory) = (Arc::new(settings.seed.link_key()), settings.directory.clone());
@@ -91,6 +92,13 @@ async fn serve(config: Config) -> Result<()> {
         }
     }
     Ok(driver.replica.stop()?)
+}
+
+/// A follower dials few of them, but must know them all when it takes over.
+fn dialled_addresses(config: &Config, Settings { directory, .. }: &Settings) -> Vec<String> {
+    let relays = directory.relays.iter().flat_map(|relay| &relay.addresses);
+    let towers = directory.towers.iter().map(|tower| &tower.address);
+    relays.chain(towers).chain([&directory.chain]).chain(&config.raft_addresses).cloned().collect()
 }
 
 /// Broadcasts, and reads the fee rate after each batch. An empty batch only reads.

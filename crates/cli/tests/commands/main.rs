@@ -7,6 +7,7 @@ mod deploying;
 mod funds;
 mod installing;
 mod keys;
+mod names;
 mod paying;
 mod relays;
 mod releases;
