@@ -6,8 +6,9 @@ use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Transaction, Txid};
 use tallyfern_chain::{Block, ChainEvent, Cursor};
 use tallyfern_replica::Batch;
-use tallyfern_wire::chain::USUAL_FEE_RATE;
-use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, Tag};
+use tallyfern_wire::chain::{USUAL_FEE_RATE, shown_preimages};
+use tallyfern_wire::deadlines::BURIED_BLOCKS;
+use tallyfern_wire::{Amount, Height, PaymentHash, Tag};
 
 use crate::table::Table;
 use crate::tip::TipReads;
@@ -76,6 +77,10 @@ impl ChainState {
         }
     }
 
+    pub fn watchers(&self, outpoint: OutPoint) -> impl Iterator<Item = Tag> {
+        tags_at(&self.watched, outpoint)
+    }
+
     pub fn write_changes(&mut self, batch: &mut Batch) {
         self.cursor.write_changes(batch);
     }
@@ -94,7 +99,7 @@ impl Relay {
 
     /// Whether `Input::FeeRate` is of use.
     pub fn has_closes(&self) -> bool {
-        !self.chain.unsettled.is_empty()
+        !self.chain.unsettled.is_empty() || self.recent.undone().next().is_some()
     }
 
     pub(crate) fn height(&self) -> Height {
@@ -119,23 +124,25 @@ impl Relay {
     fn on_block(&mut self, block: &Block) {
         self.chain.cursor.insert((), block.cursor());
         for tx in &block.txs {
-            self.purse.on_transaction(tx);
             let mut concerned = BTreeSet::new();
             for input in &tx.input {
-                concerned.extend(tags_at(&self.chain.watched, input.previous_output));
+                concerned.extend(self.chain.watchers(input.previous_output));
                 concerned.extend(tags_at(&self.chain.followed, input.previous_output.txid));
-                let secrets = input.witness.iter().filter_map(|item| item.try_into().ok());
-                secrets.for_each(|secret| self.on_preimage_sighted(Preimage(secret)));
             }
+            shown_preimages(tx).for_each(|preimage| self.on_preimage_sighted(preimage));
+            self.note_transaction(tx, !concerned.is_empty());
             for tag in concerned {
                 self.on_funding_input_spent(tag, tx);
                 self.on_channel_spend(tag, tx);
             }
         }
+        self.forget_buried();
     }
 
     fn rewind(&mut self, to: Cursor) {
+        self.recent.rewind(self.height(), to.height, &mut self.purse);
         self.chain.cursor.insert((), to);
+        self.chain.tended = None;
         for tag in self.chain.unsettled.clone() {
             self.rewind_funding(tag);
             self.rewind_close(tag);
@@ -153,6 +160,7 @@ impl Relay {
         }
         let height = self.height();
         if self.chain.tended.replace(height) != Some(height) {
+            self.tend_undone();
             self.other_relays().for_each(|relay| self.tend_trunks(relay));
             self.tend_coins();
             self.close_if_retired();
@@ -163,6 +171,9 @@ impl Relay {
                 Some((_, Due::Claims(tag))) => self.on_claim_deadline(tag),
                 Some((_, Due::Funding(tag))) => self.on_funding_due(tag),
                 Some((_, Due::Close(tag))) => drop(self.chain.unresolved.insert(tag)),
+                Some((_, due @ Due::Replaced(tag))) if self.has_recent_splice(&tag) => {
+                    self.chain.due.insert((height + BURIED_BLOCKS / 10, due));
+                }
                 Some((_, Due::Replaced(tag))) => self.on_replaced_due(tag),
                 Some((_, Due::Payment(hash))) => self.on_payment_due(hash),
                 Some((_, Due::Mail(hash))) => self.on_mail_due(hash),
@@ -177,6 +188,7 @@ impl Relay {
     }
 
     pub(crate) fn send_broadcasts(&mut self) {
+        self.chain.packages.retain(|txs| !txs.iter().any(|tx| self.recent.would_displace(tx)));
         if !self.chain.packages.is_empty() {
             self.turn
                 .after_commit

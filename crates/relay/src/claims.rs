@@ -200,7 +200,8 @@ impl Relay {
             self.session(connection).letters.blocked = None;
             return;
         }
-        let channel = session.tag.and_then(|tag| self.open_channel(&tag));
+        let funded = session.tag.filter(|tag| !self.is_unfunded(tag));
+        let channel = funded.and_then(|tag| self.open_channel(&tag));
         let moving = channel.filter(|_| matches!(session.splice, Splice::NotBefore(_)));
         let Some(room) = moving.map(|channel| channel.newest_state().balances.host) else { return };
         if session.letters.next_look_ms <= now_ms {

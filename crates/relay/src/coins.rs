@@ -20,6 +20,9 @@ pub(crate) struct OwnCoin {
     channel_key: Option<Secret>,
 }
 
+/// Coins that are out of the purse, and that a reorg may bring back.
+pub(crate) type Coins = Vec<(OutPoint, OwnCoin)>;
+
 pub(crate) struct Purse {
     key: SignKey,
     script: ScriptBuf,
@@ -74,11 +77,14 @@ impl Purse {
         self.coins.get(outpoint).is_some_and(|coin| coin.channel_key.is_none())
     }
 
-    pub fn on_transaction(&mut self, tx: &Transaction) {
-        for input in &tx.input {
-            self.reserve(input.previous_output);
-            self.total -= self.coins.remove(&input.previous_output).map_or(0, |coin| coin.amount);
-        }
+    pub fn is_concerned(&self, tx: &Transaction) -> bool {
+        tx.input.iter().any(|input| self.coins.get(&input.previous_output).is_some())
+            || tx.output.iter().any(|output| output.script_pubkey == self.script)
+    }
+
+    /// Gives the coins that it spent.
+    pub fn on_transaction(&mut self, tx: &Transaction) -> Coins {
+        let spent = self.take_out(tx.input.iter().map(|input| input.previous_output));
         let mut txid = None;
         for (output, vout) in tx.output.iter().zip(0..) {
             if output.script_pubkey == self.script {
@@ -86,6 +92,32 @@ impl Purse {
                 self.add(OutPoint { txid, vout }, output.value.to_sat(), None);
             }
         }
+        spent
+    }
+
+    /// For a transaction that is undone.
+    pub fn take_outputs(&mut self, tx: &Transaction) -> Coins {
+        let txid = tx.compute_txid();
+        self.take_out((0..tx.output.len() as u32).map(|vout| OutPoint { txid, vout }))
+    }
+
+    fn take_out(&mut self, outpoints: impl Iterator<Item = OutPoint>) -> Coins {
+        let take = |outpoint| {
+            self.reserve(outpoint);
+            let coin = self.coins.remove(&outpoint)?;
+            self.total -= coin.amount;
+            Some((outpoint, coin))
+        };
+        outpoints.filter_map(take).collect()
+    }
+
+    pub fn put_back(&mut self, coins: Coins) {
+        coins.into_iter().for_each(|(at, coin)| self.add(at, coin.amount, coin.channel_key));
+    }
+
+    /// A coin of `amount` at the same key as the one at `outpoint`.
+    pub fn at_key_of(&self, outpoint: OutPoint, amount: Amount) -> Option<OwnCoin> {
+        Some(OwnCoin { amount, channel_key: self.coins.get(&outpoint)?.channel_key })
     }
 
     pub fn add(&mut self, outpoint: OutPoint, amount: Amount, channel_key: Option<Secret>) {

@@ -32,6 +32,7 @@ mod peers;
 mod proposals;
 mod relay;
 mod remains;
+mod reorgs;
 mod resting;
 mod sentry;
 mod sessions;

@@ -18,6 +18,7 @@ use crate::members::Member;
 use crate::paged::PagedTable;
 use crate::paging::Paging;
 use crate::payments::Payment;
+use crate::reorgs::{Amends, Recent};
 use crate::table::Table;
 use crate::{Relay, Settings, resting};
 
@@ -52,6 +53,8 @@ pub(crate) struct Tables {
     pub loans: Loans,
     pub coins: Table<OutPoint, OwnCoin>,
     pub cursor: Table<(), Cursor>,
+    pub recent: Recent,
+    pub amends: Table<Tag, Amends>,
 }
 
 impl Relay {
@@ -81,9 +84,12 @@ impl Relay {
             loans: Loans::load(state)?,
             coins: Table::load(state, COINS_PREFIX)?,
             cursor: Table::load(state, CURSOR_PREFIX)?,
+            recent: Recent::load(state)?,
+            amends: Table::load(state, b'V')?,
         };
         let (channels, payments, mail) = (channels.1, payments.1, mail.1);
         let mut relay = Self::with_tables(settings, tables, now_ms);
+        relay.recent.reserve_inputs(&mut relay.purse);
         relay.index_resting(channels.resting, payments.resting, mail.resting);
         channels.active.into_iter().for_each(|tag| relay.index_channel(tag));
         payments.active.into_iter().for_each(|hash| relay.index_payment(hash));

@@ -114,11 +114,16 @@ impl Relay {
         let mut changes = Changes { claim_end, ..Changes::default() };
         let presigned = self.session(connection).agenda.presigned.take();
         let presigned = presigned.filter(|it| it.state == next_number);
-        changes.claims =
-            self.batch_claims(connection, tag, room, presigned.as_ref().map(|it| it.height));
+        let is_funded = !self.is_unfunded(&tag);
+        if is_funded {
+            let height = presigned.as_ref().map(|it| it.height);
+            changes.claims = self.batch_claims(connection, tag, room, height);
+        }
         if splice != Splice::Wanted {
             changes.repaid = self.take_repayments(connection, &mut funds);
-            self.admit_offers(connection, tag, funds, &mut changes);
+            if is_funded {
+                self.admit_offers(connection, tag, funds, &mut changes);
+            }
             if changes != Changes::default() || !self.may_holds_wait(connection, room) {
                 self.resolve_holds(connection, tag, presigned.as_deref(), &mut changes);
             }

@@ -23,6 +23,7 @@ use crate::paged::PagedTable;
 use crate::paging::Paging;
 use crate::payments::{Payment, Releases};
 use crate::peers::{Peer, Peers};
+use crate::reorgs::{Amends, Recent};
 use crate::sessions::Session;
 use crate::showing::Appetite;
 use crate::table::Table;
@@ -49,6 +50,8 @@ pub struct Relay {
     pub(crate) loans: Loans,
     pub(crate) purse: Purse,
     pub(crate) chain: ChainState,
+    pub(crate) recent: Recent,
+    pub(crate) amends: Table<Tag, Amends>,
     pub(crate) accounts: BTreeMap<PhoneId, Account>,
     pub(crate) sessions: BTreeMap<ConnectionId, Session>,
     pub(crate) session_of: BTreeMap<PhoneId, ConnectionId>,
@@ -109,6 +112,8 @@ impl Relay {
             loans,
             coins,
             cursor,
+            recent,
+            amends,
         } = tables;
         Self {
             link_key: settings.seed.link_key(),
@@ -125,6 +130,8 @@ impl Relay {
             loans,
             purse: Purse::new(settings.seed.coin_key(), coins),
             chain: ChainState::new(cursor),
+            recent,
+            amends,
             accounts: BTreeMap::new(),
             sessions: BTreeMap::new(),
             session_of: BTreeMap::new(),
@@ -283,6 +290,8 @@ impl Relay {
         self.loans.write_changes(&mut turn.batch);
         self.purse.write_changes(&mut turn.batch);
         self.chain.write_changes(&mut turn.batch);
+        self.recent.write_changes(&mut turn.batch);
+        self.amends.write_changes(&mut turn.batch);
         let next_timer_ms = self.timers.first().map(|&(at_ms, _)| at_ms);
         let is_busy = has_backlog || !self.touched.is_empty();
         turn.wake_at_ms = if is_busy { Some(self.now_ms) } else { next_timer_ms };

@@ -63,7 +63,7 @@ impl Relay {
                 Phase::Funding(funding) => {
                     !funding.abandoned && self.height() < record.signed_at + RETRY_BLOCKS
                 }
-                _ => record.is_open() && trunk.retire_at.is_none(),
+                _ => record.is_open() && trunk.retire_at.is_none() && !self.is_unfunded(tag),
             };
             lasts.then_some((*tag, trunk, &*record.channel))
         })
@@ -74,7 +74,7 @@ impl Relay {
         self.peers[relay].trunks.keys().filter_map(|tag| {
             let is_live = |it: &&ChannelRecord| it.is_alive() || self.agreed_payout(tag).is_some();
             let record = self.channels.get(tag).filter(is_live)?;
-            (!self.is_still_in_purse(tag)).then_some(&*record.channel)
+            (!self.is_still_in_purse(tag) && !self.is_unfunded(tag)).then_some(&*record.channel)
         })
     }
 

@@ -53,6 +53,10 @@ pub struct History {
     pub commitments: Vec<Noted<Transaction>>,
     /// The transactions that reorgs have undone, with the height at which each first confirmed.
     pub undone: BTreeMap<bitcoin::Txid, Height>,
+    /// The tip at the last reorg.
+    pub last_reorg: Option<Height>,
+    /// All that anybody has offered to the chain.
+    pub broadcasts: BTreeMap<bitcoin::Txid, Transaction>,
     /// No promise is made to these, and nothing that they do is a finding.
     pub cheats: BTreeSet<Party>,
     /// Those made while the world ran.

@@ -6,7 +6,7 @@ use bitcoin::{OutPoint, Script, ScriptBuf, Transaction, TxIn};
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::VerifyKey;
-use crate::{Amount, Height};
+use crate::{Amount, Height, Preimage};
 
 /// The usual fee, for each virtual byte.
 pub const USUAL_FEE_RATE: Amount = 1;
@@ -30,6 +30,12 @@ pub enum OutputStatus {
     Unknown,
     Unspent { height: Height, amount: Amount },
     Spent(Spend),
+}
+
+/// All that could be a preimage in the transaction's witnesses.
+pub fn shown_preimages(tx: &Transaction) -> impl Iterator<Item = Preimage> {
+    let items = tx.input.iter().flat_map(|input| &input.witness);
+    items.filter_map(|item| item.try_into().ok()).map(Preimage)
 }
 
 /// An unspent output that pays to one key's [`coin_script`].

@@ -19,6 +19,7 @@ use crate::tx::published::Outline;
 use crate::tx::scripts::Scripts;
 use crate::tx::sweep::{Take, TopUp, child, child_shortfall, sweep, vbytes};
 use crate::tx::{ChainView, Commitment};
+use crate::{LiveState, Terms};
 
 /// What the reserve put into some outputs to pay for their spend.
 #[derive(Clone, Copy)]
@@ -41,14 +42,35 @@ pub(super) struct Resolver<'a> {
     waiting: bool,
 }
 
+impl Resolution {
+    /// Of a channel whose funding a reorg has undone for good, as was seen at `height`.
+    pub fn void<'a>(
+        terms: &Terms,
+        live: impl IntoIterator<Item = &'a LiveState>,
+        height: Height,
+        tip: Height,
+    ) -> Self {
+        Self {
+            ending: Some(Ending { txid: terms.funding.txid, height, commitment: None }),
+            last_spend: Some(height),
+            done: is_final(height, tip),
+            ..Self::with_every_fate(live, Fate::Absent)
+        }
+    }
+
+    fn with_every_fate<'a>(live: impl IntoIterator<Item = &'a LiveState>, fate: Fate) -> Self {
+        let mut out = Self::default();
+        for LiveState { state, .. } in live {
+            out.locks.extend(state.locks.iter().map(|lock| (lock.hash, fate)));
+            out.claims.extend(state.claimed_hashes().map(|&hash| (hash, fate)));
+        }
+        out
+    }
+}
+
 impl<'a> Resolver<'a> {
     pub fn new(closing: Closing<'a>, chain: ChainView<'a>) -> Self {
-        let mut out = Resolution::default();
-        for state in closing.live.iter().map(|live| &live.state) {
-            out.locks.extend(state.locks.iter().map(|lock| (lock.hash, Fate::Open)));
-            let claimed = state.claims.iter().flat_map(|claim| &claim.hashes);
-            out.claims.extend(claimed.map(|&hash| (hash, Fate::Open)));
-        }
+        let out = Resolution::with_every_fate(closing.live, Fate::Open);
         let scripts = closing.terms.scripts();
         Self { closing, chain, scripts, out, won: 0, counted: BTreeSet::new(), waiting: false }
     }

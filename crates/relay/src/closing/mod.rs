@@ -143,6 +143,14 @@ impl Relay {
         }
     }
 
+    /// Should the funding confirm after all, the relay publishes.
+    pub(crate) fn close_void(&mut self, tag: Tag) {
+        tracing::warn!(%tag, "a reorg has undone a channel's funding for good");
+        let may_publish = !self.is_sentry;
+        let close = self.edit_close(tag);
+        (close.publish, close.replaces) = (may_publish, None);
+    }
+
     /// The phone has resolved to publish. If it never does, a restored one asks the relay to.
     pub(crate) fn await_close(&mut self, tag: Tag) {
         if self.open_channel(&tag).is_some() {

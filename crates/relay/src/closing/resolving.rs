@@ -7,7 +7,7 @@ use tallyfern_channel::tx::{ChainView, FeeCoin};
 use tallyfern_wire::chain::Spend;
 use tallyfern_wire::channel::{Coin, Lock};
 use tallyfern_wire::deadlines::{BURIED_BLOCKS, FINALITY_BLOCKS, MAX_EXPIRY_BLOCKS, is_final};
-use tallyfern_wire::{Height, PaymentHash, Tag};
+use tallyfern_wire::{Height, PaymentHash, Preimage, Tag};
 
 use super::Settled;
 use crate::Relay;
@@ -74,6 +74,12 @@ impl Relay {
 
     fn plan(&self, tag: Tag) -> Option<Resolution> {
         let (close, channel) = (self.close(&tag)?, &self.channels.get(&tag)?.channel);
+        if let Some(height) = self.void_since(&tag) {
+            let void =
+                Resolution::void(channel.terms(), channel.live_states(), height, self.height());
+            // Its funding may be only missing an ancestor, and confirm long after.
+            return Some(Resolution { guest_has_more: true, ..void });
+        }
         let inputs = |spend| Spend::inputs(spend).map(move |outpoint| (outpoint, spend));
         let spends: BTreeMap<_, _> = close.spends.iter().flat_map(inputs).collect();
         let fee_coin = close.fee_coin.and_then(|outpoint| self.purse.spendable(outpoint));
@@ -95,9 +101,12 @@ impl Relay {
         Some(closing.resolve(ChainView { spends: &spends, tip, fee_rate, fee_coin }))
     }
 
-    fn known_preimage(&self, tag: Tag, hash: &PaymentHash) -> Option<tallyfern_wire::Preimage> {
+    /// One that a reorg has taken off the chain still keeps the relay's hands off the claim.
+    pub(crate) fn known_preimage(&self, tag: Tag, hash: &PaymentHash) -> Option<Preimage> {
         let own_hold = self.payments.get(hash).filter(|payment| payment.channel == tag);
-        own_hold.and_then(|payment| payment.preimage()).or_else(|| self.mail.get(hash)?.preimage)
+        (own_hold.and_then(|payment| payment.preimage()))
+            .or_else(|| self.mail.get(hash)?.preimage)
+            .or_else(|| self.recent.undone_preimage(hash))
     }
 
     /// R3: a relay never takes a hold that it refunded.
@@ -114,7 +123,8 @@ impl Relay {
         let Some(ending) = resolution.ending.filter(|ending| is_final(ending.height, tip)) else {
             return;
         };
-        let is_live = ending.commitment.is_none_or(|it| it.standing == Standing::Live);
+        let is_live = ending.commitment.is_none_or(|it| it.standing == Standing::Live)
+            && self.void_since(&tag).is_none();
         let settled =
             |fates: &BTreeMap<PaymentHash, Fate>, hash: &PaymentHash| match fates.get(hash) {
                 _ if !is_live => Settled::Breached,

@@ -63,6 +63,7 @@ impl Relay {
 
     fn releasable(&self, relay: RelayId, hash: &PaymentHash) -> Option<Face> {
         let held = self.payment_to(relay, hash).filter(|payment| payment.is_held());
+        let held = held.filter(|payment| !self.is_unfunded(&payment.channel));
         held.map(|payment| payment.face).filter(|face| self.height() <= cutoff(face.expiry))
     }
 

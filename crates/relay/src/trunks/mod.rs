@@ -179,8 +179,9 @@ impl Relay {
 
     /// The caller names the trunk in the payment's record, and then calls `wish_for`.
     pub(crate) fn reserve_room(&mut self, relay: RelayId, face: Face) -> Option<Tag> {
-        let roomy = self.open_trunks(relay).filter(|(_, trunk, channel)| {
+        let roomy = self.open_trunks(relay).filter(|(tag, trunk, channel)| {
             trunk.has_room(channel, face.amount)
+                && !self.is_unfunded(tag)
                 && trunk.retire_at.is_none_or(|at| self.height() < at)
                 && !is_proposed(channel, &face.hash)
         });

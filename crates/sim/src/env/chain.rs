@@ -78,9 +78,12 @@ impl Env {
         self.feed_followers();
     }
 
-    /// The mempool is lost.
-    pub(crate) fn stop_chain(&mut self) {
+    pub(crate) fn lose_mempool(&mut self) {
         self.chain.ledger = Ledger::open(self.chain.ledger.store().clone(), params(&self.shape));
+    }
+
+    pub(crate) fn stop_chain(&mut self) {
+        self.lose_mempool();
         self.chain.is_up = false;
         // A relay that has lost the chain cannot tell that its last block is the tip.
         let height = self.height();
@@ -154,12 +157,16 @@ impl Env {
     /// Offers a package to the mempool at once, in `by`'s name.
     pub fn broadcast(&mut self, by: Party, package: Vec<Transaction>) -> Result<(), Rejection> {
         let by = self.shape.owner(by);
-        for tx in package.iter().filter(|tx| is_commitment(tx)) {
+        // To offer again what has been in a block is no decision to publish.
+        let is_new = |tx: &&Transaction| !self.history.undone.contains_key(&tx.compute_txid());
+        let new: Vec<_> = package.iter().filter(is_new).cloned().collect();
+        self.history.broadcasts.extend(new.iter().map(|tx| (tx.compute_txid(), tx.clone())));
+        for tx in new.iter().filter(|tx| is_commitment(tx)) {
             if !self.history.commitments.iter().any(|seen| seen.party == by && seen.what == *tx) {
                 self.history.commitments.push(self.noted(by, tx.clone()));
             }
         }
-        self.check_broadcast(by, &package);
+        self.check_broadcast(by, &new);
         let shown: Vec<_> = package.iter().filter(|_| self.shape.trace).map(describe).collect();
         let result = self.chain.ledger.submit_package(package);
         self.trace(by, format_args!("broadcasts {}: {result:?}", shown.join(" + ")));

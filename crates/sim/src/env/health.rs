@@ -2,6 +2,7 @@
 
 use tallyfern_wire::Tag;
 use tallyfern_wire::chain::USUAL_FEE_RATE;
+use tallyfern_wire::deadlines::BURIED_BLOCKS;
 
 use super::Env;
 use crate::{Party, StoredChannel};
@@ -54,6 +55,7 @@ impl Env {
         let is_calm = self.chain.is_up
             && self.chain.is_mining
             && self.chain.ledger.fee_rate() <= USUAL_FEE_RATE
+            && !self.is_in_reorg()
             && self.paused.is_empty()
             && self.sides.is_empty()
             && self.delays_ms.values().all(|&delay_ms| delay_ms == 0)
@@ -64,6 +66,14 @@ impl Env {
         if !is_calm {
             self.note_disturbance();
         }
+    }
+
+    /// Whether something that a reorg undid is still out, and may yet come back.
+    fn is_in_reorg(&self) -> bool {
+        let is_out = |txid: &_| self.chain.ledger.height_of(*txid).is_none();
+        self.history.chain_is_harsh
+            && self.history.last_reorg.is_some_and(|tip| self.height() <= tip + BURIED_BLOCKS)
+            && self.history.undone.keys().any(is_out)
     }
 
     pub(crate) fn note_disturbance(&mut self) {

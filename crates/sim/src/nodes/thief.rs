@@ -4,13 +4,10 @@ use std::collections::BTreeMap;
 
 use tallyfern_lab::thief::Theft;
 use tallyfern_wire::chain::OutputStatus;
-use tallyfern_wire::deadlines::is_final;
+use tallyfern_wire::deadlines::{BURIED_BLOCKS, is_final};
 
 use crate::Env;
 use crate::shape::THIEF;
-
-/// No simulated reorg is this deep.
-const GIVE_UP_BLOCKS: u32 = 12;
 
 /// Call it after each block.
 pub(crate) fn pursue(env: &mut Env) {
@@ -35,7 +32,7 @@ fn take_outputs(env: &mut Env, theft: &Theft) -> bool {
         }
     };
     let is_buried =
-        resolution.last_spend.is_some_and(|it| is_final(it + GIVE_UP_BLOCKS, env.height()));
+        resolution.last_spend.is_some_and(|it| is_final(it + BURIED_BLOCKS, env.height()));
     resolution.packages.into_iter().for_each(|package| drop(env.broadcast(THIEF, package)));
     !(resolution.done && is_buried)
 }

@@ -313,9 +313,9 @@ impl Run {
         let blocks = 2 + self.below(7) as u32;
         match fault {
             RestartChain => self.kill(Party::Chain, down_ms),
-            Reorg if height > 1 => self.world.reorg(1),
+            Reorg if height > 1 => drop(self.world.reorg(1)),
             DeepReorg if height > blocks && self.oldest_safe_height() <= height - blocks => {
-                self.world.reorg(blocks)
+                self.world.reorg(blocks);
             }
             Flood => self.world.flood(blocks, 1.5),
             Deluge => self.world.flood(blocks, 5000.0),

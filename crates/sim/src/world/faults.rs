@@ -149,17 +149,6 @@ impl World {
         self.env.delays_ms.insert((from, to), delay_ms);
     }
 
-    pub fn reorg(&mut self, depth: u32) {
-        self.env.trace(Party::Chain, format_args!("reorg of depth {depth}"));
-        for height in self.height().saturating_sub(depth) + 1..=self.height() {
-            for tx in self.ledger().block(height).into_iter().flat_map(|block| block.txs) {
-                self.env.history.undone.entry(tx.compute_txid()).or_insert(height);
-            }
-        }
-        self.env.chain.ledger.reorg(depth).expect("the chain is that long");
-        self.env.feed_followers();
-    }
-
     /// Strangers fill `blocks` blocks at `fee_multiple` times the usual rate.
     pub fn flood(&mut self, blocks: u32, fee_multiple: f64) {
         self.env.trace(Party::Chain, format_args!("flood of {blocks} blocks at {fee_multiple}"));

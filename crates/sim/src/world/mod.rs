@@ -4,6 +4,7 @@ mod drain;
 mod faults;
 mod lives;
 mod phones;
+mod reorgs;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -9,6 +9,7 @@ mod lives;
 mod losses;
 mod outages;
 mod payments;
+mod reorgs;
 mod round_trips;
 
 use tallyfern_sim::{Action, Frame, Party, World};

@@ -1,0 +1,76 @@
+//! Paying a phone on chain what it had gained in a channel whose funding is void.
+//!
+//! What the phone brought to the channel is still its own, and what it spent there the relay loses.
+
+use bitcoin::{OutPoint, Txid};
+use serde::{Deserialize, Serialize};
+use tallyfern_channel::LiveState;
+use tallyfern_channel::tx::payout;
+use tallyfern_wire::chain::Coin;
+use tallyfern_wire::channel::{ClaimLock, SPLICE_FEE};
+use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::{Amount, Tag};
+
+use crate::Relay;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Amends {
+    to: VerifyKey,
+    amount: Amount,
+    /// The transaction that pays it, once the relay has had the coins.
+    txid: Option<Txid>,
+}
+
+impl Relay {
+    pub(super) fn owe_amends(&mut self, tag: Tag) {
+        let Some(record) = self.channels.get(&tag).filter(|_| self.phone_of(&tag).is_some()) else {
+            return;
+        };
+        let is_unclaimed = |claim: &&ClaimLock| {
+            claim.hashes.iter().all(|hash| self.known_preimage(tag, hash).is_none())
+        };
+        let kept = |LiveState { state, .. }: &LiveState| {
+            let unclaimed = state.claims.iter().filter(is_unclaimed);
+            state.balances.host + unclaimed.map(|claim| claim.amount).sum::<Amount>()
+        };
+        let least_kept = record.channel.live_states().map(kept).min().expect("one state is live");
+        let (to, amount) =
+            (record.channel.terms().keys.guest, record.first_room.saturating_sub(least_kept));
+        if amount > 0 && self.amends.get(&tag).is_none() {
+            tracing::warn!(%tag, amount, "paying a phone what it gained in a void channel");
+            self.amends.insert(tag, Amends { to, amount, txid: None });
+        }
+    }
+
+    pub(super) fn on_amends_void(&mut self, txid: Txid) {
+        let found = self.amends.iter().find(|(_, it)| it.txid == Some(txid)).map(|(&tag, _)| tag);
+        found.and_then(|tag| self.amends.edit(&tag)).into_iter().for_each(|it| it.txid = None);
+    }
+
+    pub(super) fn pay_amends(&mut self) {
+        for (tag, amends) in self.amends.iter().map(|(&tag, &it)| (tag, it)).collect::<Vec<_>>() {
+            match amends.txid {
+                Some(txid) if self.recent.knows(&txid) => {}
+                Some(_) => drop(self.amends.remove(&tag)),
+                None => match self.offer_amends(amends) {
+                    Some(txid) => self.amends.insert(tag, Amends { txid: Some(txid), ..amends }),
+                    None => self.note_shortage(),
+                },
+            }
+        }
+    }
+
+    fn offer_amends(&mut self, Amends { to, amount, .. }: Amends) -> Option<Txid> {
+        let coins = self.purse.take(|_| amount + SPLICE_FEE)?.into_iter();
+        let coins: Vec<_> =
+            coins.map(|(outpoint, amount, key)| (Coin { outpoint, amount }, key)).collect();
+        let tx = payout(&coins, Some(amount), &to).expect("the coins cover it");
+        let txid = tx.compute_txid();
+        let change = tx.output.get(1).and_then(|rest| {
+            let coin = self.purse.at_key_of(coins[0].0.outpoint, rest.value.to_sat())?;
+            Some((OutPoint::new(txid, 1), coin))
+        });
+        self.recent.offer(tx, Vec::from_iter(change));
+        Some(txid)
+    }
+}

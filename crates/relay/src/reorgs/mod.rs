@@ -1,0 +1,115 @@
+//! R22: what a reorg takes from the relay, and what becomes of a channel that never comes back.
+
+mod amends;
+mod recent;
+
+use bitcoin::{OutPoint, Transaction, Txid};
+use tallyfern_wire::chain::USUAL_FEE_RATE;
+use tallyfern_wire::{Height, Tag};
+
+pub(crate) use self::amends::Amends;
+pub(crate) use self::recent::Recent;
+use crate::Relay;
+use crate::channels::Phase;
+
+impl Relay {
+    /// Whether a reorg has taken the channel's funding off the chain. It then takes no payment.
+    pub(crate) fn is_unfunded(&self, tag: &Tag) -> bool {
+        self.recent.lacks_any()
+            && self.funding_txid(tag).is_some_and(|txid| self.recent.is_absent(&txid))
+    }
+
+    /// The height at which the relay gave the channel's funding up.
+    pub(crate) fn void_since(&self, tag: &Tag) -> Option<Height> {
+        self.recent.void_since(&self.funding_txid(tag)?)
+    }
+
+    fn funding_txid(&self, tag: &Tag) -> Option<Txid> {
+        Some(self.channels.get(tag)?.channel.terms().funding.txid)
+    }
+
+    fn channel_at(&self, funding: OutPoint) -> Option<Tag> {
+        let is_its = |tag: &Tag| self.funding_txid(tag) == Some(funding.txid);
+        self.chain.watchers(funding).find(is_its)
+    }
+
+    /// For each transaction of a block, before the channels hear of it.
+    pub(crate) fn note_transaction(&mut self, tx: &Transaction, is_watched: bool) {
+        let (height, rivals) = (self.height(), self.recent.rivals_of(tx));
+        let is_own = self.purse.is_concerned(tx);
+        if !(is_watched || is_own) && rivals.is_empty() {
+            return;
+        }
+        let txid = tx.compute_txid();
+        rivals.into_iter().filter(|&it| it != txid).for_each(|rival| self.give_up(rival));
+        if self.recent.confirm(tx, height, &mut self.purse) {
+            self.on_return(tx, txid);
+        }
+    }
+
+    fn on_return(&mut self, tx: &Transaction, txid: Txid) {
+        for outpoint in (0..tx.output.len() as u32).map(|vout| OutPoint { txid, vout }) {
+            let is_pledged = |tag| self.funding(&tag).is_some_and(|it| !it.abandoned);
+            if self.chain.watchers(outpoint).any(is_pledged) {
+                self.purse.reserve(outpoint);
+            }
+        }
+        if let Some(tag) = self.channel_at(funding_of(txid)) {
+            self.resolve_again(tag);
+            self.phone_of(&tag).and_then(|phone| self.touch(&phone));
+        }
+    }
+
+    /// Once a block: offers all that was undone again, just as it was, since later transactions
+    /// and channels rest on its txid.
+    pub(crate) fn tend_undone(&mut self) {
+        if self.chain.fee_rate <= USUAL_FEE_RATE {
+            self.recent.count_miss().into_iter().for_each(|txid| self.give_up(txid));
+        }
+        if !self.is_sentry {
+            self.pay_amends();
+            self.chain.packages.extend(self.recent.undone().map(|tx| vec![tx.clone()]));
+        }
+    }
+
+    pub(crate) fn forget_buried(&mut self) {
+        let watched = &self.chain;
+        let is_needed = |txid| watched.watchers(funding_of(txid)).next().is_some();
+        self.recent.bury(self.height(), is_needed);
+    }
+
+    /// The transaction cannot come back, and nor can any that spends it.
+    fn give_up(&mut self, txid: Txid) {
+        let void = self.recent.give_up(txid, self.height(), &mut self.purse);
+        for tx in &void {
+            let txid = tx.compute_txid();
+            self.on_amends_void(txid);
+            let used = self.channel_at(funding_of(txid)).filter(|tag| self.funding(tag).is_none());
+            used.into_iter().for_each(|tag| self.end_void_channel(tag, tx));
+        }
+    }
+
+    fn end_void_channel(&mut self, tag: Tag, funding: &Transaction) {
+        self.close_void(tag);
+        self.owe_amends(tag);
+        // Both sides have revoked the spliced channel, and only a commitment can free its money.
+        // The phone may then take all of it, so the loss falls on the relay.
+        let spliced = funding.input.iter().filter_map(|it| self.channel_at(it.previous_output));
+        for old in spliced.collect::<Vec<_>>() {
+            if !self.is_published(&old) {
+                self.force_close(old, "a reorg has undone its splice for good");
+            }
+        }
+    }
+
+    /// Whether the channel's splice could still be undone, or has been.
+    pub(crate) fn has_recent_splice(&self, tag: &Tag) -> bool {
+        let replaced =
+            self.channels.get(tag).filter(|it| matches!(it.phase, Phase::Replaced { .. }));
+        replaced.is_some_and(|it| self.recent.spends(&it.channel.terms().funding))
+    }
+}
+
+fn funding_of(txid: Txid) -> OutPoint {
+    OutPoint::new(txid, 0)
+}

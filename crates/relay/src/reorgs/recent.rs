@@ -1,0 +1,263 @@
+//! The relay's transactions of the last 100 blocks, and those that a reorg has undone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{OutPoint, Transaction, Txid};
+use serde::{Deserialize, Serialize};
+use tallyfern_replica::{Batch, StateView};
+use tallyfern_wire::chain::shown_preimages;
+use tallyfern_wire::deadlines::{BURIED_BLOCKS, SETTLE_BLOCKS, is_final};
+use tallyfern_wire::{Height, PaymentHash, Preimage};
+
+use crate::LoadError;
+use crate::coins::{Coins, Purse};
+use crate::table::Table;
+
+/// For this many blocks the relay sends no rival of a transaction that was final.
+const RESTRAINT_BLOCKS: Height = 2 * SETTLE_BLOCKS;
+
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    tx: Transaction,
+    standing: Standing,
+    was_final: bool,
+    /// The purse's coins that it spent, while it is in a block.
+    spent: Coins,
+    /// Those that it made, while it is not.
+    made: Coins,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Standing {
+    InBlock(Height),
+    Undone,
+    /// Given up at this height.
+    Void(Height),
+}
+
+pub(crate) struct Recent {
+    /// Numbered as they first confirmed, so parents come first.
+    entries: Table<u64, Entry>,
+    next_number: u64,
+    numbers: BTreeMap<Txid, u64>,
+    /// All but the undone.
+    by_height: BTreeSet<(Height, u64)>,
+    by_input: BTreeSet<(OutPoint, u64)>,
+    /// With the blocks that had room and left each out, since this leader took over.
+    undone: BTreeMap<u64, Height>,
+    /// Those that are in no block: undone or void.
+    absent: BTreeSet<Txid>,
+    /// What those showed.
+    preimages: BTreeMap<PaymentHash, Preimage>,
+}
+
+impl Recent {
+    pub fn load(state: &StateView) -> Result<Self, LoadError> {
+        let entries = Table::<u64, Entry>::load(state, b'U')?;
+        let known: Vec<_> = entries.iter().map(|(&number, _)| number).collect();
+        let (numbers, by_height, by_input, undone, absent, preimages) = Default::default();
+        let next_number = known.last().map_or(0, |last| last + 1);
+        let mut recent =
+            Self { entries, next_number, numbers, by_height, by_input, undone, absent, preimages };
+        known.into_iter().for_each(|number| recent.index(number));
+        Ok(recent)
+    }
+
+    pub fn write_changes(&mut self, batch: &mut Batch) {
+        self.entries.write_changes(batch);
+    }
+
+    /// The inputs of what is undone are kept for it.
+    pub fn reserve_inputs(&self, purse: &mut Purse) {
+        self.undone().flat_map(inputs).for_each(|input| purse.reserve(input));
+    }
+
+    pub fn lacks_any(&self) -> bool {
+        !self.absent.is_empty()
+    }
+
+    pub fn is_absent(&self, txid: &Txid) -> bool {
+        self.absent.contains(txid)
+    }
+
+    pub fn knows(&self, txid: &Txid) -> bool {
+        self.numbers.contains_key(txid)
+    }
+
+    pub fn void_since(&self, txid: &Txid) -> Option<Height> {
+        match self.entry(*self.numbers.get(txid)?).standing {
+            Standing::Void(height) => Some(height),
+            _ => None,
+        }
+    }
+
+    pub fn undone(&self) -> impl Iterator<Item = &Transaction> {
+        self.undone.keys().map(|&number| &self.entry(number).tx)
+    }
+
+    pub fn undone_preimage(&self, hash: &PaymentHash) -> Option<Preimage> {
+        self.preimages.get(hash).copied()
+    }
+
+    pub fn spends(&self, outpoint: &OutPoint) -> bool {
+        self.spenders(*outpoint).next().is_some()
+    }
+
+    /// The absent transactions that share an input with `tx`, which may be one of them.
+    pub fn rivals_of(&self, tx: &Transaction) -> BTreeSet<Txid> {
+        let spenders = inputs(tx).filter(|_| self.lacks_any()).flat_map(|it| self.spenders(it));
+        spenders
+            .map(|it| self.entry(it).tx.compute_txid())
+            .filter(|it| self.is_absent(it))
+            .collect()
+    }
+
+    /// Whether `tx` could displace a transaction that was final, and is on its way back.
+    pub fn would_displace(&self, tx: &Transaction) -> bool {
+        let mut rivals = inputs(tx).flat_map(|input| self.spenders(input));
+        rivals.any(|number| {
+            let entry = self.entry(number);
+            self.undone.get(&number).is_some_and(|&misses| misses < RESTRAINT_BLOCKS)
+                && entry.was_final
+                && entry.tx != *tx
+        })
+    }
+
+    /// Takes a transaction of a block into the purse. Tells whether it has been absent.
+    pub fn confirm(&mut self, tx: &Transaction, height: Height, purse: &mut Purse) -> bool {
+        let (txid, spent) = (tx.compute_txid(), purse.on_transaction(tx));
+        let standing = Standing::InBlock(height);
+        let Some(number) = self.numbers.get(&txid).copied() else {
+            self.add(Entry { tx: tx.clone(), standing, was_final: false, spent, made: Vec::new() });
+            return false;
+        };
+        self.change(number, |entry| {
+            purse.put_back(std::mem::take(&mut entry.made));
+            (entry.standing, entry.spent) = (standing, spent);
+        });
+        self.undone_children(txid).for_each(|(input, _)| purse.reserve(input));
+        true
+    }
+
+    /// A new transaction of the relay's own, to be offered until it confirms.
+    pub fn offer(&mut self, tx: Transaction, made: Coins) {
+        self.numbers.get(&tx.compute_txid()).copied().map(|void| self.remove(void));
+        let (standing, spent) = (Standing::Undone, Vec::new());
+        self.add(Entry { tx, standing, was_final: false, spent, made });
+    }
+
+    /// Takes the blocks from `tip` back to `to` out of the purse.
+    pub fn rewind(&mut self, tip: Height, to: Height, purse: &mut Purse) {
+        let later = self.by_height.range((to.saturating_add(1), 0)..);
+        for number in later.map(|&(_, number)| number).collect::<BTreeSet<_>>().into_iter().rev() {
+            let Standing::InBlock(height) = self.entry(number).standing else { continue };
+            let mut is_needed = false;
+            self.change(number, |entry| {
+                entry.made = purse.take_outputs(&entry.tx);
+                entry.was_final |= is_final(height, tip);
+                is_needed = entry.was_final || entry.made.len() + entry.spent.len() > 0;
+                purse.put_back(std::mem::take(&mut entry.spent));
+                inputs(&entry.tx).for_each(|input| purse.reserve(input));
+                entry.standing = Standing::Undone;
+            });
+            if !is_needed {
+                self.remove(number);
+            }
+        }
+    }
+
+    /// A block had room. Gives those that have been left out for too long to be valid.
+    pub fn count_miss(&mut self) -> Vec<Txid> {
+        self.undone.values_mut().for_each(|misses| *misses += 1);
+        let stuck = self.undone.iter().filter(|(_, misses)| **misses > BURIED_BLOCKS);
+        stuck.map(|(&number, _)| self.entry(number).tx.compute_txid()).collect()
+    }
+
+    /// Makes an undone transaction void, with all that descend from it, and gives them.
+    pub fn give_up(&mut self, txid: Txid, tip: Height, purse: &mut Purse) -> Vec<Transaction> {
+        let (mut void, mut next) =
+            (Vec::new(), BTreeSet::from_iter(self.numbers.get(&txid).copied()));
+        while let Some(number) = next.pop_first().filter(|it| self.undone.contains_key(it)) {
+            self.change(number, |entry| entry.standing = Standing::Void(tip));
+            let tx = self.entry(number).tx.clone();
+            inputs(&tx).for_each(|input| purse.release(input));
+            next.extend(self.undone_children(tx.compute_txid()).map(|(_, child)| child));
+            void.push(tx);
+        }
+        void
+    }
+
+    /// A void funding stays for as long as its channel `is_kept`.
+    pub fn bury(&mut self, tip: Height, is_kept: impl Fn(Txid) -> bool) {
+        let deep = self.by_height.iter().take_while(|(height, _)| height + BURIED_BLOCKS <= tip);
+        for number in deep.map(|&(_, number)| number).collect::<Vec<_>>() {
+            let Entry { tx, standing, .. } = self.entry(number);
+            if matches!(standing, Standing::InBlock(_)) || !is_kept(tx.compute_txid()) {
+                self.remove(number);
+            }
+        }
+    }
+
+    fn entry(&self, number: u64) -> &Entry {
+        self.entries.get(&number).expect("it is indexed")
+    }
+
+    fn spenders(&self, outpoint: OutPoint) -> impl Iterator<Item = u64> {
+        self.by_input.range((outpoint, 0)..=(outpoint, u64::MAX)).map(|&(_, number)| number)
+    }
+
+    fn undone_children(&self, txid: Txid) -> impl Iterator<Item = (OutPoint, u64)> {
+        let (first, last) = (OutPoint::new(txid, 0), OutPoint::new(txid, u32::MAX));
+        let children = self.by_input.range((first, 0)..=(last, 0)).copied();
+        children.filter(|(_, number)| self.undone.contains_key(number))
+    }
+
+    fn add(&mut self, entry: Entry) {
+        self.entries.insert(self.next_number, entry);
+        self.index(self.next_number);
+        self.next_number += 1;
+    }
+
+    fn change(&mut self, number: u64, edit: impl FnOnce(&mut Entry)) {
+        let mut entry = self.remove(number);
+        edit(&mut entry);
+        self.entries.insert(number, entry);
+        self.index(number);
+    }
+
+    fn index(&mut self, number: u64) {
+        let Entry { tx, standing, .. } = self.entries.get(&number).expect("it is in the table");
+        let txid = tx.compute_txid();
+        self.numbers.insert(txid, number);
+        self.by_input.extend(inputs(tx).map(|input| (input, number)));
+        match *standing {
+            Standing::InBlock(height) | Standing::Void(height) => {
+                self.by_height.insert((height, number));
+            }
+            Standing::Undone => drop(self.undone.insert(number, 0)),
+        }
+        if !matches!(standing, Standing::InBlock(_)) {
+            self.absent.insert(txid);
+            self.preimages.extend(shown_preimages(tx).map(|it| (it.hash(), it)));
+        }
+    }
+
+    fn remove(&mut self, number: u64) -> Entry {
+        let entry = self.entries.remove(&number).expect("it is indexed");
+        let txid = entry.tx.compute_txid();
+        self.numbers.remove(&txid);
+        inputs(&entry.tx).for_each(|input| _ = self.by_input.remove(&(input, number)));
+        if let Standing::InBlock(height) | Standing::Void(height) = entry.standing {
+            self.by_height.remove(&(height, number));
+        }
+        self.undone.remove(&number);
+        if self.absent.remove(&txid) {
+            shown_preimages(&entry.tx).for_each(|it| _ = self.preimages.remove(&it.hash()));
+        }
+        entry
+    }
+}
+
+fn inputs(tx: &Transaction) -> impl Iterator<Item = OutPoint> {
+    tx.input.iter().map(|input| input.previous_output)
+}
