@@ -91,6 +91,24 @@ fn saved_payments_survive_the_death_of_every_node() {
     assert_eq!((count("kill"), count("start")), (9, 9));
 }
 
+/// The audit fails a delivery past the cutoff. One payee shares its payer's relay.
+#[test]
+fn relays_that_are_cut_off_from_the_chain_deliver_nothing_past_the_cutoff() {
+    let lab = Shell::with_script(
+        r#"{"world": {"phones": 6, "relays": 2, "replicas": 1, "towers": 3, "block_ms": 500}}
+        {"t": -1, "op": "pay", "id": 1, "from": 0, "to": 1, "amount": 1000, "expires_at": 33}
+        {"t": -1, "op": "pay", "id": 2, "from": 0, "to": 2, "amount": 2000, "expires_at": 33}
+        {"t": -1, "op": "pay", "id": 3, "from": 0, "to": 3, "amount": 3000, "expires_at": 100}
+        {"t": 1000, "op": "partition", "sides": [["chain"], ["relay-0", "relay-1"]]}
+        {"t": 2500, "op": "wake", "phone": 1}
+        {"t": 2500, "op": "wake", "phone": 2}
+        {"t": 2500, "op": "wake", "phone": 3}
+        {"t": 3500, "op": "end"}"#,
+    );
+    assert_eq!(lab.run()["rejected"], 0);
+    assert!(lab.lines("received").iter().any(|line| line["id"] == 3));
+}
+
 /// A payer's first state is revoked, and with its towers, by the time that the set-up ends.
 #[test]
 fn a_breach_and_a_cheat_are_penalized() {
