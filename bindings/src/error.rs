@@ -24,7 +24,7 @@ pub enum WalletError {
     /// The wallet is open elsewhere, or another call is online.
     #[error("{0}")]
     Busy(String),
-    /// The id names a payment with another payee, amount or memo.
+    /// The id names another payment, or another withdrawal.
     #[error("{0}")]
     IdTaken(String),
     #[error("{0}")]
@@ -56,7 +56,7 @@ impl From<Error> for WalletError {
                 Problem::InUse => Self::Busy,
                 _ => Self::Storage,
             },
-            Error::IdTaken(_) => Self::IdTaken,
+            Error::IdTaken(_) | Error::WithdrawalIdTaken(_) => Self::IdTaken,
             Error::Pay(PayError::Funds { .. }) | Error::Funds(FundsError::Funds { .. }) => {
                 Self::TooLittleMoney
             }

@@ -100,7 +100,7 @@ impl SharedPhone {
 }
 
 fn is_finished(phone: &Phone) -> bool {
-    phone.wallet().is_up_to_date() || phone.wallet().status() == Status::OldCopy
+    phone.is_up_to_date() || phone.wallet().status() == Status::OldCopy
 }
 
 fn outcome_so_far(phone: &Phone) -> SyncOutcome {
@@ -153,17 +153,18 @@ impl Wallet {
     }
 
     /// Looks for coins at the wallet's address, which a sync does not. The next sync takes them in.
-    /// On the simulated chain, `faucet` first sends that much there.
+    /// On the simulated chain, `faucet` first sends that much there, once however often a call
+    /// that failed is repeated.
     #[uniffi::method(default(faucet = None))]
     fn find_deposits(&self, budget_ms: u32, faucet: Option<u64>) -> Result<(), WalletError> {
         let deadline = Instant::now() + Duration::from_millis(budget_ms.into());
         self.phone.go_online(async {
             let work = async {
                 let mut phone = self.phone.phone.lock().await;
-                if let Some(amount) = faucet {
-                    phone.ask_faucet(amount).await?;
+                match faucet {
+                    Some(amount) => phone.ask_faucet(amount).await,
+                    None => phone.find_coins().await,
                 }
-                phone.find_coins().await
             };
             let late = |_| WalletError::Chain("the chain did not answer in time".into());
             Ok(timeout_at(deadline, work).await.map_err(late)??)

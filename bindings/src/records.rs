@@ -2,7 +2,8 @@
 
 use tallyfern_wallet::Event as Happened;
 use tallyfern_wallet::phone::{
-    Entry, Holdings, KeptEvent, PaymentStatus, PaymentSummary, Qr, Status,
+    self, Entry, Holdings, KeptEvent, PaymentStatus, PaymentSummary, Qr, Status, Transfer,
+    TransferStatus,
 };
 use tallyfern_wire::request::PaymentRequest;
 
@@ -78,10 +79,111 @@ pub struct Payment {
 
 impl From<Entry> for Payment {
     fn from(entry: Entry) -> Self {
-        let PaymentSummary { number, created_ms, id, hash, status, amount, fee, memo, reason } =
-            entry.into();
+        let PaymentSummary {
+            number, created_ms, id, hash, status, amount, fee, memo, reason, ..
+        } = entry.into();
         let (hash, reference) = (hash.to_string(), hash.reference().to_string());
         Self { number, created_ms, id, hash, reference, status, amount, fee, memo, reason }
+    }
+}
+
+#[uniffi::remote(Enum)]
+enum TransferStatus {
+    /// What the wallet had before its history: at a restore, or from an earlier release.
+    BroughtForward,
+    Deposited,
+    ChainFee,
+    Withdrawing,
+    Withdrawn,
+    /// The channel closed before the withdrawal, and no money moved.
+    Cancelled,
+    Left,
+    Closing,
+    Closed,
+    /// A close with a revoked state. The amount is what its penalty won or lost.
+    Penalized,
+    /// Left to another copy of this wallet.
+    Elsewhere,
+    /// Coins that the chain has dropped, or that another copy has spent.
+    Reversed,
+    /// A change that no other line explains.
+    Corrected,
+}
+
+#[derive(uniffi::Record)]
+pub struct Withdrawal {
+    id: Option<u64>,
+    status: TransferStatus,
+    amount: u64,
+    fee: u64,
+}
+
+impl From<Transfer> for Withdrawal {
+    fn from(Transfer { id, status, amount, fee, .. }: Transfer) -> Self {
+        Self { id, status, amount: amount.unsigned_abs(), fee }
+    }
+}
+
+/// A payment, with its `status`; or any other change of the balance, with its `transfer`.
+#[derive(Default, uniffi::Record)]
+pub struct HistoryLine {
+    number: u64,
+    /// From the Unix epoch.
+    created_ms: u64,
+    status: Option<PaymentStatus>,
+    transfer: Option<TransferStatus>,
+    amount: u64,
+    fee: u64,
+    /// Those of all lines add up to `spendable + pending + closing + on_chain`.
+    change: i64,
+    /// Of a payment or a withdrawal that this wallet ordered.
+    id: Option<u64>,
+    hash: Option<String>,
+    reference: Option<String>,
+    /// Text from a stranger, if the payment came in.
+    memo: String,
+    reason: Option<String>,
+    /// Where money was sent on chain.
+    address: Option<String>,
+}
+
+impl From<phone::HistoryLine> for HistoryLine {
+    fn from(line: phone::HistoryLine) -> Self {
+        let common = Self { number: line.number(), change: line.change(), ..Self::default() };
+        match line {
+            phone::HistoryLine::Payment(entry) => {
+                let Payment {
+                    created_ms,
+                    id,
+                    hash,
+                    reference,
+                    status,
+                    amount,
+                    fee,
+                    memo,
+                    reason,
+                    ..
+                } = entry.into();
+                let (status, hash, reference) = (Some(status), Some(hash), Some(reference));
+                Self {
+                    created_ms,
+                    status,
+                    amount,
+                    fee,
+                    id,
+                    hash,
+                    reference,
+                    memo,
+                    reason,
+                    ..common
+                }
+            }
+            phone::HistoryLine::Transfer { created_ms, transfer } => {
+                let address = transfer.address().map(|to| to.to_string());
+                let Withdrawal { id, status, amount, fee } = transfer.into();
+                Self { created_ms, transfer: Some(status), amount, fee, id, address, ..common }
+            }
+        }
     }
 }
 
@@ -220,6 +322,13 @@ impl From<PaymentRequest> for Request {
 #[uniffi::export]
 fn read_request(text: String) -> Result<Request, WalletError> {
     Ok(text.parse::<PaymentRequest>()?.into())
+}
+
+/// A memo, or any stranger's text, for a line of your own: in quotes that it cannot close, with
+/// control characters spelled out.
+#[uniffi::export]
+fn quoted(text: String) -> String {
+    phone::text::quoted(&text)
 }
 
 /// The QR code of a URI or an invoice, as a PNG file.

@@ -10,7 +10,7 @@ use tallyfern_wire::request::PaymentRequest;
 
 use crate::error::WalletError;
 use crate::online::SharedPhone;
-use crate::records::{Event, Payment, Request};
+use crate::records::{Event, HistoryLine, Payment, Request, Withdrawal};
 
 const MAX_PAGE: u32 = 1000;
 const EVENTS_AT_ONCE: u32 = 100;
@@ -108,13 +108,13 @@ impl Wallet {
         Ok(self.reader().order(id)?.map(Payment::from))
     }
 
-    /// Up to `limit` payments, newest first. For the next page, pass the last one's `number`.
+    /// Up to `limit` lines, newest first. For the next page, pass the last one's `number`.
     #[uniffi::method(default(before = None, limit = 50))]
-    fn history(&self, before: Option<u64>, limit: u32) -> Result<Vec<Payment>, WalletError> {
+    fn history(&self, before: Option<u64>, limit: u32) -> Result<Vec<HistoryLine>, WalletError> {
         if limit > MAX_PAGE {
-            return Err(WalletError::BadInput(format!("a page has at most {MAX_PAGE} payments")));
+            return Err(WalletError::BadInput(format!("a page has at most {MAX_PAGE} lines")));
         }
-        Ok(self.reader().history(before, limit)?.into_iter().map(Payment::from).collect())
+        Ok(self.reader().history(before, limit)?.into_iter().map(HistoryLine::from).collect())
     }
 
     /// For the user to write down. Whoever has them has the money.
@@ -132,13 +132,26 @@ impl Wallet {
         self.change(Phone::open_with_coins)
     }
 
-    /// The next sync pays `amount` on chain. Unlike `pay`, it must not be repeated.
-    fn withdraw(&self, amount: u64, address: String) -> Result<(), WalletError> {
-        let address = address.parse()?;
-        self.change(|phone| phone.withdraw(amount, address))
+    /// The next sync pays `amount` on chain. It returns the withdrawal as it stands. An `id` is paid
+    /// once. With none, the same call pays nothing more until `Withdrawn` has been acknowledged, or
+    /// a repeat has returned the withdrawal as done.
+    #[uniffi::method(default(id = None))]
+    fn withdraw(
+        &self,
+        amount: u64,
+        address: String,
+        id: Option<u64>,
+    ) -> Result<Withdrawal, WalletError> {
+        let to = address.parse()?;
+        let order = |phone: &mut Phone| match id {
+            Some(id) => phone.withdraw_as(id, amount, to),
+            None => phone.withdraw(amount, to),
+        };
+        Ok(self.change(order)?.into())
     }
 
-    /// Once every payment has ended, a sync pays the whole balance on chain and keeps no channel.
+    /// Once every payment has ended, syncs send all the money on chain and keep no channel. Safe to
+    /// repeat.
     fn leave(&self, address: String) -> Result<(), WalletError> {
         let address = address.parse()?;
         self.change(|phone| phone.leave(address))

@@ -39,7 +39,7 @@ def test_an_order_is_paid_once_and_both_sides_hear_of_each_step(make: Make) -> N
     assert alice.balance().spendable == 50_000 - DEPOSIT_FEE - 2500 - alice.fee(2500)
     assert kinds(alice) == ["OPENED", "DEPOSITED", "QUEUED", "SAVED", "DELIVERED"]
     assert kinds(bob) == ["OPENED", "PENDING", "RECEIVED"]
-    [sent], [got] = alice.history(), bob.history()
+    [sent, *_], [got] = alice.history(), bob.history()
     assert (got.hash, got.reference, got.memo, got.id) == (sent.hash, sent.reference, "चाय", None)
 
 
@@ -89,7 +89,7 @@ def test_payments_from_many_threads_go_out_in_a_running_sync(make: Make) -> None
         finally:
             stop.cancel()
         assert online.result(PATIENCE_S).is_cancelled()
-    assert len(alice.history()) == 30
+    assert sum(line.status is not None for line in alice.history()) == 30
     assert alice.sync(FOR_EVER_MS, stop, stay=True).is_cancelled()
 
 

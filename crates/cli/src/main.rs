@@ -122,7 +122,9 @@ fn main() -> ExitCode {
     let command = Cli::parse().command;
     let error_code = command.error_code();
     command.run().unwrap_or_else(|error| {
-        terminal::warn(format_args!("error: {error:#}"));
+        // A cause can hold what a server said.
+        let lines: Vec<_> = format!("{error:#}").lines().map(terminal::harmless).collect();
+        terminal::warn(format_args!("error: {}", lines.join("\n")));
         error_code
     })
 }

@@ -1,7 +1,7 @@
 //! `deposit`, `withdraw`, `leave` and `close`: the commands that move money on chain.
 
-use anyhow::{anyhow, bail, ensure};
-use tallyfern_wallet::phone::{Address, Obstacle, Phone, Status};
+use anyhow::{anyhow, bail};
+use tallyfern_wallet::phone::{Address, Intent, Obstacle, Phone, Status, TransferStatus};
 use tallyfern_wire::Amount;
 use tallyfern_wire::channel::SPLICE_FEE;
 
@@ -17,10 +17,13 @@ pub async fn deposit(mut online: Online<'_>, faucet: Option<Amount>) -> anyhow::
     online.refuse_old_copy()?;
     online.printer.line(&Line::Address { address: online.phone.wallet().address().to_string() });
     if let Some(amount) = faucet {
-        by(online.deadline, online.phone.ask_faucet(amount)).await?;
+        let id = online.order_id(None, &Intent::faucet(amount))?;
+        by(online.deadline, online.phone.ask_faucet_as(id, amount)).await?;
     }
     by(online.deadline, online.phone.find_coins()).await?;
-    if online.phone.wallet().coins().next().is_none() {
+    let wallet = online.phone.wallet();
+    let is_idle = matches!(wallet.status(), Status::Open | Status::NoChannel);
+    if is_idle && wallet.holdings().on_chain == 0 && faucet.is_none() {
         warn("No coins are waiting. Send some to this address, and run `deposit` again.");
         return Ok(());
     }
@@ -56,21 +59,37 @@ async fn prepare(online: &mut Online<'_>) -> anyhow::Result<Needs> {
     Ok(Needs::Chain)
 }
 
-pub async fn withdraw(mut online: Online<'_>, amount: Amount, to: Address) -> anyhow::Result<()> {
+pub async fn withdraw(
+    mut online: Online<'_>,
+    amount: Amount,
+    to: Address,
+    id: Option<u64>,
+) -> anyhow::Result<()> {
     let needs = prepare(&mut online).await?;
-    online.printer.line(&Line::quote(amount, SPLICE_FEE));
-    online.phone.withdraw(amount, to)?;
-    let fees = online.phone.wallet().chain_fees();
-    let is_over = |phone: &Phone| phone.wallet().awaited_withdrawal() == 0;
+    let id = online.order_id(id, &Intent::withdraw(amount, to))?;
+    let is_repeat = online.phone.store().withdrawal(id)?.is_some();
+    if !is_repeat {
+        online.printer.line(&Line::quote(amount, SPLICE_FEE));
+    }
+    let status = online.phone.withdraw_as(id, amount, to)?.status;
+    if is_repeat {
+        online.printer.line(&Line::Repeated { id, status: status.name(), what: "Withdrawal" });
+    }
+    let is_over = |phone: &Phone| {
+        status != TransferStatus::Withdrawing || phone.wallet().awaited_withdrawal() == 0
+    };
     let over = online.until(needs, is_over).await?;
     online.refuse_old_copy()?;
     online.finish().await;
     over.map_err(unfinished("the withdrawal"))?;
-    let wallet = online.phone.wallet();
-    let is_unbroken = needs == Needs::Chain || wallet.status() == Status::Open;
-    let is_paid = is_unbroken && wallet.chain_fees() > fees;
-    ensure!(is_paid, "the channel closed first, and nothing was withdrawn; sync, and try again");
-    Ok(())
+    match online.phone.store().withdrawal(id)?.map(|withdrawal| withdrawal.status) {
+        Some(TransferStatus::Withdrawn) => Ok(()),
+        Some(TransferStatus::Elsewhere) => bail!(
+            "another copy of this wallet may have made the withdrawal: look at the address, and \
+             if it is not paid, withdraw with a new --id"
+        ),
+        _ => bail!("the channel closed first, and nothing was withdrawn; sync, and order it anew"),
+    }
 }
 
 pub async fn leave(mut online: Online<'_>, to: Option<Address>) -> anyhow::Result<()> {
@@ -78,30 +97,39 @@ pub async fn leave(mut online: Online<'_>, to: Option<Address>) -> anyhow::Resul
     let own = online.phone.wallet().address();
     let to = to.unwrap_or(own);
     online.phone.leave(to)?;
-    if needs == Needs::Chain {
-        let over = online.until(needs, |phone| phone.wallet().status() != Status::Leaving).await?;
-        online.finish().await;
-        return over.map_err(unfinished("leaving"));
+    if needs == Needs::RelayAndChain {
+        end_channel(&mut online).await?;
     }
-    let must_wait = |phone: &Phone| phone.wallet().status() == Status::Leaving && is_synced(phone);
-    let is_over = |phone: &Phone| phone.wallet().status() == Status::Closed || must_wait(phone);
-    let over = online.until(Needs::RelayAndChain, is_over).await?;
+    let over = online.until(Needs::Chain, |it| !it.is_leaving() || it.has_sent_all()).await?;
     online.refuse_old_copy()?;
-    let held = "payments from this wallet are still held for their payees";
-    let over = if must_wait(&online.phone) { Err(held.into()) } else { over };
-    let paid = online.phone.wallet().closes().last().and_then(|(channel, report)| {
-        let is_friendly = report.ending?.commitment.is_none();
-        is_friendly.then(|| channel.state().balances.guest)
-    });
-    if let Some(amount) = paid.filter(|_| online.phone.wallet().status() == Status::Closed) {
-        online.printer.line(&Line::Left { address: to.to_string(), amount });
-        if to == own {
-            by(online.deadline, online.phone.find_coins()).await?;
-        }
-    }
     online.finish().await;
     over.map_err(unfinished("leaving"))?;
-    ensure!(paid.is_some(), "the channel closed first, so its money stays in the wallet, on chain");
+    if online.phone.is_leaving() {
+        return Err(unfinished("leaving")("a closed channel has yet to pay out".into()));
+    }
+    let rest = online.phone.wallet().holdings().on_chain;
+    if rest > 0 && to != own {
+        warn(format_args!(
+            "{} stays on chain, as it is too little to pay for its sending.",
+            money(rest)
+        ));
+    }
+    Ok(())
+}
+
+async fn end_channel(online: &mut Online<'_>) -> anyhow::Result<()> {
+    let must_wait = |phone: &Phone| phone.wallet().status() == Status::Leaving && is_synced(phone);
+    let has_ended = |phone: &Phone| phone.wallet().channel().is_none();
+    let over = online.until(Needs::RelayAndChain, |it| has_ended(it) || must_wait(it)).await?;
+    online.refuse_old_copy()?;
+    if !has_ended(&online.phone) {
+        online.finish().await;
+        let held = "payments from this wallet are still held for their payees";
+        return Err(unfinished("leaving")(over.err().unwrap_or_else(|| held.into())));
+    }
+    if let Some((to, amount)) = online.phone.paid_at_farewell() {
+        online.printer.line(&Line::Left { address: to.to_string(), amount });
+    }
     Ok(())
 }
 

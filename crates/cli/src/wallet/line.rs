@@ -1,17 +1,15 @@
 //! All that the wallet commands print, in words or as JSON.
 
 use std::fmt;
-use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
-use tallyfern_wallet::phone::{Entry, Holdings, PaymentSummary, Status};
+use tallyfern_wallet::phone::text::{escape_steering, quoted};
+use tallyfern_wallet::phone::{Holdings, Status};
 use tallyfern_wallet::{Event, Wallet};
 use tallyfern_wire::{Amount, Height, PaymentHash, RelayId};
 
+use super::history::Row;
 use crate::terminal::{harmless, money};
-
-/// The end of the year 9999, past which a date cannot be printed.
-const LAST_DATE_MS: u64 = 253_402_300_799_000;
 
 /// Continues "this wallet is".
 pub const OLD_COPY: &str = "an old copy, as the wallet has been used elsewhere since. It will not \
@@ -77,10 +75,13 @@ pub enum Line {
         amount: Amount,
         fee: Amount,
     },
-    /// The order's id was used before.
+    /// The order was given before.
     Repeated {
         id: u64,
         status: String,
+        /// "Payment" or "Withdrawal".
+        #[serde(skip)]
+        what: &'static str,
     },
     /// The command ends with the payment still in the outbox.
     Waiting {
@@ -146,25 +147,8 @@ pub enum Line {
     },
     Balance(Holdings),
     Payment(Row),
+    Transfer(Row),
 }
-
-#[derive(Serialize)]
-pub struct Row {
-    number: u64,
-    time: String,
-    direction: &'static str,
-    status: String,
-    amount: Amount,
-    fee: Amount,
-    id: Option<u64>,
-    hash: PaymentHash,
-    reference: String,
-    memo: String,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    reason: Option<String>,
-}
-
-pub const HISTORY_HEADING: &str = "time                  status            amount      fee  id            reference            memo";
 
 impl Line {
     /// `None` for what a user need not see.
@@ -207,41 +191,15 @@ impl Line {
         Self::Quote { amount, fee, total: amount.saturating_add(fee) }
     }
 
-    pub fn payment(entry: Entry) -> Self {
-        let PaymentSummary { number, created_ms, id, hash, status, amount, fee, memo, reason } =
-            entry.into();
-        let created = UNIX_EPOCH + Duration::from_millis(created_ms.min(LAST_DATE_MS));
-        let time = humantime::format_rfc3339_seconds(created).to_string();
-        let direction = if id.is_some() { "out" } else { "in" };
-        let (status, reference) = (status.name(), hash.reference().to_string());
-        Self::Payment(Row {
-            number,
-            time,
-            direction,
-            status,
-            amount,
-            fee,
-            id,
-            hash,
-            reference,
-            memo,
-            reason,
-        })
-    }
-
     /// JSON leaves some characters that steer terminals as they are, so they are escaped here.
     pub fn to_json(&self) -> String {
         let json = serde_json::to_string(self).expect("lines are plain data");
-        crate::terminal::escape_steering(&json, |character| format!("\\u{:04x}", character as u32))
+        escape_steering(&json, |character| format!("\\u{:04x}", character as u32))
     }
 }
 
 fn with_memo(amount: Amount, memo: &str) -> String {
-    if memo.is_empty() {
-        money(amount)
-    } else {
-        format!("{} \"{}\"", money(amount), harmless(memo))
-    }
+    if memo.is_empty() { money(amount) } else { format!("{} {}", money(amount), quoted(memo)) }
 }
 
 impl fmt::Display for Line {
@@ -263,7 +221,7 @@ impl fmt::Display for Line {
             Self::Event { number, event } => write!(f, "{number:>6}  {event}"),
             Self::Error { message } => f.write_str(message),
             Self::Refused { reason } => {
-                write!(f, "The relay refused the channel: {}.", harmless(reason))
+                write!(f, "The relay refused the channel: {}.", quoted(reason))
             }
             Self::Words { words, are_new: false } => write!(f, "{words}"),
             Self::Words { words, are_new: true } => write!(
@@ -284,7 +242,7 @@ impl fmt::Display for Line {
                 write!(f, "Withdrew {}, for a fee of {}.", money(*withdrawn), money(*fee))
             }
             Self::Delayed { reason } => {
-                write!(f, "The relay is not ready ({}). Trying again...", harmless(reason))
+                write!(f, "The relay is not ready ({}). Trying again...", quoted(reason))
             }
             Self::Moved { from, to } => {
                 write!(f, "Moving from {from} to {to}. Invoices that you gave out keep working.")
@@ -295,13 +253,14 @@ impl fmt::Display for Line {
                 write!(f, "{amount} and a fee of {fee} make {total} in all.")
             }
             Self::Queued { id, .. } => write!(f, "Payment {id} queued."),
-            Self::Repeated { id, status } => {
-                write!(f, "Payment {id} was ordered before and is {status}. It is not paid twice.")
+            Self::Repeated { id, status, what } => {
+                write!(f, "{what} {id} was ordered before and is {status}. It is not paid twice.")
             }
             Self::Waiting { id, cause } => {
                 write!(
                     f,
-                    "Payment {id} is in the outbox, and goes out with the next sync: {cause}."
+                    "Payment {id} is in the outbox, and goes out with the next sync: {}.",
+                    harmless(cause)
                 )
             }
             Self::Rejected { id, reason } => {
@@ -337,7 +296,7 @@ impl fmt::Display for Line {
             Self::Closed => write!(f, "The closed channel has paid out."),
             Self::Trouble { message } => write!(f, "Warning: {}", harmless(message)),
             Self::Balance(holdings) => write_balance(holdings, f),
-            Self::Payment(row) => row.fmt(f),
+            Self::Payment(row) | Self::Transfer(row) => row.fmt(f),
         }
     }
 }
@@ -369,18 +328,4 @@ fn write_balance(holdings: &Holdings, f: &mut fmt::Formatter<'_>) -> fmt::Result
         Status::Reopening => ". A sync opens the next channel.",
         Status::Closed => ". There is no channel: `tallyfern wallet deposit` opens one.",
     })
-}
-
-impl fmt::Display for Row {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { time, status, reference, .. } = self;
-        let amount = format!("{}{}", if self.id.is_some() { '-' } else { '+' }, money(self.amount));
-        let fee = if self.fee > 0 { money(self.fee) } else { String::new() };
-        let (id, memo) =
-            (self.id.map(|id| id.to_string()).unwrap_or_default(), harmless(&self.memo));
-        let row =
-            format!("{time}  {status:<9}  {amount:>13}  {fee:>7}  {id:<12}  {reference}  {memo}");
-        f.write_str(row.trim_end())?;
-        self.reason.iter().try_for_each(|reason| write!(f, "\n{:22}{reason}", ""))
-    }
 }

@@ -1,6 +1,7 @@
 //! `wallet`: a phone on the command line.
 
 mod chain;
+mod history;
 mod keys;
 mod line;
 mod making;
@@ -8,13 +9,15 @@ mod offline;
 mod online;
 mod options;
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::io::{self, Read};
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
 use anyhow::{Context, anyhow, bail};
-use tallyfern_wallet::phone::{Error, PaymentStatus, Phone, Problem, Status, Store};
+use tallyfern_wallet::phone::{
+    Error, Intent, PaymentStatus, Phone, Problem, Report, Status, Store,
+};
 use tallyfern_wallet::{Event, Expiry, Order, OutgoingStage};
 use tallyfern_wire::invoice::InvoiceError;
 use tallyfern_wire::request::PaymentRequest;
@@ -24,20 +27,20 @@ use tracing::level_filters::LevelFilter;
 pub use options::Options;
 
 use self::line::Line;
-use self::online::{Needs, Online, by, is_synced};
+use self::online::{Needs, Online, is_synced};
 use self::options::{Budget, Command, Common, Pay};
 use crate::process;
 use crate::terminal::say;
 
 /// More than any invoice, so that the invoice's own check names an oversized one.
 const MAX_INPUT_BYTES: u64 = 64 * 1024;
-/// Twelve digits: far from the ids that people choose, and exact in any JSON reader.
-const OWN_IDS: std::ops::Range<u64> = 100_000_000_000..1_000_000_000_000;
 
 /// Keeps a failure to print for the end, so that it cuts no payment short.
 struct Printer {
     json: bool,
     failure: OnceCell<io::Error>,
+    /// For the command's order, if the command succeeds.
+    report: Cell<Option<Report>>,
 }
 
 impl Printer {
@@ -58,7 +61,7 @@ impl Printer {
 
 pub fn run(Options { command, common }: &Options) -> anyhow::Result<ExitCode> {
     process::start_logging(LevelFilter::WARN);
-    let printer = Printer { json: common.json, failure: OnceCell::new() };
+    let printer = Printer { json: common.json, failure: OnceCell::new(), report: Cell::new(None) };
     let runtime = process::runtime(NonZeroUsize::MIN)?;
     let outcome = runtime.block_on(carry_out(command, common, &printer));
     runtime.shutdown_background();
@@ -67,7 +70,10 @@ pub fn run(Options { command, common }: &Options) -> anyhow::Result<ExitCode> {
     }
     outcome?;
     let failure = printer.failure.into_inner();
-    failure.map_or(Ok(ExitCode::SUCCESS), Err).context("it is done, but could not be printed")
+    failure.map_or(Ok(()), Err).context("it is done, but could not be printed")?;
+    // The very last step, as a kill after it would hide the success.
+    let report = printer.report.into_inner().map_or(Ok(()), Report::make);
+    report.map(|()| ExitCode::SUCCESS).context("it is done, but that could not be noted")
 }
 
 async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> anyhow::Result<()> {
@@ -98,8 +104,8 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
         Command::Events { limit, ack } => offline::events(&store()?, *ack, *limit, printer),
         Command::Deposit { offline: true, .. } => offline::address(&store()?, printer),
         Command::Deposit { faucet, budget, .. } => chain::deposit(phone(budget)?, *faucet).await,
-        Command::Withdraw { amount, address, budget } => {
-            chain::withdraw(phone(budget)?, *amount, *address).await
+        Command::Withdraw { amount, address, id, budget } => {
+            chain::withdraw(phone(budget)?, *amount, *address, *id).await
         }
         Command::Leave { address, budget } => chain::leave(phone(budget)?, *address).await,
         Command::Close { unchecked, budget } => chain::close(phone(budget)?, *unchecked).await,
@@ -137,7 +143,6 @@ fn read_input(what: &str) -> anyhow::Result<String> {
 }
 
 async fn pay(mut online: Online<'_>, request: PaymentRequest, options: &Pay) -> anyhow::Result<()> {
-    let id = options.id.map_or_else(|| unused_id(&online.phone), Ok)?;
     let amount = request.amount_to_pay(options.amount)?;
     let memo = options.memo.as_deref().unwrap_or(request.memo()).to_owned();
     let (wallet, invoice) = (online.phone.wallet(), request.invoice);
@@ -150,6 +155,7 @@ async fn pay(mut online: Online<'_>, request: PaymentRequest, options: &Pay) -> 
         online.catch_up().await?;
     }
     online.refuse_old_copy()?;
+    let id = online.order_id(options.id, &Intent::pay(&invoice, amount, &memo))?;
     let is_repeat = online.phone.sent(id)?.is_some();
     if !is_repeat {
         online.printer.line(&Line::quote(amount, online.phone.wallet().fee(amount)));
@@ -158,7 +164,8 @@ async fn pay(mut online: Online<'_>, request: PaymentRequest, options: &Pay) -> 
     let sent = online.phone.pay(Order { id, invoice, amount, memo, expiry })?;
     online.phone.take_events().for_each(|event| online.printer.event(event));
     if is_repeat {
-        online.printer.line(&Line::Repeated { id, status: PaymentStatus::from(sent.stage).name() });
+        let status = PaymentStatus::from(sent.stage).name();
+        online.printer.line(&Line::Repeated { id, status, what: "Payment" });
     }
     let mut cause = "--offline was given".into();
     if sent.stage == OutgoingStage::Queued && !options.offline {
@@ -178,17 +185,8 @@ async fn pay(mut online: Online<'_>, request: PaymentRequest, options: &Pay) -> 
     Ok(())
 }
 
-fn unused_id(phone: &Phone) -> anyhow::Result<u64> {
-    loop {
-        let id = rand::random_range(OWN_IDS);
-        if phone.sent(id)?.is_none() {
-            return Ok(id);
-        }
-    }
-}
-
 async fn sync(mut online: Online<'_>, stay: bool) -> anyhow::Result<()> {
-    let is_done = |phone: &Phone| phone.wallet().is_up_to_date();
+    let is_done = Phone::is_up_to_date;
     let synced = if stay {
         let cause = online.until(Needs::Nobody, |_| false).await?;
         if is_done(&online.phone) { Ok(()) } else { cause }
@@ -196,10 +194,6 @@ async fn sync(mut online: Online<'_>, stay: bool) -> anyhow::Result<()> {
         online.until(Needs::RelayAndChain, is_done).await?
     };
     online.refuse_old_copy()?;
-    // A wallet that has left may have paid its own address.
-    if synced.is_ok() && !stay && online.phone.wallet().status() == Status::Closed {
-        by(online.deadline, online.phone.find_coins()).await?;
-    }
     online.finish().await;
     synced.map_err(|cause| anyhow!("the sync did not finish: {cause}. The next one carries on."))
 }

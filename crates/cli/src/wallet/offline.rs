@@ -7,7 +7,8 @@ use tallyfern_wire::invoice::{Invoice, InvoiceError};
 use tallyfern_wire::request::PaymentRequest;
 
 use super::Printer;
-use super::line::{HISTORY_HEADING, Line};
+use super::history::HEADING;
+use super::line::Line;
 use super::options::Request;
 use crate::terminal::warn;
 
@@ -70,9 +71,9 @@ pub fn history(
 ) -> anyhow::Result<()> {
     let entries = store.history(before, limit)?;
     if !printer.json {
-        printer.text(if entries.is_empty() { "No payments." } else { HISTORY_HEADING });
+        printer.text(if entries.is_empty() { "Nothing has happened yet." } else { HEADING });
     }
-    entries.into_iter().rev().for_each(|entry| printer.line(&Line::payment(entry)));
+    entries.into_iter().rev().for_each(|entry| printer.line(&entry.into()));
     Ok(())
 }
 

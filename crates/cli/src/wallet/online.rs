@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tallyfern_wallet::Event;
-use tallyfern_wallet::phone::{Error, Outage, Phone, Status};
+use tallyfern_wallet::phone::text::quoted;
+use tallyfern_wallet::phone::{Error, Intent, Outage, Phone, Status};
 use tokio::time::{Instant, timeout_at};
 
 use super::Printer;
@@ -32,6 +33,16 @@ impl Online<'_> {
     pub async fn finish(&mut self) {
         self.phone.go_offline().await;
         self.printer.line(&Line::balance(self.phone.wallet()));
+    }
+
+    /// With no `--id`, an identical order whose success was never reported is resumed.
+    pub fn order_id(&mut self, given: Option<u64>, intent: &Intent) -> anyhow::Result<u64> {
+        let Some(id) = given else {
+            let id = self.phone.id_for(intent)?;
+            self.printer.report.set(Some(self.phone.report(id)?));
+            return Ok(id);
+        };
+        Ok(id)
     }
 
     /// Syncs for half of the time at most. Only the relay can tell at once that a wallet is an old
@@ -69,7 +80,7 @@ impl Online<'_> {
         };
         self.phone.run_until(self.deadline - Instant::now(), on_event, is_over).await?;
         if let Some(reason) = refusal.get() {
-            bail!("{} refused the channel: {reason}", self.phone.wallet().relay());
+            bail!("{} refused the channel: {}", self.phone.wallet().relay(), quoted(reason));
         }
         if is_done(&self.phone) {
             return Ok(Ok(()));

@@ -90,7 +90,7 @@ pub enum Command {
     #[command(after_help = "Examples:
   tallyfern wallet pay tally1... 2500 --memo lunch
   tallyfern wallet pay 'tallyfern:tally1...?amount=2500'
-  tallyfern wallet pay - 2500 --id 17 < invoice.txt    # safe to repeat
+  tallyfern wallet pay - 2500 --id 17 < invoice.txt    # never paid twice
   tallyfern wallet pay tally1... 2500 --offline
   tallyfern wallet pay tally1... 2500 --quote")]
     Pay(Pay),
@@ -109,7 +109,7 @@ pub enum Command {
     #[command(after_help = "Example:
   tallyfern wallet balance --json")]
     Balance,
-    /// List the latest payments, oldest first.
+    /// List the latest payments, deposits, withdrawals and closes, oldest first.
     #[command(after_help = "Examples:
   tallyfern wallet history --limit 10
   tallyfern wallet history --json --before 120")]
@@ -156,10 +156,13 @@ pub enum Command {
         amount: Amount,
         /// A Taproot address: bcrt1p...
         address: Address,
+        /// Your own number for the withdrawal. An id is paid once, however often it is given.
+        #[arg(long)]
+        id: Option<u64>,
         #[command(flatten)]
         budget: Budget,
     },
-    /// Send the whole balance to an address on chain, and keep no channel.
+    /// Send all the money to an address on chain, and keep no channel.
     #[command(after_help = "Example:
   tallyfern wallet leave bcrt1p...")]
     Leave {

@@ -62,7 +62,7 @@ fn wallets_killed_in_mid_payment_pay_and_are_paid_exactly_once() {
     }
     shell.sync_until("bob", |balance| balance["spendable"] == 1_000_000 + 100 * PAYMENTS);
     let alice = shell.sync_until("alice", |balance| balance["sending"] == 0);
-    let fee = shell.json("wallet history -w alice")[0]["fee"].as_u64().unwrap();
+    let fee = shell.payments("alice")[0]["fee"].as_u64().unwrap();
     assert_eq!(alice["spendable"], 1_000_000 - (100 + fee) * PAYMENTS);
     assert_eq!(shell.statuses("alice"), ["delivered"; PAYMENTS as usize]);
     assert_eq!(shell.statuses("bob"), ["received"; PAYMENTS as usize]);

@@ -91,7 +91,7 @@ impl<'a> Phones<'a> {
         for wallet in (0..self.invoices.len()).map(|n| format!("p{n}")) {
             let mut balance = BALANCE;
             let shown = self.shell.sync_until(&wallet, |it| it["pending"] == 0);
-            for row in self.shell.json(&format!("wallet history -w {wallet} --limit 999999")) {
+            for row in self.shell.payments(&wallet) {
                 let (amount, hash) = (row["amount"].as_u64().unwrap(), row["hash"].to_string());
                 match row["status"].as_str().unwrap() {
                     "delivered" if delivered.insert((hash.clone(), amount)) => {

@@ -27,7 +27,7 @@ fn a_payment_reaches_a_sleeping_payee_once_however_often_it_is_ordered() {
     shell.fails(&format!("wallet pay -w alice {bob} 2501 --id 7"), 1, "id 7 already names");
     assert_eq!(shell.balance("alice")["spendable"], left);
     assert_eq!([shell.statuses("alice"), shell.statuses("bob")], [["delivered"], ["received"]]);
-    assert_eq!(shell.json("wallet history -w bob")[0]["memo"], "tea\n\x1b[2J\u{9b}");
+    assert_eq!(shell.payments("bob")[0]["memo"], "tea\n\x1b[2J\u{9b}");
     assert!(shell.ok("wallet history -w bob").contains(r"tea\n\u{1b}[2J\u{9b}"));
     assert!(shell.ok("wallet history -w bob --json").contains(r"tea\n\u001b[2J\u009b"));
 }

@@ -68,7 +68,7 @@ async fn a_relay_is_replaced_while_payments_flow_and_old_invoices_keep_working()
     shell.sync_until("sleeper", |balance| balance["spendable"] == 1_000_005);
     shell.sync_until("bob", |_| true);
     shell.sync_until("alice", |balance| balance["sending"] == 0);
-    let history = shell.json("wallet history -w alice --limit 9999");
+    let history = shell.payments("alice");
     let delivered = history.iter().filter(|row| row["status"] == "delivered").count() as u64;
     assert_eq!(delivered, history.len() as u64);
     assert_eq!(shell.balance("alice")["spendable"], 1_000_000 - 11 * delivered);

@@ -145,7 +145,9 @@ fn every_wallet_shows_the_balance_history_and_words_that_its_release_showed() {
         for entry in fs::read_dir(shell.path("shown")).unwrap() {
             let name = entry.unwrap().file_name().into_string().unwrap();
             let mut rows = vec![shell.balance(&name)];
-            rows.extend(shell.json(&format!("wallet history -w {name}")));
+            rows.extend(shell.payments(&name));
+            let transfers = shell.transfers(&name);
+            assert!(transfers.iter().any(|it| it.0 == "brought_forward"), "{name}: {transfers:?}");
             let shown = shell.read(&format!("shown/{name}"));
             assert_eq!(rows.len(), shown.lines().count(), "{name}");
             for (now, then) in rows.iter().zip(shown.lines()) {
@@ -184,6 +186,10 @@ async fn what_a_release_left_unfinished_is_finished_and_nothing_is_lost() {
         let closer = shell.sync_until("closer", |it| it["closing"] == 0 && it["spendable"] != 0);
         assert!(closer["spendable"].as_u64().unwrap() > 995_000, "{closer}");
         assert_eq!(shell.force_closes().await, 1);
+        for name in ["payee", "splicer", "mover", "payer", "found", "closer"] {
+            let transfers = shell.transfers(name);
+            assert!(transfers.iter().all(|it| it.0 != "corrected"), "{name}: {transfers:?}");
+        }
     }
 }
 

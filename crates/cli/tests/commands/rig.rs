@@ -173,8 +173,28 @@ impl Shell {
     }
 
     pub fn statuses(&self, wallet: &str) -> Vec<String> {
-        let history = self.json(&format!("wallet history -w {wallet}"));
-        history.iter().map(|row| row["status"].as_str().unwrap().into()).collect()
+        self.payments(wallet).iter().map(|row| row["status"].as_str().unwrap().into()).collect()
+    }
+
+    /// The history's lines of this kind.
+    fn history(&self, wallet: &str, kind: &str) -> Vec<Value> {
+        let history = self.json(&format!("wallet history -w {wallet} --limit 999999"));
+        history.into_iter().filter(|row| row["kind"] == kind).collect()
+    }
+
+    pub fn payments(&self, wallet: &str) -> Vec<Value> {
+        self.history(wallet, "payment")
+    }
+
+    /// The status and the change of each. It checks that the whole history adds up to the balance.
+    #[track_caller]
+    pub fn transfers(&self, wallet: &str) -> Vec<(String, i64)> {
+        let (transfers, balance) = (self.history(wallet, "transfer"), self.balance(wallet));
+        let change = |row: &Value| row["change"].as_i64().unwrap();
+        let sum: i64 = self.payments(wallet).iter().chain(&transfers).map(change).sum();
+        let parts = ["spendable", "pending", "closing", "on_chain"].map(|it| &balance[it]);
+        assert_eq!(Some(sum), parts.iter().map(|it| it.as_i64()).sum(), "{balance} {transfers:?}");
+        transfers.iter().map(|row| (row["status"].as_str().unwrap().into(), change(row))).collect()
     }
 }
 

@@ -1,4 +1,4 @@
-//! A phone's dealings with the chain: the faucet, deposits, withdrawals and leaving.
+//! A phone's dealings with the chain: the faucet and deposits.
 
 use std::time::Duration;
 
@@ -8,18 +8,31 @@ use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::Secret;
 use tokio::time::sleep;
 
-use super::{Address, Error, Phone, Status};
+use super::{Address, Error, Intent, Phone, Status};
 use crate::account::{OwnCoin, Wish};
 use crate::{OpenError, Opening, Wallet};
 
 /// What a new channel asks its relay to put in, so that the first payments need no splice.
 pub const FIRST_ROOM: Amount = 1_000_000;
+/// Anyone can send dust to an address, and every coin is part of each write.
+const MAX_FOUND_COINS: usize = 512;
 const FAUCET_PAUSE: Duration = Duration::from_millis(100);
 
 impl Wallet {
     /// It never changes.
     pub fn address(&self) -> Address {
         Address(self.setup.seed.coin_key().public())
+    }
+
+    pub(super) fn keep_found_coins(&mut self, mut coins: Vec<Coin>) {
+        // A payout's change confirms before its coins are known to be gone.
+        if matches!(self.account.wish, Some(Wish::PayOut(it)) if it.coins > 0) {
+            return;
+        }
+        coins.sort_by_key(|coin| std::cmp::Reverse(coin.amount));
+        for coin in coins.into_iter().take(MAX_FOUND_COINS) {
+            self.keep_coin(OwnCoin { coin, channel: None });
+        }
     }
 }
 
@@ -35,9 +48,20 @@ impl Phone {
         self.open_channel(Opening { coins, balance, room })
     }
 
-    /// Has the simulated chain's faucet pay the wallet's address, and waits for the block.
-    pub async fn ask_faucet(&self, amount: Amount) -> Result<(), Error> {
-        self.draw_coin(Secret::random(), amount).await.map(drop)
+    /// Has the simulated chain's faucet pay the wallet's address, and then finds the coins. The
+    /// repeat of a call that did not succeed gets the same coin.
+    pub async fn ask_faucet(&mut self, amount: Amount) -> Result<(), Error> {
+        let id = self.id_for(&Intent::faucet(amount))?;
+        self.ask_faucet_as(id, amount).await?;
+        self.find_coins().await?;
+        self.store.mark_reported(id)
+    }
+
+    /// The same id and amount always get the same coin.
+    pub async fn ask_faucet_as(&mut self, id: u64, amount: Amount) -> Result<(), Error> {
+        let order = [id, amount].map(u64::to_le_bytes);
+        let id = self.wallet.setup.seed.derive("faucet order", &[order.as_flattened()]);
+        self.draw_coin(id, amount).await.map(drop)
     }
 
     async fn draw_coin(&self, id: Secret, amount: Amount) -> Result<Vec<Coin>, Error> {
@@ -52,11 +76,8 @@ impl Phone {
     /// Adds the largest confirmed coins at the wallet's address to its own. Under coverage they go
     /// into the channel, if there is one and they are worth the fee.
     pub async fn find_coins(&mut self) -> Result<(), Error> {
-        let mut coins = self.chain.coins(&self.wallet.address().0).await?;
-        coins.sort_by_key(|coin| std::cmp::Reverse(coin.amount));
-        for coin in coins.into_iter().take(MAX_FUNDING_COINS) {
-            self.wallet.keep_coin(OwnCoin { coin, channel: None });
-        }
+        let coins = self.chain.coins(&self.wallet.address().0).await?;
+        self.wallet.keep_found_coins(coins);
         self.finish_turn()
     }
 
@@ -66,19 +87,5 @@ impl Phone {
         let own: Vec<_> = at_address.copied().take(MAX_FUNDING_COINS).collect();
         let coins = own.iter().map(|own| own.coin).collect();
         self.open_channel(Opening { coins, balance: OwnCoin::sum(&own), room: FIRST_ROOM })
-    }
-
-    /// Resolves to pay `amount` on chain. [`crate::Event::Spliced`] follows under coverage.
-    pub fn withdraw(&mut self, amount: Amount, to: Address) -> Result<(), Error> {
-        self.wallet.withdraw(amount, to.0)?;
-        self.finish_turn()
-    }
-
-    /// Resolves to end the channel with the relay's help, and to open no other. Safe to repeat.
-    pub fn leave(&mut self, to: Address) -> Result<(), Error> {
-        if self.wallet.account.wish != Some(Wish::Leave { to: to.0 }) {
-            self.wallet.leave(to.0)?;
-        }
-        self.finish_turn()
     }
 }

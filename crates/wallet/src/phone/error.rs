@@ -19,6 +19,8 @@ pub enum Error {
     UnknownRelay(RelayId),
     #[error("id {0} already names a payment with another invoice, amount or memo")]
     IdTaken(u64),
+    #[error("id {0} already names a withdrawal with another amount or address")]
+    WithdrawalIdTaken(u64),
     #[error("no event has had the number {0} yet")]
     UnknownEvent(u64),
     #[error(transparent)]

@@ -1,8 +1,11 @@
 //! The wallet for real use: on a disk and a network. See `docs/wallet.md`.
 
 mod address;
+mod books;
 mod coins;
 mod error;
+mod leaving;
+mod orders;
 mod qr;
 mod radio;
 mod status;
@@ -10,6 +13,8 @@ mod store;
 mod summary;
 #[cfg(test)]
 mod tests;
+pub mod text;
+mod transfer;
 mod words;
 
 use std::collections::VecDeque;
@@ -24,16 +29,21 @@ use tallyfern_wire::directory::Directory;
 use tokio::time::{Instant, sleep_until, timeout};
 
 pub use address::{Address, AddressError};
+pub use books::Books;
 pub use coins::FIRST_ROOM;
 pub use error::{Error, Problem};
+pub use orders::Intent;
 pub use qr::Qr;
 pub use radio::{Outage, ask_chain};
 pub use status::{Obstacle, Status};
-pub use store::{Entry, KeptEvent, Key, KeyKind, Store};
+pub use store::{Entry, HistoryLine, KeptEvent, Key, KeyKind, Report, Store};
 pub use summary::{Holdings, PaymentStatus, PaymentSummary};
+pub use transfer::{Transfer, TransferStatus};
 pub use words::{Words, WordsError};
 
+use self::leaving::Errands;
 use self::radio::Radio;
+use self::store::Booked;
 use crate::{Direction, Event, Input, Opening, Order, Outgoing, Setup, Wallet};
 
 /// Inputs that are waiting together share one write to the disk.
@@ -46,6 +56,10 @@ const GOODBYE: Duration = Duration::from_millis(500);
 pub struct Phone {
     wallet: Wallet,
     store: Store,
+    books: Books,
+    /// Where the wallet is leaving to.
+    exit: Option<Address>,
+    errands: Errands,
     chain: ChainClient,
     radio: Option<Radio>,
     clock: Clock,
@@ -104,8 +118,21 @@ impl Phone {
     fn with_store(store: Store) -> Result<Self, Error> {
         let wallet = store.wallet()?;
         let (chain, clock) = (ChainClient::new(&wallet.setup.directory.chain), Clock::now());
-        let (radio, wake_at, events) = Default::default();
-        Ok(Self { wallet, store, chain, radio, clock, wake_at, events, write_failed: false })
+        let (books, exit) = (store.books()?, store.exit()?);
+        let (errands, radio, wake_at, events, write_failed) = Default::default();
+        Ok(Self {
+            wallet,
+            store,
+            books,
+            exit,
+            errands,
+            chain,
+            radio,
+            clock,
+            wake_at,
+            events,
+            write_failed,
+        })
     }
 
     /// For the balance, the invoice and the fee.
@@ -125,6 +152,7 @@ impl Phone {
     /// Asks for a channel. It opens under coverage, and [`Event::Opened`] follows.
     pub fn open_channel(&mut self, opening: Opening) -> Result<(), Error> {
         self.wallet.open(opening)?;
+        self.set_exit(None)?;
         self.finish_turn()
     }
 
@@ -182,7 +210,9 @@ impl Phone {
                 if is_done(self) {
                     return Ok(true);
                 }
-                self.next_turn().await?;
+                if !self.run_errand().await? {
+                    self.next_turn().await?;
+                }
             }
         };
         timeout(budget, work).await.unwrap_or(Ok(false))
@@ -196,8 +226,7 @@ impl Phone {
         on_event: impl FnMut(Event),
     ) -> Result<bool, Error> {
         let goodbye = GOODBYE.min(budget / 10);
-        let is_synced = |phone: &Self| phone.wallet.is_synced();
-        let synced = self.run_until(budget - goodbye, on_event, is_synced).await;
+        let synced = self.run_until(budget - goodbye, on_event, Self::is_up_to_date).await;
         let _ = timeout(goodbye, self.go_offline()).await;
         synced
     }
@@ -225,7 +254,7 @@ impl Phone {
 
     fn go_online(&mut self) -> Result<(), Error> {
         if self.radio.is_none() {
-            self.clock = Clock::now();
+            (self.clock, self.errands) = (Clock::now(), Errands::default());
             self.radio = Some(Radio::new(self.chain.clone()));
             self.wallet.handle(self.clock.unix_ms(), Input::Online);
         }
@@ -246,15 +275,22 @@ impl Phone {
         self.finish_turn()
     }
 
-    /// Save, then send (R7).
     fn finish_turn(&mut self) -> Result<(), Error> {
+        self.finish_turn_of(None)
+    }
+
+    /// Save, then send (R7). `withdrawal` is the id of one that the turn begins.
+    fn finish_turn_of(&mut self, withdrawal: Option<u64>) -> Result<(), Error> {
         if self.write_failed {
             return Err(self.store.error(Problem::WriteFailedEarlier));
         }
         let now_ms = self.clock.unix_ms();
         let mut turn = self.wallet.poll(now_ms);
         turn.events.extend(turn.payments.iter().filter_map(summary::ended_elsewhere));
-        self.store.write(&turn, now_ms).inspect_err(|_| self.write_failed = true)?;
+        let before = self.books.clone();
+        let transfers = &self.books.follow(&mut self.wallet, &mut turn, withdrawal);
+        let booked = Booked { books: Some(&self.books).filter(|it| **it != before), transfers };
+        self.store.write(&turn, &booked, now_ms).inspect_err(|_| self.write_failed = true)?;
         tracing::debug!(
             payments = turn.payments.len(),
             outputs = turn.outputs.len(),

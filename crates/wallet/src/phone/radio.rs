@@ -6,12 +6,16 @@ use std::time::Duration;
 use tallyfern_chain::{ChainClient, ChainError};
 use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard};
 use tallyfern_wire::RelayId;
+use tallyfern_wire::chain::Coin;
+use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::directory::Directory;
 use tokio::sync::mpsc::Receiver;
 use tokio::task::JoinSet;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{ChainAnswer, ChainQuery, Input, LinkId, Output};
+
+const CHAIN_RETRY: Duration = Duration::from_millis(200);
 
 /// A server that has failed every attempt since some moment.
 #[derive(Clone, Debug)]
@@ -79,6 +83,19 @@ impl Radio {
                 self.chain_query.spawn(async move { ask_chain(&chain, query).await });
             }
         }
+    }
+
+    /// `None`, after a pause, if the chain cannot be reached.
+    pub async fn coins_at(&mut self, key: &VerifyKey) -> Option<Vec<Coin>> {
+        let coins = self.chain.coins(key).await;
+        match &coins {
+            Ok(_) => self.chain_outage = None,
+            Err(error) => {
+                Outage::note(&mut self.chain_outage, error);
+                sleep(CHAIN_RETRY).await;
+            }
+        }
+        coins.ok()
     }
 
     /// A phone has a handful of links at most.

@@ -2,10 +2,11 @@
 
 use serde::Serialize;
 use tallyfern_wire::Amount;
+use tallyfern_wire::chain::Coin;
 use tallyfern_wire::directory::Directory;
 
 use crate::Wallet;
-use crate::account::{Home, Phase, Wish};
+use crate::account::{Home, OwnCoin, Phase, Wish};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -82,17 +83,46 @@ impl Wallet {
 
     /// What closed channels have yet to pay out.
     pub fn awaited_from_closes(&self) -> Amount {
-        let awaited = |home: &Home| match &home.phase {
-            Phase::Closing { report, .. } if !home.stale => {
-                home.channel.state().balances.guest.saturating_sub(report.on_chain())
-            }
-            _ => 0,
-        };
-        self.account.homes().map(awaited).sum()
+        self.account.homes().map(|home| self.awaited_from(home)).sum()
     }
 
-    /// A withdrawal that has not confirmed, with its fee.
+    pub(super) fn awaited_from(&self, home: &Home) -> Amount {
+        let Phase::Closing { report, .. } = &home.phase else { return 0 };
+        // A restored wallet can find a payout before it has read the close.
+        let found = self.plain_money(|own| own.channel == Some(home.index));
+        let paid = report.on_chain().max(found) + report.chain_fees;
+        if home.stale { 0 } else { home.channel.state().balances.guest.saturating_sub(paid) }
+    }
+
+    /// A withdrawal that has not confirmed, with its fee. One that is signed can outrun a close.
     pub fn awaited_withdrawal(&self) -> Amount {
-        self.withdrawing()
+        let signed = self.account.next.as_ref().filter(|next| next.withdrawn > 0);
+        signed.map_or_else(|| self.withdrawing(), |next| next.withdrawn + next.fee)
+    }
+
+    /// What the coins that pass `test` are worth, with those that a first channel is to take in.
+    pub(super) fn plain_money(&self, test: impl Fn(&OwnCoin) -> bool) -> Amount {
+        let opening = self.account.opening.as_ref();
+        let is_brought = |own: &OwnCoin| opening.is_some_and(|it| it.coins.contains(&own.coin));
+        let others = self.account.coins.iter().filter(|own| !is_brought(own)).copied();
+        let brought = opening.and_then(|it| {
+            let coin = Coin { amount: it.balance, ..*it.coins.first()? };
+            Some(OwnCoin { coin, channel: None })
+        });
+        OwnCoin::sum(&others.chain(brought).filter(test).collect::<Vec<_>>())
+    }
+
+    /// What a final splice has taken in, until the wallet has moved to its channel.
+    pub(super) fn spliced_in(&self) -> Amount {
+        let next = self.account.next.as_ref().filter(|next| next.confirmed.is_some());
+        let has = |home: &Home| home.channel.state().balances.guest;
+        next.zip(self.account.home.as_ref()).map_or(0, |(next, old)| {
+            (has(&next.home) + next.withdrawn + next.fee).saturating_sub(has(old))
+        })
+    }
+
+    /// Whether the relay holds payments that it has yet to show.
+    pub(super) fn has_unshown_letters(&self) -> bool {
+        false
     }
 }

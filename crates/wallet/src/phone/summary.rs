@@ -4,7 +4,9 @@ use serde::Serialize;
 use tallyfern_wire::{Amount, PaymentHash};
 
 use super::{Entry, Status};
-use crate::{Balance, Direction, Event, IncomingStage, OutgoingStage, Payment, Wallet};
+use crate::{
+    Balance, Direction, Event, Incoming, IncomingStage, Outgoing, OutgoingStage, Payment, Wallet,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PaymentStatus {
@@ -49,13 +51,44 @@ impl From<IncomingStage> for PaymentStatus {
     }
 }
 
+impl Outgoing {
+    pub(super) fn change(&self) -> i64 {
+        let is_spent = self.is_undecided() || matches!(self.stage, OutgoingStage::Delivered { .. });
+        if is_spent { -self.total().cast_signed() } else { 0 }
+    }
+}
+
+impl Incoming {
+    pub(super) fn change(&self) -> i64 {
+        let is_kept = matches!(self.stage, IncomingStage::Pending | IncomingStage::Received);
+        if is_kept { self.face.amount.cast_signed() } else { 0 }
+    }
+}
+
+impl Payment {
+    /// What it adds to [`Holdings::total`].
+    pub fn change(&self) -> i64 {
+        match &self.direction {
+            Direction::Outgoing(sent) => sent.change(),
+            Direction::Incoming(got) => got.change(),
+        }
+    }
+
+    pub(super) fn status(&self) -> PaymentStatus {
+        match &self.direction {
+            Direction::Outgoing(sent) => sent.stage.into(),
+            Direction::Incoming(got) => got.stage.into(),
+        }
+    }
+}
+
 /// So that an app that waits for a payment's last event always gets one.
 pub(super) fn ended_elsewhere(payment: &Payment) -> Option<Event> {
-    let (status, hash): (PaymentStatus, _) = match &payment.direction {
-        Direction::Outgoing(sent) => (sent.stage.into(), sent.face.hash),
-        Direction::Incoming(got) => (got.stage.into(), got.face.hash),
+    let hash = match &payment.direction {
+        Direction::Outgoing(sent) => sent.face.hash,
+        Direction::Incoming(got) => got.face.hash,
     };
-    let is_over = status == PaymentStatus::Elsewhere && !payment.is_open();
+    let is_over = payment.status() == PaymentStatus::Elsewhere && !payment.is_open();
     is_over.then(|| Event::Elsewhere { id: payment.order_id(), hash })
 }
 
@@ -70,6 +103,8 @@ pub struct PaymentSummary {
     pub amount: Amount,
     /// 0 once it has come back.
     pub fee: Amount,
+    /// What it adds to [`Holdings::total`].
+    pub change: i64,
     pub memo: String,
     /// Why it was rejected.
     pub reason: Option<String>,
@@ -77,7 +112,7 @@ pub struct PaymentSummary {
 
 impl From<Entry> for PaymentSummary {
     fn from(Entry { created_ms, payment }: Entry) -> Self {
-        let (number, id) = (payment.number, payment.order_id());
+        let (number, id, change) = (payment.number, payment.order_id(), payment.change());
         let (status, face, fee, memo, reason) = match payment.direction {
             Direction::Outgoing(sent) => {
                 let (fee, reason) = match sent.stage {
@@ -90,7 +125,7 @@ impl From<Entry> for PaymentSummary {
             Direction::Incoming(got) => (got.stage.into(), got.face, 0, got.memo, None),
         };
         let (hash, amount) = (face.hash, face.amount);
-        Self { number, created_ms, id, hash, status, amount, fee, memo, reason }
+        Self { number, created_ms, id, hash, status, amount, fee, change, memo, reason }
     }
 }
 
@@ -105,6 +140,13 @@ pub struct Holdings {
     pub on_chain: Amount,
 }
 
+impl Holdings {
+    /// All that is not on its way out. The history's lines add up to it.
+    pub fn total(&self) -> Amount {
+        self.spendable + self.pending + self.closing + self.on_chain
+    }
+}
+
 impl Wallet {
     /// Whether a sync has nothing left to do. A wallet that has left needs no relay for that.
     pub fn is_up_to_date(&self) -> bool {
@@ -116,9 +158,14 @@ impl Wallet {
     }
 
     pub fn holdings(&self) -> Holdings {
-        let (Balance { spendable, sending, pending, on_chain, .. }, status) =
-            (self.balance(), self.status());
-        let (withdrawing, closing) = (self.awaited_withdrawal(), self.awaited_from_closes());
+        let (Balance { spendable, sending, pending, .. }, status) = (self.balance(), self.status());
+        let (withdrawing, mut closing) = (self.awaited_withdrawal(), self.awaited_from_closes());
+        let mut on_chain = self.plain_money(|_| true) + self.spliced_in();
+        match &self.account.home {
+            None => on_chain = on_chain.saturating_sub(withdrawing),
+            Some(home) if home.report().is_some() => closing = closing.saturating_sub(withdrawing),
+            Some(_) => {}
+        }
         // What an old copy remembers is not there to be spent.
         let spendable = if status == Status::OldCopy { 0 } else { spendable };
         Holdings { status, spendable, sending, pending, withdrawing, closing, on_chain }

@@ -94,10 +94,10 @@ pub fn turn(numbers: std::ops::Range<u8>, finished: &[u8]) -> Turn {
 fn history_has_every_payment_with_its_first_time_and_a_restart_loads_only_open_ones() {
     let mut rig = Rig::new();
     let store = &mut rig.phone.store;
-    store.write(&turn(1..5, &[]), 10).unwrap();
-    store.write(&turn(3..6, &[3, 5]), 20).unwrap();
+    store.write(&turn(1..5, &[]), &Booked::default(), 10).unwrap();
+    store.write(&turn(3..6, &[3, 5]), &Booked::default(), 20).unwrap();
     let page = |before| {
-        let entries = store.history(before, 3).unwrap().into_iter();
+        let entries = store.payments(before, 3).unwrap().into_iter();
         entries.map(|entry| (entry.payment.number, entry.created_ms)).collect::<Vec<_>>()
     };
     assert_eq!(page(None), [(5, 20), (4, 10), (3, 10)]);
@@ -109,7 +109,7 @@ fn history_has_every_payment_with_its_first_time_and_a_restart_loads_only_open_o
 fn a_later_directory_is_stored() {
     let mut rig = Rig::new();
     let directory = Some(Arc::new(Directory { serial: 7, ..rig.phone.directory().clone() }));
-    rig.phone.store.write(&Turn { directory, ..Turn::default() }, 0).unwrap();
+    rig.phone.store.write(&Turn { directory, ..Turn::default() }, &Booked::default(), 0).unwrap();
     assert_eq!(rig.phone.store.wallet().unwrap().setup.directory.serial, 7);
 }
 
@@ -118,8 +118,8 @@ fn a_turn_is_stored_whole_or_not_at_all() {
     let mut rig = Rig::new();
     rig.fail_inserts("payments WHEN NEW.number = 2");
     let turn = Turn { account: Some(vec![0]), events: vec![Event::Opened], ..turn(1..4, &[]) };
-    rig.phone.store.write(&turn, 0).unwrap_err();
-    assert_eq!(rig.phone.store.history(None, 9).unwrap(), []);
+    rig.phone.store.write(&turn, &Booked::default(), 0).unwrap_err();
+    assert_eq!(rig.phone.store.payments(None, 9).unwrap(), []);
     assert_eq!(rig.phone.store.events(9).unwrap(), []);
     assert_eq!(rig.phone.store.wallet().unwrap().status(), Status::NoChannel);
 }

@@ -13,7 +13,7 @@ use rustix::io::Errno;
 use crate::phone::Problem;
 
 pub const APPLICATION_ID: i32 = i32::from_be_bytes(*b"TFwl");
-pub const SCHEMA_VERSION: i64 = 2;
+pub const SCHEMA_VERSION: i64 = 3;
 pub const OWNER_ONLY: u32 = 0o600;
 /// Long enough for another command to finish a payment.
 const LOCK_WAIT: Duration = Duration::from_secs(5);
@@ -24,6 +24,8 @@ pub enum Format {
     Blank,
     /// Version 1.
     Unencrypted,
+    /// Version 2, which kept no books.
+    Bookless,
     Current,
 }
 
@@ -54,6 +56,7 @@ pub fn format(connection: &Connection) -> Result<Format, Problem> {
     match header {
         (0, 0, 0) => Ok(Format::Blank),
         (APPLICATION_ID, 1, _) => Ok(Format::Unencrypted),
+        (APPLICATION_ID, 2, _) => Ok(Format::Bookless),
         (APPLICATION_ID, SCHEMA_VERSION, _) => Ok(Format::Current),
         (APPLICATION_ID, found, _) => Err(Problem::Version { found, supported: SCHEMA_VERSION }),
         _ => Err(Problem::NotAWallet),
@@ -74,7 +77,7 @@ pub fn connect_to_wallet(path: &Path) -> Result<(Connection, Format), Problem> {
 pub fn lock(wallet: &Path) -> Result<File, Problem> {
     let mut path = fs::canonicalize(wallet)?.into_os_string();
     path.push("-lock");
-    let file = File::options().append(true).create(true).mode(OWNER_ONLY).open(path)?;
+    let file = File::options().read(true).append(true).create(true).mode(OWNER_ONLY).open(path)?;
     let started = Instant::now();
     loop {
         // The standard library's `try_lock` is not implemented on every phone's system.

@@ -2,9 +2,11 @@
 
 mod events;
 mod file;
+mod history;
 mod sealing;
 #[cfg(test)]
 mod tests;
+mod unreported;
 mod upgrade;
 
 use std::fs::{self, File, Permissions};
@@ -13,17 +15,19 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rusqlite::{Connection, Params, TransactionBehavior, params};
+use rusqlite::{Connection, OptionalExtension, Params, Transaction, TransactionBehavior};
 use tallyfern_wire::codec;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::{DIRECTORY_VERSION, Directory};
 
 pub use events::KeptEvent;
+pub use history::{Booked, HistoryLine};
 pub use sealing::{Key, KeyKind};
+pub use unreported::Report;
 
 use self::file::{APPLICATION_ID, Format, OWNER_ONLY, SCHEMA_VERSION, connect_to_wallet, lock};
 use self::sealing::{Cipher, Place, SealedWords};
-use super::{Error, Problem, Words};
+use super::{Address, Books, Error, Problem, TransferStatus, Words};
 use crate::{Payment, Setup, Turn, Wallet};
 
 const SCHEMA: &str = "
@@ -36,6 +40,7 @@ const SCHEMA: &str = "
         body BLOB NOT NULL
     ) STRICT;
     CREATE INDEX open_payments ON payments (number) WHERE is_open;";
+const EXIT_VERSION: u8 = 1;
 const PUT_PART: &str = "INSERT OR REPLACE INTO parts VALUES (?, ?)";
 /// A wallet that starts its restore afresh gets its payments again, under new numbers.
 const PUT_PAYMENT: &str = "INSERT INTO payments VALUES (?, ?, ?, ?, ?)
@@ -73,7 +78,12 @@ impl Store {
             }
             upgrade::wipe_if_due(&connection)?;
             let words = SealedWords::decode(&raw_part(&connection, "words")?)?.open(key)?;
-            Ok(Self::new(path, connection, words))
+            let store = Self::new(path, connection, words);
+            if format != Format::Current {
+                let _lock = lock(path)?;
+                store.add_books()?;
+            }
+            Ok(store)
         })
     }
 
@@ -97,7 +107,7 @@ impl Store {
         at(path, || {
             let (mut connection, _) = connect_to_wallet(path)?;
             let _lock = lock(path)?;
-            if file::format(&connection)? == Format::Current {
+            if file::format(&connection)? != Format::Unencrypted {
                 upgrade::change_key(&mut connection, words, key)?;
             } else if upgrade::plain_words(&connection)? == *words {
                 upgrade::encrypt(&mut connection, key)?;
@@ -112,17 +122,21 @@ impl Store {
     pub fn wallet(&self) -> Result<Wallet, Error> {
         at(&self.path, || {
             let _one_moment = self.connection.unchecked_transaction()?;
-            let setup = Setup {
-                directory: Arc::new(codec::decode_versioned(
-                    DIRECTORY_VERSION,
-                    &self.part("directory")?,
-                )?),
-                seed: self.seed,
-                entropy: Secret::random(),
-            };
-            let open = self.entries("WHERE is_open", [])?.into_iter().map(|entry| entry.payment);
-            Ok(Wallet::restore(setup, &self.part("account")?, open.collect())?)
+            self.read_wallet()
         })
+    }
+
+    fn read_wallet(&self) -> Result<Wallet, Problem> {
+        let setup = Setup {
+            directory: Arc::new(codec::decode_versioned(
+                DIRECTORY_VERSION,
+                &self.part("directory")?,
+            )?),
+            seed: self.seed,
+            entropy: Secret::random(),
+        };
+        let open = self.entries("WHERE is_open", [])?.into_iter().map(|entry| entry.payment);
+        Ok(Wallet::restore(setup, &self.part("account")?, open.collect())?)
     }
 
     pub fn words(&self) -> &Words {
@@ -134,11 +148,25 @@ impl Store {
         at(&self.path, || Ok(self.entries("WHERE order_id = ?", [id.cast_signed()])?.pop()))
     }
 
-    /// Up to `limit` payments, newest first. For the next page, pass the last one's number.
-    pub fn history(&self, before: Option<u64>, limit: u32) -> Result<Vec<Entry>, Error> {
-        let before = before.and_then(|number| number.try_into().ok()).unwrap_or(i64::MAX);
-        let page = "WHERE number < ? ORDER BY number DESC LIMIT ?";
-        at(&self.path, || self.entries(page, params![before, limit]))
+    /// Where the wallet is leaving to.
+    pub(super) fn exit(&self) -> Result<Option<Address>, Error> {
+        at(&self.path, || {
+            let query = "SELECT 1 FROM parts WHERE name = 'exit'";
+            let Some(()) = self.connection.query_row(query, [], |_| Ok(())).optional()? else {
+                return Ok(None);
+            };
+            let key: Option<_> = codec::decode_versioned(EXIT_VERSION, &self.part("exit")?)?;
+            Ok(key.and_then(Address::of))
+        })
+    }
+
+    pub(super) fn set_exit(&self, exit: Option<Address>) -> Result<(), Error> {
+        let body = codec::encode_versioned(EXIT_VERSION, &exit.map(|to| to.key()));
+        at(&self.path, || put_part(&self.connection, &self.cipher, "exit", &body))
+    }
+
+    fn begin(&self) -> Result<Transaction<'_>, Problem> {
+        Ok(Transaction::new_unchecked(&self.connection, TransactionBehavior::Immediate)?)
     }
 
     fn part(&self, name: &str) -> Result<Vec<u8>, Problem> {
@@ -160,6 +188,7 @@ impl Store {
     pub(super) fn open_locked(path: &Path, key: &Key) -> Result<Self, Error> {
         let mut store = Self::open(path, key)?;
         store.lock = Some(at(path, || lock(path))?);
+        store.take_reports()?;
         // R7: a killed process can leave a commit that reads back but was never synced.
         at(path, || file::empty_log(&store.connection))?;
         Ok(store)
@@ -190,20 +219,22 @@ impl Store {
             store.connection.pragma_update(None, "journal_mode", "WAL")?;
             let making =
                 store.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-            making.execute_batch(SCHEMA)?;
-            making.execute_batch(events::SCHEMA)?;
+            for schema in [SCHEMA, events::SCHEMA, history::SCHEMA, unreported::SCHEMA] {
+                making.execute_batch(schema)?;
+            }
             making.pragma_update(None, "application_id", APPLICATION_ID)?;
             making.pragma_update(None, "user_version", SCHEMA_VERSION)?;
             making.execute(PUT_PART, ("words", SealedWords::encode(words, key)))?;
             put_directory(&making, &store.cipher, directory)?;
             put_part(&making, &store.cipher, "account", account)?;
+            put_part(&making, &store.cipher, "books", &Books::default().encode())?;
             making.commit()?;
             Ok(store)
         })
     }
 
     /// All of the turn's writes or none, and on the disk when this returns.
-    pub(super) fn write(&mut self, turn: &Turn, now_ms: u64) -> Result<(), Error> {
+    pub(super) fn write(&mut self, turn: &Turn, booked: &Booked, now_ms: u64) -> Result<(), Error> {
         let mut events = turn.events.iter().filter(|event| events::is_kept(event)).peekable();
         let is_unchanged =
             turn.account.is_none() && turn.directory.is_none() && turn.payments.is_empty();
@@ -226,6 +257,12 @@ impl Store {
                 writing.prepare_cached(PUT_PAYMENT)?.execute(row)?;
             }
             events.try_for_each(|event| events::keep(&writing, &self.cipher, event, now_ms))?;
+            booked.put(&writing, &self.cipher, now_ms)?;
+            let withdrawn =
+                booked.transfers.iter().filter(|it| it.status == TransferStatus::Withdrawn);
+            withdrawn
+                .filter_map(|it| it.id)
+                .try_for_each(|id| unreported::note_event(&writing, id))?;
             Ok(writing.commit()?)
         })
     }

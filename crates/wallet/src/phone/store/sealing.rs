@@ -118,6 +118,7 @@ pub(super) enum Place<'a> {
     Event,
     /// For a value that was damaged before it was sealed, and so must never open.
     Nowhere,
+    Transfer(u64),
 }
 
 pub(super) struct Cipher(Secret);

@@ -66,7 +66,7 @@ fn assert_whole(store: &Store) {
         Direction::Outgoing(sent) => sent.memo,
         Direction::Incoming(got) => got.memo,
     };
-    let memos: Vec<_> = store.history(None, 9).unwrap().into_iter().map(memo).collect();
+    let memos: Vec<_> = store.payments(None, 9).unwrap().into_iter().map(memo).collect();
     assert_eq!(memos, ["memo queued", "memo saved", "memo received", "memo delivered"]);
     assert_eq!(store.order(1).unwrap().map(memo).unwrap(), "memo delivered");
     let balance = store.wallet().unwrap().balance();
@@ -115,7 +115,7 @@ fn a_damaged_row_of_version_1_stays_damaged_and_blocks_nothing_else() {
     let store = Store::open(&old.path, &KEY).unwrap();
     assert!(!old.shows_plain_text());
     assert!(matches!(problem(store.order(1)), Problem::Damaged(_)));
-    assert_eq!(store.history(None, 3).unwrap().len(), 3);
+    assert_eq!(store.payments(None, 3).unwrap().len(), 3);
 }
 
 #[test]
@@ -124,7 +124,7 @@ fn a_new_file_shows_no_words_account_payment_or_event() {
     let (account, memo) = (Secret::random().0.repeat(2), "a memo of some length");
     let events = vec![Event::Trouble(memo.into())];
     let turn = Turn { account: Some(account.clone()), events, ..turn(1..2, &[]) };
-    rig.phone.store.write(&turn, 0).unwrap();
+    rig.phone.store.write(&turn, &Booked::default(), 0).unwrap();
     let (words, payment) = (rig.phone.store.words.reveal(), turn.payments[0].encode());
     for value in [words.as_bytes(), &rig.phone.store.seed.0, &account, &payment, memo.as_bytes()] {
         assert!(!shows(rig.dir.path(), value));
@@ -134,7 +134,7 @@ fn a_new_file_shows_no_words_account_payment_or_event() {
 #[test]
 fn a_payment_does_not_open_in_another_row() {
     let mut rig = Rig::new();
-    rig.phone.store.write(&turn(1..3, &[]), 0).unwrap();
+    rig.phone.store.write(&turn(1..3, &[]), &Booked::default(), 0).unwrap();
     rig.sql("UPDATE payments SET body = (SELECT body FROM payments WHERE number = 1)");
     assert!(matches!(problem(rig.phone.store.wallet()), Problem::Damaged(_)));
 }
@@ -161,7 +161,10 @@ fn the_words_alone_change_the_key_and_the_old_one_opens_nothing_in_the_file() {
 fn an_event_comes_back_until_it_is_acknowledged_and_its_number_never_does() {
     let Rig { mut phone, dir, .. } = Rig::new();
     let mut happen = |events: &[Event]| {
-        phone.store.write(&Turn { events: events.into(), ..Turn::default() }, 0).unwrap();
+        phone
+            .store
+            .write(&Turn { events: events.into(), ..Turn::default() }, &Booked::default(), 0)
+            .unwrap();
     };
     let reopened = || Store::open(&dir.path().join("w"), &KEY).unwrap();
     let kept = || -> Vec<_> {

@@ -1,11 +1,12 @@
-//! Encrypting a version 1 file, changing a file's key, and wiping what either leaves behind.
+//! Converting files of earlier versions, changing a file's key, and wiping what either leaves behind.
 
 use rusqlite::{Connection, TransactionBehavior};
 
 use super::file::{Format, SCHEMA_VERSION, empty_log, format};
 use super::sealing::{Cipher, Key, Place, SealedWords, parse_words, without_checksum};
-use super::{PUT_PART, events, raw_part};
-use crate::phone::{Problem, Words};
+use super::{Booked, PUT_PART, Store, events, history, put_part, raw_part, unreported};
+use crate::phone::{Books, Clock, Intent, Problem, Words, orders};
+use crate::{Payment, Turn, Wallet};
 
 /// A part that exists while free pages or the log may hold what must not be kept.
 const UNWIPED: &str = "unwiped";
@@ -36,9 +37,50 @@ pub fn encrypt(connection: &mut Connection, key: &Key) -> Result<(), Problem> {
         update.execute((seal(Place::Payment(number), &stored), number))?;
     }
     upgrading.execute_batch(events::SCHEMA)?;
-    upgrading.pragma_update(None, "user_version", SCHEMA_VERSION)?;
+    upgrading.pragma_update(None, "user_version", 2)?;
     put_words(&upgrading, &words, key)?;
     Ok(upgrading.commit()?)
+}
+
+impl Store {
+    /// From version 2, in one transaction. The caller holds the lock.
+    pub(super) fn add_books(&self) -> Result<(), Problem> {
+        let upgrading = self.begin()?;
+        if format(&upgrading)? != Format::Bookless {
+            return Ok(());
+        }
+        upgrading.execute_batch(history::SCHEMA)?;
+        upgrading.execute_batch(unreported::SCHEMA)?;
+        match self.read_wallet() {
+            // Its words can still be read, and restore it.
+            Err(Problem::Damaged(_)) => {}
+            wallet => self.bring_forward(wallet?)?,
+        }
+        upgrading.pragma_update(None, "user_version", SCHEMA_VERSION)?;
+        Ok(upgrading.commit()?)
+    }
+
+    fn bring_forward(&self, mut wallet: Wallet) -> Result<(), Problem> {
+        let (mut finished, mut turn, id) = (0, Turn::default(), orders::draw_id());
+        let mut query =
+            self.connection.prepare("SELECT number, body FROM payments WHERE NOT is_open")?;
+        for row in query.query_map([], |row| <(u64, Vec<u8>)>::try_from(row))? {
+            let (number, stored) = row?;
+            let body = self.cipher.open(Place::Payment(number), &stored).ok();
+            finished += body.and_then(|it| Payment::decode(&it).ok()).map_or(0, |it| it.change());
+        }
+        let (books, transfers) = Books::start(&mut wallet, finished, id, &mut turn);
+        if let Some(account) = turn.account {
+            put_part(&self.connection, &self.cipher, "account", &account)?;
+        }
+        // Nobody has been told that a withdrawal under way has succeeded.
+        let withdrawal = transfers.iter().find(|it| it.id.is_some());
+        if let Some((withdrawal, to)) = withdrawal.and_then(|it| Some((it, it.address()?))) {
+            self.put_unreported(&Intent::withdraw(withdrawal.amount.unsigned_abs(), to), id)?;
+        }
+        let booked = Booked { books: Some(&books), transfers: &transfers };
+        booked.put(&self.connection, &self.cipher, Clock::now().unix_ms())
+    }
 }
 
 pub fn plain_words(connection: &Connection) -> Result<Words, Problem> {

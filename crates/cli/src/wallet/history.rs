@@ -1,0 +1,124 @@
+//! The lines of `history`.
+
+use std::fmt;
+use std::time::{Duration, UNIX_EPOCH};
+
+use serde::Serialize;
+use tallyfern_wallet::phone::text::quoted;
+use tallyfern_wallet::phone::{HistoryLine, PaymentSummary};
+use tallyfern_wire::{Amount, PaymentHash};
+
+use super::line::Line;
+use crate::terminal::money;
+
+/// The end of the year 9999, past which a date cannot be printed.
+const LAST_DATE_MS: u64 = 253_402_300_799_000;
+
+pub const HEADING: &str = "time                  status                  amount      fee         change  id            reference            memo";
+
+#[derive(Serialize)]
+pub struct Row {
+    number: u64,
+    time: String,
+    direction: &'static str,
+    status: String,
+    amount: Amount,
+    fee: Amount,
+    change: i64,
+    id: Option<u64>,
+    #[serde(flatten)]
+    details: Details,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Details {
+    Payment {
+        hash: PaymentHash,
+        reference: String,
+        memo: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        reason: Option<String>,
+    },
+    Transfer {
+        address: Option<String>,
+    },
+}
+
+fn time(unix_ms: u64) -> String {
+    let moment = UNIX_EPOCH + Duration::from_millis(unix_ms.min(LAST_DATE_MS));
+    humantime::format_rfc3339_seconds(moment).to_string()
+}
+
+fn direction(is_in: bool) -> &'static str {
+    if is_in { "in" } else { "out" }
+}
+
+impl From<HistoryLine> for Line {
+    fn from(line: HistoryLine) -> Self {
+        let (number, change) = (line.number(), line.change());
+        match line {
+            HistoryLine::Payment(entry) => {
+                let PaymentSummary {
+                    created_ms, id, hash, status, amount, fee, memo, reason, ..
+                } = entry.into();
+                let reference = hash.reference().to_string();
+                let details = Details::Payment { hash, reference, memo, reason };
+                let (time, direction, status) =
+                    (time(created_ms), direction(id.is_none()), status.name());
+                Self::Payment(Row {
+                    number,
+                    time,
+                    direction,
+                    status,
+                    amount,
+                    fee,
+                    change,
+                    id,
+                    details,
+                })
+            }
+            HistoryLine::Transfer { created_ms, transfer } => Self::Transfer(Row {
+                number,
+                time: time(created_ms),
+                direction: direction(transfer.amount > 0),
+                status: transfer.status.name(),
+                amount: transfer.amount.unsigned_abs(),
+                fee: transfer.fee,
+                change,
+                id: transfer.id,
+                details: Details::Transfer { address: transfer.address().map(|it| it.to_string()) },
+            }),
+        }
+    }
+}
+
+fn signed(is_in: bool, amount: Amount) -> String {
+    match amount {
+        0 => "0".into(),
+        _ => format!("{}{}", if is_in { '+' } else { '-' }, money(amount)),
+    }
+}
+
+impl fmt::Display for Row {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { time, status, .. } = self;
+        let amount = signed(self.direction == "in", self.amount);
+        let change = signed(self.change > 0, self.change.unsigned_abs());
+        let fee = if self.fee > 0 { money(self.fee) } else { String::new() };
+        let id = self.id.map(|id| id.to_string()).unwrap_or_default();
+        let details = match &self.details {
+            Details::Payment { reference, memo, reason, .. } => {
+                let memo =
+                    if memo.is_empty() { String::new() } else { format!("  {}", quoted(memo)) };
+                let reason = reason.as_ref().map(|reason| format!("\n{:22}{reason}", ""));
+                format!("{reference}{memo}{}", reason.unwrap_or_default())
+            }
+            Details::Transfer { address } => address.clone().unwrap_or_default(),
+        };
+        let row = format!(
+            "{time}  {status:<15}  {amount:>13}  {fee:>7}  {change:>13}  {id:<12}  {details}"
+        );
+        f.write_str(row.trim_end())
+    }
+}

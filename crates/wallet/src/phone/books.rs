@@ -1,0 +1,306 @@
+//! Explaining every change of a wallet's money, so that its history adds up to its balance.
+//!
+//! The books only watch the wallet. After each turn, what its payments, withdrawals and fees do not
+//! account for goes to the line of whatever else has changed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::Amount;
+use tallyfern_wire::channel::SPLICE_FEE;
+use tallyfern_wire::codec::{self, DecodeError};
+use tallyfern_wire::crypto::VerifyKey;
+
+use super::{PaymentStatus, Status, Transfer, TransferStatus};
+use crate::account::{Home, Line, Wish};
+use crate::{Direction, Event, Payment, Turn, Wallet};
+
+const BOOKS_VERSION: u8 = 1;
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Books {
+    /// Of every transfer, and every finished payment.
+    sum: i64,
+    /// The transfers that may still change.
+    open: BTreeMap<Topic, Transfer>,
+    seen: Sight,
+    /// Where the wallet last set out to leave to.
+    exit: Option<VerifyKey>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Topic {
+    Withdrawal,
+    Close(Line),
+    Restore,
+    OldCopy,
+    Correction,
+}
+
+/// What the books compare from one turn to the next.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Sight {
+    on_chain: Amount,
+    at_address: Amount,
+    chain_fees: Amount,
+    is_old_copy: bool,
+    scans: bool,
+    lines: BTreeSet<Line>,
+    /// What each close has yet to pay, what it has paid, and whether it is over.
+    closes: BTreeMap<Line, (Amount, Amount, bool)>,
+}
+
+impl Sight {
+    fn of(wallet: &Wallet) -> Self {
+        let account = &wallet.account;
+        let close = |home: &Home| {
+            let paid = home.report()?.on_chain();
+            Some((home.line, (wallet.awaited_from(home), paid, home.is_closed())))
+        };
+        Self {
+            on_chain: wallet.plain_money(|_| true),
+            at_address: wallet.plain_money(|own| own.channel.is_none()),
+            chain_fees: wallet.chain_fees(),
+            is_old_copy: wallet.status() == Status::OldCopy,
+            scans: account.scans,
+            lines: account.homes().map(|home| home.line).collect(),
+            closes: account.homes().filter_map(close).collect(),
+        }
+    }
+}
+
+impl Books {
+    /// For a wallet that has kept none so far, and whose finished payments add up to `finished`.
+    /// `order` names its withdrawal, if one is under way.
+    pub(super) fn start(
+        wallet: &mut Wallet,
+        finished: i64,
+        order: u64,
+        turn: &mut Turn,
+    ) -> (Self, Vec<Transfer>) {
+        let mut books = Self { sum: finished, seen: Sight::of(wallet), ..Self::default() };
+        let mut page = Page { books: &mut books, wallet, written: BTreeMap::new() };
+        page.follow_withdrawal(Some(order));
+        page.follow_closes();
+        let rest = page.unexplained();
+        page.add(None, TransferStatus::BroughtForward, rest, 0);
+        let written = page.finish(turn);
+        (books, written)
+    }
+
+    /// Call it with every turn, and store it and the transfers that it gives along with that turn.
+    /// `order` is the id of a withdrawal that the turn begins.
+    pub fn follow(
+        &mut self,
+        wallet: &mut Wallet,
+        turn: &mut Turn,
+        order: Option<u64>,
+    ) -> Vec<Transfer> {
+        if turn.account.is_none() && turn.payments.is_empty() {
+            return Vec::new();
+        }
+        let finished = turn.payments.iter().filter(|payment| !payment.is_open());
+        self.sum += finished.map(Payment::change).sum::<i64>();
+        let now = Sight::of(wallet);
+        let mut page = Page { books: self, wallet, written: BTreeMap::new() };
+        let known_fees = page.book_splices(&turn.events) + page.follow_closes();
+        page.follow_withdrawal(order);
+        let fees = now.chain_fees.saturating_sub(page.books.seen.chain_fees + known_fees);
+        page.add(None, TransferStatus::ChainFee, 0, fees);
+        page.explain_rest(&now, &turn.payments);
+        let written = page.finish(turn);
+        self.open.retain(|topic, transfer| match topic {
+            Topic::Withdrawal => true,
+            Topic::Close(line) => now.closes.contains_key(line),
+            Topic::Restore => !now.is_old_copy,
+            Topic::OldCopy => now.is_old_copy,
+            Topic::Correction => !transfer.is_void(),
+        });
+        self.seen = now;
+        written
+    }
+
+    pub(super) fn close(&self, line: Line) -> Option<&Transfer> {
+        self.open.get(&Topic::Close(line))
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode_versioned(BOOKS_VERSION, self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        codec::decode_versioned(BOOKS_VERSION, bytes)
+    }
+}
+
+/// One turn's entries.
+struct Page<'a> {
+    books: &'a mut Books,
+    wallet: &'a mut Wallet,
+    written: BTreeMap<u64, Transfer>,
+}
+
+impl Page<'_> {
+    /// Changes the topic's transfer, or a new one.
+    fn write(&mut self, topic: Option<Topic>, edit: impl FnOnce(&mut Transfer)) {
+        let old = topic.and_then(|topic| self.books.open.get(&topic).copied());
+        let mut new = old.unwrap_or_else(|| {
+            let (number, status) = (self.wallet.account.take_number(), TransferStatus::Corrected);
+            Transfer { number, id: None, status, amount: 0, fee: 0, to: None }
+        });
+        edit(&mut new);
+        if old != Some(new) {
+            self.books.sum += new.change() - old.map_or(0, |old| old.change());
+            self.books.open.extend(topic.map(|topic| (topic, new)));
+            self.written.insert(new.number, new);
+        }
+    }
+
+    fn add(&mut self, topic: Option<Topic>, status: TransferStatus, amount: i64, fee: Amount) {
+        if (amount, fee) != (0, 0) {
+            self.write(topic, |it| {
+                (it.status, it.amount, it.fee) = (status, it.amount + amount, it.fee + fee)
+            });
+        }
+    }
+
+    /// Gives their fees.
+    fn book_splices(&mut self, events: &[Event]) -> Amount {
+        let mut fees = 0;
+        for event in events {
+            let &Event::Spliced { fee, withdrawn } = event else { continue };
+            let (amount, exit) = (-withdrawn.cast_signed(), self.books.exit);
+            if withdrawn == 0 {
+                self.add(None, TransferStatus::ChainFee, 0, fee);
+            } else if self.books.open.contains_key(&Topic::Withdrawal) {
+                self.end_withdrawal(|it| {
+                    (it.status, it.amount, it.fee) = (TransferStatus::Withdrawn, amount, fee)
+                });
+            } else {
+                self.write(None, |it| {
+                    (it.status, it.amount, it.fee, it.to) =
+                        (TransferStatus::Left, amount, fee, exit)
+                });
+            }
+            fees += fee;
+        }
+        fees
+    }
+
+    fn end_withdrawal(&mut self, edit: impl FnOnce(&mut Transfer)) {
+        self.write(Some(Topic::Withdrawal), edit);
+        self.books.open.remove(&Topic::Withdrawal);
+    }
+
+    fn follow_withdrawal(&mut self, id: Option<u64>) {
+        let (amount, to) = match self.wallet.account.wish {
+            Some(Wish::Withdraw { amount, to }) => (Some(amount), Some(to)),
+            Some(Wish::PayOut(payout)) => (payout.amount, Some(payout.to)),
+            Some(Wish::Leave { to }) => (None, Some(to)),
+            _ => (None, None),
+        };
+        self.books.exit = to.filter(|_| amount.is_none()).or(self.books.exit);
+        let awaited = self.wallet.awaited_withdrawal().checked_sub(SPLICE_FEE);
+        match (awaited, self.books.open.contains_key(&Topic::Withdrawal)) {
+            (Some(amount), false) => self.write(Some(Topic::Withdrawal), |it| {
+                (it.id, it.status, it.to) = (id, TransferStatus::Withdrawing, to);
+                (it.amount, it.fee) = (-amount.cast_signed(), SPLICE_FEE);
+            }),
+            // The newest copy may have made it.
+            (None, true) if self.wallet.status() == Status::OldCopy => {
+                self.end_withdrawal(|it| it.status = TransferStatus::Elsewhere)
+            }
+            (None, true) => {
+                self.end_withdrawal(|it| (it.status, it.fee) = (TransferStatus::Cancelled, 0))
+            }
+            _ => {}
+        }
+    }
+
+    /// Gives what their fees have grown by.
+    fn follow_closes(&mut self) -> Amount {
+        let books = &self.books;
+        let is_followed = |home: &&Home| {
+            let was_over = books.seen.closes.get(&home.line).is_some_and(|&(.., is_over)| is_over);
+            !(was_over && home.is_closed())
+        };
+        let homes = self.wallet.account.homes().filter(is_followed);
+        let closes: Vec<_> = homes.filter_map(|it| Some((it.line, close_of(it)?))).collect();
+        let (exit, mut grown) = (books.exit, 0);
+        for (line, (status, fee)) in closes {
+            self.write(Some(Topic::Close(line)), |it| {
+                grown += fee.saturating_sub(it.fee);
+                (it.status, it.fee) = (status, fee);
+                it.to = exit.filter(|_| status == TransferStatus::Left);
+            });
+        }
+        grown
+    }
+
+    fn unexplained(&self) -> i64 {
+        let wallet = &self.wallet;
+        let sent = wallet.outgoing.iter().map(|sent| sent.change());
+        let open: i64 = sent.chain(wallet.incoming.iter().map(|got| got.change())).sum();
+        wallet.holdings().total().cast_signed() - self.books.sum - open
+    }
+
+    fn explain_rest(&mut self, now: &Sight, payments: &[Payment]) {
+        let arrived = now.at_address.saturating_sub(self.books.seen.at_address).cast_signed();
+        self.add(None, TransferStatus::Deposited, self.unexplained().clamp(0, arrived), 0);
+
+        let (rest, seen) = (self.unexplained(), &self.books.seen);
+        let is_touched = |line: &&Line| {
+            now.closes.get(line) != seen.closes.get(line)
+                || payments.iter().any(|payment| line_of(payment) == **line)
+        };
+        let close = now.closes.keys().rfind(is_touched).copied();
+        // A backup does not say what the lost phone had already done with a close's payouts.
+        let is_restored = close.and_then(|line| self.wallet.account.line(line)).is_some_and(|it| {
+            it.restored && close_of(it).is_some_and(|it| it.0 != TransferStatus::Penalized)
+        });
+        let is_found = seen.is_old_copy || seen.scans || !now.lines.is_subset(&seen.lines);
+        let is_left_to_others = payments.iter().any(|it| it.status() == PaymentStatus::Elsewhere);
+        match close.map(Topic::Close).filter(|topic| self.books.open.contains_key(topic)) {
+            _ if now.is_old_copy => {
+                self.add(Some(Topic::OldCopy), TransferStatus::Elsewhere, rest, 0)
+            }
+            _ if is_restored || (is_found && (close.is_none() || seen.is_old_copy)) => {
+                self.add(Some(Topic::Restore), TransferStatus::BroughtForward, rest, 0)
+            }
+            Some(topic) => self.write(Some(topic), |it| it.amount += rest),
+            None if is_left_to_others => self.add(None, TransferStatus::Elsewhere, rest, 0),
+            None if now.on_chain < seen.on_chain => {
+                self.add(None, TransferStatus::Reversed, rest, 0)
+            }
+            None => self.add(Some(Topic::Correction), TransferStatus::Corrected, rest, 0),
+        }
+    }
+
+    fn finish(self, turn: &mut Turn) -> Vec<Transfer> {
+        // New transfers have taken numbers.
+        turn.account = self.wallet.account.take_write().or(turn.account.take());
+        self.written.into_values().collect()
+    }
+}
+
+fn line_of(payment: &Payment) -> Line {
+    match &payment.direction {
+        Direction::Outgoing(sent) => sent.line,
+        Direction::Incoming(got) => got.line,
+    }
+}
+
+/// With its fee. `None` for an open channel.
+fn close_of(home: &Home) -> Option<(TransferStatus, Amount)> {
+    let report = home.report()?;
+    let has_paid_away = home.farewell.is_some()
+        && report.ending.is_some_and(|ending| ending.commitment.is_none())
+        && report.on_chain() < home.channel.state().balances.guest;
+    let status = match report.penalty_taken + report.penalty_suffered {
+        _ if !home.is_closed() => TransferStatus::Closing,
+        0 if has_paid_away => TransferStatus::Left,
+        0 => TransferStatus::Closed,
+        _ => TransferStatus::Penalized,
+    };
+    Some((status, report.chain_fees))
+}

@@ -1,0 +1,123 @@
+//! Leaving with all the money, wherever it lies, and coming back for payments that are still held.
+
+use bitcoin::OutPoint;
+use tallyfern_wire::Amount;
+
+use super::{Address, Error, Phone, Status};
+use crate::FundsError;
+use crate::account::Wish;
+
+/// What has been done for a wallet with no channel in this coverage.
+#[derive(Default)]
+pub(super) struct Errands {
+    /// At its address, since it last sent anything.
+    has_looked: bool,
+    /// The coins that it last tried to send. Those that the chain lacks would be tried for ever.
+    tried: Option<Vec<OutPoint>>,
+    has_reopened: bool,
+}
+
+impl Phone {
+    /// Resolves to send all that the wallet has to `to`, and to keep no channel. That takes in the
+    /// coins at its address, and what closes have yet to pay out. Safe to repeat, afterwards too.
+    pub fn leave(&mut self, to: Address) -> Result<(), Error> {
+        if self.wallet.account.wish != Some(Wish::Leave { to: to.0 }) {
+            let is_idle = matches!(
+                self.wallet.status(),
+                Status::NoChannel | Status::Closing | Status::Closed
+            );
+            match self.wallet.leave(to.0) {
+                Err(FundsError::NoChannel | FundsError::Funds { .. }) if is_idle => {}
+                wished => wished?,
+            }
+        }
+        self.errands = Errands::default();
+        self.set_exit(Some(to))?;
+        self.finish_turn()
+    }
+
+    /// Whether [`Self::leave`] has more to send, now or once a close has paid out.
+    pub fn is_leaving(&self) -> bool {
+        self.exit.is_some()
+    }
+
+    /// Whether a wallet with no channel has sent all that [`Self::leave`] can send now.
+    pub fn has_sent_all(&self) -> bool {
+        self.wallet.status() == Status::Closed
+            && self.wallet.account.wish.is_none()
+            && self.next_errand().is_none()
+    }
+
+    /// Where the latest channel has sent its balance and how much, if `leave` ended it.
+    pub fn paid_at_farewell(&self) -> Option<(Address, Amount)> {
+        let left = self.books.close(self.wallet.account.ended.last()?.line)?;
+        Some((left.address()?, left.amount.unsigned_abs()))
+    }
+
+    /// Whether a sync has nothing left to send or to collect.
+    pub fn is_up_to_date(&self) -> bool {
+        self.wallet.is_up_to_date() && self.next_errand().is_none()
+    }
+
+    pub(super) fn set_exit(&mut self, exit: Option<Address>) -> Result<(), Error> {
+        if self.exit != exit {
+            self.store.set_exit(exit).inspect_err(|_| self.write_failed = true)?;
+            self.exit = exit;
+        }
+        Ok(())
+    }
+
+    fn next_errand(&self) -> Option<Errand> {
+        let (wallet, errands, status) = (&self.wallet, &self.errands, self.wallet.status());
+        let coins = || wallet.coins().map(|coin| coin.outpoint).collect();
+        match (status, self.exit) {
+            _ if wallet.account.wish.is_some() => None,
+            (Status::OldCopy, Some(_)) => Some(Errand::Finish),
+            (Status::Closed, _) | (Status::NoChannel, Some(_)) if !errands.has_looked => {
+                Some(Errand::Look)
+            }
+            (Status::Closed, None) if wallet.has_unshown_letters() && !errands.has_reopened => {
+                Some(Errand::Reopen)
+            }
+            (_, None) | (Status::Closing | Status::Restoring, _) => None,
+            (_, Some(to)) if errands.tried != Some(coins()) => Some(Errand::Send(to, coins())),
+            (Status::Closed | Status::NoChannel, _) if !wallet.is_closing() => Some(Errand::Finish),
+            _ => None,
+        }
+    }
+
+    /// Tells whether there was one.
+    pub(super) async fn run_errand(&mut self) -> Result<bool, Error> {
+        match self.next_errand() {
+            None => return Ok(false),
+            Some(Errand::Look) => {
+                let radio = self.radio.as_mut().expect("the phone has just gone online");
+                if let Some(coins) = radio.coins_at(&self.wallet.address().0).await {
+                    self.wallet.keep_found_coins(coins);
+                    self.errands.has_looked = true;
+                }
+            }
+            Some(Errand::Send(to, coins)) => {
+                let is_sending = self.wallet.leave(to.0).is_ok();
+                let ends_channel = is_sending && self.wallet.channel().is_some();
+                self.errands.has_looked &= !is_sending;
+                self.errands.tried = Some(coins).filter(|_| !ends_channel);
+            }
+            Some(Errand::Finish) => self.set_exit(None)?,
+            Some(Errand::Reopen) => {
+                self.errands.has_reopened = true;
+                self.open_with_coins()?;
+            }
+        }
+        self.finish_turn().map(|()| true)
+    }
+}
+
+enum Errand {
+    /// For coins at the wallet's address.
+    Look,
+    Send(Address, Vec<OutPoint>),
+    Finish,
+    /// Only a channel can collect a payment.
+    Reopen,
+}

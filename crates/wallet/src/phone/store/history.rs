@@ -1,0 +1,124 @@
+//! The history: payments and transfers in one order, and the books behind the transfers.
+
+use std::cmp::Reverse;
+
+use rusqlite::{Connection, Params, params};
+
+use super::sealing::{Cipher, Place};
+use super::{Entry, Store, at, put_part};
+use crate::phone::{Books, Error, Problem, Transfer};
+
+pub const SCHEMA: &str = "
+    CREATE TABLE transfers (
+        number INTEGER PRIMARY KEY,
+        order_id INTEGER UNIQUE,
+        created_ms INTEGER NOT NULL,
+        body BLOB NOT NULL
+    ) STRICT;";
+const PUT_TRANSFER: &str = "INSERT INTO transfers VALUES (?, ?, ?, ?)
+    ON CONFLICT (number) DO UPDATE SET body = excluded.body";
+const PAGE: &str = "WHERE number < ? ORDER BY number DESC LIMIT ?";
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum HistoryLine {
+    Payment(Entry),
+    /// `created_ms` counts from the Unix epoch.
+    Transfer {
+        created_ms: u64,
+        transfer: Transfer,
+    },
+}
+
+impl HistoryLine {
+    pub fn number(&self) -> u64 {
+        match self {
+            Self::Payment(entry) => entry.payment.number,
+            Self::Transfer { transfer, .. } => transfer.number,
+        }
+    }
+
+    /// Those of all lines add up to [`crate::phone::Holdings::total`].
+    pub fn change(&self) -> i64 {
+        match self {
+            Self::Payment(entry) => entry.payment.change(),
+            Self::Transfer { transfer, .. } => transfer.change(),
+        }
+    }
+}
+
+/// What a turn has done to the books.
+#[derive(Default)]
+pub struct Booked<'a> {
+    /// `None` if they are unchanged.
+    pub books: Option<&'a Books>,
+    pub transfers: &'a [Transfer],
+}
+
+impl Booked<'_> {
+    pub(super) fn put(&self, to: &Connection, cipher: &Cipher, now_ms: u64) -> Result<(), Problem> {
+        if let Some(books) = self.books {
+            put_part(to, cipher, "books", &books.encode())?;
+        }
+        for transfer in self.transfers {
+            if transfer.is_void() {
+                to.execute("DELETE FROM transfers WHERE number = ?", [transfer.number])?;
+                continue;
+            }
+            let body = cipher.seal(Place::Transfer(transfer.number), &transfer.encode());
+            let row = (transfer.number, transfer.id.map(u64::cast_signed), now_ms, body);
+            to.prepare_cached(PUT_TRANSFER)?.execute(row)?;
+        }
+        Ok(())
+    }
+}
+
+fn page_end(before: Option<u64>) -> i64 {
+    before.and_then(|number| number.try_into().ok()).unwrap_or(i64::MAX)
+}
+
+impl Store {
+    /// Up to `limit` lines, newest first. For the next page, pass the last one's number.
+    pub fn history(&self, before: Option<u64>, limit: u32) -> Result<Vec<HistoryLine>, Error> {
+        at(&self.path, || {
+            let (_one_moment, page) =
+                (self.connection.unchecked_transaction()?, params![page_end(before), limit]);
+            let payments = self.entries(PAGE, page)?.into_iter().map(HistoryLine::Payment);
+            let transfers = (self.transfers(PAGE, page)?.into_iter())
+                .map(|(created_ms, transfer)| HistoryLine::Transfer { created_ms, transfer });
+            let mut lines: Vec<_> = payments.chain(transfers).collect();
+            lines.sort_by_key(|line| Reverse(line.number()));
+            lines.truncate(limit as usize);
+            Ok(lines)
+        })
+    }
+
+    /// As [`Self::history`], with only the payments.
+    pub fn payments(&self, before: Option<u64>, limit: u32) -> Result<Vec<Entry>, Error> {
+        at(&self.path, || self.entries(PAGE, params![page_end(before), limit]))
+    }
+
+    /// The withdrawal that this wallet made under `id`, finished or not.
+    pub fn withdrawal(&self, id: u64) -> Result<Option<Transfer>, Error> {
+        let found = || self.transfers("WHERE order_id = ?", [id.cast_signed()]);
+        Ok(at(&self.path, found)?.pop().map(|(_, transfer)| transfer))
+    }
+
+    pub(in crate::phone) fn books(&self) -> Result<Books, Error> {
+        at(&self.path, || Ok(Books::decode(&self.part("books")?)?))
+    }
+
+    fn transfers(
+        &self,
+        filter: &str,
+        values: impl Params,
+    ) -> Result<Vec<(u64, Transfer)>, Problem> {
+        let query = format!("SELECT number, created_ms, body FROM transfers {filter}");
+        let mut statement = self.connection.prepare_cached(&query)?;
+        let rows = statement.query_and_then(values, |row| {
+            let (number, created_ms, stored): (_, _, Vec<u8>) = row.try_into()?;
+            let body = self.cipher.open(Place::Transfer(number), &stored)?;
+            Ok((created_ms, Transfer::decode(&body)?))
+        })?;
+        rows.collect()
+    }
+}

@@ -1,0 +1,97 @@
+//! Orders that came with no id, kept until their user has been told of their success.
+
+use std::fs::File;
+use std::io::{self, Read, Seek, Write};
+
+use rusqlite::{Connection, OptionalExtension};
+
+use super::{Store, at};
+use crate::phone::{Error, Intent, Problem};
+
+/// `event` is the number of the event that tells of the order's end.
+pub const SCHEMA: &str = "
+    CREATE TABLE unreported (
+        place INTEGER PRIMARY KEY,
+        intent BLOB NOT NULL UNIQUE,
+        order_id INTEGER NOT NULL UNIQUE,
+        event INTEGER
+    ) STRICT;";
+/// Far more than can be unfinished at once. Beyond it the oldest are forgotten.
+const MAX_UNREPORTED: u32 = 100_000;
+
+/// Says that an order's success has been reported, in one write that a process can make its last.
+/// A commit takes milliseconds, and one that was killed in them would have its order made again.
+/// The write goes to the lock's file, and the next writer takes it in. It holds the lock till then.
+pub struct Report {
+    lock: File,
+    id: u64,
+}
+
+impl Report {
+    pub fn make(mut self) -> io::Result<()> {
+        self.lock.write_all(&self.id.to_le_bytes())
+    }
+}
+
+pub(super) fn note_event(to: &Connection, id: u64) -> Result<(), Problem> {
+    let update =
+        "UPDATE unreported SET event = (SELECT max(number) FROM events) WHERE order_id = ?";
+    Ok(to.execute(update, [id.cast_signed()]).map(drop)?)
+}
+
+impl Store {
+    /// Keyed, as the file does not show whom it pays.
+    fn digest(&self, intent: &Intent) -> [u8; 32] {
+        self.seed.derive("order intent", &[&intent.encode()]).0
+    }
+
+    pub(in crate::phone) fn unreported(&self, intent: &Intent) -> Result<Option<u64>, Error> {
+        let query = "SELECT order_id FROM unreported WHERE intent = ?";
+        let find = || self.connection.query_row(query, [self.digest(intent)], |row| row.get(0));
+        at(&self.path, || Ok(find().optional()?))
+    }
+
+    pub(in crate::phone) fn keep_unreported(&self, intent: &Intent, id: u64) -> Result<(), Error> {
+        at(&self.path, || {
+            let keeping = self.begin()?;
+            self.put_unreported(intent, id)?;
+            Ok(keeping.commit()?)
+        })
+    }
+
+    pub(super) fn put_unreported(&self, intent: &Intent, id: u64) -> Result<(), Problem> {
+        let insert = "INSERT OR REPLACE INTO unreported (intent, order_id) VALUES (?, ?)";
+        self.connection.execute(insert, (self.digest(intent), id))?;
+        let trim = "DELETE FROM unreported WHERE place <= last_insert_rowid() - ?";
+        Ok(self.connection.execute(trim, [MAX_UNREPORTED]).map(drop)?)
+    }
+
+    /// From now on the same order with no id is a new one.
+    pub fn mark_reported(&self, id: u64) -> Result<(), Error> {
+        let delete = "DELETE FROM unreported WHERE order_id = ?";
+        at(&self.path, || Ok(self.connection.execute(delete, [id.cast_signed()]).map(drop)?))
+    }
+
+    /// An app that has acknowledged the event of an order's end has been told.
+    pub(in crate::phone) fn mark_acknowledged(&self) -> Result<(), Error> {
+        let delete = "DELETE FROM unreported
+            WHERE event IS NOT NULL AND NOT EXISTS (SELECT 1 FROM events WHERE number <= event)";
+        at(&self.path, || Ok(self.connection.execute(delete, []).map(drop)?))
+    }
+
+    pub(in crate::phone) fn report(&self, id: u64) -> Result<Report, Error> {
+        at(&self.path, || Ok(Report { lock: self.held_lock().try_clone()?, id }))
+    }
+
+    pub(super) fn take_reports(&self) -> Result<(), Error> {
+        let (mut lock, mut id) = (self.held_lock(), [0; 8]);
+        if lock.rewind().and_then(|()| lock.read_exact(&mut id)).is_ok() {
+            self.mark_reported(u64::from_le_bytes(id))?;
+        }
+        at(&self.path, || Ok(lock.set_len(0)?))
+    }
+
+    fn held_lock(&self) -> &File {
+        self.lock.as_ref().expect("a phone's store has the lock")
+    }
+}
