@@ -9,6 +9,7 @@ from io import BytesIO
 from itertools import combinations
 from pathlib import Path
 
+from coincurve import PublicKeyXOnly
 from conftest import PATIENCE_S
 from embit import bech32
 from noise.connection import Keypair, NoiseConnection
@@ -121,7 +122,7 @@ def test_an_envelope_its_attestation_and_the_gated_reveal() -> None:
     message = digest("ticket", ticket["tag"], dh_public(uploader))
     assert verifies(RELAY["identity_key"], message, ticket["signature"])
     key, gate = (bytes.fromhex(TOWERS[it]) for it in ["envelope key", "reveal key"])
-    body = seal(key, bytes.fromhex(TOWERS["records of state 1"]))
+    body = seal(key, bytes.fromhex(TOWERS["parcel"]))
     subject, towers = sha(body), DIRECTORY["towers"]
     pairs = [derive(dh(uploader, it["link_key"]), "tower pair key", ticket["tag"]) for it in towers]
     keys = [seal(derive(pair, "wrapping key", subject), key) for pair in pairs]
@@ -133,6 +134,26 @@ def test_an_envelope_its_attestation_and_the_gated_reveal() -> None:
         "sealed": seal(gate, enc("list<Secret>", [PREIMAGE])),
         "keys": [seal(derive(a, "gate key", b), gate) for a, b in combinations(shares, 2)],
     }
+
+
+def test_a_parcel_is_stamped_with_the_tweaked_channel_key() -> None:
+    parcel, ticket = dec("Parcel", TOWERS["parcel"]), dec("Ticket", OPENING["ticket"])
+    run, tag = parcel["run"], ticket["tag"]
+    records = [*run["penalties"], run["claim"][1]]
+    assert records == dec("list<Record>", TOWERS["records of state 1"])
+
+    def first_hash(record: dict) -> bytes:
+        place = enc("StateNumber", record["state"]) + enc("RecordKind", record["kind"])
+        return sha(b"tower record\0", tag, bytes(16), place, record["bytes"])[:16]
+
+    funding = dec("OutPoint", TOWERS["funding"])
+    host, guest = bytes.fromhex(TOWERS["host key"]), verify_key(CHANNEL_KEY)
+    key = PublicKeyXOnly(guest)
+    key.tweak_add(digest("stamp key", host, guest, funding["txid"], le(0, 4)))
+    assert parcel["stamp_key"] == key.format()
+    hashes = map(first_hash, records)
+    message = digest("stamp", tag, ticket["uploader"], le(ticket["relay"], 2), *hashes)
+    assert verifies(key.format(), message, run["stamp"])
 
 
 def test_a_live_relay_greets_this_client_and_answers_its_ping(directory: Path) -> None:

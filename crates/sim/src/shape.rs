@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use tallyfern_tower::Quotas;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, RelayStatus, TowerEntry};
 use tallyfern_wire::{Amount, GroupId, RelayId, TowerId};
@@ -67,6 +68,7 @@ pub struct Shape {
     pub replicas: usize,
     /// In groups of three.
     pub towers: u16,
+    pub tower_quotas: Quotas,
     pub block_ms: u64,
     pub block_txs: u32,
     pub penalty_window: u16,
@@ -93,6 +95,7 @@ impl Default for Shape {
             added_relays: 0,
             replicas: 1,
             towers: 3,
+            tower_quotas: Quotas::UNLIMITED,
             block_ms: 2000,
             block_txs: 2000,
             penalty_window: 24,

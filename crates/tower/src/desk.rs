@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use quick_cache::unsync::Cache;
 use tallyfern_net::ConnectionId;
-use tallyfern_wire::crypto::DhKey;
+use tallyfern_wire::crypto::{DhKey, DhPublic, VerifyKey};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, PairKey, Record, RecordKind, Subject};
+use tallyfern_wire::stamp::Parcel;
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
-use tallyfern_wire::{Height, StateNumber};
+use tallyfern_wire::{Height, StateNumber, Tag};
 
-use crate::archive::{Archive, CACHED_CHANNELS, DiskState, Filed, ShelfName};
+use crate::archive::{Archive, Bearer, CACHED_CHANNELS, DiskState, Filed, ShelfName, Writer};
 use crate::store::{Result, Store};
 
 /// Uploads that wait for the disk. Past this, the tower takes no more input for now.
@@ -20,21 +21,28 @@ const MAX_WAITING: usize = 16_384;
 pub(crate) struct Desk {
     directory: Arc<Directory>,
     link_key: DhKey,
-    pair_keys: Cache<ShelfName, PairKey>,
+    uploaders: Cache<(Tag, DhPublic), Uploader>,
     /// Each with the archive's mark at its arrival.
     waiting: VecDeque<(u64, Reply)>,
     /// Whether the tower has all that its mates had. Until then its disk may be an old one.
     pub is_refilled: bool,
     pub answers: Vec<(ConnectionId, FromTower)>,
     /// Penalty records that came after the funding spend and found no room.
-    pub homeless: Vec<(ShelfName, Record)>,
+    pub homeless: Vec<(Tag, Record)>,
+}
+
+#[derive(Clone, Copy)]
+struct Uploader {
+    pair_key: PairKey,
+    /// The stamp key whose shelf has been seen to be its own.
+    writes_for: Option<VerifyKey>,
 }
 
 /// All that is known of an answer before the chain has its say.
 struct Reply {
     connection: ConnectionId,
     request: RequestId,
-    name: ShelfName,
+    tag: Tag,
     pair_key: PairKey,
     subject: Subject,
     is_upload: bool,
@@ -48,7 +56,7 @@ impl Desk {
         Self {
             directory,
             link_key,
-            pair_keys: Cache::new(CACHED_CHANNELS),
+            uploaders: Cache::new(CACHED_CHANNELS),
             waiting: VecDeque::new(),
             is_refilled: false,
             answers: Vec::new(),
@@ -67,22 +75,20 @@ impl Desk {
         connection: ConnectionId,
         message: ToTower,
     ) -> Result<()> {
-        let (request, name, subject) = match &message {
+        let (request, tag, uploader, subject) = match &message {
             ToTower::Ask { request, tag, uploader, challenge, .. } => {
-                let name = ShelfName { tag: *tag, uploader: *uploader };
-                (*request, name, Subject::of_challenge(challenge))
+                (*request, *tag, *uploader, Subject::of_challenge(challenge))
             }
             ToTower::Upload { request, ticket, body, .. } => {
-                let name = ShelfName { tag: ticket.tag, uploader: ticket.uploader };
-                (*request, name, Subject::of_body(body))
+                (*request, ticket.tag, ticket.uploader, Subject::of_body(body))
             }
         };
-        let (pair_key, refusal) = self.pair_key(&name);
+        let (pair_key, refusal) = self.pair_key(tag, uploader);
         let (is_upload, claim_deadline) = (matches!(message, ToTower::Upload { .. }), None);
         let mut reply = Reply {
             connection,
             request,
-            name,
+            tag,
             pair_key,
             subject,
             is_upload,
@@ -91,13 +97,13 @@ impl Desk {
             latest: None,
         };
         if let ToTower::Ask { latest: true, .. } = message {
-            reply.latest = archive.latest_state(&name)?.filter(|_| self.is_refilled);
+            reply.latest = archive.latest_state(&tag, uploader)?.filter(|_| self.is_refilled);
             reply.refusal = refusal.or(reply.latest.is_none().then_some(Finding::Behind));
         }
         if let ToTower::Upload { ticket, key, body, .. } = message {
             reply.refusal = match pair_key.open(&subject, &key, &body) {
-                Some(records) if self.is_admitted(archive, &name, &ticket)? => {
-                    self.store(archive, fresh, &ticket, records, &mut reply)?
+                Some(parcel) if self.is_admitted(archive, &ticket, &parcel, pair_key)? => {
+                    self.store(archive, fresh, &ticket, parcel, &mut reply)?
                 }
                 _ => Some(Finding::Denied),
             };
@@ -124,54 +130,67 @@ impl Desk {
     }
 
     /// For an uploader's key that is no key, one that nobody else has, so that a relay hears back.
-    fn pair_key(&mut self, name: &ShelfName) -> (PairKey, Option<Finding>) {
-        if let Some(&key) = self.pair_keys.get(name) {
-            return (key, None);
+    fn pair_key(&mut self, tag: Tag, uploader: DhPublic) -> (PairKey, Option<Finding>) {
+        if let Some(known) = self.uploaders.get(&(tag, uploader)) {
+            return (known.pair_key, None);
         }
-        let agree = |other| PairKey::new(&self.link_key, other, &name.tag);
-        let Some(key) = agree(&name.uploader) else {
+        let agree = |other| PairKey::new(&self.link_key, other, &tag);
+        let Some(pair_key) = agree(&uploader) else {
             return (agree(&self.link_key.public()).expect("a proper key"), Some(Finding::Denied));
         };
-        self.pair_keys.insert(*name, key);
-        (key, None)
+        self.uploaders.insert((tag, uploader), Uploader { pair_key, writes_for: None });
+        (pair_key, None)
     }
 
-    /// A shelf is made only for a valid ticket, so its ticket is never checked again.
+    /// A shelf is made only for a valid ticket that its stamp key has signed (R14). From then on
+    /// the envelope proves the writer, and no signature is checked.
     fn is_admitted<S: Store>(
-        &self,
-        archive: &mut Archive<S>,
-        name: &ShelfName,
+        &mut self,
+        archive: &Archive<S>,
         ticket: &Ticket,
+        Parcel { stamp_key, run }: &Parcel,
+        pair_key: PairKey,
     ) -> Result<bool> {
-        Ok(archive.shelf(name)?.is_some() || ticket.is_valid(&self.directory))
+        let (Ticket { tag, uploader, .. }, writes_for) = (*ticket, Some(*stamp_key));
+        let Some(shelf) = archive.shelf(&ShelfName { tag, writer: Writer::Stamp(*stamp_key) })?
+        else {
+            return Ok(ticket.is_valid(&self.directory) && run.is_stamped_by(stamp_key, ticket));
+        };
+        if self.uploaders.get(&(tag, uploader)).is_some_and(|it| it.writes_for == writes_for) {
+            return Ok(true);
+        }
+        let is_own = archive.ticket(&shelf)?.uploader == uploader;
+        if is_own {
+            self.uploaders.insert((tag, uploader), Uploader { pair_key, writes_for });
+        }
+        Ok(is_own)
     }
 
-    /// Penalty records are stored whatever the chain says. Claim records are stored only if they
-    /// are sure to be in time, since one that cannot win would only give the preimages away.
+    /// Penalty records are stored whatever the chain says. A claim record is stored only if it is
+    /// sure to be in time, since one that cannot win would only give the preimages away.
     fn store<S: Store>(
         &mut self,
         archive: &mut Archive<S>,
         fresh: bool,
         ticket: &Ticket,
-        mut records: Vec<Record>,
+        Parcel { stamp_key, run }: Parcel,
         reply: &mut Reply,
     ) -> Result<Option<Finding>> {
-        let deadline = |record: &Record| match record.kind {
+        let name = ShelfName { tag: ticket.tag, writer: Writer::Stamp(stamp_key) };
+        reply.claim_deadline = run.claim.record().and_then(|record| match record.kind {
             RecordKind::Penalty => None,
             RecordKind::Claim { deadline } => Some(deadline),
-        };
-        let claims: Vec<_> = records.extract_if(.., |it| deadline(it).is_some()).collect();
-        reply.claim_deadline = claims.iter().filter_map(deadline).min();
-        let mut filed = archive.file(&reply.name, ticket.relay, &records)?;
+        });
+        let mut filed = archive.file_penalties(&name, ticket, &run, Bearer::Phone)?;
         let finding = judge(archive, fresh, reply)?;
         if filed == Filed::Full && finding == Finding::Spent {
-            self.homeless.extend(records.into_iter().map(|record| (reply.name, record)));
+            self.homeless.extend(run.penalties.iter().map(|record| (name.tag, record.clone())));
         }
-        if filed <= Filed::Stored && !claims.is_empty() {
+        if filed <= Filed::Stored && reply.claim_deadline.is_some() {
             if finding != Finding::Good {
                 return Ok(Some(finding));
             }
-            filed = archive.file(&reply.name, ticket.relay, &claims)?;
+            filed = archive.file_claim(&name, ticket, &run)?;
         }
         Ok(match filed {
             Filed::Refused => Some(Finding::Denied),
@@ -203,7 +222,7 @@ impl Desk {
 
 fn judge<S: Store>(archive: &mut Archive<S>, fresh: bool, reply: &Reply) -> Result<Finding> {
     let height = archive.totals.cursor.height;
-    Ok(if archive.spent(&reply.name.tag)?.is_some() {
+    Ok(if archive.spent(&reply.tag)?.is_some() {
         Finding::Spent
     } else if !fresh {
         Finding::Behind

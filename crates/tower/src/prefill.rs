@@ -11,7 +11,7 @@ use tallyfern_wire::envelope::RecordKind::Penalty;
 use tallyfern_wire::{RelayId, Tag};
 
 use crate::Stats;
-use crate::archive::{Archive, Quotas, ShelfName, keys};
+use crate::archive::{Archive, Quotas, ShelfName, Writer, keys};
 use crate::driver::store_folder;
 use crate::store::{DiskStore, Store};
 
@@ -23,7 +23,7 @@ const CLAIM_EVERY: u64 = 4;
 /// In no directory, so that the past uses up no real relay's quota.
 const NO_RELAY: RelayId = RelayId(u16::MAX);
 
-/// Fills an empty `data_dir` with penalty records of channels that never close. `seed` decides
+/// Fills an empty `data_dir` with unstamped penalty records of channels that never close. `seed` decides
 /// only the records' bytes, so towers with the same count find nothing to copy from each other.
 pub fn prefill(data_dir: &Path, records: u64, seed: u64) -> Result<()> {
     fill(data_dir, records, seed).with_context(|| format!("cannot fill {}", data_dir.display()))
@@ -45,10 +45,13 @@ fn fill(data_dir: &Path, records: u64, seed: u64) -> Result<()> {
         (keys::record(id, Penalty, state), record)
     }))?;
     for channel in 0..channels {
-        let mut shelf = archive.blank_shelf(NO_RELAY);
-        states(channel).for_each(|state| shelf.count_record(Penalty, state, bytes(state)));
         let uploader = digest("past channel", &[&channel.to_le_bytes()]);
-        let name = ShelfName { tag: Tag(keys::field(&uploader, 0)?), uploader: DhPublic(uploader) };
+        let name = ShelfName {
+            tag: Tag(keys::field(&uploader, 0)?),
+            writer: Writer::Uploader(DhPublic(uploader)),
+        };
+        let mut shelf = archive.blank_shelf(&name, NO_RELAY);
+        states(channel).for_each(|state| shelf.count_record(Penalty, state, bytes(state)));
         archive.save_shelf(&name, None, Some(&shelf));
     }
     if let Some(batch) = archive.take_batch() {

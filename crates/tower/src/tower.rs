@@ -8,12 +8,11 @@ use tallyfern_chain::{ChainEvent, Cursor};
 use tallyfern_net::{ConnectionId, Event, LinkId};
 use tallyfern_wire::crypto::{DhPublic, Secret};
 use tallyfern_wire::directory::{Directory, TowerEntry};
-use tallyfern_wire::envelope::Record;
 use tallyfern_wire::frame::{self, Frames};
-use tallyfern_wire::{Height, RelayId, Tag, TowerId, codec};
+use tallyfern_wire::{Height, TowerId, codec};
 
 use crate::Stats;
-use crate::archive::{Archive, DiskState, Quotas, ShelfName};
+use crate::archive::{Archive, Copies, DiskState, Quotas, ShelfName};
 use crate::desk::Desk;
 use crate::freshness::Freshness;
 use crate::repair::{Puller, Supplier};
@@ -75,12 +74,7 @@ pub enum Input {
         low: bool,
     },
     /// Records that this tower once stored, from what is left of a damaged store.
-    Salvaged {
-        tag: Tag,
-        uploader: DhPublic,
-        relay: RelayId,
-        records: Vec<Record>,
-    },
+    Salvaged(ShelfName, Copies),
 }
 
 #[derive(Debug)]
@@ -128,7 +122,8 @@ pub struct Tower<S> {
     suppliers: BTreeMap<ConnectionId, Supplier>,
     pullers: BTreeMap<ConnectionId, Puller>,
     /// The mates that it has caught up with since it started.
-    refilled_from: BTreeSet<LinkId>,
+    refilled_from: BTreeSet<TowerId>,
+    mate_links: BTreeMap<LinkId, TowerId>,
     outputs: Vec<Output>,
 }
 
@@ -151,8 +146,14 @@ impl<S: Store> Tower<S> {
             suppliers: BTreeMap::new(),
             pullers: BTreeMap::new(),
             refilled_from: BTreeSet::new(),
+            mate_links: BTreeMap::new(),
             outputs: Vec::new(),
         })
+    }
+
+    /// Says which mate a kept link leads to. The tower copies over no other link.
+    pub fn name_link(&mut self, link: LinkId, mate: TowerId) {
+        self.mate_links.insert(link, mate);
     }
 
     /// The last block that it has read.
@@ -188,7 +189,7 @@ impl<S: Store> Tower<S> {
             height: totals.cursor.height,
             is_fresh: self.freshness.is_fresh(now_ms),
             is_writable: self.archive.disk == DiskState::Sound,
-            is_refilled: self.desk.is_refilled,
+            is_refilled: self.refilled_from.len() >= self.settings.mates().count(),
             records: totals.records,
             record_bytes: totals.bytes,
             quota_bytes: quotas.disk_bytes,
@@ -218,8 +219,8 @@ impl<S: Store> Tower<S> {
             Input::DiskSpace { low } => {
                 self.archive.disk = if low { DiskState::Low } else { DiskState::Sound };
             }
-            Input::Salvaged { tag, uploader, relay, records } => {
-                self.archive.file(&ShelfName { tag, uploader }, relay, &records)?;
+            Input::Salvaged(name, copies) => {
+                self.archive.file_copies(&self.settings.directory, &name, &copies, None)?;
             }
         }
         self.desk.release(&mut self.archive, self.freshness.is_fresh(now_ms))?;
@@ -294,7 +295,8 @@ impl<S: Store> Tower<S> {
                 self.outputs.push(Output::Send(connection, Vec::new()));
             }
             Event::Dialled { link, connection } => {
-                self.pullers.insert(connection, Puller::new(link));
+                let mate = self.mate_links.get(&link);
+                self.pullers.extend(mate.map(|&mate| (connection, Puller::new(mate))));
             }
             // The answer to a dial.
             Event::Frame { bytes, .. } if bytes.is_empty() => {}
@@ -330,8 +332,8 @@ impl<S: Store> Tower<S> {
             self.outputs.push(Output::Send(from, codec::encode(&answer)));
         } else if let Some(puller) = self.pullers.get_mut(&from) {
             let Ok(answer) = codec::decode(bytes) else { return Ok(false) };
-            puller.hear(&mut self.archive, now_ms, answer)?;
-            self.refilled_from.extend(puller.is_refilled().then_some(puller.link));
+            puller.hear(&mut self.archive, &self.settings.directory, now_ms, answer)?;
+            self.refilled_from.extend(puller.is_refilled().then_some(puller.mate));
             self.desk.is_refilled = self.refilled_from.len() >= self.settings.mates().count();
         }
         Ok(true)
@@ -351,8 +353,8 @@ impl<S: Store> Tower<S> {
                 self.watch.reexamine(name.tag);
             }
         }
-        for (name, record) in self.desk.homeless.drain(..) {
-            self.watch.try_record(&mut self.archive, name.tag, &record)?;
+        for (tag, record) in self.desk.homeless.drain(..) {
+            self.watch.try_record(&mut self.archive, tag, &record)?;
         }
         Ok(())
     }

@@ -5,11 +5,13 @@ mod owing;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tallyfern_wire::crypto::DhKey;
+use tallyfern_channel::records::stamp_signer;
+use tallyfern_wire::crypto::{DhKey, SignKey};
 use tallyfern_wire::envelope::{
     Attestation, Challenge, Envelope, Finding, GatedReveal, PairKey, Subject,
 };
 use tallyfern_wire::phone::{Question, ToRelay, Upload};
+use tallyfern_wire::stamp::{Parcel, RecordHash};
 use tallyfern_wire::tower::{FromTower, RequestId, ToTower};
 use tallyfern_wire::{GroupId, Height, StateNumber, TowerId, codec, frame};
 
@@ -37,10 +39,15 @@ const CLAIM_WAIT_MS: u64 = 2000;
 #[derive(Default)]
 pub(crate) struct Towers {
     route: Route,
+    /// Counted from the home group. Set by `Full`, which a relay can bring about in any group, and
+    /// so could otherwise send the phone to the towers of its choice (R14).
+    furthest_group: Option<u32>,
     failures: u32,
     not_before_ms: u64,
     owed_since_ms: Option<u64>,
     uploader: Option<Arc<DhKey>>,
+    stamp_key: Option<SignKey>,
+    covered_hash: Option<RecordHash>,
     pair_keys: BTreeMap<TowerId, PairKey>,
     links: BTreeMap<TowerId, LinkId>,
     requests: BTreeMap<u32, Request>,
@@ -76,9 +83,17 @@ impl Route {
         self.0 % 4 >= 2
     }
 
+    fn offset(self) -> u32 {
+        self.0 / 4 * 2 + self.0 % 2
+    }
+
     fn group(self, home: GroupId, groups: u16) -> GroupId {
-        let offset = self.0 / 4 * 2 + self.0 % 2;
-        GroupId(((u32::from(home.0) + offset) % u32::from(groups)) as u16)
+        GroupId(((u32::from(home.0) + self.offset()) % u32::from(groups)) as u16)
+    }
+
+    fn next(self, furthest_group: Option<u32>) -> Self {
+        let is_allowed = |route: &Self| furthest_group.is_none_or(|it| route.offset() <= it);
+        [1, 2].map(|step| Self(self.0 + step)).into_iter().find(is_allowed).unwrap_or_default()
     }
 }
 
@@ -257,14 +272,16 @@ impl Wallet {
 
     /// R4: the claim record travels with every penalty record that is owed.
     fn upload(&mut self, errand: Errand) {
-        let home = self.home();
-        let (ticket, mut records) = (home.ticket, home.owed.clone());
+        let (key, before) =
+            (self.stamp_key(), self.towers().covered_hash.unwrap_or(RecordHash::START));
+        let (ticket, owed) = (self.home().ticket, self.home().owed.clone());
         let preimages = errand.claim.map(|_| self.claimed_preimages());
-        records.extend(preimages.as_ref().map(|preimages| claim_record(self.home(), preimages)));
+        let claim = preimages.as_ref().map(|preimages| claim_record(self.home(), preimages));
+        let parcel = Parcel::stamp(&key, &ticket, before, owed, claim);
         let group = self.route_group();
         let members: Vec<_> = self.setup.directory.group(group).map(|tower| tower.id).collect();
         let keys: Vec<_> = members.into_iter().filter_map(|tower| self.pair_key(tower)).collect();
-        let (envelope, subject) = Envelope::seal(self.draw(), &records, &keys);
+        let (envelope, subject) = Envelope::seal(self.draw(), &parcel, &keys);
         let (request, _) = self.register(subject, errand, envelope.body.len() as u64);
         if self.towers().route.is_direct() {
             return self.send_direct(group, request, |request, place| ToTower::Upload {
@@ -344,7 +361,7 @@ impl Wallet {
             return;
         }
         let errand = request.errand;
-        towers.route.0 += 1;
+        towers.route = towers.route.next(towers.furthest_group);
         if towers.is_steered_by(errand) {
             towers.failures += 1;
             if towers.failures >= QUICK_FAILURES {
@@ -356,6 +373,13 @@ impl Wallet {
     fn uploader(&mut self) -> Arc<DhKey> {
         let secret = self.home().channel.keys().uploader_secret();
         self.towers().uploader.get_or_insert_with(|| DhKey::new(secret).into()).clone()
+    }
+
+    fn stamp_key(&mut self) -> SignKey {
+        let known = self.towers().stamp_key.take();
+        let channel = &self.home().channel;
+        let key = known.unwrap_or_else(|| stamp_signer(channel.terms(), channel.keys().signer()));
+        self.towers().stamp_key.insert(key).clone()
     }
 
     pub(crate) fn pair_key(&mut self, tower: TowerId) -> Option<PairKey> {
@@ -422,6 +446,7 @@ impl Wallet {
         let Some((group, subject)) = asked else { return };
         let directory = &self.setup.directory;
         let (size, quorum) = (directory.group(group).count(), directory.quorum(group));
+        let groups = u32::from(directory.group_count());
         let skew_blocks = 1 + TOWER_SKEW_MS.div_ceil(directory.block_ms.max(1));
         let genuine = directory.tower(tower).is_some_and(|entry| entry.group == group)
             && self.pair_key(tower).is_some_and(|key| key.verifies(&subject, attestation));
@@ -433,9 +458,14 @@ impl Wallet {
         if self.home().replaced && answer.finding == Finding::Spent {
             answer.finding = Finding::Good;
         }
-        let Towers { requests, refusals, .. } = self.towers();
+        let Towers { requests, refusals, furthest_group, .. } = self.towers();
         let request = requests.get_mut(&number).expect("it was just found");
         request.answers.insert(tower, answer);
+        if request.answers.values().filter(|it| it.finding == Finding::Full).count() > size - quorum
+        {
+            let next = request.route.offset() % groups + 1;
+            *furthest_group = Some(furthest_group.map_or(next, |it| it.min(next)));
+        }
         if let Some(state) = request.errand.claim {
             let findings: Vec<_> = request.answers.values().map(|it| it.finding).collect();
             refusals.note(state, group, &findings, size - quorum + 1);
@@ -469,9 +499,12 @@ impl Wallet {
             (towers.route, towers.failures, towers.not_before_ms) = (request.route, 0, 0);
         }
         if let Some((first, last)) = request.errand.penalties {
+            let before = self.towers().covered_hash.unwrap_or(RecordHash::START);
             let home = self.account.edit_home();
-            home.owed.retain(|record| record.state > last);
+            let covered: Vec<_> = home.owed.extract_if(.., |it| it.state <= last).collect();
             home.uncovered.retain(|state| state.number > last);
+            let after = before.then_all(&home.ticket.tag, &covered);
+            self.towers().covered_hash = Some(after);
             for (state, (&tower, _)) in
                 (first..=last).flat_map(|state| good().map(move |t| (state, t)))
             {

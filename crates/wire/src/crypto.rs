@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use aws_lc_rs::{aead, agreement};
 use bitcoin::hashes::{Hash, HashEngine, Hmac, HmacEngine, sha256};
-use bitcoin::secp256k1::{All, Keypair, Message, Secp256k1, XOnlyPublicKey, schnorr};
+use bitcoin::secp256k1::{All, Keypair, Message, Scalar, Secp256k1, XOnlyPublicKey, schnorr};
 
 use crate::ids::byte_string;
 
@@ -138,6 +138,13 @@ impl SignKey {
         &self.0
     }
 
+    /// The key of [`VerifyKey::tweaked`]. `tweak` must be a hash that covers this key.
+    #[must_use]
+    pub fn tweaked(&self, tweak: [u8; 32]) -> Self {
+        let tweak = Scalar::from_be_bytes(tweak).expect("a hash is a valid scalar");
+        Self(self.0.add_xonly_tweak(&SECP, &tweak).expect("a hash does not cancel its input"))
+    }
+
     /// Deterministic, so a signature can be made again instead of stored.
     pub fn sign(&self, digest: [u8; 32]) -> Signature {
         Signature(SECP.sign_schnorr_no_aux_rand(&Message::from_digest(digest), &self.0).serialize())
@@ -147,6 +154,13 @@ impl SignKey {
 impl VerifyKey {
     pub fn point(&self) -> Option<XOnlyPublicKey> {
         XOnlyPublicKey::from_slice(&self.0).ok()
+    }
+
+    /// Adds `tweak` times the generator, as BIP 341 does. `None` if the key is off the curve.
+    pub fn tweaked(&self, tweak: [u8; 32]) -> Option<Self> {
+        let (point, _) =
+            self.point()?.add_tweak(&SECP, &Scalar::from_be_bytes(tweak).ok()?).ok()?;
+        Some(Self(point.serialize()))
     }
 
     pub fn verifier(&self) -> Verifier {

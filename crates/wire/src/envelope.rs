@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::{DhKey, DhPublic, Nonce, Secret, sha256};
 use crate::ids::byte_string;
+use crate::stamp::Parcel;
 use crate::{Height, Preimage, StateNumber, Tag, codec};
 
 /// The most records in one envelope.
@@ -131,14 +132,13 @@ impl PairKey {
         Share(self.0.derive("share", &[&subject.0]).0)
     }
 
-    /// The records of an envelope whose body is `subject`, if the uploader sealed them.
-    pub fn open(&self, subject: &Subject, key: &WrappedKey, body: &[u8]) -> Option<Vec<Record>> {
+    /// What is in an envelope whose body is `subject`, if the uploader sealed it.
+    pub fn open(&self, subject: &Subject, key: &WrappedKey, body: &[u8]) -> Option<Parcel> {
         if body.len() > MAX_ENVELOPE_BYTES {
             return None;
         }
         let plain = unwrap(self.wrapping_key(subject), key)?.open(ONLY_MESSAGE, &[], body)?;
-        let records: Vec<Record> = codec::decode(&plain).ok()?;
-        (records.len() <= MAX_ENVELOPE_RECORDS).then_some(records)
+        codec::decode(&plain).ok().filter(|parcel: &Parcel| parcel.run.is_well_formed())
     }
 
     /// Bound to the body, so that a tower that learns the body's key cannot write for the phone.
@@ -166,8 +166,8 @@ pub struct Envelope {
 
 impl Envelope {
     /// `fresh` must never have sealed anything else.
-    pub fn seal(fresh: Secret, records: &[Record], towers: &[PairKey]) -> (Self, Subject) {
-        let body = fresh.seal(ONLY_MESSAGE, &[], codec::encode(records));
+    pub fn seal(fresh: Secret, parcel: &Parcel, towers: &[PairKey]) -> (Self, Subject) {
+        let body = fresh.seal(ONLY_MESSAGE, &[], codec::encode(parcel));
         let subject = Subject::of_body(&body);
         let keys = towers.iter().map(|tower| wrap(tower.wrapping_key(&subject), fresh)).collect();
         (Self { body, keys }, subject)
@@ -215,6 +215,9 @@ impl GatedReveal {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::RelayId;
+    use crate::stamp::RecordHash;
+    use crate::tower::Ticket;
 
     fn pair_keys() -> Vec<PairKey> {
         let uploader = DhKey::new(Secret([9; 32]));
@@ -227,14 +230,18 @@ mod tests {
     #[test]
     fn a_tower_opens_its_own_copy_and_cannot_write_another_body_for_its_neighbour() {
         let towers = pair_keys();
-        let records = [Record { state: 4, kind: RecordKind::Penalty, bytes: vec![7; 96] }];
-        let (envelope, subject) = Envelope::seal(Secret([5; 32]), &records, &towers);
+        let key = Secret([4; 32]).identity_key();
+        let ticket = Ticket::new(RelayId(0), &key, Tag([1; 16]), DhPublic([2; 32]));
+        let stamp = |records| Parcel::stamp(&key, &ticket, RecordHash::START, records, None);
+        let parcel =
+            stamp(vec![Record { state: 4, kind: RecordKind::Penalty, bytes: vec![7; 96] }]);
+        let (envelope, subject) = Envelope::seal(Secret([5; 32]), &parcel, &towers);
         let open = |tower: usize, key: usize, body: &[u8]| {
             towers[tower].open(&Subject::of_body(body), &envelope.keys[key], body)
         };
-        assert_eq!(open(1, 1, &envelope.body).unwrap(), records);
+        assert_eq!(open(1, 1, &envelope.body).unwrap(), parcel);
         assert_eq!(open(1, 0, &envelope.body), None);
-        let (forged, _) = Envelope::seal(Secret([5; 32]), &[], &towers[..1]);
+        let (forged, _) = Envelope::seal(Secret([5; 32]), &stamp(Vec::new()), &towers[..1]);
         assert_eq!(open(1, 1, &forged.body), None);
 
         let mut attestation = towers[0].attest(&subject, 10, Finding::Spent);

@@ -18,6 +18,7 @@ pub mod payment;
 pub mod peer;
 pub mod phone;
 pub mod request;
+pub mod stamp;
 pub mod tower;
 
 pub use ids::*;

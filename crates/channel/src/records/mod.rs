@@ -5,6 +5,7 @@
 mod claim;
 mod penalty;
 mod remedy;
+mod stamping;
 
 use bitcoin::Txid;
 use bitcoin::hashes::Hash;
@@ -16,6 +17,7 @@ pub use crate::tx::published::{funding_tag, state_number};
 pub use claim::{MAX_CLAIM_RECORD_BYTES, claim_record};
 pub use penalty::{penalty_record, penalty_record_bytes};
 pub use remedy::{Plan, Remedy};
+pub use stamping::{stamp_key, stamp_signer};
 
 /// `purpose` names the kind and the format's version: any other opens as junk.
 fn cipher_key(commitment: Txid, purpose: &str) -> [u8; 32] {

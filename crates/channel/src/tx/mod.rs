@@ -16,5 +16,6 @@ pub use coins::{MAX_PAYOUT_COINS, payout, recoin};
 pub use commitment::Commitment;
 pub use farewell::Farewell;
 pub use fees::{BUDGET, reserve};
+pub(crate) use funding::channel_digest;
 pub use funding::{Funding, FundingError, MAX_FUNDING_COINS, Spliced, host_cost, splice_cost};
 pub use view::{ChainView, FeeCoin, Spends};

@@ -24,7 +24,7 @@ pub fn state_number(commitment: &Transaction) -> Option<StateNumber> {
     read_number(&funding_keys(commitment.input.first()?)?, commitment)
 }
 
-fn funding_keys(input: &TxIn) -> Option<Sides<VerifyKey>> {
+pub(crate) fn funding_keys(input: &TxIn) -> Option<Sides<VerifyKey>> {
     let leaf = funding_leaf(input)?.as_bytes();
     let key_at = |at: usize| Some(VerifyKey(*leaf.get(at..)?.first_chunk()?));
     Some(Sides { host: key_at(1)?, guest: key_at(35)? })

@@ -51,9 +51,9 @@ impl Env {
                     )
                 };
                 let pair_key = *envelopes.keys.entry((frame.to, ticket.tag)).or_insert_with(agree);
-                let records =
-                    pair_key.and_then(|it| it.open(&Subject::of_body(&body), &key, &body));
-                (request, ticket.tag, records.unwrap_or_default())
+                let parcel = pair_key.and_then(|it| it.open(&Subject::of_body(&body), &key, &body));
+                let records = parcel.iter().flat_map(|it| it.run.records()).cloned().collect();
+                (request, ticket.tag, records)
             }
         };
         let is_covered = |state| {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tallyfern_tower::{
-    self as tower, ChainAnswer, ChainRequest, MemoryStore, Output, Quotas, Settings, Store, Survey,
-    Tower, Writes,
+    self as tower, ChainAnswer, ChainRequest, MemoryStore, Output, Settings, Store, Survey, Tower,
+    Writes,
 };
 use tallyfern_wire::{Height, TowerId};
 
@@ -30,7 +30,7 @@ impl TowerNode {
             id: TowerId(id),
             seed: env.shape.seed_of(Party::Tower(id)),
             directory: env.directory.clone(),
-            quotas: Quotas::UNLIMITED,
+            quotas: env.shape.tower_quotas,
             bury_blocks: Height::from(env.shape.penalty_window) + EXTRA_BURY_BLOCKS,
         };
         let tower = Tower::open(settings.clone(), store.clone()).expect(SOUND);
@@ -42,10 +42,11 @@ impl TowerNode {
         env.follow_chain(me, self.tower.cursor());
         let own_key = env.directory.towers[usize::from(self.settings.id.0)].link_key;
         for mate in self.settings.mates() {
-            env.keep_dialling(
+            let link = env.keep_dialling(
                 me,
                 Dial { to: vec![Party::Tower(mate.id.0)], own_key, hello: Vec::new() },
             );
+            self.tower.name_link(link, mate.id);
         }
     }
 

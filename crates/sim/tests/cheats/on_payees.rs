@@ -198,7 +198,12 @@ fn read_claim_record(world: &World, forger: &Forger) -> Vec<Preimage> {
     let mut records = heard.iter().flat_map(|message| match message {
         ToRelay::Upload(upload) => {
             let body = &upload.envelope.body;
-            key.open(&Subject::of_body(body), &upload.envelope.keys[0], body).unwrap()
+            key.open(&Subject::of_body(body), &upload.envelope.keys[0], body)
+                .unwrap()
+                .run
+                .records()
+                .cloned()
+                .collect()
         }
         _ => Vec::new(),
     });

@@ -3,11 +3,13 @@
 use bitcoin::{ScriptBuf, Transaction, TxIn, TxOut, Witness};
 use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::{Job, Miner, Trick, edit, say};
-use tallyfern_sim::{Action, Party, World};
+use tallyfern_sim::{Action, Party, Shape, World};
+use tallyfern_tower::Quotas;
 use tallyfern_wallet::Event;
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::envelope::{Envelope, PairKey, Record, RecordKind};
+use tallyfern_wire::stamp::{Parcel, RecordHash};
 use tallyfern_wire::tower::{RequestId, Ticket, ToTower};
 use tallyfern_wire::{Height, RelayId};
 
@@ -89,9 +91,12 @@ fn upload_junk(world: &mut World, uploader: Option<Secret>) {
     let ticket =
         uploader.map_or(phones, |_| Ticket::new(RelayId(0), &identity, phones.tag, own.public()));
     let junk = |state| Record { state, kind: RecordKind::Penalty, bytes: vec![1; 96] };
+    let stamp_key = own.secret().identity_key();
+    let parcel =
+        Parcel::stamp(&stamp_key, &ticket, RecordHash::START, [0, 1, 2].map(junk).into(), None);
     for (tower, entry) in TOWERS.into_iter().zip(&world.env.directory.clone().towers) {
         let key = PairKey::new(&own, &entry.link_key, &ticket.tag).unwrap();
-        let (envelope, _) = Envelope::seal(Secret([3; 32]), &[0, 1, 2].map(junk), &[key]);
+        let (envelope, _) = Envelope::seal(Secret([3; 32]), &parcel, &[key]);
         let (request, key) = (RequestId { session: 0, number: 0 }, envelope.keys[0]);
         let upload = ToTower::Upload { request, ticket: ticket.into(), key, body: envelope.body };
         assert!(say(&mut world.env, RELAY, tower, &upload));
@@ -112,8 +117,9 @@ fn junk_that_the_relay_stores_before_and_after_displaces_no_record() {
 }
 
 #[test]
-fn a_relay_that_uses_up_a_channels_quota_first_gets_no_preimage() {
-    let mut world = world();
+fn a_relay_that_uses_up_its_quota_first_gets_no_preimage() {
+    let tower_quotas = Quotas { relay_bytes: 6000, ..Quotas::UNLIMITED };
+    let mut world = World::new(Shape { tower_quotas, ..shape(2) });
     (1..=8).for_each(|seed| upload_junk(&mut world, Some(Secret([seed; 32]))));
     world.pay(PAYEE, PAYER, AMOUNT, tallyfern_wallet::Expiry::After(NEAR + 10)).unwrap();
     visit(&mut world, PAYEE);

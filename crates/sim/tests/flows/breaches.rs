@@ -4,6 +4,7 @@ use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::envelope::{Envelope, PairKey, Record, RecordKind};
 use tallyfern_wire::phone::{ToRelay, Upload};
+use tallyfern_wire::stamp::{Parcel, RecordHash};
 use tallyfern_wire::{GroupId, codec};
 
 use crate::{BALANCE, LONG, closers, hold, shown, visit};
@@ -90,7 +91,10 @@ fn not_even_its_uploader_overwrites_a_record() {
     let keys: Vec<_> =
         towers.filter_map(|it| PairKey::new(&uploader, &it.link_key, &tag)).collect();
     let junk = [0, 1].map(|state| Record { state, kind: RecordKind::Penalty, bytes: vec![7; 96] });
-    let (envelope, _) = Envelope::seal(Secret([1; 32]), &junk, &keys);
+    let ticket = world.env.relay_stores[1].channel(tag).unwrap().ticket().unwrap();
+    let key = tallyfern_channel::records::stamp_signer(channel.terms(), channel.keys().signer());
+    let parcel = Parcel::stamp(&key, &ticket, RecordHash::START, junk.into(), None);
+    let (envelope, _) = Envelope::seal(Secret([1; 32]), &parcel, &keys);
     let upload = Upload { request: 99, group: GroupId(0), envelope, reveal: None };
     world.wake(1);
     world.run_until_quiet();

@@ -7,6 +7,7 @@ use tallyfern_channel::records::penalty_record_bytes;
 use tallyfern_wire::Tag;
 use tallyfern_wire::envelope::{Finding, Record, RecordKind};
 use tallyfern_wire::frame::Frames;
+use tallyfern_wire::stamp::RecordHash;
 use tokio::sync::mpsc;
 
 use crate::Options;
@@ -45,20 +46,21 @@ fn seal(options: &Options, victims: &Arc<Vec<Channel>>) -> mpsc::Receiver<(u64, 
             let own = (thread..channels).step_by(SEALING_THREADS as usize);
             let victim = |channel| victims.get(channel as usize);
             let keys = |it| victim(it).map_or_else(|| uploader(it), |victim| victim.uploader(0));
-            let mut uploaders: Vec<_> = own.map(|channel| (channel, keys(channel))).collect();
+            let mut uploaders: Vec<_> =
+                own.map(|channel| (channel, keys(channel), RecordHash::START)).collect();
             for state in 0..records / channels {
-                uploaders.sort_by_cached_key(|(channel, _)| {
+                uploaders.sort_by_cached_key(|(channel, ..)| {
                     seed("order", (channel << 32 | state) as usize)
                 });
-                for lot in uploaders.chunks(UPLOADS_PER_SEND) {
+                for lot in uploaders.chunks_mut(UPLOADS_PER_SEND) {
                     let mut frames = Frames::default();
-                    for (channel, uploader) in lot {
+                    for (channel, uploader, hash) in &mut *lot {
                         let mut records = update(*channel, state, plain);
                         if let Some(real) = victim(*channel).filter(|it| stolen_state(it) == state)
                         {
                             records[0] = real.penalty(state);
                         }
-                        frames.push(&uploader.upload(&records).message);
+                        frames.push(&uploader.upload_next(hash, &records).message);
                     }
                     sealed.blocking_send((lot.len() as u64, frames.take().collect())).unwrap();
                 }

@@ -7,13 +7,14 @@ use tallyfern_channel::records::{funding_tag, state_number};
 use tallyfern_wire::chain::funding_leaf;
 use tallyfern_wire::{Height, StateNumber, Tag, codec};
 
-use super::{Archive, keys};
+use super::{Archive, Page, keys};
 use crate::store::{Result, Store, StoreError};
 
 /// An idle tower saves its place this often, so that a restart rereads no more blocks.
 const CHECKPOINT_BLOCKS: Height = 256;
 /// What one step of clearing deletes.
 const CLEARING_BYTES: usize = 128 << 10;
+const CLEARING_ENTRY_BYTES: usize = 64;
 
 /// Kept for ever for every funding-shaped spend (R13).
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -93,19 +94,34 @@ impl<S: Store> Archive<S> {
     pub fn clear(&mut self, tag: &Tag, from: StateNumber) -> Result<Option<StateNumber>> {
         let Some(Spent { height, .. }) = self.spent(tag)? else { return Ok(None) };
         self.set_spent(tag, Some(Spent { height, buried: true }));
-        let Some((name, shelf)) = self.shelves_of(tag).next().transpose()? else {
+        let mut shelves = keys::SECTIONS
+            .into_iter()
+            .flat_map(|section| self.shelves_in(keys::shelves_of(section, tag)));
+        let first = shelves.next().transpose()?;
+        drop(shelves);
+        let Some((name, shelf)) = first else {
             // Last, so that a restart finds the channel again until all of it is gone.
             self.staged.delete(keys::closing(height, tag));
             return Ok(None);
         };
-        let page = self.page(&shelf, from, &mut { CLEARING_BYTES })?;
-        for record in &page.records {
-            self.staged.delete(keys::record(shelf.id, record.kind, record.state));
+        let (mut page, mut budget_bytes) = (Page::default(), CLEARING_BYTES);
+        for range in keys::contents_from(shelf.id, from) {
+            let entries = self.staged.range(range).map(|entry| {
+                let (key, value) = entry?;
+                Ok((keys::record_state(&key)?, move || Ok((key, value.len()))))
+            });
+            page.fill(entries, &mut budget_bytes, |(_, bytes)| CLEARING_ENTRY_BYTES + bytes)?;
         }
+        page.items.into_iter().for_each(|(key, _)| self.staged.delete(key));
         if page.resume.is_none() {
+            self.staged.delete(keys::ticket(shelf.id));
             self.save_shelf(&name, Some(&shelf), None);
         }
         Ok(Some(page.resume.unwrap_or(0)))
+    }
+
+    pub fn is_buried(&mut self, tag: &Tag) -> Result<bool> {
+        Ok(self.spent(tag)?.is_some_and(|spent| spent.buried))
     }
 
     fn set_spent(&mut self, tag: &Tag, spent: Option<Spent>) {

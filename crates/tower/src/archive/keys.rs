@@ -2,17 +2,28 @@
 
 use std::ops::Range;
 
-use tallyfern_wire::crypto::DhPublic;
+use tallyfern_wire::crypto::{DhPublic, VerifyKey};
 use tallyfern_wire::envelope::RecordKind;
-use tallyfern_wire::{Height, StateNumber, Tag};
+use tallyfern_wire::{Height, StateNumber, Tag, TowerId};
 
-use super::ShelfName;
+use super::{ShelfName, Writer};
 use crate::store::{BULK_PREFIX, Result, StoreError};
 
 /// → `Totals`, behind the version of the whole format.
 pub(super) const TOTALS: &[u8] = b"T";
-/// Tag, uploader → `Shelf`.
-const SHELF: u8 = b'S';
+/// Tag, uploader → `Shelf`, in the layout of version 1.
+pub(super) const OWN_SHELF: u8 = b'S';
+/// Tag, stamp key → `Shelf`.
+const STAMPED_SHELF: u8 = b'U';
+/// Tag, mate, a hash of the mate's name for it → `Shelf`.
+pub(super) const MATE_SHELF: u8 = b'V';
+pub(crate) const SECTIONS: [u8; 3] = [OWN_SHELF, STAMPED_SHELF, MATE_SHELF];
+/// Shelf id → `Ticket`.
+const TICKET: u8 = b'K';
+/// In a penalty's key, marks the id: shelf id, last state → `Span`. They too grow with history.
+const SPANS: u64 = 1 << 39;
+/// Shelf id, state → the running hash and the stamp that came with the claim record.
+const CLAIM_STAMP: u8 = b'D';
 /// Shelf id, state → the record's bytes.
 const PENALTY: u8 = BULK_PREFIX;
 /// Shelf id, state → the deadline and the record's bytes.
@@ -27,31 +38,80 @@ pub(super) const STATE_LIMIT: StateNumber = 1 << 48;
 /// Any claim kind, for where the deadline plays no part.
 pub(crate) const CLAIMS: RecordKind = RecordKind::Claim { deadline: 0 };
 
-pub(super) fn shelf(name: &ShelfName) -> Vec<u8> {
-    [&[SHELF][..], &name.tag.0, &name.uploader.0].concat()
+pub(crate) fn shelf(name: &ShelfName) -> Vec<u8> {
+    let tag = &name.tag.0;
+    match name.writer {
+        Writer::Uploader(key) => [&[OWN_SHELF][..], tag, &key.0].concat(),
+        Writer::Stamp(key) => [&[STAMPED_SHELF][..], tag, &key.0].concat(),
+        Writer::Mate(mate, hash) => [&[MATE_SHELF][..], tag, &mate.0.to_be_bytes(), &hash].concat(),
+    }
 }
 
-pub(super) fn shelves_of(tag: &Tag) -> Range<Vec<u8>> {
-    let prefix = [&[SHELF][..], &tag.0].concat();
+pub(super) fn shelves_of(section: u8, tag: &Tag) -> Range<Vec<u8>> {
+    let prefix = [&[section][..], &tag.0].concat();
     prefix.clone()..end_of(&prefix)
 }
 
-pub(super) fn shelves_after(name: Option<&ShelfName>) -> Range<Vec<u8>> {
-    name.map_or(vec![SHELF], |name| [shelf(name), vec![0]].concat())..end_of(&[SHELF])
+pub(crate) fn shelves_from(section: u8, tag: &Tag) -> Range<Vec<u8>> {
+    shelves_of(section, tag).start..end_of(&[section])
+}
+
+/// `None` if the whole section comes before `name`.
+pub(crate) fn shelves_after(section: u8, name: Option<&ShelfName>) -> Option<Range<Vec<u8>>> {
+    let after = name.map(|name| [shelf(name), vec![0]].concat()).unwrap_or_default();
+    Some(after.max(vec![section])..end_of(&[section])).filter(|keys| keys.start < keys.end)
 }
 
 pub(super) fn shelf_name(key: &[u8]) -> Result<ShelfName> {
-    Ok(ShelfName { tag: Tag(field(key, 1)?), uploader: DhPublic(field(key, 17)?) })
+    let writer = match field(key, 0)? {
+        [OWN_SHELF] => Writer::Uploader(DhPublic(field(key, 17)?)),
+        [STAMPED_SHELF] => Writer::Stamp(VerifyKey(field(key, 17)?)),
+        _ => Writer::Mate(TowerId(u16::from_be_bytes(field(key, 17)?)), field(key, 19)?),
+    };
+    Ok(ShelfName { tag: Tag(field(key, 1)?), writer })
 }
 
 /// Twelve bytes, since each costs a tower 2 GB a year.
-pub(crate) fn record(shelf_id: u64, kind: RecordKind, state: StateNumber) -> Vec<u8> {
-    let prefix = if kind == RecordKind::Penalty { PENALTY } else { CLAIM };
+fn place(prefix: u8, shelf_id: u64, state: StateNumber) -> Vec<u8> {
     [&[prefix][..], &shelf_id.to_be_bytes()[3..], &state.to_be_bytes()[2..]].concat()
 }
 
+fn places_from(prefix: u8, shelf_id: u64, from: StateNumber) -> Range<Vec<u8>> {
+    place(prefix, shelf_id, from.min(STATE_LIMIT - 1))..place(prefix, shelf_id + 1, 0)
+}
+
+fn prefix_of(kind: RecordKind) -> u8 {
+    if kind == RecordKind::Penalty { PENALTY } else { CLAIM }
+}
+
+pub(crate) fn record(shelf_id: u64, kind: RecordKind, state: StateNumber) -> Vec<u8> {
+    place(prefix_of(kind), shelf_id, state)
+}
+
 pub(super) fn records_from(shelf_id: u64, kind: RecordKind, from: StateNumber) -> Range<Vec<u8>> {
-    record(shelf_id, kind, from.min(STATE_LIMIT - 1))..record(shelf_id + 1, kind, 0)
+    places_from(prefix_of(kind), shelf_id, from)
+}
+
+pub(super) fn span(shelf_id: u64, last: StateNumber) -> Vec<u8> {
+    place(PENALTY, SPANS | shelf_id, last)
+}
+
+pub(super) fn spans_from(shelf_id: u64, from: StateNumber) -> Range<Vec<u8>> {
+    places_from(PENALTY, SPANS | shelf_id, from)
+}
+
+pub(super) fn claim_stamp(shelf_id: u64, state: StateNumber) -> Vec<u8> {
+    place(CLAIM_STAMP, shelf_id, state)
+}
+
+pub(super) fn ticket(shelf_id: u64) -> Vec<u8> {
+    place(TICKET, shelf_id, 0)
+}
+
+/// All that a shelf has for the states from `from` on, each record before its stamp.
+pub(super) fn contents_from(shelf_id: u64, from: StateNumber) -> [Range<Vec<u8>>; 4] {
+    let of = |prefix| places_from(prefix, shelf_id, from);
+    [of(PENALTY), spans_from(shelf_id, from), of(CLAIM), of(CLAIM_STAMP)]
 }
 
 pub(super) fn record_state(key: &[u8]) -> Result<StateNumber> {

@@ -1,24 +1,33 @@
-//! All that a tower keeps: records, on a shelf for each tag and uploader, and spent tags.
+//! All that a tower keeps: records, on a shelf for each tag and writer, and spent tags.
 
 mod closings;
+mod copies;
 pub(crate) mod keys;
 mod records;
+mod runs;
 mod shelf;
+mod unstamped;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub(crate) use closings::{Closing, Spent};
+pub use copies::Copies;
 use quick_cache::unsync::Cache;
-pub(crate) use records::{Filed, Page};
+pub(crate) use records::Filed;
+pub use records::Page;
+pub(crate) use runs::Bearer;
 use serde::{Deserialize, Serialize};
-pub(crate) use shelf::{Shelf, ShelfName, Summary};
+pub(crate) use shelf::Shelf;
+pub use shelf::{ShelfName, Summary, Writer};
 use tallyfern_chain::Cursor;
-use tallyfern_wire::{RelayId, Tag, codec};
+use tallyfern_wire::{RelayId, Tag, TowerId, codec};
 
 use crate::store::{Result, Staged, Store, Writes};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
+/// The field that version 2 added to the totals, empty.
+const ADDED_SINCE_VERSION_1: [u8; 1] = [0];
 /// Twice a tower's share of two million phones.
 pub(crate) const CACHED_CHANNELS: usize = 200_000;
 
@@ -33,6 +42,11 @@ pub struct Quotas {
 impl Quotas {
     pub const UNLIMITED: Self =
         Self { ticket_bytes: u64::MAX, relay_bytes: u64::MAX, disk_bytes: u64::MAX };
+
+    /// For one mate's unstamped copies, so that its junk cannot fill the disk.
+    fn mate_bytes(&self) -> u64 {
+        self.disk_bytes / 4
+    }
 }
 
 /// Written with every batch.
@@ -46,6 +60,8 @@ pub(crate) struct Totals {
     pub records_added: u64,
     pub bytes: u64,
     relay_bytes: BTreeMap<RelayId, u64>,
+    /// Of unstamped copies, which no relay's ticket vouches for.
+    mate_bytes: BTreeMap<TowerId, u64>,
 }
 
 impl Totals {
@@ -80,8 +96,9 @@ pub(crate) struct Archive<S> {
 
 impl<S: Store> Archive<S> {
     pub fn open(store: S, quotas: Quotas) -> Result<Self> {
-        let totals = match store.get(keys::TOTALS)? {
-            Some(bytes) => codec::decode_versioned(FORMAT_VERSION, &bytes)?,
+        let totals = match store.get(keys::TOTALS)?.as_deref() {
+            Some([1, fields @ ..]) => codec::decode(&[fields, &ADDED_SINCE_VERSION_1].concat())?,
+            Some(bytes) => codec::decode_versioned(FORMAT_VERSION, bytes)?,
             None => Totals {
                 cursor: Cursor::genesis(),
                 next_shelf_id: 0,
@@ -89,6 +106,7 @@ impl<S: Store> Archive<S> {
                 records_added: 0,
                 bytes: 0,
                 relay_bytes: BTreeMap::new(),
+                mate_bytes: BTreeMap::new(),
             },
         };
         Ok(Self {

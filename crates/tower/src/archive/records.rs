@@ -1,95 +1,75 @@
-//! Putting records on shelves, and reading them back.
+//! Reading records back from shelves of any kind.
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::envelope::{Record, RecordKind};
-use tallyfern_wire::{Height, RelayId, StateNumber};
+use tallyfern_wire::{Height, StateNumber};
 
-use super::keys::{self, CLAIMS, STATE_LIMIT};
-use super::{Archive, Shelf, ShelfName};
+use super::keys::{self, CLAIMS};
+use super::{Archive, Shelf};
 use crate::store::{Result, Store};
 
 /// Makes a page of tiny records end as soon as one of ordinary records would.
 const PAGE_ENTRY_BYTES: usize = 64;
-/// A claim record comes with all the penalty records owed, so a phone leaves one or two.
-const MAX_UNREVOKED_CLAIMS: usize = 16;
 
-/// What became of a record, from best to worst.
+/// What became of some records, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Filed {
-    /// It was there already, or can never be of use.
+    /// They were there already, or can never be of use.
     Needless,
     Stored,
     Full,
-    /// Another record has its place (R14), or no commitment can have its state.
+    /// Another record has the place (R14), or no phone would write them.
     Refused,
 }
 
-/// Some of a shelf's records.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Page {
-    pub records: Vec<Record>,
+/// Some of a shelf's records, or runs of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page<T> {
+    pub items: Vec<T>,
     /// The state from which to read on, unless the shelf has no more.
     pub resume: Option<StateNumber>,
 }
 
+impl<T> Default for Page<T> {
+    fn default() -> Self {
+        Self { items: Vec::new(), resume: None }
+    }
+}
+
+impl<T> Page<T> {
+    /// Reads items, each given with its first state, until the budget is used up, and at least one.
+    pub(super) fn fill(
+        &mut self,
+        items: impl Iterator<Item = Result<(StateNumber, impl FnOnce() -> Result<T>)>>,
+        budget_bytes: &mut usize,
+        bytes_of: fn(&T) -> usize,
+    ) -> Result<()> {
+        let mut first = None;
+        for item in items {
+            let (state, read) = item?;
+            // Resuming at the first state would get nowhere.
+            if *budget_bytes == 0 && first.is_some() {
+                let state = state.max(first.map_or(0, |first| first + 1));
+                self.resume = Some(self.resume.map_or(state, |resume| resume.min(state)));
+                break;
+            }
+            first = first.or(Some(state));
+            let item = read()?;
+            *budget_bytes = budget_bytes.saturating_sub(bytes_of(&item));
+            self.items.push(item);
+        }
+        Ok(())
+    }
+}
+
 impl<S: Store> Archive<S> {
-    /// Files each record that it can, and returns the worst outcome. The caller vouches that the
-    /// records are the uploader's own, and that `relay` admitted it.
-    pub fn file(&mut self, name: &ShelfName, relay: RelayId, records: &[Record]) -> Result<Filed> {
-        if self.spent(&name.tag)?.is_some_and(|spent| spent.buried) {
-            return Ok(Filed::Needless);
-        }
-        let (mut worst, mut grew) = (Filed::Needless, false);
-        for record in records {
-            let filed = self.file_one(name, relay, record)?;
-            grew |= filed == Filed::Stored;
-            worst = worst.max(filed);
-        }
-        self.grown.extend(grew.then_some(*name));
-        Ok(worst)
-    }
-
-    fn file_one(&mut self, name: &ShelfName, relay: RelayId, record: &Record) -> Result<Filed> {
-        let (state, kind) = (record.state, record.kind);
-        if state >= STATE_LIMIT {
-            return Ok(Filed::Refused);
-        }
-        let old = self.shelf(name)?;
-        let mut new = old.unwrap_or_else(|| self.blank_shelf(relay));
-        let penalty = self.record(&new, RecordKind::Penalty, state)?;
-        let claim = self.record(&new, CLAIMS, state)?;
-        let (rival, displaced) = match kind {
-            RecordKind::Penalty => (penalty, claim),
-            // A revoked state's penalty takes its claim locks too.
-            RecordKind::Claim { .. } if penalty.is_some() => return Ok(Filed::Needless),
-            RecordKind::Claim { .. } => (claim, None),
-        };
-        if let Some(rival) = rival {
-            return Ok(if rival == *record { Filed::Needless } else { Filed::Refused });
-        }
-        new.count_record(kind, state, record.bytes.len());
-        if let Some(claim) = &displaced {
-            new.discount_claim(state, claim.bytes.len());
-        }
-        if !self.has_room(&name.tag, old.as_ref(), &new)? {
-            return Ok(Filed::Full);
-        }
-        if displaced.is_some() {
-            self.staged.delete(keys::record(new.id, CLAIMS, state));
-        }
-        self.staged.put(keys::record(new.id, kind, state), encode_record(record));
-        self.save_shelf(name, old.as_ref(), Some(&new));
-        self.totals.records_added += 1;
-        Ok(Filed::Stored)
-    }
-
     pub fn record(
         &self,
         shelf: &Shelf,
         kind: RecordKind,
         state: StateNumber,
     ) -> Result<Option<Record>> {
-        if !may_hold(shelf, kind, state) {
+        if kind == RecordKind::Penalty && state >= shelf.next_state {
             return Ok(None);
         }
         let value = self.staged.get(&keys::record(shelf.id, kind, state))?;
@@ -97,54 +77,70 @@ impl<S: Store> Archive<S> {
     }
 
     /// The lowest state that can still be current, or `None` if that would take too long to find.
-    pub fn latest_state(&mut self, name: &ShelfName) -> Result<Option<StateNumber>> {
-        let Some(shelf) = self.shelf(name)? else { return Ok(Some(0)) };
-        let mut claims = self.staged.range(keys::records_from(shelf.id, CLAIMS, shelf.next_state));
-        let mut latest = shelf.next_state;
-        for entry in claims.by_ref().take(MAX_UNREVOKED_CLAIMS) {
-            latest = keys::record_state(&entry?.0)?;
+    pub fn latest_state(
+        &self,
+        tag: &tallyfern_wire::Tag,
+        uploader: tallyfern_wire::crypto::DhPublic,
+    ) -> Result<Option<StateNumber>> {
+        const MAX_ENTRIES: usize = 16;
+        let (mut latest, own) = (0, super::Writer::Uploader(uploader));
+        let sections = keys::SECTIONS.map(|section| keys::shelves_of(section, tag));
+        for entry in sections.into_iter().flat_map(|keys| self.shelves_in(keys)) {
+            let (name, shelf) = entry?;
+            if name.writer == own || name.is_stamped() && self.ticket(&shelf)?.uploader == uploader
+            {
+                let mut claims =
+                    self.staged.range(keys::records_from(shelf.id, CLAIMS, shelf.next_state));
+                latest = latest.max(shelf.next_state);
+                for entry in claims.by_ref().take(MAX_ENTRIES) {
+                    latest = latest.max(keys::record_state(&entry?.0)?);
+                }
+                if claims.next().is_some() {
+                    return Ok(None);
+                }
+            }
         }
-        Ok(claims.next().is_none().then_some(latest))
+        Ok(Some(latest))
     }
 
     /// Records from state `from` on, until `budget_bytes` is used up, and at least one if any.
-    pub fn page(&self, shelf: &Shelf, from: StateNumber, budget_bytes: &mut usize) -> Result<Page> {
+    pub fn records(
+        &self,
+        shelf: &Shelf,
+        from: StateNumber,
+        budget_bytes: &mut usize,
+    ) -> Result<Page<Record>> {
         let mut page = Page::default();
         for kind in [RecordKind::Penalty, CLAIMS] {
-            if !may_hold(shelf, kind, from) {
-                continue;
-            }
             let entries = self.staged.range(keys::records_from(shelf.id, kind, from));
-            for (index, entry) in entries.enumerate() {
+            let records = entries.map(|entry| {
                 let (key, value) = entry?;
                 let state = keys::record_state(&key)?;
-                if *budget_bytes == 0 && index > 0 {
-                    page.resume = Some(page.resume.map_or(state, |resume| resume.min(state)));
-                    break;
-                }
-                *budget_bytes = budget_bytes.saturating_sub(PAGE_ENTRY_BYTES + value.len());
-                page.records.push(decode_record(kind, state, value)?);
-            }
+                Ok((state, move || decode_record(kind, state, value)))
+            });
+            page.fill(records, budget_bytes, record_bytes)?;
         }
         Ok(page)
     }
 }
 
-fn may_hold(shelf: &Shelf, kind: RecordKind, from: StateNumber) -> bool {
-    match kind {
-        RecordKind::Penalty => from < shelf.next_state,
-        RecordKind::Claim { .. } => shelf.summary.claims > 0,
-    }
+/// As a page counts it.
+pub(super) fn record_bytes(record: &Record) -> usize {
+    PAGE_ENTRY_BYTES + record.bytes.len()
 }
 
-fn encode_record(record: &Record) -> Vec<u8> {
+pub(super) fn encode_record(record: &Record) -> Vec<u8> {
     match record.kind {
         RecordKind::Penalty => record.bytes.clone(),
         RecordKind::Claim { deadline } => [&deadline.to_le_bytes()[..], &record.bytes].concat(),
     }
 }
 
-fn decode_record(kind: RecordKind, state: StateNumber, mut bytes: Vec<u8>) -> Result<Record> {
+pub(super) fn decode_record(
+    kind: RecordKind,
+    state: StateNumber,
+    mut bytes: Vec<u8>,
+) -> Result<Record> {
     if kind == RecordKind::Penalty {
         return Ok(Record { state, kind, bytes });
     }

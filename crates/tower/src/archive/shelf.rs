@@ -1,23 +1,59 @@
-//! The records of one uploader for one tag, and what they count for.
+//! The records of one writer for one tag, and what they count for.
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::crypto::{DhPublic, sha256};
-use tallyfern_wire::envelope::RecordKind;
-use tallyfern_wire::{RelayId, StateNumber, Tag, codec};
+use tallyfern_wire::crypto::{DhPublic, VerifyKey, digest, sha256};
+use tallyfern_wire::envelope::{Record, RecordKind};
+use tallyfern_wire::{RelayId, StateNumber, Tag, TowerId, codec};
 
-use super::{Archive, DiskState, keys};
+use super::runs::Span;
+use super::{Archive, DiskState, Filed, Totals, keys};
 use crate::store::{Result, Store};
 
-/// What a record and a shelf take on disk besides the records' own bytes.
+/// What a record, a shelf and its ticket take on disk besides the records' own bytes.
 const RECORD_OVERHEAD_BYTES: u64 = 14;
 const SHELF_OVERHEAD_BYTES: u64 = 128;
-/// A channel needs one. A breach tries them all, so a relay must not be able to make thousands.
-const MAX_SHELVES_PER_TAG_AND_RELAY: usize = 8;
+const TICKET_BYTES: u64 = 128;
+/// The fields that version 2 added to a shelf, which an uploader's shelf never uses or stores.
+const ADDED_SINCE_VERSION_1: [u8; 2] = [0; 2];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct ShelfName {
+pub struct ShelfName {
     pub tag: Tag,
-    pub uploader: DhPublic,
+    pub writer: Writer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Writer {
+    /// Unstamped records that this tower took for the uploader's own.
+    Uploader(DhPublic),
+    /// Records under the stamps of this key.
+    Stamp(VerifyKey),
+    /// Unstamped copies from one shelf of a mate's.
+    Mate(TowerId, [u8; 16]),
+}
+
+impl ShelfName {
+    pub(crate) fn is_stamped(&self) -> bool {
+        matches!(self.writer, Writer::Stamp(_))
+    }
+
+    pub(crate) fn mate(&self) -> Option<TowerId> {
+        match self.writer {
+            Writer::Mate(mate, _) => Some(mate),
+            Writer::Uploader(_) | Writer::Stamp(_) => None,
+        }
+    }
+
+    /// Where copies go that `mate` keeps under this name.
+    pub(crate) fn when_copied_from(self, mate: TowerId) -> Self {
+        if self.is_stamped() {
+            return self;
+        }
+        let hash = *digest("shelf", &[&keys::shelf(&self)]).first_chunk().expect("it is longer");
+        Self { writer: Writer::Mate(mate, hash), ..self }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -30,11 +66,15 @@ pub(crate) struct Shelf {
     /// Above every penalty record's state, so that a new record needs no read.
     pub next_state: StateNumber,
     pub summary: Summary,
+    /// Of a stamped shelf. Nearly every upload extends it, so it is stored apart only once it ends.
+    pub(super) latest_span: Option<Span>,
+    /// Of a mate's shelf: that mate's summary when all of it had been copied.
+    pub copied: Option<Summary>,
 }
 
 /// Equal on two towers that hold records of the same states and kinds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Summary {
+pub struct Summary {
     pub penalties: u64,
     pub claims: u64,
     digest: [u8; 8],
@@ -42,7 +82,7 @@ pub(crate) struct Summary {
 
 impl Summary {
     /// Grows with every record that a shelf takes, also a penalty that displaces a claim.
-    pub fn weight(&self) -> u128 {
+    pub(crate) fn weight(&self) -> u128 {
         2 * u128::from(self.penalties) + u128::from(self.claims)
     }
 
@@ -64,40 +104,54 @@ impl Shelf {
         }
     }
 
-    pub(super) fn discount_claim(&mut self, state: StateNumber, record_bytes: usize) {
+    pub(super) fn bytes_of(record: &Record) -> u64 {
+        RECORD_OVERHEAD_BYTES + record.bytes.len() as u64
+    }
+
+    /// A claim record no longer counts once its state has a penalty record, even if it stays.
+    pub(super) fn discount_claim(&mut self, state: StateNumber) {
         self.summary.toggle(keys::CLAIMS, state);
-        self.bytes -= RECORD_OVERHEAD_BYTES + record_bytes as u64;
         self.summary.claims -= 1;
     }
 
-    fn records(&self) -> u64 {
+    pub fn records(&self) -> u64 {
         self.summary.penalties + self.summary.claims
     }
 }
 
 impl<S: Store> Archive<S> {
-    pub fn shelf(&mut self, name: &ShelfName) -> Result<Option<Shelf>> {
+    pub fn shelf(&self, name: &ShelfName) -> Result<Option<Shelf>> {
         if let Some(&shelf) = self.shelves.get(name) {
             return Ok(Some(shelf));
         }
-        Ok(self.staged.get(&keys::shelf(name))?.map(|row| codec::decode(&row)).transpose()?)
+        self.staged.get(&keys::shelf(name))?.map(|row| decode_shelf(name, row)).transpose()
     }
 
-    pub fn shelves_of(&self, tag: &Tag) -> impl Iterator<Item = Result<(ShelfName, Shelf)>> {
-        self.staged.range(keys::shelves_of(tag)).map(read_shelf)
+    pub fn shelves_in(
+        &self,
+        keys: Range<Vec<u8>>,
+    ) -> impl Iterator<Item = Result<(ShelfName, Shelf)>> {
+        self.staged.range(keys).map(|entry| {
+            let (key, row) = entry?;
+            let name = keys::shelf_name(&key)?;
+            Ok((name, decode_shelf(&name, row)?))
+        })
     }
 
+    /// A mate's copies come last, so that they crowd out nothing at a tower that copies these.
     pub fn shelves_after(
         &self,
-        name: Option<&ShelfName>,
+        name: Option<ShelfName>,
     ) -> impl Iterator<Item = Result<(ShelfName, Shelf)>> {
-        self.staged.range(keys::shelves_after(name)).map(read_shelf)
+        let after = move |section| keys::shelves_after(section, name.as_ref());
+        keys::SECTIONS.into_iter().filter_map(after).flat_map(|keys| self.shelves_in(keys))
     }
 
     /// An empty shelf, which exists only once it is saved.
-    pub fn blank_shelf(&self, relay: RelayId) -> Shelf {
+    pub fn blank_shelf(&self, name: &ShelfName, relay: RelayId) -> Shelf {
         let (id, summary) = (self.totals.next_shelf_id, Summary::default());
-        Shelf { id, relay, bytes: SHELF_OVERHEAD_BYTES, next_state: 0, summary }
+        let bytes = SHELF_OVERHEAD_BYTES + if name.is_stamped() { TICKET_BYTES } else { 0 };
+        Shelf { id, relay, bytes, next_state: 0, summary, latest_span: None, copied: None }
     }
 
     /// Replaces `old` by `new` in the store, the cache and the totals.
@@ -106,7 +160,7 @@ impl<S: Store> Archive<S> {
         if let Some(old) = old {
             totals.records -= old.records();
             totals.bytes -= old.bytes;
-            *totals.relay_bytes.entry(old.relay).or_default() -= old.bytes;
+            *totals.account_of(name, old) -= old.bytes;
         }
         let Some(new) = new else {
             self.shelves.remove(name);
@@ -114,33 +168,59 @@ impl<S: Store> Archive<S> {
         };
         totals.records += new.records();
         totals.bytes += new.bytes;
-        *totals.relay_bytes.entry(new.relay).or_default() += new.bytes;
+        *totals.account_of(name, new) += new.bytes;
         totals.next_shelf_id = totals.next_shelf_id.max(new.id + 1);
         self.shelves.insert(*name, *new);
-        self.staged.put(keys::shelf(name), codec::encode(new));
+        self.staged.put(keys::shelf(name), encode_shelf(name, new));
+    }
+
+    pub(super) fn save_growth(
+        &mut self,
+        name: &ShelfName,
+        old: Option<&Shelf>,
+        new: &Shelf,
+        added_records: usize,
+    ) -> Filed {
+        self.save_shelf(name, old, Some(new));
+        self.totals.records_added += added_records as u64;
+        self.grown.extend((added_records > 0).then_some(*name));
+        if added_records > 0 { Filed::Stored } else { Filed::Needless }
     }
 
     /// Whether the quotas and the disk allow `old` to become `new`.
-    pub(super) fn has_room(&self, tag: &Tag, old: Option<&Shelf>, new: &Shelf) -> Result<bool> {
-        if old.is_none() {
-            let mut siblings = 0;
-            for shelf in self.shelves_of(tag) {
-                siblings += usize::from(shelf?.1.relay == new.relay);
-            }
-            if siblings >= MAX_SHELVES_PER_TAG_AND_RELAY {
-                return Ok(false);
-            }
-        }
+    pub(super) fn has_room(&self, name: &ShelfName, old: Option<&Shelf>, new: &Shelf) -> bool {
         let growth = new.bytes.saturating_sub(old.map_or(0, |old| old.bytes));
-        let relay_bytes = self.totals.relay_bytes.get(&new.relay).copied().unwrap_or(0);
-        Ok(self.disk == DiskState::Sound
+        let (used, quota) = match name.mate() {
+            Some(mate) => (self.totals.mate_bytes.get(&mate), self.quotas.mate_bytes()),
+            None => (self.totals.relay_bytes.get(&new.relay), self.quotas.relay_bytes),
+        };
+        self.disk == DiskState::Sound
             && new.bytes <= self.quotas.ticket_bytes
-            && relay_bytes + growth <= self.quotas.relay_bytes
-            && self.totals.bytes + growth <= self.quotas.disk_bytes)
+            && used.unwrap_or(&0) + growth <= quota
+            && self.totals.bytes + growth <= self.quotas.disk_bytes
     }
 }
 
-fn read_shelf(entry: Result<(Vec<u8>, Vec<u8>)>) -> Result<(ShelfName, Shelf)> {
-    let (key, row) = entry?;
-    Ok((keys::shelf_name(&key)?, codec::decode(&row)?))
+impl Totals {
+    fn account_of(&mut self, name: &ShelfName, shelf: &Shelf) -> &mut u64 {
+        match name.mate() {
+            Some(mate) => self.mate_bytes.entry(mate).or_default(),
+            None => self.relay_bytes.entry(shelf.relay).or_default(),
+        }
+    }
+}
+
+fn encode_shelf(name: &ShelfName, shelf: &Shelf) -> Vec<u8> {
+    let mut row = codec::encode(shelf);
+    if let Writer::Uploader(_) = name.writer {
+        row.truncate(row.len() - ADDED_SINCE_VERSION_1.len());
+    }
+    row
+}
+
+fn decode_shelf(name: &ShelfName, mut row: Vec<u8>) -> Result<Shelf> {
+    if let Writer::Uploader(_) = name.writer {
+        row.extend(ADDED_SINCE_VERSION_1);
+    }
+    Ok(codec::decode(&row)?)
 }

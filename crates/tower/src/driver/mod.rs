@@ -105,7 +105,7 @@ async fn listen(board: &Switchboard, address: &str, settings: &Settings) -> Resu
 impl Post {
     async fn serve(mut self, mut opened: (Tower<DiskStore>, DiskStore)) -> Result<()> {
         loop {
-            self.dial_mates();
+            self.dial_mates(&mut opened.0);
             let damaged = match Shift::work(&mut self, opened).await {
                 Ok(Ending::Stopped) => {
                     self.switchboard.shut_down().await;
@@ -124,16 +124,17 @@ impl Post {
         }
     }
 
-    fn dial_mates(&self) {
+    fn dial_mates(&self, tower: &mut Tower<DiskStore>) {
         let own_key = Arc::new(self.settings.seed.link_key());
         for mate in self.settings.mates() {
-            self.switchboard.keep_dialling(Dial {
+            let link = self.switchboard.keep_dialling(Dial {
                 addresses: vec![mate.address.clone()],
                 own_key: own_key.clone(),
                 peer_key: mate.link_key,
                 hello: Vec::new(),
                 limits: Limits::towers(),
             });
+            tower.name_link(link, mate.id);
         }
     }
 }

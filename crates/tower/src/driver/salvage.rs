@@ -9,7 +9,7 @@ use tokio::sync::mpsc::Sender;
 
 use super::store_folder;
 use crate::Input;
-use crate::archive::{Archive, Quotas, Shelf, ShelfName};
+use crate::archive::{Archive, Copies, Quotas, Shelf, ShelfName, Writer, keys};
 use crate::repair::PAGE_BYTES;
 use crate::store::{DiskStore, Result};
 
@@ -51,34 +51,45 @@ fn folder(data_dir: &Path, state: &str, number: u32) -> PathBuf {
 
 fn read_store(folder: &Path, found: &Sender<Input>) -> Result<()> {
     let archive = Archive::open(DiskStore::open_unchecked(folder)?, Quotas::UNLIMITED)?;
-    let mut last: Option<ShelfName> = None;
-    while !found.is_closed() {
-        let next = archive.shelves_after(last.as_ref()).next();
-        last = Some(match next {
-            None => break,
-            Some(Ok((name, shelf))) => {
-                read_shelf(&archive, name, &shelf, found);
-                name
-            }
-            Some(Err(_)) => {
-                let tag = last.map_or(0, |name| u128::from_be_bytes(name.tag.0));
-                let Some(tag) = tag.checked_add(SKIPPED_TAGS) else { break };
-                ShelfName { tag: Tag(tag.to_be_bytes()), uploader: DhPublic([0; 32]) }
-            }
-        });
+    for section in keys::SECTIONS {
+        let mut tag = 0;
+        let mut unread = keys::shelves_after(section, None);
+        while let Some(range) = unread.filter(|_| !found.is_closed()) {
+            unread = match archive.shelves_in(range).next() {
+                None => None,
+                Some(Ok((name, shelf))) => {
+                    read_shelf(&archive, name, &shelf, found);
+                    tag = u128::from_be_bytes(name.tag.0);
+                    keys::shelves_after(section, Some(&name))
+                }
+                Some(Err(_)) => tag.checked_add(SKIPPED_TAGS).map(|next| {
+                    tag = next;
+                    keys::shelves_from(section, &Tag(next.to_be_bytes()))
+                }),
+            };
+        }
     }
     Ok(())
 }
 
 fn read_shelf(archive: &Archive<DiskStore>, name: ShelfName, shelf: &Shelf, found: &Sender<Input>) {
-    let (ShelfName { tag, uploader }, relay) = (name, shelf.relay);
+    // What is left of a damaged run proves nothing to a mate, but still punishes.
+    let loose_name = match name.writer {
+        Writer::Stamp(key) => ShelfName { writer: Writer::Uploader(DhPublic(key.0)), ..name },
+        Writer::Uploader(_) | Writer::Mate(..) => name,
+    };
     let (mut next, mut page_bytes, mut stride) = (Some(0), PAGE_BYTES, 0);
     while let Some(from) = next.filter(|_| !found.is_closed()) {
-        match archive.page(shelf, from, &mut { page_bytes }) {
-            Ok(page) => {
-                (next, stride) = (page.resume, 0);
-                let records = page.records;
-                found.blocking_send(Input::Salvaged { tag, uploader, relay, records }).ok();
+        let read = match archive.copies(&name, shelf, from, &mut { page_bytes }) {
+            Err(_) if page_bytes == 0 => archive
+                .records(shelf, from, &mut 0)
+                .map(|page| (loose_name, Copies::Unstamped(shelf.relay, page))),
+            copies => copies.map(|copies| (name, copies)),
+        };
+        match read {
+            Ok((name, copies)) => {
+                (next, stride) = (copies.resume(), 0);
+                found.blocking_send(Input::Salvaged(name, copies)).ok();
             }
             // Near damage, go a record at a time, and over it in growing strides.
             Err(_) => {

@@ -2,19 +2,21 @@
 
 use std::collections::VecDeque;
 
-use tallyfern_net::LinkId;
-use tallyfern_wire::StateNumber;
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::{StateNumber, TowerId};
 
-use super::{Copies, FromMate, MAX_SHELVES, ToMate};
+use super::{FromMate, MAX_SHELVES, PAGE_BYTES, ToMate};
 use crate::archive::{Archive, Filed, ShelfName, Summary};
 use crate::store::{Result, Store};
 
+/// More runs and records than an honest mate's answer can have. It bounds the checking.
+const MAX_ITEMS: usize = PAGE_BYTES / 32;
 const LIST_INTERVAL_MS: u64 = 1000;
 /// While a shelf still differs, each try reaches this many times further back.
 const REACH_GROWTH: u64 = 16;
 
 pub(crate) struct Puller {
-    pub link: LinkId,
+    pub mate: TowerId,
     /// Whether the mate has listed every shelf.
     is_swept: bool,
     has_lacked_room: bool,
@@ -25,7 +27,9 @@ pub(crate) struct Puller {
 
 /// A shelf on which the mate has something that this tower lacks.
 struct Want {
+    /// The mate's name for it.
     name: ShelfName,
+    listed: Summary,
     /// The lowest state that has been asked for.
     floor: StateNumber,
     reach: u64,
@@ -33,9 +37,9 @@ struct Want {
 }
 
 impl Puller {
-    pub fn new(link: LinkId) -> Self {
+    pub fn new(mate: TowerId) -> Self {
         Self {
-            link,
+            mate,
             is_swept: false,
             has_lacked_room: false,
             wants: VecDeque::new(),
@@ -61,6 +65,7 @@ impl Puller {
     pub fn hear<S: Store>(
         &mut self,
         archive: &mut Archive<S>,
+        directory: &Directory,
         now_ms: u64,
         answer: FromMate,
     ) -> Result<()> {
@@ -70,19 +75,30 @@ impl Puller {
                 self.next_list_ms = if more { now_ms } else { now_ms + LIST_INTERVAL_MS };
                 self.is_swept |= !more;
                 self.wants.clear();
-                for (name, theirs) in shelves.into_iter().take(MAX_SHELVES) {
-                    if let Some(from) = lacks(archive, &name, &theirs)? {
-                        self.wants.push_back(Want { name, floor: from, reach: 1, from });
+                for (name, listed) in shelves.into_iter().take(MAX_SHELVES) {
+                    if let Some(from) = self.lacks(archive, &name, &listed)? {
+                        self.wants.push_back(Want { name, listed, floor: from, reach: 1, from });
                     }
                 }
             }
             FromMate::Copies(copies) => {
+                let mut items = 0;
                 for copies in copies {
-                    if let (Some(want), Some(copies)) = (self.wants.pop_front(), copies) {
-                        // A copy is never late (R15).
-                        match archive.file(&want.name, copies.relay, &copies.page.records)? {
-                            Filed::Full => self.has_lacked_room = true,
-                            _ => self.wants.extend(still_wanted(archive, want, &copies)?),
+                    let Some(want) = self.wants.pop_front() else { break };
+                    let Some((theirs, copies)) = copies else { continue };
+                    items += copies.items();
+                    if items > MAX_ITEMS {
+                        break;
+                    }
+                    let name = want.name.when_copied_from(self.mate);
+                    match archive.file_copies(directory, &name, &copies, Some(want.listed))? {
+                        Filed::Full => self.has_lacked_room = true,
+                        // The mate may be honest, as it checks few of a phone's own stamps.
+                        Filed::Refused => tracing::debug!(tag = %name.tag, "dropped a bad copy"),
+                        Filed::Needless | Filed::Stored => {
+                            let theirs = if name.is_stamped() { theirs } else { want.listed };
+                            let differs = self.lacks(archive, &want.name, &theirs)?.is_some();
+                            self.wants.extend(want.next(copies.resume()).filter(|_| differs));
                         }
                     }
                 }
@@ -90,38 +106,38 @@ impl Puller {
         }
         Ok(())
     }
+
+    /// The state from which to fetch, if the mate seems to have something that this tower lacks.
+    ///
+    /// A lighter stamped shelf may have something too. But the mate then copies from this tower,
+    /// which makes its shelf the heavier, and lists it again.
+    fn lacks<S: Store>(
+        &self,
+        archive: &mut Archive<S>,
+        name: &ShelfName,
+        theirs: &Summary,
+    ) -> Result<Option<StateNumber>> {
+        // No mate's word counts against what another has given.
+        let own = archive.shelf(name)?.filter(|_| name.mate().is_none());
+        let (own, next_state) = own.map(|it| (it.summary, it.next_state)).unwrap_or_default();
+        if own == *theirs || archive.is_buried(&name.tag)? {
+            return Ok(None);
+        }
+        if name.is_stamped() {
+            return Ok((own.weight() <= theirs.weight()).then_some(next_state));
+        }
+        let copy = archive.shelf(&name.when_copied_from(self.mate))?;
+        Ok(copy.is_none_or(|copy| copy.copied != Some(*theirs)).then_some(0))
+    }
 }
 
-fn still_wanted<S: Store>(
-    archive: &mut Archive<S>,
-    want: Want,
-    copies: &Copies,
-) -> Result<Option<Want>> {
-    let differs = lacks(archive, &want.name, &copies.summary)?.is_some();
-    let reach = want.reach.saturating_mul(REACH_GROWTH);
-    let floor = want.floor.saturating_sub(reach);
-    Ok(match copies.page.resume {
-        Some(from) if differs && from > want.from => Some(Want { from, ..want }),
-        _ if differs && want.floor > 0 => Some(Want { floor, reach, from: floor, ..want }),
-        _ => None,
-    })
-}
-
-/// The state after this tower's last, if the mate is sure to have something that it lacks.
-///
-/// A lighter shelf may have something too. But the mate then copies from this tower, which makes
-/// its shelf the heavier, and lists it again.
-fn lacks<S: Store>(
-    archive: &mut Archive<S>,
-    name: &ShelfName,
-    theirs: &Summary,
-) -> Result<Option<StateNumber>> {
-    let (own, next_state) = match archive.shelf(name)? {
-        Some(shelf) => (shelf.summary, shelf.next_state),
-        None => (Summary::default(), 0),
-    };
-    let lacking = own != *theirs
-        && own.weight() <= theirs.weight()
-        && !archive.spent(&name.tag)?.is_some_and(|spent| spent.buried);
-    Ok(lacking.then_some(next_state))
+impl Want {
+    fn next(self, resume: Option<StateNumber>) -> Option<Self> {
+        let reach = self.reach.saturating_mul(REACH_GROWTH);
+        let floor = self.floor.saturating_sub(reach);
+        match resume {
+            Some(from) if from > self.from => Some(Self { from, ..self }),
+            _ => (self.floor > 0).then_some(Self { floor, reach, from: floor, ..self }),
+        }
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyfern_wire::StateNumber;
 
-use super::{Copies, FromMate, MAX_SHELVES, PAGE_BYTES, ToMate};
+use super::{FromMate, MAX_SHELVES, PAGE_BYTES, ToMate};
 use crate::archive::{Archive, CACHED_CHANNELS, ShelfName};
 use crate::store::{Result, Store};
 
@@ -28,6 +28,10 @@ impl Supplier {
     }
 
     pub fn note_growth(&mut self, name: ShelfName) {
+        // A sweep lists unstamped copies, after the tower's own.
+        if name.mate().is_some() {
+            return;
+        }
         self.grown.insert(name);
         if self.grown.len() > CACHED_CHANNELS {
             *self = Self::new();
@@ -59,7 +63,7 @@ impl Supplier {
         }
         let mut more = shelves.len() == MAX_SHELVES / 2;
         if let Sweep::After(last) = self.sweep {
-            for entry in archive.shelves_after(last.as_ref()).take(MAX_SHELVES - shelves.len()) {
+            for entry in archive.shelves_after(last).take(MAX_SHELVES - shelves.len()) {
                 shelves.push(entry.map(|(name, shelf)| (name, shelf.summary))?);
             }
             self.sweep = match shelves.get(MAX_SHELVES - 1) {
@@ -80,8 +84,7 @@ fn copy<S: Store>(
     for (name, from) in wants.into_iter().take(MAX_SHELVES) {
         copies.push(match archive.shelf(&name)? {
             Some(shelf) => {
-                let page = archive.page(&shelf, from, &mut budget_bytes)?;
-                Some(Copies { relay: shelf.relay, summary: shelf.summary, page })
+                Some((shelf.summary, archive.copies(&name, &shelf, from, &mut budget_bytes)?))
             }
             None => None,
         });

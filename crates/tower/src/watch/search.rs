@@ -3,13 +3,13 @@
 use std::thread;
 
 use bitcoin::Transaction;
-use tallyfern_channel::records::{Remedy, state_number};
+use tallyfern_channel::records::{Remedy, stamp_key, state_number};
 use tallyfern_wire::Tag;
 use tallyfern_wire::envelope::{Record, RecordKind};
 
 use super::case::Case;
 use crate::archive::keys::CLAIMS;
-use crate::archive::{Archive, Closing};
+use crate::archive::{Archive, Closing, ShelfName, Writer};
 use crate::store::{Result, Store};
 
 /// A few milliseconds of work in all, so that uploads hardly wait.
@@ -44,7 +44,8 @@ pub(super) fn open(closing: &Closing, record: &Record, penalty_window: u16) -> O
     Some(Case::new(closing.height, remedy, penalty_window))
 }
 
-/// Every uploader's (R14). Penalties first: one takes the claim locks too, and shows no preimages.
+/// The phone's own (R14), and all that have no stamp.
+/// Penalties first: one takes the claim locks too, and shows no preimages.
 fn records_for<S: Store>(
     archive: &Archive<S>,
     tag: &Tag,
@@ -52,8 +53,10 @@ fn records_for<S: Store>(
 ) -> Result<Vec<Record>> {
     let mut records = Vec::new();
     let Some(state) = state_number(commitment) else { return Ok(records) };
-    for entry in archive.shelves_of(tag) {
-        let (_, shelf) = entry?;
+    let name = stamp_key(commitment).map(|key| ShelfName { tag: *tag, writer: Writer::Stamp(key) });
+    let stamped = name.map(|name| archive.shelf(&name)).transpose()?.flatten();
+    let unstamped = archive.unstamped_shelves(tag)?.into_iter().map(|(_, shelf)| shelf);
+    for shelf in stamped.into_iter().chain(unstamped) {
         records.extend(archive.record(&shelf, RecordKind::Penalty, state)?);
         records.extend(archive.record(&shelf, CLAIMS, state)?);
     }

@@ -32,7 +32,7 @@ async fn a_rotten_table_is_noticed_and_the_rest_is_salvaged_until_a_mate_supplie
     let site = site(2).await;
     let channel = &site.open_channels(1).await[0];
     for tower in 0..2 {
-        prefill(&site.data_dir(tower), 5000, tower as u64).unwrap();
+        prefill(&site.data_dir(tower), 5000, 0).unwrap();
     }
     let largest =
         tables(&site.data_dir(0)).into_iter().max_by_key(|it| it.metadata().unwrap().len());

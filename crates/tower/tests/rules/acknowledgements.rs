@@ -174,7 +174,7 @@ fn only_the_holder_of_a_relays_ticket_stores_anything() {
     let Ticket { tag, uploader, .. } = phone.ticket;
     for relay in [0, 9] {
         let ticket = Ticket::new(RelayId(relay), &seed("nobody", 0).identity_key(), tag, uploader);
-        assert_eq!(rig.ask(0, &Uploader { ticket, ..phone }.upload(&[junk(0)])), Denied);
+        assert_eq!(rig.ask(0, &Uploader { ticket, ..phone.clone() }.upload(&[junk(0)])), Denied);
     }
     assert_eq!(rig.ask(0, &phone.upload(&[junk(1 << 48)])), Denied);
     assert_eq!(rig.ask(0, &phone.ask()), Good);

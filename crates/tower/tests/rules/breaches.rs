@@ -96,15 +96,14 @@ fn a_claim_lock_is_taken_for_a_sleeping_payee_ahead_of_a_queue_of_penalties() {
 
 #[test]
 fn a_revoked_claim_lock_is_punished_without_showing_its_preimages() {
-    for uploaders in [[1, 2], [2, 1]] {
-        let mut rig = Rig::new(1);
+    // A penalty record that comes as a copy leaves the claim record where it is.
+    for first in [0, 1] {
+        let mut rig = Rig::new(2);
         let channel = rig.open_channel();
-        for (number, record) in
-            uploaders.into_iter().zip([channel.claim(1, 100), channel.penalty(1)])
-        {
-            let uploader = Uploader::new(channel.terms.tag(), number, 0, 0);
-            assert_eq!(rig.ask(0, &uploader.upload(&[record])), Good);
-        }
+        rig.cover(&channel, &[channel.claim(1, 100)]);
+        assert_eq!(rig.upload(first, &channel, &[channel.penalty(1)]), Good);
+        rig.mine(2);
+        rig.kill(1);
         rig.publish(channel.commitment(1));
         rig.mine(1);
         assert!(rig.is_avenged(&channel) && !shows_preimage(&rig));

@@ -27,8 +27,8 @@ fn a_closed_channels_records_go_once_its_penalty_is_deep_and_an_open_ones_never(
     rig.mine(3);
     assert_eq!([rig.records(0), rig.records(1)], [1, 1]);
     assert_eq!(rig.nodes[0].tower.as_ref().unwrap().stats().bytes, bytes);
-    // The totals, the spent tag, and the open channel's shelf and record.
-    assert_eq!(rig.nodes[0].store.contents().len(), 4);
+    // The totals, the spent tag, and the open channel's shelf, ticket and record.
+    assert_eq!(rig.nodes[0].store.contents().len(), 5);
 
     rig.publish(open.commitment(0));
     rig.mine(1);

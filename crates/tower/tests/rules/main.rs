@@ -10,3 +10,4 @@ mod burial;
 mod quotas;
 mod repair;
 mod rig;
+mod stamps;

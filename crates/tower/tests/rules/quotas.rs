@@ -18,7 +18,7 @@ fn fill(rig: &mut Rig, channel: u8, relay: u16) -> u64 {
 
 #[test]
 fn a_ticket_a_relay_and_the_disk_each_have_a_limit_that_outlasts_a_restart() {
-    let quotas = Quotas { ticket_bytes: 1300, relay_bytes: 2000, disk_bytes: 3000 };
+    let quotas = Quotas { ticket_bytes: 2800, relay_bytes: 4300, disk_bytes: 6600 };
     let mut rig = Rig::with_quotas(1, quotas);
     assert_eq!([fill(&mut rig, 1, 0), fill(&mut rig, 2, 0)], [10, 5]);
     rig.kill(0);
@@ -28,13 +28,14 @@ fn a_ticket_a_relay_and_the_disk_each_have_a_limit_that_outlasts_a_restart() {
 }
 
 #[test]
-fn a_relay_cannot_crowd_one_tag_with_uploaders() {
+fn a_relays_own_uploaders_do_not_keep_the_phone_out() {
     let mut rig = Rig::new(1);
-    let mut upload = |number, relay| {
-        rig.ask(0, &Uploader::new(Tag([1; 16]), number, relay, 0).upload(&[junk(0)]))
-    };
-    assert!((0..8).all(|number| upload(number, 0) == Good));
-    assert_eq!([upload(8, 0), upload(8, 1)], [Full, Good]);
+    let channel = rig.open_channel();
+    for number in 100..140 {
+        let relay = Uploader::new(channel.terms.tag(), number, 0, 0);
+        assert_eq!(rig.ask(0, &relay.upload(&[junk(0)])), Good);
+    }
+    rig.cover(&channel, &[channel.penalty(0)]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use tallyfern_net::{ConnectionId, Event};
 use tallyfern_tower::{Input, MemoryStore};
 use tallyfern_wire::Tag;
 use tallyfern_wire::envelope::Finding::{Behind, Good};
-use tallyfern_wire::envelope::Record;
+use tallyfern_wire::envelope::{Record, RecordKind};
 use tallyfern_wire::tower::ToTower;
 
 use crate::rig::Rig;
@@ -66,11 +66,12 @@ fn a_mates_copy_of_a_claim_is_not_late_and_is_acted_on() {
 fn towers_that_each_miss_uploads_at_random_agree_in_the_end() {
     for run in 0..10 {
         let (mut rig, mut random) = (Rig::new(3), ChaCha8Rng::seed_from_u64(run));
-        let mut places = BTreeSet::new();
+        let (mut places, mut penalties) = (BTreeSet::new(), BTreeSet::new());
         for _ in 0..150 {
             let (channel, state) = (random.random_range(0..4), random.random_range(0..60));
             let record = if random.random() { junk(state) } else { junk_claim(state, 9999) };
             places.insert((channel, state));
+            penalties.extend((record.kind == RecordKind::Penalty).then_some((channel, state)));
             upload(&mut rig, random.random_range(0..3), channel, &[record]);
             match random.random_range(0..40) {
                 0 => rig.mine(1),
@@ -82,9 +83,14 @@ fn towers_that_each_miss_uploads_at_random_agree_in_the_end() {
             }
         }
         rig.mine(5);
-        let stats = [0, 1, 2].map(|tower| rig.nodes[tower].tower.as_ref().unwrap().stats());
-        let expected = (places.len() as u64, stats[0].bytes);
-        assert_eq!(stats.map(|stats| (stats.records, stats.bytes)), [expected; 3], "run {run}");
+        for tower in 0..3 {
+            assert_eq!(rig.records(tower), places.len() as u64, "run {run}");
+            let rows = rig.nodes[tower].store.contents();
+            for state in 0..60 {
+                let held = rows.values().filter(|row| **row == junk(state).bytes).count();
+                assert_eq!(held, penalties.iter().filter(|it| it.1 == state).count(), "run {run}");
+            }
+        }
     }
 }
 

@@ -1,14 +1,14 @@
 //! Drives a group of towers in one thread, with no clock, socket or disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bitcoin::Transaction;
 use tallyfern_chain::{ChainEvent, Ledger, Rejection};
 use tallyfern_net::{CloseCause, ConnectionId, Event, LinkId};
 use tallyfern_tower::{
-    ChainAnswer, ChainRequest, Input, MemoryStore, Output, Quotas, Settings, Store, Survey, Tower,
-    Writes,
+    ChainAnswer, ChainRequest, FromMate, Input, MemoryStore, Output, Quotas, Settings, Store,
+    Survey, Tower, Writes,
 };
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::envelope::{Finding, Record};
@@ -21,6 +21,8 @@ use crate::support::phone::{Channel, Question, grant};
 pub const WINDOW: u16 = 150;
 pub const BURY_BLOCKS: Height = 200;
 pub const RELAY: ConnectionId = ConnectionId(0);
+
+type Lie = Box<dyn Fn(&mut FromMate)>;
 
 pub struct Node {
     pub store: MemoryStore,
@@ -40,8 +42,11 @@ pub struct Rig {
     pub offers: Vec<(Transaction, Result<(), Rejection>)>,
     pub closed: Vec<ConnectionId>,
     pub bytes_between_towers: usize,
+    /// Changes what tower 0 answers its mates.
+    pub liar: Option<Lie>,
     /// From each end of a link between towers to the tower at the other.
     links: BTreeMap<(usize, ConnectionId), usize>,
+    dialled_to_first: BTreeSet<ConnectionId>,
     next_connection: u64,
     channels: usize,
 }
@@ -67,7 +72,9 @@ impl Rig {
             offers: Vec::new(),
             closed: Vec::new(),
             bytes_between_towers: 0,
+            liar: None,
             links: BTreeMap::new(),
+            dialled_to_first: BTreeSet::new(),
             next_connection: 100,
             channels: 0,
         };
@@ -113,7 +120,9 @@ impl Rig {
         self.next_connection += 1;
         let connection = ConnectionId(self.next_connection);
         self.links.extend([((from, connection), to), ((to, connection), from)]);
+        self.dialled_to_first.extend((to == 0).then_some(connection));
         self.accept(to, connection, seed("tower", from).link_key().public());
+        self.nodes[from].tower.as_mut().unwrap().name_link(LinkId(to as u64), TowerId(to as u16));
         self.tell(from, Input::Link(Event::Dialled { link: LinkId(to as u64), connection }));
     }
 
@@ -181,8 +190,15 @@ impl Rig {
 
     fn carry_out(&mut self, tower: usize, output: Output) {
         match output {
-            Output::Send(connection, bytes) => match self.links.get(&(tower, connection)) {
+            Output::Send(connection, mut bytes) => match self.links.get(&(tower, connection)) {
                 Some(&mate) => {
+                    let is_answer = tower == 0 && self.dialled_to_first.contains(&connection);
+                    if let Some(lie) = self.liar.as_ref().filter(|_| is_answer && !bytes.is_empty())
+                    {
+                        let mut answer = codec::decode(&bytes).unwrap();
+                        lie(&mut answer);
+                        bytes = codec::encode(&answer);
+                    }
                     self.bytes_between_towers += bytes.len();
                     self.tell(mate, Input::Link(Event::Frame { connection, bytes }));
                 }

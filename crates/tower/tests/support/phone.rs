@@ -1,7 +1,7 @@
 //! A phone's channel, its records, and its side of the talk with a tower.
 
 use bitcoin::{OutPoint, Transaction};
-use tallyfern_channel::records::{claim_record, penalty_record};
+use tallyfern_channel::records::{claim_record, penalty_record, stamp_signer};
 use tallyfern_channel::tx::{Commitment, Funding, host_cost};
 use tallyfern_channel::{LiveState, State, Terms};
 use tallyfern_wire::channel::{self, ChannelKind, ClaimLock, Contribution, Side, Sides};
@@ -9,6 +9,7 @@ use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
 use tallyfern_wire::envelope::{
     Challenge, Envelope, Finding, PairKey, Record, RecordKind, Subject,
 };
+use tallyfern_wire::stamp::{Parcel, RecordHash};
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
 use tallyfern_wire::{Amount, Height, Preimage, RelayId, RevocationSecret, StateNumber, Tag};
 use tallyfern_wire::{chain::Coin, codec};
@@ -24,6 +25,7 @@ pub const CLAIM_WINDOW: u16 = 6;
 pub struct Uploader {
     pub ticket: Ticket,
     pub pair_key: PairKey,
+    pub stamp_key: SignKey,
 }
 
 /// A request, and what its answer must attest.
@@ -41,12 +43,32 @@ impl Uploader {
         Self {
             ticket: Ticket::new(RelayId(relay), &identity.identity_key(), tag, key.public()),
             pair_key: PairKey::new(&key, &tower, &tag).unwrap(),
+            stamp_key: seed("stamp", number).identity_key(),
         }
     }
 
+    /// As a run of its own.
     pub fn upload(&self, records: &[Record]) -> Question {
-        let fresh = Secret(self.ticket.uploader.0).derive("envelope", &[&codec::encode(records)]);
-        let (Envelope { body, keys }, subject) = Envelope::seal(fresh, records, &[self.pair_key]);
+        self.seal(&self.stamp(RecordHash::START, records))
+    }
+
+    /// As the run goes on from `hash`.
+    pub fn upload_next(&self, hash: &mut RecordHash, records: &[Record]) -> Question {
+        let parcel = self.stamp(*hash, records);
+        *hash = hash.then_all(&self.ticket.tag, &parcel.run.penalties);
+        self.seal(&parcel)
+    }
+
+    pub fn stamp(&self, before: RecordHash, records: &[Record]) -> Parcel {
+        let is_penalty = |record: &Record| record.kind == RecordKind::Penalty;
+        let (penalties, mut claims): (_, Vec<_>) = records.iter().cloned().partition(is_penalty);
+        assert!(claims.len() <= 1);
+        Parcel::stamp(&self.stamp_key, &self.ticket, before, penalties, claims.pop())
+    }
+
+    pub fn seal(&self, parcel: &Parcel) -> Question {
+        let fresh = Secret(self.ticket.uploader.0).derive("envelope", &[&codec::encode(parcel)]);
+        let (Envelope { body, keys }, subject) = Envelope::seal(fresh, parcel, &[self.pair_key]);
         let (request, ticket) = (RequestId { session: 0, number: 0 }, Box::new(self.ticket));
         let message = ToTower::Upload { request, ticket, key: keys[0], body };
         Question { message, subject, pair_key: self.pair_key }
@@ -119,7 +141,8 @@ impl Channel {
     }
 
     pub fn uploader(&self, tower: usize) -> Uploader {
-        Uploader::new(self.terms.tag(), self.number, 0, tower)
+        let stamp_key = stamp_signer(&self.terms, &self.keys.guest);
+        Uploader { stamp_key, ..Uploader::new(self.terms.tag(), self.number, 0, tower) }
     }
 
     pub fn phone_key(&self) -> VerifyKey {

@@ -15,6 +15,7 @@ use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, RelayStatus, Tow
 use tallyfern_wire::envelope::{Envelope, Finding, GatedReveal, PairKey, Record, RecordKind};
 use tallyfern_wire::forwarding::Forwarding;
 use tallyfern_wire::payment::{Face, Note, Notice, PaymentSecret};
+use tallyfern_wire::stamp::{Parcel, RecordHash};
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{GroupId, Preimage, RefundToken, RelayId, TowerId, codec};
 
@@ -137,11 +138,17 @@ fn towers([host, guest]: &[Channel; 2], preimage: Preimage) -> Value {
     let uploader = DhKey::new(guest.keys().uploader_secret());
     let pair = |tower: &TowerEntry| PairKey::new(&uploader, &tower.link_key, &terms.tag()).unwrap();
     let pairs: Vec<_> = directory().towers.iter().map(pair).collect();
-    let (envelope, subject) = Envelope::seal(ENVELOPE_KEY, &records, &pairs);
+    let ticket = Ticket::new(RelayId(0), &RELAY.identity_key(), terms.tag(), uploader.public());
+    let ([penalty, claim], stamp_key) = (records.clone(), records::stamp_signer(terms, key));
+    let parcel = Parcel::stamp(&stamp_key, &ticket, RecordHash::START, vec![penalty], Some(claim));
+    let (envelope, subject) = Envelope::seal(ENVELOPE_KEY, &parcel, &pairs);
     let shares: Vec<_> = pairs.iter().map(|pair| pair.share(&subject)).collect();
     let attestation = pairs[0].attest_latest(&subject, 7000, Finding::Good, Some(1));
     json!({
         "records of state 1": encoded(&records.to_vec()),
+        "funding": encoded(&terms.funding),
+        "host key": terms.keys.host,
+        "parcel": encoded(&parcel),
         "envelope key": ENVELOPE_KEY,
         "envelope": encoded(&envelope),
         "attestation of tower 0": encoded(&attestation),

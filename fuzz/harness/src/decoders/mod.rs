@@ -10,10 +10,11 @@ use std::fmt::Debug;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyfern_wire::crypto::{DhKey, Secret};
-use tallyfern_wire::envelope::{Envelope, GatedReveal, PairKey, Record, Share, Subject};
+use tallyfern_wire::envelope::{Envelope, GatedReveal, PairKey, Share, Subject};
 use tallyfern_wire::payment::{Face, Letter, Notice};
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
+use tallyfern_wire::stamp::Parcel;
 use tallyfern_wire::tower::{FromTower, ToTower};
 use tallyfern_wire::{Tag, codec, frame};
 
@@ -78,10 +79,10 @@ fn sealed(dice: &mut Dice) -> Option<()> {
 
     let own = DhKey::new(Secret([1; 32]));
     let key = PairKey::new(&own, &FORGE.value(dice)?, &Tag([0; 16]))?;
-    let records: Vec<Record> = FORGE.value(dice)?;
-    let (envelope, _) = Envelope::seal(Secret([2; 32]), &records, &[key]);
+    let parcel: Parcel = FORGE.value(dice)?;
+    let (envelope, _) = Envelope::seal(Secret([2; 32]), &parcel, &[key]);
     let Envelope { body, keys } = codec::decode(&spoiled(codec::encode(&envelope), dice)).ok()?;
     let opened = key.open(&Subject::of_body(&body), keys.first()?, &body)?;
-    assert_eq!(opened, records, "a changed envelope opens");
+    assert_eq!(opened, parcel, "a changed envelope opens");
     Some(())
 }

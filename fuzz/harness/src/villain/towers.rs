@@ -1,10 +1,11 @@
 //! Envelopes and attestations that are authentic, and say anything.
 
 use tallyfern_channel::LiveState;
-use tallyfern_channel::records::{claim_record, penalty_record};
+use tallyfern_channel::records::{claim_record, penalty_record, stamp_signer};
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::envelope::{Envelope, GatedReveal, PairKey, Record, RecordKind, Subject};
 use tallyfern_wire::phone::{ToRelay, Upload};
+use tallyfern_wire::stamp::Parcel;
 use tallyfern_wire::tower::{FromTower, Ticket, ToTower};
 use tallyfern_wire::{GroupId, RelayId, codec};
 
@@ -62,7 +63,20 @@ impl Villain {
         let pair_key = |tower| PairKey::new(&uploader, tower, &tag);
         let keys = DIRECTORY.towers.iter().map(|tower| pair_key(&tower.link_key));
         let keys = keys.collect::<Option<Vec<_>>>()?;
-        let (envelope, subject) = Envelope::seal(Secret([dice.byte(); 32]), &records, &keys);
+        let relay = match puppet.owner {
+            Who::Phone(phone) => relay_of(phone),
+            Who::Relay(relay) => relay,
+            Who::Tower(_) => return None,
+        };
+        let identity = Who::Relay(relay).seed().identity_key();
+        let ticket = Ticket::new(RelayId(relay as u16), &identity, tag, uploader.public());
+        let is_claim = |record: &mut Record| record.kind != RecordKind::Penalty;
+        let claim = records.extract_if(.., is_claim).last();
+        records.sort_by_key(|record| record.state);
+        let (stamp_key, before) = (stamp_signer(terms, key), self.forge.value(dice)?);
+        let parcel = Parcel::stamp(&stamp_key, &ticket, before, records, claim);
+        self.forge.remember(&parcel);
+        let (envelope, subject) = Envelope::seal(Secret([dice.byte(); 32]), &parcel, &keys);
         match puppet.owner {
             from @ Who::Phone(phone) => {
                 let shares: Vec<_> = keys.iter().map(|key| key.share(&subject)).collect();
@@ -80,9 +94,7 @@ impl Villain {
                     &ToRelay::Upload(Box::new(upload)),
                 );
             }
-            from @ Who::Relay(relay) => {
-                let identity = from.seed().identity_key();
-                let ticket = Ticket::new(RelayId(relay as u16), &identity, tag, uploader.public());
+            from @ Who::Relay(_) => {
                 let (request, tower) = (self.forge.value(dice)?, dice.below(keys.len()));
                 let (ticket, key, body) = (Box::new(ticket), envelope.keys[tower], envelope.body);
                 Self::say(

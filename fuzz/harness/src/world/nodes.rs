@@ -25,7 +25,11 @@ impl World {
             && matches!(payload, Payload::Frame(_))
             && !std::mem::replace(&mut state.answered, true)
         {
-            events.push(net::Event::Dialled { link: net::LinkId(0), connection });
+            let link = net::LinkId(connection.0);
+            if let (Who::Tower(id), Who::Tower(mate)) = (route.to, route.from) {
+                self.towers[id].name_link(link, tallyfern_wire::TowerId(mate as u16));
+            }
+            events.push(net::Event::Dialled { link, connection });
         }
         events.push(match payload {
             Payload::Hello(peer, hello) => net::Event::Accepted { connection, peer, hello },

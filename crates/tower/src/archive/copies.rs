@@ -1,0 +1,90 @@
+//! Giving out copies, and taking in those that prove their writer (R14).
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::envelope::Record;
+use tallyfern_wire::stamp::Run;
+use tallyfern_wire::tower::Ticket;
+use tallyfern_wire::{RelayId, StateNumber};
+
+use super::{Archive, Bearer, Filed, Page, Shelf, ShelfName, Summary, Writer};
+use crate::store::{Result, Store};
+
+/// A page of one shelf.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Copies {
+    Stamped(Box<Ticket>, Page<Run>),
+    Unstamped(RelayId, Page<Record>),
+}
+
+impl Copies {
+    pub(crate) fn resume(&self) -> Option<StateNumber> {
+        match self {
+            Self::Stamped(_, page) => page.resume,
+            Self::Unstamped(_, page) => page.resume,
+        }
+    }
+
+    /// Each can cost a signature check or some reads.
+    pub(crate) fn items(&self) -> usize {
+        match self {
+            Self::Stamped(_, page) => page.items.len(),
+            Self::Unstamped(_, page) => page.items.len(),
+        }
+    }
+}
+
+impl<S: Store> Archive<S> {
+    pub fn copies(
+        &self,
+        name: &ShelfName,
+        shelf: &Shelf,
+        from: StateNumber,
+        budget_bytes: &mut usize,
+    ) -> Result<Copies> {
+        Ok(if name.is_stamped() {
+            let page = self.runs(&name.tag, shelf, from, budget_bytes)?;
+            Copies::Stamped(Box::new(self.ticket(shelf)?), page)
+        } else {
+            Copies::Unstamped(shelf.relay, self.records(shelf, from, budget_bytes)?)
+        })
+    }
+
+    /// Stops at the first run that it cannot take. A copy is never late (R15).
+    /// `source` is the summary of the shelf that they are from.
+    pub fn file_copies(
+        &mut self,
+        directory: &Directory,
+        name: &ShelfName,
+        copies: &Copies,
+        source: Option<Summary>,
+    ) -> Result<Filed> {
+        let (key, ticket, runs) = match (name.writer, copies) {
+            (Writer::Stamp(key), Copies::Stamped(ticket, page)) => (key, ticket, &page.items),
+            (Writer::Stamp(_), _) | (_, Copies::Stamped(..)) => return Ok(Filed::Refused),
+            (_, Copies::Unstamped(relay, page)) => {
+                let completes = source.filter(|_| page.resume.is_none());
+                return self.file_unstamped(name, *relay, &page.items, completes);
+            }
+        };
+        let ticket = &match self.shelf(name)? {
+            Some(shelf) => self.ticket(&shelf)?,
+            None if ticket.tag == name.tag && ticket.is_valid(directory) => **ticket,
+            None => return Ok(Filed::Refused),
+        };
+        let mut worst = Filed::Needless;
+        for run in runs {
+            if !run.is_stamped_by(&key, ticket) {
+                return Ok(Filed::Refused);
+            }
+            worst = worst.max(self.file_penalties(name, ticket, run, Bearer::Copier)?);
+            if worst <= Filed::Stored {
+                worst = worst.max(self.file_claim(name, ticket, run)?);
+            }
+            if worst > Filed::Stored {
+                break;
+            }
+        }
+        Ok(worst)
+    }
+}

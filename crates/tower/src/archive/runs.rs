@@ -1,0 +1,276 @@
+//! Stamped shelves: penalty records in runs that each end at a stamp, and claim records (R14).
+//!
+//! Every penalty record lies in a run whose records are all here. No run contains another, so
+//! they are in the same order by their first states as by their last.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::crypto::Signature;
+use tallyfern_wire::envelope::{MAX_ENVELOPE_BYTES, MAX_ENVELOPE_RECORDS, Record, RecordKind};
+use tallyfern_wire::stamp::{Claim, RecordHash, Run};
+use tallyfern_wire::tower::Ticket;
+use tallyfern_wire::{StateNumber, Tag, codec};
+
+use super::keys::{self, CLAIMS, STATE_LIMIT};
+use super::records::{Filed, Page, decode_record, encode_record, record_bytes};
+use super::{Archive, Shelf, ShelfName};
+use crate::store::{Result, Store, StoreError};
+
+/// What a stamp takes on disk, with what it takes to check it.
+const STAMP_BYTES: u64 = 140;
+
+/// Who hands a run in. The caller has checked that it is genuine.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Bearer {
+    Phone,
+    /// A copy never displaces or deletes a record.
+    Copier,
+}
+
+/// A run without its records.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Span {
+    first: StateNumber,
+    last: StateNumber,
+    records: usize,
+    bytes: usize,
+    before: RecordHash,
+    after: RecordHash,
+    claim: Option<RecordHash>,
+    stamp: Signature,
+}
+
+impl Span {
+    /// Of the run's penalty records from `start` on, which must be some.
+    fn new(tag: &Tag, run: &Run, start: usize) -> Self {
+        let (held, records) = run.penalties.split_at(start);
+        let before = run.before.then_all(tag, held);
+        Self {
+            first: records[0].state,
+            last: records[records.len() - 1].state,
+            records: records.len(),
+            bytes: records.iter().map(|record| record.bytes.len()).sum(),
+            before,
+            after: before.then_all(tag, records),
+            claim: run.claim.hash(tag),
+            stamp: run.stamp,
+        }
+    }
+
+    fn followed_by(self, next: Self) -> Option<Self> {
+        let (records, bytes) = (self.records + next.records, self.bytes + next.bytes);
+        (self.after == next.before && self.last < next.first && fits_a_run(records, bytes))
+            .then_some(Self { first: self.first, before: self.before, records, bytes, ..next })
+    }
+}
+
+fn fits_a_run(records: usize, bytes: usize) -> bool {
+    records <= MAX_ENVELOPE_RECORDS && bytes <= MAX_ENVELOPE_BYTES
+}
+
+impl<S: Store> Archive<S> {
+    /// The ticket that the shelf's stamps name.
+    pub fn ticket(&self, shelf: &Shelf) -> Result<Ticket> {
+        let row = self.staged.get(&keys::ticket(shelf.id))?;
+        Ok(codec::decode(&row.ok_or_else(|| StoreError::Damaged("a ticket is missing".into()))?)?)
+    }
+
+    /// Files all of the run's penalty records, or none.
+    pub fn file_penalties(
+        &mut self,
+        name: &ShelfName,
+        ticket: &Ticket,
+        run: &Run,
+        bearer: Bearer,
+    ) -> Result<Filed> {
+        let bytes = run.records().map(|record| record.bytes.len()).sum();
+        let is_possible = run.records().all(|record| record.state < STATE_LIMIT);
+        if !(run.is_well_formed() && is_possible && fits_a_run(run.penalties.len(), bytes)) {
+            return Ok(Filed::Refused);
+        }
+        if self.is_buried(&name.tag)? {
+            return Ok(Filed::Needless);
+        }
+        let old = self.shelf(name)?;
+        let mut new = old.unwrap_or_else(|| self.blank_shelf(name, ticket.relay));
+        let (mut missing, mut spent_claims) = (Vec::new(), Vec::new());
+        for (index, record) in run.penalties.iter().enumerate() {
+            let held = self.record(&new, RecordKind::Penalty, record.state)?;
+            if held.as_ref().is_some_and(|held| held != record) {
+                return Ok(Filed::Refused);
+            }
+            // A revoked state's penalty takes its claim locks too.
+            if (held.is_some() || new.summary.claims > 0)
+                && let Some(claim) = self.record(&new, CLAIMS, record.state)?
+            {
+                if held.is_none() {
+                    new.discount_claim(claim.state);
+                }
+                if bearer == Bearer::Phone {
+                    new.bytes -= Shelf::bytes_of(&claim) + STAMP_BYTES;
+                    spent_claims.push(claim.state);
+                }
+            }
+            if held.is_none() {
+                new.count_record(record.kind, record.state, record.bytes.len());
+                missing.push(index);
+            }
+        }
+        if missing.is_empty() && spent_claims.is_empty() {
+            return Ok(Filed::Needless);
+        }
+        let span = missing.first().map(|&start| Span::new(&name.tag, run, start));
+        let spans = span.map(|span| self.add_span(&mut new, span)).transpose()?;
+        if span.is_some() && !self.has_room(name, old.as_ref(), &new) {
+            return Ok(Filed::Full);
+        }
+        for (last, span) in spans.into_iter().flatten() {
+            match span {
+                Some(span) => self.staged.put(keys::span(new.id, last), codec::encode(&span)),
+                None => self.staged.delete(keys::span(new.id, last)),
+            }
+        }
+        for state in spent_claims {
+            self.staged.delete(keys::record(new.id, CLAIMS, state));
+            self.staged.delete(keys::claim_stamp(new.id, state));
+        }
+        for record in missing.iter().map(|&index| &run.penalties[index]) {
+            self.staged.put(keys::record(new.id, record.kind, record.state), encode_record(record));
+        }
+        Ok(self.save_stamped(name, ticket, old.as_ref(), &new, missing.len()))
+    }
+
+    /// Returns the changes to the stored spans, by their last states.
+    fn add_span(&self, shelf: &mut Shelf, span: Span) -> Result<Vec<(StateNumber, Option<Span>)>> {
+        let Some(latest) = shelf.latest_span else {
+            (shelf.latest_span, shelf.bytes) = (Some(span), shelf.bytes + STAMP_BYTES);
+            return Ok(Vec::new());
+        };
+        if let Some(joined) = latest.followed_by(span) {
+            shelf.latest_span = Some(joined);
+            return Ok(Vec::new());
+        }
+        // The span's first record is new, so any that ends within it lies wholly within it.
+        let mut changes = Vec::new();
+        if span.first < latest.last {
+            let within = keys::span(shelf.id, span.first)..keys::span(shelf.id, span.last);
+            let ending_with = self.staged.get(&within.end)?.map(|_| Ok(span.last));
+            let earlier = self.staged.range(within).take(MAX_ENVELOPE_RECORDS);
+            for last in earlier.map(|entry| keys::record_state(&entry?.0)).chain(ending_with) {
+                changes.push((last?, None));
+            }
+        }
+        shelf.bytes -= STAMP_BYTES * changes.len() as u64;
+        if span.last >= latest.last {
+            shelf.latest_span = Some(span);
+        }
+        let to_store = if span.last < latest.last {
+            Some(span)
+        } else {
+            (latest.last < span.first).then_some(latest)
+        };
+        if let Some(span) = to_store {
+            shelf.bytes += STAMP_BYTES;
+            changes.push((span.last, Some(span)));
+        }
+        Ok(changes)
+    }
+
+    /// For a run whose penalty records have been filed.
+    pub fn file_claim(&mut self, name: &ShelfName, ticket: &Ticket, run: &Run) -> Result<Filed> {
+        let Some(claim) = run.claim.record() else { return Ok(Filed::Needless) };
+        let old = self.shelf(name)?;
+        let mut new = old.unwrap_or_else(|| self.blank_shelf(name, ticket.relay));
+        let is_revoked = self.record(&new, RecordKind::Penalty, claim.state)?.is_some();
+        if is_revoked || self.is_buried(&name.tag)? {
+            return Ok(Filed::Needless);
+        }
+        if let Some(held) = self.record(&new, CLAIMS, claim.state)? {
+            return Ok(if held == *claim { Filed::Needless } else { Filed::Refused });
+        }
+        new.count_record(claim.kind, claim.state, claim.bytes.len());
+        new.bytes += STAMP_BYTES;
+        if !self.has_room(name, old.as_ref(), &new) {
+            return Ok(Filed::Full);
+        }
+        let proof = (run.before.then_all(&name.tag, &run.penalties), run.stamp);
+        self.staged.put(keys::record(new.id, CLAIMS, claim.state), encode_record(claim));
+        self.staged.put(keys::claim_stamp(new.id, claim.state), codec::encode(&proof));
+        Ok(self.save_stamped(name, ticket, old.as_ref(), &new, 1))
+    }
+
+    fn save_stamped(
+        &mut self,
+        name: &ShelfName,
+        ticket: &Ticket,
+        old: Option<&Shelf>,
+        new: &Shelf,
+        added: usize,
+    ) -> Filed {
+        if old.is_none() {
+            self.staged.put(keys::ticket(new.id), codec::encode(ticket));
+        }
+        self.save_growth(name, old, new, added)
+    }
+
+    /// Runs from state `from` on, until `budget_bytes` is used up, and at least one if any.
+    /// Each claim record is in a run of its own.
+    pub fn runs(
+        &self,
+        tag: &Tag,
+        shelf: &Shelf,
+        from: StateNumber,
+        budget_bytes: &mut usize,
+    ) -> Result<Page<Run>> {
+        let mut page = Page::default();
+        let latest = shelf.latest_span.filter(|span| span.last >= from);
+        let stored = latest.map(|_| self.staged.range(keys::spans_from(shelf.id, from)));
+        let stored = stored.into_iter().flatten().map(|entry| Ok(codec::decode(&entry?.1)?));
+        let spans = stored.chain(latest.map(Ok)).map(|span: Result<Span>| {
+            span.map(|span| (span.first.max(from), move || self.run_of(tag, shelf, &span, from)))
+        });
+        page.fill(spans, budget_bytes, run_bytes)?;
+
+        let claims = (shelf.summary.claims > 0)
+            .then(|| self.staged.range(keys::records_from(shelf.id, CLAIMS, from)));
+        let claims = claims.into_iter().flatten().map(|entry| {
+            let (key, row) = entry?;
+            let state = keys::record_state(&key)?;
+            Ok((state, move || self.run_of_claim(shelf, decode_record(CLAIMS, state, row)?)))
+        });
+        page.fill(claims, budget_bytes, run_bytes)?;
+        Ok(page)
+    }
+
+    fn run_of(&self, tag: &Tag, shelf: &Shelf, span: &Span, from: StateNumber) -> Result<Run> {
+        let (mut before, mut penalties, mut bytes) = (span.before, Vec::new(), 0);
+        let entries =
+            self.staged.range(keys::records_from(shelf.id, RecordKind::Penalty, span.first));
+        for entry in entries.take(span.records) {
+            let (key, row) = entry?;
+            let record = decode_record(RecordKind::Penalty, keys::record_state(&key)?, row)?;
+            bytes += record.bytes.len();
+            // Only a phone that put other records in among these brings this about.
+            if bytes > span.bytes {
+                break;
+            } else if record.state < from {
+                before = before.then(tag, &record);
+            } else {
+                penalties.push(record);
+            }
+        }
+        let claim = span.claim.map_or(Claim::Absent, Claim::Hashed);
+        Ok(Run { before, penalties, claim, stamp: span.stamp })
+    }
+
+    fn run_of_claim(&self, shelf: &Shelf, claim: Record) -> Result<Run> {
+        let row = self.staged.get(&keys::claim_stamp(shelf.id, claim.state))?;
+        let row = row.ok_or_else(|| StoreError::Damaged("a stamp is missing".into()))?;
+        let (before, stamp) = codec::decode(&row)?;
+        Ok(Run { before, penalties: Vec::new(), claim: Claim::Whole(claim), stamp })
+    }
+}
+
+/// As a page counts it.
+fn run_bytes(run: &Run) -> usize {
+    STAMP_BYTES as usize + run.records().map(record_bytes).sum::<usize>()
+}
