@@ -1,12 +1,15 @@
 //! The `tallyfern` binary, used as a person would use it.
 
 mod bad_input;
+mod collecting;
 mod crashes;
 mod demo;
 mod deploying;
 mod funds;
+mod history;
 mod installing;
 mod keys;
+mod leaving;
 mod names;
 mod paying;
 mod relays;
@@ -14,6 +17,7 @@ mod releases;
 mod remote;
 mod requests;
 mod restoring;
+mod retries;
 mod rig;
 mod scenarios;
 mod scripts;

@@ -1,0 +1,1 @@
+//! A sync that succeeds has left nothing to collect.

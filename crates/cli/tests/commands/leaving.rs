@@ -1,0 +1,48 @@
+//! `leave` sends all that the wallet has, wherever it lies.
+
+use tallyfern_wallet::phone::Address;
+use tallyfern_wire::channel::SPLICE_FEE;
+
+use crate::rig::{SMALL_CLUSTER, Shell};
+
+fn address(shell: &Shell, wallet: &str) -> Address {
+    shell.ok(&format!("wallet deposit -w {wallet} --offline")).parse().unwrap()
+}
+
+async fn worth(shell: &Shell, at: Address) -> u64 {
+    shell.chain().coins(&at.key()).await.unwrap().iter().map(|coin| coin.amount).sum()
+}
+
+#[tokio::test]
+async fn coins_at_the_address_leave_with_the_channel_and_a_repeat_has_nothing_to_do() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    shell.alice_and_bob();
+    let [own, to] = ["alice", "bob"].map(|name| address(&shell, name));
+    shell.chain().faucet(vec![(own.key(), 2000); 36]).await.unwrap();
+    shell.control().mine(1).await.unwrap();
+
+    for _ in 0..2 {
+        let balance = shell.json(&format!("wallet leave -w alice {to} --wait 90")).pop().unwrap();
+        assert_eq!((&balance["status"], &balance["on_chain"]), (&"closed".into(), &0.into()));
+        assert_eq!(worth(&shell, own).await, 0);
+        assert_eq!(worth(&shell, to).await, 1_000_000 + 36 * 2000 - 4 * SPLICE_FEE);
+    }
+    let left = shell.transfers("alice").into_iter().filter(|(status, _)| status == "left");
+    assert_eq!(left.map(|(_, change)| change).sum::<i64>(), -1_072_000);
+}
+
+#[tokio::test]
+async fn leaving_is_not_finished_until_a_close_has_paid_out() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 900"));
+    shell.alice_and_bob();
+    let to = address(&shell, "bob");
+    shell.ok("wallet close -w alice --wait 90");
+    shell.fails(&format!("wallet leave -w alice {to} --wait 90"), 1, "has yet to pay out");
+
+    shell.control().mine(900).await.unwrap();
+    let balance = shell.sync_until("alice", |it| it["closing"] == 0);
+    assert_eq!((&balance["status"], &balance["on_chain"]), (&"closed".into(), &0.into()));
+    assert!(worth(&shell, to).await > 998_000);
+}
