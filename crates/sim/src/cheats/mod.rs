@@ -2,6 +2,7 @@
 
 mod forger;
 mod thief;
+mod towers;
 mod tricks;
 
 use serde::Serialize;
@@ -11,6 +12,7 @@ use tallyfern_wire::codec;
 
 pub use forger::Forger;
 pub use thief::{Job, Miner, Thief};
+pub use towers::TowerLie;
 pub use tricks::Trick;
 
 use crate::{Action, Env, Frame, Party, World};

@@ -38,6 +38,11 @@ fn is_claim(record: &Record) -> bool {
 }
 
 impl Env {
+    pub(crate) fn note_acknowledged(&mut self, tower: Party, tag: Tag, record: &Record) {
+        let acknowledged = &mut self.wiretap.envelopes.acknowledged;
+        acknowledged.entry((tag, record.state, is_claim(record))).or_default().insert(tower);
+    }
+
     pub(super) fn check_request(&mut self, frame: &Frame, message: ToTower) {
         let envelopes = &mut self.wiretap.envelopes;
         let (request, tag, records) = match message {
@@ -94,9 +99,7 @@ impl Env {
         let is_fresh = old_tips.next_back().is_none_or(|(_, &tip)| tip <= height);
         self.require(tower, is_fresh, "R13", "it vouches for a height that is stale");
         for record in records {
-            let towers =
-                self.wiretap.envelopes.acknowledged.entry((tag, record.state, is_claim(&record)));
-            towers.or_default().insert(tower);
+            self.note_acknowledged(tower, tag, &record);
             match record.kind {
                 RecordKind::Claim { deadline } => {
                     self.require(

@@ -14,4 +14,5 @@ mod scene;
 mod secrets;
 mod splices;
 mod stalls;
+mod towers;
 mod trunks;
