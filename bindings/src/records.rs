@@ -240,6 +240,8 @@ pub enum EventKind {
         hash: String,
     },
     Opened,
+    /// The wallet is read-only, and all that the new phone needs is ready.
+    HandedOver,
     /// The relay gives no channel. `open_channel` asks again.
     OpenRefused {
         reason: String,
@@ -286,6 +288,7 @@ impl Event {
             }
             Happened::Elsewhere { id, hash } => EventKind::Elsewhere { id, hash: hash.to_string() },
             Happened::Opened => EventKind::Opened,
+            Happened::HandedOver => EventKind::HandedOver,
             Happened::OpenRefused(reason) => EventKind::OpenRefused { reason },
             Happened::Restored { found } => EventKind::Restored { found },
             Happened::Spliced { fee, withdrawn: 0 } => EventKind::Deposited { fee },

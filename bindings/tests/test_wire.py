@@ -35,13 +35,12 @@ SEED = digest(
 )
 SIGNED = dec("SignedDirectory", PHONE["directory"])
 DIRECTORY, RELAY = SIGNED["directory"], SIGNED["directory"]["relays"][0]
-SALT = dec("KeySalt", OPENING["salt"])
-CHANNEL_KEY = derive(SEED, "channel payout key", le(SALT["index"], 4))
+CHANNEL_KEY = derive(SEED, "channel payout key", le(OPENING["index"], 4))
 PREIMAGE = bytes.fromhex(PAYMENT["preimage"])
 
 
 def revocation_secret(state: int) -> bytes:
-    channel_seed = derive(SEED, "channel seed", le(SALT["index"], 4), SALT["nonce"])
+    channel_seed = bytes.fromhex(OPENING["channel seed"])
     return bolt3_secret(derive(channel_seed, "shachain seed"), 2**48 - 1 - state)
 
 
@@ -160,7 +159,7 @@ def test_a_live_relay_greets_this_client_and_answers_its_ping(directory: Path) -
     relay = tomllib.loads(directory.read_text())["directory"]["relays"][0]
     noise = NoiseConnection.from_name(b"Noise_IK_25519_ChaChaPoly_SHA256")
     noise.set_as_initiator()
-    noise.set_prologue(b"TF\2")
+    noise.set_prologue(b"TF\3")
     noise.set_keypair_from_private_bytes(Keypair.STATIC, secrets.token_bytes(32))
     noise.set_keypair_from_public_bytes(Keypair.REMOTE_STATIC, bytes.fromhex(relay["link_key"]))
     noise.start_handshake()
@@ -186,8 +185,8 @@ def test_a_live_relay_greets_this_client_and_answers_its_ping(directory: Path) -
 
         hello = dict.fromkeys(TYPES["Hello"][1], 0) | {"channel": None, "question": None}
         hello = enc("Hello", hello | {"attempt": 1, "lookups": []})
-        link.sendall(b"TF\2\1" + prefixed(noise.write_message(hello), 2))
-        assert got.read(4) == b"TF\2\2"
+        link.sendall(b"TF\3\1" + prefixed(noise.write_message(hello), 2))
+        assert got.read(4) == b"TF\3\2"
         assert messages(bytes(noise.read_message(record())))[-1] == ("Welcome", ("Unknown", None))
         ping = prefixed(enc("ToRelay", ("Ping", None)), 4)
         link.sendall(prefixed(noise.encrypt(ping), 2))

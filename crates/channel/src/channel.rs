@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::channel::{
     Changes, ChannelKind, Presigned, Revocation, Side, Sides, SplitSignatures, Step,
 };
-use tallyfern_wire::crypto::Verifier;
+use tallyfern_wire::crypto::{Secret, Verifier};
 use tallyfern_wire::{Height, RevocationHash, RevocationSecret, StateNumber};
 
 use crate::memo::Memo;
@@ -141,6 +141,22 @@ impl Channel {
 
     pub fn keys(&self) -> &ChannelKeys {
         &self.keys
+    }
+
+    /// From here on this side can revoke nothing, and signs no update.
+    pub fn erase_seed(&mut self) {
+        self.keys = ChannelKeys::without_seed(self.keys.signing_secret());
+    }
+
+    /// For a channel that was made with [`crate::Stake::for_heir`].
+    pub fn inherit_seed(&mut self, seed: Secret) -> Result<(), Violation> {
+        let (keys, state) =
+            (ChannelKeys::with_signer(seed, self.keys.signing_secret()), self.state());
+        let fits =
+            state.number == 0 && state.revocation_hashes[self.side] == keys.first_hashes()[0];
+        require(fits, "the channel was made for another seed")?;
+        self.keys = keys;
+        Ok(())
     }
 
     /// The last complete state.
@@ -289,6 +305,7 @@ impl Channel {
         if step.state <= self.state().number {
             return Ok(None);
         }
+        require(self.keys.has_seed(), "an update of a channel that this side cannot revoke in")?;
         require(step.state == self.state().number + 1, "a step skips a state")?;
         let (mut pending, before) = match (&self.pending, &step.changes) {
             (Some(pending), _) => (pending.clone(), pending.turn(&self.terms)),

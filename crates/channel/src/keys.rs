@@ -4,9 +4,12 @@ use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::{Secret, SignKey};
-use tallyfern_wire::{RevocationSecret, StateNumber};
+use tallyfern_wire::{RevocationHash, RevocationSecret, StateNumber};
 
-use crate::shachain::Stretches;
+use crate::shachain::{LAST_STATE, Stretches};
+
+/// Stands for a seed that this side does not have.
+const NO_SEED: Secret = Secret([0; 32]);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ChannelKeys {
@@ -19,6 +22,11 @@ pub struct ChannelKeys {
     stretches: Stretches,
 }
 
+/// What the other side is given of `seed` when a channel opens.
+pub fn first_revocation_hashes(seed: Secret) -> [RevocationHash; 2] {
+    ChannelKeys::new(seed).first_hashes()
+}
+
 impl ChannelKeys {
     /// `seed` must never have served another funded channel.
     pub fn new(seed: Secret) -> Self {
@@ -28,6 +36,24 @@ impl ChannelKeys {
     /// For a side that must be able to find its payouts without `seed`.
     pub fn with_signer(seed: Secret, signing_secret: Secret) -> Self {
         Self { seed, signing_secret, signer: OnceLock::new(), stretches: Stretches::default() }
+    }
+
+    /// Keys that can spend and publish, but never revoke (R8).
+    pub fn without_seed(signing_secret: Secret) -> Self {
+        Self::with_signer(NO_SEED, signing_secret)
+    }
+
+    pub fn has_seed(&self) -> bool {
+        self.seed != NO_SEED
+    }
+
+    /// Whether `secret` is this side's for `state`, which may be any number.
+    pub fn revokes(&self, state: StateNumber, secret: &RevocationSecret) -> bool {
+        self.has_seed() && state <= LAST_STATE && self.revocation_secret(state) == *secret
+    }
+
+    pub(crate) fn first_hashes(&self) -> [RevocationHash; 2] {
+        [0, 1].map(|state| self.revocation_secret(state).hash())
     }
 
     /// Owns everything that the channel pays this side.
@@ -43,8 +69,7 @@ impl ChannelKeys {
         self.stretches.secret(|| self.seed.derive("shachain seed", &[]), state)
     }
 
-    /// Names the channel's records at towers. It follows from the key that signs, so that a backup
-    /// cannot send a wallet to ask for them under another name.
+    /// Names the channel's records at towers.
     pub fn uploader_secret(&self) -> Secret {
         self.signing_secret.derive("uploader key", &[])
     }

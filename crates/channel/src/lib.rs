@@ -17,7 +17,7 @@ pub mod tx;
 pub use batch::ClaimBatch;
 pub use changes::require;
 pub use channel::{Channel, Completed, Examined, Progress};
-pub use keys::ChannelKeys;
+pub use keys::{ChannelKeys, first_revocation_hashes};
 pub use open::{Basis, Draft, Funded, OpenError, Stake};
 pub use state::{LiveState, State, Terms};
 

@@ -1,10 +1,11 @@
 //! Rebuilding a lost phone's side of a channel from its relay's.
 //!
-//! The phone's own signatures prove that it once agreed to the state. Only its towers can tell
-//! whether that state is the last.
+//! The phone's own signatures prove that it once agreed to the state. Nothing tells whether that
+//! state is the last, so it is only good for following a close.
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::channel::{CommitmentSignatures, Side, SplitSignatures};
+use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::{RevocationHash, codec};
 
 use crate::shachain::{LAST_STATE, RevealedSecrets};
@@ -47,7 +48,8 @@ impl Channel {
             .then_some(other)
     }
 
-    pub fn from_mirror(mirror: &[u8], keys: ChannelKeys) -> Result<Self, Violation> {
+    pub fn from_mirror(mirror: &[u8], signing_secret: Secret) -> Result<Self, Violation> {
+        let keys = ChannelKeys::without_seed(signing_secret);
         let mirror: Mirror = codec::decode(mirror).or(Err(Violation("a backup cannot be read")))?;
         let Mirror { terms, agreed, host_splits, host_commitment, host_secrets, .. } = mirror;
         let state = agreed.state;
@@ -55,8 +57,7 @@ impl Channel {
             && terms.is_sound()
             && terms.keys.guest == keys.signer().public()
             && state.number < LAST_STATE / 2
-            && host_secrets.has_first(state.number)
-            && state.revocation_hashes.guest == keys.revocation_secret(state.number).hash();
+            && host_secrets.has_first(state.number);
         require(is_sound, "a backup is not of this wallet's channel")?;
         state.check_whole(&terms)?;
 

@@ -7,7 +7,7 @@ use tallyfern_wire::channel::{
     ChannelKind, Coin, CommitmentSignatures, Contribution, Open, Side, Sides, SplitSignatures,
 };
 use tallyfern_wire::crypto::{SignKey, Signature, VerifyKey};
-use tallyfern_wire::{Amount, Tag};
+use tallyfern_wire::{Amount, RevocationHash, Tag};
 
 use crate::signing::{Digests, all_verify};
 use crate::tx::{Funding, FundingError, Spliced};
@@ -43,11 +43,18 @@ impl Stake {
         let contribution = Contribution {
             balance,
             channel_key: keys.signer().public(),
-            revocation_hashes: [0, 1].map(|state| keys.revocation_secret(state).hash()),
+            revocation_hashes: keys.first_hashes(),
             coins,
             change_key,
         };
         Self { keys, contribution, coin_keys }
+    }
+
+    /// For a channel that only whoever made `hashes` will be able to update.
+    pub fn for_heir(mut self, hashes: [RevocationHash; 2]) -> Self {
+        self.keys = ChannelKeys::without_seed(self.keys.signing_secret());
+        self.contribution.revocation_hashes = hashes;
+        self
     }
 
     pub fn coins(&self) -> impl Iterator<Item = OutPoint> {

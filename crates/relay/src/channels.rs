@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::Channel;
-use tallyfern_wire::backup::KeySalt;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Amount, Height, PhoneId, RelayId, Tag};
 
@@ -22,7 +21,14 @@ pub(crate) struct ChannelRecord {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Party {
-    Phone { id: PhoneId, ticket: Ticket, salt: KeySalt },
+    Phone {
+        id: PhoneId,
+        ticket: Ticket,
+        /// By which the phone's words give its key.
+        index: u32,
+        /// Keeps the stored layout. Before 0.3.0 it salted the phone's revocation seed.
+        unused: [u8; 16],
+    },
     Relay(RelayId),
 }
 

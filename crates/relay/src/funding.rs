@@ -58,8 +58,8 @@ impl Relay {
         if let Some(old) = replaces {
             self.edit_channel(&old).phase = Phase::Splicing;
         }
-        if let Party::Phone { id, salt, .. } = party {
-            self.enrol(id, salt.index);
+        if let Party::Phone { id, index, .. } = party {
+            self.enrol(id, index);
         }
         self.index_channel(tag);
         self.count_loan(party);
@@ -223,7 +223,10 @@ impl Relay {
         let party = self.edit_channel(&tag).party;
         self.count_loan(party);
         match party {
-            Party::Phone { id, .. } => drop(self.touch(&id)),
+            Party::Phone { id, .. } => {
+                self.close_earlier_channels(id);
+                self.touch(&id);
+            }
             Party::Relay(relay) => {
                 self.peer(relay).cap_halvings /= 2;
                 self.send_sync(relay);

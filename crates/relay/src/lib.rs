@@ -15,6 +15,7 @@ mod driver;
 mod following;
 mod forwardings;
 mod funding;
+mod generations;
 mod io;
 mod lending;
 mod liquidity;

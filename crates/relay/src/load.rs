@@ -12,6 +12,7 @@ use tallyfern_wire::{PaymentHash, PhoneId, RelayId, Tag};
 use crate::channels::ChannelRecord;
 use crate::coins::OwnCoin;
 use crate::forwardings::Forwardings;
+use crate::generations::Restore;
 use crate::lending::Loans;
 use crate::mail::Mail;
 use crate::members::Member;
@@ -48,6 +49,7 @@ pub(crate) struct Tables {
     pub mail: PagedTable<PaymentHash, Mail>,
     pub paging: Paging,
     pub members: Table<PhoneId, Member>,
+    pub restores: Table<PhoneId, Restore>,
     pub receipts: Table<PaymentHash, Vec<Receipt>>,
     pub forwardings: Forwardings,
     pub loans: Loans,
@@ -79,6 +81,7 @@ impl Relay {
             mail: mail.0,
             paging: Paging::load(state)?,
             members: members?,
+            restores: Table::load(state, b'n')?,
             receipts: Table::load(state, b'x')?,
             forwardings: Forwardings::load(state)?,
             loans: Loans::load(state)?,

@@ -15,7 +15,7 @@ const BACKUP_PART_BYTES: usize = 8000;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Member {
-    /// The highest `KeySalt` index of its channels, by which it finds what they paid out.
+    /// The highest index of its channels, by which it finds what they paid out.
     last_index: u32,
     /// Known once it has moved here.
     pub identity: Option<VerifyKey>,
@@ -32,8 +32,7 @@ impl Relay {
     /// A backup now would leave out a channel that is about to exist, so the phone must ask again.
     pub(crate) fn is_opening(&self, phone: &PhoneId) -> bool {
         self.attempts_of(*phone).any(|(_, it)| {
-            it.replaces.is_none()
-                && (!it.abandoned || it.is_in_a_block())
+            (it.replaces.is_some() || !it.abandoned || it.is_in_a_block())
                 && it.can_confirm(self.height())
         })
     }
@@ -62,24 +61,16 @@ impl Relay {
         }
     }
 
-    pub(crate) fn close_spare(&mut self, phone: PhoneId, tag: Tag) {
-        let is_theirs = |it: &Account| it.channel == Some(tag) || it.closing.contains(&tag);
-        if self.accounts.get(&phone).is_some_and(is_theirs) && !self.is_published(&tag) {
-            self.force_close(tag, "its phone was restored, and has another channel");
-        }
-    }
-
     fn channel_backup(&self, account: &Account, tag: &Tag) -> Option<ChannelBackup> {
         let record = self.channels.get(tag)?;
-        let Party::Phone { ticket, salt, .. } = record.party else { return None };
-        // A restored wallet can finish a friendly close, if that is the only one it has to see to.
-        let awaits_phone =
-            |tag: &&Tag| self.agreed_payout(tag).is_some() && !self.is_published(tag);
-        let current =
-            account.channel.as_ref().or_else(|| account.closing.iter().find(awaits_phone));
-        let is_closing = current != Some(tag);
+        let Party::Phone { ticket, index, .. } = record.party else { return None };
         let sent: Vec<_> = (self.payments_in(*tag).filter(|it| it.has_hold || it.is_unshown()))
-            .map(|it| SentBackup { face: it.face, fee: it.fee, label: it.label.to_vec() })
+            .map(|it| SentBackup {
+                face: it.face,
+                fee: it.fee,
+                label: it.label.to_vec(),
+                is_saved: it.was_saved(),
+            })
             .collect();
         // Money whose claim lock is gone belongs to no channel, and goes with the latest.
         let signed_at = |tag: &Tag| self.channels.get(tag).map(|record| record.signed_at);
@@ -87,13 +78,13 @@ impl Relay {
         let mail = account.mailbox.iter().filter_map(|(_, hash)| self.mail.get(hash));
         let claimed: Vec<_> = mail
             .filter(|it| it.claim.or(latest.filter(|_| it.is_pending())) == Some(*tag))
-            .map(|mail| (mail.letter.clone(), mail.preimage))
+            .map(|mail| mail.letter.clone())
             .collect();
-        let faces = sent.iter().map(|it| it.face).chain(claimed.iter().map(|it| it.0.face));
+        let faces = sent.iter().map(|it| it.face).chain(claimed.iter().map(|it| it.face));
         let receipts = faces.flat_map(|Face { hash, .. }| {
             self.receipts.get(&hash).into_iter().flatten().map(move |&receipt| (hash, receipt))
         });
         let (receipts, mirror) = (receipts.collect(), record.channel.mirror());
-        Some(ChannelBackup { salt, ticket, mirror, is_closing, sent, claimed, receipts })
+        Some(ChannelBackup { index, ticket, mirror, sent, claimed, receipts })
     }
 }

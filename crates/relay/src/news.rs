@@ -2,7 +2,7 @@
 
 use tallyfern_wire::backup::{MAX_RECEIPTS, Receipt};
 use tallyfern_wire::phone::ToPhone;
-use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, Tag};
+use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, StateNumber, Tag};
 
 use crate::Relay;
 use crate::mail::Mail;
@@ -18,29 +18,25 @@ impl Relay {
         }
     }
 
-    /// A phone with no open channel here cannot show that it is the newest copy, so it is given
-    /// what it needs to tell for itself. A wallet forgets a channel that it has spliced.
-    pub(crate) fn name_ended_channels(&mut self, connection: ConnectionId) {
-        let session = &self.sessions[&connection];
-        let account = self.accounts.get(&session.phone).filter(|it| it.channel.is_none());
-        let closing = account.into_iter().flat_map(|account| &account.closing);
-        let last_revoked = |tag: &Tag| {
-            let channel = &self.channels.get(tag)?.channel;
-            let state = channel.state().number.checked_sub(1)?;
-            Some(ToPhone::LastRevoked(state, channel.their_secret(state)?))
-        };
-        let unnamed =
-            closing.filter(|&tag| Some(*tag) != session.tag && !self.was_spliced_in_closing(tag));
-        for proof in unnamed.filter_map(last_revoked).collect::<Vec<_>>() {
-            self.session(connection).tell(&proof);
+    pub(crate) fn on_claim_receipts(
+        &mut self,
+        phone: PhoneId,
+        (tag, number): (Tag, StateNumber),
+        macs: &[[u8; 8]],
+    ) {
+        let state = self.channels.get(&tag).map(|record| record.channel.state());
+        let claimed = state.filter(|it| it.number == number).into_iter();
+        let hashes: Vec<_> = claimed.flat_map(|it| it.claimed_hashes()).copied().collect();
+        for (hash, &mac) in hashes.into_iter().zip(macs) {
+            self.on_receipt(phone, hash, Receipt { state: number + 1, mac });
         }
     }
 
     pub(crate) fn on_receipt(&mut self, phone: PhoneId, hash: PaymentHash, receipt: Receipt) {
         let is_returned = |it: &Payment| it.payer == phone && it.outcome().is_some();
-        let is_locked = |it: &Mail| it.payee == phone && it.claim.is_some();
+        let is_claimed = |it: &Mail| it.payee == phone && (it.claim.is_some() || it.is_pending());
         if self.payments.get(&hash).is_some_and(is_returned)
-            || self.mail.get(&hash).is_some_and(is_locked)
+            || self.mail.get(&hash).is_some_and(is_claimed)
         {
             let older = self.receipts.get(&hash).into_iter().flatten().filter(|&&it| it != receipt);
             let newest = [&receipt].into_iter().chain(older).take(MAX_RECEIPTS).copied().collect();

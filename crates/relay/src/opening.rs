@@ -3,7 +3,6 @@
 use bitcoin::OutPoint;
 use tallyfern_channel::tx::{MAX_FUNDING_COINS, host_cost, splice_cost};
 use tallyfern_channel::{Basis, ChannelKeys, Draft, Stake, Violation, require};
-use tallyfern_wire::backup::KeySalt;
 use tallyfern_wire::channel::{ChannelKind, Contribution, Open, SPLICE_FEE};
 use tallyfern_wire::crypto::{DhPublic, Secret};
 use tallyfern_wire::directory::RelayStatus;
@@ -77,7 +76,7 @@ impl Relay {
         &mut self,
         connection: ConnectionId,
         request: Open,
-        (uploader, salt): (DhPublic, KeySalt),
+        (uploader, index): (DhPublic, u32),
     ) -> Result<(), Violation> {
         let session = self.session(connection);
         let (id, earlier, invited) =
@@ -104,7 +103,7 @@ impl Relay {
                     Ticket::new(self.settings.id, &self.identity_key, draft.tag(), uploader);
                 let until_ms = self.now_ms + OFFER_LIFETIME_MS;
                 let (session, party) =
-                    (self.session(connection), Party::Phone { id, ticket, salt });
+                    (self.session(connection), Party::Phone { id, ticket, index, unused: [0; 16] });
                 session.offered = Some(Box::new(Offered { draft, party, replaces, until_ms }));
                 session.tell(&ToPhone::Ticket(Box::new(ticket)));
                 session.tell(&ToPhone::Open(Box::new(answer)));
@@ -218,6 +217,8 @@ impl Relay {
             return Ok(());
         }
         let is_splice = offered.as_ref().is_some_and(|offered| offered.replaces.is_some());
+        let generation = self.session(connection).generation;
+        self.enrol_generation(phone, generation.filter(|_| offered.is_some()));
         let (tag, answer) = self.fund(offered, message)?;
         self.session(connection).tell(&ToPhone::Open(Box::new(answer)));
         if !is_splice {

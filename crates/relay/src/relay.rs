@@ -14,6 +14,7 @@ use crate::channels::ChannelRecord;
 use crate::coins::Purse;
 use crate::cores::Signing;
 use crate::forwardings::Forwardings;
+use crate::generations::Restore;
 use crate::lending::Loans;
 use crate::liquidity::Liquidity;
 use crate::mail::Mail;
@@ -43,6 +44,7 @@ pub struct Relay {
     pub(crate) mail: PagedTable<PaymentHash, Mail>,
     pub(crate) paging: Paging,
     pub(crate) members: Table<PhoneId, Member>,
+    pub(crate) restores: Table<PhoneId, Restore>,
     /// For backups, newest first.
     pub(crate) receipts: Table<PaymentHash, Vec<Receipt>>,
     pub(crate) forwardings: Forwardings,
@@ -108,6 +110,7 @@ impl Relay {
             mail,
             paging,
             members,
+            restores,
             forwardings,
             loans,
             coins,
@@ -124,6 +127,7 @@ impl Relay {
             mail,
             paging,
             members,
+            restores,
             forwardings,
             receipts,
             liquidity: Liquidity::default(),
@@ -285,6 +289,7 @@ impl Relay {
         self.mail.write_changes(&mut turn.batch);
         self.paging.write_changes(&mut turn.batch);
         self.members.write_changes(&mut turn.batch);
+        self.restores.write_changes(&mut turn.batch);
         self.receipts.write_changes(&mut turn.batch);
         self.forwardings.write_changes(&mut turn.batch);
         self.loans.write_changes(&mut turn.batch);

@@ -1,6 +1,7 @@
 //! One phone's connection: its hello, the greeting, and where each of its messages goes.
 
 use tallyfern_channel::{Violation, require};
+use tallyfern_wire::backup::Generation;
 use tallyfern_wire::forwarding::MAX_LOOKUPS;
 use tallyfern_wire::frame::Frames;
 use tallyfern_wire::phone::{ChannelStatus, Hello, Outcome, ToPhone, ToRelay};
@@ -26,6 +27,7 @@ const MAX_UNPAID_EFFORTS: u32 = 32;
 
 pub(crate) struct Session {
     pub phone: PhoneId,
+    pub generation: Option<Generation>,
     attempt: u64,
     unpaid_efforts: u32,
     /// The phone's channel, if this relay has the one that the hello named.
@@ -116,21 +118,13 @@ impl Relay {
     }
 
     pub(crate) fn on_hello(&mut self, connection: ConnectionId, phone: PhoneId, hello: &[u8]) {
-        let older = self.session_of.get(&phone).copied();
-        let is_newest =
-            |hello: &Hello| older.is_none_or(|old| self.sessions[&old].attempt < hello.attempt);
-        let Some(hello) = codec::decode(hello).ok().filter(is_newest).filter(|it| {
-            it.lookups.len() <= MAX_LOOKUPS && !(it.restore && self.is_opening(&phone))
-        }) else {
-            return self.turn.at_once.push(Output::Close { connection });
-        };
-        older.into_iter().for_each(|old| self.displace(old));
+        let Some(hello) = self.admit_hello(connection, phone, hello) else { return };
         let is_theirs = |tag: &Tag| {
             self.channels.get(tag).is_some_and(
                 |record| matches!(record.party, Party::Phone { id, .. } if id == phone),
             )
         };
-        let Hello { attempt, channel, question, .. } = hello;
+        let Hello { attempt, generation, channel, question, .. } = hello;
         let tag = channel.map(|(tag, _)| tag).filter(is_theirs);
         if tag.is_some() && tag == self.account(phone).channel {
             self.leave_replaced(phone, Height::MAX);
@@ -140,6 +134,7 @@ impl Relay {
         let session = Session {
             phone,
             names_gone_channel: channel.is_some() && is_gone,
+            generation,
             attempt,
             tag,
             stage: Stage::Greeting { at_ms: self.now_ms + TOWER_WAIT_MS },
@@ -162,12 +157,36 @@ impl Relay {
         }
     }
 
-    fn displace(&mut self, connection: ConnectionId) {
-        if self.sessions[&connection].stage == Stage::Ready {
-            let bytes = codec::encode(&ToPhone::Displaced);
-            self.turn.after_commit.push(Output::Send { connection, bytes });
+    /// Ends the phone's older session, or this connection.
+    fn admit_hello(
+        &mut self,
+        connection: ConnectionId,
+        phone: PhoneId,
+        hello: &[u8],
+    ) -> Option<Hello> {
+        let hello = codec::decode::<Hello>(hello).ok().filter(|it| it.lookups.len() <= MAX_LOOKUPS);
+        if let Some(later) =
+            hello.as_ref().and_then(|it| self.later_generation(&phone, it.generation))
+        {
+            let bytes = codec::encode(&ToPhone::Superseded(later));
+            let refusal = [Output::Send { connection, bytes }, Output::Close { connection }];
+            self.turn.after_commit.extend(refusal);
+            return None;
         }
-        self.hang_up(connection);
+        let older = self.session_of.get(&phone).copied();
+        let rank =
+            |generation: Option<Generation>, attempt| (generation.map(|it| it.number), attempt);
+        let held = older.map(|old| &self.sessions[&old]).map(|it| rank(it.generation, it.attempt));
+        let mut hello = hello.filter(|it| held < Some(rank(it.generation, it.attempt)));
+        if let Some(generation) = hello.as_ref().map(|it| it.generation) {
+            older.into_iter().for_each(|old| self.hang_up(old));
+            self.admit_generation(phone, generation);
+        }
+        hello.take_if(|it| it.restore && self.is_opening(&phone));
+        if hello.is_none() {
+            self.turn.at_once.push(Output::Close { connection });
+        }
+        hello
     }
 
     pub(crate) fn end_session(&mut self, connection: ConnectionId) {
@@ -216,7 +235,6 @@ impl Relay {
             let (steps, standing): (Vec<_>, Vec<_>) =
                 news.into_iter().partition(|it| matches!(it, ToPhone::Step(_) | ToPhone::Saved(_)));
             standing.iter().for_each(|message| self.session(connection).tell(message));
-            self.name_ended_channels(connection);
             self.tell_endings(connection);
             steps.iter().for_each(|message| self.session(connection).tell(message));
             self.show_mailbox(connection);
@@ -294,9 +312,9 @@ impl Relay {
             }
             ToRelay::Switch(new) => self.on_switch(connection, new),
             ToRelay::Ping => session.tell(&ToPhone::Pong),
-            ToRelay::Request { request, uploader, salt } => {
+            ToRelay::Request { request, uploader, index } => {
                 session.count_unpaid_effort()?;
-                return self.on_phone_request(connection, *request, (uploader, salt));
+                return self.on_phone_request(connection, *request, (uploader, index));
             }
             ToRelay::Open(message) => {
                 session.count_unpaid_effort()?;
@@ -322,7 +340,9 @@ impl Relay {
             }
             ToRelay::AskVerdict(hash) => self.answer_verdict(connection, hash),
             ToRelay::Closing => tag.into_iter().for_each(|tag| self.await_close(tag)),
-            ToRelay::CloseSpare(tag) => self.close_spare(phone, tag),
+            ToRelay::ClaimReceipts(state, macs) => {
+                tag.into_iter().for_each(|tag| self.on_claim_receipts(phone, (tag, state), &macs))
+            }
             ToRelay::AskOutcome(hash) => self.answer_outcome(connection, hash),
             ToRelay::Receipt(hash, receipt) => self.on_receipt(phone, hash, receipt),
             ToRelay::VerdictStored(_) | ToRelay::OutcomeStored(_)

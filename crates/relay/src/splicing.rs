@@ -78,6 +78,7 @@ impl Relay {
         let Some(Party::Phone { id, .. }) = frozen.map(|record| record.party) else { return };
         if self.splices_of(id, old).next().is_none() && !self.has_closed_splice(id, old) {
             self.edit_channel(&old).phase = Phase::Open;
+            self.close_earlier_channels(id);
         }
         // The phone learns the channel's standing when it connects.
         self.session_of
@@ -175,13 +176,6 @@ impl Relay {
             .filter(|_| self.session(connection).splice != Splice::Invited);
         if let Some(tag) = tag.filter(|tag| self.can_part(tag)) {
             self.close_as_friends(tag, payout, None);
-        } else if let Some(tag) =
-            tag.filter(|tag| self.agreed_payout(tag).is_some_and(|it| it != payout))
-        {
-            self.session(connection).count_unpaid_effort()?;
-            self.redirect_farewell(tag, payout);
-            let news = self.closing_news(&tag);
-            self.session(connection).tell(&news);
         }
         Ok(())
     }

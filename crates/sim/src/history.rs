@@ -9,7 +9,7 @@ use tallyfern_channel::Channel;
 use tallyfern_wallet::{Event, Payment};
 use tallyfern_wire::channel::{ClaimLock, Side};
 use tallyfern_wire::phone::Release;
-use tallyfern_wire::{Amount, Height, PaymentHash, StateNumber, Tag};
+use tallyfern_wire::{Amount, Height, PaymentHash, Tag};
 
 use crate::Party;
 
@@ -77,8 +77,6 @@ pub struct History {
     pub old_copies: BTreeSet<usize>,
     /// The phones whose words are in use on a second handset.
     pub twins: BTreeSet<usize>,
-    /// When one of two live copies resolved to publish a state that towers had not heard revoked.
-    pub races: BTreeMap<(Tag, StateNumber), u64>,
     /// The payer's and the payee's relay, by each payment's last offer.
     pub routes: BTreeMap<PaymentHash, [u16; 2]>,
     /// The first that was sent for each payment.

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use tallyfern_chain::Cursor;
 use tallyfern_channel::Channel;
 use tallyfern_replica::{Batch, StateView};
-use tallyfern_wallet::{Payment, Setup, Wallet};
+use tallyfern_wallet::{Mark, Payment, Setup, Wallet};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Height, PhoneId, RelayId, Tag, codec};
@@ -30,12 +30,16 @@ impl PhoneStore {
         Self { directory, account: Vec::new(), payments: BTreeMap::new() }
     }
 
-    pub fn restore(&self, setup: Setup) -> Wallet {
+    /// `mark` is what the handset's keystore holds.
+    pub fn restore(&self, setup: Setup, mark: Option<Mark>) -> Wallet {
         if self.account.is_empty() {
             return Wallet::recover(setup);
         }
         let open = self.payments.values().filter(|payment| payment.is_open()).cloned();
-        Wallet::restore(setup, &self.account, open.collect()).expect("a wallet reads what it wrote")
+        let restored = Wallet::restore(setup, &self.account, open.collect());
+        let mut wallet = restored.expect("a wallet reads what it wrote");
+        wallet.check_mark(mark);
+        wallet
     }
 }
 
@@ -48,7 +52,7 @@ pub struct StoredChannel {
 
 #[derive(Deserialize)]
 enum OtherSide {
-    Phone { id: PhoneId, ticket: Ticket, _salt: tallyfern_wire::backup::KeySalt },
+    Phone { id: PhoneId, ticket: Ticket, _index: u32, _unused: [u8; 16] },
     Relay(RelayId),
 }
 

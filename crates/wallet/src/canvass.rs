@@ -1,6 +1,6 @@
-//! Asking the remaining relays for backups, beside the session, once a restored wallet is in use.
+//! Asking every relay for a restored wallet's backup, beside its session.
 //!
-//! Any relay may have a close of the phone's, or a channel that an old copy of the wallet opened.
+//! Any relay may have a close of the phone's, or a channel that another phone opened with its words.
 
 use std::collections::BTreeMap;
 
@@ -26,6 +26,14 @@ pub(crate) struct Canvass {
     calls: BTreeMap<LinkId, Call>,
     /// For each relay that has failed in this coverage: when to try again, and the last pause.
     pauses: BTreeMap<RelayId, (u64, u64)>,
+    answered_ms: Option<u64>,
+}
+
+impl Canvass {
+    /// When the latest backup came.
+    pub fn answered_ms(&self) -> Option<u64> {
+        self.answered_ms
+    }
 }
 
 struct Call {
@@ -35,17 +43,8 @@ struct Call {
 }
 
 impl Wallet {
-    /// Not while the wallet's own channel is in doubt, as any other that turns up is closed.
     fn unasked_relays(&self) -> impl Iterator<Item = RelayId> {
-        let is_sure = match &self.account.home {
-            Some(home) => !home.restored && !home.stale,
-            None => {
-                self.account.next.is_none()
-                    && self.account.ended.last().is_none_or(|home| !home.stale)
-            }
-        };
-        let may_ask = is_sure && self.account.recovery.is_none();
-        self.account.unasked.keys().copied().filter(move |_| may_ask)
+        self.account.unasked.keys().copied()
     }
 
     pub(crate) fn is_canvassing(&self) -> bool {
@@ -72,7 +71,7 @@ impl Wallet {
             }
         }
         for relay in self.unasked_relays().collect::<Vec<_>>() {
-            let Canvass { calls, pauses } = &self.covered().canvass;
+            let Canvass { calls, pauses, .. } = &self.covered().canvass;
             let is_free = calls.len() < AT_ONCE;
             let at_ms = pauses.get(&relay).map_or(0, |&(at_ms, _)| at_ms);
             if is_free && !self.is_calling(relay) && self.is_due(at_ms) {
@@ -90,19 +89,27 @@ impl Wallet {
 
     fn call(&mut self, relay: RelayId) {
         // A relay has one session for each phone.
-        if relay == self.dialled_relay() {
+        if relay == self.dialled_relay() && self.account.recovery.is_none() {
             self.redial();
         }
         let (link, since_ms) = (self.new_link(), self.now_ms);
         self.last_attempt = since_ms.max(self.last_attempt + 1);
         let (attempt, directory) = (self.last_attempt, self.setup.directory.serial);
-        let hello = codec::encode(&Hello { attempt, directory, restore: true, ..Hello::default() });
+        let generation = self.generation();
+        let hello = Hello { attempt, directory, generation, restore: true, ..Hello::default() };
+        let hello = codec::encode(&hello);
         let entry = self.setup.directory.relay(relay).expect("relays keep their numbers");
         let (addresses, peer_key) = (entry.addresses.clone(), entry.link_key);
         let own_key = self.setup.seed.link_key().into();
         self.output(Output::Dial { link, addresses, own_key, peer_key, hello });
         self.covered().canvass.calls.insert(link, Call { relay, since_ms, backup: Vec::new() });
         self.is_due(since_ms + PATIENCE_MS);
+    }
+
+    pub(crate) fn end_calls(&mut self) {
+        for link in std::mem::take(&mut self.covered().canvass).calls.into_keys() {
+            self.output(Output::Close { link });
+        }
     }
 
     pub(crate) fn fail_call(&mut self, link: LinkId) {
@@ -133,11 +140,15 @@ impl Wallet {
                     require(call.backup.len() <= MAX_BACKUP_BYTES, "a backup is too long")?;
                 }
                 ToPhone::Directory(signed) => self.on_directory(&signed)?,
+                ToPhone::Superseded(later) => {
+                    self.on_later_generation(later)?;
+                    self.end_calls();
+                    break;
+                }
                 ToPhone::Welcome(_) => {
                     let (relay, backup) = (call.relay, std::mem::take(&mut call.backup));
-                    if self.unasked_relays().any(|it| it == relay) {
-                        self.take_late_backup(relay, &backup)?;
-                    }
+                    self.take_backup(relay, &backup)?;
+                    self.covered().canvass.answered_ms = Some(self.now_ms);
                     self.covered().canvass.calls.remove(&link);
                     self.output(Output::Close { link });
                     break;

@@ -12,8 +12,9 @@ use tallyfern_wire::phone::HAS_CHANNEL;
 use crate::account::Home;
 use crate::{Event, Wallet};
 
-/// For a relay to sign a funding: five round trips on the slowest link, and as long again.
-const PATIENCE_MS: u64 = 20_000;
+/// For a relay to sign a funding, or to close a restored wallet's channel: five round trips on the
+/// slowest link, and as long again.
+pub(crate) const PATIENCE_MS: u64 = 20_000;
 /// A relay that had no channel to give may have one soon.
 const SHORT_PAUSE_MS: u64 = 60_000;
 /// Each stuck funding costs the phone a transaction.
@@ -31,7 +32,6 @@ pub(crate) struct Search {
     /// Relays that are not asked, and until when.
     shunned: BTreeMap<RelayId, u64>,
     refusals: u32,
-    has_asked_again: bool,
 }
 
 pub(crate) fn was_cheated(home: &Home) -> bool {
@@ -65,9 +65,14 @@ impl Wallet {
         self.shun_for(LONG_PAUSE_MS);
     }
 
+    /// Whether `relay` has yet to close a channel from before a restore.
+    pub(crate) fn is_stuck_at(&self, relay: RelayId) -> bool {
+        self.account.ended.iter().any(|home| home.is_stuck() && home.ticket.relay == relay)
+    }
+
     fn other_relays(&self) -> Vec<RelayId> {
         let is_fit = |&it: &_| it != self.account.relay && self.shunned_until_ms(it) <= self.now_ms;
-        self.serving_relays().filter(is_fit).collect()
+        self.serving_relays().filter(is_fit).filter(|&it| !self.is_stuck_at(it)).collect()
     }
 
     pub(crate) fn draw_other_relay(&mut self) -> Option<RelayId> {
@@ -91,15 +96,6 @@ impl Wallet {
             goes_on.then(|| self.shun_for(LONG_PAUSE_MS));
             return goes_on;
         }
-        // The lost phone may have opened it since the relay gave its backup. And coins are better
-        // taken into that channel than into a second one elsewhere.
-        let is_restored = self.account.ended.last().is_none_or(|home| home.restored);
-        if reason == HAS_CHANNEL
-            && (is_restored || !self.account.coins.is_empty())
-            && !std::mem::replace(&mut self.covered().search.has_asked_again, true)
-        {
-            self.ask_later(self.account.relay);
-        }
         // An old copy, whose coins the newest has taken, must not draw its payments elsewhere.
         if reason == HAS_CHANNEL && self.account.coins.is_empty() {
             self.covered().search.since_ms = None;
@@ -115,7 +111,9 @@ impl Wallet {
         }
         let is_first = account.home.is_none() && account.opening.is_some();
         let (relay, now_ms) = (account.relay, self.now_ms);
-        let is_wanted = (is_first || self.reopening_coins().is_some()) && account.wish.is_none();
+        let is_stuck = self.lacks_channel() && self.is_stuck_at(relay);
+        let is_wanted =
+            (is_first || is_stuck || self.reopening_coins().is_some()) && account.wish.is_none();
         // Before a first channel, only an answer shows that the phone has a network at all.
         let can_ask = is_wanted && !self.is_visiting();
         let starts = (!is_first || self.session().is_some()).then_some(now_ms);
@@ -143,7 +141,12 @@ impl Wallet {
             account.past_relays.push(old);
         }
         account.past_relays.truncate(MAX_PAST_RELAYS);
-        (account.relay, account.moves, account.move_is_stored) = (relay, account.moves + 1, false);
+        (account.relay, account.moves, account.move_is_stored) =
+            (relay, account.moves.saturating_add(1), false);
+        // Its first hello there closes any channel that an earlier phone has opened since the restore.
+        if account.generation > 0 {
+            self.ask_later(relay);
+        }
         self.covered().search.since_ms = None;
         self.emit(Event::Moved { from: old, to: relay });
         self.plan_visits();

@@ -11,13 +11,15 @@ use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{Amount, StateNumber};
 
-use crate::account::{OwnCoin, Phase, Wish};
-use crate::{Event, Wallet};
+use crate::account::{Custody, OwnCoin, Phase, Wish};
+use crate::{Event, ReadOnly, Wallet};
 
 const MAX_COINS: usize = 16_384;
 
 #[derive(Clone, Debug, thiserror::Error, PartialEq, Eq)]
 pub enum FundsError {
+    #[error(transparent)]
+    ReadOnly(#[from] ReadOnly),
     #[error("this wallet has no open channel")]
     NoChannel,
     #[error("an earlier withdrawal or close is not finished")]
@@ -48,6 +50,7 @@ impl Wallet {
 
     /// Takes coins of the seed's coin key into the channel, for `SPLICE_FEE`.
     pub fn deposit(&mut self, coins: &[Coin]) -> Result<(), FundsError> {
+        self.check_writer()?;
         self.account.usable_home().ok_or(FundsError::NoChannel)?;
         let worth = coins.iter().try_fold(0, |sum: Amount, coin| sum.checked_add(coin.amount));
         let is_worth =
@@ -69,6 +72,7 @@ impl Wallet {
     /// Pays `amount` to the key `to` on chain, for `SPLICE_FEE`. With no channel it is paid from
     /// the wallet's coins, and needs no relay.
     pub fn withdraw(&mut self, amount: Amount, to: VerifyKey) -> Result<(), FundsError> {
+        self.check_writer()?;
         if self.has_only_coins() {
             return self.pay_out(Some(amount), to);
         }
@@ -84,6 +88,7 @@ impl Wallet {
     /// Closes the channel as friends once every payment has ended, and pays the balance to `to`.
     /// With no channel it pays the wallet's coins there, for `SPLICE_FEE`, and opens none.
     pub fn leave(&mut self, to: VerifyKey) -> Result<(), FundsError> {
+        self.check_writer()?;
         if self.has_only_coins() {
             return self.pay_out(None, to);
         }
@@ -125,8 +130,9 @@ impl Wallet {
             return;
         };
         let withdraws = matches!(self.account.wish, Some(Wish::Withdraw { .. }));
-        // R8: a restored wallet cannot know that its state is the last, so it moves to a fresh channel.
-        if !session.asked_splice && (home.restored || withdraws || self.deposit_coins().is_some()) {
+        let needs_new_seed = home.custody == Custody::Shared || self.named_heir().is_some();
+        if !session.asked_splice && (needs_new_seed || withdraws || self.deposit_coins().is_some())
+        {
             self.talk().asked_splice = true;
             self.say(&ToRelay::WantSplice);
         }
@@ -138,8 +144,7 @@ impl Wallet {
         let (Some(height), Some(home)) = (confirmed, &self.account.home) else { return };
         // With a splice this deep, the old channel's last state needs no revoking.
         let is_buried = self.covered_tip().is_some_and(|tip| tip >= height + BURIED_BLOCKS);
-        // Towers can vouch only for the channel that is to be closed.
-        let is_ending = home.phase != Phase::Open || self.account.wish == Some(Wish::Close);
+        let is_ending = home.phase != Phase::Open;
         if is_ending || is_buried || (home.replaced && home.owed.is_empty()) {
             return self.move_to_next();
         }
@@ -167,14 +172,18 @@ impl Wallet {
         );
         let crate::opening::Next { mut home, fee, withdrawn, .. } = *next;
         // The relay has revoked the old channel, so it has seen the new one too.
-        let is_plain = old.replaced && old.owed.is_empty() && old.is_usable() && !old.restored;
+        let is_plain = old.replaced && old.owed.is_empty() && old.is_usable();
         let tag = home.ticket.tag;
         home.phase = old.phase;
         (account.home, account.past_fees) = (Some(home), account.past_fees + fee);
         account.wish.take_if(|wish| withdrawn > 0 && matches!(wish, Wish::Withdraw { .. }));
         self.emit(Event::Spliced { fee, withdrawn });
         self.forget_towers();
-        if !is_plain || self.is_visiting() || self.session().is_none_or(|session| !session.named) {
+        if !is_plain
+            || self.named_heir().is_some()
+            || self.is_visiting()
+            || self.session().is_none_or(|session| !session.named)
+        {
             return self.redial();
         }
         self.talk().switch_channel();
@@ -200,10 +209,8 @@ impl Wallet {
         };
         let home = self.account.usable_home().expect("it trades");
         let number = home.channel.state().number;
-        let is_idle = home.channel.is_at_rest()
-            && !home.restored
-            && session.is_quiet()
-            && !self.has_payments(home.line);
+        let is_idle =
+            home.channel.is_at_rest() && session.is_quiet() && !self.has_payments(home.line);
         if is_idle && session.asked_to_leave != Some(number) {
             self.talk().asked_to_leave = Some(number);
             self.say(&ToRelay::Leave(payout));
@@ -216,20 +223,11 @@ impl Wallet {
         host: Signature,
     ) -> Result<(), Violation> {
         let wanted = self.farewell_payout();
-        // The lost phone was leaving, to a key that only the relay's word would give.
-        let own = self
+        // A signed splice could still win, and the close would then hide the new channel.
+        let home = self
             .account
             .usable_home()
-            .filter(|it| it.restored)
-            .map(|it| it.channel.terms().keys.guest);
-        if let Some(own) = own.filter(|&own| own != payout && self.account.next.is_none()) {
-            self.say(&ToRelay::Leave(own));
-            return Ok(());
-        }
-        // A signed splice could still win, and the close would then hide the new channel.
-        let home = self.account.usable_home().filter(|home| {
-            home.channel.is_at_rest() && !self.is_unvouched() && self.account.next.is_none()
-        });
+            .filter(|home| home.channel.is_at_rest() && self.account.next.is_none());
         let channel = home
             .map(|home| &home.channel)
             .filter(|it| [wanted, Some(it.terms().keys.guest)].contains(&Some(payout)));

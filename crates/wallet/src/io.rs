@@ -10,7 +10,7 @@ use tallyfern_wire::directory::Directory;
 use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::{Amount, Height, PaymentHash, RelayId, StateNumber, TowerId};
 
-use crate::Payment;
+use crate::{Mark, Payment};
 
 /// One connection, named by the wallet. Never reused while the wallet runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -73,11 +73,14 @@ pub struct ChainAnswer {
     pub coins: Vec<Vec<Coin>>,
 }
 
-/// Store `account` and `payments` atomically and durably. Only then act on the rest (R7).
+/// Store `account` and `payments` atomically and durably, and then `mark`. Only then act on the
+/// rest (R7, R8).
 #[derive(Default)]
 pub struct Turn {
     /// Replaces the stored account.
     pub account: Option<Vec<u8>>,
+    /// Replaces the keystore's. It comes with every `account`.
+    pub mark: Option<Mark>,
     /// A later directory, already verified. It replaces the stored one.
     pub directory: Option<Arc<Directory>>,
     /// Each replaces the stored payment with its number.
@@ -166,10 +169,12 @@ pub enum Event {
     Closed,
     /// Something that the user or the log should know. The wallet carries on.
     Trouble(String),
-    /// A payment ended on another copy of this wallet, which alone was told how. Only
-    /// [`crate::phone::Phone`] gives it.
+    /// A payment has ended, and this wallet has no proof of how: another copy may have been told.
+    /// Only [`crate::phone::Phone`] gives it.
     Elsewhere {
         id: Option<u64>,
         hash: PaymentHash,
     },
+    /// The wallet is read-only, and its [`crate::Wallet::estate`] is ready for the new phone.
+    HandedOver,
 }

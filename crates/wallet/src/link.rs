@@ -22,14 +22,10 @@ const FIRST_RETRY_MS: u64 = 100;
 /// A failover takes about a second, so the first retries do not slow down.
 const QUICK_RETRIES: u32 = 10;
 const MAX_RETRY_MS: u64 = 5000;
-/// An earlier relay, or one that may have a backup, is passed over after this many failures.
+/// An earlier relay is passed over after this many failures.
 const GIVE_UP_AFTER: u32 = 1;
 /// And after this much talk, since it could talk for ever.
 const PASSING_MS: u64 = 10_000;
-/// Time for another copy of the wallet to pay or be paid, and at most twice that.
-const GIVE_WAY_MS: u64 = 4000;
-/// A copy in mid-claim would close over a longer pause.
-const BRIEF_GIVE_WAY_MS: u64 = 500;
 const MAX_DOUBLINGS: u32 = 4;
 
 #[derive(Default)]
@@ -40,7 +36,6 @@ pub(crate) struct RelayLink {
     pub failures: u32,
     /// Each silence doubles the patience, so that an overloaded relay is not dialled to death.
     silences: u32,
-    has_given_way: bool,
 }
 
 enum State {
@@ -113,23 +108,19 @@ impl Wallet {
     }
 
     pub(crate) fn keep_link(&mut self) {
-        // An old copy would only take the link from the newest, and any wallet from its own call.
-        let would_displace = self.is_stale() || self.is_calling(self.dialled_relay());
-        if self.is_unvouched() || (would_displace && self.relay_link().is_none()) {
+        // A relay has one session for each phone.
+        let would_displace = self.read_only().is_some()
+            || self.account.recovery.is_some()
+            || self.is_calling(self.dialled_relay());
+        if would_displace && self.relay_link().is_none() {
             return;
         }
-        let is_passing = self.is_visiting() || self.account.recovery.is_some();
-        let until_ms = self
-            .connection()
-            .filter(|_| is_passing)
-            .map(|it| it.since_ms + PASSING_MS + it.session.backup.len() as u64 / BYTES_PER_MS);
-        if until_ms.is_some_and(|at_ms| self.is_due(at_ms))
-            || (self.covered().link.failures > GIVE_UP_AFTER && self.session().is_none())
-        {
-            if self.is_visiting() {
+        if self.is_visiting() {
+            let until_ms = self.connection().map(|it| it.since_ms + PASSING_MS);
+            if until_ms.is_some_and(|at_ms| self.is_due(at_ms))
+                || (self.covered().link.failures > GIVE_UP_AFTER && self.session().is_none())
+            {
                 self.end_visit();
-            } else if self.account.recovery.is_some() {
-                self.ask_next_relay();
             }
         }
         if self.covered().link.failures > QUICK_RETRIES && self.session().is_none() {
@@ -166,7 +157,8 @@ impl Wallet {
             question: self.first_question(),
             directory: self.setup.directory.serial,
             lookups: self.lookups(),
-            restore: self.account.recovery.is_some(),
+            generation: self.generation(),
+            restore: false,
         };
         let seed = self.setup.seed;
         let own_key = self.covered().link.key.get_or_insert_with(|| seed.link_key().into()).clone();
@@ -191,23 +183,6 @@ impl Wallet {
         link.failures += 1;
     }
 
-    /// Two copies that took the link from each other at once would never finish an update. After one
-    /// has, the other is out of date, and leaves the link to it.
-    pub(crate) fn give_way(&mut self) {
-        if !std::mem::replace(&mut self.covered().link.has_given_way, true) {
-            self.emit(Event::Trouble("this wallet's words are in use on another phone".into()));
-        }
-        self.hang_up();
-        // One that is about to close over a stall must be the copy that the relay hears.
-        if self.covered().stall_checks > 0 {
-            return;
-        }
-        let is_claiming = self.account.usable_home().is_some_and(|home| home.has_revealed());
-        let least_ms = if is_claiming { BRIEF_GIVE_WAY_MS } else { GIVE_WAY_MS };
-        let pause_ms = least_ms + least_ms * u64::from(self.draw().0[0]) / 256;
-        self.covered().link.state = State::Waiting { until_ms: self.now_ms + pause_ms };
-    }
-
     /// Starts a new session at once, as the channel or the relay has changed. What the turn has said
     /// so far still goes out.
     pub(crate) fn redial(&mut self) {
@@ -218,7 +193,7 @@ impl Wallet {
         self.turn.wake_at_ms = Some(self.now_ms);
     }
 
-    fn hang_up(&mut self) {
+    pub(crate) fn hang_up(&mut self) {
         if let Some(link) = self.relay_link() {
             self.output(Output::Close { link });
             self.lose_link();
@@ -255,9 +230,13 @@ impl Wallet {
         let outcome = messages.and_then(|messages| {
             messages
                 .into_iter()
-                .try_for_each(
-                    |m| if self.session().is_some() { self.on_message(m) } else { Ok(()) },
-                )
+                .try_for_each(|m| {
+                    if self.session().is_some() && !self.is_inert() {
+                        self.on_message(m)
+                    } else {
+                        Ok(())
+                    }
+                })
                 .map_err(|e| e.to_string())
         });
         if let Err(cause) = outcome {

@@ -63,7 +63,7 @@ impl Wallet {
         let newer = signed
             .verified(Some(&known.authority))
             .or(Err(Violation("a directory is not signed")))?;
-        // Other groups would vouch for any old state, as they have none of a channel's records (R8).
+        // A channel's records are with the group that this number picks.
         require(
             newer.group_count() == known.group_count(),
             "a directory changes the number of tower groups",
@@ -90,8 +90,10 @@ impl Wallet {
         let is_over = |home: &Home| {
             home.is_closed()
                 || (home.report().is_some_and(|it| it.ending.is_some()) && !was_cheated(home))
+                || (home.is_stuck() && home.ticket.relay != self.account.relay)
         };
         let can_open = self.lacks_channel()
+            && !self.account.scans
             && seen.fee_rate <= USUAL_FEE_RATE
             && self.account.ended.iter().all(is_over);
         self.unspent_coins().filter(|_| can_open)

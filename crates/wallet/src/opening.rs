@@ -5,16 +5,15 @@ use serde::{Deserialize, Serialize};
 use tallyfern_channel::tx::MAX_FUNDING_COINS;
 use tallyfern_channel::{Basis, ChannelKeys, Draft, Stake, Violation, require};
 use tallyfern_wire::Amount;
-use tallyfern_wire::backup::KeySalt;
 use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::channel::{ChannelKind, Open, SPLICE_FEE};
 use tallyfern_wire::crypto::{DhKey, DhPublic, Secret, VerifyKey};
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::tower::Ticket;
 
-use crate::account::{Home, OwnCoin, Wish};
+use crate::account::{Custody, Home, OwnCoin, Wish};
 use crate::reading::Facts;
-use crate::{Event, Wallet};
+use crate::{Event, ReadOnly, Wallet};
 
 const MAX_REFUSAL_CHARS: usize = 200;
 const REFUSAL_PAUSE_MS: u64 = 3000;
@@ -30,6 +29,8 @@ pub struct Opening {
 
 #[derive(Clone, Debug, thiserror::Error, PartialEq, Eq)]
 pub enum OpenError {
+    #[error(transparent)]
+    ReadOnly(#[from] ReadOnly),
     #[error("this wallet has a channel already, or is opening one")]
     Exists,
     #[error("a channel takes at most {MAX_FUNDING_COINS} coins")]
@@ -58,6 +59,7 @@ pub(crate) struct Applying {
     withdrawn: Amount,
     ticket: Option<Ticket>,
     index: u32,
+    custody: Custody,
 }
 
 impl Applying {
@@ -76,11 +78,6 @@ pub(crate) fn payout_secret(seed: &Secret, index: u32) -> Secret {
     seed.derive("channel payout key", &[&index.to_le_bytes()])
 }
 
-pub(crate) fn channel_keys(seed: &Secret, KeySalt { index, nonce }: KeySalt) -> ChannelKeys {
-    let channel_seed = seed.derive("channel seed", &[&index.to_le_bytes(), &nonce]);
-    ChannelKeys::with_signer(channel_seed, payout_secret(seed, index))
-}
-
 pub(crate) fn uploader(keys: &ChannelKeys) -> DhPublic {
     DhKey::new(keys.uploader_secret()).public()
 }
@@ -89,6 +86,7 @@ impl Wallet {
     /// The channel opens with the next coverage, and `Event::Opened` follows. From then on the
     /// wallet keeps a channel open by itself, until `leave`.
     pub fn open(&mut self, opening: Opening) -> Result<(), OpenError> {
+        self.check_writer()?;
         let account = &self.account;
         if account.home.is_some()
             || account.next.is_some()
@@ -169,18 +167,21 @@ impl Wallet {
         withdrawn: Amount,
     ) {
         let (seed, index) = (self.setup.seed, self.account.next_channel);
-        let salt = KeySalt { index, nonce: self.draw_bytes() };
-        let keys = channel_keys(&seed, salt);
+        // R8: the revocation seed follows from nothing that outlives this file.
+        let keys = ChannelKeys::with_signer(self.draw(), payout_secret(&seed, index));
         let coins = coins
             .iter()
             .map(|own| (own.coin.outpoint, own.coin.amount, self.key_of(own)))
             .collect();
         let uploader = uploader(&keys);
-        let stake = Stake::new(keys, balance, coins, change_key);
+        let (mut stake, mut custody) = (Stake::new(keys, balance, coins, change_key), Custody::Own);
+        if let Some(heir) = self.named_heir() {
+            (stake, custody) = (stake.for_heir(heir.hashes()), Custody::Heir);
+        }
         let (guest, host_balance) = (stake.contribution.clone(), self.account.room);
         let request =
             Open::Request { kind: ChannelKind::Phone, guest, host_balance, splice_fee: fee };
-        self.say(&ToRelay::Request { request: Box::new(request), uploader, salt });
+        self.say(&ToRelay::Request { request: Box::new(request), uploader, index });
         let applying = Applying {
             stage: Stage::Requested(Box::new(stake)),
             uploader,
@@ -188,6 +189,7 @@ impl Wallet {
             withdrawn,
             ticket: None,
             index,
+            custody,
         };
         self.talk().applying = Some(Box::new(applying));
     }
@@ -233,7 +235,8 @@ impl Wallet {
                 let (funded, tx) = draft.sign(answer)?;
                 require(self.account.next.is_none(), "a second channel")?;
                 let line = self.account.home.as_ref().map_or(applying.index, |old| old.line);
-                let home = Home::new(funded.channel, ticket, applying.index, line);
+                let home =
+                    Home::new(funded.channel, ticket, applying.index, line, applying.custody);
                 self.say(&ToRelay::Open(Box::new(Open::Signed(tx.clone()))));
                 let (fee, withdrawn) = (applying.fee.unwrap_or(0), applying.withdrawn);
                 let account = self.account.edit();
@@ -253,10 +256,14 @@ impl Wallet {
         if goes_on {
             return self.emit(Event::Delayed(reason));
         }
+        self.drop_opening();
+        self.emit(Event::OpenRefused(reason));
+    }
+
+    pub(crate) fn drop_opening(&mut self) {
         for coin in self.account.edit().opening.take().into_iter().flat_map(|it| it.coins) {
             self.keep_coin(OwnCoin { coin, channel: None });
         }
-        self.emit(Event::OpenRefused(reason));
     }
 
     /// The phone sees the funding for itself, never on its relay's word (R12).
@@ -274,6 +281,7 @@ impl Wallet {
                 account.home = account.next.take().map(|next| next.home);
                 (account.opening, account.stays) = (None, true);
                 self.emit(Event::Opened);
+                self.close_if_superseded();
             }
             return;
         }

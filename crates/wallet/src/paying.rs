@@ -10,12 +10,12 @@ use tallyfern_wire::payment::{Face, Note, Notice, PaymentSecret};
 use tallyfern_wire::phone::{Ending, Offer, Outcome, Rejection, ToRelay};
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RefundToken, StateNumber};
 
-use crate::account::{Home, Phase, Wish};
+use crate::account::{Custody, Home, Phase, Wish};
 use crate::foresight::Cue;
 use crate::payment::Sealing;
-use crate::receipts::Receipts;
+use crate::receipts::{Kind, Receipts};
 use crate::update::MAX_OWED_RECORDS;
-use crate::{Event, Expiry, Outgoing, OutgoingStage, Wallet};
+use crate::{Event, Expiry, Outgoing, OutgoingStage, ReadOnly, Wallet};
 
 #[derive(Clone, Debug)]
 pub struct Order {
@@ -29,6 +29,8 @@ pub struct Order {
 
 #[derive(Clone, Debug, thiserror::Error, PartialEq, Eq)]
 pub enum PayError {
+    #[error(transparent)]
+    ReadOnly(#[from] ReadOnly),
     #[error(transparent)]
     Invoice(#[from] InvoiceError),
     #[error("the invoice's keys are not valid")]
@@ -64,6 +66,7 @@ impl Wallet {
         if self.outgoing.iter().any(|sent| sent.id == id) {
             return Ok(());
         }
+        self.check_writer()?;
         payee.check_network(&self.setup.directory)?;
         let (fee, spendable) = (self.fee(amount), self.balance().spendable);
         let lifetimes = deadlines::MIN_EXPIRY_BLOCKS..=MAX_EXPIRY_BLOCKS;
@@ -95,6 +98,7 @@ impl Wallet {
             outcome: None,
             returned_after: None,
             safe: false,
+            back_from: None,
         };
         self.outgoing.add(face.hash, self.account.take_number(), payment);
         self.emit(Event::Queued { id, amount, fee });
@@ -108,17 +112,14 @@ impl Wallet {
         };
         let state = home.channel.newest_state();
         let unproposed = |sent: &Outgoing| {
-            sent.stage == OutgoingStage::Queued
-                && sent.outcome.is_none()
-                && sent.returned_after.is_none()
-                && !self.is_locked(&sent.face.hash)
-                && sent.line == home.line
+            self.is_unsigned(sent) && sent.outcome.is_none() && sent.line == home.line
         };
         let (offered, waiting): (Vec<_>, Vec<_>) = (self.outgoing.select(unproposed).into_iter())
             .partition(|hash| session.offered.contains(hash));
         // New payments wait while towers are out, so that claims and refunds never have to.
-        let height =
-            self.height().filter(|_| home.owed.len() < MAX_OWED_RECORDS / 2 && !home.restored);
+        let height = self
+            .height()
+            .filter(|_| home.owed.len() < MAX_OWED_RECORDS / 2 && home.custody == Custody::Own);
         if let Some(height) = height.filter(|_| !waiting.is_empty()) {
             let total = |hash: &PaymentHash| self.outgoing.get(hash).map_or(0, Outgoing::total);
             let promised =
@@ -199,6 +200,14 @@ impl Wallet {
         }
     }
 
+    /// Whether this file has never signed for the payment's hold.
+    pub(crate) fn is_unsigned(&self, sent: &Outgoing) -> bool {
+        sent.stage == OutgoingStage::Queued
+            && sent.returned_after.is_none()
+            && sent.back_from.is_none()
+            && !self.is_locked(&sent.face.hash)
+    }
+
     /// Whether a state that either side could publish, unrevoked, has this hold.
     pub(crate) fn is_locked(&self, hash: &PaymentHash) -> bool {
         let mut states = self.account.homes().flat_map(|home| home.channel.live_states());
@@ -222,18 +231,17 @@ impl Wallet {
         let is_open = line
             .and_then(|line| self.account.line(line))
             .is_some_and(|home| home.phase == Phase::Open);
-        let is_unsigned = |it: &Outgoing| {
-            it.payee.is_some() && it.stage == OutgoingStage::Queued && it.returned_after.is_none()
-        };
+        let is_unsigned = |it: &Outgoing| it.payee.is_some() && self.is_unsigned(it);
         let was_saved = !matches!(outcome.ending, Ending::NeverSaved(_));
-        if was_saved && self.outgoing.get(&hash).is_some_and(is_unsigned) && !self.is_locked(&hash)
-        {
+        if was_saved && self.outgoing.get(&hash).is_some_and(is_unsigned) {
             // Another copy has made it, on terms that this one does not know.
             return self.leave_to_other_copy(&hash);
         }
         match (line, outcome.ending) {
             (None, Ending::RefundedInDoubt(_)) => {}
-            (None, _) => self.acknowledge_repeat(&ToRelay::OutcomeStored(hash)),
+            // A backup that is still to come may have the payment.
+            (None, _) if self.account.unasked.contains_key(&self.dialled_relay()) => {}
+            (None, _) => self.say(&ToRelay::OutcomeStored(hash)),
             (_, Ending::Delivered(_)) if !is_open => self.say(&ToRelay::OutcomeStored(hash)),
             _ => {}
         }
@@ -310,7 +318,15 @@ impl Wallet {
     }
 
     pub(crate) fn on_money_safe(&mut self, hash: &PaymentHash) {
-        self.outgoing.edit(hash).expect("it was just selected").safe = true;
+        let sent = self.outgoing.edit(hash).expect("it was just selected");
+        (sent.safe, sent.back_from) = (true, sent.back_from.or(Some(0)));
+        self.show_refunded(hash);
+    }
+
+    /// A restored channel has ended without the hold, and nothing proves that it came back.
+    pub(crate) fn on_hold_vanished(&mut self, hash: &PaymentHash) {
+        let sent = self.outgoing.edit(hash).expect("it was just selected");
+        (sent.safe, sent.back_from) = (true, None);
         self.show_refunded(hash);
     }
 
@@ -324,8 +340,8 @@ impl Wallet {
         if !is_in_doubt && self.is_here(sent.line) {
             self.say(&ToRelay::OutcomeStored(*hash));
         }
-        let sent = self.outgoing.get(hash).filter(|sent| sent.returned_after.is_none());
-        if sent.and_then(|it| self.account.line(it.line)).is_some_and(|it| it.may_have_paid(hash)) {
+        let sent = self.outgoing.get(hash).filter(|sent| sent.back_from.is_none());
+        if sent.and_then(|it| self.account.line(it.line)).is_some_and(Home::is_restored) {
             return self.leave_to_other_copy(hash);
         }
         if is_unsaved {
@@ -375,39 +391,54 @@ impl Wallet {
         untold.iter().for_each(|hash| self.on_token_stored(hash));
     }
 
-    /// A hold that the backup's state lacks needs a receipt for its return, or must be too new to have
-    /// come and gone. Otherwise the relay could have any old payment made again, or called refunded.
+    /// A hold that the backup's states lack needs a receipt for its return. Otherwise the relay could
+    /// have any old payment called refunded.
     pub(crate) fn restore_sent(
         &mut self,
         home: &Home,
         receipts: &Receipts,
-        SentBackup { face, fee, label }: &SentBackup,
+        SentBackup { face, fee, label, is_saved }: &SentBackup,
     ) {
         let Ok((offered_in, sealed)) = codec::decode::<(_, Vec<u8>)>(label) else { return };
         let opened = self.label_key(face, *fee, offered_in).open([0; 12], &[], &sealed);
         let Some((id, memo)) = opened.and_then(|plain| codec::decode(&plain).ok()) else { return };
-        let (state, (index, number)) = (home.channel.state(), offered_in);
-        let is_new = home.phase == Phase::Open && index == home.index && state.number <= number + 1;
-        let is_held = state.lock(&face.hash).is_some();
-        let is_returned = !is_held && self.was_returned(home, receipts, face.hash);
-        if (is_held || is_new || is_returned) && self.outgoing.get(&face.hash).is_none() {
-            let (face, fee, stage, line) = (*face, *fee, OutgoingStage::Queued, home.line);
-            let (payee, sealing, outcome) = (None, None, None);
-            let returned_after = is_returned.then_some(StateNumber::MAX);
-            let sent = Outgoing {
-                id,
-                payee,
-                face,
-                fee,
-                memo,
-                stage,
-                line,
-                sealing,
-                outcome,
-                returned_after,
-                safe: false,
-            };
-            self.outgoing.add(face.hash, self.account.take_number(), sent);
+        let back_from =
+            self.vouched_from((Kind::ReturnedHold, home.ticket.tag), receipts, face.hash);
+        if back_from.is_none() && home.states().all(|state| state.lock(&face.hash).is_none()) {
+            return;
+        }
+        let (line, is_restored) =
+            (home.line, |it| self.account.line(it).is_some_and(Home::is_restored));
+        match self.outgoing.get(&face.hash) {
+            Some(sent) if !is_restored(sent.line) => {}
+            // The file knew it, perhaps in a channel that a later copy has spliced.
+            Some(_) => {
+                let sent = self.outgoing.edit(&face.hash).expect("it is open");
+                if std::mem::replace(&mut sent.line, line) != line {
+                    (sent.safe, sent.back_from) = (false, None);
+                }
+                sent.back_from = sent.back_from.or(back_from.filter(|_| !sent.safe));
+            }
+            None => {
+                let sent = Outgoing {
+                    id,
+                    payee: None,
+                    face: *face,
+                    fee: *fee,
+                    memo,
+                    stage: OutgoingStage::Queued,
+                    line,
+                    sealing: None,
+                    outcome: None,
+                    returned_after: None,
+                    safe: false,
+                    back_from,
+                };
+                self.outgoing.add(face.hash, self.account.take_number(), sent);
+            }
+        }
+        if *is_saved && home.channel.state().lock(&face.hash).is_some() {
+            self.mark_saved(&face.hash);
         }
     }
 

@@ -13,7 +13,9 @@ use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RefundHash, StateNum
 
 use crate::account::Line;
 
-const PAYMENT_VERSION: u8 = 1;
+const PAYMENT_VERSION: u8 = 2;
+/// The field that version 2 added at the end of both directions, empty.
+const ADDED_SINCE_VERSION_1: [u8; 1] = [0];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payment {
@@ -48,7 +50,10 @@ impl Payment {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        codec::decode_versioned(PAYMENT_VERSION, bytes)
+        match bytes {
+            [1, fields @ ..] => codec::decode(&[fields, &ADDED_SINCE_VERSION_1].concat()),
+            _ => codec::decode_versioned(PAYMENT_VERSION, bytes),
+        }
     }
 }
 
@@ -77,6 +82,9 @@ pub struct Outgoing {
     pub(crate) returned_after: Option<StateNumber>,
     /// The hold's money is back, and the relay can no longer take it.
     pub(crate) safe: bool,
+    /// The first state known to have given the hold back. In a restored channel, a `safe` payment
+    /// without it has only left the channel, perhaps as paid (R18).
+    pub(crate) back_from: Option<StateNumber>,
 }
 
 /// What it takes to offer a payment.
@@ -99,7 +107,7 @@ pub enum OutgoingStage {
         decided: Height,
     },
     Rejected(Rejection),
-    /// Another copy of this wallet was told how it ended. Nothing is held for it any more.
+    /// This wallet has no proof of how it ended. Nothing is held for it any more.
     Elsewhere,
 }
 
@@ -132,7 +140,7 @@ pub struct Incoming {
     pub stage: IncomingStage,
     pub(crate) preimage: Preimage,
     pub(crate) line: Line,
-    /// `None` for a payment that came back from a backup, which may have been handed back already.
+    /// `None` for a payment that 0.2.0 took from a backup.
     pub(crate) refund_hash: Option<RefundHash>,
     /// The money is in this phone's balance, or in its coins on chain.
     pub(crate) settled: bool,
@@ -142,6 +150,8 @@ pub struct Incoming {
     pub(crate) delivered: bool,
     /// The relay has shown the preimage.
     pub(crate) known_to_relay: bool,
+    /// The first state known to have the money in this phone's balance (R18).
+    pub(crate) paid_from: Option<StateNumber>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,7 +160,7 @@ pub enum IncomingStage {
     Received,
     /// The payer was refunded.
     Lapsed,
-    /// Another copy of this wallet was told how it ended. What the claim paid is kept.
+    /// This wallet has no proof of how it ended. What the claim paid is kept.
     Elsewhere,
 }
 
@@ -206,6 +216,16 @@ impl<T: Clone> Book<T> {
     /// Those that have finished in this turn.
     pub fn finished(&self) -> impl Iterator<Item = &T> {
         self.finished.iter().map(|(_, payment)| payment)
+    }
+
+    pub fn store_all(&mut self) {
+        self.changed.extend(self.open.keys());
+    }
+
+    pub fn records(&self, direction: fn(T) -> Direction) -> impl Iterator<Item = Payment> {
+        let record =
+            move |(number, payment)| Payment { number, open: true, direction: direction(payment) };
+        self.open.values().cloned().map(record)
     }
 
     pub fn len(&self) -> usize {

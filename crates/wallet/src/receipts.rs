@@ -1,4 +1,6 @@
-//! Notes that the phone leaves with its relay, for what a backup's signed state cannot prove.
+//! Notes that the phone leaves with its relay, for what a published state cannot prove (R18).
+//!
+//! Each says that a payment's money is in the phone's balance from some state of a channel on.
 
 use std::collections::BTreeMap;
 
@@ -8,10 +10,13 @@ use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{PaymentHash, StateNumber, Tag, codec};
 
 use crate::Wallet;
-use crate::account::Home;
 
-const RETURNED: &str = "returned hold";
-const REFUSED: &str = "refused claim";
+#[derive(Clone, Copy)]
+pub(crate) enum Kind {
+    ReturnedHold,
+    /// Once the preimages are out, the next state can only settle their locks (R4).
+    Claim,
+}
 
 /// Those of one backup, by payment.
 pub(crate) struct Receipts(BTreeMap<PaymentHash, Vec<Receipt>>);
@@ -22,19 +27,19 @@ impl Receipts {
         listed.iter().for_each(|&(hash, receipt)| all.entry(hash).or_default().push(receipt));
         Self(all)
     }
-
-    fn of(&self, hash: &PaymentHash) -> impl Iterator<Item = &Receipt> {
-        self.0.get(hash).into_iter().flatten().take(MAX_RECEIPTS)
-    }
 }
 
 impl Wallet {
-    fn receipt(&self, kind: &str, tag: Tag, hash: PaymentHash, state: StateNumber) -> Receipt {
-        let secret = self.setup.seed.derive(kind, &[&codec::encode(&(tag, hash, state))]);
+    fn receipt(&self, kind: Kind, tag: Tag, hash: PaymentHash, state: StateNumber) -> Receipt {
+        let purpose = match kind {
+            Kind::ReturnedHold => "returned hold",
+            Kind::Claim => "revealed claim",
+        };
+        let secret = self.setup.seed.derive(purpose, &[&codec::encode(&(tag, hash, state))]);
         Receipt { state, mac: *secret.0.first_chunk().expect("a secret is longer") }
     }
 
-    fn leave_receipt(&mut self, kind: &str, tag: Tag, hash: PaymentHash, state: StateNumber) {
+    fn leave_receipt(&mut self, kind: Kind, tag: Tag, hash: PaymentHash, state: StateNumber) {
         self.say(&ToRelay::Receipt(hash, self.receipt(kind, tag, hash, state)));
     }
 
@@ -46,10 +51,28 @@ impl Wallet {
         {
             let tag = home.ticket.tag;
             for hash in changes.returned.clone() {
-                self.leave_receipt(RETURNED, tag, hash, step.state);
+                self.leave_receipt(Kind::ReturnedHold, tag, hash, step.state);
+                if let Some(sent) = self.outgoing.edit(&hash) {
+                    sent.back_from = Some(step.state);
+                }
             }
         }
         self.say(&ToRelay::Step(Box::new(step)));
+    }
+
+    /// They go ahead of the preimages, so a relay that has the ones has the others.
+    pub(crate) fn leave_claim_receipts(&mut self) {
+        let (Some(session), Some(home)) = (self.session(), self.account.usable_home()) else {
+            return;
+        };
+        let (tag, state) = (home.ticket.tag, home.channel.state());
+        let number = state.number;
+        if session.named && home.has_revealed() && session.receipted != Some(number) {
+            let mac = |&hash| self.receipt(Kind::Claim, tag, hash, number + 1).mac;
+            let macs = state.claimed_hashes().map(mac).collect();
+            self.talk().receipted = Some(number);
+            self.say(&ToRelay::ClaimReceipts(number, macs));
+        }
     }
 
     /// A receipt holds for one channel, so a splice needs its own. The relay keeps only the latest
@@ -57,35 +80,24 @@ impl Wallet {
     pub(crate) fn carry_receipts_over(&mut self, splice: Tag) {
         let Some(home) = &self.account.home else { return };
         let (line, tag, state) = (home.line, home.ticket.tag, home.channel.state().number);
-        for hash in self.outgoing.select(|it| it.line == line && it.returned_after.is_some()) {
-            self.leave_receipt(RETURNED, tag, hash, state);
-            self.leave_receipt(RETURNED, splice, hash, 0);
+        let returned = self.outgoing.select(|it| it.line == line && it.returned_after.is_some());
+        let claimed = self.incoming.select(|it| it.line == line && it.settled);
+        for (kind, hashes) in [(Kind::ReturnedHold, returned), (Kind::Claim, claimed)] {
+            for hash in hashes {
+                self.leave_receipt(kind, tag, hash, state);
+                self.leave_receipt(kind, splice, hash, 0);
+            }
         }
     }
 
-    /// The receipt is the phone's word that it will never reveal under these locks.
-    pub(crate) fn say_cancel(&mut self) {
-        let home = self.account.home.as_ref().expect("it has claim locks");
-        let (tag, state) = (home.ticket.tag, home.channel.state());
-        let (first, number) = (state.claimed_hashes().next().copied(), state.number);
-        first.into_iter().for_each(|hash| self.leave_receipt(REFUSED, tag, hash, number));
-        self.say(&ToRelay::CancelClaims(number));
-    }
-
-    /// Whether the lost phone signed this hold back, by the state that `home` was restored in.
-    pub(crate) fn was_returned(&self, home: &Home, receipts: &Receipts, hash: PaymentHash) -> bool {
-        receipts.of(&hash).any(|it| {
-            it.state <= home.channel.state().number
-                && *it == self.receipt(RETURNED, home.ticket.tag, hash, it.state)
-        })
-    }
-
-    /// Whether the lost phone refused the claim locks of the state that `home` was restored in.
-    pub(crate) fn was_refused(&self, home: &Home, receipts: &Receipts) -> bool {
-        let state = home.channel.state();
-        state.claimed_hashes().next().is_some_and(|&hash| {
-            let genuine = self.receipt(REFUSED, home.ticket.tag, hash, state.number);
-            receipts.of(&hash).any(|it| *it == genuine)
-        })
+    /// The first state of `tag` that the lost phone has vouched for.
+    pub(crate) fn vouched_from(
+        &self,
+        (kind, tag): (Kind, Tag),
+        receipts: &Receipts,
+        hash: PaymentHash,
+    ) -> Option<StateNumber> {
+        let given = receipts.0.get(&hash).into_iter().flatten().take(MAX_RECEIPTS);
+        given.filter(|it| **it == self.receipt(kind, tag, hash, it.state)).map(|it| it.state).min()
     }
 }

@@ -8,11 +8,11 @@ use tallyfern_wire::deadlines::{self, MAX_EXPIRY_BLOCKS};
 use tallyfern_wire::limits::MAX_ANNOUNCED_LETTERS;
 use tallyfern_wire::payment::{Face, Letter, Note, PaymentSecret};
 use tallyfern_wire::phone::{Release, ToRelay, Verdict};
-use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RefundHash};
+use tallyfern_wire::{Amount, Height, PaymentHash, StateNumber};
 
-use crate::account::{Claims, Home, Line};
+use crate::account::{Claims, Custody, Home, Line};
 use crate::foresight::Cue;
-use crate::receipts::Receipts;
+use crate::receipts::{Kind, Receipts};
 use crate::towers::Heights;
 use crate::{Event, Incoming, IncomingStage, Wallet};
 
@@ -50,7 +50,7 @@ impl Wallet {
 
     /// Only while towers answer, as a claim that they cannot guard would tie up the relays.
     pub(crate) fn release_letters(&mut self) {
-        let is_fit = self.account.usable_home().is_some_and(|home| !home.restored);
+        let is_fit = self.account.usable_home().is_some_and(|home| home.custody == Custody::Own);
         if !is_fit || self.trading_session().is_none() || self.height().is_none() {
             return;
         }
@@ -82,7 +82,7 @@ impl Wallet {
                 let hashes: Vec<_> = state.claimed_hashes().copied().collect();
                 let is_fair = pays_in_full(&state.claims, &session.letters)
                     && state.claims.iter().all(|claim| self.leaves_time(claim, height));
-                if is_fair && !home.restored {
+                if is_fair && home.custody == Custody::Own {
                     return self.reveal(&hashes);
                 }
                 // In case the fault is in this phone's reckoning of the height.
@@ -92,7 +92,7 @@ impl Wallet {
             }
             (Claims::Refused, _) => {
                 self.talk().answered = Some(number);
-                self.say_cancel();
+                self.say(&ToRelay::CancelClaims(number));
             }
             (Claims::Guarded, _) => {
                 self.talk().answered = Some(number);
@@ -117,11 +117,10 @@ impl Wallet {
     fn reveal(&mut self, hashes: &[PaymentHash]) {
         let home = self.account.edit_home();
         home.claims = Claims::Sent;
-        let line = home.line;
+        let (line, paid_from) = (home.line, Some(home.channel.state().number + 1));
         for hash in hashes {
             let letter = self.talk().letters.remove(hash).expect("the claim was found fair");
-            let refund_hash = Some(letter.note.refund_hash);
-            self.add_incoming(letter, line, refund_hash);
+            self.add_incoming(letter, line, paid_from);
         }
     }
 
@@ -129,7 +128,7 @@ impl Wallet {
         &mut self,
         OpenLetter { face, secret, note }: OpenLetter,
         line: Line,
-        refund_hash: Option<RefundHash>,
+        paid_from: Option<StateNumber>,
     ) {
         let (hash, memo) = (face.hash, note.memo);
         self.emit(Event::Pending { hash, amount: face.amount, memo: memo.clone() });
@@ -141,62 +140,49 @@ impl Wallet {
             stage,
             preimage,
             line,
-            refund_hash,
+            refund_hash: Some(note.refund_hash),
             settled,
             guarded,
             delivered,
             known_to_relay: false,
+            paid_from,
         };
         self.incoming.add(hash, self.account.take_number(), payment);
     }
 
-    /// The relay has letters that were never claimed too, so each needs its proof: claim locks that
-    /// pay in full, or a preimage, which the lost phone revealed only under such locks.
-    pub(crate) fn restore_claimed(
-        &mut self,
-        home: &mut Home,
-        receipts: &Receipts,
-        claimed: &[(Letter, Option<Preimage>)],
-    ) {
-        let (key, state) = (self.setup.seed.payment_key(), home.channel.state());
-        let opened = claimed.iter().filter_map(|(it, _)| Some((it.face, it.open(&key)?)));
+    /// The relay has letters that were never claimed too, and a payer can show any preimage. So each
+    /// needs a claim lock that pays it in full, or the lost phone's receipt.
+    pub(crate) fn restore_claimed(&mut self, home: &Home, receipts: &Receipts, claimed: &[Letter]) {
+        let key = self.setup.seed.payment_key();
+        let opened = claimed.iter().filter_map(|it| Some((it.face, it.open(&key)?)));
         let letters: BTreeMap<_, _> = opened
             .map(|(face, (secret, note))| (face.hash, OpenLetter { face, secret, note }))
             .collect();
-        let locked: BTreeSet<_> = state.claimed_hashes().copied().collect();
-        let proven: BTreeSet<_> = claimed.iter().filter_map(|it| Some(it.1?.hash())).collect();
-        // One copy may have refused what another then revealed.
-        let is_refused = self.was_refused(home, receipts) && locked.is_disjoint(&proven);
-        let is_whole = !is_refused && pays_in_full(&state.claims, &letters);
-        // On chain each lock goes its own way, and the letters of one that has gone are dropped.
-        let stands_alone = |claim: &&ClaimLock| {
-            home.report().is_some()
-                && !is_refused
-                && pays_in_full(std::slice::from_ref(claim), &letters)
-        };
-        let explained = state.claims.iter().filter(|claim| is_whole || stands_alone(claim));
-        let explained: BTreeSet<_> = explained.flat_map(|claim| claim.hashes.clone()).collect();
+        let claims = home.channel.state().claims.iter();
+        let fair = claims.filter(|claim| pays_in_full(std::slice::from_ref(claim), &letters));
+        let locked: BTreeSet<_> = fair.flat_map(|claim| &claim.hashes).collect();
         for (hash, letter) in letters {
-            let is_settled = !locked.contains(&hash);
-            let is_revealed = proven.contains(&hash);
-            if (is_revealed || explained.contains(&hash)) && self.incoming.get(&hash).is_none() {
-                self.add_incoming(letter, home.line, None);
-                let got = self.incoming.edit(&hash).expect("it was just added");
-                (got.settled, got.known_to_relay) = (is_settled, is_revealed);
+            let paid_from = self.vouched_from((Kind::Claim, home.ticket.tag), receipts, hash);
+            let is_restored = |line| self.account.line(line).is_some_and(Home::is_restored);
+            match self.incoming.get(&hash) {
+                _ if paid_from.is_none() && !locked.contains(&hash) => {}
+                None => self.add_incoming(letter, home.line, paid_from),
+                Some(got) if !is_restored(got.line) => {}
+                // The file knew it, perhaps in a channel that a later copy has spliced.
+                Some(_) => {
+                    let got = self.incoming.edit(&hash).expect("it is open");
+                    let is_same = std::mem::replace(&mut got.line, home.line) == home.line;
+                    got.paid_from = paid_from.or(got.paid_from.filter(|_| is_same));
+                }
             }
-        }
-        // Unless it left its word, the lost phone may have revealed, so the locks are never cancelled.
-        if is_refused {
-            home.claims = Claims::Refused;
-        } else if !locked.is_empty() {
-            home.claims = if is_whole { Claims::Sent } else { Claims::Unknown };
         }
     }
 
     pub(crate) fn on_verdict(&mut self, hash: PaymentHash, verdict: Verdict) {
         match (verdict, self.incoming.get(&hash)) {
-            (_, None) if self.has_unrevealed_claim(&hash) => return,
-            (_, None) => return self.acknowledge_repeat(&ToRelay::VerdictStored(hash)),
+            // A backup that is still to come may have the payment.
+            (_, None) if self.account.unasked.contains_key(&self.dialled_relay()) => return,
+            (_, None) => {}
             (_, Some(got)) if !self.is_here(got.line) => {}
             // The relay keeps it for a restored wallet until the payment is shown.
             (Verdict::Delivered, Some(got)) if got.stage == IncomingStage::Pending => {
@@ -207,7 +193,11 @@ impl Wallet {
                 if got.refund_hash.is_some_and(|hash| hash != token.hash()) {
                     return self.emit(Event::Trouble("a refund token is forged".into()));
                 }
-                let waits = self.is_open(got.line) && (got.refund_hash.is_some() || !got.settled);
+                if got.refund_hash.is_none() {
+                    self.leave_unproved(&hash);
+                    return self.say(&ToRelay::VerdictStored(hash));
+                }
+                let waits = self.is_open(got.line);
                 // R19: a lock that stands opens only with all its preimages. The chain ends it.
                 let is_locked =
                     !got.settled && self.account.line(got.line).is_some_and(|it| !it.is_closed());
@@ -224,12 +214,17 @@ impl Wallet {
         self.say(&ToRelay::VerdictStored(hash));
     }
 
-    /// A verdict on such a claim is for the copy of the wallet that did reveal.
-    fn has_unrevealed_claim(&self, hash: &PaymentHash) -> bool {
-        let unrevealed =
-            self.account.homes().filter(|home| !home.has_revealed() && !home.is_closed());
-        let mut states = unrevealed.flat_map(|home| home.channel.live_states());
-        states.any(|live| live.state.claimed_hashes().any(|claimed| claimed == hash))
+    /// R18: whatever the claim has paid is kept, and nothing is said of the payer.
+    pub(crate) fn leave_unproved(&mut self, hash: &PaymentHash) {
+        let Some(got) = self.incoming.edit(hash) else { return };
+        if got.stage == IncomingStage::Pending {
+            got.stage = IncomingStage::Elsewhere;
+        }
+        let (is_settled, line) = (got.settled, got.line);
+        // R19: a lock that stands opens only with all its preimages.
+        if is_settled || self.account.line(line).is_none_or(Home::is_closed) {
+            self.incoming.finish(hash);
+        }
     }
 
     pub(crate) fn on_claim_guarded(&mut self, hash: &PaymentHash) {
@@ -294,7 +289,9 @@ impl Wallet {
 
     pub(crate) fn keep_unclaimed_money(&mut self, height: Height) {
         let unclaimed = |got: &Incoming| {
-            got.settled && height >= got.face.expiry.saturating_add(TOKEN_WAIT_BLOCKS)
+            got.settled
+                && got.guarded
+                && height >= got.face.expiry.saturating_add(TOKEN_WAIT_BLOCKS)
         };
         self.incoming.select(unclaimed).iter().for_each(|hash| self.show_received(hash));
     }

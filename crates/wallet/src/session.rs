@@ -21,8 +21,6 @@ pub(crate) struct Session {
     pub frames: Frames,
     pub welcomed: bool,
     owes_ready: bool,
-    /// The relay has a channel of this phone's, or a state of one, that this copy has never seen.
-    is_behind: bool,
     /// The relay may have news later that this session cannot have acknowledged.
     pub expects_news: bool,
     /// The relay will take updates on the phone's channel.
@@ -37,7 +35,6 @@ pub(crate) struct Session {
     pub asked_to_leave: Option<StateNumber>,
     pub unstored_moves: Option<usize>,
     pub lookups: Lookups,
-    pub backup: Vec<u8>,
     pub ask_for_news_at_ms: u64,
     /// Offered in this session, and not yet in a proposal.
     pub offered: BTreeSet<PaymentHash>,
@@ -51,6 +48,8 @@ pub(crate) struct Session {
     pub unreleased: Vec<PaymentHash>,
     /// The state whose claim locks this session has cancelled, or opened for the relay.
     pub answered: Option<StateNumber>,
+    /// The state whose claim locks this session has left receipts for.
+    pub receipted: Option<StateNumber>,
 }
 
 impl Session {
@@ -66,6 +65,7 @@ impl Session {
     pub fn switch_channel(&mut self) {
         (self.trading, self.asked_splice, self.invited) = (true, false, false);
         (self.last_secret, self.asked_to_leave, self.answered) = (None, None, None);
+        self.receipted = None;
         self.offered.clear();
     }
 
@@ -94,21 +94,11 @@ impl Wallet {
         self.account.line(line).is_some_and(|home| home.ticket.relay == self.dialled_relay())
     }
 
-    /// For news of a payment that is not open. An old copy must leave that to the newest one.
-    pub(crate) fn acknowledge_repeat(&mut self, answer: &ToRelay) {
-        if !self.talk().is_behind && self.account.homes().last().is_none_or(|home| !home.stale) {
-            self.say(answer);
-        }
-    }
-
     pub(crate) fn on_message(&mut self, message: ToPhone) -> Result<(), Violation> {
         match message {
             ToPhone::Directory(signed) => return self.on_directory(&signed),
-            ToPhone::BackupPart(part) => return self.on_backup_part(&part),
-            ToPhone::Welcome(_) if self.account.recovery.is_some() => return self.on_backup(),
+            ToPhone::BackupPart(_) => return Err(Violation("a backup that was not asked for")),
             ToPhone::Welcome(status) => self.on_welcome(status),
-            // An old copy must not tell the relay that it has stored news meant for the newest one.
-            ToPhone::Outcome(_) | ToPhone::Verdict(..) if self.is_stale() => {}
             ToPhone::Outcome(outcome) => self.on_outcome(outcome),
             ToPhone::Verdict(hash, verdict) => self.on_verdict(hash, verdict),
             ToPhone::Revealed(preimage) => {
@@ -121,7 +111,7 @@ impl Wallet {
             ToPhone::Pong if self.is_visiting() => self.complete_visit(),
             ToPhone::Pong => {}
             ToPhone::LastRevoked(state, secret) => self.on_last_revoked(state, secret),
-            ToPhone::Displaced => self.give_way(),
+            ToPhone::Superseded(later) => return self.on_later_generation(later),
             // An earlier relay has no say on the current channel.
             _ if self.is_visiting() => {}
             ToPhone::Ticket(ticket) => self.on_ticket(*ticket),
@@ -134,9 +124,6 @@ impl Wallet {
             ToPhone::Farewell(payout, signature) => return self.on_farewell(payout, signature),
             ToPhone::Closing => self.begin_closing(false),
             ToPhone::Step(step) => return self.on_step(*step),
-
-            // An old copy hears no outcomes, so it cannot tell which holds were saved in time.
-            ToPhone::Saved(_) if self.is_stale() => {}
             ToPhone::Saved(state) => self.on_saved(state),
             ToPhone::Rejected(hash, reason) => self.on_rejected(hash, reason),
             ToPhone::Forwarding(record) => return self.talk().lookups.keep(*record),
@@ -159,14 +146,12 @@ impl Wallet {
             return;
         }
         self.finish_untold_refunds();
-        self.close_spare_channels();
         if self.is_visiting() {
             self.ask_for_news();
             return self.say(&ToRelay::Ping);
         }
         self.covered().link.failures = 0;
-        let is_resolved =
-            |it: &Home| !it.stale && matches!(it.phase, Phase::Closing { publish: true, .. });
+        let is_resolved = |it: &Home| matches!(it.phase, Phase::Closing { publish: true, .. });
         if matches!(status, ChannelStatus::Open(_))
             && self.account.home.as_ref().is_some_and(is_resolved)
         {
@@ -180,7 +165,6 @@ impl Wallet {
         }
         self.talk().trading = matches!(status, ChannelStatus::Funding | ChannelStatus::Open(_));
         match status {
-            ChannelStatus::Open(_) if self.is_stale() => {}
             ChannelStatus::Open(state) => {
                 self.on_saved(state);
                 let steps = self.account.usable_home().map(|home| home.channel.resume(state));
@@ -194,19 +178,14 @@ impl Wallet {
         self.give_up_first_question();
     }
 
+    /// Only a copy with the same mark, as from an image of the whole disk, can have given it.
     fn on_last_revoked(&mut self, state: StateNumber, secret: RevocationSecret) {
-        let relay = self.dialled_relay();
-        let is_of = |home: &&Home| {
-            state < 1 << 48
-                && home.ticket.relay == relay
-                && home.channel.keys().revocation_secret(state) == secret
+        let is_unrevoked = |home: &Home| {
+            state >= home.channel.publishable().state.number + u64::from(home.replaced)
+                && home.channel.keys().revokes(state, &secret)
         };
-        let is_passed = |home: &Home| state < home.channel.publishable().state.number;
-        if !self.account.homes().find(is_of).is_some_and(is_passed) {
-            self.talk().is_behind = true;
-            if self.account.home.as_ref().is_some_and(|home| is_of(&home)) {
-                self.mark_stale("its relay has a later state");
-            }
+        if self.account.home.as_ref().is_some_and(is_unrevoked) {
+            self.on_later_copy("its relay has a later state");
         }
     }
 }

@@ -191,7 +191,7 @@ impl Wallet {
             }
         }
         // A spend of the funding ends nothing until it is final, and the channel is then set aside.
-        if self.account.home.as_ref().is_none_or(|home| home.stale || home.is_closed()) {
+        if self.account.home.as_ref().is_none_or(Home::is_closed) {
             return;
         }
         let (errand, now_ms) = (self.errand(), self.now_ms);
@@ -345,7 +345,6 @@ impl Wallet {
 
     /// Keys and answers belong to one channel.
     pub(crate) fn forget_towers(&mut self) {
-        self.covered().check = Default::default();
         // The session may go on, and the relay tells requests apart by number.
         let (next_request, heard_ms) = (self.towers().next_request, Some(self.now_ms));
         let fresh = Towers { next_request, heard_ms, ..Towers::default() };
@@ -432,7 +431,6 @@ impl Wallet {
         };
         for answer in answers {
             self.on_attestation(answer.request.number, tower, &answer.attestation);
-            self.on_check_answer(answer.request.number, tower, &answer.attestation);
         }
     }
 

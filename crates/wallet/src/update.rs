@@ -1,7 +1,6 @@
 //! Which of the relay's proposals the phone signs, and what a finished update means for it.
 
 use tallyfern_channel::{Completed, Violation, require};
-use tallyfern_wire::StateNumber;
 use tallyfern_wire::channel::{Changes, ClaimEnd, Side, Step};
 use tallyfern_wire::envelope::MAX_ENVELOPE_RECORDS;
 
@@ -13,19 +12,10 @@ use crate::{Incoming, IncomingStage, Outgoing, OutgoingStage, Wallet};
 /// All that is owed must fit one envelope, beside a claim record (R4).
 pub(crate) const MAX_OWED_RECORDS: usize = MAX_ENVELOPE_RECORDS - 1;
 
-const NOT_OFFERED: &str = "it adds a hold that was not offered, unless by another copy of this \
-    wallet. If there is one, use that, or restore this one from its words";
-
-const NOT_REVEALED: &str = "it settles a claim that was not revealed, unless by another copy of \
-    this wallet. If there is one, use that, or restore this one from its words";
-
 impl Wallet {
     pub(crate) fn on_step(&mut self, step: Step) -> Result<(), Violation> {
         // A phone that may publish its commitment must never revoke it, and a splice stops all updates.
-        if self.account.usable_home().is_none()
-            || self.account.next.is_some()
-            || self.is_unvouched()
-        {
+        if self.account.usable_home().is_none() || self.account.next.is_some() {
             return Ok(());
         }
         require(self.talk().applying.is_none(), "an update in the middle of a splice")?;
@@ -39,7 +29,10 @@ impl Wallet {
             let takes_back = revealed && changes.claim_end == Some(ClaimEnd::Cancelled);
             require(!takes_back, "it cancels a claim that was revealed")?;
             // Money would arrive with nothing to show for it.
-            require(revealed || changes.claim_end != Some(ClaimEnd::Settled), NOT_REVEALED)?;
+            require(
+                revealed || changes.claim_end != Some(ClaimEnd::Settled),
+                "it settles a claim that was not revealed",
+            )?;
             approve_debits(changes, &self.outgoing, &self.incoming)
         })?;
         // Recorded with the signature, as the relay can then publish a state without these holds.
@@ -59,13 +52,11 @@ impl Wallet {
         home.owe_penalty(revoked, secret);
         home.uncovered.extend((!revoked.locks.is_empty()).then(|| revoked.clone()));
         home.claims = Claims::Untouched;
-        // The lost phone may have owed towers earlier states, so only the channel's end is safe.
-        let covers = if home.restored { StateNumber::MAX } else { revoked.number };
         for preimage in &changes.settled {
             self.on_hold_taken(preimage);
         }
         for hash in &changes.returned {
-            self.on_hold_returned(hash, covers);
+            self.on_hold_returned(hash, revoked.number);
         }
         if changes.claim_end == Some(ClaimEnd::Settled) {
             revoked.claimed_hashes().for_each(|hash| self.on_claim_settled(hash));
@@ -91,7 +82,7 @@ fn approve_debits(
     let mut added = changes.added.iter();
     let asked = added
         .all(|hold| outgoing.get(&hold.hash).filter(offered).map(Outgoing::hold) == Some(*hold));
-    require(asked, NOT_OFFERED)?;
+    require(asked, "it adds a hold that was not offered")?;
     let due = |got: &&Incoming| got.stage == IncomingStage::Lapsed && got.settled;
     let owed = changes.repaid.is_sorted_by(|a, b| a.hash < b.hash)
         && changes.repaid.iter().all(|repaid| {

@@ -23,7 +23,7 @@ impl Wallet {
     fn awaited_relays(&self) -> BTreeSet<RelayId> {
         let is_untold = |sent: &Outgoing| sent.outcome.is_none() || !sent.is_undecided();
         let awaits = |home: &&Home| {
-            home.is_spare()
+            home.is_stuck()
                 || self.outgoing.iter().any(|sent| sent.line == home.line && is_untold(sent))
                 || (self.incoming.iter())
                     .any(|got| got.line == home.line && got.stage == IncomingStage::Pending)
@@ -63,7 +63,7 @@ impl Wallet {
     pub(crate) fn revisit(&mut self) {
         let mut relays = self.awaited_relays();
         relays.extend(self.account.owed_visits.keys().filter(|&&it| it != self.account.relay));
-        if relays.is_empty() || self.is_visiting() || self.account.recovery.is_some() {
+        if relays.is_empty() || self.is_visiting() || self.session().is_none() {
             return;
         }
         let (now_ms, revisit) = (self.now_ms, &mut self.covered().revisit);
@@ -85,8 +85,6 @@ impl Wallet {
 
     pub(crate) fn dialled_relay(&self) -> RelayId {
         let visit = self.coverage.as_ref().and_then(|coverage| coverage.visits.first().copied());
-        // A wallet that is being restored goes round the relays in its own order.
-        let visit = visit.filter(|_| self.account.recovery.is_none());
         visit.unwrap_or(self.account.relay)
     }
 

@@ -11,13 +11,12 @@ use tallyfern_wire::directory::{Directory, RelayEntry};
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::{Amount, RelayId, StateNumber};
 
-use crate::account::{Line, OwnCoin, Phase, StoredAccount, Wish};
+use crate::account::{Custody, Line, OwnCoin, Phase, StoredAccount, Wish};
 use crate::canvass::Canvass;
 use crate::choosing::Search;
 use crate::link::RelayLink;
 use crate::payment::Book;
 use crate::reading::ChainWatch;
-use crate::recovery::Check;
 use crate::session::Session;
 use crate::towers::Towers;
 use crate::visits::Revisit;
@@ -54,7 +53,6 @@ pub(crate) struct Coverage {
     pub link: RelayLink,
     pub towers: Towers,
     pub chain: ChainWatch,
-    pub check: Check,
     /// Earlier relays to hear from before the current one.
     pub visits: BTreeSet<RelayId>,
     pub revisit: Revisit,
@@ -63,8 +61,6 @@ pub(crate) struct Coverage {
     pub search: Search,
     /// The state whose short claims await their settlement, and since when.
     pub stalled: Option<(StateNumber, u64)>,
-    /// How often the towers have been asked, as a close over that comes near.
-    pub stall_checks: u8,
     pub since_ms: u64,
 }
 
@@ -80,6 +76,8 @@ pub struct Balance {
     pub channel: Amount,
     /// Coins that are not in the channel: payouts of closes, and deposits on their way.
     pub on_chain: Amount,
+    /// In channels from before a restore, which only their relay can close.
+    pub stuck: Amount,
 }
 
 /// A guess that serves until the first answer from the relay.
@@ -91,19 +89,33 @@ impl Wallet {
         Self::with_account(setup, StoredAccount::new(relay))
     }
 
+    /// To do more than look at it, call `check_mark` next.
     pub fn restore(
         setup: Setup,
         account: &[u8],
         open_payments: Vec<Payment>,
     ) -> Result<Self, DecodeError> {
         let mut wallet = Self::with_account(setup, StoredAccount::decode(account)?);
-        for Payment { number, direction, .. } in open_payments {
-            match direction {
-                Direction::Outgoing(sent) => wallet.outgoing.load(sent.face.hash, number, *sent),
-                Direction::Incoming(got) => wallet.incoming.load(got.face.hash, number, got),
-            }
+        wallet.load_payments(open_payments);
+        // Only earlier releases restored into an open channel.
+        if wallet.account.recovery.is_some() && wallet.account.home.is_some() {
+            wallet.forswear_channels();
         }
         Ok(wallet)
+    }
+
+    pub(crate) fn load_payments(&mut self, open: Vec<Payment>) {
+        for Payment { number, direction, .. } in open {
+            match direction {
+                Direction::Outgoing(sent) => self.outgoing.load(sent.face.hash, number, *sent),
+                Direction::Incoming(got) => self.incoming.load(got.face.hash, number, got),
+            }
+        }
+    }
+
+    pub(crate) fn open_payments(&self) -> Vec<Payment> {
+        let sent = self.outgoing.records(|sent| Direction::Outgoing(Box::new(sent)));
+        sent.chain(self.incoming.records(Direction::Incoming)).collect()
     }
 
     fn with_account(setup: Setup, account: StoredAccount) -> Self {
@@ -137,10 +149,12 @@ impl Wallet {
     pub fn balance(&self) -> Balance {
         let sent = self.outgoing.iter().filter(|payment| payment.is_undecided());
         let pending = self.incoming.iter().filter(|got| got.stage == IncomingStage::Pending);
+        let stuck = self.account.ended.iter().filter(|home| home.is_stuck());
         let mut balance = Balance {
             sending: sent.map(Outgoing::total).sum(),
             pending: pending.map(|payment| payment.face.amount).sum(),
             on_chain: OwnCoin::sum(&self.account.coins),
+            stuck: stuck.map(|home| home.channel.state().balances.guest).sum(),
             ..Balance::default()
         };
         if let Some(home) = self.account.home.as_ref().filter(|home| home.phase == Phase::Open) {
@@ -160,6 +174,8 @@ impl Wallet {
             balance.spendable = (balance.channel + coming)
                 .saturating_sub(going + self.held_back() + self.withdrawing());
         }
+        // What a read-only file remembers is not there to be spent.
+        balance.spendable = self.check_writer().map_or(0, |()| balance.spendable);
         balance
     }
 
@@ -184,6 +200,9 @@ impl Wallet {
 
     /// Whether no payment, update, tower record, opening, splice or close is unfinished.
     pub fn is_settled(&self) -> bool {
+        if self.is_inert() {
+            return true;
+        }
         self.outgoing.len() + self.incoming.len() == 0
             && self.account.wish.is_none()
             && !self.is_closing()
@@ -194,8 +213,8 @@ impl Wallet {
 
     /// Whether the phone is online and has done all that it can do now.
     pub fn is_synced(&self) -> bool {
-        if self.is_stale() {
-            return self.has_read_chain();
+        if self.read_only().is_some() {
+            return self.is_inert() || (self.has_read_chain() && !self.has_channel_work());
         }
         let can_leave = self.farewell_payout().is_some()
             && self.account.home.as_ref().is_some_and(|home| !self.has_payments(home.line));
@@ -220,8 +239,11 @@ impl Wallet {
             || account.recovery.is_some()
             || is_ending
             || self.lacks_channel()
+            || self.named_heir().is_some()
             || account.usable_home().is_some_and(|home| {
-                home.restored || !account.move_is_stored || self.has_coins_to_deposit()
+                home.custody == Custody::Shared
+                    || !account.move_is_stored
+                    || self.has_coins_to_deposit()
             })
     }
 
@@ -252,13 +274,11 @@ impl Wallet {
         self.now_ms = now_ms;
         match input {
             Input::Online if self.coverage.is_some() => {}
-            Input::Online => {
-                self.coverage =
-                    Some(Box::new(Coverage { since_ms: now_ms, ..Coverage::default() }));
-                self.plan_visits();
-            }
+            Input::Online => self.start_coverage(),
             Input::Offline => self.coverage = None,
             _ if self.coverage.is_none() => {}
+            Input::Chain(_) if self.is_inert() => self.on_chain_answer(None),
+            _ if self.is_inert() => {}
             Input::Frame { link, bytes } if self.is_relay_link(link) => self.on_relay_frame(&bytes),
             Input::Frame { link, bytes } if self.is_canvass_link(link) => {
                 self.on_canvass_frame(link, &bytes)
@@ -274,32 +294,61 @@ impl Wallet {
     /// Does all that is due. Call it after `handle`, `open`, `pay` and `close`, and at `wake_at_ms`.
     pub fn poll(&mut self, now_ms: u64) -> Turn {
         self.now_ms = now_ms;
-        if self.coverage.is_some() {
+        if self.coverage.is_some() && !self.is_inert() {
             self.finish_splice();
-            self.choose_relay();
-            self.check_with_towers();
-            self.keep_link();
-            self.close_if_due();
-            self.decide_claims();
-            self.consult_towers();
-            self.release_letters();
-            self.offer_payments();
-            self.presign();
-            self.apply_for_channel();
-            self.announce_move();
-            self.ask_to_leave();
-            self.ask_for_news();
-            self.owe_visits();
-            self.revisit();
-            self.canvass();
-            self.watch_chain();
-            self.flush_link();
+        }
+        self.finish_handover();
+        if self.coverage.is_some() && !self.is_inert() {
+            self.advance();
+        }
+        if self.is_inert() {
+            self.fall_silent();
         }
         let mut turn = std::mem::take(&mut self.turn);
-        turn.account = self.account.take_write();
+        self.store_account(&mut turn);
+        if self.account.is_disowned() {
+            return turn;
+        }
         self.outgoing.take_writes(|sent| Direction::Outgoing(Box::new(sent)), &mut turn.payments);
         self.incoming.take_writes(Direction::Incoming, &mut turn.payments);
         turn
+    }
+
+    fn advance(&mut self) {
+        self.advance_recovery();
+        self.choose_relay();
+        self.keep_link();
+        self.close_if_due();
+        self.decide_claims();
+        self.leave_claim_receipts();
+        self.consult_towers();
+        self.release_letters();
+        self.offer_payments();
+        self.presign();
+        self.apply_for_channel();
+        self.announce_move();
+        self.ask_to_leave();
+        self.ask_for_news();
+        self.leave_news_to_successor();
+        self.owe_visits();
+        self.revisit();
+        self.canvass();
+        self.watch_chain();
+        self.flush_link();
+    }
+
+    fn start_coverage(&mut self) {
+        self.coverage = Some(Box::new(Coverage { since_ms: self.now_ms, ..Coverage::default() }));
+        self.plan_visits();
+    }
+
+    /// Ends every conversation. The chain's answer may still come.
+    pub(crate) fn fall_silent(&mut self) {
+        if self.coverage.is_some() {
+            self.hang_up();
+            self.forget_towers();
+            self.end_calls();
+        }
     }
 
     pub(crate) fn covered(&mut self) -> &mut Coverage {

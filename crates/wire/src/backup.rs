@@ -4,10 +4,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::crypto::Secret;
 use crate::forwarding::Forwarding;
 use crate::payment::{Face, Letter};
 use crate::tower::Ticket;
-use crate::{Amount, PaymentHash, Preimage, StateNumber};
+use crate::{Amount, PaymentHash, StateNumber};
 
 /// The channel's index and state, and then a sealed id and the longest memo.
 pub const MAX_LABEL_BYTES: usize =
@@ -16,13 +17,20 @@ pub const MAX_LABEL_BYTES: usize =
 pub const MAX_RECEIPTS: usize = 4;
 pub const MAX_BACKUP_BYTES: usize = 4 << 20;
 
-/// With the seed, it gives a phone's keys in one channel.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeySalt {
-    /// Counts the wallet's channels. It alone gives the key that a close pays.
-    pub index: u32,
-    /// Keeps revocation secrets fresh even if an old copy of the wallet repeats an index.
-    pub nonce: [u8; 16],
+/// Orders the restores of one wallet's words. A relay closes the channels of earlier ones, and shows
+/// this to their phones (R8).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Generation {
+    pub number: u64,
+    /// Only the words can make or check it.
+    pub mac: [u8; 16],
+}
+
+impl Generation {
+    pub fn new(seed: &Secret, number: u64) -> Self {
+        let secret = seed.derive("generation", &[&number.to_le_bytes()]);
+        Self { number, mac: *secret.0.first_chunk().expect("a secret is longer") }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,26 +43,25 @@ pub struct Backup {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChannelBackup {
-    pub salt: KeySalt,
+    /// Counts the wallet's channels. With the seed, it gives the key that a close pays.
+    pub index: u32,
     pub ticket: Ticket,
     /// The phone's side of the channel, with its own signatures as proof.
     #[serde(with = "serde_bytes")]
     pub mirror: Vec<u8>,
-    pub is_closing: bool,
     /// The payments whose holds stand in it, or whose outcome the phone has not shown.
     pub sent: Vec<SentBackup>,
-    /// The payments that the phone has revealed, and whose verdict it has not stored.
-    /// The preimage is the proof for one whose claim lock is gone.
-    pub claimed: Vec<(Letter, Option<Preimage>)>,
+    /// The payments in its claim locks, or whose verdict the phone has not stored.
+    pub claimed: Vec<Letter>,
     /// For the payments of both kinds.
     pub receipts: Vec<(PaymentHash, Receipt)>,
 }
 
-/// A phone's note to itself that it has signed a hold back, or refused a claim. A relay could say
+/// A phone's note to itself that it has signed a hold back, or revealed a claim. A relay could say
 /// either falsely, so a restored wallet believes only this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
-    /// The first state without the hold, or the state with the claim.
+    /// The first state that has the money in the phone's balance.
     pub state: StateNumber,
     /// Only the phone can check it, and a forger gets a few tries in each restore.
     pub mac: [u8; 8],
@@ -66,4 +73,5 @@ pub struct SentBackup {
     pub fee: Amount,
     #[serde(with = "serde_bytes")]
     pub label: Vec<u8>,
+    pub is_saved: bool,
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::backup::{KeySalt, Receipt};
+use crate::backup::{Generation, Receipt};
 use crate::channel::{Open, Presigned, Step};
 use crate::crypto::{DhPublic, Signature, VerifyKey};
 use crate::directory::SignedDirectory;
@@ -30,6 +30,8 @@ pub struct Hello {
     pub directory: u32,
     /// Where queued payments' payees would be listed, had they moved.
     pub lookups: Vec<Bucket>,
+    /// `None` for a wallet that has never been restored.
+    pub generation: Option<Generation>,
     /// The phone has only its seed, and wants a backup in place of a greeting.
     pub restore: bool,
 }
@@ -81,7 +83,8 @@ pub enum ToRelay {
     Request {
         request: Box<Open>,
         uploader: DhPublic,
-        salt: KeySalt,
+        /// For the phone's backup.
+        index: u32,
     },
     Open(Box<Open>),
     /// Asks for an `Invitation`.
@@ -116,13 +119,13 @@ pub enum ToRelay {
     Repay(PaymentHash),
     /// The phone has covered its spliced channel, and the session goes on in this one.
     Switch(Tag),
-    /// For the phone's backup. It comes before the signature or the refusal that it stands for.
+    /// For the phone's backup. It comes before the signature that it stands for.
     Receipt(PaymentHash, Receipt),
     /// For a payment whose money is back, and whose outcome has not been told.
     AskOutcome(PaymentHash),
-    /// From a restored wallet that has found more than one channel of its own.
-    CloseSpare(Tag),
-    /// The phone is publishing its state, so no other copy of its wallet may revoke that.
+    /// The MACs of a `Receipt` for each payment in this state's claim locks, in their order.
+    ClaimReceipts(StateNumber, Vec<[u8; 8]>),
+    /// The phone is publishing its state.
     Closing,
 }
 
@@ -150,8 +153,8 @@ pub enum ToPhone {
     MoveStored,
     OpenRefused(String),
     Step(Box<Step>),
-    /// The last secret that the phone revealed, for one that seems behind or names no channel. It proves to a wallet
-    /// with old storage that it must not publish (R8).
+    /// The last secret that the phone revealed, for one that seems behind. It proves to a wallet with
+    /// old storage that it must not publish (R8).
     LastRevoked(StateNumber, RevocationSecret),
     /// The holds of this state are irrevocable and replicated.
     Saved(StateNumber),
@@ -176,8 +179,8 @@ pub enum ToPhone {
     Revealed(Preimage),
     /// Another copy of the wallet has shown the outcome, and the relay has dropped it.
     Forgotten(PaymentHash),
-    /// The same phone has connected again. One that hears this is not the only copy of its wallet.
-    Displaced,
+    /// In place of a greeting: the phone's words have been restored since.
+    Superseded(Generation),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

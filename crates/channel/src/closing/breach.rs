@@ -24,6 +24,7 @@ impl Resolver<'_> {
         let mut open = Vec::new();
         let fate = self.punish_revocable(vault, height, &mut open);
         self.set_every_fate(fate);
+        let mut fates = vec![fate];
         for claim in (0..outline.claim_count()).filter_map(|at| outline.claim_penalty(at, secret)) {
             let Some(spend) = self.spend(claim.outpoint) else {
                 open.push((claim, height));
@@ -32,7 +33,7 @@ impl Resolver<'_> {
             // Its second stage is the publisher's only way to spend a claim lock.
             match outline.second_stage_penalty(&spend.tx, secret) {
                 Some(staged) => {
-                    self.punish_revocable(staged, spend.height, &mut open);
+                    fates.push(self.punish_revocable(staged, spend.height, &mut open));
                 }
                 None if secrets_shown(&spend.tx, claim.outpoint) == [secret.0] => {
                     self.penalized(outline.publisher, claim.value);
@@ -41,6 +42,9 @@ impl Resolver<'_> {
                 None => self.penalized(outline.publisher, claim.value.saturating_sub(BUDGET)),
             }
         }
+        let stolen = fates.into_iter().find(|fate| matches!(fate, Fate::Stolen { .. }));
+        let taken = Fate::Penalized { height: self.out.last_spend.unwrap_or(height) };
+        self.out.penalty = stolen.or(Some(if open.is_empty() { taken } else { Fate::Open }));
         let wait = self.scripts.penalty_wait();
         let open = open.iter().map(|(take, confirmed)| (take, wait.window(*confirmed))).collect();
         for (takes, window) in together_or_apart(open, self.chain.tip) {

@@ -74,6 +74,9 @@ pub struct Resolution {
     pub chain_fees: Amount,
     /// The value of the outputs that this side took by penalty, before fees.
     pub penalty_taken: Amount,
+    /// Of the other side's revoked commitment: `Penalized` once this side has all that it could take,
+    /// `Stolen` if some got away, and otherwise `Open`.
+    pub penalty: Option<Fate>,
     /// The value of those that the other side took by penalty.
     pub penalty_suffered: Amount,
     /// The height of the last watched spend. Only a reorg to below it can change the outcome.

@@ -179,7 +179,7 @@ impl Line {
             Event::Moved { from, to } => Self::Moved { from, to },
             Event::Restored { found } => Self::Restored { found },
             Event::OpenRefused(reason) => Self::Refused { reason },
-            Event::TowerAck { .. } | Event::Spliced { .. } => return None,
+            Event::TowerAck { .. } | Event::Spliced { .. } | Event::HandedOver => return None,
         })
     }
 

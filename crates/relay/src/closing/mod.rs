@@ -114,11 +114,6 @@ impl Relay {
         self.begin_close(tag, Close { friendly, ..Close::default() });
     }
 
-    /// For a restored wallet. The relay gets the same from either transaction.
-    pub(crate) fn redirect_farewell(&mut self, tag: Tag, payout: VerifyKey) {
-        self.edit_close(tag).friendly.iter_mut().for_each(|it| it.guest_payout = payout);
-    }
-
     pub(crate) fn agreed_payout(&self, tag: &Tag) -> Option<VerifyKey> {
         let close = self.close(tag).filter(|close| !close.publish && close.collected.is_empty())?;
         Some(close.friendly.as_ref()?.guest_payout)
@@ -151,7 +146,7 @@ impl Relay {
         (close.publish, close.replaces) = (may_publish, None);
     }
 
-    /// The phone has resolved to publish. If it never does, a restored one asks the relay to.
+    /// The phone has resolved to publish. If it never does, a restore has the relay do so.
     pub(crate) fn await_close(&mut self, tag: Tag) {
         if self.open_channel(&tag).is_some() {
             self.edit_close(tag);
@@ -163,12 +158,6 @@ impl Relay {
         let Some(id) = self.phone_of(&old) else { return false };
         self.attempts_of(id).any(|(_, it)| it.replaces == Some(old) && it.is_in_a_block())
             || self.has_closed_splice(id, old)
-    }
-
-    pub(crate) fn was_spliced_in_closing(&self, tag: &Tag) -> bool {
-        let ending =
-            self.close(tag).filter(|it| it.friendly.is_none()).and_then(|it| it.spends.first());
-        ending.is_some_and(|spend| !is_commitment(&spend.tx))
     }
 
     pub(crate) fn is_published(&self, tag: &Tag) -> bool {

@@ -99,6 +99,11 @@ impl Payment {
         matches!(self.status, Status::Proposed)
     }
 
+    pub fn was_saved(&self) -> bool {
+        !self.is_proposed()
+            && !self.outcome().is_some_and(|it| matches!(it.ending, Ending::NeverSaved(_)))
+    }
+
     pub fn is_held(&self) -> bool {
         matches!(self.status, Status::Held)
     }

@@ -42,7 +42,7 @@ impl World {
             let mut others =
                 sides.iter().filter(|it| is_other(it.0)).map(|it| &it.1.channel).chain(wallets);
             findings.unless(
-                self.has_lost_a_store(*party) || others.all(|it| it.their_secret(state).is_none()),
+                others.all(|it| it.their_secret(state).is_none()),
                 "revoked state",
                 describe,
             );
@@ -52,6 +52,7 @@ impl World {
                 (Party::Phone(_), _, Some((_, channel))) => self.phone_had_cause(channel, close),
                 (_, Some((relay, stored)), Some((phone, _))) => {
                     self.env.directory.status(RelayId(*relay)) == RelayStatus::Retired
+                        || self.env.wiretap.was_restored(phone, tag, close.at_ms)
                         || self.was_spare(phone, &stored.channel, *height)
                         || self.payee_vanished(phone, &stored.channel, close)
                 }
@@ -98,8 +99,7 @@ impl World {
                 && history.closing_claims.get(&tag).is_some_and(|it| it.iter().any(is_short)))
     }
 
-    /// Copies of the wallet had two channels at once, and the relay has both or was asked to close
-    /// this one. Or it was asked to finish a close that the lost phone began.
+    /// Two phones with the same words each had a channel at this relay.
     fn was_spare(&self, phone: usize, channel: &Channel, height: Height) -> bool {
         let (tag, opened) = (channel.terms().tag(), self.funded_at(channel));
         let overlaps = |other: &Channel| {
@@ -107,20 +107,13 @@ impl World {
                 && self.funded_at(other) <= Some(height)
                 && self.spend(other.terms().funding).is_none_or(|spend| Some(spend.height) > opened)
         };
-        let mut closes = self.env.history.commitments.iter().filter(|it| it.height <= height);
-        let was_closed = closes
-            .any(|it| it.party.relay().is_none() && records::funding_tag(&it.what) == Some(tag))
-            || self.env.wiretap.announced.contains(&tag)
-            || self.env.history.thefts.contains_key(&tag);
         let hosted = self.env.relay_stores.iter().flat_map(|store| store.channels());
         let id = self.env.shape.seed_of(Party::Phone(phone)).link_key().public();
         let mut own = hosted.filter(|it| it.is_with(id) && self.funded_at(&it.channel).is_some());
-        let is_asked = self.env.wiretap.spares.contains(&tag);
         let relay_of = |channel: &Channel| self.env.hosted(channel.terms().tag()).map(|it| it.0);
-        let is_seen = |other: &Channel| is_asked || relay_of(other) == relay_of(channel);
+        let is_seen = |other: &Channel| relay_of(other) == relay_of(channel);
         self.has_lost_a_store(Party::Phone(phone))
-            && ((is_asked && was_closed)
-                || own.any(|it| overlaps(&it.channel) && is_seen(&it.channel)))
+            && own.any(|it| overlaps(&it.channel) && is_seen(&it.channel))
     }
 
     fn payee_vanished(&self, phone: usize, channel: &Channel, close: &Noted<Transaction>) -> bool {

@@ -182,11 +182,14 @@ impl World {
             (trail.count(IncomingStage::Received), usize::from(trail.is_delivered()));
         // A deep reorg can undo a claim that the payee took for final. Its relay then pays.
         let agrees = received == delivered || (self.env.history.chain_is_harsh && received == 1);
+        // R18: after a penalty or a restore, only the relay's word says that a claim came to nothing.
+        let is_robbed = |&(victim, _): &(usize, Side)| victim == trail.order.to;
+        let is_unprovable = trail.forgetful[1] || self.env.history.thefts.values().any(is_robbed);
         agrees
             && trail.got.iter().all(is_exact)
-            && trail.count(IncomingStage::Elsewhere) == 0
-// A lost phone may have revealed to nobody, and then no copy has more to hear.
-&& (trail.count(IncomingStage::Pending) == 0 || trail.forgetful[1])
+            && (trail.count(IncomingStage::Elsewhere) == 0 || is_unprovable)
+            // A lost phone may have revealed to nobody, and then no copy has more to hear.
+            && (trail.count(IncomingStage::Pending) == 0 || trail.forgetful[1])
             && !trail.is_contradicted
             && trail.sent.is_none_or(|it| !is_open(it) || (trail.forgetful[0] && it.stage == OutgoingStage::Queued))
     }

@@ -1,6 +1,6 @@
 //! The rules that show on the wire, checked as each frame leaves against what is durable then.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bitcoin::Transaction;
 use tallyfern_channel::{Channel, records};
@@ -28,12 +28,24 @@ pub(crate) struct Wiretap {
     /// The channel that each of the relays' connections with phones is about.
     named: BTreeMap<ConnectionId, Tag>,
     pub(super) envelopes: Envelopes,
-    /// The channels that a wallet has asked its relay to close.
-    pub(super) spares: BTreeSet<Tag>,
-    /// Those that a wallet has said it will publish.
-    pub(super) announced: BTreeSet<Tag>,
+    /// The generation in the hello of each of those connections.
+    greeted_as: BTreeMap<ConnectionId, u64>,
+    /// The generation of the wallet that opened each channel.
+    opened_by: BTreeMap<Tag, u64>,
+    /// When a relay first heard of each restore of a phone's words.
+    restores: BTreeMap<(Party, u64), u64>,
     /// The rare paths that the run has been seen to take.
     pub rarities: Vec<&'static str>,
+}
+
+impl Wiretap {
+    /// Whether a later wallet than the one that opened this channel had shown itself by then.
+    pub(super) fn was_restored(&self, phone: usize, tag: Tag, by_ms: u64) -> bool {
+        let (phone, opener) = (Party::Phone(phone), self.opened_by.get(&tag).copied().unwrap_or(0));
+        self.restores
+            .range((phone, opener + 1)..=(phone, u64::MAX))
+            .any(|(_, &at_ms)| at_ms <= by_ms)
+    }
 }
 
 impl Env {
@@ -79,8 +91,13 @@ impl Env {
         }
     }
 
-    pub(crate) fn note_hello(&mut self, connection: ConnectionId, hello: &[u8]) {
-        let named = codec::decode(hello).ok().and_then(|hello: Hello| hello.channel);
+    pub(crate) fn note_hello(&mut self, from: Party, connection: ConnectionId, hello: &[u8]) {
+        let Ok(Hello { channel: named, generation, .. }) = codec::decode(hello) else { return };
+        if let Some(number) = generation.map(|it| it.number) {
+            let (now_ms, phone) = (self.now_ms(), self.shape.owner(from));
+            self.wiretap.greeted_as.insert(connection, number);
+            self.wiretap.restores.entry((phone, number)).or_insert(now_ms);
+        }
         self.wiretap.named.extend(named.map(|(tag, _)| (connection, tag)));
     }
 
@@ -130,11 +147,6 @@ impl Env {
             }
             ToRelay::Offer(offer) => {
                 self.history.routes.insert(offer.face.hash, [relay, offer.payee_relay.0]);
-            }
-            ToRelay::CloseSpare(tag) => drop(self.wiretap.spares.insert(tag)),
-            ToRelay::Closing => {
-                let tag = self.stored_channel(phone).map(|it| it.terms().tag());
-                self.wiretap.announced.extend(tag);
             }
             ToRelay::Release(release) => {
                 self.note_claim_at(relay, &release.hash);
@@ -199,10 +211,12 @@ impl Env {
         if let ToPhone::Outcome(Outcome { ending, .. }) = message {
             self.check_ending(me, ending.hash(), matches!(ending, Ending::Delivered(_)));
         }
-        if let ToPhone::Ticket(ticket) = &message
-            && self.stored_channel(phone).is_none()
-        {
-            self.wiretap.named.insert(connection, ticket.tag);
+        if let ToPhone::Ticket(ticket) = &message {
+            let generation = self.wiretap.greeted_as.get(&connection);
+            self.wiretap.opened_by.insert(ticket.tag, generation.copied().unwrap_or(0));
+            if self.stored_channel(phone).is_none() {
+                self.wiretap.named.insert(connection, ticket.tag);
+            }
         }
         let Some(&tag) = self.wiretap.named.get(&connection) else { return };
         match message {
@@ -313,40 +327,16 @@ impl Env {
         self.require(Party::Phone(phone), is_safe, "R5", "it shows a refund that is not safe");
     }
 
-    pub(crate) fn note_race(&mut self, channel: &Channel) {
-        let key @ (tag, state) = (channel.terms().tag(), channel.publishable().state.number);
-        if !self.wiretap.envelopes.has_quorum(tag, state, false) {
-            self.history.races.insert(key, self.now_ms());
-        }
-    }
-
     /// R7 and R8: a commitment goes out only once it is the newest that its publisher has stored.
     pub(crate) fn check_broadcast(&mut self, by: Party, package: &[Transaction]) {
         for (tag, state) in
             package.iter().filter_map(|tx| records::funding_tag(tx).zip(records::state_number(tx)))
         {
             let stored = match by {
-                // Its store may have been swapped since. Towers must have shown an old copy up.
-                Party::Phone(phone) if self.history.lost_payments.contains_key(&phone) => {
-                    let first =
-                        self.history.commitments.iter().rfind(|it| {
-                            records::funding_tag(&it.what) == Some(tag) && it.party == by
-                        });
-                    // A twin can revoke it between the towers' word and the broadcast.
-                    let raced = self
-                        .history
-                        .races
-                        .get(&(tag, state))
-                        .is_some_and(|&at_ms| self.now_ms() <= at_ms + self.shape.block_ms);
-                    let is_known = !raced
-                        && first.is_some_and(|it| it.at_ms == self.now_ms())
-                        && self.wiretap.envelopes.has_quorum(tag, state, false);
-                    self.require(
-                        by,
-                        !is_known,
-                        "R8",
-                        "it publishes a state that towers know to be revoked",
-                    );
+                // Its store may have been swapped since. The check for revoked states covers it.
+                Party::Phone(phone)
+                    if self.history.lost_payments.contains_key(&(phone % self.shape.phones)) =>
+                {
                     continue;
                 }
                 Party::Phone(phone) => self.stored_wallet(phone).and_then(|wallet| {

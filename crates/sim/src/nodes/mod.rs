@@ -6,6 +6,7 @@ mod thief;
 mod tower;
 
 pub use phone::Phone;
+pub(crate) use phone::setup as phone_setup;
 pub(crate) use replica::{ReplicaNode, relay_settings};
 pub(crate) use thief::pursue;
 pub(crate) use tower::TowerNode;

@@ -6,7 +6,7 @@ use rand::Rng;
 use tallyfern_channel::Channel;
 use tallyfern_lab::thief::Loot;
 use tallyfern_net::Event as LinkEvent;
-use tallyfern_wallet::{self as wallet, ChainAnswer, Event, LinkId, Output, Setup, Wallet};
+use tallyfern_wallet::{self as wallet, ChainAnswer, Event, LinkId, Mark, Output, Setup, Wallet};
 use tallyfern_wire::channel::{Side, Sides};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::{ConnectionId, RelayId};
@@ -21,6 +21,8 @@ pub struct Phone {
     /// Differs from `number` for a twin.
     owner: usize,
     pub wallet: Wallet,
+    /// It stays with the handset, whatever file is put there.
+    pub keystore: Option<Mark>,
     /// What a thief could publish, with the relay's keys or the phone's.
     pub loot: Option<Sides<Loot>>,
     is_online: bool,
@@ -40,6 +42,7 @@ impl Phone {
             number,
             owner: number % env.shape.phones,
             wallet,
+            keystore: None,
             loot: None,
             is_online: false,
             woke_ms: 0,
@@ -92,7 +95,7 @@ impl Phone {
         self.woke_ms = env.now_ms();
         self.lose_radio(env, false);
         let setup = setup(env, self.number);
-        self.wallet = env.phone_stores[self.number].restore(setup);
+        self.wallet = env.phone_stores[self.number].restore(setup, self.keystore);
         if self.is_online {
             self.take(env, wallet::Input::Online);
         } else {
@@ -149,6 +152,7 @@ impl Phone {
             if env.crashes_here(me) {
                 return self.restart(env);
             }
+            self.keystore = turn.mark.or(self.keystore);
         }
         turn.events.into_iter().for_each(|event| self.show(env, event));
         for output in turn.outputs {
@@ -195,19 +199,11 @@ impl Phone {
         if let (Event::TowerAck { state, .. }, Some(loot)) = (&event, &mut self.loot) {
             loot[Side::Host].acknowledge(*state);
         }
-        if let (Event::Closing, Some(channel)) = (&event, self.wallet.channel())
-            && env.history.twins.contains(&self.owner)
-        {
-            env.note_race(channel);
-        }
         if let Event::Refunded { id, .. } = event {
             env.check_refund(self.owner, id);
         }
         env.trace(self.me(), format_args!("shows {event:?}"));
-        // An old copy has reason to complain of what the newest one has agreed to.
-        if !(matches!(event, Event::Trouble(_)) && env.history.old_copies.contains(&self.owner)) {
-            env.history.events.push(env.noted(self.me(), event));
-        }
+        env.history.events.push(env.noted(self.me(), event));
     }
 
     fn perform(&mut self, env: &mut Env, output: Output) {
@@ -240,7 +236,7 @@ impl Phone {
     }
 }
 
-fn setup(env: &mut Env, number: usize) -> Setup {
+pub(crate) fn setup(env: &mut Env, number: usize) -> Setup {
     let (directory, seed) =
         (env.phone_stores[number].directory.clone(), env.shape.seed_of(Party::Phone(number)));
     Setup { directory, seed, entropy: Secret(env.rng.random()) }

@@ -151,9 +151,6 @@ impl Run {
         let seen = self.world.rarities().iter().copied();
         let all: Vec<_> = events.chain(logs).chain(stalls).chain(seen).collect();
         all.into_iter().for_each(|what| self.count(what));
-        let forfeits =
-            (0..self.mix.shape.phones).filter(|&it| self.world.has_forfeited(it)).count();
-        self.counts.insert("channels that one copy revoked and another published", forfeits as u64);
         self.counts.insert("virtual seconds", self.world.now_ms() / 1000);
         self.counts.insert("harsh runs", self.mix.is_harsh().into());
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyfern_wallet::FundsError;
+use tallyfern_wallet::{FundsError, HandoverError, Mark, Wallet};
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::directory::RelayStatus;
@@ -53,14 +53,80 @@ impl World {
         self.swap_store(phone, copy)
     }
 
-    /// Puts `store` on a second handset, and gives the number by which that is woken, pays and closes.
-    pub fn start_twin(&mut self, phone: usize, store: PhoneStore) -> usize {
+    /// The user says `restore` to the file that is on the handset.
+    pub fn take_over(&mut self, phone: usize) {
+        self.env.trace(Party::Phone(phone), format_args!("is told to restore its file"));
+        self.env.history.lost_payments.entry(phone % self.env.shape.phones).or_default();
+        self.with_wallet(phone, Wallet::take_over);
+        if !self.env.history.twins.contains(&phone) {
+            self.env.history.old_copies.remove(&phone);
+        }
+    }
+
+    /// All that is on the handset, its keystore included.
+    pub fn image(&self, phone: usize) -> (PhoneStore, Option<Mark>) {
+        (self.env.phone_stores[phone].clone(), self.phones[phone].keystore)
+    }
+
+    pub fn run_image(&mut self, phone: usize, (store, mark): (PhoneStore, Option<Mark>)) {
+        self.phones[phone].keystore = mark;
+        self.run_copy(phone, store);
+    }
+
+    /// Sets a second handset up to be handed the wallet, and tells the phone so. Gives its number.
+    pub fn begin_handover(&mut self, phone: usize) -> Result<usize, HandoverError> {
+        let heir = self.add_handset(phone);
+        self.env.trace(Party::Phone(phone), format_args!("is told to hand over to phone-{heir}"));
+        self.env.phone_stores[heir] =
+            PhoneStore::new(self.env.phone_stores[phone].directory.clone());
+        let setup = crate::nodes::phone_setup(&mut self.env, heir);
+        let waiting = Wallet::await_handover(setup);
+        self.with_wallet(heir, |wallet| *wallet = waiting);
+        // A crash may have come before anything was stored.
+        let code = self.wallet(heir).heir().ok_or(HandoverError::NotAwaiting)?;
+        self.with_wallet(phone, |wallet| wallet.hand_over(code))?;
+        Ok(heir)
+    }
+
+    /// Carries the estate across if it is ready, and tells whether the heir has taken it. The
+    /// handsets then swap numbers, so that `phone` is the one in use.
+    pub fn finish_handover(&mut self, phone: usize) -> bool {
+        let heir = self.env.shape.twin_of(phone);
+        let Some(estate) = self.with_wallet(phone, |wallet| wallet.estate(Vec::new())) else {
+            return false;
+        };
+        self.env.phone_stores[heir].directory = self.env.phone_stores[phone].directory.clone();
+        self.restart_phone(heir);
+        if self.with_wallet(heir, |wallet| wallet.inherit(&estate)).is_err()
+            || self.wallet(heir).read_only().is_some()
+        {
+            return false;
+        }
+        // An app carries the finished payments across beside the estate.
+        let past = std::mem::take(&mut self.env.phone_stores[phone].payments);
+        let past = past.into_iter().filter(|(_, payment)| !payment.is_open());
+        self.env.phone_stores[heir].payments.extend(past);
+        self.env.phone_stores.swap(phone, heir);
+        let marks = [heir, phone].map(|it| self.phones[it].keystore);
+        [self.phones[phone].keystore, self.phones[heir].keystore] = marks;
+        [phone, heir].into_iter().for_each(|it| self.restart_phone(it));
+        true
+    }
+
+    fn add_handset(&mut self, phone: usize) -> usize {
         let twin = self.env.shape.twin_of(phone);
-        self.env.trace(Party::Phone(phone), format_args!("gets a twin, phone-{twin}"));
         while self.phones.len() <= twin {
             self.env.phone_stores.push(PhoneStore::new(self.env.directory.clone()));
             self.phones.push(Phone::new(&mut self.env, self.phones.len()));
         }
+        self.phones[twin].keystore = None;
+        twin
+    }
+
+    /// Puts `store` on a second handset, and gives the number by which that is woken, pays and closes.
+    pub fn start_twin(&mut self, phone: usize, store: PhoneStore) -> usize {
+        let twin = self.add_handset(phone);
+        self.env.trace(Party::Phone(phone), format_args!("gets a twin, phone-{twin}"));
         self.env.history.old_copies.insert(phone);
         self.env.history.twins.insert(phone);
         self.swap_store(twin, store);

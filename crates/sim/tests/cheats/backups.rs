@@ -6,13 +6,12 @@ use std::rc::Rc;
 use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::{Forger, Job, Miner, say};
 use tallyfern_sim::{Action, Party, World};
-use tallyfern_wallet::{CloseError, Event};
-use tallyfern_wire::backup::{ChannelBackup, SentBackup};
-use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Lock, Open, SPLICE_FEE, Side};
+use tallyfern_wallet::{CloseError, Event, ReadOnly, Wallet};
+use tallyfern_wire::backup::{ChannelBackup, Generation, SentBackup};
+use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Open, SPLICE_FEE, Side};
 use tallyfern_wire::payment::Letter;
-use tallyfern_wire::phone::{Ending, Offer, Outcome, ToPhone, ToRelay, Verdict};
-use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{RelayId, codec};
+use tallyfern_wire::phone::{Ending, Hello, Offer, Outcome, ToPhone, ToRelay, Verdict};
+use tallyfern_wire::{RefundToken, codec};
 
 use crate::scene::*;
 
@@ -36,23 +35,16 @@ fn has_signed(heard: &Heard) -> bool {
     heard.borrow().iter().any(|it| matches!(it, ToRelay::Open(_) | ToRelay::Step(_)))
 }
 
-/// The relay never invites the phone to its splice, so it stays in the restored channel.
-fn stall(world: &mut World, phone: usize) {
-    world.rewrite((RELAY, Party::Phone(phone)), |all| {
-        all.retain(|it| !matches!(it, ToPhone::Invitation))
+/// The relay takes no notice of a restore, so the channel stays open.
+pub fn keep_open(world: &mut World) {
+    world.distrust(RELAY);
+    world.tap(|frame, _| {
+        let hello = codec::decode::<Hello>(&frame.bytes).ok().filter(|_| frame.is_hello);
+        if let Some(hello) = hello.filter(|_| frame.to == RELAY) {
+            frame.bytes = codec::encode(&Hello { generation: None, ..hello });
+        }
+        Action::Pass
     });
-}
-
-/// The relay presses the phone to splice the state that it has restored.
-fn invite(world: &mut World, phone: usize) {
-    for _ in 0..4 {
-        world.run_for(500);
-        say(&mut world.env, RELAY, Party::Phone(phone), &ToPhone::Invitation);
-    }
-}
-
-fn has_asked_to_splice(heard: &Heard) -> bool {
-    heard.borrow().iter().any(|it| matches!(it, ToRelay::Request { .. }))
 }
 
 /// The payee has been paid. Gives the relay's side of its channel from before.
@@ -66,52 +58,62 @@ fn paid(world: &mut World) -> Channel {
     old
 }
 
-/// Nothing was signed or published, so a true backup still gives the payee all its money.
+fn has_reopened(world: &World, phone: usize) -> bool {
+    world.wallet(phone).channel().is_some()
+}
+
+/// Nothing was signed or published, so an honest relay still gives the payee all its money.
 #[track_caller]
 fn assert_recoverable(world: &mut World) {
-    assert_eq!(
-        world.close(PAYEE).err().map(|it| it == CloseError::Stale || it == CloseError::NoChannel),
-        Some(true)
-    );
+    assert!(world.close(PAYEE).is_err());
     assert!(world.env.history.commitments.is_empty());
     world.heal();
     world.remove_taps();
     restore(world, PAYEE, |_| {});
-    wait(world, |world| world.wallet(PAYEE).is_synced());
+    wait(world, |world| has_reopened(world, PAYEE));
     assert_eq!(world.wallet(PAYEE).balance().spendable, START + AMOUNT);
 }
 
 #[test]
-fn towers_show_up_an_old_backup() {
+fn an_old_backup_costs_nothing_when_the_latest_state_is_published() {
     let mut world = world();
     let old = paid(&mut world);
-    let heard = restore(&mut world, PAYEE, move |backup| backup.mirror = old.mirror());
-    invite(&mut world, PAYEE);
-    assert!(shows(
-        &world,
-        PAYEE,
-        |it| matches!(it, Event::Trouble(text) if text.contains("out of date"))
-    ));
-    assert!(!has_signed(&heard) && !has_asked_to_splice(&heard));
+    restore(&mut world, PAYEE, move |backup| backup.mirror = old.mirror());
+    wait(&mut world, |world| has_reopened(world, PAYEE));
+    assert_eq!(world.wallet(PAYEE).balance().spendable, START + AMOUNT);
+}
+
+#[test]
+fn a_relay_cannot_roll_a_restored_wallet_back_even_with_every_tower_silent() {
+    let mut world = world();
+    let old = paid(&mut world);
+    world.partition(&[&[Party::Phone(PAYEE)], &TOWERS]);
+    keep_open(&mut world);
+    let mirror = old.mirror();
+    let heard = restore(&mut world, PAYEE, move |backup| backup.mirror.clone_from(&mirror));
+    world.run_for(3000);
+    assert_eq!(world.wallet(PAYEE).balance().stuck, START);
+    assert_eq!(world.with_wallet(PAYEE, Wallet::close_unchecked), Err(CloseError::NoChannel));
+    assert!(world.with_wallet(PAYEE, |it| it.withdraw(1000, outside_key("bank"))).is_err());
+    say_farewell(&mut world, PAYEE, &old, [old.terms().keys.guest; 2]);
+    assert!(say(&mut world.env, RELAY, Party::Phone(PAYEE), &ToPhone::Invitation));
+    pass_blocks(&mut world, 4);
+    assert!(!is_spent(&world, &old) && !has_signed(&heard));
     assert_recoverable(&mut world);
 }
 
 #[test]
-fn a_restored_wallet_signs_nothing_before_its_towers_answer_whatever_its_user_asks() {
-    for leaves in [false, true] {
-        let mut world = world();
-        let old = paid(&mut world);
-        world.partition(&[&[Party::Phone(PAYEE)], &TOWERS]);
-        let heard = restore(&mut world, PAYEE, move |backup| backup.mirror = old.mirror());
-        wait(&mut world, |world| world.wallet(PAYEE).channel().is_some());
-        let bank = outside_key("bank");
-        let asked = world
-            .with_wallet(PAYEE, |it| if leaves { it.leave(bank) } else { it.withdraw(1000, bank) });
-        asked.unwrap();
-        invite(&mut world, PAYEE);
-        assert!(!has_signed(&heard) && !has_asked_to_splice(&heard), "{leaves}");
-        assert_recoverable(&mut world);
-    }
+fn a_relay_that_answers_a_restore_with_an_old_state_on_chain_is_punished_by_towers() {
+    let mut world = world();
+    let old = paid(&mut world);
+    keep_open(&mut world);
+    let mirror = old.mirror();
+    restore(&mut world, PAYEE, move |backup| backup.mirror.clone_from(&mirror));
+    world.run_for(3000);
+    world.turn_thief(ACCOMPLICE, vec![Job::new(&old)], Miner::Bribed);
+    pass_blocks(&mut world, 8);
+    assert_avenged(&world, &old, Side::Guest, "restored");
+    assert!(worth(&world, PAYEE) > 2 * START - 30_000);
 }
 
 #[test]
@@ -126,100 +128,48 @@ fn an_altered_backup_is_refused() {
     };
     let payers = world.hosted_channel(PAYER).mirror();
     type Twist = Box<dyn FnMut(&mut ChannelBackup)>;
-    let twists: [Twist; 5] = [
+    let twists: [Twist; 4] = [
         Box::new(shave),
         Box::new(move |backup| backup.mirror.clone_from(&payers)),
-        Box::new(|backup| backup.salt.index += 1),
-        Box::new(|backup| backup.salt.nonce[0] ^= 1),
+        Box::new(|backup| backup.index += 1),
         Box::new(|backup| backup.ticket.tag.0[0] ^= 1),
     ];
     for twist in twists {
         world.remove_taps();
+        keep_open(&mut world);
         let heard = restore(&mut world, PAYEE, twist);
         world.run_for(2000);
-        assert!(world.wallet(PAYEE).channel().is_none() && !has_signed(&heard));
+        assert!(world.wallet(PAYEE).close_report().is_none() && !has_signed(&heard));
     }
     assert_recoverable(&mut world);
 }
 
 #[test]
-fn the_salt_of_a_refused_request_does_not_hide_a_channels_records() {
-    let mut world = World::without_channels(shape(1));
-    let phone = Party::Phone(PAYEE);
-    let asked = overhear(&mut world, (phone, RELAY));
-    let mut is_first = true;
-    world.tap(move |frame, _| {
-        let asks = frame.from == phone
-            && frame.messages().iter().any(|it| matches!(it, ToRelay::Request { .. }));
-        if asks && std::mem::take(&mut is_first) { Action::Cut } else { Action::Pass }
-    });
-    [PAYER, PAYEE].into_iter().for_each(|phone| world.open(phone));
-    wait(&mut world, |world| [PAYER, PAYEE].iter().all(|&it| world.wallet(it).is_synced()));
-    [PAYER, PAYEE].into_iter().for_each(|phone| world.sleep(phone));
-    let first = asked.borrow().iter().find(|it| matches!(it, ToRelay::Request { .. })).cloned();
-    let Some(ToRelay::Request { request, uploader, salt }) = first else { unreachable!() };
-    let Open::Request { guest, .. } = *request else { unreachable!() };
-
-    // The phone's signature does not cover its own revocation hash, so the relay can swap that.
-    let old = paid(&mut world);
-    let (mut stored, used) = (codec::encode(&old), old.state().revocation_hashes.guest);
-    let at = stored.windows(32).position(|it| it == codec::encode(&used)).unwrap();
-    stored[at..at + 32].copy_from_slice(&codec::encode(&guest.revocation_hashes[0]));
-    let old: Channel = codec::decode(&stored).unwrap();
-    let identity = world.env.shape.seed_of(RELAY).identity_key();
-    let ticket = Ticket::new(RelayId(0), &identity, old.terms().tag(), uploader);
-    let heard = restore(&mut world, PAYEE, move |backup| {
-        (backup.mirror, backup.salt, backup.ticket) = (old.mirror(), salt, ticket);
-    });
-    invite(&mut world, PAYEE);
-    assert!(!has_signed(&heard) && !has_asked_to_splice(&heard));
-    assert_recoverable(&mut world);
+fn a_relay_cannot_make_up_a_restore_or_a_later_state_to_freeze_a_wallet() {
+    let mut world = world();
+    world.distrust(RELAY);
+    let heard = overhear::<ToRelay>(&mut world, (Party::Phone(PAYEE), RELAY));
+    // The relay keeps a splice from finishing, once the phone has revoked the old channel.
+    world.partition(&[&[Party::Phone(PAYEE), RELAY], &TOWERS]);
+    world.withdraw(PAYEE, 1000).unwrap();
+    world.wake(PAYEE);
+    let last_secret = || {
+        heard.borrow().iter().find_map(|message| match message {
+            ToRelay::LastSecret(secret) => Some(*secret),
+            _ => None,
+        })
+    };
+    wait(&mut world, |_| last_secret().is_some());
+    let made_up = Generation { number: u64::MAX, mac: [7; 16] };
+    for lie in [ToPhone::LastRevoked(0, last_secret().unwrap()), ToPhone::Superseded(made_up)] {
+        assert!(say(&mut world.env, RELAY, Party::Phone(PAYEE), &lie));
+        world.run_for(100);
+        assert_eq!(world.wallet(PAYEE).read_only(), None);
+    }
 }
 
-#[test]
-fn a_paid_hold_in_a_backup_is_not_paid_again_and_draws_out_no_token() {
-    let mut world = world();
-    let asked = overhear(&mut world, (Party::Phone(PAYER), RELAY));
-    paid(&mut world);
-    visit(&mut world, PAYER);
-    let offer = asked.borrow().iter().find_map(|message| match message {
-        ToRelay::Offer(offer) => Some(offer.clone()),
-        _ => None,
-    });
-    let (offer, forger) = (offer.unwrap(), forger(&mut world, PAYER));
-    let (face, hash) = (offer.face, offer.face.hash);
-    let sent = SentBackup { face, fee: offer.fee, label: offer.label };
-    stall(&mut world, PAYER);
-    // It keeps the phone from dropping the payment as one that was never offered.
-    let hold = Lock { hash, amount: COST, expiry: face.expiry, offered_by: Side::Guest };
-    let step =
-        forger.state().channel.propose(Changes { added: vec![hold], ..Changes::default() }, None);
-    let step = ToPhone::Step(step.unwrap().into());
-    world.rewrite((RELAY, Party::Phone(PAYER)), move |all| {
-        if matches!(all.last(), Some(ToPhone::Welcome(_)))
-            && !matches!(all[0], ToPhone::BackupPart(_))
-        {
-            all.insert(0, step.clone());
-        }
-    });
-    restore(&mut world, PAYER, move |backup| backup.sent.push(sent.clone()));
-    world.run_for(3000);
-    let outcome = Outcome { ending: Ending::RefundedInDoubt(hash), decided: 1 };
-    say(&mut world.env, RELAY, Party::Phone(PAYER), &ToPhone::Outcome(outcome));
-    world.run_for(1000);
-    assert!(!forger.state().heard.iter().any(|it| matches!(it, ToRelay::RefundToken(..))));
-    assert!(forger.state().channel.publishable().state.locks.is_empty(), "it pays twice");
-    assert_eq!(world.wallet(PAYER).balance().spendable, START - COST);
-}
-
-#[test]
-fn a_delivered_payment_is_not_restored_as_a_refund_with_another_payments_receipt() {
-    let mut world = world();
-    let asked = overhear(&mut world, (Party::Phone(PAYER), RELAY));
-    paid(&mut world);
-    hold(&mut world, 34);
-    pass_blocks(&mut world, 6);
-    visit(&mut world, PAYER);
+/// Gives the payer's first offer, and all its receipts.
+fn offers_and_receipts(asked: &Heard) -> (SentBackup, Vec<tallyfern_wire::backup::Receipt>) {
     let (mut offers, mut receipts) = (Vec::new(), Vec::new());
     for message in asked.borrow().iter() {
         match message {
@@ -228,18 +178,34 @@ fn a_delivered_payment_is_not_restored_as_a_refund_with_another_payments_receipt
             _ => {}
         }
     }
-    let (Offer { face, fee, label, .. }, receipt) = (*offers.remove(0), receipts[0]);
-    let heard = restore(&mut world, PAYER, move |backup| {
-        backup.sent.push(SentBackup { face, fee, label: label.clone() });
-        backup.receipts.push((face.hash, receipt));
-    });
-    wait(&mut world, |world| shows(world, PAYER, is_spliced));
-    world.run_for(1000);
-    let outcome = Outcome { ending: Ending::RefundedInDoubt(face.hash), decided: 1 };
-    assert!(say(&mut world.env, RELAY, Party::Phone(PAYER), &ToPhone::Outcome(outcome)));
-    world.run_for(1000);
-    assert!(!shows(&world, PAYER, |it| matches!(it, Event::Refunded { id: 0, .. })));
-    assert!(!heard.borrow().iter().any(|it| matches!(it, ToRelay::RefundToken(..))));
+    let Offer { face, fee, label, .. } = *offers.remove(0);
+    (SentBackup { face, fee, label, is_saved: true }, receipts)
+}
+
+#[test]
+fn a_delivered_payment_is_neither_paid_again_nor_restored_as_a_refund() {
+    for has_others_receipt in [false, true] {
+        let mut world = world();
+        let asked = overhear(&mut world, (Party::Phone(PAYER), RELAY));
+        paid(&mut world);
+        hold(&mut world, 34);
+        pass_blocks(&mut world, 6);
+        visit(&mut world, PAYER);
+        let (sent, receipts) = offers_and_receipts(&asked);
+        let hash = sent.face.hash;
+        let heard = restore(&mut world, PAYER, move |backup| {
+            backup.sent.push(sent.clone());
+            backup.receipts.extend(has_others_receipt.then_some((hash, receipts[0])));
+        });
+        wait(&mut world, |world| has_reopened(world, PAYER));
+        let outcome = Outcome { ending: Ending::RefundedInDoubt(hash), decided: 1 };
+        assert!(say(&mut world.env, RELAY, Party::Phone(PAYER), &ToPhone::Outcome(outcome)));
+        world.run_for(1000);
+        assert!(!shows(&world, PAYER, |it| matches!(it, Event::Refunded { id: 0, .. })));
+        let gives = |it: &ToRelay| matches!(it, ToRelay::RefundToken(..) | ToRelay::Offer(_));
+        assert!(!heard.borrow().iter().any(gives));
+        assert_eq!(world.wallet(PAYER).balance().spendable, START - COST);
+    }
 }
 
 /// The payee has seen the letter of a held payment, and not released it.
@@ -257,18 +223,15 @@ fn with_letter() -> (World, Letter) {
 }
 
 #[test]
-fn a_letter_that_was_never_claimed_is_not_restored_as_money() {
+fn a_letter_that_was_never_claimed_is_not_restored_as_money_even_if_its_payer_colludes() {
     let (mut world, letter) = with_letter();
-    let hash = letter.face.hash;
-    restore(&mut world, PAYEE, move |backup| backup.claimed.push((letter.clone(), None)));
-    wait(&mut world, |world| shows(world, PAYEE, is_spliced));
-    world.run_for(1000);
-    assert!(say(
-        &mut world.env,
-        RELAY,
-        Party::Phone(PAYEE),
-        &ToPhone::Verdict(hash, Verdict::Delivered)
-    ));
+    let (hash, preimage) = (letter.face.hash, payment_secret(&world, PAYER, 0).preimage());
+    world.tap(|frame, _| if frame.to == Party::Phone(PAYER) { Action::Cut } else { Action::Pass });
+    restore(&mut world, PAYEE, move |backup| backup.claimed.push(letter.clone()));
+    wait(&mut world, |world| has_reopened(world, PAYEE));
+    for lie in [ToPhone::Revealed(preimage), ToPhone::Verdict(hash, Verdict::Delivered)] {
+        assert!(say(&mut world.env, RELAY, Party::Phone(PAYEE), &lie));
+    }
     world.run_for(1000);
     assert!(!shows(&world, PAYEE, is_pending) && !shows(&world, PAYEE, is_received));
     assert_eq!(world.wallet(PAYEE).balance().spendable, START);
@@ -285,16 +248,15 @@ fn a_restored_payee_reveals_nothing_under_a_claim_lock_that_the_lost_one_refused
     world.run_for(500);
     forger.propose(&mut world.env, Changes { claims: vec![shaved], ..Changes::default() });
     world.run_for(1000);
-    let (channel, claimed) = (forger.state().channel.clone(), vec![(letter, None)]);
+    let channel = forger.state().channel.clone();
     let mirror = channel.mirror();
-    stall(&mut world, PAYEE);
+    keep_open(&mut world);
     restore(&mut world, PAYEE, move |it| {
-        (it.mirror, it.claimed) = (mirror.clone(), claimed.clone())
+        (it.mirror, it.claimed) = (mirror.clone(), vec![letter.clone()])
     });
     world.run_for(4000);
     assert_eq!(forger.state().preimages, []);
     world.turn_thief(ACCOMPLICE, vec![Job::new(&channel)], Miner::Bribed);
-    say(&mut world.env, RELAY, Party::Phone(PAYEE), &ToPhone::Closing);
     pass_blocks(&mut world, 6);
     assert_eq!(on_chain(&world, &channel, Side::Guest), START, "a claim would show the preimage");
 }
@@ -309,7 +271,7 @@ fn a_claim_whose_letter_the_backup_leaves_out_cannot_be_cancelled() {
     forger.propose(&mut world.env, changes);
     world.run_for(1000);
     let mirror = forger.state().channel.mirror();
-    stall(&mut world, PAYEE);
+    keep_open(&mut world);
     restore(&mut world, PAYEE, move |it| (it.mirror, it.claimed) = (mirror.clone(), Vec::new()));
     world.run_for(3000);
     let cancel = Changes { claim_end: Some(ClaimEnd::Cancelled), ..Changes::default() };
@@ -320,6 +282,27 @@ fn a_claim_whose_letter_the_backup_leaves_out_cannot_be_cancelled() {
     abscond(&mut world, std::slice::from_ref(&channel), &[]);
     outwait(&mut world, expiry);
     assert_eq!(on_chain(&world, &channel, Side::Guest), START + AMOUNT);
+}
+
+#[test]
+fn a_restored_payee_shows_no_delivered_payment_as_lapsed_for_a_made_up_token() {
+    let mut world = world();
+    hold(&mut world, FAR);
+    world.rewrite((RELAY, Party::Phone(PAYEE)), |all| {
+        for message in all {
+            if let ToPhone::Verdict(_, verdict) = message {
+                *verdict = Verdict::Refunded(RefundToken([7; 32]));
+            }
+        }
+    });
+    visit(&mut world, PAYEE);
+    restore(&mut world, PAYEE, |_| {});
+    world.run_for(15_000);
+    assert!(!shows(&world, PAYEE, |it| matches!(it, Event::Lapsed { .. })));
+    world.remove_taps();
+    world.sleep(PAYEE);
+    visit(&mut world, PAYEE);
+    assert!(shows(&world, PAYEE, is_received), "the true verdict still counts");
 }
 
 #[test]
@@ -337,7 +320,7 @@ fn a_copy_from_the_middle_of_a_splice_never_publishes_the_new_channels_first_sta
     paid(&mut world);
 
     let newest = world.run_copy(PAYEE, copy);
-    world.close(PAYEE).unwrap();
+    assert_eq!(world.close(PAYEE), Err(CloseError::ReadOnly(ReadOnly::Copy)));
     world.wake(PAYEE);
     pass_blocks(&mut world, 8);
     assert!(world.env.history.commitments.is_empty(), "it has published a revoked state");
@@ -352,21 +335,24 @@ fn a_low_last_index_gets_no_key_used_twice() {
     lose_phone(&mut world, PAYEE);
     edit_backups(&mut world, PAYEE, |backup| backup.last_index = None);
     world.wake(PAYEE);
-    wait(&mut world, |world| shows(world, PAYEE, is_spliced));
-    assert_ne!(own_channel(&world, PAYEE).terms().keys.guest, old.terms().keys.guest);
+    wait(&mut world, |world| has_reopened(world, PAYEE));
+    assert_ne!(world.wallet(PAYEE).channel().unwrap().terms().keys.guest, old.terms().keys.guest);
     assert_eq!(worth(&world, PAYEE), START);
 }
 
 #[test]
-fn known_limit_an_old_copy_signs_a_friendly_close_of_its_own_state_if_its_relay_keeps_quiet() {
+fn an_old_copy_signs_no_friendly_close_of_its_own_state_though_its_relay_keeps_quiet() {
     let mut world = world();
     let copy = world.env.phone_stores[PAYEE].clone();
     let old = paid(&mut world);
     world.run_copy(PAYEE, copy);
     world.wake(PAYEE);
     world.run_for(500);
-    let own = old.terms().keys.guest;
-    say_farewell(&mut world, PAYEE, &old, [own; 2]);
+    assert!(world.env.connection(RELAY, Party::Phone(PAYEE)).is_none(), "it talks to nobody");
+    keep_open(&mut world);
+    world.take_over(PAYEE);
+    world.run_for(2000);
+    say_farewell(&mut world, PAYEE, &old, [old.terms().keys.guest; 2]);
     pass_blocks(&mut world, 3);
-    assert_eq!(on_chain(&world, &old, Side::Guest), START);
+    assert!(!is_spent(&world, &old));
 }

@@ -1,4 +1,4 @@
-//! A relay gives a restored phone an old state of a channel that has ended, which no tower can show up.
+//! A relay gives a restored phone an old state of a channel that has ended.
 
 use tallyfern_sim::cheats::{Job, Miner, say};
 use tallyfern_sim::{Party, World};
@@ -36,7 +36,9 @@ fn is_deceived(old: Old, is_friendly: bool) -> bool {
     visit(&mut world, PAYER);
     end_channel(&mut world, is_friendly);
     let sent = asked.take().into_iter().find_map(|message| match message {
-        ToRelay::Offer(it) => Some(SentBackup { face: it.face, fee: it.fee, label: it.label }),
+        ToRelay::Offer(it) => {
+            Some(SentBackup { face: it.face, fee: it.fee, label: it.label, is_saved: true })
+        }
         _ => None,
     });
     let (sent, shown) = (sent.unwrap(), world.events(PAYER).count());
@@ -47,7 +49,6 @@ fn is_deceived(old: Old, is_friendly: bool) -> bool {
     edit_backups(&mut world, PAYER, move |backup| {
         let given = &mut backup.channels[0];
         (given.mirror, given.sent) = (channel.mirror(), vec![sent.clone()]);
-        given.is_closing = old != Old::Offered;
     });
     world.rewrite((RELAY, PHONE), |all| all.retain(|it| !matches!(it, ToPhone::Forgotten(_))));
     world.wake(PAYER);

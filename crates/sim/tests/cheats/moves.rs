@@ -156,7 +156,7 @@ fn an_earlier_relay_cannot_pass_its_ended_channel_off_as_the_one_to_restore() {
     let balance = world.wallet(PAYER).balance().channel;
     world.remove_taps();
     lose_phone(&mut world, PAYER);
-    edit_backups(&mut world, PAYER, |backup| backup.channels[0].is_closing = false);
+    edit_backups(&mut world, PAYER, |backup| backup.last_index = Some(1000));
     world.wake(PAYER);
     wait(&mut world, |world| world.wallet(PAYER).balance().channel == balance);
 }

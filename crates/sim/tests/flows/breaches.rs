@@ -1,5 +1,5 @@
 use tallyfern_sim::{Death, Disk, Party, Shape, World};
-use tallyfern_wallet::CloseError;
+use tallyfern_wallet::{CloseError, ReadOnly, Wallet};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::envelope::{Envelope, PairKey, Record, RecordKind};
@@ -108,13 +108,18 @@ fn not_even_its_uploader_overwrites_a_record() {
 #[test]
 fn a_wallet_that_learns_that_its_store_is_old_will_not_publish() {
     let mut world = World::new(Shape::default());
-    let old_store = world.env.phone_stores[0].clone();
+    // An image of the whole disk has the mark too.
+    let image = world.image(0);
     hold(&mut world, 0, 1, LONG);
     hold(&mut world, 0, 1, LONG);
-    world.env.phone_stores[0] = old_store;
-    world.restart_phone(0);
+    world.run_image(0, image);
+    world.close(0).unwrap();
     visit(&mut world, 0);
-    assert_eq!(world.close(0), Err(CloseError::Stale));
+    let refusal = Err(CloseError::ReadOnly(ReadOnly::Outdated));
+    assert_eq!(
+        (world.close(0), world.with_wallet(0, Wallet::close_unchecked)),
+        (refusal.clone(), refusal)
+    );
     visit(&mut world, 0);
     assert_eq!(closers(&world), []);
 }

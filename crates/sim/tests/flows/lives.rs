@@ -1,5 +1,5 @@
 use tallyfern_sim::{Action, Death, Party, Shape, World};
-use tallyfern_wallet::{CloseError, Expiry};
+use tallyfern_wallet::{CloseError, Expiry, ReadOnly};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::channel::{Open, Side};
 use tallyfern_wire::directory::RelayStatus;
@@ -69,7 +69,7 @@ fn money_goes_in_and_out_with_a_payment_held_and_then_the_phone_leaves() {
 }
 
 #[test]
-fn a_phone_that_is_lost_at_any_frame_comes_back_from_its_seed_with_no_close() {
+fn a_phone_that_is_lost_at_any_frame_comes_back_from_its_seed_by_one_close() {
     for (phone, frames) in
         [0, 1].into_iter().flat_map(|it| (5..=11).map(move |frames| (it, frames)))
     {
@@ -80,7 +80,7 @@ fn a_phone_that_is_lost_at_any_frame_comes_back_from_its_seed_with_no_close() {
         stay_awake(&mut world, phone, 2000);
         world.restore_from_seed(phone);
         world.finish();
-        assert_eq!(closers(&world), [], "phone {phone}, {frames} frames");
+        assert_eq!(closers(&world), [Party::Replica(phone as u16, 0)], "{frames} frames");
     }
 }
 
@@ -113,7 +113,10 @@ fn an_old_copy_that_stopped_in_mid_claim_does_not_close_over_the_stall() {
     world.kill(Party::Replica(1, 0), Death::Crash);
     world.run_copy(1, copy);
     stay_awake(&mut world, 1, 20_000);
-    assert_eq!((world.close(1), closers(&world)), (Err(CloseError::Stale), vec![]));
+    assert_eq!(
+        (world.close(1), closers(&world)),
+        (Err(CloseError::ReadOnly(ReadOnly::Copy)), vec![])
+    );
     world.finish();
 }
 

@@ -10,8 +10,9 @@ use tallyfern_wire::envelope::Record;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Amount, Height, RelayId};
 
-use super::{Claims, Line, OwnCoin, Phase, Wish};
+use super::{Claims, Custody, Line, OwnCoin, Phase, Wish};
 use crate::Opening;
+use crate::custody::Role;
 
 /// The fields that version 2 added at the end, all empty.
 const ADDED_SINCE_VERSION_1: [u8; 3] = [0; 3];
@@ -77,7 +78,17 @@ pub(super) fn decode_version_1(fields: &[u8]) -> Result<super::Account, DecodeEr
 
 pub(super) fn decode_version_2(fields: &[u8]) -> Result<super::Account, DecodeError> {
     let old: Account = codec::decode(fields)?;
+    let is_stale = old.home.as_ref().or(old.ended.last()).is_some_and(|home| home.stale);
+    let is_open_copy = |home: &Home| match &home.phase {
+        Phase::Open => home.restored,
+        Phase::Closing { report, .. } => home.restored && report.ending.is_none(),
+        Phase::Closed(_) => false,
+    };
+    // `Wallet::restore` starts such a restore afresh.
+    let is_restoring =
+        old.recovery.is_some() || old.home.iter().chain(&old.ended).any(is_open_copy);
     Ok(super::Account {
+        role: if is_stale { Role::Outdated } else { Role::Writer },
         next_number: old.next_number,
         next_channel: old.next_channel,
         opening: old.opening,
@@ -92,7 +103,7 @@ pub(super) fn decode_version_2(fields: &[u8]) -> Result<super::Account, DecodeEr
         past_relays: old.past_relays,
         moves: old.moves,
         move_is_stored: old.move_is_stored,
-        recovery: old.recovery.map(|_| Default::default()),
+        recovery: (is_restoring && !is_stale).then(Default::default),
         scans: old.scans,
         owed_visits: old.owed_visits,
         unasked: old.unasked,
@@ -109,16 +120,16 @@ impl From<Next> for crate::opening::Next {
 
 impl From<Home> for super::Home {
     fn from(old: Home) -> Self {
+        let custody = if old.restored { Custody::Restored } else { Custody::Shared };
         Self {
             owed: old.owed,
             uncovered: old.uncovered,
             claims: old.claims,
             phase: old.phase,
-            stale: old.stale,
-            restored: old.restored,
+            is_old: old.stale || old.restored,
             replaced: old.replaced,
             farewell: old.farewell,
-            ..Self::new(old.channel, old.ticket, old.index, old.line)
+            ..Self::new(old.channel, old.ticket, old.index, old.line, custody)
         }
     }
 }

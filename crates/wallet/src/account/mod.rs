@@ -7,28 +7,30 @@ use std::ops::Deref;
 
 use bitcoin::Transaction;
 use serde::{Deserialize, Serialize};
-use tallyfern_channel::closing::Standing;
 use tallyfern_channel::{Channel, State, records};
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::codec::{self, DecodeError};
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::envelope::{Record, RecordKind};
+use tallyfern_wire::envelope::{MAX_ENVELOPE_RECORDS, Record, RecordKind};
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{Amount, PaymentHash, RelayId, RevocationSecret};
+use tallyfern_wire::{Amount, RelayId, RevocationSecret};
 
+use crate::custody::Role;
+use crate::mark::Marks;
 use crate::opening::Next;
 use crate::recovery::Recovery;
 use crate::{CloseReport, Opening};
 
 const ACCOUNT_VERSION: u8 = 3;
+const MAX_UNCOVERED_STATES: usize = 2 * MAX_ENVELOPE_RECORDS;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Account {
     pub relay: RelayId,
     pub next_number: u64,
-    /// The `KeySalt` index of the next channel.
+    /// The index of the next channel.
     pub next_channel: u32,
     /// The channel that the user asked for, until one is final.
     pub opening: Option<Opening>,
@@ -56,6 +58,10 @@ pub(crate) struct Account {
     pub unasked: BTreeMap<RelayId, u8>,
     /// The channel index that the look for coins has reached.
     pub scanned: u32,
+    pub role: Role,
+    pub marks: Marks,
+    /// 0 until the words are restored, and higher with each restore.
+    pub generation: u64,
 }
 
 impl Account {
@@ -81,6 +87,9 @@ impl Account {
             owed_visits: BTreeMap::new(),
             unasked: BTreeMap::new(),
             scanned: 0,
+            role: Role::Writer,
+            marks: Marks::default(),
+            generation: 0,
         }
     }
 }
@@ -126,7 +135,7 @@ impl OwnCoin {
 }
 
 /// A channel with its relay.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Home {
     pub channel: Channel,
     pub ticket: Ticket,
@@ -138,14 +147,26 @@ pub(crate) struct Home {
     pub uncovered: Vec<State>,
     pub claims: Claims,
     pub phase: Phase,
-    /// The relay has proved that this storage is old, so none of its states may be published (R8).
-    pub stale: bool,
-    /// It came from the relay's backup, so it is never published, and only good for a splice (R8).
-    pub restored: bool,
+    pub custody: Custody,
+    /// None of its states may be published, as they are or may be revoked.
+    pub is_old: bool,
     /// Its splice is final, and its last state revoked.
     pub replaced: bool,
     /// The friendly close that both sides have signed.
     pub farewell: Option<Transaction>,
+}
+
+/// Who can revoke a channel's states (R8).
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Custody {
+    /// This file alone.
+    Own,
+    /// Also the words, and copies of the file that 0.2.0 could open. It is only good for a splice.
+    Shared,
+    /// Not this file, which waits for the channel to close.
+    Restored,
+    /// Only the phone that this wallet is being handed over to.
+    Heir,
 }
 
 /// What the phone has done about the claim locks of the current state.
@@ -156,7 +177,7 @@ pub(crate) enum Claims {
     Sent,
     /// And a quorum of towers has the claim record.
     Guarded,
-    /// A backup has locks that its letters do not explain. They are neither opened nor cancelled.
+    /// Only in a channel that 0.2.0 restored.
     Unknown,
     /// The phone has given its word that it will not reveal.
     Refused,
@@ -174,23 +195,20 @@ pub(crate) enum Phase {
 }
 
 impl Home {
-    pub fn new(channel: Channel, ticket: Ticket, index: u32, line: Line) -> Self {
-        let (owed, uncovered, farewell) = Default::default();
-        let (claims, phase, (stale, restored, replaced)) =
-            (Claims::Untouched, Phase::Open, Default::default());
+    pub fn new(channel: Channel, ticket: Ticket, index: u32, line: Line, custody: Custody) -> Self {
         Self {
             channel,
             ticket,
             index,
             line,
-            owed,
-            uncovered,
-            claims,
-            phase,
-            stale,
-            restored,
-            replaced,
-            farewell,
+            owed: Vec::new(),
+            uncovered: Vec::new(),
+            claims: Claims::Untouched,
+            phase: Phase::Open,
+            custody,
+            is_old: false,
+            replaced: false,
+            farewell: None,
         }
     }
 
@@ -201,23 +219,35 @@ impl Home {
         }
     }
 
-    /// Of a channel that is not the current one: it came from a backup, and only its relay can end it.
-    pub fn is_spare(&self) -> bool {
-        self.restored && self.report().is_some_and(|report| report.ending.is_none())
+    pub fn is_restored(&self) -> bool {
+        self.custody == Custody::Restored
     }
 
-    /// Whether the lost phone may have paid this hold after the backup's state. Towers vouch for no
-    /// ended channel, so only the chain can show that the state was the last.
-    pub fn may_have_paid(&self, hash: &PaymentHash) -> bool {
-        let Some(ending) = self.report().and_then(|it| it.ending).filter(|_| self.restored) else {
-            return false;
-        };
-        ending.commitment.is_none_or(|published| {
-            let has_hold = |it: &State| it.number == published.state && it.lock(hash).is_some();
-            published.standing == Standing::Unknown
-                || (published.state > self.channel.newest_state().number
-                    && !self.uncovered.iter().any(has_hold))
-        })
+    /// A restored channel that its relay has yet to close.
+    pub fn is_stuck(&self) -> bool {
+        self.is_restored() && self.report().is_some_and(|report| report.ending.is_none())
+    }
+
+    /// Adds what another backup of this restored channel knows.
+    pub fn learn(&mut self, mut other: Home) {
+        if other.channel.state().number > self.channel.newest_state().number {
+            std::mem::swap(&mut self.channel, &mut other.channel);
+            // Only a later copy can have signed that state.
+            self.is_old = true;
+            if let Phase::Closed(report) = &self.phase {
+                self.phase = Phase::Closing { publish: false, report: report.clone() };
+            }
+        }
+        let states = other.channel.live_states().map(|live| live.state.clone());
+        self.uncovered.extend(states.chain(other.uncovered));
+        self.uncovered.sort_by_key(|state| state.number);
+        self.uncovered.dedup();
+        self.uncovered.drain(..self.uncovered.len().saturating_sub(MAX_UNCOVERED_STATES));
+    }
+
+    /// Those that the phone could recognise on chain.
+    pub fn states(&self) -> impl Iterator<Item = &State> {
+        self.uncovered.iter().chain(self.channel.live_states().map(|live| &live.state))
     }
 
     pub fn is_closed(&self) -> bool {
@@ -231,17 +261,16 @@ impl Home {
     }
 
     pub fn is_usable(&self) -> bool {
-        self.phase == Phase::Open && !self.stale
+        self.phase == Phase::Open
     }
 
     /// Whether the relay could still publish a state, as far as this phone has seen for itself.
     pub fn is_exposed(&self) -> bool {
-        let is_unspent = match &self.phase {
+        match &self.phase {
             Phase::Open => true,
             Phase::Closing { report, .. } => report.ending.is_none(),
             Phase::Closed(_) => false,
-        };
-        is_unspent && !self.stale
+        }
     }
 
     pub fn has_revealed(&self) -> bool {
@@ -253,11 +282,13 @@ impl Home {
 pub(crate) struct StoredAccount {
     account: Account,
     changed: bool,
+    /// The keystore does not match. That is not stored, as the right keystore may come back.
+    is_disowned: bool,
 }
 
 impl StoredAccount {
     pub fn new(relay: RelayId) -> Self {
-        Self { account: Account::new(relay), changed: true }
+        Self { account: Account::new(relay), changed: true, is_disowned: false }
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
@@ -266,7 +297,7 @@ impl StoredAccount {
             [2, fields @ ..] => earlier::decode_version_2(fields)?,
             _ => codec::decode_versioned(ACCOUNT_VERSION, bytes)?,
         };
-        Ok(Self { account, changed: false })
+        Ok(Self { account, changed: false, is_disowned: false })
     }
 
     pub fn edit(&mut self) -> &mut Account {
@@ -301,9 +332,31 @@ impl StoredAccount {
         self.next_number - 1
     }
 
-    pub fn take_write(&mut self) -> Option<Vec<u8>> {
-        std::mem::take(&mut self.changed)
-            .then(|| codec::encode_versioned(ACCOUNT_VERSION, &self.account))
+    /// `marks` serve if the user takes the file over.
+    pub fn disown(&mut self, marks: Marks) {
+        (self.account.marks, self.is_disowned) = (marks, true);
+    }
+
+    pub fn own(&mut self) {
+        (self.is_disowned, self.changed) = (false, true);
+    }
+
+    pub fn is_disowned(&self) -> bool {
+        self.is_disowned
+    }
+
+    pub fn is_unsaved(&self) -> bool {
+        self.changed && !self.is_disowned
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode_versioned(ACCOUNT_VERSION, &self.account)
+    }
+
+    pub fn take_write(&mut self) -> Vec<u8> {
+        // Until its second write, a file matches any empty keystore.
+        self.changed = !self.marks.has_rolled();
+        self.encode()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
-use tallyfern_channel::closing::{Closing, Fate, HoldChoice, Resolution, Standing};
+use tallyfern_channel::closing::{Closing, HoldChoice, Resolution};
 use tallyfern_channel::tx::ChainView;
 use tallyfern_channel::{LiveState, records};
 use tallyfern_wire::chain::{self, Spend, is_commitment};
@@ -37,8 +37,9 @@ impl Wallet {
         match self.account.home.as_ref().zip(spend) {
             Some((home, spend)) if is_commitment(&spend.tx) => {
                 let newest = home.channel.newest_state().number;
-                if !home.restored && records::state_number(&spend.tx) > Some(newest) {
-                    self.mark_stale("its channel has closed in a later state");
+                if records::state_number(&spend.tx) > Some(newest) {
+                    self.on_later_copy("its channel has closed in a later state");
+                    return true;
                 }
                 self.begin_closing(false);
             }
@@ -47,16 +48,23 @@ impl Wallet {
                 skipped = Some(home.line);
                 self.suspect_close();
             }
-            Some((home, _)) if home.restored => self.recover_again(),
-            Some((home, _)) => {
-                skipped = Some(home.line);
-                self.mark_stale("another copy has spliced or closed its channel");
+            Some(_) => {
+                self.on_later_copy("another copy has spliced or closed its channel");
+                return true;
             }
             None => {}
         }
+        // Where a later copy has spliced, the relay's backup says which payments went along.
+        let awaits_backup = |home: &&Home| {
+            let spend = facts.spends.get(&home.channel.terms().funding);
+            home.is_restored()
+                && self.account.unasked.contains_key(&home.ticket.relay)
+                && spend.is_some_and(|spend| !is_commitment(&spend.tx))
+        };
         let closing = self
             .account
             .homes()
+            .filter(|it| !awaits_backup(it))
             .filter(|it| matches!(it.phase, Phase::Closing { .. }) && Some(it.line) != skipped);
         let resolutions: Vec<_> =
             closing.map(|home| (home.line, self.resolve(home, facts))).collect();
@@ -74,16 +82,17 @@ impl Wallet {
         is_whole
     }
 
-    /// Another copy may have gone on while this one slept with its commitment unpublished (R6).
+    /// An image of the whole disk matches its mark, and only the relay can show it up (R6). But no
+    /// relay can hold a close back for longer than this (R19).
     fn awaits_relays_word(&self) -> bool {
         let is_due = |home: &Home| {
             home.is_exposed() && matches!(home.phase, Phase::Closing { publish: true, .. })
         };
-        let is_early =
-            |it: &Coverage| it.link.failures == 0 && self.now_ms < it.since_ms + RELAYS_WORD_MS;
-        self.account.home.as_ref().is_some_and(is_due)
+        let is_early = |it: &Coverage| self.now_ms < it.since_ms + RELAYS_WORD_MS;
+        let has_word = self.session().is_some_and(|it| it.welcomed && !self.is_visiting());
+        self.account.homes().any(is_due)
             && self.coverage.as_deref().is_some_and(is_early)
-            && !self.session().is_some_and(|it| it.welcomed && !self.is_visiting())
+            && !has_word
     }
 
     fn resolve(&self, home: &Home, Facts { spends, tip, fee_rate, .. }: &Facts) -> Resolution {
@@ -93,7 +102,10 @@ impl Wallet {
         // R4: a claim that cannot win would only hand the relay the preimages.
         let preimage = |hash: &PaymentHash| {
             let got = self.incoming.get(hash)?;
-            let claim = channel.state().claims.iter().find(|claim| claim.hashes.contains(hash))?;
+            let claim = home
+                .states()
+                .flat_map(|it| &it.claims)
+                .find(|claim| claim.hashes.contains(hash))?;
             let in_time =
                 tip + SETTLE_BLOCKS <= claim.timeout.max(published + Height::from(claim.window));
             let given = home.claims == Claims::Guarded || got.known_to_relay;
@@ -102,13 +114,12 @@ impl Wallet {
         let hold = |hold: &Lock| match self.outgoing.get(&hold.hash) {
             Some(_) => HoldChoice::Take,
             // A relay forgets a refund once the lost phone has stored it, though the hold still stands.
-            None if home.restored => HoldChoice::Take,
+            None if home.is_restored() => HoldChoice::Take,
             None => HoldChoice::Leave,
         };
         let unsigned = |state| LiveState { state, their_splits: None, their_commitment: None };
         let uncovered = home.uncovered.iter().cloned().map(unsigned);
-        let can_publish =
-            !(home.stale || home.restored || home.replaced || self.awaits_relays_word());
+        let can_publish = !(home.is_old || home.replaced || self.awaits_relays_word());
         let closing = Closing {
             terms: channel.terms(),
             side: channel.side(),
@@ -120,74 +131,6 @@ impl Wallet {
             hold: &hold,
         };
         closing.resolve(ChainView { spends, tip, fee_rate: *fee_rate, fee_coin: None })
-    }
-
-    fn record_fates(&mut self, line: Line, resolution: &Resolution, tip: Height) {
-        let Some(ending) = resolution.ending.filter(|ending| is_final(ending.height, tip)) else {
-            return;
-        };
-        if self
-            .account
-            .line(line)
-            .and_then(Home::report)
-            .is_some_and(|it| it.ending != Some(ending))
-            && let Phase::Closing { report, .. } = &mut self.account.edit_line(line).phase
-        {
-            // A refund is judged by it, before the rest of the report is made.
-            report.ending = Some(ending);
-        }
-        // What a revoked commitment leaves out comes back only with the penalty.
-        let is_live = ending.commitment.is_some_and(|it| it.standing == Standing::Live);
-        let paid_outright = resolution.done || is_live;
-        for hash in
-            self.outgoing.select(|sent| sent.line == line && sent.is_undecided() && !sent.safe)
-        {
-            match resolution.locks.get(&hash).copied().unwrap_or(Fate::Absent) {
-                Fate::Succeeded { preimage, height } => {
-                    // A relay takes a hold long after it has decided.
-                    let expiry = self.outgoing.get(&hash).map_or(height, |sent| sent.face.expiry);
-                    self.show_delivered(&preimage, height.min(expiry));
-                    self.outgoing.finish(&hash);
-                }
-                Fate::TimedOut { height } | Fate::Penalized { height } if is_final(height, tip) => {
-                    self.on_money_safe(&hash);
-                }
-                Fate::Absent if paid_outright => self.on_money_safe(&hash),
-                // Nothing more will be learnt, as when the commitment is one that it has forgotten.
-                Fate::Open if resolution.done => self.on_money_safe(&hash),
-                _ => {}
-            }
-        }
-        for hash in self.incoming.select(|got| got.line == line && !got.settled) {
-            match resolution.claims.get(&hash).copied().unwrap_or(Fate::Absent) {
-                Fate::Succeeded { height, .. } if is_final(height, tip) => {
-                    // R5: the payer's relay sees this claim before it could refund.
-                    if self.incoming.get(&hash).is_some_and(|got| is_final(height, got.face.expiry))
-                    {
-                        self.show_received(&hash);
-                    }
-                    self.on_claim_settled(&hash);
-                }
-                Fate::Penalized { height } if is_final(height, tip) => self.on_claim_settled(&hash),
-                Fate::Absent if paid_outright => self.on_claim_settled(&hash),
-                // The lock of a live state stands, and it is too late to take it (R4).
-                Fate::Open if resolution.done && is_live => {
-                    self.show_lapsed(&hash);
-                    self.incoming.finish(&hash);
-                }
-                Fate::Open if resolution.done => self.on_claim_settled(&hash),
-                Fate::TimedOut { height } | Fate::Stolen { height } if is_final(height, tip) => {
-                    self.show_lapsed(&hash);
-                    self.incoming.finish(&hash);
-                }
-                _ => {}
-            }
-        }
-        let is_breach_open = !paid_outright && resolution.penalty_taken == 0;
-        let paid = self
-            .incoming
-            .select(|got| got.line == line && got.settled && !got.guarded && !is_breach_open);
-        paid.iter().for_each(|hash| self.on_claim_guarded(hash));
     }
 
     fn record_report(&mut self, line: Line, resolution: Resolution, tip: Height) {
@@ -203,6 +146,7 @@ impl Wallet {
         } = resolution;
         let home = self.account.line(line).expect("it was just resolved");
         let (known, channel) = (home.report().expect("it is closing").clone(), Some(home.index));
+        let is_restored = home.is_restored();
         if last_spend.is_some_and(|height| !is_final(height, tip)) {
             coins.clone_from(&known.coins);
         }
@@ -211,11 +155,15 @@ impl Wallet {
         {
             self.keep_coin(OwnCoin { coin: chain::Coin { outpoint, amount }, channel });
         }
+        // The next channel waits for this one's payout, as it does for any other (`set_home_aside`).
+        let ending = ending.filter(|it| is_final(it.height, tip) || !is_restored);
         let latest = CloseReport { ending, coins, chain_fees, penalty_taken, penalty_suffered };
         if done {
-            // What looked like a close may have been another copy's splice, into a channel of its own.
-            let home =
-                self.account.line(line).filter(|home| home.restored && home.farewell.is_none());
+            // What looked like a close may have been the lost phone's splice, into a channel of its own.
+            let home = self
+                .account
+                .line(line)
+                .filter(|home| home.is_restored() && home.farewell.is_none());
             let relay = home
                 .map(|home| home.ticket.relay)
                 .filter(|_| ending.is_some_and(|it| it.commitment.is_none()));
@@ -251,13 +199,11 @@ impl Wallet {
         account.past_fees +=
             oldest.map_or(0, |at| account.ended.remove(at).report().map_or(0, |it| it.chain_fees));
         let home = account.home.take().expect("it has just ended");
-        // An old copy leaves the next channel to the newest one.
-        account.stays &= !home.stale;
         account.wish = None;
-        let (was_restored, relay) = (home.restored, home.ticket.relay);
+        let relay = home.ticket.relay;
         account.ended.push(home);
         self.owe_visit(relay);
         self.forget_towers();
-        if was_restored { self.recover_elsewhere(relay) } else { self.redial() }
+        self.redial();
     }
 }

@@ -1,5 +1,6 @@
 //! Deciding to close a channel, and beginning to.
 
+mod fates;
 mod following;
 
 use serde::{Deserialize, Serialize};
@@ -9,8 +10,8 @@ use tallyfern_wire::channel::Coin;
 use tallyfern_wire::phone::{Rejection, ToRelay};
 use tallyfern_wire::{Amount, PaymentHash};
 
-use crate::account::{Home, Line, Phase, Wish};
-use crate::{Event, Incoming, IncomingStage, OutgoingStage, Wallet};
+use crate::account::{Custody, Home, Line, Phase, Wish};
+use crate::{Event, Incoming, IncomingStage, OutgoingStage, ReadOnly, Wallet};
 
 /// A relay could stall many claims with windows this short, and publish more than they can hold.
 const SHORT_WINDOW_BLOCKS: u16 = 30;
@@ -37,29 +38,49 @@ impl CloseReport {
 pub enum CloseError {
     #[error("this wallet has no open channel")]
     NoChannel,
-    #[error("this wallet may be out of date, and closing from it could forfeit the whole channel")]
-    Stale,
+    #[error("{0}, so closing from it could forfeit the whole channel")]
+    ReadOnly(ReadOnly),
 }
 
 impl Wallet {
-    /// Publishes the current state, once towers have confirmed that it is the last (R8). The balance
-    /// then waits out the penalty window, while the wallet opens a new channel.
+    /// Publishes the current state. The balance then waits out the penalty window, while the wallet
+    /// opens a new channel. A channel of 0.2.0 is spliced first, as other copies can revoke in it (R8).
     pub fn close(&mut self) -> Result<(), CloseError> {
-        self.check_close()?;
-        self.account.edit().wish = Some(Wish::Close);
-        Ok(())
-    }
-
-    /// For when no tower can be reached. From an old copy of a wallet, it forfeits the channel.
-    pub fn close_unchecked(&mut self) -> Result<(), CloseError> {
-        self.check_close()?;
-        self.begin_closing(true);
-        Ok(())
-    }
-
-    fn check_close(&self) -> Result<(), CloseError> {
+        if let Some(cause) = self.read_only().filter(|_| self.is_inert()) {
+            return Err(CloseError::ReadOnly(cause));
+        }
         let home = self.account.home.as_ref().ok_or(CloseError::NoChannel)?;
-        if home.stale || home.restored { Err(CloseError::Stale) } else { Ok(()) }
+        if home.custody == Custody::Shared && home.is_usable() {
+            self.account.edit().wish = Some(Wish::Close);
+        } else if home.custody != Custody::Shared {
+            self.begin_closing(true);
+        }
+        Ok(())
+    }
+
+    /// The last resort when the relay is gone, for a copy of a wallet's file or a channel of 0.2.0.
+    /// If any other copy has used the channel since, it is forfeited.
+    pub fn close_unchecked(&mut self) -> Result<(), CloseError> {
+        let is_open = self.account.home.is_some();
+        let is_candidate = |home: &Home| home.is_stuck() && !home.is_old;
+        match self.read_only() {
+            Some(ReadOnly::Copy) if is_open || self.account.ended.iter().any(is_candidate) => {
+                self.take_over()
+            }
+            None | Some(ReadOnly::Superseded) if is_open => {
+                self.begin_closing(true);
+                return Ok(());
+            }
+            None | Some(ReadOnly::Superseded | ReadOnly::Copy) => {}
+            Some(cause) => return Err(CloseError::ReadOnly(cause)),
+        }
+        let home = self.account.ended.iter().rfind(|home| is_candidate(home));
+        let line = home.ok_or(CloseError::NoChannel)?.line;
+        if let Phase::Closing { publish, .. } = &mut self.account.edit_line(line).phase {
+            *publish = true;
+        }
+        self.coverage.iter_mut().for_each(|coverage| coverage.chain.up_to_date = false);
+        Ok(())
     }
 
     /// The latest channels that are closing or closed, oldest first.
@@ -83,7 +104,7 @@ impl Wallet {
 
     pub(crate) fn begin_closing(&mut self, resolved: bool) {
         let Some(line) = self.account.home.as_ref().map(|home| home.line) else { return };
-        self.account.edit().wish.take_if(|wish| resolved || *wish != Wish::Close);
+        self.account.edit().wish = None;
         match &mut self.account.edit_home().phase {
             Phase::Closing { publish, .. } => *publish |= resolved,
             Phase::Closed(_) => {}
@@ -100,31 +121,16 @@ impl Wallet {
     }
 
     fn drop_unsigned_payments(&mut self, line: Line) {
-        let unsigned = self.outgoing.select(|sent| {
-            sent.line == line
-                && sent.stage == OutgoingStage::Queued
-                && sent.returned_after.is_none()
-                && !self.is_locked(&sent.face.hash)
-        });
-        // An old copy cannot say that no money moved, as the newest may have paid from the same outbox.
-        // Nor can one that has a payment from a backup, whose state may be old.
-        let is_stale = self.account.line(line).is_some_and(|home| home.stale);
-        for hash in &unsigned {
-            match is_stale || self.outgoing.get(hash).is_some_and(|sent| sent.payee.is_none()) {
-                true => self.leave_to_other_copy(hash),
-                false => self.reject(hash, Rejection::ChannelClosed),
-            }
-        }
+        let unsigned = self.outgoing.select(|sent| sent.line == line && self.is_unsigned(sent));
+        unsigned.iter().for_each(|hash| self.reject(hash, Rejection::ChannelClosed));
         let proven =
             self.outgoing.select(|sent| matches!(sent.stage, OutgoingStage::Delivered { .. }));
         proven.iter().for_each(|hash| self.outgoing.finish(hash));
     }
 
     pub(crate) fn close_if_due(&mut self) {
-        // A relay that answers shows an old copy up, even if the towers have not heard yet (R6).
-        let has_asked =
-            self.session().is_some_and(|it| it.welcomed) || self.covered().link.failures > 2;
-        if self.account.wish == Some(Wish::Close) && has_asked && !self.is_unchecked() {
+        let is_own = self.account.home.as_ref().is_some_and(|home| home.custody == Custody::Own);
+        if self.account.wish == Some(Wish::Close) && is_own {
             self.begin_closing(true);
         }
         self.close_over_stall();
@@ -137,7 +143,7 @@ impl Wallet {
         // publishing the locks later. Only its revocation does.
         let waiting = self.account.home.as_ref().filter(|home| {
             let is_resolved = matches!(home.phase, Phase::Closing { publish: true, .. });
-            home.has_revealed() && home.is_exposed() && !is_resolved && !home.restored
+            home.has_revealed() && home.is_exposed() && !is_resolved && home.custody == Custody::Own
         });
         let state = waiting.map(|home| home.channel.state());
         // A long window helps only a claim that towers will make, and one tower can read the record.
@@ -151,24 +157,12 @@ impl Wallet {
             stalled.filter(|&(state, _)| state == number).unwrap_or((number, now_ms))
         });
         let (since_ms, block_ms) = (stalled.map(|(_, ms)| ms), self.setup.directory.block_ms);
-        // An old copy looks stalled too, so the towers are asked in good time whether this is one (R8).
         let nearly = since_ms.is_some_and(|ms| self.is_due(ms + (STALL_BLOCKS - 2) * block_ms));
-        // And again at the last moment, as another copy may be updating the channel just now.
-        let notice_ms = (2 * self.rtt_ms).min(block_ms);
-        let is_close = nearly
-            && since_ms.is_some_and(|ms| self.is_due(ms + STALL_BLOCKS * block_ms - notice_ms));
-        let checks = u8::from(nearly) + u8::from(is_close);
-        if checks != std::mem::replace(&mut self.covered().stall_checks, checks) {
-            self.covered().check = Default::default();
-            self.check_with_towers();
-        }
         if nearly && !self.covered().chain.up_to_date {
             // With the towers out of reach, nobody else would say that the relay has published.
             self.suspect_close();
         }
-        if since_ms.is_some_and(|ms| self.is_due(ms + STALL_BLOCKS * block_ms))
-            && !self.is_unchecked()
-        {
+        if since_ms.is_some_and(|ms| self.is_due(ms + STALL_BLOCKS * block_ms)) {
             self.begin_closing(true);
         }
     }
@@ -198,9 +192,7 @@ impl Wallet {
     }
 
     fn awaits_verdict(&self, got: &Incoming) -> bool {
-        let is_restored = got.refund_hash.is_none() && got.settled && got.guarded;
-        got.stage == IncomingStage::Pending
-            && (self.has_ended_here(got.line) || (is_restored && self.is_here(got.line)))
+        got.stage == IncomingStage::Pending && self.has_ended_here(got.line)
     }
 
     pub(crate) fn on_unclaimed(&mut self, hash: &PaymentHash) {
@@ -212,12 +204,6 @@ impl Wallet {
         if !is_over || (got.delivered && got.settled) {
             return;
         }
-        // A relay that has had the preimage drops it only once a verdict has been shown.
-        if got.known_to_relay && got.settled {
-            self.incoming.edit(hash).expect("it is open").stage = IncomingStage::Elsewhere;
-        } else {
-            self.show_lapsed(hash);
-        }
-        self.incoming.finish(hash);
+        self.leave_unproved(hash);
     }
 }

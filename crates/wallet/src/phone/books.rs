@@ -256,7 +256,7 @@ impl Page<'_> {
         let close = now.closes.keys().rfind(is_touched).copied();
         // A backup does not say what the lost phone had already done with a close's payouts.
         let is_restored = close.and_then(|line| self.wallet.account.line(line)).is_some_and(|it| {
-            it.restored && close_of(it).is_some_and(|it| it.0 != TransferStatus::Penalized)
+            it.is_restored() && close_of(it).is_some_and(|it| it.0 != TransferStatus::Penalized)
         });
         let is_found = seen.is_old_copy || seen.scans || !now.lines.is_subset(&seen.lines);
         let is_left_to_others = payments.iter().any(|it| it.status() == PaymentStatus::Elsewhere);
@@ -278,7 +278,7 @@ impl Page<'_> {
 
     fn finish(self, turn: &mut Turn) -> Vec<Transfer> {
         // New transfers have taken numbers.
-        turn.account = self.wallet.account.take_write().or(turn.account.take());
+        self.wallet.store_account(turn);
         self.written.into_values().collect()
     }
 }

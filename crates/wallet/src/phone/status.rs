@@ -17,7 +17,7 @@ pub enum Status {
     /// Made from its words, and not yet able to pay.
     Restoring,
     Open,
-    /// A newer copy of this wallet is known to exist (R8).
+    /// It moves no money: see [`Wallet::read_only`].
     OldCopy,
     /// The channel ends once its payments have.
     Leaving,
@@ -41,9 +41,6 @@ pub enum Obstacle {
 
 impl Wallet {
     pub fn obstacle(&self) -> Option<Obstacle> {
-        if self.is_unchecked() {
-            return Some(Obstacle::Towers);
-        }
         let letters = self.trading_session()?.letters.len();
         let lacks_height = self.height().is_none() && self.wants_height();
         if lacks_height || !self.account.usable_home()?.owed.is_empty() {
@@ -53,6 +50,9 @@ impl Wallet {
     }
 
     pub fn status(&self) -> Status {
+        if self.read_only().is_some() {
+            return Status::OldCopy;
+        }
         let account = &self.account;
         let Some(home) = &account.home else {
             return match account.ended.last() {
@@ -62,17 +62,14 @@ impl Wallet {
                 }
                 _ if account.stays => Status::Reopening,
                 _ if account.opening.is_some() => Status::Opening,
-                Some(home) if home.stale => Status::OldCopy,
                 Some(_) => Status::Closed,
                 None => Status::NoChannel,
             };
         };
         match account.wish {
-            _ if home.stale => Status::OldCopy,
             _ if home.phase != Phase::Open => Status::Closing,
             Some(Wish::Close) => Status::Closing,
             Some(Wish::Leave { .. }) => Status::Leaving,
-            _ if home.restored => Status::Restoring,
             _ => Status::Open,
         }
     }
@@ -91,7 +88,7 @@ impl Wallet {
         // A restored wallet can find a payout before it has read the close.
         let found = self.plain_money(|own| own.channel == Some(home.index));
         let paid = report.on_chain().max(found) + report.chain_fees;
-        if home.stale { 0 } else { home.channel.state().balances.guest.saturating_sub(paid) }
+        if self.is_inert() { 0 } else { home.channel.state().balances.guest.saturating_sub(paid) }
     }
 
     /// A withdrawal that has not confirmed, with its fee. One that is signed can outrun a close.

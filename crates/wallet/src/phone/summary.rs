@@ -166,8 +166,6 @@ impl Wallet {
             Some(home) if home.report().is_some() => closing = closing.saturating_sub(withdrawing),
             Some(_) => {}
         }
-        // What an old copy remembers is not there to be spent.
-        let spendable = if status == Status::OldCopy { 0 } else { spendable };
         Holdings { status, spendable, sending, pending, withdrawing, closing, on_chain }
     }
 }

@@ -82,6 +82,7 @@ pub fn turn(numbers: std::ops::Range<u8>, finished: &[u8]) -> Turn {
             guarded,
             delivered,
             known_to_relay: false,
+            paid_from: None,
         };
         book.add(face.hash, number.into(), got);
     }

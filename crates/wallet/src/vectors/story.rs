@@ -8,7 +8,6 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use tallyfern_channel::tx::Farewell;
 use tallyfern_channel::{Basis, Channel, ChannelKeys, Draft, Stake, records};
-use tallyfern_wire::backup::KeySalt;
 use tallyfern_wire::channel::{Changes, ChannelKind, ClaimLock, Lock, Open, Side};
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, RelayStatus, TowerEntry};
@@ -20,7 +19,7 @@ use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{GroupId, Preimage, RefundToken, RelayId, TowerId, codec};
 
 use super::assert_published;
-use crate::opening::{channel_keys, uploader};
+use crate::opening::{payout_secret, uploader};
 use crate::phone::Words;
 use crate::{Setup, Wallet};
 
@@ -30,7 +29,8 @@ const RELAY: Secret = Secret([2; 32]);
 const EPHEMERAL: Secret = Secret([3; 32]);
 const ENVELOPE_KEY: Secret = Secret([4; 32]);
 const REVEAL_KEY: Secret = Secret([5; 32]);
-const SALT: KeySalt = KeySalt { index: 1, nonce: [6; 16] };
+const INDEX: u32 = 1;
+const CHANNEL_SEED: Secret = Secret([6; 32]);
 const PENALTY_WINDOW: u16 = 1800;
 
 fn encoded(value: &impl Serialize) -> String {
@@ -89,7 +89,8 @@ fn opening(seed: &Secret) -> ([Channel; 2], Value) {
         let coin = (OutPoint::new(Txid::from_byte_array([byte; 32]), 1), 500_000, owner.coin_key());
         Stake::new(keys, balance, vec![coin], owner.coin_key().public())
     };
-    let guest = stake(channel_keys(seed, SALT), seed, 100_000, 7);
+    let guest =
+        stake(ChannelKeys::with_signer(CHANNEL_SEED, payout_secret(seed, INDEX)), seed, 100_000, 7);
     let host = stake(ChannelKeys::new(RELAY), &RELAY, 200_000, 8);
     let basis = Basis { kind: ChannelKind::Phone, penalty_window: PENALTY_WINDOW, splice: None };
     let contribution = guest.contribution.clone();
@@ -101,7 +102,8 @@ fn opening(seed: &Secret) -> ([Channel; 2], Value) {
     let farewell = Farewell::new(channel.terms(), channel.state(), &payout).unwrap();
     let (tag, uploader) = (channel.terms().tag(), uploader(channel.keys()));
     let vectors = json!({
-        "salt": encoded(&SALT),
+        "index": INDEX,
+    "channel seed": encoded(&CHANNEL_SEED),
         "guest's contribution": encoded(&contribution),
         "accept": encoded(&accept),
         "commit": encoded(&commit),

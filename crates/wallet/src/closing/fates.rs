@@ -1,0 +1,130 @@
+//! What the end of a channel proves of each of its payments. Nothing else is shown (R18).
+
+use tallyfern_channel::closing::{Ending, Fate, Published, Resolution, Standing};
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::deadlines::is_final;
+use tallyfern_wire::{Height, PaymentHash, StateNumber};
+
+use crate::Wallet;
+use crate::account::{Home, Line};
+
+/// A final spend of a funding, and what has become of it.
+struct End<'a> {
+    resolution: &'a Resolution,
+    /// `None` for a friendly close or a splice.
+    published: Option<Published>,
+    tip: Height,
+    is_restored: bool,
+}
+
+impl End<'_> {
+    fn is_live(&self) -> bool {
+        self.published.is_some_and(|it| it.standing == Standing::Live)
+    }
+
+    /// What a revoked commitment leaves out comes back only with the penalty.
+    fn has_paid_out(&self) -> bool {
+        self.resolution.done || self.is_live()
+    }
+
+    /// Whether the phone has been paid money that was in its balance `from` that state on.
+    fn has_paid(&self, from: Option<StateNumber>) -> bool {
+        let is_punished =
+            |fate| matches!(fate, Fate::Penalized { height } if self.is_final(height));
+        let Some(published) = self.published else { return !self.is_restored };
+        from.is_some_and(|from| from <= published.state)
+            || self.resolution.penalty.is_some_and(is_punished)
+            // Only the writer knows that a state is its last, or that it has cheated.
+            || (!self.is_restored && (self.is_live() || published.by == Side::Guest))
+    }
+
+    fn is_all_stolen(&self) -> bool {
+        matches!(self.resolution.penalty, Some(Fate::Stolen { .. }))
+            && self.resolution.penalty_taken == 0
+    }
+
+    fn is_final(&self, height: Height) -> bool {
+        is_final(height, self.tip)
+    }
+}
+
+impl Wallet {
+    pub(super) fn record_fates(&mut self, line: Line, resolution: &Resolution, tip: Height) {
+        let Some(Ending { commitment: published, .. }) =
+            resolution.ending.filter(|ending| is_final(ending.height, tip))
+        else {
+            return;
+        };
+        let is_restored = self.account.line(line).is_some_and(Home::is_restored);
+        let end = End { resolution, published, tip, is_restored };
+        let held = self.outgoing.select(|it| it.line == line && it.is_undecided() && !it.safe);
+        held.iter().for_each(|hash| self.follow_hold(hash, &end));
+        let claimed = self.incoming.select(|got| got.line == line && !got.settled);
+        claimed.iter().for_each(|hash| self.follow_claim(hash, &end));
+        let unproved = self.incoming.select(|got| got.line == line && got.settled && !got.guarded);
+        unproved.iter().for_each(|hash| self.follow_settled(hash, &end));
+    }
+
+    fn follow_hold(&mut self, hash: &PaymentHash, end: &End) {
+        let Some(sent) = self.outgoing.get(hash) else { return };
+        let is_gone = match end.resolution.locks.get(hash).copied().unwrap_or(Fate::Absent) {
+            Fate::Succeeded { preimage, height } => {
+                // A relay takes a hold long after it has decided.
+                self.show_delivered(&preimage, height.min(sent.face.expiry));
+                return self.outgoing.finish(hash);
+            }
+            Fate::TimedOut { height } | Fate::Penalized { height } if end.is_final(height) => {
+                return self.on_money_safe(hash);
+            }
+            Fate::Absent => end.has_paid_out(),
+            // A hold that is not worth its fee, or a commitment that the phone has no record of.
+            Fate::Open => end.resolution.done,
+            _ => false,
+        };
+        let stands = end.is_live() && end.resolution.locks.get(hash) == Some(&Fate::Open);
+        match is_gone {
+            true if !end.is_restored || stands || end.has_paid(sent.back_from) => {
+                self.on_money_safe(hash)
+            }
+            true => self.on_hold_vanished(hash),
+            false => {}
+        }
+    }
+
+    fn follow_claim(&mut self, hash: &PaymentHash, end: &End) {
+        match end.resolution.claims.get(hash).copied().unwrap_or(Fate::Absent) {
+            Fate::Succeeded { height, .. } if end.is_final(height) => {
+                self.on_claim_guarded(hash);
+                // R5: the payer's relay sees this claim before it could refund.
+                if self.incoming.get(hash).is_some_and(|got| is_final(height, got.face.expiry)) {
+                    self.show_received(hash);
+                }
+                self.on_claim_settled(hash);
+            }
+            Fate::Penalized { height } if end.is_final(height) => self.on_claim_settled(hash),
+            Fate::Absent if end.has_paid_out() => self.on_claim_settled(hash),
+            // The lock of a live state stands, and it is too late to take it (R4).
+            Fate::Open if end.resolution.done && end.is_live() => self.on_claim_lost(hash),
+            Fate::Open if end.resolution.done => self.on_claim_settled(hash),
+            Fate::TimedOut { height } | Fate::Stolen { height } if end.is_final(height) => {
+                self.on_claim_lost(hash)
+            }
+            _ => {}
+        }
+    }
+
+    fn follow_settled(&mut self, hash: &PaymentHash, end: &End) {
+        if self.incoming.get(hash).is_some_and(|got| end.has_paid(got.paid_from)) {
+            self.on_claim_guarded(hash);
+        } else if end.resolution.done && end.is_all_stolen() {
+            self.on_claim_lost(hash);
+        } else if end.has_paid_out() {
+            self.leave_unproved(hash);
+        }
+    }
+
+    fn on_claim_lost(&mut self, hash: &PaymentHash) {
+        self.show_lapsed(hash);
+        self.incoming.finish(hash);
+    }
+}
