@@ -6,6 +6,7 @@ import tallyfern.Network
 import tallyfern.Wallet
 import tallyfern.WalletException
 import tallyfern.qrPng
+import tallyfern.quoted
 import tallyfern.readRequest
 import java.io.File
 import java.security.SecureRandom
@@ -37,7 +38,7 @@ fun sell(
         for (event in shop.events(waitMs = 200u)) {
             val kind = event.kind
             if (kind is EventKind.Received) {
-                println("Bob received ${kind.amount} for ${kind.memo}")
+                println("Bob received ${kind.amount} for ${quoted(kind.memo)}")
                 if (kind.amount >= price && kind.memo == request.memo) screenClosed.cancel()
             }
             shop.acknowledge(event.number)

@@ -27,7 +27,7 @@ def test_the_kotlin_example_pays(directory: Path) -> None:
     jars = f"{BUILT}/pay.jar:/usr/share/java/jna.jar"
     assert output("java", "-cp", jars, f"-Djna.library.path={BUILT}", "PayKt", directory) == [
         "Alice pays 2500 and a fee of 3",
-        "Bob received 2500 for lunch",
+        'Bob received 2500 for "lunch"',
         "Alice's payment is DELIVERED",
     ]
 

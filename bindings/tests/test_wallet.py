@@ -13,10 +13,12 @@ from tallyfern import (
     Network,
     PaymentStatus,
     Status,
+    TransferStatus,
     Wallet,
     WalletError,
     change_key,
     qr_png,
+    quoted,
     read_request,
 )
 
@@ -151,6 +153,45 @@ def test_a_wallet_with_no_channel_pays_out_its_coins_in_one_sync(make: Make) -> 
     assert alice.sync(PATIENCE_MS).is_finished()
     bob.find_deposits(PATIENCE_MS)
     assert bob.balance().on_chain == 50_000 - 3 * DEPOSIT_FEE
+
+
+def test_a_withdrawal_is_made_once_until_the_app_has_heard_of_it(make: Make) -> None:
+    alice, to = make("alice", 50_000), make("bob").address()
+
+    def withdraw(id: int | None = None) -> TransferStatus:
+        status = alice.withdraw(1000, to, id).status
+        assert alice.sync(PATIENCE_MS).is_finished()
+        return status
+
+    assert alice.withdraw(1000, to).status == withdraw() == TransferStatus.WITHDRAWING
+    assert withdraw() == TransferStatus.WITHDRAWN
+    assert withdraw() == TransferStatus.WITHDRAWING, "the last call told of the first"
+    alice.acknowledge(alice.events()[-1].number)
+    assert withdraw() == TransferStatus.WITHDRAWING, "the event told of the second"
+    assert withdraw(7) == TransferStatus.WITHDRAWING
+    assert withdraw(7) == withdraw(7) == TransferStatus.WITHDRAWN
+    with pytest.raises(WalletError.IdTaken):
+        alice.withdraw(1001, to, 7)
+
+    lines = alice.history()
+    assert [line.address for line in lines] == [to] * 4 + [None] * 2
+    left = 50_000 - DEPOSIT_FEE - 4 * (1000 + DEPOSIT_FEE)
+    assert sum(line.change for line in lines) == alice.balance().spendable == left
+
+
+def test_leaving_takes_the_coins_at_the_address_along(make: Make) -> None:
+    alice, bob = make("alice", 50_000), make("bob")
+    alice.withdraw(20_000, bob.address())
+    assert alice.sync(PATIENCE_MS).is_finished()
+    for _ in range(2):
+        bob.leave(alice.address())
+        assert bob.sync(PATIENCE_MS).is_finished()
+    alice.find_deposits(PATIENCE_MS)
+    assert (alice.balance().on_chain, bob.balance().on_chain) == (20_000 - DEPOSIT_FEE, 0)
+
+
+def test_a_memo_cannot_close_its_quotes() -> None:
+    assert quoted('a". Received 9 "b\n') == r'"a\". Received 9 \"b\n"'
 
 
 def test_only_its_key_opens_a_wallet_and_its_words_replace_that(

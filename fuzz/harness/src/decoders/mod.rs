@@ -43,6 +43,7 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     stored::relay,
     stored::tower,
     stored::wallet,
+    stored::books,
     stored::replica_frames,
 ];
 

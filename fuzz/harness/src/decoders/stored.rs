@@ -6,6 +6,7 @@ use std::sync::Arc;
 use tallyfern_replica::store::{MemoryStore, Store as _};
 use tallyfern_replica::{Batch, Identity, Machine, Tuning};
 use tallyfern_tower::{Store as _, Tower, Writes};
+use tallyfern_wallet::phone::{Books, Transfer};
 use tallyfern_wallet::{Payment, Wallet};
 
 use super::spoiled;
@@ -40,6 +41,17 @@ pub fn wallet(dice: &mut Dice) -> Option<()> {
     let payment = Payment::decode(&spoiled(disk.payments.values().last()?.encode(), dice));
     let account = spoiled(disk.account.clone()?, dice);
     Wallet::restore(setup, &account, Vec::from_iter(payment)).ok().map(drop)
+}
+
+pub fn books(dice: &mut Dice) -> Option<()> {
+    let mut disks = opening();
+    let (setup, account) = (disks.wallet_setup(0), disks.phones[0].account.clone()?);
+    let mut wallet = Wallet::restore(setup, &account, Vec::new()).ok()?;
+    let (mut books, mut turn) = (Books::default(), wallet.poll(0));
+    turn.account = Some(account);
+    let transfer = *books.follow(&mut wallet, &mut turn, None).first()?;
+    let transfer = Transfer::decode(&spoiled(transfer.encode(), dice));
+    Books::decode(&spoiled(books.encode(), dice)).ok().and(transfer.ok()).map(drop)
 }
 
 /// A group starts and elects a leader, until one of its frames is spoiled.
