@@ -46,6 +46,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="RelayWithOldDisks"}', value: 1}
 
+  - name: a store that was replaced at once, and one that waits
+    interval: 10s
+    input_series:
+      - {series: 'tallyfern_replica_damaged{node="a"}', values: 0x10 1 0x10}
+      - {series: 'tallyfern_damaged_stores{node="a"}', values: 0x10 1x11}
+      - {series: 'tallyfern_replica_damaged{node="b"}', values: 1x22}
+      - {series: 'tallyfern_damaged_stores{node="b"}', values: 0x22}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="ReplicaDamaged"}', value: 1}
+          - {labels: '{alertname="StoreSetAside"}', value: 1}
+
   - name: a relay with one replica down
     interval: 10s
     input_series:

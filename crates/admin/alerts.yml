@@ -130,6 +130,21 @@ groups:
           summary: "{{ $labels.node }} has used {{ $value | humanizePercentage }} of a quota."
           action: Give it a larger disk. The other towers of its group hold the same records.
 
+      - alert: ReplicaDamaged
+        expr: tallyfern_replica_damaged == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has a damaged store, and has not been able to replace it yet."
+          action: Make sure that both other replicas are up and sound, and restart neither.
+
+      - alert: StoreSetAside
+        expr: tallyfern_damaged_stores > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has set a damaged store aside."
+          action: Check its disk. Once it is well, delete damaged-N or salvaged-N in its data folder.
+
       - alert: DiskFilling
         expr: >
           tallyfern_disk_free_bytes / tallyfern_disk_size_bytes < 0.1

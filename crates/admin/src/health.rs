@@ -36,6 +36,18 @@ impl Status {
                 (!tower.is_refilled, "has yet to catch up with the other towers of its group"),
             ],
             Role::Relay(relay) => vec![
+                (
+                    relay.is_damaged && relay.replicas == 1,
+                    "has a damaged store, and no other replica to copy from",
+                ),
+                (
+                    relay.is_damaged && relay.replicas > 1,
+                    "has a damaged store, which it replaces once both other replicas are sound",
+                ),
+                (
+                    relay.is_refilling,
+                    "has set a damaged store aside, and needs both others' to refill",
+                ),
                 (relay.is_recovering, "is recovering, for which both other replicas must be up"),
                 (!relay.is_recovering && !relay.is_ready, "knows no leader, or its disk hangs"),
                 (

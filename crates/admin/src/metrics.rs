@@ -37,6 +37,7 @@ impl Collector for Status {
             ("height", "The last block that the node has.", self.height().into()),
             ("disk_free_bytes", "On the data folder's file system.", self.disk.free_bytes),
             ("disk_size_bytes", "Of the data folder's file system.", self.disk.total_bytes),
+            ("damaged_stores", "Set aside, and not yet deleted.", self.damaged_stores as u64),
         ])?;
         page.gauge_if(
             "directory_serial",
@@ -84,6 +85,11 @@ impl Page<'_> {
         self.gauges(&[
             ("replica_leader", "1 if it serves.", relay.leader.is_some().into()),
             ("replica_ready", "1 if it has recovered and knows a leader.", relay.is_ready.into()),
+            (
+                "replica_damaged",
+                "1 until it has a whole store again.",
+                (relay.is_damaged || relay.is_refilling).into(),
+            ),
             ("replica_term", "It rises with each election.", relay.term),
         ])?;
         relay.leader.as_deref().map_or(Ok(()), |leader| {

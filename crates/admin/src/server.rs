@@ -152,14 +152,18 @@ impl<S: Source> Desk<S> {
     async fn status(&self) -> Result<Status> {
         let folder = self.data_dir.clone();
         let disk = tokio::task::spawn_blocking(move || -> io::Result<_> {
-            let stats = fs4::statvfs(folder)?;
-            Ok(Disk { free_bytes: stats.available_space(), total_bytes: stats.total_space() })
+            let stats = fs4::statvfs(&folder)?;
+            let disk =
+                Disk { free_bytes: stats.available_space(), total_bytes: stats.total_space() };
+            Ok((disk, tallyfern_disk::aside::count(&folder)))
         });
+        let (disk, damaged_stores) = disk.await?.context("cannot look at the data folder")?;
         Ok(Status {
             version: env!("CARGO_PKG_VERSION").into(),
             run: self.run,
             uptime_ms: self.started.elapsed().as_millis() as u64,
-            disk: disk.await?.context("cannot look at the data folder")?,
+            disk,
+            damaged_stores,
             role: self.source.status().await?,
         })
     }

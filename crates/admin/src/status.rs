@@ -19,6 +19,9 @@ pub struct Status {
     pub run: u32,
     pub uptime_ms: u64,
     pub disk: Disk,
+    /// Those that it has set aside in its data folder, and that nobody has deleted yet.
+    #[serde(default)]
+    pub damaged_stores: usize,
     #[serde(flatten)]
     pub role: Role,
 }
@@ -87,6 +90,12 @@ pub struct RelayStatus {
     pub term: u64,
     /// It has yet to catch up after its start (R17).
     pub is_recovering: bool,
+    /// It has found damage in its store, which it still uses.
+    #[serde(default)]
+    pub is_damaged: bool,
+    /// It is recovering from nothing, as it has set a damaged store aside.
+    #[serde(default)]
+    pub is_refilling: bool,
     /// It has recovered, knows a leader, and its disk responds.
     pub is_ready: bool,
     /// Only from the replica that serves.

@@ -1,5 +1,7 @@
 //! Runs the relay's logic on sockets, the chain and the replicated log, for as long as it leads.
 
+mod refill;
+
 use std::collections::{HashMap, VecDeque};
 use std::iter;
 use std::sync::Arc;
@@ -41,9 +43,12 @@ const MIN_STALL_BLOCK: Duration = Duration::from_secs(1);
 /// Broadcasts past this are dropped, and offered again at the next block.
 const MAX_QUEUED_BROADCASTS: usize = 4096;
 
-/// Serves until storage fails.
+/// Serves until storage fails. It must have the process to itself: on a damaged store, it runs the
+/// same command line again.
 pub fn run(config: Config) -> Result<()> {
-    event_loop::run(serve(config))?
+    let replica = config.replica_config();
+    refill::after_panics(replica.clone());
+    event_loop::run(serve(config))?.or_else(|error| refill::after(&replica, error))
 }
 
 async fn serve(config: Config) -> Result<()> {

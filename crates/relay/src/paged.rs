@@ -45,7 +45,10 @@ struct Resident<V> {
 /// The records were readable when the term began. A relay that has lost one must not go on as if
 /// it had never been there, so its process ends and another replica takes over.
 pub(crate) fn still_readable<T>(read: Result<T, LoadError>) -> T {
-    read.unwrap_or_else(|error| panic!("this replica's disk has failed: {error}"))
+    read.unwrap_or_else(|error| match error {
+        LoadError::Store(error) => std::panic::panic_any(error),
+        error => panic!("this replica's disk has failed: {error}"),
+    })
 }
 
 impl<K, V> PagedTable<K, V>

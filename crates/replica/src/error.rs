@@ -1,4 +1,6 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+
+use tallyfern_disk::Fault;
 
 /// Why a replica cannot start or go on. Each message says what to do.
 #[derive(Debug, thiserror::Error)]
@@ -16,16 +18,17 @@ pub enum Error {
          run the release that wrote it"
     )]
     Version { found: u8, supported: u8 },
-    #[error(
-        "the data folder is damaged ({0}): if the other two replicas are sound, move the folder \
-         away and start this replica again, and it will copy their state"
-    )]
+    #[error("the data folder is damaged ({0})")]
     Damaged(String),
+    #[error(
+        "{0} damaged stores have been set aside already: replace the disk, or delete the folders \
+         `damaged-*` in the data folder"
+    )]
+    DamagedAgain(usize),
     #[error("storage failed ({0}): check the disk's space, permissions and health, then restart")]
     Io(std::io::Error),
     #[error(
-        "a background flush or compaction failed: check the disk's space and health, then restart; \
-         if that does not help, the data folder is damaged and this replica must be replaced"
+        "a background flush or compaction failed: check the disk's space and health, then restart"
     )]
     Compaction,
 }
@@ -43,7 +46,28 @@ impl From<std::io::Error> for Error {
     }
 }
 
+impl From<Fault> for Error {
+    fn from(fault: Fault) -> Self {
+        Self::in_folder(fault, "the data folder".as_ref())
+    }
+}
+
+impl From<fjall::Error> for Error {
+    fn from(error: fjall::Error) -> Self {
+        Fault::from(error).into()
+    }
+}
+
 impl Error {
+    pub(crate) fn in_folder(fault: Fault, folder: &Path) -> Self {
+        match fault {
+            Fault::Locked => Self::Locked(folder.into()),
+            Fault::Poisoned => Self::Compaction,
+            Fault::Io(cause) => Self::Io(cause),
+            Fault::Damaged(cause) => Self::Damaged(cause),
+        }
+    }
+
     pub(crate) fn damaged(cause: impl ToString) -> Self {
         Self::Damaged(cause.to_string())
     }

@@ -3,6 +3,7 @@
 mod batch;
 mod driver;
 mod error;
+mod folder;
 mod layout;
 mod machine;
 mod state;

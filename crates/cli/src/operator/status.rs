@@ -48,6 +48,11 @@ fn page(overview: &Overview) -> String {
         let left = winding::describe(Some(relay.leader_status()?.remains?));
         Some(format!("{} is {stage}, and {left}.", relay.id))
     });
+    let set_aside = overview.reports().filter_map(|report| {
+        let stores = report.status.as_ref().map(|it| it.damaged_stores).filter(|&it| it > 0)?;
+        let stores = count(stores as u64, "damaged store");
+        Some(format!("{} has set aside {stores}. Check its disk.", report.node))
+    });
     let verdict = match &overview.problems[..] {
         [] => "All is well.".into(),
         problems => problems
@@ -55,7 +60,7 @@ fn page(overview: &Overview) -> String {
             .fold("Problems:".into(), |text: String, it| text + "\n  " + &harmless(it)),
     };
     let parts = chain.into_iter().chain([relays, held(overview), towers]).chain(breaches(overview));
-    parts.chain(winding).chain([verdict]).collect::<Vec<_>>().join("\n\n")
+    parts.chain(winding).chain(set_aside).chain([verdict]).collect::<Vec<_>>().join("\n\n")
 }
 
 fn slack(spare: i64) -> String {

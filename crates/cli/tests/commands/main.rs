@@ -3,6 +3,7 @@
 mod bad_input;
 mod collecting;
 mod crashes;
+mod damage;
 mod demo;
 mod deploying;
 mod funds;

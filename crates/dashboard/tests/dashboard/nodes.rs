@@ -113,6 +113,8 @@ fn replica(id: RelayId, at: usize) -> Role {
         listed_as: directory::RelayStatus::Serving,
         height: HEIGHT,
         term: 1,
+        is_damaged: false,
+        is_refilling: false,
         is_recovering: false,
         is_ready: true,
         leader: (at == 0).then(|| leader(id)),

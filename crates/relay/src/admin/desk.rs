@@ -145,6 +145,8 @@ impl Source for Clerk {
             height: spawn_blocking(move || Sentry::committed_cursor(&state)).await??.height,
             term: standing.term,
             is_recovering: standing.is_recovering,
+            is_damaged: standing.is_damaged,
+            is_refilling: standing.is_refilling,
             is_ready: standing.is_ready,
             leader: leader
                 .map(|it| LeaderStatus { replicas_in_step: standing.in_step, ..it }.into()),

@@ -49,7 +49,7 @@ pub(super) struct Links {
 
 /// Names the version of the messages too, so that releases which differ in it never connect.
 fn link_key(config: &Config, index: usize) -> DhKey {
-    DhKey::new(config.key.derive("replica link key, version 1", &[&[index as u8]]))
+    DhKey::new(config.key.derive("replica link key, version 2", &[&[index as u8]]))
 }
 
 impl Links {

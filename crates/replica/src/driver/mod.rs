@@ -4,21 +4,24 @@
 //! the machine is one of the event loop's tasks, which go on beside a slow fsync.
 
 mod links;
+mod rereading;
 
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use tallyfern_disk::sparing_journals;
 use tallyfern_net::event_loop::{self, Beat};
 use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedReceiver, UnboundedSender};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 use tracing::Instrument;
 
+use crate::layout::Header;
 use crate::store::{DiskStore, Store};
 use crate::{
     Batch, Config, Error, Event, Identity, Machine, Output, Standing, StateView, TICK, Tuning,
-    Write,
+    Write, folder,
 };
 pub use links::LINK_LIMITS;
 use links::Links;
@@ -64,11 +67,11 @@ impl Observer {
 
 impl Replica {
     /// The events end only if storage fails. Nothing more is acknowledged then: exit with the error
-    /// that `stop` returns.
+    /// that `stop` returns. For damage, from here or from a read, see [`Config::condemn_store`].
     pub async fn start(config: Config) -> Result<(Self, Receiver<Event>), Error> {
         identity(&config).check()?;
-        let folder = config.data_dir.clone();
-        let opening = tokio::task::spawn_blocking(move || DiskStore::open(&folder));
+        let own = config.clone();
+        let opening = tokio::task::spawn_blocking(move || open(&own));
         let store = opening.await.map_err(Error::damaged)??;
         Self::start_on(config, Arc::new(store)).await
     }
@@ -85,13 +88,24 @@ impl Replica {
         let (own_store, span) = (store.clone(), tracing::Span::current());
         let thread = thread::Builder::new().name("replica".into()).spawn(move || {
             let _in_span = span.enter();
-            let (disk, writer) = Disk::new(own_store.clone());
-            let machine = run(config, (own_store, disk), started, inbox, events, stands);
-            let result = event_loop::run(async {
-                let machine = tokio::spawn(machine.in_current_span());
-                writer.await;
-                machine.await.expect("the replica panicked")
-            })?;
+            let (damage, found) = oneshot::channel();
+            let (disk, writer) = Disk::new(own_store.clone(), found);
+            let machine = run(config, (own_store.clone(), disk), started, inbox, events, stands);
+            let result = thread::scope(|scope| {
+                let ((_running, stop), store) = (std::sync::mpsc::channel(), &*own_store);
+                let reader = thread::Builder::new().name("reread".into());
+                reader.spawn_scoped(scope, move || rereading::run(store, stop, damage))?;
+                event_loop::run(async {
+                    let machine = tokio::spawn(machine.in_current_span());
+                    writer.await;
+                    machine.await.expect("the replica panicked")
+                })?
+            });
+            let result = match result {
+                // It may have met damage.
+                Err(Error::Compaction) => own_store.reread(None).and(result),
+                result => result,
+            };
             result.inspect_err(|error| tracing::error!("replica stopped: {error}"))
         })?;
         let replica =
@@ -136,6 +150,19 @@ impl Drop for Replica {
     }
 }
 
+fn open(config: &Config) -> Result<DiskStore, Error> {
+    let folder = &config.data_dir;
+    if config.addresses.len() == 1 {
+        // With nothing to copy from, it had better serve unless the damage is in its way.
+        return sparing_journals(folder, || DiskStore::open(folder));
+    }
+    folder::set_aside_if_condemned(folder)?;
+    let store = DiskStore::open(folder)?;
+    // Another's folder is not this replica's to condemn.
+    Header::open(&*store.view(), identity(config))?;
+    store.reread(None).map(|()| store)
+}
+
 fn identity(config: &Config) -> Identity {
     let name = config.key.derive("replica group", &[]);
     let group = std::array::from_fn(|index| name.0[index]);
@@ -152,6 +179,12 @@ async fn run(
 ) -> Result<(), Error> {
     let run = rand::random();
     let mut machine = Machine::new(identity(&config), store, run, Tuning::default())?;
+    let mut refill_mark = Some(folder::refill_mark(&config.data_dir)).filter(|it| it.exists());
+    if refill_mark.is_some() {
+        machine.begin_refill();
+    }
+    standing.send_replace(machine.standing());
+    let mut damage = None;
     let (mut links, mut arrivals) = Links::listen(&config).await?;
     let _ = started.send(());
     let mut ticks = interval(TICK);
@@ -169,6 +202,15 @@ async fn run(
             }
             _ = ticks.tick() => {
                 machine.tick();
+                if let Ok(cause) = disk.damage.try_recv() {
+                    tracing::error!(cause, "the store is damaged, and is replaced once both other replicas are sound");
+                    machine.note_damage();
+                    damage = Some(cause);
+                }
+                if let Some(mark) = refill_mark.take_if(|_| !machine.is_recovering()) {
+                    // If it stays, the next start is only more careful.
+                    let _ = std::fs::remove_file(mark);
+                }
                 standing.send_replace(machine.standing());
                 links.dial_missing();
             }
@@ -181,6 +223,9 @@ async fn run(
         }
         for arrival in new_arrivals.drain(..) {
             links.handle(arrival, &mut machine)?;
+        }
+        if let Some(cause) = damage.take_if(|_| machine.may_give_up_store()) {
+            return Err(Error::Damaged(cause));
         }
         for command in new_commands.drain(..) {
             let Command::Propose { term, sequence, batch } = command else { return Ok(()) };
@@ -202,15 +247,19 @@ async fn gather(
     rounds.take();
 }
 
-/// The machine's end of the writer.
+/// The machine's end of the writer and of the rereading.
 struct Disk {
     writes: UnboundedSender<Write>,
     results: UnboundedReceiver<Result<(), Error>>,
+    damage: oneshot::Receiver<String>,
 }
 
 impl Disk {
     /// The writer blocks while it writes, and ends once the `Disk` is dropped.
-    fn new(store: Arc<dyn Store>) -> (Self, impl Future<Output = ()>) {
+    fn new(
+        store: Arc<dyn Store>,
+        damage: oneshot::Receiver<String>,
+    ) -> (Self, impl Future<Output = ()>) {
         let (writes, mut inbox) = mpsc::unbounded_channel();
         let (outbox, results) = mpsc::unbounded_channel();
         let writer = async move {
@@ -222,6 +271,6 @@ impl Disk {
                 }
             }
         };
-        (Self { writes, results }, writer)
+        (Self { writes, results, damage }, writer)
     }
 }

@@ -25,6 +25,7 @@ impl Machine {
     pub(super) fn tick_raft(&mut self) {
         let is_syncing = self.last_sync().is_some();
         let write_ticks = self.write_started_tick.map_or(0, |started| self.ticks - started);
+        let defers = self.defers_to_sound_replicas();
         let raft = &mut self.node.raft;
         if raft.leader_id != raft::INVALID_ID {
             self.patience = 1;
@@ -37,6 +38,7 @@ impl Machine {
             // Time spent on its own disk is not the silence of others.
             _ if is_syncing => {}
             _ if self.recovery.is_some() => raft.election_elapsed += 1,
+            StateRole::Follower if defers => raft.election_elapsed += 1,
             // Each vote takes an fsync, so slow disks need a longer wait than the usual one.
             StateRole::Candidate if !self.ticks.is_multiple_of(self.patience) => {}
             StateRole::Candidate => {

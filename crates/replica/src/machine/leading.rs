@@ -95,6 +95,7 @@ impl Machine {
         self.leadership();
         let Some(leadership) = &mut self.leadership else { return };
         while self.node.raft.uncommitted_size() < WINDOW_MESSAGES * self.tuning.message_bytes
+            && self.node.raft.lead_transferee.is_none()
             && let Some((entry, sequence)) = leadership.backlog.pop_front()
         {
             leadership.backlog_bytes -= entry.len();

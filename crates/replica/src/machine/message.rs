@@ -32,6 +32,20 @@ pub(super) enum Body {
 pub(super) struct Status {
     pub term: u64,
     pub last: Position,
+    pub health: Health,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Health {
+    Sound,
+    /// It has found damage in its store, and waits until it can be spared.
+    Damaged,
+    /// It is recovering, on a store that has a log.
+    Restarted,
+    /// It is recovering, and started with no log: it is new, or has been replaced.
+    Blank,
+    /// It is recovering, and has given up a damaged store.
+    Refilling,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

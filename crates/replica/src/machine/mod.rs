@@ -1,5 +1,6 @@
 //! One replica's logic. It reads its store, but writes, sends and times nothing itself.
 
+mod damage;
 mod election;
 mod leading;
 mod log;
@@ -17,6 +18,7 @@ use raft::eraftpb::{Message, MessageType};
 use raft::{Progress, RawNode, StateRole};
 use tallyfern_wire::codec;
 
+use damage::Damage;
 pub use election::TICK;
 use election::{ELECTION_TICKS, HEARTBEAT_TICKS, timeout_ticks};
 use leading::Leadership;
@@ -89,6 +91,7 @@ pub struct Machine {
     /// By index; this replica's own place is unused.
     peers: Vec<Peer>,
     recovery: Option<Recovery>,
+    damage: Option<Damage>,
     leadership: Option<Leadership>,
     first_term: Option<u64>,
     /// The chunk that continues the snapshot being received.
@@ -125,6 +128,7 @@ impl Machine {
         identity.check()?;
         let Identity { index, size, .. } = identity;
         let log = Log::open(store, identity)?;
+        let recovery = (size > 1).then(|| Recovery::new(log.stored().last));
         let config = raft::Config {
             id: raft_id(index),
             applied: log.applied().index,
@@ -153,7 +157,8 @@ impl Machine {
             run,
             tuning,
             peers: (0..size).map(|_| Peer::default()).collect(),
-            recovery: (size > 1).then(Recovery::default),
+            recovery,
+            damage: None,
             leadership: None,
             first_term: None,
             next_chunk: None,
@@ -177,6 +182,7 @@ impl Machine {
         self.chores_due = true;
         self.tick_raft();
         self.tick_recovery();
+        self.tick_damage();
         self.tick_transfers();
         self.tick_spare();
     }
@@ -194,9 +200,15 @@ impl Machine {
             self.meet_run(peer, from_run)?;
         }
         match body {
-            Body::Status(status) if to_run == self.run => self.receive_status(peer, status),
+            Body::Status(status) if to_run == self.run => {
+                self.hear_of_health(peer, Some(status));
+                self.receive_status(peer, status);
+            }
             Body::Status(_) => {}
-            Body::Query => self.send_status(peer),
+            Body::Query => {
+                self.hear_of_health(peer, None);
+                self.send_status(peer);
+            }
             // The answer tells the sender of this run.
             _ if to_run != self.run => self.send_status(peer),
             Body::Raft { protobuf, settled_index } => {

@@ -5,15 +5,15 @@
 
 use raft::eraftpb::{Message, MessageType};
 
-use super::message::{Body, Status};
+use super::message::{Body, Health, Status};
 use super::{ELECTION_TICKS, Machine};
 use crate::layout::Position;
 
 const QUERY_EVERY_TICKS: u64 = 2;
 const WARN_EVERY_TICKS: u64 = 200;
 
-#[derive(Default)]
 pub(super) struct Recovery {
+    health: Health,
     /// The latest answer of each replica.
     answers: [Option<Status>; 3],
     /// Known once both others have answered.
@@ -29,6 +29,18 @@ struct Goal {
 }
 
 impl Recovery {
+    pub fn new(last: Position) -> Self {
+        let health = if last.index == 0 { Health::Blank } else { Health::Restarted };
+        Self { health, answers: Default::default(), goal: None }
+    }
+
+    /// Of two lost disks, each may have been the only witness of the other's promises. Two blank
+    /// ones must believe each other all the same, or no group could begin.
+    fn believes(&self, other: Health) -> bool {
+        use Health::{Blank, Refilling};
+        !matches!((self.health, other), (Refilling, Refilling | Blank) | (Blank, Refilling))
+    }
+
     /// Until then it takes no part in Raft: it could follow a leader that it helped depose.
     pub fn has_heard_both(&self) -> bool {
         self.goal.is_some()
@@ -52,14 +64,27 @@ impl Machine {
         self.recovery.is_some()
     }
 
+    /// Call it before any input, at each start from when a damaged store was given up until the
+    /// replica has recovered.
+    pub fn begin_refill(&mut self) {
+        if let Some(recovery) = &mut self.recovery {
+            recovery.health = Health::Refilling;
+        }
+    }
+
+    pub(super) fn health(&self) -> Health {
+        let recovered = if self.damage.is_some() { Health::Damaged } else { Health::Sound };
+        self.recovery.as_ref().map_or(recovered, |it| it.health)
+    }
+
     pub(super) fn tick_recovery(&mut self) {
         let Some(recovery) = &self.recovery else { return };
         // With no leader it asks again, as the log that it waits for may have been overwritten.
         let stuck = !recovery.has_heard_both() || self.node.raft.election_elapsed > ELECTION_TICKS;
         if stuck && self.ticks.is_multiple_of(WARN_EVERY_TICKS) {
             tracing::warn!(
-                "this replica cannot rejoin until both others are up and reachable; \
-                 if one is gone for good, start an empty one under its index"
+                "this replica cannot rejoin until both others are up and reachable, and at most one \
+                 store is lost; if one is gone for good, start an empty one under its index"
             );
         }
         if stuck && self.ticks.is_multiple_of(QUERY_EVERY_TICKS) {
@@ -70,11 +95,13 @@ impl Machine {
     pub(super) fn send_status(&mut self, peer: usize) {
         let raft = &self.node.raft;
         let last = Position { term: raft.raft_log.last_term(), index: raft.raft_log.last_index() };
-        self.send(peer, Body::Status(Status { term: raft.term, last }));
+        self.send(peer, Body::Status(Status { term: raft.term, last, health: self.health() }));
     }
 
     pub(super) fn receive_status(&mut self, peer: usize, status: Status) {
-        let Some(recovery) = &mut self.recovery else { return };
+        let Some(recovery) = self.recovery.as_mut().filter(|it| it.believes(status.health)) else {
+            return;
+        };
         recovery.answers[peer] = Some(status);
         let mut answers = recovery.answers.iter().flatten();
         let (Some(one), Some(other)) = (answers.next(), answers.next()) else { return };

@@ -3,6 +3,7 @@
 use raft::{ProgressState, StateRole};
 
 use super::election::MAX_WRITE_TICKS;
+use super::message::Health;
 use super::{Machine, raft_id};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -12,6 +13,10 @@ pub struct Standing {
     pub first_term: Option<u64>,
     /// See [`Machine::is_recovering`].
     pub is_recovering: bool,
+    /// It has found damage in its store, and waits until the group can spare it.
+    pub is_damaged: bool,
+    /// It has given up a damaged store, and is recovering.
+    pub is_refilling: bool,
     /// It has recovered, knows a leader, and its disk responds.
     pub is_ready: bool,
     /// On a leader: the replicas that take its log as it grows, itself included.
@@ -30,6 +35,8 @@ impl Machine {
             term: raft.term,
             first_term: self.first_term,
             is_recovering: self.is_recovering(),
+            is_damaged: self.damage.is_some(),
+            is_refilling: self.health() == Health::Refilling,
             is_ready: !self.is_recovering() && raft.leader_id != raft::INVALID_ID && !is_stuck,
             in_step: if leads { 1 + self.others().filter(is_in_step).count() } else { 0 },
         }

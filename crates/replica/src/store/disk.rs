@@ -14,6 +14,7 @@ use fjall::config::{
 use fjall::{
     AbstractTree, CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable,
 };
+use tallyfern_disk::{Scrub, check_manifests, wait_for_room};
 
 use super::{Bytes, Pairs, Store, View};
 use crate::{Batch, Error};
@@ -44,20 +45,19 @@ pub struct DiskStore {
     /// Taken between writes. One taken during a write could show part of it, as fjall's background
     /// work also advances the visible sequence number.
     snapshot: Mutex<fjall::Snapshot>,
+    scrub: Mutex<Scrub>,
 }
 
 impl DiskStore {
     pub fn open(folder: &Path) -> Result<Self, Error> {
+        check_manifests(folder)?;
         let database = Database::builder(folder)
             .worker_threads(1)
             .cache_size(CACHE_BYTES)
             .max_journaling_size(JOURNAL_BYTES)
             .journal_compression(CompressionType::None)
             .open()
-            .map_err(|error| match error {
-                fjall::Error::Locked => Error::Locked(folder.to_owned()),
-                error => error.into(),
-            })?;
+            .map_err(|error| Error::in_folder(error.into(), folder))?;
         let keyspace = database.keyspace("replica", || {
             let levels = Leveled::default().with_table_target_size(TABLE_BYTES);
             let filter = BloomConstructionPolicy::BitsPerKey(FILTER_BITS_PER_KEY);
@@ -77,7 +77,8 @@ impl DiskStore {
         let last_mark = AtomicU64::new(only_mark(&keyspace)?);
         let snapshot = Mutex::new(database.snapshot());
         let rotate_at_bytes = rand::random_range(MEMTABLE_BYTES).into();
-        Ok(Self { database, keyspace, last_mark, rotate_at_bytes, snapshot })
+        let scrub = Mutex::new(Scrub::of_tables(vec![keyspace.clone()]).with_journals(folder));
+        Ok(Self { database, keyspace, last_mark, rotate_at_bytes, snapshot, scrub })
     }
 
     fn snapshot(&self) -> MutexGuard<'_, fjall::Snapshot> {
@@ -114,6 +115,7 @@ impl Store for DiskStore {
         writes.remove(&self.keyspace, mark_key(previous));
         writes.insert(&self.keyspace, mark_key(previous + 1), []);
         let mode = if sync { PersistMode::SyncData } else { PersistMode::Buffer };
+        wait_for_room(&self.database, &self.keyspace)?;
         writes.durability(Some(mode)).commit()?;
         *self.snapshot() = self.database.snapshot();
         if self.keyspace.tree.active_memtable().size()
@@ -127,6 +129,14 @@ impl Store for DiskStore {
 
     fn view(&self) -> Box<dyn View> {
         Box::new(DiskView { snapshot: self.snapshot().clone(), keyspace: self.keyspace.clone() })
+    }
+
+    fn reread(&self, bytes: Option<u64>) -> Result<(), Error> {
+        let mut scrub = self.scrub.lock().expect("no holder panics");
+        Ok(match bytes {
+            Some(bytes) => scrub.step(bytes),
+            None => scrub.whole_pass(),
+        }?)
     }
 }
 
@@ -145,22 +155,5 @@ impl View for DiskView {
             let (key, value) = pair.into_inner()?;
             Ok((Bytes::new(key), Bytes::new(value)))
         }))
-    }
-}
-
-impl From<fjall::Error> for Error {
-    fn from(error: fjall::Error) -> Self {
-        use std::io::ErrorKind::{AlreadyExists, NotFound};
-        match error {
-            // The system's own refusals, except those that mean a file has gone astray.
-            fjall::Error::Io(cause) | fjall::Error::Storage(fjall::LsmError::Io(cause))
-                if cause.raw_os_error().is_some()
-                    && !matches!(cause.kind(), NotFound | AlreadyExists) =>
-            {
-                Self::Io(cause)
-            }
-            fjall::Error::Poisoned => Self::Compaction,
-            error => Self::damaged(error),
-        }
     }
 }

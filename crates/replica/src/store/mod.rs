@@ -15,6 +15,11 @@ pub trait Store: Send + Sync {
 
     /// Everything written so far. Later writes do not show in it.
     fn view(&self) -> Box<dyn View>;
+
+    /// Checks the next so many bytes on the disk for damage, or else all of them.
+    fn reread(&self, _bytes: Option<u64>) -> Result<(), Error> {
+        Ok(())
+    }
 }
 
 pub type Pairs<'a> = Box<dyn Iterator<Item = Result<(Bytes, Bytes), Error>> + 'a>;

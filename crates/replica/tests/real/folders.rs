@@ -14,7 +14,7 @@ async fn refusal(config: Config) -> Error {
     Replica::start(config).await.err().expect("the start should be refused")
 }
 
-fn journals(folder: &Path) -> Vec<PathBuf> {
+pub fn journals(folder: &Path) -> Vec<PathBuf> {
     let paths = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     paths.filter(|path| path.extension().is_some_and(|it| it == "jnl")).collect()
 }
@@ -24,7 +24,7 @@ fn offset_of(journal: &[u8], key: &[u8]) -> usize {
 }
 
 /// Changes the first byte of `text` in the file.
-fn spoil(path: &Path, text: &[u8]) {
+pub fn spoil(path: &Path, text: &[u8]) {
     let offset = offset_of(&std::fs::read(path).unwrap(), text);
     let mut file = File::options().write(true).open(path).unwrap();
     file.seek(SeekFrom::Start(offset as u64)).unwrap();
@@ -86,10 +86,7 @@ fn a_hole_in_the_history_is_noticed_though_fjall_opens_cleanly() {
     journal.drain(first - lead_in..second - lead_in);
     std::fs::write(path, journal).unwrap();
     let error = DiskStore::open(folder.path()).err().unwrap().to_string();
-    assert!(
-        error.contains("missing from the middle") && error.contains("move the folder"),
-        "{error}"
-    );
+    assert!(error.contains("is damaged (writes are missing from the middle"), "{error}");
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! Replicas on real sockets and real disks.
 
+mod damage;
 mod folders;
 mod group;
 mod slow_disks;

@@ -4,6 +4,7 @@
 
 mod bursts;
 mod cluster;
+mod damage;
 
 use std::hash::Hasher;
 use std::ops::Range;

@@ -1,8 +1,9 @@
 //! Reading what is left of damaged stores back into the tower. Its mates supply the rest.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
+use tallyfern_disk::aside::{self, DAMAGED, SALVAGED, folder};
 use tallyfern_wire::Tag;
 use tallyfern_wire::crypto::DhPublic;
 use tokio::sync::mpsc::Sender;
@@ -13,26 +14,16 @@ use crate::archive::{Archive, Copies, Quotas, Shelf, ShelfName, Writer, keys};
 use crate::repair::PAGE_BYTES;
 use crate::store::{DiskStore, Result};
 
-const DAMAGED: &str = "damaged";
-const SALVAGED: &str = "salvaged";
 /// Tags are hashes, so this skips a 4,096th of all shelves past a place that cannot be read.
 const SKIPPED_TAGS: u128 = 1 << 116;
 
 pub(super) fn set_aside(data_dir: &Path) -> Result<()> {
-    let is_free = |number: &u32| {
-        [DAMAGED, SALVAGED].iter().all(|state| !folder(data_dir, state, *number).exists())
-    };
-    let target = folder(data_dir, DAMAGED, (1..).find(is_free).unwrap_or_default());
-    Ok(fs::rename(store_folder(data_dir), target)?)
+    Ok(aside::put(data_dir, &store_folder(data_dir)).map(drop)?)
 }
 
 /// Each folder is renamed when it has been read to its end, and is then the operator's to delete.
 pub(super) fn run(data_dir: &Path, found: &Sender<Input>) {
-    let names =
-        fs::read_dir(data_dir).into_iter().flatten().flatten().map(|entry| entry.file_name());
-    let number = |name: &str| name.strip_prefix(DAMAGED)?.strip_prefix('-')?.parse().ok();
-    let numbers: Vec<u32> = names.filter_map(|name| number(name.to_str()?)).collect();
-    for number in numbers {
+    for number in aside::numbers(data_dir, DAMAGED) {
         let (from, to) = (folder(data_dir, DAMAGED, number), folder(data_dir, SALVAGED, number));
         let outcome = read_store(&from, found);
         if found.is_closed() {
@@ -43,10 +34,6 @@ pub(super) fn run(data_dir: &Path, found: &Sender<Input>) {
             Err(error) => tracing::warn!(folder = %from.display(), %error, "cannot be salvaged"),
         }
     }
-}
-
-fn folder(data_dir: &Path, state: &str, number: u32) -> PathBuf {
-    data_dir.join(format!("{state}-{number}"))
 }
 
 fn read_store(folder: &Path, found: &Sender<Input>) -> Result<()> {

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use tallyfern_disk::Scrub;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 
@@ -13,19 +14,17 @@ use crate::{Input, Stats};
 /// Room for a compaction, so that the tower refuses records before the disk refuses a write.
 const RESERVED_BYTES: u64 = 512 << 20;
 /// At two chores a second, a year's records are read in about three days.
-const SCRUB_BYTES: usize = 512 << 10;
+const SCRUB_BYTES: u64 = 512 << 10;
 /// A compaction frees nothing if the deletions have yet to reach the store. So it is tried again,
 /// ever more rarely while the live bytes stay the same.
 const FIRST_RETRY: Duration = Duration::from_secs(2);
-const SCRUB_PAUSE: Duration = Duration::from_secs(60 * 60);
 
 struct Chores {
     store: DiskStore,
     data_dir: PathBuf,
     written_stats: Option<Stats>,
     released_at_table_bytes: u64,
-    scrubbed_to: Vec<u8>,
-    scrub_from: Instant,
+    scrub: Scrub,
 }
 
 /// Does the chores at each new value of `stats`, until its sender is dropped.
@@ -37,11 +36,10 @@ pub(super) async fn run(
 ) {
     let mut chores = Chores {
         released_at_table_bytes: store.table_bytes(),
+        scrub: store.scrub(),
         store,
         data_dir,
         written_stats: None,
-        scrubbed_to: Vec::new(),
-        scrub_from: Instant::now(),
     };
     let (mut compaction, mut compacted_at_bytes, mut was_low) = (JoinSet::new(), None, false);
     let (mut busy_at, mut retry_after) = (Instant::now(), FIRST_RETRY);
@@ -98,13 +96,7 @@ impl Chores {
             }
             self.written_stats = Some(stats);
         }
-        if Instant::now() >= self.scrub_from {
-            self.scrubbed_to =
-                self.store.scrub(&self.scrubbed_to, SCRUB_BYTES)?.unwrap_or_default();
-            if self.scrubbed_to.is_empty() {
-                self.scrub_from = Instant::now() + SCRUB_PAUSE;
-            }
-        }
+        self.scrub.step(SCRUB_BYTES)?;
         Ok(fs4::available_space(&self.data_dir)?)
     }
 }

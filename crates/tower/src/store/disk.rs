@@ -1,16 +1,16 @@
 //! The store on a disk: a large keyspace that is only added to, and a small busy one.
 
-use std::io::ErrorKind;
-use std::ops::{Bound, Range};
+use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use fjall::config::{CompressionPolicy, FilterPolicy, PartitioningPolicy, PinningPolicy};
 use fjall::{
     AbstractTree, CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode,
 };
+use tallyfern_disk::{Fault, Scrub, check_manifests, flush, wait_for_room};
 
 use super::{Entries, Result, Store, StoreError, Writes};
 
@@ -24,7 +24,6 @@ const STAMP_PREFIX: u8 = b'#';
 const MEMTABLE_BYTES: u64 = 16 << 20;
 const CACHE_BYTES: u64 = 32 << 20;
 const JOURNAL_BYTES: u64 = 64 << 20;
-const FLUSH_POLL: Duration = Duration::from_millis(5);
 /// Less dead space than this is not worth a rewrite.
 const NEGLIGIBLE_BYTES: u64 = 1 << 20;
 
@@ -53,6 +52,7 @@ impl DiskStore {
 
     /// For reading what is left of a damaged store.
     pub fn open_unchecked(folder: &Path) -> Result<Self> {
+        check_manifests(folder)?;
         // With more workers, fjall's first one spins for as long as the others are compacting.
         let builder = Database::builder(folder).worker_threads(1).cache_size(CACHE_BYTES);
         let builder = builder.max_journaling_size(JOURNAL_BYTES);
@@ -80,17 +80,9 @@ impl DiskStore {
         Ok(ingestion.finish()?)
     }
 
-    /// Reads about `bytes` of the large keyspace, which checks its checksums. Returns where to go
-    /// on, or `None` at the end.
-    pub fn scrub(&self, after: &[u8], mut bytes: usize) -> Result<Option<Vec<u8>>> {
-        for entry in self.bulk.range::<&[u8], _>((Bound::Excluded(after), Bound::Unbounded)) {
-            let (key, value) = entry.into_inner()?;
-            match bytes.checked_sub(key.len() + value.len()) {
-                Some(left) => bytes = left,
-                None => return Ok(Some(key.to_vec())),
-            }
-        }
-        Ok(None)
+    /// Not of the journals: a store with a damaged one could not be opened to be salvaged.
+    pub fn scrub(&self) -> Scrub {
+        Scrub::of_tables(vec![self.bulk.clone(), self.index.clone()])
     }
 
     /// New writes push deleted records out of the tables by themselves, but a quiet tower, or one
@@ -100,15 +92,7 @@ impl DiskStore {
     }
 
     pub fn flush(&self) -> Result<()> {
-        for keyspace in [&self.bulk, &self.index] {
-            keyspace.rotate_memtable()?;
-            // fjall's own wait never ends if the flush fails, whereas `persist` then fails too.
-            while keyspace.sealed_memtable_count() > 0 {
-                self.database.persist(PersistMode::Buffer)?;
-                std::thread::sleep(FLUSH_POLL);
-            }
-        }
-        Ok(())
+        Ok([&self.bulk, &self.index].iter().try_for_each(|it| flush(&self.database, it))?)
     }
 
     pub fn compact(&self) -> Result<()> {
@@ -128,6 +112,7 @@ impl DiskStore {
     /// fjall deletes the tables that a compaction has replaced only when it next rotates a
     /// memtable, and it rotates no empty one.
     pub fn release_replaced_tables(&self) -> Result<()> {
+        wait_for_room(&self.database, &self.bulk)?;
         self.bulk.remove([BULK_PREFIX])?;
         self.flush()
     }
@@ -172,6 +157,7 @@ impl Store for DiskStore {
         batch.remove(&self.index, stamp_key(stamp));
         batch.insert(&self.index, stamp_key(stamp + 1), []);
         batch.insert(&self.bulk, [STAMP_PREFIX], (stamp + 1).to_be_bytes());
+        both.iter().try_for_each(|keyspace| wait_for_room(&self.database, keyspace))?;
         batch.commit()?;
         // Together, since a journal can go only when both have been flushed past it.
         if both.iter().any(|keyspace| keyspace.tree.active_memtable().size() > MEMTABLE_BYTES) {
@@ -181,26 +167,68 @@ impl Store for DiskStore {
     }
 }
 
+impl From<Fault> for StoreError {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::Locked => Self::Locked,
+            Fault::Poisoned => Self::Io(io::Error::other("an earlier write or compaction failed")),
+            Fault::Io(cause) => Self::Io(cause),
+            Fault::Damaged(cause) => Self::Damaged(cause),
+        }
+    }
+}
+
 impl From<fjall::Error> for StoreError {
     fn from(error: fjall::Error) -> Self {
-        use fjall::Error::{Io, Locked, Poisoned, Storage};
-        let is_lost_file = |kind| matches!(kind, ErrorKind::NotFound | ErrorKind::AlreadyExists);
-        match error {
-            Locked => Self::Locked,
-            Poisoned => Self::Io(std::io::Error::other("an earlier write or compaction failed")),
-            Io(cause) | Storage(fjall::LsmError::Io(cause))
-                if cause.raw_os_error().is_some() && !is_lost_file(cause.kind()) =>
-            {
-                Self::Io(cause)
-            }
-            other => Self::Damaged(other.to_string()),
-        }
+        Fault::from(error).into()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+    use std::process::Command;
+    use std::sync::mpsc;
+    use std::thread;
+    use std::time::Duration;
+
     use super::*;
+
+    /// fjall's one worker flushes nothing during a major compaction, so writes queue up behind it.
+    #[test]
+    fn a_disk_that_fails_during_a_long_compaction_leaves_no_write_waiting() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = DiskStore::open(folder.path()).unwrap();
+        for key in [b"Pa", b"Pb"] {
+            store.load_bulk([(key.to_vec(), Vec::new())].into_iter()).unwrap();
+        }
+        let tables = folder.path().join("keyspaces/1/tables");
+        let slow = fs::read_dir(&tables).unwrap().map(|it| it.unwrap().path()).max().unwrap();
+        fs::remove_file(&slow).unwrap();
+        assert!(Command::new("mkfifo").arg(&slow).status().unwrap().success());
+        let (ended, endings) = mpsc::channel();
+        let spawn = |work: fn(&DiskStore) -> Result<()>| {
+            let (store, ended) = (store.clone(), ended.clone());
+            thread::spawn(move || ended.send(work(&store)));
+        };
+        spawn(DiskStore::compact);
+        let being_read = fs::File::create(&slow).unwrap();
+        spawn(|store| {
+            loop {
+                store.write(&Writes::new())?;
+                store.bulk.rotate_memtable()?;
+            }
+        });
+        while store.bulk.sealed_memtable_count() < 3 {
+            thread::yield_now();
+        }
+        assert!(endings.recv_timeout(Duration::from_millis(500)).is_err());
+        fs::rename(&tables, folder.path().join("gone")).unwrap();
+        drop(being_read);
+        for _ in 0..2 {
+            assert!(endings.recv_timeout(Duration::from_secs(30)).expect("it hangs").is_err());
+        }
+    }
 
     #[test]
     fn writes_that_went_missing_from_the_middle_or_from_one_keyspace_are_noticed() {

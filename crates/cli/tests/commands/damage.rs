@@ -1,0 +1,103 @@
+//! Replicas whose disks change behind their backs.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use serde_json::Value;
+use tallyfern_replica::Batch;
+use tallyfern_replica::store::{DiskStore, Store};
+
+use crate::rig::{Rehearsal, eventually};
+
+fn data_dir(shell: &Rehearsal, node: &str) -> PathBuf {
+    let hosts = fs::read_dir(shell.path("tallyfern-data/hosts")).unwrap();
+    hosts.map(|host| host.unwrap().path().join("data").join(node)).find(|it| it.exists()).unwrap()
+}
+
+/// Puts a stopped replica's state into a table, as a busier one's would be.
+fn flush(data_dir: &Path) {
+    let (store, mut filler) = (DiskStore::open(data_dir).unwrap(), Batch::default());
+    filler.put(b"zz".into(), vec![1; 13 << 20]);
+    store.write(&filler, true).unwrap();
+    eventually(|| fs::metadata(data_dir.join("keyspaces/1/v1")).map_err(|it| it.to_string()));
+}
+
+fn flip(file: &Path, offset: u64) {
+    let (file, mut byte) = (File::options().read(true).write(true).open(file).unwrap(), [0]);
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[!byte[0]], offset).unwrap();
+}
+
+fn spoil_table(data_dir: &Path) {
+    let mut tables = fs::read_dir(data_dir.join("keyspaces/1/tables")).unwrap();
+    flip(&tables.next().unwrap().unwrap().path(), 1 << 20);
+}
+
+fn wait_for_status(shell: &Rehearsal, words: &[&str]) {
+    eventually(|| {
+        let said = shell.feed("status", "").unwrap_or_else(|said| said);
+        if words.iter().all(|it| said.contains(it)) { Ok(()) } else { Err(said) }
+    });
+}
+
+fn leader(shell: &Rehearsal) -> u64 {
+    let status: Value =
+        serde_json::from_str(&eventually(|| shell.feed("status --json", ""))).unwrap();
+    status["relays"][0]["leader"].as_u64().unwrap()
+}
+
+#[test]
+fn each_replica_in_turn_finds_its_damage_and_refills_and_a_held_payment_is_delivered() {
+    let shell = Rehearsal::start("--block-ms 200");
+    let bob = shell.alice_and_bob();
+    shell.ok(&format!("wallet pay -w alice {bob} 2500"));
+    let [first, second, third] = [1, 2, 0].map({
+        let leader = leader(&shell);
+        move |place| format!("relay-0.{}", (leader + place) % 3)
+    });
+    let has_refilled = |node: &str| {
+        wait_for_status(&shell, &[&format!("{node} has set aside 1 damaged store"), "All is well"]);
+    };
+
+    // A stopped follower's table.
+    eventually(|| shell.feed(&format!("deploy stop {first}"), ""));
+    flush(&data_dir(&shell, &first));
+    spoil_table(&data_dir(&shell, &first));
+    shell.ok(&format!("deploy start {first}"));
+    has_refilled(&first);
+
+    // A running follower's journal, while it cannot be spared.
+    eventually(|| shell.feed(&format!("deploy stop {first}"), ""));
+    flip(&data_dir(&shell, &second).join("0.jnl"), 100);
+    wait_for_status(&shell, &[&format!("{second} has a damaged store")]);
+    shell.ok(&format!("wallet pay -w alice {bob} 7 --wait 90"));
+    shell.ok(&format!("deploy start {first}"));
+    has_refilled(&second);
+
+    // The leader's. After that only copies are left.
+    flip(&data_dir(&shell, &third).join("0.jnl"), 100);
+    has_refilled(&third);
+    shell.sync_until("bob", |it| it["spendable"] == 1_002_507);
+}
+
+#[test]
+fn an_only_replica_reports_its_damage_and_keeps_its_store() {
+    let shell = Rehearsal::start("--block-ms 200 --relays 1 --replicas 1");
+    let folder = data_dir(&shell, "relay-0.0");
+
+    shell.ok("wallet new -w alice --wait 90");
+    // A running replica compares its journal with what its earlier rereads saw.
+    eventually(|| {
+        let status = shell.json("status").remove(0);
+        let uptime = &status["relays"][0]["replicas"][0]["status"]["uptime_ms"];
+        (uptime.as_u64() > Some(3000)).then_some(()).ok_or(status.to_string())
+    });
+    flip(&folder.join("0.jnl"), 100);
+    wait_for_status(&shell, &["relay-0.0 has a damaged store, and no other replica"]);
+    shell.ok("deploy stop --force");
+    shell.fails("deploy start", 1, "its store has been left as it is");
+    flip(&folder.join("0.jnl"), 100);
+    shell.ok("deploy start");
+    shell.sync_until("alice", |it| it["spendable"] == 1_000_000);
+}

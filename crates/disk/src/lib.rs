@@ -1,0 +1,66 @@
+//! What replicas and towers need around fjall for a disk that fails or spoils their data.
+
+pub mod aside;
+mod flushes;
+mod opening;
+mod scrub;
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+pub use flushes::{flush, wait_for_room};
+pub use opening::{check_manifests, sparing_journals};
+pub use scrub::Scrub;
+
+/// What a store's error means to its owner.
+#[derive(Debug)]
+pub enum Fault {
+    /// Another process has the store.
+    Locked,
+    /// An earlier write, flush or compaction failed, and fjall has not kept the cause.
+    Poisoned,
+    /// The system refused, which says nothing against the data.
+    Io(io::Error),
+    Damaged(String),
+}
+
+impl From<io::Error> for Fault {
+    fn from(cause: io::Error) -> Self {
+        let is_lost_file = matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists);
+        if cause.raw_os_error().is_some() && !is_lost_file {
+            Self::Io(cause)
+        } else {
+            Self::Damaged(cause.to_string())
+        }
+    }
+}
+
+impl From<fjall::Error> for Fault {
+    fn from(error: fjall::Error) -> Self {
+        match error {
+            fjall::Error::Locked => Self::Locked,
+            fjall::Error::Poisoned => Self::Poisoned,
+            fjall::Error::Io(cause) | fjall::Error::Storage(fjall::LsmError::Io(cause)) => {
+                cause.into()
+            }
+            other => Self::Damaged(other.to_string()),
+        }
+    }
+}
+
+fn changed(file: &Path) -> Fault {
+    Fault::Damaged(format!("{} has changed since it was written", file.display()))
+}
+
+/// A folder that is not there has none.
+fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    match std::fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        listed => listed?.map(|entry| Ok(entry?.path())).collect(),
+    }
+}
+
+fn journals(store: &Path) -> io::Result<Vec<PathBuf>> {
+    let is_journal = |path: &PathBuf| path.extension().is_some_and(|it| it == "jnl");
+    Ok(entries(store)?.into_iter().filter(is_journal).collect())
+}

@@ -1,0 +1,86 @@
+//! When a replica that has found damage in its store may give that store up.
+//!
+//! It would have to restart, which needs both others (R17), and the group survives only one lost
+//! disk at a time. Its log still takes writes, so it goes on following until it can be spared.
+
+use raft::StateRole;
+
+use super::message::{Body, Health, Status};
+use super::{ELECTION_TICKS, Machine, raft_id};
+use crate::layout::Position;
+
+const QUERY_EVERY_TICKS: u64 = 4;
+/// A peer has caught up if it holds what was applied here up to twice this long ago.
+const LAG_TICKS: u64 = 5 * QUERY_EVERY_TICKS;
+/// Proposals wait during each attempt.
+const HAND_OVER_EVERY_TICKS: u64 = 100;
+/// It stands for election only if no sound replica has won by then.
+const STANDS_AFTER_TICKS: usize = 5 * ELECTION_TICKS;
+
+pub(super) struct Damage {
+    /// Since the last query.
+    answers: [Option<Status>; 3],
+    /// What had been applied at the last two multiples of `LAG_TICKS`.
+    applied: [Position; 2],
+    hands_over_at: u64,
+}
+
+impl Machine {
+    /// A reread of the store has found damage that no other read has met yet.
+    pub fn note_damage(&mut self) {
+        let applied = [self.node.store().applied(); 2];
+        self.damage.get_or_insert(Damage {
+            answers: Default::default(),
+            applied,
+            hands_over_at: 0,
+        });
+    }
+
+    /// If so, stop it, empty its store, and call [`Self::begin_refill`] at the next start.
+    pub fn may_give_up_store(&self) -> bool {
+        // Of two that are damaged, the lower index goes first.
+        let spares_it = |peer| match self.health_if_caught_up(peer) {
+            Some(Health::Sound) => true,
+            Some(Health::Damaged) => peer > self.index,
+            _ => false,
+        };
+        self.peers.len() > 1 && self.others().all(spares_it)
+    }
+
+    pub(super) fn tick_damage(&mut self) {
+        if self.damage.is_none() || !self.ticks.is_multiple_of(QUERY_EVERY_TICKS) {
+            return;
+        }
+        let heir = self.others().find(|&it| self.health_if_caught_up(it) == Some(Health::Sound));
+        let damage = self.damage.as_mut().expect("it has just been seen");
+        let is_due =
+            self.node.raft.state == StateRole::Leader && self.ticks >= damage.hands_over_at;
+        if let Some(heir) = heir.filter(|_| is_due) {
+            damage.hands_over_at = self.ticks + HAND_OVER_EVERY_TICKS;
+            self.node.transfer_leader(raft_id(heir));
+        }
+        damage.answers = Default::default();
+        if self.ticks.is_multiple_of(LAG_TICKS) {
+            damage.applied = [damage.applied[1], self.node.store().applied()];
+        }
+        self.others().for_each(|peer| self.send(peer, Body::Query));
+    }
+
+    /// `None` for a peer that has sent a query, and so has troubles of its own by now.
+    pub(super) fn hear_of_health(&mut self, peer: usize, status: Option<Status>) {
+        if let Some(Damage { answers, .. }) = &mut self.damage {
+            // One that has said that it is damaged keeps asking.
+            let known = answers[peer].filter(|it| it.health == Health::Damaged);
+            answers[peer] = status.or(known);
+        }
+    }
+
+    pub(super) fn defers_to_sound_replicas(&self) -> bool {
+        self.damage.is_some() && self.node.raft.election_elapsed < STANDS_AFTER_TICKS
+    }
+
+    fn health_if_caught_up(&self, peer: usize) -> Option<Health> {
+        let Damage { answers, applied: [earlier, _], .. } = self.damage.as_ref()?;
+        answers[peer].filter(|it| it.last >= *earlier).map(|it| it.health)
+    }
+}

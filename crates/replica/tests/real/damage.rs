@@ -1,0 +1,141 @@
+//! Bytes that change on a replica's disk.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tallyfern_replica::store::{DiskStore, Store};
+use tallyfern_replica::{Error, Replica};
+
+use crate::folders::{journals, spoil};
+use crate::group::{Group, copy_folder, put};
+
+const MORE_THAN_A_MEMTABLE: usize = 13 << 20;
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+fn flip(path: &Path, offset: u64) {
+    let (file, mut byte) = (File::options().read(true).write(true).open(path).unwrap(), [0]);
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 0x10], offset).unwrap();
+}
+
+/// Waits for one whose flush has ended.
+fn first_table(folder: &Path) -> PathBuf {
+    while fs::read(folder.join("keyspaces/1/current")).unwrap()[0] == 0 {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    files(&folder.join("keyspaces/1/tables")).into_iter().min().unwrap()
+}
+
+async fn condemn_and_start(group: &mut Group, index: usize) {
+    assert!(group.config(index).condemn_store().unwrap());
+    group.start(index).await;
+}
+
+#[test]
+fn no_changed_byte_in_a_table_or_in_the_files_that_describe_it_goes_unnoticed() {
+    let folder = tempfile::tempdir().unwrap();
+    let (whole, copy) = (folder.path().join("whole"), folder.path().join("copy"));
+    let store = DiskStore::open(&whole).unwrap();
+    // Replaced values count for a memtable, so it is flushed, but into a small table.
+    while !whole.join("keyspaces/1/v1").exists() {
+        store.write(&put("key", 1 << 20), false).unwrap();
+    }
+    first_table(&whole);
+    store.reread(None).unwrap();
+    drop(store);
+    journals(&whole).iter().for_each(|it| drop(File::create(it)));
+    let check = || DiskStore::open(&copy).and_then(|it| it.reread(None));
+    copy_folder(&whole, &copy);
+    check().unwrap();
+    fs::remove_dir_all(&whole).and_then(|()| fs::rename(&copy, &whole)).unwrap();
+    for file in files(&whole.join("keyspaces")) {
+        let (name, length) = (file.strip_prefix(&whole).unwrap(), file.metadata().unwrap().len());
+        // The last byte of `current` is never read, and nor is all of the table of options.
+        let length = length - u64::from(name.ends_with("current"));
+        let offsets = (0..length).step_by(length as usize / 5).chain([length - 1]);
+        for offset in offsets.filter(|_| !name.starts_with("keyspaces/0/tables")) {
+            copy_folder(&whole, &copy);
+            flip(&copy.join(name), offset);
+            assert!(matches!(check(), Err(Error::Damaged(_))), "byte {offset} of {name:?}");
+            fs::remove_dir_all(&copy).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_reread_finds_a_changed_byte_in_the_journal_and_none_in_one_that_grows() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = DiskStore::open(folder.path()).unwrap();
+    std::thread::scope(|scope| {
+        let write = |number| store.write(&put(format!("write {number}"), 3000), false).unwrap();
+        let writer = scope.spawn(move || (0..500).for_each(write));
+        while !writer.is_finished() {
+            store.reread(Some(1)).unwrap();
+        }
+    });
+    store.reread(None).unwrap();
+    spoil(&journals(folder.path())[0], b"write 499");
+    assert!(matches!(store.reread(None), Err(Error::Damaged(_))));
+}
+
+#[tokio::test]
+async fn a_follower_with_a_changed_table_is_refused_at_its_start_and_then_refills() {
+    let mut group = Group::started(3).await;
+    group.commit([put("large", MORE_THAN_A_MEMTABLE)]).await;
+    let (damaged, other) = group.followers();
+    group.catch_up(damaged).await;
+    first_table(&group.path(damaged));
+    group.stop(damaged);
+    flip(&first_table(&group.path(damaged)), 1 << 20);
+    assert!(matches!(Replica::start(group.config(damaged)).await, Err(Error::Damaged(_))));
+
+    // It still knows that it is refilling after another start.
+    group.stop(other);
+    condemn_and_start(&mut group, damaged).await;
+    group.stop(damaged);
+    group.start(damaged).await;
+    assert!(group.running[&damaged].0.observer().standing().is_refilling);
+    group.start(other).await;
+    group.catch_up(damaged).await;
+    while group.running[&damaged].0.observer().standing().is_recovering {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert!(!group.path(damaged).join("refilling").exists());
+    first_table(&group.path(damaged).join("damaged-1"));
+}
+
+#[tokio::test]
+async fn only_so_many_stores_are_set_aside() {
+    let mut group = Group::stopped(3);
+    fs::create_dir(group.path(0)).unwrap();
+    for _ in 0..3 {
+        condemn_and_start(&mut group, 0).await;
+        group.stop(0);
+    }
+    assert!(matches!(group.config(0).condemn_store(), Err(Error::DamagedAgain(3))));
+}
+
+#[tokio::test]
+async fn an_only_replica_keeps_a_journal_that_breaks_off_before_its_end() {
+    let mut group = Group::started(1).await;
+    for key in ["the damaged write", "a later one"] {
+        group.commit([put(key, 100)]).await;
+    }
+    group.stop(0);
+    let journal = &journals(&group.path(0))[0];
+    let whole = fs::read(journal).unwrap();
+    let trailer = whole.windows(4).position(|it| it == b"FJL\x03").unwrap() as u64;
+    flip(journal, trailer);
+    for _ in 0..2 {
+        assert!(matches!(Replica::start(group.config(0)).await, Err(Error::Damaged(_))));
+        assert!(!group.config(0).condemn_store().unwrap());
+    }
+    flip(journal, trailer);
+    group.start_all().await;
+}
