@@ -11,6 +11,7 @@ mod latency;
 mod metrics;
 mod overview;
 mod payment;
+mod places;
 mod rolling;
 mod search;
 mod server;
@@ -22,6 +23,7 @@ pub use latency::Latencies;
 pub use metrics::ALERT_RULES;
 pub use overview::{GroupView, Network, Overview, RelayView, Report};
 pub use payment::{Ended, Ending, Incoming, Outgoing, Sighting, Trace};
+pub use places::PlaceUse;
 pub use search::Findings;
 pub use server::{Config, Server, Source, serve};
 pub use status::{

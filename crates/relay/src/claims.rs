@@ -8,6 +8,7 @@ use tallyfern_wire::deadlines::{self, claim_timeout};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Release, ToPhone};
+use tallyfern_wire::places::SHORT_WINDOW_BLOCKS;
 use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, Preimage, RelayId, Tag};
 
 use crate::Relay;
@@ -95,6 +96,14 @@ impl Letters {
 
     pub fn is_ready(&self, face: Face) -> bool {
         self.ready.contains(&(face.expiry, face.hash))
+    }
+
+    /// Where the next batch begins. A long payment that has failed goes without the short ones,
+    /// which may get no place again (R20).
+    fn batch_start(&self, batch: &ClaimBatch) -> Option<(Height, PaymentHash)> {
+        let long = self.ready.iter().skip_while(|it| batch.window(it.0) < SHORT_WINDOW_BLOCKS);
+        let has_failed = long.clone().any(|(_, hash)| self.failed.contains(hash));
+        if has_failed { long.clone().next() } else { self.ready.first() }.copied()
     }
 
     pub fn unready(&mut self, face: Face) {
@@ -319,10 +328,14 @@ impl Relay {
         let (height, penalty_window) = (self.height(), self.settings.directory.penalty_window);
         let near = phones_height.filter(|it| it.abs_diff(height) <= HEIGHT_LEEWAY_BLOCKS);
         let mut batch = ClaimBatch::new(near.unwrap_or(height), penalty_window);
-        while let Some(&(expiry, hash)) = self.session(connection).letters.ready.first()
+        let Some(start) = self.session(connection).letters.batch_start(&batch) else {
+            return Vec::new();
+        };
+        while let Some(&(expiry, hash)) =
+            self.session(connection).letters.ready.range(start..).next()
             && batch.has_place(expiry)
         {
-            self.session(connection).letters.ready.pop_first();
+            self.session(connection).letters.ready.remove(&(expiry, hash));
             let Some(mail) = self.mail.get(&hash).filter(|mail| mail.claim.is_none()) else {
                 continue;
             };

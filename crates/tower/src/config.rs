@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfern_admin as admin;
+use tallyfern_chain::Params;
 use tallyfern_wire::config::{FileError, anchor_paths, read_toml};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::{Directory, OwnDirectory};
@@ -37,6 +38,8 @@ pub struct Config {
     pub max_ticket_mib: Option<NonZeroU32>,
     /// No less than the penalty window.
     pub bury_blocks: Option<Height>,
+    /// The chain's, if it is not the usual one.
+    pub block_txs: Option<NonZeroU32>,
     #[serde(default, skip_serializing_if = "admin::Config::is_default")]
     pub admin: admin::Config,
 }
@@ -60,6 +63,7 @@ impl Config {
             max_relay_mib: None,
             max_ticket_mib: None,
             bury_blocks: None,
+            block_txs: None,
             admin: admin::Config::default(),
         }
     }
@@ -93,6 +97,7 @@ impl Config {
             relay_bytes: bytes(self.max_relay_mib).unwrap_or(relay_share),
             ticket_bytes: bytes(self.max_ticket_mib).unwrap_or(DEFAULT_TICKET_BYTES),
         };
-        Ok(Settings { id, seed: self.seed, directory, quotas, bury_blocks })
+        let block_txs = self.block_txs.map_or(Params::default().block_txs, NonZeroU32::get);
+        Ok(Settings { id, seed: self.seed, directory, quotas, bury_blocks, block_txs })
     }
 }

@@ -8,11 +8,14 @@ use tallyfern_net::ConnectionId;
 use tallyfern_wire::crypto::{DhKey, DhPublic, VerifyKey};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, PairKey, Record, RecordKind, Subject};
+use tallyfern_wire::places::{self, Allowance, PlaceWish};
 use tallyfern_wire::stamp::Parcel;
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
-use tallyfern_wire::{Height, StateNumber, Tag};
+use tallyfern_wire::{Height, RelayId, StateNumber, Tag};
 
-use crate::archive::{Archive, Bearer, CACHED_CHANNELS, DiskState, Filed, ShelfName, Writer};
+use crate::archive::{
+    Archive, Bearer, CACHED_CHANNELS, DiskState, Filed, Holder, ShelfName, Writer,
+};
 use crate::store::{Result, Store};
 
 /// Uploads that wait for the disk. Past this, the tower takes no more input for now.
@@ -21,6 +24,7 @@ const MAX_WAITING: usize = 16_384;
 pub(crate) struct Desk {
     directory: Arc<Directory>,
     link_key: DhKey,
+    allowance: Allowance,
     uploaders: Cache<(Tag, DhPublic), Uploader>,
     /// Each with the archive's mark at its arrival.
     waiting: VecDeque<(u64, Reply)>,
@@ -52,10 +56,11 @@ struct Reply {
 }
 
 impl Desk {
-    pub fn new(directory: Arc<Directory>, link_key: DhKey) -> Self {
+    pub fn new(directory: Arc<Directory>, link_key: DhKey, allowance: Allowance) -> Self {
         Self {
             directory,
             link_key,
+            allowance,
             uploaders: Cache::new(CACHED_CHANNELS),
             waiting: VecDeque::new(),
             is_refilled: false,
@@ -68,19 +73,24 @@ impl Desk {
         self.waiting.len() >= MAX_WAITING
     }
 
+    /// Tells whether this asker may ask such a thing. `relay` is the asker, if it is one.
     pub fn handle<S: Store>(
         &mut self,
         archive: &mut Archive<S>,
         fresh: bool,
-        connection: ConnectionId,
+        (connection, relay): (ConnectionId, Option<RelayId>),
         message: ToTower,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let (request, tag, uploader, subject) = match &message {
             ToTower::Ask { request, tag, uploader, challenge, .. } => {
                 (*request, *tag, *uploader, Subject::of_challenge(challenge))
             }
             ToTower::Upload { request, ticket, body, .. } => {
                 (*request, ticket.tag, ticket.uploader, Subject::of_body(body))
+            }
+            ToTower::Places { request, tag, uploader, wish } => {
+                let Some(relay) = relay else { return Ok(false) };
+                (*request, *tag, *uploader, wish.subject(relay))
             }
         };
         let (pair_key, refusal) = self.pair_key(tag, uploader);
@@ -100,21 +110,55 @@ impl Desk {
             reply.latest = archive.latest_state(&tag, uploader)?.filter(|_| self.is_refilled);
             reply.refusal = refusal.or(reply.latest.is_none().then_some(Finding::Behind));
         }
-        if let ToTower::Upload { ticket, key, body, .. } = message {
-            reply.refusal = match pair_key.open(&subject, &key, &body) {
-                Some(parcel) if self.is_admitted(archive, &ticket, &parcel, pair_key)? => {
-                    self.store(archive, fresh, &ticket, parcel, &mut reply)?
+        let is_question = matches!(message, ToTower::Ask { .. });
+        reply.refusal = match (message, relay) {
+            (ToTower::Upload { ticket, key, body, .. }, _) => {
+                match pair_key.open(&subject, &key, &body) {
+                    Some(parcel) if self.is_admitted(archive, &ticket, &parcel, pair_key)? => {
+                        self.store(archive, fresh, &ticket, parcel, &mut reply)?
+                    }
+                    _ => Some(Finding::Denied),
                 }
-                _ => Some(Finding::Denied),
-            };
-            // A repeated record waits too, as its first copy may not be durable yet.
-            let is_kept = !matches!(reply.refusal, Some(Finding::Full | Finding::Denied));
-            if is_kept && !archive.is_durable(archive.mark()) {
-                self.waiting.push_back((archive.mark(), reply));
-                return Ok(());
             }
+            (ToTower::Places { wish, .. }, Some(relay)) if refusal.is_none() => {
+                self.grant(archive, fresh, (relay, uploader), wish, &reply)?
+            }
+            _ => reply.refusal,
+        };
+        // A repeat waits too, as its first copy may not be durable yet.
+        let is_kept = !matches!(reply.refusal, Some(Finding::Full | Finding::Denied));
+        if !is_question && is_kept && !archive.is_durable(archive.mark()) {
+            self.waiting.push_back((archive.mark(), reply));
+        } else {
+            self.answer(archive, fresh, &reply)?;
         }
-        self.answer(archive, fresh, &reply)
+        Ok(true)
+    }
+
+    /// Gives the refusal, if any (R20).
+    fn grant<S: Store>(
+        &self,
+        archive: &mut Archive<S>,
+        fresh: bool,
+        (relay, uploader): (RelayId, DhPublic),
+        wish: PlaceWish,
+        reply: &Reply,
+    ) -> Result<Option<Finding>> {
+        Ok(match (wish, judge(archive, fresh, reply)?) {
+            (PlaceWish::Take(state, windows), Finding::Good) => {
+                let Ok(windows) = windows.try_into() else { return Ok(Some(Finding::Denied)) };
+                let holder = Holder { uploader, state, windows };
+                archive.take_places((reply.tag, relay), holder, self.allowance)
+            }
+            (PlaceWish::Take(..), finding) => Some(finding),
+            (PlaceWish::Leave(state, proof), _)
+                if places::proves(&reply.pair_key, state, &proof) =>
+            {
+                archive.leave_places(reply.tag, uploader, state);
+                None
+            }
+            (PlaceWish::Leave(..), _) => Some(Finding::Denied),
+        })
     }
 
     /// Answers the uploads whose wait is over.
@@ -182,6 +226,9 @@ impl Desk {
             RecordKind::Claim { deadline } => Some(deadline),
         });
         let mut filed = archive.file_penalties(&name, ticket, &run, Bearer::Phone)?;
+        if let Some(last) = run.penalties.last().filter(|_| filed <= Filed::Stored) {
+            archive.leave_places(ticket.tag, ticket.uploader, last.state);
+        }
         let finding = judge(archive, fresh, reply)?;
         if filed == Filed::Full && finding == Finding::Spent {
             self.homeless.extend(run.penalties.iter().map(|record| (name.tag, record.clone())));

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
+use tallyfern_admin::PlaceUse;
 use tallyfern_wire::Height;
 
 const FILE: &str = "stats.json";
@@ -22,6 +23,7 @@ pub struct Stats {
     pub open_cases: u64,
     /// Funding spends that are yet to be looked up.
     pub unexamined_closings: u64,
+    pub places: PlaceUse,
 }
 
 impl Stats {

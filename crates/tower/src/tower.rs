@@ -9,7 +9,8 @@ use tallyfern_net::{ConnectionId, Event, LinkId};
 use tallyfern_wire::crypto::{DhPublic, Secret};
 use tallyfern_wire::directory::{Directory, TowerEntry};
 use tallyfern_wire::frame::{self, Frames};
-use tallyfern_wire::{Height, TowerId, codec};
+use tallyfern_wire::places::Allowance;
+use tallyfern_wire::{Height, RelayId, TowerId, codec};
 
 use crate::Stats;
 use crate::archive::{Archive, Copies, DiskState, Quotas, ShelfName};
@@ -32,6 +33,8 @@ pub struct Settings {
     pub quotas: Quotas,
     /// A channel's records go once its last spend is this deep.
     pub bury_blocks: Height,
+    /// What a block of the chain holds, which bounds the places for short claims (R20).
+    pub block_txs: u32,
 }
 
 impl Settings {
@@ -41,9 +44,14 @@ impl Settings {
         group.into_iter().flatten().filter(|tower| tower.id != self.id)
     }
 
+    fn allowance(&self) -> Allowance {
+        let own = self.directory.tower(self.id).expect("the config was checked");
+        Allowance::new(&self.directory, own.group, self.block_txs)
+    }
+
     pub(crate) fn role_of(&self, key: &DhPublic) -> Role {
-        if self.directory.relays.iter().any(|relay| relay.link_key == *key) {
-            Role::Relay
+        if let Some(relay) = self.directory.relay_with_key(key) {
+            Role::Relay(relay)
         } else if self.mates().any(|mate| mate.link_key == *key) {
             Role::Mate
         } else {
@@ -54,7 +62,7 @@ impl Settings {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Role {
-    Relay,
+    Relay(RelayId),
     Mate,
     Phone,
 }
@@ -88,7 +96,7 @@ pub enum Output {
 }
 
 enum Asker {
-    Relay,
+    Relay(RelayId),
     Phone(Meter),
 }
 
@@ -132,7 +140,7 @@ impl<S: Store> Tower<S> {
         let Settings { seed, directory, .. } = &settings;
         let archive = Archive::open(store, settings.quotas)?;
         let window = directory.penalty_window;
-        let mut desk = Desk::new(directory.clone(), seed.link_key());
+        let mut desk = Desk::new(directory.clone(), seed.link_key(), settings.allowance());
         desk.is_refilled = settings.mates().next().is_none();
         Ok(Self {
             watch: Watch::open(&archive, window, settings.bury_blocks, seed.coin_key())?,
@@ -175,6 +183,7 @@ impl<S: Store> Tower<S> {
             height: totals.cursor.height,
             open_cases: self.watch.open_cases() as u64,
             unexamined_closings: self.watch.unexamined() as u64,
+            places: self.archive.place_use(),
         }
     }
 
@@ -261,6 +270,7 @@ impl<S: Store> Tower<S> {
                 for closing in self.archive.connect(&block) {
                     self.watch.note_closing(&closing);
                 }
+                self.archive.end_places()?;
             }
             ChainEvent::Rewound { to } => {
                 self.moved = true;
@@ -287,7 +297,7 @@ impl<S: Store> Tower<S> {
             Event::Accepted { connection, peer, .. } => {
                 match self.settings.role_of(&peer) {
                     Role::Mate => self.suppliers.extend([(connection, Supplier::new())]),
-                    Role::Relay => self.askers.extend([(connection, Asker::Relay)]),
+                    Role::Relay(relay) => self.askers.extend([(connection, Asker::Relay(relay))]),
                     Role::Phone => {
                         self.askers.extend([(connection, Asker::Phone(Meter::default()))])
                     }
@@ -323,8 +333,11 @@ impl<S: Store> Tower<S> {
                 return Ok(false);
             }
             let fresh = self.freshness.is_fresh(now_ms);
+            let relay = if let Asker::Relay(relay) = *asker { Some(relay) } else { None };
             for message in messages {
-                self.desk.handle(&mut self.archive, fresh, from, message)?;
+                if !self.desk.handle(&mut self.archive, fresh, (from, relay), message)? {
+                    return Ok(false);
+                }
             }
         } else if let Some(supplier) = self.suppliers.get_mut(&from) {
             let Ok(request) = codec::decode(bytes) else { return Ok(false) };

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::{DhPublic, SignKey, Signature, digest};
 use crate::directory::Directory;
 use crate::envelope::{Attestation, Challenge, Share, WrappedKey};
+use crate::places::PlaceWish;
 use crate::{RelayId, Tag};
 
 /// A relay's word that `uploader` may store records for channel `tag`.
@@ -59,6 +60,8 @@ pub enum ToTower {
         #[serde(with = "serde_bytes")]
         body: Vec<u8>,
     },
+    /// Only from a relay, whose own places it is about (R20).
+    Places { request: RequestId, tag: Tag, uploader: DhPublic, wish: PlaceWish },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

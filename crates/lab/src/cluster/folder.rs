@@ -160,7 +160,8 @@ pub(super) fn config(
         Node::Tower(id) => {
             let seed = shape.tower_seed(id);
             let usual = tallyfern_tower::Config::new(id, listen, directory, data_dir, seed);
-            toml::to_string(&tallyfern_tower::Config { admin, ..usual })?
+            let block_txs = std::num::NonZeroU32::new(shape.block_txs);
+            toml::to_string(&tallyfern_tower::Config { admin, block_txs, ..usual })?
         }
         Node::Replica(id, replica) => {
             let raft = |peer| match peer == node {

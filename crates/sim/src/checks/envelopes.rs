@@ -47,6 +47,7 @@ impl Env {
         let envelopes = &mut self.wiretap.envelopes;
         let (request, tag, records) = match message {
             ToTower::Ask { request, tag, .. } => (request, tag, Vec::new()),
+            ToTower::Places { .. } => return,
             ToTower::Upload { request, ticket, key, body } => {
                 let agree = || {
                     PairKey::new(

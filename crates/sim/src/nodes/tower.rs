@@ -32,6 +32,7 @@ impl TowerNode {
             directory: env.directory.clone(),
             quotas: env.shape.tower_quotas,
             bury_blocks: Height::from(env.shape.penalty_window) + EXTRA_BURY_BLOCKS,
+            block_txs: env.shape.block_txs,
         };
         let tower = Tower::open(settings.clone(), store.clone()).expect(SOUND);
         Self { settings, tower, store, write: None }

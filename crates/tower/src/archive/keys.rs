@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tallyfern_wire::crypto::{DhPublic, VerifyKey};
 use tallyfern_wire::envelope::RecordKind;
-use tallyfern_wire::{Height, StateNumber, Tag, TowerId};
+use tallyfern_wire::{Height, RelayId, StateNumber, Tag, TowerId};
 
 use super::{ShelfName, Writer};
 use crate::store::{BULK_PREFIX, Result, StoreError};
@@ -28,6 +28,8 @@ const CLAIM_STAMP: u8 = b'D';
 const PENALTY: u8 = BULK_PREFIX;
 /// Shelf id, state → the deadline and the record's bytes.
 const CLAIM: u8 = b'C';
+/// Tag, relay → `Holder`.
+const HOLDER: u8 = b'L';
 /// Tag → `Spent`, for ever.
 const SPENT: u8 = b'X';
 /// Height, tag → the commitment, if it is one, until the channel is buried.
@@ -116,6 +118,18 @@ pub(super) fn contents_from(shelf_id: u64, from: StateNumber) -> [Range<Vec<u8>>
 
 pub(super) fn record_state(key: &[u8]) -> Result<StateNumber> {
     Ok(u64::from_be_bytes(field(key, 4)?) % STATE_LIMIT)
+}
+
+pub(super) fn holder((tag, relay): (Tag, RelayId)) -> Vec<u8> {
+    [&[HOLDER][..], &tag.0, &relay.0.to_be_bytes()].concat()
+}
+
+pub(super) fn holders() -> Range<Vec<u8>> {
+    vec![HOLDER]..end_of(&[HOLDER])
+}
+
+pub(super) fn holder_name(key: &[u8]) -> Result<(Tag, RelayId)> {
+    Ok((Tag(field(key, 1)?), RelayId(u16::from_be_bytes(field(key, 17)?))))
 }
 
 pub(super) fn spent(tag: &Tag) -> Vec<u8> {

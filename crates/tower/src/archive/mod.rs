@@ -3,6 +3,7 @@
 mod closings;
 mod copies;
 pub(crate) mod keys;
+mod places;
 mod records;
 mod runs;
 mod shelf;
@@ -13,6 +14,8 @@ use std::sync::Arc;
 
 pub(crate) use closings::{Closing, Spent};
 pub use copies::Copies;
+pub(crate) use places::Holder;
+use places::Places;
 use quick_cache::unsync::Cache;
 pub(crate) use records::Filed;
 pub use records::Page;
@@ -90,6 +93,7 @@ pub(crate) struct Archive<S> {
     quotas: Quotas,
     shelves: Cache<ShelfName, Shelf>,
     spent: Cache<Tag, Option<Spent>>,
+    places: Places,
     /// Shelves that have gained records since the owner last took this list.
     pub grown: Vec<ShelfName>,
 }
@@ -109,15 +113,18 @@ impl<S: Store> Archive<S> {
                 mate_bytes: BTreeMap::new(),
             },
         };
-        Ok(Self {
+        let mut archive = Self {
             staged: Staged::new(store),
             totals,
             disk: DiskState::Sound,
             quotas,
             shelves: Cache::new(CACHED_CHANNELS),
             spent: Cache::new(CACHED_CHANNELS),
+            places: Places::default(),
             grown: Vec::new(),
-        })
+        };
+        archive.load_places()?;
+        Ok(archive)
     }
 
     /// The next batch to make durable, unless there is none or one is on its way.

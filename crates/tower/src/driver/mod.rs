@@ -97,7 +97,7 @@ async fn listen(board: &Switchboard, address: &str, settings: &Settings) -> Resu
     let roles = settings.clone();
     let limits_for = move |key: &_| match roles.role_of(key) {
         Role::Phone => Some(Limits::phones()),
-        Role::Relay | Role::Mate => Some(Limits::towers()),
+        Role::Relay(_) | Role::Mate => Some(Limits::towers()),
     };
     Ok(board.listen(address, Arc::new(settings.seed.link_key()), limits_for).await?)
 }

@@ -7,6 +7,7 @@ mod acknowledgements;
 mod bidding;
 mod breaches;
 mod burial;
+mod places;
 mod quotas;
 mod repair;
 mod rig;

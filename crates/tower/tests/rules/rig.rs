@@ -37,6 +37,8 @@ pub struct Rig {
     pub ledger: Ledger,
     pub nodes: Vec<Node>,
     pub quotas: Quotas,
+    /// For towers that start from now on.
+    pub block_txs: u32,
     pub now_ms: u64,
     /// Every transaction that a tower has offered.
     pub offers: Vec<(Transaction, Result<(), Rejection>)>,
@@ -68,6 +70,7 @@ impl Rig {
             ledger: Ledger::default(),
             nodes: (0..towers).map(node).collect(),
             quotas,
+            block_txs: 2000,
             now_ms: 0,
             offers: Vec::new(),
             closed: Vec::new(),
@@ -86,7 +89,14 @@ impl Rig {
     pub fn boot(&mut self, tower: usize) {
         let directory = Arc::new(directory("", &vec![String::new(); self.nodes.len()], WINDOW));
         let (id, own_seed, quotas) = (TowerId(tower as u16), seed("tower", tower), self.quotas);
-        let settings = Settings { id, seed: own_seed, directory, quotas, bury_blocks: BURY_BLOCKS };
+        let settings = Settings {
+            id,
+            seed: own_seed,
+            directory,
+            quotas,
+            bury_blocks: BURY_BLOCKS,
+            block_txs: self.block_txs,
+        };
         let node = &mut self.nodes[tower];
         node.tower = Some(Tower::open(settings, node.store.clone()).unwrap());
         self.accept(tower, RELAY, seed("relay", 0).link_key().public());

@@ -22,6 +22,10 @@ impl Villain {
             ToTower::Upload { request, ticket, body, .. } => {
                 (request, ticket.tag, ticket.uploader, Subject::of_body(&body))
             }
+            ToTower::Places { request, tag, uploader, wish } => {
+                let Who::Relay(relay) = route.to else { return false };
+                (request, tag, uploader, wish.subject(RelayId(relay as u16)))
+            }
         };
         let Some((height, finding)) = self.lie else { return false };
         let Some(key) = PairKey::new(&route.from.seed().link_key(), &uploader, &tag) else {

@@ -149,6 +149,7 @@ impl Disks {
             directory: DIRECTORY.clone(),
             quotas: Quotas { ticket_bytes: 200_000, ..Quotas::UNLIMITED },
             bury_blocks: 40,
+            block_txs: 4,
         }
     }
 
