@@ -51,6 +51,14 @@ impl Relay {
         }
     }
 
+    /// With it the payee can claim on chain. Nothing else can pay it while the lock stands (R2).
+    pub(crate) fn answer_letter(&mut self, connection: ConnectionId, hash: PaymentHash) {
+        let phone = self.session(connection).phone;
+        let locked = self.mail.get(&hash).filter(|it| it.payee == phone && it.claim.is_some());
+        let letter = locked.map(|mail| Box::new(mail.letter.clone()));
+        self.session(connection).tell(&ToPhone::LockedLetter(hash, letter));
+    }
+
     pub(crate) fn answer_outcome(&mut self, connection: ConnectionId, hash: PaymentHash) {
         let phone = self.session(connection).phone;
         let answer = match self.payments.get(&hash).filter(|it| it.payer == phone) {

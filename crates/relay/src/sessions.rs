@@ -343,6 +343,7 @@ impl Relay {
             ToRelay::ClaimReceipts(state, macs) => {
                 tag.into_iter().for_each(|tag| self.on_claim_receipts(phone, (tag, state), &macs))
             }
+            ToRelay::AskLetter(hash) => self.answer_letter(connection, hash),
             ToRelay::AskOutcome(hash) => self.answer_outcome(connection, hash),
             ToRelay::Receipt(hash, receipt) => self.on_receipt(phone, hash, receipt),
             ToRelay::VerdictStored(_) | ToRelay::OutcomeStored(_)

@@ -72,6 +72,12 @@ impl Wallet {
         })
     }
 
+    /// For news that changes what a close can claim.
+    pub(crate) fn read_chain_now(&mut self) {
+        let chain = &mut self.covered().chain;
+        (chain.up_to_date, chain.not_before_ms) = (false, 0);
+    }
+
     pub(crate) fn suspect_close(&mut self) {
         if self.account.home.as_ref().is_some_and(|home| home.phase == Phase::Open) {
             self.covered().chain.suspicious = true;

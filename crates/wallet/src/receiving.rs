@@ -27,25 +27,37 @@ pub(crate) struct OpenLetter {
 
 impl Wallet {
     pub(crate) fn on_letter(&mut self, letter: &Letter) -> Result<(), Violation> {
-        let (face, seed) = (letter.face, self.setup.seed);
-        if self.incoming.get(&face.hash).is_some() {
-            return Ok(());
-        }
-        let session = self.talk();
-        require(session.letters.len() < 2 * MAX_ANNOUNCED_LETTERS, "too many letters at once")?;
-        let key = session.payment_key.get_or_insert_with(|| seed.payment_key());
-        let Some((secret, note)) = letter.open(key) else {
-            self.say(&ToRelay::Decline(face.hash));
-            return Ok(());
-        };
-        if session.letters.insert(face.hash, OpenLetter { face, secret, note }).is_none() {
-            session.unreleased.push(face.hash);
+        let (hash, session) = (letter.face.hash, self.talk());
+        let count = session.letters.len() + session.early_letters.len();
+        require(count < 2 * MAX_ANNOUNCED_LETTERS, "too many letters at once")?;
+        match self.incoming.get(&hash) {
+            Some(got) if self.is_open(got.line) => {}
+            Some(_) => drop(self.talk().early_letters.insert(hash, letter.clone())),
+            None => self.take_letter(letter),
         }
         Ok(())
     }
 
+    fn take_letter(&mut self, letter: &Letter) {
+        let hash = letter.face.hash;
+        let Some(opened) = self.open_letter(letter) else {
+            return self.say(&ToRelay::Decline(hash));
+        };
+        let session = self.talk();
+        if session.letters.insert(hash, opened).is_none() {
+            session.unreleased.push(hash);
+        }
+    }
+
+    pub(crate) fn open_letter(&mut self, letter: &Letter) -> Option<OpenLetter> {
+        let seed = self.setup.seed;
+        let key = self.talk().payment_key.get_or_insert_with(|| seed.payment_key());
+        letter.open(key).map(|(secret, note)| OpenLetter { face: letter.face, secret, note })
+    }
+
     pub(crate) fn on_letter_withdrawn(&mut self, hash: &PaymentHash) {
         self.talk().letters.remove(hash);
+        self.talk().early_letters.remove(hash);
     }
 
     /// Only while towers answer, as a claim that they cannot guard would tie up the relays.
@@ -54,7 +66,11 @@ impl Wallet {
         if !is_fit || self.trading_session().is_none() || self.height().is_none() {
             return;
         }
+        let mut early = std::mem::take(&mut self.talk().early_letters);
+        let freed: Vec<_> = early.extract_if(.., |it, _| self.incoming.get(it).is_none()).collect();
+        freed.iter().for_each(|(_, letter)| self.take_letter(letter));
         let session = self.talk();
+        session.early_letters = early;
         for hash in std::mem::take(&mut session.unreleased) {
             if let Some(letter) = session.letters.get(&hash) {
                 let token = letter.secret.release_token();
@@ -124,7 +140,7 @@ impl Wallet {
         }
     }
 
-    fn add_incoming(
+    pub(crate) fn add_incoming(
         &mut self,
         OpenLetter { face, secret, note }: OpenLetter,
         line: Line,
@@ -298,7 +314,10 @@ impl Wallet {
 }
 
 /// R4: each claimed letter is known, and is paid once, in full, by its own timeout.
-fn pays_in_full(claims: &[ClaimLock], letters: &BTreeMap<PaymentHash, OpenLetter>) -> bool {
+pub(crate) fn pays_in_full(
+    claims: &[ClaimLock],
+    letters: &BTreeMap<PaymentHash, OpenLetter>,
+) -> bool {
     let mut seen = BTreeSet::new();
     claims.iter().all(|claim| {
         let total = claim.hashes.iter().try_fold(0, |sum: Amount, hash| {

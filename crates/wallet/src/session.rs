@@ -6,6 +6,7 @@ use tallyfern_channel::Violation;
 use tallyfern_wire::channel::Open;
 use tallyfern_wire::crypto::DhKey;
 use tallyfern_wire::frame::Frames;
+use tallyfern_wire::payment::Letter;
 use tallyfern_wire::phone::{ChannelStatus, ToPhone, ToRelay};
 use tallyfern_wire::{PaymentHash, RevocationSecret, StateNumber};
 
@@ -46,6 +47,10 @@ pub(crate) struct Session {
     pub payment_key: Option<DhKey>,
     pub letters: BTreeMap<PaymentHash, OpenLetter>,
     pub unreleased: Vec<PaymentHash>,
+    /// The relay has seen these payments' locks time out on chain, and the phone has yet to.
+    pub early_letters: BTreeMap<PaymentHash, Letter>,
+    /// The payments whose letter this session has asked for.
+    pub asked_letters: BTreeSet<PaymentHash>,
     /// The state whose claim locks this session has cancelled, or opened for the relay.
     pub answered: Option<StateNumber>,
     /// The state whose claim locks this session has left receipts for.
@@ -106,6 +111,7 @@ impl Wallet {
                 self.note_progress(&preimage.hash(), |got| got.known_to_relay = true)
             }
             ToPhone::Unclaimed(hash) => self.on_unclaimed(&hash),
+            ToPhone::LockedLetter(hash, letter) => self.on_locked_letter(hash, letter.as_deref()),
             ToPhone::TokenStored(hash) => self.on_token_stored(&hash),
             ToPhone::Forgotten(hash) => self.on_forgotten(&hash),
             ToPhone::Pong if self.is_visiting() => self.complete_visit(),

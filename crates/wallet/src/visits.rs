@@ -24,6 +24,7 @@ impl Wallet {
         let is_untold = |sent: &Outgoing| sent.outcome.is_none() || !sent.is_undecided();
         let awaits = |home: &&Home| {
             home.is_stuck()
+                || self.lacks_locked_letters(home.line)
                 || self.outgoing.iter().any(|sent| sent.line == home.line && is_untold(sent))
                 || (self.incoming.iter())
                     .any(|got| got.line == home.line && got.stage == IncomingStage::Pending)

@@ -14,6 +14,7 @@ use tallyfern_wire::{Amount, RelayId, StateNumber};
 use crate::account::{Custody, Line, OwnCoin, Phase, StoredAccount, Wish};
 use crate::canvass::Canvass;
 use crate::choosing::Search;
+use crate::closing::Unopened;
 use crate::link::RelayLink;
 use crate::payment::Book;
 use crate::reading::ChainWatch;
@@ -53,6 +54,7 @@ pub(crate) struct Coverage {
     pub link: RelayLink,
     pub towers: Towers,
     pub chain: ChainWatch,
+    pub unopened: Unopened,
     /// Earlier relays to hear from before the current one.
     pub visits: BTreeSet<RelayId>,
     pub revisit: Revisit,
@@ -263,6 +265,7 @@ impl Wallet {
         };
         let owes_token = |sent: &Outgoing| matches!(sent.stage, OutgoingStage::Refunded { .. });
         self.incoming.len() > 0
+            || self.account.homes().any(|home| self.lacks_locked_letters(home.line))
             || self.outgoing.iter().any(owes_token)
             || self.account.usable_home().is_some_and(|home| {
                 self.outgoing.iter().any(|sent| sent.line == home.line && moving(sent))

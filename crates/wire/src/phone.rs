@@ -127,6 +127,8 @@ pub enum ToRelay {
     ClaimReceipts(StateNumber, Vec<[u8; 8]>),
     /// The phone is publishing its state.
     Closing,
+    /// For a payment in a claim lock that is on chain, and that the phone has not opened.
+    AskLetter(PaymentHash),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,6 +183,8 @@ pub enum ToPhone {
     Forgotten(PaymentHash),
     /// In place of a greeting: the phone's words have been restored since.
     Superseded(Generation),
+    /// Answers `AskLetter`. There is none if the relay has the payment in no claim lock.
+    LockedLetter(PaymentHash, Option<Box<Letter>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ mod cuts;
 mod liquidity;
 mod lives;
 mod losses;
+mod mid_claim;
 mod outages;
 mod payments;
 mod reorgs;

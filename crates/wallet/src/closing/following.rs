@@ -77,6 +77,7 @@ impl Wallet {
             }
             self.covered().chain.packages.append(&mut resolution.packages);
             self.record_fates(line, &resolution, facts.tip);
+            self.note_unopened_locks(line, &resolution, facts.tip);
             self.record_report(line, resolution, facts.tip);
         }
         is_whole
@@ -98,17 +99,19 @@ impl Wallet {
     fn resolve(&self, home: &Home, Facts { spends, tip, fee_rate, .. }: &Facts) -> Resolution {
         let (channel, tip, spends): (_, _, &BTreeMap<OutPoint, Spend>) =
             (&home.channel, *tip, spends);
-        let published = spends.get(&channel.terms().funding).map_or(tip, |spend| spend.height);
+        let ending = spends.get(&channel.terms().funding);
+        let published = ending.map_or(tip, |spend| spend.height);
+        let number = ending.and_then(|spend| records::state_number(&spend.tx));
+        let state = home.states().find(|it| Some(it.number) == number).unwrap_or(channel.state());
         // R4: a claim that cannot win would only hand the relay the preimages.
         let preimage = |hash: &PaymentHash| {
             let got = self.incoming.get(hash)?;
-            let claim = home
-                .states()
-                .flat_map(|it| &it.claims)
-                .find(|claim| claim.hashes.contains(hash))?;
+            let claim = state.claims.iter().find(|claim| claim.hashes.contains(hash))?;
             let in_time =
                 tip + SETTLE_BLOCKS <= claim.timeout.max(published + Height::from(claim.window));
-            let given = home.claims == Claims::Guarded || got.known_to_relay;
+            let is_guarded =
+                home.claims == Claims::Guarded && state.number == channel.state().number;
+            let given = is_guarded || got.known_to_relay;
             (in_time || given).then_some(got.preimage)
         };
         let hold = |hold: &Lock| match self.outgoing.get(&hold.hash) {
@@ -169,7 +172,7 @@ impl Wallet {
                 .filter(|_| ending.is_some_and(|it| it.commitment.is_none()));
             relay.into_iter().for_each(|relay| self.ask_later(relay));
             // The phone may have seen a claim on chain before its relay did, and missed the verdict.
-            let has_claims = |home: &&Home| !home.channel.state().claims.is_empty();
+            let has_claims = |home: &&Home| home.states().any(|it| !it.claims.is_empty());
             let relay = self.account.line(line).filter(has_claims).map(|home| home.ticket.relay);
             relay.into_iter().for_each(|relay| self.owe_visit(relay));
             self.account.edit_line(line).phase = Phase::Closed(latest);

@@ -2,6 +2,7 @@
 
 mod fates;
 mod following;
+mod unopened;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::Channel;
@@ -10,6 +11,7 @@ use tallyfern_wire::channel::Coin;
 use tallyfern_wire::phone::{Rejection, ToRelay};
 use tallyfern_wire::{Amount, PaymentHash};
 
+pub(crate) use self::unopened::Unopened;
 use crate::account::{Custody, Home, Line, Phase, Wish};
 use crate::{Event, Incoming, IncomingStage, OutgoingStage, ReadOnly, Wallet};
 
@@ -180,6 +182,7 @@ impl Wallet {
         else {
             return;
         };
+        self.ask_for_locked_letters();
         let got = self.incoming.select(|got| self.awaits_verdict(got));
         let sent = self.outgoing.select(|sent| sent.awaits_outcome() && self.is_here(sent.line));
         if got.len() + sent.len() > 0 && self.is_due(at_ms) {

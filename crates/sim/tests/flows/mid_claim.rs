@@ -1,0 +1,106 @@
+//! A channel closes in mid-claim. Each payment that has time left is paid all the same.
+
+use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::Height;
+use tallyfern_wire::directory::RelayStatus;
+
+use crate::{LONG, closers, hold, visit};
+
+const PAYEE: usize = 1;
+const NEAR: Expiry = Expiry::After(36);
+const PROMISED_MS: u64 = 30_000;
+
+/// Ends the payee's wake at this step of it. Tells whether there was such a step.
+type Upset = fn(&mut World, u32) -> bool;
+
+fn cut(world: &mut World, frames: u32) -> bool {
+    world.cut_after(PAYEE, frames);
+    world.wake(PAYEE);
+    world.run_until(900, |world| !world.phone(PAYEE).is_online())
+}
+
+fn kill(world: &mut World, edge: u32) -> bool {
+    world.crash_at_write(Party::Phone(PAYEE), edge);
+    world.wake(PAYEE);
+    let has_died = world.run_until(900, |world| !world.is_fused(Party::Phone(PAYEE)));
+    world.sleep(PAYEE);
+    has_died
+}
+
+/// Payments with these expiries are held, and the payee's claim is cut short at each step in turn.
+/// `then` gets the first one's expiry. Gives how many of those worlds had a close.
+fn at_every_step(relays: u16, expiries: &[Expiry], then: impl Fn(&mut World, Height)) -> usize {
+    let mut closes = 0;
+    for (name, upset) in [("cut", cut as Upset), ("kill", kill)] {
+        for step in 1.. {
+            let shape = Shape { seed: step.into(), phones: 2, relays, ..Shape::default() };
+            let mut world = World::new(shape);
+            let held: Vec<_> = expiries.iter().map(|&it| hold(&mut world, 0, PAYEE, it)).collect();
+            if !upset(&mut world, step) {
+                assert!(step > 6, "only {step} steps");
+                break;
+            }
+            then(&mut world, held[0]);
+            let last = (held.len() - 1).to_string();
+            world.wake(PAYEE);
+            let is_paid = world.run_until(PROMISED_MS, |world| is_received(world, &last));
+            assert!(is_paid, "{name} at step {step}, with {relays} relays");
+            visit(&mut world, 0);
+            closes += usize::from(!closers(&world).is_empty());
+            world.finish();
+        }
+    }
+    closes
+}
+
+/// A kill can come between storing a payment and showing it.
+fn is_received(world: &World, id: &str) -> bool {
+    let is_shown = |it: &Event| matches!(it, Event::Received { memo, .. } if memo == id);
+    world.events(PAYEE).any(is_shown) || {
+        let stored = world.env.phone_stores[PAYEE].payments.values();
+        stored.into_iter().any(|it| match &it.direction {
+            tallyfern_wallet::Direction::Incoming(got) => {
+                got.memo == id && got.stage == tallyfern_wallet::IncomingStage::Received
+            }
+            _ => false,
+        })
+    }
+}
+
+#[test]
+fn a_close_over_a_payment_that_expires_does_not_strand_the_others() {
+    // Just before the relay closes, as it does, once that is final, and past the expiry.
+    for (relays, blocks_left) in [(1, 23), (2, 22), (1, 19), (2, 16), (2, 0)] {
+        let away = |world: &mut World, expiry| world.run_to_height(expiry - blocks_left);
+        let closes = at_every_step(relays, &[NEAR, LONG], away);
+        assert!(closes > 0 || blocks_left > 22);
+    }
+}
+
+#[test]
+fn a_payee_that_closes_in_mid_claim_is_paid() {
+    for relays in [1, 2] {
+        at_every_step(relays, &[LONG], |world, _| world.close(PAYEE).unwrap());
+    }
+}
+
+#[test]
+fn a_payee_that_moves_after_a_close_in_mid_claim_is_paid() {
+    let closes = at_every_step(2, &[NEAR, LONG], |world, expiry| {
+        world.run_to_height(expiry - 15);
+        if !closers(world).is_empty() {
+            world.set_status(1, RelayStatus::Draining);
+        }
+    });
+    assert!(closes > 0);
+}
+
+/// The two share a lock, which times out with the first. The second's cutoff is some 40 blocks later.
+#[test]
+fn a_payment_whose_lock_times_out_on_chain_is_paid_in_the_next_channel() {
+    for blocks_left in [18, 16, 14] {
+        let away = |world: &mut World, expiry| world.run_to_height(expiry - blocks_left);
+        assert!(at_every_step(2, &[Expiry::After(135), Expiry::After(190)], away) > 0);
+    }
+}

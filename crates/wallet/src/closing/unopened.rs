@@ -1,0 +1,103 @@
+//! Claiming on chain the locks that a channel closed over before the phone had opened them (R4).
+//!
+//! Such a lock stands until its timeout, and its payments can be paid in no other way until then.
+//! Letters last only for a session, so the phone asks the channel's relay for them again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::slice;
+
+use tallyfern_channel::closing::{Fate, Resolution, Standing};
+use tallyfern_wire::channel::ClaimLock;
+use tallyfern_wire::deadlines::{SETTLE_BLOCKS, is_final};
+use tallyfern_wire::payment::Letter;
+use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::{Height, PaymentHash};
+
+use crate::Wallet;
+use crate::account::{Home, Line};
+use crate::receiving::{OpenLetter, pays_in_full};
+
+/// What one coverage knows of such locks.
+#[derive(Default)]
+pub(crate) struct Unopened {
+    locks: BTreeMap<Line, Vec<ClaimLock>>,
+    /// The payments of those locks that their relay has not yet answered for.
+    wanted: BTreeMap<PaymentHash, Line>,
+    /// Each is asked for once, so a lock that does not pay in full holds nothing up.
+    answered: BTreeSet<(Line, PaymentHash)>,
+    letters: BTreeMap<PaymentHash, OpenLetter>,
+}
+
+impl Wallet {
+    pub(super) fn note_unopened_locks(&mut self, line: Line, resolution: &Resolution, tip: Height) {
+        let home = self.account.line(line).expect("it was just resolved");
+        let is_unopened = |hash: &PaymentHash| {
+            resolution.claims.get(hash) == Some(&Fate::Open) && self.incoming.get(hash).is_none()
+        };
+        let locks: Vec<_> = (irrevocable_locks(home, resolution, tip).iter())
+            .filter(|it| tip + SETTLE_BLOCKS <= it.timeout && it.hashes.iter().all(is_unopened))
+            .cloned()
+            .collect();
+        let Unopened { locks: known, wanted, answered, .. } = &mut self.covered().unopened;
+        let hashes = locks.iter().flat_map(|lock| &lock.hashes);
+        wanted.retain(|_, it| *it != line);
+        wanted.extend(hashes.filter(|&&it| !answered.contains(&(line, it))).map(|&it| (it, line)));
+        known.insert(line, locks);
+    }
+
+    pub(crate) fn lacks_locked_letters(&self, line: Line) -> bool {
+        self.coverage.as_ref().is_some_and(|it| it.unopened.wanted.values().any(|&it| it == line))
+    }
+
+    pub(super) fn ask_for_locked_letters(&mut self) {
+        let wanted = self.coverage.iter().flat_map(|coverage| &coverage.unopened.wanted);
+        let here: Vec<_> = wanted.filter(|(_, it)| self.is_here(**it)).map(|(it, _)| *it).collect();
+        for hash in here {
+            if self.talk().asked_letters.insert(hash) {
+                self.say(&ToRelay::AskLetter(hash));
+            }
+        }
+    }
+
+    pub(crate) fn on_locked_letter(&mut self, hash: PaymentHash, letter: Option<&Letter>) {
+        let line = self.covered().unopened.wanted.get(&hash).copied();
+        let Some(line) = line.filter(|&line| self.is_here(line)) else { return };
+        let opened = letter.filter(|it| it.face.hash == hash).and_then(|it| self.open_letter(it));
+        let Unopened { wanted, answered, letters, .. } = &mut self.covered().unopened;
+        wanted.remove(&hash);
+        answered.insert((line, hash));
+        letters.extend(opened.map(|letter| (hash, letter)));
+        if !self.lacks_locked_letters(line) {
+            let Unopened { locks, letters, .. } = &mut self.covered().unopened;
+            let mut fair = locks.remove(&line).unwrap_or_default();
+            fair.retain(|lock| pays_in_full(slice::from_ref(lock), letters));
+            fair.iter().for_each(|lock| self.open_lock(line, lock));
+        }
+    }
+
+    /// Storing the payments comes first. The next reading of the chain then makes the claim.
+    fn open_lock(&mut self, line: Line, lock: &ClaimLock) {
+        // A relay can put one payment in two locks.
+        if lock.hashes.iter().any(|hash| self.incoming.get(hash).is_some()) {
+            return;
+        }
+        for hash in &lock.hashes {
+            let letter = self.covered().unopened.letters.remove(hash).expect("the lock pays it");
+            // No other channel may claim it too.
+            self.on_letter_withdrawn(hash);
+            self.add_incoming(letter, line, None);
+        }
+        self.read_chain_now();
+    }
+}
+
+/// Only a final commitment makes its locks irrevocable. A revoked one's go with the penalty.
+fn irrevocable_locks<'a>(home: &'a Home, resolution: &Resolution, tip: Height) -> &'a [ClaimLock] {
+    let ending = resolution.ending.filter(|ending| is_final(ending.height, tip));
+    let published = ending.and_then(|it| it.commitment).filter(|it| it.standing == Standing::Live);
+    let mut states = home.channel.live_states().map(|live| &live.state);
+    let state = published.and_then(|it| states.find(|state| state.number == it.state));
+    // What the phone has revealed, it follows by its payments.
+    let is_revealed = |number| home.has_revealed() && home.channel.state().number == number;
+    state.filter(|it| !is_revealed(it.number)).map_or(&[], |state| &state.claims)
+}
