@@ -1,12 +1,14 @@
 //! The faults of a random run, and the limits that the promises put on them.
 
+use std::collections::BTreeSet;
+
 use rand::seq::SliceRandom;
 use tallyfern_wire::Height;
 use tallyfern_wire::channel::Side;
 
 use super::Run;
 use super::ambush::Cue;
-use crate::cheats::Trick;
+use crate::cheats::{TowerLie, Trick};
 use crate::{Action, Death, Disk, Party};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +33,7 @@ pub(super) enum Fault {
     Breach,
     Cheat,
     Lie,
+    CorruptTower,
     DeepReorg,
     Deluge,
 }
@@ -84,6 +87,7 @@ impl Fault {
             Breach => "fault: breach",
             Cheat => "fault: phone cheats",
             Lie => "fault: relay lies",
+            CorruptTower => "fault: tower lies",
             DeepReorg => "fault: deep reorg",
             Deluge => "fault: flood that nobody outbids",
         }
@@ -94,6 +98,7 @@ impl Fault {
 const CHAIN_FAULT_GAP_BLOCKS: Height = 10;
 /// Time for a tower to copy what its group has.
 const REFILL_MS: u64 = 8000;
+const GROUP_SIZE: u16 = 3;
 const AMBUSH_MS: u64 = 10_000;
 const SHORT_FAULT_MS: (u64, u64) = (50, 6000);
 const LONG_FAULT_BLOCKS: (u64, u64) = (10, 79);
@@ -105,6 +110,8 @@ pub(super) struct Limits {
     amnesiacs: Vec<Party>,
     /// Promise 4 needs one tower that has the record, so they lose disks one at a time.
     next_tower_loss_ms: u64,
+    /// At most one tower of a group lies.
+    lies: BTreeSet<(u16, TowerLie)>,
     partitions: u64,
     strikes: u64,
 }
@@ -222,6 +229,7 @@ impl Run {
                 self.world.play(relay, trick);
             }
             Lie => return false,
+            CorruptTower => return self.corrupt_tower(),
             Replay => return self.world.replay_releases(phone),
             Close => return self.world.close(phone).is_ok(),
             Breach => return self.world.steal(phone, Side::Host),
@@ -231,6 +239,33 @@ impl Run {
             }
         }
         true
+    }
+
+    fn corrupt_tower(&mut self) -> bool {
+        let (any, lie) =
+            (self.below(self.mix.shape.towers.into()) as u16, self.pick(&TowerLie::ALL));
+        let tower = self.liar_beside(any).unwrap_or(any);
+        let is_new = self.limits.lies.insert((tower, lie));
+        if is_new {
+            self.world.corrupt(Party::Tower(tower), lie);
+        }
+        is_new
+    }
+
+    /// Of the group of `tower`, which may be that liar itself.
+    fn liar_beside(&self, tower: u16) -> Option<u16> {
+        self.limits.lies.iter().map(|it| it.0).find(|liar| liar / GROUP_SIZE == tower / GROUP_SIZE)
+    }
+
+    /// A liar's acknowledgement may stand for nothing, and promise 4 needs one tower with the record.
+    fn is_last_honest_holder(&self, server: Party) -> bool {
+        let Party::Tower(tower) = server else { return false };
+        let Some(liar) = self.liar_beside(tower).filter(|&liar| liar != tower) else {
+            return false;
+        };
+        let first = tower - tower % GROUP_SIZE;
+        let mut honest = (first..first + GROUP_SIZE).filter(|it| ![tower, liar].contains(it));
+        !honest.any(|mate| self.world.has_records_of(Party::Tower(mate), server))
     }
 
     fn any_replica(&mut self, relay: u16) -> Party {
@@ -275,7 +310,7 @@ impl Run {
             self.partition((vec![laggard], vec![server, witness.unwrap_or(server)]), delay_ms)
         });
         self.after(delay_ms, move |run| {
-            if run.may_lose_disk(server) {
+            if !run.is_last_honest_holder(server) && run.may_lose_disk(server) {
                 let (disk, down_ms) =
                     (run.pick(&[Disk::Old, Disk::Old, Disk::Empty]), run.below(SHORT_FAULT_MS.1));
                 run.world.kill(server, Death::Crash);

@@ -84,7 +84,7 @@ impl Mix {
         }
         // Few checks apply around a liar, so it has few runs.
         faults.extend(dice.0.random_bool(0.1).then_some(Fault::Lie));
-        Self {
+        let mut mix = Self {
             duration_ms: shape.block_ms * dice.pick(&[15, 50, 70]),
             shape,
             weather: dice.weather(),
@@ -99,7 +99,9 @@ impl Mix {
             silences: dice.pick(&[0.0, 0.5]),
             lifetime_blocks: dice.pick(&[4, 12, 12, 60, 150]),
             largest_amount: dice.pick(&[5000, 200_000]),
-        }
+        };
+        mix.faults.extend(dice.0.random_bool(0.25).then_some(Fault::CorruptTower));
+        mix
     }
 
     pub fn is_harsh(&self) -> bool {

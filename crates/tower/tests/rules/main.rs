@@ -12,3 +12,4 @@ mod quotas;
 mod repair;
 mod rig;
 mod stamps;
+mod upgrade;
