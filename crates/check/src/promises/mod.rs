@@ -12,7 +12,7 @@ pub fn check(record: &Record, blocks: &Blocks) -> Verdict {
     let mut verdict = Verdict::default();
     let run = Run::new(record, &mut verdict);
     outcomes::check(&run, &mut verdict);
-    waits::check(&run, blocks, &mut verdict);
+    waits::check(&run, &mut verdict);
     closes::check(&run, blocks, &mut verdict);
     breaches::check(&run, blocks, &mut verdict);
     money::check(&run, blocks, &mut verdict);

@@ -4,7 +4,6 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use crate::blocks::Blocks;
 use crate::outages::first_clear;
 use crate::record::{Event, Line, Millis};
 use crate::run::{Life, Payment, Run, Saved};
@@ -18,13 +17,12 @@ type Span = Range<Millis>;
 
 struct Waits<'a> {
     run: &'a Run<'a>,
-    blocks: &'a Blocks,
     /// By the payer's relay and the payee's.
     unserved: HashMap<(u16, u16), Vec<Span>>,
 }
 
-pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
-    let mut waits = Waits { run, blocks, unserved: HashMap::new() };
+pub fn check(run: &Run, verdict: &mut Verdict) {
+    let mut waits = Waits { run, unserved: HashMap::new() };
     for (&id, payment) in &run.payments {
         let Some(saved) = payment.saved.first() else { continue };
         if payment.is_delivered() {
@@ -87,8 +85,8 @@ impl Waits<'_> {
         saved: &Saved,
         stay: &Span,
         wait: &Span,
-    ) -> [(&'static str, Vec<Span>); 7] {
-        let (run, blocks) = (self.run, self.blocks);
+    ) -> [(&'static str, Vec<Span>); 6] {
+        let run = self.run;
         let (payer, payee) = (&run.phones[&payment.from], &run.phones[&payment.to]);
         let payers_relay = run.payers_relay(payment, saved);
         let moves = payee.gaps.iter().filter(|gap| gap.end > payment.tapped);
@@ -96,9 +94,6 @@ impl Waits<'_> {
         let first_stay = payee.stays.iter().find(|it| it.end >= payment.tapped).unwrap_or(stay);
         let woke_t = first_stay.start.max(payment.tapped);
         let mid_claim = moves.clone().filter(|gap| woke_t <= gap.start + UNNOTICED_MS);
-        let on_chain = mid_claim.clone().filter(|gap| {
-            gap.commitment.is_some_and(|it| !it.revoked && blocks.has_locks(it.txid))
-        });
         let old_relays = mid_claim.flat_map(|gap| self.unserved(payers_relay, gap.old_relay));
         let old_relays = old_relays.collect();
         let is_early = |line: &&Line| matches!(line.event, Event::Refunded { decided, .. } if decided <= saved.cutoff);
@@ -116,7 +111,6 @@ impl Waits<'_> {
                 moves.map(|it| it.start..it.end).collect(),
             ),
             ("waits over 30 s: the old relay, which may have had a lock, was out", old_relays),
-            ("waits over 30 s: closed in mid-claim", on_chain.map(|it| after(it.start)).collect()),
             (
                 "waits over 30 s: refunded at the payer's close",
                 Vec::from_iter(payers_close.map(|it| after(it.start))),

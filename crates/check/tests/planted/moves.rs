@@ -40,6 +40,18 @@ fn a_payee_that_may_have_been_in_mid_claim_needs_its_old_relay() {
 }
 
 #[test]
+fn a_claim_lock_on_chain_excuses_no_wait() {
+    let is_missed = |paid_t: i64| {
+        let kinds = found(|it| {
+            pay_the_victim(it, 8000, paid_t);
+            it.line("published")["revoked"] = false.into();
+        });
+        kinds.contains(&NotPaidIn30s)
+    };
+    assert_eq!((is_missed(54_000), is_missed(56_000)), (false, true));
+}
+
+#[test]
 fn a_close_excuses_no_early_refund_of_a_later_payment() {
     let tapped_at = |t: i64| {
         found(|it| {

@@ -148,12 +148,11 @@ fn first_chance_t(
     let (payee, payers_relay) = (payment.to, record.relay_at(payment.from, payment.tap_t));
     let gaps: Vec<_> = record.gaps_since(payee, payment.tap_t).collect();
     until_t = until_t.min(closing_t(record, payment.from, payment));
-    // A payee that was awake may have been in mid-claim. Then the chain or its old relay has a say.
+    // A payee that was awake may have been in mid-claim. Then its old relay has a say.
     let woke_t = record.coverage.since(payee, saved.t).next().map_or(NEVER.t, |it| it.from.t);
     let mut old_relays = Vec::new();
     for gap in gaps.iter().filter(|gap| woke_t.max(saved.t) <= gap.from_t + CLOSING_MS) {
         old_relays.push(record.relay_at(payee, gap.from_t));
-        until_t = if gap.keeps_claims { until_t.min(gap.from_t) } else { until_t };
     }
     loop {
         let end_t = from_t + PROMISE_MS;

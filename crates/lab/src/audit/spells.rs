@@ -20,8 +20,6 @@ pub enum Close {
 pub struct Gap {
     pub from_t: Millis,
     pub until_t: Millis,
-    /// A state that was not revoked confirmed, so its claim locks stand on chain.
-    pub keeps_claims: bool,
 }
 
 #[derive(Default)]
@@ -48,15 +46,13 @@ impl Spells {
             later.map(|(at, _)| at.t).min().unwrap_or(NEVER.t)
         };
         let gap = |close: &Close| match *close {
-            Close::Scripted(t) => {
-                Gap { from_t: t, until_t: next_t(&|at| at.t > t), keeps_claims: false }
-            }
+            Close::Scripted(t) => Gap { from_t: t, until_t: next_t(&|at| at.t > t) },
             Close::Confirmed { at, revoked } => {
                 let until_t = next_t(&|opened| opened.height > at.height);
                 let seen_t = at.t.min(until_t - 1);
                 let thefts = breaches_t.get(&self.relay_at(seen_t).unwrap_or(first_relay));
                 let thefts = thefts.into_iter().flatten().filter(|&&t| revoked && t <= seen_t);
-                Gap { from_t: *thefts.max().unwrap_or(&seen_t), until_t, keeps_claims: !revoked }
+                Gap { from_t: *thefts.max().unwrap_or(&seen_t), until_t }
             }
         };
         self.closes.iter().map(gap).collect()

@@ -179,6 +179,15 @@ fn a_payees_close_excuses_a_wait_only_until_its_next_channel_opens() {
 }
 
 #[test]
+fn a_close_in_mid_claim_excuses_no_more_than_another() {
+    let close = json!({"ev": "published", "phone": 1, "by": "relay", "state": 1, "revoked": false});
+    let opened = json!({"ev": "opened", "phone": 1, "relay": 1});
+    let reopened = |s| paid_at(s).with(at(15.0, close.clone())).with(at(20.0, opened.clone()));
+    reopened(50.0).finds(&[]);
+    reopened(50.1).finds(&[Missed]);
+}
+
+#[test]
 fn a_payers_close_excuses_only_the_payments_that_it_made_before_its_next_channel() {
     let closed = || paid_at(69.0).scripted(json!({"t": 0, "op": "close", "phone": 0}));
     let opened = || at(1.0, json!({"ev": "opened", "phone": 0, "relay": 0}));

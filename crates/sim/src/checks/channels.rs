@@ -2,9 +2,9 @@
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use tallyfern_channel::{Channel, records};
+use tallyfern_wire::Height;
 use tallyfern_wire::chain::{OutputStatus, Spend, is_commitment};
 use tallyfern_wire::channel::Side;
-use tallyfern_wire::{Height, PaymentHash};
 
 use crate::{Party, World};
 
@@ -73,15 +73,6 @@ impl World {
                 })
             },
         )
-    }
-
-    /// R3: only the chain decides a claim lock of a closed channel.
-    pub(super) fn is_claimed_on_chain(&self, payee: usize, hash: PaymentHash) -> bool {
-        let mut closed =
-            self.wallet(payee).closes().filter_map(|(it, _)| self.env.hosted(it.terms().tag()));
-        closed.any(|(_, it)| {
-            it.channel.live_states().any(|live| live.state.claimed_hashes().any(|it| *it == hash))
-        })
     }
 
     /// Whether the phone has a channel that nobody is closing.

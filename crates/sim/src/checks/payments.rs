@@ -265,7 +265,6 @@ impl World {
                 && self.is_in_business(to)
                 && self.is_honest_relay(payee.wallet.relay().0)
                 && self.is_still_payable(from, sent)
-                && !self.is_claimed_on_chain(to, sent.face.hash)
                 // A relay that is short may have no room to give, or no trunk.
                 && self.env.shape.relay_funds.is_none();
             let is_queued = sent.stage == OutgoingStage::Queued;
