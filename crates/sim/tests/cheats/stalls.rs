@@ -204,7 +204,7 @@ fn a_late_payee_neither_claims_nor_shows_received_on_its_relays_bare_word() {
 }
 
 #[test]
-fn an_unopened_claim_of_a_closed_channel_does_not_hold_up_the_next_channels_sync() {
+fn an_unopened_claim_of_a_closed_channel_is_paid_and_does_not_hold_up_the_next_channels_sync() {
     let mut world = world();
     let expiry = hold(&mut world, FAR);
     world.wake(PAYEE);
@@ -218,9 +218,9 @@ fn an_unopened_claim_of_a_closed_channel_does_not_hold_up_the_next_channels_sync
     world.run_for(30_000);
     let wallet = world.wallet(PAYEE);
     assert!(wallet.channel().is_some_and(|it| it.terms() != closed.terms()));
-    assert!(!shows(&world, PAYEE, is_pending));
+    assert!(shows(&world, PAYEE, is_received));
     assert_eq!((wallet.obstacle(), wallet.is_synced()), (None, true));
     outwait(&mut world, expiry);
     visit(&mut world, PAYER);
-    assert_eq!(worth(&world, PAYER), START);
+    assert_eq!([PAYER, PAYEE].map(|phone| worth(&world, phone)), [START - COST, START + AMOUNT]);
 }
