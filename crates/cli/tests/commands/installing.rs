@@ -11,7 +11,7 @@ use crate::rig::Shell;
 
 const HOSTS: &str = "\u{feff}# ours\r\nA.example 10.0.0.1\r\n\r\nb.example\t10.0.0.2 # rack 2\r\nc.example\r\nd.example\r\n";
 
-fn files_in(folder: &Path) -> Vec<PathBuf> {
+pub fn files_in(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
 }
@@ -91,7 +91,7 @@ fn a_host_gets_only_its_own_secrets_and_only_their_owner_can_read_them() {
 }
 
 /// Stands in for ssh: runs the script here, under a folder for the host, and records what needs root.
-const REMOTE_SHELL: &str = r#"
+pub const REMOTE_SHELL: &str = r#"
 here=$PWD host=$1
 systemctl() { echo "$host $*" >> "$here/done.log"; [ "$1" != start ] || exit 9; }
 useradd() { :; }

@@ -12,6 +12,7 @@ mod installing;
 mod keys;
 mod leaving;
 mod names;
+mod outdated;
 mod paying;
 mod relays;
 mod releases;

@@ -35,6 +35,7 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     text::invoice,
     text::directory,
     text::configs,
+    text::plan_copy,
     text::script,
     text::history,
     published::commitment,

@@ -1,6 +1,7 @@
 //! What people type, and the files that they edit.
 
 use bitcoin::bech32::{self, Bech32m, Hrp};
+use tallyfern_lab::cluster::deployment::PlanCopy;
 use tallyfern_lab::{history, script};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::Directory;
@@ -64,6 +65,15 @@ pub fn configs(dice: &mut Dice) -> Option<()> {
         tallyfern_chain::Config::read(&file).is_ok(),
     ];
     read.contains(&true).then_some(())
+}
+
+pub fn plan_copy(dice: &mut Dice) -> Option<()> {
+    let (secret, text) = (Secret([3; 32]), "version = 2\n".to_owned());
+    let valid = PlanCopy { deployment: text.clone(), signed_directory: text };
+    let bytes = spoiled(valid.seal(&secret), dice);
+    let opened = PlanCopy::open(&String::from_utf8_lossy(&bytes), &secret).ok()?;
+    assert_eq!(opened, valid, "a changed copy opens");
+    Some(())
 }
 
 pub fn script(dice: &mut Dice) -> Option<()> {

@@ -26,6 +26,7 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
     match &options.command {
         Command::Init(wishes) => init(&options.data, wishes)?,
         Command::List => say(list(&open()?))?,
+        Command::Fetch => say(fetch(options)?)?,
         Command::Apply { .. }
         | Command::Start { .. }
         | Command::Stop { .. }
@@ -88,10 +89,24 @@ fn list(deployment: &Deployment) -> String {
     table([head].into_iter().chain(deployment.nodes().into_iter().map(row)))
 }
 
+fn shell(options: &Options) -> anyhow::Result<Shell> {
+    shlex::split(&options.ssh).map(Shell).context("--ssh has an unclosed quote")
+}
+
+fn fetch(options: &Options) -> anyhow::Result<String> {
+    let mut deployment = Deployment::open_even_if_outdated(&options.data)?;
+    let source = deployment.fetch(&shell(options)?, &|line| drop(say(line)))?;
+    let serial = deployment.directory().serial;
+    Ok(match source {
+        Some(host) => format!("Took the plan of {host}, with directory {serial}. Back it up."),
+        None => "No host that answered keeps a newer plan.".into(),
+    })
+}
+
 async fn operate(deployment: &Deployment, options: &Options) -> anyhow::Result<String> {
     let operation = Operation {
         deployment,
-        shell: Shell(shlex::split(&options.ssh).context("--ssh has an unclosed quote")?),
+        shell: shell(options)?,
         program: &local::this_program()?,
         patience: Duration::from_secs(options.wait.into()),
         tell: &|line| drop(say(line)),

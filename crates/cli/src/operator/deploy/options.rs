@@ -63,6 +63,8 @@ pub enum Command {
         #[arg(value_parser = |text: &str| arguments::at_least(MIN_FUNDING, text))]
         amount: Amount,
     },
+    /// Replace an outdated deployment.toml with the newest that the hosts were given.
+    Fetch,
     /// Add a host, or give one a new private address.
     Host {
         /// Its DNS name or IPv4 address.

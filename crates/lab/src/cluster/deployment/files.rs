@@ -9,7 +9,8 @@ use tallyfern_admin::{ALERT_RULES, Access};
 use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::directory::Directory;
 
-use super::{Deployment, make_folder};
+use super::outdated::EVIDENCE;
+use super::{Deployment, PlanCopy, make_folder};
 use crate::cluster::Folder;
 use crate::cluster::folder::{PUBLIC, SECRET, SHARED_DIRECTORY, config, replace_file};
 use crate::cluster::processes::{remove, role};
@@ -33,15 +34,20 @@ impl Deployment {
     }
 
     /// With `key`, it signs the directory anew. The state is written only once that is safely beside it.
-    pub(super) fn save(&self, key: Option<&SignKey>) -> anyhow::Result<()> {
+    pub(super) fn save(&mut self, key: Option<&SignKey>) -> anyhow::Result<()> {
         if let Some(key) = key {
             replace_file(&self.signed_path(), &self.directory().signed_toml(key), PUBLIC)?;
         }
+        self.state.edits.push(rand::random());
+        self.write_state()
+    }
+
+    pub(super) fn write_state(&self) -> anyhow::Result<()> {
         replace_file(&self.state_path(), &toml::to_string(&self.state)?, SECRET)?;
         self.write_files()
     }
 
-    fn signed_path(&self) -> PathBuf {
+    pub(super) fn signed_path(&self) -> PathBuf {
         self.folder.0.join(format!("directory-{}.toml", self.directory().serial))
     }
 
@@ -51,8 +57,13 @@ impl Deployment {
         let is_ours = Directory::read(&path, Some(&self.state.authority))? == self.directory();
         ensure!(is_ours, "{} does not match {}", path.display(), self.state_path().display());
         let signed = fs::read_to_string(&path)?;
+        let copy = PlanCopy {
+            deployment: toml::to_string(&self.state)?,
+            signed_directory: signed.clone(),
+        };
+        let sealed = copy.seal(&self.shape().secret);
         for machine in &self.state.site.machines {
-            self.write_host(&machine.name, &signed)?;
+            self.write_host(&machine.name, &signed, &sealed)?;
         }
         replace_file(&self.folder.node_list(), &toml::to_string(&self.node_list())?, SECRET)?;
         replace_file(&self.folder.0.join("tunnels.sh"), &self.tunnels()?, PUBLIC)?;
@@ -67,9 +78,10 @@ impl Deployment {
         replace_file(&self.folder.directory(), &fs::read_to_string(self.signed_path())?, PUBLIC)
     }
 
-    fn write_host(&self, host: &str, signed_directory: &str) -> anyhow::Result<()> {
+    fn write_host(&self, host: &str, signed_directory: &str, sealed: &str) -> anyhow::Result<()> {
         let folder = self.host_folder(host);
         ["config", "systemd"].iter().try_for_each(|name| make_folder(&folder.0.join(name)))?;
+        replace_file(&folder.0.join(EVIDENCE[1]), sealed, SECRET)?;
         replace_file(&folder.directory(), signed_directory, PUBLIC)?;
         for node in self.shape().nodes() {
             if self.host(node) != host || self.is_removed(node) {

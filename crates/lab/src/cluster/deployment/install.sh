@@ -10,6 +10,7 @@ bin/next --version
 rm -rf incoming
 mkdir -m 700 incoming
 tar -xo -C incoming
+mv incoming/deployment.sealed .
 
 id tallyfern >/dev/null 2>&1 || useradd --system --no-create-home --shell /usr/sbin/nologin tallyfern
 mkdir -p config systemd data chain

@@ -6,9 +6,11 @@
 mod changes;
 mod files;
 mod machines;
+mod outdated;
 mod rehearsal;
 mod remote;
 mod running;
+mod sealed;
 
 use std::fs::{self, File};
 use std::os::unix::fs::DirBuilderExt;
@@ -18,6 +20,7 @@ use anyhow::{Context, anyhow, ensure};
 pub use machines::Machine;
 pub use remote::Shell;
 pub use running::Operation;
+pub use sealed::PlanCopy;
 use serde::{Deserialize, Serialize};
 use tallyfern_admin::Network;
 use tallyfern_wire::RelayId;
@@ -31,7 +34,9 @@ use super::plan::Plan;
 use super::{Folder, Hosts, Shape, Stage};
 use crate::script::{Node, Target};
 
-const VERSION: u8 = 1;
+/// Version 1 is the same, with no `edits`.
+const VERSION: u8 = 2;
+const KEY_VERSION: u8 = 1;
 const STATE_FILE: &str = "deployment.toml";
 
 /// What is chosen once, besides the shape.
@@ -54,8 +59,22 @@ struct State {
     authority: VerifyKey,
     /// Changes to the directory that are not among the plan's.
     tower_changes: u32,
+    /// A random number for each change, so that two files which have parted ways can be told apart.
+    #[serde(default)]
+    edits: Vec<u32>,
     site: Site,
     plan: Plan,
+}
+
+impl State {
+    fn directory(&self) -> Directory {
+        let listed = self.plan.directory();
+        Directory {
+            authority: self.authority,
+            serial: listed.serial + self.tower_changes,
+            ..listed
+        }
+    }
 }
 
 /// The file of the key that signs the directory.
@@ -102,13 +121,19 @@ impl Deployment {
         let shape = Shape { secret: Secret::random(), tower_groups, assured_room: None, ..shape };
         let (plan, seed) = (Plan::for_hosts(shape, &hosts)?, Secret::random());
         let authority = seed.identity_key();
-        let mut state =
-            State { version: VERSION, authority: authority.public(), tower_changes: 0, site, plan };
+        let mut state = State {
+            version: VERSION,
+            authority: authority.public(),
+            tower_changes: 0,
+            edits: Vec::new(),
+            site,
+            plan,
+        };
         state.plan.shape.nodes().into_iter().try_for_each(|node| state.settle(node))?;
 
-        replace_file(key_path, &toml::to_string(&KeyFile { version: VERSION, seed })?, SECRET)?;
+        replace_file(key_path, &toml::to_string(&KeyFile { version: KEY_VERSION, seed })?, SECRET)?;
         make_folder(dir)?;
-        let deployment = Self { folder: Folder(dir.into()), state, _lock: lock(dir)? };
+        let mut deployment = Self { folder: Folder(dir.into()), state, _lock: lock(dir)? };
         deployment.save(Some(&authority)).map(|()| deployment)
     }
 
@@ -117,6 +142,12 @@ impl Deployment {
     }
 
     pub fn open(dir: &Path) -> anyhow::Result<Self> {
+        let deployment = Self::open_even_if_outdated(dir)?;
+        deployment.check_against_folder().map(|()| deployment)
+    }
+
+    /// For [`Self::fetch`].
+    pub fn open_even_if_outdated(dir: &Path) -> anyhow::Result<Self> {
         ensure!(
             Self::exists(dir),
             "there is no deployment in {}; `deploy init` makes one",
@@ -125,20 +156,20 @@ impl Deployment {
         let (_lock, path) = (lock(dir)?, dir.join(STATE_FILE));
         let state: State = read_toml(&path)?;
         ensure!(
-            state.version == VERSION,
+            (1..=VERSION).contains(&state.version),
             "{}: version {} is not supported",
             path.display(),
             state.version
         );
         state.check().with_context(|| path.display().to_string())?;
-        Ok(Self { folder: Folder(dir.into()), state, _lock })
+        Ok(Self { folder: Folder(dir.into()), state: State { version: VERSION, ..state }, _lock })
     }
 
     /// The key in that file, if it is this network's.
     pub fn signing_key(&self, path: &Path) -> anyhow::Result<SignKey> {
         let KeyFile { version, seed } =
             read_toml(path).context("--key must name the file that `deploy init` made")?;
-        ensure!(version == VERSION, "{}: version {version} is not supported", path.display());
+        ensure!(version == KEY_VERSION, "{}: version {version} is not supported", path.display());
         let key = seed.identity_key();
         ensure!(
             key.public() == self.state.authority,
@@ -149,9 +180,7 @@ impl Deployment {
     }
 
     pub fn directory(&self) -> Directory {
-        let (State { authority, tower_changes, .. }, listed) =
-            (&self.state, self.state.plan.directory());
-        Directory { authority: *authority, serial: listed.serial + tower_changes, ..listed }
+        self.state.directory()
     }
 
     pub fn network(&self) -> Network {

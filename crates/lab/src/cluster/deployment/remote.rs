@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, ensure};
 
 use super::files::unit_name;
+use super::outdated::EVIDENCE;
 use crate::cluster::Folder;
 use crate::script::Node;
 
@@ -30,7 +31,7 @@ impl Shell {
             binary.into(),
         )?;
         let mut tar = Command::new("tar");
-        tar.arg("-cC").arg(&folder.0).args(["directory.toml", "config", "systemd"]);
+        tar.arg("-cC").arg(&folder.0).args(EVIDENCE).args(["config", "systemd"]);
         let mut tar = tar.stdout(Stdio::piped()).spawn().context("cannot start `tar`")?;
         let script = format!("root={root}\n{}", include_str!("install.sh"));
         let installed = self.run(host, &script, tar.stdout.take().expect("it is piped").into());
@@ -41,10 +42,26 @@ impl Shell {
     }
 
     pub(super) fn systemctl(&self, host: &str, verb: &str, node: Node) -> anyhow::Result<()> {
-        self.run(host, &format!("systemctl {verb} {}", unit_name(node)), Stdio::null())
+        self.run(host, &format!("systemctl {verb} {}", unit_name(node)), Stdio::null()).map(drop)
     }
 
-    fn run(&self, host: &str, script: &str, input: Stdio) -> anyhow::Result<()> {
+    /// The texts of these files. That of a missing one is empty.
+    pub(super) fn read<const N: usize>(
+        &self,
+        host: &str,
+        root: &str,
+        names: [&str; N],
+    ) -> anyhow::Result<[String; N]> {
+        // A login may print a greeting first.
+        const BEGINS: &str = "tallyfern-file-begins";
+        let print = |name| format!("echo {BEGINS}; [ ! -e {root}/{name} ] || cat {root}/{name}");
+        let script = format!("set -e; {}", names.map(print).join("; "));
+        let printed = self.run(host, &script, Stdio::null())?;
+        let mut texts = printed.split(BEGINS).skip(1);
+        Ok(names.map(|_| texts.next().unwrap_or_default().into()))
+    }
+
+    fn run(&self, host: &str, script: &str, input: Stdio) -> anyhow::Result<String> {
         let (program, options) = self.0.split_first().context("the remote shell is empty")?;
         let output = Command::new(program).args(options).args([host, script]).stdin(input).output();
         let output = output.with_context(|| format!("cannot start `{program}`"))?;
@@ -55,6 +72,6 @@ impl Shell {
             output.status,
             said.trim()
         );
-        Ok(())
+        Ok(String::from_utf8_lossy(&output.stdout).into())
     }
 }

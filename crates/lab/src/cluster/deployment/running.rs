@@ -44,7 +44,9 @@ impl Operation<'_> {
         let is_whole = nodes == deployment.nodes();
         let has_any =
             |host: &&str| is_whole || nodes.iter().any(|&node| deployment.host(node) == *host);
-        for host in deployment.state.site.machines.iter().map(|it| &*it.name).filter(has_any) {
+        let hosts = deployment.state.site.machines.iter().map(|it| &*it.name).filter(has_any);
+        self.check_not_outdated(hosts.clone()).await?;
+        for host in hosts {
             self.install(host)?;
         }
         let (overview, serial) =
@@ -68,11 +70,11 @@ impl Operation<'_> {
         let is_all_new =
             |&node: &Node| deployment.shape().family_of(node).iter().all(|it| missing.contains(it));
         if new_replicas.iter().any(is_all_new) {
-            self.restart(&std::mem::take(&mut old_towers)).await?;
+            self.roll(&std::mem::take(&mut old_towers)).await?;
         }
         self.launch(&new_replicas).await?;
-        self.restart(&old_replicas).await?;
-        self.restart(&old_towers).await?;
+        self.roll(&old_replicas).await?;
+        self.roll(&old_towers).await?;
         self.wait_until_sound(&missing).await?;
         if is_whole {
             self.wait_for_trunks().await?;
@@ -82,6 +84,7 @@ impl Operation<'_> {
     }
 
     pub async fn start(&self, nodes: &[Node]) -> anyhow::Result<()> {
+        self.check_not_outdated(self.hosts_of(nodes)).await?;
         let overview = self.deployment.network().overview().await;
         for &node in nodes {
             match overview.report(&node.to_string()).is_some_and(|it| it.status.is_some()) {
@@ -94,6 +97,7 @@ impl Operation<'_> {
 
     /// Unless it is forced, it stops only what its relay or group can spare.
     pub async fn stop(&self, nodes: &[Node], is_forced: bool) -> anyhow::Result<()> {
+        self.check_not_outdated(self.hosts_of(nodes)).await?;
         if !is_forced {
             for (place, &node) in nodes.iter().enumerate() {
                 let family = self.deployment.shape().family_of(node);
@@ -114,14 +118,33 @@ impl Operation<'_> {
 
     /// One at a time, each only while all others of its relay or group are sound.
     pub async fn restart(&self, nodes: &[Node]) -> anyhow::Result<()> {
+        self.check_not_outdated(self.hosts_of(nodes)).await?;
+        self.roll(nodes).await
+    }
+
+    async fn roll(&self, nodes: &[Node]) -> anyhow::Result<()> {
         let restart = |node| self.control("Restarting", "restart", node);
         self.deployment.network().restart(nodes, self.patience, restart).await
     }
 
     /// From the simulated chain's faucet. A tower gets it as many coins.
     pub async fn fund(&self, node: Node, amount: Amount) -> anyhow::Result<()> {
+        // The relay may have been retired since.
+        self.deployment.check_against_nodes().await?;
         let coins = self.deployment.state.plan.coins(node, amount);
         self.chain().faucet(coins).await.map(drop).context("the faucet gave nothing")
+    }
+
+    async fn check_not_outdated(
+        &self,
+        hosts: impl IntoIterator<Item = &str>,
+    ) -> anyhow::Result<()> {
+        hosts.into_iter().try_for_each(|it| self.deployment.check_against_host(it, &self.shell))?;
+        self.deployment.check_against_nodes().await
+    }
+
+    fn hosts_of(&self, nodes: &[Node]) -> BTreeSet<&str> {
+        nodes.iter().map(|&node| self.deployment.host(node)).collect()
     }
 
     fn chain(&self) -> ChainClient {

@@ -1,0 +1,151 @@
+//! Telling that `deployment.toml` lacks changes which the hosts have, and taking those from them.
+//!
+//! A relay that is given an older directory cannot load its records, and an older plan would also
+//! stop added nodes, start removed ones and put addresses back.
+
+use std::fs;
+use std::io::ErrorKind;
+
+use anyhow::{Context, ensure};
+use tallyfern_wire::directory::SignedDirectory;
+
+use super::{Deployment, PlanCopy, Shell, State};
+use crate::cluster::folder::{PUBLIC, SECRET, replace_file};
+
+/// What a host's folder says of the plan that it was made from. One of 0.2.0 has only the first.
+pub(super) const EVIDENCE: [&str; 2] = ["directory.toml", "deployment.sealed"];
+
+/// The texts of [`EVIDENCE`]. That of a missing file is empty.
+pub(super) type Evidence = [String; 2];
+
+struct Found {
+    host: String,
+    state: State,
+    signed_directory: String,
+}
+
+impl Deployment {
+    /// Against what earlier commands have written into this folder.
+    pub(super) fn check_against_folder(&self) -> anyhow::Result<()> {
+        self.hosts().try_for_each(|host| self.check_against(host, &self.written_for(host)?))
+    }
+
+    pub(super) fn check_against_host(&self, host: &str, shell: &Shell) -> anyhow::Result<()> {
+        self.check_against(host, &self.installed_on(host, shell)?)
+    }
+
+    /// They also speak for the hosts that a command leaves alone.
+    pub(super) async fn check_against_nodes(&self) -> anyhow::Result<()> {
+        let overview = self.network().overview().await;
+        overview.reports().try_for_each(|report| {
+            let serial = report.status.as_ref().and_then(|it| it.directory_serial());
+            self.check_serial(&report.node, serial.unwrap_or(0))
+        })
+    }
+
+    /// Takes the newest plan that a host has, and gives that host. `None` if none has a newer one.
+    pub fn fetch(
+        &mut self,
+        shell: &Shell,
+        tell: &dyn Fn(String),
+    ) -> anyhow::Result<Option<String>> {
+        let skip = |error| tell(format!("Skipped: {error:#}"));
+        let newest = |read: &dyn Fn(&str) -> anyhow::Result<Evidence>| {
+            let find =
+                |host| read(host).and_then(|it| self.copy_in(host, &it)).map_err(skip).ok()?;
+            let newer = self.hosts().filter_map(find).filter(|it| !self.state.includes(&it.state));
+            newer.max_by_key(|it| (it.state.edits.len(), it.state.directory().serial))
+        };
+        let installed = newest(&|host| self.installed_on(host, shell));
+        // Changes that have not been applied are kept only if they came after all that were.
+        let written = newest(&|host| self.written_for(host))
+            .filter(|it| installed.as_ref().is_none_or(|other| it.state.includes(&other.state)));
+        let Some(Found { host, state, signed_directory }) = written.or(installed) else {
+            return Ok(None);
+        };
+        let kept = self.folder.0.join("deployment-outdated.toml");
+        replace_file(&kept, &toml::to_string(&self.state)?, SECRET)?;
+        self.state = state;
+        replace_file(&self.signed_path(), &signed_directory, PUBLIC)?;
+        self.write_state().map(|()| Some(host))
+    }
+
+    fn check_against(&self, host: &str, evidence: &Evidence) -> anyhow::Result<()> {
+        if !evidence[0].trim().is_empty() {
+            let unreadable = || format!("the {} of {host} is in the way", EVIDENCE[0]);
+            let signed: SignedDirectory = toml::from_str(&evidence[0]).with_context(unreadable)?;
+            let theirs = signed.verified(Some(&self.state.authority));
+            let theirs = theirs.map_err(anyhow::Error::msg).with_context(unreadable)?;
+            let ours = self.directory();
+            self.check_serial(host, theirs.serial)?;
+            let is_same = theirs.serial < ours.serial || *theirs == ours;
+            ensure!(
+                is_same,
+                self.outdated(format!("{host} has another directory {}", ours.serial))
+            );
+        }
+        let is_known =
+            self.copy_in(host, evidence)?.is_none_or(|it| self.state.includes(&it.state));
+        ensure!(is_known, self.outdated(format!("{host} has changes that it lacks")));
+        Ok(())
+    }
+
+    fn check_serial(&self, holder: &str, theirs: u32) -> anyhow::Result<()> {
+        let ours = self.directory().serial;
+        let cause = || format!("it ends at directory {ours}, and {holder} has directory {theirs}");
+        ensure!(theirs <= ours, self.outdated(cause()));
+        Ok(())
+    }
+
+    fn outdated(&self, cause: String) -> String {
+        format!(
+            "{} is outdated: {cause}. No host or node was touched. Put the newest one back, or take \
+             it from the hosts with `tallyfern deploy fetch`",
+            self.state_path().display()
+        )
+    }
+
+    fn copy_in(&self, host: &str, [_, sealed]: &Evidence) -> anyhow::Result<Option<Found>> {
+        if sealed.trim().is_empty() {
+            return Ok(None);
+        }
+        let read = || {
+            let PlanCopy { deployment, signed_directory } =
+                PlanCopy::open(sealed, &self.shape().secret)?;
+            // Its own error would quote the line, which may be the secret.
+            let state: State =
+                toml::from_str(&deployment).ok().context("a later release wrote it")?;
+            state.check().map(|()| Some(Found { host: host.into(), state, signed_directory }))
+        };
+        read().with_context(|| format!("the {} of {host} is in the way", EVIDENCE[1]))
+    }
+
+    fn hosts(&self) -> impl Iterator<Item = &str> {
+        self.state.site.machines.iter().map(|machine| &*machine.name)
+    }
+
+    fn written_for(&self, host: &str) -> anyhow::Result<Evidence> {
+        let [directory, sealed] = EVIDENCE.map(|name| {
+            let path = self.host_folder(host).0.join(name);
+            match fs::read_to_string(&path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(String::new()),
+                read => read.with_context(|| format!("cannot read {}", path.display())),
+            }
+        });
+        Ok([directory?, sealed?])
+    }
+
+    fn installed_on(&self, host: &str, shell: &Shell) -> anyhow::Result<Evidence> {
+        match self.state.site.is_rehearsal {
+            true => self.written_for(host),
+            false => shell.read(host, self.state.site.root.trim_end_matches('/'), EVIDENCE),
+        }
+    }
+}
+
+impl State {
+    /// Whether it is `other`, or was made from it.
+    fn includes(&self, other: &Self) -> bool {
+        self.edits.starts_with(&other.edits) && self.directory().serial >= other.directory().serial
+    }
+}
