@@ -10,6 +10,7 @@ use tallyfern_wire::channel::{
     Changes, ChannelKind, Presigned, Revocation, Side, Sides, SplitSignatures, Step,
 };
 use tallyfern_wire::crypto::{Secret, Verifier};
+use tallyfern_wire::peer::Revoked;
 use tallyfern_wire::{Height, RevocationHash, RevocationSecret, StateNumber};
 
 use crate::memo::Memo;
@@ -187,6 +188,12 @@ impl Channel {
 
     pub fn their_secret(&self, state: StateNumber) -> Option<RevocationSecret> {
         self.their_secrets.get(state)
+    }
+
+    /// The last secret that the other side has given in an update.
+    pub fn last_revoked(&self) -> Option<Revoked> {
+        let state = self.state().number.checked_sub(1)?;
+        Some(Revoked { tag: self.terms.tag(), state, secret: self.their_secret(state)? })
     }
 
     /// Whether the channel can be spliced or closed as friends: no update and no claim is open.

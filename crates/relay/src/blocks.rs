@@ -77,6 +77,10 @@ impl ChainState {
         }
     }
 
+    pub fn followers(&self, txid: Txid) -> impl Iterator<Item = Tag> {
+        tags_at(&self.followed, txid)
+    }
+
     pub fn watchers(&self, outpoint: OutPoint) -> impl Iterator<Item = Tag> {
         tags_at(&self.watched, outpoint)
     }
@@ -124,10 +128,11 @@ impl Relay {
     fn on_block(&mut self, block: &Block) {
         self.chain.cursor.insert((), block.cursor());
         for tx in &block.txs {
+            self.look_for_lost_records(tx);
             let mut concerned = BTreeSet::new();
             for input in &tx.input {
                 concerned.extend(self.chain.watchers(input.previous_output));
-                concerned.extend(tags_at(&self.chain.followed, input.previous_output.txid));
+                concerned.extend(self.chain.followers(input.previous_output.txid));
             }
             shown_preimages(tx).for_each(|preimage| self.on_preimage_sighted(preimage));
             self.note_transaction(tx, !concerned.is_empty());
@@ -155,11 +160,12 @@ impl Relay {
     /// Does a bounded share of what is due, nearest deadline first. Tells whether more is left.
     pub(crate) fn meet_deadlines(&mut self) -> bool {
         // A later block may show that a payment was claimed, so nothing is refunded on the way.
-        if self.chain.is_catching_up {
+        let is_old = self.rollback.is_old();
+        if self.chain.is_catching_up || !(is_old || self.rollback.is_serving()) {
             return false;
         }
         let height = self.height();
-        if self.chain.tended.replace(height) != Some(height) {
+        if self.chain.tended.replace(height) != Some(height) && !is_old {
             self.tend_undone();
             self.other_relays().for_each(|relay| self.tend_trunks(relay));
             self.tend_coins();
@@ -168,6 +174,8 @@ impl Relay {
         let is_due = |chain: &ChainState| chain.due.first().is_some_and(|(at, _)| *at <= height);
         for _ in 0..DEADLINES_PER_TURN {
             match is_due(&self.chain).then(|| self.chain.due.pop_first()).flatten() {
+                // R24: what has become of them is in the records that are lost.
+                Some((_, Due::Claims(_) | Due::Payment(_) | Due::Mail(_))) if is_old => {}
                 Some((_, Due::Claims(tag))) => self.on_claim_deadline(tag),
                 Some((_, Due::Funding(tag))) => self.on_funding_due(tag),
                 Some((_, Due::Close(tag))) => drop(self.chain.unresolved.insert(tag)),

@@ -86,7 +86,8 @@ async fn serve(config: Config) -> Result<()> {
     while let Some(event) = driver.follow().await? {
         if let replica::Event::Leading { term, state } = event {
             driver.switchboard.hold_dials(TAKEOVER_PATIENCE);
-            let relay = Relay::load(driver.settings.clone(), &state, driver.now_ms())?;
+            let mut relay = Relay::load(driver.settings.clone(), &state, driver.now_ms())?;
+            relay.take_over(driver.replica.observer().standing().first_term);
             drop(state);
             // Freeing the relay takes a while, and its phones should be on their way by then.
             let _ended = driver.lead(term, relay).await;
@@ -308,6 +309,7 @@ impl Driver {
                 term.held.push_back((term.proposals, turn.after_commit));
                 self.desk.on_proposed(term.proposals, turn.receipts);
             }
+            self.desk.look_for_halt(&term.relay, term.proposals);
             wake_at_ms = turn.wake_at_ms;
             let has_more = is_behind || term.is_catching_up;
             if !has_more && wake_at_ms.is_none_or(|ms| ms > polled_ms) {

@@ -1,16 +1,28 @@
 //! What goes into a relay, and what comes out.
 
+use std::fmt;
+
 use bitcoin::Transaction;
+use serde::{Deserialize, Serialize};
 use tallyfern_chain::ChainEvent;
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::{Amount, ConnectionId, Height, RelayId, TowerId};
 
-/// A server that this relay dials.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// A server that this relay has a link to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Node {
     Relay(RelayId),
     Tower(TowerId),
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Relay(relay) => relay.fmt(f),
+            Self::Tower(tower) => tower.fmt(f),
+        }
+    }
 }
 
 /// Connection ids must grow in the order in which connections are made.

@@ -35,6 +35,7 @@ mod relay;
 mod remains;
 mod reorgs;
 mod resting;
+mod rollback;
 mod sentry;
 mod sessions;
 mod showing;

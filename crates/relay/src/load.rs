@@ -20,6 +20,7 @@ use crate::paged::PagedTable;
 use crate::paging::Paging;
 use crate::payments::Payment;
 use crate::reorgs::{Amends, Recent};
+use crate::rollback::Rollback;
 use crate::table::Table;
 use crate::{Relay, Settings, resting};
 
@@ -53,6 +54,7 @@ pub(crate) struct Tables {
     pub receipts: Table<PaymentHash, Vec<Receipt>>,
     pub forwardings: Forwardings,
     pub loans: Loans,
+    pub rollback: Rollback,
     pub coins: Table<OutPoint, OwnCoin>,
     pub cursor: Table<(), Cursor>,
     pub recent: Recent,
@@ -85,6 +87,7 @@ impl Relay {
             receipts: Table::load(state, b'x')?,
             forwardings: Forwardings::load(state)?,
             loans: Loans::load(state)?,
+            rollback: Rollback::load(state)?,
             coins: Table::load(state, COINS_PREFIX)?,
             cursor: Table::load(state, CURSOR_PREFIX)?,
             recent: Recent::load(state)?,

@@ -108,6 +108,7 @@ impl Relay {
         let peer = self.peer(relay);
         (peer.link, peer.newest) = (Some((connection, Frames::default())), Some(connection));
         tracing::info!(%relay, "the link is up");
+        self.bear_witness(relay);
         self.send_sync(relay);
         self.tell_peer(relay, ToPeer::WantForwardings(self.forwardings.read(relay)));
     }
@@ -137,10 +138,16 @@ impl Relay {
             self.hang_up(connection);
             return Ok(());
         }
-        messages.into_iter().try_for_each(|message| self.on_peer_message(relay, message))
+        messages
+            .into_iter()
+            .try_for_each(|message| self.screen_peer_message((relay, connection), message))
     }
 
-    fn on_peer_message(&mut self, relay: RelayId, message: ToPeer) -> Result<(), Violation> {
+    pub(crate) fn on_peer_message(
+        &mut self,
+        relay: RelayId,
+        message: ToPeer,
+    ) -> Result<(), Violation> {
         match message {
             ToPeer::Sync(trunks) => self.on_sync(relay, &trunks),
             ToPeer::Open(message) => return self.on_trunk_open(relay, *message),
@@ -166,6 +173,10 @@ impl Relay {
             ToPeer::Verdict(hash, verdict) => self.on_verdict(relay, hash, verdict),
             ToPeer::AwaitToken(hash) => self.peer(relay).outbox.done(Errand::Claimed, hash),
             ToPeer::VerdictTaken(hash) => self.on_verdict_taken(relay, hash),
+            ToPeer::Keep(edition) => self.keep_edition(relay, edition),
+            ToPeer::WantLetters(from) => self.report_letters(relay, from),
+            // `screen_peer_message` takes those that are of use.
+            ToPeer::Witness(..) | ToPeer::Letters(..) => {}
         }
         Ok(())
     }

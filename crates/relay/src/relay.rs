@@ -25,6 +25,7 @@ use crate::paging::Paging;
 use crate::payments::{Payment, Releases};
 use crate::peers::{Peer, Peers};
 use crate::reorgs::{Amends, Recent};
+use crate::rollback::Rollback;
 use crate::sessions::Session;
 use crate::showing::Appetite;
 use crate::table::Table;
@@ -50,6 +51,7 @@ pub struct Relay {
     pub(crate) forwardings: Forwardings,
     pub(crate) liquidity: Liquidity,
     pub(crate) loans: Loans,
+    pub(crate) rollback: Rollback,
     pub(crate) purse: Purse,
     pub(crate) chain: ChainState,
     pub(crate) recent: Recent,
@@ -94,6 +96,7 @@ pub(crate) enum Timer {
     TowerRequest(ConnectionId, u32),
     Trunks,
     Line,
+    Witnesses,
     Tip,
 }
 
@@ -113,6 +116,7 @@ impl Relay {
             restores,
             forwardings,
             loans,
+            rollback,
             coins,
             cursor,
             recent,
@@ -132,6 +136,7 @@ impl Relay {
             receipts,
             liquidity: Liquidity::default(),
             loans,
+            rollback,
             purse: Purse::new(settings.seed.coin_key(), coins),
             chain: ChainState::new(cursor),
             recent,
@@ -169,6 +174,7 @@ impl Relay {
     /// `now_ms` counts from any fixed moment. Call `poll` after one input or many.
     pub fn handle(&mut self, now_ms: u64, input: Input) {
         self.now_ms = now_ms;
+        let Some(input) = self.screen(input) else { return };
         match input {
             Input::Accepted { connection, peer, hello } => {
                 match self.settings.directory.relay_with_key(&peer) {
@@ -248,12 +254,18 @@ impl Relay {
             match timer {
                 Timer::Session(connection) => drop(self.touched.insert(connection)),
                 Timer::TowerRequest(connection, number) => self.towers.forget(connection, number),
-                Timer::Trunks | Timer::Line | Timer::Tip => {}
+                Timer::Trunks | Timer::Line | Timer::Witnesses | Timer::Tip => {}
             }
         }
         self.give_up_late_read();
+        self.review_standing();
         let has_backlog = self.meet_deadlines();
         let mut talkers = BTreeSet::new();
+        if !self.rollback.is_serving() {
+            self.touched.clear();
+            self.read_tip_if_wanted();
+            return self.finish_turn(&talkers, has_backlog);
+        }
         // A payment between two of this relay's own phones goes round within the turn.
         loop {
             self.run_loopback();
@@ -287,6 +299,10 @@ impl Relay {
         self.channels.write_changes(&mut turn.batch);
         self.payments.write_changes(&mut turn.batch);
         self.mail.write_changes(&mut turn.batch);
+        if !turn.batch.is_empty() {
+            self.begin_edition();
+        }
+        self.rollback.write_changes(&mut turn.batch);
         self.paging.write_changes(&mut turn.batch);
         self.members.write_changes(&mut turn.batch);
         self.restores.write_changes(&mut turn.batch);

@@ -49,6 +49,10 @@ where
         Some(record)
     }
 
+    pub fn len(&self) -> usize {
+        self.records.len()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
         self.records.iter()
     }

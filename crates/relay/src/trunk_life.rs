@@ -103,7 +103,7 @@ impl Relay {
         let peer = &self.peers[relay];
         let debts = peer.debts.iter().filter_map(|hash| self.payments.get(hash));
         // What is held for a retired relay's phones waits for them to move.
-        let is_retired = self.settings.directory.status(relay) == RelayStatus::Retired;
+        let is_retired = self.settings.directory.status(relay).has_ended();
         let held = if is_retired { 0 } else { peer.held };
         held + debts.map(|payment| payment.face.amount).sum::<Amount>()
     }
@@ -121,9 +121,8 @@ impl Relay {
                 && !trunk.is_jammed(channel)
         });
         let directory = &self.settings.directory;
-        let is_leaving = [relay, self.settings.id]
-            .iter()
-            .any(|&it| directory.status(it) == RelayStatus::Retired);
+        let is_leaving =
+            [relay, self.settings.id].iter().any(|&it| directory.status(it).has_ended());
         if (is_served && spare >= need) || (need == 0 && (is_leaving || self.is_short())) {
             return None;
         }

@@ -54,6 +54,13 @@ pub enum RelayStatus {
     Retired,
 }
 
+impl RelayStatus {
+    /// Whether it takes no payment any more, and may have been switched off.
+    pub fn has_ended(self) -> bool {
+        matches!(self, Self::Retired)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TowerEntry {

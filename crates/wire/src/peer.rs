@@ -1,7 +1,7 @@
 //! What two relays say to each other.
 //!
 //! The relay with the lower number dials, with an empty hello. The other's first frame is empty.
-//! Each then starts with a `Sync`.
+//! Each then starts with a `Witness` and a `Sync`.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +10,7 @@ use crate::crypto::{Secret, Signature};
 use crate::forwarding::Forwarding;
 use crate::payment::{Face, Notice};
 use crate::phone::{Release, Verdict};
-use crate::{Amount, PaymentHash, Preimage, StateNumber, Tag};
+use crate::{Amount, PaymentHash, Preimage, RevocationSecret, StateNumber, Tag};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToPeer {
@@ -55,6 +55,29 @@ pub enum ToPeer {
     VerdictTaken(PaymentHash),
     /// The payee has moved, and the notice has gone to its new relay.
     Withdrawn(PaymentHash),
+    /// The last edition that the receiver handed the sender, and its last secret on each trunk (R24).
+    Witness(Option<Edition>, Vec<Revoked>),
+    /// To be shown in each later `Witness`.
+    Keep(Edition),
+    /// From an abandoned relay: asks what became of the letters that it sent, from this hash on.
+    WantLetters(PaymentHash),
+    /// Those that were claimed, with the preimage, or never will be; and where the next page starts.
+    Letters(Vec<(Face, Option<Preimage>)>, Option<PaymentHash>),
+}
+
+/// A relay's word to one tower or peer that its records have got this far. Only it can check the seal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edition {
+    pub number: u64,
+    pub seal: [u8; 32],
+}
+
+/// The secret with which a relay revoked a state. It proves to the relay that it has been there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revoked {
+    pub tag: Tag,
+    pub state: StateNumber,
+    pub secret: RevocationSecret,
 }
 
 /// A change that one side wants in a trunk's next update.

@@ -29,6 +29,8 @@ pub(crate) enum Question {
 enum News {
     Receipts(Vec<Receipt>),
     Trace(Trace, oneshot::Sender<Trace>),
+    Status(Box<LeaderStatus>, oneshot::Sender<LeaderStatus>),
+    Halt(String),
 }
 
 pub(crate) struct Desk {
@@ -36,6 +38,7 @@ pub(crate) struct Desk {
     /// Each with the proposal that it waits for.
     held: VecDeque<(u64, News)>,
     committed: u64,
+    has_seen_halt: bool,
     receipts: mpsc::Sender<Receipt>,
     _server: admin::Server,
 }
@@ -55,11 +58,18 @@ impl Desk {
             receipts: Arc::new(Mutex::new(files)),
         };
         let _server = admin::serve(config.admin, &config.data_dir, clerk).await?;
-        Ok(Self { questions, held: VecDeque::new(), committed: 0, receipts, _server })
+        Ok(Self {
+            questions,
+            held: VecDeque::new(),
+            committed: 0,
+            has_seen_halt: false,
+            receipts,
+            _server,
+        })
     }
 
     pub fn begin_term(&mut self) {
-        (self.held, self.committed) = Default::default();
+        (self.held, self.committed, self.has_seen_halt) = Default::default();
     }
 
     /// `proposal` is the relay's latest.
@@ -73,13 +83,29 @@ impl Desk {
         match question {
             _ if !relay.is_ready() => {}
             Question::Status(asker) => {
-                _ = asker.send(LeaderStatus { remains, ..relay.status() });
+                let status = LeaderStatus { remains, ..relay.status() };
+                match status.old_disks {
+                    Some(_) => self.hold(proposal, News::Status(Box::new(status), asker)),
+                    None => _ = asker.send(status),
+                }
             }
             Question::Trace(reference, asker) => {
-                self.held.push_back((proposal, News::Trace(relay.trace(reference), asker)));
-                self.on_committed(self.committed);
+                self.hold(proposal, News::Trace(relay.trace(reference), asker));
             }
         }
+    }
+
+    /// After each turn. Logs once a term that the relay's disks are old.
+    pub fn look_for_halt(&mut self, relay: &Relay, proposal: u64) {
+        if let Some(proof) = relay.rollback.proof().filter(|_| !self.has_seen_halt) {
+            self.has_seen_halt = true;
+            self.hold(proposal, News::Halt(proof.into()));
+        }
+    }
+
+    fn hold(&mut self, proposal: u64, news: News) {
+        self.held.push_back((proposal, news));
+        self.on_committed(self.committed);
     }
 
     pub fn on_proposed(&mut self, proposal: u64, receipts: Vec<Receipt>) {
@@ -96,6 +122,10 @@ impl Desk {
                     all.into_iter().for_each(|it| _ = self.receipts.try_send(it))
                 }
                 News::Trace(trace, asker) => _ = asker.send(trace),
+                News::Status(status, asker) => _ = asker.send(*status),
+                News::Halt(proof) => {
+                    tracing::error!(proof, "the relay's disks are old, so it serves nobody");
+                }
             }
         }
     }

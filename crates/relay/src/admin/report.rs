@@ -39,6 +39,8 @@ impl Relay {
             towers_unreached: towers.filter(|&tower| !self.towers.is_linked(tower)).collect(),
             breaches: gauges.breaches.summary(),
             own_breaches: gauges.own_breaches.summary(),
+            old_disks: self.rollback.proof().map(String::from),
+            is_unconfirmed: self.rollback.is_unconfirmed(),
             ..LeaderStatus::default()
         }
     }

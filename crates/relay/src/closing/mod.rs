@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Transaction};
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::chain::{Spend, is_commitment};
+use tallyfern_wire::chain::{Spend, coin_script, is_commitment};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, is_final};
 use tallyfern_wire::directory::RelayStatus;
@@ -151,6 +151,27 @@ impl Relay {
         if self.open_channel(&tag).is_some() {
             self.edit_close(tag);
         }
+    }
+
+    /// Its funding is being spent by a transaction that only lost records knew of (R24).
+    pub(crate) fn follow_unknown_end(&mut self, tag: Tag) {
+        self.edit_close(tag);
+    }
+
+    pub(crate) fn has_agreed_to_part(&self, tag: &Tag) -> bool {
+        self.close(tag).is_some_and(|close| close.friendly.is_some())
+    }
+
+    /// Tells whether a close has paid `outpoint` to the relay. If so, the purse is not given it again.
+    pub(crate) fn note_spent_payout(&mut self, outpoint: OutPoint) -> bool {
+        let is_paid_by = |tag: &Tag| {
+            let key = self.channels.get(tag)?.channel.keys().signer().public();
+            let mut spends = self.close(tag)?.spends.iter().map(|spend| &spend.tx);
+            let tx = spends.find(|tx| tx.compute_txid() == outpoint.txid)?;
+            Some(tx.output.get(outpoint.vout as usize)?.script_pubkey == coin_script(&key)?)
+        };
+        let tag = self.chain.followers(outpoint.txid).find(|tag| is_paid_by(tag) == Some(true));
+        tag.inspect(|&tag| _ = self.edit_close(tag).collected.insert(outpoint)).is_some()
     }
 
     /// A close that began now would wait for a spend that has already been.

@@ -32,7 +32,10 @@ impl Relay {
             spend.tx.input.iter().any(|i| watch.contains(&i.previous_output))
         });
         self.chain.unresolved.remove(&tag);
-        self.pass_fates_on(tag, &resolution);
+        let is_old = self.rollback.is_old();
+        if !is_old {
+            self.pass_fates_on(tag, &resolution);
+        }
         self.gauge_close(tag, &resolution);
 
         let tip = self.height();
@@ -40,7 +43,7 @@ impl Relay {
         if is_final(last_spend, tip) {
             self.collect(tag, &resolution.coins);
         }
-        let news_until = (is_buried(&resolution, tip) && self.has_news_in(tag))
+        let news_until = (is_buried(&resolution, tip) && !is_old && self.has_news_in(tag))
             .then_some(last_spend + BACKUP_BLOCKS);
         if is_buried(&resolution, tip) && news_until.is_none_or(|height| height <= tip) {
             return self.bury(tag);
@@ -92,7 +95,7 @@ impl Relay {
             side: channel.side(),
             key: channel.keys().signer(),
             live: &channel.live_states().cloned().collect::<Vec<_>>(),
-            publish: close.publish,
+            publish: close.publish && self.rollback.may_publish(),
             their_secret: &|state| channel.their_secret(state),
             preimage: &|hash| self.known_preimage(tag, hash),
             hold: &|hold| self.hold_choice(hold),
@@ -103,6 +106,10 @@ impl Relay {
 
     /// One that a reorg has taken off the chain still keeps the relay's hands off the claim.
     pub(crate) fn known_preimage(&self, tag: Tag, hash: &PaymentHash) -> Option<Preimage> {
+        if self.rollback.is_old() && self.phone_of(&tag).is_some() && self.mail.get(hash).is_none()
+        {
+            return self.true_preimage(hash);
+        }
         let own_hold = self.payments.get(hash).filter(|payment| payment.channel == tag);
         (own_hold.and_then(|payment| payment.preimage()))
             .or_else(|| self.mail.get(hash)?.preimage)
@@ -112,6 +119,9 @@ impl Relay {
     /// R3: a relay never takes a hold that it refunded.
     fn hold_choice(&self, hold: &Lock) -> HoldChoice {
         match self.payments.get(&hold.hash) {
+            _ if self.rollback.is_old() => {
+                self.true_preimage(&hold.hash).map_or(HoldChoice::Leave, |_| HoldChoice::Take)
+            }
             Some(payment) if payment.outcome().is_none() => HoldChoice::Wait,
             Some(payment) if payment.preimage().is_some() => HoldChoice::Take,
             _ => HoldChoice::Leave,

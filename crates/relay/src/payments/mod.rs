@@ -5,7 +5,6 @@ mod releases;
 
 use tallyfern_wire::channel::{Lock, Side};
 use tallyfern_wire::deadlines::{self, FINALITY_BLOCKS, MAX_EXPIRY_BLOCKS, is_final};
-use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::{MAX_AMOUNT, MAX_HOLDS};
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Ending, Offer, Outcome, Rejection, ToPhone, Verdict};
@@ -84,9 +83,7 @@ impl Relay {
             ),
             (directory.relay(payee_relay).is_some(), Rejection::UnknownRelay),
             (
-                [payee_relay, self.settings.id]
-                    .iter()
-                    .all(|&it| directory.status(it) != RelayStatus::Retired),
+                [payee_relay, self.settings.id].iter().all(|&it| !directory.status(it).has_ended()),
                 Rejection::RetiredRelay,
             ),
             (self.payments.get(&face.hash).is_none(), Rejection::Duplicate),

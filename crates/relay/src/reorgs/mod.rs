@@ -28,7 +28,7 @@ impl Relay {
         Some(self.channels.get(tag)?.channel.terms().funding.txid)
     }
 
-    fn channel_at(&self, funding: OutPoint) -> Option<Tag> {
+    pub(crate) fn channel_at(&self, funding: OutPoint) -> Option<Tag> {
         let is_its = |tag: &Tag| self.funding_txid(tag) == Some(funding.txid);
         self.chain.watchers(funding).find(is_its)
     }

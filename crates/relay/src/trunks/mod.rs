@@ -367,6 +367,7 @@ impl Relay {
 
     /// Once a block: closes over locks about to expire, repays debts, and keeps a trunk with room.
     pub(crate) fn tend_trunks(&mut self, relay: RelayId) {
+        self.close_if_abandoned(relay);
         let (height, peer) = (self.height(), &self.peers[relay]);
         let overdue = peer.trunks.iter().filter(|(tag, trunk)| {
             let states = self.channels.get(tag).into_iter().flat_map(|it| it.channel.live_states());

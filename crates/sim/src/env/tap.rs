@@ -48,6 +48,16 @@ impl Frame {
         self.bytes = messages.iter().flat_map(codec::encode).collect();
     }
 
+    /// It trails a change by up to a second, and nothing waits for it.
+    fn is_edition(&self) -> bool {
+        match (self.from, self.to) {
+            (Party::Replica(..), Party::Replica(..)) => {
+                matches!(self.messages()[..], [ToPeer::Keep(_)])
+            }
+            _ => false,
+        }
+    }
+
     fn describe(&self) -> String {
         use Party::{Phone, Replica, Tower};
         match (self.from, self.to) {
@@ -73,7 +83,7 @@ impl Env {
         (self.now_ms, frame.from, frame.to, &frame.bytes).hash(&mut self.digest);
         let is_repair = matches!((frame.from, frame.to), (Party::Tower(_), Party::Tower(_)));
         // Pings, pongs and bare handshakes are a byte at most.
-        if !is_repair && frame.bytes.len() > 1 {
+        if !is_repair && !frame.is_edition() && frame.bytes.len() > 1 {
             self.links.last_sent_ms = self.now_ms;
             self.links.frames_sent += 1;
             if self.shape.trace {

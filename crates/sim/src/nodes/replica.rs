@@ -124,7 +124,8 @@ impl ReplicaNode {
         }
         let now_ms = env.now_ms() - self.started_ms;
         let relay = Relay::load(relay_settings(env, self.relay), state, now_ms);
-        let relay = relay.expect("a relay reads what it wrote");
+        let mut relay = relay.expect("a relay reads what it wrote");
+        relay.take_over(self.machine.standing().first_term);
         (self.sentry, self.last_cursor) = (None, None);
         env.stop_following(self.me);
         env.follow_chain(self.me, relay.cursor());

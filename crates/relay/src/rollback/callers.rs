@@ -1,0 +1,62 @@
+//! Phones that get no session: each is told why, may say one frame, and is hung up on.
+
+use tallyfern_wire::frame::{self, Frames};
+use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
+use tallyfern_wire::{ConnectionId, PhoneId, codec};
+
+use crate::{Output, Relay};
+
+impl Relay {
+    /// Tells whether the phone has been seen to.
+    pub(super) fn turn_away(
+        &mut self,
+        connection: ConnectionId,
+        phone: PhoneId,
+        hello: &[u8],
+    ) -> bool {
+        let Some(hello) = codec::decode::<Hello>(hello).ok() else { return false };
+        let own = hello.channel.filter(|(tag, _)| self.phone_of(tag) == Some(phone));
+        let is_ahead = own.is_some_and(|(tag, state)| {
+            self.channels.get(&tag).is_some_and(|it| state > it.channel.publishable().state.number)
+        });
+        let greeting = if self.rollback.is_old() {
+            let is_later = hello.directory < self.settings.directory.serial;
+            let signed = self.settings.signed_directory.as_deref().filter(|_| is_later);
+            let directory = signed.map(|it| ToPhone::Directory(Box::new(it.clone())));
+            directory.into_iter().chain([ToPhone::Pong]).collect()
+        } else if !self.rollback.is_serving() {
+            self.turn.at_once.push(Output::Close { connection });
+            return true;
+        } else if is_ahead {
+            // A greeting could tell it a false outcome. If it lies, it keeps out only itself.
+            vec![ToPhone::Pong]
+        } else {
+            return false;
+        };
+        self.rollback.callers.insert(connection);
+        self.tell_caller(connection, greeting);
+        true
+    }
+
+    pub(super) fn answer_caller(&mut self, connection: ConnectionId, bytes: &[u8]) {
+        let messages: Vec<ToRelay> = frame::messages(bytes).unwrap_or_default();
+        let answers = messages.into_iter().filter_map(|message| match message {
+            ToRelay::AskOutcome(hash) => self.true_outcome(&hash).map(ToPhone::Outcome),
+            ToRelay::AskVerdict(hash) => Some(ToPhone::Verdict(hash, self.true_verdict(&hash)?)),
+            ToRelay::Ping => Some(ToPhone::Pong),
+            _ => None,
+        });
+        // Until then the right disks may turn up, and the payments go on.
+        let answers = if self.is_abandoned() { answers.collect() } else { Vec::new() };
+        self.tell_caller(connection, answers);
+        self.turn.after_commit.push(Output::Close { connection });
+    }
+
+    fn tell_caller(&mut self, connection: ConnectionId, messages: Vec<ToPhone>) {
+        let mut frames = Frames::default();
+        messages.iter().for_each(|message| frames.push(message));
+        self.turn
+            .after_commit
+            .extend(frames.take().map(|bytes| Output::Send { connection, bytes }));
+    }
+}

@@ -1,0 +1,138 @@
+//! What an abandoned relay can still say truly of its payments.
+//!
+//! One that its records call held may have been delivered since, so it is never refunded on their
+//! word. The payee's relay still has every letter that was not claimed, and reports those.
+
+use std::collections::BTreeMap;
+
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::phone::{Ending, Outcome, Verdict};
+use tallyfern_wire::{PaymentHash, Preimage, RelayId};
+
+use crate::Relay;
+use crate::mail::Mail;
+
+/// The letters that a peer looks through for one answer.
+const PAGE_LETTERS: usize = 500;
+/// Past this, payments end with no outcome.
+const MAX_OUTCOMES: usize = 1 << 20;
+
+/// The peers whose letters are being read, and whether they must then be read again.
+#[derive(Default)]
+pub(super) struct Reading(BTreeMap<RelayId, bool>);
+
+impl Relay {
+    pub(super) fn is_abandoned(&self) -> bool {
+        self.is_given_up(self.settings.id)
+    }
+
+    /// The directory cannot say so yet.
+    fn is_given_up(&self, _: RelayId) -> bool {
+        false
+    }
+
+    pub(crate) fn true_outcome(&self, hash: &PaymentHash) -> Option<Outcome> {
+        let started_at = self.rollback.standing.get(&())?.started_at;
+        let is_true =
+            |it: &Outcome| matches!(it.ending, Ending::Delivered(_)) || it.decided < started_at;
+        let recorded = self.payments.get(hash).and_then(|payment| payment.outcome());
+        recorded.filter(is_true).or(self.rollback.outcomes.get(hash).copied())
+    }
+
+    pub(crate) fn true_preimage(&self, hash: &PaymentHash) -> Option<Preimage> {
+        let Ending::Delivered(preimage) = self.true_outcome(hash)?.ending else { return None };
+        Some(preimage)
+    }
+
+    pub(super) fn true_verdict(&self, hash: &PaymentHash) -> Option<Verdict> {
+        self.mail.get(hash)?.verdict
+    }
+
+    pub(super) fn ask_for_letters(&mut self, relay: RelayId) {
+        if self.is_abandoned() {
+            self.rollback.reading.0.insert(relay, false);
+            self.tell_peer(relay, ToPeer::WantLetters(PaymentHash([0; 32])));
+        }
+    }
+
+    pub(super) fn answer_peer_when_old(&mut self, relay: RelayId, message: ToPeer) {
+        match message {
+            // The peer has set coins aside for it.
+            ToPeer::Open(_) => self.tell_peer(relay, ToPeer::OpenRefused),
+            ToPeer::Letters(letters, next) if self.is_abandoned() => {
+                let letters = letters.into_iter().take(PAGE_LETTERS);
+                letters.for_each(|(face, preimage)| self.on_letter_report(relay, face, preimage));
+                match next {
+                    Some(from) => self.tell_peer(relay, ToPeer::WantLetters(from)),
+                    None if self.rollback.reading.0.remove(&relay) == Some(true) => {
+                        self.ask_for_letters(relay)
+                    }
+                    None => {}
+                }
+            }
+            ToPeer::Claimed(_) => match self.rollback.reading.0.get_mut(&relay) {
+                Some(again) => *again = true,
+                None => self.ask_for_letters(relay),
+            },
+            _ => {}
+        }
+    }
+
+    fn on_letter_report(&mut self, relay: RelayId, face: Face, preimage: Option<Preimage>) {
+        let (hash, halted_at) = (face.hash, self.rollback.halt().and_then(|halt| halt.height));
+        let ending = match preimage {
+            None => Some(Ending::Refunded(hash)),
+            // At its expiry, the lost records may have refunded it in doubt.
+            Some(preimage) => (preimage.hash() == hash
+                && halted_at.is_some_and(|at| at < face.expiry))
+            .then_some(Ending::Delivered(preimage)),
+        };
+        let has_room = self.rollback.outcomes.len() < MAX_OUTCOMES;
+        if let Some(ending) = ending.filter(|_| has_room && self.true_outcome(&hash).is_none()) {
+            let decided = self.height().min(face.expiry);
+            self.rollback.outcomes.insert(hash, Outcome { ending, decided });
+            let channel = self.payments.get(&hash).map(|payment| payment.channel);
+            channel.into_iter().for_each(|tag| self.resolve_again(tag));
+        }
+        match (preimage, self.true_preimage(&hash)) {
+            (None, _) => self.tell_peer(relay, ToPeer::Withdrawn(hash)),
+            (Some(_), Some(_)) => self.tell_peer(relay, ToPeer::Verdict(hash, Verdict::Delivered)),
+            (Some(_), None) => {}
+        }
+    }
+
+    /// The abandoned relay cannot, as any of its commitments may be revoked.
+    pub(crate) fn close_if_abandoned(&mut self, relay: RelayId) {
+        if self.is_given_up(relay) {
+            let trunks = self.peers[relay].trunks.keys().copied();
+            for tag in trunks.filter(|tag| self.open_channel(tag).is_some()).collect::<Vec<_>>() {
+                self.force_close(tag, "the relay at its other end is abandoned");
+            }
+        }
+    }
+
+    /// Once the trunks are closing, a letter with no lock on any of them can never be claimed.
+    pub(crate) fn report_letters(&mut self, origin: RelayId, from: PaymentHash) {
+        if !self.is_given_up(origin) {
+            return;
+        }
+        self.close_if_abandoned(origin);
+        let trunks = self.peers[origin].trunks.keys().filter_map(|tag| self.channels.get(tag));
+        let states: Vec<_> = trunks.flat_map(|trunk| trunk.channel.live_states()).collect();
+        // A payee that has moved may have been paid at its next relay.
+        let is_unclaimed = |mail: &Mail| {
+            mail.is_waiting()
+                && mail.claim.is_none()
+                && self.accounts.get(&mail.payee).is_some_and(|it| it.channel.is_some())
+                && states.iter().all(|live| live.state.lock(&mail.letter.face.hash).is_none())
+        };
+        let mut all = self.mail.range(from..);
+        let page = all.by_ref().take(PAGE_LETTERS).filter(|mail| mail.origin == origin);
+        let known = page.filter(|mail| mail.preimage.is_some() || is_unclaimed(mail));
+        let letters = known.map(|mail| (mail.letter.face, mail.preimage)).collect();
+        let next = all.next().map(|mail| mail.letter.face.hash);
+        drop(all);
+        self.tell_peer(origin, ToPeer::Letters(letters, next));
+    }
+}

@@ -1,0 +1,252 @@
+//! Every tower and every other relay keeps the latest edition of this relay's records that it was
+//! handed, and shows it on each new link.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tallyfern_channel::{Violation, require};
+use tallyfern_replica::{Batch, StateView};
+use tallyfern_wire::peer::{Edition, Revoked, ToPeer};
+use tallyfern_wire::{ConnectionId, RelayId, codec};
+
+use crate::relay::Timer;
+use crate::table::Table;
+use crate::{LoadError, Node, Relay};
+
+const EDITIONS_PREFIX: u8 = b'E';
+const KEPT_PREFIX: u8 = b'K';
+/// Witnesses are handed an edition at most this often.
+const EDITION_MS: u64 = 1000;
+/// How long a start waits for the rest once a witness has answered. A peer dials again within 300 ms.
+const STRAGGLER_MS: u64 = 1000;
+/// How long it waits for the first.
+const SILENCE_MS: u64 = 3000;
+/// What one peer may say meanwhile.
+const MAX_PUT_OFF_BYTES: usize = 8 << 20;
+/// Far more trunks than two relays ever have.
+const MAX_SECRETS: usize = 1024;
+
+pub(super) struct Witnesses {
+    editions: Table<(), Editions>,
+    /// The editions that other relays have handed this one.
+    kept: Table<RelayId, Edition>,
+    /// Links to towers whose first frame is yet to come.
+    ungreeted: BTreeSet<ConnectionId>,
+    /// The links on which a witness has answered. Only those get an edition, so a witness that is
+    /// silent now can still show the relay up later.
+    answered: BTreeMap<Node, ConnectionId>,
+    next_edition_ms: u64,
+    wait: Option<Wait>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Editions {
+    /// It rises with the first change after it has been handed out.
+    latest: u64,
+    handed: BTreeMap<Node, u64>,
+}
+
+#[derive(Default)]
+struct Wait {
+    /// From when the relay took links.
+    since_ms: Option<u64>,
+    /// With their size.
+    put_off: BTreeMap<(RelayId, ConnectionId), (Vec<ToPeer>, usize)>,
+}
+
+impl Witnesses {
+    pub fn load(state: &StateView) -> Result<Self, LoadError> {
+        Ok(Self {
+            editions: Table::load(state, EDITIONS_PREFIX)?,
+            kept: Table::load(state, KEPT_PREFIX)?,
+            ungreeted: BTreeSet::new(),
+            answered: BTreeMap::new(),
+            next_edition_ms: 0,
+            wait: None,
+        })
+    }
+
+    pub fn write_changes(&mut self, batch: &mut Batch) {
+        self.editions.write_changes(batch);
+        self.kept.write_changes(batch);
+    }
+
+    pub fn await_answers(&mut self) {
+        self.wait = Some(Wait::default());
+    }
+
+    pub fn stop_waiting(&mut self) {
+        self.wait = None;
+    }
+
+    pub fn are_awaited(&self) -> bool {
+        self.wait.is_some()
+    }
+
+    pub fn expect_greeting(&mut self, connection: ConnectionId) {
+        self.ungreeted.insert(connection);
+    }
+
+    pub fn take_greeting(&mut self, connection: ConnectionId) -> bool {
+        self.ungreeted.remove(&connection)
+    }
+
+    pub fn forget(&mut self, connection: ConnectionId) {
+        self.ungreeted.remove(&connection);
+    }
+
+    pub fn put_off(
+        &mut self,
+        link: (RelayId, ConnectionId),
+        message: ToPeer,
+    ) -> Result<(), Violation> {
+        let put_off = &mut self.wait.as_mut().expect("the caller has seen the wait").put_off;
+        put_off.retain(|&(relay, connection), _| relay != link.0 || connection == link.1);
+        let (messages, bytes) = put_off.entry(link).or_default();
+        *bytes += codec::encode(&message).len();
+        messages.push(message);
+        require(*bytes <= MAX_PUT_OFF_BYTES, "too much is said to a relay that is starting")
+    }
+
+    fn latest(&self) -> u64 {
+        self.editions.get(&()).map_or(0, |it| it.latest)
+    }
+
+    fn handed(&self, witness: Node) -> u64 {
+        self.editions.get(&()).and_then(|it| it.handed.get(&witness)).copied().unwrap_or(0)
+    }
+
+    fn change(&mut self, change: impl FnOnce(&mut Editions)) {
+        let mut editions = self.editions.get(&()).cloned().unwrap_or_default();
+        change(&mut editions);
+        self.editions.insert((), editions);
+    }
+}
+
+impl Relay {
+    fn edition_for(&self, witness: Node, number: u64) -> Edition {
+        let seal = self.settings.seed.derive("edition seal", &[&codec::encode(&(witness, number))]);
+        Edition { number, seal: seal.0 }
+    }
+
+    /// The first message on each link to a peer.
+    pub(crate) fn bear_witness(&mut self, relay: RelayId) {
+        let trunks = self.peers[relay].trunks.keys().filter_map(|tag| self.channels.get(tag));
+        let secrets = trunks.filter_map(|it| it.channel.last_revoked()).take(MAX_SECRETS).collect();
+        let edition = self.rollback.witnesses.kept.get(&relay).copied();
+        self.tell_peer(relay, ToPeer::Witness(edition, secrets));
+    }
+
+    pub(crate) fn keep_edition(&mut self, relay: RelayId, edition: Edition) {
+        self.rollback.witnesses.kept.insert(relay, edition);
+    }
+
+    pub(super) fn on_peers_greeting(
+        &mut self,
+        (relay, connection): (RelayId, ConnectionId),
+        edition: Option<Edition>,
+        secrets: &[Revoked],
+    ) -> Result<(), Violation> {
+        require(secrets.len() <= MAX_SECRETS, "too many secrets")?;
+        if secrets.iter().any(|secret| self.is_later_secret(secret)) {
+            self.halt(format!("{relay} has its secret for a later state of a trunk"));
+        }
+        self.on_answer(Node::Relay(relay), connection, edition);
+        self.ask_for_letters(relay);
+        Ok(())
+    }
+
+    pub(super) fn on_towers_greeting(&mut self, connection: ConnectionId, bytes: &[u8]) {
+        if let Some(&tower) = self.servers.get(&connection) {
+            self.on_answer(tower, connection, codec::decode(bytes).ok());
+        }
+    }
+
+    fn on_answer(&mut self, witness: Node, connection: ConnectionId, edition: Option<Edition>) {
+        let handed = self.rollback.witnesses.handed(witness);
+        if edition
+            .is_some_and(|it| it.number > handed && it == self.edition_for(witness, it.number))
+        {
+            self.halt(format!("{witness} has its seal on a later edition of its records"));
+        }
+        self.rollback.witnesses.answered.insert(witness, connection);
+        if !self.rollback.witnesses.are_awaited() {
+            self.confirm();
+        }
+    }
+
+    fn confirm(&mut self) {
+        if self.rollback.is_unconfirmed() {
+            self.rollback.change(|it| it.is_unconfirmed = false);
+            // Their commitments have been held back.
+            self.chain.unsettled.clone().into_iter().for_each(|tag| self.resolve_again(tag));
+        }
+    }
+
+    /// Silence only delays a start. If all are silent the relay serves, but publishes nothing yet.
+    pub(super) fn serve_if_due(&mut self) {
+        let Some(wait) = &mut self.rollback.witnesses.wait else { return };
+        let since_ms = *wait.since_ms.get_or_insert(self.now_ms);
+        let (directory, answered) = (&self.settings.directory, &self.rollback.witnesses.answered);
+        let peers = self.other_relays().filter(|&relay| !directory.status(relay).has_ended());
+        let towers = directory.towers.iter().map(|tower| Node::Tower(tower.id));
+        let has_all = peers.map(Node::Relay).chain(towers).all(|it| answered.contains_key(&it));
+        let has_any = !answered.is_empty();
+        let patience_ms = if has_any { STRAGGLER_MS } else { SILENCE_MS };
+        if !has_all && !self.is_due(since_ms + patience_ms, Timer::Witnesses) {
+            return;
+        }
+        let (wait, term) = (self.rollback.witnesses.wait.take(), self.rollback.term);
+        self.rollback.change(|it| it.served_in = Some(term));
+        match has_any {
+            true => self.confirm(),
+            false => {
+                tracing::warn!("no tower or relay answers, so this relay closes no channel yet")
+            }
+        }
+        for (link, (messages, _)) in wait.into_iter().flat_map(|wait| wait.put_off) {
+            if self.link_to(link.0) == Some(Some(link.1))
+                && let Err(violation) =
+                    messages.into_iter().try_for_each(|it| self.on_peer_message(link.0, it))
+            {
+                self.expel(link.1, violation);
+            }
+        }
+    }
+
+    /// For a turn that has changed a channel, a payment or a letter. A copy of the disks that has
+    /// missed only blocks is as good as new.
+    pub(crate) fn begin_edition(&mut self) {
+        let witnesses = &mut self.rollback.witnesses;
+        let is_out = |it: &Editions| it.handed.values().any(|&handed| handed == it.latest);
+        if witnesses.editions.get(&()).is_none_or(is_out) {
+            witnesses.change(|it| it.latest += 1);
+        }
+        let at_ms = witnesses.next_edition_ms.max(self.now_ms + 1);
+        self.is_due(at_ms, Timer::Witnesses);
+    }
+
+    pub(super) fn hand_out_edition(&mut self) {
+        let witnesses = &self.rollback.witnesses;
+        let (latest, at_ms) = (witnesses.latest(), witnesses.next_edition_ms);
+        let is_behind = |(witness, link): &(&Node, &ConnectionId)| {
+            witnesses.handed(**witness) < latest && self.servers.contains_key(link)
+        };
+        let behind: Vec<_> =
+            witnesses.answered.iter().filter(is_behind).map(|(&it, &link)| (it, link)).collect();
+        if behind.is_empty() || !self.rollback.is_serving() || !self.is_due(at_ms, Timer::Witnesses)
+        {
+            return;
+        }
+        let witnesses = &mut self.rollback.witnesses;
+        witnesses.next_edition_ms = self.now_ms + EDITION_MS;
+        witnesses.change(|it| it.handed.extend(behind.iter().map(|&(to, _)| (to, latest))));
+        for (witness, connection) in behind {
+            let edition = self.edition_for(witness, latest);
+            match witness {
+                Node::Relay(relay) => self.tell_peer(relay, ToPeer::Keep(edition)),
+                Node::Tower(_) => _ = connection,
+            }
+        }
+    }
+}
