@@ -8,6 +8,7 @@ use serde::Deserialize;
 use tallyfern_chain::Cursor;
 use tallyfern_channel::Channel;
 use tallyfern_replica::{Batch, StateView};
+use tallyfern_wallet::phone::{Books, Transfer};
 use tallyfern_wallet::{Mark, Payment, Setup, Wallet};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::tower::Ticket;
@@ -23,11 +24,14 @@ pub struct PhoneStore {
     pub account: Vec<u8>,
     /// By number.
     pub payments: BTreeMap<u64, Payment>,
+    pub books: Books,
+    pub transfers: BTreeMap<u64, Transfer>,
 }
 
 impl PhoneStore {
     pub fn new(directory: Arc<Directory>) -> Self {
-        Self { directory, account: Vec::new(), payments: BTreeMap::new() }
+        let (account, payments, books, transfers) = Default::default();
+        Self { directory, account, payments, books, transfers }
     }
 
     /// `mark` is what the handset's keystore holds.

@@ -1,9 +1,9 @@
 //! Spending coins with no relay's help: paying them out, and cancelling a funding that is stuck.
 
 use bitcoin::{Transaction, Txid};
-use tallyfern_channel::tx::{MAX_PAYOUT_COINS, payout, recoin};
+use tallyfern_channel::tx::{COIN_SPEND_FEE, MAX_PAYOUT_COINS, payout, payout_fee, recoin};
 use tallyfern_wire::chain::{Coin, OutputStatus, USUAL_FEE_RATE, coin_script};
-use tallyfern_wire::channel::{self, SPLICE_FEE};
+use tallyfern_wire::channel;
 use tallyfern_wire::crypto::{SignKey, VerifyKey};
 use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tallyfern_wire::{Amount, Height};
@@ -21,6 +21,16 @@ const STUCK_SPLICE_BLOCKS: Height = 30;
 
 /// The funding that is awaited, and the height since which blocks have had room for it.
 pub(crate) type Calm = Option<(Txid, Height)>;
+
+impl Payout {
+    fn fee(&self, coins: &[OwnCoin]) -> Amount {
+        payout_fee(coins.len(), OwnCoin::sum(coins), self.amount)
+    }
+
+    fn needs(&self, coins: &[OwnCoin]) -> Amount {
+        self.amount.unwrap_or(1).saturating_add(self.fee(coins))
+    }
+}
 
 impl Wallet {
     pub(crate) fn key_of(&self, own: &OwnCoin) -> SignKey {
@@ -41,7 +51,10 @@ impl Wallet {
     /// The coins that a payout would spend, of those that pass `test`.
     fn coins_for(&self, wish: Payout, test: impl Fn(&OwnCoin) -> bool) -> Vec<OwnCoin> {
         let moves = |own: &OwnCoin| wish.amount.is_some() || self.key_of(own).public() != wish.to;
-        self.plain_coins().into_iter().filter(test).filter(moves).take(MAX_PAYOUT_COINS).collect()
+        let coins = self.plain_coins().into_iter().filter(test).filter(moves);
+        let pays_its_way =
+            |own: &OwnCoin| wish.amount.is_some() || own.coin.amount > COIN_SPEND_FEE;
+        coins.filter(pays_its_way).take(MAX_PAYOUT_COINS).collect()
     }
 
     /// `withdraw`, or with no amount `leave`, for a wallet that has no channel.
@@ -52,8 +65,8 @@ impl Wallet {
     ) -> Result<(), FundsError> {
         let wish = Payout { amount, to, coins: 0 };
         let wants_channel = self.account.stays || self.account.opening.is_some();
-        let spendable = OwnCoin::sum(&self.coins_for(wish, |_| true));
-        let needed = amount.unwrap_or(1).saturating_add(SPLICE_FEE);
+        let coins = self.coins_for(wish, |_| true);
+        let (spendable, needed) = (OwnCoin::sum(&coins), wish.needs(&coins));
         let ends_opening = amount.is_none() && wants_channel;
         to.point().ok_or(FundsError::Key)?;
         match self.account.wish {
@@ -94,10 +107,8 @@ impl Wallet {
             self.account.edit().wish =
                 (!is_over).then_some(Wish::PayOut(Payout { coins: 0, ..wish }));
             if is_paid {
-                self.emit(Event::Spliced {
-                    fee: SPLICE_FEE,
-                    withdrawn: tx.output[0].value.to_sat(),
-                });
+                let fee = wish.fee(&self.account.coins[..wish.coins.into()]);
+                self.emit(Event::Spliced { fee, withdrawn: tx.output[0].value.to_sat() });
             }
         }
         let coins = self.plain_coins();
@@ -172,7 +183,7 @@ impl Wallet {
                 return;
             }
             let chosen = self.coins_for(wish, |own| facts.is_unspent(&own.coin));
-            if OwnCoin::sum(&chosen) < wish.amount.unwrap_or(1) + SPLICE_FEE {
+            if OwnCoin::sum(&chosen) < wish.needs(&chosen) {
                 return self.drop_payout(wish);
             }
             wish.coins = chosen.len() as u8;

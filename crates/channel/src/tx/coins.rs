@@ -12,6 +12,8 @@ use super::fees::{COIN_INPUT_VBYTES, FRAME_VBYTES, OUTPUT_VBYTES};
 use super::path::{input, output, transaction};
 use super::scripts::pay_to;
 
+/// What one more coin adds to a transaction's fee.
+pub const COIN_SPEND_FEE: Amount = COIN_INPUT_VBYTES * USUAL_FEE_RATE;
 /// As many as `SPLICE_FEE` pays for.
 pub const MAX_PAYOUT_COINS: usize =
     ((SPLICE_FEE / USUAL_FEE_RATE - FRAME_VBYTES - 2 * OUTPUT_VBYTES) / COIN_INPUT_VBYTES) as usize;
@@ -46,7 +48,13 @@ pub fn recoin(
     Some(spend(&[(coin, key.clone())], outputs.collect()))
 }
 
-/// Pays `to` the `amount`, or else all, for `SPLICE_FEE`. The rest goes to the first coin's key.
+/// `SPLICE_FEE`, unless that would be half of all that is sent: then only what the chain asks.
+pub fn payout_fee(coins: usize, worth: Amount, amount: Option<Amount>) -> Amount {
+    let vbytes = FRAME_VBYTES + coins as u64 * COIN_INPUT_VBYTES + OUTPUT_VBYTES;
+    if amount.is_none() && worth <= 2 * SPLICE_FEE { vbytes * USUAL_FEE_RATE } else { SPLICE_FEE }
+}
+
+/// Pays `to` the `amount`, or else all, for [`payout_fee`]. The rest goes to the first coin's key.
 /// `None` if the coins are too small.
 pub fn payout(
     coins: &[(chain::Coin, SignKey)],
@@ -54,7 +62,7 @@ pub fn payout(
     to: &VerifyKey,
 ) -> Option<Transaction> {
     let worth = coins.iter().try_fold(0, |sum, (coin, _)| coin.amount.checked_add(sum))?;
-    let free = worth.checked_sub(SPLICE_FEE)?;
+    let free = worth.checked_sub(payout_fee(coins.len(), worth, amount))?;
     let amount = amount.unwrap_or(free);
     let rest = free.checked_sub(amount)?;
     let change = (rest > 0).then(|| output(rest, pay_to(&coins[0].1.public())));

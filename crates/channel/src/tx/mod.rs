@@ -12,7 +12,7 @@ pub(crate) mod scripts;
 pub(crate) mod sweep;
 mod view;
 
-pub use coins::{MAX_PAYOUT_COINS, payout, recoin};
+pub use coins::{COIN_SPEND_FEE, MAX_PAYOUT_COINS, payout, payout_fee, recoin};
 pub use commitment::Commitment;
 pub use farewell::Farewell;
 pub use fees::{BUDGET, reserve};

@@ -3,7 +3,7 @@
 use tallyfern_wallet::phone::Address;
 use tallyfern_wire::channel::SPLICE_FEE;
 
-use crate::rig::{SMALL_CLUSTER, Shell};
+use crate::rig::{SMALL_CLUSTER, Shell, eventually};
 
 fn address(shell: &Shell, wallet: &str) -> Address {
     shell.ok(&format!("wallet deposit -w {wallet} --offline")).parse().unwrap()
@@ -30,6 +30,25 @@ async fn coins_at_the_address_leave_with_the_channel_and_a_repeat_has_nothing_to
     }
     let left = shell.transfers("alice").into_iter().filter(|(status, _)| status == "left");
     assert_eq!(left.map(|(_, change)| change).sum::<i64>(), -1_072_000);
+}
+
+#[tokio::test]
+async fn a_small_hold_that_came_back_after_a_close_leaves_too() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 5"));
+    let (bob, to) = (shell.alice_and_bob(), address(&shell, "bob"));
+    shell.ok(&format!("wallet pay -w alice {bob} 500 --expiry 90"));
+    shell.ok("wallet close -w alice --wait 90");
+    let before = shell.sync_until("alice", |it| {
+        it["sending"] == 0 && it["closing"] == 0 && it["spendable"] != 0 && it["on_chain"] != 0
+    });
+    let [in_channel, hold] = ["spendable", "on_chain"].map(|it| before[it].as_u64().unwrap());
+    assert!(hold < SPLICE_FEE, "{before}");
+
+    let leave = format!("wallet leave -w alice {to} --wait 90 --json");
+    assert!(eventually(|| shell.feed(&leave, "")).ends_with("\"on_chain\":0}\n"));
+    assert!(worth(&shell, to).await > in_channel + hold / 2);
+    assert!(shell.transfers("alice").iter().all(|(status, _)| status != "corrected"));
 }
 
 #[tokio::test]

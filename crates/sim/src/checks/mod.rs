@@ -1,5 +1,6 @@
 //! The checkers. They read only what was stored, sent, shown or mined.
 
+mod books;
 mod channels;
 mod closes;
 mod envelopes;
@@ -38,6 +39,7 @@ impl World {
         self.check_payments(&payments, &mut findings);
         self.check_closes(&payments, &mut findings);
         self.check_money(&payments, &mut findings);
+        self.honest_phones().into_iter().for_each(|it| self.check_books(it, &mut findings));
         findings.0.extend(self.leftovers().map(|detail| Finding { check: "left over", detail }));
         for relay in self.honest_relays() {
             let kept = self.env.relay_stores[usize::from(relay)].kept_channels();

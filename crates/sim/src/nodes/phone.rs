@@ -139,12 +139,15 @@ impl Phone {
     }
 
     pub(crate) fn turn(&mut self, env: &mut Env) {
-        let (me, turn) = (self.me(), self.wallet.poll(EPOCH_MS + env.now_ms()));
+        let (me, mut turn) = (self.me(), self.wallet.poll(EPOCH_MS + env.now_ms()));
         if turn.account.is_some() || turn.directory.is_some() || !turn.payments.is_empty() {
             if env.crashes_here(me) {
                 return self.restart(env);
             }
             let store = &mut env.phone_stores[self.number];
+            let transfers = store.books.follow(&mut self.wallet, &mut turn, None);
+            store.transfers.extend(transfers.into_iter().map(|it| (it.number, it)));
+            store.transfers.retain(|_, it| !it.is_void());
             turn.account.into_iter().for_each(|account| store.account = account);
             turn.directory.into_iter().for_each(|directory| store.directory = directory);
             store.payments.extend(turn.payments.into_iter().map(|it| (it.number, it)));

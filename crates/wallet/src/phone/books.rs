@@ -3,9 +3,10 @@
 //! The books only watch the wallet. After each turn, what its payments, withdrawals and fees do not
 //! account for goes to the line of whatever else has changed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tallyfern_channel::closing::Standing;
 use tallyfern_wire::Amount;
 use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::codec::{self, DecodeError};
@@ -13,7 +14,9 @@ use tallyfern_wire::crypto::VerifyKey;
 
 use super::{PaymentStatus, Status, Transfer, TransferStatus};
 use crate::account::{Home, Line, Wish};
-use crate::{Direction, Event, Payment, Turn, Wallet};
+use crate::{
+    CloseReport, Direction, Event, Incoming, IncomingStage, Outgoing, Payment, Turn, Wallet,
+};
 
 const BOOKS_VERSION: u8 = 1;
 
@@ -45,25 +48,45 @@ struct Sight {
     chain_fees: Amount,
     is_old_copy: bool,
     scans: bool,
-    lines: BTreeSet<Line>,
-    /// What each close has yet to pay, what it has paid, and whether it is over.
-    closes: BTreeMap<Line, (Amount, Amount, bool)>,
+    closes: BTreeMap<Line, CloseSight>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct CloseSight {
+    /// It changes if a splice outruns the close.
+    channel: u32,
+    /// What it has paid and has yet to pay, before fees, less what its open payments explain.
+    worth: i64,
+    is_over: bool,
+}
+
+impl CloseSight {
+    fn of(wallet: &Wallet, home: &Home) -> Option<Self> {
+        let report = home.report()?;
+        let sent = wallet.outgoing.iter().filter(|it| it.line == home.line).map(Outgoing::change);
+        // A pending payment is in the balance as much as in the history.
+        let is_due = |it: &&Incoming| it.line == home.line && it.stage == IncomingStage::Received;
+        let open: i64 =
+            sent.chain(wallet.incoming.iter().filter(is_due).map(Incoming::change)).sum();
+        let money = wallet.awaited_from(home) + report.on_chain() + report.chain_fees;
+        Some(Self {
+            channel: home.index,
+            worth: money.cast_signed() - open,
+            is_over: home.is_closed(),
+        })
+    }
 }
 
 impl Sight {
     fn of(wallet: &Wallet) -> Self {
         let account = &wallet.account;
-        let close = |home: &Home| {
-            let paid = home.report()?.on_chain();
-            Some((home.line, (wallet.awaited_from(home), paid, home.is_closed())))
-        };
+        let close = |home: &Home| Some((home.line, CloseSight::of(wallet, home)?));
         Self {
             on_chain: wallet.plain_money(|_| true),
             at_address: wallet.plain_money(|own| own.channel.is_none()),
             chain_fees: wallet.chain_fees(),
             is_old_copy: wallet.status() == Status::OldCopy,
             scans: account.scans,
-            lines: account.homes().map(|home| home.line).collect(),
             closes: account.homes().filter_map(close).collect(),
         }
     }
@@ -206,8 +229,8 @@ impl Page<'_> {
                 (it.id, it.status, it.to) = (id, TransferStatus::Withdrawing, to);
                 (it.amount, it.fee) = (-amount.cast_signed(), SPLICE_FEE);
             }),
-            // The newest copy may have made it.
-            (None, true) if self.wallet.status() == Status::OldCopy => {
+            // Another copy may have made it, or the splice that a restore has forgotten.
+            (None, true) if matches!(self.wallet.status(), Status::OldCopy | Status::Restoring) => {
                 self.end_withdrawal(|it| it.status = TransferStatus::Elsewhere)
             }
             (None, true) => {
@@ -221,7 +244,7 @@ impl Page<'_> {
     fn follow_closes(&mut self) -> Amount {
         let books = &self.books;
         let is_followed = |home: &&Home| {
-            let was_over = books.seen.closes.get(&home.line).is_some_and(|&(.., is_over)| is_over);
+            let was_over = books.seen.closes.get(&home.line).is_some_and(|it| it.is_over);
             !(was_over && home.is_closed())
         };
         let homes = self.wallet.account.homes().filter(is_followed);
@@ -244,32 +267,58 @@ impl Page<'_> {
         wallet.holdings().total().cast_signed() - self.books.sum - open
     }
 
+    /// A backup does not say what the lost phone had already done with a close's payouts.
+    fn add_to_close(&mut self, line: Line, amount: i64) {
+        let is_inherited =
+            |home: &Home| home.is_restored() && !home.report().is_some_and(is_breach);
+        if self.wallet.account.line(line).is_some_and(is_inherited) {
+            self.add(Some(Topic::Restore), TransferStatus::BroughtForward, amount, 0);
+        } else if self.books.open.contains_key(&Topic::Close(line)) {
+            self.write(Some(Topic::Close(line)), |it| it.amount += amount);
+        }
+    }
+
+    /// Gives a close that has begun in this turn, or whose channel has changed.
+    fn explain_closes(&mut self, now: &Sight, payments: &[Payment]) -> Option<Line> {
+        let mut fresh = None;
+        for (&line, close) in &now.closes {
+            let seen = self.books.seen.closes.get(&line).filter(|it| it.channel == close.channel);
+            let Some(seen) = seen else {
+                fresh = Some(line);
+                continue;
+            };
+            let finished = payments.iter().filter(|it| !it.is_open() && line_of(it) == line);
+            let gain = close.worth - seen.worth - finished.map(Payment::change).sum::<i64>();
+            self.add_to_close(line, gain);
+        }
+        fresh
+    }
+
     fn explain_rest(&mut self, now: &Sight, payments: &[Payment]) {
+        if now.is_old_copy || self.books.seen.is_old_copy {
+            let (topic, status) = match now.is_old_copy {
+                true => (Topic::OldCopy, TransferStatus::Elsewhere),
+                false => (Topic::Restore, TransferStatus::BroughtForward),
+            };
+            return self.add(Some(topic), status, self.unexplained(), 0);
+        }
+        let fresh = self.explain_closes(now, payments);
         let arrived = now.at_address.saturating_sub(self.books.seen.at_address).cast_signed();
         self.add(None, TransferStatus::Deposited, self.unexplained().clamp(0, arrived), 0);
 
         let (rest, seen) = (self.unexplained(), &self.books.seen);
-        let is_touched = |line: &&Line| {
-            now.closes.get(line) != seen.closes.get(line)
-                || payments.iter().any(|payment| line_of(payment) == **line)
-        };
-        let close = now.closes.keys().rfind(is_touched).copied();
-        // A backup does not say what the lost phone had already done with a close's payouts.
-        let is_restored = close.and_then(|line| self.wallet.account.line(line)).is_some_and(|it| {
-            it.is_restored() && close_of(it).is_some_and(|it| it.0 != TransferStatus::Penalized)
-        });
-        let is_found = seen.is_old_copy || seen.scans || !now.lines.is_subset(&seen.lines);
         let is_left_to_others = payments.iter().any(|it| it.status() == PaymentStatus::Elsewhere);
-        match close.map(Topic::Close).filter(|topic| self.books.open.contains_key(topic)) {
-            _ if now.is_old_copy => {
-                self.add(Some(Topic::OldCopy), TransferStatus::Elsewhere, rest, 0)
-            }
-            _ if is_restored || (is_found && (close.is_none() || seen.is_old_copy)) => {
+        let is_read = |home: &Home| {
+            home.is_restored()
+                && (!home.is_closed() || seen.closes.get(&home.line) != now.closes.get(&home.line))
+        };
+        match fresh {
+            Some(line) => self.add_to_close(line, rest),
+            None if is_left_to_others => self.add(None, TransferStatus::Elsewhere, rest, 0),
+            None if seen.scans || self.wallet.account.homes().any(is_read) => {
                 self.add(Some(Topic::Restore), TransferStatus::BroughtForward, rest, 0)
             }
-            Some(topic) => self.write(Some(topic), |it| it.amount += rest),
-            None if is_left_to_others => self.add(None, TransferStatus::Elsewhere, rest, 0),
-            None if now.on_chain < seen.on_chain => {
+            None if now.on_chain != seen.on_chain => {
                 self.add(None, TransferStatus::Reversed, rest, 0)
             }
             None => self.add(Some(Topic::Correction), TransferStatus::Corrected, rest, 0),
@@ -290,17 +339,23 @@ fn line_of(payment: &Payment) -> Line {
     }
 }
 
+fn is_breach(report: &CloseReport) -> bool {
+    let published = report.ending.and_then(|ending| ending.commitment);
+    published.is_some_and(|it| it.standing == Standing::Revoked)
+        || report.penalty_taken + report.penalty_suffered > 0
+}
+
 /// With its fee. `None` for an open channel.
 fn close_of(home: &Home) -> Option<(TransferStatus, Amount)> {
     let report = home.report()?;
     let has_paid_away = home.farewell.is_some()
         && report.ending.is_some_and(|ending| ending.commitment.is_none())
         && report.on_chain() < home.channel.state().balances.guest;
-    let status = match report.penalty_taken + report.penalty_suffered {
-        _ if !home.is_closed() => TransferStatus::Closing,
-        0 if has_paid_away => TransferStatus::Left,
-        0 => TransferStatus::Closed,
-        _ => TransferStatus::Penalized,
+    let status = match home.is_closed() {
+        false => TransferStatus::Closing,
+        true if is_breach(report) => TransferStatus::Penalized,
+        true if has_paid_away => TransferStatus::Left,
+        true => TransferStatus::Closed,
     };
     Some((status, report.chain_fees))
 }

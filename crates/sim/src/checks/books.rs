@@ -1,0 +1,43 @@
+//! That a phone's history adds up to its balance, and says what the chain says.
+
+use tallyfern_wallet::phone::{Transfer, TransferStatus};
+use tallyfern_wire::Amount;
+use tallyfern_wire::chain::Coin;
+
+use super::Findings;
+use crate::{Party, World};
+
+impl World {
+    pub(super) fn check_books(&self, phone: usize, findings: &mut Findings) {
+        let (store, wallet) = (&self.env.phone_stores[phone], self.wallet(phone));
+        let transfers = || store.transfers.values();
+        let mut check = |holds, what: &str| {
+            let lines = || transfers().map(|it| (it.status, it.amount, it.fee)).collect::<Vec<_>>();
+            findings.unless(holds, "history", || format!("phone-{phone} {what}: {:?}", lines()));
+        };
+        let changes = store.payments.values().map(|it| it.change());
+        let sum: i64 = changes.chain(transfers().map(Transfer::change)).sum();
+        // A copy that is not its keystore's stores nothing, not even that it is one.
+        let is_stored = wallet.read_only().is_none();
+        check(!is_stored || sum == wallet.holdings().total().cast_signed(), "does not add up");
+        if self.has_lost_a_store(Party::Phone(phone)) {
+            return;
+        }
+
+        let amount_of = |statuses: &[TransferStatus]| -> i64 {
+            transfers().filter(|it| statuses.contains(&it.status)).map(|it| it.amount).sum()
+        };
+        let worth =
+            |coins: Vec<Coin>| coins.iter().map(|it| it.amount).sum::<Amount>().cast_signed();
+        let mut unseen = self.ledger().coins(&wallet.address().key());
+        unseen.retain(|coin| wallet.coins().all(|known| known != *coin));
+        let granted =
+            self.env.shape.phone_balance + self.env.history.deposits.get(&phone).unwrap_or(&0);
+        let deposited = amount_of(&[TransferStatus::Deposited, TransferStatus::Reversed]);
+        check(deposited + worth(unseen) == granted.cast_signed(), "has wrong deposits");
+        let sent = amount_of(&[TransferStatus::Withdrawn, TransferStatus::Left]);
+        check(-sent == worth(self.ledger().coins(&self.bank_key(phone))), "has wrong withdrawals");
+        let paid = transfers().filter(|it| it.status != TransferStatus::Withdrawing);
+        check(paid.map(|it| it.fee).sum::<Amount>() == wallet.chain_fees(), "has wrong fees");
+    }
+}
