@@ -6,8 +6,9 @@ use tallyfern_channel::{Violation, require};
 use tallyfern_wire::envelope::{Finding, GatedReveal, MAX_ENVELOPE_BYTES, Share};
 use tallyfern_wire::frame::Frames;
 use tallyfern_wire::phone::{Question, ToPhone, Upload};
+use tallyfern_wire::places::{self, PlaceWish, Windows};
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
-use tallyfern_wire::{ConnectionId, GroupId, Tag, TowerId};
+use tallyfern_wire::{ConnectionId, GroupId, StateNumber, Tag, TowerId};
 
 use crate::Relay;
 use crate::channels::Party;
@@ -93,6 +94,48 @@ impl Relay {
             }
         });
         Ok(())
+    }
+
+    /// The windows are the channel's own, so a phone can take no more places than it has locks (R20).
+    pub(crate) fn take_places(
+        &mut self,
+        (connection, number): (ConnectionId, u32),
+        group: GroupId,
+        state: StateNumber,
+    ) {
+        let may_ask =
+            |tag: &Tag| places::groups_for(&self.settings.directory, tag).contains(&group);
+        let channel =
+            self.sessions[&connection].tag.filter(may_ask).and_then(|it| self.open_channel(&it));
+        let newest = channel.map(|channel| channel.newest_state()).filter(|it| it.number == state);
+        if let Some(windows) = newest.map(|state| Windows::of(&state.claims)) {
+            self.forward_wish((connection, number), group, |_| {
+                PlaceWish::Take(state, windows.as_slice().into())
+            });
+        }
+    }
+
+    pub(crate) fn leave_places(
+        &mut self,
+        request: (ConnectionId, u32),
+        group: GroupId,
+        state: StateNumber,
+        proofs: &[Share],
+    ) {
+        if proofs.len() == self.settings.directory.group(group).count() {
+            self.forward_wish(request, group, |place| PlaceWish::Leave(state, proofs[place]));
+        }
+    }
+
+    fn forward_wish(
+        &mut self,
+        request: (ConnectionId, u32),
+        group: GroupId,
+        wish: impl Fn(usize) -> PlaceWish,
+    ) {
+        self.forward(request, group, None, |request, Ticket { tag, uploader, .. }, place| {
+            ToTower::Places { request, tag, uploader, wish: wish(place) }
+        });
     }
 
     fn forward(

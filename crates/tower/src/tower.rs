@@ -211,6 +211,7 @@ impl<S: Store> Tower<S> {
                 .first_deadline()
                 .map(|it| it.saturating_sub(totals.cursor.height)),
             breaches: self.watch.breaches.summary(),
+            places: self.archive.place_use(),
         }
     }
 

@@ -13,7 +13,7 @@ use tallyfern_wire::{Amount, Height, PaymentHash, StateNumber};
 use crate::account::{Claims, Custody, Home, Line};
 use crate::foresight::Cue;
 use crate::receipts::{Kind, Receipts};
-use crate::towers::Heights;
+use crate::towers::{Heights, Placing};
 use crate::{Event, Incoming, IncomingStage, Wallet};
 
 /// R5: with no refund token for 30 days, the payee keeps the money.
@@ -99,10 +99,15 @@ impl Wallet {
                 let is_fair = pays_in_full(&state.claims, &session.letters)
                     && state.claims.iter().all(|claim| self.leaves_time(claim, height));
                 if is_fair && home.custody == Custody::Own {
-                    return self.reveal(&hashes);
+                    match self.placing(height.high) {
+                        Placing::Placed => return self.reveal(&hashes),
+                        Placing::Asking => return,
+                        Placing::Refused => {}
+                    }
+                } else {
+                    // In case the fault is in this phone's reckoning of the height.
+                    self.forget_height();
                 }
-                // In case the fault is in this phone's reckoning of the height.
-                self.forget_height();
                 self.account.edit_home().claims = Claims::Refused;
                 self.decide_claims();
             }

@@ -1,6 +1,7 @@
 //! Getting the height from towers, and the phone's records onto them.
 
 mod owing;
+mod places;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +17,8 @@ use tallyfern_wire::tower::{FromTower, RequestId, ToTower};
 use tallyfern_wire::{GroupId, Height, StateNumber, TowerId, codec, frame};
 
 use self::owing::{OWED_PATIENCE_MS, Refusals, claim_record};
+use self::places::Places;
+pub(crate) use self::places::Placing;
 use crate::account::{Claims, Home};
 use crate::{Event, LinkId, OutgoingStage, Output, Wallet};
 
@@ -54,6 +57,7 @@ pub(crate) struct Towers {
     next_request: u32,
     height: Option<(Heights, u64)>,
     refusals: Refusals,
+    places: Places,
     /// When towers last gave a height, or the phone turned to the chain for want of one.
     heard_ms: Option<u64>,
 }
@@ -160,6 +164,7 @@ impl Wallet {
             .filter(|_| !self.is_visiting() && self.account.next.is_none())?;
         let towers = self.towers();
         towers.requests.retain(|_, request| request.route.is_direct());
+        towers.places.start_session();
         let kept = towers.route;
         if kept.is_direct() {
             towers.route = Route::default();
@@ -183,6 +188,7 @@ impl Wallet {
     }
 
     pub(crate) fn consult_towers(&mut self) {
+        self.mind_places();
         let waits =
             self.towers().requests.iter().filter_map(|(&n, sent)| Some((n, sent.give_up_at_ms?)));
         for (number, at_ms) in waits.filter(|&(_, at_ms)| at_ms != u64::MAX).collect::<Vec<_>>() {
@@ -225,7 +231,7 @@ impl Wallet {
         let has_relay = self.session().is_some_and(|session| session.named) && !is_overdue;
         // With the relay out of reach, owed records still go to the towers directly.
         let can_go = has_relay || is_overdue || (!is_question && self.covered().link.failures > 2);
-        if !can_go || !self.is_due(due_ms) {
+        if !can_go || (has_relay && self.expects_place()) || !self.is_due(due_ms) {
             return;
         }
         if is_overdue {
@@ -441,14 +447,14 @@ impl Wallet {
         attestation: &Attestation,
     ) {
         let asked = self.towers().requests.get(&number).map(|sent| (sent.group, sent.subject));
-        let Some((group, subject)) = asked else { return };
+        let Some((group, subject)) = asked else {
+            return self.on_place_answer(number, tower, attestation);
+        };
         let directory = &self.setup.directory;
         let (size, quorum) = (directory.group(group).count(), directory.quorum(group));
         let groups = u32::from(directory.group_count());
         let skew_blocks = 1 + TOWER_SKEW_MS.div_ceil(directory.block_ms.max(1));
-        let genuine = directory.tower(tower).is_some_and(|entry| entry.group == group)
-            && self.pair_key(tower).is_some_and(|key| key.verifies(&subject, attestation));
-        if !genuine {
+        if !self.is_genuine(tower, group, &subject, attestation) {
             return;
         }
         // A tower says `Spent` of an upload once it has stored it, which is all that a splice needs.
@@ -485,6 +491,17 @@ impl Wallet {
         }
     }
 
+    fn is_genuine(
+        &mut self,
+        tower: TowerId,
+        group: GroupId,
+        subject: &Subject,
+        answer: &Attestation,
+    ) -> bool {
+        self.setup.directory.tower(tower).is_some_and(|entry| entry.group == group)
+            && self.pair_key(tower).is_some_and(|key| key.verifies(subject, answer))
+    }
+
     fn on_quorum(&mut self, request: &Request, heights: Option<Heights>) {
         let good = || request.answers.iter().filter(|(_, answer)| answer.finding == Finding::Good);
 
@@ -508,6 +525,7 @@ impl Wallet {
             {
                 self.emit(Event::TowerAck { state, tower });
             }
+            self.on_places_left(request.group, last);
             self.on_states_covered(last);
         }
         if request.errand.claim == Some(self.home().channel.state().number) {

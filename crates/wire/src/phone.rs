@@ -6,7 +6,7 @@ use crate::backup::{Generation, Receipt};
 use crate::channel::{Open, Presigned, Step};
 use crate::crypto::{DhPublic, Signature, VerifyKey};
 use crate::directory::SignedDirectory;
-use crate::envelope::{Attestation, Challenge, Envelope, GatedReveal};
+use crate::envelope::{Attestation, Challenge, Envelope, GatedReveal, Share};
 use crate::forwarding::{Bucket, Forwarding};
 use crate::payment::{Face, Letter, Notice, SpareKey};
 use crate::tower::Ticket;
@@ -129,6 +129,19 @@ pub enum ToRelay {
     Closing,
     /// For a payment in a claim lock that is on chain, and that the phone has not opened.
     AskLetter(PaymentHash),
+    /// Asks a group of towers for places for this state's short claim locks (R20).
+    TakePlaces {
+        request: u32,
+        group: GroupId,
+        state: StateNumber,
+    },
+    /// For a state whose penalty record went to another group. It has a proof for each tower.
+    LeavePlaces {
+        request: u32,
+        group: GroupId,
+        state: StateNumber,
+        proofs: Vec<Share>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

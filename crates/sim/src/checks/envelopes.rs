@@ -1,5 +1,7 @@
 //! The rules about tower records, checked by opening every envelope with its tower's key.
 
+mod places;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_tower::Store;
@@ -21,6 +23,7 @@ type Request = (Party, Party, u64, u32);
 
 #[derive(Default)]
 pub(crate) struct Envelopes {
+    places: places::Places,
     keys: BTreeMap<(Party, Tag), Option<PairKey>>,
     unanswered: BTreeMap<Request, (Tag, Vec<Record>)>,
     /// The towers that have acknowledged a state's penalty record (false) or claim record (true).
@@ -47,7 +50,9 @@ impl Env {
         let envelopes = &mut self.wiretap.envelopes;
         let (request, tag, records) = match message {
             ToTower::Ask { request, tag, .. } => (request, tag, Vec::new()),
-            ToTower::Places { .. } => return,
+            ToTower::Places { request, tag, wish, .. } => {
+                return envelopes.places.note_wish(frame, request, tag, wish);
+            }
             ToTower::Upload { request, ticket, key, body } => {
                 let agree = || {
                     PairKey::new(
@@ -62,6 +67,10 @@ impl Env {
                 (request, ticket.tag, records)
             }
         };
+        for record in records.iter().filter(|it| !is_claim(it)) {
+            envelopes.places.note_penalty(tag, record.state);
+        }
+        let is_reveal = records.iter().any(is_claim);
         let is_covered = |state| {
             envelopes.has_quorum(tag, state, false)
                 || records.iter().any(|it| it.state == state && !is_claim(it))
@@ -82,9 +91,13 @@ impl Env {
             "R4",
             "a claim record travels without a penalty record that is owed",
         );
+        if let (Party::Phone(phone), true) = (frame.from, is_reveal) {
+            self.check_placed(phone);
+        }
     }
 
     pub(super) fn check_answer(&mut self, frame: &Frame, answer: &FromTower) {
+        self.note_place_answer((frame.from, frame.to), answer);
         let (tower, height) = (frame.from, answer.attestation.height);
         let key = (frame.to, tower, answer.request.session, answer.request.number);
         let request = self.wiretap.envelopes.unanswered.remove(&key);

@@ -113,7 +113,7 @@ impl Env {
         Wallet::restore(Setup { directory, seed, entropy: seed }, account, Vec::new()).ok()
     }
 
-    fn stored_channel(&self, phone: usize) -> Option<Channel> {
+    pub(super) fn stored_channel(&self, phone: usize) -> Option<Channel> {
         self.stored_wallet(phone)?.channel().cloned()
     }
 
@@ -184,6 +184,7 @@ impl Env {
 
     /// R4 and R7: the locks are irrevocable, and their payments stored.
     fn check_reveal(&mut self, phone: usize) {
+        self.check_placed(phone);
         let revealed = self.stored_payments(phone).filter_map(|payment| match payment {
             Direction::Incoming(got) => Some((got.face.hash, got.stage)),
             Direction::Outgoing(_) => None,

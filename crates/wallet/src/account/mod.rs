@@ -15,7 +15,7 @@ use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::envelope::{MAX_ENVELOPE_RECORDS, Record, RecordKind};
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{Amount, RelayId, RevocationSecret};
+use tallyfern_wire::{Amount, GroupId, RelayId, RevocationSecret, StateNumber};
 
 use crate::custody::Role;
 use crate::mark::Marks;
@@ -154,6 +154,8 @@ pub(crate) struct Home {
     pub replaced: bool,
     /// The friendly close that both sides have signed.
     pub farewell: Option<Transaction>,
+    /// The groups that may hold places for its claims, and the last state that each was asked for.
+    pub places: BTreeMap<GroupId, StateNumber>,
 }
 
 /// Who can revoke a channel's states (R8).
@@ -209,6 +211,7 @@ impl Home {
             is_old: false,
             replaced: false,
             farewell: None,
+            places: BTreeMap::new(),
         }
     }
 

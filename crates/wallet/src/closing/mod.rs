@@ -9,14 +9,13 @@ use tallyfern_channel::Channel;
 use tallyfern_channel::closing::Ending;
 use tallyfern_wire::channel::Coin;
 use tallyfern_wire::phone::{Rejection, ToRelay};
+use tallyfern_wire::places::SHORT_WINDOW_BLOCKS;
 use tallyfern_wire::{Amount, PaymentHash};
 
 pub(crate) use self::unopened::Unopened;
 use crate::account::{Custody, Home, Line, Phase, Wish};
 use crate::{Event, Incoming, IncomingStage, OutgoingStage, ReadOnly, Wallet};
 
-/// A relay could stall many claims with windows this short, and publish more than they can hold.
-const SHORT_WINDOW_BLOCKS: u16 = 30;
 const STALL_BLOCKS: u64 = 5;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -99,7 +99,7 @@ impl Wallet {
     }
 }
 
-fn deadline(home: &Home) -> Height {
+pub(super) fn deadline(home: &Home) -> Height {
     home.channel.state().claims.iter().map(|claim| claim.payee_deadline()).min().unwrap_or(0)
 }
 
