@@ -79,10 +79,10 @@ pub fn wait(world: &mut World, is_done: impl FnMut(&World) -> bool) {
     assert!(world.run_until(60_000, is_done), "it never happened");
 }
 
-/// The secret of the phone's payment with this number. A wallet shows it to nobody, so this finds
+/// The secret of the phone's payment at this place, from 0. A wallet shows it to nobody, so this finds
 /// it in the stored record by its hash.
-pub fn payment_secret(world: &World, phone: usize, number: u64) -> PaymentSecret {
-    let payment = &world.env.phone_stores[phone].payments[&number];
+pub fn payment_secret(world: &World, phone: usize, place: u64) -> PaymentSecret {
+    let payment = world.env.phone_stores[phone].payments.values().nth(place as usize).unwrap();
     let Direction::Outgoing(sent) = &payment.direction else { panic!("it was received") };
     let stored = payment.encode();
     let mut candidates = stored.windows(32).map(|it| codec::decode::<PaymentSecret>(it).unwrap());
