@@ -44,13 +44,11 @@ impl Relay {
         let relays = self.settings.directory.relays.iter();
         let forwardings =
             relays.filter_map(|relay| self.forwardings.of(identity?, relay.id).copied());
-        let channels = account.into_iter().flat_map(|account| {
-            account
-                .closing
-                .iter()
-                .chain(&account.channel)
-                .filter_map(|tag| self.channel_backup(account, tag))
-        });
+        let tags = account.into_iter().flat_map(|it| it.closing.iter().chain(&it.channel));
+        let mut tags: Vec<_> = tags.collect();
+        // A payment that two channels vouch for has gone on into the later.
+        tags.sort_by_key(|tag| self.channels.get(tag).map(|record| record.signed_at));
+        let channels = tags.into_iter().filter_map(|tag| self.channel_backup(account?, tag));
         let backup = Backup {
             last_index: member.map(|member| member.last_index),
             channels: channels.collect(),
@@ -72,12 +70,10 @@ impl Relay {
                 is_saved: it.was_saved(),
             })
             .collect();
-        // Money whose claim lock is gone belongs to no channel, and goes with the latest.
-        let signed_at = |tag: &Tag| self.channels.get(tag).map(|record| record.signed_at);
-        let latest = account.channel.or(account.closing.iter().copied().max_by_key(signed_at));
+        // Only the phone can tell, by its receipt, which channel settled a claim.
         let mail = account.mailbox.iter().filter_map(|(_, hash)| self.mail.get(hash));
         let claimed: Vec<_> = mail
-            .filter(|it| it.claim.or(latest.filter(|_| it.is_pending())) == Some(*tag))
+            .filter(|it| it.claim.map_or(it.is_pending(), |claim| claim == *tag))
             .map(|mail| mail.letter.clone())
             .collect();
         let faces = sent.iter().map(|it| it.face).chain(claimed.iter().map(|it| it.face));

@@ -77,8 +77,7 @@ impl Relay {
     /// Whether a restored phone would need this ended channel to hear of its payments.
     pub(crate) fn has_news_in(&self, tag: Tag) -> bool {
         let account = self.phone_of(&tag).and_then(|phone| self.accounts.get(&phone));
-        let homeless = account.filter(|account| account.channel.is_none());
-        let mailbox = homeless.into_iter().flat_map(|account| &account.mailbox);
+        let mailbox = account.into_iter().flat_map(|account| &account.mailbox);
         self.payments_in(tag).any(Payment::is_unshown)
             || mailbox.filter_map(|(_, hash)| self.mail.get(hash)).any(Mail::is_pending)
     }

@@ -77,6 +77,8 @@ pub struct History {
     pub old_copies: BTreeSet<usize>,
     /// The phones whose words are in use on a second handset.
     pub twins: BTreeSet<usize>,
+    /// The phones that have been told to hand over, and whose heirs are waiting.
+    pub handovers: BTreeSet<usize>,
     /// The payer's and the payee's relay, by each payment's last offer.
     pub routes: BTreeMap<PaymentHash, [u16; 2]>,
     /// The first that was sent for each payment.

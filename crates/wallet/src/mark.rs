@@ -45,7 +45,8 @@ impl Wallet {
     /// Puts the account into `turn` if it has changed. The mark rolls only once in a turn, as the
     /// file must keep the one that the keystore has.
     pub(crate) fn store_account(&mut self, turn: &mut Turn) {
-        if !self.account.is_unsaved() {
+        // An old file would offer again what has been rejected since.
+        if !self.account.is_unsaved() && (turn.payments.is_empty() || turn.mark.is_some()) {
             return;
         }
         if turn.mark.is_none() {

@@ -70,12 +70,11 @@ impl Wallet {
         let Some(&Recovery { has_generation, known_at }) = self.account.recovery.as_ref() else {
             return;
         };
-        let directory = self.setup.directory.clone();
         if !has_generation {
             let (now_ms, account) = (self.now_ms, self.account.edit());
             account.generation = now_ms.max(account.generation.saturating_add(1));
             account.recovery = Some(Recovery { has_generation: true, known_at });
-            return directory.relays.iter().for_each(|relay| self.ask_later(relay.id));
+            return self.ask_every_relay();
         }
         let patience_ms = if known_at.is_some() { STRAGGLERS_MS } else { PATIENCE_MS };
         // Only an answer shows that the phone has a network at all.
@@ -115,6 +114,10 @@ impl Wallet {
 
     pub(crate) fn ask_later(&mut self, relay: RelayId) {
         self.account.edit().unasked.insert(relay, RETIRED_TRIES);
+    }
+
+    pub(crate) fn ask_every_relay(&mut self) {
+        self.setup.directory.clone().relays.iter().for_each(|relay| self.ask_later(relay.id));
     }
 
     pub(crate) fn take_backup(&mut self, relay: RelayId, bytes: &[u8]) -> Result<(), Violation> {
@@ -192,10 +195,16 @@ impl Wallet {
     fn restore_channel(&mut self, mut home: Home, backup: &ChannelBackup) {
         let next = self.account.next.iter().map(|next| &next.home);
         let known = self.account.homes().chain(next).find(|it| it.ticket.tag == home.ticket.tag);
-        match known.map(|known| (known.custody, known.line)) {
-            Some((Custody::Restored, line)) => {
-                home.line = line;
-                self.account.edit_line(line).learn(home.clone());
+        match known {
+            Some(known) if known.is_restored() => {
+                // Its payments may have ended since an earlier backup, and the relay not have heard.
+                let is_early = known.is_stuck() || self.account.recovery.is_some();
+                let is_later = home.channel.state().number > known.channel.newest_state().number;
+                if !is_later && (known.is_closed() || !is_early) {
+                    return;
+                }
+                home.line = known.line;
+                self.account.edit_line(home.line).learn(home.clone());
             }
             Some(_) => return,
             None => {
@@ -218,7 +227,7 @@ impl Wallet {
     /// one of the two from the other.
     pub(crate) fn on_payout_taken(&mut self) {
         if self.account.ended.iter().all(Home::is_restored) {
-            return self.setup.directory.clone().relays.iter().for_each(|it| self.ask_later(it.id));
+            return self.ask_every_relay();
         }
         self.on_superseded("another phone has spent what its channel paid out");
     }

@@ -116,10 +116,10 @@ impl Wallet {
             ToPhone::Forgotten(hash) => self.on_forgotten(&hash),
             ToPhone::Pong if self.is_visiting() => self.complete_visit(),
             ToPhone::Pong => {}
-            ToPhone::LastRevoked(state, secret) => self.on_last_revoked(state, secret),
             ToPhone::Superseded(later) => return self.on_later_generation(later),
             // An earlier relay has no say on the current channel.
             _ if self.is_visiting() => {}
+            ToPhone::LastRevoked(state, secret) => self.on_last_revoked(state, secret),
             ToPhone::Ticket(ticket) => self.on_ticket(*ticket),
             ToPhone::Open(message) => return self.on_open(*message),
             ToPhone::OpenRefused(reason) => self.on_open_refused(&reason),

@@ -308,12 +308,12 @@ impl Wallet {
             self.fall_silent();
         }
         let mut turn = std::mem::take(&mut self.turn);
-        self.store_account(&mut turn);
         if self.account.is_disowned() {
             return turn;
         }
         self.outgoing.take_writes(|sent| Direction::Outgoing(Box::new(sent)), &mut turn.payments);
         self.incoming.take_writes(Direction::Incoming, &mut turn.payments);
+        self.store_account(&mut turn);
         turn
     }
 

@@ -1,12 +1,13 @@
 //! The channels that phones and relays have had, and what the chain has made of them.
 
 use bitcoin::{OutPoint, Transaction, Txid};
-use tallyfern_channel::{Channel, records};
+use tallyfern_channel::Channel;
+use tallyfern_wallet::ReadOnly;
 use tallyfern_wire::Height;
 use tallyfern_wire::chain::{OutputStatus, Spend, is_commitment};
 use tallyfern_wire::channel::Side;
 
-use crate::{Party, World};
+use crate::World;
 
 impl World {
     pub(super) fn spend(&self, outpoint: OutPoint) -> Option<Spend> {
@@ -46,18 +47,6 @@ impl World {
         self.wallet(phone).channel().is_some_and(|it| self.spend(it.terms().funding).is_none())
     }
 
-    /// Whether one copy of a wallet has published what another revoked. If it could have known, the
-    /// broadcast was a finding.
-    pub(crate) fn has_forfeited(&self, phone: usize) -> bool {
-        let own = self.env.history.commitments.iter().filter(|it| it.party == Party::Phone(phone));
-        let mut published = own
-            .filter_map(|it| records::funding_tag(&it.what).zip(records::state_number(&it.what)));
-        self.has_lost_a_store(Party::Phone(phone))
-            && published.any(|(tag, state)| {
-                self.env.hosted(tag).is_some_and(|(_, it)| it.channel.their_secret(state).is_some())
-            })
-    }
-
     /// Whether a phone that cheated this relay has left this payment's lock lying on chain.
     pub(super) fn is_left_by_a_cheat(&self, relay: u16, hash: &[u8]) -> bool {
         let cheated = self.env.history.thefts.iter().filter(|(_, (_, side))| *side == Side::Guest);
@@ -83,6 +72,8 @@ impl World {
                 && wallet.closes().all(|(closing, _)| closing.terms() != channel.terms())
                 && !self.env.history.user_closes.contains(&channel.terms().tag())
         };
-        wallet.channel().is_some_and(is_open) && !self.env.history.old_copies.contains(&phone)
+        wallet.channel().is_some_and(is_open)
+            && wallet.read_only() != Some(ReadOnly::HandedOver)
+            && !self.env.history.old_copies.contains(&phone)
     }
 }

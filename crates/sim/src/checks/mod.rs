@@ -94,8 +94,7 @@ impl World {
         }
         let troubles = history.events.iter().filter_map(|it| match &it.what {
             Event::Trouble(text)
-                if ["out of date", "on another phone"].iter().any(|it| text.contains(it))
-                    && self.has_lost_a_store(it.party) =>
+                if text.contains("is now read-only") && self.has_lost_a_store(it.party) =>
             {
                 None
             }

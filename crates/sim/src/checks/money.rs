@@ -190,9 +190,7 @@ impl World {
 
     fn check_phone(&self, phone: usize, trails: &Trails, findings: &mut Findings) {
         let history = &self.env.history;
-        if history.thefts.values().any(|&theft| theft == (phone, Side::Guest))
-            || self.has_forfeited(phone)
-        {
+        if history.thefts.values().any(|&theft| theft == (phone, Side::Guest)) {
             return;
         }
         let sent = || trails.values().filter(move |it| it.order.from == phone && it.is_delivered());

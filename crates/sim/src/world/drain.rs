@@ -36,6 +36,7 @@ impl World {
         for phone in self.env.history.old_copies.clone() {
             self.restore_from_seed(phone);
         }
+        self.finish_handovers();
         phones.iter().for_each(|&phone| self.wake(phone));
         self.run_in_slices(RECOVERY_MS, |world| world.is_healthy());
         self.run_in_slices(DELIVERY_MS, |world| world.deliverable().next().is_none());
@@ -82,6 +83,7 @@ impl World {
         let until_ms = self.now_ms() + limit_ms;
         while self.now_ms() < until_ms && !is_done(self) {
             self.run_for(QUICK_BLOCK_MS);
+            self.finish_handovers();
         }
     }
 
@@ -102,6 +104,7 @@ impl World {
         };
         while self.height() < last_height && (is_busy(self) || self.leftovers().next().is_some()) {
             self.run_for(QUICK_BLOCK_MS);
+            self.finish_handovers();
             let stores = self.env.relay_stores.iter();
             let is_read = stores.map(|store| store.height()).all(|it| it == self.height());
             if is_read && self.now_ms() >= self.env.links.last_sent_ms + quiet_ms {

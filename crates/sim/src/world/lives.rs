@@ -57,8 +57,10 @@ impl World {
     pub fn take_over(&mut self, phone: usize) {
         self.env.trace(Party::Phone(phone), format_args!("is told to restore its file"));
         self.env.history.lost_payments.entry(phone % self.env.shape.phones).or_default();
+        self.env.history.handovers.remove(&phone);
         self.with_wallet(phone, Wallet::take_over);
-        if !self.env.history.twins.contains(&phone) {
+        // A crash may have come before that was stored.
+        if !self.env.history.twins.contains(&phone) && self.wallet(phone).read_only().is_none() {
             self.env.history.old_copies.remove(&phone);
         }
     }
@@ -85,6 +87,7 @@ impl World {
         // A crash may have come before anything was stored.
         let code = self.wallet(heir).heir().ok_or(HandoverError::NotAwaiting)?;
         self.with_wallet(phone, |wallet| wallet.hand_over(code))?;
+        self.env.history.handovers.insert(phone);
         Ok(heir)
     }
 
@@ -92,7 +95,9 @@ impl World {
     /// handsets then swap numbers, so that `phone` is the one in use.
     pub fn finish_handover(&mut self, phone: usize) -> bool {
         let heir = self.env.shape.twin_of(phone);
-        let Some(estate) = self.with_wallet(phone, |wallet| wallet.estate(Vec::new())) else {
+        let is_awaited = self.env.history.handovers.contains(&phone);
+        let Some(estate) = self.phones[phone].wallet.estate(Vec::new()).filter(|_| is_awaited)
+        else {
             return false;
         };
         self.env.phone_stores[heir].directory = self.env.phone_stores[phone].directory.clone();
@@ -102,6 +107,8 @@ impl World {
         {
             return false;
         }
+        self.env.trace(Party::Phone(phone), format_args!("is now the handset of its heir"));
+        self.env.history.handovers.remove(&phone);
         // An app carries the finished payments across beside the estate.
         let past = std::mem::take(&mut self.env.phone_stores[phone].payments);
         let past = past.into_iter().filter(|(_, payment)| !payment.is_open());
@@ -111,6 +118,12 @@ impl World {
         [self.phones[phone].keystore, self.phones[heir].keystore] = marks;
         [phone, heir].into_iter().for_each(|it| self.restart_phone(it));
         true
+    }
+
+    pub(super) fn finish_handovers(&mut self) {
+        for phone in self.env.history.handovers.clone() {
+            self.finish_handover(phone);
+        }
     }
 
     fn add_handset(&mut self, phone: usize) -> usize {
@@ -144,6 +157,7 @@ impl World {
     }
 
     fn swap_store(&mut self, phone: usize, store: PhoneStore) -> PhoneStore {
+        self.env.history.handovers.remove(&phone);
         let lost = std::mem::replace(&mut self.env.phone_stores[phone], store);
         let payments = lost.payments.values().cloned();
         self.env

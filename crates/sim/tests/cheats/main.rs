@@ -1,6 +1,7 @@
 //! Dishonest relays, payers and payees against the real wallet, relay and tower.
 
 mod backups;
+mod copies;
 mod defences;
 mod ended;
 mod grid;

@@ -238,8 +238,8 @@ fn labels_backups_and_a_restore_give_away_no_secret_and_no_key_of_a_phone() {
         let old = own_channel(&search.world, phone);
         let seed = search.world.env.shape.seed_of(Party::Phone(phone));
         lose_phone(&mut search.world, phone);
-        search.visit(phone, 8000);
-        let new = own_channel(&search.world, phone);
+        search.visit(phone, 12_000);
+        let new = search.world.wallet(phone).channel().unwrap().clone();
         assert_ne!(new.terms(), old.terms());
         secrets.push(bytes("the token", &seed.derive("refund token", &[&hash.0]).0));
         secrets.push(bytes("a seed", &seed.0));

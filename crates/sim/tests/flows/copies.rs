@@ -1,55 +1,160 @@
 //! Old copies of a wallet, and two copies at once.
 
-use std::cell::Cell;
-use std::rc::Rc;
-
 use tallyfern_sim::{Party, PhoneStore, Shape, World};
-use tallyfern_wallet::{Event, Expiry, Opening};
+use tallyfern_wallet::{CloseError, Event, Expiry, Opening, PayError, ReadOnly, Wallet};
+use tallyfern_wire::backup::Generation;
 use tallyfern_wire::channel::{Open, Side};
 use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::phone::{ToPhone, ToRelay};
+use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
+use tallyfern_wire::{RelayId, codec};
 
-use crate::{AMOUNT, BALANCE, LONG, closers, hold, run_until_dropped, shown, visit};
+use crate::{AMOUNT, BALANCE, FEE, LONG, closers, hold, run_until_dropped, shown, visit};
 
 fn has_shown(world: &World, phone: usize, test: impl Fn(&Event) -> bool) -> bool {
     world.events(phone).any(test)
 }
 
+fn blank(world: &World) -> PhoneStore {
+    PhoneStore::new(world.env.directory.clone())
+}
+
 #[test]
-fn two_copies_that_are_awake_at_once_are_paid_once_and_publish_nothing() {
-    for (is_restored, lag_ms) in
-        [false, true].into_iter().flat_map(|it| [0, 150, 300, 450].map(|ms| (it, ms)))
-    {
+fn a_copied_file_neither_talks_nor_changes_and_the_original_goes_on() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    let copy = world.env.phone_stores[1].clone();
+    let twin = world.start_twin(1, copy.clone());
+    world.tap(move |frame, _| {
+        assert_ne!(frame.from, Party::Phone(twin));
+        tallyfern_sim::Action::Pass
+    });
+    [twin, 1].into_iter().for_each(|phone| world.wake(phone));
+    assert!(world.run_until(5000, |world| shown!(world, 1, Received) == 1));
+    assert_eq!(world.pay(twin, 0, 1, LONG), Err(PayError::ReadOnly(ReadOnly::Copy)));
+    assert_eq!(world.close(twin), Err(CloseError::ReadOnly(ReadOnly::Copy)));
+    assert_eq!(world.env.phone_stores[twin].account, copy.account);
+    assert_eq!(world.wallet(1).balance().spendable, BALANCE + AMOUNT);
+}
+
+#[test]
+fn an_old_file_on_its_own_phone_is_read_only_however_little_has_happened_since() {
+    let mut world = World::new(Shape::default());
+    world.pay(0, 1, AMOUNT, Expiry::At(1)).unwrap();
+    let old = world.env.phone_stores[0].clone();
+    visit(&mut world, 0);
+    assert_eq!(shown!(world, 0, Rejected), 1);
+    let newest = world.run_copy(0, old);
+    assert_eq!(world.wallet(0).read_only(), Some(ReadOnly::Copy));
+    world.run_copy(0, newest);
+    assert_eq!(world.wallet(0).read_only(), None);
+}
+
+#[test]
+fn a_crash_between_the_file_and_the_keystore_leaves_one_writer() {
+    let mut world = World::new(Shape::default());
+    let (before, kept) = world.image(0);
+    world.pay(0, 1, AMOUNT, LONG).unwrap();
+    let (after, _) = world.image(0);
+    world.run_image(0, (after, kept));
+    assert_eq!(world.wallet(0).read_only(), None);
+    let writer = world.run_copy(0, before);
+    assert_eq!(world.wallet(0).read_only(), Some(ReadOnly::Copy), "opening has rolled the mark");
+    world.run_copy(0, writer);
+    visit(&mut world, 0);
+    assert_eq!(shown!(world, 0, Saved), 1);
+}
+
+#[test]
+fn a_restore_beside_the_living_phone_takes_over_and_the_payment_comes_once() {
+    for lag_ms in [0, 150, 300, 450, 600, 900] {
         let mut world = World::new(Shape { phones: 2, phone_rtt_ms: 200, ..Shape::default() });
         hold(&mut world, 0, 1, LONG);
-        let blank = PhoneStore::new(world.env.directory.clone());
-        let twin = world
-            .start_twin(1, if is_restored { blank } else { world.env.phone_stores[1].clone() });
+        let twin = world.start_twin(1, blank(&world));
         world.wake(1);
         world.run_for(lag_ms);
         world.wake(twin);
-        let is_paid = world.run_until(30_000, |world| shown!(world, 1, Received) > 0);
-        assert!(is_paid, "restored: {is_restored}, {lag_ms} ms apart");
+        let is_paid = |world: &World| world.wallet(twin).balance().spendable > BALANCE;
+        assert!(world.run_until(30_000, is_paid), "{lag_ms} ms apart");
+        world.run_for(30_000);
+        assert_eq!(world.wallet(1).read_only(), Some(ReadOnly::Superseded));
+        assert!(world.wallet(1).channel().is_none() && world.wallet(1).is_settled());
+        assert_eq!(closers(&world), [Party::Replica(1, 0)]);
         world.finish();
-        assert_eq!(closers(&world), []);
         assert!(world.wallet(1).balance().spendable < BALANCE + 2 * AMOUNT);
     }
 }
 
 #[test]
-fn an_old_copy_that_stays_awake_leaves_the_link_to_the_newest() {
+fn a_restore_whose_clock_is_behind_an_earlier_ones_still_takes_over() {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
-    let old = world.env.phone_stores[1].clone();
+    let twin = world.start_twin(1, blank(&world));
+    // The first restore's hellos are from a year ahead.
+    let seed = world.env.shape.seed_of(Party::Phone(1));
+    world.tap(move |frame, _| {
+        if frame.is_hello && frame.from == Party::Phone(twin) {
+            let mut hello: Hello = codec::decode(&frame.bytes).unwrap_or_default();
+            let ahead = |it: Generation| Generation::new(&seed, it.number + 31_536_000_000);
+            hello.generation = hello.generation.map(ahead);
+            frame.bytes = codec::encode(&hello);
+        }
+        tallyfern_sim::Action::Pass
+    });
+    world.wake(twin);
+    world.run_for(1000);
+    world.end_twin(1);
+    world.restore_from_seed(1);
+    world.wake(1);
+    assert!(world.run_until(30_000, |world| world.wallet(1).balance().spendable == BALANCE));
+}
+
+#[test]
+fn with_its_relay_dead_a_restored_wallet_is_paid_elsewhere_and_gets_the_rest_later() {
+    for has_file in [false, true] {
+        let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+        hold(&mut world, 0, 1, LONG);
+        world.kill_relay(1);
+        if has_file {
+            world.take_over(1)
+        } else {
+            world.restore_from_seed(1)
+        }
+        world.wake(1);
+        assert!(world.run_until(45_000, |world| shown!(world, 1, Received) == 1));
+        let balance = world.wallet(1).balance();
+        assert_eq!((world.wallet(1).relay(), balance.spendable), (RelayId(0), AMOUNT));
+        assert_eq!(balance.stuck, if has_file { BALANCE } else { 0 });
+        assert_eq!(closers(&world), [], "no timer moves that money");
+        world.start_relay(1);
+        assert!(world.run_until(90_000, |world| world.wallet(1).balance().spendable > BALANCE));
+        world.finish();
+    }
+}
+
+#[test]
+fn a_file_that_has_lost_its_mark_and_its_relay_can_still_close_unchecked() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     hold(&mut world, 0, 1, LONG);
     visit(&mut world, 1);
-    let twin = world.start_twin(1, old);
-    world.wake(twin);
-    world.run_for(2000);
+    world.kill_relay(1);
+    let (store, _) = world.image(1);
+    world.run_image(1, (store, None));
+    world.with_wallet(1, Wallet::close_unchecked).unwrap();
     world.wake(1);
-    world.run_for(30_000);
-    let is_linked =
-        |phone| world.env.connection(Party::Phone(phone), Party::Replica(1, 0)).is_some();
-    assert_eq!((is_linked(1), is_linked(twin)), (true, false));
+    world.run_to_height(world.height() + 40);
+    assert_eq!(closers(&world), [Party::Phone(1)]);
+    assert!(world.wallet(1).close_report().unwrap().on_chain() > BALANCE);
+}
+
+#[test]
+fn a_restored_payers_held_payment_is_still_delivered() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    world.restore_from_seed(0);
+    world.wake(0);
+    assert!(world.run_until(30_000, |world| shown!(world, 0, Opened) == 2));
+    assert_eq!(world.wallet(0).balance().spendable, BALANCE - AMOUNT - FEE);
+    visit(&mut world, 1);
+    assert_eq!((shown!(world, 1, Received), shown!(world, 0, Delivered)), (1, 1));
     world.finish();
 }
 
@@ -61,12 +166,12 @@ fn a_copy_from_just_before_a_reveal_does_not_use_up_the_verdict() {
     let has_claim =
         |world: &World| !world.wallet(1).channel().unwrap().newest_state().claims.is_empty();
     assert!(world.run_until(2000, has_claim));
-    let copy = world.env.phone_stores[1].clone();
+    let image = world.image(1);
     run_until_dropped(&mut world, |frame| {
         frame.to == Party::Phone(1)
             && frame.messages().iter().any(|it| matches!(it, ToPhone::Verdict(..)))
     });
-    world.run_copy(1, copy);
+    world.run_image(1, image);
     world.run_for(3000);
     world.finish();
     assert!(has_shown(&world, 1, |it| matches!(it, Event::Received { memo, .. } if memo == "0")));
@@ -82,6 +187,7 @@ fn an_old_copy_that_sees_only_a_breach_does_not_use_up_later_outcomes() {
     assert!(world.steal(1, Side::Host));
     world.kill_relay(1);
     world.run_copy(1, copy);
+    world.take_over(1);
     world.wake(1);
     assert!(world.run_until(60_000, |world| shown!(world, 1, Opened) == 2));
     world.start_relay(1);
@@ -93,7 +199,7 @@ fn an_old_copy_that_sees_only_a_breach_does_not_use_up_later_outcomes() {
 #[test]
 fn the_money_in_two_channels_that_copies_open_at_one_relay_ends_in_one() {
     let mut world = World::without_channels(Shape { phones: 2, relays: 1, ..Shape::default() });
-    let blank = world.env.phone_stores[1].clone();
+    let unopened = world.image(1);
     world.open(1);
     run_until_dropped(&mut world, |frame| {
         let is_signed =
@@ -102,7 +208,9 @@ fn the_money_in_two_channels_that_copies_open_at_one_relay_ends_in_one() {
     });
     world.sleep(1);
     world.run_to_height(world.height() + 1);
-    let twin = world.start_twin(1, blank);
+    let twin = world.start_twin(1, blank(&world));
+    world.run_image(twin, unopened);
+    world.env.history.old_copies.remove(&twin);
     let opening = Opening { coins: Vec::new(), balance: 0, room: 0 };
     world.with_wallet(twin, |wallet| wallet.open(opening)).unwrap();
     world.wake(twin);
@@ -111,27 +219,26 @@ fn the_money_in_two_channels_that_copies_open_at_one_relay_ends_in_one() {
     world.open(0);
     world.finish();
     assert!(world.wallet(1).balance().spendable > BALANCE - AMOUNT);
-    assert_eq!(closers(&world), [Party::Replica(0, 0)]);
+    assert_eq!(closers(&world), [Party::Replica(0, 0); 2], "the second, and then the restore");
 }
 
 #[test]
-fn a_restored_wallet_takes_up_the_channel_that_the_lost_phone_opens_afterwards() {
-    let mut world = World::new(Shape { phones: 2, relays: 1, ..Shape::default() });
-    world.close(1).unwrap();
-    world.wake(1);
-    assert!(world.run_until(20_000, |world| world.wallet(1).channel().is_none()));
-    world.sleep(1);
-    let twin = world.start_twin(1, world.env.phone_stores[1].clone());
-    world.restore_from_seed(1);
-    world.wake(1);
-    assert!(world.run_until(20_000, |world| shown!(world, 1, Restored) == 1));
-    world.sleep(1);
+fn a_restored_wallet_takes_back_the_payout_that_the_lost_phone_opens_a_channel_with() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let twin = world.start_twin(1, blank(&world));
     world.wake(twin);
-    assert!(world.run_until(30_000, |world| shown!(world, 1, Opened) == 2));
-    world.end_twin(1);
-    world.env.history.old_copies.clear();
+    assert!(world.run_until(5000, |world| shown!(world, 1, Restored) == 1));
+    world.sleep(twin);
+    // The old phone never hears of the restore, and so moves to the other relay.
+    world.partition(&[&[Party::Phone(1)], &[Party::Replica(1, 0)]]);
+    world.wake(1);
+    assert!(world.run_until(90_000, |world| shown!(world, 1, Opened) == 2));
+    world.heal();
+    world.wake(twin);
+    let has_all = |world: &World| world.wallet(twin).balance().spendable > BALANCE - 1000;
+    assert!(world.run_until(60_000, has_all));
+    assert_eq!(world.wallet(1).read_only(), Some(ReadOnly::Superseded));
     world.finish();
-    assert_eq!(closers(&world), [Party::Phone(1)]);
 }
 
 #[test]
@@ -147,40 +254,13 @@ fn a_relay_that_is_retired_in_mid_splice_closes_whichever_channel_the_chain_keep
 }
 
 #[test]
-fn a_copy_that_is_cut_off_before_it_publishes_does_not_lose_the_channel_to_the_other() {
-    for is_relay_told in [true, false] {
-        let mut world = World::new(Shape { phones: 2, ..Shape::default() });
-        hold(&mut world, 0, 1, LONG);
-        let twin = world.start_twin(1, world.env.phone_stores[1].clone());
-        world.rewrite((Party::Phone(twin), Party::Replica(1, 0)), move |all| {
-            all.retain(|it| {
-                !matches!(it, ToRelay::Release(_)) && (is_relay_told || *it != ToRelay::Closing)
-            });
-        });
-        world.close(twin).unwrap();
-        world.wake(twin);
-        assert!(world.run_until(5000, |world| shown!(world, 1, Closing) == 1));
-        world.sleep(twin);
-        world.run_for(1000);
-        visit(&mut world, 1);
-        assert_eq!(shown!(world, 1, Received), usize::from(!is_relay_told));
-        world.sleep(1);
-        world.wake(twin);
-        world.run_for(10_000);
-        assert_eq!(closers(&world).len(), usize::from(is_relay_told));
-        world.finish();
-        assert!(world.wallet(1).balance().spendable >= BALANCE);
-    }
-}
-
-#[test]
 fn an_old_copy_whose_payout_has_gone_into_a_new_channel_says_so_and_opens_none() {
     let mut world = World::new(Shape { phones: 2, relays: 3, ..Shape::default() });
-    let old = world.env.phone_stores[1].clone();
+    let old = world.image(1);
     world.set_status(1, RelayStatus::Retired);
     world.wake(1);
     assert!(world.run_until(30_000, |world| shown!(world, 1, Opened) == 2));
-    world.run_copy(1, old);
+    world.run_image(1, old);
     world.run_for(40_000);
     assert_eq!((shown!(world, 1, Opened), world.wallet(1).channel().is_some()), (2, false));
     world.finish();
@@ -217,22 +297,6 @@ fn a_restore_that_missed_its_retired_relay_opens_a_channel_once_that_answers() {
     world.start_relay(1);
     assert!(world.run_until(60_000, |world| world.wallet(1).balance().spendable == BALANCE));
     world.finish();
-}
-
-#[test]
-fn two_idle_copies_take_the_link_from_each_other_only_now_and_then() {
-    let mut world = World::new(Shape::default());
-    let (twin, dials) =
-        (world.start_twin(1, world.env.phone_stores[1].clone()), Rc::new(Cell::new(0)));
-    let counted = dials.clone();
-    world.rewrite((Party::Replica(1, 0), Party::Phone(1)), move |all: &mut Vec<ToPhone>| {
-        counted.set(counted.get() + usize::from(matches!(all.last(), Some(ToPhone::Welcome(_)))));
-    });
-    world.wake(1);
-    world.run_for(1000);
-    world.wake(twin);
-    world.run_for(60_000);
-    assert!((2..=9).contains(&dials.get()), "{} sessions in a minute", dials.get());
 }
 
 #[test]

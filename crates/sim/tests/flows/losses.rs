@@ -1,5 +1,7 @@
 //! A phone is lost at the worst moment, and the restored one must still show how everything ended.
 
+use std::collections::BTreeSet;
+
 use tallyfern_sim::cheats::say;
 use tallyfern_sim::{Action, Death, Party, PhoneStore, Shape, World};
 use tallyfern_wallet::{Direction, Event, Expiry, OutgoingStage, Setup, Wallet};
@@ -8,7 +10,7 @@ use tallyfern_wire::channel::{Open, Side};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 
-use crate::{BALANCE, LONG, closers, hold, run_until_dropped, shown, visit};
+use crate::{AMOUNT, BALANCE, LONG, closers, hold, run_until_dropped, shown, visit};
 
 /// Phone 0 sleeps with a hold whose refund is decided.
 fn with_refund_due() -> World {
@@ -62,7 +64,7 @@ fn a_refund_is_shown_whichever_frames_its_phone_is_lost_after_twice() {
         }
         world.finish();
         assert!(shown!(world, 0, Refunded) > 0, "lost after {first} and {second} frames");
-        assert_eq!(closers(&world), []);
+        assert!(closers(&world).iter().all(|&it| it == Party::Replica(0, 0)));
     }
 }
 
@@ -73,7 +75,8 @@ fn a_restored_refund_is_shown_only_once_the_old_channel_is_gone() {
     world.restore_from_seed(0);
     world.wake(0);
     assert!(world.run_until(30_000, |world| shown!(world, 0, Refunded) == 1));
-    assert_eq!((shown!(world, 0, Spliced), world.wallet(0).balance().spendable), (1, BALANCE));
+    let paid_out = world.wallet(0).close_report().unwrap().on_chain();
+    assert_eq!(paid_out, BALANCE);
     world.finish();
 }
 
@@ -129,14 +132,10 @@ fn a_restored_wallet_stops_waiting_for_an_outcome_that_another_copy_has_had() {
     assert!(world.steal(1, Side::Host));
     world.run_to_height(world.height() + 5);
     let original = world.env.phone_stores[1].clone();
-    world.restore_from_seed(1);
-    world.wake(1);
-    assert!(world.run_until(5000, |world| world.wallet(1).close_report().is_some()));
-    world.sleep(1);
-    let restored = world.run_copy(1, original);
     visit(&mut world, 1);
     assert_eq!(shown!(world, 1, Refunded), 1);
-    world.run_copy(1, restored);
+    world.run_copy(1, original);
+    world.take_over(1);
     world.wake(1);
     world.run_for(20_000);
     let mut payments = world.env.phone_stores[1].payments.values();
@@ -147,23 +146,21 @@ fn a_restored_wallet_stops_waiting_for_an_outcome_that_another_copy_has_had() {
 }
 
 #[test]
-fn a_claim_that_the_lost_phone_refused_is_cancelled_with_no_close() {
-    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
-    hold(&mut world, 0, 1, LONG);
-    let ends = (Party::Phone(1), Party::Replica(1, 0));
-    // A wallet that is restored before it has signed the claim lock refuses it.
-    world.wake(1);
-    run_until_dropped(&mut world, move |frame| {
-        frame.from == ends.0 && frame.messages().iter().any(|it| matches!(it, ToRelay::Step(_)))
-    });
-    world.restore_from_seed(1);
-    run_until_dropped(&mut world, move |frame| {
-        let cancels = |it: &ToPhone| matches!(it, ToPhone::Step(step) if step.changes.iter().any(|it| it.claim_end.is_some()));
-        frame.to == ends.0 && frame.messages().iter().any(cancels)
-    });
-    world.restore_from_seed(1);
-    world.finish();
-    assert_eq!((times_received(&world, 1, 0), closers(&world)), (1, vec![]));
+fn a_payment_is_received_whichever_frame_of_its_claim_the_phone_is_lost_after() {
+    for (frames, has_file) in (1..=12).flat_map(|frames| [(frames, false), (frames, true)]) {
+        let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+        hold(&mut world, 0, 1, LONG);
+        world.cut_after(1, frames);
+        visit(&mut world, 1);
+        if has_file {
+            world.take_over(1)
+        } else {
+            world.restore_from_seed(1)
+        }
+        world.finish();
+        assert!(times_received(&world, 1, 0) > 0, "lost after {frames} frames");
+        assert_eq!(closers(&world), [Party::Replica(1, 0)]);
+    }
 }
 
 #[test]
@@ -187,7 +184,7 @@ fn a_phone_that_stays_awake_goes_back_to_its_earlier_relay_for_later_news() {
 }
 
 #[test]
-fn a_phone_that_is_lost_while_it_leaves_finishes_the_friendly_close_itself() {
+fn a_phone_that_is_lost_while_it_leaves_gets_its_money_back() {
     let mut world = with_history();
     world.leave(1).unwrap();
     world.wake(1);
@@ -197,8 +194,9 @@ fn a_phone_that_is_lost_while_it_leaves_finishes_the_friendly_close_itself() {
     });
     world.restore_from_seed(1);
     assert!(world.run_until(30_000, |world| shown!(world, 1, Opened) == 2));
+    assert_eq!(world.wallet(1).balance().spendable, BALANCE + AMOUNT);
     world.finish();
-    assert_eq!(closers(&world), []);
+    assert_eq!(closers(&world), [Party::Replica(1, 0)]);
 }
 
 /// Phone 1 moves to relay 0, which a restore asks first.
@@ -236,15 +234,16 @@ fn a_second_channel_that_an_old_copy_opened_is_closed_and_its_money_joins_the_fi
     let (phone, directory) = (Party::Phone(1), world.env.directory.clone());
     let seed = world.env.shape.seed_of(phone);
     let setup = Setup { directory: directory.clone(), seed, entropy: seed };
-    let account = Wallet::new(setup, RelayId(0)).poll(0).account.unwrap();
-    world.run_copy(1, PhoneStore { account, ..PhoneStore::new(directory) });
+    let turn = Wallet::new(setup, RelayId(0)).poll(0);
+    let store = PhoneStore { account: turn.account.unwrap(), ..PhoneStore::new(directory) };
+    world.run_image(1, (store, turn.mark));
     world.deposit(1, BALANCE).unwrap_err();
     world.run_for(6000);
     world.open(1);
     assert!(world.run_until(30_000, |world| shown!(world, 1, Opened) == 2));
     world.finish();
     assert!(world.wallet(1).balance().spendable > 2 * BALANCE - 2000);
-    assert_eq!(closers(&world), [Party::Replica(1, 0)]);
+    assert_eq!(BTreeSet::from_iter(closers(&world)), [0, 1].map(|it| Party::Replica(it, 0)).into());
 }
 
 #[test]
@@ -282,7 +281,7 @@ fn a_restore_still_asks_an_earlier_relay_if_the_channel_that_it_has_found_ends_m
     world.run_until_quiet();
     world.start_relay(1);
     world.restore_from_seed(1);
-    assert!(world.run_until(5000, |world| world.wallet(1).channel().is_some()));
+    assert!(world.run_until(5000, |world| world.wallet(1).close_report().is_some()));
     world.sleep(1);
     world.set_status(0, RelayStatus::Retired);
     world.run_to_height(world.height() + 40);
@@ -307,9 +306,6 @@ fn a_hold_that_came_too_late_is_never_shown_as_saved_when_its_channel_closes() {
             && frame.messages().iter().any(|it| matches!(it, ToPhone::Saved(_)))
     });
     world.restore_from_seed(0);
-    assert!(world.run_until(5000, |world| world.wallet(0).channel().is_some()));
-    world.sleep(0);
-    world.set_status(0, RelayStatus::Retired);
     assert!(world.run_until(5000, |world| !closers(world).is_empty()));
     world.finish();
     assert!(!world.events(0).any(|it| matches!(it, Event::Saved { id: 0, .. })));
@@ -345,7 +341,7 @@ fn a_relay_that_is_added_takes_the_phones_of_one_that_is_drained_and_retired() {
 }
 
 #[test]
-fn a_relay_with_nothing_but_its_fee_reserve_still_splices_a_restored_phone() {
+fn a_relay_with_nothing_but_its_fee_reserve_still_splices_a_phone_that_hands_over() {
     let shape =
         Shape { phones: 1, relays: 1, phone_room: 0, relay_funds: Some(0), ..Shape::default() };
     let mut world = World::new(shape);
@@ -353,11 +349,12 @@ fn a_relay_with_nothing_but_its_fee_reserve_still_splices_a_restored_phone() {
     let funds =
         |world: &World| world.ledger().coins(&purse).iter().map(|it| it.amount).sum::<u64>();
     world.wake(0);
-    // Each restore costs the relay a splice.
+    // Each handover costs the relay a splice.
     while funds(&world) > tallyfern_relay::FEE_RESERVE - 2000 {
-        let before = shown!(world, 0, Spliced);
-        world.restore_from_seed(0);
-        assert!(world.run_until(60_000, |world| shown!(world, 0, Spliced) > before));
+        let before = shown!(world, 0, HandedOver);
+        world.begin_handover(0).unwrap();
+        assert!(world.run_until(60_000, |world| shown!(world, 0, HandedOver) > before));
+        assert!(world.finish_handover(0));
     }
     assert_eq!(world.wallet(0).balance().spendable, BALANCE);
 }

@@ -4,6 +4,7 @@ mod breaches;
 mod copies;
 mod cutoffs;
 mod cuts;
+mod handovers;
 mod liquidity;
 mod lives;
 mod losses;

@@ -66,8 +66,14 @@ impl Wallet {
             .homes()
             .filter(|it| !awaits_backup(it))
             .filter(|it| matches!(it.phase, Phase::Closing { .. }) && Some(it.line) != skipped);
-        let resolutions: Vec<_> =
-            closing.map(|home| (home.line, self.resolve(home, facts))).collect();
+        let resolve = |home: &Home| {
+            let mut resolution = self.resolve(home, facts);
+            // The lost phone may have spent them long ago.
+            let doubted = resolution.coins.iter().filter(|_| home.is_restored());
+            resolution.watch.extend(doubted.map(|coin| coin.outpoint));
+            (home.line, resolution)
+        };
+        let resolutions: Vec<_> = closing.map(resolve).collect();
         let (mut is_whole, chain) = (!self.awaits_relays_word(), &mut self.covered().chain);
         chain.watch = resolutions.iter().flat_map(|(_, it)| it.watch.iter().copied()).collect();
         for (line, mut resolution) in resolutions {
@@ -78,7 +84,7 @@ impl Wallet {
             self.covered().chain.packages.append(&mut resolution.packages);
             self.record_fates(line, &resolution, facts.tip);
             self.note_unopened_locks(line, &resolution, facts.tip);
-            self.record_report(line, resolution, facts.tip);
+            self.record_report(line, resolution, facts);
         }
         is_whole
     }
@@ -136,7 +142,8 @@ impl Wallet {
         closing.resolve(ChainView { spends, tip, fee_rate: *fee_rate, fee_coin: None })
     }
 
-    fn record_report(&mut self, line: Line, resolution: Resolution, tip: Height) {
+    fn record_report(&mut self, line: Line, resolution: Resolution, facts: &Facts) {
+        let tip = facts.tip;
         let Resolution {
             ending,
             mut coins,
@@ -151,12 +158,21 @@ impl Wallet {
         let (known, channel) = (home.report().expect("it is closing").clone(), Some(home.index));
         let is_restored = home.is_restored();
         if last_spend.is_some_and(|height| !is_final(height, tip)) {
-            coins.clone_from(&known.coins);
+            let paid = ending.filter(|it| is_final(it.height, tip)).map(|it| it.txid);
+            coins.retain(|coin| Some(coin.outpoint.txid) == paid && !known.coins.contains(coin));
+            coins.splice(..0, known.coins.clone());
         }
         for &Coin { outpoint, amount, .. } in
             coins.iter().filter(|coin| !known.coins.contains(coin))
         {
-            self.keep_coin(OwnCoin { coin: chain::Coin { outpoint, amount }, channel });
+            let funds = |spend: &Spend, home: &Home| {
+                home.channel.terms().funding.txid == spend.tx.compute_txid()
+            };
+            match facts.final_spend(&outpoint).filter(|_| is_restored) {
+                None => self.keep_coin(OwnCoin { coin: chain::Coin { outpoint, amount }, channel }),
+                Some(spend) if self.account.homes().any(|home| funds(spend, home)) => {}
+                Some(_) => self.ask_every_relay(),
+            }
         }
         // The next channel waits for this one's payout, as it does for any other (`set_home_aside`).
         let ending = ending.filter(|it| is_final(it.height, tip) || !is_restored);
