@@ -25,10 +25,10 @@ impl Copies {
         }
     }
 
-    /// Each can cost a signature check or some reads.
-    pub(crate) fn items(&self) -> usize {
+    /// What it takes to check, in the reads of one record. A run has a signature besides.
+    pub(crate) fn work(&self) -> usize {
         match self {
-            Self::Stamped(_, page) => page.items.len(),
+            Self::Stamped(_, page) => 4 * page.items.len(),
             Self::Unstamped(_, page) => page.items.len(),
         }
     }

@@ -225,10 +225,15 @@ impl<S: Store> Archive<S> {
         let latest = shelf.latest_span.filter(|span| span.last >= from);
         let stored = latest.map(|_| self.staged.range(keys::spans_from(shelf.id, from)));
         let stored = stored.into_iter().flatten().map(|entry| Ok(codec::decode(&entry?.1)?));
+        // A run that starts before `from` is read whole, however little of it is given.
+        let mut unseen_bytes = 0;
         let spans = stored.chain(latest.map(Ok)).map(|span: Result<Span>| {
+            unseen_bytes +=
+                span.as_ref().map_or(0, |it| if it.first < from { it.bytes } else { 0 });
             span.map(|span| (span.first.max(from), move || self.run_of(tag, shelf, &span, from)))
         });
         page.fill(spans, budget_bytes, run_bytes)?;
+        *budget_bytes = budget_bytes.saturating_sub(unseen_bytes);
 
         let claims = (shelf.summary.claims > 0)
             .then(|| self.staged.range(keys::records_from(shelf.id, CLAIMS, from)));

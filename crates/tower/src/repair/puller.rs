@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use quick_cache::unsync::Cache;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::{StateNumber, TowerId};
 
@@ -9,11 +10,16 @@ use super::{FromMate, MAX_SHELVES, PAGE_BYTES, ToMate};
 use crate::archive::{Archive, Filed, ShelfName, Summary};
 use crate::store::{Result, Store};
 
-/// More runs and records than an honest mate's answer can have. It bounds the checking.
-const MAX_ITEMS: usize = PAGE_BYTES / 32;
+/// More than an honest mate's answer can take to check.
+const MAX_WORK: usize = PAGE_BYTES / 32;
 const LIST_INTERVAL_MS: u64 = 1000;
 /// While a shelf still differs, each try reaches this many times further back.
 const REACH_GROWTH: u64 = 16;
+/// A phone whose stamps are bad has a shelf that never comes to match. Each of its uploads would
+/// have all of it fetched again, so it gets this many tries an hour.
+const MAX_FAILURES: u8 = 3;
+const FAILURE_MEMORY_MS: u64 = 60 * 60 * 1000;
+const REMEMBERED_SHELVES: usize = 10_000;
 
 pub(crate) struct Puller {
     pub mate: TowerId,
@@ -23,6 +29,8 @@ pub(crate) struct Puller {
     wants: VecDeque<Want>,
     awaiting_answer: bool,
     next_list_ms: u64,
+    failures: Cache<ShelfName, u8>,
+    failures_since_ms: u64,
 }
 
 /// A shelf on which the mate has something that this tower lacks.
@@ -45,6 +53,8 @@ impl Puller {
             wants: VecDeque::new(),
             awaiting_answer: false,
             next_list_ms: 0,
+            failures: Cache::new(REMEMBERED_SHELVES),
+            failures_since_ms: 0,
         }
     }
 
@@ -75,36 +85,52 @@ impl Puller {
                 self.next_list_ms = if more { now_ms } else { now_ms + LIST_INTERVAL_MS };
                 self.is_swept |= !more;
                 self.wants.clear();
+                if now_ms >= self.failures_since_ms + FAILURE_MEMORY_MS {
+                    self.failures.clear();
+                    self.failures_since_ms = now_ms;
+                }
                 for (name, listed) in shelves.into_iter().take(MAX_SHELVES) {
-                    if let Some(from) = self.lacks(archive, &name, &listed)? {
+                    if self.failures.get(&name).is_none_or(|&count| count < MAX_FAILURES)
+                        && let Some(from) = self.lacks(archive, &name, &listed)?
+                    {
                         self.wants.push_back(Want { name, listed, floor: from, reach: 1, from });
                     }
                 }
             }
             FromMate::Copies(copies) => {
-                let mut items = 0;
+                let mut work = 0;
                 for copies in copies {
                     let Some(want) = self.wants.pop_front() else { break };
                     let Some((theirs, copies)) = copies else { continue };
-                    items += copies.items();
-                    if items > MAX_ITEMS {
+                    work += copies.work();
+                    if work > MAX_WORK {
                         break;
                     }
                     let name = want.name.when_copied_from(self.mate);
                     match archive.file_copies(directory, &name, &copies, Some(want.listed))? {
                         Filed::Full => self.has_lacked_room = true,
                         // The mate may be honest, as it checks few of a phone's own stamps.
-                        Filed::Refused => tracing::debug!(tag = %name.tag, "dropped a bad copy"),
+                        Filed::Refused => self.note_failure(want.name),
                         Filed::Needless | Filed::Stored => {
                             let theirs = if name.is_stamped() { theirs } else { want.listed };
-                            let differs = self.lacks(archive, &want.name, &theirs)?.is_some();
-                            self.wants.extend(want.next(copies.resume()).filter(|_| differs));
+                            if self.lacks(archive, &want.name, &theirs)?.is_some() {
+                                match want.next(copies.resume()) {
+                                    Some(next) => self.wants.push_back(next),
+                                    None => self.note_failure(want.name),
+                                }
+                            }
                         }
                     }
                 }
             }
         }
         Ok(())
+    }
+
+    fn note_failure(&mut self, name: ShelfName) {
+        tracing::debug!(tag = %name.tag, mate = %self.mate, "a shelf cannot be copied whole");
+        let count = self.failures.get(&name).map_or(1, |count| count.saturating_add(1));
+        self.failures.insert(name, count);
     }
 
     /// The state from which to fetch, if the mate seems to have something that this tower lacks.
@@ -132,12 +158,12 @@ impl Puller {
 }
 
 impl Want {
-    fn next(self, resume: Option<StateNumber>) -> Option<Self> {
+    fn next(&self, resume: Option<StateNumber>) -> Option<Self> {
         let reach = self.reach.saturating_mul(REACH_GROWTH);
         let floor = self.floor.saturating_sub(reach);
         match resume {
-            Some(from) if from > self.from => Some(Self { from, ..self }),
-            _ => (self.floor > 0).then_some(Self { floor, reach, from: floor, ..self }),
+            Some(from) if from > self.from => Some(Self { from, ..*self }),
+            _ => (self.floor > 0).then_some(Self { floor, reach, from: floor, ..*self }),
         }
     }
 }

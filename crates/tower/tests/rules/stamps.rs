@@ -112,6 +112,22 @@ fn a_dishonest_mate_cannot_poison_a_tower_that_is_refilling() {
 }
 
 #[test]
+fn a_phone_with_one_bad_stamp_cannot_have_its_shelf_fetched_over_and_over() {
+    let mut rig = Rig::new(2);
+    let channel = rig.open_channel();
+    rig.cover(&channel, &[junk(0)]);
+    for first in (2..1000).step_by(50) {
+        rig.cover(&channel, &Vec::from_iter((first..first + 50).map(junk)));
+    }
+    plant(&mut rig, &channel, junk(1));
+    for state in 2000..2040 {
+        assert_eq!(rig.upload(0, &channel, &[junk(state)]), Good);
+        rig.mine(1);
+    }
+    assert!(rig.bytes_between_towers < 5 * bytes(&rig, 0) as usize, "{}", rig.bytes_between_towers);
+}
+
+#[test]
 fn only_the_stamp_key_chooses_who_writes_on_its_shelf() {
     let mut rig = Rig::new(1);
     let channel = rig.open_channel();
