@@ -1,6 +1,7 @@
 //! Every reader of bytes or text. Most inputs are valid ones with a little damage, so that a run
 //! needs no corpus to get past the first check.
 
+mod mates;
 mod published;
 mod stored;
 mod text;
@@ -32,6 +33,7 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     messages::<ToTower>,
     messages::<FromTower>,
     sealed,
+    mates::refill,
     text::invoice,
     text::directory,
     text::configs,
