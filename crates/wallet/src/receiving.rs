@@ -60,17 +60,22 @@ impl Wallet {
         self.talk().early_letters.remove(hash);
     }
 
+    fn take_early_letters(&mut self) {
+        let Some(session) = self.session_mut() else { return };
+        let mut early = std::mem::take(&mut session.early_letters);
+        let freed: Vec<_> = early.extract_if(.., |it, _| self.incoming.get(it).is_none()).collect();
+        self.talk().early_letters = early;
+        freed.iter().for_each(|(_, letter)| self.take_letter(letter));
+    }
+
     /// Only while towers answer, as a claim that they cannot guard would tie up the relays.
     pub(crate) fn release_letters(&mut self) {
+        self.take_early_letters();
         let is_fit = self.account.usable_home().is_some_and(|home| home.custody == Custody::Own);
         if !is_fit || self.trading_session().is_none() || self.height().is_none() {
             return;
         }
-        let mut early = std::mem::take(&mut self.talk().early_letters);
-        let freed: Vec<_> = early.extract_if(.., |it, _| self.incoming.get(it).is_none()).collect();
-        freed.iter().for_each(|(_, letter)| self.take_letter(letter));
         let session = self.talk();
-        session.early_letters = early;
         for hash in std::mem::take(&mut session.unreleased) {
             if let Some(letter) = session.letters.get(&hash) {
                 let token = letter.secret.release_token();

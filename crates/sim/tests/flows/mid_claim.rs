@@ -1,11 +1,12 @@
 //! A channel closes in mid-claim. Each payment that has time left is paid all the same.
 
 use tallyfern_sim::{Party, Shape, World};
-use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wallet::{Direction, Expiry, IncomingStage};
 use tallyfern_wire::Height;
 use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 
-use crate::{LONG, closers, hold, visit};
+use crate::{LONG, closers, hold, shown, visit};
 
 const PAYEE: usize = 1;
 const NEAR: Expiry = Expiry::After(36);
@@ -54,18 +55,13 @@ fn at_every_step(relays: u16, expiries: &[Expiry], then: impl Fn(&mut World, Hei
     closes
 }
 
-/// A kill can come between storing a payment and showing it.
+/// By the stores, lost ones too, as a kill can come between storing a payment and showing it.
 fn is_received(world: &World, id: &str) -> bool {
-    let is_shown = |it: &Event| matches!(it, Event::Received { memo, .. } if memo == id);
-    world.events(PAYEE).any(is_shown) || {
-        let stored = world.env.phone_stores[PAYEE].payments.values();
-        stored.into_iter().any(|it| match &it.direction {
-            tallyfern_wallet::Direction::Incoming(got) => {
-                got.memo == id && got.stage == tallyfern_wallet::IncomingStage::Received
-            }
-            _ => false,
-        })
-    }
+    let lost = world.env.history.lost_payments.get(&PAYEE).into_iter().flatten();
+    lost.chain(world.env.phone_stores[PAYEE].payments.values()).any(|payment| {
+        matches!(&payment.direction, Direction::Incoming(got)
+            if got.memo == id && got.stage == IncomingStage::Received)
+    })
 }
 
 #[test]
@@ -96,10 +92,39 @@ fn a_payee_that_moves_after_a_close_in_mid_claim_is_paid() {
     assert!(closes > 0);
 }
 
+#[test]
+fn a_payee_that_is_lost_in_mid_claim_is_paid() {
+    for relays in [1, 2] {
+        at_every_step(relays, &[NEAR, LONG], |world, _| _ = world.restore_from_seed(PAYEE));
+    }
+}
+
+#[test]
+fn several_unopened_locks_are_paid_within_30_seconds_at_a_round_trip_of_two() {
+    const PAYMENTS: usize = 600;
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    (0..PAYMENTS).for_each(|_| _ = world.pay(0, PAYEE, 100, LONG).unwrap());
+    let expiry = hold(&mut world, 0, PAYEE, NEAR);
+    world.wake(PAYEE);
+    let is_signed = |it: &World| it.hosted_channel(PAYEE).publishable().state.claims.len() > 2;
+    assert!(world.run_until(5000, is_signed));
+    world.vanish(PAYEE);
+    world.run_to_height(expiry);
+    assert_eq!((closers(&world).len(), shown!(world, PAYEE, Pending)), (1, 0));
+    world.env.shape.phone_rtt_ms = 2000;
+    world.wake(PAYEE);
+    world.run_for(PROMISED_MS);
+    assert!(shown!(world, PAYEE, Received) > MAX_CLAIM_HASHES, "those on chain");
+    world.run_for(10_000);
+    assert_eq!(shown!(world, PAYEE, Received), PAYMENTS);
+    world.env.shape.phone_rtt_ms = 100;
+    world.finish();
+}
+
 /// The two share a lock, which times out with the first. The second's cutoff is some 40 blocks later.
 #[test]
 fn a_payment_whose_lock_times_out_on_chain_is_paid_in_the_next_channel() {
-    for blocks_left in [18, 16, 14] {
+    for blocks_left in [18, 17, 14] {
         let away = |world: &mut World, expiry| world.run_to_height(expiry - blocks_left);
         assert!(at_every_step(2, &[Expiry::After(135), Expiry::After(190)], away) > 0);
     }

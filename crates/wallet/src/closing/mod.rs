@@ -193,19 +193,16 @@ impl Wallet {
         }
     }
 
+    /// While the claim can still be taken, only the chain decides it.
     fn awaits_verdict(&self, got: &Incoming) -> bool {
-        got.stage == IncomingStage::Pending && self.has_ended_here(got.line)
+        let is_over = got.settled || self.account.line(got.line).is_some_and(Home::is_closed);
+        got.stage == IncomingStage::Pending && self.has_ended_here(got.line) && is_over
     }
 
     pub(crate) fn on_unclaimed(&mut self, hash: &PaymentHash) {
-        let Some(got) = self.incoming.get(hash).filter(|got| self.awaits_verdict(got)) else {
-            return;
-        };
-        // While the claim can still be taken, only the chain decides it.
-        let is_over = got.settled || self.account.line(got.line).is_some_and(Home::is_closed);
-        if !is_over || (got.delivered && got.settled) {
-            return;
+        let is_unproved = |got| self.awaits_verdict(got) && !(got.delivered && got.settled);
+        if self.incoming.get(hash).is_some_and(is_unproved) {
+            self.leave_unproved(hash);
         }
-        self.leave_unproved(hash);
     }
 }

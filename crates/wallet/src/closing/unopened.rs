@@ -43,6 +43,7 @@ impl Wallet {
         wanted.retain(|_, it| *it != line);
         wanted.extend(hashes.filter(|&&it| !answered.contains(&(line, it))).map(|&it| (it, line)));
         known.insert(line, locks);
+        self.open_fair_locks(line);
     }
 
     pub(crate) fn lacks_locked_letters(&self, line: Line) -> bool {
@@ -67,6 +68,10 @@ impl Wallet {
         wanted.remove(&hash);
         answered.insert((line, hash));
         letters.extend(opened.map(|letter| (hash, letter)));
+        self.open_fair_locks(line);
+    }
+
+    fn open_fair_locks(&mut self, line: Line) {
         if !self.lacks_locked_letters(line) {
             let Unopened { locks, letters, .. } = &mut self.covered().unopened;
             let mut fair = locks.remove(&line).unwrap_or_default();
@@ -84,7 +89,7 @@ impl Wallet {
         for hash in &lock.hashes {
             let letter = self.covered().unopened.letters.remove(hash).expect("the lock pays it");
             // No other channel may claim it too.
-            self.on_letter_withdrawn(hash);
+            self.session_mut().into_iter().for_each(|session| drop(session.letters.remove(hash)));
             self.add_incoming(letter, line, None);
         }
         self.read_chain_now();
