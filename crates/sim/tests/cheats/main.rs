@@ -11,6 +11,7 @@ mod on_payers;
 mod on_records;
 mod openings;
 mod phones;
+mod places;
 mod scene;
 mod secrets;
 mod splices;

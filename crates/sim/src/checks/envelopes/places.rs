@@ -12,10 +12,13 @@ use tallyfern_wire::{StateNumber, Tag};
 use super::Request;
 use crate::{Env, Frame, Party};
 
+/// A channel, its state, and that state's short windows.
+type Take = (Tag, StateNumber, Vec<u16>);
+
 #[derive(Default)]
 pub(super) struct Places {
-    asked: BTreeMap<Request, (Tag, StateNumber, Vec<u16>)>,
-    given: BTreeMap<(Tag, StateNumber), Vec<(Party, Vec<u16>)>>,
+    asked: BTreeMap<Request, Take>,
+    given: BTreeSet<(Party, Take)>,
     /// Each channel's last short claim, until a penalty record for it is on its way.
     revealed: BTreeMap<Tag, Revealed>,
     covered: BTreeSet<(Tag, StateNumber)>,
@@ -46,9 +49,9 @@ impl Env {
     pub(crate) fn note_place_answer(&mut self, (tower, asker): (Party, Party), answer: &FromTower) {
         let key = (asker, tower, answer.request.session, answer.request.number);
         let places = &mut self.wiretap.envelopes.places;
-        let Some((tag, state, windows)) = places.asked.get(&key).cloned() else { return };
+        let Some(take) = places.asked.get(&key).cloned() else { return };
         match answer.attestation.finding {
-            Finding::Good => places.given.entry((tag, state)).or_default().push((tower, windows)),
+            Finding::Good => drop(places.given.insert((tower, take))),
             Finding::Full => self.wiretap.rarities.push("places refused"),
             _ => {}
         }
@@ -63,9 +66,9 @@ impl Env {
         let Some((relay, _)) = self.hosted(tag).filter(|_| windows.longest().is_some()) else {
             return;
         };
-        let given =
-            self.wiretap.envelopes.places.given.get(&(tag, state)).map_or(&[][..], Vec::as_slice);
-        let has_given = |tower: Party| given.contains(&(tower, windows.as_slice().into()));
+        let (places, take) =
+            (&self.wiretap.envelopes.places, (tag, state, windows.as_slice().to_vec()));
+        let has_given = |tower: Party| places.given.contains(&(tower, take.clone()));
         let is_placed = self.directory.towers.iter().any(|entry| {
             let mates = self.directory.group(entry.group);
             mates.filter(|it| has_given(Party::Tower(it.id.0))).count()
