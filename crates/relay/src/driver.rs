@@ -40,6 +40,7 @@ const OVERLOAD_AFTER: Duration = Duration::from_millis(30);
 /// A follower stands sentry when no block has been committed for this many blocks' time.
 const STALL_BLOCKS: u32 = 5;
 const MIN_STALL_BLOCK: Duration = Duration::from_secs(1);
+const READ_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Broadcasts past this are dropped, and offered again at the next block.
 const MAX_QUEUED_BROADCASTS: usize = 4096;
 
@@ -83,18 +84,14 @@ async fn serve(config: Config) -> Result<()> {
         desk,
         started: Instant::now(),
     };
-    while let Some(event) = driver.follow().await? {
-        if let replica::Event::Leading { term, state } = event {
-            driver.switchboard.hold_dials(TAKEOVER_PATIENCE);
-            let mut relay = Relay::load(driver.settings.clone(), &state, driver.now_ms())?;
-            relay.take_over(driver.replica.observer().standing().first_term);
-            drop(state);
-            // Freeing the relay takes a while, and its phones should be on their way by then.
-            let _ended = driver.lead(term, relay).await;
-            driver.switchboard.set_accepting(false);
-            driver.switchboard.close_all();
-            tokio::task::yield_now().await;
-            tracing::info!(term, "no longer the leader");
+    while let Err(error) = driver.follow_and_lead().await {
+        match refill::store_error(&error) {
+            // The relay may need its vote and its log, which are still of use.
+            Some(replica::Error::Damaged(cause)) if config.raft_addresses.len() > 1 => {
+                driver.replica.give_way(cause.clone());
+                tokio::time::sleep(READ_AGAIN_AFTER).await;
+            }
+            _ => return Err(error),
         }
     }
     Ok(driver.replica.stop()?)
@@ -190,6 +187,25 @@ impl Term {
 impl Driver {
     fn now_ms(&self) -> u64 {
         self.started.elapsed().as_millis() as u64
+    }
+
+    /// Until the replica stops, or its records cannot be read.
+    async fn follow_and_lead(&mut self) -> Result<()> {
+        while let Some(event) = self.follow().await? {
+            if let replica::Event::Leading { term, state } = event {
+                self.switchboard.hold_dials(TAKEOVER_PATIENCE);
+                let mut relay = Relay::load(self.settings.clone(), &state, self.now_ms())?;
+                relay.take_over(self.replica.observer().standing().first_term);
+                drop(state);
+                // Freeing the relay takes a while, and its phones should be on their way by then.
+                let _ended = self.lead(term, relay).await;
+                self.switchboard.set_accepting(false);
+                self.switchboard.close_all();
+                tokio::task::yield_now().await;
+                tracing::info!(term, "no longer the leader");
+            }
+        }
+        Ok(())
     }
 
     /// Waits for the replica's next event. While the relay makes no progress, it stands sentry.

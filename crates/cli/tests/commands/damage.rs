@@ -18,7 +18,10 @@ fn data_dir(shell: &Rehearsal, node: &str) -> PathBuf {
 /// Puts a stopped replica's state into a table, as a busier one's would be.
 fn flush(data_dir: &Path) {
     let (store, mut filler) = (DiskStore::open(data_dir).unwrap(), Batch::default());
-    filler.put(b"zz".into(), vec![1; 13 << 20]);
+    // They leave the channels in blocks that only a leader reads.
+    let before_cursor = b"s\0\0\0\0\0\0\0\0e";
+    filler.put(b"m".into(), vec![1; 1 << 20]);
+    filler.put(before_cursor.into(), vec![1; 12 << 20]);
     store.write(&filler, true).unwrap();
     eventually(|| fs::metadata(data_dir.join("keyspaces/1/v1")).map_err(|it| it.to_string()));
 }
@@ -29,9 +32,9 @@ fn flip(file: &Path, offset: u64) {
     file.write_all_at(&[!byte[0]], offset).unwrap();
 }
 
-fn spoil_table(data_dir: &Path) {
+fn spoil_channels(data_dir: &Path) {
     let mut tables = fs::read_dir(data_dir.join("keyspaces/1/tables")).unwrap();
-    flip(&tables.next().unwrap().unwrap().path(), 1 << 20);
+    flip(&tables.next().unwrap().unwrap().path(), 2 << 20);
 }
 
 fn wait_for_status(shell: &Rehearsal, words: &[&str]) {
@@ -63,7 +66,7 @@ fn each_replica_in_turn_finds_its_damage_and_refills_and_a_held_payment_is_deliv
     // A stopped follower's table.
     eventually(|| shell.feed(&format!("deploy stop {first}"), ""));
     flush(&data_dir(&shell, &first));
-    spoil_table(&data_dir(&shell, &first));
+    spoil_channels(&data_dir(&shell, &first));
     shell.ok(&format!("deploy start {first}"));
     has_refilled(&first);
 
@@ -79,6 +82,24 @@ fn each_replica_in_turn_finds_its_damage_and_refills_and_a_held_payment_is_deliv
     flip(&data_dir(&shell, &third).join("0.jnl"), 100);
     has_refilled(&third);
     shell.sync_until("bob", |it| it["spendable"] == 1_002_507);
+}
+
+#[test]
+fn a_replica_that_meets_damage_as_it_takes_over_gives_way_and_the_relay_serves() {
+    let shell = Rehearsal::start("--block-ms 200 --relays 1");
+    let leader = leader(&shell);
+    // The lower index stands first.
+    let heir = format!("relay-0.{}", u64::from(leader == 0));
+    eventually(|| shell.feed(&format!("deploy stop {heir}"), ""));
+    flush(&data_dir(&shell, &heir));
+    shell.ok(&format!("deploy start {heir}"));
+    eventually(|| shell.feed("status", ""));
+    spoil_channels(&data_dir(&shell, &heir));
+    shell.ok(&format!("deploy stop relay-0.{leader} --force"));
+    shell.ok("wallet new -w alice --wait 90");
+    wait_for_status(&shell, &[&format!("{heir} has a damaged store")]);
+    shell.ok(&format!("deploy start relay-0.{leader}"));
+    wait_for_status(&shell, &[&format!("{heir} has set aside 1 damaged store"), "All is well"]);
 }
 
 #[test]

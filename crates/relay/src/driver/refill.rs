@@ -23,13 +23,17 @@ pub(super) fn after_panics(config: replica::Config) {
     }));
 }
 
-/// Returns only if starting again would not help.
-pub(super) fn after(config: &replica::Config, error: anyhow::Error) -> Result<()> {
-    let cause = match error.downcast_ref() {
+pub(super) fn store_error(error: &anyhow::Error) -> Option<&Error> {
+    match error.downcast_ref() {
         Some(LoadError::Store(cause)) => Some(cause),
         _ => error.downcast_ref(),
-    };
-    cause.map_or(Ok(()), |it| restart_if_damaged(config, it)).with_context(|| error.to_string())?;
+    }
+}
+
+/// Returns only if starting again would not help.
+pub(super) fn after(config: &replica::Config, error: anyhow::Error) -> Result<()> {
+    let restarted = store_error(&error).map(|it| restart_if_damaged(config, it));
+    restarted.transpose().with_context(|| error.to_string())?;
     Err(error)
 }
 

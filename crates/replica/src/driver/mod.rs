@@ -36,6 +36,7 @@ const SLOW_WRITE: Duration = Duration::from_millis(500);
 
 enum Command {
     Propose { term: u64, sequence: u64, batch: Batch },
+    GiveWay(String),
     Stop,
 }
 
@@ -122,6 +123,12 @@ impl Replica {
         let _ = self.commands.send(Command::Propose { term, sequence, batch });
     }
 
+    /// For an owner whose read has met this damage. The replica gives up the lead at once, and stops
+    /// with [`Error::Damaged`] when the others can spare it.
+    pub fn give_way(&self, damage: String) {
+        let _ = self.commands.send(Command::GiveWay(damage));
+    }
+
     /// What this replica has applied, on any role. It trails `Committed` by a tick or a heartbeat.
     pub fn applied(&self) -> StateView {
         self.observer.applied()
@@ -203,9 +210,7 @@ async fn run(
             _ = ticks.tick() => {
                 machine.tick();
                 if let Ok(cause) = disk.damage.try_recv() {
-                    tracing::error!(cause, "the store is damaged, and is replaced once both other replicas are sound");
-                    machine.note_damage();
-                    damage = Some(cause);
+                    note_damage(&mut machine, &mut damage, cause);
                 }
                 if let Some(mark) = refill_mark.take_if(|_| !machine.is_recovering()) {
                     // If it stays, the next start is only more careful.
@@ -228,9 +233,25 @@ async fn run(
             return Err(Error::Damaged(cause));
         }
         for command in new_commands.drain(..) {
-            let Command::Propose { term, sequence, batch } = command else { return Ok(()) };
-            machine.propose(term, sequence, batch);
+            match command {
+                Command::Propose { term, sequence, batch } => {
+                    machine.propose(term, sequence, batch)
+                }
+                Command::GiveWay(cause) => {
+                    note_damage(&mut machine, &mut damage, cause);
+                    machine.give_way();
+                }
+                Command::Stop => return Ok(()),
+            }
         }
+    }
+}
+
+fn note_damage(machine: &mut Machine, first_cause: &mut Option<String>, cause: String) {
+    if first_cause.is_none() {
+        tracing::error!(cause, "the store is damaged, and is kept until two others are sound");
+        machine.note_damage();
+        *first_cause = Some(cause);
     }
 }
 

@@ -26,7 +26,7 @@ pub(super) struct Damage {
 }
 
 impl Machine {
-    /// A reread of the store has found damage that no other read has met yet.
+    /// The store is damaged, but not where the log is read or written.
     pub fn note_damage(&mut self) {
         let applied = [self.node.store().applied(); 2];
         self.damage.get_or_insert(Damage {
@@ -34,6 +34,13 @@ impl Machine {
             applied,
             hands_over_at: 0,
         });
+    }
+
+    /// Its owner cannot read the state.
+    pub fn give_way(&mut self) {
+        if self.node.raft.state == StateRole::Leader {
+            self.resign("its store is damaged");
+        }
     }
 
     /// If so, stop it, empty its store, and call [`Self::begin_refill`] at the next start.
