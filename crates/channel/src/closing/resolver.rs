@@ -114,7 +114,8 @@ impl<'a> Resolver<'a> {
             return None;
         };
         let (by, state) = (outline.publisher, outline.number);
-        let paid_out: Amount = spend.tx.output.iter().map(|output| output.value.to_sat()).sum();
+        let values = spend.tx.output.iter().map(|output| output.value.to_sat());
+        let paid_out = values.fold(0, Amount::saturating_add);
         self.wins(Side::Host, terms.capacity.saturating_sub(paid_out));
         if self.is_trunk() {
             let locks = spend.tx.output.len() as u64 - u64::from(FIRST_LOCK);
