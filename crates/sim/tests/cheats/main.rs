@@ -18,3 +18,4 @@ mod splices;
 mod stalls;
 mod towers;
 mod trunks;
+mod unopened;

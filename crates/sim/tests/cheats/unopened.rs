@@ -1,0 +1,70 @@
+//! A relay publishes a claim lock that its payee has not opened, and then hands over the letter.
+
+use tallyfern_sim::cheats::Job;
+use tallyfern_sim::{Party, World};
+use tallyfern_wire::PaymentHash;
+use tallyfern_wire::channel::ClaimLock;
+use tallyfern_wire::phone::ToPhone;
+
+use crate::scene::*;
+
+/// The commitment is in the last block, the chain stands still, and the payee has just woken.
+fn published(shave: impl Fn(&mut ClaimLock, &World)) -> World {
+    let mut world = world();
+    hold(&mut world, FAR);
+    let mut letter = None;
+    world.rewrite((RELAY, Party::Phone(PAYEE)), move |all| {
+        for message in all {
+            match message {
+                ToPhone::Letter(shown) => letter = Some(shown.clone()),
+                ToPhone::LockedLetter(_, answer) => answer.clone_from(&letter),
+                _ => {}
+            }
+        }
+    });
+    let forger = forger(&mut world, PAYEE);
+    world.wake(PAYEE);
+    let mut changes = intended(&mut world, &forger);
+    world.env.chain.is_mining = false;
+    shave(&mut changes.claims[0], &world);
+    forger.state().spoil = |step| step.revocation = None;
+    forger.propose(&mut world.env, changes);
+    world.run_for(700);
+    world.sleep(PAYEE);
+    let commitment = Job::new(&forger.state().channel).commitment(world.ledger());
+    world.env.chain.ledger.force(commitment).unwrap();
+    world.mine(1);
+    world.wake(PAYEE);
+    world
+}
+
+#[test]
+fn a_published_lock_is_opened_only_once_its_commitment_is_final() {
+    let mut world = published(|_, _| {});
+    world.run_for(5000);
+    assert!(!shows(&world, PAYEE, is_pending));
+    pass_blocks(&mut world, 5);
+    assert!(shows(&world, PAYEE, is_received));
+    assert_eq!(coins(&world, PAYEE), START + AMOUNT);
+}
+
+#[test]
+fn a_published_lock_that_is_shaved_is_not_opened_and_holds_up_no_sync() {
+    type Shave = fn(&mut ClaimLock, &World);
+    let shaves: [(&str, Shave); 4] = [
+        ("amount", |claim, _| claim.amount -= 1),
+        ("timeout past the expiry", |claim, _| claim.timeout += 20),
+        ("no time to claim", |claim, world| claim.timeout = world.height() + 4),
+        ("a hash that nobody can open", |claim, _| claim.hashes.push(PaymentHash([9; 32]))),
+    ];
+    for (case, shave) in shaves {
+        let mut world = published(shave);
+        // The next channel is no part of this.
+        world.rewrite((RELAY, Party::Phone(PAYEE)), |all| {
+            all.retain(|it| !matches!(it, ToPhone::Letter(_)))
+        });
+        pass_blocks(&mut world, 12);
+        assert!(!shows(&world, PAYEE, is_pending), "{case}");
+        assert!(world.wallet(PAYEE).is_synced(), "{case}");
+    }
+}
