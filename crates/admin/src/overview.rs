@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
 use serde::Serialize;
+use tallyfern_wire::directory::RelayStatus as Listing;
 use tallyfern_wire::{GroupId, Height, RelayId, deadlines};
 
 use crate::{ChainStatus, Endpoint, LeaderStatus, RelayStatus, Role, Status, TowerStatus};
@@ -146,6 +147,11 @@ impl RelayView {
 
     fn problems(&self) -> Vec<String> {
         let Some(leader) = self.leader_status() else {
+            // An abandoned relay only waits for its channels to close.
+            let is_abandoned = |it: &RelayStatus| it.listed_as == Listing::Abandoned;
+            if self.replicas.iter().filter_map(Report::replica).all(is_abandoned) {
+                return Vec::new();
+            }
             return vec![format!("{} has no leader that answers", self.id)];
         };
         if let Some(proof) = &leader.old_disks {

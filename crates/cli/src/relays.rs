@@ -61,7 +61,16 @@ enum Command {
         #[arg(long)]
         force: bool,
     },
-    /// Stop running a retired relay that has nothing left.
+    /// Give up a relay whose disks are old: its phones and peers close on chain. This is for good.
+    Abandon {
+        /// Such as relay-1 or 1.
+        #[arg(value_parser = arguments::relay)]
+        relay: u16,
+        /// Go ahead even if it does not say that its disks are old.
+        #[arg(long)]
+        force: bool,
+    },
+    /// Stop running a retired or abandoned relay that has nothing left.
     Stop {
         /// Such as relay-1 or 1.
         #[arg(value_parser = arguments::relay)]
@@ -88,6 +97,9 @@ pub fn run(Options { command, data, wait }: &Options) -> anyhow::Result<ExitCode
         Command::Retire { relay, force } => {
             step(&mut roster, RelayId(relay), Stage::Retired, force)?
         }
+        Command::Abandon { relay, force } => {
+            step(&mut roster, RelayId(relay), Stage::Abandoned, force)?
+        }
         Command::Stop { relay } => step(&mut roster, RelayId(relay), Stage::Stopped, false)?,
     }
     let changes = roster.changes();
@@ -98,16 +110,15 @@ pub fn run(Options { command, data, wait }: &Options) -> anyhow::Result<ExitCode
 
 fn step(roster: &mut Roster, relay: RelayId, stage: Stage, force: bool) -> anyhow::Result<()> {
     if roster.check_step(relay, stage)? && !force {
-        winding::check_step(&roster.network(), relay, stage)?;
+        winding::check_step(&roster.network(), relay, roster.stage(relay), stage)?;
     }
     roster.step(relay, stage)?;
-    let (_, stage) = roster.relays().find(|&(id, _)| id == relay).context("it is not listed")?;
-    Ok(say(format_args!("{relay} is now listed as {}.", name(stage)))?)
+    Ok(say(format_args!("{relay} is now listed as {}.", name(roster.stage(relay))))?)
 }
 
 fn list(roster: &Roster) -> anyhow::Result<()> {
     for (relay, stage) in roster.relays() {
-        let is_winding_down = matches!(stage, Stage::Draining | Stage::Retired);
+        let is_winding_down = matches!(stage, Stage::Draining | Stage::Retired | Stage::Abandoned);
         let left = if is_winding_down {
             describe(winding::remains(&roster.network(), relay, stage)?)
         } else {

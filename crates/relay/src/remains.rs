@@ -1,4 +1,4 @@
-//! What keeps a draining or retired relay from being stopped.
+//! What keeps a draining, retired or abandoned relay from being stopped.
 
 use std::time::{Duration, Instant};
 
@@ -13,6 +13,7 @@ use crate::channels::{ChannelRecord, Party, Phase};
 use crate::mail::Mail;
 use crate::payments::Payment;
 use crate::resting::{CHANNELS_PREFIX, MAIL_PREFIX, PAYMENTS_PREFIX};
+use crate::rollback::Rollback;
 use crate::table::read_all;
 
 const PAUSE: Duration = Duration::from_millis(500);
@@ -56,6 +57,10 @@ fn count(status: RelayStatus, state: &StateView) -> Result<Remains, LoadError> {
     for entry in read_all::<PaymentHash, Mail>(state, MAIL_PREFIX) {
         let (_, mail) = entry?;
         left.payments += u64::from(mail.upstream.is_some() || (can_deliver && mail.is_waiting()));
+    }
+    if status == RelayStatus::Abandoned {
+        // Its payments end with its channels.
+        (left.payments, left.channels) = (0, Rollback::count_strays(state)?);
     }
     for entry in read_all::<Tag, ChannelRecord>(state, CHANNELS_PREFIX) {
         let (_, record) = entry?;

@@ -92,6 +92,9 @@ impl Desk {
                 let Some(relay) = relay else { return Ok(false) };
                 (*request, *tag, *uploader, wish.subject(relay))
             }
+            ToTower::Keep(edition) => {
+                return Ok(relay.inspect(|&relay| archive.keep_edition(relay, edition)).is_some());
+            }
         };
         let (pair_key, refusal) = self.pair_key(tag, uploader);
         let (is_upload, claim_deadline) = (matches!(message, ToTower::Upload { .. }), None);

@@ -303,7 +303,12 @@ impl<S: Store> Tower<S> {
                         self.askers.extend([(connection, Asker::Phone(Meter::default()))])
                     }
                 }
-                self.outputs.push(Output::Send(connection, Vec::new()));
+                let edition = match self.askers.get(&connection) {
+                    Some(&Asker::Relay(relay)) => self.archive.edition(relay)?,
+                    _ => None,
+                };
+                let greeting = edition.as_ref().map(codec::encode).unwrap_or_default();
+                self.outputs.push(Output::Send(connection, greeting));
             }
             Event::Dialled { link, connection } => {
                 let mate = self.mate_links.get(&link);

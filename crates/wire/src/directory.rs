@@ -52,12 +52,14 @@ pub enum RelayStatus {
     Draining,
     /// It closes every channel that is left, and takes no payment.
     Retired,
+    /// It has lost its latest records, so its phones and peers close from their own.
+    Abandoned,
 }
 
 impl RelayStatus {
     /// Whether it takes no payment any more, and may have been switched off.
     pub fn has_ended(self) -> bool {
-        matches!(self, Self::Retired)
+        matches!(self, Self::Retired | Self::Abandoned)
     }
 }
 

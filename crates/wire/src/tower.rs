@@ -1,13 +1,14 @@
 //! What towers are asked, by a relay for its phone or by the phone itself, and what they answer.
 //!
 //! The asker dials with an empty hello, the tower's first frame is empty, and every later frame is
-//! a run of messages.
+//! a run of messages. To a relay whose edition it keeps, the first frame is that edition.
 
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::{DhPublic, SignKey, Signature, digest};
 use crate::directory::Directory;
 use crate::envelope::{Attestation, Challenge, Share, WrappedKey};
+use crate::peer::Edition;
 use crate::places::PlaceWish;
 use crate::{RelayId, Tag};
 
@@ -62,6 +63,8 @@ pub enum ToTower {
     },
     /// Only from a relay, whose own places it is about (R20).
     Places { request: RequestId, tag: Tag, uploader: DhPublic, wish: PlaceWish },
+    /// From a relay, to be shown to it on each new link (R24). It has no answer.
+    Keep(Edition),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

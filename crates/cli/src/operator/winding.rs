@@ -1,33 +1,40 @@
 //! What is left on a relay that is winding down, and whether it may take its next step.
 
 use anyhow::bail;
-use tallyfern_admin::{Network, Remains};
+use tallyfern_admin::{LeaderStatus, Network, Remains};
 use tallyfern_lab::cluster::Stage;
 use tallyfern_wire::RelayId;
 
 use super::block_on;
 use crate::terminal::count;
 
-/// From its leader, if that knows that it is at `stage`.
 pub fn remains(network: &Network, relay: RelayId, stage: Stage) -> anyhow::Result<Option<Remains>> {
+    Ok(leader(network, relay, stage)?.and_then(|leader| leader.remains))
+}
+
+/// If it knows that it is at `stage`.
+fn leader(network: &Network, relay: RelayId, stage: Stage) -> anyhow::Result<Option<LeaderStatus>> {
     let relays = network.relays.iter().filter(|(id, _)| *id == relay).cloned().collect();
     let alone = Network { chain: network.chain.clone(), relays, groups: Vec::new() };
     let overview = block_on(async { Ok(alone.overview().await) })?;
     let leader = overview.relays.first().and_then(|it| it.replicas[it.leader?].replica());
     Ok(leader
         .filter(|it| it.listed_as == stage.listed_as())
-        .and_then(|it| it.leader.as_ref()?.remains))
+        .and_then(|it| it.leader.as_deref().cloned()))
 }
 
-pub fn check_step(network: &Network, relay: RelayId, to: Stage) -> anyhow::Result<()> {
-    let from = match to {
-        Stage::Serving | Stage::Draining => return Ok(()),
-        Stage::Retired => Stage::Draining,
-        Stage::Stopped => Stage::Retired,
-    };
-    let remains = remains(network, relay, from)?;
+pub fn check_step(network: &Network, relay: RelayId, from: Stage, to: Stage) -> anyhow::Result<()> {
+    if to <= Stage::Draining {
+        return Ok(());
+    }
+    let leader = leader(network, relay, from)?;
+    let (is_old, remains) = leader.map_or((false, None), |it| (it.old_disks.is_some(), it.remains));
     let left = describe(remains);
     match to {
+        Stage::Abandoned if !is_old => bail!(
+            "{relay} does not say that its disks are old. Abandoning it closes all its channels on \
+             chain, for good; add --force to do that all the same"
+        ),
         Stage::Retired if remains.is_none_or(|it| it.channels > 0) => bail!(
             "{relay} {left}. Wait for its phones to move, or add --force to have it close their \
              channels on chain"

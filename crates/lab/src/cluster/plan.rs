@@ -146,7 +146,7 @@ impl Plan {
     pub fn directory(&self) -> Directory {
         let shape = &self.shape;
         let relay = |id| RelayEntry {
-            status: self.stage(id).listed_as(),
+            status: self.listed_as(id),
             id,
             link_key: shape.relay_seed(id).link_key().public(),
             identity_key: shape.relay_seed(id).identity_key().public(),

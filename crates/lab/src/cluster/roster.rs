@@ -16,14 +16,15 @@ use super::plan::{Addresses, Plan};
 use super::{Folder, Hosts};
 use crate::script::{Node, World};
 
-/// A relay goes through these in order.
+/// A relay goes through these in order. It can be abandoned at any time, and need never be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Stage {
     Serving,
     Draining,
     Retired,
-    /// Retired, and no longer run. The directory does not tell the two apart.
+    Abandoned,
+    /// No longer run. The directory does not show that.
     Stopped,
 }
 
@@ -41,6 +42,7 @@ impl Stage {
             Self::Serving => RelayStatus::Serving,
             Self::Draining => RelayStatus::Draining,
             Self::Retired | Self::Stopped => RelayStatus::Retired,
+            Self::Abandoned => RelayStatus::Abandoned,
         }
     }
 }
@@ -58,12 +60,20 @@ impl Plan {
     pub fn check_step(&self, relay: RelayId, stage: Stage) -> anyhow::Result<bool> {
         ensure!(relay.0 < self.shape.relays, "the cluster has no {relay}");
         let now = self.stage(relay);
+        if now == Stage::Abandoned || stage == Stage::Abandoned {
+            return Ok(now < stage);
+        }
         ensure!(now != Stage::Serving || stage == Stage::Draining, "drain {relay} first");
         ensure!(now != Stage::Draining || stage != Stage::Stopped, "retire {relay} first");
         let has_other =
             self.shape.relay_ids().any(|it| it != relay && self.stage(it) == Stage::Serving);
         ensure!(has_other, "the phones of {relay} would have nowhere to go; add a relay first");
         Ok(now < stage)
+    }
+
+    pub fn listed_as(&self, relay: RelayId) -> RelayStatus {
+        let last = self.changes.iter().rfind(|it| it.relay == relay && it.to != Stage::Stopped);
+        last.map_or(Stage::Serving, |change| change.to).listed_as()
     }
 
     pub fn stage(&self, relay: RelayId) -> Stage {
@@ -95,6 +105,10 @@ impl Roster {
 
     pub fn relays(&self) -> impl Iterator<Item = (RelayId, Stage)> {
         self.plan.shape.relay_ids().map(|relay| (relay, self.plan.stage(relay)))
+    }
+
+    pub fn stage(&self, relay: RelayId) -> Stage {
+        self.plan.stage(relay)
     }
 
     /// The relay's own money is what is paid to this key.

@@ -75,7 +75,6 @@ impl Rollback {
     }
 
     /// The channels that are open on chain, and in no record.
-    #[expect(dead_code)]
     pub fn count_strays(state: &StateView) -> Result<u64, LoadError> {
         let strays = read_all::<OutPoint, Stray>(state, STRAYS_PREFIX);
         strays.map(|stray| Ok(u64::from(!stray?.1.has_ended))).sum()

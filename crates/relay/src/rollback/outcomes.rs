@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Ending, Outcome, Verdict};
@@ -24,12 +25,7 @@ pub(super) struct Reading(BTreeMap<RelayId, bool>);
 
 impl Relay {
     pub(super) fn is_abandoned(&self) -> bool {
-        self.is_given_up(self.settings.id)
-    }
-
-    /// The directory cannot say so yet.
-    fn is_given_up(&self, _: RelayId) -> bool {
-        false
+        self.own_status() == RelayStatus::Abandoned
     }
 
     pub(crate) fn true_outcome(&self, hash: &PaymentHash) -> Option<Outcome> {
@@ -104,7 +100,7 @@ impl Relay {
 
     /// The abandoned relay cannot, as any of its commitments may be revoked.
     pub(crate) fn close_if_abandoned(&mut self, relay: RelayId) {
-        if self.is_given_up(relay) {
+        if self.settings.directory.status(relay) == RelayStatus::Abandoned {
             let trunks = self.peers[relay].trunks.keys().copied();
             for tag in trunks.filter(|tag| self.open_channel(tag).is_some()).collect::<Vec<_>>() {
                 self.force_close(tag, "the relay at its other end is abandoned");
@@ -114,7 +110,7 @@ impl Relay {
 
     /// Once the trunks are closing, a letter with no lock on any of them can never be claimed.
     pub(crate) fn report_letters(&mut self, origin: RelayId, from: PaymentHash) {
-        if !self.is_given_up(origin) {
+        if self.settings.directory.status(origin) != RelayStatus::Abandoned {
             return;
         }
         self.close_if_abandoned(origin);

@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 use tallyfern_channel::{Violation, require};
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::peer::{Edition, Revoked, ToPeer};
+use tallyfern_wire::tower::ToTower;
 use tallyfern_wire::{ConnectionId, RelayId, codec};
 
 use crate::relay::Timer;
 use crate::table::Table;
-use crate::{LoadError, Node, Relay};
+use crate::{LoadError, Node, Output, Relay};
 
 const EDITIONS_PREFIX: u8 = b'E';
 const KEPT_PREFIX: u8 = b'K';
@@ -245,7 +246,10 @@ impl Relay {
             let edition = self.edition_for(witness, latest);
             match witness {
                 Node::Relay(relay) => self.tell_peer(relay, ToPeer::Keep(edition)),
-                Node::Tower(_) => _ = connection,
+                Node::Tower(_) => {
+                    let bytes = codec::encode(&ToTower::Keep(edition));
+                    self.turn.after_commit.push(Output::Send { connection, bytes });
+                }
             }
         }
     }

@@ -54,6 +54,9 @@ impl Frame {
             (Party::Replica(..), Party::Replica(..)) => {
                 matches!(self.messages()[..], [ToPeer::Keep(_)])
             }
+            (Party::Replica(..), Party::Tower(_)) => {
+                matches!(self.messages()[..], [ToTower::Keep(_)])
+            }
             _ => false,
         }
     }

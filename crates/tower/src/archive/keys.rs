@@ -30,6 +30,8 @@ const PENALTY: u8 = BULK_PREFIX;
 const CLAIM: u8 = b'C';
 /// Tag, relay → `Holder`.
 const HOLDER: u8 = b'L';
+/// Relay → `Edition`.
+const EDITION: u8 = b'E';
 /// Tag → `Spent`, for ever.
 const SPENT: u8 = b'X';
 /// Height, tag → the commitment, if it is one, until the channel is buried.
@@ -130,6 +132,10 @@ pub(super) fn holders() -> Range<Vec<u8>> {
 
 pub(super) fn holder_name(key: &[u8]) -> Result<(Tag, RelayId)> {
     Ok((Tag(field(key, 1)?), RelayId(u16::from_be_bytes(field(key, 17)?))))
+}
+
+pub(super) fn edition(relay: RelayId) -> Vec<u8> {
+    [&[EDITION][..], &relay.0.to_be_bytes()].concat()
 }
 
 pub(super) fn spent(tag: &Tag) -> Vec<u8> {

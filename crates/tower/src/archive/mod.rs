@@ -2,6 +2,7 @@
 
 mod closings;
 mod copies;
+mod editions;
 pub(crate) mod keys;
 mod places;
 mod records;

@@ -102,7 +102,10 @@ impl Question {
     pub fn numbered(mut self, session: usize) -> Self {
         let (ToTower::Ask { request, .. }
         | ToTower::Upload { request, .. }
-        | ToTower::Places { request, .. }) = &mut self.message;
+        | ToTower::Places { request, .. }) = &mut self.message
+        else {
+            panic!("it is no question")
+        };
         request.session = session as u64;
         self
     }

@@ -165,6 +165,9 @@ fn change(deployment: &mut Deployment, command: &Command) -> anyhow::Result<Stri
         Command::Retire { relay, force, key } => {
             step(deployment, *relay, Stage::Retired, Some(key), *force)?
         }
+        Command::Abandon { relay, force, key } => {
+            step(deployment, *relay, Stage::Abandoned, Some(key), *force)?
+        }
         Command::Remove { relay } => step(deployment, *relay, Stage::Stopped, None, false)?,
         _ => unreachable!("the others change no file"),
     })
@@ -180,7 +183,7 @@ fn step(
     let (relay, key) =
         (RelayId(relay), key.map(|key| deployment.signing_key(&key.path)).transpose()?);
     if deployment.check_step(relay, stage)? && !force {
-        winding::check_step(&deployment.network(), relay, stage)?;
+        winding::check_step(&deployment.network(), relay, deployment.stage(relay), stage)?;
     }
     deployment.step(relay, stage, key.as_ref())?;
     Ok(format!("{relay} is now listed as {}.", winding::name(deployment.stage(relay))))

@@ -125,7 +125,18 @@ pub enum Command {
         #[command(flatten)]
         key: Key,
     },
-    /// Run a retired relay no more, once it has nothing left.
+    /// Give up a relay whose disks are old: its phones and peers close on chain. This is for good.
+    Abandon {
+        /// Such as relay-1.
+        #[arg(value_parser = relay)]
+        relay: u16,
+        /// Go ahead even if it does not say that its disks are old.
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        key: Key,
+    },
+    /// Run a retired or abandoned relay no more, once it has nothing left.
     Remove {
         /// Such as relay-1.
         #[arg(value_parser = relay)]
