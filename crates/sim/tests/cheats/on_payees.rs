@@ -179,7 +179,8 @@ fn a_relay_that_has_closed_unseen_gets_no_preimage() {
 fn with_one_colluding_tower() -> (World, Forger, Height) {
     let (mut world, forger, changes, expiry) = released(FAR);
     world.tap(|frame, _| match (frame.from, frame.to) {
-        (RELAY, Party::Tower(1..)) => Action::Drop,
+        // Nor does the colluding tower let its mates copy the record.
+        (RELAY | Party::Tower(0), Party::Tower(1..)) => Action::Drop,
         _ => Action::Pass,
     });
     propose(&mut world, &forger, changes);
