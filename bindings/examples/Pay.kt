@@ -2,9 +2,11 @@
 
 import tallyfern.Cancellation
 import tallyfern.EventKind
+import tallyfern.Keystore
 import tallyfern.Network
 import tallyfern.Wallet
 import tallyfern.WalletException
+import tallyfern.folderKeystore
 import tallyfern.qrPng
 import tallyfern.quoted
 import tallyfern.readRequest
@@ -16,12 +18,13 @@ import kotlin.io.path.createTempDirectory
 fun openOrCreate(
     file: File,
     key: ByteArray,
+    keystore: Keystore,
     network: Network,
 ): Wallet =
     try {
-        Wallet.open(file.path, key)
+        Wallet.open(file.path, key, keystore)
     } catch (_: WalletException.Missing) {
-        Wallet.create(file.path, key, network)
+        Wallet.create(file.path, key, keystore, network)
     }
 
 /** A shop's till: it shows a QR code, and stays online until it is paid. */
@@ -63,8 +66,9 @@ fun main(arguments: Array<String>) {
     val network = Network(directory, directory.substringAfter("authority = \"").take(64))
     val folder = createTempDirectory().toFile()
     val key = ByteArray(32).also(SecureRandom()::nextBytes)
-    openOrCreate(folder.resolve("bob"), key, network).use { bob ->
-        openOrCreate(folder.resolve("alice"), key, network).use { alice ->
+    val keystore = folderKeystore(folder.resolve("marks").path) // On Android, in noBackupFilesDir.
+    openOrCreate(folder.resolve("bob"), key, keystore, network).use { bob ->
+        openOrCreate(folder.resolve("alice"), key, keystore, network).use { alice ->
             alice.findDeposits(60_000u, faucet = 50_000u)
             alice.sync(60_000u)
             bob.sync(60_000u)

@@ -7,7 +7,7 @@ import tomllib
 from pathlib import Path
 from typing import Any
 
-from tallyfern import Network, Wallet, read_request
+from tallyfern import Network, Wallet, folder_keystore, read_request
 
 
 def show_events(name: str, wallet: Wallet) -> None:
@@ -26,8 +26,9 @@ def show_events(name: str, wallet: Wallet) -> None:
 directory = Path(sys.argv[1]).read_text()
 network = Network(directory=directory, authority=tomllib.loads(directory)["directory"]["authority"])
 folder = tempfile.TemporaryDirectory()
-alice = Wallet.create(f"{folder.name}/alice", secrets.token_bytes(32), network)
-bob = Wallet.create(f"{folder.name}/bob", secrets.token_bytes(32), network)
+keystore = folder_keystore(f"{folder.name}/marks")  # Keep it out of every backup.
+alice = Wallet.create(f"{folder.name}/alice", secrets.token_bytes(32), keystore, network)
+bob = Wallet.create(f"{folder.name}/bob", secrets.token_bytes(32), keystore, network)
 alice.find_deposits(60_000, faucet=50_000)
 alice.sync(60_000)  # Opens her channel, and takes the coins in.
 bob.sync(60_000)

@@ -1,11 +1,11 @@
 //! Failures, sorted by what an app can do about them.
 
-use tallyfern_wallet::phone::{AddressError, Error, Problem, WordsError};
-use tallyfern_wallet::{FundsError, PayError};
+use tallyfern_wallet::phone::{AddressError, CodeError, Error, Problem, WordsError};
+use tallyfern_wallet::{FundsError, HandoverError, PayError};
 use tallyfern_wire::invoice::InvoiceError;
 use tallyfern_wire::request::RequestError;
 
-/// A call that fails has changed nothing, unless it fails with `Storage`.
+/// A call that fails has changed nothing, unless it fails with `Storage` or `Keystore`.
 #[derive(Debug, thiserror::Error, uniffi::Error)]
 #[uniffi(flat_error)]
 pub enum WalletError {
@@ -32,6 +32,12 @@ pub enum WalletError {
     /// The wallet cannot do that in its present status. A sync may change that.
     #[error("{0}")]
     NotReady(String),
+    /// The wallet moves no money. Its status says why.
+    #[error("{0}")]
+    ReadOnly(String),
+    /// The keystore failed. Open the wallet again once it works.
+    #[error("{0}")]
+    Keystore(String),
     /// The chain did not answer in time, or refused.
     #[error("{0}")]
     Chain(String),
@@ -49,11 +55,18 @@ impl WalletError {
 impl From<Error> for WalletError {
     fn from(error: Error) -> Self {
         let kind = match &error {
+            _ if error.read_only().is_some() => Self::ReadOnly,
+            Error::ReadOnly(_) => Self::ReadOnly,
+            Error::Keystore(_) => Self::Keystore,
+            Error::Handover(
+                HandoverError::OtherHeir | HandoverError::Restoring | HandoverError::NotAwaiting,
+            ) => Self::NotReady,
+            Error::Handover(_) | Error::OtherNetwork => Self::BadInput,
             Error::Store { problem, .. } => match problem {
                 Problem::Missing | Problem::Blank => Self::Missing,
                 Problem::Exists => Self::Exists,
                 Problem::WrongKey(_) | Problem::WrongWords => Self::WrongKey,
-                Problem::InUse => Self::Busy,
+                Problem::InUse | Problem::CopyInUse => Self::Busy,
                 _ => Self::Storage,
             },
             Error::IdTaken(_) | Error::WithdrawalIdTaken(_) => Self::IdTaken,
@@ -83,4 +96,4 @@ macro_rules! bad_input {
         }
     )*};
 }
-bad_input!(AddressError, RequestError, WordsError);
+bad_input!(AddressError, CodeError, RequestError, WordsError);

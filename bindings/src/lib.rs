@@ -1,6 +1,8 @@
 //! The wallet for apps, exported through UniFFI. See `docs/apps.md`.
 
 mod error;
+mod handover;
+mod keystore;
 mod making;
 mod online;
 mod records;

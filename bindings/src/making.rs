@@ -1,6 +1,7 @@
 //! Making, opening and restoring a wallet, and changing its key.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use rand::seq::IteratorRandom;
 use tallyfern_wallet::phone::{Key, Phone, Store};
@@ -8,6 +9,7 @@ use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::{Directory, RelayStatus, SignedDirectory};
 
 use crate::error::WalletError;
+use crate::keystore::{Keystore, adapt};
 use crate::wallet::Wallet;
 
 /// What the network's operator hands out.
@@ -45,34 +47,72 @@ impl Wallet {
     /// Makes a wallet with fresh words, encrypted under `key`: 32 random bytes from the app's
     /// keystore. Its first sync opens its channel. It never replaces a wallet.
     #[uniffi::constructor]
-    fn create(path: String, key: Vec<u8>, network: Network) -> Result<Self, WalletError> {
+    fn create(
+        path: String,
+        key: Vec<u8>,
+        keystore: Arc<dyn Keystore>,
+        network: Network,
+    ) -> Result<Self, WalletError> {
         let (path, key, directory) = (Path::new(&path), read_key(key)?, network.verified()?);
         let serving = directory.relays.iter().filter(|relay| relay.status == RelayStatus::Serving);
         let relay = serving.map(|relay| relay.id).choose(&mut rand::rng());
         let relay = relay.ok_or_else(|| WalletError::bad_input("no relay takes new wallets"))?;
-        let mut phone = Phone::create(path, &key, directory, relay)?;
+        let mut phone = Phone::create(path, &key, adapt(keystore.clone()), directory, relay)?;
         phone.open_with_coins()?;
-        Self::new(phone, Store::open(path, &key)?)
+        Self::new(phone, Store::open(path, &key)?, adapt(keystore))
     }
 
-    /// Makes a wallet from a lost one's words. Its syncs get the money back.
+    /// Makes a wallet from a lost one's words. Its syncs have the relay close the old channel, and
+    /// open another with the money.
     #[uniffi::constructor]
     fn restore(
         path: String,
         key: Vec<u8>,
+        keystore: Arc<dyn Keystore>,
         network: Network,
         words: String,
     ) -> Result<Self, WalletError> {
         let (path, key) = (Path::new(&path), read_key(key)?);
-        let phone = Phone::restore(path, &key, network.verified()?, &words.parse()?)?;
-        Self::new(phone, Store::open(path, &key)?)
+        let phone = Phone::restore(
+            path,
+            &key,
+            adapt(keystore.clone()),
+            network.verified()?,
+            &words.parse()?,
+        )?;
+        Self::new(phone, Store::open(path, &key)?, adapt(keystore))
     }
 
-    /// A wallet can be open only once at a time. It starts offline.
+    /// Makes the wallet on a new phone that the old one is to hand over to: see `heir`.
     #[uniffi::constructor]
-    fn open(path: String, key: Vec<u8>) -> Result<Self, WalletError> {
+    fn await_handover(
+        path: String,
+        key: Vec<u8>,
+        keystore: Arc<dyn Keystore>,
+        network: Network,
+        words: String,
+    ) -> Result<Self, WalletError> {
+        let (path, key, words) = (Path::new(&path), read_key(key)?, words.parse()?);
+        let phone = Phone::await_handover(
+            path,
+            &key,
+            adapt(keystore.clone()),
+            network.verified()?,
+            &words,
+        )?;
+        Self::new(phone, Store::open(path, &key)?, adapt(keystore))
+    }
+
+    /// A wallet can be open only once at a time. It starts offline, and read-only if the file does
+    /// not match its mark in `keystore`.
+    #[uniffi::constructor]
+    fn open(path: String, key: Vec<u8>, keystore: Arc<dyn Keystore>) -> Result<Self, WalletError> {
         let (path, key) = (Path::new(&path), read_key(key)?);
-        Self::new(Phone::open(path, &key)?, Store::open(path, &key)?)
+        Self::new(
+            Phone::open(path, &key, adapt(keystore.clone()))?,
+            Store::open(path, &key)?,
+            adapt(keystore),
+        )
     }
 }
 

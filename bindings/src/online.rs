@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyfern_wallet::phone::{Error, Phone, Status};
+use tallyfern_wallet::phone::{Error, Phone};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -99,12 +99,8 @@ impl SharedPhone {
     }
 }
 
-fn is_finished(phone: &Phone) -> bool {
-    phone.is_up_to_date() || phone.wallet().status() == Status::OldCopy
-}
-
 fn outcome_so_far(phone: &Phone) -> SyncOutcome {
-    if is_finished(phone) {
+    if phone.is_up_to_date() {
         return SyncOutcome::Finished;
     }
     let outage = phone.relay_outage().or(phone.chain_outage()).map(|outage| outage.cause.clone());
@@ -135,7 +131,7 @@ impl Wallet {
         let budget = Duration::from_millis(budget_ms.into());
         let goodbye = MAX_GOODBYE.min(budget / GOODBYE_SHARE);
         self.phone.go_online(async {
-            let is_done = |phone: &Phone| !stay && is_finished(phone);
+            let is_done = |phone: &Phone| !stay && phone.is_up_to_date();
             let work = self.phone.work_until(is_done, || self.announce_events());
             let ending = tokio::select! {
                 biased;

@@ -17,8 +17,18 @@ enum Status {
     Restoring,
     /// The only status in which the wallet can pay.
     Open,
-    /// A newer copy of this wallet exists. Use that, or restore from the words.
+    /// Read-only: the file does not match its mark. `take_over` ends this and the next four.
+    Copy,
+    /// Read-only: a later copy has used the channel.
     OldCopy,
+    /// Read-only: the words have been restored on another phone.
+    Superseded,
+    /// Read-only: `estate` is ready for the new phone.
+    HandedOver,
+    /// Read-only until `inherit`.
+    Awaiting,
+    /// Syncs carry on with `hand_over`.
+    HandingOver,
     Leaving,
     Closing,
     Reopening,
@@ -39,6 +49,8 @@ struct Holdings {
     withdrawing: u64,
     /// What closed channels have yet to pay out.
     closing: u64,
+    /// The part of `closing` that waits for a relay to close a channel from before a restore.
+    stuck: u64,
     on_chain: u64,
 }
 

@@ -1,9 +1,9 @@
 //! The wallet object, and its calls that need no coverage.
 
-use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use tallyfern_wallet::phone::{Error, Holdings, Phone, Store};
+use tallyfern_wallet::phone::{Error, Holdings, Keystore, Phone, Store};
 use tallyfern_wallet::{Expiry, Order};
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::request::PaymentRequest;
@@ -20,14 +20,19 @@ const EVENTS_AT_ONCE: u32 = 100;
 pub struct Wallet {
     /// A connection of its own, so that reading never holds up a sync.
     reader: Mutex<Store>,
+    keystore: Arc<dyn Keystore>,
     has_events: Condvar,
     pub(crate) phone: SharedPhone,
 }
 
 impl Wallet {
-    pub fn new(phone: Phone, reader: Store) -> Result<Self, WalletError> {
+    pub fn new(
+        phone: Phone,
+        reader: Store,
+        keystore: Arc<dyn Keystore>,
+    ) -> Result<Self, WalletError> {
         let phone = SharedPhone::new(phone).map_err(|it| WalletError::Storage(it.to_string()))?;
-        Ok(Self { reader: Mutex::new(reader), has_events: Condvar::new(), phone })
+        Ok(Self { reader: Mutex::new(reader), keystore, has_events: Condvar::new(), phone })
     }
 
     fn reader(&self) -> MutexGuard<'_, Store> {
@@ -39,7 +44,7 @@ impl Wallet {
         self.has_events.notify_all();
     }
 
-    fn change<T>(
+    pub fn change<T>(
         &self,
         call: impl FnOnce(&mut Phone) -> Result<T, Error>,
     ) -> Result<T, WalletError> {
@@ -100,7 +105,7 @@ impl Wallet {
     }
 
     fn balance(&self) -> Result<Holdings, WalletError> {
-        Ok(self.reader().wallet()?.holdings())
+        Ok(self.reader().wallet_on(&*self.keystore)?.holdings())
     }
 
     /// The payment that was made under `id`.
@@ -160,5 +165,11 @@ impl Wallet {
     /// The next sync ends the channel without the relay. The money waits for the penalty window.
     fn close_channel(&self) -> Result<(), WalletError> {
         self.change(Phone::close_channel)
+    }
+
+    /// The last resort for a copy whose relay is gone. If any other copy has used the channel since
+    /// this one was made, all its money is lost.
+    fn close_channel_unchecked(&self) -> Result<(), WalletError> {
+        self.change(Phone::close_channel_unchecked)
     }
 }

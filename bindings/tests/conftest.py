@@ -3,17 +3,20 @@
 import os
 import signal
 import subprocess
+import tempfile
 import time
 import tomllib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
-from tallyfern import Network, Status, Wallet
+from tallyfern import Network, Status, Wallet, folder_keystore
 
 ROOT = Path(__file__).parents[2]
 PROGRAM = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug/tallyfern"
 KEY = bytes(range(32))
+MARKS_FOLDER = tempfile.TemporaryDirectory()
+MARKS = folder_keystore(MARKS_FOLDER.name)
 # Only a test that has already failed waits this long.
 PATIENCE_S = 90
 PATIENCE_MS = 1000 * PATIENCE_S
@@ -41,7 +44,7 @@ def network(directory: Path) -> Network:
 @pytest.fixture
 def make(tmp_path: Path, network: Network) -> Callable[..., Wallet]:
     def make(name: str, faucet: int | None = None) -> Wallet:
-        wallet = Wallet.create(str(tmp_path / name), KEY, network)
+        wallet = Wallet.create(str(tmp_path / name), KEY, MARKS, network)
         wallet.find_deposits(PATIENCE_MS, faucet)
         assert wallet.sync(PATIENCE_MS).is_finished()
         assert wallet.balance().status == Status.OPEN

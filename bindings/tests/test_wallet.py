@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import KEY, PATIENCE_MS, PATIENCE_S, kinds, sync_until
+from conftest import KEY, MARKS, MARKS_FOLDER, PATIENCE_MS, PATIENCE_S, kinds, sync_until
 from tallyfern import (
     Cancellation,
     Network,
@@ -59,7 +59,8 @@ def test_an_app_that_is_killed_over_an_event_gets_it_again(make: Make, tmp_path:
     sync_until(alice, lambda: alice.payment(1).status == PaymentStatus.SAVED)
     app = f"""
 import os, threading, tallyfern
-bob = tallyfern.Wallet.open({str(tmp_path / "bob")!r}, {KEY!r})
+marks = tallyfern.folder_keystore({MARKS_FOLDER.name!r})
+bob = tallyfern.Wallet.open({str(tmp_path / "bob")!r}, {KEY!r}, marks)
 threading.Thread(target=lambda: bob.sync({PATIENCE_MS}, stay=True), daemon=True).start()
 while events := bob.events({PATIENCE_MS}):
     if events[0].kind.is_received():
@@ -68,7 +69,7 @@ while events := bob.events({PATIENCE_MS}):
 """
     assert subprocess.run([sys.executable, "-c", app], check=False).returncode == -9
 
-    bob = Wallet.open(str(tmp_path / "bob"), KEY)
+    bob = Wallet.open(str(tmp_path / "bob"), KEY, MARKS)
     assert kinds(bob) == ["RECEIVED"]
     bob.acknowledge(bob.events()[-1].number)
     assert bob.sync(PATIENCE_MS).is_finished()
@@ -96,7 +97,7 @@ def test_payments_from_many_threads_go_out_in_a_running_sync(make: Make) -> None
 
 
 def test_syncs_that_run_out_of_time_add_up_to_a_whole_one(tmp_path: Path, network: Network) -> None:
-    wallet = Wallet.create(str(tmp_path / "w"), KEY, network)
+    wallet = Wallet.create(str(tmp_path / "w"), KEY, MARKS, network)
     assert wallet.sync(0).is_unfinished()
     budget_ms = 1
     while not wallet.sync(budget_ms).is_finished():
@@ -111,16 +112,19 @@ def test_a_restored_wallet_has_the_money_and_pays_no_held_order_again(
     lost, uri = make("lost", 50_000), make("bob").request(40).uri
     lost.pay(1, uri)
     sync_until(lost, lambda: lost.payment(1).status == PaymentStatus.SAVED)
-    found = Wallet.restore(str(tmp_path / "found"), KEY, network, lost.words().upper())
+    found = Wallet.restore(str(tmp_path / "found"), KEY, MARKS, network, lost.words().upper())
     sync_until(found, lambda: found.balance().status == Status.OPEN)
     assert found.pay(1, uri).status == PaymentStatus.SAVED
-    assert found.balance() == lost.balance()
-    sync_until(lost, lambda: lost.balance().status == Status.OLD_COPY)
+    now, before = found.balance(), lost.balance()
+    assert (now.spendable, now.sending) == (before.spendable, before.sending)
+    sync_until(lost, lambda: lost.balance().status == Status.SUPERSEDED)
+    with pytest.raises(WalletError.ReadOnly):
+        lost.pay(2, uri)
 
 
 def test_unknown_words_are_reported(tmp_path: Path, network: Network) -> None:
     words = "legal winner thank year wave sausage worth useful legal winner thank yellow"
-    wallet = Wallet.restore(str(tmp_path / "w"), KEY, network, words)
+    wallet = Wallet.restore(str(tmp_path / "w"), KEY, MARKS, network, words)
     assert wallet.sync(PATIENCE_MS).is_finished()
     assert [event.kind.found for event in wallet.events() if event.kind.is_restored()] == [False]
     assert wallet.balance().status == Status.NO_CHANNEL
@@ -198,12 +202,12 @@ def test_only_its_key_opens_a_wallet_and_its_words_replace_that(
     tmp_path: Path, network: Network
 ) -> None:
     path, new_key = str(tmp_path / "w"), bytes(reversed(KEY))
-    words = Wallet.create(path, KEY, network).words()
+    words = Wallet.create(path, KEY, MARKS, network).words()
     assert not any(words[:16].encode() in file.read_bytes() for file in tmp_path.iterdir())
     with pytest.raises(WalletError.WrongKey):
-        Wallet.open(path, new_key)
+        Wallet.open(path, new_key, MARKS)
     change_key(path, words, new_key)
-    assert Wallet.open(path, new_key).words() == words
+    assert Wallet.open(path, new_key, MARKS).words() == words
 
 
 def test_a_mistake_gets_its_kind_of_error_with_the_cause(
@@ -214,13 +218,17 @@ def test_a_mistake_gets_its_kind_of_error_with_the_cause(
     foreign = Network(directory=network.directory, authority="11" * 32)
     garbled = Network(directory="<html>", authority=network.authority)
     for call, error, cause in [
-        (lambda: Wallet.open(new, KEY), WalletError.Missing, "does not exist"),
-        (lambda: Wallet.create(str(tmp_path / "w"), KEY, network), WalletError.Exists, "exists"),
-        (lambda: Wallet.create(new, KEY[1:], network), bad, "32 random bytes"),
-        (lambda: Wallet.create(new, bytes(32), network), bad, "32 random bytes"),
-        (lambda: Wallet.create(new, KEY, foreign), bad, "another network"),
-        (lambda: Wallet.create(new, KEY, garbled), bad, "cannot be read"),
-        (lambda: Wallet.restore(new, KEY, network, "legal winnr"), bad, "word 2"),
+        (lambda: Wallet.open(new, KEY, MARKS), WalletError.Missing, "does not exist"),
+        (
+            lambda: Wallet.create(str(tmp_path / "w"), KEY, MARKS, network),
+            WalletError.Exists,
+            "exists",
+        ),
+        (lambda: Wallet.create(new, KEY[1:], MARKS, network), bad, "32 random bytes"),
+        (lambda: Wallet.create(new, bytes(32), MARKS, network), bad, "32 random bytes"),
+        (lambda: Wallet.create(new, KEY, MARKS, foreign), bad, "another network"),
+        (lambda: Wallet.create(new, KEY, MARKS, garbled), bad, "cannot be read"),
+        (lambda: Wallet.restore(new, KEY, MARKS, network, "legal winnr"), bad, "word 2"),
         (lambda: wallet.pay(1, uri), WalletError.TooLittleMoney, "0 can be spent"),
         (lambda: wallet.pay(1, uri, 6), bad, "asks for 5"),
         (lambda: wallet.pay(1, wallet.request().uri, 2**64 - 1), bad, "amount"),
@@ -240,7 +248,7 @@ def test_a_mistake_gets_its_kind_of_error_with_the_cause(
 
 
 def test_another_decoder_scans_the_qr_code(tmp_path: Path, network: Network) -> None:
-    request = Wallet.create(str(tmp_path / "w"), KEY, network).request(2500, "Tea & चाय")
+    request = Wallet.create(str(tmp_path / "w"), KEY, MARKS, network).request(2500, "Tea & चाय")
     (tmp_path / "qr.png").write_bytes(qr_png(request.uri))
     scanned = subprocess.check_output(["zbarimg", "-q", "--raw", "--nodbus", tmp_path / "qr.png"])
     assert read_request(scanned.decode()) == request

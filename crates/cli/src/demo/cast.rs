@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::{Context, bail, ensure};
 use tallyfern_channel::Channel;
 use tallyfern_lab::cluster::Cluster;
-use tallyfern_wallet::phone::{Key, Phone};
+use tallyfern_wallet::phone::{FolderKeystore, Key, Phone};
 use tallyfern_wallet::{Event, Order, Outgoing, OutgoingStage, Wallet};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::{Amount, RelayId, StateNumber, TowerId};
@@ -49,7 +49,8 @@ impl Person {
     ) -> anyhow::Result<Self> {
         let path = cluster.folder().0.join(name).with_extension("wallet");
         let key = Key::Raw(Secret::random());
-        let phone = Phone::create(&path, &key, (**cluster.directory()).clone(), relay)?;
+        let keystore = std::sync::Arc::new(FolderKeystore::new(cluster.folder().0.join("marks")));
+        let phone = Phone::create(&path, &key, keystore, (**cluster.directory()).clone(), relay)?;
         Ok(Self { name, phone, guards: BTreeMap::new(), narrator })
     }
 

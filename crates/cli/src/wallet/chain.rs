@@ -1,7 +1,8 @@
 //! `deposit`, `withdraw`, `leave` and `close`: the commands that move money on chain.
 
 use anyhow::{anyhow, bail};
-use tallyfern_wallet::phone::{Address, Intent, Obstacle, Phone, Status, TransferStatus};
+use tallyfern_wallet::ReadOnly;
+use tallyfern_wallet::phone::{Address, Intent, Phone, Status, TransferStatus};
 use tallyfern_wire::Amount;
 use tallyfern_wire::channel::SPLICE_FEE;
 
@@ -14,7 +15,7 @@ fn unfinished(what: &str) -> impl Fn(String) -> anyhow::Error {
 }
 
 pub async fn deposit(mut online: Online<'_>, faucet: Option<Amount>) -> anyhow::Result<()> {
-    online.refuse_old_copy()?;
+    online.refuse_read_only()?;
     online.printer.line(&Line::Address { address: online.phone.wallet().address().to_string() });
     if let Some(amount) = faucet {
         let id = online.order_id(None, &Intent::faucet(amount))?;
@@ -31,7 +32,7 @@ pub async fn deposit(mut online: Online<'_>, faucet: Option<Amount>) -> anyhow::
         online.phone.open_with_coins()?;
     }
     let synced = online.until(Needs::RelayAndChain, is_synced).await?;
-    online.refuse_old_copy()?;
+    online.refuse_read_only()?;
     online.finish().await;
     synced.map_err(unfinished("the deposit"))?;
     if (1..=2 * SPLICE_FEE).contains(&online.phone.wallet().balance().on_chain) {
@@ -54,7 +55,7 @@ async fn prepare(online: &mut Online<'_>) -> anyhow::Result<Needs> {
     if !has_only_coins(&online.phone) {
         return Ok(Needs::RelayAndChain);
     }
-    online.refuse_old_copy()?;
+    online.refuse_read_only()?;
     by(online.deadline, online.phone.find_coins()).await?;
     Ok(Needs::Chain)
 }
@@ -79,7 +80,7 @@ pub async fn withdraw(
         status != TransferStatus::Withdrawing || phone.wallet().awaited_withdrawal() == 0
     };
     let over = online.until(needs, is_over).await?;
-    online.refuse_old_copy()?;
+    online.refuse_read_only()?;
     online.finish().await;
     over.map_err(unfinished("the withdrawal"))?;
     match online.phone.store().withdrawal(id)?.map(|withdrawal| withdrawal.status) {
@@ -101,7 +102,7 @@ pub async fn leave(mut online: Online<'_>, to: Option<Address>) -> anyhow::Resul
         end_channel(&mut online).await?;
     }
     let over = online.until(Needs::Chain, |it| !it.is_leaving() || it.has_sent_all()).await?;
-    online.refuse_old_copy()?;
+    online.refuse_read_only()?;
     online.finish().await;
     over.map_err(unfinished("leaving"))?;
     if online.phone.is_leaving() {
@@ -121,7 +122,7 @@ async fn end_channel(online: &mut Online<'_>) -> anyhow::Result<()> {
     let must_wait = |phone: &Phone| phone.wallet().status() == Status::Leaving && is_synced(phone);
     let has_ended = |phone: &Phone| phone.wallet().channel().is_none();
     let over = online.until(Needs::RelayAndChain, |it| has_ended(it) || must_wait(it)).await?;
-    online.refuse_old_copy()?;
+    online.refuse_read_only()?;
     if !has_ended(&online.phone) {
         online.finish().await;
         let held = "payments from this wallet are still held for their payees";
@@ -134,23 +135,19 @@ async fn end_channel(online: &mut Online<'_>) -> anyhow::Result<()> {
 }
 
 pub async fn close(mut online: Online<'_>, unchecked: bool) -> anyhow::Result<()> {
-    if online.phone.wallet().status() == Status::Open {
-        online.catch_up().await?;
+    let was_stuck = online.phone.wallet().balance().stuck > 0;
+    if !unchecked && was_stuck && online.phone.wallet().channel().is_none() {
+        bail!("only its relay can close a channel from before a restore, and each sync asks it to");
     }
-    online.refuse_old_copy()?;
     if unchecked { online.phone.close_channel_unchecked() } else { online.phone.close_channel() }?;
-    let has_ended = |phone: &Phone| phone.wallet().channel().is_none();
+    let has_ended = |phone: &Phone| !phone.wallet().is_publishing();
     if let Err(cause) = online.until(Needs::Chain, has_ended).await? {
         online.phone.go_offline().await;
-        if cause == Obstacle::Towers.to_string() {
-            bail!(
-                "the close is not finished: {cause}. A sync carries on. If the watchtowers stay \
-                 away, and you are sure that this is the wallet's newest copy, add --unchecked."
-            );
-        }
         return Err(unfinished("the close")(cause));
     }
-    online.refuse_old_copy()?;
+    if online.phone.wallet().read_only() != Some(ReadOnly::Superseded) {
+        online.refuse_read_only()?;
+    }
     let wallet = online.phone.wallet();
     if let Some(ending) =
         wallet.close_report().and_then(|it| it.ending).filter(|_| !wallet.is_closed())

@@ -1,12 +1,13 @@
-//! Where the command line gets the key of a wallet's file.
+//! Where the command line gets the key of a wallet's file, and its mark.
 
 use std::io::{self, IsTerminal, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{env, fs};
 
 use anyhow::{Context, anyhow, ensure};
 use clap::Args;
-use tallyfern_wallet::phone::{Error, Key, KeyKind, Problem, Store};
+use tallyfern_wallet::phone::{Error, FolderKeystore, Key, KeyKind, Keystore, Problem, Store};
 use tallyfern_wire::crypto::Secret;
 use tempfile::NamedTempFile;
 
@@ -14,6 +15,7 @@ use crate::terminal::{shell_word, warn};
 
 /// Never an argument, as those end up in shell histories and process lists.
 const PASSPHRASE_VARIABLE: &str = "TALLYFERN_PASSPHRASE";
+const MARKS_VARIABLE: &str = "TALLYFERN_MARKS";
 const MIN_PASSPHRASE_CHARS: usize = 8;
 const MAX_KEY_FILE_BYTES: u64 = 1024;
 const IF_LOST: &str = "If it is lost, give the wallet's words to `tallyfern wallet rekey`";
@@ -93,12 +95,26 @@ impl Keys {
 
     /// Away from the data folder, so that a copy or a backup of that is of no use to a thief.
     fn file(&self) -> anyhow::Result<PathBuf> {
-        let settings = env::var_os("XDG_CONFIG_HOME").map(PathBuf::from);
-        let settings = settings.filter(|dir| dir.is_absolute());
-        let settings = settings.or_else(|| Some(env::home_dir()?.join(".config")));
-        let usual = settings.map(|dir| dir.join("tallyfern/wallet.key"));
+        let usual = own_folder("XDG_CONFIG_HOME", ".config").map(|dir| dir.join("wallet.key"));
         self.key_file.clone().or(usual).context("there is no home folder, so give --key-file")
     }
+}
+
+/// Apart from the wallets and from their key, which people copy and back up.
+pub fn keystore() -> anyhow::Result<Arc<dyn Keystore>> {
+    let given = env::var_os(MARKS_VARIABLE).filter(|it| !it.is_empty()).map(PathBuf::from);
+    ensure!(
+        given.as_ref().is_none_or(|it| it.is_absolute()),
+        "${MARKS_VARIABLE} must be an absolute path"
+    );
+    let usual = own_folder("XDG_STATE_HOME", ".local/state").map(|dir| dir.join("marks"));
+    let homeless = || format!("there is no home folder, so set ${MARKS_VARIABLE}");
+    Ok(Arc::new(FolderKeystore::new(given.or(usual).with_context(homeless)?)))
+}
+
+fn own_folder(variable: &str, in_home: &str) -> Option<PathBuf> {
+    let given = env::var_os(variable).map(PathBuf::from).filter(|dir| dir.is_absolute());
+    Some(given.or_else(|| Some(env::home_dir()?.join(in_home)))?.join("tallyfern"))
 }
 
 fn given_passphrase() -> anyhow::Result<Option<String>> {

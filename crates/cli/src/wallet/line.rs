@@ -8,13 +8,9 @@ use tallyfern_wallet::phone::{Holdings, Status};
 use tallyfern_wallet::{Event, Wallet};
 use tallyfern_wire::{Amount, Height, PaymentHash, RelayId};
 
+use super::custody::{Custody, read_only_advice};
 use super::history::Row;
 use crate::terminal::{harmless, money};
-
-/// Continues "this wallet is".
-pub const OLD_COPY: &str = "an old copy, as the wallet has been used elsewhere since. It will not \
-    pay or close. Use the newest copy, or get the money back here with `tallyfern wallet words --wallet \
-    THIS-ONE | tallyfern wallet restore --wallet NEW-NAME`";
 
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
@@ -33,10 +29,6 @@ pub enum Line {
         /// With advice on keeping them.
         #[serde(skip)]
         are_new: bool,
-    },
-    Restoring,
-    Restored {
-        found: bool,
     },
     Address {
         address: String,
@@ -148,6 +140,8 @@ pub enum Line {
     Balance(Holdings),
     Payment(Row),
     Transfer(Row),
+    #[serde(untagged)]
+    Custody(Custody),
 }
 
 impl Line {
@@ -177,9 +171,10 @@ impl Line {
             Event::Spliced { fee, withdrawn } if fee > 0 => Self::Spliced { fee, withdrawn },
             Event::Delayed(reason) => Self::Delayed { reason },
             Event::Moved { from, to } => Self::Moved { from, to },
-            Event::Restored { found } => Self::Restored { found },
+            Event::Restored { found } => Self::Custody(Custody::Restored { found }),
             Event::OpenRefused(reason) => Self::Refused { reason },
-            Event::TowerAck { .. } | Event::Spliced { .. } | Event::HandedOver => return None,
+            Event::HandedOver => Self::Custody(Custody::HandedOver),
+            Event::TowerAck { .. } | Event::Spliced { .. } => return None,
         })
     }
 
@@ -229,11 +224,6 @@ impl fmt::Display for Line {
                 "Write these words down, and keep them secret. They alone get the money back from \
                  a lost phone:\n\n  {words}\n"
             ),
-            Self::Restoring => write!(f, "Asking the relays for this wallet..."),
-            Self::Restored { found: true } => {
-                write!(f, "Found it. Making it safe to use here takes a few blocks...")
-            }
-            Self::Restored { found: false } => write!(f, "No relay knows this wallet."),
             Self::Address { address } => write!(f, "{address}"),
             Self::Spliced { fee, withdrawn: 0 } => {
                 write!(f, "Coins were taken in from the chain, for a fee of {}.", money(*fee))
@@ -295,6 +285,7 @@ impl fmt::Display for Line {
             ),
             Self::Closed => write!(f, "The closed channel has paid out."),
             Self::Trouble { message } => write!(f, "Warning: {}", harmless(message)),
+            Self::Custody(line) => line.fmt(f),
             Self::Balance(holdings) => write_balance(holdings, f),
             Self::Payment(row) | Self::Transfer(row) => row.fmt(f),
         }
@@ -307,11 +298,15 @@ fn write_balance(holdings: &Holdings, f: &mut fmt::Formatter<'_>) -> fmt::Result
         (holdings.sending, "on its way out"),
         (holdings.pending, "pending"),
         (holdings.withdrawing, "being withdrawn"),
-        (holdings.closing, "waiting for the close"),
+        (holdings.closing.saturating_sub(holdings.stuck), "waiting for the close"),
+        (holdings.stuck, "stuck until the old channel's relay closes it"),
         (holdings.on_chain, "on chain"),
     ];
     for (amount, meaning) in others.into_iter().filter(|(amount, _)| *amount > 0) {
         write!(f, "; {} {meaning}", money(amount))?;
+    }
+    if let Some(cause) = holdings.status.read_only() {
+        return write!(f, ".\nWarning: {cause}. {}", read_only_advice(cause));
     }
     f.write_str(match holdings.status {
         Status::Open => ".",
@@ -322,7 +317,12 @@ fn write_balance(holdings: &Holdings, f: &mut fmt::Formatter<'_>) -> fmt::Result
             ". The channel is not open yet: run `tallyfern wallet new` again."
         }
         Status::Restoring => ". The restore is not finished: a sync carries on.",
-        Status::OldCopy => return write!(f, ". This wallet is {OLD_COPY}."),
+        Status::HandingOver => ". The handover is not finished: run `hand-over` again.",
+        Status::Copy
+        | Status::OldCopy
+        | Status::Superseded
+        | Status::HandedOver
+        | Status::Awaiting => ".",
         Status::Leaving => ". The wallet leaves at a sync, once its payments have ended.",
         Status::Closing => ". The channel is closing.",
         Status::Reopening => ". A sync opens the next channel.",

@@ -9,25 +9,27 @@ use tallyfern_wallet::phone::{FIRST_ROOM, Phone, Status, Store, Words};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::directory::{Directory, RelayStatus};
 
+use super::custody::Custody;
+use super::keys::keystore;
 use super::line::Line;
 use super::online::{Needs, Online, by, is_synced};
 use super::options::{Budget, Common, Network, New};
-use super::{Printer, is_absent, online, read_input};
-use crate::terminal::{shell_word, warn};
+use super::{Printer, is_absent, online, open_phone, read_input};
+use crate::terminal::{money, shell_word, warn};
 
-fn existing(common: &Common) -> anyhow::Result<Option<Phone>> {
-    match common.keys.open(&common.wallet_path(), Phone::open) {
+pub fn existing(common: &Common) -> anyhow::Result<Option<Phone>> {
+    match open_phone(common) {
         Err(error) if is_absent(&error) => Ok(None),
         opened => Ok(Some(opened?)),
     }
 }
 
-fn exists_already(path: &Path) -> String {
+pub fn exists_already(path: &Path) -> String {
     let wallet = shell_word(path);
     format!("the wallet {wallet} exists already, and is left as it is; name another with --wallet")
 }
 
-fn read_directory(common: &Common, network: &Network) -> anyhow::Result<Directory> {
+pub fn read_directory(common: &Common, network: &Network) -> anyhow::Result<Directory> {
     let usual = common.data.join("directory.toml");
     ensure!(
         network.directory.is_some() || usual.exists(),
@@ -37,7 +39,7 @@ fn read_directory(common: &Common, network: &Network) -> anyhow::Result<Director
     Ok(Directory::read(network.directory.as_ref().unwrap_or(&usual), network.authority.as_ref())?)
 }
 
-fn make_folder_of(path: &Path) -> anyhow::Result<()> {
+pub fn make_folder_of(path: &Path) -> anyhow::Result<()> {
     let folder = path.with_file_name("");
     std::fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))
 }
@@ -75,7 +77,7 @@ fn create(common: &Common, options: &New) -> anyhow::Result<Phone> {
         "{relay} is being retired, and takes no new wallets"
     );
     make_folder_of(&path)?;
-    Ok(Phone::create(&path, &common.keys.for_encrypting()?, directory, relay)?)
+    Ok(Phone::create(&path, &common.keys.for_encrypting()?, keystore()?, directory, relay)?)
 }
 
 async fn open_channel(online: &mut Online<'_>, options: &New) -> anyhow::Result<()> {
@@ -86,7 +88,7 @@ async fn open_channel(online: &mut Online<'_>, options: &New) -> anyhow::Result<
     online.until(Needs::RelayAndChain, is_open).await?.map_err(anyhow::Error::msg)
 }
 
-fn read_words() -> anyhow::Result<Words> {
+pub fn read_words() -> anyhow::Result<Words> {
     if io::stdin().is_terminal() {
         warn("Type the wallet's twelve words, then Enter and Ctrl-D.");
     }
@@ -111,23 +113,40 @@ pub async fn restore(
     let (path, words) = (&common.wallet_path(), read_words()?);
     let phone = match existing(common)? {
         Some(phone) => {
-            let is_unfinished = phone.wallet().status() == Status::Restoring;
-            ensure!(is_unfinished && phone.store().words() == &words, exists_already(path));
+            let wallet = phone.wallet();
+            let has_work = wallet.read_only().is_some() || wallet.is_restoring();
+            ensure!(has_work && phone.store().words() == &words, exists_already(path));
             phone
         }
         None => {
             let directory = read_directory(common, network)?;
             make_folder_of(path)?;
-            Phone::restore(path, &common.keys.for_encrypting()?, directory, &words)?
+            Phone::restore(path, &common.keys.for_encrypting()?, keystore()?, directory, &words)?
         }
     };
-    printer.line(&Line::Restoring);
+    printer.line(&Line::Custody(Custody::Restoring));
     let mut online = online(phone, budget, printer);
+    if online.phone.wallet().read_only().is_some() {
+        online.phone.take_over()?;
+    }
     by(online.deadline, online.phone.find_coins()).await.context("run `restore` again")?;
-    if let Err(cause) = online.until(Needs::RelayAndChain, is_synced).await? {
+    // A silent relay is no reason to stop, as the wallet goes to another.
+    let is_done = |phone: &Phone| is_synced(phone) && !phone.wallet().is_restoring();
+    if let Err(cause) = online.until(Needs::Chain, is_done).await? {
         online.finish().await;
+        let cause = match online.phone.wallet().balance().stuck {
+            0 => online
+                .phone
+                .wallet()
+                .silent_relay()
+                .map_or(cause, |it| format!("{it} has not answered")),
+            stuck => {
+                format!("the relay has yet to close the old channel, which has {}", money(stuck))
+            }
+        };
         bail!("the restore is not finished: {cause}. The wallet is kept, and a sync carries on.");
     }
+    online.refuse_read_only()?;
     online.phone.go_offline().await;
     let balance = Line::balance(online.phone.wallet());
     ensure!(

@@ -1,6 +1,8 @@
 //! `wallet`: a phone on the command line.
 
 mod chain;
+mod custody;
+mod handover;
 mod history;
 mod keys;
 mod line;
@@ -26,11 +28,12 @@ use tracing::level_filters::LevelFilter;
 
 pub use options::Options;
 
+use self::custody::read_only_advice;
 use self::line::Line;
 use self::online::{Needs, Online, is_synced};
 use self::options::{Budget, Command, Common, Pay};
 use crate::process;
-use crate::terminal::say;
+use crate::terminal::{say, warn};
 
 /// More than any invoice, so that the invoice's own check names an oversized one.
 const MAX_INPUT_BYTES: u64 = 64 * 1024;
@@ -63,7 +66,7 @@ pub fn run(Options { command, common }: &Options) -> anyhow::Result<ExitCode> {
     process::start_logging(LevelFilter::WARN);
     let printer = Printer { json: common.json, failure: OnceCell::new(), report: Cell::new(None) };
     let runtime = process::runtime(NonZeroUsize::MIN)?;
-    let outcome = runtime.block_on(carry_out(command, common, &printer));
+    let outcome = runtime.block_on(carry_out(command, common, &printer)).map_err(advise);
     runtime.shutdown_background();
     if let (Err(error), true) = (&outcome, printer.json) {
         printer.line(&Line::Error { message: format!("{error:#}") });
@@ -78,16 +81,20 @@ pub fn run(Options { command, common }: &Options) -> anyhow::Result<ExitCode> {
 
 async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> anyhow::Result<()> {
     let path = &common.wallet_path();
-    let store = || common.keys.open(path, Store::open).map_err(explain);
-    let phone = |budget| {
-        common.keys.open(path, Phone::open).map(|it| online(it, budget, printer)).map_err(explain)
-    };
+    let open_store = || common.keys.open(path, Store::open).map_err(explain);
+    let store = || open_store().inspect(warn_if_read_only);
+    let phone = |budget| open_phone(common).map(|it| online(it, budget, printer)).map_err(explain);
     match command {
         Command::New(options) => making::new(common, options, printer).await,
         Command::Words => offline::words(&store()?, printer),
         Command::Restore { network, budget } => {
             making::restore(common, network, budget, printer).await
         }
+        Command::Heir { network, picture } => handover::heir(common, network, picture, printer),
+        Command::HandOver { code, estate, budget } => {
+            handover::hand_over(phone(budget)?, *code, estate).await
+        }
+        Command::Inherit { estate } => handover::inherit(common, estate, printer),
         Command::Rekey => making::rekey(common, printer).map_err(explain),
         Command::Invoice(options) => offline::invoice(&store()?, options, printer),
         Command::Pay(options) => {
@@ -99,7 +106,9 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
             pay(phone(&options.budget)?, request, options).await
         }
         Command::Sync { budget, stay } => sync(phone(budget)?, *stay).await,
-        Command::Balance => offline::balance(&store()?, printer),
+        Command::Balance => {
+            offline::balance(&open_store()?.wallet_on(&*keys::keystore()?)?, printer)
+        }
         Command::History { limit, before } => offline::history(&store()?, *before, *limit, printer),
         Command::Events { limit, ack } => offline::events(&store()?, *ack, *limit, printer),
         Command::Deposit { offline: true, .. } => offline::address(&store()?, printer),
@@ -109,6 +118,28 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
         }
         Command::Leave { address, budget } => chain::leave(phone(budget)?, *address).await,
         Command::Close { unchecked, budget } => chain::close(phone(budget)?, *unchecked).await,
+    }
+}
+
+fn open_phone(common: &Common) -> anyhow::Result<Phone> {
+    let keystore = keys::keystore()?;
+    common.keys.open(&common.wallet_path(), |path, key| Phone::open(path, key, keystore))
+}
+
+/// The words and the history must stay readable whatever else is wrong.
+fn warn_if_read_only(store: &Store) {
+    let wallet = keys::keystore().and_then(|it| Ok(store.wallet_on(&*it)?));
+    match wallet.map(|wallet| wallet.read_only()) {
+        Ok(None) => {}
+        Ok(Some(cause)) => warn(format_args!("warning: {cause}. {}", read_only_advice(cause))),
+        Err(error) => warn(format_args!("warning: {error:#}")),
+    }
+}
+
+fn advise(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref().and_then(Error::read_only) {
+        Some(cause) => anyhow!("{error:#}. {}", read_only_advice(cause)),
+        None => error,
     }
 }
 
@@ -154,7 +185,7 @@ async fn pay(mut online: Online<'_>, request: PaymentRequest, options: &Pay) -> 
     if (is_new_relay || is_between_channels) && !options.offline {
         online.catch_up().await?;
     }
-    online.refuse_old_copy()?;
+    online.refuse_read_only()?;
     let id = online.order_id(options.id, &Intent::pay(&invoice, amount, &memo))?;
     let is_repeat = online.phone.sent(id)?.is_some();
     if !is_repeat {
@@ -171,7 +202,7 @@ async fn pay(mut online: Online<'_>, request: PaymentRequest, options: &Pay) -> 
     if sent.stage == OutgoingStage::Queued && !options.offline {
         let synced = online.until(Needs::RelayAndChain, is_synced).await?;
         online.phone.go_offline().await;
-        online.refuse_old_copy()?;
+        online.refuse_read_only()?;
         cause = synced.err().unwrap_or_else(|| "the channel is not taking payments".into());
     }
     match online.phone.sent(id)?.map(|sent| sent.stage) {
@@ -193,7 +224,7 @@ async fn sync(mut online: Online<'_>, stay: bool) -> anyhow::Result<()> {
     } else {
         online.until(Needs::RelayAndChain, is_done).await?
     };
-    online.refuse_old_copy()?;
+    online.refuse_read_only()?;
     online.finish().await;
     synced.map_err(|cause| anyhow!("the sync did not finish: {cause}. The next one carries on."))
 }

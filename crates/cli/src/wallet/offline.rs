@@ -1,6 +1,7 @@
 //! The commands that need no network, and work while another has the wallet open.
 
 use anyhow::{Context, ensure};
+use tallyfern_wallet::Wallet;
 use tallyfern_wallet::phone::{KeptEvent, Qr, Status, Store};
 use tallyfern_wire::Amount;
 use tallyfern_wire::invoice::{Invoice, InvoiceError};
@@ -9,7 +10,7 @@ use tallyfern_wire::request::PaymentRequest;
 use super::Printer;
 use super::history::HEADING;
 use super::line::Line;
-use super::options::Request;
+use super::options::{Picture, Request};
 use crate::terminal::warn;
 
 pub fn words(store: &Store, printer: &Printer) -> anyhow::Result<()> {
@@ -28,19 +29,24 @@ pub fn invoice(store: &Store, options: &Request, printer: &Printer) -> anyhow::R
         warn("warning: this wallet has no open channel, so it cannot collect what is paid to it");
     }
     let request = PaymentRequest::new(wallet.invoice(), options.amount, options.memo.clone())?;
-    if let Some(file) = &options.png {
-        let is_png = file.extension().is_some_and(|it| it.eq_ignore_ascii_case("png"));
-        ensure!(is_png, "the image's name must end in .png, so that it replaces no other file");
-        let written = std::fs::write(file, Qr::new(&request).to_png());
-        written.with_context(|| format!("cannot write {}", file.display()))?;
-    }
     printer.line(&Line::Invoice {
         invoice: request.invoice.to_string(),
         uri: request.to_string(),
-        qr: options.qr.then(|| Qr::new(&request).for_terminal()),
+        qr: draw(&Qr::new(&request), &options.picture)?,
         as_uri: options.uri || options.amount.is_some() || !options.memo.is_empty(),
     });
     Ok(())
+}
+
+/// Writes the image, and gives the terminal's picture, as far as they are asked for.
+pub fn draw(qr: &Qr, picture: &Picture) -> anyhow::Result<Option<String>> {
+    if let Some(file) = &picture.png {
+        let is_png = file.extension().is_some_and(|it| it.eq_ignore_ascii_case("png"));
+        ensure!(is_png, "the image's name must end in .png, so that it replaces no other file");
+        let written = std::fs::write(file, qr.to_png());
+        written.with_context(|| format!("cannot write {}", file.display()))?;
+    }
+    Ok(picture.qr.then(|| qr.for_terminal()))
 }
 
 pub fn quote(
@@ -58,8 +64,8 @@ pub fn quote(
     Ok(())
 }
 
-pub fn balance(store: &Store, printer: &Printer) -> anyhow::Result<()> {
-    printer.line(&Line::balance(&store.wallet()?));
+pub fn balance(wallet: &Wallet, printer: &Printer) -> anyhow::Result<()> {
+    printer.line(&Line::balance(wallet));
     Ok(())
 }
 

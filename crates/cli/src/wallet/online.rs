@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
-use tallyfern_wallet::Event;
+use anyhow::{Context, bail};
 use tallyfern_wallet::phone::text::quoted;
-use tallyfern_wallet::phone::{Error, Intent, Outage, Phone, Status};
+use tallyfern_wallet::phone::{Error, Intent, Outage, Phone};
+use tallyfern_wallet::{Event, ReadOnly};
 use tokio::time::{Instant, timeout_at};
 
 use super::Printer;
-use super::line::{Line, OLD_COPY};
+use super::line::Line;
 
 /// Longer than a relay takes to find a new leader.
 const NO_COVERAGE_AFTER: Duration = Duration::from_secs(3);
@@ -45,19 +45,18 @@ impl Online<'_> {
         Ok(id)
     }
 
-    /// Syncs for half of the time at most. Only the relay can tell at once that a wallet is an old
-    /// copy (R6), but its silence stops nothing.
+    /// Syncs for half of the time at most. The relay may know of a restore, but its silence stops
+    /// nothing.
     pub async fn catch_up(&mut self) -> anyhow::Result<()> {
         let deadline = self.deadline;
         self.deadline -= (deadline - Instant::now()) / 2;
         self.until(Needs::RelayAndChain, is_synced).await?.ok();
         self.deadline = deadline;
-        self.refuse_old_copy()
+        self.refuse_read_only()
     }
 
-    pub fn refuse_old_copy(&self) -> anyhow::Result<()> {
-        ensure!(self.phone.wallet().status() != Status::OldCopy, "this wallet is {OLD_COPY}");
-        Ok(())
+    pub fn refuse_read_only(&self) -> anyhow::Result<()> {
+        self.phone.wallet().read_only().map_or(Ok(()), |cause| Err(Error::from(cause).into()))
     }
 
     /// Prints events until `is_done`, or else gives the cause.
@@ -74,7 +73,7 @@ impl Online<'_> {
         let is_over = |phone: &Phone| {
             let is_lasting = |outage: &Outage| outage.duration() > NO_COVERAGE_AFTER;
             is_done(phone)
-                || phone.wallet().status() == Status::OldCopy
+                || is_halted(phone, needs)
                 || refusal.get().is_some()
                 || outage(phone, needs).is_some_and(is_lasting)
         };
@@ -85,11 +84,21 @@ impl Online<'_> {
         if is_done(&self.phone) {
             return Ok(Ok(()));
         }
-        self.refuse_old_copy()?;
+        if is_halted(&self.phone, needs) {
+            self.refuse_read_only()?;
+        }
         let suspects = if needs == Needs::Nobody { Needs::RelayAndChain } else { needs };
         let obstacle = self.phone.wallet().obstacle().map(|obstacle| obstacle.to_string());
         let cause = outage(&self.phone, suspects).map(|outage| outage.cause.clone()).or(obstacle);
         Ok(Err(cause.unwrap_or_else(|| "the time given by --wait ran out".into())))
+    }
+}
+
+/// A superseded wallet still guards its last channel, and follows its close on chain.
+fn is_halted(phone: &Phone, needs: Needs) -> bool {
+    match phone.wallet().read_only() {
+        Some(ReadOnly::Superseded) => needs == Needs::RelayAndChain && is_synced(phone),
+        cause => cause.is_some(),
     }
 }
 

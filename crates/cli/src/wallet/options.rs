@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, Subcommand, value_parser};
+use tallyfern_wallet::Heir;
 use tallyfern_wallet::phone::Address;
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::VerifyKey;
@@ -67,14 +68,43 @@ pub enum Command {
     #[command(after_help = "Example:
   tallyfern wallet words --wallet alice")]
     Words,
-    /// Get a lost wallet back from its words, which are read from standard input.
-    #[command(after_help = "Example:\n  tallyfern wallet restore --wallet alice < words.txt")]
+    /// Get a lost or read-only wallet back from its words, which are read from standard input.
+    ///
+    /// The relay closes the old channel, and a new one opens with the money. Every other copy of the
+    /// wallet turns read-only. If you still have the old phone, `heir` moves it with no close.
+    #[command(after_help = "Examples:
+  tallyfern wallet restore --wallet alice < words.txt
+  tallyfern wallet words | tallyfern wallet restore    # a read-only file, with its history")]
     Restore {
         #[command(flatten)]
         network: Network,
         #[command(flatten)]
         budget: Budget,
     },
+    /// On a new phone: show the code for the old phone's `hand-over`. It reads the wallet's words.
+    #[command(after_help = "Example:
+  tallyfern wallet heir --qr < words.txt                # on the new phone
+  tallyfern wallet hand-over tallyheir1... my.estate    # on the old phone
+  tallyfern wallet inherit my.estate                    # on the new phone")]
+    Heir {
+        #[command(flatten)]
+        network: Network,
+        #[command(flatten)]
+        picture: Picture,
+    },
+    /// On the old phone: move the wallet to a new one with no close, and turn read-only.
+    #[command(after_help = "Example:\n  tallyfern wallet hand-over tallyheir1... my.estate")]
+    HandOver {
+        /// What `heir` showed on the new phone.
+        code: Heir,
+        /// The file to write, and to take to the new phone. Its name ends in .estate.
+        estate: PathBuf,
+        #[command(flatten)]
+        budget: Budget,
+    },
+    /// On the new phone: take in the file that `hand-over` wrote.
+    #[command(after_help = "Example:\n  tallyfern wallet inherit my.estate")]
+    Inherit { estate: PathBuf },
     /// Encrypt the wallet under another key or passphrase. Its words are read from standard input.
     #[command(after_help = "Examples:
   tallyfern wallet words | tallyfern wallet rekey --passphrase
@@ -175,7 +205,7 @@ pub enum Command {
     #[command(after_help = "Example:
   tallyfern wallet close --wait 60")]
     Close {
-        /// Do not ask the watchtowers first. From an old copy of a wallet, this loses all its money.
+        /// The last resort for a copy whose relay is gone. If the copy is old, all its money is lost.
         #[arg(long)]
         unchecked: bool,
         #[command(flatten)]
@@ -232,6 +262,12 @@ pub struct Request {
     /// Print it as a URI.
     #[arg(long)]
     pub uri: bool,
+    #[command(flatten)]
+    pub picture: Picture,
+}
+
+#[derive(Args)]
+pub struct Picture {
     /// Draw its QR code in the terminal.
     #[arg(long, conflicts_with = "json")]
     pub qr: bool,

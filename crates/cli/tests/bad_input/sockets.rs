@@ -9,7 +9,7 @@ use tallyfern_fuzz::dice::seeded_input;
 use tallyfern_lab::cluster::{Cluster, Shape};
 use tallyfern_lab::script::{Node, Reader};
 use tallyfern_net::{CloseCause, ConnectionId, Dial, Event, Limits, Switchboard};
-use tallyfern_wallet::phone::{Key, Phone};
+use tallyfern_wallet::phone::{FolderKeystore, Key, Phone};
 use tallyfern_wallet::{Expiry, Order};
 use tallyfern_wire::channel::Open;
 use tallyfern_wire::crypto::{DhPublic, Secret, Signature};
@@ -173,7 +173,9 @@ async fn flood(relay: &Target) -> Infallible {
 async fn new_phone(cluster: &Cluster, relay: RelayId) -> Phone {
     let path = cluster.folder().0.join(format!("{relay}.wallet"));
     let key = Key::Raw(Secret::random());
-    let mut phone = Phone::create(&path, &key, (**cluster.directory()).clone(), relay).unwrap();
+    let keystore = std::sync::Arc::new(FolderKeystore::new(cluster.folder().0.join("marks")));
+    let mut phone =
+        Phone::create(&path, &key, keystore, (**cluster.directory()).clone(), relay).unwrap();
     phone.open_from_faucet(1_000_000, 1_000_000).await.unwrap();
     let is_open = |phone: &Phone| phone.wallet().channel().is_some();
     assert!(phone.run_until(PATIENCE, drop, is_open).await.unwrap());

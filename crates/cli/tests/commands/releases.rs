@@ -185,7 +185,7 @@ async fn what_a_release_left_unfinished_is_finished_and_nothing_is_lost() {
         shell.control().mine(PENALTY_WINDOW).await.unwrap();
         let closer = shell.sync_until("closer", |it| it["closing"] == 0 && it["spendable"] != 0);
         assert!(closer["spendable"].as_u64().unwrap() > 995_000, "{closer}");
-        assert_eq!(shell.force_closes().await, 1);
+        assert_eq!(shell.force_closes().await, 2, "the closer's, and the restore's");
         for name in ["payee", "splicer", "mover", "payer", "found", "closer"] {
             let transfers = shell.transfers(name);
             assert!(transfers.iter().all(|it| it.0 != "corrected"), "{name}: {transfers:?}");

@@ -1,10 +1,8 @@
 //! Lost phones, old copies, and one wallet in two places.
 
-use std::fs;
+use crate::rig::{Rehearsal, SMALL_CLUSTER, Shell};
 
-use crate::rig::{SMALL_CLUSTER, Shell, eventually};
-
-const ADVICE: &str = "Use the newest copy";
+const COPY: &str = "this is a copy";
 
 #[tokio::test]
 async fn the_words_alone_bring_back_the_balance_and_the_payments_that_are_under_way() {
@@ -25,10 +23,15 @@ async fn the_words_alone_bring_back_the_balance_and_the_payments_that_are_under_
     assert!(restore("alice", &words).unwrap_err().contains("exists already"));
     let strangers = "legal winner thank year wave sausage worth useful legal winner thank yellow";
     assert!(restore("bob2", strangers).unwrap_err().contains("no wallet was made"));
-    restore("bob2", &words).unwrap();
+    let said = restore("bob2", &words).unwrap();
+    assert!(said.starts_with("A restore closes the wallet's channel"), "{said}");
+    assert!(said.contains("Closing the old channel") && said.contains("channel is open"), "{said}");
+    assert!(shell.balance("bob2")["spendable"].as_u64() > Some(1_000_000), "{said}");
     assert_eq!(shell.invoice("bob2"), bob);
     shell.ok(&format!("wallet pay -w alice {bob} 9"));
-    shell.sync_until("bob2", |it| it["spendable"] == 1_003_509 - 71 && it["status"] == "open");
+    shell.sync_until("bob2", |it| {
+        worth(&shell, "bob2", it) == 1_003_509 - 71 && it["status"] == "open"
+    });
     assert_eq!(shell.balance("bob2")["sending"], 71);
     shell.sync_until("carol", |balance| balance["spendable"] == 70);
     shell.sync_until("bob2", |balance| balance["sending"] == 0);
@@ -36,46 +39,79 @@ async fn the_words_alone_bring_back_the_balance_and_the_payments_that_are_under_
     let rent = history.iter().find(|row| row["id"] == 4).unwrap();
     assert_eq!([&rent["memo"], &rent["status"]], ["rent", "delivered"]);
 
-    shell.fails("wallet close -w bob --wait 90", 1, ADVICE);
-    assert_eq!(shell.force_closes().await, 0);
+    shell.fails("wallet sync -w bob --wait 90", 1, "restored on another phone");
+    assert_eq!(shell.balance("bob")["status"], "superseded");
+    shell.fails(&format!("wallet pay -w bob {bob} 5"), 1, "restored on another phone");
+    assert_eq!(shell.force_closes().await, 1);
+}
+
+/// What it can spend, and has paid in fees on chain.
+fn worth(shell: &Shell, wallet: &str, balance: &serde_json::Value) -> u64 {
+    let history = shell.json(&format!("wallet history -w {wallet}"));
+    let transfers = history.iter().filter(|row| row["kind"] == "transfer");
+    let fees: u64 = transfers.map(|row| row["fee"].as_u64().unwrap()).sum();
+    balance["spendable"].as_u64().unwrap() + fees
 }
 
 #[tokio::test]
-async fn no_copy_of_a_wallet_publishes_an_old_state_and_each_says_what_to_do() {
+async fn of_two_copies_only_one_ever_pays_and_the_other_is_restored_with_its_history() {
     let shell = Shell::new();
     let _up = shell.up(SMALL_CLUSTER);
     let bob = shell.alice_and_bob();
-    let copy = |from: &str, to: &str| {
-        let [from, to] =
-            [from, to].map(|it| shell.path(&format!("tallyfern-data/wallets/{it}.wallet")));
-        fs::copy(from, to).unwrap();
+    shell.ok(&format!("wallet pay -w alice {bob} 50 --memo before"));
+    shell.sync_until("bob", |it| it["spendable"] == 1_000_050);
+    shell.sync_until("alice", |it| it["sending"] == 0);
+    shell.copy_wallet("alice", "old");
+    shell.copy_wallet("alice", "twin");
+    let paid = std::thread::scope(|scope| {
+        let payers = ["alice", "twin"].map(|name| {
+            let (shell, pay) = (&shell, format!("wallet pay -w {name} {bob} 100 --wait 90"));
+            scope.spawn(move || (0..2).filter(|_| shell.feed(&pay, "").is_ok()).count())
+        });
+        payers.map(|payer| payer.join().unwrap())
+    });
+    let (writer, loser) = if paid == [2, 0] { ("alice", "twin") } else { ("twin", "alice") };
+    assert!(paid == [2, 0] || paid == [0, 2], "{paid:?}");
+    for name in [loser, "old"] {
+        shell.fails(&format!("wallet close -w {name} --wait 90"), 1, COPY);
+    }
+    shell.sync_until("bob", |it| it["spendable"] == 1_000_250);
+    shell.sync_until(writer, |it| it["sending"] == 0);
+    assert_eq!(shell.force_closes().await, 0);
+
+    let restore = |words: &str| shell.feed("wallet restore -w old --wait 90", words);
+    assert!(restore(&shell.ok("wallet words -w bob")).unwrap_err().contains("exists already"));
+    restore(&shell.ok("wallet words -w old")).unwrap();
+    assert_eq!(worth(&shell, "old", &shell.balance("old")), 1_000_000 - 250 - 3);
+    assert_eq!(shell.payments("old")[0]["memo"], "before");
+    assert!(shell.transfers("old").iter().all(|it| it.0 != "corrected"));
+    assert_eq!(shell.balance(writer)["status"], "open", "it keeps its own mark");
+    shell.fails(&format!("wallet sync -w {writer} --wait 90"), 1, "restored on another phone");
+    shell.ok(&format!("wallet pay -w old {bob} 7 --wait 90"));
+    assert_eq!(shell.force_closes().await, 1);
+}
+
+#[tokio::test]
+async fn with_its_relay_gone_a_restore_is_kept_and_a_copy_can_close_as_a_last_resort() {
+    let shell = Rehearsal::start("--block-ms 100 --penalty-window 60");
+    shell.alice_and_bob();
+    std::fs::remove_dir_all(shell.path("state")).unwrap();
+    shell.ok("deploy stop relay-0 --force");
+    shell.ok("deploy stop relay-1 --force");
+
+    let restore = |name: &str, of: &str| {
+        let words = shell.ok(&format!("wallet words -w {of}"));
+        shell.feed(&format!("wallet restore -w {name} --wait 2"), &words).unwrap_err()
     };
-    ["old", "older"].into_iter().for_each(|name| copy("alice", name));
-    shell.ok(&format!("wallet pay -w alice {bob} 50"));
-    shell.fails("wallet close -w old --wait 90", 1, ADVICE);
-    shell.fails("wallet close -w old --unchecked", 1, ADVICE);
-    shell.fails(&format!("wallet pay -w older {bob} 5 --wait 90"), 1, ADVICE);
-    assert_eq!(shell.balance("older")["status"], "old_copy");
+    assert!(restore("bob2", "bob").contains("has not answered. The wallet is kept"));
+    assert!(restore("alice", "alice").contains("1,000,000 stuck"));
+    assert_eq!(shell.balance("alice")["stuck"], 1_000_000);
+    shell.fails("wallet close -w alice", 1, "only its relay can close");
+    assert_eq!(shell.force_closes().await, 0);
 
-    copy("alice", "twin");
-    std::thread::scope(|scope| {
-        for name in ["alice", "twin"] {
-            let (shell, pay) = (&shell, format!("wallet pay -w {name} {bob} 100 --wait 5"));
-            scope.spawn(move || (0..2).for_each(|_| drop(shell.feed(&pay, ""))));
-        }
-    });
-    let syncs =
-        ["alice", "twin"].map(|it| shell.feed(&format!("wallet sync -w {it} --wait 30"), ""));
-    let refusals: Vec<_> = syncs.into_iter().filter_map(Result::err).collect();
-    assert!(!refusals.is_empty() && refusals.iter().all(|it| it.contains(ADVICE)), "{refusals:?}");
-
-    shell.feed("wallet restore -w new --wait 90", &shell.ok("wallet words -w old")).unwrap();
-    let kept = eventually(|| {
-        let paid = shell.sync_until("bob", |_| true)["spendable"].as_u64().unwrap() - 1_000_000;
-        let left = shell.sync_until("new", |_| true);
-        let kept = left["spendable"].as_u64().unwrap() + paid;
-        if left["sending"] == 0 { Ok(kept) } else { Err(left.to_string()) }
-    });
-    let fees = shell.statuses("bob").len() as u64;
-    assert_eq!((kept + fees, shell.force_closes().await), (1_000_000, 0));
+    shell.ok("wallet close -w alice --unchecked --wait 90");
+    assert_eq!((shell.force_closes().await, &shell.balance("alice")["stuck"]), (1, &0.into()));
+    shell.ok("deploy start");
+    shell.sync_until("alice", |it| worth(&shell, "alice", it) == 1_000_000);
+    shell.sync_until("bob2", |it| worth(&shell, "bob2", it) == 1_000_000);
 }

@@ -53,6 +53,7 @@ impl Shell {
         command.env_remove("TALLYFERN_DATA").env_remove("TALLYFERN_WALLET").env_remove("RUST_LOG");
         command.env_remove("TALLYFERN_KEY_FILE").env_remove("TALLYFERN_PASSPHRASE");
         command.env("XDG_CONFIG_HOME", self.path("config"));
+        command.env("XDG_STATE_HOME", self.path("state")).env_remove("TALLYFERN_MARKS");
         command.env("TMPDIR", self.0.path()).stdin(Stdio::null());
         command
     }
@@ -153,6 +154,14 @@ impl Shell {
                 _ => {}
             }
         }
+    }
+
+    pub fn wallet_file(&self, wallet: &str) -> PathBuf {
+        self.path(&format!("tallyfern-data/wallets/{wallet}.wallet"))
+    }
+
+    pub fn copy_wallet(&self, from: &str, to: &str) {
+        std::fs::copy(self.wallet_file(from), self.wallet_file(to)).unwrap();
     }
 
     pub fn invoice(&self, wallet: &str) -> String {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::mem::{Discriminant, discriminant};
 
-use tallyfern_wallet::{Direction, Event, Payment, Setup, Turn, Wallet};
+use tallyfern_wallet::{Direction, Event, Mark, Payment, Setup, Turn, Wallet};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::phone::Release;
 use tallyfern_wire::{Amount, Height, RelayId};
@@ -26,6 +26,8 @@ pub(super) struct Handset {
     /// What it is to pay in the set-up.
     pub held: Vec<Pay>,
     account: Box<[u8]>,
+    /// Its keystore.
+    mark: Option<Mark>,
     /// The open ones, by number. The others are never read again.
     payments: BTreeMap<u64, Box<[u8]>>,
     pub undecided: BTreeMap<PaymentId, Undecided>,
@@ -80,7 +82,9 @@ impl Handset {
             let restored = payments
                 .collect::<Result<_, _>>()
                 .and_then(|payments| Wallet::restore(setup(), &self.account, payments));
-            Box::new(restored.expect("a wallet reads what it wrote"))
+            let mut wallet = restored.expect("a wallet reads what it wrote");
+            wallet.check_mark(self.mark);
+            Box::new(wallet)
         })
     }
 
@@ -117,7 +121,7 @@ impl Handset {
             }
         }
         let Some(account) = turn.account.take() else { return };
-        self.account = account.as_slice().into();
+        (self.account, self.mark) = (account.as_slice().into(), turn.mark);
         let (Some(spy), Some(wallet)) = (&mut self.spy, &self.wallet) else { return };
         let Some(channel) = wallet.channel() else { return };
         for (side, loot) in [(Side::Host, &mut spy.relays_loot), (Side::Guest, &mut spy.own_loot)] {
@@ -140,7 +144,7 @@ impl Handset {
         if let Some(shown) = self.spy.as_mut().and_then(|spy| spy.shown.as_mut()) {
             shown.by_lost_wallets.extend(shown.by_this_wallet.drain());
         }
-        (self.account, self.payments) = Default::default();
+        (self.account, self.mark, self.payments) = Default::default();
         self.wallet = Some(Box::new(Wallet::recover(setup)));
     }
 

@@ -85,7 +85,7 @@ impl Sight {
             on_chain: wallet.plain_money(|_| true),
             at_address: wallet.plain_money(|own| own.channel.is_none()),
             chain_fees: wallet.chain_fees(),
-            is_old_copy: wallet.status() == Status::OldCopy,
+            is_old_copy: wallet.read_only().is_some(),
             scans: account.scans,
             closes: account.homes().filter_map(close).collect(),
         }
@@ -141,6 +141,14 @@ impl Books {
         });
         self.seen = now;
         written
+    }
+
+    /// On the new phone the money has gone nowhere. Gives the number of the transfer that said so.
+    pub(super) fn take_back_handover(&mut self) -> Option<u64> {
+        self.seen.is_old_copy = false;
+        let given = self.open.remove(&Topic::OldCopy)?;
+        self.sum -= given.change();
+        Some(given.number)
     }
 
     pub(super) fn close(&self, line: Line) -> Option<&Transfer> {
@@ -230,7 +238,10 @@ impl Page<'_> {
                 (it.amount, it.fee) = (-amount.cast_signed(), SPLICE_FEE);
             }),
             // Another copy may have made it, or the splice that a restore has forgotten.
-            (None, true) if matches!(self.wallet.status(), Status::OldCopy | Status::Restoring) => {
+            (None, true)
+                if self.wallet.read_only().is_some()
+                    || self.wallet.status() == Status::Restoring =>
+            {
                 self.end_withdrawal(|it| it.status = TransferStatus::Elsewhere)
             }
             (None, true) => {

@@ -40,6 +40,7 @@ impl Phone {
     /// [`Self::open_channel`] with a coin from the simulated chain's faucet, which takes a block.
     /// A call that is repeated after a crash gets the same coin. A `balance` of 0 needs none.
     pub async fn open_from_faucet(&mut self, balance: Amount, room: Amount) -> Result<(), Error> {
+        self.wallet.check_writer()?;
         if self.wallet.status() != Status::NoChannel {
             return Err(OpenError::Exists.into());
         }
@@ -76,6 +77,7 @@ impl Phone {
     /// Adds the largest confirmed coins at the wallet's address to its own. Under coverage they go
     /// into the channel, if there is one and they are worth the fee.
     pub async fn find_coins(&mut self) -> Result<(), Error> {
+        self.wallet.check_writer()?;
         let coins = self.chain.coins(&self.wallet.address().0).await?;
         self.wallet.keep_found_coins(coins);
         self.finish_turn()

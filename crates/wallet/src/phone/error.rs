@@ -9,7 +9,7 @@ use tallyfern_wire::RelayId;
 use tallyfern_wire::codec::DecodeError;
 
 use super::KeyKind;
-use crate::{CloseError, FundsError, OpenError, PayError};
+use crate::{CloseError, FundsError, HandoverError, OpenError, PayError, ReadOnly};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -23,6 +23,14 @@ pub enum Error {
     WithdrawalIdTaken(u64),
     #[error("no event has had the number {0} yet")]
     UnknownEvent(u64),
+    #[error("this device's keystore cannot be used: {0}")]
+    Keystore(std::io::Error),
+    #[error("the old phone belongs to another network than this one")]
+    OtherNetwork,
+    #[error(transparent)]
+    ReadOnly(#[from] ReadOnly),
+    #[error(transparent)]
+    Handover(#[from] HandoverError),
     #[error(transparent)]
     Open(#[from] OpenError),
     #[error(transparent)]
@@ -35,6 +43,21 @@ pub enum Error {
     Chain(#[from] ChainError),
 }
 
+impl Error {
+    /// The cause, if the call failed because the wallet is read-only.
+    pub fn read_only(&self) -> Option<ReadOnly> {
+        match *self {
+            Self::ReadOnly(cause)
+            | Self::Handover(HandoverError::ReadOnly(cause))
+            | Self::Open(OpenError::ReadOnly(cause))
+            | Self::Pay(PayError::ReadOnly(cause))
+            | Self::Close(CloseError::ReadOnly(cause))
+            | Self::Funds(FundsError::ReadOnly(cause)) => Some(cause),
+            _ => None,
+        }
+    }
+}
+
 /// What is wrong with a wallet's file. Each text continues "the wallet PATH".
 #[derive(Debug, PartialEq, Eq)]
 pub enum Problem {
@@ -43,6 +66,8 @@ pub enum Problem {
     Blank,
     Exists,
     InUse,
+    /// Another file with the same mark is open.
+    CopyInUse,
     NotAWallet,
     /// With the kind that the file needs.
     WrongKey(KeyKind),
@@ -64,6 +89,7 @@ impl fmt::Display for Problem {
             Self::Blank => write!(f, "is empty"),
             Self::Exists => write!(f, "exists already"),
             Self::InUse => write!(f, "is in use by another process, or open already in this one"),
+            Self::CopyInUse => write!(f, "has a copy on this device that is in use"),
             Self::NotAWallet => write!(f, "is not a wallet file, or its first bytes are damaged"),
             Self::WrongKey(kind) => write!(f, "is encrypted under another {kind}"),
             Self::WrongWords => write!(f, "has other words"),

@@ -21,6 +21,7 @@ impl Phone {
     /// Resolves to send all that the wallet has to `to`, and to keep no channel. That takes in the
     /// coins at its address, and what closes have yet to pay out. Safe to repeat, afterwards too.
     pub fn leave(&mut self, to: Address) -> Result<(), Error> {
+        self.wallet.check_writer()?;
         if self.wallet.account.wish != Some(Wish::Leave { to: to.0 }) {
             let is_idle = matches!(
                 self.wallet.status(),
@@ -38,7 +39,7 @@ impl Phone {
 
     /// Whether [`Self::leave`] has more to send, now or once a close has paid out.
     pub fn is_leaving(&self) -> bool {
-        self.exit.is_some()
+        self.exit.is_some() && self.wallet.read_only().is_none()
     }
 
     /// Whether a wallet with no channel has sent all that [`Self::leave`] can send now.
@@ -71,8 +72,7 @@ impl Phone {
         let (wallet, errands, status) = (&self.wallet, &self.errands, self.wallet.status());
         let coins = || wallet.coins().map(|coin| coin.outpoint).collect();
         match (status, self.exit) {
-            _ if wallet.account.wish.is_some() => None,
-            (Status::OldCopy, Some(_)) => Some(Errand::Finish),
+            _ if wallet.account.wish.is_some() || wallet.read_only().is_some() => None,
             (Status::Closed, _) | (Status::NoChannel, Some(_)) if !errands.has_looked => {
                 Some(Errand::Look)
             }

@@ -3,7 +3,10 @@
 mod address;
 mod books;
 mod coins;
+mod custody;
 mod error;
+mod heir;
+mod keystore;
 mod leaving;
 mod orders;
 mod qr;
@@ -32,18 +35,21 @@ pub use address::{Address, AddressError};
 pub use books::Books;
 pub use coins::FIRST_ROOM;
 pub use error::{Error, Problem};
+pub use heir::{CodeError, MAX_ESTATE_BYTES, Will};
+pub use keystore::{FolderKeystore, Keystore};
 pub use orders::Intent;
 pub use qr::Qr;
 pub use radio::{Outage, ask_chain};
 pub use status::{Obstacle, Status};
-pub use store::{Entry, HistoryLine, KeptEvent, Key, KeyKind, Report, Store};
+pub use store::{Entry, HistoryLine, KeptEvent, Key, KeyKind, Papers, Report, Store};
 pub use summary::{Holdings, PaymentStatus, PaymentSummary};
 pub use transfer::{Transfer, TransferStatus};
 pub use words::{Words, WordsError};
 
+use self::keystore::LockedMark;
 use self::leaving::Errands;
 use self::radio::Radio;
-use self::store::Booked;
+use self::store::{Booked, Extras};
 use crate::{Direction, Event, Input, Opening, Order, Outgoing, Setup, Wallet};
 
 /// Inputs that are waiting together share one write to the disk.
@@ -56,6 +62,9 @@ const GOODBYE: Duration = Duration::from_millis(500);
 pub struct Phone {
     wallet: Wallet,
     store: Store,
+    keystore: Arc<dyn Keystore>,
+    /// `None` for a file that does not match, or that has no mark yet.
+    mark: Option<LockedMark>,
     books: Books,
     /// Where the wallet is leaving to.
     exit: Option<Address>,
@@ -73,26 +82,43 @@ impl Phone {
     pub fn create(
         path: &Path,
         key: &Key,
+        keystore: Arc<dyn Keystore>,
         directory: Directory,
         relay: RelayId,
     ) -> Result<Self, Error> {
         directory.relay(relay).ok_or(Error::UnknownRelay(relay))?;
-        Self::make(path, key, directory, &Words::random(), |setup| Wallet::new(setup, relay))
+        Self::make(path, key, keystore, directory, &Words::random(), |setup| {
+            Wallet::new(setup, relay)
+        })
     }
 
-    /// Makes a wallet that looks for its channel under coverage. [`Event::Restored`] follows.
+    /// Makes a wallet that has its relay close the old channel under coverage, and opens another
+    /// with the payout. [`Event::Restored`] follows.
     pub fn restore(
         path: &Path,
         key: &Key,
+        keystore: Arc<dyn Keystore>,
         directory: Directory,
         words: &Words,
     ) -> Result<Self, Error> {
-        Self::make(path, key, directory, words, Wallet::recover)
+        Self::make(path, key, keystore, directory, words, Wallet::recover)
+    }
+
+    /// Makes a wallet that waits for the old phone to hand over: see [`Self::heir`].
+    pub fn await_handover(
+        path: &Path,
+        key: &Key,
+        keystore: Arc<dyn Keystore>,
+        directory: Directory,
+        words: &Words,
+    ) -> Result<Self, Error> {
+        Self::make(path, key, keystore, directory, words, Wallet::await_handover)
     }
 
     fn make(
         path: &Path,
         key: &Key,
+        keystore: Arc<dyn Keystore>,
         directory: Directory,
         words: &Words,
         start: impl FnOnce(Setup) -> Wallet,
@@ -100,29 +126,33 @@ impl Phone {
         let (directory, seed, entropy) = (Arc::new(directory), words.seed(), Secret::random());
         let account = start(Setup { directory: directory.clone(), seed, entropy }).poll(0).account;
         let account = account.expect("a new account is unsaved");
-        Self::with_store(Store::create(path, key, &directory, words, &account)?)
+        Self::with_store(Store::create(path, key, &directory, words, &account)?, keystore)
     }
 
-    /// Removes the wallet's file, if it has never had a channel and has no coin. Tells whether.
+    /// Removes the wallet's file, if it has never had a channel and has no coin or history. Tells whether.
     pub fn discard_if_unused(self) -> Result<bool, Error> {
-        let is_unused =
-            self.wallet.status() == Status::NoChannel && self.wallet.coins().next().is_none();
+        let is_unused = self.wallet.status() == Status::NoChannel
+            && self.wallet.coins().next().is_none()
+            && self.store.history(None, 1)?.is_empty();
         if is_unused { self.store.remove().map(|()| true) } else { Ok(false) }
     }
 
-    /// Waits a few seconds if another process has the wallet open. The phone starts offline.
-    pub fn open(path: &Path, key: &Key) -> Result<Self, Error> {
-        Self::with_store(Store::open_locked(path, key)?)
+    /// Waits a few seconds if another process has the wallet open, or a copy of it. The phone starts
+    /// offline, and read-only if the file does not match its mark in `keystore`.
+    pub fn open(path: &Path, key: &Key, keystore: Arc<dyn Keystore>) -> Result<Self, Error> {
+        Self::with_store(Store::open_locked(path, key)?, keystore)
     }
 
-    fn with_store(store: Store) -> Result<Self, Error> {
-        let wallet = store.wallet()?;
+    fn with_store(store: Store, keystore: Arc<dyn Keystore>) -> Result<Self, Error> {
+        let (wallet, mark) = store.wallet_and_mark(&keystore)?;
         let (chain, clock) = (ChainClient::new(&wallet.setup.directory.chain), Clock::now());
         let (books, exit) = (store.books()?, store.exit()?);
         let (errands, radio, wake_at, events, write_failed) = Default::default();
-        Ok(Self {
+        let mut phone = Self {
             wallet,
             store,
+            keystore,
+            mark,
             books,
             exit,
             errands,
@@ -132,7 +162,11 @@ impl Phone {
             wake_at,
             events,
             write_failed,
-        })
+        };
+        if phone.wallet.account.is_unsaved() {
+            phone.finish_turn()?;
+        }
+        Ok(phone)
     }
 
     /// For the balance, the invoice and the fee.
@@ -181,14 +215,13 @@ impl Phone {
         }))
     }
 
-    /// Resolves to close the channel on chain, relay or no relay. It goes ahead under coverage,
-    /// once towers have confirmed that this wallet is not an old copy (R8).
+    /// Resolves to close the channel on chain, relay or no relay. It goes ahead under coverage.
     pub fn close_channel(&mut self) -> Result<(), Error> {
         self.wallet.close()?;
         self.finish_turn()
     }
 
-    /// For when no tower can be reached. From an old copy, it forfeits the channel.
+    /// The last resort for a copy whose relay is gone. If the copy is old, it forfeits the channel.
     pub fn close_channel_unchecked(&mut self) -> Result<(), Error> {
         self.wallet.close_unchecked()?;
         self.finish_turn()
@@ -276,21 +309,26 @@ impl Phone {
     }
 
     fn finish_turn(&mut self) -> Result<(), Error> {
-        self.finish_turn_of(None)
+        self.finish_turn_of(None, Extras::default())
     }
 
-    /// Save, then send (R7). `withdrawal` is the id of one that the turn begins.
-    fn finish_turn_of(&mut self, withdrawal: Option<u64>) -> Result<(), Error> {
-        if self.write_failed {
-            return Err(self.store.error(Problem::WriteFailedEarlier));
-        }
+    /// After a failed write, what is in memory must not be acted on or shown.
+    fn check_disk(&self) -> Result<(), Error> {
+        if self.write_failed { Err(self.store.error(Problem::WriteFailedEarlier)) } else { Ok(()) }
+    }
+
+    /// Save, then send (R7, R8). `withdrawal` is the id of one that the turn begins.
+    fn finish_turn_of(&mut self, withdrawal: Option<u64>, extras: Extras) -> Result<(), Error> {
+        self.check_disk()?;
         let now_ms = self.clock.unix_ms();
         let mut turn = self.wallet.poll(now_ms);
         turn.events.extend(turn.payments.iter().filter_map(summary::ended_elsewhere));
-        let before = self.books.clone();
-        let transfers = &self.books.follow(&mut self.wallet, &mut turn, withdrawal);
-        let booked = Booked { books: Some(&self.books).filter(|it| **it != before), transfers };
-        self.store.write(&turn, &booked, now_ms).inspect_err(|_| self.write_failed = true)?;
+        let mut books = self.books.clone();
+        let transfers = &books.follow(&mut self.wallet, &mut turn, withdrawal);
+        let booked = Booked { books: Some(&books).filter(|it| **it != self.books), transfers };
+        self.store_turn(&turn, &booked, extras, now_ms)
+            .inspect_err(|_| self.write_failed = true)?;
+        self.books = books;
         tracing::debug!(
             payments = turn.payments.len(),
             outputs = turn.outputs.len(),

@@ -5,6 +5,7 @@ use tallyfern_wire::crypto::{DhPublic, Secret, VerifyKey};
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::{Amount, codec};
 
+use super::store::Extras;
 use super::{Address, Error, Phone, Problem, Report, Transfer, TransferStatus};
 use crate::OutgoingStage;
 
@@ -49,6 +50,7 @@ impl Phone {
     /// The id for an order that comes with none: that of an identical order whose success was never
     /// reported, or else a new one. Tell the wallet of a report with [`super::Store::mark_reported`].
     pub fn id_for(&mut self, intent: &Intent) -> Result<u64, Error> {
+        self.wallet.check_writer()?;
         if let Some(id) = self.store.unreported(intent)?
             && !self.has_failed(id)?
         {
@@ -78,6 +80,7 @@ impl Phone {
     /// [`crate::Event::Spliced`] follows under coverage. Until that event is acknowledged, or a
     /// repeat has returned the withdrawal as done, the same call pays nothing more.
     pub fn withdraw(&mut self, amount: Amount, to: Address) -> Result<Transfer, Error> {
+        self.wallet.check_writer()?;
         self.store.mark_acknowledged()?;
         let id = self.id_for(&Intent::withdraw(amount, to))?;
         let withdrawal = self.withdraw_as(id, amount, to)?;
@@ -97,7 +100,7 @@ impl Phone {
             return Err(crate::FundsError::Busy.into());
         }
         self.wallet.withdraw(amount, to.0)?;
-        self.finish_turn_of(Some(id))?;
+        self.finish_turn_of(Some(id), Extras::default())?;
         let lost = || self.store.error(Problem::Damaged("a withdrawal cannot be found".into()));
         self.store.withdrawal(id)?.ok_or_else(lost)
     }

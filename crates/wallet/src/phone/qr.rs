@@ -1,8 +1,10 @@
-//! A payment request as a QR code.
+//! A payment request, or an heir's code, as a QR code.
 
 use qrcode::render::unicode::Dense1x2;
 use qrcode::{Color, EcLevel, QrCode};
 use tallyfern_wire::request::PaymentRequest;
+
+use crate::Heir;
 
 /// The blank border that scanners need.
 const QUIET_MODULES: usize = 4;
@@ -15,8 +17,18 @@ pub struct Qr(QrCode);
 
 impl Qr {
     pub fn new(request: &PaymentRequest) -> Self {
-        let code = QrCode::with_error_correction_level(request.to_upper_uri(), EcLevel::M);
-        Self(code.expect("the longest request fits"))
+        Self::of_text(&request.to_upper_uri())
+    }
+
+    pub fn of_heir(heir: Heir) -> Self {
+        Self::of_text(&heir.to_string().to_ascii_uppercase())
+    }
+
+    fn of_text(text: &str) -> Self {
+        Self(
+            QrCode::with_error_correction_level(text, EcLevel::M)
+                .expect("the longest request fits"),
+        )
     }
 
     /// Two rows of modules to a line.

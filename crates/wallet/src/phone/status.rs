@@ -5,8 +5,8 @@ use tallyfern_wire::Amount;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::directory::Directory;
 
-use crate::Wallet;
 use crate::account::{Home, OwnCoin, Phase, Wish};
+use crate::{ReadOnly, Wallet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -17,14 +17,34 @@ pub enum Status {
     /// Made from its words, and not yet able to pay.
     Restoring,
     Open,
-    /// It moves no money: see [`Wallet::read_only`].
+    /// This and the next four move no money: see [`Self::read_only`].
+    Copy,
     OldCopy,
+    Superseded,
+    HandedOver,
+    Awaiting,
+    /// The splice for the new phone is not final yet.
+    HandingOver,
     /// The channel ends once its payments have.
     Leaving,
     Closing,
     /// The last channel has ended, and the wallet opens the next by itself.
     Reopening,
     Closed,
+}
+
+impl Status {
+    const READ_ONLY: [(Self, ReadOnly); 5] = [
+        (Self::Copy, ReadOnly::Copy),
+        (Self::OldCopy, ReadOnly::Outdated),
+        (Self::Superseded, ReadOnly::Superseded),
+        (Self::HandedOver, ReadOnly::HandedOver),
+        (Self::Awaiting, ReadOnly::Awaiting),
+    ];
+
+    pub fn read_only(self) -> Option<ReadOnly> {
+        Self::READ_ONLY.into_iter().find(|it| it.0 == self).map(|it| it.1)
+    }
 }
 
 /// Why a wallet that has reached its relay may not be synced yet.
@@ -50,8 +70,9 @@ impl Wallet {
     }
 
     pub fn status(&self) -> Status {
-        if self.read_only().is_some() {
-            return Status::OldCopy;
+        let cause = self.read_only();
+        if let Some((status, _)) = Status::READ_ONLY.into_iter().find(|it| Some(it.1) == cause) {
+            return status;
         }
         let account = &self.account;
         let Some(home) = &account.home else {
@@ -70,6 +91,7 @@ impl Wallet {
             _ if home.phase != Phase::Open => Status::Closing,
             Some(Wish::Close) => Status::Closing,
             Some(Wish::Leave { .. }) => Status::Leaving,
+            _ if self.named_heir().is_some() => Status::HandingOver,
             _ => Status::Open,
         }
     }

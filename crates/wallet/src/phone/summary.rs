@@ -137,6 +137,8 @@ pub struct Holdings {
     pub pending: Amount,
     pub withdrawing: Amount,
     pub closing: Amount,
+    /// The part of `closing` that waits for a relay to close a channel from before a restore.
+    pub stuck: Amount,
     pub on_chain: Amount,
 }
 
@@ -158,7 +160,8 @@ impl Wallet {
     }
 
     pub fn holdings(&self) -> Holdings {
-        let (Balance { spendable, sending, pending, .. }, status) = (self.balance(), self.status());
+        let (Balance { spendable, sending, pending, stuck, .. }, status) =
+            (self.balance(), self.status());
         let (withdrawing, mut closing) = (self.awaited_withdrawal(), self.awaited_from_closes());
         let mut on_chain = self.plain_money(|_| true) + self.spliced_in();
         match &self.account.home {
@@ -166,7 +169,8 @@ impl Wallet {
             Some(home) if home.report().is_some() => closing = closing.saturating_sub(withdrawing),
             Some(_) => {}
         }
-        Holdings { status, spendable, sending, pending, withdrawing, closing, on_chain }
+        let stuck = stuck.min(closing);
+        Holdings { status, spendable, sending, pending, withdrawing, closing, stuck, on_chain }
     }
 }
 

@@ -12,6 +12,21 @@ use crate::{Incoming, IncomingStage, Turn};
 
 pub const KEY: Key = Key::Raw(Secret([7; 32]));
 
+pub fn keystore(dir: &Path) -> Arc<dyn Keystore> {
+    Arc::new(FolderKeystore::new(dir))
+}
+
+impl Store {
+    pub(in crate::phone) fn write(
+        &mut self,
+        turn: &Turn,
+        booked: &Booked,
+        now_ms: u64,
+    ) -> Result<(), Error> {
+        self.write_with(turn, booked, &Extras::default(), now_ms)
+    }
+}
+
 /// A phone whose every server is one listener that never answers.
 pub struct Rig {
     pub phone: Phone,
@@ -42,7 +57,9 @@ impl Rig {
             }],
             towers: vec![TowerEntry { id: TowerId(0), group: GroupId(0), link_key, address }],
         };
-        let phone = Phone::create(&dir.path().join("w"), &KEY, directory, RelayId(0)).unwrap();
+        let phone =
+            Phone::create(&dir.path().join("w"), &KEY, keystore(dir.path()), directory, RelayId(0))
+                .unwrap();
         Self { phone, server, dir }
     }
 
@@ -136,7 +153,7 @@ async fn after_a_failed_write_a_phone_says_nothing_even_if_the_disk_recovers() {
     assert!(rig.server.accept().is_err());
 
     drop(rig.phone);
-    let mut phone = Phone::open(&rig.dir.path().join("w"), &KEY).unwrap();
+    let mut phone = Phone::open(&rig.dir.path().join("w"), &KEY, keystore(rig.dir.path())).unwrap();
     phone.open_channel(opening()).unwrap();
     assert_eq!(phone.store().wallet().unwrap().status(), Status::Opening);
 }
@@ -152,11 +169,16 @@ async fn a_sync_with_a_silent_relay_ends_when_its_budget_does() {
 fn only_a_blank_file_is_ever_replaced() {
     let rig = Rig::new();
     let path = |name| rig.dir.path().join(name);
-    let create =
-        |name| match Phone::create(&path(name), &KEY, rig.phone.directory().clone(), RelayId(0)) {
-            Err(Error::Store { problem, .. }) => Some(problem),
-            made => made.map(|_| None).unwrap(),
-        };
+    let create = |name| match Phone::create(
+        &path(name),
+        &KEY,
+        keystore(rig.dir.path()),
+        rig.phone.directory().clone(),
+        RelayId(0),
+    ) {
+        Err(Error::Store { problem, .. }) => Some(problem),
+        made => made.map(|_| None).unwrap(),
+    };
     std::fs::write(path("blank"), "").unwrap();
     rusqlite::Connection::open(path("other")).unwrap().execute_batch("CREATE TABLE t (x)").unwrap();
     let problems = ["w", "other", "blank"].map(create);

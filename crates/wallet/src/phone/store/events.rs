@@ -69,12 +69,14 @@ impl Store {
         })
     }
 
+    pub(super) fn last_event(&self) -> Result<u64, Problem> {
+        let query = "SELECT coalesce(max(seq), 0) FROM sqlite_sequence WHERE name = 'events'";
+        Ok(self.connection.query_row(query, [], |row| row.get(0))?)
+    }
+
     /// Forgets the event with this number, and all before it. Safe to repeat.
     pub fn acknowledge(&self, number: u64) -> Result<(), Error> {
-        let query = "SELECT coalesce(max(seq), 0) FROM sqlite_sequence WHERE name = 'events'";
-        let latest =
-            at(&self.path, || Ok(self.connection.query_row(query, [], |row| row.get(0))?))?;
-        if number > latest {
+        if number > at(&self.path, || self.last_event())? {
             return Err(Error::UnknownEvent(number));
         }
         let delete = "DELETE FROM events WHERE number <= ?";

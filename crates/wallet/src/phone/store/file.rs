@@ -77,15 +77,20 @@ pub fn connect_to_wallet(path: &Path) -> Result<(Connection, Format), Problem> {
 pub fn lock(wallet: &Path) -> Result<File, Problem> {
     let mut path = fs::canonicalize(wallet)?.into_os_string();
     path.push("-lock");
+    lock_file(path.as_ref())?.ok_or(Problem::InUse)
+}
+
+/// `None` if another keeps it for too long.
+pub fn lock_file(path: &Path) -> io::Result<Option<File>> {
     let file = File::options().read(true).append(true).create(true).mode(OWNER_ONLY).open(path)?;
     let started = Instant::now();
     loop {
         // The standard library's `try_lock` is not implemented on every phone's system.
         match flock(&file, FlockOperation::NonBlockingLockExclusive) {
-            Ok(()) => return Ok(file),
-            Err(Errno::WOULDBLOCK) if started.elapsed() > LOCK_WAIT => return Err(Problem::InUse),
+            Ok(()) => return Ok(Some(file)),
+            Err(Errno::WOULDBLOCK) if started.elapsed() > LOCK_WAIT => return Ok(None),
             Err(Errno::WOULDBLOCK) => std::thread::sleep(LOCK_PAUSE),
-            Err(error) => return Err(io::Error::from(error).into()),
+            Err(error) => return Err(error.into()),
         }
     }
 }

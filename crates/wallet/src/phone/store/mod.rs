@@ -1,5 +1,6 @@
 //! A wallet's file: one SQLite database.
 
+mod estate;
 mod events;
 mod file;
 mod history;
@@ -15,20 +16,24 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rusqlite::{Connection, OptionalExtension, Params, Transaction, TransactionBehavior};
+use rusqlite::{Connection, Params, Transaction, TransactionBehavior};
+use serde::de::DeserializeOwned;
 use tallyfern_wire::codec;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::{DIRECTORY_VERSION, Directory};
 
+pub use estate::Papers;
 pub use events::KeptEvent;
+pub(super) use file::lock_file;
 pub use history::{Booked, HistoryLine};
 pub use sealing::{Key, KeyKind};
 pub use unreported::Report;
 
 use self::file::{APPLICATION_ID, Format, OWNER_ONLY, SCHEMA_VERSION, connect_to_wallet, lock};
 use self::sealing::{Cipher, Place, SealedWords};
+use super::keystore::MarkName;
 use super::{Address, Books, Error, Problem, TransferStatus, Words};
-use crate::{Payment, Setup, Turn, Wallet};
+use crate::{Heir, Payment, Setup, Turn, Wallet};
 
 const SCHEMA: &str = "
     CREATE TABLE parts (name TEXT PRIMARY KEY, body BLOB NOT NULL) STRICT;
@@ -41,6 +46,7 @@ const SCHEMA: &str = "
     ) STRICT;
     CREATE INDEX open_payments ON payments (number) WHERE is_open;";
 const EXIT_VERSION: u8 = 1;
+const MARK_NAME_VERSION: u8 = 1;
 const PUT_PART: &str = "INSERT OR REPLACE INTO parts VALUES (?, ?)";
 /// A wallet that starts its restore afresh gets its payments again, under new numbers.
 const PUT_PAYMENT: &str = "INSERT INTO payments VALUES (?, ?, ?, ?, ?)
@@ -54,6 +60,13 @@ pub struct Entry {
     /// From the Unix epoch.
     pub created_ms: u64,
     pub payment: Payment,
+}
+
+/// What a few turns store besides their own writes.
+#[derive(Default)]
+pub(super) struct Extras {
+    pub mark_name: Option<MarkName>,
+    pub inheritance: Option<(Heir, Papers)>,
 }
 
 /// Reads a wallet's file, and acknowledges its events. It works while a [`super::Phone`] has the file open.
@@ -118,7 +131,7 @@ impl Store {
         })
     }
 
-    /// The wallet as it is stored now. Nothing that is done to it is kept.
+    /// The wallet as it is stored now, whatever its mark. Nothing that is done to it is kept.
     pub fn wallet(&self) -> Result<Wallet, Error> {
         at(&self.path, || {
             let _one_moment = self.connection.unchecked_transaction()?;
@@ -150,13 +163,27 @@ impl Store {
 
     /// Where the wallet is leaving to.
     pub(super) fn exit(&self) -> Result<Option<Address>, Error> {
+        Ok(self.optional_part("exit", EXIT_VERSION)?.flatten().and_then(Address::of))
+    }
+
+    pub(super) fn mark_name(&self) -> Result<Option<MarkName>, Error> {
+        self.optional_part("mark", MARK_NAME_VERSION)
+    }
+
+    fn optional_part<T: DeserializeOwned>(
+        &self,
+        name: &str,
+        version: u8,
+    ) -> Result<Option<T>, Error> {
         at(&self.path, || {
-            let query = "SELECT 1 FROM parts WHERE name = 'exit'";
-            let Some(()) = self.connection.query_row(query, [], |_| Ok(())).optional()? else {
+            if !self
+                .connection
+                .prepare_cached("SELECT 1 FROM parts WHERE name = ?")?
+                .exists([name])?
+            {
                 return Ok(None);
-            };
-            let key: Option<_> = codec::decode_versioned(EXIT_VERSION, &self.part("exit")?)?;
-            Ok(key.and_then(Address::of))
+            }
+            Ok(Some(codec::decode_versioned(version, &self.part(name)?)?))
         })
     }
 
@@ -188,7 +215,6 @@ impl Store {
     pub(super) fn open_locked(path: &Path, key: &Key) -> Result<Self, Error> {
         let mut store = Self::open(path, key)?;
         store.lock = Some(at(path, || lock(path))?);
-        store.take_reports()?;
         // R7: a killed process can leave a commit that reads back but was never synced.
         at(path, || file::empty_log(&store.connection))?;
         Ok(store)
@@ -234,7 +260,13 @@ impl Store {
     }
 
     /// All of the turn's writes or none, and on the disk when this returns.
-    pub(super) fn write(&mut self, turn: &Turn, booked: &Booked, now_ms: u64) -> Result<(), Error> {
+    pub(super) fn write_with(
+        &mut self,
+        turn: &Turn,
+        booked: &Booked,
+        extras: &Extras,
+        now_ms: u64,
+    ) -> Result<(), Error> {
         let mut events = turn.events.iter().filter(|event| events::is_kept(event)).peekable();
         let is_unchanged =
             turn.account.is_none() && turn.directory.is_none() && turn.payments.is_empty();
@@ -244,6 +276,13 @@ impl Store {
         at(&self.path, || {
             let writing =
                 self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+            if let Some(name) = &extras.mark_name {
+                let body = codec::encode_versioned(MARK_NAME_VERSION, name);
+                put_part(&writing, &self.cipher, "mark", &body)?;
+            }
+            if let Some((heir, papers)) = &extras.inheritance {
+                papers.put(*heir, &writing, &self.cipher)?;
+            }
             if let Some(account) = &turn.account {
                 put_part(&writing, &self.cipher, "account", account)?;
             }

@@ -4,7 +4,7 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::phone::Phone;
-use crate::phone::tests::{KEY, Rig, turn};
+use crate::phone::tests::{KEY, Rig, keystore, turn};
 use crate::{Direction, Event};
 
 /// Made by the first release: a delivered, a received, a saved and a queued payment.
@@ -78,7 +78,7 @@ fn assert_whole(store: &Store) {
 fn a_version_1_file_opens_whole_and_no_plain_text_is_left() {
     let old = OldFile::new();
     assert!(old.shows_plain_text());
-    let phone = Phone::open(&old.path, &KEY).unwrap();
+    let phone = Phone::open(&old.path, &KEY, keystore(old.path.parent().unwrap())).unwrap();
     assert!(!old.shows_plain_text());
     assert_whole(phone.store());
     assert_eq!(problem(Store::open(&old.path, &OTHER_KEY)), Problem::WrongKey(KeyKind::Raw));

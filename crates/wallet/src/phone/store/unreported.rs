@@ -83,7 +83,7 @@ impl Store {
         at(&self.path, || Ok(Report { lock: self.held_lock().try_clone()?, id }))
     }
 
-    pub(super) fn take_reports(&self) -> Result<(), Error> {
+    pub(in crate::phone) fn take_reports(&self) -> Result<(), Error> {
         let (mut lock, mut id) = (self.held_lock(), [0; 8]);
         if lock.rewind().and_then(|()| lock.read_exact(&mut id)).is_ok() {
             self.mark_reported(u64::from_le_bytes(id))?;

@@ -1,0 +1,65 @@
+//! The mark, which tells a wallet's file from its copies.
+
+use std::fs;
+use std::process::Command;
+
+use crate::rig::{SMALL_CLUSTER, Shell};
+
+const COPY: &str = "this is a copy";
+const MARKS: &str = "state/tallyfern/marks";
+
+#[tokio::test]
+async fn a_file_that_does_not_match_its_mark_can_be_read_and_is_never_written() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let bob = shell.alice_and_bob();
+    let address = shell.ok("wallet deposit -w bob --offline");
+    shell.copy_wallet("alice", "old");
+    let mut online = shell.start("wallet sync -w alice --stay --wait 90");
+    shell.ok(&format!("wallet pay -w bob {} 9", shell.invoice("alice")));
+    online.read_until("Received 9");
+    shell.fails("wallet sync -w old", 1, "has a copy on this device that is in use");
+    drop(online);
+
+    let before = fs::read(shell.wallet_file("old")).unwrap();
+    let (pay, withdraw) = (format!("pay {bob} 5"), format!("withdraw 5000 {address}"));
+    let queue = format!("{pay} --offline --id 3");
+    for command in [&pay, &queue, &withdraw, "sync", "deposit --faucet 5000", "leave", "close"] {
+        shell.fails(&format!("wallet {command} -w old"), 1, COPY);
+    }
+    let quote = format!("{pay} --quote");
+    for command in ["words", "invoice", "history", "events", "deposit --offline", &quote] {
+        shell.fails(&format!("wallet {command} -w old"), 0, "`tallyfern wallet restore`");
+    }
+    assert!(shell.ok("wallet balance -w old").contains(COPY));
+    assert_eq!(shell.balance("old")["status"], "copy");
+    assert!(fs::read(shell.wallet_file("old")).unwrap() == before);
+
+    shell.sync_until("alice", |it| it["spendable"] == 1_000_009);
+    fs::rename(shell.wallet_file("alice"), shell.path("moved.wallet")).unwrap();
+    shell.ok(&format!("wallet {pay} -w moved.wallet"));
+    assert_eq!(shell.force_closes().await, 0);
+}
+
+#[test]
+fn a_keystore_that_is_away_or_damaged_costs_nothing_and_one_from_a_backup_does_not_count() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    shell.ok("wallet new --wait 90");
+    let (marks, aside) = (shell.path(MARKS), shell.path("aside"));
+    fs::rename(&marks, &aside).unwrap();
+    shell.fails("wallet sync", 1, COPY);
+    fs::remove_dir_all(&marks).unwrap();
+
+    fs::write(&marks, "").unwrap();
+    shell.fails("wallet sync", 1, "keystore cannot be used");
+    shell.fails("wallet balance", 1, "keystore cannot be used");
+    shell.ok("wallet words");
+    fs::remove_file(&marks).unwrap();
+
+    assert!(Command::new("cp").arg("-a").args([&aside, &marks]).status().unwrap().success());
+    shell.fails("wallet sync", 1, COPY);
+
+    let mut sync = shell.command("wallet sync --wait 90");
+    assert!(sync.env("TALLYFERN_MARKS", aside).output().unwrap().status.success());
+}

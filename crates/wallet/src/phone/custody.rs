@@ -1,0 +1,115 @@
+//! Keeping a phone's file and its mark in step, and taking a read-only file over (R8).
+
+use std::sync::Arc;
+
+use tallyfern_wire::RelayId;
+use tallyfern_wire::directory::RelayStatus;
+
+use super::keystore::{LockedMark, MarkName};
+use super::store::{Booked, Extras};
+use super::{Error, Keystore, Phone, Problem, Status, Store};
+use crate::account::{Home, Phase};
+use crate::mark::Marks;
+use crate::{Turn, Wallet};
+
+/// A look is void only if a writer has made two whole turns during it.
+const MAX_LOOKS: usize = 100;
+
+impl Store {
+    /// As [`Self::wallet`], and read-only if the file does not match `keystore`. It takes no lock.
+    pub fn wallet_on(&self, keystore: &dyn Keystore) -> Result<Wallet, Error> {
+        let kept = || self.mark_name()?.map(|it| it.read(keystore)).transpose();
+        for _ in 0..MAX_LOOKS {
+            let (before, mut wallet) = (kept()?.flatten(), self.wallet()?);
+            wallet.check_mark(before);
+            if !wallet.account.is_disowned() || kept()?.flatten() == before {
+                return Ok(wallet);
+            }
+        }
+        Err(self.error(Problem::InUse))
+    }
+
+    /// For the one process that may write. Only a file that matches keeps its mark's lock.
+    pub(super) fn wallet_and_mark(
+        &self,
+        keystore: &Arc<dyn Keystore>,
+    ) -> Result<(Wallet, Option<LockedMark>), Error> {
+        let (mut wallet, name) = (self.wallet()?, self.mark_name()?);
+        let lock = name.map(|name| self.lock_mark(keystore, name)).transpose()?;
+        wallet.check_mark(name.map(|name| name.read(&**keystore)).transpose()?.flatten());
+        if wallet.account.is_disowned() {
+            // If it is taken over, it gets a mark of its own, and the true file can still close.
+            wallet.account.disown(Marks::default());
+            return Ok((wallet, None));
+        }
+        self.take_reports()?;
+        Ok((wallet, lock))
+    }
+
+    fn lock_mark(&self, keystore: &Arc<dyn Keystore>, name: MarkName) -> Result<LockedMark, Error> {
+        LockedMark::new(keystore.clone(), name)?.ok_or_else(|| self.error(Problem::CopyInUse))
+    }
+}
+
+impl Wallet {
+    /// Whether a restore has yet to find the old channel, have it closed, or open the next.
+    pub fn is_restoring(&self) -> bool {
+        let (ended, status) = (&self.account.ended, self.status());
+        status == Status::Restoring
+            || self.silent_relay().is_some()
+            || ended.iter().any(Home::is_stuck)
+            || (status == Status::Reopening && ended.last().is_none_or(Home::is_restored))
+    }
+
+    /// One that may have the channel of a restored wallet that has found none.
+    pub fn silent_relay(&self) -> Option<RelayId> {
+        let is_up = |relay: &RelayId| self.directory().status(*relay) != RelayStatus::Retired;
+        let is_found = self.account.ended.iter().any(Home::is_restored);
+        self.account.unasked.keys().copied().find(is_up).filter(|_| !is_found)
+    }
+
+    /// Whether a close that this wallet has resolved on has yet to confirm.
+    pub fn is_publishing(&self) -> bool {
+        let is_unconfirmed = |home: &Home| matches!(&home.phase, Phase::Closing { publish: true, report } if report.ending.is_none());
+        let is_ending = self.channel().is_some() && self.status() != Status::Open;
+        is_ending || self.account.ended.iter().any(is_unconfirmed)
+    }
+}
+
+impl Phone {
+    /// Goes on as a restore from this wallet's words, and keeps its history. Under coverage the relay
+    /// closes the channel, its payout opens the next, and every other copy turns read-only.
+    pub fn take_over(&mut self) -> Result<(), Error> {
+        self.wallet.take_over();
+        self.finish_turn()?;
+        self.set_exit(None)
+    }
+
+    /// The file, and then the mark. A file that does not match is left as it is.
+    pub(super) fn store_turn(
+        &mut self,
+        turn: &Turn,
+        booked: &Booked,
+        mut extras: Extras,
+        now_ms: u64,
+    ) -> Result<(), Error> {
+        if self.wallet.account.is_disowned() {
+            return Ok(());
+        }
+        if self.mark.is_none() && turn.mark.is_some() {
+            let name = MarkName::random();
+            self.mark = Some(self.store.lock_mark(&self.keystore, name)?);
+            self.store.take_reports()?;
+            extras.mark_name = Some(name);
+        }
+        self.store.write_with(turn, booked, &extras, now_ms)?;
+        self.mark.iter().zip(turn.mark).try_for_each(|(locked, mark)| locked.write(mark))?;
+        if !self.wallet.account.is_unsaved() {
+            return Ok(());
+        }
+        // Until its mark has rolled, a copy of the file would match any other device.
+        let mut again = Turn::default();
+        self.wallet.store_account(&mut again);
+        self.store_turn(&again, &Booked::default(), Extras::default(), now_ms)
+    }
+}

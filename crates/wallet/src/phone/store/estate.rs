@@ -1,0 +1,106 @@
+//! All that a file holds besides its wallet's state, on its way to the heir's file.
+
+use rusqlite::{Connection, Row};
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::codec::{self, DecodeError};
+use tallyfern_wire::crypto::VerifyKey;
+
+use super::sealing::Cipher;
+use super::{EXIT_VERSION, Store, at, put_part};
+use crate::phone::{Address, Books, Error, Problem};
+use crate::{Event, Heir};
+
+const PAPERS_VERSION: u8 = 1;
+const INHERITED_VERSION: u8 = 1;
+
+type PaymentRow = (i64, Option<i64>, bool, i64, Vec<u8>);
+
+/// Rows stay sealed, as both files are sealed under the same words.
+#[derive(Serialize, Deserialize)]
+pub struct Papers {
+    payments: Vec<PaymentRow>,
+    transfers: Vec<(u64, Option<i64>, i64, Vec<u8>)>,
+    unreported: Vec<(i64, Vec<u8>, i64, Option<i64>)>,
+    events: Vec<(u64, Option<String>, i64, Vec<u8>)>,
+    last_event: u64,
+    books: Vec<u8>,
+    exit: Option<VerifyKey>,
+}
+
+impl Papers {
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode_versioned(PAPERS_VERSION, self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        codec::decode_versioned(PAPERS_VERSION, bytes)
+    }
+
+    pub(in crate::phone) fn books_and_exit(&self) -> Result<(Books, Option<Address>), DecodeError> {
+        Ok((Books::decode(&self.books)?, self.exit.and_then(Address::of)))
+    }
+
+    /// `void` is the number of a transfer that `books` no longer have.
+    pub(in crate::phone) fn with_books(mut self, books: &Books, void: Option<u64>) -> Self {
+        self.transfers.retain(|row| Some(row.0) != void);
+        Self { books: books.encode(), ..self }
+    }
+
+    pub(super) fn put(&self, heir: Heir, to: &Connection, cipher: &Cipher) -> Result<(), Problem> {
+        let insert = |table, places| {
+            to.prepare_cached(&format!("INSERT OR REPLACE INTO {table} VALUES ({places})"))
+        };
+        for (number, id, is_open, created_ms, body) in &self.payments {
+            insert("payments", "?, ?, ?, ?, ?")?
+                .execute((number, id, is_open, created_ms, body))?;
+        }
+        for (number, id, created_ms, body) in &self.transfers {
+            insert("transfers", "?, ?, ?, ?")?.execute((number, id, created_ms, body))?;
+        }
+        for (place, intent, id, event) in &self.unreported {
+            insert("unreported", "?, ?, ?, ?")?.execute((place, intent, id, event))?;
+        }
+        to.execute("DELETE FROM sqlite_sequence WHERE name = 'events'", [])?;
+        to.execute("INSERT INTO sqlite_sequence VALUES ('events', ?)", [self.last_event])?;
+        for (number, topic, created_ms, body) in &self.events {
+            insert("events", "?, ?, ?, ?")?.execute((number, topic, created_ms, body))?;
+        }
+        put_part(to, cipher, "books", &self.books)?;
+        put_part(to, cipher, "exit", &codec::encode_versioned(EXIT_VERSION, &self.exit))?;
+        put_part(to, cipher, "inherited", &codec::encode_versioned(INHERITED_VERSION, &heir))
+    }
+}
+
+impl Store {
+    pub(in crate::phone) fn papers(&self) -> Result<Papers, Error> {
+        let (books, exit) = (self.books()?.encode(), self.exit()?.map(|to| to.key()));
+        let events = self.events(u32::MAX)?;
+        let farewell = events.iter().rfind(|it| it.event == Event::HandedOver).map(|it| it.number);
+        at(&self.path, || {
+            let mut papers = Papers {
+                payments: self.rows("payments")?,
+                transfers: self.rows("transfers")?,
+                unreported: self.rows("unreported")?,
+                events: self.rows("events")?,
+                last_event: self.last_event()?,
+                books,
+                exit,
+            };
+            papers.events.retain(|row| Some(row.0) != farewell);
+            Ok(papers)
+        })
+    }
+
+    fn rows<T>(&self, table: &str) -> Result<Vec<T>, Problem>
+    where
+        T: for<'a> TryFrom<&'a Row<'a>, Error = rusqlite::Error>,
+    {
+        let mut query = self.connection.prepare(&format!("SELECT * FROM {table}"))?;
+        Ok(query.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?)
+    }
+
+    /// The code under which this file has inherited.
+    pub(in crate::phone) fn inherited(&self) -> Result<Option<Heir>, Error> {
+        self.optional_part("inherited", INHERITED_VERSION)
+    }
+}
