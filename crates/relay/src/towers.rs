@@ -33,6 +33,8 @@ struct Request {
     awaited: Vec<bool>,
     shares: Vec<Option<Share>>,
     good: usize,
+    /// A `Good` may be forged, and a phone cannot ask for places directly. So it gets every answer.
+    outlasts_quorum: bool,
 }
 
 impl Towers {
@@ -136,6 +138,7 @@ impl Relay {
         self.forward(request, group, None, |request, Ticket { tag, uploader, .. }, place| {
             ToTower::Places { request, tag, uploader, wish: wish(place) }
         });
+        self.towers.requests.entry(request).and_modify(|sent| sent.outlasts_quorum = true);
     }
 
     fn forward(
@@ -150,11 +153,18 @@ impl Relay {
             return false;
         };
         let Towers { links, requests } = &mut self.towers;
-        let unanswered = requests.range((connection, 0)..=(connection, u32::MAX)).count();
-        if unanswered >= MAX_REQUESTS || requests.contains_key(&(connection, number)) {
+        let (directory, own) = (&self.settings.directory, (connection, 0)..=(connection, u32::MAX));
+        // One silent tower must not hold a busy phone up.
+        let is_full = requests.range(own.clone()).count() >= MAX_REQUESTS
+            && requests
+                .extract_if(own, |_, it| {
+                    it.good >= directory.quorum(it.group) && it.outlasts_quorum
+                })
+                .next()
+                .is_none();
+        if is_full || requests.contains_key(&(connection, number)) {
             return false;
         }
-        let directory = &self.settings.directory;
         let awaited: Vec<_> = directory
             .group(group)
             .enumerate()
@@ -169,7 +179,15 @@ impl Relay {
         // Counted even with no quorum, or one tower's link could be flooded.
         if reached > 0 {
             let shares = vec![None; awaited.len()];
-            let request = Request { tag: ticket.tag, group, reveal, awaited, shares, good: 0 };
+            let request = Request {
+                tag: ticket.tag,
+                group,
+                reveal,
+                awaited,
+                shares,
+                good: 0,
+                outlasts_quorum: false,
+            };
             requests.insert((connection, number), request);
             self.is_due(self.now_ms + REQUEST_LIFETIME_MS, Timer::TowerRequest(connection, number));
         }
@@ -188,6 +206,7 @@ impl Relay {
         request.good += usize::from(attestation.finding == Finding::Good);
         let preimages = request.reveal.as_ref().and_then(|reveal| reveal.open(&request.shares));
         let has_quorum = request.good >= directory.quorum(request.group)
+            && !request.outlasts_quorum
             && request.reveal.is_some() == preimages.is_some();
         let (tag, is_over) = (request.tag, has_quorum || !request.awaited.contains(&true));
         if is_over {

@@ -1,11 +1,11 @@
 //! R20: a short claim needs a place, and a relay has no more than the chain could serve.
 
-use tallyfern_sim::cheats::{Job, Miner, Trick, edit};
+use tallyfern_sim::cheats::{Job, Miner, TowerLie, Trick, edit};
 use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::places::PlaceWish;
-use tallyfern_wire::tower::ToTower;
+use tallyfern_wire::tower::{FromTower, ToTower};
 use tallyfern_wire::{Amount, GroupId, Height};
 
 use crate::scene::*;
@@ -191,5 +191,39 @@ fn a_place_at_the_next_group_is_given_up_even_after_a_sleep() {
         hold_for(&mut world, [payee], NEAR);
         visit(&mut world, payee);
         assert!(shows(&world, payee, is_received));
+    }
+}
+
+#[test]
+fn one_dishonest_tower_keeps_nobody_from_a_place() {
+    for lie in TowerLie::ALL {
+        let mut world = crowd(1, 3, 2000);
+        hold_for(&mut world, [0], NEAR);
+        world.corrupt(TOWERS[0], lie);
+        world.delay(TOWERS[2], RELAY, 20);
+        world.wake(0);
+        assert!(world.run_until(10_000, |world| shows(world, 0, is_received)), "{lie:?}");
+    }
+    let mut world = crowd(1, 3, 2000);
+    hold_for(&mut world, [0], NEAR);
+    world.delay(TOWERS[2], RELAY, 20);
+    // The relay cannot tell that this `Good` is worth nothing.
+    world.rewrite((TOWERS[0], RELAY), |all: &mut Vec<FromTower>| {
+        all.iter_mut().for_each(|answer| answer.attestation.height += 1)
+    });
+    world.wake(0);
+    assert!(world.run_until(10_000, |world| shows(world, 0, is_received)));
+}
+
+#[test]
+fn a_busy_payee_is_not_held_up_by_a_silent_tower() {
+    let mut world = crowd(1, 3, 2000);
+    world.corrupt(TOWERS[0], TowerLie::Withhold);
+    world.env.shape.phone_rtt_ms = 10;
+    (0..2).for_each(|phone| world.wake(phone));
+    world.run_for(1000);
+    for paid in 1..=20 {
+        world.pay(1, 0, SMALL, Expiry::After(NEAR)).unwrap();
+        assert!(world.run_until(300, |world| count(world, 0, is_received) == paid), "{paid}");
     }
 }

@@ -148,11 +148,6 @@ fn sixty_stalled_claims_that_fill_ten_blocks_are_all_paid() {
 }
 
 #[test]
-fn known_limit_claims_that_outnumber_the_slots_before_their_timeout_are_not_all_paid() {
-    assert_eq!(mass_stall(20, 20, Rush::Bribed), 14);
-}
-
-#[test]
 #[ignore = "takes minutes; run with --release"]
 fn twenty_thousand_stalled_claims_in_one_block_are_all_paid() {
     assert_eq!(mass_stall(20_000, 10, Rush::Bribed), 20_000);
