@@ -102,6 +102,11 @@ impl World {
         };
         self.env.phone_stores[heir].directory = self.env.phone_stores[phone].directory.clone();
         self.restart_phone(heir);
+        // An app carries the history across beside the estate.
+        let mut history = self.env.phone_stores[phone].clone();
+        history.payments.retain(|_, payment| !payment.is_open());
+        let account = std::mem::take(&mut self.env.phone_stores[heir].account);
+        self.env.phone_stores[heir] = PhoneStore { account, ..history };
         if self.with_wallet(heir, |wallet| wallet.inherit(&estate)).is_err()
             || self.wallet(heir).read_only().is_some()
         {
@@ -109,10 +114,7 @@ impl World {
         }
         self.env.trace(Party::Phone(phone), format_args!("is now the handset of its heir"));
         self.env.history.handovers.remove(&phone);
-        // An app carries the finished payments across beside the estate.
-        let past = std::mem::take(&mut self.env.phone_stores[phone].payments);
-        let past = past.into_iter().filter(|(_, payment)| !payment.is_open());
-        self.env.phone_stores[heir].payments.extend(past);
+        self.env.phone_stores[phone].payments.clear();
         self.env.phone_stores.swap(phone, heir);
         let marks = [heir, phone].map(|it| self.phones[it].keystore);
         [self.phones[phone].keystore, self.phones[heir].keystore] = marks;

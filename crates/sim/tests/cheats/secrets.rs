@@ -231,7 +231,9 @@ fn labels_backups_and_a_restore_give_away_no_secret_and_no_key_of_a_phone() {
     let servers = search.world.env.shape.servers();
     search.pay();
     let (mut secrets, preimage) = (search.never_known(), [search.preimage()]);
-    let mut contents = search.channel_contents();
+    // A restore closes the old channel, which anyone can then read on chain.
+    assert_eq!(search.find(&TOWERS, &search.channel_contents()), BTreeSet::new());
+    let mut contents = Vec::new();
     let hash = payment_secret(&search.world, PAYER, 0).preimage().hash();
     let told = overhear(&mut search.world, (RELAY, Party::Phone(PAYER)));
     for phone in [PAYER, PAYEE] {
@@ -248,7 +250,8 @@ fn labels_backups_and_a_restore_give_away_no_secret_and_no_key_of_a_phone() {
             let keys = [keys.signing_secret(), keys.uploader_secret()];
             secrets.extend(keys.map(|key| bytes("a private key", &key.0)));
         }
-        contents.push(bytes("the splice", new.terms().funding.txid.as_ref()));
+        contents.push(bytes("the new funding", new.terms().funding.txid.as_ref()));
+        contents.push(bytes("the new channel key", &new.terms().keys.guest.0));
         if phone == PAYER {
             assert_eq!(search.find(&servers, &preimage), BTreeSet::new());
         }

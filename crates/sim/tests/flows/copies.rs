@@ -166,13 +166,14 @@ fn a_copy_from_just_before_a_reveal_does_not_use_up_the_verdict() {
     let has_claim =
         |world: &World| !world.wallet(1).channel().unwrap().newest_state().claims.is_empty();
     assert!(world.run_until(2000, has_claim));
-    let image = world.image(1);
+    let copy = world.env.phone_stores[1].clone();
     run_until_dropped(&mut world, |frame| {
         frame.to == Party::Phone(1)
             && frame.messages().iter().any(|it| matches!(it, ToPhone::Verdict(..)))
     });
-    world.run_image(1, image);
+    world.run_copy(1, copy);
     world.run_for(3000);
+    world.take_over(1);
     world.finish();
     assert!(has_shown(&world, 1, |it| matches!(it, Event::Received { memo, .. } if memo == "0")));
 }
