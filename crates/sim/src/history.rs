@@ -57,6 +57,8 @@ pub struct History {
     pub last_reorg: Option<Height>,
     /// All that anybody has offered to the chain.
     pub broadcasts: BTreeMap<bitcoin::Txid, Transaction>,
+    /// How often each party has called the chain.
+    pub chain_calls: BTreeMap<Party, u64>,
     /// No promise is made to these, and nothing that they do is a finding.
     pub cheats: BTreeSet<Party>,
     /// Those made while the world ran.

@@ -15,6 +15,7 @@ use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Height, PhoneId, RelayId, Tag, codec};
 
 const CHANNEL_PREFIX: u8 = b'c';
+const COIN_PREFIX: u8 = b'o';
 const CURSOR_PREFIX: u8 = b'h';
 
 #[derive(Clone)]
@@ -117,6 +118,10 @@ impl RelayStore {
     pub fn height(&self) -> Height {
         let cursor = self.scan(CURSOR_PREFIX).next().map(|(_, value)| codec::decode(&value[1..]));
         cursor.map_or(0, |cursor: Result<Cursor, _>| cursor.expect("it is a cursor").height)
+    }
+
+    pub fn coins(&self) -> impl Iterator<Item = bitcoin::OutPoint> {
+        self.scan(COIN_PREFIX).map(|(key, _)| codec::decode(&key[1..]).expect("it is an outpoint"))
     }
 
     /// The channels that the relay still has a record of.

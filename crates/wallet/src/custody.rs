@@ -73,7 +73,7 @@ impl Wallet {
         let is_known_old = account.role == Role::Outdated;
         account.ended.extend(spliced.or(account.home.take()));
         (account.home, account.role, account.wish) = (None, Role::Writer, None);
-        for home in &mut account.ended {
+        for home in account.ended.iter_mut().chain(account.unburied.spare_homes_mut()) {
             home.channel.erase_seed();
             home.is_old |= is_known_old || home.custody == Custody::Heir;
             home.custody = Custody::Restored;

@@ -63,7 +63,8 @@ impl Wallet {
     }
 
     pub(crate) fn keep_coin(&mut self, own: OwnCoin) {
-        if self.account.coins.iter().all(|kept| kept.coin.outpoint != own.coin.outpoint) {
+        let outpoint = own.coin.outpoint;
+        if !self.is_young(outpoint) && self.coins().all(|kept| kept.outpoint != outpoint) {
             self.account.edit().coins.push(own);
             self.coverage.iter_mut().for_each(|coverage| coverage.chain.seen_coins = None);
         }
@@ -163,7 +164,7 @@ impl Wallet {
         self.say(&ToRelay::LastSecret(own));
     }
 
-    fn move_to_next(&mut self) {
+    pub(crate) fn move_to_next(&mut self) {
         self.on_states_covered(StateNumber::MAX);
         let account = self.account.edit();
         let (next, old) = (
@@ -174,7 +175,8 @@ impl Wallet {
         // The relay has revoked the old channel, so it has seen the new one too.
         let is_plain = old.replaced && old.owed.is_empty() && old.is_usable();
         let tag = home.ticket.tag;
-        home.phase = old.phase;
+        home.phase = old.phase.clone();
+        account.unburied.keep_spliced(old);
         (account.home, account.past_fees) = (Some(home), account.past_fees + fee);
         account.wish.take_if(|wish| withdrawn > 0 && matches!(wish, Wish::Withdraw { .. }));
         self.emit(Event::Spliced { fee, withdrawn });

@@ -24,6 +24,7 @@ mod reading;
 mod receipts;
 mod receiving;
 mod recovery;
+mod reorgs;
 mod scanning;
 mod session;
 mod towers;

@@ -276,7 +276,9 @@ impl Wallet {
         let account = self.account.edit();
         if spend.tx.compute_txid() == txid {
             account.coins.retain(|own| !inputs.contains(&own.coin.outpoint));
-            account.next.as_mut().expect("it was just found").confirmed = Some(spend.height);
+            let next = account.next.as_mut().expect("it was just found");
+            next.confirmed = Some(spend.height);
+            account.unburied.note_funding(next, spend.height);
             if account.home.is_none() {
                 account.home = account.next.take().map(|next| next.home);
                 (account.opening, account.stays) = (None, true);
@@ -285,7 +287,8 @@ impl Wallet {
             }
             return;
         }
-        account.next = None;
+        let lost = account.next.take().expect("it was just found");
+        account.unburied.note_lost_funding(*lost, facts.tip);
         let is_spent =
             |coin: &Coin| matches!(facts.status(&coin.outpoint), Some(OutputStatus::Spent(_)));
         if account.opening.take_if(|opening| opening.coins.iter().any(is_spent)).is_some() {

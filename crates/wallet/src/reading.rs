@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bitcoin::{OutPoint, Transaction};
-use tallyfern_wire::chain::{Coin, OutputStatus, Spend};
+use tallyfern_wire::chain::{Coin, OutputStatus, Spend, USUAL_FEE_RATE};
 use tallyfern_wire::deadlines::is_final;
 use tallyfern_wire::{Amount, Height};
 
@@ -15,11 +15,22 @@ use crate::{ChainAnswer, ChainQuery, Output, Wallet};
 
 /// After this many failed dials the phone looks at its funding itself, once.
 const UNREACHABLE_AFTER: u32 = 12;
+/// How often a phone that stays awake looks again at what is not yet buried (R22).
+const RECHECK_BLOCKS: u64 = 10;
+
+struct Asked {
+    outputs: Vec<OutPoint>,
+    /// The channels whose keys are scanned, and then those whose keys await amends.
+    page: Range<u32>,
+    void: Vec<u32>,
+    only_rechecks: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct ChainWatch {
-    /// The outputs, and the channels whose keys are scanned, of the unanswered query.
-    asked: Option<(Vec<OutPoint>, Range<u32>)>,
+    asked: Option<Asked>,
+    /// `None` until a query of this coverage has been answered, or has failed.
+    recheck_at_ms: Option<u64>,
     not_before_ms: u64,
     /// What the closes watch and offer.
     pub watch: BTreeSet<OutPoint>,
@@ -55,6 +66,11 @@ impl Facts {
         self.spends.get(outpoint).filter(|spend| is_final(spend.height, self.tip))
     }
 
+    /// Whether the usual fee gets into the next block.
+    pub fn has_room(&self) -> bool {
+        self.fee_rate <= USUAL_FEE_RATE
+    }
+
     pub fn is_unspent(&self, coin: &Coin) -> bool {
         let status = self.status(&coin.outpoint);
         matches!(status, Some(OutputStatus::Unspent { amount, .. }) if *amount == coin.amount)
@@ -68,7 +84,10 @@ impl Wallet {
 
     pub(crate) fn has_read_chain(&self) -> bool {
         self.coverage.as_ref().map(|coverage| &coverage.chain).is_some_and(|chain| {
-            !chain.suspicious && !self.account.scans && (!self.is_closing() || chain.up_to_date)
+            (chain.recheck_at_ms.is_some() || self.account.unburied.is_empty())
+                && !chain.suspicious
+                && !self.account.scans
+                && (!self.is_closing() || chain.up_to_date)
         })
     }
 
@@ -91,6 +110,7 @@ impl Wallet {
             && self.deposit_coins().is_none();
         self.account.next.is_some()
             || self.account.scans
+            || self.account.unburied.has_undone()
             || self.is_closing()
             || awaits_coins
             || awaits_deposit
@@ -107,7 +127,11 @@ impl Wallet {
         let haste_ms = if is_news { self.setup.directory.block_ms * 9 / 20 } else { 0 };
         let (has_work, chain) = (self.has_chain_work(), &self.covered().chain);
         let not_before_ms = chain.not_before_ms.saturating_sub(haste_ms);
-        if chain.asked.is_some() || !(has_work || chain.suspicious) || !self.is_due(not_before_ms) {
+        if chain.asked.is_some() {
+            return;
+        } else if !(has_work || chain.suspicious) {
+            return self.ask_again();
+        } else if !self.is_due(not_before_ms) {
             return;
         }
         let account = &self.account;
@@ -119,26 +143,55 @@ impl Wallet {
         let funding =
             account.next.iter().filter(|next| next.confirmed.is_none()).map(|next| next.tx.clone());
         let farewells = unclosed().filter_map(|home| home.farewell.clone());
-        let mut broadcast: Vec<_> = funding.chain(farewells).map(|tx| vec![tx]).collect();
-        let page = self.page_to_scan();
-        let keys = self.payout_keys(page.clone());
+        let mut broadcast: Vec<_> = account
+            .unburied
+            .to_offer()
+            .chain(funding)
+            .chain(farewells)
+            .map(|tx| vec![tx])
+            .collect();
         let chain = &mut self.covered().chain;
         outputs.extend(&chain.watch);
         broadcast.extend(chain.packages.iter().cloned());
         chain.offered = std::mem::take(&mut chain.packages);
+        self.ask_chain(outputs, broadcast, false);
+    }
+
+    /// R22. The session neither waits for this, nor is disturbed unless something is undone.
+    fn ask_again(&mut self) {
+        let at_ms = self.covered().chain.recheck_at_ms.unwrap_or(0);
+        if !self.account.unburied.is_empty() && self.is_due(at_ms) {
+            self.ask_chain(BTreeSet::new(), Vec::new(), true);
+        }
+    }
+
+    fn ask_chain(
+        &mut self,
+        mut outputs: BTreeSet<OutPoint>,
+        broadcast: Vec<Vec<Transaction>>,
+        only_rechecks: bool,
+    ) {
+        outputs.extend(self.account.unburied.to_ask());
+        let (page, void) = (self.page_to_scan(), self.awaited_amends());
+        let keys = self.payout_keys(page.clone().chain(void.iter().copied()));
         let outputs: Vec<_> = outputs.into_iter().collect();
-        chain.asked = Some((outputs.clone(), page));
+        self.covered().chain.asked =
+            Some(Asked { outputs: outputs.clone(), page, void, only_rechecks });
         self.output(Output::AskChain(ChainQuery { broadcast, outputs, keys }));
     }
 
     pub(crate) fn on_chain_answer(&mut self, answer: Option<ChainAnswer>) {
-        let next_ms = self.now_ms + self.setup.directory.block_ms / 2;
+        let (now_ms, block_ms) = (self.now_ms, self.setup.directory.block_ms);
         let chain = &mut self.covered().chain;
-        let Some((asked, page)) = chain.asked.take() else { return };
-        chain.not_before_ms = next_ms;
-        let answer =
-            answer.filter(|it| (it.outputs.len(), it.coins.len()) == (asked.len(), page.len()));
-        let Some(ChainAnswer { tip, fee_rate, outputs, coins }) = answer else { return };
+        let Some(Asked { outputs: asked, page, void, only_rechecks }) = chain.asked.take() else {
+            return;
+        };
+        chain.not_before_ms = if only_rechecks { 0 } else { now_ms + block_ms / 2 };
+        chain.recheck_at_ms = Some(now_ms + RECHECK_BLOCKS * block_ms);
+        let answer = answer.filter(|it| {
+            (it.outputs.len(), it.coins.len()) == (asked.len(), page.len() + void.len())
+        });
+        let Some(ChainAnswer { tip, fee_rate, outputs, mut coins }) = answer else { return };
         let statuses: BTreeMap<_, _> = asked.into_iter().zip(outputs).collect();
         let spent = statuses.iter().filter_map(|(outpoint, status)| match status {
             OutputStatus::Spent(spend) => Some((*outpoint, spend.clone())),
@@ -146,9 +199,15 @@ impl Wallet {
         });
         let spends: BTreeMap<_, _> = spent.collect();
         let tip = spends.values().map(|spend| spend.height).fold(tip, Height::max);
-        (chain.tip, chain.suspicious) = (Some(tip), false);
+        chain.tip = Some(tip);
+        chain.suspicious &= only_rechecks;
         let facts = Facts { tip, fee_rate, spends, statuses };
 
+        self.recheck(&facts);
+        self.keep_payouts(void, coins.split_off(page.len()));
+        if only_rechecks {
+            return self.forget_buried(&facts);
+        }
         self.follow_own_spends(&facts);
         self.follow_next(&facts);
         self.see_coins(&facts);
@@ -156,6 +215,7 @@ impl Wallet {
         self.cancel_stuck_funding(&facts);
         self.on_scan(page, coins);
         let is_whole = self.follow_closes(&facts) && !self.account.scans;
+        self.forget_buried(&facts);
         let chain = &mut self.covered().chain;
         chain.up_to_date =
             is_whole && (chain.packages.is_empty() || chain.packages == chain.offered);

@@ -27,17 +27,26 @@ impl Wallet {
         first..first + if self.account.scans { PAGE_KEYS } else { 0 }
     }
 
-    pub(crate) fn payout_keys(&self, page: Range<u32>) -> Vec<VerifyKey> {
-        page.map(|index| SignKey::new(payout_secret(&self.setup.seed, index)).public()).collect()
+    pub(crate) fn payout_keys(&self, indexes: impl Iterator<Item = u32>) -> Vec<VerifyKey> {
+        indexes.map(|index| SignKey::new(payout_secret(&self.setup.seed, index)).public()).collect()
     }
 
-    pub(crate) fn on_scan(&mut self, page: Range<u32>, found: Vec<Vec<Coin>>) {
-        for (index, coins) in page.clone().zip(found).filter(|(_, coins)| !coins.is_empty()) {
+    pub(crate) fn keep_payouts(
+        &mut self,
+        indexes: impl IntoIterator<Item = u32>,
+        found: Vec<Vec<Coin>>,
+    ) {
+        for (index, coins) in indexes.into_iter().zip(found).filter(|(_, coins)| !coins.is_empty())
+        {
             coins
                 .into_iter()
                 .for_each(|coin| self.keep_coin(OwnCoin { coin, channel: Some(index) }));
             self.account.edit().next_channel = self.account.next_channel.max(index + 1);
         }
+    }
+
+    pub(crate) fn on_scan(&mut self, page: Range<u32>, found: Vec<Vec<Coin>>) {
+        self.keep_payouts(page.clone(), found);
         if !page.is_empty() && page == self.page_to_scan() {
             let account = self.account.edit();
             let last_ones = account.next_channel.saturating_sub(END_KEYS);

@@ -91,7 +91,7 @@ impl Wallet {
     /// The session, if payments can move in it.
     pub(crate) fn trading_session(&self) -> Option<&Session> {
         let home = self.account.usable_home().filter(|_| self.account.next.is_none());
-        home.and(self.session()).filter(|session| session.trading)
+        home.and(self.session()).filter(|session| session.trading && !self.is_unfunded())
     }
 
     /// Whether the relay that the phone is talking to has the say on `line`'s payments.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tallyfern_wire::RelayId;
 
 use crate::account::{Home, Phase, spend_try};
-use crate::{IncomingStage, Outgoing, Wallet};
+use crate::{IncomingStage, Outgoing, OutgoingStage, Wallet};
 
 /// The pause between visits in one coverage doubles within these bounds.
 const PAUSE_MS: (u64, u64) = (2000, 64_000);
@@ -70,14 +70,29 @@ impl Wallet {
         let (now_ms, revisit) = (self.now_ms, &mut self.covered().revisit);
         let pause_ms = (2 * revisit.pause_ms).clamp(PAUSE_MS.0, PAUSE_MS.1);
         let at_ms = *revisit.at_ms.get_or_insert(now_ms + pause_ms);
+        // A phone may never stay awake for as long as a pause.
+        let at_ms = if self.owes_first_visit() { now_ms } else { at_ms };
         let is_idle = self.session().is_some_and(|it| it.is_idle() && it.offered.is_empty())
             && self.account.next.is_none()
-            && !self.has_channel_work();
+            && !self.has_channel_work()
+            && !self.is_offering();
         if self.is_due(at_ms) && is_idle {
             let coverage = self.covered();
             (coverage.visits, coverage.revisit) = (relays, Revisit { at_ms: None, pause_ms });
             self.redial();
         }
+    }
+
+    /// A payment that the relay could take now goes before any visit.
+    fn is_offering(&self) -> bool {
+        let mut queued = self.outgoing.iter().filter(|sent| sent.stage == OutgoingStage::Queued);
+        self.trading_session().is_some() && queued.next().is_some()
+    }
+
+    /// Whether an earlier relay waits for the phone's word, and has not been tried since.
+    pub(crate) fn owes_first_visit(&self) -> bool {
+        self.account.owed_visits.keys().any(|&relay| relay != self.account.relay)
+            && self.coverage.as_ref().is_none_or(|coverage| coverage.revisit.pause_ms == 0)
     }
 
     pub(crate) fn is_visiting(&self) -> bool {

@@ -209,6 +209,7 @@ impl Wallet {
             && self.account.wish.is_none()
             && !self.is_closing()
             && !self.awaits_backups()
+            && !self.owes_first_visit()
             && !self.has_funding_work()
             && !self.has_channel_work()
     }
@@ -222,6 +223,7 @@ impl Wallet {
             && self.account.home.as_ref().is_some_and(|home| !self.has_payments(home.line));
         self.session().is_some_and(Session::is_idle)
             && !self.is_visiting()
+            && !self.owes_first_visit()
             && !self.is_canvassing()
             && !can_leave
             && self.account.wish.is_none_or(|wish| matches!(wish, Wish::Leave { .. }))
@@ -240,6 +242,7 @@ impl Wallet {
             || account.next.is_some()
             || account.recovery.is_some()
             || is_ending
+            || account.unburied.has_undone()
             || self.lacks_channel()
             || self.named_heir().is_some()
             || account.usable_home().is_some_and(|home| {

@@ -6,6 +6,7 @@ use tallyfern_wallet::ReadOnly;
 use tallyfern_wire::Height;
 use tallyfern_wire::chain::{OutputStatus, Spend, is_commitment};
 use tallyfern_wire::channel::Side;
+use tallyfern_wire::crypto::VerifyKey;
 
 use crate::World;
 
@@ -34,6 +35,12 @@ impl World {
     pub(crate) fn channels_of(&self, phone: usize) -> impl Iterator<Item = &Channel> {
         let own = self.env.history.channels.values().filter(move |(owner, _)| *owner == phone);
         own.map(|(_, channel)| channel).filter(|channel| self.funded_at(channel).is_some())
+    }
+
+    /// A channel whose funding a reorg has undone is paid for at its key too.
+    pub(super) fn payout_keys(&self, phone: usize) -> impl Iterator<Item = VerifyKey> {
+        let own = self.env.history.channels.values().filter(move |(owner, _)| *owner == phone);
+        own.map(|(_, channel)| channel.terms().keys.guest)
     }
 
     /// The phone whose channel `tx` ends, with its side of that channel.

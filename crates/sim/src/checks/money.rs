@@ -12,7 +12,7 @@ use tallyfern_channel::tx::ChainView;
 use tallyfern_channel::{Channel, State, records};
 use tallyfern_wallet::{IncomingStage, OutgoingStage};
 use tallyfern_wire::Amount;
-use tallyfern_wire::chain::{Spend, USUAL_FEE_RATE, coin_script, is_commitment};
+use tallyfern_wire::chain::{OutputStatus, Spend, USUAL_FEE_RATE, coin_script, is_commitment};
 use tallyfern_wire::channel::{SPLICE_FEE, Side};
 use tallyfern_wire::deadlines::cutoff;
 
@@ -121,6 +121,7 @@ impl World {
         for phone in self.honest_phones() {
             self.check_phone(phone, trails, findings);
         }
+        self.check_phantoms(findings);
         if self.env.history.cheats.is_empty() && !self.env.history.chain_is_harsh {
             let pairs =
                 (0..self.env.shape.relays).flat_map(|it| (0..it).map(move |host| [host, it]));
@@ -128,10 +129,28 @@ impl World {
         }
     }
 
+    /// R22: nobody counts what the chain lacks.
+    fn check_phantoms(&self, findings: &mut Findings) {
+        let exists = |outpoint| self.ledger().output(outpoint) != OutputStatus::Unknown;
+        for phone in self.honest_phones() {
+            let wallet = self.wallet(phone);
+            let funding = wallet.channel().map(|channel| channel.terms().funding);
+            let mut counted = wallet.coins().map(|coin| coin.outpoint).chain(funding);
+            let holds = wallet.read_only().is_some() || counted.all(exists);
+            findings.unless(holds, "R22", || format!("phone-{phone} counts what the chain lacks"));
+        }
+        for relay in self.honest_relays() {
+            let holds = self.env.relay_stores[usize::from(relay)].coins().all(exists);
+            findings.unless(holds, "R22", || {
+                format!("relay-{relay} counts a coin that the chain lacks")
+            });
+        }
+    }
+
     /// What the phone has in its channel, in coins and at its bank, and what the chain has cost it.
     fn holdings(&self, phone: usize) -> Holdings {
         let seed = self.env.shape.seed_of(Party::Phone(phone));
-        let payout_keys = self.channels_of(phone).map(|it| it.terms().keys.guest);
+        let payout_keys = self.payout_keys(phone);
         let keys: BTreeSet<_> =
             payout_keys.chain([seed.coin_key().public(), self.bank_key(phone)]).collect();
         let scripts: Vec<_> = keys.iter().filter_map(coin_script).collect();
@@ -229,7 +248,27 @@ impl World {
         };
         findings.unless(gain >= 0, "phone loses", describe);
         let is_robbed = history.thefts.values().any(|&(victim, _)| victim == phone);
-        if is_robbed || history.chain_is_harsh || !history.cheats.is_empty() {
+        if is_robbed || !history.cheats.is_empty() {
+            return;
+        }
+        let channel = self.wallet(phone).channel();
+        let agree = |it: &Channel| {
+            self.env
+                .hosted(it.terms().tag())
+                .is_some_and(|(_, host)| host.channel.state() == it.state())
+        };
+        findings.unless(channel.is_none_or(agree), "money", describe);
+        findings.unless(
+            open.len() <= usize::from(channel.is_some()),
+            "forgotten channel",
+            describe,
+        );
+        let keys = self.payout_keys(phone);
+        let mut payouts =
+            keys.flat_map(|key| self.ledger().coins(&key)).filter(|coin| coin.amount > 0);
+        let is_known = |coin| self.wallet(phone).coins().any(|known| known == coin);
+        findings.unless(payouts.all(is_known), "forgotten coins", describe);
+        if history.chain_is_harsh {
             return;
         }
         // What a relay loses: refunded payments that were claimed on chain or by a lost phone, and
@@ -248,23 +287,6 @@ impl World {
         let kept = if may_keep { got(IncomingStage::Lapsed) } else { 0 };
         let windfall = kept + sent().filter(is_recovered).map(cost).sum::<Amount>();
         findings.unless(gain <= signed(windfall), "relay loses", describe);
-        let channel = self.wallet(phone).channel();
-        let agree = |it: &Channel| {
-            self.env
-                .hosted(it.terms().tag())
-                .is_some_and(|(_, host)| host.channel.state() == it.state())
-        };
-        findings.unless(channel.is_none_or(agree), "money", describe);
-        findings.unless(
-            open.len() <= usize::from(channel.is_some()),
-            "forgotten channel",
-            describe,
-        );
-        let keys = self.channels_of(phone).map(|it| it.terms().keys.guest);
-        let mut payouts =
-            keys.flat_map(|key| self.ledger().coins(&key)).filter(|coin| coin.amount > 0);
-        let is_known = |coin| self.wallet(phone).coins().any(|known| known == coin);
-        findings.unless(payouts.all(is_known), "forgotten coins", describe);
     }
 
     /// The trunks of two relays have moved what was delivered across them.

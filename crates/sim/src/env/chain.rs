@@ -143,6 +143,7 @@ impl Env {
         token: K,
         call: impl FnOnce(&mut Env) -> T + 'static,
     ) {
+        *self.history.chain_calls.entry(me).or_default() += 1;
         let (at_ms, life) = (self.now_ms + self.latency_ms(me, Party::Chain), self.life(me));
         self.errand(Party::Chain, Party::Chain, at_ms, move |env| {
             let answer = env.reaches_chain(me).then(|| call(env));

@@ -259,8 +259,7 @@ fn a_phone_without_a_true_last_secret_keeps_its_own_and_moves_once_the_splice_is
 }
 
 #[test]
-fn known_limit_after_a_deep_reorg_towers_punish_the_old_channel_but_only_a_restore_finds_the_coins()
-{
+fn after_a_deep_reorg_towers_punish_the_old_channel_and_its_phone_finds_the_coins() {
     let mut world = world();
     let old = splice_with_last_secret(&mut world, |_| {});
     assert!(shows(&world, PAYER, is_spliced));
@@ -271,10 +270,7 @@ fn known_limit_after_a_deep_reorg_towers_punish_the_old_channel_but_only_a_resto
     world.turn_thief(ACCOMPLICE, vec![Job::new(&old)], Miner::Bribed);
     outwait(&mut world, 0);
     assert_avenged(&world, &old, Side::Guest, "undone");
-    visit(&mut world, PAYER);
-    assert_eq!((world.wallet(PAYER).balance().on_chain, withdrawn(&world)), (0, 0));
-
-    lose_phone(&mut world, PAYER);
+    assert_eq!(withdrawn(&world), 0);
     world.wake(PAYER);
     let penalty = on_chain(&world, &old, Side::Guest);
     wait(&mut world, |world| world.wallet(PAYER).balance().on_chain == penalty);

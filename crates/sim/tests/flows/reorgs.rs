@@ -2,10 +2,12 @@
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wallet::Expiry;
 use tallyfern_wire::Height;
 use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::channel::SPLICE_FEE;
 
-use super::{AMOUNT, LONG, hold, shown, visit};
+use super::{AMOUNT, BALANCE, LONG, closers, hold, shown, visit};
 
 fn harsh_world(shape: Shape) -> World {
     let mut world = World::new(shape);
@@ -107,5 +109,117 @@ fn a_relay_signs_no_splice_with_a_coin_whose_transaction_was_replaced() {
     pass_blocks(&mut world, 1);
     world.wake(1);
     assert!(world.run_until(10_000, |world| shown!(world, 1, Received) == 1));
+    world.finish();
+}
+
+/// The funding loses to another spend of its relay's coin.
+fn replace(world: &mut World, txid: Txid) {
+    let funding = undo(world, txid);
+    let rival = world.respend(&funding).expect("the relay has a coin in it");
+    assert!(world.confirm_instead(rival));
+}
+
+fn wait_for_balance(world: &mut World, phone: usize, least: u64) {
+    world.wake(phone);
+    let has_it = |world: &World| {
+        world.wallet(phone).balance().spendable >= least
+            && is_on_chain(world, funding(world, phone))
+    };
+    assert!(world.run_until(200_000, has_it), "{:?}", world.wallet(phone).balance());
+}
+
+#[test]
+fn a_wake_asks_the_chain_once_while_a_funding_is_young_and_never_after() {
+    let mut world = World::new(Shape::default());
+    let queries_of_a_wake = |world: &mut World| {
+        let calls = |world: &World| world.env.history.chain_calls[&Party::Phone(0)];
+        let before = calls(world);
+        hold(world, 0, 1, Expiry::After(1000));
+        calls(world) - before
+    };
+    assert_eq!(queries_of_a_wake(&mut world), 1);
+    world.mine(100);
+    assert_eq!([(); 2].map(|()| queries_of_a_wake(&mut world)), [1, 0]);
+    world.finish();
+}
+
+#[test]
+fn a_phone_offers_its_undone_funding_again_when_its_relay_is_dead() {
+    let mut world = harsh_world(Shape::default());
+    let first = funding(&world, 0);
+    withdraw(&mut world, 0, AMOUNT);
+    let splice = funding(&world, 0);
+    world.kill_relay(0);
+    undo(&mut world, splice.txid);
+    pass_blocks(&mut world, 3);
+    assert!(is_on_chain(&world, first) && !is_on_chain(&world, splice));
+    world.wake(0);
+    pass_blocks(&mut world, 3);
+    assert!(is_on_chain(&world, splice));
+    world.finish();
+}
+
+#[test]
+fn a_phone_pays_and_claims_nothing_on_an_absent_funding_whatever_its_relay_says() {
+    let mut world = harsh_world(Shape::default());
+    withdraw(&mut world, 0, AMOUNT);
+    world.env.chain.is_mining = false;
+    world.partition(&[&[Party::Replica(0, 0)], &[Party::Chain]]);
+    let splice = funding(&world, 0).txid;
+    undo(&mut world, splice);
+    world.wake(0);
+    assert!(world.run_until(1000, |world| shown!(world, 0, Delayed) == 1));
+    hold(&mut world, 1, 0, LONG);
+    world.pay(0, 1, AMOUNT, LONG).unwrap();
+    world.run_for(3000);
+    assert!(world.env.history.releases.is_empty() && shown!(world, 0, Saved) == 0);
+    assert!(!world.wallet(0).is_synced());
+    world.finish();
+    assert_eq!(shown!(world, 0, Received), 2);
+}
+
+#[test]
+fn a_withdrawal_from_plain_coins_that_is_dropped_is_made_again_and_once() {
+    let mut world = harsh_world(Shape::default());
+    let (bank, own) = (world.bank_key(0), world.wallet(0).channel().unwrap().terms().keys.guest);
+    world.with_wallet(0, |wallet| wallet.leave(own)).unwrap();
+    world.wake(0);
+    assert!(world.run_until(30_000, |world| world.wallet(0).is_closed()));
+    withdraw(&mut world, 0, AMOUNT);
+    let paid = world.ledger().coins(&bank);
+    undo(&mut world, paid[0].outpoint.txid);
+    world.wake(0);
+    pass_blocks(&mut world, 4);
+    assert_eq!(world.ledger().coins(&bank), paid);
+    assert_eq!(world.wallet(0).balance().on_chain, BALANCE - AMOUNT - SPLICE_FEE);
+    world.finish();
+}
+
+#[test]
+fn a_phone_whose_splice_is_replaced_gets_the_old_channel_and_all_that_it_received_since() {
+    let mut world = harsh_world(Shape { relays: 1, phone_room: 0, ..Shape::default() });
+    let old = funding(&world, 1);
+    hold(&mut world, 0, 1, LONG);
+    world.wake(1);
+    assert!(world.run_until(20_000, |world| shown!(world, 1, Received) == 1));
+    visit(&mut world, 1);
+    let splice = funding(&world, 1);
+    assert_ne!(splice, old);
+    replace(&mut world, splice.txid);
+    wait_for_balance(&mut world, 1, BALANCE + AMOUNT);
+    assert_eq!(closers(&world), [Party::Replica(0, 0)]);
+    world.finish();
+}
+
+#[test]
+fn payments_go_on_over_a_new_trunk_when_the_old_one_is_replaced() {
+    let mut world = harsh_world(Shape::default());
+    let trunk = world.env.hosted(world.trunks(0, 1)[0]).unwrap().1.channel.terms().funding;
+    hold(&mut world, 0, 1, LONG);
+    replace(&mut world, trunk.txid);
+    pass_blocks(&mut world, 2);
+    world.wake(1);
+    assert!(world.run_until(30_000, |world| shown!(world, 1, Received) == 1));
+    assert!(!is_on_chain(&world, trunk));
     world.finish();
 }

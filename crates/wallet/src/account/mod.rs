@@ -21,6 +21,7 @@ use crate::custody::Role;
 use crate::mark::Marks;
 use crate::opening::Next;
 use crate::recovery::Recovery;
+use crate::reorgs::Unburied;
 use crate::{CloseReport, Opening};
 
 const ACCOUNT_VERSION: u8 = 3;
@@ -62,6 +63,7 @@ pub(crate) struct Account {
     pub marks: Marks,
     /// 0 until the words are restored, and higher with each restore.
     pub generation: u64,
+    pub unburied: Unburied,
 }
 
 impl Account {
@@ -90,6 +92,7 @@ impl Account {
             role: Role::Writer,
             marks: Marks::default(),
             generation: 0,
+            unburied: Unburied::default(),
         }
     }
 }
@@ -226,9 +229,10 @@ impl Home {
         self.custody == Custody::Restored
     }
 
-    /// A restored channel that its relay has yet to close.
+    /// A channel that only its relay can close, and has yet to.
     pub fn is_stuck(&self) -> bool {
-        self.is_restored() && self.report().is_some_and(|report| report.ending.is_none())
+        (self.is_restored() || self.is_old)
+            && self.report().is_some_and(|report| report.ending.is_none())
     }
 
     /// Adds what another backup of this restored channel knows.

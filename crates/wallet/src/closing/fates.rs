@@ -15,6 +15,8 @@ struct End<'a> {
     published: Option<Published>,
     tip: Height,
     is_restored: bool,
+    /// A void channel's gains are proved only by their payment.
+    lacks_amends: bool,
 }
 
 impl End<'_> {
@@ -24,13 +26,16 @@ impl End<'_> {
 
     /// What a revoked commitment leaves out comes back only with the penalty.
     fn has_paid_out(&self) -> bool {
-        self.resolution.done || self.is_live()
+        self.resolution.done || (self.is_live() && !self.lacks_amends)
     }
 
     /// Whether the phone has been paid money that was in its balance `from` that state on.
     fn has_paid(&self, from: Option<StateNumber>) -> bool {
         let is_punished =
             |fate| matches!(fate, Fate::Penalized { height } if self.is_final(height));
+        if self.lacks_amends {
+            return false;
+        }
         let Some(published) = self.published else { return !self.is_restored };
         from.is_some_and(|from| from <= published.state)
             || self.resolution.penalty.is_some_and(is_punished)
@@ -56,7 +61,8 @@ impl Wallet {
             return;
         };
         let is_restored = self.account.line(line).is_some_and(Home::is_restored);
-        let end = End { resolution, published, tip, is_restored };
+        let end =
+            End { resolution, published, tip, is_restored, lacks_amends: self.lacks_amends(line) };
         let held = self.outgoing.select(|it| it.line == line && it.is_undecided() && !it.safe);
         held.iter().for_each(|hash| self.follow_hold(hash, &end));
         let claimed = self.incoming.select(|got| got.line == line && !got.settled);

@@ -81,6 +81,7 @@ impl Wallet {
                 is_whole = false;
                 continue;
             }
+            self.note_close(line, &resolution.watch, facts);
             self.covered().chain.packages.append(&mut resolution.packages);
             self.record_fates(line, &resolution, facts.tip);
             self.note_unopened_locks(line, &resolution, facts.tip);
@@ -103,6 +104,9 @@ impl Wallet {
     }
 
     fn resolve(&self, home: &Home, Facts { spends, tip, fee_rate, .. }: &Facts) -> Resolution {
+        if let Some(void) = self.resolve_void(home, *tip) {
+            return void;
+        }
         let (channel, tip, spends): (_, _, &BTreeMap<OutPoint, Spend>) =
             (&home.channel, *tip, spends);
         let ending = spends.get(&channel.terms().funding);
@@ -124,6 +128,8 @@ impl Wallet {
             Some(_) => HoldChoice::Take,
             // A relay forgets a refund once the lost phone has stored it, though the hold still stands.
             None if home.is_restored() => HoldChoice::Take,
+            // The close that finished its payment may have been undone.
+            None if self.account.unburied.has_absent() => HoldChoice::Take,
             None => HoldChoice::Leave,
         };
         let unsigned = |state| LiveState { state, their_splits: None, their_commitment: None };
@@ -136,7 +142,7 @@ impl Wallet {
             live: &uncovered.chain(channel.live_states().cloned()).collect::<Vec<_>>(),
             publish: can_publish && matches!(home.phase, Phase::Closing { publish: true, .. }),
             their_secret: &|state| channel.their_secret(state),
-            preimage: &preimage,
+            preimage: &|hash| self.account.unburied.shown_preimage(hash).or_else(|| preimage(hash)),
             hold: &hold,
         };
         closing.resolve(ChainView { spends, tip, fee_rate: *fee_rate, fee_coin: None })
@@ -206,7 +212,7 @@ impl Wallet {
     }
 
     /// The channel has ended for good, so another may open while it pays out.
-    fn set_home_aside(&mut self) {
+    pub(crate) fn set_home_aside(&mut self) {
         let is_finished = |home: &Home| home.is_closed() && !self.has_payments(home.line);
         let oldest = self
             .account

@@ -1,0 +1,102 @@
+//! Counting a coin only while the chain has it, and again if a reorg gives it back.
+
+use bitcoin::OutPoint;
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::Height;
+use tallyfern_wire::chain::{OutputStatus, Spend};
+use tallyfern_wire::deadlines::{BURIED_BLOCKS, is_final};
+
+use super::recent::LOOKOUT_BLOCKS;
+use crate::Wallet;
+use crate::account::{OwnCoin, Payout, Wish};
+use crate::reading::Facts;
+
+/// A coin that was made or spent in the last 100 blocks, or has gone missing.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct YoungCoin {
+    pub own: OwnCoin,
+    noted_at: Height,
+}
+
+impl Wallet {
+    /// Whether the recheck decides if the coin counts.
+    pub(crate) fn is_young(&self, outpoint: OutPoint) -> bool {
+        self.account.unburied.coins.iter().any(|it| it.own.coin.outpoint == outpoint)
+    }
+
+    /// A deposit that has yet to confirm is not missing.
+    pub(super) fn note_young_coins(&mut self, facts: &Facts) {
+        let is_young = |own: &OwnCoin| match facts.status(&own.coin.outpoint) {
+            Some(OutputStatus::Unspent { height, .. }) => facts.tip < height + BURIED_BLOCKS,
+            Some(OutputStatus::Spent(_)) => true,
+            Some(OutputStatus::Unknown) | None => own.channel.is_some(),
+        };
+        let brought = self.account.opening.iter().flat_map(|opening| &opening.coins);
+        let brought = brought.filter(|coin| facts.final_spend(&coin.outpoint).is_some());
+        let all = self.account.coins.iter().copied().filter(is_young);
+        let all = all.chain(brought.map(|&coin| OwnCoin { coin, channel: None }));
+        for own in all.filter(|own| !self.is_young(own.coin.outpoint)).collect::<Vec<_>>() {
+            self.account.edit().unburied.coins.push(YoungCoin { own, noted_at: facts.tip });
+        }
+    }
+
+    pub(super) fn recheck_coins(&mut self, facts: &Facts) {
+        for YoungCoin { own, noted_at } in self.account.unburied.coins.clone() {
+            let (outpoint, recent) = (own.coin.outpoint, &self.account.unburied.recent);
+            let is_over = match facts.status(&outpoint) {
+                None => false,
+                Some(OutputStatus::Unspent { height, .. }) => {
+                    let (is_free, is_spent) =
+                        (!recent.is_pledged(outpoint), recent.spends(outpoint));
+                    self.count_coin(own, is_free);
+                    !is_spent && facts.tip >= height + BURIED_BLOCKS
+                }
+                Some(OutputStatus::Spent(spend)) => {
+                    // Its change is then found as that of any other spend of the wallet's.
+                    if self.is_own_rival(spend, facts.tip) {
+                        self.count_coin(own, true);
+                    }
+                    facts.tip >= spend.height + BURIED_BLOCKS
+                }
+                Some(OutputStatus::Unknown) => {
+                    self.count_coin(own, false);
+                    facts.tip >= noted_at + LOOKOUT_BLOCKS
+                }
+            };
+            if is_over {
+                self.account.edit().unburied.coins.retain(|it| it.own.coin.outpoint != outpoint);
+            }
+        }
+    }
+
+    fn is_own_rival(&self, spend: &Spend, tip: Height) -> bool {
+        let recent = &self.account.unburied.recent;
+        recent.has_absent()
+            && is_final(spend.height, tip)
+            && !recent.knows(spend.tx.compute_txid())
+            && spend.inputs().all(|input| self.is_young(input))
+    }
+
+    fn count_coin(&mut self, own: OwnCoin, counts: bool) {
+        let is_brought = self.account.opening.iter().any(|it| it.coins.contains(&own.coin));
+        match (self.account.coins.iter().position(|it| it.coin == own.coin), counts) {
+            (None, true) if !is_brought => {
+                self.account.edit().coins.push(own);
+                self.covered().chain.seen_coins = None;
+            }
+            (Some(at), false) => {
+                if let Some(Wish::PayOut(wish)) = self.account.wish
+                    && at < wish.coins.into()
+                {
+                    // A payout from other coins could confirm beside this one.
+                    if self.account.unburied.recent.has_undone() {
+                        return;
+                    }
+                    self.account.edit().wish = Some(Wish::PayOut(Payout { coins: 0, ..wish }));
+                }
+                self.account.edit().coins.remove(at);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Following a line into whichever of its channels the chain has, and ending one that it lacks.
+
+use std::collections::BTreeSet;
+
+use bitcoin::Txid;
+use tallyfern_channel::LiveState;
+use tallyfern_channel::closing::Resolution;
+use tallyfern_wire::deadlines::BURIED_BLOCKS;
+use tallyfern_wire::{Amount, Height};
+
+use super::funding_txid;
+use super::recent::Recent;
+use crate::account::{Home, Line, Phase};
+use crate::{CloseReport, Event, Wallet};
+
+const VOID: &str = "a reorg has undone a channel or a splice for good, with what it deposited and \
+                    withdrew. The money comes back on chain";
+
+impl Wallet {
+    pub(super) fn follow_fundings(&mut self, before: &Recent) {
+        let recent = &self.account.unburied.recent;
+        let next = self.account.next.as_ref().filter(|next| next.confirmed.is_some());
+        if next.is_some_and(|next| recent.is_absent(funding_txid(&next.home))) {
+            // The old channel may be revoked already, so there is no way back but the chain's.
+            self.move_to_next();
+        }
+        let was_void = |home: &Home| before.void_since(funding_txid(home)).is_some();
+        let changed = self.account.homes().filter(|home| self.is_void(home) != was_void(home));
+        for (line, is_void) in changed.map(|it| (it.line, self.is_void(it))).collect::<Vec<_>>() {
+            if is_void { self.on_void(line) } else { self.publish_returned(line) }
+        }
+        let lines = self.account.unburied.spare_homes.iter().map(|home| home.line);
+        lines.collect::<BTreeSet<_>>().into_iter().for_each(|line| self.choose_home(line));
+    }
+
+    fn is_void(&self, home: &Home) -> bool {
+        self.account.unburied.recent.void_since(funding_txid(home)).is_some()
+    }
+
+    fn on_void(&mut self, line: Line) {
+        self.emit(Event::Delayed(VOID.into()));
+        self.leave_line(line);
+        self.follow_close_again(line);
+        // For coins that an earlier phone put into it.
+        self.start_scan();
+    }
+
+    fn leave_line(&mut self, line: Line) {
+        if self.account.home.as_ref().is_some_and(|home| home.line == line) {
+            self.account.edit().next = None;
+            self.begin_closing(false);
+            self.set_home_aside();
+        }
+    }
+
+    /// The phone has gone on without this channel, and its relay may not know.
+    fn publish_returned(&mut self, line: Line) {
+        close(self.account.edit_line(line));
+    }
+
+    /// The latest whose funding is not void.
+    fn choose_home(&mut self, line: Line) {
+        let spares = self.account.unburied.spare_homes.iter().enumerate();
+        let funded = spares.filter(|(_, home)| home.line == line && !self.is_void(home));
+        let Some((at, index)) = funded.map(|(at, home)| (at, home.index)).max_by_key(|it| it.1)
+        else {
+            return;
+        };
+        if self.account.line(line).is_some_and(|home| !self.is_void(home) && home.index > index) {
+            return;
+        }
+        self.leave_line(line);
+        let account = self.account.edit();
+        let mut chosen = account.unburied.spare_homes.remove(at);
+        let left = account.ended.extract_if(.., |home| home.line == line).next();
+        close(&mut chosen);
+        account.unburied.spare_homes.extend(left);
+        account.ended.push(chosen);
+    }
+
+    pub(super) fn forget_spare_homes(&mut self, before: &Recent) {
+        let recent = self.account.unburied.recent.clone();
+        let is_kept = |home: &Home| match before.void_since(funding_txid(home)) {
+            Some(_) => recent.knows(funding_txid(home)),
+            None => recent.spends(home.channel.terms().funding),
+        };
+        if !self.account.unburied.spare_homes.iter().all(is_kept) {
+            self.account.edit().unburied.spare_homes.retain(is_kept);
+        }
+    }
+
+    fn void_homes(&self) -> impl Iterator<Item = &Home> {
+        let all = self.account.homes().chain(&self.account.unburied.spare_homes);
+        all.filter(|home| self.is_void(home))
+    }
+
+    /// The channels at whose keys a relay is to pay what the phone had gained in them.
+    pub(crate) fn awaited_amends(&self) -> Vec<u32> {
+        self.void_homes().map(|home| home.index).collect()
+    }
+
+    /// The least that the relay still owes for a void channel.
+    fn unpaid_amends(&self, home: &Home) -> Amount {
+        let kept = |LiveState { state, .. }: &LiveState| {
+            state.balances.host + state.claims.iter().map(|claim| claim.amount).sum::<Amount>()
+        };
+        let most_kept = home.channel.live_states().map(kept).max().unwrap_or(0);
+        let room = self.account.unburied.recent.first_room(funding_txid(home)).unwrap_or(0);
+        let paid = self.account.unburied.coins.iter().map(|it| it.own).filter(|own| {
+            own.channel == Some(home.index)
+                && !self.account.unburied.recent.is_absent(own.coin.outpoint.txid)
+        });
+        room.saturating_sub(most_kept).saturating_sub(paid.map(|own| own.coin.amount).sum())
+    }
+
+    pub(crate) fn lacks_amends(&self, line: Line) -> bool {
+        self.void_homes().any(|home| home.line == line && self.unpaid_amends(home) > 0)
+    }
+
+    pub(super) fn has_void_business(&self, funding: Txid) -> bool {
+        let mut homes = self.void_homes().filter(|home| funding_txid(home) == funding);
+        homes.any(|home| {
+            self.unpaid_amends(home) > 0
+                || self.account.line(home.line).is_some_and(|it| !it.is_closed())
+        })
+    }
+
+    /// `None` unless the channel's funding is void.
+    pub(crate) fn resolve_void(&self, home: &Home, tip: Height) -> Option<Resolution> {
+        let since = self.account.unburied.recent.void_since(funding_txid(home))?;
+        let mut void =
+            Resolution::void(home.channel.terms(), home.channel.live_states(), since, tip);
+        void.done &= !self.lacks_amends(home.line) || tip >= since + BURIED_BLOCKS;
+        Some(void)
+    }
+}
+
+/// A spliced channel's last state is revoked, so only its relay may publish it.
+fn close(home: &mut Home) {
+    let publish = !home.is_old && !home.is_restored();
+    home.phase = Phase::Closing { publish, report: CloseReport::default() };
+}

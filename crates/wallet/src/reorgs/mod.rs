@@ -1,0 +1,165 @@
+//! R22: looking again at all that is less than 100 blocks deep, beside the session.
+
+mod coins;
+mod lines;
+mod recent;
+
+use bitcoin::{OutPoint, Transaction, Txid};
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::deadlines::BURIED_BLOCKS;
+use tallyfern_wire::{Height, PaymentHash, Preimage};
+
+use self::coins::YoungCoin;
+use self::recent::{Recent, Role, Standing};
+use crate::account::{Home, Line, Phase};
+use crate::opening::Next;
+use crate::reading::Facts;
+use crate::{Event, Wallet};
+
+/// For a funding that nobody trades on any more. Otherwise the phone outwaits its relay by as much.
+const PATIENCE_BLOCKS: Height = 30;
+const UNDONE: &str = "a reorg has undone the channel's funding. Payments wait until it is back";
+
+/// All that a reorg could still change.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Unburied {
+    recent: Recent,
+    coins: Vec<YoungCoin>,
+    /// The channels that a line is not in: spliced ones, and those whose funding is void.
+    spare_homes: Vec<Home>,
+}
+
+impl Unburied {
+    pub fn is_empty(&self) -> bool {
+        self.recent.is_empty() && self.coins.is_empty() && self.spare_homes.is_empty()
+    }
+
+    pub fn has_undone(&self) -> bool {
+        self.recent.has_undone()
+    }
+
+    pub fn has_absent(&self) -> bool {
+        self.recent.has_absent()
+    }
+
+    pub fn is_unfunded(&self, home: &Home) -> bool {
+        self.recent.is_absent(funding_txid(home))
+    }
+
+    pub fn shown_preimage(&self, hash: &PaymentHash) -> Option<Preimage> {
+        self.recent.shown_preimage(hash)
+    }
+
+    pub fn to_ask(&self) -> impl Iterator<Item = OutPoint> {
+        self.recent.to_ask().chain(self.coins.iter().map(|it| it.own.coin.outpoint))
+    }
+
+    /// Just as they were, since later transactions and channels rest on their txids.
+    pub fn to_offer(&self) -> impl Iterator<Item = Transaction> {
+        self.recent.undone().cloned()
+    }
+
+    pub fn keep_spliced(&mut self, old: Home) {
+        self.spare_homes.push(Home { is_old: true, ..old });
+    }
+
+    pub fn spare_homes_mut(&mut self) -> impl Iterator<Item = &mut Home> {
+        self.spare_homes.iter_mut()
+    }
+
+    pub fn note_funding(&mut self, next: &Next, height: Height) {
+        self.add_funding(next, Standing::InBlock(height));
+    }
+
+    /// A reorg could still let it win.
+    pub fn note_lost_funding(&mut self, next: Next, tip: Height) {
+        self.add_funding(&next, Standing::Replaced(tip));
+        self.spare_homes.push(next.home);
+    }
+
+    fn add_funding(&mut self, next: &Next, standing: Standing) {
+        let room = next.home.channel.state().balances.host;
+        self.recent.add(&next.tx, Role::Funding(Some(room)), standing);
+    }
+}
+
+impl Wallet {
+    /// Comes before all else that is made of `facts`.
+    pub(crate) fn recheck(&mut self, facts: &Facts) {
+        self.note_young_coins(facts);
+        let was_unfunded = self.is_unfunded();
+        let mut recent = self.account.unburied.recent.clone();
+        for funding in self.account.homes().map(|home| home.channel.terms().funding) {
+            if facts.status(&funding) == Some(&OutputStatus::Unknown) {
+                recent.miss_funding(funding.txid, facts.tip);
+            }
+        }
+        let is_ending = |txid| {
+            self.account.homes().any(|it| funding_txid(it) == txid && it.phase != Phase::Open)
+        };
+        let patience = |txid| PATIENCE_BLOCKS + if is_ending(txid) { 0 } else { BURIED_BLOCKS };
+        let upset = recent.recheck(facts, patience);
+        let before = self.set_recent(recent);
+        upset.into_iter().for_each(|line| self.follow_close_again(line));
+        self.follow_fundings(&before);
+        if self.account.unburied.has_absent() && before != self.account.unburied.recent {
+            self.covered().chain.up_to_date = false;
+        }
+        self.recheck_coins(facts);
+        let own: Vec<_> =
+            self.account.unburied.coins.iter().map(|it| it.own.coin.outpoint).collect();
+        self.note_spends(Role::Plain, &own, facts);
+        if self.is_unfunded() && !was_unfunded && self.account.usable_home().is_some() {
+            self.emit(Event::Delayed(UNDONE.into()));
+        }
+    }
+
+    /// Comes after all else.
+    pub(crate) fn forget_buried(&mut self, facts: &Facts) {
+        self.note_young_coins(facts);
+        let mut recent = self.account.unburied.recent.clone();
+        // What was noted while the query was under way has not been looked at again.
+        if recent.to_ask().all(|outpoint| facts.status(&outpoint).is_some()) {
+            recent.bury(facts.tip, |txid| self.has_void_business(txid));
+            let before = self.set_recent(recent);
+            self.forget_spare_homes(&before);
+        }
+    }
+
+    pub(crate) fn is_unfunded(&self) -> bool {
+        self.account.home.as_ref().is_some_and(|home| self.account.unburied.is_unfunded(home))
+    }
+
+    pub(crate) fn note_close(&mut self, line: Line, watched: &[OutPoint], facts: &Facts) {
+        self.note_spends(Role::Close(line), watched, facts);
+    }
+
+    fn note_spends(&mut self, role: Role, outputs: &[OutPoint], facts: &Facts) {
+        let mut recent = self.account.unburied.recent.clone();
+        let spends = outputs.iter().filter_map(|outpoint| facts.final_spend(outpoint));
+        for spend in spends.filter(|spend| facts.tip < spend.height + BURIED_BLOCKS) {
+            recent.add(&spend.tx, role, Standing::InBlock(spend.height));
+        }
+        self.set_recent(recent);
+    }
+
+    /// Gives what it was. A look that finds nothing new writes nothing.
+    fn set_recent(&mut self, recent: Recent) -> Recent {
+        match recent == self.account.unburied.recent {
+            true => recent,
+            false => std::mem::replace(&mut self.account.edit().unburied.recent, recent),
+        }
+    }
+
+    fn follow_close_again(&mut self, line: Line) {
+        if let Some(Phase::Closed(report)) = self.account.line(line).map(|home| home.phase.clone())
+        {
+            self.account.edit_line(line).phase = Phase::Closing { publish: false, report };
+        }
+    }
+}
+
+fn funding_txid(home: &Home) -> Txid {
+    home.channel.terms().funding.txid
+}

@@ -1,0 +1,215 @@
+//! What the wallet has taken for final, until it is too deep for any reorg.
+
+use bitcoin::{OutPoint, Transaction, Txid};
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::chain::{OutputStatus, Spend, shown_preimages};
+use tallyfern_wire::deadlines::{BURIED_BLOCKS, DEFAULT_EXPIRY_BLOCKS};
+use tallyfern_wire::{Amount, Height, PaymentHash, Preimage};
+
+use crate::account::Line;
+use crate::reading::Facts;
+
+/// Only a close with hundreds of holds has more, and its relay keeps those too.
+const MAX_SPENDS: usize = 256;
+/// How long the wallet looks out for what may yet turn up.
+pub(super) const LOOKOUT_BLOCKS: Height = DEFAULT_EXPIRY_BLOCKS;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Recent(Vec<Entry>);
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Entry {
+    txid: Txid,
+    /// `None` for a funding that another phone signed.
+    tx: Option<Transaction>,
+    role: Role,
+    standing: Standing,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Role {
+    /// With the relay's balance in the first state, if the phone has seen that.
+    Funding(Option<Amount>),
+    Close(Line),
+    Plain,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Standing {
+    InBlock(Height),
+    /// Since this tip.
+    Undone(Height),
+    /// A rival of it, or of an ancestor, is final.
+    Replaced(Height),
+    /// It has been left out for too long to be valid.
+    GivenUp(Height),
+}
+
+impl Entry {
+    fn inputs(&self) -> impl Iterator<Item = OutPoint> {
+        self.tx.iter().flat_map(|tx| &tx.input).map(|input| input.previous_output)
+    }
+
+    fn is_undone(&self) -> bool {
+        matches!(self.standing, Standing::Undone(_))
+    }
+
+    fn void_since(&self) -> Option<Height> {
+        match self.standing {
+            Standing::Replaced(height) | Standing::GivenUp(height) => Some(height),
+            Standing::InBlock(_) | Standing::Undone(_) => None,
+        }
+    }
+
+    /// One input shows that it is still there. Any may show why it is not.
+    fn to_ask(&self) -> impl Iterator<Item = OutPoint> {
+        let count = if self.is_undone() { usize::MAX } else { 1 };
+        self.inputs().take(count).chain(self.tx.is_none().then_some(funding_of(self.txid)))
+    }
+
+    /// `None` if the facts do not say.
+    fn height(&self, facts: &Facts) -> Option<Option<Height>> {
+        Some(match (facts.status(&self.to_ask().next()?)?, &self.tx) {
+            (OutputStatus::Spent(spend), Some(_)) => {
+                (spend.tx.compute_txid() == self.txid).then_some(spend.height)
+            }
+            (OutputStatus::Spent(Spend { height, .. }), None)
+            | (OutputStatus::Unspent { height, .. }, None) => Some(*height),
+            _ => None,
+        })
+    }
+
+    fn has_rival(&self, facts: &Facts) -> bool {
+        let mut spends = self.inputs().filter_map(|input| facts.final_spend(&input));
+        spends.any(|spend| spend.tx.compute_txid() != self.txid)
+    }
+}
+
+impl Recent {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn has_undone(&self) -> bool {
+        self.0.iter().any(Entry::is_undone)
+    }
+
+    pub fn has_absent(&self) -> bool {
+        self.0.iter().any(|it| !matches!(it.standing, Standing::InBlock(_)))
+    }
+
+    pub fn is_absent(&self, txid: Txid) -> bool {
+        self.entry(txid).is_some_and(|it| !matches!(it.standing, Standing::InBlock(_)))
+    }
+
+    pub fn void_since(&self, txid: Txid) -> Option<Height> {
+        self.entry(txid)?.void_since()
+    }
+
+    pub fn knows(&self, txid: Txid) -> bool {
+        self.entry(txid).is_some()
+    }
+
+    pub fn first_room(&self, funding: Txid) -> Option<Amount> {
+        if let Role::Funding(room) = self.entry(funding)?.role { room } else { None }
+    }
+
+    pub fn spends(&self, outpoint: OutPoint) -> bool {
+        self.0.iter().flat_map(Entry::inputs).any(|input| input == outpoint)
+    }
+
+    /// Whether an undone transaction, which may yet come back, spends it.
+    pub fn is_pledged(&self, outpoint: OutPoint) -> bool {
+        self.0.iter().filter(|it| it.is_undone()).flat_map(Entry::inputs).any(|it| it == outpoint)
+    }
+
+    pub fn to_ask(&self) -> impl Iterator<Item = OutPoint> {
+        self.0.iter().flat_map(Entry::to_ask)
+    }
+
+    pub fn undone(&self) -> impl Iterator<Item = &Transaction> {
+        self.0.iter().filter(|it| it.is_undone()).filter_map(|it| it.tx.as_ref())
+    }
+
+    /// A claim that has been on chain must be made again, though its payment is finished.
+    pub fn shown_preimage(&self, hash: &PaymentHash) -> Option<Preimage> {
+        let absent = self.0.iter().filter(|it| !matches!(it.standing, Standing::InBlock(_)));
+        absent.flat_map(|it| &it.tx).flat_map(shown_preimages).find(|it| it.hash() == *hash)
+    }
+
+    pub(super) fn add(&mut self, tx: &Transaction, role: Role, standing: Standing) {
+        let txid = tx.compute_txid();
+        let has_room = self.0.len() < MAX_SPENDS || matches!(role, Role::Funding(_));
+        match self.0.iter_mut().find(|it| it.txid == txid) {
+            Some(known) if known.role == Role::Plain => known.role = role,
+            None if has_room => self.0.push(Entry { txid, tx: Some(tx.clone()), role, standing }),
+            _ => {}
+        }
+    }
+
+    pub(super) fn miss_funding(&mut self, txid: Txid, tip: Height) {
+        let (role, standing) = (Role::Funding(None), Standing::Undone(tip));
+        if !self.knows(txid) {
+            self.0.push(Entry { txid, tx: None, role, standing });
+        }
+    }
+
+    /// Gives the lines whose closes have lost a transaction. `patience` is in blocks.
+    pub(super) fn recheck(
+        &mut self,
+        facts: &Facts,
+        patience: impl Fn(Txid) -> Height,
+    ) -> Vec<Line> {
+        let (tip, mut upset) = (facts.tip, Vec::new());
+        for entry in &mut self.0 {
+            let Some(height) = entry.height(facts) else { continue };
+            if let (None, Standing::InBlock(_), Role::Close(line)) =
+                (height, entry.standing, entry.role)
+            {
+                upset.push(line);
+            }
+            entry.standing = match (height, entry.standing) {
+                (Some(height), _) => Standing::InBlock(height),
+                (None, Standing::Replaced(_)) => continue,
+                (None, _) if entry.has_rival(facts) => Standing::Replaced(tip),
+                (None, Standing::InBlock(_)) => Standing::Undone(tip),
+                (None, Standing::Undone(since))
+                    if facts.has_room() && tip >= since + patience(entry.txid) =>
+                {
+                    Standing::GivenUp(tip)
+                }
+                (None, standing) => standing,
+            };
+        }
+        while let Some((at, standing)) = self.next_orphan() {
+            self.0[at].standing = standing;
+        }
+        upset
+    }
+
+    /// An undone transaction with a void parent, and that parent's standing.
+    fn next_orphan(&self) -> Option<(usize, Standing)> {
+        self.0.iter().enumerate().filter(|(_, it)| it.is_undone()).find_map(|(at, entry)| {
+            let mut parents = entry.inputs().filter_map(|input| self.entry(input.txid));
+            Some((at, parents.find(|it| it.void_since().is_some())?.standing))
+        })
+    }
+
+    /// `is_wanted` keeps a void funding for as long as its channel has business.
+    pub(super) fn bury(&mut self, tip: Height, is_wanted: impl Fn(Txid) -> bool) {
+        self.0.retain(|entry| match entry.standing {
+            Standing::InBlock(height) => tip < height + BURIED_BLOCKS,
+            Standing::Undone(_) => true,
+            Standing::Replaced(height) if !is_wanted(entry.txid) => tip < height + BURIED_BLOCKS,
+            Standing::Replaced(height) | Standing::GivenUp(height) => tip < height + LOOKOUT_BLOCKS,
+        });
+    }
+
+    fn entry(&self, txid: Txid) -> Option<&Entry> {
+        self.0.iter().find(|it| it.txid == txid)
+    }
+}
+
+fn funding_of(txid: Txid) -> OutPoint {
+    OutPoint::new(txid, 0)
+}
