@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::Secret;
 
 use crate::account::{Custody, Phase};
-use crate::{CloseReport, Event, Heir, Wallet};
+use crate::{CloseReport, Event, Heir, Outgoing, OutgoingStage, Wallet};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Role {
@@ -83,8 +83,9 @@ impl Wallet {
             }
         }
         self.drop_opening();
-        let unsigned = self.outgoing.select(|sent| self.is_unsigned(sent));
-        unsigned.iter().for_each(|hash| self.leave_to_other_copy(hash));
+        let is_delivered = |sent: &Outgoing| matches!(sent.stage, OutgoingStage::Delivered { .. });
+        let over = self.outgoing.select(|sent| self.is_unsigned(sent) || is_delivered(sent));
+        over.iter().for_each(|hash| self.leave_to_other_copy(hash));
     }
 
     /// `proof` must be something that only another copy of this file can have brought about.

@@ -130,7 +130,16 @@ impl Wallet {
         let Some(index) = homes.iter().map(|home| home.index).chain(said).max() else {
             return Ok(());
         };
-        let was_unknown = self.account.next_channel == 0;
+        let was_unknown = self.account.homes().next().is_none() && self.account.next.is_none();
+        // A channel proves its index, so no relay draws the wallet to itself by naming a high one.
+        let proven = homes.iter().map(|home| home.index).max();
+        let is_latest = match self.account.homes().map(|home| home.index).max() {
+            Some(known) => proven >= Some(known),
+            None => proven.is_some() || index >= self.account.next_channel,
+        };
+        if let Some(recovery) = self.account.edit().recovery.as_mut().filter(|_| is_latest) {
+            recovery.known_at = Some(relay);
+        }
         self.take_history(relay, index, &backup);
         for (home, backup) in homes.into_iter().zip(&backup.channels) {
             self.restore_channel(home, backup);
@@ -152,12 +161,7 @@ impl Wallet {
         let identity = self.setup.seed.identity_key().public();
         let own = backup.forwardings.iter().filter(|it| it.identity == identity && it.is_signed());
         let account = self.account.edit();
-        let next_channel = last_index.saturating_add(1);
-        let is_latest = next_channel >= account.next_channel;
-        if let Some(recovery) = account.recovery.as_mut().filter(|_| is_latest) {
-            recovery.known_at = Some(relay);
-        }
-        account.next_channel = account.next_channel.max(next_channel);
+        account.next_channel = account.next_channel.max(last_index.saturating_add(1));
         account.moves = own.clone().map(|it| it.moves).fold(account.moves, u32::max);
         for past in own.map(|it| it.from).chain([relay]) {
             account.past_relays.retain(|&known| known != past);

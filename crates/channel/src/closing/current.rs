@@ -80,6 +80,16 @@ impl Resolver<'_> {
         confirmed: Height,
     ) -> Option<Height> {
         let publisher = current.outline.publisher;
+        if publisher != self.closing.side && self.closing.may_be_behind {
+            match self.spend(outpoint) {
+                Some(spend) if !secrets_shown(&spend.tx, outpoint).is_empty() => {
+                    self.penalized(publisher, value)
+                }
+                Some(_) => {}
+                None => self.wait_for_them(confirmed),
+            }
+            return None;
+        }
         if publisher != self.closing.side {
             if publisher == Side::Guest && !self.is_trunk() && self.spend(outpoint).is_none() {
                 self.leave_to_guest(value);

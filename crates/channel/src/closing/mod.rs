@@ -30,6 +30,8 @@ pub struct Closing<'a> {
     /// Whether to publish the newest signed commitment while the funding is unspent. Once this has
     /// been true, the side must never revoke that commitment.
     pub publish: bool,
+    /// This side cannot tell whether `live` has been revoked since, so its towers may yet punish.
+    pub may_be_behind: bool,
     /// The other side's secret for a state that it has revoked.
     pub their_secret: &'a dyn Fn(StateNumber) -> Option<RevocationSecret>,
     /// Preimages that may be shown on chain. A payee withholds those that R4 forbids.

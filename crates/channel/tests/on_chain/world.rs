@@ -264,6 +264,7 @@ impl Node {
             key: &self.key,
             live: &self.live,
             publish: self.publish,
+            may_be_behind: false,
             their_secret: &|state| {
                 (state < self.revoked_below).then(|| secret(self.side.other(), state))
             },

@@ -59,6 +59,7 @@ impl Theft {
             key: &self.key,
             live: &self.live,
             publish: true,
+            may_be_behind: false,
             their_secret: &|_| None,
             preimage: &|_| None,
             hold: &|_| HoldChoice::Take,

@@ -96,6 +96,7 @@ impl Relay {
             key: channel.keys().signer(),
             live: &channel.live_states().cloned().collect::<Vec<_>>(),
             publish: close.publish && self.rollback.may_publish(),
+            may_be_behind: false,
             their_secret: &|state| channel.their_secret(state),
             preimage: &|hash| self.known_preimage(tag, hash),
             hold: &|hold| self.hold_choice(hold),

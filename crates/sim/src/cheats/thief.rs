@@ -71,6 +71,7 @@ impl Job {
             key: channel.keys().signer(),
             live,
             publish: publish_at.is_some_and(|height| height <= ledger.height()),
+            may_be_behind: false,
             their_secret: &|_| None,
             preimage: &|hash| preimages.get(hash).copied().filter(|_| !is_own_claim(hash)),
             hold: &|_| HoldChoice::Take,

@@ -109,6 +109,7 @@ impl World {
             key: channel.keys().signer(),
             live: &live,
             publish: false,
+            may_be_behind: false,
             their_secret: &|state| channel.their_secret(state),
             preimage: &|_| None,
             hold: &|_| HoldChoice::Leave,

@@ -53,6 +53,7 @@ fn punish(world: &mut World, channel: &Channel) {
         key: channel.keys().signer(),
         live: &[],
         publish: false,
+        may_be_behind: false,
         their_secret: &|state| channel.their_secret(state),
         preimage: &|_| None,
         hold: &|_| HoldChoice::Take,

@@ -146,6 +146,18 @@ fn a_file_that_has_lost_its_mark_and_its_relay_can_still_close_unchecked() {
 }
 
 #[test]
+fn closing_unchecked_takes_the_stuck_channel_and_leaves_the_new_one() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.kill_relay(1);
+    world.take_over(1);
+    world.wake(1);
+    assert!(world.run_until(45_000, |world| shown!(world, 1, Opened) == 2));
+    world.with_wallet(1, Wallet::close_unchecked).unwrap();
+    assert!(world.run_until(120_000, |world| world.wallet(1).balance().spendable > BALANCE - 2000));
+    assert_eq!((closers(&world), shown!(world, 1, Opened)), (vec![Party::Phone(1)], 2));
+}
+
+#[test]
 fn a_restored_payers_held_payment_is_still_delivered() {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     hold(&mut world, 0, 1, LONG);

@@ -39,8 +39,10 @@ impl End<'_> {
         let Some(published) = self.published else { return !self.is_restored };
         from.is_some_and(|from| from <= published.state)
             || self.resolution.penalty.is_some_and(is_punished)
-            // Only the writer knows that a state is its last, or that it has cheated.
-            || (!self.is_restored && (self.is_live() || published.by == Side::Guest))
+            || (!self.is_restored && self.is_live())
+            // A phone that cheats has been paid, and has forfeited that.
+            || (published.by == Side::Guest && published.standing == Standing::Revoked)
+            || self.resolution.penalty_suffered > 0
     }
 
     fn is_all_stolen(&self) -> bool {

@@ -141,6 +141,7 @@ impl Wallet {
             key: channel.keys().signer(),
             live: &uncovered.chain(channel.live_states().cloned()).collect::<Vec<_>>(),
             publish: can_publish && matches!(home.phase, Phase::Closing { publish: true, .. }),
+            may_be_behind: home.is_restored(),
             their_secret: &|state| channel.their_secret(state),
             preimage: &|hash| self.account.unburied.shown_preimage(hash).or_else(|| preimage(hash)),
             hold: &hold,

@@ -62,21 +62,20 @@ impl Wallet {
     /// The last resort when the relay is gone, for a copy of a wallet's file or a channel of 0.2.0.
     /// If any other copy has used the channel since, it is forfeited.
     pub fn close_unchecked(&mut self) -> Result<(), CloseError> {
-        let is_open = self.account.home.is_some();
         let is_candidate = |home: &Home| home.is_stuck() && !home.is_old;
+        let has_one = self.account.home.is_some() || self.account.ended.iter().any(is_candidate);
         match self.read_only() {
-            Some(ReadOnly::Copy) if is_open || self.account.ended.iter().any(is_candidate) => {
-                self.take_over()
-            }
-            None | Some(ReadOnly::Superseded) if is_open => {
-                self.begin_closing(true);
-                return Ok(());
-            }
+            Some(ReadOnly::Copy) if has_one => self.take_over(),
             None | Some(ReadOnly::Superseded | ReadOnly::Copy) => {}
             Some(cause) => return Err(CloseError::ReadOnly(cause)),
         }
-        let home = self.account.ended.iter().rfind(|home| is_candidate(home));
-        let line = home.ok_or(CloseError::NoChannel)?.line;
+        // A channel that the wallet has opened since needs no last resort.
+        let Some(line) = self.account.ended.iter().rfind(|it| is_candidate(it)).map(|it| it.line)
+        else {
+            self.account.home.as_ref().ok_or(CloseError::NoChannel)?;
+            self.begin_closing(true);
+            return Ok(());
+        };
         if let Phase::Closing { publish, .. } = &mut self.account.edit_line(line).phase {
             *publish = true;
         }

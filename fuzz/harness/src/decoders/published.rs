@@ -112,6 +112,7 @@ pub fn close(dice: &mut Dice) -> Option<()> {
             key: own.keys().signer(),
             live: std::slice::from_ref(&live),
             publish: false,
+            may_be_behind: false,
             their_secret: &|state| is_revoked.then(|| other.revocation_secret(state)),
             preimage: &|hash| (*hash == PREIMAGE.hash()).then_some(PREIMAGE),
             hold: &|_| HoldChoice::Take,

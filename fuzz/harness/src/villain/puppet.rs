@@ -147,6 +147,7 @@ impl Villain {
                 key: channel.keys().signer(),
                 live: std::slice::from_ref(live),
                 publish: true,
+                may_be_behind: false,
                 their_secret: &|_| None,
                 preimage: &|hash| Some(self.secrets.get(hash)?.0),
                 hold: &|_| HoldChoice::Take,
