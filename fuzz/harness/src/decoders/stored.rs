@@ -19,10 +19,12 @@ const RAFT_BODY: u32 = 0;
 
 pub fn relay(dice: &mut Dice) -> Option<()> {
     let (disks, mut batch) = (opening(), Batch::default());
-    let table = [dice.of(*b"cpmoh")];
-    let records: Vec<_> = disks.relay_state(0).scan(&table).map(Result::unwrap).collect();
+    // A sound relay lacks the last three tables, so they borrow keys of the same kind.
+    let [table, keys_of] =
+        *dice.of([b"cc", b"pp", b"mm", b"oo", b"hh", b"EE", b"KK", b"Sh", b"Yo", b"Op"]);
+    let records: Vec<_> = disks.relay_state(0).scan(&[keys_of]).map(Result::unwrap).collect();
     let (key, value) = dice.recent(&records)?;
-    batch.put(key.to_vec(), spoiled(&**value, dice));
+    batch.put([&[table], &key[1..]].concat(), spoiled(&**value, dice));
     disks.write_relay(0, &batch);
     disks.try_relay(0).ok().map(drop)
 }
