@@ -43,6 +43,7 @@ pub(crate) fn last_chance(face: Face) -> Height {
 #[derive(Default)]
 pub(crate) struct Letters {
     pub shown: Showing,
+    has_told_of_more: bool,
     /// The smallest released payment that the channel has no room for.
     pub blocked: Option<Amount>,
     /// Released, and with no lock upstream yet.
@@ -158,7 +159,18 @@ impl Relay {
         self.announce_letters(connection);
     }
 
+    /// A phone that is shown no letter must still know whether its sync is done.
     pub(crate) fn announce_letters(&mut self, connection: ConnectionId) {
+        self.show_letters(connection);
+        let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
+        let is_free = |mail: &Mail| mail.is_waiting() && mail.claim.is_none();
+        let more = session.letters.shown.in_line().any(|it| self.mail.get(it).is_some_and(is_free));
+        if std::mem::replace(&mut session.letters.has_told_of_more, more) != more {
+            session.tell(&ToPhone::MoreLetters(more));
+        }
+    }
+
+    fn show_letters(&mut self, connection: ConnectionId) {
         let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
         if session
             .tag

@@ -94,6 +94,10 @@ impl Showing {
         Some(hash)
     }
 
+    pub fn in_line(&self) -> impl Iterator<Item = &PaymentHash> {
+        self.line.iter().map(|(.., hash)| hash)
+    }
+
     /// Whether a letter that has not been tried waits for a place.
     pub fn hides_untried(&self) -> bool {
         self.line.first().is_some_and(|(_, expiry, _)| *expiry != SET_ASIDE)

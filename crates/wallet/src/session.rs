@@ -47,6 +47,8 @@ pub(crate) struct Session {
     pub payment_key: Option<DhKey>,
     pub letters: BTreeMap<PaymentHash, OpenLetter>,
     pub unreleased: Vec<PaymentHash>,
+    /// The relay has letters that it has yet to show.
+    pub more_letters: bool,
     /// The relay has seen these payments' locks time out on chain, and the phone has yet to.
     pub early_letters: BTreeMap<PaymentHash, Letter>,
     /// The payments whose letter this session has asked for.
@@ -139,6 +141,7 @@ impl Wallet {
             ToPhone::LookAgain(hash) => drop(self.talk().offered.remove(&hash)),
             ToPhone::MoveStored => self.on_move_stored(),
             ToPhone::Letter(letter) => return self.on_letter(&letter),
+            ToPhone::MoreLetters(more) => self.talk().more_letters = more,
             ToPhone::LetterWithdrawn(hash) => self.on_letter_withdrawn(&hash),
             ToPhone::Attestation { request, tower, attestation } => {
                 self.on_attestation(request, tower, &attestation)

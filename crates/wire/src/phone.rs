@@ -198,6 +198,9 @@ pub enum ToPhone {
     Superseded(Generation),
     /// Answers `AskLetter`. There is none if the relay has the payment in no claim lock.
     LockedLetter(PaymentHash, Option<Box<Letter>>),
+    /// Whether letters wait that have not been shown, for want of a place or of a channel. It is
+    /// false until the relay says otherwise.
+    MoreLetters(bool),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -20,6 +20,11 @@ impl World {
         // A copy that is not its keystore's stores nothing, not even that it is one.
         let is_stored = wallet.read_only().is_none();
         check(!is_stored || sum == wallet.holdings().total().cast_signed(), "does not add up");
+        // These can take money from a wallet in ways that it cannot name.
+        if self.env.history.last_reorg.is_some() || !self.env.history.cheats.is_empty() {
+            return;
+        }
+        check(transfers().all(|it| it.status != TransferStatus::Corrected), "has a correction");
         if self.has_lost_a_store(Party::Phone(phone)) {
             return;
         }
@@ -33,11 +38,13 @@ impl World {
         unseen.retain(|coin| wallet.coins().all(|known| known != *coin));
         let granted =
             self.env.shape.phone_balance + self.env.history.deposits.get(&phone).unwrap_or(&0);
-        let deposited = amount_of(&[TransferStatus::Deposited, TransferStatus::Reversed]);
+        let deposited = amount_of(&[TransferStatus::Deposited]);
         check(deposited + worth(unseen) == granted.cast_signed(), "has wrong deposits");
         let sent = amount_of(&[TransferStatus::Withdrawn, TransferStatus::Left]);
         check(-sent == worth(self.ledger().coins(&self.bank_key(phone))), "has wrong withdrawals");
         let paid = transfers().filter(|it| it.status != TransferStatus::Withdrawing);
         check(paid.map(|it| it.fee).sum::<Amount>() == wallet.chain_fees(), "has wrong fees");
+        let handed = amount_of(&[TransferStatus::Elsewhere, TransferStatus::BroughtForward]);
+        check(handed == 0, "gains or loses in a handover");
     }
 }

@@ -1,4 +1,6 @@
 use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::directory::RelayStatus;
 
 use crate::{AMOUNT, BALANCE, FEE, LONG, closers, hold, shown, visit};
 
@@ -59,5 +61,58 @@ fn paying_and_claiming_resume_after_a_relay_loses_power_at_any_write() {
         at_every_step(phone, 6, |world, edge| {
             crashes(world, phone, Party::Replica(relay, 0), edge)
         });
+    }
+}
+
+/// Syncs as a command does: until the very first moment at which the wallet says that it is done.
+#[track_caller]
+fn sync(world: &mut World, phone: usize) {
+    world.wake(phone);
+    assert!(world.run_until(90_000, |world| world.wallet(phone).is_up_to_date()));
+    world.sleep(phone);
+}
+
+#[test]
+fn a_sync_after_a_cut_at_any_frame_of_a_top_up_ends_only_once_it_is_paid() {
+    for frames in 1..30 {
+        let mut world = World::new(Shape { phones: 2, phone_room: 100, ..Shape::default() });
+        hold(&mut world, 0, 1, LONG);
+        world.cut_after(1, frames);
+        world.wake(1);
+        world.run_until(20_000, |world| !world.phone(1).is_online());
+        world.sleep(1);
+        sync(&mut world, 1);
+        assert_eq!(shown!(world, 1, Received), 1, "{frames} frames");
+    }
+}
+
+#[test]
+fn a_sync_ends_only_after_the_last_page_of_letters() {
+    let mut world = World::new(Shape { phones: 6, ..Shape::default() });
+    for payer in [0, 2, 3, 4, 5] {
+        (0..450).for_each(|_| drop(world.pay(payer, 1, 10, LONG).unwrap()));
+        visit(&mut world, payer);
+    }
+    sync(&mut world, 1);
+    assert_eq!(shown!(world, 1, Received), 5 * 450);
+}
+
+#[test]
+fn a_sync_outlasts_a_close_or_a_move_that_keeps_it_from_a_payment() {
+    let close: fn(&mut World) = |world| world.close(1).unwrap();
+    let breach: fn(&mut World) = |world| assert!(world.steal(1, Side::Host));
+    let drain: fn(&mut World) = |world| world.set_status(1, RelayStatus::Draining);
+    let retire: fn(&mut World) = |world| world.set_status(1, RelayStatus::Retired);
+    for (case, upset) in [close, breach, drain, retire].into_iter().enumerate() {
+        for pause_ms in [0, 1500, 3000, 9000] {
+            let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+            hold(&mut world, 0, 1, LONG);
+            sync(&mut world, 1);
+            hold(&mut world, 0, 1, LONG);
+            upset(&mut world);
+            world.run_for(pause_ms);
+            sync(&mut world, 1);
+            assert_eq!(shown!(world, 1, Received), 2, "case {case} after {pause_ms} ms");
+        }
     }
 }

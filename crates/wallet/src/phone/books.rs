@@ -64,10 +64,10 @@ impl CloseSight {
     fn of(wallet: &Wallet, home: &Home) -> Option<Self> {
         let report = home.report()?;
         let sent = wallet.outgoing.iter().filter(|it| it.line == home.line).map(Outgoing::change);
-        // A pending payment is in the balance as much as in the history.
-        let is_due = |it: &&Incoming| it.line == home.line && it.stage == IncomingStage::Received;
-        let open: i64 =
-            sent.chain(wallet.incoming.iter().filter(is_due).map(Incoming::change)).sum();
+        // A pending payment is in the balance apart, even once its money has come.
+        let is_counted = |it: &&Incoming| it.settled || it.stage == IncomingStage::Received;
+        let got = wallet.incoming.iter().filter(|it| it.line == home.line).filter(is_counted);
+        let open: i64 = sent.chain(got.map(|it| it.face.amount.cast_signed())).sum();
         let money = wallet.awaited_from(home) + report.on_chain() + report.chain_fees;
         Some(Self {
             channel: home.index,

@@ -57,11 +57,17 @@ pub enum Obstacle {
          short of funds"
     )]
     Uncollected(usize),
+    #[error("payments are held for this wallet, and its channel is not ready to collect them")]
+    Channel,
 }
 
 impl Wallet {
     pub fn obstacle(&self) -> Option<Obstacle> {
-        let letters = self.trading_session()?.letters.len();
+        let Some(session) = self.trading_session() else {
+            let is_held = self.has_unshown_letters() || !self.session()?.is_quiet();
+            return is_held.then_some(Obstacle::Channel);
+        };
+        let letters = session.letters.len();
         let lacks_height = self.height().is_none() && self.wants_height();
         if lacks_height || !self.account.usable_home()?.owed.is_empty() {
             return Some(Obstacle::Towers);
@@ -142,6 +148,6 @@ impl Wallet {
 
     /// Whether the relay holds payments that it has yet to show.
     pub(super) fn has_unshown_letters(&self) -> bool {
-        false
+        self.session().is_some_and(|session| session.more_letters)
     }
 }

@@ -1,6 +1,7 @@
 //! A wallet's payments and money as a user is shown them.
 
 use serde::Serialize;
+use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::{Amount, PaymentHash};
 
 use super::{Entry, Status};
@@ -150,9 +151,12 @@ impl Holdings {
 }
 
 impl Wallet {
-    /// Whether a sync has nothing left to do. A wallet that has left needs no relay for that.
+    /// Whether a sync has nothing left to send or to collect. A wallet that has left can still be
+    /// paid, so it needs its relay's word too, unless that is retired.
     pub fn is_up_to_date(&self) -> bool {
-        self.is_synced() || (self.status() == Status::Closed && self.is_settled())
+        let is_cut_off = self.status() == Status::Closed
+            && self.directory().status(self.relay()) == RelayStatus::Retired;
+        (self.is_synced() && !self.has_unshown_letters()) || (is_cut_off && self.is_settled())
     }
 
     pub fn has_reached_relay(&self) -> bool {
@@ -160,14 +164,18 @@ impl Wallet {
     }
 
     pub fn holdings(&self) -> Holdings {
-        let (Balance { spendable, sending, pending, stuck, .. }, status) =
-            (self.balance(), self.status());
-        let (withdrawing, mut closing) = (self.awaited_withdrawal(), self.awaited_from_closes());
+        let Balance { spendable, sending, pending, channel, stuck, .. } = self.balance();
+        let (status, withdrawing) = (self.status(), self.awaited_withdrawal());
+        let mut closing = self.awaited_from_closes();
         let mut on_chain = self.plain_money(|_| true) + self.spliced_in();
-        match &self.account.home {
-            None => on_chain = on_chain.saturating_sub(withdrawing),
-            Some(home) if home.report().is_some() => closing = closing.saturating_sub(withdrawing),
-            Some(_) => {}
+        // Pending money and a withdrawal are shown apart, wherever they lie.
+        let mut apart = (self.held_back() + withdrawing).saturating_sub(channel);
+        let has_channel = self.account.home.is_some();
+        let mut pots = [&mut on_chain, &mut closing];
+        pots.rotate_left(has_channel.into());
+        for pot in pots {
+            let taken = apart.min(*pot);
+            (*pot, apart) = (*pot - taken, apart - taken);
         }
         let stuck = stuck.min(closing);
         Holdings { status, spendable, sending, pending, withdrawing, closing, stuck, on_chain }
