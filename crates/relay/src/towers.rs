@@ -74,7 +74,6 @@ impl Relay {
                 tag,
                 uploader,
                 challenge,
-                latest: false,
             },
         )
     }

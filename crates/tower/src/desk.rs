@@ -11,7 +11,7 @@ use tallyfern_wire::envelope::{Finding, PairKey, Record, RecordKind, Subject};
 use tallyfern_wire::places::{self, Allowance, PlaceWish};
 use tallyfern_wire::stamp::Parcel;
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
-use tallyfern_wire::{Height, RelayId, StateNumber, Tag};
+use tallyfern_wire::{Height, RelayId, Tag};
 
 use crate::archive::{
     Archive, Bearer, CACHED_CHANNELS, DiskState, Filed, Holder, ShelfName, Writer,
@@ -28,8 +28,6 @@ pub(crate) struct Desk {
     uploaders: Cache<(Tag, DhPublic), Uploader>,
     /// Each with the archive's mark at its arrival.
     waiting: VecDeque<(u64, Reply)>,
-    /// Whether the tower has all that its mates had. Until then its disk may be an old one.
-    pub is_refilled: bool,
     pub answers: Vec<(ConnectionId, FromTower)>,
     /// Penalty records that came after the funding spend and found no room.
     pub homeless: Vec<(Tag, Record)>,
@@ -52,7 +50,6 @@ struct Reply {
     is_upload: bool,
     refusal: Option<Finding>,
     claim_deadline: Option<Height>,
-    latest: Option<StateNumber>,
 }
 
 impl Desk {
@@ -63,7 +60,6 @@ impl Desk {
             allowance,
             uploaders: Cache::new(CACHED_CHANNELS),
             waiting: VecDeque::new(),
-            is_refilled: false,
             answers: Vec::new(),
             homeless: Vec::new(),
         }
@@ -107,12 +103,7 @@ impl Desk {
             is_upload,
             refusal,
             claim_deadline,
-            latest: None,
         };
-        if let ToTower::Ask { latest: true, .. } = message {
-            reply.latest = archive.latest_state(&tag, uploader)?.filter(|_| self.is_refilled);
-            reply.refusal = refusal.or(reply.latest.is_none().then_some(Finding::Behind));
-        }
         let is_question = matches!(message, ToTower::Ask { .. });
         reply.refusal = match (message, relay) {
             (ToTower::Upload { ticket, key, body, .. }, _) => {
@@ -261,9 +252,7 @@ impl Desk {
             (Some(refusal), _) => refusal,
         };
         let Reply { request, pair_key, subject, .. } = *reply;
-        let latest = reply.latest.filter(|_| finding == Finding::Good);
-        let attestation =
-            pair_key.attest_latest(&subject, archive.totals.cursor.height, finding, latest);
+        let attestation = pair_key.attest(&subject, archive.totals.cursor.height, finding);
         let share = (reply.is_upload && finding == Finding::Good).then(|| pair_key.share(&subject));
         self.answers.push((reply.connection, FromTower { request, attestation, share }));
         Ok(())

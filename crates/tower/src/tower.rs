@@ -140,8 +140,7 @@ impl<S: Store> Tower<S> {
         let Settings { seed, directory, .. } = &settings;
         let archive = Archive::open(store, settings.quotas)?;
         let window = directory.penalty_window;
-        let mut desk = Desk::new(directory.clone(), seed.link_key(), settings.allowance());
-        desk.is_refilled = settings.mates().next().is_none();
+        let desk = Desk::new(directory.clone(), seed.link_key(), settings.allowance());
         Ok(Self {
             watch: Watch::open(&archive, window, settings.bury_blocks, seed.coin_key())?,
             desk,
@@ -353,7 +352,6 @@ impl<S: Store> Tower<S> {
             let Ok(answer) = codec::decode(bytes) else { return Ok(false) };
             puller.hear(&mut self.archive, &self.settings.directory, now_ms, answer)?;
             self.refilled_from.extend(puller.is_refilled().then_some(puller.mate));
-            self.desk.is_refilled = self.refilled_from.len() >= self.settings.mates().count();
         }
         Ok(true)
     }

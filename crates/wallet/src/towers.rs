@@ -12,7 +12,7 @@ use tallyfern_wire::envelope::{
     Attestation, Challenge, Envelope, Finding, GatedReveal, PairKey, Subject,
 };
 use tallyfern_wire::phone::{Question, ToRelay, Upload};
-use tallyfern_wire::stamp::{Parcel, RecordHash};
+use tallyfern_wire::stamp::Parcel;
 use tallyfern_wire::tower::{FromTower, RequestId, ToTower};
 use tallyfern_wire::{GroupId, Height, StateNumber, TowerId, codec, frame};
 
@@ -50,7 +50,6 @@ pub(crate) struct Towers {
     owed_since_ms: Option<u64>,
     uploader: Option<Arc<DhKey>>,
     stamp_key: Option<SignKey>,
-    covered_hash: Option<RecordHash>,
     pair_keys: BTreeMap<TowerId, PairKey>,
     links: BTreeMap<TowerId, LinkId>,
     requests: BTreeMap<u32, Request>,
@@ -272,14 +271,12 @@ impl Wallet {
             tag,
             uploader,
             challenge,
-            latest: false,
         });
     }
 
     /// R4: the claim record travels with every penalty record that is owed.
     fn upload(&mut self, errand: Errand) {
-        let (key, before) =
-            (self.stamp_key(), self.towers().covered_hash.unwrap_or(RecordHash::START));
+        let (key, before) = (self.stamp_key(), self.home().covered_hash);
         let (ticket, owed) = (self.home().ticket, self.home().owed.clone());
         let preimages = errand.claim.map(|_| self.claimed_preimages());
         let claim = preimages.as_ref().map(|preimages| claim_record(self.home(), preimages));
@@ -514,12 +511,10 @@ impl Wallet {
             (towers.route, towers.failures, towers.not_before_ms) = (request.route, 0, 0);
         }
         if let Some((first, last)) = request.errand.penalties {
-            let before = self.towers().covered_hash.unwrap_or(RecordHash::START);
             let home = self.account.edit_home();
             let covered: Vec<_> = home.owed.extract_if(.., |it| it.state <= last).collect();
             home.uncovered.retain(|state| state.number > last);
-            let after = before.then_all(&home.ticket.tag, &covered);
-            self.towers().covered_hash = Some(after);
+            home.covered_hash = home.covered_hash.then_all(&home.ticket.tag, &covered);
             for (state, (&tower, _)) in
                 (first..=last).flat_map(|state| good().map(move |t| (state, t)))
             {

@@ -58,7 +58,7 @@ pub enum Finding {
     Spent,
     /// The claim record's deadline has come.
     Late,
-    /// The tower's view of the chain is not fresh, or it cannot vouch for the latest state.
+    /// The tower's view of the chain is not fresh.
     Behind,
     /// A quota or the disk is full.
     Full,
@@ -71,9 +71,6 @@ pub enum Finding {
 pub struct Attestation {
     pub height: Height,
     pub finding: Finding,
-    /// The lowest state that can still be current, by the uploader's records. Only when it was
-    /// asked for, and only with `Finding::Good`.
-    pub latest: Option<StateNumber>,
     mac: Mac,
 }
 
@@ -104,27 +101,15 @@ impl PairKey {
     }
 
     pub fn attest(&self, subject: &Subject, height: Height, finding: Finding) -> Attestation {
-        self.attest_latest(subject, height, finding, None)
-    }
-
-    pub fn attest_latest(
-        &self,
-        subject: &Subject,
-        height: Height,
-        finding: Finding,
-        latest: Option<StateNumber>,
-    ) -> Attestation {
-        let state = latest.map(StateNumber::to_le_bytes);
-        let state = state.as_slice().as_flattened();
-        let context = [&subject.0[..], &height.to_le_bytes(), &[finding as u8], state];
+        let context = [&subject.0[..], &height.to_le_bytes(), &[finding as u8]];
         let mac = *self.0.derive("attestation", &context).0.first_chunk().expect("a key is longer");
-        Attestation { height, finding, latest, mac: Mac(mac) }
+        Attestation { height, finding, mac: Mac(mac) }
     }
 
     #[must_use]
     pub fn verifies(&self, subject: &Subject, attestation: &Attestation) -> bool {
-        let Attestation { height, finding, latest, .. } = *attestation;
-        let expected = self.attest_latest(subject, height, finding, latest).mac;
+        let Attestation { height, finding, .. } = *attestation;
+        let expected = self.attest(subject, height, finding).mac;
         aws_lc_rs::constant_time::verify_slices_are_equal(&expected.0, &attestation.mac.0).is_ok()
     }
 
@@ -247,7 +232,7 @@ mod tests {
         let mut attestation = towers[0].attest(&subject, 10, Finding::Spent);
         assert!(towers[0].verifies(&subject, &attestation));
         assert!(!towers[1].verifies(&subject, &attestation));
-        assert!(!towers[0].verifies(&subject, &Attestation { latest: Some(0), ..attestation }));
+        assert!(!towers[0].verifies(&subject, &Attestation { height: 11, ..attestation }));
         attestation.finding = Finding::Good;
         assert!(!towers[0].verifies(&subject, &attestation));
     }

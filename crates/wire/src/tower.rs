@@ -51,8 +51,7 @@ pub struct RequestId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToTower {
     /// Asks for the height, and whether the funding is unspent. Stores nothing.
-    /// With `latest`, also for [`Attestation::latest`].
-    Ask { request: RequestId, tag: Tag, uploader: DhPublic, challenge: Challenge, latest: bool },
+    Ask { request: RequestId, tag: Tag, uploader: DhPublic, challenge: Challenge },
     /// An envelope's body, with the key that was wrapped for this tower.
     Upload {
         request: RequestId,

@@ -179,3 +179,15 @@ fn whatever_one_tower_does_a_payment_arrives_and_a_mate_that_has_refilled_punish
         assert_punished(&mut world, &old, lie);
     }
 }
+
+#[test]
+fn a_phone_that_restarts_goes_on_with_its_run_so_towers_keep_one_stamp() {
+    let mut world = world();
+    for _ in 0..3 {
+        receive(&mut world);
+        world.restart_phone(PAYEE);
+    }
+    assert_eq!(world.events(PAYEE).filter(|it| is_received(it)).count(), 3);
+    let is_earlier_stamp = |key: &Vec<u8>| key.starts_with(b"P\x80");
+    assert!(!world.tower_store(0).contents().keys().any(is_earlier_stamp));
+}

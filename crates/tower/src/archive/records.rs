@@ -76,33 +76,6 @@ impl<S: Store> Archive<S> {
         value.map(|value| decode_record(kind, state, value)).transpose()
     }
 
-    /// The lowest state that can still be current, or `None` if that would take too long to find.
-    pub fn latest_state(
-        &self,
-        tag: &tallyfern_wire::Tag,
-        uploader: tallyfern_wire::crypto::DhPublic,
-    ) -> Result<Option<StateNumber>> {
-        const MAX_ENTRIES: usize = 16;
-        let (mut latest, own) = (0, super::Writer::Uploader(uploader));
-        let sections = keys::SECTIONS.map(|section| keys::shelves_of(section, tag));
-        for entry in sections.into_iter().flat_map(|keys| self.shelves_in(keys)) {
-            let (name, shelf) = entry?;
-            if name.writer == own || name.is_stamped() && self.ticket(&shelf)?.uploader == uploader
-            {
-                let mut claims =
-                    self.staged.range(keys::records_from(shelf.id, CLAIMS, shelf.next_state));
-                latest = latest.max(shelf.next_state);
-                for entry in claims.by_ref().take(MAX_ENTRIES) {
-                    latest = latest.max(keys::record_state(&entry?.0)?);
-                }
-                if claims.next().is_some() {
-                    return Ok(None);
-                }
-            }
-        }
-        Ok(Some(latest))
-    }
-
     /// Records from state `from` on, until `budget_bytes` is used up, and at least one if any.
     pub fn records(
         &self,

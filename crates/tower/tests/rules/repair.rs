@@ -7,9 +7,8 @@ use rand_chacha::ChaCha8Rng;
 use tallyfern_net::{ConnectionId, Event};
 use tallyfern_tower::{Input, MemoryStore};
 use tallyfern_wire::Tag;
-use tallyfern_wire::envelope::Finding::{Behind, Good};
+use tallyfern_wire::envelope::Finding::Good;
 use tallyfern_wire::envelope::{Record, RecordKind};
-use tallyfern_wire::tower::ToTower;
 
 use crate::rig::Rig;
 use crate::support::network::seed;
@@ -122,34 +121,18 @@ fn nobody_outside_the_group_can_list_records() {
 }
 
 #[test]
-fn a_tower_vouches_for_the_latest_state_only_once_it_has_heard_from_every_mate() {
+fn a_tower_says_that_it_has_refilled_only_once_it_has_heard_from_every_mate() {
     let mut rig = Rig::new(3);
-    let channel = rig.open_channel();
-    let latest = |rig: &mut Rig, wanted| {
-        let mut ask = channel.uploader(0).ask();
-        if let ToTower::Ask { latest, .. } = &mut ask.message {
-            *latest = wanted;
-        }
-        rig.send(0, &ask);
-        let answer = rig.nodes[0].answers.pop().unwrap();
-        (ask.finding(&answer), answer.attestation.latest)
-    };
-    assert_eq!(latest(&mut rig, true), (Good, Some(0)));
-    rig.cover(&channel, &[junk_claim(2, 99), junk(4)]);
-    assert_eq!(latest(&mut rig, true), (Good, Some(5)));
-
+    let is_refilled = |rig: &Rig| rig.nodes[0].tower.as_ref().unwrap().status(0).is_refilled;
     rig.kill(1);
-    rig.cover(&channel, &[junk_claim(7, 99)]);
+    upload(&mut rig, 2, 0, &[junk_claim(7, 99)]);
     rig.kill(2);
     rig.kill(0);
     rig.nodes[0].store = MemoryStore::default();
     rig.start(0);
     rig.start(1);
-    assert_eq!(
-        [true, false].map(|wanted| latest(&mut rig, wanted)),
-        [(Behind, None), (Good, None)]
-    );
+    assert!(!is_refilled(&rig));
     rig.start(2);
     rig.kill(2);
-    assert_eq!(latest(&mut rig, true), (Good, Some(7)));
+    assert!(is_refilled(&rig) && rig.records(0) == 1);
 }

@@ -93,7 +93,7 @@ impl Uploader {
     pub fn ask(&self) -> Question {
         let (Ticket { tag, uploader, .. }, challenge) = (self.ticket, Challenge([7; 16]));
         let request = RequestId { session: 0, number: 0 };
-        let message = ToTower::Ask { request, tag, uploader, challenge, latest: false };
+        let message = ToTower::Ask { request, tag, uploader, challenge };
         Question { message, subject: Subject::of_challenge(&challenge), pair_key: self.pair_key }
     }
 }

@@ -14,6 +14,7 @@ use tallyfern_wire::codec::{self, DecodeError};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::envelope::{MAX_ENVELOPE_RECORDS, Record, RecordKind};
 use tallyfern_wire::limits::MAX_AMOUNT;
+use tallyfern_wire::stamp::RecordHash;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Amount, GroupId, RelayId, RevocationSecret, StateNumber};
 
@@ -146,6 +147,8 @@ pub(crate) struct Home {
     pub line: Line,
     /// Penalty records that lack a quorum of acknowledgements, oldest first.
     pub owed: Vec<Record>,
+    /// The running hash of the penalty records before those (R14).
+    pub covered_hash: RecordHash,
     /// Those of their states that have holds. The relay may publish one unpunished.
     pub uncovered: Vec<State>,
     pub claims: Claims,
@@ -207,6 +210,7 @@ impl Home {
             index,
             line,
             owed: Vec::new(),
+            covered_hash: RecordHash::START,
             uncovered: Vec::new(),
             claims: Claims::Untouched,
             phase: Phase::Open,
