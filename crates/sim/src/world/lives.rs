@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tallyfern_wallet::phone::Status;
 use tallyfern_wallet::{FundsError, HandoverError, Mark, Wallet};
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::VerifyKey;
@@ -60,7 +61,9 @@ impl World {
         self.env.history.handovers.remove(&phone);
         self.with_wallet(phone, Wallet::take_over);
         // A crash may have come before that was stored.
-        if !self.env.history.twins.contains(&phone) && self.wallet(phone).read_only().is_none() {
+        if !self.env.history.twins.contains(&phone)
+            && self.wallet(phone).status() == Status::Restoring
+        {
             self.env.history.old_copies.remove(&phone);
         }
     }
