@@ -155,7 +155,8 @@ impl Relay {
         self.gauges.on_greeted(connection, waiting.len());
         // A phone that now has a slower link gets fewer letters the next time.
         let shown = Showing::new(waiting, std::mem::take(&mut account.appetite));
-        session.letters = Letters { shown, ..Letters::default() };
+        let has_told_of_more = session.letters.has_told_of_more;
+        session.letters = Letters { shown, has_told_of_more, ..Letters::default() };
         self.announce_letters(connection);
     }
 

@@ -31,7 +31,7 @@ pub async fn deposit(mut online: Online<'_>, faucet: Option<Amount>) -> anyhow::
     if matches!(online.phone.wallet().status(), Status::NoChannel | Status::Closed) {
         online.phone.open_with_coins()?;
     }
-    let synced = online.until(Needs::RelayAndChain, is_synced).await?;
+    let synced = online.until(Needs::RelayAndChain, Phone::is_up_to_date).await?;
     online.refuse_read_only()?;
     online.finish().await;
     synced.map_err(unfinished("the deposit"))?;

@@ -25,7 +25,7 @@ pub fn address(store: &Store, printer: &Printer) -> anyhow::Result<()> {
 
 pub fn invoice(store: &Store, options: &Request, printer: &Printer) -> anyhow::Result<()> {
     let wallet = store.wallet()?;
-    if wallet.status() != Status::Open {
+    if !matches!(wallet.status(), Status::Open | Status::Closed) {
         warn("warning: this wallet has no open channel, so it cannot collect what is paid to it");
     }
     let request = PaymentRequest::new(wallet.invoice(), options.amount, options.memo.clone())?;

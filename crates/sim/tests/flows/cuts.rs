@@ -79,7 +79,7 @@ fn a_sync_after_a_cut_at_any_frame_of_a_top_up_ends_only_once_it_is_paid() {
         hold(&mut world, 0, 1, LONG);
         world.cut_after(1, frames);
         world.wake(1);
-        world.run_until(20_000, |world| !world.phone(1).is_online());
+        _ = world.run_until(20_000, |world| !world.phone(1).is_online());
         world.sleep(1);
         sync(&mut world, 1);
         assert_eq!(shown!(world, 1, Received), 1, "{frames} frames");
@@ -90,7 +90,7 @@ fn a_sync_after_a_cut_at_any_frame_of_a_top_up_ends_only_once_it_is_paid() {
 fn a_sync_ends_only_after_the_last_page_of_letters() {
     let mut world = World::new(Shape { phones: 6, ..Shape::default() });
     for payer in [0, 2, 3, 4, 5] {
-        (0..450).for_each(|_| drop(world.pay(payer, 1, 10, LONG).unwrap()));
+        (0..450).for_each(|_| _ = world.pay(payer, 1, 10, LONG).unwrap());
         visit(&mut world, payer);
     }
     sync(&mut world, 1);
