@@ -19,9 +19,12 @@ async fn a_restarted_cluster_keeps_what_it_held_and_takes_what_was_queued_meanwh
     assert!(up.stop(Signal::TERM).success());
     assert_all_end(&nodes);
     // Another program gets the numbers of its ports meanwhile, unless one has them already.
-    let port_of = |address: &String| address.parse::<SocketAddr>().unwrap().port();
-    let ports = Vec::from_iter(shell.directory().towers.iter().map(|it| port_of(&it.address)));
-    let _strangers = Vec::from_iter(ports.iter().map(|&it| TcpListener::bind(("127.0.0.1", it))));
+    let _strangers = Vec::from_iter(shell.directory().towers.iter().map(|tower| {
+        let port = tower.address.parse::<SocketAddr>().unwrap().port();
+        // Unlike a listener, it cannot share a port that another test has reserved.
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], port).into()).map(|()| socket)
+    }));
 
     let queued = shell.ok(&format!("wallet pay -w alice {bob} 20"));
     assert!(queued.contains("in the outbox") && queued.contains("no answer from relay-0"));
