@@ -160,12 +160,12 @@ impl Relay {
     /// Does a bounded share of what is due, nearest deadline first. Tells whether more is left.
     pub(crate) fn meet_deadlines(&mut self) -> bool {
         // A later block may show that a payment was claimed, so nothing is refunded on the way.
-        let is_old = self.rollback.is_old();
-        if self.chain.is_catching_up || !(is_old || self.rollback.is_serving()) {
+        if self.chain.is_catching_up {
             return false;
         }
-        let height = self.height();
-        if self.chain.tended.replace(height) != Some(height) && !is_old {
+        // A relay that still waits for its witnesses decides on time, and tells nobody yet (R24).
+        let (height, is_old) = (self.height(), self.rollback.is_old());
+        if self.rollback.is_serving() && self.chain.tended.replace(height) != Some(height) {
             self.tend_undone();
             self.other_relays().for_each(|relay| self.tend_trunks(relay));
             self.tend_coins();

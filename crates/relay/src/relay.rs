@@ -264,7 +264,10 @@ impl Relay {
         if !self.rollback.is_serving() {
             self.touched.clear();
             self.read_tip_if_wanted();
-            return self.finish_turn(&talkers, has_backlog);
+            let untold = std::mem::take(&mut self.turn.receipts);
+            let turn = self.finish_turn(&talkers, has_backlog);
+            self.turn.receipts = if self.rollback.is_old() { Vec::new() } else { untold };
+            return turn;
         }
         // A payment between two of this relay's own phones goes round within the turn.
         loop {

@@ -311,6 +311,8 @@ impl Relay {
                 session.stage = Stage::Ready;
             }
             ToRelay::Switch(new) => self.on_switch(connection, new),
+            // Only a phone that is given no session is asked for it.
+            ToRelay::Revoked(_) => {}
             ToRelay::Ping => session.tell(&ToPhone::Pong),
             ToRelay::Request { request, uploader, index } => {
                 session.count_unpaid_effort()?;

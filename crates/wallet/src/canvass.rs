@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 
 use tallyfern_channel::{Violation, require};
 use tallyfern_wire::backup::MAX_BACKUP_BYTES;
-use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::{Hello, ToPhone};
 use tallyfern_wire::{RelayId, codec, frame};
 
@@ -54,7 +53,7 @@ impl Wallet {
     }
 
     pub(crate) fn awaits_backups(&self) -> bool {
-        self.unasked_relays().any(|it| self.setup.directory.status(it) != RelayStatus::Retired)
+        self.unasked_relays().any(|it| !self.setup.directory.status(it).has_ended())
     }
 
     pub(crate) fn is_canvass_link(&self, link: LinkId) -> bool {
@@ -119,7 +118,7 @@ impl Wallet {
         let (at_ms, pause_ms) = canvass.pauses.entry(relay).or_default();
         *pause_ms = (2 * *pause_ms).clamp(PAUSE_MS.0, PAUSE_MS.1);
         *at_ms = now_ms + *pause_ms;
-        if self.setup.directory.status(relay) == RelayStatus::Retired {
+        if self.setup.directory.status(relay).has_ended() {
             spend_try(&mut self.account.edit().unasked, relay);
         }
     }

@@ -10,6 +10,7 @@ mod closing;
 mod custody;
 mod foresight;
 mod funds;
+mod halted;
 mod handover;
 mod io;
 mod link;

@@ -6,7 +6,6 @@
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::{Channel, Violation, require};
 use tallyfern_wire::backup::{Backup, ChannelBackup, Generation};
-use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::forwarding::MAX_PAST_RELAYS;
 use tallyfern_wire::{RelayId, codec};
 
@@ -88,8 +87,7 @@ impl Wallet {
     fn finish_recovery(&mut self, known_at: Option<RelayId>) {
         let directory = self.setup.directory.clone();
         let silent = self.account.unasked.keys().copied();
-        let silent: Vec<_> =
-            silent.filter(|&relay| directory.status(relay) != RelayStatus::Retired).collect();
+        let silent: Vec<_> = silent.filter(|&relay| !directory.status(relay).has_ended()).collect();
         let answered = self.serving_relays().find(|relay| !silent.contains(relay));
         let account = self.account.edit();
         (account.recovery, account.stays) = (None, known_at.is_some() || !silent.is_empty());

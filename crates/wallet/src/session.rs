@@ -118,6 +118,8 @@ impl Wallet {
             ToPhone::Forgotten(hash) => self.on_forgotten(&hash),
             ToPhone::Pong if self.is_visiting() => self.complete_visit(),
             ToPhone::Pong => {}
+            ToPhone::Behind => self.on_relay_behind(),
+            ToPhone::Halted => self.on_relay_halted(),
             ToPhone::Superseded(later) => return self.on_later_generation(later),
             // An earlier relay has no say on the current channel.
             _ if self.is_visiting() => {}

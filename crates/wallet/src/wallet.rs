@@ -60,6 +60,7 @@ pub(crate) struct Coverage {
     pub revisit: Revisit,
     pub canvass: Canvass,
     pub has_sought_directory: bool,
+    pub has_heard_of_halt: bool,
     pub search: Search,
     /// The state whose short claims await their settlement, and since when.
     pub stalled: Option<(StateNumber, u64)>,
@@ -324,6 +325,7 @@ impl Wallet {
         self.advance_recovery();
         self.choose_relay();
         self.keep_link();
+        self.leave_abandoned_relays();
         self.close_if_due();
         self.decide_claims();
         self.leave_claim_receipts();

@@ -9,6 +9,7 @@ use crate::directory::SignedDirectory;
 use crate::envelope::{Attestation, Challenge, Envelope, GatedReveal, Share};
 use crate::forwarding::{Bucket, Forwarding};
 use crate::payment::{Face, Letter, Notice, SpareKey};
+use crate::peer::Revoked;
 use crate::tower::Ticket;
 use crate::{
     Amount, GroupId, Height, PaymentHash, Preimage, RefundToken, RelayId, ReleaseHash,
@@ -142,6 +143,8 @@ pub enum ToRelay {
         state: StateNumber,
         proofs: Vec<Share>,
     },
+    /// Answers `Behind`.
+    Revoked(Revoked),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -201,6 +204,10 @@ pub enum ToPhone {
     /// Whether letters wait that have not been shown, for want of a place or of a channel. It is
     /// false until the relay says otherwise.
     MoreLetters(bool),
+    /// In place of a greeting: the hello names a state that the relay has not reached (R24).
+    Behind,
+    /// In place of a greeting: the relay has lost its latest records. It hangs up after one frame.
+    Halted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

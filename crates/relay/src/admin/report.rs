@@ -57,6 +57,9 @@ impl Relay {
     }
 
     pub fn trace(&self, reference: Reference) -> Trace {
+        if !self.rollback.is_serving() {
+            return Trace::default();
+        }
         let outgoing = self.payments.range(reference.hashes()).next().map(|payment| Sighting {
             stage: outgoing_stage(payment),
             amount: payment.face.amount,

@@ -23,13 +23,13 @@ impl Relay {
             let is_later = hello.directory < self.settings.directory.serial;
             let signed = self.settings.signed_directory.as_deref().filter(|_| is_later);
             let directory = signed.map(|it| ToPhone::Directory(Box::new(it.clone())));
-            directory.into_iter().chain([ToPhone::Pong]).collect()
+            directory.into_iter().chain([ToPhone::Halted]).collect()
         } else if !self.rollback.is_serving() {
             self.turn.at_once.push(Output::Close { connection });
             return true;
         } else if is_ahead {
             // A greeting could tell it a false outcome. If it lies, it keeps out only itself.
-            vec![ToPhone::Pong]
+            vec![ToPhone::Behind]
         } else {
             return false;
         };
@@ -40,6 +40,11 @@ impl Relay {
 
     pub(super) fn answer_caller(&mut self, connection: ConnectionId, bytes: &[u8]) {
         let messages: Vec<ToRelay> = frame::messages(bytes).unwrap_or_default();
+        if let Some(ToRelay::Revoked(secret)) = messages.first()
+            && self.is_later_secret(secret)
+        {
+            self.halt("a phone has its secret for a later state of a channel".into());
+        }
         let answers = messages.into_iter().filter_map(|message| match message {
             ToRelay::AskOutcome(hash) => self.true_outcome(&hash).map(ToPhone::Outcome),
             ToRelay::AskVerdict(hash) => Some(ToPhone::Verdict(hash, self.true_verdict(&hash)?)),

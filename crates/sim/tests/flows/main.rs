@@ -12,6 +12,7 @@ mod mid_claim;
 mod outages;
 mod payments;
 mod reorgs;
+mod rollbacks;
 mod round_trips;
 
 use tallyfern_sim::{Action, Frame, Party, World};

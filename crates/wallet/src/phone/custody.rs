@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use tallyfern_wire::RelayId;
-use tallyfern_wire::directory::RelayStatus;
 
 use super::keystore::{LockedMark, MarkName};
 use super::store::{Booked, Extras};
@@ -63,7 +62,7 @@ impl Wallet {
 
     /// One that may have the channel of a restored wallet that has found none.
     pub fn silent_relay(&self) -> Option<RelayId> {
-        let is_up = |relay: &RelayId| self.directory().status(*relay) != RelayStatus::Retired;
+        let is_up = |relay: &RelayId| !self.directory().status(*relay).has_ended();
         let is_found = self.account.ended.iter().any(Home::is_restored);
         self.account.unasked.keys().copied().find(is_up).filter(|_| !is_found)
     }

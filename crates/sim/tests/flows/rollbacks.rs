@@ -1,0 +1,307 @@
+//! R24: all the disks of a relay go back in time.
+
+use tallyfern_relay::Relay;
+use tallyfern_sim::{Action, Death, Disk, Party, RelayStore, Shape, World};
+use tallyfern_wallet::{Direction, Event, Expiry, OutgoingStage};
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::peer::{Revoked, ToPeer};
+use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
+use tallyfern_wire::{Amount, RelayId, codec};
+
+use crate::{AMOUNT, BALANCE, FEE, closers, hold, run_until_dropped, shown, visit};
+
+const SHORT: Expiry = Expiry::After(60);
+/// Longer than a relay waits for witnesses that are silent.
+const START_MS: u64 = 5000;
+
+fn back_up(world: &mut World) {
+    world.run_until_quiet();
+    world.env.shape.replicas_of(0).for_each(|replica| world.snapshot(replica));
+}
+
+fn roll_back(world: &mut World, disk: Disk) {
+    world.kill_relay(0);
+    // The check of promise 2 begins afresh, and finds once that the disks are not empty.
+    world.env.relay_stores[0] = RelayStore::default();
+    world.env.shape.replicas_of(0).for_each(|replica| world.start(replica, disk));
+    world.run_for(START_MS);
+    world.env.history.findings.retain(|finding| finding.check != "promise 2");
+}
+
+/// Relay 0, from what it has stored.
+fn stored(world: &World) -> Relay {
+    let state = world.replica_state(world.leader(0).unwrap());
+    Relay::load(world.relay_settings(0), &state, 0).unwrap()
+}
+
+fn towers(world: &World) -> impl Iterator<Item = Party> + use<> {
+    (0..world.env.shape.towers).map(Party::Tower)
+}
+
+fn wipe_towers(world: &mut World) {
+    towers(world).for_each(|tower| world.kill(tower, Death::Crash));
+    towers(world).for_each(|tower| world.start(tower, Disk::Empty));
+}
+
+/// The backup has a payment held from phone 0 to phone 1, which has been delivered since.
+fn with_later_delivery(shape: Shape) -> World {
+    let mut world = World::new(shape);
+    hold(&mut world, 0, 1, SHORT);
+    back_up(&mut world);
+    visit(&mut world, 1);
+    assert_eq!(shown!(world, 1, Received), 1);
+    world
+}
+
+/// Past every deadline the relay has published nothing and told no outcome, and it still knows why.
+#[track_caller]
+fn assert_halted(world: &mut World, proof: &str) {
+    world.pay(0, 1, AMOUNT, SHORT).unwrap();
+    let saved = shown!(world, 0, Saved);
+    world.run_to_height(world.height() + 70);
+    world.kill_relay(0);
+    world.start_relay(0);
+    world.wake(0);
+    world.run_for(2 * START_MS);
+    assert_eq!((shown!(world, 0, Refunded), shown!(world, 0, Saved)), (0, saved));
+    let found = stored(world).status().old_disks.expect("it has not found out");
+    assert!(found.contains(proof), "{found}");
+    let is_told = |it: &&Event| matches!(it, Event::Trouble(it) if it.contains("lost its latest"));
+    assert_eq!(world.events(0).filter(is_told).count(), 1);
+    assert!(closers(world).iter().all(|closer| closer.relay() != Some(0)));
+    assert_eq!(world.env.history.findings, []);
+}
+
+#[test]
+fn a_tower_shows_up_a_relay_that_has_no_peer() {
+    for replicas in [1, 3] {
+        let mut world = with_later_delivery(Shape { relays: 1, replicas, ..Shape::default() });
+        roll_back(&mut world, Disk::Old);
+        assert_halted(&mut world, "tower-");
+    }
+}
+
+#[test]
+fn a_peer_shows_it_up_though_their_trunk_was_idle_and_it_answers_late() {
+    let mut world = World::new(Shape { replicas: 3, ..Shape::default() });
+    back_up(&mut world);
+    hold(&mut world, 2, 0, SHORT);
+    world.kill_relay(1);
+    wipe_towers(&mut world);
+    roll_back(&mut world, Disk::Old);
+    // Editions that it hands the towers meanwhile must not make up for the lost ones.
+    for _ in 0..5 {
+        hold(&mut world, 0, 1, Expiry::After(500));
+    }
+    world.start_relay(1);
+    world.run_for(START_MS);
+    assert_halted(&mut world, "relay-1 has its seal");
+}
+
+#[test]
+fn a_peer_shows_it_up_with_its_secret_on_a_trunk() {
+    let mut world = with_later_delivery(Shape::default());
+    wipe_towers(&mut world);
+    roll_back(&mut world, Disk::Old);
+    assert_halted(&mut world, "relay-1 has its secret");
+}
+
+#[test]
+fn a_phone_that_is_ahead_shows_it_up() {
+    let mut world = with_later_delivery(Shape { relays: 1, ..Shape::default() });
+    wipe_towers(&mut world);
+    roll_back(&mut world, Disk::Old);
+    assert_eq!(stored(&world).status().old_disks, None);
+    world.wake(1);
+    world.run_for(START_MS);
+    assert_halted(&mut world, "a phone has its secret");
+}
+
+#[test]
+fn the_chain_shows_up_old_disks_and_empty_ones() {
+    for (disk, splices) in [(Disk::Empty, true), (Disk::Old, true), (Disk::Old, false)] {
+        let mut world = with_later_delivery(Shape { relays: 1, ..Shape::default() });
+        if splices {
+            world.withdraw(1, AMOUNT).unwrap()
+        } else {
+            world.close(1).unwrap()
+        }
+        world.wake(1);
+        world.run_to_height(world.height() + 3);
+        world.sleep(1);
+        wipe_towers(&mut world);
+        roll_back(&mut world, disk);
+        assert_halted(&mut world, "chain");
+    }
+}
+
+#[test]
+fn a_relay_that_nobody_answers_publishes_nothing_until_one_does() {
+    for is_old in [false, true] {
+        let mut world = World::new(Shape::default());
+        let expiry = hold(&mut world, 2, 0, Expiry::After(40));
+        world.wake(0);
+        let reveals = |it: &ToRelay| matches!(it, ToRelay::Upload(it) if it.reveal.is_some());
+        run_until_dropped(&mut world, move |frame| {
+            frame.from == Party::Phone(0) && frame.messages().iter().any(reveals)
+        });
+        world.sleep(0);
+        back_up(&mut world);
+        if is_old {
+            visit(&mut world, 0);
+            assert_eq!(shown!(world, 0, Received), 1);
+        }
+        let others: Vec<_> = towers(&world).chain([Party::Replica(1, 0)]).collect();
+        world.partition(&[&[Party::Replica(0, 0)], &others]);
+        roll_back(&mut world, Disk::Old);
+        world.run_to_height(expiry - 16);
+        assert!(stored(&world).status().is_unconfirmed);
+        assert_eq!(closers(&world), []);
+        world.heal();
+        world.run_for(START_MS);
+        assert_eq!(closers(&world), Vec::from_iter((!is_old).then_some(Party::Replica(0, 0))));
+    }
+}
+
+#[test]
+fn no_lie_halts_a_sound_relay() {
+    let mut world = with_later_delivery(Shape::default());
+    visit(&mut world, 0);
+    world.tap(|frame, _| {
+        let raised = |it: &Revoked| [*it, Revoked { state: it.state + 1, ..*it }];
+        match (frame.from, frame.to) {
+            (Party::Replica(1, _), Party::Replica(0, _)) => {
+                let mut messages = frame.messages();
+                if let Some(ToPeer::Witness(edition, secrets)) = messages.first_mut() {
+                    edition.as_mut().unwrap().number += 1000;
+                    *secrets = secrets.iter().flat_map(raised).collect();
+                    secrets.push(Revoked { state: u64::MAX, ..secrets[0] });
+                    frame.set_messages(&messages);
+                }
+            }
+            (Party::Phone(0), _) if frame.is_hello => {
+                if let Ok(mut hello) = codec::decode::<Hello>(&frame.bytes) {
+                    hello.channel.iter_mut().for_each(|(_, state)| *state += 5);
+                    frame.bytes = codec::encode(&hello);
+                }
+            }
+            (_, Party::Phone(0)) => assert!(!frame.messages().contains(&ToPhone::Halted)),
+            _ => {}
+        }
+        Action::Pass
+    });
+    world.kill_relay(0);
+    world.start_relay(0);
+    world.wake(0);
+    world.run_for(START_MS);
+    world.sleep(0);
+    hold(&mut world, 2, 1, SHORT);
+    assert_eq!(stored(&world).status().old_disks, None);
+    world.remove_taps();
+    world.finish();
+}
+
+#[test]
+fn a_backup_that_has_missed_only_blocks_is_as_good_as_new() {
+    let mut world = World::new(Shape { replicas: 3, ..Shape::default() });
+    hold(&mut world, 0, 1, SHORT);
+    back_up(&mut world);
+    world.run_to_height(world.height() + 5);
+    roll_back(&mut world, Disk::Old);
+    visit(&mut world, 1);
+    assert_eq!(shown!(world, 1, Received), 1);
+}
+
+#[test]
+fn only_a_start_of_the_whole_group_waits_for_a_silent_witness() {
+    let mut world = World::new(Shape { replicas: 3, ..Shape::default() });
+    world.kill_relay(1);
+    let wait_for_phone = |world: &mut World, old_leader| {
+        assert!(
+            world.run_until(START_MS, |it| it.leader(0).is_some_and(|it| Some(it) != old_leader))
+        );
+        let led_at_ms = world.now_ms();
+        world.wake(0);
+        assert!(world.run_until(START_MS, |world| world.wallet(0).is_synced()));
+        world.sleep(0);
+        world.now_ms() - led_at_ms
+    };
+    let usual_ms = wait_for_phone(&mut world, None);
+    // The second time, a replica that has restarted since the relay began to serve may take over.
+    for _ in 0..3 {
+        let leader = world.leader(0).unwrap();
+        world.kill(leader, Death::Crash);
+        assert!(wait_for_phone(&mut world, Some(leader)) < usual_ms + 100);
+        world.start(leader, Disk::Kept);
+        world.run_for(START_MS);
+    }
+    world.kill_relay(0);
+    world.start_relay(0);
+    assert!(wait_for_phone(&mut world, None) >= 1000);
+}
+
+fn stage(world: &World, phone: usize, id: u64) -> OutgoingStage {
+    let mut payments = world.env.phone_stores[phone].payments.values();
+    let stage = payments.find_map(|payment| match &payment.direction {
+        Direction::Outgoing(sent) if sent.id == id => Some(sent.stage),
+        _ => None,
+    });
+    stage.unwrap()
+}
+
+fn wealth(world: &World, phone: usize) -> Amount {
+    let balance = world.wallet(phone).balance();
+    balance.spendable + balance.on_chain
+}
+
+#[test]
+fn an_abandoned_relays_phones_keep_their_money_and_hear_nothing_false() {
+    for disk in [Disk::Old, Disk::Empty] {
+        let mut world = World::new(Shape { phones: 8, replicas: 3, ..Shape::default() });
+        let coins_at_start = stored(&world).status().liquidity.coins;
+        // Orders 0 to 2 are in the backup.
+        hold(&mut world, 0, 1, SHORT);
+        hold(&mut world, 0, 3, SHORT);
+        hold(&mut world, 5, 2, Expiry::After(500));
+        back_up(&mut world);
+        visit(&mut world, 1);
+        hold(&mut world, 4, 3, SHORT);
+        hold(&mut world, 7, 6, SHORT);
+        world.withdraw(6, AMOUNT).unwrap();
+        world.wake(6);
+        world.run_to_height(world.height() + 4);
+        world.run_until_quiet();
+        world.sleep(6);
+        assert_eq!((shown!(world, 6, Received), shown!(world, 6, Spliced)), (1, 1));
+        let before: Vec<_> = (0..8).map(|phone| wealth(&world, phone)).collect();
+        roll_back(&mut world, disk);
+        assert_eq!(closers(&world), []);
+
+        world.set_status(0, RelayStatus::Abandoned);
+        world.run_for(START_MS);
+        (0..8).for_each(|phone| world.wake(phone));
+        world.run_to_height(world.height() + 260);
+
+        // Phone 1 has been paid, so its payer is not told of a refund, though the money is back.
+        assert_eq!(stage(&world, 0, 0), OutgoingStage::Elsewhere);
+        assert!(matches!(stage(&world, 0, 1), OutgoingStage::Refunded { .. }));
+        assert!(matches!(stage(&world, 4, 3), OutgoingStage::Refunded { .. }));
+        assert_eq!(shown!(world, 3, Pending), 0);
+        assert!(matches!(stage(&world, 5, 2), OutgoingStage::Delivered { .. }));
+        assert_eq!(shown!(world, 2, Received), 1);
+        for (phone, due) in [(0, BALANCE), (2, BALANCE + AMOUNT), (4, BALANCE), (6, before[6])] {
+            let wallet = world.wallet(phone);
+            assert!(wallet.relay() == RelayId(1) && wallet.is_settled(), "phone {phone}");
+            let fees = due - wealth(&world, phone);
+            assert!(fees < AMOUNT / 2 + FEE, "phone {phone} lacks {fees}");
+        }
+        assert!(closers(&world).iter().all(|closer| closer.relay() != Some(0)));
+        assert_eq!(world.env.history.findings, []);
+
+        // It has its coins and all its channels' room again, but for the fees and what it paid twice.
+        let left = stored(&world).status();
+        let rooms = 4 * world.env.shape.phone_room;
+        assert!(left.liquidity.coins > coins_at_start + rooms, "{:?}", left.liquidity);
+        assert_eq!(left.channels, 0);
+    }
+}

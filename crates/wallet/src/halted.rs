@@ -1,0 +1,76 @@
+//! A relay that has lost its latest records (R24), and leaving it once its operator has given it up.
+
+use tallyfern_channel::Channel;
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::phone::ToRelay;
+
+use crate::account::{Home, Line, Phase, Wish};
+use crate::{Event, IncomingStage, OutgoingStage, Wallet};
+
+impl Wallet {
+    /// The secret is the relay's own, and only shows it that it must publish nothing.
+    pub(crate) fn on_relay_behind(&mut self) {
+        if let Some(secret) = self.channel().and_then(Channel::last_revoked) {
+            self.say(&ToRelay::Revoked(secret));
+        }
+    }
+
+    pub(crate) fn on_relay_halted(&mut self) {
+        let relay = self.dialled_relay();
+        if !self.is_visiting() && !std::mem::replace(&mut self.covered().has_heard_of_halt, true) {
+            let next = match self.setup.directory.status(relay) {
+                RelayStatus::Abandoned => "Its operator has given it up, so its phones move away",
+                _ => "Wait for its operator, or close the channel",
+            };
+            let news = format!("{relay} has lost its latest records, and serves nobody. {next}");
+            self.emit(Event::Trouble(news));
+        }
+        let sent = self.outgoing.select(|it| it.outcome.is_none() && self.is_here(it.line));
+        let got =
+            self.incoming.select(|it| it.stage == IncomingStage::Pending && self.is_here(it.line));
+        sent.into_iter().for_each(|hash| self.say(&ToRelay::AskOutcome(hash)));
+        got.into_iter().for_each(|hash| self.say(&ToRelay::AskVerdict(hash)));
+        self.say(&ToRelay::Ping);
+    }
+
+    /// The directory's signature starts this, and never the relay's word.
+    pub(crate) fn leave_abandoned_relays(&mut self) {
+        if !self.account.homes().any(|home| self.is_abandoned(home)) {
+            return;
+        }
+        let is_unpublished = |home: &Home| match &home.phase {
+            Phase::Open => true,
+            Phase::Closing { publish, report } => !publish && report.ending.is_none(),
+            Phase::Closed(_) => false,
+        };
+        let home = self.account.home.as_ref().filter(|home| self.is_abandoned(home));
+        if home.is_some_and(is_unpublished) && self.account.wish != Some(Wish::Close) {
+            // A wallet that may not publish has nothing else to try.
+            self.close().ok();
+        }
+        let sent = self.outgoing.select(|sent| {
+            let awaits_relay =
+                sent.awaits_outcome() || matches!(sent.stage, OutgoingStage::Refunded { .. });
+            awaits_relay && self.has_last_word(sent.line)
+        });
+        sent.iter().for_each(|hash| self.leave_to_other_copy(hash));
+        let got = self.incoming.select(|got| {
+            let is_paid = got.stage == IncomingStage::Pending && got.settled && got.guarded;
+            is_paid && self.has_last_word(got.line)
+        });
+        got.iter().for_each(|hash| self.leave_unproved(hash));
+    }
+
+    fn is_abandoned(&self, home: &Home) -> bool {
+        self.setup.directory.status(home.ticket.relay) == RelayStatus::Abandoned
+    }
+
+    /// Whether the line's relay is abandoned, and has had its chance to tell what it knows.
+    fn has_last_word(&self, line: Line) -> bool {
+        self.account.ended.iter().filter(|home| home.line == line).any(|home| {
+            self.is_abandoned(home)
+                && self.coverage.as_ref().is_some_and(|it| !it.visits.contains(&home.ticket.relay))
+                && !(self.is_here(line) && self.session().is_some())
+        })
+    }
+}
