@@ -414,10 +414,11 @@ impl Wallet {
             // The file knew it, perhaps in a channel that a later copy has spliced.
             Some(_) => {
                 let sent = self.outgoing.edit(&face.hash).expect("it is open");
-                if std::mem::replace(&mut sent.line, line) != line {
+                // The chain is read again for what the file alone could not prove.
+                if std::mem::replace(&mut sent.line, line) != line || sent.back_from.is_none() {
                     (sent.safe, sent.back_from) = (false, None);
                 }
-                sent.back_from = sent.back_from.or(back_from.filter(|_| !sent.safe));
+                sent.back_from = sent.back_from.or(back_from);
             }
             None => {
                 let sent = Outgoing {

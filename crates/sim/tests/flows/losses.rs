@@ -358,3 +358,23 @@ fn a_relay_with_nothing_but_its_fee_reserve_still_splices_a_phone_that_hands_ove
     }
     assert_eq!(world.wallet(0).balance().spendable, BALANCE);
 }
+
+#[test]
+fn an_old_file_that_reads_a_close_before_its_backup_comes_still_shows_the_refund() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    hold(&mut world, 0, 1, Expiry::After(90));
+    let old = world.env.phone_stores[0].clone();
+    (0..2).for_each(|_| _ = hold(&mut world, 0, 1, Expiry::After(90)));
+    world.restore_from_seed(0);
+    visit(&mut world, 0);
+    world.sleep(0);
+    world.run_to_height(world.height() + 70);
+    world.run_copy(0, old);
+    world.kill_relay(0);
+    world.take_over(0);
+    world.wake(0);
+    world.run_for(2000);
+    world.start_relay(0);
+    world.finish();
+    assert_eq!(shown!(world, 0, Refunded), 3);
+}
