@@ -176,6 +176,11 @@ impl Wallet {
         let is_plain = old.replaced && old.owed.is_empty() && old.is_usable();
         let tag = home.ticket.tag;
         home.phase = old.phase.clone();
+        // A reorg has let the splice outrun a commitment, so the relay knows of no close.
+        if old.was_undone || old.report().is_some_and(|it| it.ending.is_some()) {
+            let publish = home.custody == Custody::Own;
+            home.phase = Phase::Closing { publish, report: Default::default() };
+        }
         account.unburied.keep_spliced(old);
         (account.home, account.past_fees) = (Some(home), account.past_fees + fee);
         account.wish.take_if(|wish| withdrawn > 0 && matches!(wish, Wish::Withdraw { .. }));

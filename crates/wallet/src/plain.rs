@@ -197,7 +197,7 @@ impl Wallet {
     }
 
     fn drop_payout(&mut self, wish: Payout) {
-        if self.account.next.is_none() {
+        if self.account.next.is_none() && !self.account.unburied.has_undone() {
             self.account.edit().wish = None;
             let cause = "nothing was withdrawn, as the chain lacks the wallet's coins";
             wish.amount.inspect(|_| self.emit(Event::Trouble(cause.into())));
@@ -212,7 +212,7 @@ impl Wallet {
         };
         let (txid, inputs) = (next.tx.compute_txid(), next.inputs());
         let is_waiting = |input| facts.status(input).is_some() && !facts.spends.contains_key(input);
-        let has_room = facts.fee_rate <= USUAL_FEE_RATE && inputs.iter().all(is_waiting);
+        let has_room = facts.has_room() && inputs.iter().all(is_waiting);
         let calm = &mut self.covered().chain.calm;
         *calm = has_room.then(|| calm.filter(|it| it.0 == txid).unwrap_or((txid, facts.tip)));
         let blocks = calm.map_or(0, |(_, since)| facts.tip.saturating_sub(since));
@@ -239,7 +239,9 @@ impl Wallet {
         match cancel {
             Some(tx) => self.covered().chain.packages.push(vec![tx]),
             None => {
-                self.account.edit().next = None;
+                let account = self.account.edit();
+                let dropped = account.next.take().expect("it is stuck");
+                account.unburied.note_dropped_funding(*dropped, facts.tip);
                 self.shun_relay("the channel that it signed never confirmed");
                 self.redial();
             }

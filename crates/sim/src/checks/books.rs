@@ -20,11 +20,13 @@ impl World {
         // A copy that is not its keystore's stores nothing, not even that it is one.
         let is_stored = wallet.read_only().is_none();
         check(!is_stored || sum == wallet.holdings().total().cast_signed(), "does not add up");
-        // These can take money from a wallet in ways that it cannot name.
-        if self.env.history.last_reorg.is_some() || !self.env.history.cheats.is_empty() {
+        // A liar or a reorg can take money from a wallet in ways that it cannot name.
+        if !self.env.history.cheats.is_empty() {
             return;
         }
-        check(transfers().all(|it| it.status != TransferStatus::Corrected), "has a correction");
+        let had_reorg = self.env.history.last_reorg.is_some();
+        let is_named = transfers().all(|it| it.status != TransferStatus::Corrected);
+        check(is_named || had_reorg, "has a correction");
         if self.has_lost_a_store(Party::Phone(phone)) {
             return;
         }
@@ -40,6 +42,10 @@ impl World {
             self.env.shape.phone_balance + self.env.history.deposits.get(&phone).unwrap_or(&0);
         let deposited = amount_of(&[TransferStatus::Deposited]);
         check(deposited + worth(unseen) == granted.cast_signed(), "has wrong deposits");
+        // What a reorg gives back of a withdrawal or a fee has a line of its own.
+        if had_reorg {
+            return;
+        }
         let sent = amount_of(&[TransferStatus::Withdrawn, TransferStatus::Left]);
         check(-sent == worth(self.ledger().coins(&self.bank_key(phone))), "has wrong withdrawals");
         let paid = transfers().filter(|it| it.status != TransferStatus::Withdrawing);

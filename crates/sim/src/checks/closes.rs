@@ -41,10 +41,10 @@ impl World {
             let wallets = phone.filter(|_| party.is_server()).map(|(_, channel)| channel);
             let mut others =
                 sides.iter().filter(|it| is_other(it.0)).map(|it| &it.1.channel).chain(wallets);
-            let is_unspliced =
-                party.is_server() && self.has_void_splice(tx.input[0].previous_output);
+            let is_unspliced = self.has_void_splice(tx.input[0].previous_output);
             findings.unless(
-                is_unspliced || others.all(|it| it.their_secret(state).is_none()),
+                (is_unspliced && party.is_server())
+                    || others.all(|it| it.their_secret(state).is_none()),
                 "revoked state",
                 describe,
             );
@@ -54,7 +54,6 @@ impl World {
                 (Party::Phone(_), _, Some((_, channel))) => self.phone_had_cause(channel, close),
                 (_, Some((relay, stored)), Some((phone, _))) => {
                     self.env.directory.status(RelayId(*relay)) == RelayStatus::Retired
-                        || is_unspliced
                         || self.env.wiretap.was_restored(phone, tag, close.at_ms)
                         || self.was_spare(phone, &stored.channel, *height)
                         || self.payee_vanished(phone, &stored.channel, close)
@@ -64,25 +63,16 @@ impl World {
                 }),
                 _ => false,
             };
-            findings.unless(is_expected, "unexpected close", describe);
+            let follows_reorg = || {
+                is_unspliced || sides.iter().any(|(_, it)| self.follows_reorg(&it.channel, close))
+            };
+            findings.unless(is_expected || follows_reorg(), "unexpected close", describe);
         }
         for (&tag, &(phone, side)) in &self.env.history.thefts {
             let describe =
                 || format!("the {side:?} of phone-{phone}'s channel was not punished in time");
             findings.unless(self.is_punished(tag, side), "promise 4", describe);
         }
-    }
-
-    /// R22: a reorg has undone a splice of this funding, which never came back.
-    fn has_void_splice(&self, old: OutPoint) -> bool {
-        let history = &self.env.history;
-        let mut undone = history.undone.keys().filter(|&&it| self.ledger().height_of(it).is_none());
-        history.chain_is_harsh
-            && undone.any(|txid| {
-                let mut hosted = self.env.relay_stores.iter().flat_map(|store| store.channels());
-                history.broadcasts.get(txid).is_some_and(|tx| tx.input[0].previous_output == old)
-                    && hosted.any(|it| it.channel.terms().funding.txid == *txid)
-            })
     }
 
     pub(super) fn is_trunk_close(&self, close: &Noted<Transaction>, relay: u16) -> bool {

@@ -6,6 +6,7 @@ mod closes;
 mod envelopes;
 mod money;
 mod payments;
+mod reorgs;
 mod wiretap;
 
 use tallyfern_wallet::Event;
@@ -159,6 +160,7 @@ impl World {
                 .filter(|it| it.peer().is_some());
             let is_locked = |it: &tallyfern_channel::Channel| {
                 it.live_states().any(|live| !live.state.locks.is_empty())
+                    && self.funded_at(it).is_some()
                     && self.spend(it.terms().funding).is_none()
             };
             trunks

@@ -27,6 +27,8 @@ pub(crate) struct Trail<'a> {
     forgetful: [bool; 2],
     /// Two of the payer's stores disagree.
     is_contradicted: bool,
+    /// One of them ended it as *elsewhere*.
+    is_left_elsewhere: bool,
 }
 
 pub(crate) type Trails<'a> = BTreeMap<u64, Trail<'a>>;
@@ -62,6 +64,7 @@ impl<'a> Trail<'a> {
             OutgoingStage::Refunded { .. } => 4,
             OutgoingStage::Delivered { .. } => 5,
         };
+        self.is_left_elsewhere |= sent.stage == OutgoingStage::Elsewhere;
         self.is_contradicted |= self.sent.is_some_and(|known| rank(known) + rank(sent) == 9);
         self.sent = self.sent.filter(|known| rank(known) >= rank(sent)).or(Some(sent));
     }
@@ -85,8 +88,8 @@ impl World {
             let ends = [order.from, order.to];
             let relays = ends.map(|phone| self.wallet(phone).relay().0);
             let forgetful = ends.map(|phone| history.lost_payments.contains_key(&phone));
-            let (sent, got, is_contradicted) = Default::default();
-            (id, Trail { order, sent, got, relays, forgetful, is_contradicted })
+            let (sent, got, is_contradicted, is_left_elsewhere) = Default::default();
+            (id, Trail { order, sent, got, relays, forgetful, is_contradicted, is_left_elsewhere })
         };
         let mut trails: Trails = history.orders.iter().map(trail).collect();
         for (phone, store) in self.env.phone_stores.iter().enumerate() {
@@ -184,14 +187,23 @@ impl World {
         let agrees = received == delivered || (self.env.history.chain_is_harsh && received == 1);
         // R18: after a penalty or a restore, only the relay's word says that a claim came to nothing.
         let is_robbed = |&(victim, _): &(usize, Side)| victim == trail.order.to;
-        let is_unprovable = trail.forgetful[1] || self.env.history.thefts.values().any(is_robbed);
+        let is_unprovable = trail.forgetful[1]
+            || self.env.history.thefts.values().any(is_robbed)
+            || (delivered == 0 && self.had_undone_close(trail.order.to, Height::MAX))
+            || self.had_void_channel(trail.order.to);
+        // Nor can a restored wallet prove that a void channel's hold came back.
+        let may_stay_open = |sent: &Outgoing| {
+            trail.forgetful[0]
+                && (sent.stage == OutgoingStage::Queued
+                    || (trail.is_left_elsewhere && self.had_void_channel(trail.order.from)))
+        };
         agrees
             && trail.got.iter().all(is_exact)
             && (trail.count(IncomingStage::Elsewhere) == 0 || is_unprovable)
             // A lost phone may have revealed to nobody, and then no copy has more to hear.
             && (trail.count(IncomingStage::Pending) == 0 || trail.forgetful[1])
             && !trail.is_contradicted
-            && trail.sent.is_none_or(|it| !is_open(it) || (trail.forgetful[0] && it.stage == OutgoingStage::Queued))
+            && trail.sent.is_none_or(|it| !is_open(it) || may_stay_open(it))
     }
 
     /// Only an outage of a relay excuses a late outcome. Nothing excuses a late release.
@@ -226,6 +238,8 @@ impl World {
                     && (self.wallet(trail.order.to).relay().0 != own
                         || self.channels_of(trail.order.to).any(has_left));
                 is_too_large
+                    || self.had_void_channel(trail.order.from)
+                    || self.had_undone_close(trail.order.from, decided)
                     || joined.min().is_none_or(|height| height >= decided)
                     || closes.any(|it| {
                         *history.undone.get(&it.tx.compute_txid()).unwrap_or(&it.height) <= decided

@@ -349,22 +349,12 @@ impl Run {
         match fault {
             RestartChain => self.kill(Party::Chain, down_ms),
             Reorg if height > 1 => drop(self.world.reorg(1)),
-            DeepReorg if height > blocks && self.oldest_safe_height() <= height - blocks => {
-                self.world.reorg(blocks);
-            }
+            DeepReorg if height > 2 => self.plan_deep_reorg(),
             Flood => self.world.flood(blocks, 1.5),
             Deluge => self.world.flood(blocks, 5000.0),
             _ => return false,
         }
-        self.limits.next_chain_fault = height + blocks + CHAIN_FAULT_GAP_BLOCKS;
+        self.limits.next_chain_fault = self.world.height() + blocks + CHAIN_FAULT_GAP_BLOCKS;
         true
-    }
-
-    /// A reorg that undoes a phone's final funding is outside even what a harsh run promises.
-    fn oldest_safe_height(&self) -> Height {
-        let channels = (0..self.mix.shape.phones).flat_map(|it| self.world.channels_of(it));
-        let heights =
-            channels.filter_map(|it| self.world.ledger().height_of(it.terms().funding.txid));
-        heights.max().unwrap_or(0)
     }
 }

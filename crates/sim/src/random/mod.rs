@@ -4,6 +4,7 @@ mod ambush;
 mod faults;
 mod lives;
 mod mix;
+mod reorgs;
 mod users;
 
 use std::collections::BTreeMap;

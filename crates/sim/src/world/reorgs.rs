@@ -19,6 +19,7 @@ impl World {
         for height in self.height().saturating_sub(depth) + 1..=self.height() {
             for tx in self.ledger().block(height).into_iter().flat_map(|block| block.txs) {
                 self.env.history.undone.entry(tx.compute_txid()).or_insert(height);
+                self.env.history.broadcasts.insert(tx.compute_txid(), tx.clone());
                 undone.push(tx);
             }
         }

@@ -223,3 +223,39 @@ fn payments_go_on_over_a_new_trunk_when_the_old_one_is_replaced() {
     assert!(!is_on_chain(&world, trunk));
     world.finish();
 }
+
+#[test]
+fn a_payout_that_is_undone_is_not_counted_until_it_is_back() {
+    let mut world = harsh_world(Shape::default());
+    world.close(0).unwrap();
+    world.wake(0);
+    assert!(world.run_until(100_000, |world| world.wallet(0).balance().on_chain > 0));
+    world.sleep(0);
+    let coin = world.wallet(0).coins().next().unwrap();
+    world.env.chain.is_mining = false;
+    undo(&mut world, coin.outpoint.txid);
+    visit(&mut world, 0);
+    assert_eq!(world.wallet(0).balance().on_chain, 0);
+    world.env.chain.is_mining = true;
+    wait_for_balance(&mut world, 0, coin.amount - SPLICE_FEE);
+    world.finish();
+}
+
+#[test]
+fn a_phone_whose_funding_is_replaced_gets_its_coins_and_all_that_it_received() {
+    for is_lost in [false, true] {
+        let mut world = harsh_world(Shape::default());
+        hold(&mut world, 0, 1, LONG);
+        visit(&mut world, 1);
+        let void = funding(&world, 1);
+        replace(&mut world, void.txid);
+        pass_blocks(&mut world, 4);
+        if is_lost {
+            world.restore_from_seed(1);
+        }
+        // The words find what it brought at their coin key.
+        wait_for_balance(&mut world, 1, AMOUNT + if is_lost { 0 } else { BALANCE });
+        assert_ne!(funding(&world, 1), void);
+        world.finish();
+    }
+}

@@ -158,6 +158,8 @@ pub(crate) struct Home {
     pub is_old: bool,
     /// Its splice is final, and its last state revoked.
     pub replaced: bool,
+    /// A reorg has undone its funding or its close, after which its payments may have ended.
+    pub was_undone: bool,
     /// The friendly close that both sides have signed.
     pub farewell: Option<Transaction>,
     /// The groups that may hold places for its claims, and the last state that each was asked for.
@@ -217,6 +219,7 @@ impl Home {
             custody,
             is_old: false,
             replaced: false,
+            was_undone: false,
             farewell: None,
             places: BTreeMap::new(),
         }

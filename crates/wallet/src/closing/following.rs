@@ -128,8 +128,7 @@ impl Wallet {
             Some(_) => HoldChoice::Take,
             // A relay forgets a refund once the lost phone has stored it, though the hold still stands.
             None if home.is_restored() => HoldChoice::Take,
-            // The close that finished its payment may have been undone.
-            None if self.account.unburied.has_absent() => HoldChoice::Take,
+            None if home.was_undone => HoldChoice::Take,
             None => HoldChoice::Leave,
         };
         let unsigned = |state| LiveState { state, their_splits: None, their_commitment: None };
@@ -183,6 +182,9 @@ impl Wallet {
         }
         // The next channel waits for this one's payout, as it does for any other (`set_home_aside`).
         let ending = ending.filter(|it| is_final(it.height, tip) || !is_restored);
+        if known.ending.is_some() && ending.is_none() {
+            self.account.edit_line(line).was_undone = true;
+        }
         let latest = CloseReport { ending, coins, chain_fees, penalty_taken, penalty_suffered };
         if done {
             // What looked like a close may have been the lost phone's splice, into a channel of its own.

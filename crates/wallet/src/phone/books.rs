@@ -38,6 +38,7 @@ enum Topic {
     Restore,
     OldCopy,
     Correction,
+    Reorg,
 }
 
 /// What the books compare from one turn to the next.
@@ -48,6 +49,9 @@ struct Sight {
     chain_fees: Amount,
     is_old_copy: bool,
     scans: bool,
+    is_in_reorg: bool,
+    /// Of the coins at the address, those that no reorg can have given back.
+    unseen_deposits: Amount,
     closes: BTreeMap<Line, CloseSight>,
 }
 
@@ -87,6 +91,9 @@ impl Sight {
             chain_fees: wallet.chain_fees(),
             is_old_copy: wallet.read_only().is_some(),
             scans: account.scans,
+            is_in_reorg: wallet.is_in_reorg(),
+            unseen_deposits: wallet
+                .plain_money(|own| own.channel.is_none() && !wallet.is_young(own.coin.outpoint)),
             closes: account.homes().filter_map(close).collect(),
         }
     }
@@ -137,6 +144,7 @@ impl Books {
             Topic::Close(line) => now.closes.contains_key(line),
             Topic::Restore => !now.is_old_copy,
             Topic::OldCopy => now.is_old_copy,
+            Topic::Reorg => now.is_in_reorg,
             Topic::Correction => !transfer.is_void(),
         });
         self.seen = now;
@@ -312,6 +320,17 @@ impl Page<'_> {
                 false => (Topic::Restore, TransferStatus::BroughtForward),
             };
             return self.add(Some(topic), status, self.unexplained(), 0);
+        }
+        if now.is_in_reorg || self.books.seen.is_in_reorg {
+            // One line, so that what only goes and comes back leaves no trace.
+            let new = now.unseen_deposits.saturating_sub(self.books.seen.unseen_deposits);
+            self.add(
+                None,
+                TransferStatus::Deposited,
+                self.unexplained().clamp(0, new.cast_signed()),
+                0,
+            );
+            return self.add(Some(Topic::Reorg), TransferStatus::Reversed, self.unexplained(), 0);
         }
         let fresh = self.explain_closes(now, payments);
         let arrived = now.at_address.saturating_sub(self.books.seen.at_address).cast_signed();

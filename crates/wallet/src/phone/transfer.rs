@@ -31,7 +31,7 @@ pub enum TransferStatus {
     Penalized,
     /// Left to another copy of this wallet.
     Elsewhere,
-    /// Coins that the chain has dropped, or that another copy has spent.
+    /// What a reorg has undone, or coins that another copy has spent.
     Reversed,
     /// A change that no other line explains.
     Corrected,

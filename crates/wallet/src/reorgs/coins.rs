@@ -16,12 +16,22 @@ use crate::reading::Facts;
 pub(super) struct YoungCoin {
     pub own: OwnCoin,
     noted_at: Height,
+    is_missing: bool,
 }
 
 impl Wallet {
     /// Whether the recheck decides if the coin counts.
     pub(crate) fn is_young(&self, outpoint: OutPoint) -> bool {
         self.account.unburied.coins.iter().any(|it| it.own.coin.outpoint == outpoint)
+    }
+
+    /// The young ones, spent or not.
+    pub(super) fn coins_on_chain(&self) -> impl Iterator<Item = OwnCoin> {
+        self.account.unburied.coins.iter().filter(|it| !it.is_missing).map(|it| it.own)
+    }
+
+    pub(super) fn misses_coins(&self) -> bool {
+        self.account.unburied.coins.iter().any(|it| it.is_missing)
     }
 
     /// A deposit that has yet to confirm is not missing.
@@ -36,12 +46,21 @@ impl Wallet {
         let all = self.account.coins.iter().copied().filter(is_young);
         let all = all.chain(brought.map(|&coin| OwnCoin { coin, channel: None }));
         for own in all.filter(|own| !self.is_young(own.coin.outpoint)).collect::<Vec<_>>() {
-            self.account.edit().unburied.coins.push(YoungCoin { own, noted_at: facts.tip });
+            self.account.edit().unburied.coins.push(YoungCoin {
+                own,
+                noted_at: facts.tip,
+                is_missing: false,
+            });
         }
     }
 
     pub(super) fn recheck_coins(&mut self, facts: &Facts) {
-        for YoungCoin { own, noted_at } in self.account.unburied.coins.clone() {
+        for (at, young) in self.account.unburied.coins.clone().into_iter().enumerate().rev() {
+            let YoungCoin { own, noted_at, is_missing } = young;
+            let lacks = facts.status(&own.coin.outpoint).map(|it| *it == OutputStatus::Unknown);
+            if lacks == Some(!is_missing) {
+                self.account.edit().unburied.coins[at].is_missing = !is_missing;
+            }
             let (outpoint, recent) = (own.coin.outpoint, &self.account.unburied.recent);
             let is_over = match facts.status(&outpoint) {
                 None => false,
@@ -64,7 +83,7 @@ impl Wallet {
                 }
             };
             if is_over {
-                self.account.edit().unburied.coins.retain(|it| it.own.coin.outpoint != outpoint);
+                self.account.edit().unburied.coins.remove(at);
             }
         }
     }

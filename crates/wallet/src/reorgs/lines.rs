@@ -106,10 +106,7 @@ impl Wallet {
         };
         let most_kept = home.channel.live_states().map(kept).max().unwrap_or(0);
         let room = self.account.unburied.recent.first_room(funding_txid(home)).unwrap_or(0);
-        let paid = self.account.unburied.coins.iter().map(|it| it.own).filter(|own| {
-            own.channel == Some(home.index)
-                && !self.account.unburied.recent.is_absent(own.coin.outpoint.txid)
-        });
+        let paid = self.coins_on_chain().filter(|own| own.channel == Some(home.index));
         room.saturating_sub(most_kept).saturating_sub(paid.map(|own| own.coin.amount).sum())
     }
 
@@ -135,8 +132,9 @@ impl Wallet {
     }
 }
 
-/// A spliced channel's last state is revoked, so only its relay may publish it.
+/// Only its relay may publish a spliced channel whose last state is revoked.
 fn close(home: &mut Home) {
+    home.was_undone = true;
     let publish = !home.is_old && !home.is_restored();
     home.phase = Phase::Closing { publish, report: CloseReport::default() };
 }

@@ -39,7 +39,7 @@ impl Unburied {
         self.recent.has_undone()
     }
 
-    pub fn has_absent(&self) -> bool {
+    fn has_absent(&self) -> bool {
         self.recent.has_absent()
     }
 
@@ -61,7 +61,7 @@ impl Unburied {
     }
 
     pub fn keep_spliced(&mut self, old: Home) {
-        self.spare_homes.push(Home { is_old: true, ..old });
+        self.spare_homes.push(Home { is_old: old.is_old || old.replaced, ..old });
     }
 
     pub fn spare_homes_mut(&mut self) -> impl Iterator<Item = &mut Home> {
@@ -69,18 +69,23 @@ impl Unburied {
     }
 
     pub fn note_funding(&mut self, next: &Next, height: Height) {
-        self.add_funding(next, Standing::InBlock(height));
-    }
-
-    /// A reorg could still let it win.
-    pub fn note_lost_funding(&mut self, next: Next, tip: Height) {
-        self.add_funding(&next, Standing::Replaced(tip));
-        self.spare_homes.push(next.home);
-    }
-
-    fn add_funding(&mut self, next: &Next, standing: Standing) {
         let room = next.home.channel.state().balances.host;
-        self.recent.add(&next.tx, Role::Funding(Some(room)), standing);
+        self.recent.add(&next.tx, Role::Funding(Some(room)), Standing::InBlock(height));
+    }
+
+    /// It has lost to a rival, but a reorg could still let it win.
+    pub fn note_lost_funding(&mut self, next: Next, tip: Height) {
+        self.keep_attempt(next, Standing::Replaced(tip));
+    }
+
+    /// It may only lack a parent that a reorg has undone.
+    pub fn note_dropped_funding(&mut self, next: Next, tip: Height) {
+        self.keep_attempt(next, Standing::GivenUp(tip));
+    }
+
+    fn keep_attempt(&mut self, next: Next, standing: Standing) {
+        self.recent.add(&next.tx, Role::Attempt, standing);
+        self.spare_homes.push(next.home);
     }
 }
 
@@ -127,6 +132,11 @@ impl Wallet {
         }
     }
 
+    /// Whether anything that the wallet had seen in a block is now in none.
+    pub(crate) fn is_in_reorg(&self) -> bool {
+        self.account.unburied.has_absent() || self.misses_coins()
+    }
+
     pub(crate) fn is_unfunded(&self) -> bool {
         self.account.home.as_ref().is_some_and(|home| self.account.unburied.is_unfunded(home))
     }
@@ -153,9 +163,12 @@ impl Wallet {
     }
 
     fn follow_close_again(&mut self, line: Line) {
-        if let Some(Phase::Closed(report)) = self.account.line(line).map(|home| home.phase.clone())
-        {
-            self.account.edit_line(line).phase = Phase::Closing { publish: false, report };
+        if self.account.line(line).is_some() {
+            let home = self.account.edit_line(line);
+            home.was_undone = true;
+            if let Phase::Closed(report) = &home.phase {
+                home.phase = Phase::Closing { publish: false, report: report.clone() };
+            }
         }
     }
 }

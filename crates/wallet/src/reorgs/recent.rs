@@ -30,6 +30,8 @@ struct Entry {
 pub(super) enum Role {
     /// With the relay's balance in the first state, if the phone has seen that.
     Funding(Option<Amount>),
+    /// A funding that has never been seen in a block.
+    Attempt,
     Close(Line),
     Plain,
 }
@@ -95,7 +97,8 @@ impl Recent {
     }
 
     pub fn has_absent(&self) -> bool {
-        self.0.iter().any(|it| !matches!(it.standing, Standing::InBlock(_)))
+        let mut seen = self.0.iter().filter(|it| it.role != Role::Attempt);
+        seen.any(|it| !matches!(it.standing, Standing::InBlock(_)))
     }
 
     pub fn is_absent(&self, txid: Txid) -> bool {
@@ -139,7 +142,8 @@ impl Recent {
 
     pub(super) fn add(&mut self, tx: &Transaction, role: Role, standing: Standing) {
         let txid = tx.compute_txid();
-        let has_room = self.0.len() < MAX_SPENDS || matches!(role, Role::Funding(_));
+        let has_room =
+            self.0.len() < MAX_SPENDS || matches!(role, Role::Funding(_) | Role::Attempt);
         match self.0.iter_mut().find(|it| it.txid == txid) {
             Some(known) if known.role == Role::Plain => known.role = role,
             None if has_room => self.0.push(Entry { txid, tx: Some(tx.clone()), role, standing }),

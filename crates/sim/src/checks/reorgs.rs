@@ -1,0 +1,87 @@
+//! What deep reorgs have done to channels, as R22 names it.
+
+use bitcoin::{OutPoint, Transaction};
+use tallyfern_channel::Channel;
+use tallyfern_wallet::Event;
+use tallyfern_wire::Height;
+use tallyfern_wire::chain::is_commitment;
+
+use crate::{Noted, Party, World};
+
+impl World {
+    /// With the height at which each first confirmed.
+    fn undone_spends(&self, funding: OutPoint) -> impl Iterator<Item = (&Transaction, Height)> {
+        let history = &self.env.history;
+        let undone = history.undone.iter().map(|(txid, &at)| (&history.broadcasts[txid], at));
+        undone
+            .filter(move |(tx, _)| history.chain_is_harsh && tx.input[0].previous_output == funding)
+    }
+
+    fn was_unfunded(&self, channel: &Channel) -> bool {
+        let history = &self.env.history;
+        history.chain_is_harsh && history.undone.contains_key(&channel.terms().funding.txid)
+    }
+
+    fn all_channels_of(&self, phone: usize) -> impl Iterator<Item = &Channel> {
+        let own = self.env.history.channels.values().filter(move |(owner, _)| *owner == phone);
+        own.map(|(_, channel)| channel)
+    }
+
+    /// Whether a funding of the phone's was undone, and its relay gave it up.
+    pub(super) fn had_void_channel(&self, phone: usize) -> bool {
+        self.all_channels_of(phone).any(|it| {
+            self.was_unfunded(it) && (self.funded_at(it).is_none() || self.was_given_up(it, None))
+        })
+    }
+
+    /// Whether a commitment of the phone's had confirmed by `height`, on a branch that was undone.
+    pub(super) fn had_undone_close(&self, phone: usize, height: Height) -> bool {
+        let mut spends =
+            self.all_channels_of(phone).flat_map(|it| self.undone_spends(it.terms().funding));
+        spends.any(|(tx, at)| is_commitment(tx) && at <= height)
+    }
+
+    /// Whether a splice of this funding was undone, and never came back.
+    pub(super) fn has_void_splice(&self, old: OutPoint) -> bool {
+        let mut undone = self.undone_spends(old).map(|(tx, _)| tx.compute_txid());
+        undone.any(|txid| {
+            let mut hosted = self.env.relay_stores.iter().flat_map(|store| store.channels());
+            hosted.any(|it| {
+                it.channel.terms().funding.txid == txid
+                    && (self.funded_at(&it.channel).is_none()
+                        || self.was_given_up(&it.channel, None))
+            })
+        })
+    }
+
+    /// The channel came back after it was given up, or is unused, and a reorg held it up or let it win.
+    pub(super) fn follows_reorg(&self, channel: &Channel, close: &Noted<Transaction>) -> bool {
+        let funding = self.env.history.broadcasts.get(&channel.terms().funding.txid);
+        let mut inputs = funding.iter().flat_map(|tx| &tx.input).map(|it| it.previous_output);
+        let was_touched = |input: OutPoint| {
+            let history = &self.env.history;
+            let mut rivals =
+                history.undone.keys().filter(|&&it| it != channel.terms().funding.txid);
+            let spends_it =
+                |tx: &Transaction| tx.input.iter().any(|it| it.previous_output == input);
+            history.undone.contains_key(&input.txid)
+                || rivals.any(|it| spends_it(&history.broadcasts[it]))
+        };
+        (self.was_unfunded(channel) && self.was_given_up(channel, Some(close.party)))
+            || (!close.party.is_server() && channel.state().number == 0 && inputs.any(was_touched))
+    }
+
+    /// By `party`, or else by any relay.
+    fn was_given_up(&self, channel: &Channel, party: Option<Party>) -> bool {
+        let (history, tag) = (&self.env.history, channel.terms().tag().to_string());
+        match party {
+            Some(phone @ Party::Phone(_)) => history.events.iter().any(|it| {
+                it.party == phone
+                    && matches!(&it.what, Event::Delayed(text) if text.contains("for good"))
+            }),
+            _ => {
+                history.logs.iter().any(|it| it.what.contains("for good") && it.what.contains(&tag))
+            }
+        }
+    }
+}
