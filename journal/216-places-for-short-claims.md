@@ -22,7 +22,7 @@ place until its penalty record comes, and an unused place lapses at the payee's 
 - The towers' answers come a few milliseconds after the revocation. The phone had by then sent its penalty record alone, and skipped its guess
   of the settlement, which cost a payer a round trip: 1,910 ms for 1,750. It now holds the record for the first answer, and guesses after it.
 - A relay stopped passing answers on after two `Good`s, one of which could be forged. Uploads then go directly, but places cannot, so one tower
-  could have had every short claim refunded. Some 3,000 seeds with lying towers had not shown it.
+  could have had every short claim refunded. A run of 3,000 seeds, some with lying towers, had not shown it.
 
 Two more came from reading. Cancelling at the first refusal would refund every payment that had just passed its cutoff, so the phone asks for 6 s.
 And a long payment would have been cancelled again and again with a short one, so after a failure it goes alone.
@@ -34,7 +34,7 @@ At 1,200 times the cap bit, and 36 more of about 1,400 payments that could be de
 
 ## Not solved
 
-- **A relay's own phones can keep its places.** It takes 500 channels to deny the shortest window, and 500 more for each further block. Closing
+- **A relay's own phones can keep its places.** It takes at least 500 channels to deny the shortest window, and 250 more for each further block. Closing
   channels that overstay was designed and dropped: such phones can renew their places faster than any fair limit. Nobody loses money.
 - **A tower that is down when the penalty record comes** keeps that place until the phone's next update: 58 after six towers were killed in the
   fiercest run with twenty groups, and none in the run with no kill. A mate's copy cannot free it, since a relay can stamp records of its own under the phone's uploader key.

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::{Forger, Job, edit, say};
 use tallyfern_sim::{Action, Death, Party, Shape, World};
-use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wallet::{Event, Expiry, Payment};
 use tallyfern_wire::channel::{Changes, ClaimEnd};
 use tallyfern_wire::phone::{ChannelStatus, ToPhone, ToRelay, Verdict};
 use tallyfern_wire::{Height, Preimage, RefundToken};
@@ -92,6 +92,28 @@ fn the_claim_record_reaches_the_towers_whatever_the_relay_says_after_the_reveal(
         plot.rob(channel);
         let got = (cash_out(&mut plot.world, PAYEE), cash_out(&mut plot.world, PAYER));
         assert_eq!(got, (START + AMOUNT, START - COST), "{trick}");
+    }
+}
+
+/// Each line has the account and the payment of a payee whose upload was swallowed. The second's
+/// relay then said that it was closing.
+#[test]
+fn a_wallet_that_0_2_0_left_in_mid_claim_uploads_its_claim_record() {
+    let bytes = |text| <Vec<u8> as bitcoin::hex::FromHex>::from_hex(text).unwrap();
+    for line in include_str!("mid-claim-0.2.0.txt").lines() {
+        let (account, payment) = line.split_once(' ').unwrap();
+        let mut world = World::without_channels(shape(1));
+        world.kill(RELAY, Death::Crash);
+        let store = &mut world.env.phone_stores[PAYEE];
+        store.account = bytes(account);
+        store.payments.insert(0, Payment::decode(&bytes(payment)).unwrap());
+        world.restart_phone(PAYEE);
+        world.wake(PAYEE);
+        world.run_for(6000);
+        for tower in 0..3 {
+            let has_claim = world.tower_store(tower).contents().keys().any(|key| key[0] == b'C');
+            assert!(has_claim, "tower {tower}");
+        }
     }
 }
 
