@@ -3,6 +3,7 @@
 use tallyfern_wallet::phone::{Transfer, TransferStatus};
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::Coin;
+use tallyfern_wire::channel::Side;
 
 use super::Findings;
 use crate::{Party, World};
@@ -21,7 +22,8 @@ impl World {
         let is_stored = wallet.read_only().is_none();
         check(!is_stored || sum == wallet.holdings().total().cast_signed(), "does not add up");
         // A liar or a reorg can take money from a wallet in ways that it cannot name.
-        if !self.env.history.cheats.is_empty() {
+        let has_cheated = self.env.history.thefts.values().any(|&it| it == (phone, Side::Guest));
+        if has_cheated || !self.env.history.cheats.is_empty() {
             return;
         }
         let had_reorg = self.env.history.last_reorg.is_some();
@@ -50,7 +52,8 @@ impl World {
         check(-sent == worth(self.ledger().coins(&self.bank_key(phone))), "has wrong withdrawals");
         let paid = transfers().filter(|it| it.status != TransferStatus::Withdrawing);
         check(paid.map(|it| it.fee).sum::<Amount>() == wallet.chain_fees(), "has wrong fees");
-        let handed = amount_of(&[TransferStatus::Elsewhere, TransferStatus::BroughtForward]);
-        check(handed == 0, "gains or loses in a handover");
+        let brought = amount_of(&[TransferStatus::BroughtForward]);
+        let was_handed_over = transfers().any(|it| it.status == TransferStatus::Elsewhere);
+        check(brought == 0 || was_handed_over, "brings money forward");
     }
 }

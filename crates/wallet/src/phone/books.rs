@@ -315,6 +315,8 @@ impl Page<'_> {
 
     fn explain_rest(&mut self, now: &Sight, payments: &[Payment]) {
         if now.is_old_copy || self.books.seen.is_old_copy {
+            // A handover can finish in the turn in which a close does.
+            self.explain_closes(now, payments);
             let (topic, status) = match now.is_old_copy {
                 true => (Topic::OldCopy, TransferStatus::Elsewhere),
                 false => (Topic::Restore, TransferStatus::BroughtForward),

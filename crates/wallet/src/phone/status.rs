@@ -108,7 +108,8 @@ impl Wallet {
 
     /// What closed channels have yet to pay out.
     pub fn awaited_from_closes(&self) -> Amount {
-        self.account.homes().map(|home| self.awaited_from(home)).sum()
+        let homes = self.account.homes().filter(|_| !self.is_inert());
+        homes.map(|home| self.awaited_from(home)).sum()
     }
 
     pub(super) fn awaited_from(&self, home: &Home) -> Amount {
@@ -116,7 +117,7 @@ impl Wallet {
         // A restored wallet can find a payout before it has read the close.
         let found = self.plain_money(|own| own.channel == Some(home.index));
         let paid = report.on_chain().max(found) + report.chain_fees;
-        if self.is_inert() { 0 } else { home.channel.state().balances.guest.saturating_sub(paid) }
+        home.channel.state().balances.guest.saturating_sub(paid)
     }
 
     /// A withdrawal that has not confirmed, with its fee. One that is signed can outrun a close.
