@@ -184,7 +184,7 @@ def test_a_live_relay_greets_this_client_and_answers_its_ping(directory: Path) -
             return found
 
         hello = dict.fromkeys(TYPES["Hello"][1], 0) | {"channel": None, "question": None}
-        hello = enc("Hello", hello | {"attempt": 1, "lookups": []})
+        hello = enc("Hello", hello | {"attempt": 1, "lookups": [], "generation": None})
         link.sendall(b"TF\3\1" + prefixed(noise.write_message(hello), 2))
         assert got.read(4) == b"TF\3\2"
         assert messages(bytes(noise.read_message(record())))[-1] == ("Welcome", ("Unknown", None))

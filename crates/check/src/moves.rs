@@ -30,6 +30,13 @@ pub fn gaps<'a>(run: &Run<'a>) -> HashMap<Phone, Vec<Gap<'a>>> {
         let end = openings.get(index).map_or(Millis::MAX, |it| it.t);
         let new = Gap { start: t, end, old_relay, is_scripted: false, commitment };
         let gap = gaps.entry((phone, index)).or_insert(new);
+        // A phone that is lost while its next channel opens has that one closed too.
+        let is_second = gap.commitment.zip(commitment).is_some_and(|(first, second)| {
+            first.txid != second.txid && second.by == "relay" && !second.revoked
+        });
+        if is_second && run.phones[&phone].was_wiped(gap.start..t) {
+            return;
+        }
         gap.start = gap.start.min(t);
         gap.is_scripted |= commitment.is_none();
         gap.commitment = commitment.or(gap.commitment);

@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use crate::blocks::Blocks;
 use crate::moves::Gap;
 use crate::record::{Height, Millis, Phone};
-use crate::run::{Payment, Run};
+use crate::run::{Life, Payment, Run};
 use crate::verdict::{Kind, Verdict};
 
 pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
@@ -27,26 +27,27 @@ pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
                 "closes: over a stalled claim"
             } else if commitment.by == "relay" && payments.any(|it| was_overdue(run, it, gap)) {
                 "closes: at a payee's deadline"
+            } else if commitment.by == "relay" && is_retired(life, gap) {
+                "closes: at a restore"
             } else {
                 let example = format_args!("phone {phone}, by the {}", commitment.by);
-                let is_restored =
-                    commitment.by == "relay" && life.was_wiped(Millis::MIN..gap.start);
-                verdict.require(is_restored, Kind::NeedlessClose, example);
-                "closes: of restored phones, or needless"
+                verdict.require(false, Kind::NeedlessClose, example);
+                "closes: needless"
             };
             verdict.count(cause);
         }
     }
 }
 
+/// Whether the phone was restored while it had this channel.
+fn is_retired(life: &Life, gap: &Gap) -> bool {
+    let opened = life.openings.iter().rfind(|it| it.t <= gap.start);
+    life.was_wiped(opened.map_or(Millis::MIN, |it| it.t)..gap.start + 1)
+}
+
 /// For a close with no `opened` line after it.
 fn check_reopened(run: &Run, phone: Phone, gap: &Gap, verdict: &mut Verdict) {
     let life = &run.phones[&phone];
-    // A phone that is lost while its channel opens restores that channel, which writes no line.
-    if life.was_wiped(gap.start..Millis::MAX) && life.balances.iter().any(|it| it.funding.is_some())
-    {
-        return verdict.count("closes whose next channel only a balance shows");
-    }
     let had_chance =
         run.record.world.relays.get() > 1 && life.stays.iter().any(|stay| stay.end > gap.start);
     verdict.require(!had_chance, Kind::NeverReopened, format_args!("phone {phone}"));

@@ -81,7 +81,7 @@ fn a_phone_that_wakes_and_never_gets_another_channel_is_found() {
     };
     assert_eq!(unopened(false, true), [NeverReopened]);
     assert_eq!(unopened(true, false), [NeverReopened]);
-    assert_eq!(unopened(true, true), []);
+    assert_eq!(unopened(true, true), [NeverReopened]);
 }
 
 #[test]
@@ -93,6 +93,28 @@ fn a_close_that_nothing_caused_is_found() {
         })
     };
     assert_eq!((closed(true), closed(false)), (vec![], vec![NeedlessClose]));
+}
+
+#[test]
+fn a_restore_is_the_cause_of_one_close_by_the_relay_of_that_phone() {
+    let is_needless = |phone: u32, lost_t: i64, disk: &str, by: &str| {
+        let kinds = found(|it| {
+            it.line("published")["revoked"] = false.into();
+            it.line("published")["by"] = by.into();
+            // With a lock, a phone could have closed over a stalled claim.
+            it.chain[1].1.output.pop();
+            it.line("published")["txid"] = json!(it.chain[1].1.compute_txid());
+            it.history.push(json!({"t": 5000, "ev": "opened", "phone": 3, "relay": 1}));
+            it.script.push(json!({"t": lost_t, "op": "restart", "phone": phone, "disk": disk}));
+        });
+        kinds.contains(&NeedlessClose)
+    };
+    assert!(!is_needless(3, 9000, "empty", "relay"));
+    assert!(is_needless(3, 4000, "empty", "relay"), "that was the channel before");
+    assert!(is_needless(3, 11_000, "empty", "relay"));
+    assert!(is_needless(2, 9000, "empty", "relay"));
+    assert!(is_needless(3, 9000, "kept", "relay"));
+    assert!(is_needless(3, 9000, "empty", "phone"));
 }
 
 #[test]

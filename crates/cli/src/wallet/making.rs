@@ -12,7 +12,7 @@ use tallyfern_wire::directory::{Directory, RelayStatus};
 use super::custody::Custody;
 use super::keys::keystore;
 use super::line::Line;
-use super::online::{Needs, Online, by, is_synced};
+use super::online::{Needs, Online, by};
 use super::options::{Budget, Common, Network, New};
 use super::{Printer, is_absent, online, open_phone, read_input};
 use crate::terminal::{money, shell_word, warn};
@@ -131,7 +131,7 @@ pub async fn restore(
     }
     by(online.deadline, online.phone.find_coins()).await.context("run `restore` again")?;
     // A silent relay is no reason to stop, as the wallet goes to another.
-    let is_done = |phone: &Phone| is_synced(phone) && !phone.wallet().is_restoring();
+    let is_done = |phone: &Phone| phone.is_up_to_date() && !phone.wallet().is_restoring();
     if let Err(cause) = online.until(Needs::Chain, is_done).await? {
         online.finish().await;
         let cause = match online.phone.wallet().balance().stuck {

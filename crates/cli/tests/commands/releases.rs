@@ -1,5 +1,5 @@
-//! Today's program on the disks that each earlier release left behind. `../releases/make.sh` tells
-//! their story.
+//! Today's program on the disks that each earlier release left behind. The scripts in `../releases`
+//! tell their story.
 
 use std::fs;
 use std::net::SocketAddrV4;
@@ -13,8 +13,9 @@ use tallyfern_lab::cluster::Cluster;
 use tallyfern_lab::thief::Loot;
 use tallyfern_net::Reservations;
 use tallyfern_wallet::phone::{Key, Store};
+use tallyfern_wire::chain::is_commitment;
 use tallyfern_wire::channel::Side;
-use tallyfern_wire::crypto::sha256;
+use tallyfern_wire::crypto::{Secret, sha256};
 use tallyfern_wire::{RelayId, codec};
 
 use crate::rig::{KEY, Shell, eventually};
@@ -28,7 +29,16 @@ struct Network {
 }
 
 fn releases() -> impl Iterator<Item = Network> {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases");
+    networks_in("tests/releases")
+}
+
+/// Each has a payer who has paid 50,000 to every `payee-*`, and a shop that every `payer-*` pays 500.
+fn cut_short() -> impl Iterator<Item = Network> {
+    networks_in("tests/releases/cut")
+}
+
+fn networks_in(folder: &str) -> impl Iterator<Item = Network> + use<> {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join(folder);
     let files = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let archives: Vec<_> = files.filter(|it| it.extension().is_some_and(|it| it == "xz")).collect();
     assert!(!archives.is_empty());
@@ -79,6 +89,44 @@ impl Network {
             .channel()
             .unwrap()
             .clone()
+    }
+
+    fn wallets(&self, prefix: &str) -> Vec<String> {
+        let files = fs::read_dir(self.shell.path("tallyfern-data/wallets")).unwrap();
+        let names = files.map(|it| it.unwrap().file_name().into_string().unwrap());
+        let names = names.filter_map(|it| Some(it.strip_suffix(".wallet")?.to_owned()));
+        let names: Vec<_> = names.filter(|it| it.starts_with(prefix)).collect();
+        assert!(names.len() > 4);
+        names
+    }
+
+    fn each(&self, prefix: &str, check: impl Fn(&str) + Sync) {
+        let (names, check) = (self.wallets(prefix), &check);
+        std::thread::scope(|scope| {
+            names.iter().for_each(|it| drop(scope.spawn(move || check(it))))
+        });
+    }
+
+    /// Each has its payment once, less at most what a close and a deposit cost.
+    fn assert_payees_are_paid(&self, fees: u64) {
+        let (shell, due) = (&self.shell, 1_050_000 - fees..=1_050_000);
+        self.each("payee-", |name| {
+            shell.sync_until(name, |it| due.contains(&it["spendable"].as_u64().unwrap()));
+            assert_eq!(shell.statuses(name), ["received"], "{name}");
+        });
+        shell.sync_until("payer", |it| it["sending"] == 0);
+        assert!(shell.statuses("payer").iter().all(|it| it == "delivered"));
+    }
+
+    fn relay_seed(&self) -> Secret {
+        let (dir, program) = (self.shell.path("tallyfern-data"), env!("CARGO_BIN_EXE_tallyfern"));
+        Cluster::open(&dir, program.as_ref()).unwrap().shape().relay_seed(RelayId(1))
+    }
+
+    async fn relays_commitment(&self, loot: Loot, seed: &Secret) -> Transaction {
+        let is_funding = |tx: &Transaction| tx.compute_txid() == loot.terms().funding.txid;
+        let funding = self.shell.first_tx(PENALTY_WINDOW, is_funding).await.unwrap();
+        loot.breach(seed, &funding).unwrap().commitment()
     }
 
     /// What `side` could publish of the state in the wallet's old copy.
@@ -197,19 +245,104 @@ async fn what_a_release_left_unfinished_is_finished_and_nothing_is_lost() {
 async fn states_that_were_revoked_under_a_release_are_still_punished() {
     for network in releases() {
         let shell = &network.shell;
-        let (dir, program) = (shell.path("tallyfern-data"), env!("CARGO_BIN_EXE_tallyfern"));
-        let seed = Cluster::open(&dir, program.as_ref()).unwrap().shape().relay_seed(RelayId(1));
+        let seed = network.relay_seed();
         let _up = shell.up("");
 
         // The victim sleeps, so only the towers' old records can do it.
         let loot = network.loot("victim", Side::Host);
-        let is_funding = |tx: &Transaction| tx.compute_txid() == loot.terms().funding.txid;
-        let funding = shell.first_tx(PENALTY_WINDOW, is_funding).await.unwrap();
-        network.assert_punished(loot.breach(&seed, &funding).unwrap().commitment()).await;
+        network.assert_punished(network.relays_commitment(loot, &seed).await).await;
         eventually(|| shell.feed("wallet sync -w victim --wait 90", ""));
         shell.sync_until("victim", |it| it["spendable"].as_u64() > Some(1_030_000));
 
         let cheat = network.loot("cheat", Side::Guest).cheat().unwrap();
         network.assert_punished(cheat.commitment()).await;
+    }
+}
+
+#[test]
+fn a_wallet_gets_a_mark_when_it_is_first_used_and_a_seed_of_its_own_at_its_first_sync() {
+    for network in releases() {
+        let shell = &network.shell;
+        let before = network.channel("cheat");
+        let _up = shell.up("");
+        shell.ok(&format!("wallet pay -w cheat {} 5 --offline", shell.invoice("payee")));
+        shell.copy_wallet("cheat", "copy");
+        shell.ok("wallet sync -w cheat --wait 90");
+        shell.fails("wallet sync -w copy", 1, "this is a copy");
+        assert_eq!(shell.statuses("cheat").last().unwrap(), "saved");
+
+        // A copy from before the upgrade has a mark of its own, and only the spent channel.
+        assert_ne!(network.channel("cheat").terms().funding, before.terms().funding);
+        shell.fails("wallet sync -w cheat-old --wait 90", 1, "It is read-only");
+        shell.ok(&format!("wallet pay -w cheat {} 6 --wait 90", shell.invoice("payee")));
+        assert_eq!(shell.statuses("cheat").last().unwrap(), "saved");
+    }
+}
+
+#[tokio::test]
+async fn claims_and_updates_that_were_cut_short_under_a_release_are_finished_with_no_close() {
+    for network in cut_short() {
+        let shell = &network.shell;
+        let _up = shell.up("");
+        network.assert_payees_are_paid(0);
+        let shop = shell.invoice("shop");
+        network.each("payer-", |name| {
+            shell.ok(&format!("wallet pay -w {name} {shop} 500 --id 1 --expiry 3000 --wait 90"));
+            shell.sync_until(name, |_| shell.statuses(name) != ["queued"]);
+        });
+        let sales = 1 + network.wallets("payer-").len() as u64;
+        shell.sync_until("shop", |it| it["spendable"] == 1_000_000 + 500 * sales);
+        network.each("payer-", |name| {
+            shell.sync_until(name, |it| it["sending"] == 0 && it["spendable"] == 999_499);
+        });
+        assert_eq!(shell.force_closes().await, 0);
+    }
+}
+
+#[tokio::test]
+async fn payees_of_a_release_that_sleep_past_their_deadline_are_paid_on_chain() {
+    for network in cut_short() {
+        let shell = &network.shell;
+        let _up = shell.up("");
+        // The payments expire a little after 3,000, and their window is the penalty window.
+        let (deadline, tip) = (3050 - PENALTY_WINDOW, shell.chain().tip().await.unwrap().height);
+        shell.control().mine(deadline - tip).await.unwrap();
+        assert!(shell.first_tx(deadline + 400, is_commitment).await.is_some());
+        network.assert_payees_are_paid(5000);
+    }
+}
+
+#[tokio::test]
+async fn towers_claim_for_a_sleeping_payee_with_the_record_that_a_release_gave_them() {
+    for network in cut_short() {
+        let (shell, seed) = (&network.shell, network.relay_seed());
+        let _up = shell.up("");
+        shell.ok("wallet sync -w payer --wait 90");
+        let (sent, mut claimed) = (shell.payments("payer"), 0);
+        for name in network.wallets("payee-") {
+            let (channel, got) = (network.channel(&name), shell.payments(&name));
+            let is_revealed = |it: &&Value| {
+                sent.iter().any(|sent| sent["hash"] == it["hash"] && sent["status"] == "delivered")
+            };
+            let is_locked = !channel.state().claims.is_empty()
+                && channel.newest_state().number == channel.state().number;
+            let Some(got) = got.iter().find(is_revealed).filter(|_| is_locked) else { continue };
+
+            let commitment = network.relays_commitment(Loot::present(Side::Host, &channel), &seed);
+            let (commitment, chain) = (commitment.await, shell.chain());
+            let offered_at = chain.tip().await.unwrap().height;
+            chain.broadcast(vec![vec![commitment]]).await.unwrap().remove(0).unwrap();
+            let is_claim = |tx: &Transaction| {
+                let mut shown = tx.input.iter().flat_map(|input| &input.witness);
+                shown.any(|item| got["hash"] == hex::encode(sha256(item)))
+            };
+            assert!(
+                shell.first_tx(offered_at + PENALTY_WINDOW, is_claim).await.is_some(),
+                "{name}"
+            );
+            claimed += 1;
+        }
+        assert!(claimed > 0);
+        network.assert_payees_are_paid(5000);
     }
 }

@@ -157,7 +157,9 @@ fn a_lost_phone_gets_back_all_but_its_outbox_and_a_payee_with_no_room_is_topped_
         {"t": 3000, "op": "end"}"#,
     );
     let report = lab.run();
-    assert_eq!((outcomes(&report), &report["force_closes"]), ([2, 0, 1], &0.into()));
+    assert_eq!((outcomes(&report), &report["force_closes"]), ([2, 0, 1], &2.into()));
+    assert!(lab.lines("published").iter().all(|it| it["phone"] == 1 && it["by"] == "relay"));
+    assert_eq!(lab.lines("opened").len(), 2);
     assert_eq!((lab.lines("saved").len(), &lab.lines("rejected")[0]["id"]), (2, &3.into()));
     assert!(report["splices"].as_u64() >= Some(2) && report["relay_capital"].as_u64() > Some(3000));
 }

@@ -12,8 +12,8 @@ program=$(realpath "$1")
 archive=$(realpath "$(dirname "$0")")/$2.tar.xz
 scratch=$(mktemp -d)
 cd "$scratch"
-unset TALLYFERN_DATA TALLYFERN_WALLET TALLYFERN_KEY_FILE TALLYFERN_PASSPHRASE
-export XDG_CONFIG_HOME=$scratch/config
+unset TALLYFERN_DATA TALLYFERN_WALLET TALLYFERN_KEY_FILE TALLYFERN_PASSPHRASE TALLYFERN_MARKS
+export XDG_CONFIG_HOME=$scratch/config XDG_STATE_HOME=$scratch/state
 
 "$program" up --relays 3 --block-ms 200 --penalty-window 600 >up.log &
 up=$!

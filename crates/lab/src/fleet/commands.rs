@@ -119,7 +119,8 @@ impl Shard {
         };
         match self.wallet(from).pay(order) {
             Ok(()) => {
-                let payment = Undecided { to, amount, fee: 0, expiry: None, saved: false };
+                let payment =
+                    Undecided { to, amount, fee: 0, expiry: None, saved: false, is_lost: false };
                 self.handset(from).undecided.insert(id, payment);
             }
             Err(error) => {

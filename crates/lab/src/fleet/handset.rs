@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::mem::{Discriminant, discriminant};
 
+use tallyfern_wallet::phone::Status;
 use tallyfern_wallet::{Direction, Event, Mark, Payment, Setup, Turn, Wallet};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::phone::Release;
@@ -49,6 +50,8 @@ pub(super) struct Undecided {
     /// `None` until it is offered.
     pub expiry: Option<Height>,
     pub saved: bool,
+    /// A wallet that is lost has made it.
+    pub is_lost: bool,
 }
 
 /// What is kept of a phone only because the script will misuse it.
@@ -145,18 +148,33 @@ impl Handset {
             shown.by_lost_wallets.extend(shown.by_this_wallet.drain());
         }
         (self.account, self.mark, self.payments) = Default::default();
+        self.undecided.values_mut().for_each(|payment| payment.is_lost = true);
         self.wallet = Some(Box::new(Wallet::recover(setup)));
     }
 
-    /// A saved payment that the backup lacks stays undecided, for the audit to find.
-    fn reject_lost_outbox(&mut self, recorder: &Recorder) {
+    /// Follows each turn. A backup can have an offer that the close then leaves out. A saved payment
+    /// that the restored wallet lacks stays undecided, for the audit to find.
+    pub fn reject_lost_outbox(&mut self, recorder: &Recorder) {
+        let is_unheard = |payment: &Undecided| payment.is_lost && !payment.saved;
+        let has_asked = |wallet: &Wallet| {
+            wallet.status() != Status::Restoring && wallet.silent_relay().is_none()
+        };
+        let is_lost = self.spy.as_ref().is_some_and(|spy| spy.shown.is_some());
+        if !(is_lost
+            && self.undecided.values().any(is_unheard)
+            && self.wallet.as_deref().is_some_and(has_asked))
+        {
+            return;
+        }
         let payments = self.payments.values().flat_map(|bytes| Payment::decode(bytes));
         let id = |payment: Payment| match payment.direction {
             Direction::Outgoing(sent) => Some(sent.id.cast_signed()),
             Direction::Incoming(_) => None,
         };
         let restored: HashSet<_> = payments.filter_map(id).collect();
-        for (id, _) in self.undecided.extract_if(.., |id, it| !it.saved && !restored.contains(id)) {
+        for (id, _) in
+            self.undecided.extract_if(.., |id, it| is_unheard(it) && !restored.contains(id))
+        {
             recorder.record(history::Event::Rejected { id, reason: LOST_OUTBOX.into() });
         }
     }
@@ -203,7 +221,7 @@ impl Handset {
                 // A restored wallet hears nothing of a close that is over.
                 self.published &=
                     self.wallet.as_ref().is_some_and(|it| it.close_report().is_some());
-                return self.reject_lost_outbox(recorder);
+                return;
             }
             Event::Saved { id, expiry, cutoff, fee, .. } => {
                 let id = id.cast_signed();

@@ -230,6 +230,8 @@ impl Shard {
         let mut turn = self.wallet(phone).poll(now_ms);
         self.handset(phone).store(&mut turn);
         turn.events.into_iter().for_each(|event| self.note(phone, event));
+        let row = self.common.share.row_of(phone) as usize;
+        self.handsets[row].reject_lost_outbox(&self.common.recorder);
         if !self.air.covers(phone) {
             return self.handset(phone).rest();
         }
@@ -270,7 +272,7 @@ impl Shard {
             Event::TowerAck { .. } => {}
             event => {
                 handset.published &= event != Event::Closed;
-                if matches!(event, Event::Opened | Event::Restored { .. }) {
+                if event == Event::Opened {
                     let channel = handset.wallet.as_ref().and_then(|wallet| wallet.channel());
                     self.reopened.extend(channel.map(|channel| (channel.terms().funding, phone)));
                 }

@@ -42,6 +42,11 @@ impl Loot {
         }
     }
 
+    /// For a side that publishes the channel's present state, to see what its locks bring.
+    pub fn present(side: Side, channel: &Channel) -> Self {
+        Self { best: Some(complete_state(channel)), ..Self::new(side, channel) }
+    }
+
     /// Call it after every turn of the wallet.
     pub fn observe(&mut self, channel: &Channel) {
         if channel.state().number != self.current.state.number {

@@ -184,3 +184,32 @@ fn only_a_blank_file_is_ever_replaced() {
     let problems = ["w", "other", "blank"].map(create);
     assert_eq!(problems, [Some(Problem::Exists), Some(Problem::NotAWallet), None]);
 }
+
+#[test]
+fn once_an_heirs_code_is_shown_its_file_matches_no_other_device() {
+    let (rig, other_device) = (Rig::new(), TempDir::new().unwrap());
+    let (path, directory) = (rig.dir.path().join("heir"), rig.phone.directory().clone());
+    let (here, words) = (keystore(rig.dir.path()), rig.phone.store().words());
+    let code = Phone::await_handover(&path, &KEY, here.clone(), directory, words).unwrap().heir();
+    let copy = Phone::open(&path, &KEY, keystore(other_device.path())).unwrap();
+    assert_eq!(copy.heir().unwrap_err().read_only(), Some(crate::ReadOnly::Copy));
+    drop(copy);
+    assert_eq!(Phone::open(&path, &KEY, here).unwrap().heir().unwrap(), code.unwrap());
+}
+
+#[tokio::test]
+async fn a_turn_whose_mark_is_not_stored_sends_nothing_and_is_finished_at_the_next_opening() {
+    let mut rig = Rig::new();
+    let files = std::fs::read_dir(rig.dir.path()).unwrap().map(|it| it.unwrap().path());
+    let mark = files.filter(|it| it.extension().is_some_and(|it| it == "lock")).last().unwrap();
+    let (mark, aside) = (mark.with_extension(""), rig.dir.path().join("aside"));
+    std::fs::rename(&mark, &aside).and_then(|()| std::fs::create_dir(&mark)).unwrap();
+    assert!(matches!(rig.phone.open_channel(opening()), Err(Error::Keystore(_))));
+    std::fs::remove_dir(&mark).and_then(|()| std::fs::rename(&aside, &mark)).unwrap();
+    rig.phone.sync(Duration::from_secs(1), |event| panic!("{event:?}")).await.unwrap_err();
+    assert!(rig.server.accept().is_err());
+
+    drop(rig.phone);
+    let phone = Phone::open(&rig.dir.path().join("w"), &KEY, keystore(rig.dir.path())).unwrap();
+    assert_eq!(phone.wallet().status(), Status::Opening);
+}

@@ -1,6 +1,7 @@
 //! Every reader of bytes or text. Most inputs are valid ones with a little damage, so that a run
 //! needs no corpus to get past the first check.
 
+mod custody;
 mod mates;
 mod published;
 mod stored;
@@ -48,6 +49,9 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     stored::wallet,
     stored::books,
     stored::replica_frames,
+    custody::code,
+    custody::estate,
+    custody::mark,
 ];
 
 pub fn decode(input: &[u8]) {
