@@ -1,7 +1,9 @@
 //! Money on its way between channels and the chain.
 
+use tallyfern_channel::tx::recoin;
 use tallyfern_wallet::phone::Address;
-use tallyfern_wire::channel::SPLICE_FEE;
+use tallyfern_wire::chain;
+use tallyfern_wire::channel::{Coin, SPLICE_FEE};
 
 use crate::rig::{SMALL_CLUSTER, Shell};
 
@@ -44,4 +46,35 @@ async fn an_empty_wallet_is_paid_any_amount_and_money_goes_on_and_off_the_chain(
     shell.ok("wallet deposit -w alice --wait 90");
     assert_eq!(shell.balance("alice")["spendable"], all - 2 * SPLICE_FEE);
     assert_eq!((on_chain(alices).await, shell.force_closes().await), (0, 0));
+}
+
+#[tokio::test]
+async fn a_wallet_whose_funding_a_reorg_replaces_gets_all_its_money_into_a_new_channel() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let (chain, control) = (shell.chain(), shell.control());
+    let before = chain.tip().await.unwrap().height;
+    let bob = shell.alice_and_bob();
+    shell.ok(&format!("wallet pay -w alice {bob} 2500"));
+    shell.sync_until("bob", |it| it["spendable"] == 1_002_500);
+
+    control.set_block_ms(None).await.unwrap();
+    control.reorg(chain.tip().await.unwrap().height - before).await.unwrap();
+    let relay = tallyfern_relay::Config::read(shell.path("tallyfern-data/config/relay-1.0.toml"));
+    let key = relay.unwrap().seed.coin_key();
+    let respend = |chain::Coin { outpoint, amount }| {
+        recoin(&Coin { outpoint, amount, key: key.public() }, &key, &[], 1, 0)
+    };
+    let rivals = chain.coins(&key.public()).await.unwrap().into_iter().filter_map(respend);
+    control.force(rivals.collect()).await.unwrap();
+    control.set_block_ms(Some(200)).await.unwrap();
+
+    let is_closed = |(status, _): &(String, i64)| status == "closed";
+    shell.sync_until("bob", |it| {
+        it["status"] == "open"
+            && it["spendable"].as_u64() >= Some(1_002_500 - SPLICE_FEE)
+            && shell.transfers("bob").iter().any(is_closed)
+    });
+    shell.ok(&format!("wallet pay -w bob {} 1000000", shell.invoice("alice")));
+    shell.sync_until("alice", |it| it["spendable"].as_u64() > Some(1_990_000));
 }

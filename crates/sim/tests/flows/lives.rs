@@ -204,3 +204,21 @@ fn a_spliced_channel_stays_dead_when_one_attempt_has_lost_and_the_other_is_close
     world.finish();
     assert!(world.env.relay_stores[1].kept_channels().all(|it| it.channel.terms().tag() != old));
 }
+
+#[test]
+fn an_earlier_relay_forgets_a_closed_channel_though_its_phone_only_ever_wakes_briefly() {
+    let mut world = World::new(Shape::default());
+    let tag = world.wallet(1).channel().unwrap().terms().tag();
+    let expiry = hold(&mut world, 1, 0, Expiry::After(35));
+    world.set_status(1, RelayStatus::Retired);
+    // The hold comes back on chain when the phone is long at its next relay.
+    while world.height() < expiry + 3 * u32::from(world.env.shape.penalty_window) {
+        stay_awake(&mut world, 1, 1500);
+        world.run_for(500);
+    }
+    assert_eq!((world.wallet(1).relay(), shown!(world, 1, Refunded)), (RelayId(0), 1));
+    world.mine(100);
+    world.run_for(500);
+    assert!(world.env.relay_stores[1].kept_channels().all(|it| it.channel.terms().tag() != tag));
+    world.finish();
+}
