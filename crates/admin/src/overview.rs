@@ -145,21 +145,21 @@ impl RelayView {
         self.replicas[self.leader?].replica()?.leader.as_deref()
     }
 
+    /// Says so if it has halted. Once it is abandoned, it only waits for its channels to close.
+    pub fn old_disks(&self) -> Option<String> {
+        let leader = self.replicas[self.leader?].replica()?;
+        let proof = leader.leader.as_ref()?.old_disks.as_ref()?;
+        let advice = "Put its latest disks back, or abandon it";
+        (leader.listed_as != Listing::Abandoned)
+            .then(|| format!("{} has old disks, and serves nobody: {proof}. {advice}", self.id))
+    }
+
     fn problems(&self) -> Vec<String> {
         let Some(leader) = self.leader_status() else {
-            // An abandoned relay only waits for its channels to close.
-            let is_abandoned = |it: &RelayStatus| it.listed_as == Listing::Abandoned;
-            if self.replicas.iter().filter_map(Report::replica).all(is_abandoned) {
-                return Vec::new();
-            }
             return vec![format!("{} has no leader that answers", self.id)];
         };
-        if let Some(proof) = &leader.old_disks {
-            let advice = "Put its latest disks back, or abandon it";
-            return vec![format!(
-                "{} has old disks, and serves nobody: {proof}. {advice}",
-                self.id
-            )];
+        if leader.old_disks.is_some() {
+            return Vec::from_iter(self.old_disks());
         }
         let is_overdue = |blocks_left| blocks_left < deadlines::MIN_EXPIRY_BLOCKS / 2;
         let cut_off = leader.peers.iter().filter(|peer| !peer.is_linked && peer.owed > 0);

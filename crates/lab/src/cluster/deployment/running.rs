@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
-use tallyfern_admin::{Overview, Report};
+use tallyfern_admin::{Overview, RelayView, Report};
 use tallyfern_chain::ChainClient;
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::digest;
@@ -172,20 +172,24 @@ impl Operation<'_> {
 
     async fn wait_until_sound(&self, nodes: &[Node]) -> anyhow::Result<()> {
         let names: BTreeSet<_> = nodes.iter().map(Node::to_string).collect();
+        let is_named = |it: &&RelayView| it.replicas.iter().any(|it| names.contains(&it.node));
         let problems = |overview: &Overview| {
-            overview
-                .reports()
-                .filter(|it| names.contains(&it.node))
-                .flat_map(Report::problems)
-                .collect()
+            // Only its leader can tell whether a relay's disks are old.
+            let leaderless =
+                overview.relays.iter().filter(is_named).filter(|it| it.leader.is_none());
+            let named = overview.reports().filter(|it| names.contains(&it.node));
+            let problems = named.flat_map(Report::problems);
+            problems.chain(leaderless.map(|it| format!("{} has no leader", it.id))).collect()
         };
         let network = self.deployment.network();
-        tokio::select! {
+        let overview = tokio::select! {
             waited = network.wait_until(self.patience, problems) => {
-                waited.map(drop).with_context(|| format!("not well after {:?}", self.patience))
+                waited.with_context(|| format!("not well after {:?}", self.patience))
             }
             ended = self.first_to_end(nodes), if self.deployment.state.site.is_rehearsal => Err(ended),
-        }
+        }?;
+        let halted = overview.relays.iter().filter(is_named).find_map(RelayView::old_disks);
+        halted.map_or(Ok(()), |problem| Err(anyhow::Error::msg(problem)))
     }
 
     /// Nothing restarts a rehearsal's node, so there is no use in waiting for one.
@@ -209,7 +213,7 @@ impl Operation<'_> {
         let is_serving = |relay| self.deployment.stage(relay) == Stage::Serving;
         let lacking = |overview: &Overview| {
             let relays = overview.relays.iter().filter(|relay| is_serving(relay.id));
-            let lack = |relay: &tallyfern_admin::RelayView| {
+            let lack = |relay: &RelayView| {
                 let Some(leader) = relay.leader_status() else {
                     return Some(format!("{} has no leader", relay.id));
                 };
