@@ -14,6 +14,7 @@ mod keys;
 mod leaving;
 mod marks;
 mod names;
+mod old_disks;
 mod outdated;
 mod paying;
 mod relays;

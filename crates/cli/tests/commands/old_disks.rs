@@ -1,0 +1,120 @@
+//! An operator puts all three disks of a relay back from a backup.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tallyfern_admin::Access;
+use tallyfern_chain::ChainControl;
+use tallyfern_wire::config::read_toml;
+
+use crate::rig::{Rehearsal, Shell, eventually};
+
+const BALANCE: u64 = 1_000_000;
+/// More than a close's sweeps and a deposit cost.
+const CHAIN_FEES: u64 = 3000;
+
+fn on_some_host(shell: &Shell, relative: &str) -> PathBuf {
+    let hosts = std::fs::read_dir(shell.path("tallyfern-data/hosts")).unwrap();
+    hosts.map(|host| host.unwrap().path().join(relative)).find(|path| path.exists()).unwrap()
+}
+
+fn disks(shell: &Shell) -> [PathBuf; 3] {
+    [0, 1, 2].map(|replica| on_some_host(shell, &format!("data/relay-0.{replica}")))
+}
+
+/// A deployment's chain takes no orders, and the test cannot wait for expiries.
+fn control_chain(shell: &Rehearsal) -> ChainControl {
+    let (config, address) =
+        (on_some_host(shell, "config/chain.toml"), format!("{}:6999", shell.host(2)));
+    let rest = std::fs::read_to_string(&config).unwrap();
+    std::fs::write(config, format!("control = {address:?}\n{rest}")).unwrap();
+    shell.ok("deploy restart chain");
+    ChainControl::new(address)
+}
+
+fn copy(from: &Path, to: &Path) {
+    std::fs::remove_dir_all(to).ok();
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+/// Stops relay 0, keeps its disks under one name, puts back those under another, and starts it.
+fn swap_disks(shell: &Shell, keep_as: &str, put_back: &str) -> Result<String, String> {
+    shell.ok("deploy stop relay-0 --force");
+    for (place, disk) in disks(shell).iter().enumerate() {
+        copy(disk, &shell.path(&format!("{keep_as}-{place}")));
+        copy(&shell.path(&format!("{put_back}-{place}")), disk);
+    }
+    shell.feed("deploy start relay-0", "")
+}
+
+/// What each replica of relay 0 serves at `path`.
+fn pages(shell: &Shell, path: &str) -> String {
+    let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
+    let client: ureq::Agent = config.build().into();
+    let page = |disk: &PathBuf| {
+        let Access { address, token } = read_toml(&disk.join(Access::FILE)).unwrap();
+        let request = client.get(format!("http://{address}{path}"));
+        let request = request.header("Authorization", format!("Bearer {}", hex::encode(token.0)));
+        request.call().unwrap().body_mut().read_to_string().unwrap()
+    };
+    disks(shell).iter().map(page).collect()
+}
+
+#[tokio::test]
+async fn a_relay_with_three_old_disks_halts_and_is_abandoned_at_no_users_cost() {
+    let shell = Rehearsal::start("--block-ms 100 --penalty-window 30");
+    let control = control_chain(&shell);
+    let bob = shell.alice_and_bob();
+    shell.ok("wallet new -w carol --relay 1 --wait 90");
+    let (alice, carol) = (shell.invoice("alice"), shell.invoice("carol"));
+    shell.fails(
+        "deploy abandon relay-0 --key signing.key",
+        1,
+        "does not say that its disks are old",
+    );
+    shell.ok(&format!("wallet pay -w alice {bob} 10000 --expiry 2000"));
+    swap_disks(&shell, "backup", "backup").unwrap();
+    shell.sync_until("bob", |it| it["spendable"] == BALANCE + 10_000);
+
+    // With its latest disks back, it goes on as if nothing had happened.
+    assert!(swap_disks(&shell, "latest", "backup").unwrap_err().contains("relay-0 has old disks"));
+    swap_disks(&shell, "halted", "latest").unwrap();
+    shell.ok(&format!("wallet pay -w alice {carol} 20000 --expiry 2000 --wait 90"));
+    shell.ok(&format!("wallet pay -w bob {alice} 40000 --expiry 30000"));
+    eventually(|| shell.feed("status", ""));
+
+    swap_disks(&shell, "latest", "backup").unwrap_err();
+    assert!(shell.feed("status", "").unwrap_err().contains("relay-0 has old disks"));
+    assert!(pages(&shell, "/health").contains("has old disks"));
+    assert!(pages(&shell, "/metrics").contains("tallyfern_old_disks 1"));
+    let said = shell.feed("wallet sync -w alice --wait 2", "").unwrap_err();
+    assert!(said.contains("relay-0 has lost its latest records"), "{said}");
+    assert_eq!(shell.force_closes().await, 0);
+
+    shell.ok("deploy abandon relay-0 --key signing.key");
+    shell.ok("deploy apply");
+    shell.fails("deploy remove relay-0", 1, "must run until nothing is left");
+    let has_all = |it: serde_json::Value| {
+        it["status"] == "open" && it["spendable"].as_u64() > Some(BALANCE + 30_000 - CHAIN_FEES)
+    };
+    let sync = || drop(shell.feed("wallet sync -w alice --wait 3", ""));
+    eventually(|| {
+        sync();
+        let statuses = shell.statuses("alice");
+        statuses.contains(&"received".into()).then_some(()).ok_or(format!("{statuses:?}"))
+    });
+    for round in 0.. {
+        sync();
+        if has_all(shell.balance("alice")) && shell.feed("deploy remove relay-0", "").is_ok() {
+            break;
+        }
+        assert!(round < 60, "{}\n{:?}", shell.balance("alice"), shell.feed("status", ""));
+        control.mine(100).await.unwrap();
+    }
+    let statuses = shell.statuses("alice");
+    let count = |status| statuses.iter().filter(|it| *it == status).count();
+    assert_eq!(["delivered", "refunded", "received"].map(count), [1, 1, 1], "{statuses:?}");
+    shell.sync_until("carol", |it| it["spendable"] == BALANCE);
+    shell.ok("deploy apply");
+    eventually(|| shell.feed("status", ""));
+}
