@@ -56,7 +56,11 @@ async fn a_handover_that_is_killed_at_every_step_leaves_one_writer_with_everythi
     shell.ok(&format!("wallet pay -w bob {alice} 3000"));
 
     kill_until_done(&shell, "wallet inherit -w new my.estate", || {
-        assert!(status("new") == "awaiting" || status("twin") == "copy");
+        // Killed between its file and its mark, it leaves both matching until either is opened.
+        if status("new") != "awaiting" {
+            shell.ok("wallet inherit -w new my.estate");
+            assert_eq!([status("new"), status("twin")], ["open", "copy"]);
+        }
     });
     shell.fails("wallet inherit -w twin my.estate", 1, "this is a copy");
     assert_eq!(shell.payments("new"), shell.payments("alice"));
