@@ -93,6 +93,10 @@ pub struct History {
     pub tips: BTreeMap<u64, Height>,
     /// When any fault was seen to be in force.
     pub disturbed_ms: BTreeSet<u64>,
+    /// The heights at which a relay had heard from no witness since its start, and so could not publish (R24).
+    pub unconfirmed: BTreeSet<(u16, Height)>,
+    /// Set it if all the disks of a relay go back in time.
+    pub has_old_disks: bool,
     /// The distrusted relays are honest again, so their phones can finish.
     pub liars_have_reformed: bool,
     /// Set it if the run breaks the chain assumption. Relays may then lose money.

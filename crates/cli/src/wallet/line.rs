@@ -274,7 +274,8 @@ impl fmt::Display for Line {
             }
             Self::Elsewhere { hash, .. } => write!(
                 f,
-                "The payment with reference {} is left to another copy of this wallet.",
+                "This wallet cannot tell how the payment with reference {} ended. Another copy was \
+                 told, or its relay has lost the record.",
                 hash.reference()
             ),
             Self::Closing => write!(f, "The channel is closing, and takes no more payments."),

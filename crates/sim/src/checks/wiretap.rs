@@ -209,6 +209,9 @@ impl Env {
         phone: usize,
         message: ToPhone,
     ) {
+        if message == ToPhone::Halted {
+            self.require(me, self.history.has_old_disks, "R24", "a relay with sound disks halts");
+        }
         if let ToPhone::Outcome(Outcome { ending, .. }) = message {
             self.check_ending(me, ending.hash(), matches!(ending, Ending::Delivered(_)));
         }

@@ -177,6 +177,9 @@ impl ReplicaNode {
             self.tell_relay(env, relay::Input::FeeRate(self.fee_rate));
         }
         if matches!(event, ChainEvent::AtTip { .. }) {
+            if self.term.as_ref().is_some_and(|term| term.relay.status().is_unconfirmed) {
+                env.history.unconfirmed.insert((self.relay, env.height()));
+            }
             self.tell_relay(env, relay::Input::Applied(StateView::of(&*self.store)));
         }
         self.tell_relay(env, relay::Input::Chain(event));

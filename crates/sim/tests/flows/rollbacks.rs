@@ -20,6 +20,7 @@ fn back_up(world: &mut World) {
 }
 
 fn roll_back(world: &mut World, disk: Disk) {
+    world.env.history.has_old_disks = true;
     world.kill_relay(0);
     // The check of promise 2 begins afresh, and finds once that the disks are not empty.
     world.env.relay_stores[0] = RelayStore::default();
@@ -304,4 +305,26 @@ fn an_abandoned_relays_phones_keep_their_money_and_hear_nothing_false() {
         assert!(left.liquidity.coins > coins_at_start + rooms, "{:?}", left.liquidity);
         assert_eq!(left.channels, 0);
     }
+}
+
+#[test]
+fn a_claim_that_an_abandoned_relay_never_heard_of_ends_as_delivered_for_both() {
+    let mut world = World::new(Shape::default());
+    back_up(&mut world);
+    hold(&mut world, 0, 1, Expiry::After(100));
+    world.wake(1);
+    run_until_dropped(&mut world, |frame| {
+        (frame.from, frame.to) == (Party::Replica(1, 0), Party::Replica(0, 0))
+            && frame.messages().iter().any(|it| matches!(it, ToPeer::Claimed(_)))
+    });
+    roll_back(&mut world, Disk::Old);
+    assert_eq!((shown!(world, 1, Pending), shown!(world, 1, Received)), (1, 0));
+    world.set_status(0, RelayStatus::Abandoned);
+    world.run_for(START_MS);
+    world.wake(0);
+    world.run_to_height(world.height() + 200);
+    assert_eq!((shown!(world, 0, Delivered), shown!(world, 1, Received)), (1, 1));
+    assert!(world.wallet(0).is_settled() && wealth(&world, 0) < BALANCE - AMOUNT);
+    assert_eq!(wealth(&world, 1), BALANCE + AMOUNT);
+    assert_eq!(world.env.history.findings, []);
 }
