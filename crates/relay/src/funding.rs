@@ -199,7 +199,7 @@ impl Relay {
         }
     }
 
-    fn abandon(&mut self, tag: Tag) {
+    pub(crate) fn abandon(&mut self, tag: Tag) {
         let funding = self.edit_funding(&tag);
         if !std::mem::replace(&mut funding.abandoned, true) {
             funding.inputs.clone().into_iter().for_each(|input| self.purse.release(input));

@@ -48,7 +48,7 @@ impl Relay {
     }
 
     fn on_return(&mut self, tx: &Transaction, txid: Txid) {
-        for outpoint in (0..tx.output.len() as u32).map(|vout| OutPoint { txid, vout }) {
+        for outpoint in outputs_of(tx) {
             let is_pledged = |tag| self.funding(&tag).is_some_and(|it| !it.abandoned);
             if self.chain.watchers(outpoint).any(is_pledged) {
                 self.purse.reserve(outpoint);
@@ -84,6 +84,9 @@ impl Relay {
         for tx in &void {
             let txid = tx.compute_txid();
             self.on_amends_void(txid);
+            let spenders = outputs_of(tx).flat_map(|outpoint| self.chain.watchers(outpoint));
+            let attempts = spenders.filter(|tag| self.funding(tag).is_some());
+            attempts.collect::<Vec<_>>().into_iter().for_each(|tag| self.abandon(tag));
             let used = self.channel_at(funding_of(txid)).filter(|tag| self.funding(tag).is_none());
             used.into_iter().for_each(|tag| self.end_void_channel(tag, tx));
         }
@@ -112,4 +115,9 @@ impl Relay {
 
 fn funding_of(txid: Txid) -> OutPoint {
     OutPoint::new(txid, 0)
+}
+
+fn outputs_of(tx: &Transaction) -> impl Iterator<Item = OutPoint> {
+    let txid = tx.compute_txid();
+    (0..tx.output.len() as u32).map(move |vout| OutPoint { txid, vout })
 }

@@ -221,7 +221,11 @@ impl World {
         let rate = |trail: &Trail| self.env.directory.relays[usize::from(trail.relays[0])].fee;
         let cost = |trail: &Trail| trail.order.amount + rate(trail).on(trail.order.amount);
         let granted = self.env.shape.phone_balance + history.deposits.get(&phone).unwrap_or(&0);
-        let owed = signed(granted + got(IncomingStage::Received)) - signed(sent().map(cost).sum());
+        let unproved =
+            trails.values().filter(|it| it.order.to == phone && self.is_paid_unproved(it));
+        let paid =
+            got(IncomingStage::Received) + unproved.map(|it| it.order.amount).sum::<Amount>();
+        let owed = signed(granted + paid) - signed(sent().map(cost).sum());
 
         let Holdings { open, closes, coins, fees } = self.holdings(phone);
         let locked = |it: &State| {

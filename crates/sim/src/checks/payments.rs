@@ -175,6 +175,14 @@ impl World {
         })
     }
 
+    /// R18: a restored wallet cannot prove what a void channel owed it.
+    pub(super) fn is_paid_unproved(&self, trail: &Trail) -> bool {
+        trail.is_delivered()
+            && trail.count(IncomingStage::Received) == 0
+            && trail.forgetful[1]
+            && self.had_void_channel(trail.order.to)
+    }
+
     fn has_one_outcome(&self, trail: &Trail) -> bool {
         let is_exact = |got: &&Incoming| {
             got.face.amount == trail.order.amount
@@ -197,7 +205,8 @@ impl World {
                 && (sent.stage == OutgoingStage::Queued
                     || (trail.is_left_elsewhere && self.had_void_channel(trail.order.from)))
         };
-        agrees
+        // Its money is still checked.
+        (agrees || self.is_paid_unproved(trail))
             && trail.got.iter().all(is_exact)
             && (trail.count(IncomingStage::Elsewhere) == 0 || is_unprovable)
             // A lost phone may have revealed to nobody, and then no copy has more to hear.

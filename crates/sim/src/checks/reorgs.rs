@@ -1,6 +1,6 @@
 //! What deep reorgs have done to channels, as R22 names it.
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::{OutPoint, Transaction, TxIn};
 use tallyfern_channel::Channel;
 use tallyfern_wallet::Event;
 use tallyfern_wire::Height;
@@ -68,7 +68,17 @@ impl World {
                 || rivals.any(|it| spends_it(&history.broadcasts[it]))
         };
         (self.was_unfunded(channel) && self.was_given_up(channel, Some(close.party)))
+            || (!close.party.is_server() && self.has_orphaned_splice(channel))
             || (!close.party.is_server() && channel.state().number == 0 && inputs.any(was_touched))
+    }
+
+    /// Whether a splice of it was signed with a coin that a reorg has undone.
+    fn has_orphaned_splice(&self, channel: &Channel) -> bool {
+        let (history, funding) = (&self.env.history, channel.terms().funding);
+        let mut splices =
+            history.broadcasts.values().filter(|tx| tx.input[0].previous_output == funding);
+        let is_undone = |it: &TxIn| history.undone.contains_key(&it.previous_output.txid);
+        history.chain_is_harsh && splices.any(|tx| tx.input[1..].iter().any(is_undone))
     }
 
     /// By `party`, or else by any relay.

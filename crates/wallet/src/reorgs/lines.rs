@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::Txid;
 use tallyfern_channel::LiveState;
 use tallyfern_channel::closing::Resolution;
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
@@ -112,14 +111,6 @@ impl Wallet {
 
     pub(crate) fn lacks_amends(&self, line: Line) -> bool {
         self.void_homes().any(|home| home.line == line && self.unpaid_amends(home) > 0)
-    }
-
-    pub(super) fn has_void_business(&self, funding: Txid) -> bool {
-        let mut homes = self.void_homes().filter(|home| funding_txid(home) == funding);
-        homes.any(|home| {
-            self.unpaid_amends(home) > 0
-                || self.account.line(home.line).is_some_and(|it| !it.is_closed())
-        })
     }
 
     /// `None` unless the channel's funding is void.

@@ -126,7 +126,7 @@ impl Wallet {
         let mut recent = self.account.unburied.recent.clone();
         // What was noted while the query was under way has not been looked at again.
         if recent.to_ask().all(|outpoint| facts.status(&outpoint).is_some()) {
-            recent.bury(facts.tip, |txid| self.has_void_business(txid));
+            recent.bury(facts.tip);
             let before = self.set_recent(recent);
             self.forget_spare_homes(&before);
         }

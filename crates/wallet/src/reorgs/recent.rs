@@ -199,12 +199,14 @@ impl Recent {
         })
     }
 
-    /// `is_wanted` keeps a void funding for as long as its channel has business.
-    pub(super) fn bury(&mut self, tip: Height, is_wanted: impl Fn(Txid) -> bool) {
+    /// A void channel may yet be paid for, or come back in another reorg.
+    pub(super) fn bury(&mut self, tip: Height) {
         self.0.retain(|entry| match entry.standing {
             Standing::InBlock(height) => tip < height + BURIED_BLOCKS,
             Standing::Undone(_) => true,
-            Standing::Replaced(height) if !is_wanted(entry.txid) => tip < height + BURIED_BLOCKS,
+            Standing::Replaced(height) if !matches!(entry.role, Role::Funding(_)) => {
+                tip < height + BURIED_BLOCKS
+            }
             Standing::Replaced(height) | Standing::GivenUp(height) => tip < height + LOOKOUT_BLOCKS,
         });
     }
