@@ -24,4 +24,5 @@ pub use limits::{Limits, MAX_HELLO_BYTES, MAX_PENDING_HANDSHAKES};
 pub use listen::ListenError;
 pub use ports::{Reservations, own_loopback};
 pub use socket::Traffic;
+pub use standby::Kind as DatagramKind;
 pub use switchboard::Switchboard;

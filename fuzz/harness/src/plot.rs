@@ -114,7 +114,7 @@ impl Stage {
         let Self { world, villain, plot } = self;
         let (own, phone) = (*dice.recent(&world.villains)?, dice.below(PHONES));
         let is_bystander = plot.bystanders().contains(&phone);
-        let choice = dice.below(40);
+        let choice = dice.below(46);
         tracing::debug!(choice, ?own, phone, "move");
         match choice {
             0..4 => {
@@ -138,6 +138,14 @@ impl Stage {
             33 => villain.refund_token = Some(RefundToken([dice.of([0, 0, 1]); 32])),
             34 => world.restart(Who::all().cycle().nth(dice.below(256))?),
             35 => self.open(dice),
+            40 => villain.shift_places(world, dice)?,
+            41 => villain.accuse(world, dice)?,
+            42 => villain.greet(world, own, dice)?,
+            43 if dice.one_in(3) => world.put_back(own, &Disks::default()),
+            43 => world.put_back(own, &opening()),
+            44 if !is_bystander => world.restore_from_words(phone),
+            45 if !is_bystander => world.hand_over(phone)?,
+            44 | 45 => {}
             36 => self.wait(dice.of([130, 600, 4000])),
             37 => self.mine(dice.of([1, 1, 2, 3, 6, 14, 35, 110])),
             38 if is_bystander => {

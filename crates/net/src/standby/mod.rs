@@ -22,7 +22,7 @@ type Token = [u8; 8];
 
 /// The numbers go on from those of `Opening`.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Kind {
+pub enum Kind {
     /// Asks for a `Receipt`.
     Enlist = 7,
     Renew = 8,
@@ -31,11 +31,11 @@ enum Kind {
 }
 
 impl Kind {
-    fn datagram(self, token: Token) -> Vec<u8> {
+    pub fn datagram(self, token: Token) -> Vec<u8> {
         [&PREAMBLE[..], &[self as u8], &token].concat()
     }
 
-    fn read(datagram: &[u8]) -> Option<(Self, Token)> {
+    pub fn read(datagram: &[u8]) -> Option<(Self, Token)> {
         let (&number, token) = datagram.strip_prefix(&PREAMBLE)?.split_first()?;
         let kinds = [Self::Enlist, Self::Renew, Self::Receipt, Self::TakenOver];
         Some((kinds.into_iter().find(|&kind| kind as u8 == number)?, token.try_into().ok()?))

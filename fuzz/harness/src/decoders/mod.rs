@@ -1,20 +1,25 @@
 //! Every reader of bytes or text. Most inputs are valid ones with a little damage, so that a run
 //! needs no corpus to get past the first check.
 
+mod admin;
 mod custody;
+mod deployment;
+mod lives;
 mod mates;
 mod published;
 mod stored;
 mod text;
+mod wallet_file;
 
 use std::fmt::Debug;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tallyfern_net::DatagramKind;
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::envelope::{Envelope, GatedReveal, PairKey, Share, Subject};
 use tallyfern_wire::payment::{Face, Letter, Notice};
-use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::peer::{Edition, ToPeer};
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
 use tallyfern_wire::stamp::Parcel;
 use tallyfern_wire::tower::{FromTower, ToTower};
@@ -33,12 +38,21 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     messages::<ToPeer>,
     messages::<ToTower>,
     messages::<FromTower>,
+    messages::<Edition>,
+    datagram,
+    admin::request,
+    admin::answer,
     sealed,
     mates::refill,
     text::invoice,
+    text::request,
+    text::reference,
+    text::address,
+    text::words,
     text::directory,
     text::configs,
     text::plan_copy,
+    deployment::folder,
     text::script,
     text::history,
     published::commitment,
@@ -47,6 +61,7 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     stored::relay,
     stored::tower,
     stored::wallet,
+    wallet_file::file,
     stored::books,
     stored::replica_frames,
     custody::code,
@@ -75,6 +90,14 @@ fn messages<T: Serialize + DeserializeOwned + PartialEq + Debug>(dice: &mut Dice
     for message in frame::messages::<T>(&spoiled(valid, dice)).ok()? {
         assert_eq!(codec::decode(&codec::encode(&message)), Ok(message));
     }
+    Some(())
+}
+
+fn datagram(dice: &mut Dice) -> Option<()> {
+    use DatagramKind::{Enlist, Receipt, Renew, TakenOver};
+    let bytes = spoiled(dice.of([Enlist, Renew, Receipt, TakenOver]).datagram([1; 8]), dice);
+    let (kind, token) = DatagramKind::read(&bytes)?;
+    assert_eq!(kind.datagram(token), bytes);
     Some(())
 }
 

@@ -1,6 +1,6 @@
 //! Stored records, and the frames from which replicas make theirs.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tallyfern_replica::store::{MemoryStore, Store as _};
@@ -9,40 +9,72 @@ use tallyfern_tower::{Store as _, Tower, Writes};
 use tallyfern_wallet::phone::{Books, Transfer};
 use tallyfern_wallet::{Payment, Wallet};
 
-use super::spoiled;
+use super::{lives, mates, spoiled, wallet_file};
 use crate::dice::Dice;
 use crate::plot::opening;
-use crate::world::Disks;
+use crate::world::{Disks, PHONES, RELAYS};
 
 /// A frame starts with two run numbers and its kind.
 const RAFT_BODY: u32 = 0;
+const STATUS_BODY: u32 = 2;
 
-pub fn relay(dice: &mut Dice) -> Option<()> {
-    let (disks, mut batch) = (opening(), Batch::default());
-    // A sound relay lacks the last three tables, so they borrow keys of the same kind.
-    let [table, keys_of] =
-        *dice.of([b"cc", b"pp", b"mm", b"oo", b"hh", b"EE", b"KK", b"Sh", b"Yo", b"Op"]);
-    let records: Vec<_> = disks.relay_state(0).scan(&[keys_of]).map(Result::unwrap).collect();
-    let (key, value) = dice.recent(&records)?;
-    batch.put([&[table], &key[1..]].concat(), spoiled(&**value, dice));
-    disks.write_relay(0, &batch);
-    disks.try_relay(0).ok().map(drop)
+/// One of `entries` from each table alike, as some have far more rows than others.
+fn any_row<K: AsRef<[u8]>, V>(
+    entries: impl IntoIterator<Item = (K, V)>,
+    dice: &mut Dice,
+) -> Option<(K, V)> {
+    let mut tables = BTreeMap::<_, Vec<_>>::new();
+    entries.into_iter().for_each(|row| tables.entry(row.0.as_ref()[0]).or_default().push(row));
+    let table = dice.below(tables.len());
+    let mut rows = tables.into_values().nth(table)?;
+    Some(rows.swap_remove(dice.below(rows.len())))
 }
 
+pub fn relay(dice: &mut Dice) -> Option<()> {
+    let (disks, relay, mut batch) = (lives::disks(dice), dice.below(RELAYS), Batch::default());
+    let (key, value) = any_row(disks.relay_state(relay).scan(&[]).map(Result::unwrap), dice)?;
+    // Tables that this life leaves empty borrow another's keys.
+    let table = if dice.one_in(4) { dice.of(*b"agklrwVYO") } else { key[0] };
+    batch.put([&[table], &key[1..]].concat(), spoiled(&*value, dice));
+    disks.write_relay(relay, &batch);
+    disks.try_relay(relay).ok().map(drop)
+}
+
+/// The tower then gives all that it has to an empty mate, and so reads every shelf.
 pub fn tower(dice: &mut Dice) -> Option<()> {
-    let [store, ..] = opening().towers;
-    let entries = Vec::from_iter(store.contents());
-    let (key, value) = dice.recent(&entries)?.clone();
+    let [store, ..] = lives::disks(dice).towers;
+    if dice.one_in(2) {
+        store.write(&as_version_1(store.contents())).unwrap();
+    }
+    let (key, value) = any_row(store.contents(), dice)?;
     store.write(&Writes::from_iter([(key, Some(spoiled(value, dice)))])).unwrap();
-    Tower::open(Disks::tower_settings(0), store).ok().map(drop)
+    mates::copy_all(Tower::open(Disks::tower_settings(0), store).ok()?)
+}
+
+/// Version 1 had no stamps, and its totals and shelves each lack a last byte.
+fn as_version_1(rows: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>) -> Writes {
+    let changes = rows.into_iter().flat_map(|(key, row)| {
+        let fields = &row[..row.len().saturating_sub(1)];
+        match key[0] {
+            b'T' => vec![(key, Some([&[1], &fields[1..]].concat()))],
+            b'U' => vec![([b"S", &key[1..]].concat(), Some(fields.to_vec())), (key, None)],
+            _ => Vec::new(),
+        }
+    });
+    changes.collect()
 }
 
 pub fn wallet(dice: &mut Dice) -> Option<()> {
-    let mut disks = opening();
-    let (setup, disk) = (disks.wallet_setup(0), &disks.phones[0]);
-    let payment = Payment::decode(&spoiled(disk.payments.values().last()?.encode(), dice));
-    let account = spoiled(disk.account.clone()?, dice);
-    Wallet::restore(setup, &account, Vec::from_iter(payment)).ok().map(drop)
+    let (mut disks, phone) = (lives::disks(dice), dice.below(PHONES));
+    let (setup, disk) = (disks.wallet_setup(phone), &disks.phones[phone]);
+    let (account, payment) = if dice.one_in(3) {
+        wallet_file::early_rows(dice)
+    } else {
+        let payment = disk.payments.values().nth(dice.below(disk.payments.len()));
+        (disk.account.clone()?, payment.map(Payment::encode).unwrap_or_default())
+    };
+    let payment = Payment::decode(&spoiled(payment, dice));
+    Wallet::restore(setup, &spoiled(account, dice), Vec::from_iter(payment)).ok().map(drop)
 }
 
 pub fn books(dice: &mut Dice) -> Option<()> {
@@ -77,16 +109,28 @@ pub fn replica_frames(dice: &mut Dice) -> Option<()> {
             if spared == 0 {
                 // Raft trusts its peers, and stops at a well-formed message that contradicts its log.
                 let mut junk = spoiled(&frame[..], dice);
+                if dice.one_in(3) {
+                    junk = status_between(&frame, dice)?;
+                }
                 if let Ok(((_, _, RAFT_BODY), _)) =
                     postcard::take_from_bytes::<(u64, u64, u32)>(&junk)
                 {
                     junk = frame[..dice.below(frame.len())].to_vec();
                 }
-                return machines[to].receive(from, &junk).ok();
+                machines[to].receive(from, &junk).ok()?;
+                machines[to].tick();
+                return machines[to].poll().ok().map(drop);
             }
             spared -= 1;
             machines[to].receive(from, &frame).ok()?;
         }
     }
     None
+}
+
+/// Any term, last entry and health, between the runs that `frame` names.
+fn status_between(frame: &[u8], dice: &mut Dice) -> Option<Vec<u8>> {
+    let (runs, _) = postcard::take_from_bytes::<(u64, u64)>(frame).ok()?;
+    let numbers = [(); 3].map(|()| dice.amount());
+    Some(tallyfern_wire::codec::encode(&(runs, STATUS_BODY, numbers, dice.below(6) as u32)))
 }

@@ -1,24 +1,84 @@
 //! What people type, and the files that they edit.
 
+use std::fmt::{Debug, Display};
+use std::str::FromStr;
+
 use bitcoin::bech32::{self, Bech32m, Hrp};
 use tallyfern_lab::cluster::deployment::PlanCopy;
 use tallyfern_lab::{history, script};
+use tallyfern_wallet::phone::{Address, Qr, Words};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::invoice::Invoice;
-use tallyfern_wire::{Tag, codec};
+use tallyfern_wire::request::PaymentRequest;
+use tallyfern_wire::{PaymentHash, Reference, Tag, codec};
 use tempfile::NamedTempFile;
 
 use super::spoiled;
 use crate::dice::Dice;
 use crate::forge::Language;
 use crate::plot::FORGE;
-use crate::world::{DIRECTORY, KEYS};
+use crate::world::{DIRECTORY, KEYS, Who};
 
 fn file(bytes: &[u8]) -> NamedTempFile {
     let file = NamedTempFile::new().unwrap();
     std::fs::write(&file, bytes).unwrap();
     file
+}
+
+/// Damaged, or well formed with other numbers.
+pub fn mistyped(valid: &str, dice: &mut Dice) -> Vec<u8> {
+    if dice.one_in(2) {
+        return spoiled(valid, dice);
+    }
+    let mut parts: Vec<String> =
+        valid.split_inclusive(|it: char| !it.is_ascii_alphanumeric()).map(str::to_owned).collect();
+    let digits = |part: &str| part.bytes().take_while(u8::is_ascii_digit).count();
+    let is_number = |part: &str| {
+        digits(part) > 0 && part[digits(part)..].starts_with([',', '}', ']', '\n', '&'])
+    };
+    let numbers: Vec<_> = (0..parts.len()).filter(|&at| is_number(&parts[at])).collect();
+    for _ in 0..=dice.below(3) {
+        let Some(&at) = numbers.get(dice.below(numbers.len())) else { break };
+        let limit = u64::MAX >> dice.of([0, 1, 32, 48, 56]);
+        let (length, number) = (digits(&parts[at]), dice.of([0, 1, 2, 7, limit - 1, limit, limit]));
+        parts[at].replace_range(..length, &number.to_string());
+    }
+    parts.concat().into()
+}
+
+/// What is taken is written again, and reads the same.
+fn reread<T: FromStr + Display + PartialEq + Debug>(text: &[u8]) -> Option<T> {
+    let value: T = String::from_utf8_lossy(text).parse().ok()?;
+    assert_eq!(value.to_string().parse().ok().as_ref(), Some(&value));
+    Some(value)
+}
+
+pub fn request(dice: &mut Dice) -> Option<()> {
+    let invoice = &KEYS.invoices[0];
+    let (bare, query) = (format!("tallyfern:{invoice}"), "?amount=2500&memo=T%C3%A9+2&req=1");
+    let request: PaymentRequest = reread(&match dice.one_in(4) {
+        true => spoiled(bare + query, dice),
+        false => [bare.into(), mistyped(query, dice)].concat(),
+    })?;
+    assert_eq!(request.invoice.payee, invoice.payee, "a changed invoice is taken");
+    drop(Qr::new(&request));
+    Some(())
+}
+
+pub fn reference(dice: &mut Dice) -> Option<()> {
+    let forms = [PaymentHash([0xab; 32]).reference().to_string(), "ab".repeat(32)];
+    reread::<Reference>(&spoiled(&*forms[dice.below(2)], dice)).map(drop)
+}
+
+pub fn address(dice: &mut Dice) -> Option<()> {
+    let valid = Address::of(Who::Phone(0).seed().coin_key().public())?;
+    reread::<Address>(&spoiled(valid.to_string(), dice)).map(drop)
+}
+
+pub fn words(dice: &mut Dice) -> Option<()> {
+    let valid = "flat amateur cruise art more home announce canyon mule become enough sting";
+    String::from_utf8_lossy(&spoiled(valid, dice)).parse::<Words>().ok().map(drop)
 }
 
 pub fn invoice(dice: &mut Dice) -> Option<()> {

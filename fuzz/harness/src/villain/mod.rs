@@ -3,21 +3,23 @@
 
 mod lures;
 mod puppet;
+mod standing;
 mod towers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use lures::Lure;
 use puppet::Puppet;
+use tallyfern_tower::{FromMate, ToMate};
 use tallyfern_wire::envelope::Finding;
-use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::peer::{Edition, ToPeer};
 use tallyfern_wire::phone::{Hello, Release, ToPhone, ToRelay, Verdict};
 use tallyfern_wire::tower::{FromTower, ToTower};
 use tallyfern_wire::{Height, PaymentHash, Preimage, RefundToken, codec};
 
 use crate::dice::Dice;
 use crate::forge::{Forge, Language};
-use crate::world::{Packet, Payload, Route, Who, World};
+use crate::world::{Network, Packet, Payload, Route, Who, World};
 
 #[derive(Default)]
 pub struct Villain {
@@ -36,16 +38,19 @@ pub struct Villain {
     pub refund_token: Option<RefundToken>,
 }
 
-/// `None` between towers, whose messages are private to their crate.
-fn language(route: Route) -> Option<Language> {
-    Some(match (route.from, route.to) {
-        (Who::Tower(_), Who::Tower(_)) => return None,
+fn language(network: &Network, route: Route) -> Language {
+    match (route.from, route.to) {
+        (Who::Tower(_), Who::Tower(_)) if network.is_dialled(route) => Language::of::<ToMate>(),
+        (Who::Tower(_), Who::Tower(_)) => Language::of::<FromMate>(),
+        (Who::Tower(_), Who::Relay(_)) if network.awaits_greeting(route) => {
+            Language::of::<Edition>()
+        }
         (Who::Tower(_), _) => Language::of::<FromTower>(),
         (_, Who::Tower(_)) => Language::of::<ToTower>(),
         (Who::Relay(_), Who::Relay(_)) => Language::of::<ToPeer>(),
         (_, Who::Relay(_)) => Language::of::<ToRelay>(),
         (_, Who::Phone(_)) => Language::of::<ToPhone>(),
-    })
+    }
 }
 
 impl Villain {
@@ -59,10 +64,7 @@ impl Villain {
         let is_own = |who| world.villains.contains(&who);
         let (sent, heard) = (is_own(route.from), is_own(route.to));
         let (Payload::Frame(frame), true) = (&mut packet.payload, sent || heard) else { return };
-        let Some(language) = language(route) else {
-            return self.said.extend(sent.then(|| (route, frame.clone())));
-        };
-        let messages = self.forge.learn(language, frame);
+        let messages = self.forge.learn(language(&world.network, route), frame);
         let unreadable = frame.split_off(messages.iter().map(Vec::len).sum());
         frame.clear();
         for message in messages {
@@ -133,7 +135,7 @@ impl Villain {
 
     pub(crate) fn invent(&mut self, world: &mut World, dice: &mut Dice) -> Option<()> {
         let route = Self::route(world, dice)?;
-        let message = self.forge.invent(language(route)?, dice)?;
+        let message = self.forge.invent(language(&world.network, route), dice)?;
         world.network.send(route, message);
         Some(())
     }
@@ -143,7 +145,7 @@ impl Villain {
         let (old, mut message) = dice.recent(&self.said)?.clone();
         let route = world.network.routes(old.from).filter(|it| it.to == old.to).last()?;
         if !dice.one_in(3) {
-            self.alter(language(route), &mut message, dice);
+            self.alter(language(&world.network, route), &mut message, dice);
         }
         world.network.send(route, message);
         Some(())
@@ -151,12 +153,12 @@ impl Villain {
 
     /// Changes the next packet that one of its nodes has on its way.
     pub(crate) fn tamper(&mut self, world: &mut World, dice: &mut Dice) -> Option<()> {
-        let mut queue = world.network.queue.iter_mut();
-        let Packet { route, payload } = queue.find(|it| world.villains.contains(&it.route.from))?;
-        match (payload, language(*route)) {
-            (Payload::Hello(_, hello), _) => self.alter(Some(Language::of::<Hello>()), hello, dice),
-            (Payload::Frame(frame), None) => dice.damage(frame),
-            (Payload::Frame(frame), Some(language)) => {
+        let network = &mut world.network;
+        let at = network.queue.iter().position(|it| world.villains.contains(&it.route.from))?;
+        let language = language(network, network.queue[at].route);
+        match &mut network.queue[at].payload {
+            Payload::Hello(_, hello) => self.alter(Language::of::<Hello>(), hello, dice),
+            Payload::Frame(frame) => {
                 let mut messages = self.forge.learn(language, frame);
                 let at = dice.below(messages.len());
                 let message = messages.get_mut(at)?;
@@ -165,17 +167,17 @@ impl Villain {
                     1 => *message = message.repeat(2),
                     2 => messages.swap(0, at),
                     3 => dice.damage(message),
-                    _ => self.alter(Some(language), message, dice),
+                    _ => self.alter(language, message, dice),
                 }
                 *frame = messages.concat();
             }
-            (Payload::Closed, _) => {}
+            Payload::Closed => {}
         }
         Some(())
     }
 
-    fn alter(&self, language: Option<Language>, message: &mut Vec<u8>, dice: &mut Dice) {
-        match language.and_then(|language| self.forge.alter(language, message, dice)) {
+    fn alter(&self, language: Language, message: &mut Vec<u8>, dice: &mut Dice) {
+        match self.forge.alter(language, message, dice) {
             Some(altered) => *message = altered,
             None => dice.damage(message),
         }

@@ -107,6 +107,15 @@ impl Disks {
         }
     }
 
+    /// Gives one node the disk that it had in `old`.
+    pub(super) fn put_back(&mut self, who: Who, old: &Self) {
+        match who {
+            Who::Relay(relay) => self.relays[relay] = old.relays[relay].backup(),
+            Who::Tower(tower) => self.towers[tower] = old.towers[tower].backup(),
+            Who::Phone(phone) => self.phones[phone] = old.phones[phone].clone(),
+        }
+    }
+
     pub fn next_serial(&mut self) -> u64 {
         self.serial += 1;
         self.serial

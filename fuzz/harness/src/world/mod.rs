@@ -10,7 +10,7 @@ pub use disks::{DIRECTORY, Disks, KEYS, PHONES, RELAYS, TOWERS, WINDOW, relay_of
 pub use network::{Network, Packet, Payload, Route};
 use tallyfern_relay::Relay;
 use tallyfern_tower::{MemoryStore, Tower};
-use tallyfern_wallet::{Event, Expiry, Input, Opening, Order, Wallet};
+use tallyfern_wallet::{Event, Expiry, Input, Opening, Order, Setup, Wallet};
 use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::{Amount, Height};
@@ -87,6 +87,34 @@ impl World {
             }
         }
         self.tick(1);
+    }
+
+    /// Restarts a node on the disk that it had in `old`.
+    pub fn put_back(&mut self, who: Who, old: &Disks) {
+        self.disks.put_back(who, old);
+        self.restart(who);
+    }
+
+    pub fn restore_from_words(&mut self, phone: usize) {
+        let wallet = Wallet::recover(self.disks.wallet_setup(phone));
+        self.replace_phone(phone, wallet);
+    }
+
+    /// Names an heir. Called again once the splice is final, it puts the heir in the phone's place.
+    pub fn hand_over(&mut self, phone: usize) -> Option<()> {
+        let setup = self.disks.wallet_setup(phone);
+        let mut heir = Wallet::await_handover(Setup { entropy: setup.seed, ..setup });
+        self.wallets[phone].hand_over(heir.heir()?).ok()?;
+        self.set_online(phone, true);
+        heir.inherit(&self.wallets[phone].estate(Vec::new())?).expect("it was made for this heir");
+        self.replace_phone(phone, heir);
+        Some(())
+    }
+
+    fn replace_phone(&mut self, phone: usize, wallet: Wallet) {
+        self.network.cut_all(Who::Phone(phone));
+        (self.wallets[phone], self.disks.phones[phone]) = (wallet, Default::default());
+        self.set_online(phone, true);
     }
 
     pub fn set_online(&mut self, phone: usize, online: bool) {

@@ -81,6 +81,15 @@ impl Network {
         open.flat_map(|it| [it.route, it.route.back()]).filter(move |route| route.from == from)
     }
 
+    pub fn is_dialled(&self, route: Route) -> bool {
+        self.connections.get(&route.connection).is_some_and(|it| it.route == route)
+    }
+
+    /// Whether the dialler has yet to get the first frame on this route.
+    pub fn awaits_greeting(&self, route: Route) -> bool {
+        self.connections.get(&route.connection).is_some_and(|it| it.route != route && !it.answered)
+    }
+
     pub fn send(&mut self, route: Route, frame: Vec<u8>) {
         self.queue.push_back(Packet { route, payload: Payload::Frame(frame) });
     }
