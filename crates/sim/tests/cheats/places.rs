@@ -171,10 +171,16 @@ fn a_payment_at_its_cutoff_waits_for_a_place_and_is_refunded_with_no_close_if_no
 fn a_payment_with_a_long_window_does_not_wait_with_one_that_gets_no_place() {
     let mut world = crowd(2, 3, 1);
     occupy(&mut world, 0);
-    hold_for(&mut world, [1], NEAR);
-    hold_for(&mut world, [1], FAR);
+    // Near enough to each other for the relay to release them together.
+    hold_for(&mut world, [1], 45);
+    hold_for(&mut world, [1], 140);
     world.wake(1);
-    world.run_for(10_000);
+    world.run_for(6000);
+    // With an update always under way, both are ready again by the time of the next batch.
+    for _ in 0..80 {
+        world.pay(1, 0, 1, Expiry::After(FAR)).unwrap();
+        world.run_for(50);
+    }
     assert_eq!(count(&world, 1, is_received), 1);
 }
 
