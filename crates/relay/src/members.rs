@@ -1,17 +1,19 @@
 //! Every phone that has ever had a channel here, and the backup for one that has only its seed.
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::backup::{Backup, ChannelBackup, SentBackup};
+use tallyfern_wire::backup::{
+    Backup, ChannelBackup, MAX_BACKUP_BYTES, MAX_BACKUP_CHANNELS, SentBackup,
+};
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::ToPhone;
-use tallyfern_wire::{ConnectionId, PhoneId, Tag, codec};
+use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, Tag, codec};
 
 use crate::Relay;
 use crate::channels::Party;
-use crate::relay::Account;
 
 const BACKUP_PART_BYTES: usize = 8000;
+/// What the lengths of its lists can grow by.
+const LENGTHS_BYTES: usize = 8 * MAX_BACKUP_CHANNELS;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Member {
@@ -34,6 +36,7 @@ impl Relay {
         self.attempts_of(*phone).any(|(_, it)| {
             (it.replaces.is_some() || !it.abandoned || it.is_in_a_block())
                 && it.can_confirm(self.height())
+                && it.replaces.is_none_or(|old| self.void_since(&old).is_none())
         })
     }
 
@@ -48,39 +51,66 @@ impl Relay {
         let mut tags: Vec<_> = tags.collect();
         // A payment that two channels vouch for has gone on into the later.
         tags.sort_by_key(|tag| self.channels.get(tag).map(|record| record.signed_at));
-        let channels = tags.into_iter().filter_map(|tag| self.channel_backup(account?, tag));
-        let backup = Backup {
+        let latest = tags.into_iter().rev().take(MAX_BACKUP_CHANNELS);
+        let mut backup = Backup {
             last_index: member.map(|member| member.last_index),
-            channels: channels.collect(),
+            channels: Vec::new(),
             forwardings: forwardings.collect(),
         };
+        // The states find the money, so they come first. Most of the rest is only shown.
+        let mut room = Room(MAX_BACKUP_BYTES - LENGTHS_BYTES - codec::encode(&backup).len());
+        let states = latest.filter_map(|tag| Some((tag, self.channel_backup(tag)?)));
+        let states: Vec<_> = states.take_while(|(_, it)| room.take(it)).collect();
+        for (tag, mut channel) in states {
+            self.add_payments(&mut channel, (phone, *tag), &mut room);
+            backup.channels.insert(0, channel);
+        }
         for part in codec::encode(&backup).chunks(BACKUP_PART_BYTES) {
             self.session(connection).tell(&ToPhone::BackupPart(part.to_vec()));
         }
     }
 
-    fn channel_backup(&self, account: &Account, tag: &Tag) -> Option<ChannelBackup> {
+    fn channel_backup(&self, tag: &Tag) -> Option<ChannelBackup> {
         let record = self.channels.get(tag)?;
         let Party::Phone { ticket, index, .. } = record.party else { return None };
-        let sent: Vec<_> = (self.payments_in(*tag).filter(|it| it.has_hold || it.is_unshown()))
-            .map(|it| SentBackup {
-                face: it.face,
-                fee: it.fee,
-                label: it.label.to_vec(),
-                is_saved: it.was_saved(),
-            })
-            .collect();
-        // Only the phone can tell, by its receipt, which channel settled a claim.
-        let mail = account.mailbox.iter().filter_map(|(_, hash)| self.mail.get(hash));
-        let claimed: Vec<_> = mail
-            .filter(|it| it.claim.map_or(it.is_pending(), |claim| claim == *tag))
-            .map(|mail| mail.letter.clone())
-            .collect();
-        let faces = sent.iter().map(|it| it.face).chain(claimed.iter().map(|it| it.face));
-        let receipts = faces.flat_map(|Face { hash, .. }| {
-            self.receipts.get(&hash).into_iter().flatten().map(move |&receipt| (hash, receipt))
-        });
-        let (receipts, mirror) = (receipts.collect(), record.channel.mirror());
+        let (mirror, (sent, claimed, receipts)) = (record.channel.mirror(), Default::default());
         Some(ChannelBackup { index, ticket, mirror, sent, claimed, receipts })
+    }
+
+    fn add_payments(&self, to: &mut ChannelBackup, (phone, tag): (PhoneId, Tag), room: &mut Room) {
+        let receipts_of = |hash: PaymentHash| -> Vec<_> {
+            self.receipts.get(&hash).into_iter().flatten().map(|&it| (hash, it)).collect()
+        };
+        for payment in self.payments_in(tag).filter(|it| it.has_hold || it.is_unshown()) {
+            let (face, fee, label) = (payment.face, payment.fee, payment.label.to_vec());
+            let sent = SentBackup { face, fee, label, is_saved: payment.was_saved() };
+            let receipts = receipts_of(face.hash);
+            if !room.take(&(&sent, &receipts)) {
+                return;
+            }
+            to.sent.push(sent);
+            to.receipts.extend(receipts);
+        }
+        let mailbox = self.accounts.get(&phone).into_iter().flat_map(|account| &account.mailbox);
+        let mail = mailbox.filter_map(|(_, hash)| self.mail.get(hash));
+        let locked = mail.clone().filter(|it| it.claim == Some(tag));
+        // Only the phone can tell, by its receipt, which channel settled a claim.
+        for mail in locked.chain(mail.filter(|it| it.claim.is_none() && it.is_pending())) {
+            let receipts = receipts_of(mail.letter.face.hash);
+            if !room.take(&(&mail.letter, &receipts)) {
+                return;
+            }
+            to.claimed.push(mail.letter.clone());
+            to.receipts.extend(receipts);
+        }
+    }
+}
+
+/// The bytes that a backup has left. A phone takes no longer one.
+struct Room(usize);
+
+impl Room {
+    fn take(&mut self, item: &impl Serialize) -> bool {
+        self.0.checked_sub(codec::encode(item).len()).map(|left| self.0 = left).is_some()
     }
 }

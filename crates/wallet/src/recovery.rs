@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::{Channel, Violation, require};
-use tallyfern_wire::backup::{Backup, ChannelBackup, Generation};
+use tallyfern_wire::backup::{Backup, ChannelBackup, Generation, MAX_BACKUP_CHANNELS};
 use tallyfern_wire::forwarding::MAX_PAST_RELAYS;
 use tallyfern_wire::{RelayId, codec};
 
@@ -70,8 +70,11 @@ impl Wallet {
             return;
         };
         if !has_generation {
+            // Two copies of one file must not count on to the same number.
+            let step = 1 + u64::from(u16::from_le_bytes(self.draw_bytes()));
             let (now_ms, account) = (self.now_ms, self.account.edit());
-            account.generation = now_ms.max(account.generation.saturating_add(1));
+            let last = account.generation;
+            account.generation = if now_ms > last { now_ms } else { last.saturating_add(step) };
             account.recovery = Some(Recovery { has_generation: true, known_at });
             return self.ask_every_relay();
         }
@@ -120,11 +123,14 @@ impl Wallet {
 
     pub(crate) fn take_backup(&mut self, relay: RelayId, bytes: &[u8]) -> Result<(), Violation> {
         let backup: Backup = codec::decode(bytes).or(Err(Violation("a backup cannot be read")))?;
+        require(backup.channels.len() <= MAX_BACKUP_CHANNELS, "a backup has too many channels")?;
         let homes = backup.channels.iter().map(|it| self.read_channel(relay, it));
         let homes: Vec<_> = homes.collect::<Result<_, _>>()?;
         self.account.edit().unasked.remove(&relay);
+        let named = backup.last_index.filter(|&index| index < BORROWED_LINES);
+        self.account.edit().named_indexes.extend(named.map(|index| (relay, index)));
         // The relay's word alone on the last index could have a key used twice.
-        let said = backup.last_index.filter(|&index| index < MAX_SAID_INDEX);
+        let said = named.map(|index| index.min(MAX_SAID_INDEX));
         let Some(index) = homes.iter().map(|home| home.index).chain(said).max() else {
             return Ok(());
         };

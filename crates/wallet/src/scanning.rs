@@ -12,7 +12,7 @@ use crate::opening::payout_secret;
 const PAGE_KEYS: u32 = 64;
 /// Past the last index that a relay has named, in case one that knew more is gone.
 const SPARE_KEYS: u32 = 32;
-/// Only a relay's lie takes an index so far that the first and the last this many leave a gap.
+/// The first this many are looked at, and as many up to each named index. Only a lie leaves a gap.
 const END_KEYS: u32 = 8192;
 
 impl Wallet {
@@ -49,9 +49,12 @@ impl Wallet {
         self.keep_payouts(page.clone(), found);
         if !page.is_empty() && page == self.page_to_scan() {
             let account = self.account.edit();
-            let last_ones = account.next_channel.saturating_sub(END_KEYS);
+            let ends =
+                account.named_indexes.values().map(|it| it + 1).chain([account.next_channel]);
+            let next_end = ends.filter(|end| page.end < end + SPARE_KEYS).min();
+            let last_ones = next_end.map_or(0, |end| end.saturating_sub(END_KEYS));
             account.scanned = if page.end < END_KEYS { page.end } else { page.end.max(last_ones) };
-            account.scans = account.scanned < account.next_channel + SPARE_KEYS;
+            account.scans = next_end.is_some();
         }
     }
 }

@@ -16,6 +16,8 @@ pub const MAX_LABEL_BYTES: usize =
 /// For one payment: its channel's, and those of attempts to splice that.
 pub const MAX_RECEIPTS: usize = 4;
 pub const MAX_BACKUP_BYTES: usize = 4 << 20;
+/// The latest. A phone can have its relay close any number.
+pub const MAX_BACKUP_CHANNELS: usize = 32;
 
 /// Orders the restores of one wallet's words. A relay closes the channels of earlier ones, and shows
 /// this to their phones (R8).

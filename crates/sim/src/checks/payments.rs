@@ -199,11 +199,14 @@ impl World {
             || self.env.history.thefts.values().any(is_robbed)
             || (delivered == 0 && self.had_undone_close(trail.order.to, Height::MAX))
             || self.had_void_channel(trail.order.to);
-        // Nor can a restored wallet prove that a void channel's hold came back.
+        // Nor can a restored wallet prove that a hold came back from a void channel, or by a penalty.
+        let thefts = || self.env.history.thefts.values();
+        let is_beyond_proof =
+            |payer| self.had_void_channel(payer) || thefts().any(|&it| it == (payer, Side::Host));
         let may_stay_open = |sent: &Outgoing| {
             trail.forgetful[0]
                 && (sent.stage == OutgoingStage::Queued
-                    || (trail.is_left_elsewhere && self.had_void_channel(trail.order.from)))
+                    || (trail.is_left_elsewhere && is_beyond_proof(trail.order.from)))
         };
         // Its money is still checked.
         (agrees || self.is_paid_unproved(trail))

@@ -7,7 +7,7 @@ use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::{Forger, Job, Miner, say};
 use tallyfern_sim::{Action, Party, World};
 use tallyfern_wallet::{CloseError, Event, ReadOnly, Wallet};
-use tallyfern_wire::backup::{ChannelBackup, Generation, SentBackup};
+use tallyfern_wire::backup::{ChannelBackup, Generation, Receipt, SentBackup};
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Open, SPLICE_FEE, Side};
 use tallyfern_wire::payment::Letter;
 use tallyfern_wire::phone::{Ending, Hello, Offer, Outcome, ToPhone, ToRelay, Verdict};
@@ -168,8 +168,15 @@ fn a_relay_cannot_make_up_a_restore_or_a_later_state_to_freeze_a_wallet() {
     }
 }
 
+/// Or the honest relay would end a forged payment before the test could lie about it.
+fn hide_lack_of_news(world: &mut World, phone: usize) {
+    world.rewrite((RELAY, Party::Phone(phone)), |all| {
+        all.retain(|it| !matches!(it, ToPhone::Forgotten(_) | ToPhone::Unclaimed(_)));
+    });
+}
+
 /// Gives the payer's first offer, and all its receipts.
-fn offers_and_receipts(asked: &Heard) -> (SentBackup, Vec<tallyfern_wire::backup::Receipt>) {
+fn offers_and_receipts(asked: &Heard) -> (SentBackup, Vec<Receipt>) {
     let (mut offers, mut receipts) = (Vec::new(), Vec::new());
     for message in asked.borrow().iter() {
         match message {
@@ -193,11 +200,13 @@ fn a_delivered_payment_is_neither_paid_again_nor_restored_as_a_refund() {
         visit(&mut world, PAYER);
         let (sent, receipts) = offers_and_receipts(&asked);
         let hash = sent.face.hash;
+        hide_lack_of_news(&mut world, PAYER);
         let heard = restore(&mut world, PAYER, move |backup| {
             backup.sent.push(sent.clone());
             backup.receipts.extend(has_others_receipt.then_some((hash, receipts[0])));
         });
         wait(&mut world, |world| has_reopened(world, PAYER));
+        world.run_for(500);
         let outcome = Outcome { ending: Ending::RefundedInDoubt(hash), decided: 1 };
         assert!(say(&mut world.env, RELAY, Party::Phone(PAYER), &ToPhone::Outcome(outcome)));
         world.run_for(1000);
@@ -209,7 +218,7 @@ fn a_delivered_payment_is_neither_paid_again_nor_restored_as_a_refund() {
 }
 
 /// The payee has seen the letter of a held payment, and not released it.
-fn with_letter() -> (World, Letter) {
+pub fn with_letter() -> (World, Letter) {
     let (mut world, phone) = (world(), Party::Phone(PAYEE));
     hold(&mut world, FAR);
     let told = overhear(&mut world, (RELAY, phone));
@@ -227,7 +236,11 @@ fn a_letter_that_was_never_claimed_is_not_restored_as_money_even_if_its_payer_co
     let (mut world, letter) = with_letter();
     let (hash, preimage) = (letter.face.hash, payment_secret(&world, PAYER, 0).preimage());
     world.tap(|frame, _| if frame.to == Party::Phone(PAYER) { Action::Cut } else { Action::Pass });
-    restore(&mut world, PAYEE, move |backup| backup.claimed.push(letter.clone()));
+    hide_lack_of_news(&mut world, PAYEE);
+    restore(&mut world, PAYEE, move |backup| {
+        backup.claimed.push(letter.clone());
+        backup.receipts.push((hash, Receipt { state: 0, mac: [7; 8] }));
+    });
     wait(&mut world, |world| has_reopened(world, PAYEE));
     for lie in [ToPhone::Revealed(preimage), ToPhone::Verdict(hash, Verdict::Delivered)] {
         assert!(say(&mut world.env, RELAY, Party::Phone(PAYEE), &lie));

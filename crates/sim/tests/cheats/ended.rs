@@ -1,5 +1,6 @@
 //! A relay gives a restored phone an old state of a channel that has ended.
 
+use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::{Job, Miner, say};
 use tallyfern_sim::{Party, World};
 use tallyfern_wallet::Event;
@@ -20,21 +21,37 @@ enum Old {
     Settling,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum End {
+    Friendly,
+    Latest,
+    /// The relay forfeits what it has left, which need not be as much as it was paid.
+    RevokedBeforeHold,
+    RevokedWithHold,
+}
+
 /// The payer has paid, its channel has ended, and it is restored in an old state.
 /// Tells whether it then calls the payment unpaid, or hands out its token.
-fn is_deceived(old: Old, is_friendly: bool) -> bool {
+fn is_deceived(old: Old, end: End) -> bool {
     let mut world = world();
     let asked = overhear::<ToRelay>(&mut world, (PHONE, RELAY));
     let offered = world.hosted_channel(PAYER);
     hold(&mut world, FAR);
-    let mut channel = if old == Old::Offered { offered } else { world.hosted_channel(PAYER) };
+    let held = world.hosted_channel(PAYER);
+    let mut channel = if old == Old::Offered { offered.clone() } else { held.clone() };
     if old == Old::Settling {
         let settled = vec![payment_secret(&world, PAYER, 0).preimage()];
         channel.propose(Changes { settled, ..Changes::default() }, None).unwrap();
     }
     visit(&mut world, PAYEE);
     visit(&mut world, PAYER);
-    end_channel(&mut world, is_friendly);
+    let published = match end {
+        End::Friendly => None,
+        End::Latest => Some(world.hosted_channel(PAYER)),
+        End::RevokedBeforeHold => Some(offered),
+        End::RevokedWithHold => Some(held),
+    };
+    end_channel(&mut world, published);
     let sent = asked.take().into_iter().find_map(|message| match message {
         ToRelay::Offer(it) => {
             Some(SentBackup { face: it.face, fee: it.fee, label: it.label, is_saved: true })
@@ -62,13 +79,13 @@ fn is_deceived(old: Old, is_friendly: bool) -> bool {
         || asked.take().iter().any(|it| matches!(it, ToRelay::RefundToken(..)))
 }
 
-fn end_channel(world: &mut World, is_friendly: bool) {
+fn end_channel(world: &mut World, published: Option<Channel>) {
     let channel = world.hosted_channel(PAYER);
-    if is_friendly {
+    if let Some(published) = published {
+        world.turn_thief(ACCOMPLICE, vec![Job::new(&published)], Miner::Bribed);
+    } else {
         world.with_wallet(PAYER, |wallet| wallet.leave(outside_key("savings"))).unwrap();
         visit(world, PAYER);
-    } else {
-        world.turn_thief(ACCOMPLICE, vec![Job::new(&channel)], Miner::Bribed);
     }
     pass_blocks(world, 4);
     assert!(is_spent(world, &channel));
@@ -76,7 +93,8 @@ fn end_channel(world: &mut World, is_friendly: bool) {
 
 #[test]
 fn an_old_state_of_an_ended_channel_does_not_make_a_delivered_payment_look_unpaid() {
-    let cases = [Old::Offered, Old::Held, Old::Settling].map(|old| [(old, false), (old, true)]);
+    let ends = [End::Friendly, End::Latest, End::RevokedBeforeHold, End::RevokedWithHold];
+    let cases = [Old::Offered, Old::Held, Old::Settling].map(|old| ends.map(|end| (old, end)));
     let deceiving = cases.into_iter().flatten().filter(|&(old, how)| is_deceived(old, how));
     assert_eq!(deceiving.collect::<Vec<_>>(), []);
 }

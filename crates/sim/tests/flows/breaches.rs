@@ -7,7 +7,7 @@ use tallyfern_wire::phone::{ToRelay, Upload};
 use tallyfern_wire::stamp::{Parcel, RecordHash};
 use tallyfern_wire::{GroupId, codec};
 
-use crate::{BALANCE, LONG, closers, hold, shown, visit};
+use crate::{BALANCE, LONG, closers, hold, left_elsewhere, shown, visit};
 
 /// Phone 0 has paid phone 1, and both sleep.
 fn after_a_payment() -> World {
@@ -54,7 +54,7 @@ fn a_victim_that_is_lost_before_it_wakes_still_hears_how_its_payments_ended() {
     world.run_to_height(world.height() + 10);
     world.restore_from_seed(1);
     world.finish();
-    assert_eq!((delivered, shown!(world, 1, Refunded)), (1, 2));
+    assert_eq!((delivered, shown!(world, 1, Refunded), left_elsewhere(&world, 1)), (1, 0, 2));
 }
 
 #[test]

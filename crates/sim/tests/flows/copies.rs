@@ -8,7 +8,9 @@ use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
 use tallyfern_wire::{RelayId, codec};
 
-use crate::{AMOUNT, BALANCE, FEE, LONG, closers, hold, run_until_dropped, shown, visit};
+use crate::{
+    AMOUNT, BALANCE, FEE, LONG, closers, hold, left_elsewhere, run_until_dropped, shown, visit,
+};
 
 fn has_shown(world: &World, phone: usize, test: impl Fn(&Event) -> bool) -> bool {
     world.events(phone).any(test)
@@ -206,7 +208,7 @@ fn an_old_copy_that_sees_only_a_breach_does_not_use_up_later_outcomes() {
     world.start_relay(1);
     world.run_for(130_000);
     world.finish();
-    assert_eq!(shown!(world, 1, Refunded), 1);
+    assert_eq!((shown!(world, 1, Refunded), left_elsewhere(&world, 1)), (0, 1));
 }
 
 #[test]

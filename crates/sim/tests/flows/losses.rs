@@ -10,7 +10,9 @@ use tallyfern_wire::channel::{Open, Side};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 
-use crate::{AMOUNT, BALANCE, LONG, closers, hold, run_until_dropped, shown, visit};
+use crate::{
+    AMOUNT, BALANCE, LONG, closers, hold, left_elsewhere, run_until_dropped, shown, visit,
+};
 
 /// Phone 0 sleeps with a hold whose refund is decided.
 fn with_refund_due() -> World {
@@ -122,7 +124,8 @@ fn a_victim_that_is_restored_long_after_the_penalty_hears_how_all_its_payments_e
     outlast_burial(&mut world);
     world.restore_from_seed(1);
     world.finish();
-    assert_eq!((times_received(&world, 1, 3), shown!(world, 1, Refunded)), (1, 1));
+    assert_eq!(times_received(&world, 1, 3), 1);
+    assert_eq!((shown!(world, 1, Refunded), left_elsewhere(&world, 1)), (0, 1));
 }
 
 #[test]

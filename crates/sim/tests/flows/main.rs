@@ -16,7 +16,7 @@ mod rollbacks;
 mod round_trips;
 
 use tallyfern_sim::{Action, Frame, Party, World};
-use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wallet::{Direction, Event, Expiry, OutgoingStage, Payment};
 use tallyfern_wire::{Amount, Height};
 
 const BALANCE: Amount = 1_000_000;
@@ -53,6 +53,12 @@ macro_rules! shown {
     };
 }
 use shown;
+
+/// How many of its own payments the phone has ended with no proof of how.
+fn left_elsewhere(world: &World, phone: usize) -> usize {
+    let is_left = |it: &&Payment| matches!(&it.direction, Direction::Outgoing(sent) if sent.stage == OutgoingStage::Elsewhere);
+    world.env.phone_stores[phone].payments.values().filter(is_left).count()
+}
 
 /// Those who have broadcast a commitment, in order.
 fn closers(world: &World) -> Vec<Party> {

@@ -60,6 +60,8 @@ pub(crate) struct Account {
     pub unasked: BTreeMap<RelayId, u8>,
     /// The channel index that the look for coins has reached.
     pub scanned: u32,
+    /// The last index that each relay has named. Any of them may be a lie, so the look takes in all.
+    pub named_indexes: BTreeMap<RelayId, u32>,
     pub role: Role,
     pub marks: Marks,
     /// 0 until the words are restored, and higher with each restore.
@@ -90,6 +92,7 @@ impl Account {
             owed_visits: BTreeMap::new(),
             unasked: BTreeMap::new(),
             scanned: 0,
+            named_indexes: BTreeMap::new(),
             role: Role::Writer,
             marks: Marks::default(),
             generation: 0,

@@ -6,7 +6,7 @@ use tallyfern_wire::deadlines::is_final;
 use tallyfern_wire::{Height, PaymentHash, StateNumber};
 
 use crate::Wallet;
-use crate::account::{Home, Line};
+use crate::account::Line;
 
 /// A final spend of a funding, and what has become of it.
 struct End<'a> {
@@ -15,6 +15,8 @@ struct End<'a> {
     published: Option<Published>,
     tip: Height,
     is_restored: bool,
+    /// The published state is revoked, and no tower has its record. So it is kept if it has holds.
+    is_uncovered: bool,
     /// A void channel's gains are proved only by their payment.
     lacks_amends: bool,
 }
@@ -38,11 +40,17 @@ impl End<'_> {
         }
         let Some(published) = self.published else { return !self.is_restored };
         from.is_some_and(|from| from <= published.state)
-            || self.resolution.penalty.is_some_and(is_punished)
+            || (self.resolution.penalty.is_some_and(is_punished) && self.penalty_pays(from))
             || (!self.is_restored && self.is_live())
             // A phone that cheats has been paid, and has forfeited that.
             || (published.by == Side::Guest && published.standing == Standing::Revoked)
             || self.resolution.penalty_suffered > 0
+    }
+
+    /// A penalty takes only what the relay has left. A backup may be from before the payment went
+    /// the relay's way, so a restored wallet needs its receipt too.
+    fn penalty_pays(&self, from: Option<StateNumber>) -> bool {
+        !self.is_restored || from.is_some() || self.resolution.penalty_suffered > 0
     }
 
     fn is_all_stolen(&self) -> bool {
@@ -62,9 +70,11 @@ impl Wallet {
         else {
             return;
         };
-        let is_restored = self.account.line(line).is_some_and(Home::is_restored);
-        let end =
-            End { resolution, published, tip, is_restored, lacks_amends: self.lacks_amends(line) };
+        let home = self.account.line(line).expect("it was just resolved");
+        let (is_restored, lacks_amends) = (home.is_restored(), self.lacks_amends(line));
+        let is_uncovered =
+            home.owed.iter().any(|it| Some(it.state) == published.map(|it| it.state));
+        let end = End { resolution, published, tip, is_restored, is_uncovered, lacks_amends };
         let held = self.outgoing.select(|it| it.line == line && it.is_undecided() && !it.safe);
         held.iter().for_each(|hash| self.follow_hold(hash, &end));
         let claimed = self.incoming.select(|got| got.line == line && !got.settled);
@@ -81,8 +91,16 @@ impl Wallet {
                 self.show_delivered(&preimage, height.min(sent.face.expiry));
                 return self.outgoing.finish(hash);
             }
-            Fate::TimedOut { height } | Fate::Penalized { height } if end.is_final(height) => {
-                return self.on_money_safe(hash);
+            Fate::Penalized { height } if end.is_final(height) => {
+                return match end.penalty_pays(sent.back_from) {
+                    true => self.on_money_safe(hash),
+                    false => self.on_hold_vanished(hash),
+                };
+            }
+            Fate::TimedOut { height } if end.is_final(height) => return self.on_money_safe(hash),
+            // The state was from before the hold.
+            Fate::Stolen { height } => {
+                end.is_final(height) && (end.is_uncovered || end.is_restored)
             }
             Fate::Absent => end.has_paid_out(),
             // A hold that is not worth its fee, or a commitment that the phone has no record of.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
-use tallyfern_channel::closing::{Closing, HoldChoice, Resolution};
+use tallyfern_channel::closing::{Closing, Ending, HoldChoice, Resolution};
 use tallyfern_channel::tx::ChainView;
 use tallyfern_channel::{LiveState, records};
 use tallyfern_wire::chain::{self, Spend, is_commitment};
@@ -103,7 +103,19 @@ impl Wallet {
             && !has_word
     }
 
-    fn resolve(&self, home: &Home, Facts { spends, tip, fee_rate, .. }: &Facts) -> Resolution {
+    /// A backup may show a claim lock that was cancelled, and only towers can tell. So a restored
+    /// wallet gives them time to punish before it reveals what the lost phone had not (R4).
+    fn resolve(&self, home: &Home, facts: &Facts) -> Resolution {
+        let wary = self.resolve_with(home, facts, home.is_restored());
+        let has_stood = |ending: Ending| facts.tip >= ending.height + SETTLE_BLOCKS;
+        match home.is_restored() && wary.penalty_taken == 0 && wary.ending.is_some_and(has_stood) {
+            true => self.resolve_with(home, facts, false),
+            false => wary,
+        }
+    }
+
+    fn resolve_with(&self, home: &Home, facts: &Facts, is_wary: bool) -> Resolution {
+        let Facts { spends, tip, fee_rate, .. } = facts;
         if let Some(void) = self.resolve_void(home, *tip) {
             return void;
         }
@@ -122,7 +134,8 @@ impl Wallet {
             let is_guarded =
                 home.claims == Claims::Guarded && state.number == channel.state().number;
             let given = is_guarded || got.known_to_relay;
-            (in_time || given).then_some(got.preimage)
+            let is_doubted = is_wary && got.paid_from.is_none() && !is_guarded;
+            ((in_time || given) && !is_doubted).then_some(got.preimage)
         };
         let hold = |hold: &Lock| match self.outgoing.get(&hold.hash) {
             Some(_) => HoldChoice::Take,

@@ -65,6 +65,13 @@ impl Wallet {
         let is_candidate = |home: &Home| home.is_stuck() && !home.is_old;
         let has_one = self.account.home.is_some() || self.account.ended.iter().any(is_candidate);
         match self.read_only() {
+            // A restore would forget the splice, which may have all the money by now. A channel that
+            // is closing passes that on to its splice, and revokes nothing.
+            Some(ReadOnly::Copy) if self.account.home.is_some() && self.account.next.is_some() => {
+                self.account.own();
+                self.begin_closing(true);
+                return Ok(());
+            }
             Some(ReadOnly::Copy) if has_one => self.take_over(),
             None | Some(ReadOnly::Superseded | ReadOnly::Copy) => {}
             Some(cause) => return Err(CloseError::ReadOnly(cause)),

@@ -1,0 +1,133 @@
+//! A channel of 0.2.0, whose revocation secrets other copies have too, until its splice (R8).
+
+use tallyfern_sim::{Party, World};
+use tallyfern_wallet::{CloseError, Event, Expiry, ReadOnly, Wallet};
+use tallyfern_wire::channel::{Changes, ClaimLock};
+use tallyfern_wire::deadlines::claim_timeout;
+use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::{Amount, codec};
+
+use crate::backups::with_letter;
+use crate::scene::*;
+
+const PHONE: Party = Party::Phone(PAYEE);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Flag {
+    None,
+    Restored,
+    Stale,
+}
+
+/// Writes the sleeping payee's account as 0.2.0 did, and starts the wallet with an empty keystore.
+fn upgrade(world: &mut World, flag: Flag) {
+    let (channel, (mut store, _)) = (own_channel(world, PAYEE), world.image(PAYEE));
+    let ticket = world.env.relay_stores[0].channel(channel.terms().tag()).unwrap().ticket();
+    let (stale, restored) = (flag == Flag::Stale, flag == Flag::Restored);
+    // Every field that is left out is empty, false or its first variant, and so a zero.
+    let home = (channel, ticket.unwrap(), [0u8; 6], stale, restored, [0u8; 2]);
+    let (next_number, next_channel, stays, room) = (100u64, 1u32, true, START);
+    let start = (0u8, next_number, next_channel, 0u8, stays, room, [0u8; 2]);
+    let move_is_stored = true;
+    store.account =
+        codec::encode_versioned(2, &(start, Some(home), [0u8; 5], move_is_stored, [0u8; 5]));
+    world.run_image(PAYEE, (store, None));
+}
+
+fn refuse_splices(world: &mut World) {
+    world.distrust(RELAY);
+    world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::WantSplice)));
+}
+
+fn spendable(world: &World) -> Amount {
+    world.wallet(PAYEE).balance().spendable
+}
+
+#[test]
+fn it_offers_and_releases_nothing_before_its_splice_and_everything_after() {
+    let mut world = world();
+    hold(&mut world, FAR);
+    upgrade(&mut world, Flag::None);
+    let old = own_channel(&world, PAYEE);
+    world.pay(PAYEE, PAYER, 1000, Expiry::After(FAR)).unwrap();
+    let heard = overhear(&mut world, (PHONE, RELAY));
+    refuse_splices(&mut world);
+    visit(&mut world, PAYEE);
+    assert!(heard.borrow().contains(&ToRelay::WantSplice));
+    assert!(!heard.borrow().iter().any(|it| matches!(it, ToRelay::Offer(_) | ToRelay::Release(_))));
+    world.remove_taps();
+    world.wake(PAYEE);
+    wait(&mut world, |world| shows(world, PAYEE, is_received));
+    assert!(shows(&world, PAYEE, |it| matches!(it, Event::Saved { .. })));
+    let new = own_channel(&world, PAYEE);
+    assert_ne!(new.keys().revocation_secret(0), old.keys().revocation_secret(0));
+}
+
+#[test]
+fn it_reveals_under_no_claim_lock_that_its_relay_offers_unasked() {
+    let (mut world, letter) = with_letter();
+    upgrade(&mut world, Flag::None);
+    refuse_splices(&mut world);
+    let forger = forger(&mut world, PAYEE);
+    world.wake(PAYEE);
+    world.run_for(500);
+    let (hashes, timeout) = (vec![letter.face.hash], claim_timeout(letter.face.expiry));
+    let claims = vec![ClaimLock { hashes, amount: AMOUNT, timeout, window: WINDOW }];
+    forger.propose(&mut world.env, Changes { claims, ..Changes::default() });
+    world.run_for(2000);
+    assert!(forger.state().heard.contains(&ToRelay::CancelClaims(1)));
+    assert!(!shows(&world, PAYEE, is_pending));
+}
+
+#[test]
+fn its_close_publishes_only_the_spliced_channel_unless_it_is_unchecked() {
+    for is_spliced in [true, false] {
+        let mut world = world();
+        upgrade(&mut world, Flag::None);
+        let old = own_channel(&world, PAYEE);
+        (!is_spliced).then(|| refuse_splices(&mut world));
+        world.close(PAYEE).unwrap();
+        world.wake(PAYEE);
+        pass_blocks(&mut world, 12);
+        let published = world.env.history.commitments.iter();
+        let funding = published.map(|it| it.what.input[0].previous_output).next();
+        assert!(funding.is_some() == is_spliced && funding != Some(old.terms().funding));
+        if !is_spliced {
+            world.with_wallet(PAYEE, Wallet::close_unchecked).unwrap();
+        }
+        assert_swept(cash_out(&mut world, PAYEE), START, is_spliced);
+    }
+}
+
+#[test]
+fn an_update_that_the_upgrade_cut_short_ends_and_the_payment_comes_after_the_splice() {
+    for frames in 3..=5 {
+        let mut world = world();
+        hold(&mut world, FAR);
+        world.cut_after(PAYEE, frames);
+        visit(&mut world, PAYEE);
+        assert!(!shows(&world, PAYEE, is_pending), "{frames} frames");
+        upgrade(&mut world, Flag::None);
+        world.wake(PAYEE);
+        wait(&mut world, |world| shows(world, PAYEE, is_received));
+        assert!(shows(&world, PAYEE, is_spliced) && world.env.history.commitments.is_empty());
+        assert_eq!(spendable(&world), START + AMOUNT, "{frames} frames");
+    }
+}
+
+#[test]
+fn a_file_that_was_restored_or_stale_publishes_nothing_and_is_paid_by_its_relays_close() {
+    for flag in [Flag::Restored, Flag::Stale] {
+        let mut world = world();
+        upgrade(&mut world, flag);
+        let refusal = match flag {
+            Flag::Stale => CloseError::ReadOnly(ReadOnly::Outdated),
+            _ => CloseError::NoChannel,
+        };
+        assert_eq!(world.with_wallet(PAYEE, Wallet::close_unchecked), Err(refusal));
+        (flag == Flag::Stale).then(|| world.take_over(PAYEE));
+        world.wake(PAYEE);
+        wait(&mut world, |world| spendable(world) == START);
+        assert!(world.env.history.commitments.iter().all(|it| it.party == RELAY));
+    }
+}
