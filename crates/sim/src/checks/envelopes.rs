@@ -71,7 +71,7 @@ impl Env {
         for record in records.iter().filter(|it| !is_claim(it)) {
             envelopes.places.note_penalty(tag, record.state);
         }
-        let is_reveal = records.iter().any(is_claim);
+        let claimed = records.iter().find(|it| is_claim(it)).map(|it| it.state);
         let is_covered = |state| {
             envelopes.has_quorum(tag, state, false)
                 || records.iter().any(|it| it.state == state && !is_claim(it))
@@ -92,7 +92,10 @@ impl Env {
             "R4",
             "a claim record travels without a penalty record that is owed",
         );
-        if let (Party::Phone(phone), true) = (frame.from, is_reveal) {
+        // An upload can wait for its dial while its claim, judged at its gated reveal, is settled.
+        if let (Party::Phone(phone), Some(state)) = (frame.from, claimed)
+            && self.stored_channel(phone).is_some_and(|it| it.state().number <= state)
+        {
             self.check_placed(phone);
         }
     }

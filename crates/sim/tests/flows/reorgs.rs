@@ -2,7 +2,7 @@
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use tallyfern_sim::{Party, Shape, World};
-use tallyfern_wallet::Expiry;
+use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::Height;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::SPLICE_FEE;
@@ -258,4 +258,53 @@ fn a_phone_whose_funding_is_replaced_gets_its_coins_and_all_that_it_received() {
         assert_ne!(funding(&world, 1), void);
         world.finish();
     }
+}
+
+#[test]
+fn a_splice_of_a_void_channel_does_not_hold_a_restore_up() {
+    let mut world = harsh_world(Shape::default());
+    hold(&mut world, 0, 1, LONG);
+    visit(&mut world, 1);
+    world.env.chain.is_mining = false;
+    world.withdraw(1, AMOUNT).unwrap();
+    world.wake(1);
+    assert!(world.run_until(5000, |world| world.ledger().mempool_len() > 0));
+    world.run_for(500);
+    world.sleep(1);
+    let void = funding(&world, 1);
+    replace(&mut world, void.txid);
+    world.env.chain.is_mining = true;
+    world.restore_from_seed(1);
+    wait_for_balance(&mut world, 1, AMOUNT - SPLICE_FEE);
+    assert!(world.events(1).any(|it| *it == Event::Restored { found: true }));
+    world.finish();
+}
+
+#[test]
+fn a_relay_does_not_time_out_an_undone_claim_whose_payment_it_has_forgotten() {
+    let mut world = harsh_world(Shape::default());
+    let expiry = hold(&mut world, 0, 1, Expiry::After(40));
+    let channel = funding(&world, 1);
+    world.wake(1);
+    assert!(world.run_until(5000, |world| shown!(world, 1, Pending) == 1));
+    world.with_wallet(1, |wallet| wallet.close_unchecked()).unwrap();
+    world.env.history.user_closes.insert(world.wallet(1).channel().unwrap().terms().tag());
+    world.run_to_height(expiry);
+    assert_eq!(shown!(world, 1, Received), 1);
+    world.sleep(1);
+    let OutputStatus::Spent(commitment) = world.ledger().output(channel) else { panic!("open") };
+    let lock = OutPoint::new(commitment.tx.compute_txid(), 3);
+    let OutputStatus::Spent(claim) = world.ledger().output(lock) else { panic!("unclaimed") };
+    world.env.chain.is_mining = false;
+    undo(&mut world, claim.tx.compute_txid());
+    // Blocks that leave the claim out outlast the relay's restraint.
+    for _ in 0..10 {
+        world.run_for(100);
+        world.reorg_and_drop(0);
+        world.mine(1);
+    }
+    world.run_for(100);
+    world.env.chain.is_mining = true;
+    pass_blocks(&mut world, 3);
+    world.finish();
 }
