@@ -29,3 +29,8 @@ none the relay serves after 3 s but publishes nothing.
 asking. The relay stores the last term in which it served, and a replica knows the first term in which it saw a leader.
 
 **A deposed leader** can meet its successor's signatures, and so believe itself old. It cannot commit, so the log and the status wait for the commit.
+
+**What the seeds found.** The first version met no deadline while it waited. In 7 of 4,000 seeds a restart then put a refund off by a block.
+It now decides on time and tells nobody yet; if it turns out old, what it decided since the start counts for nothing. In one more, a lone relay
+restarted while cut off from every tower, so it could not close over a stalled claim, and refunded in doubt at the expiry. That is the price of
+the rule, and the simulator now takes it as a cause for such a refund.

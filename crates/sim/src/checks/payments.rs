@@ -262,6 +262,7 @@ impl World {
                 let due = if released.is_some() { expiry } else { cutoff + 1 };
                 let had_cause = was_out(own, cutoff..=expiry)
                     || was_out(other, cutoff..=expiry)
+                    || [own, other].iter().any(|&it| history.unconfirmed.contains(&(it, expiry)))
                     || history
                         .commitments
                         .iter()
