@@ -71,11 +71,10 @@ impl Wallet {
         let pause_ms = (2 * revisit.pause_ms).clamp(PAUSE_MS.0, PAUSE_MS.1);
         let at_ms = *revisit.at_ms.get_or_insert(now_ms + pause_ms);
         // A phone may never stay awake for as long as a pause.
-        let at_ms = if self.owes_first_visit() { now_ms } else { at_ms };
+        let at_ms = if self.owes_first_visit() && !self.is_offering() { now_ms } else { at_ms };
         let is_idle = self.session().is_some_and(|it| it.is_idle() && it.offered.is_empty())
             && self.account.next.is_none()
-            && !self.has_channel_work()
-            && !self.is_offering();
+            && !self.has_channel_work();
         if self.is_due(at_ms) && is_idle {
             let coverage = self.covered();
             (coverage.visits, coverage.revisit) = (relays, Revisit { at_ms: None, pause_ms });
@@ -83,7 +82,7 @@ impl Wallet {
         }
     }
 
-    /// A payment that the relay could take now goes before any visit.
+    /// A payment that the relay may take now has until the pause is over.
     fn is_offering(&self) -> bool {
         let mut queued = self.outgoing.iter().filter(|sent| sent.stage == OutgoingStage::Queued);
         self.trading_session().is_some() && queued.next().is_some()
