@@ -7,7 +7,8 @@ use tallyfern_chain::Cursor;
 use tallyfern_replica::StateView;
 use tallyfern_wire::backup::Receipt;
 use tallyfern_wire::codec::DecodeError;
-use tallyfern_wire::{PaymentHash, PhoneId, RelayId, Tag};
+use tallyfern_wire::deadlines::MAX_HEIGHT;
+use tallyfern_wire::{Height, PaymentHash, PhoneId, RelayId, Tag};
 
 use crate::channels::ChannelRecord;
 use crate::coins::OwnCoin;
@@ -35,6 +36,8 @@ pub enum LoadError {
     Decode(DecodeError),
     #[error("the relay has unfinished business with {0}, which is not in the directory")]
     MissingRelay(RelayId),
+    #[error("the relay's records end at block {0}, which no chain reaches")]
+    Tip(Height),
 }
 
 // Not `#[from]`: the message has the cause, and a chain of sources would print it again.
@@ -93,6 +96,9 @@ impl Relay {
             recent: Recent::load(state)?,
             amends: Table::load(state, b'V')?,
         };
+        if let Some(tip) = tables.cursor.get(&()).filter(|tip| tip.height > MAX_HEIGHT) {
+            return Err(LoadError::Tip(tip.height));
+        }
         let (channels, payments, mail) = (channels.1, payments.1, mail.1);
         let mut relay = Self::with_tables(settings, tables, now_ms);
         relay.recent.reserve_inputs(&mut relay.purse);

@@ -216,11 +216,12 @@ impl Wallet {
         self.on_scan(page, coins);
         let is_whole = self.follow_closes(&facts) && !self.account.scans;
         self.forget_buried(&facts);
+        let again_ms = self.next_look_for_word_ms().unwrap_or(0);
         let chain = &mut self.covered().chain;
         chain.up_to_date =
             is_whole && (chain.packages.is_empty() || chain.packages == chain.offered);
         if !chain.up_to_date {
-            chain.not_before_ms = 0;
+            chain.not_before_ms = again_ms;
         }
     }
 

@@ -215,7 +215,7 @@ impl Stage {
         self.villain.tamper(&mut self.world, dice)
     }
 
-    fn deliver(&mut self, packets: usize) {
+    pub(crate) fn deliver(&mut self, packets: usize) {
         self.villain.forge.tip = self.world.height();
         for _ in 0..packets {
             let Some(mut packet) = self.world.network.queue.pop_front() else { return };

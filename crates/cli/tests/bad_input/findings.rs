@@ -4,12 +4,13 @@ use tallyfern_fuzz::villain::{Lure, Villain};
 use tallyfern_fuzz::world::Who;
 use tallyfern_fuzz::{Plot, Stage};
 use tallyfern_wallet::Event;
+use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::Step;
 use tallyfern_wire::envelope::Finding;
 use tallyfern_wire::limits::{MAX_ANNOUNCED_LETTERS, MAX_BATCH};
 
 use tallyfern_wire::peer::ToPeer;
-use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::phone::{ChannelStatus, ToPhone, ToRelay};
 use tallyfern_wire::{Height, PaymentHash, RefundToken};
 
 fn lure(stage: &Stage, payee: usize) -> Lure {
@@ -110,4 +111,16 @@ fn a_peer_that_retires_a_phones_channel_harms_nobody() {
     Villain::say(&mut stage.world, Who::Relay(0), Who::Relay(1), &ToPeer::Retire(tag));
     stage.wait(0);
     stage.check();
+}
+
+#[test]
+fn a_close_that_waits_for_a_silent_relay_does_not_ask_the_chain_without_pause() {
+    let mut stage = Stage::new(Plot::GuestRelay);
+    stage.villain.toggle_mute(&ToPhone::Welcome(ChannelStatus::Unknown));
+    let funding = stage.world.wallets[2].channel().unwrap().terms().funding;
+    stage.world.wallets[2].close().unwrap();
+    stage.world.set_online(2, true);
+    stage.wait(3000);
+    stage.mine(1);
+    assert!(matches!(stage.world.disks.ledger.output(funding), OutputStatus::Spent(_)));
 }

@@ -3,3 +3,4 @@
 mod findings;
 mod seeded;
 mod sockets;
+mod stored;

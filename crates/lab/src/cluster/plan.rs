@@ -1,5 +1,6 @@
 //! A cluster's nodes and their addresses.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 
@@ -64,14 +65,20 @@ impl Plan {
 
     pub fn check(&self) -> anyhow::Result<()> {
         ensure!(self.version == PLAN_VERSION, "version {} is not supported", self.version);
-        let nodes = self.shape.nodes();
+        let Shape { relays, replicas, towers, tower_groups: groups, .. } = &self.shape;
+        let count = 1 + usize::from(*towers) + usize::from(*relays) * usize::from(*replicas);
         let fits = |(node, at): (&Node, &Addresses)| {
             at.private.is_some() != matches!(node, Node::Tower(_))
         };
-        let complete = nodes.len() == self.addresses.len();
         ensure!(
-            complete && nodes.iter().zip(&self.addresses).all(fits),
+            count == self.addresses.len()
+                && self.shape.nodes().iter().zip(&self.addresses).all(fits),
             "the addresses do not match the nodes"
+        );
+        let groups: BTreeSet<_> = groups.iter().map(|group| usize::from(group.0)).collect();
+        ensure!(
+            groups.into_iter().enumerate().all(|(at, id)| at == id),
+            "`tower_groups` must be numbered from 0, with no gap"
         );
         Ok(())
     }

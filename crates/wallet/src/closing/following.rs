@@ -18,6 +18,8 @@ use crate::wallet::Coverage;
 use crate::{Event, Wallet};
 
 const RELAYS_WORD_MS: u64 = 3000;
+/// Between questions to the chain meanwhile.
+const WORD_PAUSE_MS: u64 = 100;
 /// Finished closes that are kept, to be shown and to remember who cheated.
 const KEPT_CLOSES: usize = 8;
 
@@ -88,6 +90,12 @@ impl Wallet {
             self.record_report(line, resolution, facts);
         }
         is_whole
+    }
+
+    /// `None` unless a close waits for the relay's word. The pause never lengthens that wait.
+    pub(crate) fn next_look_for_word_ms(&self) -> Option<u64> {
+        let since_ms = self.coverage.as_ref().filter(|_| self.awaits_relays_word())?.since_ms;
+        Some((self.now_ms + WORD_PAUSE_MS).min(since_ms + RELAYS_WORD_MS))
     }
 
     /// An image of the whole disk matches its mark, and only the relay can show it up (R6). But no

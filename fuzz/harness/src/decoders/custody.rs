@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::{Arc, LazyLock};
 
 use bitcoin::bech32::{self, Bech32m, Hrp};
-use tallyfern_wallet::phone::{FolderKeystore, Intent, Key, Keystore, Papers, Phone, Will};
+use tallyfern_wallet::phone::{FolderKeystore, Intent, Key, Keystore, Papers, Phone, Will, Words};
 use tallyfern_wallet::{Heir, Mark, Setup, Wallet};
 use tallyfern_wire::crypto::{Nonce, Secret, sha256};
 use tallyfern_wire::{RelayId, codec};
@@ -19,6 +19,7 @@ const ESTATE_HEADER_BYTES: usize = 9;
 const HEIR_MAC_BYTES: usize = 16;
 
 struct Samples {
+    words: Words,
     seed: Secret,
     heir: Heir,
     estate_file: Vec<u8>,
@@ -35,7 +36,8 @@ static SAMPLES: LazyLock<Samples> = LazyLock::new(|| {
     old.id_for(&Intent::faucet(5)).unwrap();
     old.hand_over(heir).unwrap();
     let mark_file = fs::read(dir.path().join("m")).unwrap();
-    Samples { seed, heir, estate_file: old.estate().unwrap().unwrap(), mark_file }
+    let words = old.store().words().reveal().parse().unwrap();
+    Samples { words, seed, heir, estate_file: old.estate().unwrap().unwrap(), mark_file }
 });
 
 fn awaiting(seed: Secret) -> Wallet {
@@ -79,6 +81,31 @@ pub fn estate(dice: &mut Dice) -> Option<()> {
         }
     };
     Papers::decode(&awaiting(*seed).inherit(&estate).ok()?).ok().map(drop)
+}
+
+/// A real phone takes in an estate whose papers or directory were damaged before it was sealed.
+pub fn inheritance(dice: &mut Dice) -> Option<()> {
+    let Samples { words, seed, estate_file, .. } = &*SAMPLES;
+    let (header, rest) = estate_file.split_at(ESTATE_HEADER_BYTES);
+    let ((nonce, sealed), key) = (rest.split_first_chunk()?, seed.derive("estate file", &[]));
+    let will = key.open(*nonce, &[], sealed).unwrap();
+    let (_, mut directory, estate): (Heir, Vec<u8>, Vec<u8>) = codec::decode(&will).unwrap();
+    let mut papers = awaiting(*seed).inherit(&estate).unwrap();
+    let part = if dice.one_in(4) { &mut directory } else { &mut papers };
+    *part = spoiled(&part[..], dice);
+
+    let dir = TempDir::new().unwrap();
+    let (path, keystore) = (dir.path().join("w"), Arc::new(FolderKeystore::new(dir.path())));
+    let (own_key, own_directory) = (Key::Raw(*seed), (**DIRECTORY).clone());
+    let mut new = Phone::await_handover(&path, &own_key, keystore, own_directory, words).unwrap();
+    let (heir, setup) =
+        (new.heir().unwrap(), Setup { directory: DIRECTORY.clone(), seed: *seed, entropy: *seed });
+    let mut old = Wallet::new(setup, RelayId(0));
+    old.hand_over(heir).unwrap();
+    old.poll(0);
+    let will = codec::encode(&(heir, directory, old.estate(papers).unwrap()));
+    new.inherit(&[header, nonce, &key.seal(*nonce, &[], will)].concat()).ok()?;
+    new.store().history(None, 99).and(new.store().events(99)).ok().map(drop)
 }
 
 /// Damaged, or altered under a checksum that fits.

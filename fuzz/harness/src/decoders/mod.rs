@@ -66,6 +66,7 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     stored::replica_frames,
     custody::code,
     custody::estate,
+    custody::inheritance,
     custody::mark,
 ];
 

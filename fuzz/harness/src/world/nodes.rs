@@ -147,10 +147,12 @@ impl World {
         disk.account = turn.account.or(disk.account.take());
         disk.payments.extend(turn.payments.into_iter().map(|payment| (payment.number, payment)));
         let is_in_good_hands = self.are_honest([who, Who::Relay(relay_of(id))]);
+        let are_relays_honest = self.are_honest([0, 1].map(Who::Relay));
         for event in turn.events {
             tracing::debug!(?who, ?event);
-            let is_quarrel =
-                matches!(&event, Event::Trouble(it) if it.contains("broke the protocol"));
+            // A restore asks every relay, and calls each of them "a relay".
+            let is_quarrel = matches!(&event, Event::Trouble(it) if it.contains("broke the protocol")
+                && (are_relays_honest || !it.starts_with("a relay")));
             assert!(!(is_quarrel && is_in_good_hands), "{who:?} of its honest relay: {event:?}");
             self.events.push((id, event));
         }

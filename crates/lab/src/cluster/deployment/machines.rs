@@ -104,6 +104,8 @@ impl State {
     pub(super) fn check(&self) -> anyhow::Result<()> {
         self.site.check()?;
         self.plan.check()?;
+        // It counts towards the directory's serial, which must have room to rise.
+        ensure!(self.tower_changes <= u32::MAX / 2, "`tower_changes` is too large");
         let shape = &self.plan.shape;
         ensure!(shape.tower_groups.len() == usize::from(shape.towers), "a tower has no group");
         let is_placed = |at: &Addresses| at.host.is_some() && at.admin.is_some();
