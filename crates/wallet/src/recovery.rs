@@ -207,6 +207,7 @@ impl Wallet {
             Some(known) if known.is_restored() => {
                 // Its payments may have ended since an earlier backup, and the relay not have heard.
                 let is_early = known.is_stuck() || self.account.recovery.is_some();
+                let is_early = is_early && !known.has_had_backup;
                 let is_later = home.channel.state().number > known.channel.newest_state().number;
                 if !is_later && (known.is_closed() || !is_early) {
                     return;
@@ -223,6 +224,7 @@ impl Wallet {
                 self.account.edit().ended.push(home.clone());
             }
         }
+        self.account.edit_line(home.line).has_had_backup = true;
         let receipts = Receipts::new(&backup.receipts);
         backup.sent.iter().for_each(|sent| self.restore_sent(&home, &receipts, sent));
         self.restore_claimed(&home, &receipts, &backup.claimed);

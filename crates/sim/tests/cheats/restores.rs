@@ -28,7 +28,7 @@ fn reopen(world: &mut World) {
 /// A penalty takes only what the relay has left, and it may have paid all that out since.
 #[test]
 fn a_cancelled_claim_in_an_old_backup_is_neither_revealed_nor_received() {
-    for publishes_the_lock in [true, false] {
+    for (publishes_the_lock, flood_blocks) in [(true, 0), (false, 0)] {
         let (mut world, letter) = with_letter();
         let (hash, preimage) = (letter.face.hash, payment_secret(&world, PAYER, 0).preimage());
         world.remove_taps();
@@ -61,6 +61,7 @@ fn a_cancelled_claim_in_an_old_backup_is_neither_revealed_nor_received() {
         assert!(say(&mut world.env, RELAY, PHONE, &ToPhone::Verdict(hash, Verdict::Delivered)));
         let published = if publishes_the_lock { locked } else { before };
         world.turn_thief(ACCOMPLICE, vec![Job::new(&published)], Miner::Bribed);
+        world.flood(flood_blocks, 50.0);
         // The phone is a block quicker than its towers.
         TOWERS.into_iter().for_each(|tower| world.set_paused(tower, true));
         pass_blocks(&mut world, 1);
@@ -70,7 +71,7 @@ fn a_cancelled_claim_in_an_old_backup_is_neither_revealed_nor_received() {
         let txs = (1..=world.height()).flat_map(|height| world.ledger().block(height).unwrap().txs);
         let is_shown = txs.into_iter().any(|tx| shown_preimages(&tx).any(|it| it == preimage));
         let is_received = shows(&world, PAYEE, is_received);
-        assert_eq!((is_shown, is_received), (false, false), "{publishes_the_lock}");
+        assert_eq!((is_shown, is_received), (false, false), "{publishes_the_lock}, {flood_blocks}");
     }
 }
 
@@ -210,4 +211,18 @@ fn a_funding_that_confirms_after_the_restore_is_closed_with_no_further_hello() {
     assert!(is_spent(&world, &old) && world.env.history.commitments.is_empty());
     pass_blocks(&mut world, 4);
     assert_eq!(world.env.history.commitments.len(), 1);
+}
+
+#[test]
+fn a_second_backup_of_one_state_shows_no_payment_again() {
+    let mut world = world();
+    hold(&mut world, FAR);
+    visit(&mut world, PAYEE);
+    lose_phone(&mut world, PAYER);
+    keep_open(&mut world);
+    for _ in 0..2 {
+        visit(&mut world, PAYER);
+        world.take_over(PAYER);
+    }
+    assert_eq!(world.events(PAYER).filter(|it| matches!(it, Event::Delivered { .. })).count(), 1);
 }

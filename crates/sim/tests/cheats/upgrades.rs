@@ -93,6 +93,8 @@ fn its_close_publishes_only_the_spliced_channel_unless_it_is_unchecked() {
         let funding = published.map(|it| it.what.input[0].previous_output).next();
         assert!(funding.is_some() == is_spliced && funding != Some(old.terms().funding));
         if !is_spliced {
+            let advises = |it: &Event| matches!(it, Event::Delayed(it) if it.contains("unchecked"));
+            assert!(shows(&world, PAYEE, advises));
             world.with_wallet(PAYEE, Wallet::close_unchecked).unwrap();
         }
         assert_swept(cash_out(&mut world, PAYEE), START, is_spliced);

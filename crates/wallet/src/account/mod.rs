@@ -163,6 +163,8 @@ pub(crate) struct Home {
     pub replaced: bool,
     /// A reorg has undone its funding or its close, after which its payments may have ended.
     pub was_undone: bool,
+    /// A backup's payments have been taken in. Another of the same state would repeat ended ones.
+    pub has_had_backup: bool,
     /// The friendly close that both sides have signed.
     pub farewell: Option<Transaction>,
     /// The groups that may hold places for its claims, and the last state that each was asked for.
@@ -223,6 +225,7 @@ impl Home {
             is_old: false,
             replaced: false,
             was_undone: false,
+            has_had_backup: false,
             farewell: None,
             places: BTreeMap::new(),
         }

@@ -17,6 +17,8 @@ use crate::account::{Custody, Home, Line, Phase, Wish};
 use crate::{Event, Incoming, IncomingStage, OutgoingStage, ReadOnly, Wallet};
 
 const STALL_BLOCKS: u64 = 5;
+const SHARED_CLOSE: &str = "a channel from before 0.3.0 needs its relay to close. If that is gone or \
+                            refuses, and no other copy of this wallet has been used, close it unchecked";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CloseReport {
@@ -51,10 +53,12 @@ impl Wallet {
             return Err(CloseError::ReadOnly(cause));
         }
         let home = self.account.home.as_ref().ok_or(CloseError::NoChannel)?;
-        if home.custody == Custody::Shared && home.is_usable() {
-            self.account.edit().wish = Some(Wish::Close);
-        } else if home.custody != Custody::Shared {
+        let is_ending =
+            matches!(home.phase, Phase::Closing { publish: true, .. }) || !home.is_exposed();
+        if home.custody != Custody::Shared {
             self.begin_closing(true);
+        } else if !is_ending && self.account.edit().wish.replace(Wish::Close) != Some(Wish::Close) {
+            self.emit(Event::Delayed(SHARED_CLOSE.into()));
         }
         Ok(())
     }
