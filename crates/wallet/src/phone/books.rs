@@ -39,6 +39,8 @@ enum Topic {
     OldCopy,
     Correction,
     Reorg,
+    /// Pending money that the balance still shows, though it has gone.
+    Shortfall,
 }
 
 /// What the books compare from one turn to the next.
@@ -137,6 +139,7 @@ impl Books {
         page.follow_withdrawal(order);
         let fees = now.chain_fees.saturating_sub(page.books.seen.chain_fees + known_fees);
         page.add(None, TransferStatus::ChainFee, 0, fees);
+        page.follow_shortfall();
         page.explain_rest(&now, &turn.payments);
         let written = page.finish(turn);
         self.open.retain(|topic, transfer| match topic {
@@ -145,7 +148,7 @@ impl Books {
             Topic::Restore => !now.is_old_copy,
             Topic::OldCopy => now.is_old_copy,
             Topic::Reorg => now.is_in_reorg,
-            Topic::Correction => !transfer.is_void(),
+            Topic::Correction | Topic::Shortfall => !transfer.is_void(),
         });
         self.seen = now;
         written
@@ -277,6 +280,12 @@ impl Page<'_> {
             });
         }
         grown
+    }
+
+    fn follow_shortfall(&mut self) {
+        let booked = self.books.open.get(&Topic::Shortfall).map_or(0, |it| it.amount);
+        let grown = self.wallet.count_holdings().1.cast_signed() - booked;
+        self.add(Some(Topic::Shortfall), TransferStatus::Corrected, grown, 0);
     }
 
     fn unexplained(&self) -> i64 {

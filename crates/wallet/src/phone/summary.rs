@@ -164,6 +164,11 @@ impl Wallet {
     }
 
     pub fn holdings(&self) -> Holdings {
+        self.count_holdings().0
+    }
+
+    /// With how much of the pending money is nowhere in the wallet, as `leave` has sent it on.
+    pub(super) fn count_holdings(&self) -> (Holdings, Amount) {
         let Balance { spendable, sending, pending, channel, stuck, .. } = self.balance();
         let (status, withdrawing) = (self.status(), self.awaited_withdrawal());
         let mut closing = self.awaited_from_closes();
@@ -178,7 +183,9 @@ impl Wallet {
             (*pot, apart) = (*pot - taken, apart - taken);
         }
         let stuck = stuck.min(closing);
-        Holdings { status, spendable, sending, pending, withdrawing, closing, stuck, on_chain }
+        let holdings =
+            Holdings { status, spendable, sending, pending, withdrawing, closing, stuck, on_chain };
+        (holdings, if self.read_only().is_some() { 0 } else { apart })
     }
 }
 
