@@ -43,7 +43,7 @@ fn a_plan_with_an_impossible_number_is_refused_by_its_name() {
         let old = plan.lines().find(|line| line.starts_with(&format!("{name} ="))).unwrap();
         fs::write(&path, plan.replace(old, &format!("{name} = {value}"))).unwrap();
         let opened = Deployment::open(&folder).map(|it| (it.directory(), it.network()));
-        let error = format!("{:#}", opened.err().expect(name));
+        let error = format!("{:#}", opened.expect_err(name));
         assert!(error.contains(&format!("`{name}`")), "{error}");
     }
 }
