@@ -41,6 +41,8 @@ pub(crate) struct ChainWatch {
     pub up_to_date: bool,
     pub seen_coins: Option<SeenCoins>,
     pub calm: Calm,
+    /// The last tip at which blocks were seen to lack room.
+    pub crowded_at: Height,
     tip: Option<Height>,
 }
 
@@ -202,6 +204,7 @@ impl Wallet {
         chain.tip = Some(tip);
         chain.suspicious &= only_rechecks;
         let facts = Facts { tip, fee_rate, spends, statuses };
+        chain.crowded_at = if facts.has_room() { chain.crowded_at } else { tip };
 
         self.recheck(&facts);
         self.keep_payouts(void, coins.split_off(page.len()));

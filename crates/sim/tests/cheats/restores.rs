@@ -28,7 +28,7 @@ fn reopen(world: &mut World) {
 /// A penalty takes only what the relay has left, and it may have paid all that out since.
 #[test]
 fn a_cancelled_claim_in_an_old_backup_is_neither_revealed_nor_received() {
-    for (publishes_the_lock, flood_blocks) in [(true, 0), (false, 0)] {
+    for (publishes_the_lock, flood_blocks) in [(true, 0), (true, 5), (false, 0)] {
         let (mut world, letter) = with_letter();
         let (hash, preimage) = (letter.face.hash, payment_secret(&world, PAYER, 0).preimage());
         world.remove_taps();

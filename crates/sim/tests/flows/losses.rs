@@ -1,7 +1,5 @@
 //! A phone is lost at the worst moment, and the restored one must still show how everything ended.
 
-use std::collections::BTreeSet;
-
 use tallyfern_sim::cheats::say;
 use tallyfern_sim::{Action, Death, Party, PhoneStore, Shape, World};
 use tallyfern_wallet::{Direction, Event, Expiry, OutgoingStage, Setup, Wallet};
@@ -66,7 +64,11 @@ fn a_refund_is_shown_whichever_frames_its_phone_is_lost_after_twice() {
         }
         world.finish();
         assert!(shown!(world, 0, Refunded) > 0, "lost after {first} and {second} frames");
-        assert!(closers(&world).iter().all(|&it| it == Party::Replica(0, 0)));
+        let closed = closers(&world);
+        assert!(matches!(
+            closed[..],
+            [Party::Replica(0, 0)] | [Party::Replica(0, 0), Party::Replica(0, 0)]
+        ));
     }
 }
 
@@ -246,7 +248,9 @@ fn a_second_channel_that_an_old_copy_opened_is_closed_and_its_money_joins_the_fi
     assert!(world.run_until(30_000, |world| shown!(world, 1, Opened) == 2));
     world.finish();
     assert!(world.wallet(1).balance().spendable > 2 * BALANCE - 2000);
-    assert_eq!(BTreeSet::from_iter(closers(&world)), [0, 1].map(|it| Party::Replica(it, 0)).into());
+    let mut closed = closers(&world);
+    closed.sort();
+    assert_eq!(closed, [0, 1].map(|it| Party::Replica(it, 0)));
 }
 
 #[test]

@@ -115,7 +115,9 @@ impl Wallet {
     /// wallet gives them time to punish before it reveals what the lost phone had not (R4).
     fn resolve(&self, home: &Home, facts: &Facts) -> Resolution {
         let wary = self.resolve_with(home, facts, home.is_restored());
-        let has_stood = |ending: Ending| facts.tip >= ending.height + SETTLE_BLOCKS;
+        // A penalty bids patiently, so a relay could keep it out for a while.
+        let crowded_at = self.coverage.as_ref().map_or(facts.tip, |it| it.chain.crowded_at);
+        let has_stood = |ending: Ending| facts.tip >= ending.height.max(crowded_at) + SETTLE_BLOCKS;
         match home.is_restored() && wary.penalty_taken == 0 && wary.ending.is_some_and(has_stood) {
             true => self.resolve_with(home, facts, false),
             false => wary,
