@@ -41,7 +41,9 @@ impl Wallet {
             coins
                 .into_iter()
                 .for_each(|coin| self.keep_coin(OwnCoin { coin, channel: Some(index) }));
-            self.account.edit().next_channel = self.account.next_channel.max(index + 1);
+            if self.account.next_channel <= index {
+                self.account.edit().next_channel = index + 1;
+            }
         }
     }
 

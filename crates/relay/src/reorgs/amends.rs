@@ -52,6 +52,10 @@ impl Relay {
             match amends.txid {
                 Some(txid) if self.recent.knows(&txid) => {}
                 Some(_) => drop(self.amends.remove(&tag)),
+                // The funding is back, so the channel's close pays the phone.
+                None if self.channels.get(&tag).is_some() && self.void_since(&tag).is_none() => {
+                    self.amends.remove(&tag);
+                }
                 None => match self.offer_amends(amends) {
                     Some(txid) => self.amends.insert(tag, Amends { txid: Some(txid), ..amends }),
                     None => self.note_shortage(),

@@ -24,6 +24,11 @@ fn depth_of(world: &World, txid: Txid) -> Height {
     world.height() + 1 - world.ledger().height_of(txid).unwrap()
 }
 
+fn confirmed(world: &World, txid: Txid) -> Transaction {
+    let block = world.ledger().block(world.ledger().height_of(txid).unwrap()).unwrap();
+    block.txs.into_iter().find(|tx| tx.compute_txid() == txid).unwrap()
+}
+
 fn undo(world: &mut World, txid: Txid) -> Transaction {
     let undone = world.reorg_and_drop(depth_of(world, txid));
     undone.into_iter().find(|tx| tx.compute_txid() == txid).unwrap()
@@ -307,4 +312,30 @@ fn a_relay_does_not_time_out_an_undone_claim_whose_payment_it_has_forgotten() {
     world.env.chain.is_mining = true;
     pass_blocks(&mut world, 3);
     world.finish();
+}
+
+#[test]
+fn amends_for_a_funding_that_comes_back_are_found_if_they_stand_and_not_paid_again_if_not() {
+    for amends_stand in [true, false] {
+        let mut world = harsh_world(Shape::default());
+        hold(&mut world, 0, 1, LONG);
+        visit(&mut world, 1);
+        let key = world.wallet(1).channel().unwrap().terms().keys.guest;
+        let txid = funding(&world, 1).txid;
+        let (first, fork) = (confirmed(&world, txid), world.height());
+        replace(&mut world, txid);
+        pass_blocks(&mut world, 4);
+        let amends = confirmed(&world, world.ledger().coins(&key)[0].outpoint.txid);
+        let undone = world.reorg_and_drop(world.height() - fork);
+        assert!(world.confirm_instead(first));
+        undone.into_iter().filter(|tx| *tx != amends).for_each(|tx| _ = world.confirm_instead(tx));
+        world.mine(1);
+        let winner = if amends_stand { amends } else { world.respend(&amends).unwrap() };
+        assert!(world.confirm_instead(winner));
+        pass_blocks(&mut world, 4);
+        let paid: u64 = world.ledger().coins(&key).iter().map(|coin| coin.amount).sum();
+        assert_eq!(paid, BALANCE + AMOUNT + if amends_stand { AMOUNT } else { 0 });
+        wait_for_balance(&mut world, 1, BALANCE);
+        world.finish();
+    }
 }

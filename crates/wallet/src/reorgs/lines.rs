@@ -93,9 +93,15 @@ impl Wallet {
         all.filter(|home| self.is_void(home))
     }
 
-    /// The channels at whose keys a relay is to pay what the phone had gained in them.
+    /// The channels at whose keys a relay may pay what the phone had gained in them. Any that has
+    /// closed may have been void for a while, as the phone slept.
     pub(crate) fn awaited_amends(&self) -> Vec<u32> {
-        self.void_homes().map(|home| home.index).collect()
+        // The change of the wallet's own spends goes to these keys too, and counts only when final.
+        let is_spending = self.account.next.is_some() || self.account.wish.is_some();
+        let all = self.account.homes().chain(&self.account.unburied.spare_homes);
+        let is_closed = |home: &Home| self.account.line(home.line).is_some_and(Home::is_closed);
+        let awaited = all.filter(|home| self.is_void(home) || (is_closed(home) && !is_spending));
+        awaited.map(|home| home.index).collect()
     }
 
     /// The least that the relay still owes for a void channel.
