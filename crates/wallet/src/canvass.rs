@@ -147,6 +147,10 @@ impl Wallet {
                 ToPhone::Welcome(_) => {
                     let (relay, backup) = (call.relay, std::mem::take(&mut call.backup));
                     self.take_backup(relay, &backup)?;
+                    // News that came before the backup has not been acknowledged.
+                    if self.account.ended.iter().any(|home| home.ticket.relay == relay) {
+                        self.owe_visit(relay);
+                    }
                     self.covered().canvass.answered_ms = Some(self.now_ms);
                     self.covered().canvass.calls.remove(&link);
                     self.output(Output::Close { link });

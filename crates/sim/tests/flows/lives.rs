@@ -1,9 +1,9 @@
 use tallyfern_sim::{Action, Death, Party, Shape, World};
 use tallyfern_wallet::{CloseError, Expiry, ReadOnly};
-use tallyfern_wire::RelayId;
 use tallyfern_wire::channel::{Open, Side};
 use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::phone::{ToPhone, ToRelay};
+use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
+use tallyfern_wire::{RelayId, codec};
 
 use crate::{AMOUNT, BALANCE, FEE, LONG, closers, hold, shown, visit};
 
@@ -221,4 +221,47 @@ fn an_earlier_relay_forgets_a_closed_channel_though_its_phone_only_ever_wakes_br
     world.run_for(500);
     assert!(world.env.relay_stores[1].kept_channels().all(|it| it.channel.terms().tag() != tag));
     world.finish();
+}
+
+#[test]
+fn news_that_a_restored_file_hears_before_its_backup_is_acknowledged_after_it() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    hold(&mut world, 1, 0, Expiry::After(40));
+    world.close(1).unwrap();
+    world.wake(1);
+    world.run_for(500);
+    world.kill_relay(1);
+    assert!(world.run_until(100_000, |world| shown!(world, 1, Opened) == 2));
+    world.run_to_height(world.height() + 60);
+    world.start_relay(1);
+    world.tap(|frame, _| {
+        let acknowledges = |it: &ToRelay| matches!(it, ToRelay::OutcomeStored(_));
+        let is_lost = frame.from == Party::Phone(1) && frame.messages().iter().any(acknowledges);
+        if is_lost { Action::Cut } else { Action::Pass }
+    });
+    assert!(world.run_until(100_000, |world| shown!(world, 1, Refunded) == 1));
+    world.take_over(1);
+    world.remove_taps();
+    world.tap(|frame, _| {
+        let asks = frame.is_hello && codec::decode(&frame.bytes).is_ok_and(|it: Hello| it.restore);
+        if asks && matches!(frame.to, Party::Replica(1, _)) { Action::Cut } else { Action::Pass }
+    });
+    world.run_for(20_000);
+    world.remove_taps();
+    world.run_for(20_000);
+    world.finish();
+}
+
+#[test]
+fn a_withdrawal_that_a_restore_drops_leaves_no_correction() {
+    let mut world = World::new(Shape::default());
+    let own = world.wallet(0).channel().unwrap().terms().keys.guest;
+    world.with_wallet(0, |wallet| wallet.leave(own)).unwrap();
+    world.wake(0);
+    assert!(world.run_until(30_000, |world| world.wallet(0).is_closed()));
+    world.sleep(0);
+    world.withdraw(0, AMOUNT).unwrap();
+    world.take_over(0);
+    world.finish();
+    assert_eq!(at_bank(&world, 0), 0);
 }

@@ -349,6 +349,7 @@ impl Page<'_> {
 
         let (rest, seen) = (self.unexplained(), &self.books.seen);
         let is_left_to_others = payments.iter().any(|it| it.status() == PaymentStatus::Elsewhere);
+        let is_restoring = seen.scans || self.wallet.status() == Status::Restoring;
         let is_read = |home: &Home| {
             home.is_restored()
                 && (!home.is_closed() || seen.closes.get(&home.line) != now.closes.get(&home.line))
@@ -356,7 +357,7 @@ impl Page<'_> {
         match fresh {
             Some(line) => self.add_to_close(line, rest),
             None if is_left_to_others => self.add(None, TransferStatus::Elsewhere, rest, 0),
-            None if seen.scans || self.wallet.account.homes().any(is_read) => {
+            None if is_restoring || self.wallet.account.homes().any(is_read) => {
                 self.add(Some(Topic::Restore), TransferStatus::BroughtForward, rest, 0)
             }
             None if now.on_chain != seen.on_chain => {
