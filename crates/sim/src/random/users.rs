@@ -28,6 +28,8 @@ impl Run {
         for phone in 0..self.mix.shape.phones {
             let relay = Party::Replica(self.world.wallet(phone).relay().0, 0);
             if self.world.env.history.cheats.contains(&relay) {
+                // A phone that has handed over takes no orders.
+                self.world.finish_handover(phone);
                 // It may have no channel left.
                 self.world.close(phone).ok();
             }
