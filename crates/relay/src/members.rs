@@ -1,5 +1,7 @@
 //! Every phone that has ever had a channel here, and the backup for one that has only its seed.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::backup::{
     Backup, ChannelBackup, MAX_BACKUP_BYTES, MAX_BACKUP_CHANNELS, SentBackup,
@@ -93,7 +95,10 @@ impl Relay {
         }
         let mailbox = self.accounts.get(&phone).into_iter().flat_map(|account| &account.mailbox);
         let mail = mailbox.filter_map(|(_, hash)| self.mail.get(hash));
+        // A lock that is only proposed pays nothing, unless the phone publishes it.
+        let signed = self.signed_claims(&tag);
         let locked = mail.clone().filter(|it| it.claim == Some(tag));
+        let locked = locked.filter(|it| it.is_pending() || signed.contains(&it.letter.face.hash));
         // Only the phone can tell, by its receipt, which channel settled a claim.
         for mail in locked.chain(mail.filter(|it| it.claim.is_none() && it.is_pending())) {
             let receipts = receipts_of(mail.letter.face.hash);
@@ -103,6 +108,14 @@ impl Relay {
             to.claimed.push(mail.letter.clone());
             to.receipts.extend(receipts);
         }
+    }
+
+    /// The payments in the claim locks that the phone is known to have signed.
+    fn signed_claims(&self, tag: &Tag) -> BTreeSet<PaymentHash> {
+        let channel = &self.channels.get(tag).expect("it is in the backup").channel;
+        let last = channel.publishable().state.number.max(self.published_state(tag).unwrap_or(0));
+        let signed = channel.live_states().filter(|live| live.state.number <= last);
+        signed.flat_map(|live| live.state.claimed_hashes()).copied().collect()
     }
 }
 

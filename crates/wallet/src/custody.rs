@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::Secret;
 
-use crate::account::{Custody, Phase};
+use crate::account::{Custody, Line, Phase};
 use crate::{CloseReport, Event, Heir, Outgoing, OutgoingStage, Wallet};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,22 +70,34 @@ impl Wallet {
         let account = self.account.edit();
         let spliced = account.next.take().filter(|next| next.confirmed.is_some());
         let spliced = spliced.map(|next| next.home);
+        let spliced_line = spliced.as_ref().map(|home| home.line);
         let is_known_old = account.role == Role::Outdated;
         account.ended.extend(spliced.or(account.home.take()));
         (account.home, account.role, account.wish) = (None, Role::Writer, None);
         for home in account.ended.iter_mut().chain(account.unburied.spare_homes_mut()) {
             home.channel.erase_seed();
             home.is_old |= is_known_old || home.custody == Custody::Heir;
-            home.custody = Custody::Restored;
+            (home.custody, home.has_had_backup) = (Custody::Restored, false);
             home.owed.clear();
             if home.phase == Phase::Open {
                 home.phase = Phase::Closing { publish: false, report: CloseReport::default() };
             }
         }
+        spliced_line.into_iter().for_each(|line| self.count_states_afresh(line));
         self.drop_opening();
         let is_delivered = |sent: &Outgoing| matches!(sent.stage, OutgoingStage::Delivered { .. });
         let over = self.outgoing.select(|sent| self.is_unsigned(sent) || is_delivered(sent));
         over.iter().for_each(|hash| self.leave_to_other_copy(hash));
+    }
+
+    /// A splice starts again at state 0, with all that the old channel had returned or settled.
+    fn count_states_afresh(&mut self, line: Line) {
+        for hash in self.outgoing.select(|it| it.line == line && it.back_from.is_some()) {
+            self.outgoing.edit(&hash).expect("it is open").back_from = Some(0);
+        }
+        for hash in self.incoming.select(|it| it.line == line && it.settled) {
+            self.incoming.edit(&hash).expect("it is open").paid_from = Some(0);
+        }
     }
 
     /// `proof` must be something that only another copy of this file can have brought about.

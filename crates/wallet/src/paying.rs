@@ -420,6 +420,7 @@ impl Wallet {
                 }
                 sent.back_from = sent.back_from.or(back_from);
             }
+            None if self.has_shown(home, &face.hash) => {}
             None => {
                 let sent = Outgoing {
                     id,

@@ -184,7 +184,7 @@ impl Wallet {
         let letters: BTreeMap<_, _> = opened
             .map(|(face, (secret, note))| (face.hash, OpenLetter { face, secret, note }))
             .collect();
-        let claims = home.channel.state().claims.iter();
+        let claims = home.states().flat_map(|state| &state.claims);
         let fair = claims.filter(|claim| pays_in_full(std::slice::from_ref(claim), &letters));
         let locked: BTreeSet<_> = fair.flat_map(|claim| &claim.hashes).collect();
         for (hash, letter) in letters {
@@ -192,6 +192,7 @@ impl Wallet {
             let is_restored = |line| self.account.line(line).is_some_and(Home::is_restored);
             match self.incoming.get(&hash) {
                 _ if paid_from.is_none() && !locked.contains(&hash) => {}
+                None if self.has_shown(home, &hash) => {}
                 None => self.add_incoming(letter, home.line, paid_from),
                 Some(got) if !is_restored(got.line) => {}
                 // The file knew it, perhaps in a channel that a later copy has spliced.
@@ -202,6 +203,10 @@ impl Wallet {
                 }
             }
         }
+    }
+
+    pub(crate) fn pays_incoming_in_full(&self, claim: &ClaimLock) -> bool {
+        pays_faces(std::slice::from_ref(claim), |hash| Some(self.incoming.get(hash)?.face))
     }
 
     pub(crate) fn on_verdict(&mut self, hash: PaymentHash, verdict: Verdict) {
@@ -328,10 +333,14 @@ pub(crate) fn pays_in_full(
     claims: &[ClaimLock],
     letters: &BTreeMap<PaymentHash, OpenLetter>,
 ) -> bool {
+    pays_faces(claims, |hash| Some(letters.get(hash)?.face))
+}
+
+fn pays_faces(claims: &[ClaimLock], face_of: impl Fn(&PaymentHash) -> Option<Face>) -> bool {
     let mut seen = BTreeSet::new();
     claims.iter().all(|claim| {
         let total = claim.hashes.iter().try_fold(0, |sum: Amount, hash| {
-            let face = letters.get(hash)?.face;
+            let face = face_of(hash)?;
             let is_in_time = claim.timeout <= deadlines::claim_timeout(face.expiry);
             sum.checked_add(face.amount).filter(|_| is_in_time && seen.insert(hash))
         });

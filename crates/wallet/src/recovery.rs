@@ -7,14 +7,15 @@ use serde::{Deserialize, Serialize};
 use tallyfern_channel::{Channel, Violation, require};
 use tallyfern_wire::backup::{Backup, ChannelBackup, Generation, MAX_BACKUP_CHANNELS};
 use tallyfern_wire::forwarding::MAX_PAST_RELAYS;
-use tallyfern_wire::{RelayId, codec};
+use tallyfern_wire::phone::Rejection;
+use tallyfern_wire::{PaymentHash, RelayId, codec};
 
 use crate::account::{Custody, Home, Line, Phase};
 use crate::canvass::RETIRED_TRIES;
 use crate::choosing::PATIENCE_MS;
 use crate::opening::payout_secret;
 use crate::receipts::Receipts;
-use crate::{CloseReport, Event, Setup, Wallet};
+use crate::{CloseReport, Event, IncomingStage, Outgoing, OutgoingStage, Setup, Wallet};
 
 /// Leaves the wallet as many indexes again.
 const MAX_SAID_INDEX: u32 = 1 << 30;
@@ -205,11 +206,8 @@ impl Wallet {
         let known = self.account.homes().chain(next).find(|it| it.ticket.tag == home.ticket.tag);
         match known {
             Some(known) if known.is_restored() => {
-                // Its payments may have ended since an earlier backup, and the relay not have heard.
-                let is_early = known.is_stuck() || self.account.recovery.is_some();
-                let is_early = is_early && !known.has_had_backup;
                 let is_later = home.channel.state().number > known.channel.newest_state().number;
-                if !is_later && (known.is_closed() || !is_early) {
+                if !is_later && (known.has_had_backup || self.has_ended_void(known)) {
                     return;
                 }
                 home.line = known.line;
@@ -228,9 +226,39 @@ impl Wallet {
         let receipts = Receipts::new(&backup.receipts);
         backup.sent.iter().for_each(|sent| self.restore_sent(&home, &receipts, sent));
         self.restore_claimed(&home, &receipts, &backup.claimed);
+        // The file may have followed the close to its end without these payments.
+        if self.has_payments(home.line) {
+            self.account.edit_line(home.line).follow_again();
+        }
         let account = self.account.edit();
         account.room = account.room.max(home.channel.state().balances.host);
         self.owe_visit(home.ticket.relay);
+    }
+
+    /// The chain has nothing more to show of such a channel.
+    fn has_ended_void(&self, home: &Home) -> bool {
+        let ending = home.report().and_then(|report| report.ending);
+        home.is_closed() && ending.is_some_and(|it| it.txid == home.channel.terms().funding.txid)
+    }
+
+    /// What ends as *elsewhere* is left out, so that a later restore can take it up again.
+    pub(crate) fn note_shown_payments(&mut self) {
+        use OutgoingStage::{Delivered, Refunded, Rejected};
+        let is_shown = |it: &&Outgoing| {
+            matches!(it.stage, Delivered { .. } | Refunded { .. } | Rejected(Rejection::Lapsed))
+        };
+        let sent = self.outgoing.finished().filter(is_shown).map(|it| (it.line, it.face.hash));
+        let got = self.incoming.finished().filter(|it| it.stage != IncomingStage::Elsewhere);
+        for (line, hash) in sent.chain(got.map(|it| (it.line, it.face.hash))) {
+            if self.account.line(line).is_some_and(|home| !home.is_usable()) {
+                self.account.edit_line(line).shown.insert(hash);
+            }
+        }
+    }
+
+    /// A claim that lapsed in an earlier channel may have been made again in this one.
+    pub(crate) fn has_shown(&self, home: &Home, hash: &PaymentHash) -> bool {
+        self.account.homes().any(|it| it.index >= home.index && it.shown.contains(hash))
     }
 
     /// Another phone has made its next channel of what the last one paid out, so a relay has hidden

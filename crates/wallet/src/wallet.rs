@@ -315,6 +315,7 @@ impl Wallet {
         if self.account.is_disowned() {
             return turn;
         }
+        self.note_shown_payments();
         self.outgoing.take_writes(|sent| Direction::Outgoing(Box::new(sent)), &mut turn.payments);
         self.incoming.take_writes(Direction::Incoming, &mut turn.payments);
         self.store_account(&mut turn);

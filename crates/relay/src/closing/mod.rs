@@ -6,12 +6,13 @@ use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Transaction};
 use serde::{Deserialize, Serialize};
+use tallyfern_channel::records;
 use tallyfern_wire::chain::{Spend, coin_script, is_commitment};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, is_final};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToPhone;
-use tallyfern_wire::{Height, PhoneId, Tag};
+use tallyfern_wire::{Height, PhoneId, StateNumber, Tag};
 
 use crate::Relay;
 use crate::channels::{Party, Phase};
@@ -183,6 +184,10 @@ impl Relay {
 
     pub(crate) fn is_published(&self, tag: &Tag) -> bool {
         self.close(tag).is_some_and(|close| !close.spends.is_empty())
+    }
+
+    pub(crate) fn published_state(&self, tag: &Tag) -> Option<StateNumber> {
+        records::state_number(&self.close(tag)?.spends.first()?.tx)
     }
 
     pub(crate) fn index_close(&mut self, tag: Tag) {

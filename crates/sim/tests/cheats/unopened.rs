@@ -2,9 +2,12 @@
 
 use tallyfern_sim::cheats::Job;
 use tallyfern_sim::{Party, World};
-use tallyfern_wire::PaymentHash;
+use tallyfern_wire::backup::Backup;
+use tallyfern_wire::chain::shown_preimages;
 use tallyfern_wire::channel::ClaimLock;
+use tallyfern_wire::payment::Letter;
 use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::{PaymentHash, codec};
 
 use crate::scene::*;
 
@@ -12,10 +15,15 @@ use crate::scene::*;
 fn published(shave: impl Fn(&mut ClaimLock, &World)) -> World {
     let mut world = world();
     hold(&mut world, FAR);
-    let mut letter = None;
+    let mut letter: Option<Box<Letter>> = None;
     world.rewrite((RELAY, Party::Phone(PAYEE)), move |all| {
         for message in all {
             match message {
+                ToPhone::BackupPart(part) => {
+                    let mut backup: Backup = codec::decode(part).unwrap();
+                    backup.channels[0].claimed = letter.iter().map(|it| *it.clone()).collect();
+                    *part = codec::encode(&backup);
+                }
                 ToPhone::Letter(shown) => letter = Some(shown.clone()),
                 ToPhone::LockedLetter(_, answer) => answer.clone_from(&letter),
                 _ => {}
@@ -67,4 +75,16 @@ fn a_published_lock_that_is_shaved_is_not_opened_and_holds_up_no_sync() {
         assert!(!shows(&world, PAYEE, is_pending), "{case}");
         assert!(world.wallet(PAYEE).is_synced(), "{case}");
     }
+}
+
+/// The relay's own records have the fair lock, as a proposal with the published state's number.
+#[test]
+fn a_shaved_lock_is_not_opened_for_a_backup_that_shows_a_fair_one() {
+    let mut world = published(|claim, _| claim.amount -= 1);
+    let preimage = payment_secret(&world, PAYER, 0).preimage();
+    world.take_over(PAYEE);
+    pass_blocks(&mut world, 12);
+    assert!(shows(&world, PAYEE, is_pending), "the backup is believed so far");
+    let mut txs = (1..=world.height()).flat_map(|height| world.ledger().block(height).unwrap().txs);
+    assert!(!txs.any(|tx| shown_preimages(&tx).any(|it| it == preimage)));
 }

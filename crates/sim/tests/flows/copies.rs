@@ -327,3 +327,40 @@ fn a_splice_that_outruns_its_relays_close_keeps_its_holds() {
     world.finish();
     assert_eq!(shown!(world, 1, Refunded), 1);
 }
+
+#[test]
+fn a_superseded_file_that_is_restored_shows_the_refund_that_it_had_left_to_the_other_phone() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    hold(&mut world, 0, 1, Expiry::After(40));
+    let twin = world.start_twin(0, blank(&world));
+    world.wake(twin);
+    assert!(world.run_until(5000, |world| !closers(world).is_empty()));
+    world.end_twin(0);
+    world.wake(0);
+    assert!(world.run_until(600_000, |world| world.wallet(0).is_closed()));
+    assert_eq!((world.wallet(0).balance().sending, shown!(world, 0, Refunded)), (0, 0));
+    for _ in 0..2 {
+        world.take_over(0);
+        world.run_for(20_000);
+        assert_eq!(shown!(world, 0, Refunded), 1);
+    }
+    world.finish();
+}
+
+#[test]
+fn a_file_that_is_restored_in_mid_splice_shows_the_refund_that_no_tower_had_covered() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let expiry = hold(&mut world, 0, 1, Expiry::After(34));
+    world.run_to_height(expiry - 28);
+    let towers: Vec<_> = (0..world.env.directory.towers.len() as u16).map(Party::Tower).collect();
+    towers.iter().for_each(|&tower| world.set_paused(tower, true));
+    visit(&mut world, 0);
+    world.withdraw(0, AMOUNT).unwrap();
+    world.wake(0);
+    world.run_to_height(world.height() + 6);
+    assert_eq!((shown!(world, 0, Refunded), shown!(world, 0, Spliced)), (0, 0));
+    world.take_over(0);
+    towers.iter().for_each(|&tower| world.set_paused(tower, false));
+    assert!(world.run_until(30_000, |world| shown!(world, 0, Refunded) == 1));
+    world.finish();
+}

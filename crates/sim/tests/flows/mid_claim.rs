@@ -1,6 +1,6 @@
 //! A channel closes in mid-claim. Each payment that has time left is paid all the same.
 
-use tallyfern_sim::{Party, Shape, World};
+use tallyfern_sim::{Party, PhoneStore, Shape, World};
 use tallyfern_wallet::{Direction, Expiry, IncomingStage};
 use tallyfern_wire::Height;
 use tallyfern_wire::directory::RelayStatus;
@@ -95,7 +95,38 @@ fn a_payee_that_moves_after_a_close_in_mid_claim_is_paid() {
 #[test]
 fn a_payee_that_is_lost_in_mid_claim_is_paid() {
     for relays in [1, 2] {
-        at_every_step(relays, &[NEAR, LONG], |world, _| _ = world.restore_from_seed(PAYEE));
+        at_every_step(relays, &[NEAR, LONG], |world, _| world.restore_from_seed(PAYEE));
+    }
+}
+
+/// Its relay may never have heard it sign the state that it publishes.
+#[test]
+fn a_payee_that_closes_in_mid_claim_and_is_then_lost_is_paid() {
+    for blocks in [3, 5] {
+        at_every_step(2, &[LONG], |world, _| {
+            world.close(PAYEE).unwrap();
+            world.wake(PAYEE);
+            world.run_to_height(world.height() + blocks);
+            world.sleep(PAYEE);
+            world.run_to_height(world.height() + 3);
+            world.restore_from_seed(PAYEE);
+        });
+    }
+}
+
+/// The other phone may have claimed on chain, and the file has followed that close to its end.
+#[test]
+fn a_payee_that_is_superseded_in_mid_claim_and_restores_its_file_is_paid() {
+    for blocks in [1, 5] {
+        at_every_step(2, &[LONG], |world, _| {
+            let twin = world.start_twin(PAYEE, PhoneStore::new(world.env.directory.clone()));
+            world.wake(twin);
+            world.run_to_height(world.height() + blocks);
+            world.end_twin(PAYEE);
+            world.wake(PAYEE);
+            world.run_to_height(world.height() + 12);
+            world.take_over(PAYEE);
+        });
     }
 }
 

@@ -2,7 +2,7 @@
 
 mod earlier;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
 use bitcoin::Transaction;
@@ -16,7 +16,7 @@ use tallyfern_wire::envelope::{MAX_ENVELOPE_RECORDS, Record, RecordKind};
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::stamp::RecordHash;
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{Amount, GroupId, RelayId, RevocationSecret, StateNumber};
+use tallyfern_wire::{Amount, GroupId, PaymentHash, RelayId, RevocationSecret, StateNumber};
 
 use crate::custody::Role;
 use crate::mark::Marks;
@@ -163,8 +163,10 @@ pub(crate) struct Home {
     pub replaced: bool,
     /// A reorg has undone its funding or its close, after which its payments may have ended.
     pub was_undone: bool,
-    /// A backup's payments have been taken in. Another of the same state would repeat ended ones.
+    /// The latest restore has taken a backup's payments in.
     pub has_had_backup: bool,
+    /// The payments whose end has been shown since it stopped. A backup may still list them.
+    pub shown: BTreeSet<PaymentHash>,
     /// The friendly close that both sides have signed.
     pub farewell: Option<Transaction>,
     /// The groups that may hold places for its claims, and the last state that each was asked for.
@@ -226,6 +228,7 @@ impl Home {
             replaced: false,
             was_undone: false,
             has_had_backup: false,
+            shown: BTreeSet::new(),
             farewell: None,
             places: BTreeMap::new(),
         }
@@ -254,15 +257,19 @@ impl Home {
             std::mem::swap(&mut self.channel, &mut other.channel);
             // Only a later copy can have signed that state.
             self.is_old = true;
-            if let Phase::Closed(report) = &self.phase {
-                self.phase = Phase::Closing { publish: false, report: report.clone() };
-            }
+            self.follow_again();
         }
         let states = other.channel.live_states().map(|live| live.state.clone());
         self.uncovered.extend(states.chain(other.uncovered));
         self.uncovered.sort_by_key(|state| state.number);
         self.uncovered.dedup();
         self.uncovered.drain(..self.uncovered.len().saturating_sub(MAX_UNCOVERED_STATES));
+    }
+
+    pub fn follow_again(&mut self) {
+        if let Phase::Closed(report) = &self.phase {
+            self.phase = Phase::Closing { publish: false, report: report.clone() };
+        }
     }
 
     /// Those that the phone could recognise on chain.

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::closing::{Closing, Ending, HoldChoice, Resolution};
-use tallyfern_channel::tx::ChainView;
-use tallyfern_channel::{LiveState, records};
+use tallyfern_channel::tx::{ChainView, Commitment};
+use tallyfern_channel::{LiveState, State, Terms, records};
 use tallyfern_wire::chain::{self, Spend, is_commitment};
-use tallyfern_wire::channel::{Coin, Lock};
+use tallyfern_wire::channel::{Coin, Lock, Side};
 use tallyfern_wire::deadlines::{SETTLE_BLOCKS, is_final};
 use tallyfern_wire::{Height, PaymentHash};
 
@@ -134,7 +134,11 @@ impl Wallet {
         let ending = spends.get(&channel.terms().funding);
         let published = ending.map_or(tip, |spend| spend.height);
         let number = ending.and_then(|spend| records::state_number(&spend.tx));
-        let state = home.states().find(|it| Some(it.number) == number).unwrap_or(channel.state());
+        // A backup's unsigned state may share its number with the true one.
+        let is_published =
+            |it: &&State| ending.is_some_and(|end| is_commitment_of(channel.terms(), it, &end.tx));
+        let mut numbered = home.states().filter(|it| Some(it.number) == number);
+        let state = numbered.find(is_published).unwrap_or(channel.state());
         // R4: a claim that cannot win would only hand the relay the preimages.
         let preimage = |hash: &PaymentHash| {
             let got = self.incoming.get(hash)?;
@@ -144,7 +148,8 @@ impl Wallet {
             let is_guarded =
                 home.claims == Claims::Guarded && state.number == channel.state().number;
             let given = is_guarded || got.known_to_relay;
-            let is_doubted = is_wary && got.paid_from.is_none() && !is_guarded;
+            let is_doubted = (is_wary && got.paid_from.is_none() && !is_guarded)
+                || (home.is_restored() && !self.pays_incoming_in_full(claim));
             ((in_time || given) && !is_doubted).then_some(got.preimage)
         };
         let hold = |hold: &Lock| match self.outgoing.get(&hold.hash) {
@@ -257,4 +262,9 @@ impl Wallet {
         self.forget_towers();
         self.redial();
     }
+}
+
+fn is_commitment_of(terms: &Terms, state: &State, tx: &Transaction) -> bool {
+    let txid = tx.compute_txid();
+    [Side::Host, Side::Guest].into_iter().any(|by| Commitment::new(terms, state, by).txid() == txid)
 }

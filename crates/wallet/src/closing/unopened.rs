@@ -100,7 +100,8 @@ impl Wallet {
 fn irrevocable_locks<'a>(home: &'a Home, resolution: &Resolution, tip: Height) -> &'a [ClaimLock] {
     let ending = resolution.ending.filter(|ending| is_final(ending.height, tip));
     let published = ending.and_then(|it| it.commitment).filter(|it| it.standing == Standing::Live);
-    let mut states = home.channel.live_states().map(|live| &live.state);
+    // The lost phone may have published a state that its relay never heard it sign.
+    let mut states = home.states().skip(if home.is_restored() { 0 } else { home.uncovered.len() });
     let state = published.and_then(|it| states.find(|state| state.number == it.state));
     // What the phone has revealed, it follows by its payments.
     let is_revealed = |number| home.has_revealed() && home.channel.state().number == number;
