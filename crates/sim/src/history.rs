@@ -108,6 +108,10 @@ impl History {
         self.outages.range((relay, *heights.start())..=(relay, *heights.end())).next().is_some()
     }
 
+    pub(crate) fn was_unconfirmed(&self, relay: u16, mut heights: RangeInclusive<Height>) -> bool {
+        heights.any(|height| self.unconfirmed.contains(&(relay, height)))
+    }
+
     pub(crate) fn calm_since_ms(&self, at_ms: u64) -> u64 {
         self.disturbed_ms.range(..=at_ms).next_back().copied().unwrap_or(0)
     }

@@ -3,7 +3,7 @@
 mod owing;
 mod places;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tallyfern_channel::records::stamp_signer;
@@ -109,9 +109,18 @@ struct Request {
     /// `None` once the phone has stopped waiting. A late quorum still counts.
     give_up_at_ms: Option<u64>,
     answers: BTreeMap<TowerId, Attestation>,
+    /// Those whose direct link ended before they answered.
+    cut_off: BTreeSet<TowerId>,
 }
 
 impl Request {
+    /// Whether a request that has no quorum can get none from the answers still to come.
+    fn is_hopeless(&self, size: usize, quorum: usize) -> bool {
+        let good = self.answers.values().filter(|it| it.finding == Finding::Good).count();
+        let awaited = size.saturating_sub(self.answers.len() + self.cut_off.len());
+        awaited == 0 || good + awaited < quorum
+    }
+
     /// From a quorum that agrees, as one wild height would make the phone refuse every claim.
     fn heights(&self, quorum: usize, skew_blocks: u64) -> Option<Heights> {
         let good = self.answers.values().filter(|answer| answer.finding == Finding::Good);
@@ -326,7 +335,7 @@ impl Wallet {
             // The relay chooses how large a batch is.
             wait_ms = wait_ms.min(self.relays_share_ms(errand));
         }
-        let (sent_ms, answers) = (self.now_ms, BTreeMap::new());
+        let (sent_ms, answers, cut_off) = (self.now_ms, BTreeMap::new(), BTreeSet::new());
         let give_up_at_ms = Some(sent_ms + wait_ms);
         self.is_due(self.now_ms + wait_ms);
         let towers = self.towers();
@@ -336,7 +345,7 @@ impl Wallet {
         let number = self.new_request_number();
         self.towers().requests.insert(
             number,
-            Request { route, group, subject, errand, sent_ms, give_up_at_ms, answers },
+            Request { route, group, subject, errand, sent_ms, give_up_at_ms, answers, cut_off },
         );
         (number, group)
     }
@@ -414,17 +423,24 @@ impl Wallet {
         }
     }
 
+    /// Waiting on could use up the blocks after which the wallet closes over a claim.
     pub(crate) fn on_tower_closed(&mut self, link: LinkId) {
-        self.towers().links.retain(|_, open| *open != link);
-        // Links to towers that have restarted all end at their next use, and nothing is then coming.
-        if self.towers().links.is_empty() {
-            let direct = self.towers().requests.iter().filter(|(_, sent)| sent.route.is_direct());
-            direct
-                .map(|(&number, _)| number)
-                .collect::<Vec<_>>()
-                .into_iter()
-                .for_each(|number| self.give_up(number));
+        let directory = self.setup.directory.clone();
+        let Towers { links, requests, .. } = self.towers();
+        let closed = links.extract_if(.., |_, open| *open == link).next();
+        let Some(tower) = closed.and_then(|(id, _)| directory.tower(id)) else { return };
+        let (size, quorum) = (directory.group(tower.group).count(), directory.quorum(tower.group));
+        let mut hopeless = Vec::new();
+        for (&number, sent) in requests {
+            if sent.route.is_direct()
+                && sent.group == tower.group
+                && !sent.answers.contains_key(&tower.id)
+            {
+                sent.cut_off.insert(tower.id);
+                hopeless.extend(sent.is_hopeless(size, quorum).then_some(number));
+            }
         }
+        hopeless.into_iter().for_each(|number| self.give_up(number));
     }
 
     pub(crate) fn on_tower_frame(&mut self, link: LinkId, bytes: &[u8]) {
@@ -476,11 +492,11 @@ impl Wallet {
         let heights = request.heights(quorum, skew_blocks);
         // A relay passes on no answer after a quorum's.
         let is_over =
-            request.answers.len() == size || (good >= quorum && !request.route.is_direct());
+            request.is_hopeless(size, quorum) || (good >= quorum && !request.route.is_direct());
         if heights.is_some() || (good >= quorum && request.errand != Errand::default()) {
             let request = self.towers().requests.remove(&number).expect("it was just found");
             self.on_quorum(&request, heights);
-        } else if is_over || request.answers.len() - good > size - quorum {
+        } else if is_over {
             self.give_up(number);
         }
         if answer.finding == Finding::Spent {

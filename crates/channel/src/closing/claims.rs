@@ -57,6 +57,8 @@ impl Resolver<'_> {
         {
             let signatures = self.countersign(stage.digest(), *theirs);
             self.offer_prepaid(stage.signed(&signatures, &secrets), stage.value);
+        } else {
+            self.wait_for_them(timeout);
         }
     }
 

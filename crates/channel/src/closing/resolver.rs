@@ -126,8 +126,11 @@ impl<'a> Resolver<'a> {
         let secret = (by != side).then(|| their_secret(state)).flatten();
         let penalty = secret.and_then(|secret| Some((secret, outline.vault_penalty(&secret)?)));
         let known = live.iter().filter(|live| live.state.number == state);
-        let mut known = known.map(|live| (live, Commitment::new(terms, &live.state, by)));
-        let known = known.find(|(_, commitment)| commitment.txid() == outline.txid);
+        let known = known.map(|live| (live, Commitment::new(terms, &live.state, by)));
+        // A state may be listed twice, and only its signatures open its split and second stages.
+        let known = known
+            .filter(|(_, commitment)| commitment.txid() == outline.txid)
+            .max_by_key(|(live, _)| (live.their_commitment.is_some(), live.their_splits.is_some()));
         if let Some((secret, vault)) = penalty {
             self.punish(&outline, spend.height, &secret, vault);
             if let Some((live, commitment)) = known {

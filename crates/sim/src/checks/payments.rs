@@ -262,7 +262,7 @@ impl World {
                 let due = if released.is_some() { expiry } else { cutoff + 1 };
                 let had_cause = was_out(own, cutoff..=expiry)
                     || was_out(other, cutoff..=expiry)
-                    || [own, other].iter().any(|&it| history.unconfirmed.contains(&(it, expiry)))
+                    || [own, other].iter().any(|&it| history.was_unconfirmed(it, cutoff..=expiry))
                     || history
                         .commitments
                         .iter()

@@ -88,7 +88,11 @@ impl Env {
         match self.intercept(&mut frame) {
             Action::Drop => {}
             Action::Cut => self.cut(connection),
-            _ if self.chance(breaks) => self.cut(connection),
+            _ if self.chance(breaks) => {
+                // The weather may clear before the next pulse.
+                self.note_disturbance();
+                self.cut(connection);
+            }
             Action::Pass => self.transmit(connection, frame.bytes, 0),
             Action::Delay(delay_ms) => self.transmit(connection, frame.bytes, delay_ms),
         }

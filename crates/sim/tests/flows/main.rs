@@ -14,6 +14,7 @@ mod payments;
 mod reorgs;
 mod rollbacks;
 mod round_trips;
+mod waits;
 
 use tallyfern_sim::{Action, Frame, Party, World};
 use tallyfern_wallet::{Direction, Event, Expiry, OutgoingStage, Payment};

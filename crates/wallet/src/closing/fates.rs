@@ -26,6 +26,10 @@ impl End<'_> {
         self.published.is_some_and(|it| it.standing == Standing::Live)
     }
 
+    fn is_forfeited(&self) -> bool {
+        self.published.is_some_and(|it| it.by == Side::Guest && it.standing == Standing::Revoked)
+    }
+
     /// What a revoked commitment leaves out comes back only with the penalty.
     fn has_paid_out(&self) -> bool {
         self.resolution.done || (self.is_live() && !self.lacks_amends)
@@ -43,7 +47,7 @@ impl End<'_> {
             || (self.resolution.penalty.is_some_and(is_punished) && self.penalty_pays(from))
             || (!self.is_restored && self.is_live())
             // A phone that cheats has been paid, and has forfeited that.
-            || (published.by == Side::Guest && published.standing == Standing::Revoked)
+            || self.is_forfeited()
             || self.resolution.penalty_suffered > 0
     }
 
@@ -129,6 +133,8 @@ impl Wallet {
             }
             Fate::Penalized { height } if end.is_final(height) => self.on_claim_settled(hash),
             Fate::Absent if end.has_paid_out() => self.on_claim_settled(hash),
+            // The relay may never take its penalty, and can offer the payment again already.
+            Fate::Open if end.is_forfeited() => self.on_claim_settled(hash),
             // The lock of a live state stands, and it is too late to take it (R4).
             Fate::Open if end.resolution.done && end.is_live() => self.on_claim_lost(hash),
             Fate::Open if end.resolution.done => self.on_claim_settled(hash),
