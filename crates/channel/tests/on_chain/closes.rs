@@ -251,3 +251,17 @@ fn a_side_that_lost_its_state_still_finds_its_balance() {
     assert_eq!(guest.ending.unwrap().commitment.unwrap().standing, Standing::Unknown);
     assert_eq!(received(&guest), 3000);
 }
+
+/// A restored wallet may know a state that it published only from its relay's word.
+#[test]
+fn a_claim_lock_that_lacks_its_second_stage_is_followed_to_its_timeout() {
+    let (mut ledger, channel) = open(Phone);
+    let state = channel.state(0, vec![], vec![claim(0..1, 5000)]);
+    let mut payee = channel.node(Guest, &state).knowing(0..1);
+    payee.live[0].their_commitment = None;
+    ledger.force(channel.commitment(&state, Guest)).unwrap();
+    ledger.mine(3);
+    assert!(!payee.resolve(&ledger).done);
+    let [_, ended] = finish(&mut ledger, [&channel.node(Host, &state), &payee]);
+    assert!(matches!(ended.claims[&preimage(0).hash()], Fate::TimedOut { .. }));
+}
