@@ -4,10 +4,9 @@
 
 use bitcoin::{OutPoint, Txid};
 use serde::{Deserialize, Serialize};
-use tallyfern_channel::LiveState;
 use tallyfern_channel::tx::payout;
 use tallyfern_wire::chain::Coin;
-use tallyfern_wire::channel::{ClaimLock, SPLICE_FEE};
+use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::{Amount, Tag};
 
@@ -26,14 +25,9 @@ impl Relay {
         let Some(record) = self.channels.get(&tag).filter(|_| self.phone_of(&tag).is_some()) else {
             return;
         };
-        let is_unclaimed = |claim: &&ClaimLock| {
-            claim.hashes.iter().all(|hash| self.known_preimage(tag, hash).is_none())
-        };
-        let kept = |LiveState { state, .. }: &LiveState| {
-            let unclaimed = state.claims.iter().filter(is_unclaimed);
-            state.balances.host + unclaimed.map(|claim| claim.amount).sum::<Amount>()
-        };
-        let least_kept = record.channel.live_states().map(kept).min().expect("one state is live");
+        // Every claim lock counts as paid: the phone may have taken it on a branch that the relay never saw.
+        let kept = record.channel.live_states().map(|live| live.state.balances.host);
+        let least_kept = kept.min().expect("one state is live");
         let (to, amount) =
             (record.channel.terms().keys.guest, record.first_room.saturating_sub(least_kept));
         if amount > 0 && self.amends.get(&tag).is_none() {
