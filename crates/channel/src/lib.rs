@@ -18,6 +18,7 @@ pub use batch::ClaimBatch;
 pub use changes::require;
 pub use channel::{Channel, Completed, Examined, Progress};
 pub use keys::{ChannelKeys, first_revocation_hashes};
+pub use mirror::Unheard;
 pub use open::{Basis, Draft, Funded, OpenError, Stake};
 pub use state::{LiveState, State, Terms};
 

@@ -4,9 +4,9 @@
 //! state is the last, so it is only good for following a close.
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::channel::{CommitmentSignatures, Side, SplitSignatures};
+use tallyfern_wire::channel::{Changes, CommitmentSignatures, Side, SplitSignatures};
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::{RevocationHash, codec};
+use tallyfern_wire::{PaymentHash, RevocationHash, codec};
 
 use crate::shachain::{LAST_STATE, RevealedSecrets};
 use crate::signing::Digests;
@@ -23,6 +23,34 @@ struct Mirror {
     host_next_hash: RevocationHash,
     /// The other state of an update under way. The lost phone may have published it.
     other: Option<State>,
+    /// If that is the next state, and the host has signed it.
+    proposal: Option<Proposal>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Proposal {
+    changes: Changes,
+    host_splits: Option<SplitSignatures>,
+    host_commitment: CommitmentSignatures,
+}
+
+/// A state that the lost phone could publish, though its relay never heard it sign. It counts only
+/// once the chain has its commitment.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Unheard {
+    live: LiveState,
+    returned: Vec<PaymentHash>,
+}
+
+impl Unheard {
+    pub fn live(&self) -> &LiveState {
+        &self.live
+    }
+
+    /// The holds that it gives back.
+    pub fn returned(&self) -> &[PaymentHash] {
+        &self.returned
+    }
 }
 
 impl Channel {
@@ -38,7 +66,32 @@ impl Channel {
             host_secrets: RevealedSecrets::first(number, |state| keys.revocation_secret(state)),
             host_next_hash: keys.revocation_secret(number + 1).hash(),
             other: self.live_states().map(|it| &it.state).find(|it| it.number != number).cloned(),
+            proposal: self.signed_proposal(),
         })
+    }
+
+    fn signed_proposal(&self) -> Option<Proposal> {
+        let (changes, next) = (self.pending_changes()?.clone(), self.live_states().last()?);
+        let (digests, key) = (Digests::new(self.terms(), &next.state), self.keys().signer());
+        // R9: the guest is given no signature that it has not been sent already.
+        let is_signed = next.their_splits.is_some() || !digests.has_splits();
+        (is_signed && next.their_commitment.is_none()).then(|| Proposal {
+            changes,
+            host_splits: digests.sign_splits(key),
+            host_commitment: digests.sign_commitment(key, Side::Guest),
+        })
+    }
+
+    pub fn unheard_in(&self, mirror: &[u8]) -> Option<Unheard> {
+        let Mirror { other, proposal, .. } = codec::decode(mirror).ok()?;
+        let Proposal { changes, host_splits, host_commitment } = proposal?;
+        let state = self.state().after(self.terms(), &changes, other?.revocation_hashes).ok()?;
+        let (digests, host) = (Digests::new(self.terms(), &state), self.terms().keys.host);
+        digests.check_commitment(host.verifier(), Side::Guest, &host_commitment).ok()?;
+        host_splits.iter().try_for_each(|it| digests.check_splits(host.verifier(), it)).ok()?;
+        let live =
+            LiveState { state, their_splits: host_splits, their_commitment: Some(host_commitment) };
+        Some(Unheard { live, returned: changes.returned })
     }
 
     /// Nothing vouches for it, so it is only good for recognising a commitment on chain.

@@ -197,6 +197,7 @@ impl Wallet {
         // A relay can offer any old state.
         home.is_old = true;
         home.uncovered.extend(home.channel.other_state_in(&backup.mirror));
+        home.unheard = home.channel.unheard_in(&backup.mirror).map(Box::new);
         home.phase = Phase::Closing { publish: false, report: CloseReport::default() };
         Ok(home)
     }

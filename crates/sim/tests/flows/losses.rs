@@ -72,6 +72,27 @@ fn a_refund_is_shown_whichever_frames_its_phone_is_lost_after_twice() {
     }
 }
 
+/// The phone has the relay's signature on the refund, and the relay may not have the phone's.
+#[test]
+fn a_refund_is_shown_if_its_phone_closes_after_any_frame_and_is_lost() {
+    for (frames, has_other_hold) in (1..=9).flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+        has_other_hold.then(|| hold(&mut world, 0, 1, Expiry::After(60)));
+        hold(&mut world, 0, 1, Expiry::After(34));
+        world.run_to_height(world.height() + 6);
+        world.cut_after(0, frames);
+        visit(&mut world, 0);
+        world.close(0).unwrap();
+        world.wake(0);
+        assert!(world.run_until(5000, |world| !closers(world).is_empty()));
+        world.restore_from_seed(0);
+        world.finish();
+        let due = u64::from(has_other_hold);
+        let is_refund = |it: &Event| matches!(it, Event::Refunded { id, .. } if *id == due);
+        assert!(world.events(0).any(is_refund), "after {frames} frames");
+    }
+}
+
 #[test]
 fn a_restored_refund_is_shown_only_once_the_old_channel_is_gone() {
     let mut world = with_refund_due();

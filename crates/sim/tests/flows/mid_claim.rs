@@ -102,7 +102,7 @@ fn a_payee_that_is_lost_in_mid_claim_is_paid() {
 /// Its relay may never have heard it sign the state that it publishes.
 #[test]
 fn a_payee_that_closes_in_mid_claim_and_is_then_lost_is_paid() {
-    for blocks in [3, 5] {
+    for blocks in [1, 3, 5] {
         at_every_step(2, &[LONG], |world, _| {
             world.close(PAYEE).unwrap();
             world.wake(PAYEE);

@@ -5,9 +5,10 @@ mod earlier;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
-use bitcoin::Transaction;
+use bitcoin::{Transaction, Txid};
 use serde::{Deserialize, Serialize};
-use tallyfern_channel::{Channel, State, records};
+use tallyfern_channel::tx::Commitment;
+use tallyfern_channel::{Channel, State, Unheard, records};
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::codec::{self, DecodeError};
@@ -167,6 +168,7 @@ pub(crate) struct Home {
     pub has_had_backup: bool,
     /// The payments whose end has been shown since it stopped. A backup may still list them.
     pub shown: BTreeSet<PaymentHash>,
+    pub unheard: Option<Box<Unheard>>,
     /// The friendly close that both sides have signed.
     pub farewell: Option<Transaction>,
     /// The groups that may hold places for its claims, and the last state that each was asked for.
@@ -229,6 +231,7 @@ impl Home {
             was_undone: false,
             has_had_backup: false,
             shown: BTreeSet::new(),
+            unheard: None,
             farewell: None,
             places: BTreeMap::new(),
         }
@@ -259,6 +262,7 @@ impl Home {
             self.is_old = true;
             self.follow_again();
         }
+        self.unheard = other.unheard.or(self.unheard.take());
         let states = other.channel.live_states().map(|live| live.state.clone());
         self.uncovered.extend(states.chain(other.uncovered));
         self.uncovered.sort_by_key(|state| state.number);
@@ -275,6 +279,15 @@ impl Home {
     /// Those that the phone could recognise on chain.
     pub fn states(&self) -> impl Iterator<Item = &State> {
         self.uncovered.iter().chain(self.channel.live_states().map(|live| &live.state))
+    }
+
+    pub fn is_commitment_of(&self, state: &State, txid: Txid) -> bool {
+        let commitment = |by| Commitment::new(self.channel.terms(), state, by).txid();
+        commitment(Side::Guest) == txid || commitment(Side::Host) == txid
+    }
+
+    pub fn unheard_published_as(&self, txid: Txid) -> Option<&Unheard> {
+        self.unheard.as_deref().filter(|it| self.is_commitment_of(&it.live().state, txid))
     }
 
     pub fn is_closed(&self) -> bool {

@@ -69,7 +69,7 @@ impl End<'_> {
 
 impl Wallet {
     pub(super) fn record_fates(&mut self, line: Line, resolution: &Resolution, tip: Height) {
-        let Some(Ending { commitment: published, .. }) =
+        let Some(Ending { commitment: published, txid, .. }) =
             resolution.ending.filter(|ending| is_final(ending.height, tip))
         else {
             return;
@@ -80,6 +80,12 @@ impl Wallet {
             home.owed.iter().any(|it| Some(it.state) == published.map(|it| it.state));
         let end = End { resolution, published, tip, is_restored, is_uncovered, lacks_amends };
         let held = self.outgoing.select(|it| it.line == line && it.is_undecided() && !it.safe);
+        // No receipt has reached the relay for these, and the commitment itself is the proof.
+        let returned =
+            home.unheard_published_as(txid).map_or(Vec::new(), |it| it.returned().into());
+        for hash in held.iter().filter(|hash| returned.contains(hash)) {
+            self.outgoing.edit(hash).expect("it is open").back_from = published.map(|it| it.state);
+        }
         held.iter().for_each(|hash| self.follow_hold(hash, &end));
         let claimed = self.incoming.select(|got| got.line == line && !got.settled);
         claimed.iter().for_each(|hash| self.follow_claim(hash, &end));

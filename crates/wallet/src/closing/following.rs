@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::OutPoint;
 use tallyfern_channel::closing::{Closing, Ending, HoldChoice, Resolution};
-use tallyfern_channel::tx::{ChainView, Commitment};
-use tallyfern_channel::{LiveState, State, Terms, records};
+use tallyfern_channel::tx::ChainView;
+use tallyfern_channel::{LiveState, State, records};
 use tallyfern_wire::chain::{self, Spend, is_commitment};
-use tallyfern_wire::channel::{Coin, Lock, Side};
+use tallyfern_wire::channel::{Coin, Lock};
 use tallyfern_wire::deadlines::{SETTLE_BLOCKS, is_final};
 use tallyfern_wire::{Height, PaymentHash};
 
@@ -135,8 +135,8 @@ impl Wallet {
         let published = ending.map_or(tip, |spend| spend.height);
         let number = ending.and_then(|spend| records::state_number(&spend.tx));
         // A backup's unsigned state may share its number with the true one.
-        let is_published =
-            |it: &&State| ending.is_some_and(|end| is_commitment_of(channel.terms(), it, &end.tx));
+        let txid = ending.map(|spend| spend.tx.compute_txid());
+        let is_published = |it: &&State| txid.is_some_and(|txid| home.is_commitment_of(it, txid));
         let mut numbered = home.states().filter(|it| Some(it.number) == number);
         let state = numbered.find(is_published).unwrap_or(channel.state());
         // R4: a claim that cannot win would only hand the relay the preimages.
@@ -160,7 +160,8 @@ impl Wallet {
             None => HoldChoice::Leave,
         };
         let unsigned = |state| LiveState { state, their_splits: None, their_commitment: None };
-        let uncovered = home.uncovered.iter().cloned().map(unsigned);
+        let unheard = txid.and_then(|it| home.unheard_published_as(it)).map(|it| it.live().clone());
+        let uncovered = unheard.into_iter().chain(home.uncovered.iter().cloned().map(unsigned));
         let can_publish = !(home.is_old || home.replaced || self.awaits_relays_word());
         let closing = Closing {
             terms: channel.terms(),
@@ -262,9 +263,4 @@ impl Wallet {
         self.forget_towers();
         self.redial();
     }
-}
-
-fn is_commitment_of(terms: &Terms, state: &State, tx: &Transaction) -> bool {
-    let txid = tx.compute_txid();
-    [Side::Host, Side::Guest].into_iter().any(|by| Commitment::new(terms, state, by).txid() == txid)
 }
