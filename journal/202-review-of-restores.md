@@ -15,7 +15,7 @@ has left. The relay chooses the backup's state, and can have paid its whole bala
 | --- | --- | --- |
 | Holds | Show *refunded*, and keep the token | Rejected. The payer would pay again. |
 | Holds | Ask towers whether the state is the last | Rejected. That is the question that one writer got rid of. |
-| Holds | Need the receipt, or show *elsewhere* | Built. A restored victim of a breach no longer sees *refunded* for its holds. Three tests and the simulator's check of outcomes changed with it. |
+| Holds | Need the receipt, or show *elsewhere* | Built. A restored victim of a breach no longer sees *refunded* for its holds. Three tests and the simulator's checks of outcomes and leftovers changed with it: a refund in doubt then gets no token, which 1 seed in 2,000 showed. |
 | Claims | Never claim without a receipt | Rejected. An honest relay's lock stands until its timeout, so the payment would miss its cutoff. |
 | Claims | Wait three blocks for a penalty | Failed. A flood of five blocks kept the towers' patient bid out, and the theft worked again. |
 | Claims | Wait three blocks with room | Built. A phone sees a flood only while it is awake, so one that wakes in the very block in which a flood ends is still exposed. |

@@ -7,6 +7,7 @@ mod envelopes;
 mod money;
 mod payments;
 mod reorgs;
+mod tokens;
 mod wiretap;
 
 use tallyfern_wallet::Event;
@@ -47,6 +48,10 @@ impl World {
             // A phone that cheats may leave its own money lying.
             let is_cheats =
                 |tag| matches!(self.env.history.thefts.get(&tag), Some((_, Side::Guest)));
+            let waiting: Vec<_> = self.withheld_tokens().flat_map(|(_, phones)| phones).collect();
+            let id =
+                |&phone: &usize| self.env.shape.seed_of(Party::Phone(phone)).link_key().public();
+            let kept = kept.filter(|it| !waiting.iter().any(|phone| it.is_with(id(phone))));
             let kept = kept.filter(|it| {
                 !is_cheats(it.channel.terms().tag()) && self.env.history.cheats.is_empty()
             });
@@ -131,7 +136,7 @@ impl World {
                 && self.env.directory.status(wallet.relay()) != RelayStatus::Serving
                 && wallet.channel().is_none();
             if is_served && !is_homeless {
-                !wallet.is_settled() || has_missed_close
+                !(wallet.is_settled() || self.awaits_only_tokens(phone)) || has_missed_close
             } else {
                 // A seed alone recovers nothing from a relay that refuses to help.
                 wallet.close_report().is_some()
@@ -141,9 +146,11 @@ impl World {
         });
         let records = self.honest_relays().filter(move |_| !has_cheats).flat_map(move |relay| {
             PAYMENT_PREFIXES.into_iter().filter_map(move |prefix| {
-                let (key, _) = self.env.relay_stores[usize::from(relay)]
-                    .scan(prefix)
-                    .find(|(key, _)| !self.is_left_by_a_cheat(relay, &key[1..]))?;
+                let (key, _) =
+                    self.env.relay_stores[usize::from(relay)].scan(prefix).find(|(key, _)| {
+                        !self.is_left_by_a_cheat(relay, &key[1..])
+                            && !self.is_token_withheld(&key[1..])
+                    })?;
                 Some(format!("relay-{relay} keeps record {} {:02x?}", prefix as char, &key[1..5]))
             })
         });

@@ -290,6 +290,12 @@ impl World {
         };
         let may_keep = !closes.is_empty() || history.lost_payments.contains_key(&phone);
         let kept = if may_keep { got(IncomingStage::Lapsed) } else { 0 };
+        let lacks_token = |it: &&Trail| {
+            it.order.to == phone
+                && it.sent.is_some_and(|it| self.is_token_withheld(&it.face.hash.0))
+        };
+        let kept =
+            kept + trails.values().filter(lacks_token).map(|it| it.order.amount).sum::<Amount>();
         let windfall = kept + sent().filter(is_recovered).map(cost).sum::<Amount>();
         findings.unless(gain <= signed(windfall), "relay loses", describe);
     }

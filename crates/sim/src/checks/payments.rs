@@ -208,12 +208,13 @@ impl World {
                 && (sent.stage == OutgoingStage::Queued
                     || (trail.is_left_elsewhere && is_beyond_proof(trail.order.from)))
         };
+        let lacks_token = trail.sent.is_some_and(|it| self.is_token_withheld(&it.face.hash.0));
         // Its money is still checked.
         (agrees || self.is_paid_unproved(trail))
             && trail.got.iter().all(is_exact)
             && (trail.count(IncomingStage::Elsewhere) == 0 || is_unprovable)
             // A lost phone may have revealed to nobody, and then no copy has more to hear.
-            && (trail.count(IncomingStage::Pending) == 0 || trail.forgetful[1])
+            && (trail.count(IncomingStage::Pending) == 0 || trail.forgetful[1] || lacks_token)
             && !trail.is_contradicted
             && trail.sent.is_none_or(|it| !is_open(it) || may_stay_open(it))
     }

@@ -3,6 +3,7 @@ use std::rc::Rc;
 
 use tallyfern_sim::{Action, Death, Disk, Frame, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::channel::Side;
 use tallyfern_wire::deadlines::{claim_timeout, cutoff};
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
@@ -119,6 +120,22 @@ fn a_payee_repays_for_the_refund_token_when_its_relay_was_dead_past_the_expiry()
     assert!(seen(&world, "refund tokens") && seen(&world, "repayments by a payee"));
     assert!(closers(&world).iter().all(|party| party.relay().is_some()));
     assert!((0..4).all(|phone| world.wallet(phone).close_report().is_none()));
+}
+
+#[test]
+fn a_restored_payer_gives_no_token_on_a_penalty_and_its_payee_keeps_the_money() {
+    let (mut world, expiry) = in_mid_claim(is_claimed);
+    world.partition(&[&[PAYERS_RELAY], &[PAYEES_RELAY]]);
+    visit(&mut world, 1);
+    world.kill_relay(1);
+    world.run_to_height(expiry + 1);
+    assert!(world.steal(0, Side::Host));
+    world.run_to_height(world.height() + 10);
+    world.restore_from_seed(0);
+    world.finish();
+    assert!(!seen(&world, "refund tokens") && shown!(world, 0, Refunded) == 0);
+    let balance = world.wallet(1).balance();
+    assert_eq!((balance.channel - balance.spendable, balance.pending), (AMOUNT, AMOUNT));
 }
 
 #[test]

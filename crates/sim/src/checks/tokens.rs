@@ -1,0 +1,39 @@
+//! Refunds in doubt whose token never comes, as a restored payer cannot prove them by a penalty (R18).
+//!
+//! The relays then keep their records for 60 days, and a payee that has the money waits for 30.
+
+use tallyfern_wallet::{Direction, OutgoingStage, Payment};
+use tallyfern_wire::PaymentHash;
+use tallyfern_wire::channel::Side;
+
+use crate::World;
+
+impl World {
+    /// Each with its payer and its payee.
+    pub(super) fn withheld_tokens(&self) -> impl Iterator<Item = (PaymentHash, [usize; 2])> {
+        let history = &self.env.history;
+        let robbed = history.thefts.values().filter(|(_, side)| *side == Side::Host);
+        let restored = robbed.filter_map(|&(it, _)| Some((it, history.lost_payments.get(&it)?)));
+        let payments = restored
+            .flat_map(|(it, lost)| lost.iter().chain(self.env.phone_stores[it].payments.values()));
+        payments.filter_map(|payment| {
+            let Direction::Outgoing(sent) = &payment.direction else { return None };
+            let order = history.orders.get(&sent.id)?;
+            // Only such a payment can be refunded in doubt.
+            let was_released = history.releases.contains_key(&sent.face.hash);
+            (was_released && sent.stage == OutgoingStage::Elsewhere)
+                .then_some((sent.face.hash, [order.from, order.to]))
+        })
+    }
+
+    pub(super) fn is_token_withheld(&self, hash: &[u8]) -> bool {
+        self.withheld_tokens().any(|(it, _)| it.0 == hash)
+    }
+
+    /// Whether the phone has open payments, and each only waits for such a token.
+    pub(super) fn awaits_only_tokens(&self, phone: usize) -> bool {
+        let awaits = |it: &Payment| matches!(&it.direction, Direction::Incoming(got) if self.is_token_withheld(&got.face.hash.0));
+        let mut open = self.env.phone_stores[phone].payments.values().filter(|it| it.is_open());
+        open.clone().next().is_some() && open.all(awaits)
+    }
+}
