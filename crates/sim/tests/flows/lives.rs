@@ -240,12 +240,12 @@ fn news_that_a_restored_file_hears_before_its_backup_is_acknowledged_after_it() 
         if is_lost { Action::Cut } else { Action::Pass }
     });
     assert!(world.run_until(100_000, |world| shown!(world, 1, Refunded) == 1));
-    world.take_over(1);
     world.remove_taps();
     world.tap(|frame, _| {
         let asks = frame.is_hello && codec::decode(&frame.bytes).is_ok_and(|it: Hello| it.restore);
         if asks && matches!(frame.to, Party::Replica(1, _)) { Action::Cut } else { Action::Pass }
     });
+    world.take_over(1);
     world.run_for(20_000);
     world.remove_taps();
     world.run_for(20_000);
