@@ -35,10 +35,12 @@ impl Relay {
 
     /// A backup now would leave out a channel that is about to exist, so the phone must ask again.
     pub(crate) fn is_opening(&self, phone: &PhoneId) -> bool {
+        // A void channel's record goes in the end, and that of its splice stays.
+        let stands = |old| self.channels.get(&old).is_some() && self.void_since(&old).is_none();
         self.attempts_of(*phone).any(|(_, it)| {
             (it.replaces.is_some() || !it.abandoned || it.is_in_a_block())
                 && it.can_confirm(self.height())
-                && it.replaces.is_none_or(|old| self.void_since(&old).is_none())
+                && it.replaces.is_none_or(stands)
         })
     }
 

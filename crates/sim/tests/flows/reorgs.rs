@@ -6,6 +6,7 @@ use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::Height;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::SPLICE_FEE;
+use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 
 use super::{AMOUNT, BALANCE, LONG, closers, hold, shown, visit};
 
@@ -265,8 +266,7 @@ fn a_phone_whose_funding_is_replaced_gets_its_coins_and_all_that_it_received() {
     }
 }
 
-#[test]
-fn a_splice_of_a_void_channel_does_not_hold_a_restore_up() {
+fn with_splice_of_void_channel() -> World {
     let mut world = harsh_world(Shape::default());
     hold(&mut world, 0, 1, LONG);
     visit(&mut world, 1);
@@ -279,6 +279,12 @@ fn a_splice_of_a_void_channel_does_not_hold_a_restore_up() {
     let void = funding(&world, 1);
     replace(&mut world, void.txid);
     world.env.chain.is_mining = true;
+    world
+}
+
+#[test]
+fn a_splice_of_a_void_channel_does_not_hold_a_restore_up() {
+    let mut world = with_splice_of_void_channel();
     world.restore_from_seed(1);
     wait_for_balance(&mut world, 1, AMOUNT - SPLICE_FEE);
     assert!(world.events(1).any(|it| *it == Event::Restored { found: true }));
@@ -338,4 +344,17 @@ fn amends_for_a_funding_that_comes_back_are_found_if_they_stand_and_not_paid_aga
         wait_for_balance(&mut world, 1, BALANCE);
         world.finish();
     }
+}
+
+#[test]
+#[ignore = "mines 60 days of blocks; run with --release"]
+fn a_splice_of_a_void_channel_does_not_hold_a_restore_up_once_that_channel_is_forgotten() {
+    let mut world = with_splice_of_void_channel();
+    pass_blocks(&mut world, 4);
+    world.mine(2 * MAX_EXPIRY_BLOCKS + 200);
+    world.run_for(20_000);
+    world.restore_from_seed(1);
+    world.wake(1);
+    assert!(world.run_until(60_000, |world| shown!(world, 1, Restored) == 1));
+    assert!(world.events(1).any(|it| *it == Event::Restored { found: true }));
 }
