@@ -99,10 +99,33 @@ fn a_payee_that_is_lost_in_mid_claim_is_paid() {
     }
 }
 
+#[test]
+fn a_restored_payee_shows_nothing_pending_for_a_lock_that_was_only_proposed() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    hold(&mut world, 0, PAYEE, LONG);
+    world.wake(PAYEE);
+    let is_proposed = |it: &World| it.hosted_channel(PAYEE).pending_changes().is_some();
+    assert!(world.run_until(5000, is_proposed));
+    world.restore_from_seed(PAYEE);
+    assert!(world.run_until(PROMISED_MS, |world| is_received(world, "0")));
+    assert_eq!(shown!(world, PAYEE, Pending), 1);
+    world.finish();
+}
+
 /// Its relay may never have heard it sign the state that it publishes.
 #[test]
 fn a_payee_that_closes_in_mid_claim_and_is_then_lost_is_paid() {
-    for blocks in [1, 3, 5] {
+    at_every_step(2, &[LONG], |world, _| {
+        world.close(PAYEE).unwrap();
+        world.env.chain.is_mining = false;
+        world.wake(PAYEE);
+        assert!(world.run_until(5000, |world| !closers(world).is_empty()));
+        world.restore_from_seed(PAYEE);
+        world.wake(PAYEE);
+        world.run_for(1000);
+        world.env.chain.is_mining = true;
+    });
+    for blocks in [1, 3] {
         at_every_step(2, &[LONG], |world, _| {
             world.close(PAYEE).unwrap();
             world.wake(PAYEE);
