@@ -123,6 +123,9 @@ fn a_payee_that_closes_in_mid_claim_and_is_then_lost_is_paid() {
         world.restore_from_seed(PAYEE);
         world.wake(PAYEE);
         world.run_for(1000);
+        // The backup is made, and the relay's own commitment loses.
+        let own = world.env.history.commitments[0].what.clone();
+        world.env.chain.ledger.force(own).unwrap();
         world.env.chain.is_mining = true;
     });
     for blocks in [1, 3] {
