@@ -84,7 +84,7 @@ impl Relay {
         coins
     }
 
-    /// For a splice that a phone cannot do without, as a restored one can neither pay nor close before.
+    /// For a splice that a phone cannot do without, as one with a channel of 0.2.0 cannot pay before.
     /// Phones can ask at will, so half of the reserve stays.
     pub(crate) fn take_from_reserve(
         &mut self,
