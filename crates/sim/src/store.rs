@@ -17,6 +17,7 @@ use tallyfern_wire::{Height, PhoneId, RelayId, Tag, codec};
 const CHANNEL_PREFIX: u8 = b'c';
 const COIN_PREFIX: u8 = b'o';
 const CURSOR_PREFIX: u8 = b'h';
+const RECENT_PREFIX: u8 = b'U';
 
 #[derive(Clone)]
 pub struct PhoneStore {
@@ -59,6 +60,13 @@ pub struct StoredChannel {
 enum OtherSide {
     Phone { id: PhoneId, ticket: Ticket, _index: u32, _unused: [u8; 16] },
     Relay(RelayId),
+}
+
+#[derive(Deserialize)]
+enum Standing {
+    InBlock { _height: Height },
+    Undone,
+    Void { _height: Height },
 }
 
 impl StoredChannel {
@@ -122,6 +130,14 @@ impl RelayStore {
 
     pub fn coins(&self) -> impl Iterator<Item = bitcoin::OutPoint> {
         self.scan(COIN_PREFIX).map(|(key, _)| codec::decode(&key[1..]).expect("it is an outpoint"))
+    }
+
+    /// Whether it still offers a transaction that a reorg has undone, or amends for one.
+    pub fn has_undone(&self) -> bool {
+        self.scan(RECENT_PREFIX).any(|(_, value)| {
+            let start = postcard::take_from_bytes::<(bitcoin::Transaction, Standing)>(&value[1..]);
+            matches!(start.expect("a record starts with these").0.1, Standing::Undone)
+        })
     }
 
     /// The channels that the relay still has a record of.

@@ -1,6 +1,6 @@
 //! Refunds in doubt whose token never comes, as a restored payer cannot prove them by a penalty (R18).
 //!
-//! The relays then keep their records for 60 days, and a payee that has the money waits for 30.
+//! The relays then keep the payment, and its channels for 60 days. A payee that has the money waits for 30.
 
 use tallyfern_wallet::{Direction, OutgoingStage, Payment};
 use tallyfern_wire::PaymentHash;

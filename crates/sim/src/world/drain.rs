@@ -2,9 +2,10 @@
 
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::channel::Side;
 
 use super::{Disk, World};
-use crate::{Party, Weather};
+use crate::{Party, RelayStore, Weather};
 
 /// Long enough for elections, redials and the backed-off retries of wallets.
 const RECOVERY_MS: u64 = 8000;
@@ -41,6 +42,7 @@ impl World {
         self.run_in_slices(RECOVERY_MS, |world| world.is_healthy());
         self.run_in_slices(DELIVERY_MS, |world| world.deliverable().next().is_none());
         self.mine_until_settled();
+        self.fund_ruined_relays();
 
         // A phone counts blocks by its clock, which the quick ones have outrun.
         phones.iter().for_each(|&phone| self.sleep(phone));
@@ -79,6 +81,24 @@ impl World {
         }
     }
 
+    /// As its operator would, when penalties have left a relay too little for one more channel.
+    fn fund_ruined_relays(&mut self) {
+        for relay in 0..self.env.shape.relays {
+            let store = &self.env.relay_stores[usize::from(relay)];
+            let mut thefts = self.env.history.thefts.iter();
+            let has_stolen =
+                thefts.any(|(&tag, it)| it.1 == Side::Host && store.channel(tag).is_some());
+            let funds = store.coins().map(|coin| match self.ledger().output(coin) {
+                OutputStatus::Unspent { amount, .. } => amount,
+                _ => 0,
+            });
+            if has_stolen && funds.sum::<u64>() < 2 * self.env.shape.phone_room {
+                let grants = super::relay_grants(&self.env.shape, relay);
+                self.env.chain.ledger.faucet(&grants).expect("the faucet can afford a relay");
+            }
+        }
+    }
+
     fn run_in_slices(&mut self, limit_ms: u64, is_done: impl Fn(&World) -> bool) {
         let until_ms = self.now_ms() + limit_ms;
         while self.now_ms() < until_ms && !is_done(self) {
@@ -98,9 +118,13 @@ impl World {
         let last_height = self.height().max(last_expiry) + windows + SPARE_BLOCKS;
         let quiet_ms = QUICK_BLOCK_MS + 2 * self.env.shape.phone_rtt_ms;
         // Nothing is promised to a former liar's phones, but they get the time to finish.
-        let is_busy = |world: &World| {
+        let awaits_phones = |world: &World| {
             world.env.history.liars_have_reformed
                 && (0..world.env.shape.phones).any(|phone| !world.wallet(phone).is_settled())
+        };
+        // A relay gives a funding up, and pays for it, only after 100 blocks that it saw leave it out.
+        let is_busy = |world: &World| {
+            awaits_phones(world) || world.env.relay_stores.iter().any(RelayStore::has_undone)
         };
         while self.height() < last_height && (is_busy(self) || self.leftovers().next().is_some()) {
             self.run_for(QUICK_BLOCK_MS);

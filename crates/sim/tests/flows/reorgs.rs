@@ -7,6 +7,7 @@ use tallyfern_wire::Height;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
+use tallyfern_wire::directory::RelayStatus;
 
 use super::{AMOUNT, BALANCE, LONG, closers, hold, shown, visit};
 
@@ -357,4 +358,23 @@ fn a_splice_of_a_void_channel_does_not_hold_a_restore_up_once_that_channel_is_fo
     world.wake(1);
     assert!(world.run_until(60_000, |world| shown!(world, 1, Restored) == 1));
     assert!(world.events(1).any(|it| *it == Event::Restored { found: true }));
+}
+
+#[test]
+fn a_relay_pays_for_a_channel_whose_ancestor_is_void_at_another_relay() {
+    let mut world = harsh_world(Shape { phones: 2, ..Shape::default() });
+    let first = funding(&world, 0);
+    world.set_status(0, RelayStatus::Draining);
+    world.wake(0);
+    assert!(world.run_until(60_000, |world| shown!(world, 0, Opened) == 2));
+    hold(&mut world, 1, 0, LONG);
+    assert!(world.run_until(10_000, |world| shown!(world, 0, Received) == 1));
+    visit(&mut world, 0);
+    world.close(0).unwrap();
+    world.wake(0);
+    assert!(world.run_until(60_000, |world| shown!(world, 0, Opened) == 3));
+    replace(&mut world, first.txid);
+    world.restore_from_seed(0);
+    world.finish();
+    assert!(world.wallet(0).holdings().total() >= AMOUNT - SPLICE_FEE);
 }
