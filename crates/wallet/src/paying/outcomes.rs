@@ -1,0 +1,182 @@
+//! How a saved payment ends for its payer: delivered, refunded or elsewhere.
+
+use tallyfern_wire::phone::{Ending, Outcome, Rejection, ToRelay};
+use tallyfern_wire::{Height, PaymentHash, Preimage, RefundToken, StateNumber};
+
+use crate::account::{Home, Phase};
+use crate::{Event, Outgoing, OutgoingStage, Wallet};
+
+impl Wallet {
+    pub(crate) fn on_outcome(&mut self, outcome: Outcome) {
+        let hash = outcome.ending.hash();
+        let line = self.outgoing.get(&hash).map(|sent| sent.line);
+        if line.is_some_and(|line| !self.is_here(line)) {
+            return;
+        }
+        let is_open = line
+            .and_then(|line| self.account.line(line))
+            .is_some_and(|home| home.phase == Phase::Open);
+        let is_unsigned = |it: &Outgoing| it.payee.is_some() && self.is_unsigned(it);
+        let was_saved = !matches!(outcome.ending, Ending::NeverSaved(_));
+        if was_saved && self.outgoing.get(&hash).is_some_and(is_unsigned) {
+            // Another copy has made it, on terms that this one does not know.
+            return self.leave_to_other_copy(&hash);
+        }
+        match (line, outcome.ending) {
+            (None, Ending::RefundedInDoubt(_)) => {}
+            // A backup that is still to come may have the payment.
+            (None, _) if self.account.unasked.contains_key(&self.dialled_relay()) => {}
+            (None, _) => self.say(&ToRelay::OutcomeStored(hash)),
+            (_, Ending::Delivered(_)) if !is_open => self.say(&ToRelay::OutcomeStored(hash)),
+            _ => {}
+        }
+        let is_locked = self.is_locked(&hash);
+        let Some(sent) = self.outgoing.edit(&hash) else { return };
+        match (sent.stage, outcome.ending) {
+            (OutgoingStage::Refunded { .. }, _) => self.hand_out_token(hash),
+            (OutgoingStage::Delivered { .. }, _) => {}
+            (_, Ending::Delivered(preimage)) => {
+                self.show_delivered(&preimage, outcome.decided);
+                if !is_open || !is_locked {
+                    self.outgoing.finish(&hash);
+                }
+            }
+            _ => {
+                sent.outcome = Some(outcome);
+                self.show_refunded(&hash);
+            }
+        }
+        if !self.talk().welcomed {
+            self.talk().told.insert(hash);
+        } else if is_locked && matches!(outcome.ending, Ending::Delivered(_)) {
+            self.talk().lingering.insert(hash);
+        }
+    }
+
+    /// The preimage is the proof, so this need not wait for the hold to be gone.
+    pub(crate) fn show_delivered(&mut self, preimage: &Preimage, decided: Height) {
+        let hash = preimage.hash();
+        self.mark_saved(&hash);
+        let Some(sent) = self.outgoing.edit(&hash).filter(|sent| sent.is_undecided()) else {
+            return;
+        };
+        sent.stage = OutgoingStage::Delivered { decided };
+        sent.outcome = Some(Outcome { ending: Ending::Delivered(*preimage), decided });
+        let id = sent.id;
+        self.emit(Event::Delivered { id, decided });
+    }
+
+    pub(crate) fn on_hold_taken(&mut self, preimage: &Preimage) {
+        self.show_delivered(preimage, self.height().map_or(0, |height| height.high));
+        self.outgoing.finish(&preimage.hash());
+    }
+
+    pub(crate) fn on_hold_returned(&mut self, hash: &PaymentHash, last_state: StateNumber) {
+        let decided = self.height().map_or(0, |height| height.high);
+        let Some(sent) = self.outgoing.edit(hash) else { return };
+        if !sent.is_undecided() {
+            return self.outgoing.finish(hash);
+        }
+        sent.returned_after = Some(last_state);
+        sent.outcome.get_or_insert(Outcome { ending: Ending::Refunded(*hash), decided });
+    }
+
+    /// R5: a returned hold is safe once towers can punish every state that has it.
+    pub(crate) fn on_states_covered(&mut self, through: StateNumber) {
+        let line = self.account.home.as_ref().map(|home| home.line);
+        let safe = self.outgoing.select(|sent| {
+            sent.is_undecided()
+                && Some(sent.line) == line
+                && sent.returned_after.is_some_and(|state| state <= through)
+        });
+        safe.iter().for_each(|hash| self.on_money_safe(hash));
+        if self
+            .account
+            .home
+            .as_ref()
+            .is_some_and(|home| home.owed.last().is_none_or(|it| it.state <= through))
+        {
+            let settled =
+                self.incoming.select(|got| Some(got.line) == line && got.settled && !got.guarded);
+            settled.iter().for_each(|hash| self.on_claim_guarded(hash));
+        }
+    }
+
+    pub(crate) fn on_money_safe(&mut self, hash: &PaymentHash) {
+        let sent = self.outgoing.edit(hash).expect("it was just selected");
+        (sent.safe, sent.back_from) = (true, sent.back_from.or(Some(0)));
+        self.show_refunded(hash);
+    }
+
+    /// A restored channel has ended without the hold, and nothing proves that it came back.
+    pub(crate) fn on_hold_vanished(&mut self, hash: &PaymentHash) {
+        let sent = self.outgoing.edit(hash).expect("it was just selected");
+        (sent.safe, sent.back_from) = (true, None);
+        self.show_refunded(hash);
+    }
+
+    /// Does nothing until both the money is safe and the relay has told the outcome (R3, R5).
+    fn show_refunded(&mut self, hash: &PaymentHash) {
+        let Some(sent) = self.outgoing.get(hash).filter(|sent| sent.safe) else { return };
+        let (Some(Outcome { ending, decided }), id) = (sent.outcome, sent.id) else { return };
+        let is_unsaved =
+            sent.stage == OutgoingStage::Queued && matches!(ending, Ending::NeverSaved(_));
+        let is_in_doubt = matches!(ending, Ending::RefundedInDoubt(_));
+        if !is_in_doubt && self.is_here(sent.line) {
+            self.say(&ToRelay::OutcomeStored(*hash));
+        }
+        let sent = self.outgoing.get(hash).filter(|sent| sent.back_from.is_none());
+        if sent.and_then(|it| self.account.line(it.line)).is_some_and(Home::is_restored) {
+            return self.leave_to_other_copy(hash);
+        }
+        if is_unsaved {
+            return self.reject(hash, Rejection::Lapsed);
+        }
+        self.mark_saved(hash);
+        self.outgoing.edit(hash).expect("it is open").stage = OutgoingStage::Refunded { decided };
+        self.emit(Event::Refunded { id, decided });
+        if is_in_doubt {
+            self.hand_out_token(*hash);
+            self.revisit_soon();
+        } else {
+            self.outgoing.finish(hash);
+        }
+    }
+
+    pub(crate) fn on_forgotten(&mut self, hash: &PaymentHash) {
+        if self.outgoing.get(hash).is_some_and(|it| it.awaits_outcome() && self.is_here(it.line)) {
+            self.leave_to_other_copy(hash);
+        }
+    }
+
+    pub(crate) fn leave_to_other_copy(&mut self, hash: &PaymentHash) {
+        let undecided = self.outgoing.edit(hash).filter(|sent| sent.is_undecided());
+        undecided.into_iter().for_each(|sent| sent.stage = OutgoingStage::Elsewhere);
+        self.outgoing.finish(hash);
+    }
+
+    fn hand_out_token(&mut self, hash: PaymentHash) {
+        if self.outgoing.get(&hash).is_some_and(|sent| self.is_here(sent.line)) {
+            self.say(&ToRelay::RefundToken(hash, self.refund_token(&hash)));
+        }
+    }
+
+    pub(crate) fn on_token_stored(&mut self, hash: &PaymentHash) {
+        let is_refunded = |sent: &Outgoing| matches!(sent.stage, OutgoingStage::Refunded { .. });
+        if self.outgoing.get(hash).is_some_and(|sent| is_refunded(sent) && self.is_here(sent.line))
+        {
+            self.outgoing.finish(hash);
+        }
+    }
+
+    /// The greeting names every refund whose token the relay still wants.
+    pub(crate) fn finish_untold_refunds(&mut self) {
+        let told = std::mem::take(&mut self.talk().told);
+        let untold = self.outgoing.select(|sent| !told.contains(&sent.face.hash));
+        untold.iter().for_each(|hash| self.on_token_stored(hash));
+    }
+
+    pub(super) fn refund_token(&self, hash: &PaymentHash) -> RefundToken {
+        RefundToken(self.setup.seed.derive("refund token", &[&hash.0]).0)
+    }
+}
