@@ -279,19 +279,25 @@ impl Drop for Running {
     }
 }
 
-/// Empty for a process that has ended, reaped or not.
+/// Empty for a process that has begun to exit.
 pub fn command_line(process: i32) -> String {
     std::fs::read_to_string(format!("/proc/{process}/cmdline")).unwrap_or_default()
+}
+
+/// A process loses its command line first, and its ports only with its last thread.
+fn has_ended(process: i32) -> bool {
+    let Ok(status) = std::fs::read_to_string(format!("/proc/{process}/status")) else {
+        return true;
+    };
+    status.contains("State:\tZ") && status.contains("Threads:\t1\n")
 }
 
 #[track_caller]
 pub fn assert_all_end(processes: &[i32]) {
     assert!(!processes.is_empty());
-    eventually(|| {
-        match processes.iter().map(|&id| command_line(id)).find(|line| !line.is_empty()) {
-            Some(line) => Err(format!("{line:?} still runs")),
-            None => Ok(()),
-        }
+    eventually(|| match processes.iter().find(|&&id| !has_ended(id)) {
+        Some(&id) => Err(format!("{id} still runs: {:?}", command_line(id))),
+        None => Ok(()),
     });
 }
 
