@@ -33,3 +33,11 @@ signatures that it had sent already. They count once the chain has that commitme
 
 Taking letters for any state of a backup opened a theft, found before it landed. A relay could publish a shaved lock, and list a fair one
 under the same state number. The wallet now goes by the commitment's txid, and checks the amount again when it reveals.
+
+## Three from the next sweep
+
+| finding | cause | change |
+| --- | --- | --- |
+| A payment stayed queued for good | A reorg let a splice outrun a close while the phone slept. The new channel inherited *closing*, and its relay had it open. Each waited for the other | A wallet that has stopped signing publishes when its relay calls the channel open |
+| A wallet spliced without end, at its relay's cost | A withdrawal was ordered against a coin that another phone had spent, and went on to a channel that could not pay it | The wallet drops it, and says so |
+| A payee stayed pending | Its payer was restored, and could not prove a refund in doubt out of a void channel, so it gave no token | None to the product: a token without proof would let a relay rob the payer. The documented limit and its check, which had only penalties, now have void channels too |

@@ -149,6 +149,13 @@ impl Wallet {
             Some(Wish::Withdraw { amount, to }) if amount <= free => (amount, to),
             _ => (0, self.setup.seed.coin_key().public()),
         };
+        // It was ordered against coins that have gone, and would ask for one splice after another.
+        if withdrawn == 0 && matches!(self.account.wish, Some(Wish::Withdraw { .. })) {
+            self.account.edit().wish = None;
+            self.emit(Event::Trouble(
+                "nothing was withdrawn, as the channel has too little".into(),
+            ));
+        }
         let fee = if coins.is_empty() && withdrawn == 0 { 0 } else { SPLICE_FEE };
         self.talk().invited = false;
         self.request(

@@ -11,7 +11,7 @@ use tallyfern_wire::phone::{ChannelStatus, ToPhone, ToRelay};
 use tallyfern_wire::{PaymentHash, RevocationSecret, StateNumber};
 
 use crate::Wallet;
-use crate::account::{Home, Line, Phase};
+use crate::account::{Custody, Home, Line, Phase};
 use crate::foresight::Cue;
 use crate::moving::Lookups;
 use crate::opening::Applying;
@@ -162,11 +162,23 @@ impl Wallet {
             return self.say(&ToRelay::Ping);
         }
         self.covered().link.failures = 0;
-        let is_resolved = |it: &Home| matches!(it.phase, Phase::Closing { publish: true, .. });
+        // The phone has stopped signing, so a close that the relay does not know of is its own to make.
+        // A splice inherits one from the channel whose commitment it has outrun.
+        let is_left_to_phone = |it: &Home| match it.phase {
+            Phase::Closing { publish: true, .. } => true,
+            // A retired relay comes to it by itself, and the phone's money then waits for no window.
+            Phase::Closing { .. } if self.setup.directory.status(it.ticket.relay).has_ended() => {
+                false
+            }
+            Phase::Closing { .. } => {
+                it.custody == Custody::Own && it.is_exposed() && it.farewell.is_none()
+            }
+            _ => false,
+        };
         if matches!(status, ChannelStatus::Open(_))
-            && self.account.home.as_ref().is_some_and(is_resolved)
+            && self.account.home.as_ref().is_some_and(is_left_to_phone)
         {
-            self.say(&ToRelay::Closing);
+            self.begin_closing(true);
         }
         self.talk().owes_ready = true;
         self.cue(Cue::Greeting);

@@ -1,4 +1,5 @@
-//! Refunds in doubt whose token never comes, as a restored payer cannot prove them by a penalty (R18).
+//! Refunds in doubt whose token never comes, as a restored payer cannot prove them by a penalty, or
+//! in a void channel (R18).
 //!
 //! The relays then keep the payment, and its channels for 60 days. A payee that has the money waits for 30.
 
@@ -12,8 +13,9 @@ impl World {
     /// Each with its payer and its payee.
     pub(super) fn withheld_tokens(&self) -> impl Iterator<Item = (PaymentHash, [usize; 2])> {
         let history = &self.env.history;
-        let robbed = history.thefts.values().filter(|(_, side)| *side == Side::Host);
-        let restored = robbed.filter_map(|&(it, _)| Some((it, history.lost_payments.get(&it)?)));
+        let is_robbed = |phone| history.thefts.values().any(|&it| it == (phone, Side::Host));
+        let lost = history.lost_payments.iter().map(|(&it, lost)| (it, lost));
+        let restored = lost.filter(move |&(it, _)| is_robbed(it) || self.had_void_channel(it));
         let payments = restored
             .flat_map(|(it, lost)| lost.iter().chain(self.env.phone_stores[it].payments.values()));
         payments.filter_map(|payment| {

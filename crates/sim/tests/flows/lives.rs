@@ -1,5 +1,5 @@
-use tallyfern_sim::{Action, Death, Party, Shape, World};
-use tallyfern_wallet::{CloseError, Expiry, ReadOnly};
+use tallyfern_sim::{Action, Death, Party, PhoneStore, Shape, World};
+use tallyfern_wallet::{CloseError, Event, Expiry, ReadOnly};
 use tallyfern_wire::channel::{Open, Side};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
@@ -264,4 +264,35 @@ fn a_withdrawal_that_a_restore_drops_leaves_no_correction() {
     world.take_over(0);
     world.finish();
     assert_eq!(at_bank(&world, 0), 0);
+}
+
+/// Each splice costs the relay a chain fee.
+#[test]
+fn a_withdrawal_of_coins_that_another_phone_has_spent_is_dropped_and_not_spliced_for_ever() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let twin = world.start_twin(0, PhoneStore::new(world.env.directory.clone()));
+    world.wake(twin);
+    world.run_for(1000);
+    world.leave(twin).unwrap();
+    world.wake(0);
+    assert!(world.run_until(20_000, |world| world.wallet(0).balance().on_chain > 0));
+    world.env.chain.is_mining = false;
+    world.run_for(3000);
+    // The first order came before there was a coin, and only kept it out of a new channel.
+    world.leave(twin).unwrap();
+    world.run_for(3000);
+    world.end_twin(0);
+    world.mine(1);
+    world.take_over(0);
+    world.run_for(3000);
+    world.withdraw(0, AMOUNT).unwrap();
+    world.sleep(0);
+    world.env.chain.is_mining = true;
+    world.run_for(8000);
+    world.wake(0);
+    world.run_for(60_000);
+    assert!(shown!(world, 0, Spliced) <= 1 && world.wallet(0).is_synced());
+    let is_told = |it: &Event| matches!(it, Event::Trouble(it) if it.contains("nothing was"));
+    assert!(world.events(0).any(is_told));
+    world.finish();
 }

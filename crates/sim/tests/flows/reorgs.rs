@@ -4,8 +4,8 @@ use bitcoin::{OutPoint, Transaction, Txid};
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::Height;
-use tallyfern_wire::chain::OutputStatus;
-use tallyfern_wire::channel::SPLICE_FEE;
+use tallyfern_wire::chain::{OutputStatus, is_commitment};
+use tallyfern_wire::channel::{SPLICE_FEE, Side};
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
 
@@ -377,4 +377,26 @@ fn a_relay_pays_for_a_channel_whose_ancestor_is_void_at_another_relay() {
     world.restore_from_seed(0);
     world.finish();
     assert!(world.wallet(0).holdings().total() >= AMOUNT - SPLICE_FEE);
+}
+
+/// The relay calls the old channel closing, and the new one open.
+#[test]
+fn a_phone_that_sleeps_while_its_splice_outruns_a_close_is_not_left_waiting() {
+    let mut world = harsh_world(Shape { phones: 2, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    let old = funding(&world, 0);
+    world.env.chain.is_mining = false;
+    world.withdraw(0, AMOUNT).unwrap();
+    visit(&mut world, 0);
+    assert!(world.steal(0, Side::Guest));
+    world.env.chain.is_mining = true;
+    pass_blocks(&mut world, 6);
+    let OutputStatus::Spent(close) = world.ledger().output(old) else { panic!("it is closed") };
+    let splice = world.rivals_of(&close.tx).into_iter().find(|tx| !is_commitment(tx)).unwrap();
+    undo(&mut world, close.tx.compute_txid());
+    assert!(world.confirm_instead(splice));
+    pass_blocks(&mut world, 6);
+    world.wake(0);
+    assert!(world.run_until(60_000, |world| shown!(world, 0, Opened) == 2));
+    world.finish();
 }
