@@ -204,10 +204,12 @@ impl Relay {
             return Ok(());
         }
         let offered = self.session(connection).offered.take();
-        // Neither is the phone's fault: a close may have begun, or an earlier copy of it has signed.
+        // None is the phone's fault: a close may have begun, an earlier copy of it has signed, or
+        // an abandoned funding has confirmed with the same coin.
         let is_void = |it: &Offered| {
             self.channels.get(&it.draft.tag()).is_some()
                 || it.replaces.is_some_and(|old| !self.can_splice(&old))
+                || it.draft.stake().coins().any(|coin| self.purse.spendable(coin).is_none())
         };
         if offered.as_deref().is_some_and(is_void) {
             self.drop_offered(offered);

@@ -10,6 +10,7 @@ use tallyfern_wire::{ConnectionId, Height, PhoneId, RevocationSecret, Tag};
 use crate::Relay;
 use crate::blocks::Due;
 use crate::channels::{Party, Phase};
+use crate::funding::Unconfirmed;
 use crate::relay::Timer;
 use crate::sessions::Stage;
 
@@ -42,12 +43,15 @@ impl Relay {
             return;
         };
         let Splice::NotBefore(at_ms) = session.splice else { return };
+        // The phone has lost the relay's signatures, or has seen a conflict that came before the
+        // relay watched. Only another attempt can free the channel.
+        let is_given_up =
+            |it: &Unconfirmed| it.tx.is_none() || (session.wants_splice && !it.is_in_a_block());
         let is_wanted = match self.open_channel(&tag) {
             Some(_) => session.wants_splice || self.wanted_room(connection).is_some(),
-            // The phone has lost the relay's signatures, and only another attempt can free the channel.
             None => self
                 .splices_of(session.phone, tag)
-                .all(|it| self.funding(&it).is_some_and(|it| it.tx.is_none())),
+                .all(|it| self.funding(&it).is_some_and(is_given_up)),
         };
         if is_wanted && self.is_due(at_ms, Timer::Session(connection)) {
             self.session(connection).splice = Splice::Wanted;

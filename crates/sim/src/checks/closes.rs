@@ -58,9 +58,14 @@ impl World {
                         || self.was_spare(phone, &stored.channel, *height)
                         || self.payee_vanished(phone, &stored.channel, close)
                 }
-                (_, Some((relay, stored)), None) => stored.peer().is_some_and(|peer| {
-                    self.trunk_lock_was_overdue(trails, [*relay, peer], *height)
-                }),
+                (_, Some((relay, stored)), None) => match stored.peer() {
+                    Some(peer) => self.trunk_lock_was_overdue(trails, [*relay, peer], *height),
+                    // Its wallet was restored before it saw the funding, and has had no backup since.
+                    None => (0..self.env.shape.phones).any(|phone| {
+                        let id = self.env.shape.seed_of(Party::Phone(phone)).link_key().public();
+                        stored.is_with(id) && self.env.wiretap.was_restored(phone, tag, close.at_ms)
+                    }),
+                },
                 _ => false,
             };
             let follows_reorg = || {

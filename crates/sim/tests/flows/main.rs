@@ -11,6 +11,7 @@ mod losses;
 mod mid_claim;
 mod outages;
 mod payments;
+mod races;
 mod reorgs;
 mod rollbacks;
 mod round_trips;

@@ -1,0 +1,124 @@
+//! What the chain or a late message does while a channel is being made.
+
+use bitcoin::{OutPoint, Transaction};
+use tallyfern_channel::tx::recoin;
+use tallyfern_sim::{Action, Frame, Party, Shape, World};
+use tallyfern_wire::chain::USUAL_FEE_RATE;
+use tallyfern_wire::channel::{Coin, Open};
+use tallyfern_wire::phone::{ToPhone, ToRelay};
+
+use crate::{LONG, closers, hold, run_until_dropped, shown};
+
+const PHONE: usize = 1;
+const PROMISED_MS: u64 = 30_000;
+/// Long enough for a block to come between.
+const DELAY_MS: u64 = 500;
+
+fn opening_messages(frame: &Frame) -> Vec<Open> {
+    match (frame.from, frame.to) {
+        (Party::Phone(_), Party::Replica(..)) => (frame.messages().into_iter())
+            .filter_map(|it| match it {
+                ToRelay::Open(open) | ToRelay::Request { request: open, .. } => Some(*open),
+                _ => None,
+            })
+            .collect(),
+        (Party::Replica(..), Party::Phone(_)) => (frame.messages().into_iter())
+            .filter_map(|it| if let ToPhone::Open(open) = it { Some(*open) } else { None })
+            .collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// Spends the first coin that `owner` brings to a channel, before the other side hears of it.
+fn spend_offered_coin(world: &mut World, owner: Party) -> OutPoint {
+    let key = world.env.shape.seed_of(owner).coin_key();
+    let offered = std::rc::Rc::new(std::cell::Cell::new(None::<Coin>));
+    let seen = offered.clone();
+    world.tap(move |frame, _| {
+        let coin = opening_messages(frame).into_iter().find_map(|it| match it {
+            Open::Request { guest: own, .. } | Open::Accept { host: own, .. } => {
+                own.coins.first().copied().filter(|_| frame.from == owner)
+            }
+            _ => None,
+        });
+        seen.set(seen.get().or(coin));
+        coin.map_or(Action::Pass, |_| Action::Delay(DELAY_MS))
+    });
+    assert!(world.run_until(PROMISED_MS, |_| offered.get().is_some()));
+    world.remove_taps();
+    let coin = offered.get().unwrap();
+    assert!(world.confirm_instead(recoin(&coin, &key, &[], USUAL_FEE_RATE, 0).unwrap()));
+    world.mine(1);
+    coin.outpoint
+}
+
+fn spenders(world: &World, coin: OutPoint) -> usize {
+    let spends = |tx: &&Transaction| tx.input.iter().any(|it| it.previous_output == coin);
+    world.env.history.broadcasts.values().filter(spends).count()
+}
+
+/// As when a sleeping phone completes a funding whose coins the relay has taken back.
+#[test]
+fn a_relay_signs_no_splice_whose_coin_a_block_has_just_spent() {
+    let mut world = World::new(Shape { phone_room: 0, ..Shape::default() });
+    hold(&mut world, 0, PHONE, LONG);
+    world.wake(PHONE);
+    let coin = spend_offered_coin(&mut world, Party::Replica(1, 0));
+    assert!(world.run_until(PROMISED_MS, |world| shown!(world, PHONE, Received) == 1));
+    assert_eq!((spenders(&world, coin), closers(&world)), (0, vec![]));
+}
+
+#[test]
+fn a_funding_that_confirms_after_its_wallet_was_restored_is_closed() {
+    let mut world = World::new(Shape::default());
+    world.close(PHONE).unwrap();
+    world.wake(PHONE);
+    let is_signed = |it: &Open| matches!(it, Open::Signed(_));
+    let signed = std::rc::Rc::new(std::cell::Cell::new(false));
+    let seen = signed.clone();
+    world.tap(move |frame, _| {
+        seen.set(seen.get() || opening_messages(frame).iter().any(is_signed));
+        Action::Pass
+    });
+    assert!(world.run_until(PROMISED_MS, |_| signed.get()));
+    world.env.chain.is_mining = false;
+    world.run_for(DELAY_MS);
+    world.take_over(PHONE);
+    world.run_for(5000);
+    world.sleep(PHONE);
+    world.env.chain.is_mining = true;
+    world.run_to_height(world.height() + 5);
+    assert_eq!(closers(&world).last(), Some(&Party::Replica(1, 0)));
+    // No wallet has had that channel yet.
+    assert!(!world.check().iter().any(|it| it.to_string().contains("unexpected close")));
+    world.finish();
+}
+
+/// A lock on chain cannot be given back, and the payment cannot have two (R2).
+#[test]
+fn known_limit_a_payment_does_not_follow_its_payee_from_behind_a_closed_trunks_lock() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let urgent = hold(&mut world, 0, PHONE, tallyfern_wallet::Expiry::After(40));
+    let expiry = hold(&mut world, 0, PHONE, LONG);
+    world.wake(PHONE);
+    let proposes = |it: &ToPhone| matches!(it, ToPhone::Step(_));
+    run_until_dropped(&mut world, move |frame| {
+        frame.to == Party::Phone(PHONE) && frame.messages().iter().any(proposes)
+    });
+    world.sleep(PHONE);
+    // The payer's relay closes the trunk over the urgent payment's lock, and so publishes both.
+    world.kill_relay(1);
+    world.run_to_height(urgent);
+    world.set_status(1, tallyfern_wire::directory::RelayStatus::Retired);
+    world.start_relay(1);
+    world.run_to_height(urgent + 5);
+    world.wake(PHONE);
+    assert!(world.run_until(2 * PROMISED_MS, |world| shown!(world, PHONE, Opened) == 2));
+    assert_eq!(world.wallet(PHONE).relay().0, 0);
+    world.run_for(2 * PROMISED_MS);
+    assert_eq!(shown!(world, PHONE, Pending), 0);
+    world.run_to_height(expiry + 1);
+    crate::visit(&mut world, 0);
+    assert_eq!((shown!(world, 0, Refunded), shown!(world, PHONE, Received)), (2, 0));
+    assert_eq!(world.wallet(0).balance().channel, crate::BALANCE);
+}
