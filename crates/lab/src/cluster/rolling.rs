@@ -69,7 +69,8 @@ impl Cluster {
     pub async fn roll_out(&self, tell: impl Fn(&str, Node)) -> anyhow::Result<()> {
         Roster::open(&self.folder.0)?.publish()?;
         let (shape, changes) = (self.shape(), self.unapplied());
-        if changes.iter().any(|change| change.to == Stage::Serving) {
+        let has_new_directory = changes.iter().any(|change| change.to != Stage::Stopped);
+        if has_new_directory {
             self.restart(&Vec::from_iter(shape.tower_ids().map(Node::Tower)), &tell).await?;
         }
         let mut to_restart = Vec::new();
@@ -83,7 +84,7 @@ impl Cluster {
                     self.start(node, Disk::Kept)?;
                 }
                 self.wait_for_service(replicas[0]).await?;
-            } else if changes.iter().any(|change| change.to != Stage::Stopped) {
+            } else if has_new_directory {
                 to_restart.extend(replicas);
             }
         }
