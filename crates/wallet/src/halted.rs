@@ -4,7 +4,7 @@ use tallyfern_channel::Channel;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToRelay;
 
-use crate::account::{Home, Line, Phase, Wish};
+use crate::account::{Custody, Home, Line, Phase, Wish};
 use crate::{Event, IncomingStage, OutgoingStage, Wallet};
 
 impl Wallet {
@@ -18,7 +18,14 @@ impl Wallet {
     pub(crate) fn on_relay_halted(&mut self) {
         let relay = self.dialled_relay();
         if !self.is_visiting() && !std::mem::replace(&mut self.covered().has_heard_of_halt, true) {
+            let is_shared =
+                self.account.usable_home().is_some_and(|it| it.custody == Custody::Shared);
             let next = match self.setup.directory.status(relay) {
+                RelayStatus::Abandoned if is_shared => {
+                    "Its operator has given it up. This channel is from before 0.3.0 and cannot move \
+                     by itself: if no other copy of this wallet has been used, close it unchecked \
+                     (`close --unchecked`)"
+                }
                 RelayStatus::Abandoned => "Its operator has given it up, so its phones move away",
                 _ => "Wait for its operator, or close the channel",
             };

@@ -99,11 +99,13 @@ impl Wallet {
         self.unspent_coins().filter(|_| can_open)
     }
 
-    /// A relay that was retired while the phone slept is not there to say so. So a phone that needs
-    /// a channel from a silent relay visits another, once in each coverage, for its directory.
+    /// A relay that was retired while the phone slept is not there to say so. So a phone with no
+    /// channel at a silent relay visits another, once in each coverage, for its directory.
     pub(crate) fn seek_directory(&mut self) {
-        let is_new = self.account.opening.is_some() && self.account.next.is_none();
-        if (is_new || self.lacks_channel())
+        let account = &self.account;
+        let has_none = account.home.is_none() && account.recovery.is_none();
+        if (has_none || account.opening.is_some())
+            && account.next.is_none()
             && !std::mem::replace(&mut self.covered().has_sought_directory, true)
             && let Some(relay) = self.draw_other_relay()
         {

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rustix::process::Signal;
 use tallyfern_admin::Access;
 use tallyfern_chain::ChainControl;
 use tallyfern_wire::config::read_toml;
@@ -116,5 +117,50 @@ async fn a_relay_with_three_old_disks_halts_and_is_abandoned_at_no_users_cost() 
     assert_eq!(["delivered", "refunded", "received"].map(count), [1, 1, 1], "{statuses:?}");
     shell.sync_until("carol", |it| it["spendable"] == BALANCE);
     shell.ok("deploy apply");
+    eventually(|| shell.feed("status", ""));
+}
+
+#[tokio::test]
+async fn a_relay_with_old_disks_is_abandoned_under_up_and_its_phones_move() {
+    let shell = Shell::new();
+    let up = shell.up("--block-ms 100 --penalty-window 30");
+    let bob = shell.alice_and_bob();
+    shell.ok("wallet new -w gone --relay 0 --wait 90");
+    let to = shell.ok("wallet deposit -w gone --offline");
+    shell.ok(&format!("wallet leave -w gone {to} --wait 90"));
+    shell.fails("relays abandon 0", 1, "does not say that its disks are old");
+    let copy_disks = |from: &str, to: &str| {
+        let disk = |folder, replica| shell.path(&format!("{folder}relay-0.{replica}"));
+        (0..3).for_each(|replica| copy(&disk(from, replica), &disk(to, replica)));
+    };
+    assert!(up.stop(Signal::TERM).success());
+    copy_disks("tallyfern-data/data/", "backup-");
+    let up = shell.up("");
+    shell.ok(&format!("wallet pay -w alice {bob} 10000 --expiry 2000 --wait 90"));
+    shell.sync_until("bob", |it| it["spendable"] == BALANCE + 10_000);
+    shell.sync_until("alice", |it| it["sending"] == 0);
+    assert!(up.stop(Signal::TERM).success());
+    copy_disks("backup-", "tallyfern-data/data/");
+
+    let _up = shell.up("");
+    eventually(|| {
+        let said = shell.feed("status", "").unwrap_or_else(|said| said);
+        said.contains("relay-0 has old disks").then_some(()).ok_or(said)
+    });
+    assert!(shell.ok("relays abandon 0 --wait 90").contains("Every node has the change"));
+    shell.fails("relays stop 0", 1, "must run until nothing is left");
+    eventually(|| shell.feed("wallet sync -w gone --wait 90", ""));
+    for round in 0.. {
+        shell.feed("wallet sync -w alice --wait 3", "").ok();
+        let balance = shell.balance("alice");
+        let has_all = balance["spendable"].as_u64() > Some(BALANCE - 10_000 - CHAIN_FEES);
+        if has_all && balance["status"] == "open" && shell.feed("relays stop 0", "").is_ok() {
+            break;
+        }
+        assert!(round < 60, "{balance}\n{}", shell.ok("relays list"));
+        shell.control().mine(100).await.unwrap();
+    }
+    shell.ok(&format!("wallet pay -w alice {bob} 5 --wait 90"));
+    shell.sync_until("bob", |it| it["spendable"] == BALANCE + 10_005);
     eventually(|| shell.feed("status", ""));
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 
-use crate::rig::{Shell, command_line, eventually};
+use crate::rig::{SMALL_CLUSTER, Shell, command_line, eventually};
 
 /// Alice pays `invoice` 10 again and again while `work` runs.
 fn while_paying(shell: &Shell, invoice: &str, work: impl FnOnce() + Send) {
@@ -74,4 +74,29 @@ async fn a_relay_is_replaced_while_payments_flow_and_old_invoices_keep_working()
     assert_eq!(shell.balance("alice")["spendable"], 1_000_000 - 11 * delivered);
     assert_eq!(shell.balance("bob")["spendable"], 1_000_000 + 7 - 108 + 10 * delivered);
     assert_eq!(shell.force_closes().await, 1);
+}
+
+#[tokio::test]
+async fn a_wallet_that_has_left_hears_from_another_relay_that_its_own_is_gone() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 30"));
+    shell.ok("wallet new --relay 1 --wait 90");
+    shell.ok(&format!("wallet leave {} --wait 90", shell.ok("wallet deposit --offline")));
+    let step = |step| {
+        eventually(|| shell.feed(&format!("relays {step} 1"), ""));
+        let said = shell.feed("status", "").unwrap_or_else(|said| said);
+        assert!(!said.contains("different directories"), "after {step}: {said}");
+    };
+    step("drain");
+    step("retire");
+    for round in 0.. {
+        if shell.ok("relays list").contains("nothing left") {
+            break;
+        }
+        assert!(round < 200, "{}", shell.ok("relays list"));
+        shell.control().mine(20).await.unwrap();
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    step("stop");
+    shell.ok("wallet sync --wait 90");
 }

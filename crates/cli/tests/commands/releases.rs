@@ -346,3 +346,22 @@ async fn towers_claim_for_a_sleeping_payee_with_the_record_that_a_release_gave_t
         network.assert_payees_are_paid(5000);
     }
 }
+
+#[tokio::test]
+async fn a_channel_of_a_release_at_an_abandoned_relay_is_told_to_close_unchecked_and_can() {
+    for network in releases() {
+        let shell = &network.shell;
+        shell.ok("relays abandon 1 --force");
+        let _up = shell.up("");
+        for command in ["sync", "sync", "close"] {
+            let said = shell.feed(&format!("wallet {command} -w victim --wait 2"), "").unwrap_err();
+            assert!(said.contains("close it unchecked"), "{command}: {said}");
+            assert!(!said.contains("its phones move away"), "{command}: {said}");
+        }
+
+        shell.ok("wallet close -w victim --unchecked --wait 90");
+        shell.control().mine(PENALTY_WINDOW).await.unwrap();
+        shell.sync_until("victim", |it| it["spendable"].as_u64() > Some(1_027_000));
+        shell.ok(&format!("wallet pay -w victim {} 5 --wait 90", shell.invoice("payer")));
+    }
+}

@@ -57,7 +57,8 @@ impl Wallet {
             matches!(home.phase, Phase::Closing { publish: true, .. }) || !home.is_exposed();
         if home.custody != Custody::Shared {
             self.begin_closing(true);
-        } else if !is_ending && self.account.edit().wish.replace(Wish::Close) != Some(Wish::Close) {
+        } else if !is_ending {
+            self.account.edit().wish = Some(Wish::Close);
             self.emit(Event::Delayed(SHARED_CLOSE.into()));
         }
         Ok(())

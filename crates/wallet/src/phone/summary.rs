@@ -1,7 +1,6 @@
 //! A wallet's payments and money as a user is shown them.
 
 use serde::Serialize;
-use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::{Amount, PaymentHash};
 
 use super::{Entry, Status};
@@ -152,10 +151,10 @@ impl Holdings {
 
 impl Wallet {
     /// Whether a sync has nothing left to send or to collect. A wallet that has left can still be
-    /// paid, so it needs its relay's word too, unless that is retired.
+    /// paid, so it needs its relay's word too, unless that is retired or abandoned.
     pub fn is_up_to_date(&self) -> bool {
-        let is_cut_off = self.status() == Status::Closed
-            && self.directory().status(self.relay()) == RelayStatus::Retired;
+        let is_cut_off = matches!(self.status(), Status::Closed | Status::NoChannel)
+            && self.directory().status(self.relay()).has_ended();
         (self.is_synced() && !self.has_unshown_letters()) || (is_cut_off && self.is_settled())
     }
 
