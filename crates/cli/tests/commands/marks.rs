@@ -9,7 +9,7 @@ const COPY: &str = "this is a copy";
 const MARKS: &str = "state/tallyfern/marks";
 
 #[tokio::test]
-async fn a_file_that_does_not_match_its_mark_can_be_read_and_is_never_written() {
+async fn a_file_that_does_not_match_its_mark_can_be_read_and_moves_no_money() {
     let shell = Shell::new();
     let _up = shell.up(SMALL_CLUSTER);
     let bob = shell.alice_and_bob();
@@ -62,4 +62,33 @@ fn a_keystore_that_is_away_or_damaged_costs_nothing_and_one_from_a_backup_does_n
 
     let mut sync = shell.command("wallet sync --wait 90");
     assert!(sync.env("TALLYFERN_MARKS", aside).output().unwrap().status.success());
+}
+
+#[test]
+fn a_new_key_and_acknowledged_events_neither_make_a_copy_the_writer_nor_cost_a_file_its_mark() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let bob = shell.alice_and_bob();
+    let words = shell.ok("wallet words -w alice");
+    let tidy = |wallet: &str| {
+        shell.fails(&format!("wallet sync -w {wallet}"), 1, COPY);
+        let last = shell.json(&format!("wallet events -w {wallet}")).pop().unwrap();
+        assert!(
+            shell.json(&format!("wallet events -w {wallet} --ack {}", last["number"])).is_empty()
+        );
+        shell.feed(&format!("wallet rekey -w {wallet}"), &words).unwrap();
+        shell.fails(&format!("wallet sync -w {wallet}"), 1, COPY);
+    };
+    shell.copy_wallet("alice", "old");
+    let pay = format!("wallet pay -w alice {bob} 5 --wait 90");
+    shell.ok(&pay);
+    tidy("old");
+    shell.ok(&pay);
+
+    let (marks, aside) = (shell.path(MARKS), shell.path("aside"));
+    fs::rename(&marks, &aside).unwrap();
+    tidy("alice");
+    fs::remove_dir_all(&marks).and_then(|()| fs::rename(&aside, &marks)).unwrap();
+    shell.ok(&pay);
+    assert_eq!(shell.statuses("alice"), ["saved"; 3]);
 }
