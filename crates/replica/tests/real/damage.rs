@@ -3,10 +3,11 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
-use tallyfern_replica::store::{DiskStore, Store};
-use tallyfern_replica::{Error, Replica};
+use tallyfern_replica::store::{DiskStore, Store, View};
+use tallyfern_replica::{Batch, Error, Replica};
 
 use crate::folders::{journals, spoil};
 use crate::group::{Group, copy_folder, put};
@@ -35,6 +36,47 @@ fn first_table(folder: &Path) -> PathBuf {
 async fn condemn_and_start(group: &mut Group, index: usize) {
     assert!(group.config(index).condemn_store().unwrap());
     group.start(index).await;
+}
+
+/// A store whose rereads in the background never get as far as the damage.
+struct Unread(DiskStore);
+
+impl Store for Unread {
+    fn write(&self, batch: &Batch, sync: bool) -> Result<(), Error> {
+        self.0.write(batch, sync)
+    }
+
+    fn view(&self) -> Box<dyn View> {
+        self.0.view()
+    }
+
+    fn reread(&self, bytes: Option<u64>) -> Result<(), Error> {
+        if bytes.is_some() { Ok(()) } else { self.0.reread(None) }
+    }
+}
+
+/// A group whose state is in tables.
+async fn unread_group() -> Group {
+    let mut group = Group::stopped(3);
+    for index in 0..3 {
+        group.start_on(index, Arc::new(Unread(DiskStore::open(&group.path(index)).unwrap()))).await;
+    }
+    group.elect().await;
+    group.commit([put("large", MORE_THAN_A_MEMTABLE)]).await;
+    for index in 0..3 {
+        group.catch_up(index).await;
+    }
+    group
+}
+
+fn tables(folder: &Path) -> Vec<PathBuf> {
+    files(&folder.join("keyspaces/1/tables"))
+}
+
+#[track_caller]
+fn expect_damaged(group: &mut Group, index: usize) {
+    let stopped = group.running.remove(&index).unwrap().0.stop();
+    assert!(matches!(stopped, Err(Error::Damaged(_))), "{stopped:?}");
 }
 
 #[test]
@@ -138,4 +180,54 @@ async fn an_only_replica_keeps_a_journal_that_breaks_off_before_its_end() {
     }
     flip(journal, trailer);
     group.start_all().await;
+}
+
+#[tokio::test]
+async fn a_follower_whose_compaction_meets_damage_stops_as_damaged_and_refills() {
+    let mut group = unread_group().await;
+    let (damaged, _) = group.followers();
+    flip(&first_table(&group.path(damaged)), 1 << 20);
+    let (replica, events) = group.running.remove(&damaged).unwrap();
+    for round in 0.. {
+        if events.is_closed() {
+            break;
+        }
+        assert!(round < 60, "no compaction has met it");
+        group.commit([put("large", 4 << 20)]).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    group.running.insert(damaged, (replica, events));
+    expect_damaged(&mut group, damaged);
+    condemn_and_start(&mut group, damaged).await;
+    group.catch_up(damaged).await;
+}
+
+#[tokio::test]
+async fn a_leader_whose_snapshot_meets_damage_passes_none_on_and_the_third_refills_both() {
+    let mut group = unread_group().await;
+    let (damaged, (emptied, _)) = (group.leader, group.followers());
+    let folder = group.path(damaged);
+    let is_large =
+        |it: &PathBuf| it.metadata().is_ok_and(|it| it.len() > MORE_THAN_A_MEMTABLE as u64);
+    // One has the log's entry, and one the state. Only after a later write do reads go to them.
+    while tables(&folder).into_iter().filter(is_large).count() < 2 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    for key in 0..3 {
+        group.commit([put(key, 10)]).await;
+        group.catch_up(damaged).await;
+    }
+    tables(&folder).into_iter().filter(is_large).for_each(|table| flip(&table, 1 << 20));
+    group.stop(emptied);
+    fs::remove_dir_all(group.path(emptied)).unwrap();
+    group.start(emptied).await;
+    assert!(matches!(group.next_event().await, (index, None) if index == damaged));
+    expect_damaged(&mut group, damaged);
+
+    condemn_and_start(&mut group, damaged).await;
+    group.elect().await;
+    group.commit([put("later", 10)]).await;
+    for index in 0..3 {
+        group.catch_up(index).await;
+    }
 }

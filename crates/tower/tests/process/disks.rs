@@ -115,3 +115,35 @@ async fn a_closed_channels_space_comes_back_and_an_open_ones_oldest_state_is_sti
     site.publish(vec![open.commitment(0)]).await;
     expect_penalty(&site, open).await;
 }
+
+#[tokio::test]
+async fn what_is_left_of_a_damaged_stamped_run_is_salvaged_and_still_punishes() {
+    let site = site(1).await;
+    let channels = site.open_channels(2).await;
+    let (channel, other) = (&channels[0], &channels[1]);
+    let fillers = Vec::from_iter((2..500).map(|state| large_upload(other, state)));
+    // A scan looks a few records ahead, so these keep the penalty away from the damage.
+    let padding =
+        (1..=6).map(|state| Record { bytes: vec![100 + state as u8; 8000], ..junk(state) });
+    let records = Vec::from_iter([channel.penalty(0)].into_iter().chain(padding));
+    let run = channel.uploader(0).upload(&records);
+    let mut tower = site.start(0);
+    let mut link = site.connect(0).await;
+    link.upload(&[run]).await;
+    link.upload(&fillers).await;
+    let folder = site.data_dir(0);
+    until("the run is in a table", async || disk_bytes(&tables(&folder)) > 16_000_000).await;
+    until("all is counted", async || site.stats(0).records == 505).await;
+    tower.kill().await.unwrap();
+    let last_record = |bytes: &[u8]| bytes.windows(64).position(|it| it == [106; 64]);
+    let table =
+        tables(&folder).into_iter().find(|it| last_record(&fs::read(it).unwrap()).is_some());
+    flip_bit(&table.unwrap(), |bytes| last_record(bytes).unwrap() + 1000);
+    fs::remove_file(folder.join("stats.json")).unwrap();
+
+    let _tower = site.start(0);
+    until("it has salvaged", async || folder.join("salvaged-1").exists()).await;
+    until("it has part of the run", async || (499..505).contains(&site.stats(0).records)).await;
+    site.publish(vec![channel.commitment(0)]).await;
+    expect_penalty(&site, channel).await;
+}
