@@ -3,9 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::{LazyLock, Mutex};
 
+use tallyfern_channel::tx::recoin;
+use tallyfern_wire::Height;
+use tallyfern_wire::chain::USUAL_FEE_RATE;
+use tallyfern_wire::channel::Coin;
+
 use crate::dice::Dice;
 use crate::plot::opening;
-use crate::world::{Disks, PHONES, Who};
+use crate::world::{Disks, PHONES, RELAYS, WINDOW, Who, World};
 use crate::{Plot, Stage};
 
 static STAGES: LazyLock<Mutex<Vec<Disks>>> = LazyLock::new(|| {
@@ -41,18 +46,61 @@ static STAGES: LazyLock<Mutex<Vec<Disks>>> = LazyLock::new(|| {
     stage.world.wallets[3].leave(own_key(3)).unwrap();
     stage.world.put_back(Who::Relay(0), &opening());
     live(&mut stage, 8);
+
+    // A second life, as the first relay has halted.
+    let mut stage = Stage::new(Plot::HostRelay);
+    stage.world.open(4, stage.world.coins(Who::Phone(4)));
+    live(&mut stage, 7);
+    stage.must_pay(2, 4);
+    void_funding(&mut stage.world, 4);
+    live(&mut stage, 4);
+    stage.world.set_online(2, false);
+    stage.world.pay(0, 2, 5, 1000);
+    stage.mine(1);
+    stage.world.abandon(0);
+    stage.world.set_online(2, false);
+    stage.mine(1);
+    live(&mut stage, 4 * Height::from(WINDOW));
     Mutex::new(stages)
 });
 
-/// Those that have a row, at the first relay and at the first tower.
+/// A reorg undoes the phone's funding, and another spend of the phone's coin takes its place.
+fn void_funding(world: &mut World, phone: usize) {
+    let (key, ledger) = (Who::Phone(phone).seed().coin_key(), &mut world.disks.ledger);
+    let funding = world.wallets[phone].channel().unwrap().terms().funding.txid;
+    let depth = ledger.height() + 1 - ledger.height_of(funding).unwrap();
+    ledger.reorg(depth).unwrap();
+    let found = ledger.coins(&key.public())[0];
+    let coin = Coin { outpoint: found.outpoint, amount: found.amount, key: key.public() };
+    ledger.force(recoin(&coin, &key, &[], USUAL_FEE_RATE, 0).unwrap()).unwrap();
+}
+
+/// Those that have a row, at each relay and at the first tower.
 fn tables(disks: &Disks) -> Vec<(Who, u8)> {
-    let relay: Vec<_> =
-        disks.relay_state(0).scan(&[]).map(|row| (Who::Relay(0), row.unwrap().0[0])).collect();
     let tower = disks.towers[0].contents().into_keys().map(|key| (Who::Tower(0), key[0]));
-    tower.chain(relay).collect()
+    let mut tables: Vec<_> = tower.collect();
+    for relay in 0..RELAYS {
+        let state = disks.relay_state(relay);
+        tables.extend(state.scan(&[]).map(|row| (Who::Relay(relay), row.unwrap().0[0])));
+    }
+    tables
 }
 
 pub fn disks(dice: &mut Dice) -> Disks {
     let stages = STAGES.lock().unwrap();
     stages[dice.below(stages.len())].copy()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_table_of_a_relay_has_a_valid_row_at_some_stage() {
+        let stages = STAGES.lock().unwrap();
+        let rows = stages.iter().flat_map(tables).filter(|it| matches!(it.0, Who::Relay(_)));
+        let filled: BTreeSet<_> = rows.map(|(_, table)| char::from(table)).collect();
+        // All but `k`, the one number that a leader writes once it has too many records for memory.
+        assert_eq!(String::from_iter(filled), "EKOSUVYacfghlmnoprwx");
+    }
 }

@@ -33,8 +33,8 @@ fn any_row<K: AsRef<[u8]>, V>(
 pub fn relay(dice: &mut Dice) -> Option<()> {
     let (disks, relay, mut batch) = (lives::disks(dice), dice.below(RELAYS), Batch::default());
     let (key, value) = any_row(disks.relay_state(relay).scan(&[]).map(Result::unwrap), dice)?;
-    // Tables that this life leaves empty borrow another's keys.
-    let table = if dice.one_in(4) { dice.of(*b"klnrwxOV") } else { key[0] };
+    // No life fills this table, so it borrows another's keys.
+    let table = if dice.one_in(32) { b'k' } else { key[0] };
     batch.put([&[table], &key[1..]].concat(), spoiled(&*value, dice));
     disks.write_relay(relay, &batch);
     disks.try_relay(relay).ok().map(drop)

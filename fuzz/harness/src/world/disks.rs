@@ -79,6 +79,8 @@ pub struct Disks {
     pub now_ms: u64,
     serial: u64,
     pub ledger: Ledger,
+    /// The relay that the directory lists so.
+    pub(super) abandoned: Option<usize>,
     relays: [MemoryStore; RELAYS],
     pub towers: [tallyfern_tower::MemoryStore; TOWERS],
     pub phones: [PhoneDisk; PHONES],
@@ -116,6 +118,13 @@ impl Disks {
         }
     }
 
+    fn directory(&self) -> Arc<Directory> {
+        let Some(relay) = self.abandoned else { return DIRECTORY.clone() };
+        let mut directory = Directory { serial: 1, ..Directory::clone(&DIRECTORY) };
+        directory.relays[relay].status = RelayStatus::Abandoned;
+        Arc::new(directory)
+    }
+
     pub fn next_serial(&mut self) -> u64 {
         self.serial += 1;
         self.serial
@@ -143,7 +152,7 @@ impl Disks {
 
     pub fn try_relay(&self, relay: usize) -> Result<Relay, tallyfern_relay::LoadError> {
         let (id, seed) = (RelayId(relay as u16), Who::Relay(relay).seed());
-        let settings = tallyfern_relay::Settings::new(id, seed, DIRECTORY.clone());
+        let settings = tallyfern_relay::Settings::new(id, seed, self.directory());
         Relay::load(settings, &self.relay_state(relay), self.now_ms)
     }
 
@@ -169,7 +178,7 @@ impl Disks {
     pub fn wallet_setup(&mut self, phone: usize) -> Setup {
         let seed = Who::Phone(phone).seed();
         let entropy = seed.derive("entropy", &[&self.next_serial().to_le_bytes()]);
-        Setup { directory: DIRECTORY.clone(), seed, entropy }
+        Setup { directory: self.directory(), seed, entropy }
     }
 
     pub fn load_wallet(&mut self, phone: usize) -> Wallet {

@@ -95,6 +95,13 @@ impl World {
         self.restart(who);
     }
 
+    /// Restarts every node with a directory that says so.
+    pub fn abandon(&mut self, relay: usize) {
+        self.disks.abandoned = Some(relay);
+        Who::all().for_each(|who| self.restart(who));
+        self.relays[relay].take_over(None);
+    }
+
     pub fn restore_from_words(&mut self, phone: usize) {
         let wallet = Wallet::recover(self.disks.wallet_setup(phone));
         self.replace_phone(phone, wallet);
