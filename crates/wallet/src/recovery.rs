@@ -181,6 +181,8 @@ impl Wallet {
         let minutes = u32::try_from(self.now_ms / 60_000).unwrap_or(0);
         let account = self.account.edit();
         if account.past_relays.iter().all(|&past| past == account.relay) {
+            // An unfinished move has been called off, and no relay would ever confirm it.
+            account.move_is_stored = true;
             return account.past_relays.clear();
         }
         account.moves = account.moves.saturating_add(1).max(minutes);
