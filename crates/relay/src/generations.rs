@@ -15,13 +15,15 @@ pub(crate) struct Restore {
 }
 
 impl Relay {
-    /// The generation that has replaced this one, if any has.
+    /// The generation that has replaced this one, if any has. Only a session knows a stranger's.
     pub(crate) fn later_generation(
         &self,
         phone: &PhoneId,
         own: Option<Generation>,
     ) -> Option<Generation> {
-        let latest = self.restores.get(phone)?.generation;
+        let recorded = self.restores.get(phone).map(|it| it.generation);
+        let awake = self.session_of.get(phone).and_then(|it| self.sessions[it].generation);
+        let latest = recorded.into_iter().chain(awake).max_by_key(|it| it.number)?;
         own.is_none_or(|own| own.number < latest.number).then_some(latest)
     }
 

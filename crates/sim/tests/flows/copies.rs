@@ -86,14 +86,11 @@ fn a_restore_beside_the_living_phone_takes_over_and_the_payment_comes_once() {
     }
 }
 
-#[test]
-fn a_restore_whose_clock_is_behind_an_earlier_ones_still_takes_over() {
-    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
-    let twin = world.start_twin(1, blank(&world));
-    // The first restore's hellos are from a year ahead.
+/// Has the twin of phone 1 send the relays that pass `test` a generation from a year ahead.
+fn set_clock_ahead(world: &mut World, twin: usize, test: fn(Party) -> bool) {
     let seed = world.env.shape.seed_of(Party::Phone(1));
     world.tap(move |frame, _| {
-        if frame.is_hello && frame.from == Party::Phone(twin) {
+        if frame.is_hello && frame.from == Party::Phone(twin) && test(frame.to) {
             let mut hello: Hello = codec::decode(&frame.bytes).unwrap_or_default();
             let ahead = |it: Generation| Generation::new(&seed, it.number + 31_536_000_000);
             hello.generation = hello.generation.map(ahead);
@@ -101,12 +98,58 @@ fn a_restore_whose_clock_is_behind_an_earlier_ones_still_takes_over() {
         }
         tallyfern_sim::Action::Pass
     });
+}
+
+fn has_finished_restore(world: &World) -> bool {
+    let wallet = world.wallet(1);
+    wallet.balance().spendable == BALANCE && wallet.is_synced() && wallet.is_settled()
+}
+
+#[test]
+fn a_restore_whose_clock_is_behind_an_earlier_ones_still_takes_over() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let twin = world.start_twin(1, blank(&world));
+    set_clock_ahead(&mut world, twin, |_| true);
     world.wake(twin);
     world.run_for(1000);
     world.end_twin(1);
     world.restore_from_seed(1);
     world.wake(1);
     assert!(world.run_until(30_000, |world| world.wallet(1).balance().spendable == BALANCE));
+}
+
+#[test]
+fn a_dead_session_of_a_higher_generation_does_not_keep_a_relay_from_answering() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let twin = world.start_twin(1, blank(&world));
+    // Relay 0 has never had this phone, so only the session remembers the generation.
+    set_clock_ahead(&mut world, twin, |to| matches!(to, Party::Replica(0, _)));
+    world.wake(twin);
+    world.vanish(twin);
+    world.run_for(1000);
+    world.end_twin(1);
+    world.restore_from_seed(1);
+    world.wake(1);
+    assert!(world.run_until(60_000, has_finished_restore));
+    world.finish();
+}
+
+#[test]
+fn a_second_restore_that_finds_its_relay_back_has_no_move_left_to_announce() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.kill_relay(1);
+    world.restore_from_seed(1);
+    world.wake(1);
+    assert!(world.run_until(30_000, |world| shown!(world, 1, Restored) == 1));
+    assert_eq!(world.wallet(1).relay(), RelayId(0));
+    world.sleep(1);
+    world.start_relay(1);
+    world.run_for(5000);
+    world.take_over(1);
+    world.wake(1);
+    assert!(world.run_until(60_000, has_finished_restore));
+    assert_eq!(world.wallet(1).relay(), RelayId(1));
+    world.finish();
 }
 
 #[test]
