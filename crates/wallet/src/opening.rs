@@ -291,6 +291,9 @@ impl Wallet {
                 (account.opening, account.stays) = (None, true);
                 self.emit(Event::Opened);
                 self.close_if_superseded();
+                if self.session().is_some_and(|session| session.missed_step) {
+                    self.redial();
+                }
             }
             return;
         }

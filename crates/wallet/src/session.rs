@@ -28,6 +28,8 @@ pub(crate) struct Session {
     pub trading: bool,
     /// The relay has the channel that the hello named, and so can reach its towers.
     pub named: bool,
+    /// The relay proposed before the phone had seen the funding, and repeats that only in a greeting.
+    pub missed_step: bool,
     pub applying: Option<Box<Applying>>,
     pub apply_at_ms: u64,
     pub asked_splice: bool,
@@ -185,6 +187,11 @@ impl Wallet {
         self.talk().named = !matches!(status, ChannelStatus::Unknown | ChannelStatus::Closing);
         if let Some(next) = self.account.next.as_ref().filter(|next| next.confirmed.is_none()) {
             self.say(&ToRelay::Open(Box::new(Open::Signed(next.tx.clone()))));
+        }
+        // The phone has given the splice up, and the relay may not have seen why.
+        let is_unspliced = self.account.next.is_none() && self.account.usable_home().is_some();
+        if matches!(status, ChannelStatus::Splicing) && is_unspliced {
+            self.say(&ToRelay::WantSplice);
         }
         self.talk().trading = matches!(status, ChannelStatus::Funding | ChannelStatus::Open(_));
         match status {

@@ -16,6 +16,7 @@ impl Wallet {
     pub(crate) fn on_step(&mut self, step: Step) -> Result<(), Violation> {
         // A phone that may publish its commitment must never revoke it, and a splice stops all updates.
         if self.account.usable_home().is_none() || self.account.next.is_some() {
+            self.talk().missed_step |= self.account.home.is_none() && self.account.next.is_some();
             return Ok(());
         }
         require(self.talk().applying.is_none(), "an update in the middle of a splice")?;

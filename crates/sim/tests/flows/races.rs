@@ -7,7 +7,7 @@ use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::channel::{Coin, Open};
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 
-use crate::{LONG, closers, hold, run_until_dropped, shown};
+use crate::{AMOUNT, LONG, closers, hold, run_until_dropped, shown};
 
 const PHONE: usize = 1;
 const PROMISED_MS: u64 = 30_000;
@@ -66,6 +66,39 @@ fn a_relay_signs_no_splice_whose_coin_a_block_has_just_spent() {
     let coin = spend_offered_coin(&mut world, Party::Replica(1, 0));
     assert!(world.run_until(PROMISED_MS, |world| shown!(world, PHONE, Received) == 1));
     assert_eq!((spenders(&world, coin), closers(&world)), (0, vec![]));
+}
+
+/// The relay watches a phone's coins only from its own signature on, so it never sees this spend.
+#[test]
+fn a_channel_goes_on_after_a_splice_whose_deposit_was_spent_beforehand() {
+    let mut world = World::new(Shape::default());
+    world.deposit(PHONE, 50_000).unwrap();
+    world.wake(PHONE);
+    spend_offered_coin(&mut world, Party::Phone(PHONE));
+    world.run_for(2 * DELAY_MS);
+    world.pay(PHONE, 0, AMOUNT, LONG).unwrap();
+    assert!(world.run_until(PROMISED_MS, |world| shown!(world, PHONE, Saved) == 1));
+    assert_eq!(closers(&world), []);
+}
+
+/// A release that is repeated has the relay propose as soon as it has seen the funding final.
+#[test]
+fn a_proposal_that_comes_before_the_phone_has_seen_its_funding_is_answered() {
+    let mut world = World::new(Shape::default());
+    hold(&mut world, 0, PHONE, LONG);
+    world.wake(PHONE);
+    let releases = |it: &ToRelay| matches!(it, ToRelay::Release(_));
+    run_until_dropped(&mut world, move |frame| {
+        frame.from == Party::Phone(PHONE) && frame.messages().iter().any(releases)
+    });
+    world.sleep(PHONE);
+    world.close(PHONE).unwrap();
+    world.wake(PHONE);
+    let is_signed = |it: &Open| matches!(it, Open::Signed(_));
+    run_until_dropped(&mut world, move |frame| opening_messages(frame).iter().any(is_signed));
+    assert!(world.replay_releases(PHONE));
+    assert!(world.run_until(PROMISED_MS, |world| shown!(world, PHONE, Received) == 1));
+    world.finish();
 }
 
 #[test]
