@@ -12,7 +12,9 @@ impl Relay {
     /// An old copy of a wallet knows nothing of later payments, and takes their news for repeats.
     pub(crate) fn is_newest_copy(&self, connection: ConnectionId) -> bool {
         let session = &self.sessions[&connection];
-        match self.accounts.get(&session.phone).and_then(|account| account.channel) {
+        let channel = self.accounts.get(&session.phone).and_then(|account| account.channel);
+        // The phone may see before the relay that a funding is void.
+        match channel.filter(|tag| !self.is_unfunded(tag)) {
             Some(tag) => session.tag == Some(tag),
             None => !session.names_gone_channel,
         }

@@ -178,6 +178,8 @@ impl Wallet {
         home.phase = old.phase.clone();
         // A reorg has let the splice outrun a commitment, so the relay knows of no close.
         if old.was_undone || old.report().is_some_and(|it| it.ending.is_some()) {
+            // The relay may have forgotten the holds that it saw end with that commitment.
+            home.was_undone = true;
             let publish = home.custody == Custody::Own;
             home.phase = Phase::Closing { publish, report: Default::default() };
         }

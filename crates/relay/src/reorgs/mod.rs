@@ -99,10 +99,21 @@ impl Relay {
         // The phone may then take all of it, so the loss falls on the relay.
         let spliced = funding.input.iter().filter_map(|it| self.channel_at(it.previous_output));
         for old in spliced.collect::<Vec<_>>() {
+            self.return_holds(tag, old);
             if !self.is_published(&old) {
                 self.force_close(old, "a reorg has undone its splice for good");
             }
         }
+    }
+
+    /// The holds that a void splice carried over stand in the old channel again.
+    fn return_holds(&mut self, void: Tag, old: Tag) {
+        let state = self.channels.get(&old).expect("it is watched").channel.state();
+        let held = self.payments_in(void).filter(|it| it.has_hold).map(|it| it.face.hash);
+        for hash in held.filter(|hash| state.lock(hash).is_some()).collect::<Vec<_>>() {
+            self.payments.edit(&hash).expect("it was just found").channel = old;
+        }
+        self.resolve_again(old);
     }
 
     /// Whether the channel's splice could still be undone, or has been.

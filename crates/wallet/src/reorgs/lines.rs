@@ -46,7 +46,11 @@ impl Wallet {
 
     fn leave_line(&mut self, line: Line) {
         if self.account.home.as_ref().is_some_and(|home| home.line == line) {
-            self.account.edit().next = None;
+            // A reorg that brings the channel back may bring its signed splice too.
+            let (tip, account) = (self.covered_tip().unwrap_or(0), self.account.edit());
+            if let Some(splice) = account.next.take() {
+                account.unburied.note_dropped_funding(*splice, tip);
+            }
             self.begin_closing(false);
             self.set_home_aside();
         }
