@@ -25,3 +25,16 @@ record of delivered, so forgetting would need an answer of its own.
   100 blocks that the relay has read one by one. The drain jumped over them, and ended before the amends.
 - **The drain funds a relay that its own breaches have ruined** (5301588), if it has less than two phones' room. Its victims held all
   their money as coins, and waited for a channel.
+
+## A second sweep
+
+| seeds | cause | fix |
+| --- | --- | --- |
+| 3069254, 3057698 | A splice went void before the phone had seen it. Its holds had moved to the void channel, so the relay could not take the delivered ones in the old | They move back |
+| 3032735 | A reorg let a splice outrun a breach, after the relay had forgotten a delivered hold. Nobody took it | The phone does, at its timeout. The loss is the relay's |
+| 3044718 | The wallet dropped the signed splice of a void channel. Both came back, and nobody closed it | It keeps the splice, as it does any lost funding |
+| 3023997 | The phone saw its channel void 60 blocks before the relay, which took it for an old copy and ignored its acknowledgements | An unfunded channel does not mark the newest copy |
+| 3019146 | A payee's claim was final while its relay had lost the chain. A reorg of 100 blocks dropped it with the payee asleep, and the relay timed the lock out | None. It is a real loss, of 14, and the check still reports it |
+
+For the last, the payee could tell its relay the preimage. But a relay that believed this without seeing the block would pay any phone that
+reveals too late.

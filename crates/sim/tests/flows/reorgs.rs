@@ -400,3 +400,86 @@ fn a_phone_that_sleeps_while_its_splice_outruns_a_close_is_not_left_waiting() {
     assert!(world.run_until(60_000, |world| shown!(world, 0, Opened) == 2));
     world.finish();
 }
+
+/// The phone's splice waits in the mempool, and the phone sleeps.
+fn sign_splice(world: &mut World, phone: usize) -> Transaction {
+    let old = funding(world, phone);
+    let splice = |world: &World| {
+        let mut all = world.env.history.broadcasts.values();
+        all.find(|tx| tx.input[0].previous_output == old).cloned()
+    };
+    world.env.chain.is_mining = false;
+    world.wake(phone);
+    assert!(world.run_until(5000, |world| splice(world).is_some()));
+    world.run_for(500);
+    world.sleep(phone);
+    splice(world).unwrap()
+}
+
+#[test]
+fn a_relay_takes_a_delivered_hold_in_the_channel_that_a_void_splice_has_left() {
+    let mut world = harsh_world(Shape { phone_room: 2 * AMOUNT, ..Shape::default() });
+    hold(&mut world, 0, 1, Expiry::After(60));
+    world.pay(1, 0, 20 * AMOUNT, LONG).unwrap();
+    visit(&mut world, 1);
+    let splice = sign_splice(&mut world, 0);
+    world.env.chain.is_mining = true;
+    pass_blocks(&mut world, 3);
+    replace(&mut world, splice.compute_txid());
+    pass_blocks(&mut world, 3);
+    world.finish();
+}
+
+#[test]
+fn a_phone_takes_back_the_holds_of_a_splice_that_a_reorg_has_let_outrun_a_breach() {
+    let mut world = harsh_world(Shape::default());
+    hold(&mut world, 0, 1, LONG);
+    [1, 0].into_iter().for_each(|phone| visit(&mut world, phone));
+    hold(&mut world, 0, 1, Expiry::After(60));
+    world.withdraw(0, AMOUNT).unwrap();
+    let (splice, fork) = (sign_splice(&mut world, 0), world.height());
+    visit(&mut world, 1);
+    assert!(world.steal(0, Side::Guest));
+    world.mine(1);
+    visit(&mut world, 0);
+    world.mine(1);
+    world.run_for(500);
+    world.reorg_and_drop(world.height() - fork);
+    assert!(world.confirm_instead(splice));
+    world.env.chain.is_mining = true;
+    world.finish();
+}
+
+#[test]
+fn a_phone_closes_the_splice_that_comes_back_with_its_void_channel() {
+    let mut world = harsh_world(Shape::default());
+    let first = confirmed(&world, funding(&world, 1).txid);
+    world.withdraw(1, AMOUNT).unwrap();
+    let (splice, fork) = (sign_splice(&mut world, 1), world.height());
+    replace(&mut world, first.compute_txid());
+    world.env.chain.is_mining = true;
+    world.wake(1);
+    assert!(world.run_until(60_000, |world| shown!(world, 1, Opened) == 2));
+    let undone = world.reorg_and_drop(world.height() - fork);
+    for tx in [first].into_iter().chain(undone).chain([splice.clone()]) {
+        world.confirm_instead(tx);
+    }
+    world.finish();
+    assert!(world.ledger().height_of(splice.compute_txid()).is_some());
+}
+
+#[test]
+fn a_relay_hears_a_phone_that_has_seen_its_channel_void_first() {
+    let mut world = harsh_world(Shape { relays: 3, phones: 3, ..Shape::default() });
+    let first = funding(&world, 0);
+    world.set_status(0, RelayStatus::Draining);
+    world.wake(0);
+    assert!(world.run_until(60_000, |world| shown!(world, 0, Opened) == 2));
+    hold(&mut world, 0, 1, Expiry::After(40));
+    replace(&mut world, first.txid);
+    world.wake(0);
+    assert!(world.run_until(100_000, |world| shown!(world, 0, Opened) == 3));
+    pass_blocks(&mut world, 15);
+    assert_eq!(shown!(world, 0, Refunded), 1);
+    world.finish();
+}
