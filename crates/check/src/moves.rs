@@ -24,17 +24,21 @@ pub struct Opening {
 pub fn gaps<'a>(run: &Run<'a>) -> HashMap<Phone, Vec<Gap<'a>>> {
     // By phone, and by the number of openings before the channel's end.
     let mut gaps = std::collections::BTreeMap::<(Phone, usize), Gap>::new();
+    let mut excused = HashMap::<(Phone, usize), usize>::new();
     let mut note = |phone, index: usize, t: Millis, commitment: Option<&'a Published>| {
         let openings = run.phones.get(&phone).map_or(&[][..], |life| &life.openings);
         let old_relay = openings[..index].last().map_or(run.first_relay(phone), |it| it.relay);
         let end = openings.get(index).map_or(Millis::MAX, |it| it.t);
         let new = Gap { start: t, end, old_relay, is_scripted: false, commitment };
         let gap = gaps.entry((phone, index)).or_insert(new);
-        // A phone that is lost while its next channel opens has that one closed too.
+        // Each time that a phone is lost while its next channel opens, that one is closed too.
         let is_second = gap.commitment.zip(commitment).is_some_and(|(first, second)| {
             first.txid != second.txid && second.by == "relay" && !second.revoked
         });
-        if is_second && run.phones[&phone].was_wiped(gap.start..t) {
+        let losses = || run.phones[&phone].wiped.iter().filter(|it| (gap.start..t).contains(it));
+        let excused = excused.entry((phone, index)).or_default();
+        if is_second && losses().count() > *excused {
+            *excused += 1;
             return;
         }
         gap.start = gap.start.min(t);

@@ -65,6 +65,10 @@ pub struct History {
     pub findings: Vec<Finding>,
     /// Each phone's side of each of its channels, in the newest state that it has stored.
     pub channels: BTreeMap<Tag, (usize, Channel)>,
+    /// The channels in which a phone has stored a hold or a claim lock for each payment.
+    pub locks: BTreeMap<PaymentHash, BTreeSet<Tag>>,
+    /// The payee's deadline under the last claim lock that it stored for each payment.
+    pub claim_deadlines: BTreeMap<PaymentHash, Height>,
     /// The claim locks of each channel when a copy of its wallet first stored it as closing.
     pub closing_claims: BTreeMap<Tag, Vec<ClaimLock>>,
     /// The channels whose users asked for a close.
@@ -106,6 +110,34 @@ pub struct History {
 impl History {
     pub(crate) fn had_outage(&self, relay: u16, heights: RangeInclusive<Height>) -> bool {
         self.outages.range((relay, *heights.start())..=(relay, *heights.end())).next().is_some()
+    }
+
+    pub(crate) fn note_locks(&mut self, channel: &Channel) {
+        let tag = channel.terms().tag();
+        for state in channel.live_states().map(|live| &live.state) {
+            for hash in state.locks.iter().map(|it| &it.hash).chain(state.claimed_hashes()) {
+                self.locks.entry(*hash).or_default().insert(tag);
+            }
+            for claim in &state.claims {
+                let deadline = claim.payee_deadline();
+                self.claim_deadlines.extend(claim.hashes.iter().map(|&hash| (hash, deadline)));
+            }
+        }
+    }
+
+    /// The channels of `phone` that have had a lock for this payment.
+    pub(crate) fn carriers(
+        &self,
+        phone: usize,
+        hash: &PaymentHash,
+    ) -> impl Iterator<Item = &Channel> {
+        let channels = self.locks.get(hash).into_iter().flatten().map(|tag| &self.channels[tag]);
+        channels.filter(move |(owner, _)| *owner == phone).map(|(_, channel)| channel)
+    }
+
+    /// The side that published a revoked state of it.
+    pub(crate) fn thief_of(&self, channel: &Channel) -> Option<Side> {
+        self.thefts.get(&channel.terms().tag()).map(|&(_, side)| side)
     }
 
     pub(crate) fn was_unconfirmed(&self, relay: u16, mut heights: RangeInclusive<Height>) -> bool {

@@ -124,8 +124,9 @@ impl Wallet {
     }
 
     pub(crate) fn on_canvass_frame(&mut self, link: LinkId, bytes: &[u8]) {
+        let relay = self.covered().canvass.calls[&link].relay;
         if let Err(cause) = self.read_canvass_frame(link, bytes) {
-            self.emit(Event::Trouble(format!("a relay broke the protocol: {cause}")));
+            self.emit(Event::Trouble(format!("{relay} broke the protocol: {cause}")));
             self.fail_call(link);
         }
     }

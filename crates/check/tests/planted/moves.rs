@@ -118,6 +118,26 @@ fn a_restore_is_the_cause_of_one_close_by_the_relay_of_that_phone() {
 }
 
 #[test]
+fn each_loss_of_a_phone_that_is_reopening_is_the_cause_of_one_more_close() {
+    let is_needless = |losses_t: &[i64], closes_t: &[i64]| {
+        let kinds = found(|it| {
+            let loss = |t| json!({"t": t, "op": "restart", "phone": 3, "disk": "empty"});
+            it.script.extend(losses_t.iter().map(loss));
+            it.history.extend(closes_t.iter().map(|t| {
+                json!({"t": t, "ev": "published", "phone": 3, "by": "relay", "state": 0,
+                    "revoked": false, "txid": format!("{t:064}")})
+            }));
+        });
+        kinds.contains(&NeedlessClose)
+    };
+    assert!(!is_needless(&[15_000], &[20_000]));
+    assert!(!is_needless(&[15_000, 25_000], &[20_000, 30_000]));
+    assert!(is_needless(&[], &[20_000]));
+    assert!(is_needless(&[25_000], &[20_000]));
+    assert!(is_needless(&[15_000], &[20_000, 30_000]));
+}
+
+#[test]
 fn a_payer_whose_channel_closed_over_its_offer_may_hear_of_it_late() {
     let is_untold = |closed_t: i64| {
         let kinds = found(|it| {

@@ -1,5 +1,6 @@
 //! That a phone's history adds up to its balance, and says what the chain says.
 
+use tallyfern_wallet::ReadOnly;
 use tallyfern_wallet::phone::{Transfer, TransferStatus};
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::Coin;
@@ -19,14 +20,17 @@ impl World {
         let changes = store.payments.values().map(|it| it.change());
         let sum: i64 = changes.chain(transfers().map(Transfer::change)).sum();
         // A copy that is not its keystore's stores nothing, not even that it is one.
-        let is_stored = wallet.read_only().is_none();
+        let is_stored = wallet.read_only() != Some(ReadOnly::Copy);
         check(!is_stored || sum == wallet.holdings().total().cast_signed(), "does not add up");
         // A liar or a reorg can take money from a wallet in ways that it cannot name.
         let has_cheated = self.env.history.thefts.values().any(|&it| it == (phone, Side::Guest));
-        if has_cheated || !self.env.history.cheats.is_empty() {
+        let history = &self.env.history;
+        let own = || history.channels.values().filter(|it| it.0 == phone).map(|it| &it.1);
+        let mut relays = own().filter_map(|it| self.env.hosted(it.terms().tag())).map(|it| it.0);
+        if has_cheated || relays.any(|relay| !self.is_honest_relay(relay)) {
             return;
         }
-        let had_reorg = self.env.history.last_reorg.is_some();
+        let had_reorg = history.chain_is_harsh && !history.undone.is_empty();
         let is_named = transfers().all(|it| it.status != TransferStatus::Corrected);
         check(is_named || had_reorg, "has a correction");
         if self.has_lost_a_store(Party::Phone(phone)) {

@@ -168,7 +168,7 @@ impl World {
                 .filter(|it| it.peer().is_some());
             let is_locked = |it: &tallyfern_channel::Channel| {
                 it.live_states().any(|live| !live.state.locks.is_empty())
-                    && self.funded_at(it).is_some()
+                    && !self.is_unfunded(it)
                     && self.spend(it.terms().funding).is_none()
             };
             trunks

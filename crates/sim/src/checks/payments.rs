@@ -180,7 +180,19 @@ impl World {
         trail.is_delivered()
             && trail.count(IncomingStage::Received) == 0
             && trail.forgetful[1]
-            && self.had_void_channel(trail.order.to)
+            && self.payees_channels(trail).any(|it| self.is_void(it))
+    }
+
+    /// Those that had its hold.
+    fn payers_channels(&self, trail: &Trail) -> impl Iterator<Item = &Channel> {
+        let history = &self.env.history;
+        trail.sent.into_iter().flat_map(|it| history.carriers(trail.order.from, &it.face.hash))
+    }
+
+    /// Those that had a claim lock for it.
+    fn payees_channels(&self, trail: &Trail) -> impl Iterator<Item = &Channel> {
+        let history = &self.env.history;
+        trail.got.iter().flat_map(|it| history.carriers(trail.order.to, &it.face.hash))
     }
 
     fn has_one_outcome(&self, trail: &Trail) -> bool {
@@ -194,25 +206,27 @@ impl World {
         // A deep reorg can undo a claim that the payee took for final. Its relay then pays.
         let agrees = received == delivered || (self.env.history.chain_is_harsh && received == 1);
         // R18: after a penalty or a restore, only the relay's word says that a claim came to nothing.
-        let is_robbed = |&(victim, _): &(usize, Side)| victim == trail.order.to;
-        let is_unprovable = trail.forgetful[1]
-            || self.env.history.thefts.values().any(is_robbed)
-            || (delivered == 0 && self.had_undone_close(trail.order.to, Height::MAX))
-            || self.had_void_channel(trail.order.to);
+        let history = &self.env.history;
+        let is_unprovable = |it: &Channel| {
+            history.thief_of(it).is_some()
+                || (trail.forgetful[1] && self.commitment_of(it).is_some())
+                || (delivered == 0 && self.had_undone_close(it, Height::MAX))
+                || self.is_void(it)
+        };
         // Nor can a restored wallet prove that a hold came back from a void channel, or by a penalty.
-        let thefts = || self.env.history.thefts.values();
         let is_beyond_proof =
-            |payer| self.had_void_channel(payer) || thefts().any(|&it| it == (payer, Side::Host));
+            |it: &Channel| self.is_void(it) || history.thief_of(it) == Some(Side::Host);
         let may_stay_open = |sent: &Outgoing| {
             trail.forgetful[0]
                 && (sent.stage == OutgoingStage::Queued
-                    || (trail.is_left_elsewhere && is_beyond_proof(trail.order.from)))
+                    || (trail.is_left_elsewhere
+                        && self.payers_channels(trail).any(is_beyond_proof)))
         };
         let lacks_token = trail.sent.is_some_and(|it| self.is_token_withheld(&it.face.hash.0));
         // Its money is still checked.
         (agrees || self.is_paid_unproved(trail))
             && trail.got.iter().all(is_exact)
-            && (trail.count(IncomingStage::Elsewhere) == 0 || is_unprovable)
+            && (trail.count(IncomingStage::Elsewhere) == 0 || self.payees_channels(trail).any(is_unprovable))
             // A lost phone may have revealed to nobody, and then no copy has more to hear.
             && (trail.count(IncomingStage::Pending) == 0 || trail.forgetful[1] || lacks_token)
             && !trail.is_contradicted
@@ -251,8 +265,9 @@ impl World {
                     && (self.wallet(trail.order.to).relay().0 != own
                         || self.channels_of(trail.order.to).any(has_left));
                 is_too_large
-                    || self.had_void_channel(trail.order.from)
-                    || self.had_undone_close(trail.order.from, decided)
+                    || self
+                        .payers_channels(trail)
+                        .any(|it| self.is_void(it) || self.had_undone_close(it, decided))
                     || joined.min().is_none_or(|height| height >= decided)
                     || closes.any(|it| {
                         *history.undone.get(&it.tx.compute_txid()).unwrap_or(&it.height) <= decided
@@ -261,9 +276,13 @@ impl World {
             OutgoingStage::Refunded { decided } => {
                 let is_in_doubt = decided >= expiry;
                 let due = if released.is_some() { expiry } else { cutoff + 1 };
+                // R24 has kept the payee's relay from closing over a stalled claim.
+                let could_not_close = |&deadline: &Height| {
+                    history.was_unconfirmed(other, deadline.max(cutoff)..=expiry)
+                };
                 let had_cause = was_out(own, cutoff..=expiry)
                     || was_out(other, cutoff..=expiry)
-                    || [own, other].iter().any(|&it| history.was_unconfirmed(it, cutoff..=expiry))
+                    || history.claim_deadlines.get(&sent.face.hash).is_some_and(could_not_close)
                     || history
                         .commitments
                         .iter()

@@ -22,23 +22,21 @@ impl World {
         history.chain_is_harsh && history.undone.contains_key(&channel.terms().funding.txid)
     }
 
-    fn all_channels_of(&self, phone: usize) -> impl Iterator<Item = &Channel> {
-        let own = self.env.history.channels.values().filter(move |(owner, _)| *owner == phone);
-        own.map(|(_, channel)| channel)
+    /// Whether its funding was undone, and is still out.
+    pub(super) fn is_unfunded(&self, channel: &Channel) -> bool {
+        self.was_unfunded(channel) && self.funded_at(channel).is_none()
     }
 
-    /// Whether a funding of the phone's was undone, and its relay gave it up.
-    pub(super) fn had_void_channel(&self, phone: usize) -> bool {
-        self.all_channels_of(phone).any(|it| {
-            self.was_unfunded(it) && (self.funded_at(it).is_none() || self.was_given_up(it, None))
-        })
+    /// Whether its funding was undone, and its relay gave it up.
+    pub(super) fn is_void(&self, channel: &Channel) -> bool {
+        self.was_unfunded(channel)
+            && (self.funded_at(channel).is_none() || self.was_given_up(channel, None))
     }
 
-    /// Whether a commitment of the phone's had confirmed by `height`, on a branch that was undone.
-    pub(super) fn had_undone_close(&self, phone: usize, height: Height) -> bool {
-        let mut spends =
-            self.all_channels_of(phone).flat_map(|it| self.undone_spends(it.terms().funding));
-        spends.any(|(tx, at)| is_commitment(tx) && at <= height)
+    /// Whether a commitment of it had confirmed by `height`, on a branch that was undone.
+    pub(super) fn had_undone_close(&self, channel: &Channel, height: Height) -> bool {
+        self.undone_spends(channel.terms().funding)
+            .any(|(tx, at)| is_commitment(tx) && at <= height)
     }
 
     /// Whether a splice of this funding was undone, and never came back.
@@ -67,7 +65,7 @@ impl World {
             history.undone.contains_key(&input.txid)
                 || rivals.any(|it| spends_it(&history.broadcasts[it]))
         };
-        (self.was_unfunded(channel) && self.was_given_up(channel, Some(close.party)))
+        (self.was_unfunded(channel) && self.was_given_up(channel, Some(close)))
             || (!close.party.is_server() && self.has_orphaned_splice(channel))
             || (!close.party.is_server() && channel.state().number == 0 && inputs.any(was_touched))
     }
@@ -81,17 +79,19 @@ impl World {
         history.chain_is_harsh && splices.any(|tx| tx.input[1..].iter().any(is_undone))
     }
 
-    /// By `party`, or else by any relay.
-    fn was_given_up(&self, channel: &Channel, party: Option<Party>) -> bool {
+    /// Before `close` and by its publisher, or else by any relay.
+    fn was_given_up(&self, channel: &Channel, close: Option<&Noted<Transaction>>) -> bool {
         let (history, tag) = (&self.env.history, channel.terms().tag().to_string());
-        match party {
+        let by_ms = close.map_or(u64::MAX, |it| it.at_ms);
+        match close.map(|it| it.party) {
             Some(phone @ Party::Phone(_)) => history.events.iter().any(|it| {
                 it.party == phone
+                    && it.at_ms <= by_ms
                     && matches!(&it.what, Event::Delayed(text) if text.contains("for good"))
             }),
-            _ => {
-                history.logs.iter().any(|it| it.what.contains("for good") && it.what.contains(&tag))
-            }
+            _ => history.logs.iter().any(|it| {
+                it.at_ms <= by_ms && it.what.contains("for good") && it.what.contains(&tag)
+            }),
         }
     }
 }

@@ -1,11 +1,15 @@
 //! Noting, from outside, when servers were not doing their job. The checks excuse nothing else.
 
+use bitcoin::{TxIn, Txid};
 use tallyfern_wire::Tag;
-use tallyfern_wire::chain::USUAL_FEE_RATE;
+use tallyfern_wire::chain::{OutputStatus, USUAL_FEE_RATE};
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 
 use super::Env;
 use crate::{Party, StoredChannel};
+
+/// Ample for a relay to dial a witness and hear from it.
+const WITNESS_MS: u64 = 10_000;
 
 impl Env {
     /// The replica that serves phones in the newest term.
@@ -70,10 +74,28 @@ impl Env {
 
     /// Whether something that a reorg undid is still out, and may yet come back.
     fn is_in_reorg(&self) -> bool {
-        let is_out = |txid: &_| self.chain.ledger.height_of(*txid).is_none();
         self.history.chain_is_harsh
             && self.history.last_reorg.is_some_and(|tip| self.height() <= tip + BURIED_BLOCKS)
-            && self.history.undone.keys().any(is_out)
+            && self.history.undone.keys().any(|txid| self.may_come_back(txid))
+    }
+
+    fn may_come_back(&self, txid: &Txid) -> bool {
+        let is_free = |input: &TxIn| match self.chain.ledger.output(input.previous_output) {
+            OutputStatus::Unspent { .. } => true,
+            OutputStatus::Spent(_) => false,
+            OutputStatus::Unknown => self.may_come_back(&input.previous_output.txid),
+        };
+        self.chain.ledger.height_of(*txid).is_none()
+            && self.history.broadcasts.get(txid).is_some_and(|tx| tx.input.iter().all(is_free))
+    }
+
+    /// This is the relay's own word, so a fault must bear it out.
+    pub(crate) fn note_unconfirmed(&mut self, relay: u16, led_since_ms: u64) {
+        self.history.unconfirmed.insert((relay, self.height()));
+        if self.history.calm_since_ms(self.now_ms).max(led_since_ms) + WITNESS_MS < self.now_ms {
+            let relay = Party::Replica(relay, 0);
+            self.find(relay, "R24", format_args!("it may not publish, though all witnesses run"));
+        }
     }
 
     pub(crate) fn note_disturbance(&mut self) {

@@ -184,6 +184,7 @@ impl Phone {
             (it.state().number, it.newest_state().number, it.publishable().state.number)
         };
         for channel in closed.chain(self.wallet.channel()) {
+            env.history.note_locks(channel);
             let known = env.history.channels.get(&channel.terms().tag());
             if known.is_none_or(|(_, known)| age(known) <= age(channel)) {
                 env.history.channels.insert(channel.terms().tag(), (self.owner, channel.clone()));

@@ -45,6 +45,7 @@ enum Call {
 /// One spell as the leader.
 struct Term {
     number: u64,
+    since_ms: u64,
     relay: Relay,
     links: Option<BTreeMap<LinkId, Node>>,
     held: VecDeque<(u64, Vec<Output>)>,
@@ -132,6 +133,7 @@ impl ReplicaNode {
         let held = VecDeque::new();
         self.term = Some(Term {
             number,
+            since_ms: env.now_ms(),
             relay,
             links: None,
             held,
@@ -177,8 +179,8 @@ impl ReplicaNode {
             self.tell_relay(env, relay::Input::FeeRate(self.fee_rate));
         }
         if matches!(event, ChainEvent::AtTip { .. }) {
-            if self.term.as_ref().is_some_and(|term| term.relay.status().is_unconfirmed) {
-                env.history.unconfirmed.insert((self.relay, env.height()));
+            if let Some(term) = self.term.as_ref().filter(|it| it.relay.status().is_unconfirmed) {
+                env.note_unconfirmed(self.relay, term.since_ms);
             }
             self.tell_relay(env, relay::Input::Applied(StateView::of(&*self.store)));
         }

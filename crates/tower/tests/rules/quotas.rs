@@ -36,6 +36,9 @@ fn a_relays_own_uploaders_do_not_keep_the_phone_out() {
         assert_eq!(rig.ask(0, &relay.upload(&[junk(0)])), Good);
     }
     rig.cover(&channel, &[channel.penalty(0)]);
+    rig.publish(channel.commitment(0));
+    rig.mine(1);
+    assert!(rig.is_avenged(&channel));
 }
 
 #[test]

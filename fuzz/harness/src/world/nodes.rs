@@ -8,7 +8,7 @@ use tallyfern_wallet::{self as wallet, ChainQuery, Event, LinkId};
 use tallyfern_wire::limits::{MAX_PHONE_FRAME_BYTES, MAX_SERVER_FRAME_BYTES};
 use tallyfern_wire::{Amount, ConnectionId, RelayId, TowerId};
 
-use super::{Packet, Payload, Route, Who, World, relay_of};
+use super::{Packet, Payload, RELAYS, Route, Who, World, relay_of};
 
 /// A node that asks for more turns than this with no input and no time passing will never stop.
 const MAX_TURNS: usize = 1000;
@@ -147,12 +147,14 @@ impl World {
         disk.account = turn.account.or(disk.account.take());
         disk.payments.extend(turn.payments.into_iter().map(|payment| (payment.number, payment)));
         let is_in_good_hands = self.are_honest([who, Who::Relay(relay_of(id))]);
-        let are_relays_honest = self.are_honest([0, 1].map(Who::Relay));
+        // A restore asks every relay, and names the one at fault.
+        let is_villain = |relay: &usize| self.villains.contains(&Who::Relay(*relay));
+        let villains: Vec<_> =
+            (0..RELAYS).filter(is_villain).map(|it| format!("relay-{it} ")).collect();
         for event in turn.events {
             tracing::debug!(?who, ?event);
-            // A restore asks every relay, and calls each of them "a relay".
             let is_quarrel = matches!(&event, Event::Trouble(it) if it.contains("broke the protocol")
-                && (are_relays_honest || !it.starts_with("a relay")));
+                && !villains.iter().any(|name| it.starts_with(name)));
             assert!(!(is_quarrel && is_in_good_hands), "{who:?} of its honest relay: {event:?}");
             self.events.push((id, event));
         }
