@@ -406,3 +406,31 @@ fn an_old_file_that_reads_a_close_before_its_backup_comes_still_shows_the_refund
     world.finish();
     assert_eq!(shown!(world, 0, Refunded), 3);
 }
+
+#[test]
+fn a_hold_that_a_backup_lists_in_the_channel_before_a_closed_splice_is_shown_refunded() {
+    for pause_ms in (500..1700).step_by(300) {
+        let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+        hold(&mut world, 0, 1, Expiry::After(60));
+        world.run_to_height(world.height() + 1);
+        world.withdraw(0, AMOUNT).unwrap();
+        world.wake(0);
+        assert!(world.run_until(30_000, |world| world.ledger().mempool_len() > 0));
+        world.run_for(200);
+        world.partition(&[&[Party::Replica(0, 0)], &[Party::Chain]]);
+        world.run_to_height(world.height() + 3);
+        world.close(0).unwrap();
+        world.run_for(10_000);
+        world.take_over(0);
+        world.run_for(2000);
+        world.sleep(0);
+        // The relay answers while it is still reading the blocks that it missed.
+        world.env.weather.disk_ms = 150;
+        world.heal();
+        world.run_for(pause_ms);
+        world.wake(0);
+        world.run_to_height(world.height() + 30);
+        world.finish();
+        assert_eq!(shown!(world, 0, Refunded), 1, "{pause_ms} ms");
+    }
+}

@@ -1,12 +1,13 @@
 //! What the end of a channel proves of each of its payments. Nothing else is shown (R18).
 
+use bitcoin::Txid;
 use tallyfern_channel::closing::{Ending, Fate, Published, Resolution, Standing};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::deadlines::is_final;
 use tallyfern_wire::{Height, PaymentHash, StateNumber};
 
 use crate::Wallet;
-use crate::account::Line;
+use crate::account::{Home, Line};
 
 /// A final spend of a funding, and what has become of it.
 struct End<'a> {
@@ -74,6 +75,7 @@ impl Wallet {
         else {
             return;
         };
+        self.carry_holds_over(line, txid);
         let home = self.account.line(line).expect("it was just resolved");
         let (is_restored, lacks_amends) = (home.is_restored(), self.lacks_amends(line));
         let is_uncovered =
@@ -91,6 +93,21 @@ impl Wallet {
         claimed.iter().for_each(|hash| self.follow_claim(hash, &end));
         let unproved = self.incoming.select(|got| got.line == line && got.settled && !got.guarded);
         unproved.iter().for_each(|hash| self.follow_settled(hash, &end));
+    }
+
+    /// A relay that has yet to see a splice through lists its holds with the channel before it.
+    fn carry_holds_over(&mut self, old: Line, splice: Txid) {
+        let is_next = |it: &&Home| it.line != old && it.channel.terms().funding.txid == splice;
+        let Some(next) = self.account.homes().filter(|it| it.is_restored()).find(is_next) else {
+            return;
+        };
+        let is_carried = |hash: &PaymentHash| next.states().any(|it| it.lock(hash).is_some());
+        let holds = self.outgoing.select(|it| it.line == old && is_carried(&it.face.hash));
+        let next = next.line;
+        for hash in &holds {
+            self.outgoing.edit(hash).expect("it is open").line = next;
+            self.account.edit_line(next).follow_again();
+        }
     }
 
     fn follow_hold(&mut self, hash: &PaymentHash, end: &End) {
