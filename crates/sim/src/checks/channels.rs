@@ -76,7 +76,7 @@ impl World {
         let wallet = self.wallet(phone);
         let is_open = |channel: &Channel| {
             self.commitment_of(channel).is_none()
-                && !self.is_unfunded(channel)
+                && !self.is_held_up(channel)
                 && wallet.closes().all(|(closing, _)| closing.terms() != channel.terms())
                 && !self.env.history.user_closes.contains(&channel.terms().tag())
         };

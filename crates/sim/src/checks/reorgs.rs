@@ -1,6 +1,6 @@
 //! What deep reorgs have done to channels, as R22 names it.
 
-use bitcoin::{OutPoint, Transaction, TxIn};
+use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::Channel;
 use tallyfern_wallet::Event;
 use tallyfern_wire::Height;
@@ -25,6 +25,12 @@ impl World {
     /// Whether its funding was undone, and is still out.
     pub(super) fn is_unfunded(&self, channel: &Channel) -> bool {
         self.was_unfunded(channel) && self.funded_at(channel).is_none()
+    }
+
+    /// Whether it takes no payment, as its funding is out or its splice rests on a coin that is.
+    pub(super) fn is_held_up(&self, channel: &Channel) -> bool {
+        let is_out = |coin: OutPoint| self.ledger().height_of(coin.txid).is_none();
+        self.is_unfunded(channel) || self.undone_splice_coins(channel).any(is_out)
     }
 
     /// Whether its funding was undone, and its relay gave it up.
@@ -66,17 +72,17 @@ impl World {
                 || rivals.any(|it| spends_it(&history.broadcasts[it]))
         };
         (self.was_unfunded(channel) && self.was_given_up(channel, Some(close)))
-            || (!close.party.is_server() && self.has_orphaned_splice(channel))
+            || (!close.party.is_server() && self.undone_splice_coins(channel).next().is_some())
             || (!close.party.is_server() && channel.state().number == 0 && inputs.any(was_touched))
     }
 
-    /// Whether a splice of it was signed with a coin that a reorg has undone.
-    fn has_orphaned_splice(&self, channel: &Channel) -> bool {
+    /// The coins that a splice of it was signed with, and that a deep reorg has undone.
+    fn undone_splice_coins(&self, channel: &Channel) -> impl Iterator<Item = OutPoint> {
         let (history, funding) = (&self.env.history, channel.terms().funding);
-        let mut splices =
-            history.broadcasts.values().filter(|tx| tx.input[0].previous_output == funding);
-        let is_undone = |it: &TxIn| history.undone.contains_key(&it.previous_output.txid);
-        history.chain_is_harsh && splices.any(|tx| tx.input[1..].iter().any(is_undone))
+        let all = history.broadcasts.values().take_while(|_| history.chain_is_harsh);
+        let splices = all.filter(move |tx| tx.input[0].previous_output == funding);
+        let coins = splices.flat_map(|tx| &tx.input[1..]).map(|it| it.previous_output);
+        coins.filter(|coin| history.undone.contains_key(&coin.txid))
     }
 
     /// Before `close` and by its publisher, or else by any relay.
