@@ -87,6 +87,8 @@ pub struct History {
     pub handovers: BTreeSet<usize>,
     /// The payer's and the payee's relay, by each payment's last offer.
     pub routes: BTreeMap<PaymentHash, [u16; 2]>,
+    /// The payments that a relay has called refunded in doubt.
+    pub doubts: BTreeSet<PaymentHash>,
     /// The first that was sent for each payment.
     pub releases: BTreeMap<PaymentHash, Noted<Release>>,
     /// Heights that passed while a relay could not commit, or could not reach another.

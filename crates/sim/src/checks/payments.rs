@@ -216,6 +216,12 @@ impl World {
         // Nor can a restored wallet prove that a hold came back from a void channel, or by a penalty.
         let is_beyond_proof =
             |it: &Channel| self.is_void(it) || history.thief_of(it) == Some(Side::Host);
+        // A restore in the file leaves no other store to show that it was saved.
+        let is_dropped = |sent: &Outgoing| {
+            let saves = |it: &Event| matches!(it, Event::Saved { id, .. } if *id == sent.id);
+            sent.stage == OutgoingStage::Elsewhere
+                && history.events.iter().any(|it| saves(&it.what))
+        };
         let may_stay_open = |sent: &Outgoing| {
             trail.forgetful[0]
                 && (sent.stage == OutgoingStage::Queued
@@ -230,7 +236,7 @@ impl World {
             // A lost phone may have revealed to nobody, and then no copy has more to hear.
             && (trail.count(IncomingStage::Pending) == 0 || trail.forgetful[1] || lacks_token)
             && !trail.is_contradicted
-            && trail.sent.is_none_or(|it| !is_open(it) || may_stay_open(it))
+            && trail.sent.is_none_or(|it| !(is_open(it) || is_dropped(it)) || may_stay_open(it))
     }
 
     /// Only an outage of a relay excuses a late outcome. Nothing excuses a late release.

@@ -214,6 +214,9 @@ impl Env {
         }
         if let ToPhone::Outcome(Outcome { ending, .. }) = message {
             self.check_ending(me, ending.hash(), matches!(ending, Ending::Delivered(_)));
+            if let Ending::RefundedInDoubt(hash) = ending {
+                self.history.doubts.insert(hash);
+            }
         }
         if let ToPhone::Ticket(ticket) = &message {
             let generation = self.wiretap.greeted_as.get(&connection);
