@@ -213,9 +213,6 @@ impl World {
                 || (delivered == 0 && self.had_undone_close(it, Height::MAX))
                 || self.is_void(it)
         };
-        // Nor can a restored wallet prove that a hold came back from a void channel, or by a penalty.
-        let is_beyond_proof =
-            |it: &Channel| self.is_void(it) || history.thief_of(it) == Some(Side::Host);
         // A restore in the file leaves no other store to show that it was saved.
         let is_dropped = |sent: &Outgoing| {
             let saves = |it: &Event| matches!(it, Event::Saved { id, .. } if *id == sent.id);
@@ -226,7 +223,7 @@ impl World {
             trail.forgetful[0]
                 && (sent.stage == OutgoingStage::Queued
                     || (trail.is_left_elsewhere
-                        && self.payers_channels(trail).any(is_beyond_proof)))
+                        && self.payers_channels(trail).any(|it| self.hides_refunds(it))))
         };
         let lacks_token = trail.sent.is_some_and(|it| self.is_token_withheld(&it.face.hash.0));
         // Its money is still checked.

@@ -3,6 +3,7 @@
 //!
 //! The relays then keep the payment, and its channels for 60 days. A payee that has the money waits for 30.
 
+use tallyfern_channel::Channel;
 use tallyfern_wallet::{Direction, OutgoingStage, Payment};
 use tallyfern_wire::PaymentHash;
 use tallyfern_wire::channel::Side;
@@ -13,19 +14,22 @@ impl World {
     /// Each with its payer and its payee.
     pub(super) fn withheld_tokens(&self) -> impl Iterator<Item = (PaymentHash, [usize; 2])> {
         let history = &self.env.history;
-        let is_robbed = |phone| history.thefts.values().any(|&it| it == (phone, Side::Host));
-        let lost = history.lost_payments.iter().map(|(&it, lost)| (it, lost));
-        let restored = lost.filter(move |&(it, _)| is_robbed(it) || self.had_void_channel(it));
-        let payments = restored
-            .flat_map(|(it, lost)| lost.iter().chain(self.env.phone_stores[it].payments.values()));
+        let stores = history.lost_payments.iter();
+        let payments = stores
+            .flat_map(|(&it, lost)| lost.iter().chain(self.env.phone_stores[it].payments.values()));
         payments.filter_map(|payment| {
             let Direction::Outgoing(sent) = &payment.direction else { return None };
-            let order = history.orders.get(&sent.id)?;
-            // Only such a payment can be refunded in doubt.
-            let was_released = history.releases.contains_key(&sent.face.hash);
-            (was_released && sent.stage == OutgoingStage::Elsewhere)
-                .then_some((sent.face.hash, [order.from, order.to]))
+            let (order, hash) = (history.orders.get(&sent.id)?, sent.face.hash);
+            let is_withheld = sent.stage == OutgoingStage::Elsewhere
+                && history.doubts.contains(&hash)
+                && history.carriers(order.from, &hash).any(|it| self.hides_refunds(it));
+            is_withheld.then_some((hash, [order.from, order.to]))
         })
+    }
+
+    /// A restored wallet cannot prove that a hold came back from a void channel, or by a penalty.
+    pub(super) fn hides_refunds(&self, channel: &Channel) -> bool {
+        self.is_void(channel) || self.env.history.thief_of(channel) == Some(Side::Host)
     }
 
     pub(super) fn is_token_withheld(&self, hash: &[u8]) -> bool {
