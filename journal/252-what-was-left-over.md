@@ -23,7 +23,7 @@ record of delivered, so forgetting would need an answer of its own.
   coins in 2006304 and 2041971. In 2043507 a reorg had just undone the block in which the restore found them.
 - **The drain waits while a relay offers an undone transaction** (5302062). A funding whose ancestor is void at another relay is given up after
   100 blocks that the relay has read one by one. The drain jumped over them, and ended before the amends.
-- **The drain funds a relay that its own breaches have ruined** (5301588), if it has less than two phones' room. Its victims held all
+- **The drain funds a relay that its own breaches have ruined** (5301588, 5310940), if it has less than its fee reserve and one channel. Its victims held all
   their money as coins, and waited for a channel.
 
 ## A second sweep

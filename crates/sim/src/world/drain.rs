@@ -1,5 +1,6 @@
 //! Lifting every fault, and letting all unfinished business end.
 
+use tallyfern_relay::FEE_RESERVE;
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::Side;
@@ -92,7 +93,8 @@ impl World {
                 OutputStatus::Unspent { amount, .. } => amount,
                 _ => 0,
             });
-            if has_stolen && funds.sum::<u64>() < 2 * self.env.shape.phone_room {
+            let needed = FEE_RESERVE + self.env.shape.phone_room + super::BARE_OVERHEAD;
+            if has_stolen && funds.sum::<u64>() < needed {
                 let grants = super::relay_grants(&self.env.shape, relay);
                 self.env.chain.ledger.faucet(&grants).expect("the faucet can afford a relay");
             }
