@@ -3,10 +3,9 @@
 use std::fs;
 use std::process::Command;
 
-use crate::rig::{SMALL_CLUSTER, Shell};
+use crate::rig::{MARKS, SMALL_CLUSTER, Shell};
 
 const COPY: &str = "this is a copy";
-const MARKS: &str = "state/tallyfern/marks";
 
 #[tokio::test]
 async fn a_file_that_does_not_match_its_mark_can_be_read_and_moves_no_money() {

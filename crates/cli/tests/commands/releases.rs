@@ -12,24 +12,30 @@ use tallyfern_channel::Channel;
 use tallyfern_lab::cluster::Cluster;
 use tallyfern_lab::thief::Loot;
 use tallyfern_net::Reservations;
-use tallyfern_wallet::phone::{Key, Store};
+use tallyfern_wallet::phone::{FolderKeystore, Key, Keystore, Store};
 use tallyfern_wire::chain::is_commitment;
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::{Secret, sha256};
 use tallyfern_wire::{RelayId, codec};
 
-use crate::rig::{KEY, Shell, eventually};
+use crate::rig::{KEY, MARKS, Shell, eventually};
 
 const PENALTY_WINDOW: u32 = 600;
 
 /// A release's network, moved to ports that are free here.
 struct Network {
     shell: Shell,
+    /// Releases before 0.3.0 kept no marks, and listed only payments.
+    is_early: bool,
     _ports: Reservations,
 }
 
 fn releases() -> impl Iterator<Item = Network> {
     networks_in("tests/releases")
+}
+
+fn early_releases() -> impl Iterator<Item = Network> {
+    releases().filter(|network| network.is_early)
 }
 
 /// Each has a payer who has paid 50,000 to every `payee-*`, and a shop that every `payer-*` pays 500.
@@ -54,7 +60,10 @@ impl Network {
         assert!(
             tar.arg("-xf").arg(archive).current_dir(shell.path("")).status().unwrap().success()
         );
-        let signed = shell.directory();
+        let (signed, is_early) = (shell.directory(), !shell.path(MARKS).exists());
+        if !is_early {
+            renew_marks(&shell.path(MARKS));
+        }
 
         let plan = shell.path("tallyfern-data/cluster.toml");
         let text = fs::read_to_string(&plan).unwrap();
@@ -76,7 +85,7 @@ impl Network {
         // Repeating a step signs the directory again.
         shell.ok("relays drain 2");
         assert_eq!(shell.directory().authority, signed.authority);
-        Self { shell, _ports: ports }
+        Self { shell, is_early, _ports: ports }
     }
 
     fn channel(&self, wallet: &str) -> Channel {
@@ -182,6 +191,16 @@ fn move_wallet(shell: &Shell, path: &Path, moves: &[(&str, String)]) {
     file.execute("UPDATE parts SET body = ? WHERE name = 'directory'", [body]).unwrap();
 }
 
+/// An unpacked mark is a copy, which does not count.
+fn renew_marks(folder: &Path) {
+    let files = Vec::from_iter(fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()));
+    for file in files.iter().filter(|file| file.extension().is_none()) {
+        let mark = FolderKeystore::decode(&fs::read(file).unwrap()).unwrap();
+        let name = file.file_name().unwrap().to_str().unwrap();
+        FolderKeystore::new(folder).write(name, mark).unwrap();
+    }
+}
+
 fn key_of(shell: &Shell) -> Key {
     Key::Raw(serde_json::from_value(shell.read(KEY).trim().into()).unwrap())
 }
@@ -193,9 +212,14 @@ fn every_wallet_shows_the_balance_history_and_words_that_its_release_showed() {
         for entry in fs::read_dir(shell.path("shown")).unwrap() {
             let name = entry.unwrap().file_name().into_string().unwrap();
             let mut rows = vec![shell.balance(&name)];
-            rows.extend(shell.payments(&name));
+            rows.extend(if network.is_early {
+                shell.payments(&name)
+            } else {
+                shell.json(&format!("wallet history -w {name}"))
+            });
             let transfers = shell.transfers(&name);
-            assert!(transfers.iter().any(|it| it.0 == "brought_forward"), "{name}: {transfers:?}");
+            let is_brought = transfers.iter().any(|it| it.0 == "brought_forward");
+            assert_eq!(is_brought, network.is_early, "{name}: {transfers:?}");
             let shown = shell.read(&format!("shown/{name}"));
             assert_eq!(rows.len(), shown.lines().count(), "{name}");
             for (now, then) in rows.iter().zip(shown.lines()) {
@@ -261,7 +285,7 @@ async fn states_that_were_revoked_under_a_release_are_still_punished() {
 
 #[test]
 fn a_wallet_gets_a_mark_when_it_is_first_used_and_a_seed_of_its_own_at_its_first_sync() {
-    for network in releases() {
+    for network in early_releases() {
         let shell = &network.shell;
         let before = network.channel("cheat");
         let _up = shell.up("");
@@ -349,7 +373,7 @@ async fn towers_claim_for_a_sleeping_payee_with_the_record_that_a_release_gave_t
 
 #[tokio::test]
 async fn a_channel_of_a_release_at_an_abandoned_relay_is_told_to_close_unchecked_and_can() {
-    for network in releases() {
+    for network in early_releases() {
         let shell = &network.shell;
         shell.ok("relays abandon 1 --force");
         let _up = shell.up("");

@@ -18,6 +18,7 @@ use tempfile::TempDir;
 const PATIENCE: Duration = Duration::from_secs(90);
 /// What the wallet commands make when they first need a key.
 pub const KEY: &str = "config/tallyfern/wallet.key";
+pub const MARKS: &str = "state/tallyfern/marks";
 pub const SMALL_CLUSTER: &str = "--replicas 1 --block-ms 200";
 
 pub struct Shell(TempDir);
