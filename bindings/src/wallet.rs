@@ -119,7 +119,8 @@ impl Wallet {
         if limit > MAX_PAGE {
             return Err(WalletError::BadInput(format!("a page has at most {MAX_PAGE} lines")));
         }
-        Ok(self.reader().history(before, limit)?.into_iter().map(HistoryLine::from).collect())
+        let lines = self.reader().history_on(&*self.keystore, before, limit)?;
+        Ok(lines.into_iter().map(HistoryLine::from).collect())
     }
 
     /// For the user to write down. Whoever has them has the money.

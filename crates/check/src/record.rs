@@ -133,6 +133,9 @@ pub enum Event {
         id: i64,
         decided: Height,
     },
+    Elsewhere {
+        id: i64,
+    },
     TowerAck {
         phone: Phone,
         state: u64,

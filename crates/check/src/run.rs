@@ -28,6 +28,8 @@ pub struct Payment<'a> {
     pub received: Vec<&'a Line>,
     /// `rejected`, `delivered` and `refunded`.
     pub outcomes: Vec<&'a Line>,
+    /// Its payer has shown that it cannot tell.
+    pub is_elsewhere: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -90,8 +92,17 @@ impl<'a> Run<'a> {
     fn read_step(&mut self, t: Millis, op: &Op) {
         match *op {
             Op::Pay { id, from, to, amount } => {
-                let (saved, received, outcomes) = Default::default();
-                let payment = Payment { tapped: t, from, to, amount, saved, received, outcomes };
+                let (saved, received, outcomes, is_elsewhere) = Default::default();
+                let payment = Payment {
+                    tapped: t,
+                    from,
+                    to,
+                    amount,
+                    saved,
+                    received,
+                    outcomes,
+                    is_elsewhere,
+                };
                 self.payments.insert(id, payment);
                 self.life_mut(from);
                 self.life_mut(to);
@@ -130,6 +141,7 @@ impl<'a> Run<'a> {
             Event::Rejected { id } | Event::Delivered { id, .. } | Event::Refunded { id, .. } => {
                 self.payments.get_mut(&id)?.outcomes.push(line);
             }
+            Event::Elsewhere { id } => self.payments.get_mut(&id)?.is_elsewhere = true,
             Event::Opened { phone, relay } => {
                 self.life_mut(phone).openings.push(Opening { t, height: line.height, relay });
             }

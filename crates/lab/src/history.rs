@@ -65,6 +65,10 @@ pub enum Event {
         id: PaymentId,
         decided: RunHeight,
     },
+    /// A restored payer has no proof of how a saved payment ended (R18).
+    Elsewhere {
+        id: PaymentId,
+    },
     TowerAck {
         phone: Phone,
         state: StateNumber,
@@ -236,6 +240,7 @@ impl Event {
             "refunded" => {
                 Self::Refunded { id: keys.required("id")?, decided: height(keys, "decided")? }
             }
+            "elsewhere" => Self::Elsewhere { id: keys.required("id")? },
             "tower_ack" => Self::TowerAck {
                 phone: keys.required("phone")?,
                 state: keys.required("state")?,

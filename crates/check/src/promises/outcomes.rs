@@ -18,7 +18,14 @@ fn check_payer(run: &Run, id: i64, payment: &Payment, verdict: &mut Verdict) {
     let (payer, name) = (&run.phones[&payment.from], format_args!("payment {id}"));
     let Some(first) = payment.outcomes.first() else {
         if !payment.saved.is_empty() {
-            return verdict.require(false, Kind::SavedThenLost, name);
+            // A penalty pays a restored payer, and proves no refund to it.
+            let mut closes = payer.gaps.iter().filter(|it| it.end > payment.tapped);
+            let is_unprovable = payment.is_elsewhere
+                && payer.was_wiped(payment.tapped..Millis::MAX)
+                && closes
+                    .any(|gap| gap.commitment.is_some_and(|it| it.revoked && it.by == "relay"));
+            verdict.count("saved payments with no outcome shown");
+            return verdict.require(is_unprovable, Kind::SavedThenLost, name);
         }
         verdict.count("payments lost with an outbox");
         return verdict.require(payer.was_wiped(payment.tapped..Millis::MAX), Kind::Stuck, name);

@@ -35,6 +35,20 @@ fn a_payment_with_no_outcome_or_two_is_found() {
 }
 
 #[test]
+fn only_a_restore_and_a_breach_together_leave_a_payment_elsewhere() {
+    let is_lost = |payer: u32, disk: &str, ev: &str| {
+        let kinds = found(|it| {
+            it.script[3]["from"] = payer.into();
+            it.line("refunded")["ev"] = ev.into();
+            it.script.push(json!({"t": 12_000, "op": "restart", "phone": payer, "disk": disk}));
+        });
+        kinds.contains(&SavedThenLost)
+    };
+    assert!(is_lost(0, "empty", "elsewhere") && is_lost(3, "kept", "elsewhere"));
+    assert!(is_lost(3, "empty", "tick") && !is_lost(3, "empty", "elsewhere"));
+}
+
+#[test]
 fn a_payee_and_a_payer_that_disagree_are_found() {
     assert_eq!(found(|it| it.repeat("received", 6000)), [PaidTwice]);
     assert_eq!(found(|it| it.line("received")["amount"] = 499.into()), [WrongPayeeOrAmount]);

@@ -113,9 +113,8 @@ pub async fn restore(
     let (path, words) = (&common.wallet_path(), read_words()?);
     let phone = match existing(common)? {
         Some(phone) => {
-            let wallet = phone.wallet();
-            let has_work = wallet.read_only().is_some() || wallet.is_restoring();
-            ensure!(has_work && phone.store().words() == &words, exists_already(path));
+            // With the same words this is a repeat, perhaps of a restore that had just finished.
+            ensure!(phone.store().words() == &words, exists_already(path));
             phone
         }
         None => {
@@ -124,7 +123,9 @@ pub async fn restore(
             Phone::restore(path, &common.keys.for_encrypting()?, keystore()?, directory, &words)?
         }
     };
-    printer.line(&Line::Custody(Custody::Restoring));
+    if phone.wallet().read_only().is_some() || phone.wallet().is_restoring() {
+        printer.line(&Line::Custody(Custody::Restoring));
+    }
     let mut online = online(phone, budget, printer);
     if online.phone.wallet().read_only().is_some() {
         online.phone.take_over()?;

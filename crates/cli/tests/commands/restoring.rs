@@ -27,6 +27,7 @@ async fn the_words_alone_bring_back_the_balance_and_the_payments_that_are_under_
     assert!(said.starts_with("A restore closes the wallet's channel"), "{said}");
     assert!(said.contains("Closing the old channel") && said.contains("channel is open"), "{said}");
     assert!(shell.balance("bob2")["spendable"].as_u64() > Some(1_000_000), "{said}");
+    assert!(!restore("bob2", &words).unwrap().contains("Closing"), "a repeat closes nothing");
     assert_eq!(shell.invoice("bob2"), bob);
     shell.ok(&format!("wallet pay -w alice {bob} 9"));
     shell.sync_until("bob2", |it| {
@@ -78,6 +79,7 @@ async fn of_two_copies_only_one_ever_pays_and_the_other_is_restored_with_its_his
     shell.sync_until("bob", |it| it["spendable"] == 1_000_250);
     shell.sync_until(writer, |it| it["sending"] == 0);
     assert_eq!(shell.force_closes().await, 0);
+    assert_eq!(shell.transfers("old").len(), 2, "funded and given up: its history adds up to 0");
 
     let restore = |words: &str| shell.feed("wallet restore -w old --wait 90", words);
     assert!(restore(&shell.ok("wallet words -w bob")).unwrap_err().contains("exists already"));

@@ -3,6 +3,7 @@
 use super::record::{Outcome, Payment, Record, Saved};
 use super::time::NEVER;
 use super::{Counts, Kind, Violations};
+use crate::history::Publisher;
 use crate::script::{Millis, Phone};
 
 /// A payee with this much coverage before the cutoff is paid in it.
@@ -17,6 +18,7 @@ pub fn check(record: &Record, counts: &mut Counts, found: &mut Violations) {
             Some(Outcome::Delivered { .. }) => counts.delivered += 1,
             Some(Outcome::Refunded { .. }) => counts.refunded += 1,
             Some(Outcome::Rejected) => counts.rejected += 1,
+            Some(Outcome::Elsewhere) => check_unproved(record, payment, found),
             None => {}
         }
         check_outcome(payment, found);
@@ -43,11 +45,31 @@ fn check_outcome(payment: &Payment, found: &mut Violations) {
         (Some(Outcome::Delivered { .. }), None) => {
             add(Kind::DeliveredNotReceived, "delivered, but the payee never received it");
         }
-        (Some(outcome @ (Outcome::Rejected | Outcome::Refunded { .. })), Some(_)) => {
+        (
+            Some(outcome @ (Outcome::Rejected | Outcome::Refunded { .. } | Outcome::Elsewhere)),
+            Some(_),
+        ) => {
             add(Kind::ReceivedNotDelivered, &format!("both received and {outcome}"));
         }
         (None, Some(_)) => add(Kind::ReceivedNotDelivered, "received, but never delivered"),
         _ => {}
+    }
+}
+
+/// Only a penalty leaves a restored payer with its money and no proof of a refund.
+fn check_unproved(record: &Record, payment: &Payment, found: &mut Violations) {
+    let is_restored = record.phones[&payment.from].restored_t > Some(payment.tap_t);
+    let is_robbed = record.published.iter().any(|((close, _), it)| {
+        close.phone == Some(payment.from)
+            && (it.by, it.revoked) == (Publisher::Relay, true)
+            && it.at.t > payment.tap_t
+    });
+    if !(is_restored && is_robbed) {
+        found.add(
+            Kind::SavedThenLost,
+            payment,
+            "elsewhere, with no restore and breach to cause it",
+        );
     }
 }
 

@@ -45,6 +45,7 @@ pub enum Outcome {
     Rejected,
     Delivered { decided: i32 },
     Refunded { decided: i32 },
+    Elsewhere,
 }
 
 impl fmt::Display for Outcome {
@@ -53,6 +54,7 @@ impl fmt::Display for Outcome {
             Self::Rejected => "rejected",
             Self::Delivered { .. } => "delivered",
             Self::Refunded { .. } => "refunded",
+            Self::Elsewhere => "elsewhere",
         })
     }
 }
@@ -71,6 +73,8 @@ pub struct PhoneRecord {
     spells: Option<Box<Spells>>,
     pub cheated: bool,
     pub restarts_t: Vec<Millis>,
+    /// Its last restart from its words alone.
+    pub restored_t: Option<Millis>,
     /// Each change in whether its wakes have a link good enough for the 30 s promise.
     pub poor_link_from_t: Vec<(Millis, bool)>,
 }
@@ -260,7 +264,11 @@ impl Record {
                     changes.push((t, poor));
                 }
             }
-            Restart { phone, .. } => self.phone(phone).restarts_t.push(t),
+            Restart { phone, disk } => {
+                let phone = self.phone(phone);
+                phone.restarts_t.push(t);
+                phone.restored_t = (disk == script::Disk::Empty).then_some(t).or(phone.restored_t);
+            }
             Close { phone } => self.spells(phone).closes.push(spells::Close::Scripted(t)),
             Cheat { phone } => {
                 self.spells(phone).closes.push(spells::Close::Scripted(t));
@@ -299,6 +307,7 @@ impl Record {
                 self.refunds.insert(id, (at.t, decided));
                 self.add_outcome(id, Outcome::Refunded { decided: narrow(decided) }, found);
             }
+            Event::Elsewhere { id } => self.add_outcome(id, Outcome::Elsewhere, found),
             Event::TowerAck { phone, state, tower } => {
                 self.acks.entry((phone, state)).or_default().push(tower);
             }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::mem::{Discriminant, discriminant};
 
 use tallyfern_wallet::phone::Status;
-use tallyfern_wallet::{Direction, Event, Mark, Payment, Setup, Turn, Wallet};
+use tallyfern_wallet::{Direction, Event, Mark, OutgoingStage, Payment, Setup, Turn, Wallet};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::phone::Release;
 use tallyfern_wire::{Amount, Height, RelayId};
@@ -116,6 +116,10 @@ impl Handset {
                 && let Some(undecided) = self.undecided.get_mut(&sent.id.cast_signed())
             {
                 undecided.expiry = Some(sent.face.expiry).filter(|&expiry| expiry > 0);
+                // As a phone's driver does. A payment that was never saved went with the outbox.
+                if sent.stage == OutgoingStage::Elsewhere && undecided.saved {
+                    turn.events.push(Event::Elsewhere { id: Some(sent.id), hash: sent.face.hash });
+                }
             }
             if payment.is_open() {
                 self.payments.insert(payment.number, payment.encode().into());
@@ -240,6 +244,10 @@ impl Handset {
             Event::Refunded { id, decided } => {
                 self.undecided.remove(&id.cast_signed());
                 history::Event::Refunded { id: id.cast_signed(), decided: at(decided) }
+            }
+            Event::Elsewhere { id: Some(id), .. } => {
+                self.undecided.remove(&id.cast_signed());
+                history::Event::Elsewhere { id: id.cast_signed() }
             }
             Event::Received { amount, ref memo, .. } => {
                 let Ok(id) = memo.parse() else { return };

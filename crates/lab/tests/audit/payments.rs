@@ -28,6 +28,20 @@ fn a_saved_payment_is_never_lost() {
 }
 
 #[test]
+fn only_a_restore_and_a_breach_together_leave_a_payment_elsewhere() {
+    let unproved = || Run::clean().edit(json!({"ev": "refunded"}), json!({"ev": "elsewhere"}));
+    let restart = |disk| json!({"t": 9000, "op": "restart", "phone": 0, "disk": disk});
+    let breach = json!({"ev": "published", "phone": 0, "by": "relay", "state": 1, "revoked": true});
+    let robbed = || unproved().with(at(8.0, breach.clone()));
+    let is_lost = |run: Run| run.audit().found.kinds().contains(&SavedThenLost);
+    assert!(is_lost(unproved().scripted(restart("empty"))));
+    assert!(is_lost(robbed().scripted(restart("kept"))));
+    assert!(!is_lost(robbed().scripted(restart("empty"))));
+    let paid = Run::clean().edit(json!({"ev": "delivered"}), json!({"ev": "elsewhere"}));
+    assert!(paid.audit().found.kinds().contains(&ReceivedNotDelivered));
+}
+
+#[test]
 fn money_is_received_once_by_its_payee_in_full() {
     let received = || json!({"ev": "received"});
     Run::clean().repeat(received()).finds(&[ReceivedTwice, WrongBalance]);

@@ -6,7 +6,8 @@ use rusqlite::{Connection, Params, params};
 
 use super::sealing::{Cipher, Place};
 use super::{Entry, Store, at, put_part};
-use crate::phone::{Books, Error, Problem, Transfer};
+use crate::Turn;
+use crate::phone::{Books, Error, Keystore, Problem, Transfer};
 
 pub const SCHEMA: &str = "
     CREATE TABLE transfers (
@@ -35,6 +36,11 @@ impl HistoryLine {
             Self::Payment(entry) => entry.payment.number,
             Self::Transfer { transfer, .. } => transfer.number,
         }
+    }
+
+    fn created_ms(&self) -> u64 {
+        let (Self::Payment(Entry { created_ms, .. }) | Self::Transfer { created_ms, .. }) = self;
+        *created_ms
     }
 
     /// Those of all lines add up to [`crate::phone::Holdings::total`].
@@ -90,6 +96,29 @@ impl Store {
             lines.truncate(limit as usize);
             Ok(lines)
         })
+    }
+
+    /// As [`Self::history`]. A file that does not match `keystore` is never written, so the line
+    /// that gives its money up is made here.
+    pub fn history_on(
+        &self,
+        keystore: &dyn Keystore,
+        before: Option<u64>,
+        limit: u32,
+    ) -> Result<Vec<HistoryLine>, Error> {
+        let (mut lines, mut wallet) = (self.history(before, limit)?, self.wallet_on(keystore)?);
+        if wallet.account.is_disowned() {
+            let mut turn = Turn { account: Some(Vec::new()), ..Turn::default() };
+            let created_ms = lines.first().map_or(0, HistoryLine::created_ms);
+            for transfer in self.books()?.follow(&mut wallet, &mut turn, None) {
+                lines.retain(|line| line.number() != transfer.number);
+                let is_listed = !transfer.is_void() && before.is_none_or(|it| transfer.number < it);
+                lines.extend(is_listed.then_some(HistoryLine::Transfer { created_ms, transfer }));
+            }
+            lines.sort_by_key(|line| Reverse(line.number()));
+            lines.truncate(limit as usize);
+        }
+        Ok(lines)
     }
 
     /// As [`Self::history`], with only the payments.
