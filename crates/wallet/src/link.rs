@@ -21,6 +21,8 @@ const STEADY_MS: u64 = 5000;
 const FIRST_RETRY_MS: u64 = 100;
 /// A failover takes about a second, so the first retries do not slow down.
 const QUICK_RETRIES: u32 = 10;
+/// A machine that is off refuses nothing, and each silence takes longer than all quick retries.
+const SILENCES_TO_SEEK: u32 = 2;
 const MAX_RETRY_MS: u64 = 5000;
 /// An earlier relay is passed over after this many failures.
 const GIVE_UP_AFTER: u32 = 1;
@@ -123,7 +125,9 @@ impl Wallet {
                 self.end_visit();
             }
         }
-        if self.covered().link.failures > QUICK_RETRIES && self.session().is_none() {
+        let link = &self.covered().link;
+        let may_be_gone = link.failures > QUICK_RETRIES || link.silences >= SILENCES_TO_SEEK;
+        if may_be_gone && self.session().is_none() {
             self.seek_directory();
         }
         let patience_ms = self.patience_ms(4);

@@ -1,5 +1,6 @@
 //! An operator replaces a relay while payments flow.
 
+use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -80,8 +81,10 @@ async fn a_relay_is_replaced_while_payments_flow_and_old_invoices_keep_working()
 async fn a_wallet_that_has_left_hears_from_another_relay_that_its_own_is_gone() {
     let shell = Shell::new();
     let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 30"));
-    shell.ok("wallet new --relay 1 --wait 90");
-    shell.ok(&format!("wallet leave {} --wait 90", shell.ok("wallet deposit --offline")));
+    for wallet in ["refused", "ignored"] {
+        shell.ok(&format!("wallet new -w {wallet} --relay 1 --wait 90"));
+        shell.ok(&format!("wallet leave -w {wallet} --wait 90"));
+    }
     let step = |step| {
         eventually(|| shell.feed(&format!("relays {step} 1"), ""));
         let said = shell.feed("status", "").unwrap_or_else(|said| said);
@@ -98,5 +101,8 @@ async fn a_wallet_that_has_left_hears_from_another_relay_that_its_own_is_gone() 
         std::thread::sleep(Duration::from_millis(100));
     }
     step("stop");
-    shell.ok("wallet sync --wait 90");
+    shell.ok("wallet sync -w refused");
+    // As a machine that is switched off, it neither answers nor refuses.
+    let _silent = TcpListener::bind(&shell.directory().relays[1].addresses[0]).unwrap();
+    shell.ok("wallet sync -w ignored");
 }
