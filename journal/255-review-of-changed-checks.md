@@ -14,8 +14,9 @@ against `docs/promises.md`. Where an excuse was wider than its cause it was narr
 | Promise 3 after a deep reorg | The whole world for 100 blocks, even if the transaction had lost to a rival | The world while it can still come back. After that, only a phone whose funding or splice is out |
 | A close after a funding was given up | Given up at any time, even later | Before the close |
 | Locks on a trunk with no funding | Any such trunk | Only one that a deep reorg undid |
-| `history` with liars and reorgs | Every phone if any relay lied, or after any reorg of one block; the sum of every read-only wallet | A liar's own phones; deep reorgs that undid something; the sum only of a copy, which stores nothing |
+| `history` with liars and reorgs | Every phone if any relay lied, or after any reorg of one block; the sum of every read-only wallet | A liar's own phones; deep reorgs that undid something, or an undone deposit; the sum only of a copy, which stores nothing |
 | The checker's second close of a reopening phone | Any number of closes for one loss, with no test | One for each loss, with a planted test |
+| The checker's *elsewhere* for a restored and robbed payer | A breach of any later channel | Only of the channel that had the hold. The lab's audit still takes any later breach |
 | The fuzzer's "a relay broke the protocol" | A complaint about the honest relay too | The wallet names the relay, and only the villain's name passes |
 | The reversed test of a relay's own uploaders | It stopped at the acknowledgement | The breach is punished too |
 
@@ -38,6 +39,9 @@ store, so *elsewhere* passed. It now needs one of the causes above.
 | `history` skips a cheat's causes, and a lost wallet's deposits | The sum is still checked. The check is new. |
 | A restore's close of a channel that no wallet has stored | It needs a later generation at that relay first. |
 | The drain funds a relay that penalties have ruined | Only a thief, and after everything has settled. |
+| The drain waits while a relay offers an undone transaction | It keeps its last height, and skips blocks that a real relay would read. |
+| The user tells the heir to leave a liar | The old phone refuses orders, so the user did nothing. |
+| "Nothing was withdrawn" from a restored or copied wallet | It is true, and the money is checked. In 0.2.0 no complaint of an old copy counted. |
 | The fleet's `rejected` for an offer that a close left out | Only if a lost wallet made it and it was never saved. If it is paid after all, the checker finds that. |
 | Rescaled quotas, one more row, and penalties compared in place of bytes | Stamps take room, and differ with the order of uploads. The counts are the same. |
 | The claim and the penalty in either order; equal prefills; "refilled" for "latest state" | Each still asserts its result, and nobody asks for a latest state any more. |
@@ -57,6 +61,11 @@ restore waits, and a payee hands back what it showed only as *pending*. Penaltie
 Seed 7001833 failed with or without the narrowing. A relay that was still reading missed blocks listed four holds with the channel before a
 splice, and the restored wallet showed them as *elsewhere*. They now follow the splice. The scripted test passed the old promise 1, which is
 how the hole was found.
+
+In seed 7031536 a reorg of one block undid a deposit, and the history called its return *corrected*. The sum is right and the label is
+poor. It is not mended, and `history` excuses it.
+
+The checker took a commitment that confirmed again after a reorg for a new close. It now counts each txid once.
 
 Two first tries were too strict. The R24 check failed 23 of 3,000 seeds in the instant after a quick restart, so it counts from the start of
 the term. And in seed 7001077 a phone waited on a splice whose coin was void, as `docs/protocol.md` says that it does.

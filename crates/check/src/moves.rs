@@ -1,6 +1,6 @@
 //! When each phone had no channel, and with which relay it had one.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use crate::record::{Event, Height, Millis, Op, Phone, Published};
 use crate::run::Run;
@@ -57,10 +57,15 @@ pub fn gaps<'a>(run: &Run<'a>) -> HashMap<Phone, Vec<Gap<'a>>> {
             _ => {}
         }
     }
+    let mut confirmed = HashSet::new();
     for line in &run.record.history {
         let Event::Published(published @ Published { phone: Some(phone), .. }) = &line.event else {
             continue;
         };
+        // After a reorg the same commitment confirms again.
+        if !confirmed.insert(published.txid) {
+            continue;
+        }
         // The line can be written long after its block.
         let t = line.t.min(run.time_of(line.height));
         let index = openings(*phone).filter(|it| it.height <= line.height).count();

@@ -19,7 +19,10 @@ fn check_payer(run: &Run, id: i64, payment: &Payment, verdict: &mut Verdict) {
     let Some(first) = payment.outcomes.first() else {
         if !payment.saved.is_empty() {
             // A penalty pays a restored payer, and proves no refund to it.
-            let mut closes = payer.gaps.iter().filter(|it| it.end > payment.tapped);
+            let later = payer.gaps.iter().filter(|it| it.end > payment.tapped);
+            // Its hold is in the channel that was open at the tap, or that opened next.
+            let was_closing = later.clone().any(|it| it.start <= payment.tapped);
+            let mut closes = later.take(1 + usize::from(was_closing));
             let is_unprovable = payment.is_elsewhere
                 && payer.was_wiped(payment.tapped..Millis::MAX)
                 && closes

@@ -49,6 +49,18 @@ fn only_a_restore_and_a_breach_together_leave_a_payment_elsewhere() {
 }
 
 #[test]
+fn a_breach_of_a_later_channel_leaves_no_payment_elsewhere() {
+    let kinds = found(|it| {
+        it.script[3]["from"] = 3.into();
+        it.line("refunded")["ev"] = "elsewhere".into();
+        it.script.push(json!({"t": 2000, "op": "close", "phone": 3}));
+        it.history.push(json!({"t": 5000, "ev": "opened", "phone": 3, "relay": 1}));
+        it.script.push(json!({"t": 12_000, "op": "restart", "phone": 3, "disk": "empty"}));
+    });
+    assert!(kinds.contains(&SavedThenLost));
+}
+
+#[test]
 fn a_payee_and_a_payer_that_disagree_are_found() {
     assert_eq!(found(|it| it.repeat("received", 6000)), [PaidTwice]);
     assert_eq!(found(|it| it.line("received")["amount"] = 499.into()), [WrongPayeeOrAmount]);

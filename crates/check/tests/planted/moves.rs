@@ -138,6 +138,17 @@ fn each_loss_of_a_phone_that_is_reopening_is_the_cause_of_one_more_close() {
 }
 
 #[test]
+fn a_commitment_that_confirms_again_is_no_new_close() {
+    let kinds = found(|it| {
+        pay_the_victim(it, 20_000, 30_000);
+        it.line("published")["revoked"] = false.into();
+        it.script.push(json!({"t": 9000, "op": "close", "phone": 3}));
+        it.repeat("published", 26_000);
+    });
+    assert!(!kinds.contains(&NeedlessClose) && !kinds.contains(&NeverReopened), "{kinds:?}");
+}
+
+#[test]
 fn a_payer_whose_channel_closed_over_its_offer_may_hear_of_it_late() {
     let is_untold = |closed_t: i64| {
         let kinds = found(|it| {
