@@ -171,8 +171,10 @@ impl World {
         for channel in self.channels_of(phone).chain(unseen) {
             match self.spend(channel.terms().funding) {
                 None => holdings.open.push(channel.state().clone()),
+                // Where only the relay has the channel, its resolution's fees are the relay's.
                 Some(spend) if is_commitment(&spend.tx) => {
-                    holdings.closes.extend(self.resolution(channel))
+                    let is_phones = channel.side() == Side::Guest;
+                    holdings.closes.extend(self.resolution(channel).filter(|_| is_phones))
                 }
                 // A splice that moves the phone's money in or out has a fee, and a friendly close none.
                 Some(Spend { tx, .. }) => {
