@@ -39,6 +39,8 @@ race their cutoff while two relays are cut off from the chain for 15 s, and the 
 | df655c4 | The same, asleep | 2 | 1 | **2** (A) | not run |
 | 6a1c766 | 88101, rush | 56,600 | 407 | clean | **5** (B) |
 | 6a1c766 | 7109 | 4,200 | 31 | **4** (A) | **4** (A) |
+| ff23f96 | 88101, rush | 56,600 | 407 | clean | **6** (B) |
+| ff23f96 | 7109 | 4,200 | 31 | clean | clean |
 
 No payment was delivered twice, as one had been in an earlier run of 7109. Of the first rush, 426 were delivered and 174 refunded.
 
@@ -54,22 +56,26 @@ follower's table or journal is changed. At the end everybody leaves, and the pay
 | df655c4 | 2 | 36 | 16,608 | 2,473 | 70 | 91 | 24 | **C** 458 times |
 | df655c4 | 3 | 12 | 6,315 | 909 | 23 | 29 | 26 | **C** 178 times |
 | 6a1c766 | 1 | 36 | 21,570 | 3,032 | 83 | 110 | 26 | **C** 545 times, **D** once |
+| ff23f96 | 1 | 36 | 22,670 | 3,189 | 113 | 114 | 27 | none |
 
-All else held, and all 12 damaged tables were set aside. Money is exact for users who never restored. For the others, whose history
+All else held, and all 17 damaged tables were set aside. Money is exact for users who never restored. For the others, whose history
 is lost, chain fees are only bounded. `sync` is held only to payments saved 1.5 s before it, or 10 s around a relay's fault. The
 checker found each of eight lies that we planted in a log.
 
-The scripts for a retried withdrawal, coins left by `leave` and a history without the chain passed on both commits.
+The scripts for a retried withdrawal, coins left by `leave` and a history without the chain passed on all three commits.
 
-## Findings, as of those commits
+## Findings
 
 | | what | cause |
 | --- | --- | --- |
 | A | A saved payment has no outcome in the history. The payer's money is whole. | Each payer was restored, and its relay punished. The promises say that such holds end as *elsewhere*. The fleet drops that event and neither judge knows the case, so the record cannot show that the wallet said it. |
 | B | Closes with no cause, and phones that never reopened. | The checker. A reorg confirmed a commitment again after the phone's next channel had opened, and it took that for a close of the new one. |
 | C | A `copy` shows nothing spendable, while its history adds up to the whole balance. | No line or field accounts for a copy's channel. Wallets in every other status that we saw added up. |
-| D | An order with no id was paid twice: once in 3,856 killed `pay` commands. | It was killed after its last line, and its repeat got a new id. That fits the documented gap between noting success and exiting. |
-| E | A `restore` that is killed as it finishes cannot be repeated: 3 of 185. | It exits with 1 and says to name another wallet, which would close the channel again. |
+| D | An order with no id was paid twice: once in 5,054 killed `pay` commands. | It was killed after its last line, and its repeat got a new id. That fits the documented gap between noting success and exiting. |
+| E | A `restore` that is killed as it finishes cannot be repeated: 4 of 381. | It exits with 1 and says to name another wallet, which would close the channel again. |
 | F | A payment that was unsaved when a restore landed is `queued` on the old phone and `elsewhere` on the new. | Neither says that it was not paid. No money moved. |
+
+f5a321b fixed C, and A by recording *elsewhere*: the wallet does say it. 8703e25 fixed B, and its checker passes the three kept records of
+the rush. Seed 88102 was not run again. D, E and F were open at that commit.
 
 Our first small script for A left the payer awake, and it heard its refunds before it was lost.
