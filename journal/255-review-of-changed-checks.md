@@ -65,6 +65,9 @@ how the hole was found.
 In seed 7031536 a reorg of one block undid a deposit, and the history called its return *corrected*. The sum is right and the label is
 poor. It is not mended, and `history` excuses it.
 
+In seed 7041875 a close ended a withdrawal in the turn of a handover, and the history charged its fee and called it *elsewhere*. It is now
+cancelled, as no other copy could have made it. Only that seed shows it: no script got both into one turn.
+
 The checker took a commitment that confirmed again after a reorg for a new close. It now counts each txid once.
 
 Two first tries were too strict. The R24 check failed 23 of 3,000 seeds in the instant after a quick restart, so it counts from the start of

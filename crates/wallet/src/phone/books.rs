@@ -15,7 +15,8 @@ use tallyfern_wire::crypto::VerifyKey;
 use super::{PaymentStatus, Status, Transfer, TransferStatus};
 use crate::account::{Home, Line, Wish};
 use crate::{
-    CloseReport, Direction, Event, Incoming, IncomingStage, Outgoing, Payment, Turn, Wallet,
+    CloseReport, Direction, Event, Incoming, IncomingStage, Outgoing, Payment, ReadOnly, Turn,
+    Wallet,
 };
 
 const BOOKS_VERSION: u8 = 1;
@@ -250,7 +251,7 @@ impl Page<'_> {
             }),
             // Another copy may have made it, or the splice that a restore has forgotten.
             (None, true)
-                if self.wallet.read_only().is_some()
+                if self.wallet.read_only().is_some_and(|it| it != ReadOnly::HandedOver)
                     || self.wallet.status() == Status::Restoring =>
             {
                 self.end_withdrawal(|it| it.status = TransferStatus::Elsewhere)
