@@ -42,6 +42,7 @@ store, so *elsewhere* passed. It now needs one of the causes above.
 | The drain waits while a relay offers an undone transaction | It keeps its last height, and skips blocks that a real relay would read. |
 | The user tells the heir to leave a liar | The old phone refuses orders, so the user did nothing. |
 | "Nothing was withdrawn" from a restored or copied wallet | It is true, and the money is checked. In 0.2.0 no complaint of an old copy counted. |
+| A relay's fees on a channel that only it knew are not the phone's | The phone never paid them, and `phone loses` gets stricter. |
 | The fleet's `rejected` for an offer that a close left out | Only if a lost wallet made it and it was never saved. If it is paid after all, the checker finds that. |
 | Rescaled quotas, one more row, and penalties compared in place of bytes | Stamps take room, and differ with the order of uploads. The counts are the same. |
 | The claim and the penalty in either order; equal prefills; "refilled" for "latest state" | Each still asserts its result, and nobody asks for a latest state any more. |
