@@ -3,7 +3,7 @@
 use tallyfern_wallet::ReadOnly;
 use tallyfern_wallet::phone::{Transfer, TransferStatus};
 use tallyfern_wire::Amount;
-use tallyfern_wire::chain::{Coin, coin_script};
+use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::Side;
 
 use super::Findings;
@@ -31,11 +31,8 @@ impl World {
             return;
         }
         let had_reorg = history.chain_is_harsh && !history.undone.is_empty();
-        let address = coin_script(&wallet.address().key());
-        let mut undone = history.undone.keys().flat_map(|txid| &history.broadcasts[txid].output);
-        let had_deposit_undone = undone.any(|it| Some(&it.script_pubkey) == address.as_ref());
         let is_named = transfers().all(|it| it.status != TransferStatus::Corrected);
-        check(is_named || had_reorg || had_deposit_undone, "has a correction");
+        check(is_named || had_reorg, "has a correction");
         if self.has_lost_a_store(Party::Phone(phone)) {
             return;
         }

@@ -5,6 +5,7 @@ mod copies;
 mod cutoffs;
 mod cuts;
 mod handovers;
+mod histories;
 mod liquidity;
 mod lives;
 mod losses;

@@ -74,9 +74,10 @@ impl Transfer {
         self.to.map(Address)
     }
 
-    /// A correction that has come back to nothing is taken out of the history.
+    /// A correction or a reversal that has come back to nothing is taken out of the history.
     pub fn is_void(&self) -> bool {
-        self.status == TransferStatus::Corrected && self.amount == 0
+        matches!(self.status, TransferStatus::Corrected | TransferStatus::Reversed)
+            && self.amount == 0
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -71,8 +71,12 @@ impl Wallet {
                     !is_spent && facts.tip >= height + BURIED_BLOCKS
                 }
                 Some(OutputStatus::Spent(spend)) => {
-                    // Its change is then found as that of any other spend of the wallet's.
-                    if self.is_own_rival(spend, facts.tip) {
+                    // Like any coin, one that comes back spent counts until that spend is followed.
+                    let is_back = is_missing
+                        && !recent.is_pledged(outpoint)
+                        && !recent.knows(spend.tx.compute_txid());
+                    // A rival's change is then found as that of any other spend of the wallet's.
+                    if is_back || self.is_own_rival(spend, facts.tip) {
                         self.count_coin(own, true);
                     }
                     facts.tip >= spend.height + BURIED_BLOCKS
