@@ -115,8 +115,8 @@ impl Relay {
             is_known && record.to == own && record.is_signed(),
             "a forwarding record is not valid",
         )?;
-        let member =
-            self.members.edit(&phone).ok_or(Violation("a forwarding record from a stranger"))?;
+        // It came behind a signature on a first channel that the relay has just refused.
+        let Some(member) = self.members.edit(&phone) else { return Ok(()) };
         require(
             *member.identity.get_or_insert(record.identity) == record.identity,
             "a second identity",

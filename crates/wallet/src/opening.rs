@@ -257,6 +257,10 @@ impl Wallet {
     pub(crate) fn on_open_refused(&mut self, reason: &str) {
         let Some(applying) = self.talk().applying.take() else { return };
         self.talk().apply_at_ms = self.now_ms + REFUSAL_PAUSE_MS;
+        // The relay keeps no record of a move until it has signed a channel.
+        if applying.fee.is_none() {
+            self.talk().unstored_moves = None;
+        }
         let goes_on = self.take_refusal(applying.fee.is_some(), reason);
         let printable = reason.chars().filter(|character| !character.is_control());
         let reason = printable.take(MAX_REFUSAL_CHARS).collect();

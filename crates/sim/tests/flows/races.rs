@@ -68,6 +68,19 @@ fn a_relay_signs_no_splice_whose_coin_a_block_has_just_spent() {
     assert_eq!((spenders(&world, coin), closers(&world)), (0, vec![]));
 }
 
+/// The phone's forwarding record goes with its signature, so it reaches a relay that has refused.
+#[test]
+fn a_move_is_announced_again_after_the_new_relay_has_lost_the_coin_that_it_offered() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.set_status(1, tallyfern_wire::directory::RelayStatus::Retired);
+    world.wake(PHONE);
+    spend_offered_coin(&mut world, Party::Replica(0, 0));
+    assert!(world.run_until(PROMISED_MS, |world| shown!(world, PHONE, Opened) == 2));
+    world.run_for(2 * DELAY_MS);
+    assert!(world.wallet(PHONE).is_settled());
+    world.finish();
+}
+
 /// The relay watches a phone's coins only from its own signature on, so it never sees this spend.
 #[test]
 fn a_channel_goes_on_after_a_splice_whose_deposit_was_spent_beforehand() {
