@@ -39,11 +39,19 @@ pub(crate) fn was_cheated(home: &Home) -> bool {
     published.is_some_and(|it| it.by == Side::Host && it.standing == Standing::Revoked)
 }
 
+/// Once a reorg has undone a splice, the relay must publish the last state of the old channel,
+/// though that is revoked (R22).
+fn was_freed(home: &Home) -> bool {
+    let published = home.report().and_then(|report| report.ending?.commitment);
+    home.was_undone && published.is_some_and(|it| it.state == home.channel.state().number)
+}
+
 impl Wallet {
     /// The relays that take new phones, and have not cheated this one.
     pub(crate) fn serving_relays(&self) -> impl Iterator<Item = RelayId> {
         let cheated = |relay| {
-            self.account.ended.iter().any(|home| home.ticket.relay == relay && was_cheated(home))
+            let mut there = self.account.ended.iter().filter(|home| home.ticket.relay == relay);
+            there.any(|home| was_cheated(home) && !was_freed(home))
         };
         let relays = self.setup.directory.relays.iter();
         relays

@@ -8,6 +8,7 @@ use tallyfern_wire::chain::{OutputStatus, is_commitment};
 use tallyfern_wire::channel::{SPLICE_FEE, Side};
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::phone::ToRelay;
 
 use super::{AMOUNT, BALANCE, LONG, closers, hold, shown, visit};
 
@@ -215,6 +216,21 @@ fn a_phone_whose_splice_is_replaced_gets_the_old_channel_and_all_that_it_receive
     replace(&mut world, splice.txid);
     wait_for_balance(&mut world, 1, BALANCE + AMOUNT);
     assert_eq!(closers(&world), [Party::Replica(0, 0)]);
+    world.finish();
+}
+
+#[test]
+fn a_relay_that_frees_the_channel_of_a_void_splice_is_not_taken_for_a_cheat() {
+    let mut world = harsh_world(Shape { phone_room: 0, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    world.wake(1);
+    assert!(world.run_until(20_000, |world| shown!(world, 1, Received) == 1));
+    visit(&mut world, 1);
+    let splice = funding(&world, 1).txid;
+    replace(&mut world, splice);
+    world.wake(1);
+    assert!(world.run_until(60_000, |world| shown!(world, 1, Opened) == 2));
+    assert_eq!((closers(&world), world.wallet(1).relay().0), (vec![Party::Replica(1, 0)], 1));
     world.finish();
 }
 
@@ -481,5 +497,34 @@ fn a_relay_hears_a_phone_that_has_seen_its_channel_void_first() {
     assert!(world.run_until(100_000, |world| shown!(world, 0, Opened) == 3));
     pass_blocks(&mut world, 15);
     assert_eq!(shown!(world, 0, Refunded), 1);
+    world.finish();
+}
+
+/// A relay that has an open channel for the phone takes no word from a session that does not name it.
+#[test]
+fn a_phone_that_has_moved_visits_again_once_it_has_closed_a_splice_that_outran_its_breach() {
+    let mut world = harsh_world(Shape::default());
+    hold(&mut world, 0, 1, LONG);
+    [1, 0].into_iter().for_each(|phone| visit(&mut world, phone));
+    hold(&mut world, 0, 1, LONG);
+    world.withdraw(0, AMOUNT).unwrap();
+    let (splice, fork) = (sign_splice(&mut world, 0), world.height());
+    world.set_status(0, RelayStatus::Draining);
+    assert!(world.steal(0, Side::Guest));
+    world.env.chain.is_mining = true;
+    world.rewrite((Party::Phone(0), Party::Replica(0, 0)), |all| {
+        all.retain(|it| !matches!(it, ToRelay::OutcomeStored(_) | ToRelay::Ping))
+    });
+    world.wake(0);
+    assert!(world.run_until(60_000, |world| shown!(world, 0, Opened) == 2));
+    assert_eq!(shown!(world, 0, Refunded), 1);
+    world.sleep(0);
+    world.remove_taps();
+    world.reorg_and_drop(world.height() - fork);
+    assert!(world.confirm_instead(splice));
+    pass_blocks(&mut world, 5);
+    world.partition(&[&[Party::Phone(0)], &[Party::Chain]]);
+    world.wake(0);
+    world.run_for(10_000);
     world.finish();
 }

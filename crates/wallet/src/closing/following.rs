@@ -226,8 +226,10 @@ impl Wallet {
                 .filter(|_| ending.is_some_and(|it| it.commitment.is_none()));
             relay.into_iter().for_each(|relay| self.ask_later(relay));
             // The phone may have seen a claim on chain before its relay did, and missed the verdict.
-            let has_claims = |home: &&Home| home.states().any(|it| !it.claims.is_empty());
-            let relay = self.account.line(line).filter(has_claims).map(|home| home.ticket.relay);
+            // And a relay takes no word from a visitor while a reorg has its channel open again.
+            let has_news =
+                |home: &&Home| home.was_undone || home.states().any(|it| !it.claims.is_empty());
+            let relay = self.account.line(line).filter(has_news).map(|home| home.ticket.relay);
             relay.into_iter().for_each(|relay| self.owe_visit(relay));
             self.account.edit_line(line).phase = Phase::Closed(latest);
             self.emit(Event::Closed);
