@@ -20,6 +20,7 @@ pub(crate) struct TipReads {
     ahead: Option<(u64, Height)>,
     /// The relay has every block that existed at this time.
     whole_at_ms: Option<u64>,
+    highest_read: Height,
 }
 
 impl TipReads {
@@ -32,6 +33,7 @@ impl TipReads {
     }
 
     pub fn on_height(&mut self, height: Height) {
+        self.highest_read = self.highest_read.max(height);
         let reached = self.ahead.take_if(|(_, tip)| *tip <= height);
         self.whole_at_ms = self.whole_at_ms.max(reached.map(|(asked_ms, _)| asked_ms));
     }
@@ -41,6 +43,11 @@ impl Relay {
     /// Locks are offered only on a fresh height, or they might leave no time (R2).
     pub(crate) fn is_fresh(&self) -> bool {
         self.chain.tip.whole_at_ms.is_some_and(|at_ms| self.now_ms <= at_ms + FRESH_MS)
+    }
+
+    /// The lowest that the chain can be. In mid-reorg the relay's own height is lower still.
+    pub(crate) fn lowest_tip(&self) -> Height {
+        self.chain.tip.highest_read.max(self.height())
     }
 
     /// The highest that the chain should be by now, if the relay can tell without asking.

@@ -68,7 +68,7 @@ impl Relay {
         funds: Amount,
     ) -> Result<Lock, Rejection> {
         let Offer { face, fee, release_hash, payee_relay, .. } = offer;
-        let (directory, height) = (&self.settings.directory, self.height());
+        let (directory, height) = (&self.settings.directory, self.lowest_tip());
         let rate = directory.relay(self.settings.id).expect("the config was checked").fee;
         let largest = self.largest_payment(payee_relay);
         let open_payments = self.accounts.get(&payer).map_or(0, |account| account.payments.len());

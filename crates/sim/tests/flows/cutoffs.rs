@@ -3,9 +3,9 @@
 use tallyfern_sim::{Death, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::Height;
-use tallyfern_wire::deadlines::cutoff;
+use tallyfern_wire::deadlines::{MIN_EXPIRY_BLOCKS, cutoff};
 
-use crate::{BALANCE, hold, shown, visit};
+use crate::{AMOUNT, BALANCE, hold, shown, visit};
 
 /// Too far from its cutoff for a release to wait for the chain.
 const FAR: Expiry = Expiry::After(150);
@@ -115,4 +115,21 @@ fn a_refused_release_is_tried_again_and_each_try_is_judged_anew() {
             world.finish();
         }
     }
+}
+
+#[test]
+fn a_relay_in_mid_reorg_takes_no_payment_whose_cutoff_it_has_seen_pass() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.run_to_height(world.height() + 10);
+    world.wake(0);
+    world.run_until_quiet();
+    // The relay takes this long over each block of the new branch.
+    world.env.weather.disk_ms = 150;
+    world.reorg(5);
+    world.run_for(100);
+    let expiry = world.height() + MIN_EXPIRY_BLOCKS - 2;
+    world.pay(0, 1, AMOUNT, Expiry::At(expiry)).unwrap();
+    world.run_for(5000);
+    assert_eq!((shown!(world, 0, Saved), shown!(world, 0, Rejected)), (0, 1));
+    world.finish();
 }
