@@ -221,8 +221,16 @@ impl Relay {
             trunk.offered.keys().filter(|hash| !is_proposed(channel, hash)).copied()
         });
         for hash in unproposed.collect::<Vec<_>>() {
-            self.on_attempt_failed(hash);
+            self.call_attempt_off(relay, hash);
             self.on_own_lock_gone(relay, hash);
+        }
+    }
+
+    /// The peer may never have heard of the lock, and would await it for as long as the link lasts.
+    fn call_attempt_off(&mut self, relay: RelayId, hash: PaymentHash) {
+        self.on_attempt_failed(hash);
+        if self.payments.get(&hash).is_some_and(Payment::is_held) {
+            self.tell_peer(relay, ToPeer::ReleaseRefused(hash));
         }
     }
 
@@ -335,7 +343,7 @@ impl Relay {
             {
                 self.payments.edit(&hash).expect("it was just found").owes_peer = false;
             }
-            Settled::Absent => self.on_attempt_failed(hash),
+            Settled::Absent => self.call_attempt_off(relay, hash),
             // The payee may have been paid all the same, so a refund waits for the expiry (R3).
             Settled::Breached => {}
             Settled::TimedOut => {

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use tallyfern_sim::{Action, Death, Disk, Frame, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::channel::Side;
-use tallyfern_wire::deadlines::{claim_timeout, cutoff};
+use tallyfern_wire::deadlines::{claim_timeout, cutoff, trunk_close};
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 use tallyfern_wire::{Height, codec};
@@ -243,4 +243,47 @@ fn an_emptied_replica_and_one_that_lagged_wait_for_the_one_that_has_the_payment(
     assert_eq!(world.leader(0), None);
     world.finish();
     assert_eq!(shown!(world, 1, Received), 2);
+}
+
+/// The trunk has an urgent payment's lock, and `payee` has released a long payment whose lock its
+/// relay has not heard of. Gives the number of blocks until the trunk closes.
+fn with_a_lock_on_its_way(payer: usize, payee: usize) -> (World, u32) {
+    let mut world = World::new(Shape::default());
+    let silent = payee + 2;
+    let urgent = hold(&mut world, payer, silent, Expiry::After(40));
+    hold(&mut world, payer, payee, LONG);
+    world.wake(silent);
+    run_until_dropped(&mut world, move |frame| {
+        frame.to == Party::Phone(silent)
+            && frame.messages().iter().any(|it| matches!(it, ToPhone::Step(_)))
+    });
+    world.sleep(silent);
+    world.wake(payee);
+    run_until_dropped(&mut world, |frame| {
+        matches!((frame.from, frame.to), (Party::Replica(..), Party::Replica(..)))
+            && frame.messages().iter().any(|it| matches!(it, ToPeer::Step(..) | ToPeer::Wish(..)))
+    });
+    let blocks = trunk_close(urgent) - world.height();
+    (world, blocks)
+}
+
+/// A relay that is closing a trunk ignores what comes for it, so the lost frame is as good as late.
+#[test]
+fn a_payment_whose_lock_crosses_its_trunks_close_takes_the_next_trunk() {
+    for (payer, payee) in [(0, 1), (1, 0)] {
+        let (mut world, blocks) = with_a_lock_on_its_way(payer, payee);
+        world.mine(blocks);
+        assert!(world.run_until(30_000, |world| shown!(world, payee, Received) == 1));
+    }
+}
+
+#[test]
+fn a_payment_whose_lock_was_never_proposed_on_a_closed_trunk_takes_the_next_trunk() {
+    let (mut world, blocks) = with_a_lock_on_its_way(0, 1);
+    // Its lock waits behind the update that is under way.
+    hold(&mut world, 0, 1, LONG);
+    // The payee's relay closes first.
+    world.delay(Party::Chain, PAYERS_RELAY, 100);
+    world.mine(blocks);
+    assert!(world.run_until(30_000, |world| shown!(world, 1, Received) == 2));
 }
