@@ -74,10 +74,23 @@ fn a_move_is_announced_again_after_the_new_relay_has_lost_the_coin_that_it_offer
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     world.set_status(1, tallyfern_wire::directory::RelayStatus::Retired);
     world.wake(PHONE);
-    spend_offered_coin(&mut world, Party::Replica(0, 0));
+    // After the first refusal the phone visits its old relay, and so begins a new session anyway.
+    for refusals in 1..=2 {
+        spend_offered_coin(&mut world, Party::Replica(0, 0));
+        assert!(world.run_until(PROMISED_MS, |world| shown!(world, PHONE, Delayed) == refusals));
+    }
+    let moves = std::rc::Rc::new(std::cell::Cell::new(0));
+    let seen = moves.clone();
+    world.rewrite((Party::Phone(PHONE), Party::Replica(0, 0)), move |all: &mut Vec<ToRelay>| {
+        if all
+            .iter()
+            .any(|it| matches!(it, ToRelay::Open(open) if matches!(**open, Open::Commit { .. })))
+        {
+            seen.set(all.iter().filter(|it| matches!(it, ToRelay::Moved(_))).count());
+        }
+    });
     assert!(world.run_until(PROMISED_MS, |world| shown!(world, PHONE, Opened) == 2));
-    world.run_for(2 * DELAY_MS);
-    assert!(world.wallet(PHONE).is_settled());
+    assert_eq!(moves.get(), 1, "the record goes with the last signature too");
     world.finish();
 }
 
