@@ -24,6 +24,8 @@ pub(crate) struct Peer {
     loopback: VecDeque<ToPeer>,
     pub outbox: Outbox,
     pub trunks: BTreeMap<Tag, Trunk>,
+    /// The trunks of its last `Sync`.
+    called_open: BTreeSet<Tag>,
     /// Payments that this relay must repay.
     pub debts: BTreeSet<PaymentHash>,
     /// What the undecided payments to this peer add up to.
@@ -143,13 +145,23 @@ impl Relay {
             .try_for_each(|message| self.screen_peer_message((relay, connection), message))
     }
 
+    /// Whether the peer has stopped using every trunk that is closing here. What it says from then
+    /// on is later than any lock that it took on them.
+    pub(crate) fn has_left_closed_trunks(&self, relay: RelayId) -> bool {
+        let Peer { trunks, called_open, .. } = &self.peers[relay];
+        trunks.keys().all(|tag| !called_open.contains(tag) || self.open_channel(tag).is_some())
+    }
+
     pub(crate) fn on_peer_message(
         &mut self,
         relay: RelayId,
         message: ToPeer,
     ) -> Result<(), Violation> {
         match message {
-            ToPeer::Sync(trunks) => self.on_sync(relay, &trunks),
+            ToPeer::Sync(trunks) => {
+                self.peer(relay).called_open = trunks.iter().map(|&(tag, _)| tag).collect();
+                self.on_sync(relay, &trunks)
+            }
             ToPeer::Open(message) => return self.on_trunk_open(relay, *message),
             ToPeer::OpenRefused => self.on_trunk_refused(relay),
             ToPeer::WantTrunk(cap) => self.on_want_trunk(relay, cap),

@@ -112,6 +112,13 @@ impl Payment {
         matches!(self.status, Status::Forwarded { .. })
     }
 
+    /// Whether it is forwarded, with nothing to show for that on any trunk or on chain.
+    pub(super) fn is_forwarded_without_lock(&self) -> bool {
+        matches!(self.status, Status::Forwarded { sighted: None })
+            && self.trunk.is_none()
+            && !self.owes_peer
+    }
+
     /// Whether it only waits for its payee or its payer.
     pub fn is_resting(&self) -> bool {
         matches!(self.status, Status::Held | Status::Ended(_))

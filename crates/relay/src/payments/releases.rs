@@ -9,7 +9,7 @@ use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Release;
 use tallyfern_wire::{Height, PaymentHash, RelayId};
 
-use super::record::Status;
+use super::record::{Payment, Status};
 use crate::Relay;
 
 /// Further than this from its cutoff, a release need not wait for a read of the tip.
@@ -35,6 +35,10 @@ impl Releases {
 impl Relay {
     pub(crate) fn on_release(&mut self, relay: RelayId, Release { hash, token }: Release) {
         let is_its_own = self.payments.get(&hash).is_some_and(|it| it.release_hash == token.hash());
+        if is_its_own && self.has_lost_its_lock(relay, &hash) {
+            // A relay asks for a lock only while no claim lock stands, so it has given the last up (R2).
+            self.on_attempt_failed(hash);
+        }
         let Some(face) = self.releasable(relay, &hash).filter(|_| is_its_own) else {
             return self.tell_peer(relay, ToPeer::ReleaseRefused(hash));
         };
@@ -59,6 +63,13 @@ impl Relay {
                 None => self.tell_peer(relay, ToPeer::ReleaseRefused(hash)),
             }
         }
+    }
+
+    /// Whether its lock went with a void or breached trunk, where `relay` cannot give it back.
+    fn has_lost_its_lock(&self, relay: RelayId, hash: &PaymentHash) -> bool {
+        relay != self.settings.id
+            && self.payment_to(relay, hash).is_some_and(Payment::is_forwarded_without_lock)
+            && self.has_left_closed_trunks(relay)
     }
 
     fn releasable(&self, relay: RelayId, hash: &PaymentHash) -> Option<Face> {

@@ -1,16 +1,18 @@
 //! R22: reorgs of up to 100 blocks, which undo what phones and relays had taken for final.
 
 use bitcoin::{OutPoint, Transaction, Txid};
-use tallyfern_sim::{Party, Shape, World};
+use tallyfern_channel::Channel;
+use tallyfern_sim::{Action, Frame, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::Height;
 use tallyfern_wire::chain::{OutputStatus, is_commitment};
 use tallyfern_wire::channel::{SPLICE_FEE, Side};
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::peer::{ToPeer, Wish};
 use tallyfern_wire::phone::ToRelay;
 
-use super::{AMOUNT, BALANCE, LONG, closers, hold, shown, visit};
+use super::{AMOUNT, BALANCE, LONG, closers, hold, run_until_dropped, shown, visit};
 
 fn harsh_world(shape: Shape) -> World {
     let mut world = World::new(shape);
@@ -237,7 +239,7 @@ fn a_relay_that_frees_the_channel_of_a_void_splice_is_not_taken_for_a_cheat() {
 #[test]
 fn payments_go_on_over_a_new_trunk_when_the_old_one_is_replaced() {
     let mut world = harsh_world(Shape::default());
-    let trunk = world.env.hosted(world.trunks(0, 1)[0]).unwrap().1.channel.terms().funding;
+    let trunk = first_trunk(&world).terms().funding;
     hold(&mut world, 0, 1, LONG);
     replace(&mut world, trunk.txid);
     pass_blocks(&mut world, 2);
@@ -526,5 +528,61 @@ fn a_phone_that_has_moved_visits_again_once_it_has_closed_a_splice_that_outran_i
     world.partition(&[&[Party::Phone(0)], &[Party::Chain]]);
     world.wake(0);
     world.run_for(10_000);
+    world.finish();
+}
+
+fn first_trunk(world: &World) -> Channel {
+    world.env.hosted(world.trunks(0, 1)[0]).unwrap().1.channel
+}
+
+/// The messages of a frame from the payee's relay to the payer's.
+fn said_upstream(frame: &Frame) -> Vec<ToPeer> {
+    let is_upstream =
+        matches!((frame.from, frame.to), (Party::Replica(1, _), Party::Replica(0, _)));
+    if is_upstream { frame.messages() } else { Vec::new() }
+}
+
+#[test]
+fn a_payment_whose_lock_went_with_a_void_trunk_is_forwarded_again() {
+    let mut world = harsh_world(Shape::default());
+    let trunk = first_trunk(&world).terms().funding;
+    hold(&mut world, 0, 1, LONG);
+    // The lock comes once the payee has gone, and the trunk is void before it has been given back.
+    world.delay(world.leader(0).unwrap(), world.leader(1).unwrap(), 100);
+    world.wake(1);
+    assert!(world.run_until(5000, |world| first_trunk(world).pending_changes().is_some()));
+    world.sleep(1);
+    let is_return = |it: &ToPeer| matches!(it, ToPeer::Wish(_, Wish::Return(_)));
+    run_until_dropped(&mut world, move |frame| said_upstream(frame).iter().any(is_return));
+    replace(&mut world, trunk.txid);
+    pass_blocks(&mut world, 2);
+    world.wake(1);
+    assert!(world.run_until(30_000, |world| shown!(world, 1, Received) == 1));
+    world.finish();
+}
+
+#[test]
+fn a_release_from_before_a_trunk_was_void_does_not_undo_the_claim_that_followed_it() {
+    let mut world = harsh_world(Shape::default());
+    let trunk = first_trunk(&world).terms().funding;
+    hold(&mut world, 0, 1, LONG);
+    // A repeat of the release is held up until the payer's relay has done with the trunk.
+    let mut release = None;
+    world.tap(move |frame, _| {
+        let said = said_upstream(frame);
+        release =
+            said.iter().find(|it| matches!(it, ToPeer::Release(_))).cloned().or(release.take());
+        let is_leaving = said.iter().any(|it| matches!(it, ToPeer::Sync(open) if open.is_empty()));
+        let Some(repeat) = release.take_if(|_| is_leaving) else { return Action::Pass };
+        frame.set_messages(&[vec![repeat], said].concat());
+        Action::Delay(2500)
+    });
+    world.wake(1);
+    assert!(world.run_until(5000, |world| world.hosted_channel(1).pending_changes().is_some()));
+    world.sleep(1);
+    replace(&mut world, trunk.txid);
+    pass_blocks(&mut world, 10);
+    world.wake(1);
+    assert!(world.run_until(30_000, |world| shown!(world, 1, Received) == 1));
     world.finish();
 }
