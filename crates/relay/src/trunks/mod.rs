@@ -101,6 +101,11 @@ impl Relay {
         let hosted = self.peer(relay).trunks.keys().copied().collect::<Vec<_>>();
         for tag in hosted.into_iter().filter(|_| own < relay) {
             if let Some((_, signature)) = self.farewell(&tag) {
+                // A closing trunk is not resumed, and a guest in mid-update cannot take a farewell.
+                let channel = &self.channels.get(&tag).expect("it has a farewell").channel;
+                for step in channel.resume(channel.state().number.saturating_sub(1)) {
+                    self.tell_peer(relay, ToPeer::Step(tag, Box::new(step)));
+                }
                 self.tell_peer(relay, ToPeer::Farewell(tag, signature));
             }
         }

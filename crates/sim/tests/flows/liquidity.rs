@@ -1,7 +1,8 @@
-use tallyfern_sim::{Party, Shape, World};
+use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::{Expiry, Opening};
 use tallyfern_wire::Amount;
 use tallyfern_wire::channel::Side;
+use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::peer::ToPeer;
 
 use crate::{AMOUNT, BALANCE, LONG, closers, hold, run_until_dropped, shown, visit};
@@ -47,6 +48,35 @@ fn a_relay_opens_a_trunk_for_a_debt_that_no_other_can_take() {
     world.run_to_height(expiry + 1);
     world.finish();
     assert!(world.rarities().contains(&"repayments by a relay"));
+}
+
+#[test]
+fn a_trunk_closes_as_friends_though_its_hosts_last_revocation_was_lost() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let [host, guest] = [0, 1].map(|relay| Party::Replica(relay, 0));
+    hold(&mut world, 0, 1, LONG);
+    // State 1 adds the lock and state 2 settles it. The guest hears no end to that until the
+    // link has broken over the farewell.
+    let mut has_parted = false;
+    world.tap(move |frame, _| {
+        if has_parted || (frame.from, frame.to) != (host, guest) || frame.is_hello {
+            return Action::Pass;
+        }
+        let mut messages = frame.messages();
+        messages.retain(
+            |it| !matches!(it, ToPeer::Step(_, step) if step.state == 2 && step.revocation.is_some()),
+        );
+        frame.set_messages(&messages);
+        has_parted = messages.iter().any(|it| matches!(it, ToPeer::Farewell(..)));
+        if has_parted { Action::Cut } else { Action::Pass }
+    });
+    visit(&mut world, 1);
+    world.run_for(2000);
+    visit(&mut world, 0);
+    world.set_status(0, RelayStatus::Retired);
+    assert!(world.run_until(60_000, |world| world.trunks(0, 1).is_empty()));
+    world.finish();
+    assert!(!closers(&world).contains(&guest));
 }
 
 #[test]
