@@ -15,6 +15,7 @@ use crate::reading::Facts;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct YoungCoin {
     pub own: OwnCoin,
+    /// Or when it last went missing.
     noted_at: Height,
     is_missing: bool,
 }
@@ -56,10 +57,12 @@ impl Wallet {
 
     pub(super) fn recheck_coins(&mut self, facts: &Facts) {
         for (at, young) in self.account.unburied.coins.clone().into_iter().enumerate().rev() {
-            let YoungCoin { own, noted_at, is_missing } = young;
+            let YoungCoin { own, mut noted_at, is_missing } = young;
             let lacks = facts.status(&own.coin.outpoint).map(|it| *it == OutputStatus::Unknown);
             if lacks == Some(!is_missing) {
-                self.account.edit().unburied.coins[at].is_missing = !is_missing;
+                noted_at = if is_missing { noted_at } else { facts.tip };
+                self.account.edit().unburied.coins[at] =
+                    YoungCoin { own, noted_at, is_missing: !is_missing };
             }
             let (outpoint, recent) = (own.coin.outpoint, &self.account.unburied.recent);
             let is_over = match facts.status(&outpoint) {
@@ -82,7 +85,10 @@ impl Wallet {
                     facts.tip >= spend.height + BURIED_BLOCKS
                 }
                 Some(OutputStatus::Unknown) => {
-                    self.count_coin(own, false);
+                    // The payout is still valid if the deposit returns, and another would pay twice.
+                    let is_awaited =
+                        self.is_deposit_paid_out(own) && facts.tip < noted_at + BURIED_BLOCKS;
+                    self.count_coin(own, is_awaited);
                     facts.tip >= noted_at + LOOKOUT_BLOCKS
                 }
             };
@@ -90,6 +96,14 @@ impl Wallet {
                 self.account.edit().unburied.coins.remove(at);
             }
         }
+    }
+
+    /// Whether a signed payout spends it, and it comes from a transaction that the wallet lacks.
+    fn is_deposit_paid_out(&self, own: OwnCoin) -> bool {
+        let Some(Wish::PayOut(wish)) = self.account.wish else { return false };
+        own.channel.is_none()
+            && !self.account.unburied.recent.knows(own.coin.outpoint.txid)
+            && self.coins().take(wish.coins.into()).any(|it| it == own.coin)
     }
 
     fn is_own_rival(&self, spend: &Spend, tip: Height) -> bool {
