@@ -14,7 +14,7 @@ against `docs/promises.md`. Where an excuse was wider than its cause it was narr
 | Promise 3 after a deep reorg | The whole world for 100 blocks, even if the transaction had lost to a rival | The world while it can still come back. After that, only a phone whose funding or splice is out |
 | A close after a funding was given up | Given up at any time, even later | Before the close |
 | Locks on a trunk with no funding | Any such trunk | Only one that a deep reorg undid |
-| `history` with liars and reorgs | Every phone if any relay lied, or after any reorg of one block; the sum of every read-only wallet | A liar's own phones; deep reorgs that undid something, or an undone deposit; the sum only of a copy, which stores nothing |
+| `history` with liars and reorgs | Every phone if any relay lied, or after any reorg of one block; the sum of every read-only wallet | A liar's own phones; deep reorgs that undid something; the sum only of a copy, which stores nothing |
 | The checker's second close of a reopening phone | Any number of closes for one loss, with no test | One for each loss, with a planted test |
 | The checker's *elsewhere* for a restored and robbed payer | A breach of any later channel | Only of the channel that had the hold. The lab's audit still takes any later breach |
 | The fuzzer's "a relay broke the protocol" | A complaint about the honest relay too | The wallet names the relay, and only the villain's name passes |
@@ -64,7 +64,7 @@ splice, and the restored wallet showed them as *elsewhere*. They now follow the 
 how the hole was found.
 
 In seed 7031536 a reorg of one block undid a deposit, and the history called its return *corrected*. The sum is right and the label is
-poor. It is not mended, and `history` excuses it.
+poor. It has since been mended, and the excuse is gone (260).
 
 In seed 7041875 a close ended a withdrawal in the turn of a handover, and the history charged its fee and called it *elsewhere*. It is now
 cancelled, as no other copy could have made it. Only that seed shows it: no script got both into one turn.
