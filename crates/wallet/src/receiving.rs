@@ -40,13 +40,19 @@ impl Wallet {
 
     fn take_letter(&mut self, letter: &Letter) {
         let hash = letter.face.hash;
-        let Some(opened) = self.open_letter(letter) else {
+        let Some(opened) = self.open_letter(letter).filter(|_| !self.ended_in_breach(&hash)) else {
             return self.say(&ToRelay::Decline(hash));
         };
         let session = self.talk();
         if session.letters.insert(hash, opened).is_none() {
             session.unreleased.push(hash);
         }
+    }
+
+    /// A penalty pays a claim without its preimage, so the relay can still offer the payment.
+    fn ended_in_breach(&self, hash: &PaymentHash) -> bool {
+        let is_punished = |home: &Home| home.report().is_some_and(|it| it.penalty_taken > 0);
+        self.account.homes().any(|home| is_punished(home) && home.shown.contains(hash))
     }
 
     pub(crate) fn open_letter(&mut self, letter: &Letter) -> Option<OpenLetter> {

@@ -246,3 +246,32 @@ fn known_limit_a_colluding_tower_can_rob_one_batch_of_a_payee_that_loses_coverag
     assert_eq!((cash_out(&mut world, PAYEE), cash_out(&mut world, PAYER)), (START, START - COST));
     assert!(!shows(&world, PAYEE, is_received));
 }
+
+#[test]
+fn a_payment_that_a_penalty_has_paid_is_not_received_again_in_the_next_channel() {
+    let mut world = World::new(shape(2));
+    // An earlier payment gives the relay a revoked state.
+    hold(&mut world, FAR);
+    world.wake(PAYEE);
+    world.run_for(5000);
+    world.sleep(PAYEE);
+    let count =
+        |world: &World, test: fn(&Event) -> bool| world.events(PAYEE).filter(|it| test(it)).count();
+    assert_eq!(count(&world, is_received), 1);
+
+    let expiry = hold(&mut world, FAR);
+    world.play(1, Trick::SayDeliveredEarly);
+    world.wake(PAYEE);
+    wait(&mut world, |world| count(world, is_pending) == 2);
+    world.run_for(500);
+    world.sleep(PAYEE);
+    world.remove_taps();
+    assert!(world.steal(PAYEE, Side::Host));
+    pass_blocks(&mut world, 6);
+    world.wake(PAYEE);
+    wait(&mut world, |world| count(world, is_received) >= 2);
+    pass_blocks(&mut world, 20);
+    assert!(world.wallet(PAYEE).channel().is_some() && world.height() < expiry - 60);
+    assert_eq!((count(&world, is_pending), count(&world, is_received)), (2, 2));
+    world.finish();
+}
