@@ -2,6 +2,7 @@
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use tallyfern_channel::Channel;
+use tallyfern_sim::cheats::Job;
 use tallyfern_sim::{Action, Frame, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::Height;
@@ -584,5 +585,36 @@ fn a_release_from_before_a_trunk_was_void_does_not_undo_the_claim_that_followed_
     pass_blocks(&mut world, 10);
     world.wake(1);
     assert!(world.run_until(30_000, |world| shown!(world, 1, Received) == 1));
+    world.finish();
+}
+
+#[test]
+fn a_claim_on_a_trunk_lock_that_a_reorg_took_away_is_delivered() {
+    let mut world = harsh_world(Shape::default());
+    let without_lock = Job::new(&first_trunk(&world)).commitment(world.ledger());
+    // The first payment's expiry closes the trunk, whose guest alone holds the state with the locks.
+    let first_expiry = hold(&mut world, 1, 0, Expiry::After(50));
+    hold(&mut world, 1, 0, LONG);
+    world.wake(0);
+    let is_step = |it: &ToPeer| matches!(it, ToPeer::Step(..));
+    run_until_dropped(&mut world, move |frame| said_upstream(frame).iter().any(is_step));
+    world.sleep(0);
+    world.kill_relay(0);
+    let sides: Vec<Vec<_>> =
+        (0..2).map(|relay| world.env.shape.replicas_of(relay).collect()).collect();
+    world.partition(&[&sides[0], &sides[1]]);
+    let closing = world.height();
+    world.run_to_height(first_expiry - 6);
+    world.start_relay(0);
+    pass_blocks(&mut world, 3);
+    world.wake(0);
+    assert!(world.run_until(10_000, |world| shown!(world, 0, Pending) == 1));
+    // The claim is paid, but its preimage is not yet final on chain.
+    world.run_for(300);
+    world.reorg_and_drop(world.height() - closing);
+    assert!(world.confirm_instead(without_lock));
+    pass_blocks(&mut world, 6);
+    world.heal();
+    assert!(world.run_until(30_000, |world| shown!(world, 0, Received) == 1));
     world.finish();
 }
