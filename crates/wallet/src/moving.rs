@@ -69,6 +69,11 @@ impl Wallet {
             "a directory changes the number of tower groups",
         )?;
         if newer.serial > known.serial && newer.relays.len() >= known.relays.len() {
+            // Another phone with these words may have gone to a relay that this one had not heard of.
+            if !self.account.unasked.is_empty() {
+                let added = &newer.relays[known.relays.len()..];
+                added.iter().for_each(|relay| self.ask_later(relay.id));
+            }
             self.setup.directory = Arc::new(newer.clone());
             self.turn.directory = Some(self.setup.directory.clone());
         }

@@ -59,7 +59,13 @@ impl World {
         self.env.trace(Party::Phone(phone), format_args!("is told to restore its file"));
         self.env.history.lost_payments.entry(phone % self.env.shape.phones).or_default();
         self.env.history.handovers.remove(&phone);
+        let was_restoring = self.wallet(phone).status() == Status::Restoring;
+        let was_fused = self.is_fused(Party::Phone(phone));
         self.with_wallet(phone, Wallet::take_over);
+        // The status cannot tell a lost order from the earlier restore, so the user repeats it.
+        if was_restoring && was_fused && !self.is_fused(Party::Phone(phone)) {
+            self.with_wallet(phone, Wallet::take_over);
+        }
         // A crash may have come before that was stored.
         if !self.env.history.twins.contains(&phone)
             && self.wallet(phone).status() == Status::Restoring

@@ -296,3 +296,45 @@ fn a_withdrawal_of_coins_that_another_phone_has_spent_is_dropped_and_not_spliced
     assert!(world.events(0).any(is_told));
     world.finish();
 }
+
+#[test]
+fn a_restore_asks_a_relay_that_its_first_directory_did_not_have() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let old_directory = world.env.directory.clone();
+    let added = RelayId(world.add_relay());
+    (0..added.0).for_each(|relay| world.set_status(relay, RelayStatus::Draining));
+    stay_awake(&mut world, 0, 60_000);
+    (0..added.0).for_each(|relay| world.set_status(relay, RelayStatus::Serving));
+    world.run_for(10_000);
+    assert_eq!(world.wallet(0).relay(), added);
+    hold(&mut world, 0, 1, LONG);
+    world.restore_from_seed(0);
+    world.env.phone_stores[0].directory = old_directory;
+    world.restart_phone(0);
+    stay_awake(&mut world, 0, 10_000);
+    assert_eq!(world.wallet(0).relay(), added);
+    assert!(world.wallet(0).balance().sending > AMOUNT);
+    world.finish();
+}
+
+#[test]
+fn a_user_repeats_a_restore_that_a_crash_lost_behind_an_earlier_one() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    // The first restore has heard its own relay, and waits for the other.
+    world.kill_relay(1);
+    world.take_over(0);
+    stay_awake(&mut world, 0, 1500);
+    world.start_relay(1);
+    world.run_for(8000);
+    let twin = world.start_twin(0, PhoneStore::new(world.env.directory.clone()));
+    stay_awake(&mut world, twin, 1000);
+    world.end_twin(0);
+    world.crash_at_write(Party::Phone(0), 1);
+    world.take_over(0);
+    assert!(!world.is_fused(Party::Phone(0)));
+    world.wake(0);
+    world.run_for(5000);
+    assert_eq!(world.wallet(0).read_only(), None);
+    world.finish();
+}
