@@ -181,3 +181,32 @@ fn known_limit_a_payment_does_not_follow_its_payee_from_behind_a_closed_trunks_l
     assert_eq!((shown!(world, 0, Refunded), shown!(world, PHONE, Received)), (2, 0));
     assert_eq!(world.wallet(0).balance().channel, crate::BALANCE);
 }
+
+/// The host keeps the record of what it signed, and after 30 blocks takes the same coin again.
+#[test]
+fn a_trunk_opens_after_its_guest_missed_the_hosts_signature_and_stayed_away() {
+    use tallyfern_wire::peer::ToPeer;
+    let mut world = World::without_channels(Shape { phones: 2, ..Shape::default() });
+    let funds =
+        |it: &ToPeer| matches!(it, ToPeer::Open(open) if matches!(**open, Open::Fund { .. }));
+    run_until_dropped(&mut world, move |frame| {
+        matches!((frame.from, frame.to), (Party::Replica(0, _), Party::Replica(1, _)))
+            && frame.messages().iter().any(funds)
+    });
+    world.kill_relay(1);
+    world.run_to_height(world.height() + 40);
+    // A refusal leads only to smaller caps, which a host that holds a large payment refuses too.
+    world.rewrite((Party::Replica(0, 0), Party::Replica(1, 0)), |all: &mut Vec<ToPeer>| {
+        assert!(!all.iter().any(|it| matches!(it, ToPeer::OpenRefused)), "the trunk is refused");
+    });
+    world.start_relay(1);
+    assert!(world.run_until(PROMISED_MS, |world| !world.trunks(0, 1).is_empty()), "no trunk");
+    world.remove_taps();
+    for phone in [0, PHONE] {
+        world.open(phone);
+        assert!(world.run_until(PROMISED_MS, |world| shown!(world, phone, Opened) == 1));
+    }
+    world.pay(0, PHONE, AMOUNT, LONG).unwrap();
+    assert!(world.run_until(PROMISED_MS, |world| shown!(world, PHONE, Received) == 1));
+    world.finish();
+}
