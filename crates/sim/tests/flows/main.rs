@@ -1,5 +1,6 @@
 //! The plain flows, each scripted and then put through every check.
 
+mod amends;
 mod breaches;
 mod copies;
 mod cutoffs;

@@ -7,13 +7,15 @@ use tallyfern_channel::closing::Resolution;
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::{Amount, Height};
 
-use super::funding_txid;
 use super::recent::Recent;
+use super::{PATIENCE_BLOCKS, funding_txid};
 use crate::account::{Home, Line, Phase};
 use crate::{CloseReport, Event, Wallet};
 
 const VOID: &str = "a reorg has undone a channel or a splice for good, with what it deposited and \
                     withdrew. The money comes back on chain";
+/// A relay that cannot see an ancestor's rival pays only after `BURIED_BLOCKS` blocks with room.
+const AMENDS_WAIT_BLOCKS: Height = BURIED_BLOCKS + PATIENCE_BLOCKS;
 
 impl Wallet {
     pub(super) fn follow_fundings(&mut self, before: &Recent) {
@@ -128,7 +130,7 @@ impl Wallet {
         let since = self.account.unburied.recent.void_since(funding_txid(home))?;
         let mut void =
             Resolution::void(home.channel.terms(), home.channel.live_states(), since, tip);
-        void.done &= !self.lacks_amends(home.line) || tip >= since + BURIED_BLOCKS;
+        void.done &= !self.lacks_amends(home.line) || tip >= since + AMENDS_WAIT_BLOCKS;
         Some(void)
     }
 }
