@@ -162,11 +162,6 @@ impl Wallet {
         };
         if let Some(home) = self.account.home.as_ref().filter(|home| home.phase == Phase::Open) {
             let state = home.channel.state();
-            let unsettled = |got: &&Incoming| {
-                got.line == home.line && got.stage == IncomingStage::Received && !got.settled
-            };
-            let coming: Amount =
-                self.incoming.iter().filter(unsettled).map(|got| got.face.amount).sum();
             let unlocked = |sent: &&Outgoing| {
                 sent.line == home.line
                     && sent.is_undecided()
@@ -174,12 +169,23 @@ impl Wallet {
             };
             let going: Amount = self.outgoing.iter().filter(unlocked).map(Outgoing::total).sum();
             balance.channel = state.balances.guest;
-            balance.spendable = (balance.channel + coming)
+            balance.spendable = (balance.channel + self.coming())
                 .saturating_sub(going + self.held_back() + self.withdrawing());
         }
         // What a read-only file remembers is not there to be spent.
         balance.spendable = self.check_writer().map_or(0, |()| balance.spendable);
         balance
+    }
+
+    /// Money that is received and can be spent, but is not yet in the open channel's balance.
+    pub(crate) fn coming(&self) -> Amount {
+        let open = self.account.home.as_ref().filter(|home| home.phase == Phase::Open);
+        let unsettled = |got: &&Incoming| {
+            open.is_some_and(|home| got.line == home.line)
+                && got.stage == IncomingStage::Received
+                && !got.settled
+        };
+        self.incoming.iter().filter(unsettled).map(|got| got.face.amount).sum()
     }
 
     /// Money in the channel's balance that may have to go back to its payer (R5).

@@ -3,13 +3,14 @@
 use bitcoin::Transaction;
 use tallyfern_channel::tx::payout;
 use tallyfern_sim::{Party, Shape, World};
-use tallyfern_wallet::Opening;
 use tallyfern_wallet::phone::TransferStatus::{
     self, Cancelled, ChainFee, Deposited, Reversed, Withdrawing, Withdrawn,
 };
+use tallyfern_wallet::{Event, Opening};
+use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 
-use crate::{AMOUNT, BALANCE};
+use crate::{AMOUNT, BALANCE, LONG, shown, visit};
 
 const PHONE: usize = 1;
 
@@ -77,4 +78,54 @@ fn a_signed_withdrawal_is_cancelled_when_its_deposit_stays_away() {
     let amount = AMOUNT.cast_signed();
     let expected = [(Deposited, 2 * amount), (Cancelled, -amount), (Reversed, -2 * amount)];
     assert_eq!(lines(&world), expected);
+}
+
+#[test]
+fn a_withdrawal_of_money_that_is_received_and_not_yet_settled_is_counted_once() {
+    let mut world = World::without_channels(Shape::default());
+    world.open(0);
+    let opening = Opening { coins: Vec::new(), balance: 0, room: 2 * AMOUNT };
+    world.with_wallet(PHONE, |wallet| wallet.open(opening)).unwrap();
+    [0, PHONE].into_iter().for_each(|phone| world.wake(phone));
+    assert!(world.run_until(60_000, |it| shown!(it, 0, Opened) + shown!(it, PHONE, Opened) == 2));
+    world.pay(0, PHONE, AMOUNT, LONG).unwrap();
+    assert!(world.run_until(60_000, |it| shown!(it, PHONE, Received) == 1));
+    world.vanish(PHONE);
+    assert_eq!(world.wallet(PHONE).balance().channel, 0);
+    world.withdraw(PHONE, 1000).unwrap();
+    assert_eq!(world.wallet(PHONE).holdings().total(), AMOUNT - 1000 - SPLICE_FEE);
+    assert_eq!(lines(&world), [(Withdrawing, -1000)]);
+}
+
+#[test]
+fn a_withdrawal_whose_coins_a_reorg_puts_back_into_a_channel_says_where_they_are() {
+    let mut world = World::new(Shape::default());
+    world.env.history.chain_is_harsh = true;
+    let txid = world.wallet(PHONE).channel().unwrap().terms().funding.txid;
+    let fork = world.ledger().height_of(txid).unwrap() - 1;
+    let undone = world.reorg_and_drop(world.height() - fork);
+    let funding = undone.iter().find(|tx| tx.compute_txid() == txid).unwrap();
+    assert!(world.confirm_instead(world.respend(funding).unwrap()));
+    world.run_to_height(world.height() + 4);
+    world.env.chain.is_mining = false;
+    visit(&mut world, PHONE);
+    world.withdraw(PHONE, AMOUNT).unwrap();
+    // A relay that closed the channel would free the money at once.
+    let relay = world.wallet(PHONE).relay().0;
+    world.kill_relay(relay);
+    world.reorg_and_drop(world.height() - fork);
+    undone.into_iter().for_each(|tx| assert!(world.confirm_instead(tx)));
+    world.env.chain.is_mining = true;
+    world.run_to_height(world.height() + 10);
+    world.wake(PHONE);
+    world.run_for(5000);
+    let warnings = world.events(PHONE).filter_map(|event| match event {
+        Event::Trouble(text) => Some(text.contains("in a channel that is closing")),
+        _ => None,
+    });
+    assert_eq!(warnings.collect::<Vec<_>>(), [true]);
+    assert!(lines(&world).contains(&(Cancelled, -AMOUNT.cast_signed())));
+    world.start_relay(relay);
+    world.finish();
+    assert_eq!(world.ledger().coins(&world.bank_key(PHONE)), []);
 }

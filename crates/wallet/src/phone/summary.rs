@@ -173,7 +173,7 @@ impl Wallet {
         let mut closing = self.awaited_from_closes();
         let mut on_chain = self.plain_money(|_| true) + self.spliced_in();
         // Pending money and a withdrawal are shown apart, wherever they lie.
-        let mut apart = (self.held_back() + withdrawing).saturating_sub(channel);
+        let mut apart = (self.held_back() + withdrawing).saturating_sub(channel + self.coming());
         let has_channel = self.account.home.is_some();
         let mut pots = [&mut on_chain, &mut closing];
         pots.rotate_left(has_channel.into());
