@@ -12,6 +12,10 @@ which brings no token. The drained relay in that run played no part.
 That now holds for a held payment too. No lock pays the payee's relay, so it is repaid as after a trunk
 lock's timeout. No stored format changes.
 
+**What was wrong with the first form.** It delivered any held payment at once. A lying peer that had the
+preimage could so get round the cutoff (R21), or be paid from a hold in a void channel (R22). The claim now
+passes the same gate as a release, with its read of the tip. A test plays the first of those lies.
+
 **Not chosen, and not tried.** Keeping every payment whose signed lock is absent from the close
 forwarded until its expiry, so that its refund is in doubt. That would delay ordinary refunds by 30 blocks.
 

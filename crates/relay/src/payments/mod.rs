@@ -207,13 +207,24 @@ impl Relay {
     }
 
     pub(crate) fn on_claimed(&mut self, relay: RelayId, preimage: Preimage) {
+        match self.releasable(relay, &preimage.hash()) {
+            // The peer may be lying, so this needs all that a release would (R21, R22).
+            Some(face) => self.admit_release(relay, face, Some(preimage)),
+            None => self.answer_claim(relay, preimage),
+        }
+    }
+
+    /// A reorg took the lock from under a claim that was paid, so its relay is repaid (R3).
+    fn deliver_held(&mut self, relay: RelayId, preimage: Preimage) {
+        let is_remote = relay != self.settings.id;
+        self.payments.edit(&preimage.hash()).expect("it is releasable").owes_peer = is_remote;
+        self.end_payment(Ending::Delivered(preimage));
+        self.tell_peer(relay, ToPeer::Verdict(preimage.hash(), Verdict::Delivered));
+    }
+
+    fn answer_claim(&mut self, relay: RelayId, preimage: Preimage) {
         let hash = preimage.hash();
-        if self.payment_to(relay, &hash).is_some_and(Payment::is_held) {
-            // A reorg took the lock from under a claim that was paid, so its relay is repaid (R3).
-            let is_remote = relay != self.settings.id;
-            self.payments.edit(&hash).expect("it was just found").owes_peer = is_remote;
-            self.end_payment(Ending::Delivered(preimage));
-        } else if self.payment_to(relay, &hash).is_some() {
+        if self.payment_to(relay, &hash).is_some() {
             self.deliver(preimage);
         }
         // A claimed payment's record goes only once it is delivered, or the refund's verdict taken.

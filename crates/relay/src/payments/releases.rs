@@ -1,13 +1,13 @@
 //! Taking a payee's release, and never past the cutoff (R21).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Release;
-use tallyfern_wire::{Height, PaymentHash, RelayId};
+use tallyfern_wire::{Height, PaymentHash, Preimage, RelayId};
 
 use super::record::{Payment, Status};
 use crate::Relay;
@@ -24,6 +24,8 @@ pub(crate) struct Releases {
     /// These came before the read that is under way was asked.
     asked: Queue,
     unasked: Queue,
+    /// The preimages of those that were claimed with no lock.
+    claims: BTreeMap<PaymentHash, Preimage>,
 }
 
 impl Releases {
@@ -42,9 +44,16 @@ impl Relay {
         let Some(face) = self.releasable(relay, &hash).filter(|_| is_its_own) else {
             return self.tell_peer(relay, ToPeer::ReleaseRefused(hash));
         };
+        self.admit_release(relay, face, None);
+    }
+
+    /// `claim` is the preimage, if the payee has been paid already.
+    pub(super) fn admit_release(&mut self, relay: RelayId, face: Face, claim: Option<Preimage>) {
         if self.highest_tip().is_some_and(|tip| tip + NEAR_CUTOFF_BLOCKS < cutoff(face.expiry)) {
-            return self.take_release(relay, face);
+            return self.end_release(relay, face.hash, Some(face), claim);
         }
+        let hash = face.hash;
+        self.releases.claims.extend(claim.map(|preimage| (hash, preimage)));
         let waiting = (face.expiry, hash, relay);
         if !self.releases.asked.contains(&waiting) {
             self.releases.unasked.insert(waiting);
@@ -58,10 +67,24 @@ impl Relay {
         let tip = tip.filter(|_| self.is_fresh());
         for (expiry, hash, relay) in take(&mut self.releases.asked) {
             let is_in_time = tip.is_some_and(|tip| tip <= cutoff(expiry));
-            match self.releasable(relay, &hash).filter(|_| is_in_time) {
-                Some(face) => self.take_release(relay, face),
-                None => self.tell_peer(relay, ToPeer::ReleaseRefused(hash)),
-            }
+            let face = self.releasable(relay, &hash).filter(|_| is_in_time);
+            let claim = self.releases.claims.remove(&hash);
+            self.end_release(relay, hash, face, claim);
+        }
+    }
+
+    fn end_release(
+        &mut self,
+        relay: RelayId,
+        hash: PaymentHash,
+        admitted: Option<Face>,
+        claim: Option<Preimage>,
+    ) {
+        match (admitted, claim) {
+            (Some(face), None) => self.take_release(relay, face),
+            (Some(_), Some(preimage)) => self.deliver_held(relay, preimage),
+            (None, Some(preimage)) => self.answer_claim(relay, preimage),
+            (None, None) => self.tell_peer(relay, ToPeer::ReleaseRefused(hash)),
         }
     }
 
@@ -72,7 +95,7 @@ impl Relay {
             && self.has_left_closed_trunks(relay)
     }
 
-    fn releasable(&self, relay: RelayId, hash: &PaymentHash) -> Option<Face> {
+    pub(super) fn releasable(&self, relay: RelayId, hash: &PaymentHash) -> Option<Face> {
         let held = self.payment_to(relay, hash).filter(|payment| payment.is_held());
         let held = held.filter(|payment| !self.is_unfunded(&payment.channel));
         held.map(|payment| payment.face).filter(|face| self.height() <= cutoff(face.expiry))

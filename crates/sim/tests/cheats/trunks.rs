@@ -5,6 +5,7 @@ use tallyfern_sim::cheats::{Forger, Job, Miner, say};
 use tallyfern_sim::{Party, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::channel::{Changes, Lock, Repayment, Side};
+use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::peer::{ToPeer, Wish};
 use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{Amount, Preimage, RefundToken};
@@ -127,6 +128,23 @@ fn a_peer_that_claims_without_the_preimage_is_not_paid() {
     visit(&mut world, PAYER);
     assert_eq!(world.wallet(PAYER).balance().spendable, START);
     assert_eq!(on_chain(&world, &channel, Side::Guest), STAKE);
+}
+
+#[test]
+fn a_peer_that_claims_with_no_lock_is_not_paid_past_the_cutoff() {
+    let mut world = World::new(shape(2));
+    let cutoff = cutoff(hold(&mut world, NEAR));
+    let preimage = payment_secret(&world, PAYER, 0).preimage();
+    world.run_to_height(cutoff);
+    world.run_for(1500);
+    world.delay(Party::Chain, HOST, 5 * world.env.shape.block_ms);
+    world.run_to_height(cutoff + 1);
+    assert!(say(&mut world.env, GUEST, HOST, &ToPeer::Claimed(preimage)));
+    world.run_for(3000);
+    world.delay(Party::Chain, HOST, 0);
+    world.run_to_height(cutoff + 8);
+    visit(&mut world, PAYER);
+    assert_eq!(world.wallet(PAYER).balance().spendable, START);
 }
 
 #[test]
