@@ -20,6 +20,6 @@ back. The wallet rightly closed that channel and cancelled the order, but said t
 | Cancel with no warning, or as a delay | Not built. The user must order it anew, and should hear so. |
 | Say that the money is in a closing channel | Chosen. |
 
-**A check changed.** `violation` counts every warning as a finding. It now allows this one new warning, only in a harsh run in which a
-transaction was undone: a close may overtake a withdrawal, and no promise says otherwise. The old warning is still a finding. Histories'
-withdrawals are not compared with the chain after a deep reorg, so only the scripted test checks that the order stays unpaid.
+**A check was loosened, and put back.** `violation` counts every warning as a finding. For a while it allowed this one in a harsh run
+in which a transaction was undone. Review showed that no seed could then catch a false one, so it is a finding again, and seed 10047060
+fails on it. An excuse would first have to compare the withdrawal with the chain.

@@ -106,14 +106,6 @@ impl World {
             Event::Trouble(text) if is_news_to_copy(text) && self.has_lost_a_store(it.party) => {
                 None
             }
-            // A close may overtake a withdrawal, and a deep reorg can bring a close about.
-            Event::Trouble(text)
-                if text.starts_with("the withdrawal is cancelled, as a reorg")
-                    && history.chain_is_harsh
-                    && !history.undone.is_empty() =>
-            {
-                None
-            }
             Event::Trouble(text) => Some((it.party, it.at_ms, text)),
             _ => None,
         });

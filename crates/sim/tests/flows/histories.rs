@@ -126,6 +126,8 @@ fn a_withdrawal_whose_coins_a_reorg_puts_back_into_a_channel_says_where_they_are
     assert_eq!(warnings.collect::<Vec<_>>(), [true]);
     assert!(lines(&world).contains(&(Cancelled, -AMOUNT.cast_signed())));
     world.start_relay(relay);
-    world.finish();
+    world.drain();
+    let checks: Vec<_> = world.check().iter().map(|finding| finding.check).collect();
+    assert_eq!(checks, ["violation"], "the warning, and nothing else");
     assert_eq!(world.ledger().coins(&world.bank_key(PHONE)), []);
 }
