@@ -17,5 +17,9 @@ The payer asks at once and not when its money is back, as letters lapse at their
 **The relay's money.** Its channel keys follow from its seed and its first input in the funding. So it finds the channels that it has no
 record of on the chain, and collects what their closes pay it, even from empty disks.
 
+**A wait that outlasted the wake.** The test on real processes failed in 8 of 16 runs on an idle machine. A close waits up to 3 s of each
+coverage for its relay's greeting (R8), a halted relay gives none, and the test's syncs last 3 s. So a phone with brief wakes never left.
+*Halted* now counts as the relay's word. A silent relay still needs one wake of over 3 s; to end that, the wait would have to be stored.
+
 **Left.** A phone that is lost as well has nobody with its latest state. Publishing the old one would pay it, by the penalty, but any
 phone could ask for that.

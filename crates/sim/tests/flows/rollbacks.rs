@@ -308,6 +308,24 @@ fn an_abandoned_relays_phones_keep_their_money_and_hear_nothing_false() {
 }
 
 #[test]
+fn a_phone_that_wakes_only_briefly_leaves_an_abandoned_relay() {
+    let mut world = World::new(Shape::default());
+    back_up(&mut world);
+    hold(&mut world, 0, 1, Expiry::After(100));
+    visit(&mut world, 1);
+    roll_back(&mut world, Disk::Old);
+    world.set_status(0, RelayStatus::Abandoned);
+    world.run_for(START_MS);
+    for _ in 0..5 {
+        world.wake(0);
+        world.run_for(2500);
+        world.sleep(0);
+        world.run_for(2000);
+    }
+    assert_eq!(world.wallet(0).relay(), RelayId(1));
+}
+
+#[test]
 fn a_claim_that_an_abandoned_relay_never_heard_of_ends_as_delivered_for_both() {
     let mut world = World::new(Shape::default());
     back_up(&mut world);

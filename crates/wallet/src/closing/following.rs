@@ -104,7 +104,9 @@ impl Wallet {
         let is_due = |home: &Home| {
             home.is_exposed() && matches!(home.phase, Phase::Closing { publish: true, .. })
         };
-        let is_early = |it: &Coverage| self.now_ms < it.since_ms + RELAYS_WORD_MS;
+        // A relay that has halted has no more to say.
+        let is_early =
+            |it: &Coverage| self.now_ms < it.since_ms + RELAYS_WORD_MS && !it.has_heard_of_halt;
         let has_word = self.session().is_some_and(|it| it.welcomed && !self.is_visiting());
         self.account.homes().any(is_due)
             && self.coverage.as_deref().is_some_and(is_early)
