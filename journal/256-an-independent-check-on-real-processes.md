@@ -114,3 +114,8 @@ This was by reading. The lab's audit and `tallyfern-check` did not change, and n
 | 27dfa0f | Stops the second *received*. The payer is refunded while the payee keeps the liar's money, which is now a listed limit. It also declines a claim that lapsed in a punished channel, which is then refunded though it could be paid. |
 | 12f195b | Let a peer with the preimage get round the cutoff and the check for a void channel. 9861892 mends both, and tests the first. |
 | 9861892 | A claim that it refuses for want of a tip is answered *await the token*, and is repeated only by a new leader. So one failed read within 100 blocks of the cutoff can leave the payee *pending* and the payer refunded. The listed limit names only relays that are apart. |
+
+## The last repeat
+
+On 7b364fb, after the last fix, the two fleet runs, the command-line run and the three scripts passed at the first attempt:
+60,800 fleet payments, 438 breaches all penalized, and 3,116 payments on the command line. D did not show, and is not fixed.
