@@ -1,0 +1,252 @@
+//! Reorgs that undo fundings, coins and payouts.
+
+use bitcoin::OutPoint;
+use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wallet::Expiry;
+use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::channel::SPLICE_FEE;
+use tallyfern_wire::directory::RelayStatus;
+
+use super::{
+    confirmed, depth_of, funding, harsh_world, is_on_chain, pass_blocks, replace, undo,
+    wait_for_balance, withdraw,
+};
+use crate::{AMOUNT, BALANCE, LONG, hold, shown, visit};
+
+#[test]
+fn a_new_leader_brings_back_fundings_and_trunks_that_100_blocks_had_covered() {
+    let mut world = harsh_world(Shape::default());
+    let first = funding(&world, 0);
+    world.mine(100 - depth_of(&world, first.txid));
+    world.env.chain.is_mining = false;
+    world.run_for(500);
+    (0..2).for_each(|relay| world.kill_relay(relay));
+    let undone = world.reorg_and_drop(100);
+    (0..2).for_each(|relay| world.start_relay(relay));
+    world.env.chain.is_mining = true;
+    pass_blocks(&mut world, 6);
+    assert!(is_on_chain(&world, first));
+    assert!(undone.iter().all(|tx| world.ledger().height_of(tx.compute_txid()).is_some()));
+    hold(&mut world, 0, 1, LONG);
+    visit(&mut world, 1);
+    assert_eq!(shown!(world, 1, Received), 1);
+    world.finish();
+}
+
+#[test]
+fn a_relay_moves_no_payment_over_a_funding_that_is_off_the_chain() {
+    for absent in [0, 1] {
+        let mut world = harsh_world(Shape::default());
+        withdraw(&mut world, absent, AMOUNT);
+        hold(&mut world, 0, 1, LONG);
+        world.env.chain.is_mining = false;
+        let splice = funding(&world, absent).txid;
+        undo(&mut world, splice);
+        // The phone's own look at the chain is lost.
+        world.partition(&[&[Party::Phone(absent)], &[Party::Chain]]);
+        world.pay(absent, 1 - absent, AMOUNT, LONG).unwrap();
+        (0..2).for_each(|phone| world.wake(phone));
+        world.run_for(5000);
+        assert_eq!(
+            (shown!(world, 0, Saved) + shown!(world, 1, Saved), shown!(world, 1, Pending)),
+            (1, 0)
+        );
+        world.env.chain.is_mining = true;
+        let received = |world: &World| shown!(world, 0, Received) + shown!(world, 1, Received);
+        assert!(world.run_until(10_000, |world| received(world) == 2));
+        world.finish();
+    }
+}
+
+#[test]
+fn a_wake_asks_the_chain_once_while_a_funding_is_young_and_never_after() {
+    let mut world = World::new(Shape::default());
+    let queries_of_a_wake = |world: &mut World| {
+        let calls = |world: &World| world.env.history.chain_calls[&Party::Phone(0)];
+        let before = calls(world);
+        hold(world, 0, 1, Expiry::After(1000));
+        calls(world) - before
+    };
+    assert_eq!(queries_of_a_wake(&mut world), 1);
+    world.mine(100);
+    assert_eq!([(); 2].map(|()| queries_of_a_wake(&mut world)), [1, 0]);
+    world.finish();
+}
+
+#[test]
+fn a_phone_offers_its_undone_funding_again_when_its_relay_is_dead() {
+    let mut world = harsh_world(Shape::default());
+    let first = funding(&world, 0);
+    withdraw(&mut world, 0, AMOUNT);
+    let splice = funding(&world, 0);
+    world.kill_relay(0);
+    undo(&mut world, splice.txid);
+    pass_blocks(&mut world, 3);
+    assert!(is_on_chain(&world, first) && !is_on_chain(&world, splice));
+    world.wake(0);
+    pass_blocks(&mut world, 3);
+    assert!(is_on_chain(&world, splice));
+    world.finish();
+}
+
+#[test]
+fn a_phone_pays_and_claims_nothing_on_an_absent_funding_whatever_its_relay_says() {
+    let mut world = harsh_world(Shape::default());
+    withdraw(&mut world, 0, AMOUNT);
+    world.env.chain.is_mining = false;
+    world.partition(&[&[Party::Replica(0, 0)], &[Party::Chain]]);
+    let splice = funding(&world, 0).txid;
+    undo(&mut world, splice);
+    world.wake(0);
+    assert!(world.run_until(1000, |world| shown!(world, 0, Delayed) == 1));
+    hold(&mut world, 1, 0, LONG);
+    world.pay(0, 1, AMOUNT, LONG).unwrap();
+    world.run_for(3000);
+    assert!(world.env.history.releases.is_empty() && shown!(world, 0, Saved) == 0);
+    assert!(!world.wallet(0).is_synced());
+    world.finish();
+    assert_eq!(shown!(world, 0, Received), 2);
+}
+
+#[test]
+fn a_withdrawal_from_plain_coins_that_is_dropped_is_made_again_and_once() {
+    let mut world = harsh_world(Shape::default());
+    let (bank, own) = (world.bank_key(0), world.wallet(0).channel().unwrap().terms().keys.guest);
+    world.with_wallet(0, |wallet| wallet.leave(own)).unwrap();
+    world.wake(0);
+    assert!(world.run_until(30_000, |world| world.wallet(0).is_closed()));
+    withdraw(&mut world, 0, AMOUNT);
+    let paid = world.ledger().coins(&bank);
+    undo(&mut world, paid[0].outpoint.txid);
+    world.wake(0);
+    pass_blocks(&mut world, 4);
+    assert_eq!(world.ledger().coins(&bank), paid);
+    assert_eq!(world.wallet(0).balance().on_chain, BALANCE - AMOUNT - SPLICE_FEE);
+    world.finish();
+}
+
+#[test]
+fn a_payout_that_is_undone_is_not_counted_until_it_is_back() {
+    let mut world = harsh_world(Shape::default());
+    world.close(0).unwrap();
+    world.wake(0);
+    assert!(world.run_until(100_000, |world| world.wallet(0).balance().on_chain > 0));
+    world.sleep(0);
+    let coin = world.wallet(0).coins().next().unwrap();
+    world.env.chain.is_mining = false;
+    undo(&mut world, coin.outpoint.txid);
+    visit(&mut world, 0);
+    assert_eq!(world.wallet(0).balance().on_chain, 0);
+    world.env.chain.is_mining = true;
+    wait_for_balance(&mut world, 0, coin.amount - SPLICE_FEE);
+    world.finish();
+}
+
+#[test]
+fn a_phone_whose_funding_is_replaced_gets_its_coins_and_all_that_it_received() {
+    for is_lost in [false, true] {
+        let mut world = harsh_world(Shape::default());
+        hold(&mut world, 0, 1, LONG);
+        visit(&mut world, 1);
+        let void = funding(&world, 1);
+        replace(&mut world, void.txid);
+        pass_blocks(&mut world, 4);
+        if is_lost {
+            world.restore_from_seed(1);
+        }
+        // The words find what it brought at their coin key.
+        wait_for_balance(&mut world, 1, AMOUNT + if is_lost { 0 } else { BALANCE });
+        assert_ne!(funding(&world, 1), void);
+        world.finish();
+    }
+}
+
+#[test]
+fn a_relay_does_not_time_out_an_undone_claim_whose_payment_it_has_forgotten() {
+    let mut world = harsh_world(Shape::default());
+    let expiry = hold(&mut world, 0, 1, Expiry::After(40));
+    let channel = funding(&world, 1);
+    world.wake(1);
+    assert!(world.run_until(5000, |world| shown!(world, 1, Pending) == 1));
+    world.with_wallet(1, |wallet| wallet.close_unchecked()).unwrap();
+    world.env.history.user_closes.insert(world.wallet(1).channel().unwrap().terms().tag());
+    world.run_to_height(expiry);
+    assert_eq!(shown!(world, 1, Received), 1);
+    world.sleep(1);
+    let OutputStatus::Spent(commitment) = world.ledger().output(channel) else { panic!("open") };
+    let lock = OutPoint::new(commitment.tx.compute_txid(), 3);
+    let OutputStatus::Spent(claim) = world.ledger().output(lock) else { panic!("unclaimed") };
+    world.env.chain.is_mining = false;
+    undo(&mut world, claim.tx.compute_txid());
+    // Blocks that leave the claim out outlast the relay's restraint.
+    for _ in 0..10 {
+        world.run_for(100);
+        world.reorg_and_drop(0);
+        world.mine(1);
+    }
+    world.run_for(100);
+    world.env.chain.is_mining = true;
+    pass_blocks(&mut world, 3);
+    world.finish();
+}
+
+#[test]
+fn amends_for_a_funding_that_comes_back_are_found_if_they_stand_and_not_paid_again_if_not() {
+    for amends_stand in [true, false] {
+        let mut world = harsh_world(Shape::default());
+        hold(&mut world, 0, 1, LONG);
+        visit(&mut world, 1);
+        let key = world.wallet(1).channel().unwrap().terms().keys.guest;
+        let txid = funding(&world, 1).txid;
+        let (first, fork) = (confirmed(&world, txid), world.height());
+        replace(&mut world, txid);
+        pass_blocks(&mut world, 4);
+        let amends = confirmed(&world, world.ledger().coins(&key)[0].outpoint.txid);
+        let undone = world.reorg_and_drop(world.height() - fork);
+        assert!(world.confirm_instead(first));
+        undone.into_iter().filter(|tx| *tx != amends).for_each(|tx| _ = world.confirm_instead(tx));
+        world.mine(1);
+        let winner = if amends_stand { amends } else { world.respend(&amends).unwrap() };
+        assert!(world.confirm_instead(winner));
+        pass_blocks(&mut world, 4);
+        let paid: u64 = world.ledger().coins(&key).iter().map(|coin| coin.amount).sum();
+        assert_eq!(paid, BALANCE + AMOUNT + if amends_stand { AMOUNT } else { 0 });
+        wait_for_balance(&mut world, 1, BALANCE);
+        world.finish();
+    }
+}
+
+#[test]
+fn a_relay_pays_for_a_channel_whose_ancestor_is_void_at_another_relay() {
+    let mut world = harsh_world(Shape { phones: 2, ..Shape::default() });
+    let first = funding(&world, 0);
+    world.set_status(0, RelayStatus::Draining);
+    world.wake(0);
+    assert!(world.run_until(60_000, |world| shown!(world, 0, Opened) == 2));
+    hold(&mut world, 1, 0, LONG);
+    assert!(world.run_until(10_000, |world| shown!(world, 0, Received) == 1));
+    visit(&mut world, 0);
+    world.close(0).unwrap();
+    world.wake(0);
+    assert!(world.run_until(60_000, |world| shown!(world, 0, Opened) == 3));
+    replace(&mut world, first.txid);
+    world.restore_from_seed(0);
+    world.finish();
+    assert!(world.wallet(0).holdings().total() >= AMOUNT - SPLICE_FEE);
+}
+
+#[test]
+fn a_relay_hears_a_phone_that_has_seen_its_channel_void_first() {
+    let mut world = harsh_world(Shape { relays: 3, phones: 3, ..Shape::default() });
+    let first = funding(&world, 0);
+    world.set_status(0, RelayStatus::Draining);
+    world.wake(0);
+    assert!(world.run_until(60_000, |world| shown!(world, 0, Opened) == 2));
+    hold(&mut world, 0, 1, Expiry::After(40));
+    replace(&mut world, first.txid);
+    world.wake(0);
+    assert!(world.run_until(100_000, |world| shown!(world, 0, Opened) == 3));
+    pass_blocks(&mut world, 15);
+    assert_eq!(shown!(world, 0, Refunded), 1);
+    world.finish();
+}

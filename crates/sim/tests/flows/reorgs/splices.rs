@@ -1,0 +1,222 @@
+//! Reorgs that undo a splice, or swap it with a close.
+
+use bitcoin::Transaction;
+use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::chain::{OutputStatus, is_commitment};
+use tallyfern_wire::channel::{SPLICE_FEE, Side};
+use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::phone::ToRelay;
+
+use super::{confirmed, funding, harsh_world, pass_blocks, replace, undo, wait_for_balance};
+use crate::{AMOUNT, BALANCE, LONG, closers, hold, shown, visit};
+
+#[test]
+fn a_relay_signs_no_splice_with_a_coin_whose_transaction_was_replaced() {
+    let mut world = harsh_world(Shape { relays: 1, phone_room: 0, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    pass_blocks(&mut world, 3);
+    let before = world.height();
+    // A coin that any splice would choose, as it is the smallest that will do.
+    let key = world.env.shape.seed_of(Party::Replica(0, 0)).coin_key();
+    let coin = world.ledger().coins(&key.public()).into_iter().max_by_key(|it| it.amount).unwrap();
+    let (outpoint, amount) = (coin.outpoint, coin.amount);
+    let coin = tallyfern_wire::channel::Coin { outpoint, amount, key: key.public() };
+    let split = tallyfern_channel::tx::recoin(&coin, &key, &[40_000], 1, 0).unwrap();
+    world.confirm_instead(split.clone());
+    pass_blocks(&mut world, 3);
+    world.reorg_and_drop(world.height() - before);
+    assert!(world.confirm_instead(world.respend(&split).unwrap()));
+    pass_blocks(&mut world, 1);
+    world.wake(1);
+    assert!(world.run_until(10_000, |world| shown!(world, 1, Received) == 1));
+    world.finish();
+}
+
+#[test]
+fn a_phone_whose_splice_is_replaced_gets_the_old_channel_and_all_that_it_received_since() {
+    let mut world = harsh_world(Shape { relays: 1, phone_room: 0, ..Shape::default() });
+    let old = funding(&world, 1);
+    hold(&mut world, 0, 1, LONG);
+    world.wake(1);
+    assert!(world.run_until(20_000, |world| shown!(world, 1, Received) == 1));
+    visit(&mut world, 1);
+    let splice = funding(&world, 1);
+    assert_ne!(splice, old);
+    replace(&mut world, splice.txid);
+    wait_for_balance(&mut world, 1, BALANCE + AMOUNT);
+    assert_eq!(closers(&world), [Party::Replica(0, 0)]);
+    world.finish();
+}
+
+#[test]
+fn a_relay_that_frees_the_channel_of_a_void_splice_is_not_taken_for_a_cheat() {
+    let mut world = harsh_world(Shape { phone_room: 0, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    world.wake(1);
+    assert!(world.run_until(20_000, |world| shown!(world, 1, Received) == 1));
+    visit(&mut world, 1);
+    let splice = funding(&world, 1).txid;
+    replace(&mut world, splice);
+    world.wake(1);
+    assert!(world.run_until(60_000, |world| shown!(world, 1, Opened) == 2));
+    assert_eq!((closers(&world), world.wallet(1).relay().0), (vec![Party::Replica(1, 0)], 1));
+    world.finish();
+}
+
+fn with_splice_of_void_channel() -> World {
+    let mut world = harsh_world(Shape::default());
+    hold(&mut world, 0, 1, LONG);
+    visit(&mut world, 1);
+    world.env.chain.is_mining = false;
+    world.withdraw(1, AMOUNT).unwrap();
+    world.wake(1);
+    assert!(world.run_until(5000, |world| world.ledger().mempool_len() > 0));
+    world.run_for(500);
+    world.sleep(1);
+    let void = funding(&world, 1);
+    replace(&mut world, void.txid);
+    world.env.chain.is_mining = true;
+    world
+}
+
+#[test]
+fn a_splice_of_a_void_channel_does_not_hold_a_restore_up() {
+    let mut world = with_splice_of_void_channel();
+    world.restore_from_seed(1);
+    wait_for_balance(&mut world, 1, AMOUNT - SPLICE_FEE);
+    assert!(world.events(1).any(|it| *it == Event::Restored { found: true }));
+    world.finish();
+}
+
+#[test]
+#[ignore = "mines 60 days of blocks; run with --release"]
+fn a_splice_of_a_void_channel_does_not_hold_a_restore_up_once_that_channel_is_forgotten() {
+    let mut world = with_splice_of_void_channel();
+    pass_blocks(&mut world, 4);
+    world.mine(2 * MAX_EXPIRY_BLOCKS + 200);
+    world.run_for(20_000);
+    world.restore_from_seed(1);
+    world.wake(1);
+    assert!(world.run_until(60_000, |world| shown!(world, 1, Restored) == 1));
+    assert!(world.events(1).any(|it| *it == Event::Restored { found: true }));
+}
+
+/// The relay calls the old channel closing, and the new one open.
+#[test]
+fn a_phone_that_sleeps_while_its_splice_outruns_a_close_is_not_left_waiting() {
+    let mut world = harsh_world(Shape { phones: 2, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    let old = funding(&world, 0);
+    world.env.chain.is_mining = false;
+    world.withdraw(0, AMOUNT).unwrap();
+    visit(&mut world, 0);
+    assert!(world.steal(0, Side::Guest));
+    world.env.chain.is_mining = true;
+    pass_blocks(&mut world, 6);
+    let OutputStatus::Spent(close) = world.ledger().output(old) else { panic!("it is closed") };
+    let splice = world.rivals_of(&close.tx).into_iter().find(|tx| !is_commitment(tx)).unwrap();
+    undo(&mut world, close.tx.compute_txid());
+    assert!(world.confirm_instead(splice));
+    pass_blocks(&mut world, 6);
+    world.wake(0);
+    assert!(world.run_until(60_000, |world| shown!(world, 0, Opened) == 2));
+    world.finish();
+}
+
+/// The phone's splice waits in the mempool, and the phone sleeps.
+fn sign_splice(world: &mut World, phone: usize) -> Transaction {
+    let old = funding(world, phone);
+    let splice = |world: &World| {
+        let mut all = world.env.history.broadcasts.values();
+        all.find(|tx| tx.input[0].previous_output == old).cloned()
+    };
+    world.env.chain.is_mining = false;
+    world.wake(phone);
+    assert!(world.run_until(5000, |world| splice(world).is_some()));
+    world.run_for(500);
+    world.sleep(phone);
+    splice(world).unwrap()
+}
+
+#[test]
+fn a_relay_takes_a_delivered_hold_in_the_channel_that_a_void_splice_has_left() {
+    let mut world = harsh_world(Shape { phone_room: 2 * AMOUNT, ..Shape::default() });
+    hold(&mut world, 0, 1, Expiry::After(60));
+    world.pay(1, 0, 20 * AMOUNT, LONG).unwrap();
+    visit(&mut world, 1);
+    let splice = sign_splice(&mut world, 0);
+    world.env.chain.is_mining = true;
+    pass_blocks(&mut world, 3);
+    replace(&mut world, splice.compute_txid());
+    pass_blocks(&mut world, 3);
+    world.finish();
+}
+
+#[test]
+fn a_phone_takes_back_the_holds_of_a_splice_that_a_reorg_has_let_outrun_a_breach() {
+    let mut world = harsh_world(Shape::default());
+    hold(&mut world, 0, 1, LONG);
+    [1, 0].into_iter().for_each(|phone| visit(&mut world, phone));
+    hold(&mut world, 0, 1, Expiry::After(60));
+    world.withdraw(0, AMOUNT).unwrap();
+    let (splice, fork) = (sign_splice(&mut world, 0), world.height());
+    visit(&mut world, 1);
+    assert!(world.steal(0, Side::Guest));
+    world.mine(1);
+    visit(&mut world, 0);
+    world.mine(1);
+    world.run_for(500);
+    world.reorg_and_drop(world.height() - fork);
+    assert!(world.confirm_instead(splice));
+    world.env.chain.is_mining = true;
+    world.finish();
+}
+
+#[test]
+fn a_phone_closes_the_splice_that_comes_back_with_its_void_channel() {
+    let mut world = harsh_world(Shape::default());
+    let first = confirmed(&world, funding(&world, 1).txid);
+    world.withdraw(1, AMOUNT).unwrap();
+    let (splice, fork) = (sign_splice(&mut world, 1), world.height());
+    replace(&mut world, first.compute_txid());
+    world.env.chain.is_mining = true;
+    world.wake(1);
+    assert!(world.run_until(60_000, |world| shown!(world, 1, Opened) == 2));
+    let undone = world.reorg_and_drop(world.height() - fork);
+    for tx in [first].into_iter().chain(undone).chain([splice.clone()]) {
+        world.confirm_instead(tx);
+    }
+    world.finish();
+    assert!(world.ledger().height_of(splice.compute_txid()).is_some());
+}
+
+/// A relay that has an open channel for the phone takes no word from a session that does not name it.
+#[test]
+fn a_phone_that_has_moved_visits_again_once_it_has_closed_a_splice_that_outran_its_breach() {
+    let mut world = harsh_world(Shape::default());
+    hold(&mut world, 0, 1, LONG);
+    [1, 0].into_iter().for_each(|phone| visit(&mut world, phone));
+    hold(&mut world, 0, 1, LONG);
+    world.withdraw(0, AMOUNT).unwrap();
+    let (splice, fork) = (sign_splice(&mut world, 0), world.height());
+    world.set_status(0, RelayStatus::Draining);
+    assert!(world.steal(0, Side::Guest));
+    world.env.chain.is_mining = true;
+    world.rewrite((Party::Phone(0), Party::Replica(0, 0)), |all| {
+        all.retain(|it| !matches!(it, ToRelay::OutcomeStored(_) | ToRelay::Ping))
+    });
+    world.wake(0);
+    assert!(world.run_until(60_000, |world| shown!(world, 0, Opened) == 2));
+    assert_eq!(shown!(world, 0, Refunded), 1);
+    world.sleep(0);
+    world.remove_taps();
+    world.reorg_and_drop(world.height() - fork);
+    assert!(world.confirm_instead(splice));
+    pass_blocks(&mut world, 5);
+    world.partition(&[&[Party::Phone(0)], &[Party::Chain]]);
+    world.wake(0);
+    world.run_for(10_000);
+    world.finish();
+}

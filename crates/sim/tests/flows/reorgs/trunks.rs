@@ -1,0 +1,110 @@
+//! Reorgs that undo a trunk, or its close.
+
+use tallyfern_channel::Channel;
+use tallyfern_sim::cheats::Job;
+use tallyfern_sim::{Action, Frame, Party, Shape, World};
+use tallyfern_wallet::Expiry;
+use tallyfern_wire::peer::{ToPeer, Wish};
+
+use super::{harsh_world, is_on_chain, pass_blocks, replace};
+use crate::{LONG, hold, run_until_dropped, shown};
+
+#[test]
+fn payments_go_on_over_a_new_trunk_when_the_old_one_is_replaced() {
+    let mut world = harsh_world(Shape::default());
+    let trunk = first_trunk(&world).terms().funding;
+    hold(&mut world, 0, 1, LONG);
+    replace(&mut world, trunk.txid);
+    pass_blocks(&mut world, 2);
+    world.wake(1);
+    assert!(world.run_until(30_000, |world| shown!(world, 1, Received) == 1));
+    assert!(!is_on_chain(&world, trunk));
+    world.finish();
+}
+
+fn first_trunk(world: &World) -> Channel {
+    world.env.hosted(world.trunks(0, 1)[0]).unwrap().1.channel
+}
+
+/// The messages of a frame from the payee's relay to the payer's.
+fn said_upstream(frame: &Frame) -> Vec<ToPeer> {
+    let is_upstream =
+        matches!((frame.from, frame.to), (Party::Replica(1, _), Party::Replica(0, _)));
+    if is_upstream { frame.messages() } else { Vec::new() }
+}
+
+#[test]
+fn a_payment_whose_lock_went_with_a_void_trunk_is_forwarded_again() {
+    let mut world = harsh_world(Shape::default());
+    let trunk = first_trunk(&world).terms().funding;
+    hold(&mut world, 0, 1, LONG);
+    // The lock comes once the payee has gone, and the trunk is void before it has been given back.
+    world.delay(world.leader(0).unwrap(), world.leader(1).unwrap(), 100);
+    world.wake(1);
+    assert!(world.run_until(5000, |world| first_trunk(world).pending_changes().is_some()));
+    world.sleep(1);
+    let is_return = |it: &ToPeer| matches!(it, ToPeer::Wish(_, Wish::Return(_)));
+    run_until_dropped(&mut world, move |frame| said_upstream(frame).iter().any(is_return));
+    replace(&mut world, trunk.txid);
+    pass_blocks(&mut world, 2);
+    world.wake(1);
+    assert!(world.run_until(30_000, |world| shown!(world, 1, Received) == 1));
+    world.finish();
+}
+
+#[test]
+fn a_release_from_before_a_trunk_was_void_does_not_undo_the_claim_that_followed_it() {
+    let mut world = harsh_world(Shape::default());
+    let trunk = first_trunk(&world).terms().funding;
+    hold(&mut world, 0, 1, LONG);
+    // A repeat of the release is held up until the payer's relay has done with the trunk.
+    let mut release = None;
+    world.tap(move |frame, _| {
+        let said = said_upstream(frame);
+        release =
+            said.iter().find(|it| matches!(it, ToPeer::Release(_))).cloned().or(release.take());
+        let is_leaving = said.iter().any(|it| matches!(it, ToPeer::Sync(open) if open.is_empty()));
+        let Some(repeat) = release.take_if(|_| is_leaving) else { return Action::Pass };
+        frame.set_messages(&[vec![repeat], said].concat());
+        Action::Delay(2500)
+    });
+    world.wake(1);
+    assert!(world.run_until(5000, |world| world.hosted_channel(1).pending_changes().is_some()));
+    world.sleep(1);
+    replace(&mut world, trunk.txid);
+    pass_blocks(&mut world, 10);
+    world.wake(1);
+    assert!(world.run_until(30_000, |world| shown!(world, 1, Received) == 1));
+    world.finish();
+}
+
+#[test]
+fn a_claim_on_a_trunk_lock_that_a_reorg_took_away_is_delivered() {
+    let mut world = harsh_world(Shape::default());
+    let without_lock = Job::new(&first_trunk(&world)).commitment(world.ledger());
+    // The first payment's expiry closes the trunk, whose guest alone holds the state with the locks.
+    let first_expiry = hold(&mut world, 1, 0, Expiry::After(50));
+    hold(&mut world, 1, 0, LONG);
+    world.wake(0);
+    let is_step = |it: &ToPeer| matches!(it, ToPeer::Step(..));
+    run_until_dropped(&mut world, move |frame| said_upstream(frame).iter().any(is_step));
+    world.sleep(0);
+    world.kill_relay(0);
+    let sides: Vec<Vec<_>> =
+        (0..2).map(|relay| world.env.shape.replicas_of(relay).collect()).collect();
+    world.partition(&[&sides[0], &sides[1]]);
+    let closing = world.height();
+    world.run_to_height(first_expiry - 6);
+    world.start_relay(0);
+    pass_blocks(&mut world, 3);
+    world.wake(0);
+    assert!(world.run_until(10_000, |world| shown!(world, 0, Pending) == 1));
+    // The claim is paid, but its preimage is not yet final on chain.
+    world.run_for(300);
+    world.reorg_and_drop(world.height() - closing);
+    assert!(world.confirm_instead(without_lock));
+    pass_blocks(&mut world, 6);
+    world.heal();
+    assert!(world.run_until(30_000, |world| shown!(world, 0, Received) == 1));
+    world.finish();
+}
