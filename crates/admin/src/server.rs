@@ -164,6 +164,7 @@ impl<S: Source> Desk<S> {
             uptime_ms: self.started.elapsed().as_millis() as u64,
             disk,
             damaged_stores,
+            fsyncs: tallyfern_disk::syncs(),
             role: self.source.status().await?,
         })
     }

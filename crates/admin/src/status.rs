@@ -22,6 +22,9 @@ pub struct Status {
     /// Those that it has set aside in its data folder, and that nobody has deleted yet.
     #[serde(default)]
     pub damaged_stores: usize,
+    /// The synced writes of a replica or a tower since it started.
+    #[serde(default)]
+    pub fsyncs: u64,
     #[serde(flatten)]
     pub role: Role,
 }

@@ -4,6 +4,7 @@ pub mod aside;
 mod flushes;
 mod opening;
 mod scrub;
+mod syncs;
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -11,6 +12,7 @@ use std::path::{Path, PathBuf};
 pub use flushes::{flush, wait_for_room};
 pub use opening::{check_manifests, sparing_journals};
 pub use scrub::Scrub;
+pub use syncs::{count_sync, syncs};
 
 /// What a store's error means to its owner.
 #[derive(Debug)]

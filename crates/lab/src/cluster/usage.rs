@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 pub struct Usage {
     pub cpu_s: f64,
     pub peak_rss_mb: f64,
+    pub written_bytes: u64,
 }
 
 impl Usage {
@@ -23,6 +24,7 @@ impl Usage {
         Self {
             cpu_s: ticks as f64 / procfs::ticks_per_second() as f64,
             peak_rss_mb: peak_kib as f64 * 1024.0 / 1e6,
+            written_bytes: process.io().map_or(0, |io| io.write_bytes),
         }
     }
 
@@ -33,7 +35,11 @@ impl Usage {
 
     /// This process, and then another in its place.
     pub(super) fn then(self, next: Self) -> Self {
-        Self { cpu_s: self.cpu_s + next.cpu_s, peak_rss_mb: self.peak_rss_mb.max(next.peak_rss_mb) }
+        Self {
+            cpu_s: self.cpu_s + next.cpu_s,
+            peak_rss_mb: self.peak_rss_mb.max(next.peak_rss_mb),
+            written_bytes: self.written_bytes + next.written_bytes,
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! A run's figures: `report.json`, and a summary and a page of plots for people.
 
+mod costs;
 mod page;
 mod percentiles;
 mod timeline;
@@ -11,6 +12,7 @@ use std::{fmt, fs};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
+pub use costs::{Costs, DiskWrites};
 pub use percentiles::Percentiles;
 pub use timeline::Timeline;
 
@@ -40,6 +42,8 @@ pub struct Measured {
     /// In scripted time only.
     pub cpu_s: ByRole,
     pub peak_rss_mb: ByRole,
+    #[serde(default)]
+    pub disk_writes: DiskWrites,
     /// Each stored copy counts.
     pub tower_updates: u64,
     pub tower_disk_bytes: u64,
@@ -75,6 +79,8 @@ pub struct Report {
     /// Both for each 1,000 delivered payments.
     pub relay_capital_per_1000: f64,
     pub chain_txs_per_1000: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub per_payment: Option<Costs>,
     #[serde(flatten)]
     pub measured: Measured,
     #[serde(skip)]
@@ -149,6 +155,7 @@ impl Report {
             chain_use: audit.chain_use,
             relay_capital_per_1000: per_1000(audit.chain_use.relay_capital),
             chain_txs_per_1000: per_1000(audit.chain_use.chain_txs),
+            per_payment: Costs::of(measured, in_time),
             measured: measured.clone(),
             timeline: Timeline::of(record),
         }
@@ -208,6 +215,7 @@ impl fmt::Display for Report {
         writeln!(f, "per 1,000     {capital:.0} of relay capital, {txs:.1} chain transactions")?;
         writeln!(f, "script lag    ms: {}", measured.script_lag_ms)?;
         writeln!(f, "CPU           s: {}", measured.cpu_s)?;
+        self.per_payment.iter().try_for_each(|costs| writeln!(f, "a payment     {costs}"))?;
         writeln!(f, "peak memory   MB: {}", measured.peak_rss_mb)?;
         audit::write_verdict(f, &self.violations_by_kind, self.chain_checked)
     }

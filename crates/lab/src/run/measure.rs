@@ -1,28 +1,40 @@
 //! What a run costs.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::Duration;
 
+use rustix::fs::makedev;
 use tallyfern_tower::Stats;
-use tokio::time::sleep;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 
 use super::Run;
 use crate::cluster::{Cluster, Usage};
-use crate::report::{ByRole, Measured, Percentiles};
+use crate::report::{ByRole, DiskWrites, Measured, Percentiles};
 use crate::script::Node;
 
 /// A tower's figures on disk are at most this old.
 const STATS_AGE: Duration = Duration::from_millis(600);
+/// A node that a fault has paused never answers.
+const STATUS_PATIENCE: Duration = Duration::from_secs(1);
+const SECTOR_BYTES: u64 = 512;
 
-/// CPU time and peak memory from one moment on.
+/// CPU time, peak memory and writes from one moment on.
 pub(super) struct Meter {
     cpu_before_s: ByRole,
+    written_before: Written,
 }
 
 impl Meter {
     pub async fn start(run: &Run) -> anyhow::Result<Self> {
+        let written_before = Written::so_far(run).await;
         run.cluster.forget_peaks();
         let fleet = run.fleet.usage(true).await?;
-        Ok(Self { cpu_before_s: by_role(&run.cluster, &fleet, |usage| usage.cpu_s) })
+        Ok(Self {
+            cpu_before_s: by_role(&run.cluster, &fleet, |usage| usage.cpu_s),
+            written_before,
+        })
     }
 
     pub async fn stop(self, run: &Run) -> anyhow::Result<Measured> {
@@ -35,7 +47,8 @@ impl Meter {
             phones: rounded(now.phones - before.phones),
         };
         let peak_rss_mb = by_role(cluster, fleet, |usage| usage.peak_rss_mb.round());
-        let mut measured = Measured { cpu_s, peak_rss_mb, ..Measured::default() };
+        let disk_writes = Written::so_far(run).await.since(&self.written_before);
+        let mut measured = Measured { cpu_s, peak_rss_mb, disk_writes, ..Measured::default() };
         if !run.is_remote() {
             let shape = cluster.shape();
             let replicas = shape.relay_ids().flat_map(|relay| shape.replicas_of(relay));
@@ -44,6 +57,59 @@ impl Meter {
         }
         Ok(measured)
     }
+}
+
+/// The counters behind [`DiskWrites`].
+#[derive(Default)]
+struct Written {
+    device_bytes: Option<u64>,
+    file_bytes: Option<u64>,
+    /// The sum, and the run of each node that it is of.
+    fsyncs: Option<(u64, Vec<u32>)>,
+}
+
+impl Written {
+    async fn so_far(run: &Run) -> Self {
+        if run.is_remote() {
+            return Self::default();
+        }
+        let cluster = &run.cluster;
+        let servers = cluster.shape().nodes().into_iter().filter(|node| *node != Node::Chain);
+        Self {
+            device_bytes: device_bytes(&cluster.folder().0),
+            file_bytes: Some(servers.map(|node| cluster.usage(node).written_bytes).sum()),
+            fsyncs: timeout(STATUS_PATIENCE, fsyncs(cluster)).await.ok().flatten(),
+        }
+    }
+
+    fn since(self, before: &Self) -> DiskWrites {
+        let grown = |now: Option<u64>, before: Option<u64>| now?.checked_sub(before?);
+        let fsyncs = self.fsyncs.zip(before.fsyncs.as_ref()).filter(|(now, then)| now.1 == then.1);
+        DiskWrites {
+            device_bytes: grown(self.device_bytes, before.device_bytes),
+            file_bytes: grown(self.file_bytes, before.file_bytes),
+            fsyncs: fsyncs.and_then(|(now, then)| now.0.checked_sub(then.0)),
+        }
+    }
+}
+
+/// `None` for a file system that is not on one block device.
+fn device_bytes(folder: &Path) -> Option<u64> {
+    let device = folder.metadata().ok()?.dev();
+    let disks = procfs::diskstats().ok()?;
+    let is_it = |major: i32, minor: i32| makedev(major as u32, minor as u32) == device;
+    Some(disks.iter().find(|it| is_it(it.major, it.minor))?.sectors_written * SECTOR_BYTES)
+}
+
+async fn fsyncs(cluster: &Cluster) -> Option<(u64, Vec<u32>)> {
+    let network = cluster.network();
+    let servers = network.nodes().filter(|(name, _)| *name != network.chain.0).cloned();
+    let asked =
+        JoinSet::from_iter(servers.map(|(_, node)| async move { node.status().await.ok() }));
+    let statuses: Vec<_> = asked.join_all().await.into_iter().collect::<Option<_>>()?;
+    let mut runs = Vec::from_iter(statuses.iter().map(|it| it.run));
+    runs.sort_unstable();
+    Some((statuses.iter().map(|it| it.fsyncs).sum(), runs))
 }
 
 fn by_role(cluster: &Cluster, fleet: &[Usage], figure: fn(Usage) -> f64) -> ByRole {

@@ -135,9 +135,15 @@ fn costs(evidence: &Evidence, traffic: &generate::Options) -> Vec<Figure> {
     if let Some(largest_mb) = extra("largest_replica_mb") {
         let servers_s = measured.cpu_s.relay + measured.cpu_s.tower + measured.cpu_s.chain;
         let delivered = report.delivered_per_s * report.scripted_s;
+        let each = report.per_payment;
         figures.extend([
             Figure::new("servers' cores", servers_s / report.scripted_s),
             Figure::new("server CPU for a delivered payment, µs", servers_s * 1e6 / delivered),
+            Figure::new("fsyncs for a delivered payment", each.and_then(|it| it.fsyncs)),
+            Figure::new(
+                "kB to the device for a delivered payment",
+                each.and_then(|it| it.device_kb),
+            ),
             Figure::new("memory of the largest replica, MB", largest_mb).at_most(REPLICA_MB),
         ]);
     }

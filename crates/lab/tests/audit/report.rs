@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use tallyfern_lab::audit::audit;
-use tallyfern_lab::report::{self, Measured, Percentiles, Report};
+use tallyfern_lab::report::{self, ByRole, DiskWrites, Measured, Percentiles, Report};
 
 use crate::run::{Run, at};
 
@@ -14,7 +14,9 @@ fn a_folder_gets_a_report_with_every_key_of_the_contract() {
     run.script[0]["world"]["rtt_ms"] = json!(100);
     run.save_in(dir.path());
     let extra = [("set_up_s".to_owned(), json!(3))].into();
-    let measured = Measured { tower_updates: 9, extra, ..Measured::default() };
+    let cpu_s = ByRole { tower: 0.002, ..ByRole::default() };
+    let disk_writes = DiskWrites { device_bytes: Some(35_000), file_bytes: None, fsyncs: Some(3) };
+    let measured = Measured { tower_updates: 9, cpu_s, disk_writes, extra, ..Measured::default() };
     let summary = report::write(dir.path(), &measured).unwrap().to_string();
     assert!(summary.contains("1 delivered") && summary.contains("clean (history only"));
 
@@ -25,7 +27,8 @@ fn a_folder_gets_a_report_with_every_key_of_the_contract() {
         "/violations": 0, "/missed": 0, "/delivered_in_drain": 0, "/wake_to_paid_ms/p999": 600,
         "/wake_to_paid_round_trips/p99": 6, "/pay_to_saved_ms/p50": 400, "/pay_to_saved_ms/max": 500,
         "/cpu_s/relay": 0, "/peak_rss_mb/phones": 0, "/tower_updates": 9, "/tower_disk_bytes": 0,
-        "/phone_bytes": 0, "/script_lag_ms/p99": 0, "/set_up_s": 3,
+        "/phone_bytes": 0, "/script_lag_ms/p99": 0, "/set_up_s": 3, "/disk_writes/fsyncs": 3,
+        "/per_payment/cpu_ms": 2, "/per_payment/device_kb": 35, "/per_payment/fsyncs": 3,
     });
     for (key, value) in expected.as_object().unwrap() {
         assert_eq!(report.pointer(key).and_then(Value::as_f64), value.as_f64(), "{key}");

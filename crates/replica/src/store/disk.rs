@@ -117,6 +117,9 @@ impl Store for DiskStore {
         let mode = if sync { PersistMode::SyncData } else { PersistMode::Buffer };
         wait_for_room(&self.database, &self.keyspace)?;
         writes.durability(Some(mode)).commit()?;
+        if sync {
+            tallyfern_disk::count_sync();
+        }
         *self.snapshot() = self.database.snapshot();
         if self.keyspace.tree.active_memtable().size()
             > self.rotate_at_bytes.load(Ordering::Relaxed)

@@ -159,6 +159,7 @@ impl Store for DiskStore {
         batch.insert(&self.bulk, [STAMP_PREFIX], (stamp + 1).to_be_bytes());
         both.iter().try_for_each(|keyspace| wait_for_room(&self.database, keyspace))?;
         batch.commit()?;
+        tallyfern_disk::count_sync();
         // Together, since a journal can go only when both have been flushed past it.
         if both.iter().any(|keyspace| keyspace.tree.active_memtable().size() > MEMTABLE_BYTES) {
             both.iter().try_for_each(|keyspace| keyspace.rotate_memtable().map(drop))?;

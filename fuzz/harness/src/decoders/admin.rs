@@ -75,6 +75,7 @@ pub fn answer(dice: &mut Dice) -> Option<()> {
             uptime_ms: 1,
             disk,
             damaged_stores: 0,
+            fsyncs: 0,
             role,
         })
     };
