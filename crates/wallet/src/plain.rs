@@ -19,8 +19,26 @@ const STUCK_BLOCKS: Height = 2 * SETTLE_BLOCKS;
 /// Only a close gets rid of a splice, and it costs the phone a penalty window.
 const STUCK_SPLICE_BLOCKS: Height = 30;
 
-/// The funding that is awaited, and the height since which blocks have had room for it.
-pub(crate) type Calm = Option<(Txid, Height)>;
+/// The blocks in a row that had room for the awaited funding, and left it out.
+#[derive(Default)]
+pub(crate) struct Calm {
+    /// The funding, and the tip.
+    last_look: Option<(Txid, Height)>,
+    blocks: Height,
+}
+
+impl Calm {
+    /// A look says little of blocks that came while the phone could not offer the funding, or of
+    /// those that a reorg has put in the place of its own.
+    fn count(&mut self, funding: Txid, tip: Height, has_room: bool) -> Height {
+        self.blocks = match self.last_look.filter(|&(txid, _)| has_room && txid == funding) {
+            Some((_, last)) => self.blocks + tip.saturating_sub(last).min(SETTLE_BLOCKS),
+            None => 0,
+        };
+        self.last_look = has_room.then_some((funding, tip));
+        self.blocks
+    }
+}
 
 impl Payout {
     fn fee(&self, coins: &[OwnCoin]) -> Amount {
@@ -219,9 +237,7 @@ impl Wallet {
         let (txid, inputs) = (next.tx.compute_txid(), next.inputs());
         let is_waiting = |input| facts.status(input).is_some() && !facts.spends.contains_key(input);
         let has_room = facts.has_room() && inputs.iter().all(is_waiting);
-        let calm = &mut self.covered().chain.calm;
-        *calm = has_room.then(|| calm.filter(|it| it.0 == txid).unwrap_or((txid, facts.tip)));
-        let blocks = calm.map_or(0, |(_, since)| facts.tip.saturating_sub(since));
+        let blocks = self.covered().chain.calm.count(txid, facts.tip, has_room);
         if self.account.home.is_some() {
             let is_closing =
                 self.account.wish == Some(Wish::Close) || self.account.usable_home().is_none();

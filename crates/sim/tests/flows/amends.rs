@@ -1,10 +1,25 @@
 //! R22: waiting for what a relay owes for a void channel.
 
-use tallyfern_sim::{Action, Party, Shape, World};
+use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wire::Height;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToPhone;
 
-use super::{LONG, hold, shown, visit};
+use super::{AMOUNT, LONG, hold, shown, visit};
+
+/// Phone 0's claim is settled, and from then on it hears from no tower. It ends asleep.
+fn claim_unguarded(world: &mut World) {
+    hold(world, 1, 0, LONG);
+    let balance = |world: &World| world.wallet(0).channel().unwrap().state().balances.guest;
+    let before = balance(world);
+    world.wake(0);
+    assert!(world.run_until(10_000, |world| shown!(world, 0, Pending) == 1));
+    world.rewrite((Party::Replica(world.wallet(0).relay().0, 0), Party::Phone(0)), |all| {
+        all.retain(|it| !matches!(it, ToPhone::Attestation { .. }))
+    });
+    assert!(world.run_until(10_000, |world| balance(world) > before));
+    world.sleep(0);
+}
 
 /// The phone knows at once that the channel is void, and its relay only after 100 blocks.
 #[test]
@@ -17,23 +32,7 @@ fn a_payee_outwaits_a_relay_that_cannot_see_why_its_channel_is_void() {
     assert!(world.run_until(60_000, |world| shown!(world, 0, Opened) == 2));
     visit(&mut world, 0);
 
-    // The claim is settled, and the payee hears from no tower that it is guarded.
-    hold(&mut world, 1, 0, LONG);
-    let balance = |world: &World| world.wallet(0).channel().unwrap().state().balances.guest;
-    let before = balance(&world);
-    world.wake(0);
-    assert!(world.run_until(10_000, |world| shown!(world, 0, Pending) == 1));
-    world.tap(|frame, _| {
-        if let (Party::Replica(..), Party::Phone(0)) = (frame.from, frame.to) {
-            let mut all = frame.messages::<ToPhone>();
-            if all.extract_if(.., |it| matches!(it, ToPhone::Attestation { .. })).count() > 0 {
-                frame.set_messages(&all);
-            }
-        }
-        Action::Pass
-    });
-    assert!(world.run_until(10_000, |world| balance(world) > before));
-    world.sleep(0);
+    claim_unguarded(&mut world);
     world.remove_taps();
     (0..3).for_each(|tower| world.set_paused(Party::Tower(tower), true));
     assert_eq!((shown!(world, 0, Pending), shown!(world, 0, Received)), (1, 0));
@@ -53,5 +52,49 @@ fn a_payee_outwaits_a_relay_that_cannot_see_why_its_channel_is_void() {
     assert_eq!(shown!(world, 0, Received), 0);
     world.run_to_height(reorged_at + 140);
     assert_eq!(shown!(world, 0, Received), 1);
+    world.finish();
+}
+
+/// Gives the height of the reorg, after which the relay has published the old channel and paid amends.
+fn with_claim_in_void_splice() -> (World, Height) {
+    let mut world = World::new(Shape { phones: 2, relays: 1, phone_room: 0, ..Shape::default() });
+    world.env.history.chain_is_harsh = true;
+    claim_unguarded(&mut world);
+    assert_eq!((shown!(world, 0, Spliced), shown!(world, 0, Received)), (1, 0));
+    let txid = world.wallet(0).channel().unwrap().terms().funding.txid;
+    let depth = world.height() + 1 - world.ledger().height_of(txid).unwrap();
+    let undone = world.reorg_and_drop(depth);
+    let splice = undone.iter().find(|tx| tx.compute_txid() == txid).unwrap();
+    assert!(world.confirm_instead(world.respend(splice).unwrap()));
+    let reorged_at = world.height();
+    world.run_to_height(reorged_at + 8);
+    (world, reorged_at)
+}
+
+#[test]
+fn a_payee_waits_for_amends_that_come_after_the_old_channel_has_paid_out() {
+    let (mut world, reorged_at) = with_claim_in_void_splice();
+    world.partition(&[&[Party::Replica(0, 0)], &[Party::Chain]]);
+    let undone = world.reorg_and_drop(world.height() - reorged_at);
+    for tx in undone.into_iter().filter(|tx| tx.output[0].value.to_sat() != AMOUNT) {
+        world.confirm_instead(tx);
+    }
+    world.run_to_height(world.height() + 3);
+    world.wake(0);
+    world.run_to_height(world.height() + 10);
+    assert_eq!(shown!(world, 0, Received), 0);
+    world.heal();
+    assert!(world.run_until(20_000, |world| shown!(world, 0, Received) == 1));
+    world.remove_taps();
+    world.finish();
+}
+
+#[test]
+fn amends_count_though_they_were_buried_before_the_payee_woke() {
+    let (mut world, reorged_at) = with_claim_in_void_splice();
+    world.run_to_height(reorged_at + 150);
+    world.wake(0);
+    assert!(world.run_until(20_000, |world| shown!(world, 0, Received) == 1));
+    world.remove_taps();
     world.finish();
 }

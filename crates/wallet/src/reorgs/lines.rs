@@ -16,6 +16,8 @@ const VOID: &str = "a reorg has undone a channel or a splice for good, with what
                     withdrew. The money comes back on chain";
 /// A relay that cannot see an ancestor's rival pays only after `BURIED_BLOCKS` blocks with room.
 const AMENDS_WAIT_BLOCKS: Height = BURIED_BLOCKS + PATIENCE_BLOCKS;
+/// How many indexes before a void channel's may be those of channels that it was spliced from.
+const FOREBEAR_KEYS: u32 = 64;
 
 impl Wallet {
     pub(super) fn follow_fundings(&mut self, before: &Recent) {
@@ -107,7 +109,17 @@ impl Wallet {
         let all = self.account.homes().chain(&self.account.unburied.spare_homes);
         let is_closed = |home: &Home| self.account.line(home.line).is_some_and(Home::is_closed);
         let awaited = all.filter(|home| self.is_void(home) || (is_closed(home) && !is_spending));
-        awaited.map(|home| home.index).collect()
+        let forebears = self.unknown_forebears().into_iter().filter(|_| !is_spending);
+        awaited.map(|home| home.index).chain(forebears).collect()
+    }
+
+    /// A void splice's money is paid out by the channel before it, whenever the relay publishes
+    /// that. If an earlier phone made the splice, this wallet has only that channel's key.
+    fn unknown_forebears(&self) -> BTreeSet<u32> {
+        let restored = self.void_homes().filter(|home| home.is_restored());
+        let before = restored.flat_map(|it| it.index.saturating_sub(FOREBEAR_KEYS)..it.index);
+        let known = || self.account.homes().chain(&self.account.unburied.spare_homes);
+        before.filter(|&index| known().all(|home| home.index != index)).collect()
     }
 
     /// The least that the relay still owes for a void channel.
@@ -117,7 +129,9 @@ impl Wallet {
         };
         let most_kept = home.channel.live_states().map(kept).max().unwrap_or(0);
         let room = self.account.unburied.recent.first_room(funding_txid(home)).unwrap_or(0);
-        let paid = self.coins_on_chain().filter(|own| own.channel == Some(home.index));
+        let buried = self.account.coins.iter().filter(|own| !self.is_young(own.coin.outpoint));
+        let coins = self.coins_on_chain().chain(buried.copied());
+        let paid = coins.filter(|own| own.channel == Some(home.index));
         room.saturating_sub(most_kept).saturating_sub(paid.map(|own| own.coin.amount).sum())
     }
 
@@ -125,13 +139,18 @@ impl Wallet {
         self.void_homes().any(|home| home.line == line && self.unpaid_amends(home) > 0)
     }
 
+    /// No close of the line is over meanwhile, whichever of its channels the chain has.
+    pub(crate) fn waits_for_amends(&self, line: Line, tip: Height) -> bool {
+        let unpaid = self.void_homes().filter(|it| it.line == line && self.unpaid_amends(it) > 0);
+        let recent = &self.account.unburied.recent;
+        let mut since = unpaid.filter_map(|home| recent.void_since(funding_txid(home)));
+        since.any(|since| tip < since + AMENDS_WAIT_BLOCKS)
+    }
+
     /// `None` unless the channel's funding is void.
     pub(crate) fn resolve_void(&self, home: &Home, tip: Height) -> Option<Resolution> {
         let since = self.account.unburied.recent.void_since(funding_txid(home))?;
-        let mut void =
-            Resolution::void(home.channel.terms(), home.channel.live_states(), since, tip);
-        void.done &= !self.lacks_amends(home.line) || tip >= since + AMENDS_WAIT_BLOCKS;
-        Some(void)
+        Some(Resolution::void(home.channel.terms(), home.channel.live_states(), since, tip))
     }
 }
 

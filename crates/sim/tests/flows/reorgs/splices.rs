@@ -220,3 +220,39 @@ fn a_phone_that_has_moved_visits_again_once_it_has_closed_a_splice_that_outran_i
     world.run_for(10_000);
     world.finish();
 }
+
+/// Its backup lacks the old channel, which the relay publishes only after the wallet's scan.
+#[test]
+fn a_restored_wallet_finds_what_the_channel_before_a_void_splice_pays_out() {
+    let mut world = harsh_world(Shape { relays: 1, phone_room: 0, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    world.wake(1);
+    assert!(world.run_until(20_000, |world| shown!(world, 1, Received) == 1));
+    visit(&mut world, 1);
+    let splice = funding(&world, 1).txid;
+    world.restore_from_seed(1);
+    world.wake(1);
+    assert!(world.run_until(60_000, |world| shown!(world, 1, Opened) == 2));
+    world.partition(&[&[Party::Replica(0, 0)], &[Party::Chain]]);
+    replace(&mut world, splice);
+    pass_blocks(&mut world, 150);
+    world.heal();
+    wait_for_balance(&mut world, 1, BALANCE + AMOUNT);
+    world.finish();
+}
+
+#[test]
+fn blocks_that_a_phone_has_not_seen_do_not_make_its_splice_stuck() {
+    let mut world = harsh_world(Shape::default());
+    world.withdraw(1, AMOUNT).unwrap();
+    sign_splice(&mut world, 1);
+    world.wake(1);
+    world.run_for(3000);
+    world.mine(40);
+    world.reorg_and_drop(40);
+    world.run_for(3000);
+    world.env.chain.is_mining = true;
+    assert!(world.run_until(20_000, |world| shown!(world, 1, Spliced) == 1));
+    assert_eq!(closers(&world), []);
+    world.finish();
+}
