@@ -37,13 +37,10 @@ pub(crate) struct ChainState {
     /// The height at which the trunks were last looked over.
     tended: Option<Height>,
     pub fee_rate: Amount,
-    /// Funding outputs, and the inputs of fundings that are not final.
-    pub watched: BTreeSet<(OutPoint, Tag)>,
+
     /// Transactions of closing channels whose outputs matter.
     pub followed: BTreeSet<(Txid, Tag)>,
-    /// The channels and payments whose records a reorg can change.
-    pub unsettled: BTreeSet<Tag>,
-    pub sighted: BTreeSet<PaymentHash>,
+
     pub due: BTreeSet<(Height, Due)>,
     /// Closing channels with news.
     pub unresolved: BTreeSet<Tag>,
@@ -54,7 +51,10 @@ pub(crate) fn first_outpoint() -> OutPoint {
     OutPoint::new(Txid::all_zeros(), 0)
 }
 
-fn tags_at<K: Copy + Ord>(index: &BTreeSet<(K, Tag)>, key: K) -> impl Iterator<Item = Tag> {
+pub(crate) fn tags_at<K: Copy + Ord>(
+    index: &BTreeSet<(K, Tag)>,
+    key: K,
+) -> impl Iterator<Item = Tag> {
     index.range((key, Tag([0; 16]))..=(key, Tag([0xff; 16]))).map(|(_, tag)| *tag)
 }
 
@@ -67,10 +67,9 @@ impl ChainState {
             is_catching_up: true,
             tended: None,
             fee_rate: USUAL_FEE_RATE,
-            watched: BTreeSet::new(),
+
             followed: BTreeSet::new(),
-            unsettled: BTreeSet::new(),
-            sighted: BTreeSet::new(),
+
             due: BTreeSet::new(),
             unresolved: BTreeSet::new(),
             packages: Vec::new(),
@@ -79,10 +78,6 @@ impl ChainState {
 
     pub fn followers(&self, txid: Txid) -> impl Iterator<Item = Tag> {
         tags_at(&self.followed, txid)
-    }
-
-    pub fn watchers(&self, outpoint: OutPoint) -> impl Iterator<Item = Tag> {
-        tags_at(&self.watched, outpoint)
     }
 
     pub fn write_changes(&mut self, batch: &mut Batch) {
@@ -103,7 +98,7 @@ impl Relay {
 
     /// Whether `Input::FeeRate` is of use.
     pub fn has_closes(&self) -> bool {
-        !self.chain.unsettled.is_empty() || self.recent.undone().next().is_some()
+        self.channels.unsettled().next().is_some() || self.recent.undone().next().is_some()
     }
 
     pub(crate) fn height(&self) -> Height {
@@ -131,7 +126,7 @@ impl Relay {
             self.look_for_lost_records(tx);
             let mut concerned = BTreeSet::new();
             for input in &tx.input {
-                concerned.extend(self.chain.watchers(input.previous_output));
+                concerned.extend(self.channels.watchers(input.previous_output));
                 concerned.extend(self.chain.followers(input.previous_output.txid));
             }
             shown_preimages(tx).for_each(|preimage| self.on_preimage_sighted(preimage));
@@ -148,12 +143,12 @@ impl Relay {
         self.recent.rewind(self.height(), to.height, &mut self.purse);
         self.chain.cursor.insert((), to);
         self.chain.tended = None;
-        for tag in self.chain.unsettled.clone() {
+        for tag in self.channels.unsettled().collect::<Vec<_>>() {
             self.rewind_funding(tag);
             self.rewind_close(tag);
         }
-        for hash in std::mem::take(&mut self.chain.sighted) {
-            self.rewind_sighting(hash);
+        for hash in self.payments.rewind(to.height) {
+            self.take_up_payment(hash);
         }
     }
 

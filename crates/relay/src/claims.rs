@@ -148,13 +148,13 @@ impl Letters {
 
 impl Relay {
     pub(crate) fn show_mailbox(&mut self, connection: ConnectionId) {
-        let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
-        let Some(account) = self.accounts.get_mut(&session.phone) else { return };
-        let mail = account.mailbox.iter().filter_map(|(_, hash)| self.mail.get(hash));
+        let phone = self.sessions[&connection].phone;
+        let mail = self.mail.of(phone);
         let waiting: BTreeSet<_> = mail.filter(|mail| mail.is_waiting()).map(Mail::turn).collect();
         self.gauges.on_greeted(connection, waiting.len());
         // A phone that now has a slower link gets fewer letters the next time.
-        let shown = Showing::new(waiting, std::mem::take(&mut account.appetite));
+        let shown = Showing::new(waiting, self.sessions.take_appetite(&phone));
+        let session = self.session(connection);
         let has_told_of_more = session.letters.has_told_of_more;
         session.letters = Letters { shown, has_told_of_more, ..Letters::default() };
         self.announce_letters(connection);
@@ -163,7 +163,7 @@ impl Relay {
     /// A phone that is shown no letter must still know whether its sync is done.
     pub(crate) fn announce_letters(&mut self, connection: ConnectionId) {
         self.show_letters(connection);
-        let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
+        let session = &mut self.sessions[&connection];
         let is_free = |mail: &Mail| mail.is_waiting() && mail.claim.is_none();
         let more = session.letters.shown.in_line().any(|it| self.mail.get(it).is_some_and(is_free));
         if std::mem::replace(&mut session.letters.has_told_of_more, more) != more {
@@ -172,7 +172,7 @@ impl Relay {
     }
 
     fn show_letters(&mut self, connection: ConnectionId) {
-        let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
+        let session = &mut self.sessions[&connection];
         if session
             .tag
             .and_then(|tag| self.channels.get(&tag))
@@ -203,7 +203,7 @@ impl Relay {
         connection: ConnectionId,
         Release { hash, token }: Release,
     ) {
-        let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
+        let session = &mut self.sessions[&connection];
         let letters = &mut session.letters;
         let Some(mail) = self.mail.get(&hash) else { return };
         if !letters.shown.take_token(hash, token) || mail.claim.is_some() {
@@ -363,7 +363,7 @@ impl Relay {
             }
             batch.add(face);
             room -= amount;
-            self.mail.edit(&hash).expect("it was just found").claim = Some(tag);
+            self.mail.begin_claim(&hash, tag);
         }
         batch.into_locks()
     }
@@ -389,7 +389,8 @@ impl Relay {
         };
         let now_ms = self.now_ms;
         if let Some(session) = self.touch(&id) {
-            self.account(id).appetite = session.letters.shown.count_claimed(payments, now_ms);
+            let appetite = session.letters.shown.count_claimed(payments, now_ms);
+            self.sessions.keep_appetite(id, appetite);
         }
     }
 

@@ -107,7 +107,7 @@ impl Relay {
         changes: Changes,
         to: Counterparty,
     ) -> Result<(), Violation> {
-        self.edit_channel(&tag).channel.plan(changes)?;
+        self.channels.update(&tag).plan(changes)?;
         self.signing.plans.push((tag, to));
         Ok(())
     }
@@ -123,7 +123,7 @@ impl Relay {
             (tag, channel.sign_plan(presigned), to)
         });
         for (tag, plan, to) in signed {
-            let step = Box::new(self.edit_channel(&tag).channel.adopt_plan(plan));
+            let step = Box::new(self.channels.update(&tag).adopt_plan(plan));
             match to {
                 Counterparty::Phone(connection, _) => {
                     if let Some(session) = self.sessions.get_mut(&connection) {

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_replica::{Batch, StateView};
+use tallyfern_replica::StateView;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::forwarding::{Bucket, Forwarding};
 use tallyfern_wire::payment::{Notice, SpareKey};
@@ -16,8 +16,8 @@ use tallyfern_wire::{PaymentHash, RelayId};
 
 use crate::mail::Mail;
 use crate::outbox::Errand;
-use crate::paged::PagedTable;
-use crate::{LoadError, Relay};
+use crate::paged::{Paged, PagedTable};
+use crate::{LoadError, Prefix, Relay};
 
 /// What it takes to send an undecided payment elsewhere.
 #[derive(Serialize, Deserialize)]
@@ -31,22 +31,22 @@ pub(crate) struct Address {
 }
 
 pub(crate) struct Addresses {
-    pub table: PagedTable<PaymentHash, Address>,
+    table: PagedTable<PaymentHash, Address>,
     by_bucket: BTreeSet<(Bucket, PaymentHash)>,
 }
 
 impl Addresses {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
         let mut by_bucket = Vec::new();
-        let table = PagedTable::load(state, b'a', |hash, address: &Address| {
+        let table = PagedTable::load(state, Prefix::Addresses, |hash, address: &Address| {
             by_bucket.push((address.bucket.0, hash));
             false
         })?;
         Ok(Self { table, by_bucket: by_bucket.into_iter().collect() })
     }
 
-    pub fn write_changes(&mut self, batch: &mut Batch) {
-        self.table.write_changes(batch);
+    pub fn storage(&mut self) -> &mut dyn Paged {
+        &mut self.table
     }
 
     pub fn keep(&mut self, offer: &Offer) {
@@ -107,13 +107,12 @@ impl Relay {
             return None;
         }
         self.forwardings.addresses.table.edit(&hash)?.key = Some(key);
-        let payment = self.payments.edit(&hash)?;
-        (payment.payee_relay, payment.notice) = (to, Some(notice));
+        let payment = self.payments.redirect(&hash, to, notice);
         let (face, errand) = (payment.face, Errand::Notice { crowded: payment.crowded });
-        self.peer(from).held -= face.amount;
+
         self.peer(from).outbox.cancel(errand, face);
         self.tell_peer(from, ToPeer::Withdrawn(hash));
-        self.peer(to).held += face.amount;
+
         self.peer(to).outbox.push(errand, face);
         Some(())
     }

@@ -15,7 +15,7 @@ use tallyfern_wire::{ConnectionId, RelayId};
 
 use crate::following::Addresses;
 use crate::table::Table;
-use crate::{LoadError, Relay};
+use crate::{LoadError, Prefix, Relay};
 
 /// Bounds on what one relay can make the others store, and on what a lookup can bring a phone.
 const MAX_LOG_RECORDS: u64 = 1_000_000;
@@ -36,9 +36,9 @@ pub(crate) struct Forwardings {
 impl Forwardings {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
         Ok(Self {
-            all: Table::load(state, b'w')?,
-            log: Table::load(state, b'l')?,
-            read: Table::load(state, b'r')?,
+            all: Table::load(state, Prefix::Forwardings)?,
+            log: Table::load(state, Prefix::ForwardingLog)?,
+            read: Table::load(state, Prefix::ForwardingsRead)?,
             renewals: BTreeMap::new(),
             addresses: Addresses::load(state)?,
         })
@@ -48,7 +48,7 @@ impl Forwardings {
         self.all.write_changes(batch);
         self.log.write_changes(batch);
         self.read.write_changes(batch);
-        self.addresses.write_changes(batch);
+        self.addresses.storage().write_changes(batch);
     }
 
     pub fn bucket(&self, bucket: Bucket) -> impl Iterator<Item = &Forwarding> {
@@ -97,7 +97,7 @@ impl Forwardings {
 
 impl Relay {
     pub(crate) fn show_bucket(&mut self, connection: ConnectionId, bucket: Bucket) {
-        let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
+        let session = &mut self.sessions[&connection];
         for record in self.forwardings.bucket(bucket) {
             session.tell(&ToPhone::Forwarding(Box::new(*record)));
         }

@@ -33,6 +33,10 @@ struct Spent {
 }
 
 impl Unconfirmed {
+    pub fn inputs(&self) -> &[OutPoint] {
+        &self.inputs
+    }
+
     pub fn is_in_a_block(&self) -> bool {
         self.spent.is_some_and(|spent| spent.by_funding)
     }
@@ -50,40 +54,29 @@ impl Relay {
         replaces: Option<Tag>,
     ) -> Tag {
         let Funded { channel, inputs } = funded;
-        let (tag, first_room) = (channel.terms().tag(), channel.state().balances.host);
+        let first_room = channel.state().balances.host;
         let funding = Unconfirmed { inputs, tx: None, replaces, abandoned: false, spent: None };
         let (channel, phase) = (Box::new(channel), Phase::Funding(Box::new(funding)));
         let signed_at = self.height();
-        self.channels.insert(tag, ChannelRecord { party, channel, phase, signed_at, first_room });
+        let tag = self.channels.add(ChannelRecord { party, channel, phase, signed_at, first_room });
         if let Some(old) = replaces {
-            self.edit_channel(&old).phase = Phase::Splicing;
+            self.channels.set_phase(old, Phase::Splicing);
         }
         if let Party::Phone { id, index, .. } = party {
             self.enrol(id, index);
         }
-        self.index_channel(tag);
+        self.take_up_channel(tag);
         self.count_loan(party);
         tag
     }
 
     pub(crate) fn funding(&self, tag: &Tag) -> Option<&Unconfirmed> {
-        match &self.channels.get(tag)?.phase {
-            Phase::Funding(funding) => Some(funding),
-            _ => None,
-        }
+        self.channels.get(tag)?.funding()
     }
 
     /// The phone's signed fundings that are not final.
     pub(crate) fn attempts_of(&self, phone: PhoneId) -> impl Iterator<Item = (Tag, &Unconfirmed)> {
-        let tags = self.accounts.get(&phone).into_iter().flat_map(|account| &account.attempts);
-        tags.filter_map(|tag| Some((*tag, self.funding(tag)?)))
-    }
-
-    fn edit_funding(&mut self, tag: &Tag) -> &mut Unconfirmed {
-        let Phase::Funding(funding) = &mut self.edit_channel(tag).phase else {
-            unreachable!("the caller has seen the funding")
-        };
-        funding
+        self.channels.attempts(phone).filter_map(|tag| Some((tag, self.funding(&tag)?)))
     }
 
     /// The whole transaction of one of `candidates`.
@@ -100,38 +93,19 @@ impl Relay {
         if let Some(tag) =
             candidates.into_iter().find(lacks_it).filter(|_| tx.vsize() <= MAX_FUNDING_VBYTES)
         {
-            self.edit_funding(&tag).tx = Some(tx);
+            self.channels.edit_funding(&tag).tx = Some(tx);
             self.chain.due.insert((0, Due::Funding(tag)));
         }
     }
 
-    pub(crate) fn index_funding(&mut self, tag: Tag) {
-        let Some(ChannelRecord { party, phase: Phase::Funding(funding), .. }) =
-            self.channels.get(&tag)
-        else {
+    pub(crate) fn take_up_funding(&mut self, tag: Tag) {
+        let Some(funding) = self.channels.get(&tag).and_then(ChannelRecord::funding) else {
             return;
         };
-        for &input in &funding.inputs {
-            self.chain.watched.insert((input, tag));
-            if !funding.abandoned {
-                self.purse.reserve(input);
-            }
+        if !funding.abandoned {
+            funding.inputs.iter().for_each(|&input| self.purse.reserve(input));
         }
-        if let Party::Phone { id, .. } = *party {
-            self.account(id).attempts.insert(tag);
-        }
-        self.chain.unsettled.insert(tag);
         self.chain.due.insert((self.height() + 1, Due::Funding(tag)));
-    }
-
-    pub(crate) fn unindex_funding(&mut self, tag: Tag) {
-        for input in self.funding(&tag).map(|funding| funding.inputs.clone()).unwrap_or_default() {
-            self.chain.watched.remove(&(input, tag));
-        }
-        if let Some(id) = self.phone_of(&tag) {
-            self.account(id).attempts.remove(&tag);
-        }
-        self.chain.unsettled.remove(&tag);
     }
 
     pub(crate) fn on_funding_input_spent(&mut self, tag: Tag, tx: &Transaction) {
@@ -139,9 +113,9 @@ impl Relay {
             return;
         };
         if tx.input.iter().any(|input| funding.inputs.contains(&input.previous_output)) {
-            let funding_txid = self.edit_channel(&tag).channel.terms().funding.txid;
+            let funding_txid = self.seen_channel(&tag).channel.terms().funding.txid;
             let (height, by_funding) = (self.height(), tx.compute_txid() == funding_txid);
-            self.edit_funding(&tag).spent = Some(Spent { height, by_funding });
+            self.channels.edit_funding(&tag).spent = Some(Spent { height, by_funding });
             self.chain.due.insert((height + FINALITY_BLOCKS, Due::Funding(tag)));
         }
     }
@@ -152,7 +126,7 @@ impl Relay {
             .funding(&tag)
             .is_some_and(|funding| funding.spent.is_some_and(|s| s.height > height))
         {
-            self.edit_funding(&tag).spent = None;
+            self.channels.edit_funding(&tag).spent = None;
             self.chain.due.insert((height, Due::Funding(tag)));
         }
     }
@@ -169,7 +143,6 @@ impl Relay {
                 self.abandon(tag);
                 replaces.into_iter().for_each(|old| self.resume_unspliced(old));
                 if tip >= height + BURIED_BLOCKS {
-                    self.unindex_funding(tag);
                     return self.delete_channel(tag);
                 }
                 height + BURIED_BLOCKS
@@ -200,7 +173,7 @@ impl Relay {
     }
 
     pub(crate) fn abandon(&mut self, tag: Tag) {
-        let funding = self.edit_funding(&tag);
+        let funding = self.channels.edit_funding(&tag);
         if !std::mem::replace(&mut funding.abandoned, true) {
             funding.inputs.clone().into_iter().for_each(|input| self.purse.release(input));
             self.count_loan(self.channels.get(&tag).expect("it was just edited").party);
@@ -210,17 +183,15 @@ impl Relay {
     fn on_funding_final(&mut self, tag: Tag) {
         let replaces = self.funding(&tag).and_then(|funding| funding.replaces);
         // Two copies of a wallet can each sign a funding, and a phone has only one open channel here.
-        if let Party::Phone { id, .. } = self.edit_channel(&tag).party
+        if let Party::Phone { id, .. } = self.seen_channel(&tag).party
             && replaces.is_none()
-            && self.account(id).channel.is_some()
+            && self.channels.current(&id).is_some()
         {
             return self.force_close(tag, "its phone has opened another channel meanwhile");
         }
-        self.unindex_funding(tag);
-        self.edit_channel(&tag).phase = Phase::Open;
-        self.index_channel(tag);
+        let party = self.enter_phase(tag, Phase::Open);
         replaces.into_iter().for_each(|old| self.on_spliced(old, tag));
-        let party = self.edit_channel(&tag).party;
+
         self.count_loan(party);
         match party {
             Party::Phone { id, .. } => {
@@ -228,7 +199,7 @@ impl Relay {
                 self.touch(&id);
             }
             Party::Relay(relay) => {
-                self.peer(relay).cap_halvings /= 2;
+                self.peer(relay).trunks.on_opened();
                 self.send_sync(relay);
             }
         }

@@ -22,7 +22,7 @@ impl Relay {
         own: Option<Generation>,
     ) -> Option<Generation> {
         let recorded = self.restores.get(phone).map(|it| it.generation);
-        let awake = self.session_of.get(phone).and_then(|it| self.sessions[it].generation);
+        let awake = self.sessions.connection_of(phone).and_then(|it| self.sessions[&it].generation);
         let latest = recorded.into_iter().chain(awake).max_by_key(|it| it.number)?;
         own.is_none_or(|own| own.number < latest.number).then_some(latest)
     }
@@ -34,9 +34,11 @@ impl Relay {
             return;
         };
         if self.restores.get(&phone).is_none_or(|it| it.generation.number < generation.number) {
-            let account = self.account(phone);
-            let tags = account.channel.iter().chain(&account.attempts).chain(&account.closing);
-            let earlier = tags.copied().collect();
+            let current = self.channels.current(&phone).into_iter();
+            let earlier = current
+                .chain(self.channels.attempts(phone))
+                .chain(self.channels.closing(phone))
+                .collect();
             self.restores.insert(phone, Restore { generation, earlier });
         }
         self.close_earlier_channels(phone);
@@ -53,8 +55,8 @@ impl Relay {
     pub(crate) fn close_earlier_channels(&mut self, phone: PhoneId) {
         let earlier = self.restores.get(&phone).map(|it| it.earlier.clone()).unwrap_or_default();
         for tag in earlier {
-            let account = self.account(phone);
-            let stands = account.channel == Some(tag) || account.closing.contains(&tag);
+            let stands = self.channels.current(&phone) == Some(tag)
+                || self.channels.closing(phone).any(|it| it == tag);
             if stands && !self.is_published(&tag) {
                 self.force_close(tag, "its phone's words were restored");
             }

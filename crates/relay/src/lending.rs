@@ -8,7 +8,7 @@ use tallyfern_wire::{Amount, PhoneId};
 use crate::channels::Party;
 use crate::liquidity::{EXTRA_PART, MIN_TOP_UP};
 use crate::table::Table;
-use crate::{LoadError, Relay};
+use crate::{LoadError, Prefix, Relay};
 
 /// A new channel gets room only while the funds are this many times all that is lent.
 const ROOM_COVER: Amount = 2;
@@ -23,7 +23,7 @@ pub(crate) struct Loans {
 
 impl Loans {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
-        let by_phone = Table::load(state, b'g')?;
+        let by_phone = Table::load(state, Prefix::Loans)?;
         Ok(Self { total: by_phone.iter().map(|(_, amount)| amount).sum(), by_phone })
     }
 
@@ -36,10 +36,9 @@ impl Relay {
     /// Call it whenever the phone's channel or its fundings change.
     pub(crate) fn count_loan(&mut self, party: Party) {
         let Party::Phone { id: phone, .. } = party else { return };
-        let account = self.accounts.get(&phone);
-        let tags = account.into_iter().flat_map(|it| it.attempts.iter().chain(&it.channel));
+        let tags = self.channels.attempts(phone).chain(self.channels.current(&phone));
         let live = tags.filter(|tag| self.funding(tag).is_none_or(|it| !it.abandoned));
-        let room = live.filter_map(|tag| self.channels.get(tag)).map(|it| it.first_room).max();
+        let room = live.filter_map(|tag| self.channels.get(&tag)).map(|it| it.first_room).max();
         let loans = &mut self.loans;
         loans.total -= loans.by_phone.remove(&phone).unwrap_or(0);
         if let Some(amount) = room.map(|room| room + reserve(ChannelKind::Phone)) {
@@ -63,7 +62,7 @@ impl Relay {
         let room = assured.filter(|room| self.can_spare(room + cost)).unwrap_or(0);
         let room = room.max(asked.min(brought.max(MIN_TOP_UP)).min(spare));
         // A close gives the relay back what the phone's last channel took.
-        let returns = self.accounts.get(&phone).is_some_and(|it| !it.closing.is_empty());
+        let returns = self.channels.closing(phone).next().is_some();
         let is_taken =
             assured.is_some() || returns || lent / MOST_LENT <= funds.saturating_sub(cost);
         if !is_taken {

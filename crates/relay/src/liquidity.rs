@@ -100,7 +100,7 @@ impl Relay {
     /// The relay's best estimate of whether it could forward `amount` beside all that it holds.
     /// A spent trunk gives its cap back (R11), so caps count.
     pub(crate) fn can_carry(&mut self, amount: Amount) -> bool {
-        let held: Amount = self.other_relays().map(|relay| self.peers[relay].held).sum();
+        let held: Amount = self.other_relays().map(|relay| self.payments.held_for(relay)).sum();
         let on_trunks: Amount = self.other_relays().map(|relay| self.own_on_trunks(relay)).sum();
         let owned = (on_trunks + self.funds()).saturating_sub(TRUNK_RESERVE);
         let capacity = (owned - owned / SLACK_PART).max(self.spare_on_all_trunks());
@@ -114,10 +114,9 @@ impl Relay {
     pub(crate) fn wanted_room(&self, connection: ConnectionId) -> Option<Amount> {
         let session = &self.sessions[&connection];
         let record = self.channels.get(&session.tag?)?;
-        let (room, account) =
-            (record.channel.state().balances.host, self.accounts.get(&session.phone)?);
+        let room = record.channel.state().balances.host;
         if let Some(smallest) = session.letters.blocked {
-            let waiting = account.mailbox.iter().filter_map(|(_, hash)| self.mail.get(hash));
+            let waiting = self.mail.of(session.phone);
             let waiting = waiting.filter(|mail| mail.is_waiting() && mail.claim.is_none());
             let waiting =
                 waiting.fold(0, |sum: Amount, mail| sum.saturating_add(mail.letter.face.amount));
@@ -133,7 +132,7 @@ impl Relay {
         }
         let is_idle = self.height() >= record.signed_at + IDLE_BLOCKS && room >= record.first_room;
         let kept = record.first_room.min(room / 4);
-        let is_worth = account.mailbox.is_empty() && room - kept >= MIN_TAKE_BACK;
+        let is_worth = !self.mail.has_any_for(&session.phone) && room - kept >= MIN_TAKE_BACK;
         // Room that the relay has only just given is not idle, however short the relay is.
         let is_earned = room >= record.first_room + MIN_TAKE_BACK;
         (is_worth && (is_idle || (self.is_short() && is_earned))).then_some(kept)

@@ -46,12 +46,12 @@ impl Relay {
 
     pub(crate) fn send_backup(&mut self, connection: ConnectionId) {
         let phone = self.session(connection).phone;
-        let (member, account) = (self.members.get(&phone), self.accounts.get(&phone));
+        let member = self.members.get(&phone);
         let identity = member.and_then(|member| member.identity);
         let relays = self.settings.directory.relays.iter();
         let forwardings =
             relays.filter_map(|relay| self.forwardings.of(identity?, relay.id).copied());
-        let tags = account.into_iter().flat_map(|it| it.closing.iter().chain(&it.channel));
+        let tags = self.channels.closing(phone).chain(self.channels.current(&phone));
         let mut tags: Vec<_> = tags.collect();
         // A payment that two channels vouch for has gone on into the later.
         tags.sort_by_key(|tag| self.channels.get(tag).map(|record| record.signed_at));
@@ -63,10 +63,10 @@ impl Relay {
         };
         // The states find the money, so they come first. Most of the rest is only shown.
         let mut room = Room(MAX_BACKUP_BYTES - LENGTHS_BYTES - codec::encode(&backup).len());
-        let states = latest.filter_map(|tag| Some((tag, self.channel_backup(tag)?)));
+        let states = latest.filter_map(|tag| Some((tag, self.channel_backup(&tag)?)));
         let states: Vec<_> = states.take_while(|(_, it)| room.take(it)).collect();
         for (tag, mut channel) in states {
-            self.add_payments(&mut channel, (phone, *tag), &mut room);
+            self.add_payments(&mut channel, (phone, tag), &mut room);
             backup.channels.insert(0, channel);
         }
         for part in codec::encode(&backup).chunks(BACKUP_PART_BYTES) {
@@ -95,8 +95,7 @@ impl Relay {
             to.sent.push(sent);
             to.receipts.extend(receipts);
         }
-        let mailbox = self.accounts.get(&phone).into_iter().flat_map(|account| &account.mailbox);
-        let mail = mailbox.filter_map(|(_, hash)| self.mail.get(hash));
+        let mail = self.mail.of(phone);
         // A lock that is only proposed pays nothing, unless the phone publishes it.
         let signed = self.signed_claims(&tag);
         let locked = mail.clone().filter(|it| it.claim == Some(tag));

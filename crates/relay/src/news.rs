@@ -12,7 +12,7 @@ impl Relay {
     /// An old copy of a wallet knows nothing of later payments, and takes their news for repeats.
     pub(crate) fn is_newest_copy(&self, connection: ConnectionId) -> bool {
         let session = &self.sessions[&connection];
-        let channel = self.accounts.get(&session.phone).and_then(|account| account.channel);
+        let channel = self.channels.current(&session.phone);
         // The phone may see before the relay that a funding is void.
         match channel.filter(|tag| !self.is_unfunded(tag)) {
             Some(tag) => session.tag == Some(tag),
@@ -71,23 +71,19 @@ impl Relay {
     }
 
     pub(crate) fn payments_in(&self, tag: Tag) -> impl Iterator<Item = &Payment> {
-        let account = self.phone_of(&tag).and_then(|phone| self.accounts.get(&phone));
-        let hashes = account.into_iter().flat_map(|account| &account.payments);
-        hashes.filter_map(|hash| self.payments.get(hash)).filter(move |it| it.channel == tag)
+        let sent = self.phone_of(&tag).into_iter().flat_map(|phone| self.payments.of(phone));
+        sent.filter(move |it| it.channel == tag)
     }
 
     /// Whether a restored phone would need this ended channel to hear of its payments.
     pub(crate) fn has_news_in(&self, tag: Tag) -> bool {
-        let account = self.phone_of(&tag).and_then(|phone| self.accounts.get(&phone));
-        let mailbox = account.into_iter().flat_map(|account| &account.mailbox);
-        self.payments_in(tag).any(Payment::is_unshown)
-            || mailbox.filter_map(|(_, hash)| self.mail.get(hash)).any(Mail::is_pending)
+        let mut mail = self.phone_of(&tag).into_iter().flat_map(|phone| self.mail.of(phone));
+        self.payments_in(tag).any(Payment::is_unshown) || mail.any(Mail::is_pending)
     }
 
     /// The phone's ended channels may have been kept only for what it has now shown.
     pub(crate) fn on_news_shown(&mut self, phone: PhoneId) {
-        let closing = self.accounts.get(&phone).into_iter().flat_map(|account| &account.closing);
-        self.chain.unresolved.extend(closing);
+        self.chain.unresolved.extend(self.channels.closing(phone));
     }
 
     /// The channel is about to be forgotten, and its phone has never come back.

@@ -91,7 +91,7 @@ impl Relay {
         require(splice_fee.is_some() == replaces.is_some(), "a request out of turn")?;
         require(!self.purse.has_any(&guest.coins), "a request names the relay's coins")?;
         let drafted = match replaces.zip(splice_fee) {
-            _ if self.accounts.get(&id).is_some_and(|it| it.attempts.len() >= MAX_ATTEMPTS) => {
+            _ if self.channels.attempts(id).count() >= MAX_ATTEMPTS => {
                 Err("too many attempts are unfinished".into())
             }
             Some((old, fee)) => self.draft_splice(connection, old, guest, fee),
@@ -123,7 +123,7 @@ impl Relay {
         room: Amount,
     ) -> Result<(Draft, Open), String> {
         let phone = self.session(connection).phone;
-        let account = self.accounts.get(&phone);
+
         // Two fundings with no coins of the phone's do not conflict, so both could confirm.
         let is_coming = self.attempts_of(phone).any(|(_, it)| {
             it.tx.is_some()
@@ -131,7 +131,7 @@ impl Relay {
                 && !it.abandoned
                 && it.can_confirm(self.height())
         });
-        if is_coming || account.is_some_and(|account| account.channel.is_some()) {
+        if is_coming || self.channels.current(&phone).is_some() {
             return Err(HAS_CHANNEL.into());
         } else if self.own_status() != RelayStatus::Serving {
             return Err("the relay is being retired".into());
@@ -199,8 +199,8 @@ impl Relay {
     ) -> Result<(), Violation> {
         let phone = self.session(connection).phone;
         if let Open::Signed(tx) = message {
-            let attempts = self.accounts.get(&phone).map(|account| account.attempts.clone());
-            self.on_funding_signed(attempts.unwrap_or_default(), tx);
+            let attempts = Vec::from_iter(self.channels.attempts(phone));
+            self.on_funding_signed(attempts, tx);
             return Ok(());
         }
         let offered = self.session(connection).offered.take();

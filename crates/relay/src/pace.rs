@@ -65,7 +65,7 @@ impl Relay {
     pub(crate) fn next_session(&mut self) -> Option<ConnectionId> {
         self.pace.called = None;
         (self.pace.turn_locks < TURN_LOCKS).then_some(())?;
-        self.touched.pop_first().or_else(|| {
+        self.sessions.next_touched().or_else(|| {
             self.pace.is_free(self.now_ms).then_some(())?;
             let place @ (.., connection) = self.pace.line.pop_first()?;
             (self.pace.called, self.session(connection).place) = (Some(place), None);
@@ -81,7 +81,7 @@ impl Relay {
         payments: usize,
     ) -> bool {
         let (pace, now_ms) = (&mut self.pace, self.now_ms);
-        let place = &mut self.sessions.get_mut(&connection).expect("it is awake").place;
+        let place = &mut self.sessions[&connection].place;
         let is_first = pace.line.first().is_none_or(|&(first, ..)| deadline < first);
         if pace.called.is_some_and(|(called, ..)| deadline <= called)
             || (is_first && pace.is_free(now_ms))

@@ -10,9 +10,9 @@ use elsa::FrozenMap;
 use serde::{Serialize, de::DeserializeOwned};
 use tallyfern_replica::{Batch, StateView};
 
-use crate::LoadError;
 use crate::paging::read_mark;
 use crate::table::{read_all, read_one, write_one};
+use crate::{Broken, LoadError, Prefix};
 
 /// A record that had to be read back is in use: its phone is awake, and each step looks at its whole
 /// mailbox. It stays until this many calls of `page_out` have passed with no use, about ten seconds,
@@ -21,7 +21,7 @@ const READ_BACK_CALLS: usize = 50;
 const READ_BACK_FACTOR: usize = 24;
 
 pub(crate) struct PagedTable<K, V> {
-    prefix: u8,
+    prefix: Prefix,
     keys: BTreeSet<K>,
     residents: FrozenMap<K, Box<Resident<V>>>,
     changed: BTreeSet<K>,
@@ -59,7 +59,7 @@ where
     /// Shows each record to `keep`, in the order of keys, which says whether it stays resident.
     pub fn load(
         state: &StateView,
-        prefix: u8,
+        prefix: Prefix,
         mut keep: impl FnMut(K, &V) -> bool,
     ) -> Result<Self, LoadError> {
         let residents = FrozenMap::new();
@@ -88,10 +88,7 @@ where
         let resident = match self.residents.get(key) {
             Some(resident) => resident,
             None => {
-                let record =
-                    still_readable(read_one(&self.state, self.prefix, self.keys.get(key)?));
-                let record = record.expect("this replica's disk has lost a record");
-                let mut resident = Resident::new(record, 0);
+                let mut resident = Resident::new(self.read(key)?, 0);
                 resident.was_read_back = true;
                 self.residents.insert(*key, resident)
             }
@@ -130,15 +127,56 @@ where
         self.keys.range(keys).filter_map(|key| self.get(key))
     }
 
-    pub fn write_changes(&mut self, batch: &mut Batch) {
+    /// Reads a record with no effect on what stays in memory.
+    pub fn peek<T>(&self, key: &K, read: impl FnOnce(&V) -> T) -> Option<T> {
+        match self.residents.get(key) {
+            Some(resident) => Some(read(&resident.record)),
+            None => self.read(key).as_ref().map(read),
+        }
+    }
+
+    pub fn inspect(
+        &self,
+        mut check: impl FnMut(&K, &V) -> Result<(), Broken>,
+    ) -> Result<(), Broken> {
+        self.keys.iter().filter_map(|key| self.peek(key, |record| check(key, record))).collect()
+    }
+
+    fn read(&self, key: &K) -> Option<V> {
+        let record = still_readable(read_one(&self.state, self.prefix, self.keys.get(key)?));
+        Some(record.expect("this replica's disk has lost a record"))
+    }
+
+    fn next_use(&self) -> u64 {
+        self.uses.update(|uses| uses + 1);
+        self.uses.get()
+    }
+}
+
+/// How a table's records reach the disk and leave memory. It can change none of them.
+pub(crate) trait Paged {
+    fn write_changes(&mut self, batch: &mut Batch);
+
+    /// Reads from `state` from now on. Past `most` records it forgets the stalest that `state` holds,
+    /// and some more so that this is rare. Tells whether too many are left.
+    fn page_out(&mut self, state: &StateView, its_mark: u64, most: usize) -> bool;
+
+    /// The relay writes this mark together with all changes so far, or after them.
+    fn set_mark(&mut self, mark: u64);
+}
+
+impl<K, V> Paged for PagedTable<K, V>
+where
+    K: Copy + Ord + Hash + Serialize,
+    V: Serialize,
+{
+    fn write_changes(&mut self, batch: &mut Batch) {
         for key in std::mem::take(&mut self.changed) {
             write_one(batch, self.prefix, &key, self.residents.get(&key).map(|it| &it.record));
         }
     }
 
-    /// Reads from `state` from now on. Past `most` records it forgets the stalest that `state` holds,
-    /// and some more so that this is rare. Tells whether too many are left.
-    pub fn page_out(&mut self, state: &StateView, its_mark: u64, most: usize) -> bool {
+    fn page_out(&mut self, state: &StateView, its_mark: u64, most: usize) -> bool {
         self.state = state.clone();
         self.earlier_uses.push_back(self.uses.get());
         let is_full = self.earlier_uses.len() > READ_BACK_CALLS;
@@ -161,14 +199,8 @@ where
         residents.len() > most
     }
 
-    /// The relay writes this mark together with all changes so far, or after them.
-    pub fn set_mark(&mut self, mark: u64) {
+    fn set_mark(&mut self, mark: u64) {
         self.mark = mark;
-    }
-
-    fn next_use(&self) -> u64 {
-        self.uses.update(|uses| uses + 1);
-        self.uses.get()
     }
 }
 
@@ -198,10 +230,10 @@ mod tests {
     #[test]
     fn records_that_were_read_back_stay_while_they_are_used_and_then_leave() {
         let (store, mut batch) = (MemoryStore::default(), Batch::default());
-        (0..40u8).for_each(|key| write_one(&mut batch, b't', &key, Some(&key)));
+        (0..40u8).for_each(|key| write_one(&mut batch, Prefix::Mail, &key, Some(&key)));
         apply(&store, &batch);
         let state = StateView::of(&store);
-        let mut table = PagedTable::<u8, u8>::load(&state, b't', |_, _| false).unwrap();
+        let mut table = PagedTable::<u8, u8>::load(&state, Prefix::Mail, |_, _| false).unwrap();
         for _ in 0..2 * READ_BACK_CALLS {
             assert!((0..40).all(|key| table.get(&key) == Some(&key)));
             table.page_out(&state, 0, 4);
@@ -214,7 +246,8 @@ mod tests {
     #[test]
     fn records_leave_memory_only_once_stored_and_come_back_as_they_were() {
         let (store, mut model) = (MemoryStore::default(), BTreeMap::new());
-        let mut table = PagedTable::load(&StateView::of(&store), b't', |_, _| false).unwrap();
+        let mut table =
+            PagedTable::load(&StateView::of(&store), Prefix::Mail, |_, _| false).unwrap();
         let mut in_flight = Batch::default();
         for mark in 1..200u64 {
             for key in (0..7).map(|step| ((mark * 11 + step * step) % 40) as u8) {

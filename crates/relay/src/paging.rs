@@ -7,9 +7,7 @@ use tallyfern_replica::{Batch, StateView};
 
 use crate::paged::still_readable;
 use crate::table::{Table, read_one};
-use crate::{LoadError, Relay};
-
-const MARK_PREFIX: u8 = b'k';
+use crate::{LoadError, Prefix, Relay};
 
 pub(crate) struct Paging {
     term: u64,
@@ -17,12 +15,12 @@ pub(crate) struct Paging {
 }
 
 pub(crate) fn read_mark(state: &StateView) -> Result<u64, LoadError> {
-    Ok(read_one(state, MARK_PREFIX, &())?.unwrap_or(0))
+    Ok(read_one(state, Prefix::PagingMark, &())?.unwrap_or(0))
 }
 
 impl Paging {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
-        Ok(Self { term: state.term()?, mark: Table::load(state, MARK_PREFIX)? })
+        Ok(Self { term: state.term()?, mark: Table::load(state, Prefix::PagingMark)? })
     }
 
     pub fn write_changes(&mut self, batch: &mut Batch) {
@@ -37,16 +35,17 @@ impl Relay {
             return;
         }
         let (stored, most) = (still_readable(read_mark(state)), self.settings.resident_records);
-        let has_excess = self.channels.page_out(state, stored, most / 2)
-            | self.payments.page_out(state, stored, most)
-            | self.mail.page_out(state, stored, most)
-            | self.forwardings.addresses.table.page_out(state, stored, most / 4);
+        let tables = [
+            (self.channels.storage(), most / 2),
+            (self.payments.storage(), most),
+            (self.mail.storage(), most),
+            (self.forwardings.addresses.storage(), most / 4),
+        ];
+        let tables = tables.map(|(table, most)| (table.page_out(state, stored, most), table));
+        let has_excess = tables.iter().any(|(has_excess, _)| *has_excess);
         if has_excess && stored == self.paging.mark.get(&()).copied().unwrap_or(0) {
             self.paging.mark.insert((), stored + 1);
-            self.channels.set_mark(stored + 1);
-            self.payments.set_mark(stored + 1);
-            self.mail.set_mark(stored + 1);
-            self.forwardings.addresses.table.set_mark(stored + 1);
+            tables.into_iter().for_each(|(_, table)| table.set_mark(stored + 1));
         }
     }
 }

@@ -1,18 +1,18 @@
 //! The link to another relay, and where each of its messages goes.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
 use tallyfern_channel::Violation;
 use tallyfern_wire::frame::Frames;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Verdict;
-use tallyfern_wire::{Amount, ConnectionId, PaymentHash, RelayId, Tag};
+use tallyfern_wire::{ConnectionId, RelayId};
 
 use crate::opening::Offered;
 use crate::outbox::{Errand, Outbox};
 use crate::trunk_life::Applying;
-use crate::trunks::Trunk;
+use crate::trunks::Trunks;
 use crate::{Node, Output, Relay};
 
 #[derive(Default)]
@@ -23,16 +23,7 @@ pub(crate) struct Peer {
     /// What this relay says to itself.
     loopback: VecDeque<ToPeer>,
     pub outbox: Outbox,
-    pub trunks: BTreeMap<Tag, Trunk>,
-    /// The trunks of its last `Sync`.
-    called_open: BTreeSet<Tag>,
-    /// Payments that this relay must repay.
-    pub debts: BTreeSet<PaymentHash>,
-    /// What the undecided payments to this peer add up to.
-    pub held: Amount,
-    /// The largest of them that was too large for every trunk.
-    pub unmet: Amount,
-    pub cap_halvings: u32,
+    pub trunks: Trunks,
     pub applying: Option<Box<Applying>>,
     pub offered: Option<Box<Offered>>,
 }
@@ -120,7 +111,7 @@ impl Relay {
         if peer.link.take_if(|(current, _)| *current == connection).is_some() {
             tracing::info!(%relay, "the link is down");
             peer.outbox.on_link_lost();
-            peer.trunks.values_mut().for_each(Trunk::on_link_lost);
+            peer.trunks.on_link_lost();
             let offered = peer.offered.take();
             self.drop_offered(offered);
             self.drop_applying(relay);
@@ -148,8 +139,7 @@ impl Relay {
     /// Whether the peer has stopped using every trunk that is closing here. What it says from then
     /// on is later than any lock that it took on them.
     pub(crate) fn has_left_closed_trunks(&self, relay: RelayId) -> bool {
-        let Peer { trunks, called_open, .. } = &self.peers[relay];
-        trunks.keys().all(|tag| !called_open.contains(tag) || self.open_channel(tag).is_some())
+        self.peers[relay].trunks.called_open().all(|tag| self.open_channel(tag).is_some())
     }
 
     pub(crate) fn on_peer_message(
@@ -158,10 +148,7 @@ impl Relay {
         message: ToPeer,
     ) -> Result<(), Violation> {
         match message {
-            ToPeer::Sync(trunks) => {
-                self.peer(relay).called_open = trunks.iter().map(|&(tag, _)| tag).collect();
-                self.on_sync(relay, &trunks)
-            }
+            ToPeer::Sync(trunks) => self.on_sync(relay, &trunks),
             ToPeer::Open(message) => return self.on_trunk_open(relay, *message),
             ToPeer::OpenRefused => self.on_trunk_refused(relay),
             ToPeer::WantTrunk(cap) => self.on_want_trunk(relay, cap),
@@ -213,7 +200,7 @@ impl Relay {
 
     fn run_errands(&mut self, relay: RelayId) {
         while let Some((errand, hash)) = self.peer(relay).outbox.next() {
-            let payment = || self.payments.get(&hash).filter(|it| it.payee_relay == relay);
+            let payment = || self.payments.to(relay, &hash);
             let message = match errand {
                 Errand::Notice { crowded } => payment().and_then(|it| {
                     let (notice, key) = (it.notice.clone()?, self.forwardings.addresses.key(&hash));

@@ -245,7 +245,7 @@ impl Relay {
         let tag = self.session(connection).tag;
         let Some(tag) = tag.filter(|tag| self.open_channel(tag).is_some()) else { return Ok(()) };
         let examined = self.examined(tag, step);
-        let channel = &mut self.edit_channel(&tag).channel;
+        let channel = self.channels.update(&tag);
         let progress = channel.take(examined, |_| Err(Violation("a phone proposes")))?;
         let state = channel.state().number;
         if progress.reply.is_none() && progress.completed.is_none() {

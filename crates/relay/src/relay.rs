@@ -3,46 +3,47 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_channel::Violation;
+use tallyfern_replica::StateView;
 use tallyfern_wire::backup::Receipt;
 use tallyfern_wire::crypto::{DhKey, DhPublic, SignKey};
 use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::{ConnectionId, Height, PaymentHash, PhoneId, RelayId, Tag, frame};
+use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, RelayId, Tag, frame};
 
 use crate::admin::Gauges;
+use crate::awake::Sessions;
 use crate::blocks::ChainState;
-use crate::channels::ChannelRecord;
+use crate::channels::Channels;
 use crate::coins::Purse;
 use crate::cores::Signing;
 use crate::forwardings::Forwardings;
 use crate::generations::Restore;
 use crate::lending::Loans;
 use crate::liquidity::Liquidity;
-use crate::mail::Mail;
+use crate::load::LargeTables;
+use crate::mail::Mailboxes;
 use crate::members::Member;
 use crate::pace::Pace;
-use crate::paged::PagedTable;
 use crate::paging::Paging;
-use crate::payments::{Payment, Releases};
+use crate::payments::{Payments, Releases};
 use crate::peers::{Peer, Peers};
 use crate::reorgs::{Amends, Recent};
 use crate::rollback::Rollback;
 use crate::sessions::Session;
-use crate::showing::Appetite;
 use crate::table::Table;
 use crate::towers::Towers;
-use crate::{Input, Node, Output, Settings, Turn};
+use crate::{Input, LoadError, Node, Output, Prefix, Settings, Turn};
 
 /// One term of one leader. The tables are replicated; all else is rebuilt from them.
 pub struct Relay {
     pub(crate) settings: Settings,
     pub(crate) link_key: DhKey,
     pub(crate) identity_key: SignKey,
-    pub(crate) channels: PagedTable<Tag, ChannelRecord>,
+    pub(crate) channels: Channels,
     /// What this relay's phones pay (R1).
-    pub(crate) payments: PagedTable<PaymentHash, Payment>,
+    pub(crate) payments: Payments,
     pub(crate) releases: Releases,
     /// What they are paid.
-    pub(crate) mail: PagedTable<PaymentHash, Mail>,
+    pub(crate) mail: Mailboxes,
     pub(crate) paging: Paging,
     pub(crate) members: Table<PhoneId, Member>,
     pub(crate) restores: Table<PhoneId, Restore>,
@@ -56,14 +57,11 @@ pub struct Relay {
     pub(crate) chain: ChainState,
     pub(crate) recent: Recent,
     pub(crate) amends: Table<Tag, Amends>,
-    pub(crate) accounts: BTreeMap<PhoneId, Account>,
-    pub(crate) sessions: BTreeMap<ConnectionId, Session>,
-    pub(crate) session_of: BTreeMap<PhoneId, ConnectionId>,
+    pub(crate) sessions: Sessions,
     pub(crate) peers: Peers,
     pub(crate) towers: Towers,
     pub(crate) servers: BTreeMap<ConnectionId, Node>,
-    /// Sessions that may have something to propose or send.
-    pub(crate) touched: BTreeSet<ConnectionId>,
+
     timers: BTreeSet<(u64, Timer)>,
     pub(crate) now_ms: u64,
     pub(crate) turn: Turn,
@@ -71,22 +69,6 @@ pub struct Relay {
     pub(crate) pace: Pace,
     pub(crate) signing: Signing,
     pub(crate) gauges: Gauges,
-}
-
-/// Where one phone's records are.
-#[derive(Default)]
-pub(crate) struct Account {
-    /// The channel that is open, or being spliced.
-    pub channel: Option<Tag>,
-    /// Signed fundings that are not final.
-    pub attempts: BTreeSet<Tag>,
-    /// Spliced channels that the phone may still name.
-    pub replaced: BTreeSet<Tag>,
-    pub closing: BTreeSet<Tag>,
-    pub payments: BTreeSet<PaymentHash>,
-    /// Nearest expiry first.
-    pub mailbox: BTreeSet<(Height, PaymentHash)>,
-    pub appetite: Appetite,
 }
 
 /// A timer only says when to look again, so one that is no longer needed does no harm.
@@ -103,51 +85,34 @@ pub(crate) enum Timer {
 impl Relay {
     pub(crate) fn with_tables(
         settings: Settings,
-        tables: crate::load::Tables,
+        LargeTables { channels, payments, mail, members }: LargeTables,
+        state: &StateView,
         now_ms: u64,
-    ) -> Self {
-        let crate::load::Tables {
-            receipts,
-            channels,
-            payments,
-            mail,
-            paging,
-            members,
-            restores,
-            forwardings,
-            loans,
-            rollback,
-            coins,
-            cursor,
-            recent,
-            amends,
-        } = tables;
-        Self {
+    ) -> Result<Self, LoadError> {
+        Ok(Self {
             link_key: settings.seed.link_key(),
             identity_key: settings.seed.identity_key(),
             channels,
             payments,
             releases: Releases::default(),
             mail,
-            paging,
+            paging: Paging::load(state)?,
             members,
-            restores,
-            forwardings,
-            receipts,
+            restores: Table::load(state, Prefix::Restores)?,
+            forwardings: Forwardings::load(state)?,
+            receipts: Table::load(state, Prefix::Receipts)?,
             liquidity: Liquidity::default(),
-            loans,
-            rollback,
-            purse: Purse::new(settings.seed.coin_key(), coins),
-            chain: ChainState::new(cursor),
-            recent,
-            amends,
-            accounts: BTreeMap::new(),
-            sessions: BTreeMap::new(),
-            session_of: BTreeMap::new(),
+            loans: Loans::load(state)?,
+            rollback: Rollback::load(state)?,
+            purse: Purse::new(settings.seed.coin_key(), Table::load(state, Prefix::Coins)?),
+            chain: ChainState::new(Table::load(state, Prefix::Cursor)?),
+            recent: Recent::load(state)?,
+            amends: Table::load(state, Prefix::Amends)?,
+            sessions: Sessions::default(),
             peers: Peers::new(settings.directory.relays.len()),
             towers: Towers::new(settings.directory.towers.len()),
             servers: BTreeMap::new(),
-            touched: BTreeSet::new(),
+
             timers: BTreeSet::new(),
             now_ms,
             turn: Turn::default(),
@@ -156,7 +121,7 @@ impl Relay {
             signing: Signing::default(),
             gauges: Gauges::default(),
             settings,
-        }
+        })
     }
 
     /// The servers to keep a link to, with an empty hello.
@@ -214,8 +179,8 @@ impl Relay {
                 read(bytes)?.into_iter().for_each(|answer| self.on_tower_answer(tower, answer));
                 Ok(())
             }
-            None if self.sessions.contains_key(&connection) => {
-                self.touched.insert(connection);
+            None if self.sessions.get(&connection).is_some() => {
+                self.sessions.touch(connection);
                 read(bytes)?
                     .into_iter()
                     .try_for_each(|message| self.on_phone_message(connection, message))
@@ -252,7 +217,7 @@ impl Relay {
         while let Some(&(_, timer)) = self.timers.first().filter(|(at_ms, _)| *at_ms <= now_ms) {
             self.timers.pop_first();
             match timer {
-                Timer::Session(connection) => drop(self.touched.insert(connection)),
+                Timer::Session(connection) => drop(self.sessions.touch(connection)),
                 Timer::TowerRequest(connection, number) => self.towers.forget(connection, number),
                 Timer::Trunks | Timer::Line | Timer::Witnesses | Timer::Tip => {}
             }
@@ -262,7 +227,7 @@ impl Relay {
         let has_backlog = self.meet_deadlines();
         let mut talkers = BTreeSet::new();
         if !self.rollback.is_serving() {
-            self.touched.clear();
+            self.sessions.leave_untouched();
             self.read_tip_if_wanted();
             let untold = std::mem::take(&mut self.turn.receipts);
             let turn = self.finish_turn(&talkers, has_backlog);
@@ -299,9 +264,9 @@ impl Relay {
         for (connection, frames) in self.towers.take_frames() {
             turn.at_once.extend(frames.map(send(connection)));
         }
-        self.channels.write_changes(&mut turn.batch);
-        self.payments.write_changes(&mut turn.batch);
-        self.mail.write_changes(&mut turn.batch);
+        self.channels.storage().write_changes(&mut turn.batch);
+        self.payments.storage().write_changes(&mut turn.batch);
+        self.mail.storage().write_changes(&mut turn.batch);
         if !turn.batch.is_empty() {
             self.begin_edition();
         }
@@ -317,7 +282,7 @@ impl Relay {
         self.recent.write_changes(&mut turn.batch);
         self.amends.write_changes(&mut turn.batch);
         let next_timer_ms = self.timers.first().map(|&(at_ms, _)| at_ms);
-        let is_busy = has_backlog || !self.touched.is_empty();
+        let is_busy = has_backlog || self.sessions.has_touched();
         turn.wake_at_ms = if is_busy { Some(self.now_ms) } else { next_timer_ms };
         turn
     }
@@ -337,9 +302,5 @@ impl Relay {
             self.timers.insert((at_ms, timer));
         }
         at_ms <= self.now_ms
-    }
-
-    pub(crate) fn account(&mut self, phone: PhoneId) -> &mut Account {
-        self.accounts.entry(phone).or_default()
     }
 }

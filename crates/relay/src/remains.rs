@@ -8,13 +8,12 @@ use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::{PaymentHash, Tag};
 use tokio::sync::watch;
 
-use crate::LoadError;
 use crate::channels::{ChannelRecord, Party, Phase};
 use crate::mail::Mail;
 use crate::payments::Payment;
-use crate::resting::{CHANNELS_PREFIX, MAIL_PREFIX, PAYMENTS_PREFIX};
 use crate::rollback::Rollback;
 use crate::table::read_all;
+use crate::{LoadError, Prefix};
 
 const PAUSE: Duration = Duration::from_millis(500);
 /// A count reads every record, so it takes no more than this part of the time.
@@ -48,13 +47,13 @@ pub(crate) fn keep_counting(
 
 fn count(status: RelayStatus, state: &StateView) -> Result<Remains, LoadError> {
     let mut left = Remains::default();
-    for entry in read_all::<PaymentHash, Payment>(state, PAYMENTS_PREFIX) {
+    for entry in read_all::<PaymentHash, Payment>(state, Prefix::Payments) {
         let (_, sent) = entry?;
         left.payments += u64::from(sent.outcome().is_none() || sent.owes_peer);
     }
     // What only waits in a retired relay's mailboxes follows its payee from the payer's relay.
     let can_deliver = status == RelayStatus::Draining;
-    for entry in read_all::<PaymentHash, Mail>(state, MAIL_PREFIX) {
+    for entry in read_all::<PaymentHash, Mail>(state, Prefix::Mail) {
         let (_, mail) = entry?;
         left.payments += u64::from(mail.upstream.is_some() || (can_deliver && mail.is_waiting()));
     }
@@ -62,7 +61,7 @@ fn count(status: RelayStatus, state: &StateView) -> Result<Remains, LoadError> {
         // Its payments end with its channels.
         (left.payments, left.channels) = (0, Rollback::count_strays(state)?);
     }
-    for entry in read_all::<Tag, ChannelRecord>(state, CHANNELS_PREFIX) {
+    for entry in read_all::<Tag, ChannelRecord>(state, Prefix::Channels) {
         let (_, record) = entry?;
         match record.party {
             _ if !record.is_alive() && !matches!(record.phase, Phase::Splicing) => {

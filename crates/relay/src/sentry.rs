@@ -5,11 +5,9 @@ use tallyfern_chain::{ChainEvent, Cursor};
 use tallyfern_replica::{Bytes, StateView};
 use tallyfern_wire::Amount;
 
-use crate::load::{COINS_PREFIX, CURSOR_PREFIX};
 use crate::mail::Mail;
-use crate::resting::{CHANNELS_PREFIX, MAIL_PREFIX};
 use crate::table::{Table, read_record};
-use crate::{Input, LoadError, Output, Relay, Settings};
+use crate::{Input, LoadError, Output, Prefix, Relay, Settings};
 
 /// A relay's logic on a replica's own copy of the records, which may be old. It writes nothing and
 /// broadcasts only penalties, which are right however old the copy is.
@@ -18,7 +16,7 @@ pub struct Sentry(Relay);
 impl Sentry {
     /// The last block that the relay has committed to this replica.
     pub fn committed_cursor(state: &StateView) -> Result<Cursor, LoadError> {
-        let table: Table<(), Cursor> = Table::load(state, CURSOR_PREFIX)?;
+        let table: Table<(), Cursor> = Table::load(state, Prefix::Cursor)?;
         Ok(table.get(&()).copied().unwrap_or_else(Cursor::genesis))
     }
 
@@ -27,8 +25,10 @@ impl Sentry {
         let is_active = |(_, value): &(Bytes, Bytes)| {
             !read_record::<Mail>(value).is_ok_and(|mail| mail.is_resting())
         };
-        let mail = state.scan(&[MAIL_PREFIX]).filter(|it| it.as_ref().map_or(true, is_active));
-        let whole = [CHANNELS_PREFIX, COINS_PREFIX, CURSOR_PREFIX].map(|it| state.scan(&[it]));
+        let mail =
+            state.scan(&[Prefix::Mail as u8]).filter(|it| it.as_ref().map_or(true, is_active));
+        let whole =
+            [Prefix::Channels, Prefix::Coins, Prefix::Cursor].map(|it| state.scan(&[it as u8]));
         let copy = StateView::of_pairs(whole.into_iter().flatten().chain(mail))?;
         let mut relay = Relay::load(settings, &copy, 0)?;
         relay.is_sentry = true;

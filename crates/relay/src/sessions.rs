@@ -107,14 +107,12 @@ impl Session {
 
 impl Relay {
     pub(crate) fn session(&mut self, connection: ConnectionId) -> &mut Session {
-        self.sessions.get_mut(&connection).expect("the caller has seen the session")
+        &mut self.sessions[&connection]
     }
 
     /// The phone's session, if it is awake. It is looked over before the turn ends.
     pub(crate) fn touch(&mut self, phone: &PhoneId) -> Option<&mut Session> {
-        let connection = *self.session_of.get(phone)?;
-        self.touched.insert(connection);
-        self.sessions.get_mut(&connection)
+        self.sessions.touch(self.sessions.connection_of(phone)?)
     }
 
     pub(crate) fn on_hello(&mut self, connection: ConnectionId, phone: PhoneId, hello: &[u8]) {
@@ -126,7 +124,7 @@ impl Relay {
         };
         let Hello { attempt, generation, channel, question, .. } = hello;
         let tag = channel.map(|(tag, _)| tag).filter(is_theirs);
-        if tag.is_some() && tag == self.account(phone).channel {
+        if tag.is_some() && tag == self.channels.current(&phone) {
             self.leave_replaced(phone, Height::MAX);
         }
         let record = tag.and_then(|tag| self.channels.get(&tag));
@@ -149,9 +147,7 @@ impl Relay {
             hello: Some(Box::new(hello)),
             place: None,
         };
-        self.sessions.insert(connection, session);
-        self.session_of.insert(phone, connection);
-        self.touched.insert(connection);
+        self.sessions.begin(connection, session);
         if !question.is_some_and(|question| self.ask_towers(connection, question)) {
             self.session(connection).greet_now();
         }
@@ -173,7 +169,7 @@ impl Relay {
             self.turn.after_commit.extend(refusal);
             return None;
         }
-        let older = self.session_of.get(&phone).copied();
+        let older = self.sessions.connection_of(&phone);
         let rank =
             |generation: Option<Generation>, attempt| (generation.map(|it| it.number), attempt);
         let held = older.map(|old| &self.sessions[&old]).map(|it| rank(it.generation, it.attempt));
@@ -190,8 +186,8 @@ impl Relay {
     }
 
     pub(crate) fn end_session(&mut self, connection: ConnectionId) {
-        let Some(session) = self.sessions.remove(&connection) else { return };
-        self.session_of.remove(&session.phone);
+        let Some(session) = self.sessions.end(connection) else { return };
+
         self.drop_offered(session.offered);
         self.pace.leave(session.place);
         session.letters.into_ready().for_each(|hash| self.give_back(hash));
@@ -276,20 +272,17 @@ impl Relay {
     }
 
     pub(crate) fn tell_endings(&mut self, connection: ConnectionId) {
-        let session = self.sessions.get_mut(&connection).expect("the caller has seen the session");
-        let Some(account) = self.accounts.get(&session.phone) else { return };
-        for payment in account.payments.iter().filter_map(|hash| self.payments.get(hash)) {
+        let session = &mut self.sessions[&connection];
+
+        for payment in self.payments.of(session.phone) {
             payment.untold_outcome().inspect(|&outcome| session.tell_outcome(outcome));
             session.agenda.ended.extend(payment.outcome().map(|_| payment.face.hash));
         }
-        for (_, hash) in &account.mailbox {
-            let mail = self.mail.get(hash);
-            let revealed = mail
-                .filter(|it| it.claim.is_some() || it.verdict.is_none())
-                .and_then(|it| it.preimage);
+        for mail in self.mail.of(session.phone) {
+            let revealed = mail.preimage.filter(|_| mail.claim.is_some() || mail.verdict.is_none());
             revealed.inspect(|&preimage| session.tell(&ToPhone::Revealed(preimage)));
-            let verdict = mail.and_then(|mail| mail.untold_verdict());
-            verdict.inspect(|&verdict| session.tell(&ToPhone::Verdict(*hash, verdict)));
+            let (hash, verdict) = (mail.letter.face.hash, mail.untold_verdict());
+            verdict.inspect(|&verdict| session.tell(&ToPhone::Verdict(hash, verdict)));
         }
     }
 

@@ -81,13 +81,12 @@ impl Relay {
             self.channels.get(&old).filter(|record| matches!(record.phase, Phase::Splicing));
         let Some(Party::Phone { id, .. }) = frozen.map(|record| record.party) else { return };
         if self.splices_of(id, old).next().is_none() && !self.has_closed_splice(id, old) {
-            self.edit_channel(&old).phase = Phase::Open;
+            self.channels.set_phase(old, Phase::Open);
             self.close_earlier_channels(id);
         }
         // The phone learns the channel's standing when it connects.
-        self.session_of
-            .get(&id)
-            .copied()
+        self.sessions
+            .connection_of(&id)
             .into_iter()
             .for_each(|connection| self.hang_up(connection));
     }
@@ -95,16 +94,14 @@ impl Relay {
     pub(crate) fn on_spliced(&mut self, old: Tag, new: Tag) {
         // Those whose refund the phone has yet to show go along with those that are held.
         for hash in self.payments_in(old).map(|it| it.face.hash).collect::<Vec<_>>() {
-            self.payments.edit(&hash).into_iter().for_each(|payment| payment.channel = new);
+            self.payments.move_to_channel(&hash, new);
         }
-        let Some(record) =
-            self.channels.edit(&old).filter(|it| matches!(it.phase, Phase::Splicing))
+        let Some(record) = self.channels.get(&old).filter(|it| matches!(it.phase, Phase::Splicing))
         else {
             return;
         };
-        record.phase = Phase::Replaced { phone_has_left: false };
-        let (secret, party) = (record.channel.last_secret(), record.party);
-        self.index_channel(old);
+        let secret = record.channel.last_secret();
+        let party = self.enter_phase(old, Phase::Replaced { phone_has_left: false });
         if let Party::Phone { id, .. } = party
             && let Some(session) = self.touch(&id).filter(|session| session.tag == Some(old))
         {
@@ -117,30 +114,23 @@ impl Relay {
         tag: Option<Tag>,
         secret: RevocationSecret,
     ) -> Result<(), Violation> {
-        let record = tag.and_then(|tag| self.channels.edit(&tag));
-        let replaced = record.filter(|record| matches!(record.phase, Phase::Replaced { .. }));
-        replaced.map_or(Ok(()), |record| record.channel.take_last_secret(secret))
+        let replaced = tag.filter(|tag| self.is_replaced(tag));
+        replaced.map_or(Ok(()), |tag| self.channels.update(&tag).take_last_secret(secret))
     }
 
     /// The phone needs nothing more of its spliced channels that were signed by this height.
     pub(crate) fn leave_replaced(&mut self, phone: PhoneId, signed_by: Height) {
-        let Some(account) = self.accounts.get_mut(&phone) else { return };
-        let is_old = |tag: &Tag| self.channels.get(tag).is_none_or(|it| it.signed_at <= signed_by);
-        for old in account.replaced.extract_if(.., is_old).collect::<Vec<_>>() {
-            if let Some(Phase::Replaced { phone_has_left }) =
-                self.channels.edit(&old).map(|it| &mut it.phase)
-            {
-                *phone_has_left = true;
-                self.index_channel(old);
-            }
+        let is_old = |tag: &Tag| self.seen_channel(tag).signed_at <= signed_by;
+        for old in self.channels.replaced(phone).filter(is_old).collect::<Vec<_>>() {
+            self.enter_phase(old, Phase::Replaced { phone_has_left: true });
         }
     }
 
     /// Saves the phone a new connection, and its releases. In any doubt it connects again.
     pub(crate) fn on_switch(&mut self, connection: ConnectionId, new: Tag) {
         let (phone, old) = (self.session(connection).phone, self.session(connection).tag);
-        let account = self.accounts.get(&phone).filter(|it| it.channel == Some(new));
-        if !account.zip(old).is_some_and(|(account, old)| account.replaced.contains(&old)) {
+        let was_spliced = self.channels.replaced(phone).any(|tag| Some(tag) == old);
+        if !was_spliced || self.channels.current(&phone) != Some(new) {
             return self.hang_up(connection);
         }
         self.leave_replaced(phone, Height::MAX);
@@ -148,21 +138,18 @@ impl Relay {
         self.tell_endings(connection);
     }
 
-    pub(crate) fn index_replaced(&mut self, tag: Tag) {
-        let record = self.channels.get(&tag).expect("it is in the table");
-        match (&record.phase, record.party) {
-            (Phase::Replaced { phone_has_left: false }, Party::Phone { id, .. }) => {
-                self.account(id).replaced.insert(tag);
-            }
-            (Phase::Replaced { .. }, _) => {
-                self.chain.due.insert((self.height() + BURIED_BLOCKS, Due::Replaced(tag)));
-            }
-            _ => {}
+    fn is_replaced(&self, tag: &Tag) -> bool {
+        self.channels.get(tag).is_some_and(|it| matches!(it.phase, Phase::Replaced { .. }))
+    }
+
+    pub(crate) fn take_up_replaced(&mut self, tag: Tag) {
+        if let Phase::Replaced { phone_has_left: true } = self.seen_channel(&tag).phase {
+            self.chain.due.insert((self.height() + BURIED_BLOCKS, Due::Replaced(tag)));
         }
     }
 
     pub(crate) fn on_replaced_due(&mut self, tag: Tag) {
-        if self.channels.get(&tag).is_some_and(|it| matches!(it.phase, Phase::Replaced { .. })) {
+        if self.is_replaced(&tag) {
             self.delete_channel(tag);
         }
     }

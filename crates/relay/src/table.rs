@@ -6,14 +6,13 @@ use serde::{Serialize, de::DeserializeOwned};
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::codec;
 
-use crate::LoadError;
+use crate::{LoadError, Prefix};
 
 /// The first byte of every stored value.
 const RECORD_VERSION: u8 = 1;
 
 pub(crate) struct Table<K, V> {
-    /// The first byte of its stored keys.
-    prefix: u8,
+    prefix: Prefix,
     records: BTreeMap<K, V>,
     changed: BTreeSet<K>,
 }
@@ -23,7 +22,7 @@ where
     K: Copy + Ord + Serialize + DeserializeOwned,
     V: Serialize + DeserializeOwned,
 {
-    pub fn load(state: &StateView, prefix: u8) -> Result<Self, LoadError> {
+    pub fn load(state: &StateView, prefix: Prefix) -> Result<Self, LoadError> {
         let records = read_all(state, prefix).collect::<Result<_, LoadError>>()?;
         Ok(Self { prefix, records, changed: BTreeSet::new() })
     }
@@ -70,9 +69,9 @@ where
 
 pub(crate) fn read_all<K: DeserializeOwned, V: DeserializeOwned>(
     state: &StateView,
-    prefix: u8,
+    prefix: Prefix,
 ) -> impl Iterator<Item = Result<(K, V), LoadError>> {
-    state.scan(&[prefix]).map(|entry| {
+    state.scan(&[prefix as u8]).map(|entry| {
         let (key, value) = entry?;
         Ok((codec::decode(&key[1..])?, read_record(&value)?))
     })
@@ -80,10 +79,10 @@ pub(crate) fn read_all<K: DeserializeOwned, V: DeserializeOwned>(
 
 pub(crate) fn read_one<V: DeserializeOwned>(
     state: &StateView,
-    prefix: u8,
+    prefix: Prefix,
     key: &impl Serialize,
 ) -> Result<Option<V>, LoadError> {
-    let value = state.get(&codec::encode_versioned(prefix, key))?;
+    let value = state.get(&codec::encode_versioned(prefix as u8, key))?;
     value.map(|value| read_record(&value)).transpose()
 }
 
@@ -93,11 +92,11 @@ pub(crate) fn read_record<V: DeserializeOwned>(value: &[u8]) -> Result<V, LoadEr
 
 pub(crate) fn write_one(
     batch: &mut Batch,
-    prefix: u8,
+    prefix: Prefix,
     key: &impl Serialize,
     record: Option<&impl Serialize>,
 ) {
-    let stored_key = codec::encode_versioned(prefix, key);
+    let stored_key = codec::encode_versioned(prefix as u8, key);
     match record {
         Some(record) => batch.put(stored_key, codec::encode_versioned(RECORD_VERSION, record)),
         None => batch.delete(stored_key),

@@ -216,7 +216,7 @@ impl Relay {
             if is_over {
                 session.greet_now();
             }
-            self.touched.insert(connection);
+            self.sessions.touch(connection);
         }
         preimages.inspect(|preimages| self.on_reveal(tag, preimages));
     }

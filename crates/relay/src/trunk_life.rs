@@ -25,9 +25,7 @@ const MAX_TRUNKS: usize = 32;
 /// With more open trunks than this, a drained one is retired even if funds are plentiful.
 const USUAL_TRUNKS: usize = 3;
 const MIN_BALANCE: Amount = 100_000;
-const MAX_CAP_HALVINGS: u32 = 12;
-/// The first refusals may only mean that the peer's coins are taken for a block.
-const FORGIVEN_REFUSALS: u32 = 2;
+
 /// Each direction has half of a cap, and a large payment must fit beside the small ones.
 pub(crate) const CAP_TO_PAYMENT: Amount = 3;
 /// A cap is this part of a trunk's balance. A smaller one ties less up, and lets less through at once.
@@ -63,7 +61,7 @@ impl Relay {
                 Phase::Funding(funding) => {
                     !funding.abandoned && self.height() < record.signed_at + RETRY_BLOCKS
                 }
-                _ => record.is_open() && trunk.retire_at.is_none() && !self.is_unfunded(tag),
+                _ => record.is_open() && !trunk.is_retiring() && !self.is_unfunded(tag),
             };
             lasts.then_some((*tag, trunk, &*record.channel))
         })
@@ -71,7 +69,7 @@ impl Relay {
 
     /// The trunks that are funded and in use, or whose money will be back at once.
     fn counted_trunks(&self, relay: RelayId) -> impl Iterator<Item = &Channel> {
-        self.peers[relay].trunks.keys().filter_map(|tag| {
+        self.peers[relay].trunks.tags().filter_map(|tag| {
             let is_live = |it: &&ChannelRecord| it.is_alive() || self.agreed_payout(tag).is_some();
             let record = self.channels.get(tag).filter(is_live)?;
             (!self.is_still_in_purse(tag) && !self.is_unfunded(tag)).then_some(&*record.channel)
@@ -100,11 +98,10 @@ impl Relay {
 
     /// What the relay has yet to send `relay`: undecided payments, and debts that no trunk has taken.
     pub(crate) fn need(&self, relay: RelayId) -> Amount {
-        let peer = &self.peers[relay];
-        let debts = peer.debts.iter().filter_map(|hash| self.payments.get(hash));
+        let debts = self.payments.debts_to(relay).filter_map(|hash| self.payments.get(&hash));
         // What is held for a retired relay's phones waits for them to move.
         let is_retired = self.settings.directory.status(relay).has_ended();
-        let held = if is_retired { 0 } else { peer.held };
+        let held = if is_retired { 0 } else { self.payments.held_for(relay) };
         held + debts.map(|payment| payment.face.amount).sum::<Amount>()
     }
 
@@ -112,7 +109,7 @@ impl Relay {
     fn wanted_trunk(&mut self, relay: RelayId) -> Option<(Amount, Amount)> {
         let (peer, side) = (&self.peers[relay], self.own_side(relay));
         let (need, unmet, halvings) =
-            (self.need(relay), peer.unmet, peer.cap_halvings.saturating_sub(FORGIVEN_REFUSALS));
+            (self.need(relay), peer.trunks.unmet(), peer.trunks.cap_halvings());
         let spare: Amount = self.lasting_trunks(relay).map(|(.., it)| Trunk::spare(it, side)).sum();
         let is_served = self.lasting_trunks(relay).any(|(_, trunk, channel)| {
             let half_cap = in_flight_cap(channel) / 2;
@@ -166,7 +163,7 @@ impl Relay {
     fn is_opening_trunk(&self, relay: RelayId) -> bool {
         let peer = &self.peers[relay];
         let unclosed =
-            peer.trunks.keys().filter(|tag| self.channels.get(tag).is_some_and(|it| it.is_alive()));
+            peer.trunks.tags().filter(|tag| self.channels.get(tag).is_some_and(|it| it.is_alive()));
         peer.applying.is_some()
             || peer.offered.is_some()
             || unclosed.count() >= MAX_TRUNKS
@@ -198,14 +195,14 @@ impl Relay {
     /// has been refused often takes what it is offered.
     fn larger_cap(&mut self, relay: RelayId, asked: Amount) -> Option<Amount> {
         let (_, cap) = self.wanted_trunk(relay)?;
-        let is_too_small = asked < (cap / 2).max(CAP_TO_PAYMENT * self.peer(relay).unmet).min(cap);
-        (is_too_small && self.peer(relay).cap_halvings <= FORGIVEN_REFUSALS).then_some(cap)
+        let is_too_small =
+            asked < (cap / 2).max(CAP_TO_PAYMENT * self.peer(relay).trunks.unmet()).min(cap);
+        (is_too_small && self.peer(relay).trunks.cap_halvings() == 0).then_some(cap)
     }
 
     pub(crate) fn on_want_trunk(&mut self, relay: RelayId, cap: Amount) {
         if self.own_side(relay) == Side::Guest && !self.is_opening_trunk(relay) {
-            // A host that asks has funds, whatever it has refused.
-            self.peer(relay).cap_halvings = self.peer(relay).cap_halvings.saturating_sub(1);
+            self.peer(relay).trunks.on_asked();
             let cap = self.larger_cap(relay, cap).unwrap_or(cap);
             self.request_trunk(relay, cap);
             if self.peer(relay).applying.is_none() {
@@ -231,11 +228,9 @@ impl Relay {
         Some(applying)
     }
 
-    /// The peer may lack the funds to match the cap, so the next one is smaller.
     pub(crate) fn on_trunk_refused(&mut self, relay: RelayId) {
         self.drop_applying(relay);
-        let halvings = &mut self.peer(relay).cap_halvings;
-        *halvings = (*halvings + 1).min(MAX_CAP_HALVINGS);
+        self.peer(relay).trunks.on_refused();
     }
 
     pub(crate) fn on_trunk_open(&mut self, relay: RelayId, message: Open) -> Result<(), Violation> {
@@ -248,7 +243,7 @@ impl Relay {
             }
             (Side::Host, _, Open::Signed(tx)) => {
                 self.drop_offered(offered);
-                let trunks: Vec<_> = self.peer(relay).trunks.keys().copied().collect();
+                let trunks: Vec<_> = self.peer(relay).trunks.tags().copied().collect();
                 self.on_funding_signed(trunks, tx);
                 return Ok(());
             }
@@ -285,8 +280,9 @@ impl Relay {
         guest: Contribution,
     ) -> Option<ToPeer> {
         let ChannelKind::Trunk { in_flight_cap } = kind else { return None };
-        (self.peer(relay).trunks.len() < 8 * MAX_TRUNKS && !self.purse.has_any(&guest.coins))
-            .then_some(())?;
+        (self.peer(relay).trunks.tags().len() < 8 * MAX_TRUNKS
+            && !self.purse.has_any(&guest.coins))
+        .then_some(())?;
         if let Some(cap) = self.larger_cap(relay, in_flight_cap) {
             self.tell_peer(relay, ToPeer::OpenRefused);
             return Some(ToPeer::WantTrunk(cap));
@@ -317,13 +313,10 @@ impl Relay {
     fn retire_trunks(&mut self, relay: RelayId) {
         let (peer, side, height) = (&self.peers[relay], self.own_side(relay), self.height());
         let is_empty = |(tag, trunk): &(&Tag, &Trunk)| {
-            side == Side::Host
-                && trunk.retire_at.is_some_and(|at| at <= height)
-                && trunk.is_idle()
-                && self.can_part(tag)
+            side == Side::Host && trunk.has_retired(height) && trunk.is_idle() && self.can_part(tag)
         };
         for tag in peer.trunks.iter().filter(is_empty).map(|(tag, _)| *tag).collect::<Vec<_>>() {
-            let payout = self.edit_channel(&tag).channel.terms().keys.guest;
+            let payout = self.seen_channel(&tag).channel.terms().keys.guest;
             self.close_as_friends(tag, payout, None);
         }
         if let Some(tag) = self.idlest_trunk(relay) {
@@ -336,9 +329,10 @@ impl Relay {
     /// One at a time, so that the others carry on.
     fn idlest_trunk(&self, relay: RelayId) -> Option<Tag> {
         let (peer, side) = (&self.peers[relay], self.own_side(relay));
+        let held = self.payments.held_for(relay);
         let is_handing_over =
-            peer.trunks.values().any(|it| it.retire_at.is_some_and(|at| at > self.height()));
-        let is_leaving = self.own_status() == RelayStatus::Retired && peer.held == 0;
+            peer.trunks.iter().any(|(_, it)| it.is_retiring() && !it.has_retired(self.height()));
+        let is_leaving = self.own_status() == RelayStatus::Retired && held == 0;
         let is_crowded = self.lasting_trunks(relay).count() > USUAL_TRUNKS;
         let idle = self.lasting_trunks(relay).filter(|(tag, _, channel)| {
             let (spare, cap) =
@@ -347,15 +341,13 @@ impl Relay {
                 .channels
                 .get(tag)
                 .is_some_and(|it| it.is_open() && self.height() >= it.signed_at + MIN_AGE_BLOCKS);
-            let is_surplus =
-                self.is_short() && spare[side] >= cap.max(2 * peer.held).max(MIN_BALANCE);
+            let is_surplus = self.is_short() && spare[side] >= cap.max(2 * held).max(MIN_BALANCE);
             let is_too_small = self.is_short()
-                && cap < CAP_TO_PAYMENT * peer.unmet
+                && cap < CAP_TO_PAYMENT * peer.trunks.unmet()
                 && !self.is_opening_trunk(relay);
-            let is_drained =
-                is_crowded && spare[side.other()] < cap / 2 && spare[side] >= 2 * peer.held;
+            let is_drained = is_crowded && spare[side.other()] < cap / 2 && spare[side] >= 2 * held;
             // Its cap and its reserve are wanted for the next.
-            let is_spent = self.is_short() && spare[side] < (cap / 2).min(peer.held);
+            let is_spent = self.is_short() && spare[side] < (cap / 2).min(held);
             is_settled
                 && !is_handing_over
                 && (is_leaving || is_surplus || is_too_small || is_drained || is_spent)
@@ -364,7 +356,7 @@ impl Relay {
     }
 
     pub(crate) fn on_retire(&mut self, relay: RelayId, tag: Tag) {
-        if !self.peer(relay).trunks.contains_key(&tag) {
+        if self.peer(relay).trunks.get(&tag).is_none() {
             return;
         }
         let is_drained = self.open_channel(&tag).is_some_and(|it| {
@@ -374,7 +366,7 @@ impl Relay {
             .lasting_trunks(relay)
             .any(|(other, ..)| other != tag && self.open_channel(&other).is_some());
         let at = self.height() + if is_drained && has_successor { 0 } else { HANDOVER_BLOCKS };
-        self.trunk(relay, &tag).retire_at.get_or_insert(at);
+        self.trunk(relay, &tag).retire(at);
     }
 
     /// A friendly close of the current state is always safe to finish.
@@ -385,7 +377,7 @@ impl Relay {
         host: Signature,
     ) -> Result<(), Violation> {
         let is_theirs =
-            self.own_side(relay) == Side::Guest && self.peer(relay).trunks.contains_key(&tag);
+            self.own_side(relay) == Side::Guest && self.peer(relay).trunks.get(&tag).is_some();
         let Some(channel) = self.open_channel(&tag).filter(|_| is_theirs && self.can_part(&tag))
         else {
             return Ok(());

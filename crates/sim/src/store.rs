@@ -7,17 +7,13 @@ use std::sync::Arc;
 use serde::Deserialize;
 use tallyfern_chain::Cursor;
 use tallyfern_channel::Channel;
+use tallyfern_relay::Prefix;
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_wallet::phone::{Books, Transfer};
 use tallyfern_wallet::{Mark, Payment, Setup, Wallet};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Height, PhoneId, RelayId, Tag, codec};
-
-const CHANNEL_PREFIX: u8 = b'c';
-const COIN_PREFIX: u8 = b'o';
-const CURSOR_PREFIX: u8 = b'h';
-const RECENT_PREFIX: u8 = b'U';
 
 #[derive(Clone)]
 pub struct PhoneStore {
@@ -111,30 +107,33 @@ impl RelayStore {
     }
 
     pub fn channel(&self, tag: Tag) -> Option<StoredChannel> {
-        let key = codec::encode_versioned(CHANNEL_PREFIX, &tag);
+        let key = codec::encode_versioned(Prefix::Channels as u8, &tag);
         let value = self.records.get(&key).or_else(|| self.deleted_channels.get(&key))?;
         Some(StoredChannel::decode(value))
     }
 
     /// The channel as it was opened.
     pub fn first_channel(&self, tag: Tag) -> Option<StoredChannel> {
-        let value = self.first_channels.get(&codec::encode_versioned(CHANNEL_PREFIX, &tag))?;
+        let value =
+            self.first_channels.get(&codec::encode_versioned(Prefix::Channels as u8, &tag))?;
         Some(StoredChannel::decode(value))
     }
 
     /// Of the last block that the relay has read.
     pub fn height(&self) -> Height {
-        let cursor = self.scan(CURSOR_PREFIX).next().map(|(_, value)| codec::decode(&value[1..]));
+        let cursor =
+            self.scan(Prefix::Cursor as u8).next().map(|(_, value)| codec::decode(&value[1..]));
         cursor.map_or(0, |cursor: Result<Cursor, _>| cursor.expect("it is a cursor").height)
     }
 
     pub fn coins(&self) -> impl Iterator<Item = bitcoin::OutPoint> {
-        self.scan(COIN_PREFIX).map(|(key, _)| codec::decode(&key[1..]).expect("it is an outpoint"))
+        self.scan(Prefix::Coins as u8)
+            .map(|(key, _)| codec::decode(&key[1..]).expect("it is an outpoint"))
     }
 
     /// Whether it still offers a transaction that a reorg has undone, or amends for one.
     pub fn has_undone(&self) -> bool {
-        self.scan(RECENT_PREFIX).any(|(_, value)| {
+        self.scan(Prefix::RecentTransactions as u8).any(|(_, value)| {
             let start = postcard::take_from_bytes::<(bitcoin::Transaction, Standing)>(&value[1..]);
             matches!(start.expect("a record starts with these").0.1, Standing::Undone)
         })
@@ -142,12 +141,12 @@ impl RelayStore {
 
     /// The channels that the relay still has a record of.
     pub fn kept_channels(&self) -> impl Iterator<Item = StoredChannel> {
-        self.scan(CHANNEL_PREFIX).map(|(_, value)| StoredChannel::decode(value))
+        self.scan(Prefix::Channels as u8).map(|(_, value)| StoredChannel::decode(value))
     }
 
     /// Every channel that the relay has ever had, as it last stored it.
     pub fn channels(&self) -> impl Iterator<Item = StoredChannel> {
-        let all = self.scan(CHANNEL_PREFIX).chain(&self.deleted_channels);
+        let all = self.scan(Prefix::Channels as u8).chain(&self.deleted_channels);
         all.map(|(_, value)| StoredChannel::decode(value))
     }
 
@@ -198,12 +197,13 @@ impl RelayStore {
         let (_, batch) = self.proposed.pop_first().expect("the caller has counted them");
         for (key, value) in batch.iter() {
             if let Some(value) = value {
-                if key[0] == CHANNEL_PREFIX && !self.first_channels.contains_key(key) {
+                if key[0] == Prefix::Channels as u8 && !self.first_channels.contains_key(key) {
                     self.first_channels.insert(key.to_vec(), value.to_vec());
                 }
                 self.deleted_channels.remove(key);
                 self.records.insert(key.to_vec(), value.to_vec());
-            } else if let Some(old) = self.records.remove(key).filter(|_| key[0] == CHANNEL_PREFIX)
+            } else if let Some(old) =
+                self.records.remove(key).filter(|_| key[0] == Prefix::Channels as u8)
             {
                 self.deleted_channels.insert(key.to_vec(), old);
             }

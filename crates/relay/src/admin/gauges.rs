@@ -1,22 +1,19 @@
 //! Running totals, so that a report never has to walk the tables.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tallyfern_admin::{Breach, BreachLog, BreachOutcome, Ended, Ending, Latencies, Tally};
 use tallyfern_channel::closing::{Resolution, Standing};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::{self, Outcome};
-use tallyfern_wire::{ConnectionId, Height, PaymentHash, PhoneId, Tag};
+use tallyfern_wire::{ConnectionId, PhoneId, Tag};
 
 use super::Receipt;
-use super::expiries::Expiries;
+
 use crate::Relay;
 
 #[derive(Default)]
 pub(crate) struct Gauges {
-    pub(super) held: Expiries,
-    /// Forwarded payments, nearest expiry first.
-    pub(super) locks: BTreeSet<(Height, PaymentHash)>,
     pub(super) saved: u64,
     pub(super) delivered: Tally,
     pub(super) refunded: Tally,
@@ -35,25 +32,11 @@ struct Wake {
 }
 
 impl Gauges {
-    pub fn on_undecided(&mut self, face: Face) {
-        self.held.add(face);
-    }
-
     pub fn on_saved(&mut self) {
         self.saved += 1;
     }
 
-    pub fn on_forwarded(&mut self, face: Face) {
-        self.locks.insert((face.expiry, face.hash));
-    }
-
-    pub fn on_unlocked(&mut self, face: Face) {
-        self.locks.remove(&(face.expiry, face.hash));
-    }
-
     pub fn on_ended(&mut self, face: Face, outcome: Outcome) -> Receipt {
-        self.held.remove(face);
-        self.on_unlocked(face);
         let (ended, payment) = (ended(outcome), Tally::one(face.amount));
         match ended.ending {
             Ending::Delivered => self.delivered += payment,
@@ -97,18 +80,18 @@ pub(super) fn ended(outcome: Outcome) -> Ended {
 
 impl Relay {
     pub(crate) fn gauge_wake(&mut self, connection: ConnectionId) {
-        if self.sessions.contains_key(&connection) {
+        if self.sessions.get(&connection).is_some() {
             self.gauges.wakes.insert(connection, Wake { at_ms: self.now_ms, owed: 0 });
         }
     }
 
     pub(crate) fn gauge_verdict(&mut self, payee: &PhoneId) {
-        let Some(connection) = self.session_of.get(payee) else { return };
+        let Some(connection) = self.sessions.connection_of(payee) else { return };
         let Gauges { wakes, wake_to_paid, .. } = &mut self.gauges;
-        match wakes.get_mut(connection) {
+        match wakes.get_mut(&connection) {
             Some(Wake { at_ms, owed: 1 }) => {
                 wake_to_paid.record(self.now_ms.saturating_sub(*at_ms));
-                wakes.remove(connection);
+                wakes.remove(&connection);
             }
             Some(wake) => wake.owed = wake.owed.saturating_sub(1),
             None => {}

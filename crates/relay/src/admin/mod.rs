@@ -1,7 +1,7 @@
 //! What a relay tells its operator. None of it is replicated, and none of it decides anything.
 
 mod desk;
-mod expiries;
+
 mod gauges;
 mod receipts;
 mod report;

@@ -19,8 +19,11 @@ impl Relay {
             is_fresh: self.is_fresh(),
             phones_online: self.sessions.len() as u64,
             channels: self.channels.len() as u64,
-            held: gauges.held.bands(tip),
-            lock_blocks_left: gauges.locks.first().map(|(expiry, _)| expiry.saturating_sub(tip)),
+            held: self.payments.held_bands(tip),
+            lock_blocks_left: self
+                .payments
+                .first_forwarded_expiry()
+                .map(|it| it.saturating_sub(tip)),
             mailbox_letters: self.mail.len() as u64,
             saved: gauges.saved,
             delivered: gauges.delivered,
@@ -50,9 +53,9 @@ impl Relay {
         Peer {
             relay,
             is_linked: self.link_to(relay).is_some(),
-            open_trunks: peer.trunks.keys().filter_map(|tag| self.open_channel(tag)).count() as u64,
+            open_trunks: peer.trunks.tags().filter_map(|tag| self.open_channel(tag)).count() as u64,
             spare: self.spare_on_trunks(relay),
-            owed: peer.held,
+            owed: self.payments.held_for(relay),
         }
     }
 
@@ -65,14 +68,14 @@ impl Relay {
             amount: payment.face.amount,
             expiry: payment.face.expiry,
             other_relay: payment.payee_relay,
-            is_online: self.session_of.contains_key(&payment.payer),
+            is_online: self.sessions.connection_of(&payment.payer).is_some(),
         });
         let incoming = self.mail.range(reference.hashes()).next().map(|mail| Sighting {
             stage: incoming_stage(mail),
             amount: mail.letter.face.amount,
             expiry: mail.letter.face.expiry,
             other_relay: mail.origin,
-            is_online: self.session_of.contains_key(&mail.payee),
+            is_online: self.sessions.connection_of(&mail.payee).is_some(),
         });
         Trace { height: Some(self.height()), outgoing, incoming, ended: None }
     }

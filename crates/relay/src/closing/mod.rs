@@ -71,19 +71,16 @@ impl Relay {
         if self.close(&tag).is_none() {
             self.begin_close(tag, Close::default());
         }
-        self.chain.unsettled.insert(tag);
+
         self.chain.unresolved.insert(tag);
-        let Phase::Closing(close) = &mut self.edit_channel(&tag).phase else { unreachable!() };
-        close
+        self.channels.edit_close(&tag)
     }
 
     fn begin_close(&mut self, tag: Tag, mut close: Close) {
         close.replaces = self.funding(&tag).and_then(|funding| funding.replaces);
-        self.unindex_funding(tag);
-        self.retire_channel(tag);
-        self.edit_channel(&tag).phase = Phase::Closing(Box::new(close));
-        self.index_channel(tag);
-        match self.edit_channel(&tag).party {
+        let party = self.enter_phase(tag, Phase::Closing(Box::new(close)));
+        self.count_loan(party);
+        match party {
             Party::Phone { id, .. } => {
                 let news = self.closing_news(&tag);
                 if let Some(session) = self.touch(&id).filter(|session| session.tag == Some(tag)) {
@@ -108,7 +105,7 @@ impl Relay {
         guest_payout: VerifyKey,
         tx: Option<Transaction>,
     ) {
-        let is_trunk = matches!(self.edit_channel(&tag).party, Party::Relay(_));
+        let is_trunk = matches!(self.seen_channel(&tag).party, Party::Relay(_));
         let patient_until =
             self.height() + if is_trunk { FRIENDLY_BLOCKS.0 } else { FRIENDLY_BLOCKS.1 };
         let friendly = Some(Friendly { guest_payout, tx, patient_until });
@@ -122,7 +119,7 @@ impl Relay {
 
     pub(crate) fn close_if_retired(&mut self) {
         if self.own_status() == RelayStatus::Retired {
-            let left = self.accounts.values().filter_map(|account| account.channel);
+            let left = self.channels.all_current();
             for tag in left.take(RETIREMENT_CLOSES_PER_BLOCK).collect::<Vec<_>>() {
                 self.force_close(tag, "the relay is retired");
             }
@@ -190,9 +187,8 @@ impl Relay {
         records::state_number(&self.close(tag)?.spends.first()?.tx)
     }
 
-    pub(crate) fn index_close(&mut self, tag: Tag) {
+    pub(crate) fn take_up_close(&mut self, tag: Tag) {
         if self.close(&tag).is_some() {
-            self.chain.unsettled.insert(tag);
             self.chain.unresolved.insert(tag);
             self.set_followed(tag, true);
         }
@@ -254,8 +250,10 @@ impl Relay {
 
     /// Whether `old` was spent by a splice that the phone closed before the relay saw it final.
     pub(crate) fn has_closed_splice(&self, phone: PhoneId, old: Tag) -> bool {
-        let closing = self.accounts.get(&phone).into_iter().flat_map(|account| &account.closing);
-        closing.filter_map(|tag| self.close(tag)).any(|close| close.replaces == Some(old))
+        self.channels
+            .closing(phone)
+            .filter_map(|tag| self.close(&tag))
+            .any(|close| close.replaces == Some(old))
     }
 
     /// The holds must follow the splice, or their preimages would be kept for the old channel.
@@ -266,8 +264,8 @@ impl Relay {
         if let Some(old) = self.close(&tag).filter(is_over).and_then(|close| close.replaces) {
             self.edit_close(tag).replaces = None;
             self.on_spliced(old, tag);
-            if self.channels.get(&old).is_some() {
-                self.retire_channel(old);
+            if let Some(record) = self.channels.get(&old) {
+                self.count_loan(record.party);
             }
         }
     }

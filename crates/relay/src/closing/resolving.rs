@@ -166,7 +166,7 @@ impl Relay {
                 }
             }
             Party::Relay(relay) => {
-                let offered = self.peer(relay).trunks[&tag].offered.keys().copied();
+                let offered = self.peers[relay].trunks[&tag].offered();
                 let hashes: BTreeSet<_> = offered.chain(resolution.locks.keys().copied()).collect();
                 for hash in hashes {
                     self.on_trunk_lock_fate((relay, tag), hash, settled(&resolution.locks, &hash));
@@ -179,7 +179,7 @@ impl Relay {
         for coin in payouts {
             if self.close(&tag).is_some_and(|close| !close.collected.contains(&coin.outpoint)) {
                 self.edit_close(tag).collected.insert(coin.outpoint);
-                let secret = self.edit_channel(&tag).channel.keys().signing_secret();
+                let secret = self.seen_channel(&tag).channel.keys().signing_secret();
                 self.purse.add(coin.outpoint, coin.amount, Some(secret));
             }
         }
@@ -189,7 +189,7 @@ impl Relay {
         self.drop_news_in(tag);
         self.edit_close(tag).fee_coin.inspect(|&coin| self.purse.release(coin));
         self.set_followed(tag, false);
-        self.chain.unsettled.remove(&tag);
+
         self.chain.unresolved.remove(&tag);
         let record = self.channels.get(&tag).expect("it is closing");
         // A phone that closed a splice's new channel may never have named it.

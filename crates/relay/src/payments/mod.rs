@@ -1,7 +1,9 @@
 //! The payer's side. One replicated record decides each payment (R1).
 
+mod expiries;
 mod record;
 mod releases;
+mod table;
 
 use tallyfern_wire::channel::{Lock, Side};
 use tallyfern_wire::deadlines::{self, FINALITY_BLOCKS, MAX_EXPIRY_BLOCKS, is_final};
@@ -13,6 +15,7 @@ use tallyfern_wire::{Amount, PaymentHash, PhoneId, Preimage, RefundToken, RelayI
 pub(crate) use self::record::Payment;
 use self::record::Status;
 pub(crate) use self::releases::Releases;
+pub(crate) use self::table::Payments;
 use crate::Relay;
 use crate::blocks::Due;
 use crate::closing::Settled;
@@ -22,35 +25,25 @@ use crate::outbox::Errand;
 const CROWD: usize = 64;
 
 impl Relay {
-    pub(crate) fn index_payment(&mut self, hash: PaymentHash) {
+    /// Sets going what the payment's record calls for.
+    pub(crate) fn take_up_payment(&mut self, hash: PaymentHash) {
         let payment = self.payments.get(&hash).expect("it is in the table");
-        let Payment { payer, payee_relay, face, trunk, status, .. } = *payment;
-        let is_unplaced_debt = payment.is_debt() && trunk.is_none();
+        let Payment { payee_relay, face, trunk, status, .. } = *payment;
+
         let errands = [
             (matches!(status, Status::Held) && payment.notice.is_some())
                 .then_some(payment.notice_errand()),
             payment.refund_token.is_some().then_some(Errand::Verdict),
         ];
         self.chain.due.insert(payment.past_cutoff());
-        if let Status::Forwarded { sighted: Some((_, height)) } = status {
-            self.chain.sighted.insert(hash);
+        if let Some(height) = payment.sighted_at() {
             self.chain.due.insert((height + FINALITY_BLOCKS, Due::Payment(hash)));
         }
-        let is_new = self.account(payer).payments.insert(hash);
-        if is_new && !matches!(status, Status::Ended(_)) {
-            self.peer(payee_relay).held += face.amount;
-            self.gauges.on_undecided(face);
-        }
-        if matches!(status, Status::Forwarded { .. }) {
-            self.gauges.on_forwarded(face);
-        }
+
         let peer = self.peer(payee_relay);
         errands.into_iter().flatten().for_each(|errand| peer.outbox.push(errand, face));
-        if let Some(trunk) = trunk.and_then(|tag| peer.trunks.get_mut(&tag)) {
-            trunk.offer(face);
-        }
-        if is_unplaced_debt {
-            peer.debts.insert(hash);
+        if let Some(tag) = trunk.filter(|tag| peer.trunks.get(tag).is_some()) {
+            peer.trunks[&tag].offer(face);
         }
     }
 
@@ -71,7 +64,7 @@ impl Relay {
         let (directory, height) = (&self.settings.directory, self.lowest_tip());
         let rate = directory.relay(self.settings.id).expect("the config was checked").fee;
         let largest = self.largest_payment(payee_relay);
-        let open_payments = self.accounts.get(&payer).map_or(0, |account| account.payments.len());
+        let open_payments = self.payments.count_of(&payer);
         let checks = [
             ((1..=largest).contains(&face.amount), Rejection::Amount),
             (fee == rate.on(face.amount), Rejection::Fee),
@@ -119,15 +112,13 @@ impl Relay {
             expiry: face.expiry,
             offered_by: Side::Guest,
         };
-        self.payments.insert(face.hash, payment);
-        self.index_payment(face.hash);
+        self.chain.due.insert(payment.past_cutoff());
+        self.payments.add(payment);
         Ok(hold)
     }
 
     pub(crate) fn on_hold_irrevocable(&mut self, hash: PaymentHash) {
-        let payment = self.payments.edit(&hash).expect("a hold keeps its record");
-        if matches!(payment.status, Status::Proposed) {
-            payment.status = Status::Held;
+        if let Some(payment) = self.payments.hold(&hash) {
             let (relay, face, errand) =
                 (payment.payee_relay, payment.face, payment.notice_errand());
             self.peer(relay).outbox.push(errand, face);
@@ -136,12 +127,8 @@ impl Relay {
         }
     }
 
-    /// The payer showed a delivery as it signed the hold away. A refund it shows only once towers
-    /// have made that safe (R5), and then it says so.
     pub(crate) fn on_hold_gone(&mut self, hash: PaymentHash) {
-        let payment = self.payments.edit(&hash).expect("a hold keeps its record");
-        payment.has_hold = false;
-        payment.payer_done |= payment.preimage().is_some();
+        self.payments.sign_hold_away(&hash);
         self.tidy_payment(hash);
     }
 
@@ -158,7 +145,7 @@ impl Relay {
             _ => {}
         }
         if is_gone {
-            self.payments.edit(&hash).expect("it has a hold").has_hold = false;
+            self.payments.end_hold_on_chain(&hash);
             self.tidy_payment(hash);
         }
     }
@@ -167,30 +154,20 @@ impl Relay {
         for crowded in [false, true] {
             self.peer(relay).outbox.done(Errand::Notice { crowded }, hash);
         }
-        let Some(payment) = self.payment_to(relay, &hash).filter(|it| it.notice.is_some()) else {
+        let Some(payment) = self.payments.to(relay, &hash).filter(|it| it.notice.is_some()) else {
             return;
         };
         match payment.status {
-            Status::Held if taken => {
-                self.payments.edit(&hash).expect("it was just found").notice = None
-            }
+            Status::Held if taken => self.payments.on_notice_taken(&hash),
             Status::Held => self.end_payment(Ending::Refunded(hash)),
             _ => {}
         }
     }
 
-    fn payment_to(&self, relay: RelayId, hash: &PaymentHash) -> Option<&Payment> {
-        self.payments.get(hash).filter(|payment| payment.payee_relay == relay)
-    }
-
     /// The lock downstream is irrevocably gone, unpaid (R2).
     pub(crate) fn on_attempt_failed(&mut self, hash: PaymentHash) {
         let height = self.height();
-        let Some(payment) = self.payments.edit(&hash).filter(|it| it.is_forwarded()) else {
-            return;
-        };
-        payment.status = Status::Held;
-        self.gauges.on_unlocked(payment.face);
+        let Some(payment) = self.payments.hold_again(&hash) else { return };
         if !payment.has_hold || height > deadlines::cutoff(payment.face.expiry) {
             self.end_payment(Ending::Refunded(hash));
         } else {
@@ -216,15 +193,16 @@ impl Relay {
 
     /// A reorg took the lock from under a claim that was paid, so its relay is repaid (R3).
     fn deliver_held(&mut self, relay: RelayId, preimage: Preimage) {
-        let is_remote = relay != self.settings.id;
-        self.payments.edit(&preimage.hash()).expect("it is releasable").owes_peer = is_remote;
+        if relay != self.settings.id {
+            self.payments.owe_peer(&preimage.hash());
+        }
         self.end_payment(Ending::Delivered(preimage));
         self.tell_peer(relay, ToPeer::Verdict(preimage.hash(), Verdict::Delivered));
     }
 
     fn answer_claim(&mut self, relay: RelayId, preimage: Preimage) {
         let hash = preimage.hash();
-        if self.payment_to(relay, &hash).is_some() {
+        if self.payments.to(relay, &hash).is_some() {
             self.deliver(preimage);
         }
         // A claimed payment's record goes only once it is delivered, or the refund's verdict taken.
@@ -237,25 +215,8 @@ impl Relay {
 
     /// R3: a claim that is final on chain before the refund is recorded means delivered.
     pub(crate) fn on_preimage_sighted(&mut self, preimage: Preimage) {
-        let (hash, height) = (preimage.hash(), self.height());
-        if self
-            .payments
-            .get(&hash)
-            .is_some_and(|it| matches!(it.status, Status::Forwarded { sighted: None }))
-        {
-            let payment = self.payments.edit(&hash).expect("it was just found");
-            payment.status = Status::Forwarded { sighted: Some((preimage, height)) };
-            self.index_payment(hash);
-        }
-    }
-
-    pub(crate) fn rewind_sighting(&mut self, hash: PaymentHash) {
-        let tip = self.height();
-        if let Some(Payment { status: Status::Forwarded { sighted }, .. }) =
-            self.payments.edit(&hash)
-        {
-            sighted.take_if(|(_, height)| *height > tip);
-            self.index_payment(hash);
+        if self.payments.sight(preimage, self.height()) {
+            self.take_up_payment(preimage.hash());
         }
     }
 
@@ -280,15 +241,12 @@ impl Relay {
 
     pub(crate) fn end_payment(&mut self, ending: Ending) {
         let (hash, outcome) = (ending.hash(), Outcome { ending, decided: self.height() });
-        let payment = self.payments.edit(&hash).expect("the caller has seen the payment");
-        (payment.status, payment.notice) = (Status::Ended(outcome), None);
-        payment.owes_peer = payment.is_debt();
-        let Payment { payer, channel, face, payee_relay, owes_peer, crowded, .. } = *payment;
-        self.peer(payee_relay).held -= face.amount;
+        let Payment { payer, channel, face, payee_relay, crowded, .. } =
+            *self.payments.end(outcome);
         self.turn.receipts.push(self.gauges.on_ended(face, outcome));
-        self.peer(payee_relay).debts.extend(owes_peer.then_some(hash));
+
         self.peer(payee_relay).outbox.cancel(Errand::Notice { crowded }, face);
-        self.chain.sighted.remove(&hash);
+
         self.forwardings.addresses.forget(hash);
         self.resolve_again(channel);
         if let Some(session) = self.touch(&payer) {
@@ -297,10 +255,7 @@ impl Relay {
     }
 
     pub(crate) fn on_outcome_stored(&mut self, phone: PhoneId, hash: PaymentHash) {
-        let is_told =
-            |it: &Payment| it.payer == phone && it.outcome().is_some() && !it.is_in_doubt();
-        if self.payments.get(&hash).is_some_and(is_told) {
-            self.payments.edit(&hash).expect("it was just found").payer_done = true;
+        if self.payments.on_outcome_shown(phone, &hash) {
             self.tidy_payment(hash);
             self.on_news_shown(phone);
         }
@@ -312,10 +267,7 @@ impl Relay {
         hash: PaymentHash,
         token: RefundToken,
     ) {
-        let is_awaited = |it: &Payment| it.payer == phone && it.is_in_doubt() && !it.payer_done;
-        if self.payments.get(&hash).is_some_and(is_awaited) {
-            let payment = self.payments.edit(&hash).expect("it was just found");
-            (payment.payer_done, payment.refund_token) = (true, Some(Box::new(token)));
+        if let Some(payment) = self.payments.keep_token(phone, &hash, token) {
             let (relay, face) = (payment.payee_relay, payment.face);
             self.peer(relay).outbox.push(Errand::Verdict, face);
             self.on_news_shown(phone);
@@ -325,26 +277,18 @@ impl Relay {
 
     pub(crate) fn on_verdict_taken(&mut self, relay: RelayId, hash: PaymentHash) {
         self.peer(relay).outbox.done(Errand::Verdict, hash);
-        if self.payment_to(relay, &hash).is_some() {
-            self.payments.edit(&hash).expect("it was just found").refund_token = None;
+        if self.payments.to(relay, &hash).is_some() {
+            self.payments.on_token_taken(&hash);
             self.tidy_payment(hash);
         }
     }
 
     /// Deletes a record that nobody needs any more.
     pub(crate) fn tidy_payment(&mut self, hash: PaymentHash) {
-        let is_needed = |it: &Payment| {
-            !it.payer_done
-                || it.has_hold
-                || it.trunk.is_some()
-                || it.owes_peer
-                || it.refund_token.is_some()
-        };
-        if self.payments.get(&hash).is_some_and(|payment| !is_needed(payment)) {
-            let payment = self.payments.remove(&hash).expect("it was just found");
+        if let Some(payment) = self.payments.remove_if_over(&hash) {
             self.chain.due.remove(&payment.past_cutoff());
             self.chain.due.remove(&(payment.face.expiry, Due::Payment(hash)));
-            self.account(payment.payer).payments.remove(&hash);
+
             self.tidy_receipts(&hash);
         }
     }

@@ -11,6 +11,7 @@ use tallyfern_wire::{Amount, Height, PhoneId, Preimage, RefundToken, RelayId, Re
 use crate::blocks::Due;
 use crate::outbox::Errand;
 
+/// All may read it, and only `Payments` can change it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Payment {
     pub payer: PhoneId,
@@ -110,6 +111,14 @@ impl Payment {
 
     pub fn is_forwarded(&self) -> bool {
         matches!(self.status, Status::Forwarded { .. })
+    }
+
+    /// The block, not yet final, that shows its preimage.
+    pub(super) fn sighted_at(&self) -> Option<Height> {
+        match self.status {
+            Status::Forwarded { sighted } => sighted.map(|(_, height)| height),
+            _ => None,
+        }
     }
 
     /// Whether it is forwarded, with nothing to show for that on any trunk or on chain.

@@ -9,7 +9,7 @@ use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Release;
 use tallyfern_wire::{Height, PaymentHash, Preimage, RelayId};
 
-use super::record::{Payment, Status};
+use super::record::Payment;
 use crate::Relay;
 
 /// Further than this from its cutoff, a release need not wait for a read of the tip.
@@ -91,12 +91,12 @@ impl Relay {
     /// Whether its lock went with a void or breached trunk, where `relay` cannot give it back.
     fn has_lost_its_lock(&self, relay: RelayId, hash: &PaymentHash) -> bool {
         relay != self.settings.id
-            && self.payment_to(relay, hash).is_some_and(Payment::is_forwarded_without_lock)
+            && self.payments.to(relay, hash).is_some_and(Payment::is_forwarded_without_lock)
             && self.has_left_closed_trunks(relay)
     }
 
     pub(super) fn releasable(&self, relay: RelayId, hash: &PaymentHash) -> Option<Face> {
-        let held = self.payment_to(relay, hash).filter(|payment| payment.is_held());
+        let held = self.payments.to(relay, hash).filter(|payment| payment.is_held());
         let held = held.filter(|payment| !self.is_unfunded(&payment.channel));
         held.map(|payment| payment.face).filter(|face| self.height() <= cutoff(face.expiry))
     }
@@ -111,10 +111,7 @@ impl Relay {
         let Some(trunk) = trunk else {
             return self.tell_peer(relay, ToPeer::ReleaseRefused(hash));
         };
-        let payment = self.payments.edit(&hash).expect("the caller has seen the payment");
-        (payment.status, payment.trunk) = (Status::Forwarded { sighted: None }, trunk);
-        payment.notice = None;
-        self.gauges.on_forwarded(face);
+        self.payments.forward(&hash, trunk);
         match trunk {
             Some(tag) => self.wish_for(relay, tag, hash),
             None if self.on_upstream_lock(relay, face, None) => {}

@@ -30,7 +30,7 @@ impl Relay {
 
     pub(crate) fn channel_at(&self, funding: OutPoint) -> Option<Tag> {
         let is_its = |tag: &Tag| self.funding_txid(tag) == Some(funding.txid);
-        self.chain.watchers(funding).find(is_its)
+        self.channels.watchers(funding).find(is_its)
     }
 
     /// For each transaction of a block, before the channels hear of it.
@@ -50,7 +50,7 @@ impl Relay {
     fn on_return(&mut self, tx: &Transaction, txid: Txid) {
         for outpoint in outputs_of(tx) {
             let is_pledged = |tag| self.funding(&tag).is_some_and(|it| !it.abandoned);
-            if self.chain.watchers(outpoint).any(is_pledged) {
+            if self.channels.watchers(outpoint).any(is_pledged) {
                 self.purse.reserve(outpoint);
             }
         }
@@ -73,8 +73,7 @@ impl Relay {
     }
 
     pub(crate) fn forget_buried(&mut self) {
-        let watched = &self.chain;
-        let is_needed = |txid| watched.watchers(funding_of(txid)).next().is_some();
+        let is_needed = |txid| self.channels.watchers(funding_of(txid)).next().is_some();
         self.recent.bury(self.height(), is_needed);
     }
 
@@ -84,7 +83,7 @@ impl Relay {
         for tx in &void {
             let txid = tx.compute_txid();
             self.on_amends_void(txid);
-            let spenders = outputs_of(tx).flat_map(|outpoint| self.chain.watchers(outpoint));
+            let spenders = outputs_of(tx).flat_map(|outpoint| self.channels.watchers(outpoint));
             let attempts = spenders.filter(|tag| self.funding(tag).is_some());
             attempts.collect::<Vec<_>>().into_iter().for_each(|tag| self.abandon(tag));
             let used = self.channel_at(funding_of(txid)).filter(|tag| self.funding(tag).is_none());
@@ -111,7 +110,7 @@ impl Relay {
         let state = self.channels.get(&old).expect("it is watched").channel.state();
         let held = self.payments_in(void).filter(|it| it.has_hold).map(|it| it.face.hash);
         for hash in held.filter(|hash| state.lock(hash).is_some()).collect::<Vec<_>>() {
-            self.payments.edit(&hash).expect("it was just found").channel = old;
+            self.payments.move_to_channel(&hash, old);
         }
         self.resolve_again(old);
     }

@@ -9,9 +9,9 @@ use tallyfern_wire::chain::shown_preimages;
 use tallyfern_wire::deadlines::{BURIED_BLOCKS, SETTLE_BLOCKS, is_final};
 use tallyfern_wire::{Height, PaymentHash, Preimage};
 
-use crate::LoadError;
 use crate::coins::{Coins, Purse};
 use crate::table::Table;
+use crate::{LoadError, Prefix};
 
 /// For this many blocks the relay sends no rival of a transaction that was final.
 const RESTRAINT_BLOCKS: Height = 2 * SETTLE_BLOCKS;
@@ -53,7 +53,7 @@ pub(crate) struct Recent {
 
 impl Recent {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
-        let entries = Table::<u64, Entry>::load(state, b'U')?;
+        let entries = Table::<u64, Entry>::load(state, Prefix::RecentTransactions)?;
         let known: Vec<_> = entries.iter().map(|(&number, _)| number).collect();
         let (numbers, by_height, by_input, undone, absent, preimages) = Default::default();
         let next_number = known.last().map_or(0, |last| last + 1);

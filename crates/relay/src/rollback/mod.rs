@@ -23,11 +23,7 @@ use self::outcomes::Reading;
 use self::proofs::Stray;
 use self::witnesses::Witnesses;
 use crate::table::{Table, read_all};
-use crate::{Input, LoadError, Node, Relay};
-
-const STANDING_PREFIX: u8 = b'S';
-const STRAYS_PREFIX: u8 = b'Y';
-const OUTCOMES_PREFIX: u8 = b'O';
+use crate::{Input, LoadError, Node, Prefix, Relay};
 
 pub(crate) struct Rollback {
     standing: Table<(), Standing>,
@@ -64,19 +60,19 @@ struct Halt {
 impl Rollback {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
         Ok(Self {
-            standing: Table::load(state, STANDING_PREFIX)?,
+            standing: Table::load(state, Prefix::Standing)?,
             term: state.term()?,
             witnesses: Witnesses::load(state)?,
             callers: BTreeSet::new(),
-            strays: Table::load(state, STRAYS_PREFIX)?,
-            outcomes: Table::load(state, OUTCOMES_PREFIX)?,
+            strays: Table::load(state, Prefix::Strays)?,
+            outcomes: Table::load(state, Prefix::ReportedOutcomes)?,
             reading: Reading::default(),
         })
     }
 
     /// The channels that are open on chain, and in no record.
     pub fn count_strays(state: &StateView) -> Result<u64, LoadError> {
-        let strays = read_all::<OutPoint, Stray>(state, STRAYS_PREFIX);
+        let strays = read_all::<OutPoint, Stray>(state, Prefix::Strays);
         strays.map(|stray| Ok(u64::from(!stray?.1.has_ended))).sum()
     }
 
@@ -151,7 +147,7 @@ impl Relay {
         }
         self.rollback.change(|it| it.halt = Some(Halt { proof, height: None }));
         self.rollback.witnesses.stop_waiting();
-        for connection in self.sessions.keys().copied().collect::<Vec<_>>() {
+        for connection in self.sessions.connections().collect::<Vec<_>>() {
             self.hang_up(connection);
         }
     }

@@ -101,7 +101,7 @@ impl Relay {
     /// The abandoned relay cannot, as any of its commitments may be revoked.
     pub(crate) fn close_if_abandoned(&mut self, relay: RelayId) {
         if self.settings.directory.status(relay) == RelayStatus::Abandoned {
-            let trunks = self.peers[relay].trunks.keys().copied();
+            let trunks = self.peers[relay].trunks.tags().copied();
             for tag in trunks.filter(|tag| self.open_channel(tag).is_some()).collect::<Vec<_>>() {
                 self.force_close(tag, "the relay at its other end is abandoned");
             }
@@ -114,13 +114,13 @@ impl Relay {
             return;
         }
         self.close_if_abandoned(origin);
-        let trunks = self.peers[origin].trunks.keys().filter_map(|tag| self.channels.get(tag));
+        let trunks = self.peers[origin].trunks.tags().filter_map(|tag| self.channels.get(tag));
         let states: Vec<_> = trunks.flat_map(|trunk| trunk.channel.live_states()).collect();
         // A payee that has moved may have been paid at its next relay.
         let is_unclaimed = |mail: &Mail| {
             mail.is_waiting()
                 && mail.claim.is_none()
-                && self.accounts.get(&mail.payee).is_some_and(|it| it.channel.is_some())
+                && self.channels.current(&mail.payee).is_some()
                 && states.iter().all(|live| live.state.lock(&mail.letter.face.hash).is_none())
         };
         let mut all = self.mail.range(from..);

@@ -12,10 +12,8 @@ use tallyfern_wire::{ConnectionId, RelayId, codec};
 
 use crate::relay::Timer;
 use crate::table::Table;
-use crate::{LoadError, Node, Output, Relay};
+use crate::{LoadError, Node, Output, Prefix, Relay};
 
-const EDITIONS_PREFIX: u8 = b'E';
-const KEPT_PREFIX: u8 = b'K';
 /// Witnesses are handed an edition at most this often.
 const EDITION_MS: u64 = 1000;
 /// How long a start waits for the rest once a witness has answered. A peer dials again within 300 ms.
@@ -58,8 +56,8 @@ struct Wait {
 impl Witnesses {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
         Ok(Self {
-            editions: Table::load(state, EDITIONS_PREFIX)?,
-            kept: Table::load(state, KEPT_PREFIX)?,
+            editions: Table::load(state, Prefix::Editions)?,
+            kept: Table::load(state, Prefix::KeptEditions)?,
             ungreeted: BTreeSet::new(),
             answered: BTreeMap::new(),
             next_edition_ms: 0,
@@ -132,7 +130,7 @@ impl Relay {
 
     /// The first message on each link to a peer.
     pub(crate) fn bear_witness(&mut self, relay: RelayId) {
-        let trunks = self.peers[relay].trunks.keys().filter_map(|tag| self.channels.get(tag));
+        let trunks = self.peers[relay].trunks.tags().filter_map(|tag| self.channels.get(tag));
         let secrets = trunks.filter_map(|it| it.channel.last_revoked()).take(MAX_SECRETS).collect();
         let edition = self.rollback.witnesses.kept.get(&relay).copied();
         self.tell_peer(relay, ToPeer::Witness(edition, secrets));
@@ -180,7 +178,9 @@ impl Relay {
         if self.rollback.is_unconfirmed() {
             self.rollback.change(|it| it.is_unconfirmed = false);
             // Their commitments have been held back.
-            self.chain.unsettled.clone().into_iter().for_each(|tag| self.resolve_again(tag));
+            Vec::from_iter(self.channels.unsettled())
+                .into_iter()
+                .for_each(|tag| self.resolve_again(tag));
         }
     }
 

@@ -1,17 +1,17 @@
 //! Trunks: both relays' wishes, the host's proposals, and what each lock's end means.
 
+mod trunk;
 mod wishes;
 
-use std::collections::BTreeMap;
-
 use tallyfern_channel::{Channel, Completed, Violation, require};
-use tallyfern_wire::channel::{Changes, ChannelKind, Lock, Side, Step};
-use tallyfern_wire::limits::{MAX_BATCH, MAX_TRUNK_LOCKS};
+use tallyfern_wire::channel::{Lock, Side, Step};
+use tallyfern_wire::limits::MAX_BATCH;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::{ToPeer, Wish};
-use tallyfern_wire::{Amount, Height, PaymentHash, RelayId, StateNumber, Tag, deadlines};
+use tallyfern_wire::{PaymentHash, RelayId, StateNumber, Tag, deadlines};
 
-use self::wishes::{approve, is_new, is_proposed, kept_mail, wish_hash};
+pub(crate) use self::trunk::{Trunk, Trunks, in_flight_cap};
+use self::wishes::{approve, is_new, is_proposed};
 use crate::Relay;
 use crate::closing::Settled;
 use crate::cores::Counterparty;
@@ -20,68 +20,9 @@ use crate::payments::Payment;
 use crate::relay::Timer;
 use crate::trunk_life::CAP_TO_PAYMENT;
 
-/// An add and a removal for every lock, and the repayments.
-const MAX_WISHES: usize = 4 * MAX_TRUNK_LOCKS + 2 * MAX_BATCH;
-
-#[derive(Default)]
-pub(crate) struct Trunk {
-    /// Both relays have called it open on this link.
-    in_use: bool,
-    /// This relay's locks, from the moment when they are wished for until they are gone.
-    pub offered: BTreeMap<PaymentHash, Face>,
-    offered_amount: Amount,
-    /// On the host, by wisher.
-    wishes: BTreeMap<(PaymentHash, Side), Wish>,
-    propose_at_ms: Option<u64>,
-    /// From this height on it takes no new lock.
-    pub retire_at: Option<Height>,
-}
-
-impl Trunk {
-    pub fn offer(&mut self, face: Face) {
-        if self.offered.insert(face.hash, face).is_none() {
-            self.offered_amount += face.amount;
-        }
-    }
-
-    pub fn on_link_lost(&mut self) {
-        (self.in_use, self.propose_at_ms, self.retire_at) = (false, None, None);
-        self.wishes.clear();
-    }
-
-    pub fn is_idle(&self) -> bool {
-        self.in_use && self.offered.is_empty() && self.wishes.is_empty()
-    }
-
-    /// Locks can stand for hours if their payees vanish, so a half-full trunk gets a neighbour.
-    pub fn is_jammed(&self, channel: &Channel) -> bool {
-        self.offered.len() > MAX_TRUNK_LOCKS / 2 || self.offered_amount > in_flight_cap(channel) / 4
-    }
-
-    /// What `side` can still send, beyond the balance that R11 makes it keep.
-    pub fn spare(channel: &Channel, side: Side) -> Amount {
-        let balance = channel.state().balances[side].min(channel.newest_state().balances[side]);
-        balance.saturating_sub(in_flight_cap(channel) + 1)
-    }
-
-    fn has_room(&self, channel: &Channel, amount: Amount) -> bool {
-        let limit = Self::spare(channel, channel.side()).min(in_flight_cap(channel) / 2);
-        self.in_use && self.offered.len() < MAX_TRUNK_LOCKS && self.offered_amount + amount <= limit
-    }
-}
-
-pub(crate) fn in_flight_cap(channel: &Channel) -> Amount {
-    match channel.terms().kind {
-        ChannelKind::Trunk { in_flight_cap } => in_flight_cap,
-        ChannelKind::Phone | ChannelKind::UnsealedPhone => {
-            unreachable!("a peer's channels are trunks")
-        }
-    }
-}
-
 impl Relay {
     pub(crate) fn trunk(&mut self, relay: RelayId, tag: &Tag) -> &mut Trunk {
-        self.peer(relay).trunks.get_mut(tag).expect("the caller has seen the trunk")
+        &mut self.peer(relay).trunks[tag]
     }
 
     fn open_trunks(&self, relay: RelayId) -> impl Iterator<Item = (Tag, &Trunk, &Channel)> {
@@ -98,7 +39,7 @@ impl Relay {
         let open = self.open_trunks(relay).map(|(tag, _, channel)| (tag, channel.state().number));
         self.tell_peer(relay, ToPeer::Sync(open.collect()));
         let own = self.settings.id;
-        let hosted = self.peer(relay).trunks.keys().copied().collect::<Vec<_>>();
+        let hosted = self.peer(relay).trunks.tags().copied().collect::<Vec<_>>();
         for tag in hosted.into_iter().filter(|_| own < relay) {
             if let Some((_, signature)) = self.farewell(&tag) {
                 // A closing trunk is not resumed, and a guest in mid-update cannot take a farewell.
@@ -112,21 +53,24 @@ impl Relay {
     }
 
     pub(crate) fn on_sync(&mut self, relay: RelayId, theirs: &[(Tag, StateNumber)]) {
+        self.peer(relay).trunks.on_sync(theirs.iter().map(|&(tag, _)| tag));
         let (mut resumed, mut dropped) = (Vec::new(), Vec::new());
         for (tag, trunk, channel) in self.open_trunks(relay) {
             match theirs.iter().find(|(theirs, _)| *theirs == tag) {
-                Some(&(_, state)) if !trunk.in_use => resumed.push((tag, channel.resume(state))),
+                Some(&(_, state)) if !trunk.is_in_use() => {
+                    resumed.push((tag, channel.resume(state)))
+                }
                 Some(_) => {}
                 None => dropped.push(tag),
             }
         }
-        dropped.iter().for_each(|tag| self.trunk(relay, tag).on_link_lost());
+        dropped.iter().for_each(|tag| self.trunk(relay, tag).suspend());
         if !resumed.is_empty() {
             // The peer may have called the trunk open before this relay saw its funding.
             self.send_sync(relay);
         }
         for (tag, steps) in resumed {
-            self.trunk(relay, &tag).in_use = true;
+            self.trunk(relay, &tag).resume();
             steps
                 .into_iter()
                 .for_each(|step| self.tell_peer(relay, ToPeer::Step(tag, Box::new(step))));
@@ -137,12 +81,12 @@ impl Relay {
     }
 
     fn repeat_wishes(&mut self, relay: RelayId, tag: Tag) {
-        for hash in self.trunk(relay, &tag).offered.keys().copied().collect::<Vec<_>>() {
+        for hash in self.trunk(relay, &tag).offered().collect::<Vec<_>>() {
             self.wish_for(relay, tag, hash);
         }
         let channel = self.open_channel(&tag).expect("the caller has seen it open");
         let ends = channel.state().locks.iter().filter_map(|lock| {
-            match kept_mail(&self.mail, tag, &lock.hash) {
+            match self.mail.behind(tag, &lock.hash) {
                 Some(mail) => mail.preimage.map(Wish::Settle),
                 None => Some(Wish::Return(lock.hash)),
             }
@@ -152,7 +96,7 @@ impl Relay {
 
     pub(crate) fn wish(&mut self, relay: RelayId, tag: Tag, wish: Wish) {
         let new = self.open_channel(&tag).filter(|channel| is_new(channel, &wish, channel.side()));
-        match new.map(Channel::side).filter(|_| self.trunk(relay, &tag).in_use) {
+        match new.map(Channel::side).filter(|_| self.trunk(relay, &tag).is_in_use()) {
             Some(Side::Host) => self.note_wish(relay, tag, wish, Side::Host),
             Some(Side::Guest) => self.tell_peer(relay, ToPeer::Wish(tag, wish)),
             None => {}
@@ -167,7 +111,7 @@ impl Relay {
     ) -> Result<(), Violation> {
         require(self.settings.id < relay, "a trunk's host sends a wish")?;
         if self.open_trunk(relay, tag).is_some_and(|channel| is_new(channel, &wish, Side::Guest)) {
-            require(self.trunk(relay, &tag).wishes.len() < MAX_WISHES, "too many wishes")?;
+            self.trunk(relay, &tag).takes_guests_wish()?;
             self.note_wish(relay, tag, wish, Side::Guest);
         }
         Ok(())
@@ -177,9 +121,7 @@ impl Relay {
     fn note_wish(&mut self, relay: RelayId, tag: Tag, wish: Wish, wisher: Side) {
         let is_lazy = matches!(wish, Wish::Settle(_));
         let at_ms = self.now_ms + if is_lazy { self.settings.directory.block_ms / 4 } else { 0 };
-        let trunk = self.trunk(relay, &tag);
-        trunk.wishes.insert((wish_hash(&wish), wisher), wish);
-        trunk.propose_at_ms = Some(trunk.propose_at_ms.map_or(at_ms, |ms| ms.min(at_ms)));
+        self.trunk(relay, &tag).note_wish(wish, wisher, at_ms);
     }
 
     /// The caller names the trunk in the payment's record, and then calls `wish_for`.
@@ -187,25 +129,22 @@ impl Relay {
         let roomy = self.open_trunks(relay).filter(|(tag, trunk, channel)| {
             trunk.has_room(channel, face.amount)
                 && !self.is_unfunded(tag)
-                && trunk.retire_at.is_none_or(|at| self.height() < at)
+                && !trunk.has_retired(self.height())
                 && !is_proposed(channel, &face.hash)
         });
         // The oldest funds go first, except that a jammed trunk's updates are slow.
         let order = |(_, trunk, it): &(_, &Trunk, &Channel)| {
-            (trunk.retire_at.is_some(), trunk.is_jammed(it), Trunk::spare(it, it.side()))
+            (trunk.is_retiring(), trunk.is_jammed(it), Trunk::spare(it, it.side()))
         };
         let Some((tag, ..)) = roomy.min_by_key(order) else {
             let most =
                 |it: &Channel| Trunk::spare(it, it.side()).min(in_flight_cap(it) / CAP_TO_PAYMENT);
             if self.open_trunks(relay).all(|(.., it)| most(it) < face.amount) {
-                self.peer(relay).unmet = self.peer(relay).unmet.max(face.amount);
+                self.peer(relay).trunks.on_too_large(face.amount);
             }
             return None;
         };
-        if face.amount >= self.peer(relay).unmet {
-            self.peer(relay).unmet = 0;
-        }
-        self.trunk(relay, &tag).offer(face);
+        self.peer(relay).trunks.reserve(&tag, face);
         Some(tag)
     }
 
@@ -221,9 +160,9 @@ impl Relay {
     pub(crate) fn recall_unproposed_locks(&mut self, relay: RelayId) {
         let idle = self
             .open_trunks(relay)
-            .filter(|(_, trunk, it)| !trunk.in_use && it.side() == Side::Host);
+            .filter(|(_, trunk, it)| !trunk.is_in_use() && it.side() == Side::Host);
         let unproposed = idle.flat_map(|(_, trunk, channel)| {
-            trunk.offered.keys().filter(|hash| !is_proposed(channel, hash)).copied()
+            trunk.offered().filter(|hash| !is_proposed(channel, hash))
         });
         for hash in unproposed.collect::<Vec<_>>() {
             self.call_attempt_off(relay, hash);
@@ -240,26 +179,14 @@ impl Relay {
     }
 
     pub(crate) fn propose_on_trunks(&mut self, relay: RelayId) -> Result<(), Violation> {
-        let idle = self
-            .open_trunks(relay)
-            .filter(|(_, trunk, it)| trunk.in_use && it.pending_changes().is_none());
+        let idle = self.open_trunks(relay).filter(|(.., it)| it.pending_changes().is_none());
         let waiting: Vec<_> =
-            idle.filter_map(|(tag, trunk, _)| Some((tag, trunk.propose_at_ms?))).collect();
+            idle.filter_map(|(tag, trunk, _)| Some((tag, trunk.propose_at_ms()?))).collect();
         for (tag, at_ms) in waiting {
             if !self.is_due(at_ms, Timer::Trunks) {
                 continue;
             }
-            let trunk = self.trunk(relay, &tag);
-            trunk.propose_at_ms = None;
-            let mut changes = Changes::default();
-            for wish in std::mem::take(&mut trunk.wishes).into_values() {
-                match wish {
-                    Wish::Add(lock) => changes.added.push(lock),
-                    Wish::Settle(preimage) => changes.settled.push(preimage),
-                    Wish::Return(hash) => changes.returned.push(hash),
-                    Wish::Repay(repayment) => changes.repaid.push(repayment),
-                }
-            }
+            let changes = self.trunk(relay, &tag).take_wishes();
             let settled = changes.settled.clone();
             self.plan_update(tag, changes, Counterparty::Relay(relay))?;
             settled.into_iter().for_each(|preimage| self.deliver_over(tag, preimage));
@@ -285,7 +212,7 @@ impl Relay {
         }
         let settled = step.changes.as_ref().map(|changes| changes.settled.clone());
         let examined = self.examined(tag, step);
-        let channel = &mut self.channels.edit(&tag).expect("it is open").channel;
+        let channel = self.channels.update(&tag);
         let side = channel.side();
         let progress = channel.take(examined, |it| approve(it, tag, &self.payments, &self.mail))?;
         settled.into_iter().flatten().for_each(|preimage| self.deliver_over(tag, preimage));
@@ -311,19 +238,15 @@ impl Relay {
             }
         }
         for repayment in changes.repaid.iter().filter(|repayment| repayment.by == side) {
-            self.payments.edit(&repayment.hash).expect("a debt keeps its record").owes_peer = false;
+            self.payments.on_repaid(&repayment.hash);
             self.on_own_lock_gone(relay, repayment.hash);
         }
         Ok(())
     }
 
     fn on_own_lock_gone(&mut self, relay: RelayId, hash: PaymentHash) {
-        if let Some(tag) = self.payments.edit(&hash).and_then(|payment| payment.trunk.take()) {
-            let trunk = self.trunk(relay, &tag);
-            trunk.offered_amount -= trunk.offered.remove(&hash).map_or(0, |face| face.amount);
-        }
-        if self.payments.get(&hash).is_some_and(Payment::is_debt) {
-            self.peer(relay).debts.insert(hash);
+        if let Some(tag) = self.payments.leave_trunk(&hash) {
+            self.trunk(relay, &tag).on_lock_gone(&hash);
         }
         self.follow_payee(hash);
         self.tidy_payment(hash);
@@ -335,7 +258,7 @@ impl Relay {
         hash: PaymentHash,
         fate: Settled,
     ) {
-        if !self.trunk(relay, &tag).offered.contains_key(&hash) {
+        if !self.trunk(relay, &tag).has_offered(&hash) {
             return self.on_their_lock_fate((relay, tag), hash, fate);
         }
         let is_signed = self.channels.get(&tag).is_some_and(|it| is_proposed(&it.channel, &hash));
@@ -346,15 +269,12 @@ impl Relay {
             Settled::Absent
                 if is_signed && self.payments.get(&hash).is_some_and(Payment::is_debt) =>
             {
-                self.payments.edit(&hash).expect("it was just found").owes_peer = false;
+                self.payments.on_repaid(&hash);
             }
             Settled::Absent => self.call_attempt_off(relay, hash),
             // The payee may have been paid all the same, so a refund waits for the expiry (R3).
             Settled::Breached => {}
-            Settled::TimedOut => {
-                let payment = self.payments.edit(&hash).expect("a lock keeps its record");
-                payment.owes_peer = payment.outcome().is_none() || payment.preimage().is_some();
-            }
+            Settled::TimedOut => self.payments.owe_peer(&hash),
         }
         self.on_own_lock_gone(relay, hash);
     }
@@ -385,7 +305,7 @@ impl Relay {
         let overdue = peer.trunks.iter().filter(|(tag, trunk)| {
             let states = self.channels.get(tag).into_iter().flat_map(|it| it.channel.live_states());
             let locked = states.flat_map(|live| &live.state.locks).map(|lock| lock.expiry);
-            let offered = trunk.offered.keys().filter_map(|hash| self.payments.get(hash));
+            let offered = trunk.offered().filter_map(|hash| self.payments.get(&hash));
             let first =
                 locked.chain(offered.filter(|it| !it.owes_peer).map(|it| it.face.expiry)).min();
             !self.is_published(tag)
@@ -395,18 +315,17 @@ impl Relay {
             self.force_close(tag, "a trunk lock is about to expire");
         }
         self.repay_debts(relay);
-        let (need, peer) = (self.need(relay), self.peer(relay));
-        peer.unmet = peer.unmet.min(need);
+        let need = self.need(relay);
+        self.peer(relay).trunks.cap_unmet(need);
         self.plan_trunks(relay);
     }
 
     /// A debt takes its place on one trunk as a lock would, so it cannot be paid on two.
     fn repay_debts(&mut self, relay: RelayId) {
-        for hash in self.peer(relay).debts.iter().take(MAX_BATCH).copied().collect::<Vec<_>>() {
+        for hash in self.payments.debts_to(relay).take(MAX_BATCH).collect::<Vec<_>>() {
             let face = self.payments.get(&hash).expect("a debt keeps its record").face;
             let Some(tag) = self.reserve_room(relay, face) else { continue };
-            self.peer(relay).debts.remove(&hash);
-            self.payments.edit(&hash).expect("it was just found").trunk = Some(tag);
+            self.payments.place_debt(&hash, tag);
             self.wish_for(relay, tag, hash);
         }
     }

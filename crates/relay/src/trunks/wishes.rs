@@ -5,9 +5,8 @@ use tallyfern_wire::channel::{Changes, Lock, Repayment, Side};
 use tallyfern_wire::peer::Wish;
 use tallyfern_wire::{PaymentHash, Tag};
 
-use crate::mail::{Mail, Upstream};
-use crate::paged::PagedTable;
-use crate::payments::Payment;
+use crate::mail::Mailboxes;
+use crate::payments::Payments;
 
 pub(super) fn wish_hash(wish: &Wish) -> PaymentHash {
     match *wish {
@@ -40,20 +39,12 @@ pub(super) fn is_new(channel: &Channel, wish: &Wish, wisher: Side) -> bool {
     }
 }
 
-pub(super) fn kept_mail<'a>(
-    mail: &'a PagedTable<PaymentHash, Mail>,
-    tag: Tag,
-    hash: &PaymentHash,
-) -> Option<&'a Mail> {
-    mail.get(hash).filter(|mail| mail.upstream == Some(Upstream::Trunk(tag)))
-}
-
 /// The guest gives up nothing that it has not wished to.
 pub(super) fn approve(
     changes: &Changes,
     tag: Tag,
-    payments: &PagedTable<PaymentHash, Payment>,
-    mail: &PagedTable<PaymentHash, Mail>,
+    payments: &Payments,
+    mail: &Mailboxes,
 ) -> Result<(), Violation> {
     let was_wished = |wish: Wish| {
         let payment = payments.get(&wish_hash(&wish));
@@ -61,7 +52,7 @@ pub(super) fn approve(
     };
     let mut added = changes.added.iter().filter(|lock| lock.offered_by == Side::Guest);
     require(added.all(|&lock| was_wished(Wish::Add(lock))), "it adds a lock that was not offered")?;
-    let is_kept = |hash| kept_mail(mail, tag, hash).is_some();
+    let is_kept = |hash| mail.behind(tag, hash).is_some();
     require(!changes.returned.iter().any(is_kept), "it takes back a lock that is in use")?;
     let repaid = changes.repaid.iter().filter(|repayment| repayment.by == Side::Guest);
     let is_owed = repaid.clone().is_sorted_by(|a, b| a.hash < b.hash)

@@ -19,6 +19,8 @@ const TURN_TIMER: u64 = 2;
 const LOOK_TIMER: u64 = 3;
 /// A follower stands sentry when no block has been committed for this many blocks' time.
 const STALL_BLOCKS: u64 = 5;
+/// The relay's invariants are checked after one proposal in this many.
+const CHECK_EVERY: u64 = 16;
 const SOUND: &str = "a store in memory does not fail";
 
 pub(crate) struct ReplicaNode {
@@ -253,6 +255,11 @@ impl ReplicaNode {
             store.propose(term.number, term.proposals, &turn.batch);
             self.machine.propose(term.number, term.proposals, turn.batch);
             term.held.push_back((term.proposals, turn.after_commit));
+            if term.proposals % CHECK_EVERY == 1
+                && let Err(broken) = term.relay.check()
+            {
+                env.find(self.me, "invariant", format_args!("{broken}"));
+            }
         }
         if let Some(at_ms) = turn.wake_at_ms {
             let at_ms = (at_ms + self.started_ms).max(env.now_ms() + 1);

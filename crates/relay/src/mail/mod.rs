@@ -1,91 +1,34 @@
 //! The payee's side: one replicated record for each payment in a phone's mailbox.
 
-use serde::{Deserialize, Serialize};
+mod mailboxes;
+mod record;
+
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::limits::{MAX_AMOUNT, MAX_MAILBOX};
-use tallyfern_wire::payment::{Face, Letter, Notice};
+use tallyfern_wire::limits::MAX_AMOUNT;
+use tallyfern_wire::payment::{Face, Notice};
 use tallyfern_wire::peer::{ToPeer, Wish};
 use tallyfern_wire::phone::{ToPhone, Verdict};
-use tallyfern_wire::{Height, PaymentHash, PhoneId, Preimage, RelayId, Tag, deadlines};
+use tallyfern_wire::{PaymentHash, PhoneId, Preimage, RelayId, Tag, deadlines};
 
+pub(crate) use self::mailboxes::Mailboxes;
+pub(crate) use self::record::{Mail, Turn, Upstream};
 use crate::Relay;
 use crate::blocks::Due;
 use crate::claims::last_chance;
 use crate::closing::Settled;
 use crate::outbox::Errand;
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Mail {
-    pub payee: PhoneId,
-    pub origin: RelayId,
-    pub letter: Letter,
-    /// Its payer has many payments held, so it goes behind the others.
-    pub crowded: bool,
-    /// An irrevocable lock that the relay has not given up.
-    pub upstream: Option<Upstream>,
-    /// The channel in which a live state, or the chain, has it in a claim lock.
-    pub claim: Option<Tag>,
-    pub preimage: Option<Preimage>,
-    pub verdict: Option<Verdict>,
-    /// The payee needs to hear no more of it.
-    payee_done: bool,
-}
-
-/// The order in which letters are shown: crowded ones last, and then nearest expiry first.
-pub(crate) type Turn = (bool, Height, PaymentHash);
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Upstream {
-    /// The payer is this relay's own phone.
-    Hold,
-    Trunk(Tag),
-}
-
-impl Mail {
-    /// Whether the payee has yet to reveal, and could.
-    pub fn is_waiting(&self) -> bool {
-        self.preimage.is_none() && !self.payee_done
-    }
-
-    /// Whether the payee has revealed, and has yet to store the verdict.
-    pub fn is_pending(&self) -> bool {
-        self.preimage.is_some() && !self.payee_done
-    }
-
-    pub fn turn(&self) -> Turn {
-        // The phone must have the letters of a claim lock to reveal.
-        let expiry = if self.claim.is_some() { 0 } else { self.letter.face.expiry };
-        (self.crowded && self.claim.is_none(), expiry, self.letter.face.hash)
-    }
-
-    /// A refund matters to the payee only if it has been paid. While the claim lock stands it is in
-    /// the backup, and so a restored wallet may need to hear it.
-    pub fn untold_verdict(&self) -> Option<Verdict> {
-        self.verdict
-            .filter(|_| self.preimage.is_some() && (!self.payee_done || self.claim.is_some()))
-    }
-
-    /// Whether it only waits for its payee.
-    pub fn is_resting(&self) -> bool {
-        self.upstream.is_none() && (self.preimage.is_none() || self.verdict.is_some())
-    }
-
-    pub fn past_cutoff(&self) -> (Height, Due) {
-        (deadlines::cutoff(self.letter.face.expiry) + 1, Due::Mail(self.letter.face.hash))
-    }
-}
-
 impl Relay {
-    pub(crate) fn index_mail(&mut self, hash: PaymentHash) {
+    /// For a new leader.
+    pub(crate) fn take_up_mail(&mut self, hash: PaymentHash) {
         let mail = self.mail.get(&hash).expect("it is in the table");
-        let (payee, origin, face) = (mail.payee, mail.origin, mail.letter.face);
+        let (origin, face) = (mail.origin, mail.letter.face);
         let is_unanswered = mail.preimage.is_some() && mail.verdict.is_none();
-        self.chain.due.insert(mail.past_cutoff());
         if mail.upstream.is_some() && mail.claim.is_none() {
             // Its payee lost its session with the last leader.
             self.chain.due.insert((0, Due::Mail(hash)));
         }
-        self.account(payee).mailbox.insert((face.expiry, hash));
+
         if is_unanswered {
             self.peer(origin).outbox.push(Errand::Claimed, face);
         }
@@ -124,22 +67,10 @@ impl Relay {
             None => notice.open(&self.link_key, face)?,
         };
         self.members.get(&payee)?;
-        (self.account(payee).mailbox.len() < if crowded { MAX_MAILBOX / 2 } else { MAX_MAILBOX })
-            .then_some(())?;
-        let (upstream, claim, preimage, verdict) = (None, None, None, None);
-        let mail = Mail {
-            payee,
-            origin,
-            letter,
-            crowded,
-            upstream,
-            claim,
-            preimage,
-            verdict,
-            payee_done: false,
-        };
-        self.mail.insert(face.hash, mail);
-        self.index_mail(face.hash);
+        let mail = Mail::new(payee, origin, letter, crowded);
+        let past_cutoff = mail.past_cutoff();
+        self.mail.post(mail).then_some(())?;
+        self.chain.due.insert(past_cutoff);
         if let Some(session) = self.touch(&payee) {
             session.letters.shown.queue((crowded, face.expiry, face.hash));
         }
@@ -167,8 +98,8 @@ impl Relay {
         // A lock on chain cannot be given back, so it waits for the payee there.
         let keeps = is_wanted || trunk.is_some_and(|tag| self.open_channel(&tag).is_none());
         if keeps {
-            let mail = self.mail.edit(&face.hash).expect("it was just found");
-            mail.upstream = Some(trunk.map_or(Upstream::Hold, Upstream::Trunk));
+            let mail =
+                self.mail.keep_upstream(&face.hash, trunk.map_or(Upstream::Hold, Upstream::Trunk));
             self.chain.due.insert(mail.past_cutoff());
         }
         keeps
@@ -190,27 +121,19 @@ impl Relay {
     }
 
     pub(crate) fn on_upstream_gone(&mut self, hash: PaymentHash, upstream: Upstream) {
-        if self.mail.get(&hash).is_some_and(|mail| mail.upstream == Some(upstream)) {
-            self.mail.edit(&hash).expect("it was just found").upstream = None;
+        if self.mail.drop_upstream(&hash, upstream) {
             self.tidy_mail(hash);
         }
     }
 
     pub(crate) fn on_preimage(&mut self, preimage: Preimage) {
         let hash = preimage.hash();
-        let Some(mail) = self.mail.edit(&hash).filter(|mail| mail.preimage.is_none()) else {
-            return;
-        };
-        mail.preimage = Some(preimage);
-        mail.payee_done = false;
+        let Some(mail) = self.mail.reveal(preimage) else { return };
         let Mail { payee, origin, upstream, verdict, .. } = *mail;
         let face = mail.letter.face;
-        match upstream {
-            Some(Upstream::Trunk(tag)) => {
-                self.wish(origin, tag, Wish::Settle(preimage));
-                self.resolve_again(tag);
-            }
-            _ => mail.upstream = None,
+        if let Some(Upstream::Trunk(tag)) = upstream {
+            self.wish(origin, tag, Wish::Settle(preimage));
+            self.resolve_again(tag);
         }
         if verdict.is_none() {
             self.peer(origin).outbox.push(Errand::Claimed, face);
@@ -223,7 +146,7 @@ impl Relay {
 
     /// The claim lock is irrevocably gone: settled, cancelled or timed out.
     pub(crate) fn on_claim_gone(&mut self, hash: PaymentHash) {
-        self.mail.edit(&hash).expect("a claim lock keeps its mail").claim = None;
+        self.mail.end_claim(&hash);
         self.give_back(hash);
     }
 
@@ -250,10 +173,7 @@ impl Relay {
         if let Verdict::Refunded(_) = verdict {
             self.tell_peer(origin, ToPeer::VerdictTaken(hash));
         }
-        if self.mail.get(&hash).is_some_and(|mail| mail.origin == origin && mail.verdict.is_none())
-        {
-            let mail = self.mail.edit(&hash).expect("it was just found");
-            mail.verdict = Some(verdict);
+        if let Some(mail) = self.mail.decide(origin, &hash, verdict) {
             let (payee, untold) = (mail.payee, mail.untold_verdict());
             self.gauge_verdict(&payee);
             if let Some((verdict, session)) = untold.zip(self.touch(&payee)) {
@@ -264,11 +184,7 @@ impl Relay {
 
     /// The payee has stored the verdict, handed back a refunded payment, or declined the letter.
     pub(crate) fn on_payee_done(&mut self, phone: PhoneId, hash: PaymentHash) {
-        let can_end =
-            |mail: &Mail| mail.payee == phone && (mail.is_waiting() || mail.verdict.is_some());
-        if self.mail.get(&hash).is_some_and(can_end) {
-            let mail = self.mail.edit(&hash).expect("it was just found");
-            mail.payee_done = true;
+        if let Some(mail) = self.mail.dismiss(phone, &hash) {
             let face = mail.letter.face;
             if let Some(session) = self.touch(&phone) {
                 session.letters.forget(face);
@@ -301,15 +217,11 @@ impl Relay {
             // In the middle of a reorg, the cutoff may have been passed once already.
             self.chain.due.insert(mail.past_cutoff());
         }
-        let has_lapsed = mail.preimage.is_none() && self.height() >= mail.past_cutoff().0;
-        if mail.upstream.is_some() || mail.claim.is_some() || !(mail.payee_done || has_lapsed) {
-            return;
-        }
-        let mail = self.mail.remove(&hash).expect("it was just found");
+        let Some(mail) = self.mail.remove_if_over(&hash, self.height()) else { return };
         let face = mail.letter.face;
         self.tidy_receipts(&hash);
         self.chain.due.remove(&mail.past_cutoff());
-        self.account(mail.payee).mailbox.remove(&(face.expiry, hash));
+
         if let Some(session) = self.touch(&mail.payee)
             && session.letters.forget(face)
         {

@@ -10,7 +10,7 @@ use tallyfern_wire::payment::Face;
 /// 1,200 entries, however many payments there are.
 const SPAN_BLOCKS: Height = 256;
 
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub(super) struct Expiries {
     by_height: BTreeMap<Height, Tally>,
     by_span: BTreeMap<Height, Tally>,

@@ -1,0 +1,166 @@
+//! Every phone's mailbox. A letter's record changes only through the steps here.
+
+use std::ops::RangeBounds;
+
+use tallyfern_replica::StateView;
+use tallyfern_wire::limits::MAX_MAILBOX;
+use tallyfern_wire::phone::Verdict;
+use tallyfern_wire::{Height, PaymentHash, PhoneId, Preimage, RelayId, Tag};
+
+use super::record::{Mail, Upstream};
+use crate::groups::Groups;
+use crate::invariants::{Broken, holds};
+use crate::paged::{Paged, PagedTable};
+use crate::survey::{Survey, sorted};
+use crate::{LoadError, Prefix};
+
+pub(crate) struct Mailboxes {
+    table: PagedTable<PaymentHash, Mail>,
+    by_payee: Groups<PhoneId, (Height, PaymentHash)>,
+}
+
+fn place_of(mail: &Mail) -> (PhoneId, (Height, PaymentHash)) {
+    (mail.payee, (mail.letter.face.expiry, mail.letter.face.hash))
+}
+
+impl Mailboxes {
+    pub fn load(state: &StateView) -> Result<(Self, Survey<PaymentHash>), LoadError> {
+        let (mut survey, mut places) = (Survey::new(), Vec::new());
+        let mut due = Vec::new();
+        let table = PagedTable::load(state, Prefix::Mail, |hash, mail: &Mail| {
+            places.push(place_of(mail));
+            due.push(mail.past_cutoff());
+            survey.note(hash, Some(mail.origin), mail.is_resting())
+        })?;
+        survey.due = sorted(due);
+        Ok((Self { table, by_payee: places.into() }, survey))
+    }
+
+    pub fn storage(&mut self) -> &mut dyn Paged {
+        &mut self.table
+    }
+
+    pub fn get(&self, hash: &PaymentHash) -> Option<&Mail> {
+        self.table.get(hash)
+    }
+
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    pub fn range(&self, hashes: impl RangeBounds<PaymentHash>) -> impl Iterator<Item = &Mail> {
+        self.table.range(hashes)
+    }
+
+    /// Nearest expiry first.
+    pub fn of(&self, payee: PhoneId) -> impl Iterator<Item = &Mail> + Clone {
+        self.by_payee.of(&payee).filter_map(|(_, hash)| self.table.get(hash))
+    }
+
+    pub fn has_any_for(&self, payee: &PhoneId) -> bool {
+        self.by_payee.count(payee) > 0
+    }
+
+    /// The letter that the lock with this hash on `trunk` is kept for.
+    pub fn behind(&self, trunk: Tag, hash: &PaymentHash) -> Option<&Mail> {
+        self.get(hash).filter(|mail| mail.upstream == Some(Upstream::Trunk(trunk)))
+    }
+
+    /// Tells whether its mailbox had room. Crowded letters leave half of it to others.
+    pub fn post(&mut self, mail: Mail) -> bool {
+        let (payee, place @ (_, hash)) = place_of(&mail);
+        let has_room = self.by_payee.count(&payee) < MAX_MAILBOX / if mail.crowded { 2 } else { 1 };
+        if has_room {
+            self.table.insert(hash, mail);
+            self.by_payee.set(payee, place, true);
+        }
+        has_room
+    }
+
+    pub fn keep_upstream(&mut self, hash: &PaymentHash, upstream: Upstream) -> &Mail {
+        let mail = self.edit(hash);
+        mail.upstream = Some(upstream);
+        mail
+    }
+
+    /// Tells whether the letter had this lock.
+    pub fn drop_upstream(&mut self, hash: &PaymentHash, upstream: Upstream) -> bool {
+        let is_its = self.get(hash).is_some_and(|mail| mail.upstream == Some(upstream));
+        is_its.then(|| self.edit(hash).upstream = None).is_some()
+    }
+
+    pub fn begin_claim(&mut self, hash: &PaymentHash, channel: Tag) {
+        self.edit(hash).claim = Some(channel);
+    }
+
+    pub fn end_claim(&mut self, hash: &PaymentHash) {
+        self.edit(hash).claim = None;
+    }
+
+    /// Gives the letter if its preimage is news. A hold needs no settling, and so is let go.
+    pub fn reveal(&mut self, preimage: Preimage) -> Option<&Mail> {
+        let mail = self.table.edit(&preimage.hash()).filter(|mail| mail.preimage.is_none())?;
+        (mail.preimage, mail.payee_done) = (Some(preimage), false);
+        mail.upstream.take_if(|it| *it == Upstream::Hold);
+        Some(mail)
+    }
+
+    /// Gives the letter if the verdict is its first, and comes from its payer's relay.
+    pub fn decide(
+        &mut self,
+        origin: RelayId,
+        hash: &PaymentHash,
+        verdict: Verdict,
+    ) -> Option<&Mail> {
+        self.get(hash).filter(|mail| mail.origin == origin && mail.verdict.is_none())?;
+        let mail = self.edit(hash);
+        mail.verdict = Some(verdict);
+        Some(mail)
+    }
+
+    /// Gives the letter unless it is another's, or its payee has revealed and awaits the verdict.
+    pub fn dismiss(&mut self, payee: PhoneId, hash: &PaymentHash) -> Option<&Mail> {
+        self.get(hash)
+            .filter(|it| it.payee == payee && (it.is_waiting() || it.verdict.is_some()))?;
+        let mail = self.edit(hash);
+        mail.payee_done = true;
+        Some(mail)
+    }
+
+    /// A letter goes once no lock rests on it, and its payee is done or can claim it no more.
+    pub fn remove_if_over(&mut self, hash: &PaymentHash, height: Height) -> Option<Mail> {
+        let mail = self.get(hash).filter(|it| it.upstream.is_none() && it.claim.is_none())?;
+        let has_lapsed = mail.preimage.is_none() && height >= mail.past_cutoff().0;
+        (mail.payee_done || has_lapsed).then_some(())?;
+        let mail = self.table.remove(hash)?;
+        let (payee, place) = place_of(&mail);
+        self.by_payee.set(payee, place, false);
+        Some(mail)
+    }
+
+    fn edit(&mut self, hash: &PaymentHash) -> &mut Mail {
+        self.table.edit(hash).expect("the caller has seen the letter, or a lock that keeps it")
+    }
+
+    pub fn inspect(
+        &self,
+        check: impl FnMut(&PaymentHash, &Mail) -> Result<(), Broken>,
+    ) -> Result<(), Broken> {
+        self.table.inspect(check)
+    }
+
+    pub fn check(&self) -> Result<(), Broken> {
+        let mut places = Vec::new();
+        self.inspect(|hash, mail| {
+            places.push(place_of(mail));
+            holds(mail.letter.face.hash == *hash, "a letter lies under its hash")?;
+            holds(mail.preimage.is_none_or(|it| it.hash() == *hash), "a letter's preimage fits")?;
+            holds(
+                mail.preimage.is_none() || mail.upstream != Some(Upstream::Hold),
+                "a revealed letter has let its hold go",
+            )?;
+            holds(self.by_payee.count(&mail.payee) <= MAX_MAILBOX, "a mailbox is within its limit")
+        })?;
+        holds(self.by_payee == places.into(), "each mailbox lists just its payee's letters")
+    }
+}

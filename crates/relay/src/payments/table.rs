@@ -1,0 +1,328 @@
+//! Every payment of this relay's phones. A record changes only through the steps here (R1).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
+
+use tallyfern_admin::HeldBand;
+use tallyfern_replica::StateView;
+use tallyfern_wire::payment::{Face, Notice};
+use tallyfern_wire::phone::Outcome;
+use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RefundToken, RelayId, Tag};
+
+use super::expiries::Expiries;
+use super::record::{Payment, Status};
+use crate::groups::Groups;
+use crate::invariants::{Broken, holds};
+use crate::paged::{Paged, PagedTable};
+use crate::survey::{Survey, sorted};
+use crate::{LoadError, Prefix};
+
+pub(crate) struct Payments {
+    table: PagedTable<PaymentHash, Payment>,
+    by_payer: Groups<PhoneId, PaymentHash>,
+    totals: Totals,
+}
+
+/// All that follows from where the payments stand.
+#[derive(Default, PartialEq)]
+struct Totals {
+    /// What the undecided payments add up to, by the payee's relay.
+    held: BTreeMap<RelayId, Amount>,
+    expiries: Expiries,
+    /// Nearest expiry first.
+    forwarded: BTreeSet<(Height, PaymentHash)>,
+    sighted: BTreeSet<PaymentHash>,
+    /// Those that no trunk has taken yet.
+    debts: Groups<RelayId, PaymentHash>,
+}
+
+/// What one payment adds to the totals.
+#[derive(Clone, Copy, PartialEq)]
+struct Share {
+    face: Face,
+    relay: RelayId,
+    is_undecided: bool,
+    is_forwarded: bool,
+    is_sighted: bool,
+    is_unplaced_debt: bool,
+}
+
+impl Share {
+    fn of(payment: &Payment) -> Self {
+        Self {
+            face: payment.face,
+            relay: payment.payee_relay,
+            is_undecided: payment.outcome().is_none(),
+            is_forwarded: payment.is_forwarded(),
+            is_sighted: payment.sighted_at().is_some(),
+            is_unplaced_debt: payment.is_debt() && payment.trunk.is_none(),
+        }
+    }
+}
+
+impl Totals {
+    fn add(&mut self, share @ Share { face, relay, .. }: Share) {
+        if share.is_undecided {
+            *self.held.entry(relay).or_default() += face.amount;
+            self.expiries.add(face);
+        }
+        self.forwarded.extend(share.is_forwarded.then_some((face.expiry, face.hash)));
+        self.sighted.extend(share.is_sighted.then_some(face.hash));
+        self.debts.set(relay, face.hash, share.is_unplaced_debt);
+    }
+
+    fn remove(&mut self, share @ Share { face, relay, .. }: Share) {
+        if share.is_undecided {
+            let held = self.held.remove(&relay).expect("it was added") - face.amount;
+            self.held.extend((held > 0).then_some((relay, held)));
+            self.expiries.remove(face);
+        }
+        self.forwarded.remove(&(face.expiry, face.hash));
+        self.sighted.remove(&face.hash);
+        self.debts.set(relay, face.hash, false);
+    }
+}
+
+impl Payments {
+    pub fn load(state: &StateView) -> Result<(Self, Survey<PaymentHash>), LoadError> {
+        let (mut survey, mut payers, mut totals) = (Survey::new(), Vec::new(), Totals::default());
+        let mut due = Vec::new();
+        let table = PagedTable::load(state, Prefix::Payments, |hash, payment: &Payment| {
+            payers.push((payment.payer, hash));
+            totals.add(Share::of(payment));
+            due.push(payment.past_cutoff());
+            survey.note(hash, Some(payment.payee_relay), payment.is_resting())
+        })?;
+        survey.due = sorted(due);
+        Ok((Self { table, by_payer: payers.into(), totals }, survey))
+    }
+
+    pub fn storage(&mut self) -> &mut dyn Paged {
+        &mut self.table
+    }
+
+    pub fn get(&self, hash: &PaymentHash) -> Option<&Payment> {
+        self.table.get(hash)
+    }
+
+    /// The payment, if its payee is at `relay`.
+    pub fn to(&self, relay: RelayId, hash: &PaymentHash) -> Option<&Payment> {
+        self.get(hash).filter(|payment| payment.payee_relay == relay)
+    }
+
+    pub fn range(&self, hashes: impl RangeBounds<PaymentHash>) -> impl Iterator<Item = &Payment> {
+        self.table.range(hashes)
+    }
+
+    pub fn of(&self, payer: PhoneId) -> impl Iterator<Item = &Payment> {
+        self.by_payer.of(&payer).filter_map(|hash| self.table.get(hash))
+    }
+
+    pub fn count_of(&self, payer: &PhoneId) -> usize {
+        self.by_payer.count(payer)
+    }
+
+    /// What the undecided payments to `relay` add up to.
+    pub fn held_for(&self, relay: RelayId) -> Amount {
+        self.totals.held.get(&relay).copied().unwrap_or(0)
+    }
+
+    /// What must be repaid to `relay`, and is on no trunk yet (R3).
+    pub fn debts_to(&self, relay: RelayId) -> impl Iterator<Item = PaymentHash> {
+        self.totals.debts.of(&relay).copied()
+    }
+
+    pub fn held_bands(&self, tip: Height) -> Vec<HeldBand> {
+        self.totals.expiries.bands(tip)
+    }
+
+    pub fn first_forwarded_expiry(&self) -> Option<Height> {
+        self.totals.forwarded.first().map(|&(expiry, _)| expiry)
+    }
+
+    pub fn add(&mut self, payment: Payment) {
+        self.by_payer.set(payment.payer, payment.face.hash, true);
+        self.totals.add(Share::of(&payment));
+        self.table.insert(payment.face.hash, payment);
+    }
+
+    /// Its hold is irrevocable. Gives the payment unless it has been refused meanwhile.
+    pub fn hold(&mut self, hash: &PaymentHash) -> Option<&Payment> {
+        let is_proposed = self.get(hash).is_some_and(Payment::is_proposed);
+        let held = self.change(hash, |it| {
+            it.status = if is_proposed { Status::Held } else { it.status };
+        });
+        is_proposed.then_some(held)
+    }
+
+    /// The payer showed a delivery as it signed the hold away. A refund it shows only once towers
+    /// have made that safe (R5), and then it says so.
+    pub fn sign_hold_away(&mut self, hash: &PaymentHash) {
+        self.change(hash, |it| {
+            it.has_hold = false;
+            it.payer_done |= it.preimage().is_some();
+        });
+    }
+
+    pub fn end_hold_on_chain(&mut self, hash: &PaymentHash) {
+        self.change(hash, |it| it.has_hold = false);
+    }
+
+    pub fn move_to_channel(&mut self, hash: &PaymentHash, channel: Tag) {
+        self.change(hash, |it| it.channel = channel);
+    }
+
+    pub fn on_notice_taken(&mut self, hash: &PaymentHash) {
+        self.change(hash, |it| it.notice = None);
+    }
+
+    /// For a payment that is held, with no lock downstream (R2).
+    pub fn redirect(&mut self, hash: &PaymentHash, to: RelayId, notice: Box<Notice>) -> &Payment {
+        self.change(hash, |it| (it.payee_relay, it.notice) = (to, Some(notice)))
+    }
+
+    /// For a payment that is held. One between two of this relay's phones takes no trunk.
+    pub fn forward(&mut self, hash: &PaymentHash, trunk: Option<Tag>) {
+        self.change(hash, |it| {
+            (it.status, it.trunk, it.notice) = (Status::Forwarded { sighted: None }, trunk, None)
+        });
+    }
+
+    /// Gives the payment if it was forwarded.
+    pub fn hold_again(&mut self, hash: &PaymentHash) -> Option<&Payment> {
+        let is_forwarded = self.get(hash)?.is_forwarded();
+        let held = self.change(hash, |it| {
+            it.status = if is_forwarded { Status::Held } else { it.status };
+        });
+        is_forwarded.then_some(held)
+    }
+
+    /// Tells whether this is the first block to show a forwarded payment's preimage.
+    pub fn sight(&mut self, preimage: Preimage, height: Height) -> bool {
+        let (hash, sighted) = (preimage.hash(), Some((preimage, height)));
+        let is_first =
+            self.get(&hash).is_some_and(|it| it.is_forwarded() && it.sighted_at().is_none());
+        is_first
+            .then(|| self.change(&hash, |it| it.status = Status::Forwarded { sighted }))
+            .is_some()
+    }
+
+    /// Forgets what blocks above `tip` showed. Gives all that were sighted.
+    pub fn rewind(&mut self, tip: Height) -> Vec<PaymentHash> {
+        let hashes = Vec::from_iter(self.totals.sighted.iter().copied());
+        for hash in &hashes {
+            self.change(hash, |it| {
+                if it.sighted_at().is_some_and(|height| height > tip) {
+                    it.status = Status::Forwarded { sighted: None };
+                }
+            });
+        }
+        hashes
+    }
+
+    pub fn end(&mut self, outcome: Outcome) -> &Payment {
+        self.change(&outcome.ending.hash(), |it| {
+            (it.status, it.notice) = (Status::Ended(outcome), None);
+            it.owes_peer = it.is_debt();
+        })
+    }
+
+    /// No lock pays the payee's relay, so that must be repaid unless the payment is refunded (R3).
+    pub fn owe_peer(&mut self, hash: &PaymentHash) {
+        self.change(hash, |it| it.owes_peer = it.outcome().is_none() || it.preimage().is_some());
+    }
+
+    pub fn place_debt(&mut self, hash: &PaymentHash, trunk: Tag) {
+        self.change(hash, |it| it.trunk = Some(trunk));
+    }
+
+    pub fn on_repaid(&mut self, hash: &PaymentHash) {
+        self.change(hash, |it| it.owes_peer = false);
+    }
+
+    /// Gives the trunk that had its lock or its repayment.
+    pub fn leave_trunk(&mut self, hash: &PaymentHash) -> Option<Tag> {
+        let trunk = self.get(hash)?.trunk;
+        self.change(hash, |it| it.trunk = None);
+        trunk
+    }
+
+    /// Tells whether `payer` had an outcome to show. One in doubt ends only with its token.
+    pub fn on_outcome_shown(&mut self, payer: PhoneId, hash: &PaymentHash) -> bool {
+        let is_told =
+            |it: &Payment| it.payer == payer && it.outcome().is_some() && !it.is_in_doubt();
+        let is_told = self.get(hash).is_some_and(is_told);
+        is_told.then(|| self.change(hash, |it| it.payer_done = true)).is_some()
+    }
+
+    /// Gives the payment if it was waiting for this payer's token.
+    pub fn keep_token(
+        &mut self,
+        payer: PhoneId,
+        hash: &PaymentHash,
+        token: RefundToken,
+    ) -> Option<&Payment> {
+        self.get(hash).filter(|it| it.payer == payer && it.is_in_doubt() && !it.payer_done)?;
+        Some(self.change(hash, |it| (it.payer_done, it.refund_token) = (true, Some(token.into()))))
+    }
+
+    pub fn on_token_taken(&mut self, hash: &PaymentHash) {
+        self.change(hash, |it| it.refund_token = None);
+    }
+
+    /// A record goes once nobody needs it.
+    pub fn remove_if_over(&mut self, hash: &PaymentHash) -> Option<Payment> {
+        let is_needed = |it: &Payment| {
+            !it.payer_done
+                || it.has_hold
+                || it.trunk.is_some()
+                || it.owes_peer
+                || it.refund_token.is_some()
+        };
+        self.get(hash).filter(|payment| !is_needed(payment))?;
+        let payment = self.table.remove(hash)?;
+        self.by_payer.set(payment.payer, *hash, false);
+        self.totals.remove(Share::of(&payment));
+        Some(payment)
+    }
+
+    fn change(&mut self, hash: &PaymentHash, change: impl FnOnce(&mut Payment)) -> &Payment {
+        let payment = self
+            .table
+            .edit(hash)
+            .expect("the caller has seen the payment, or a lock that keeps it");
+        let before = Share::of(payment);
+        change(payment);
+        if Share::of(payment) != before {
+            self.totals.remove(before);
+            self.totals.add(Share::of(payment));
+        }
+        payment
+    }
+
+    pub fn inspect(
+        &self,
+        check: impl FnMut(&PaymentHash, &Payment) -> Result<(), Broken>,
+    ) -> Result<(), Broken> {
+        self.table.inspect(check)
+    }
+
+    pub fn check(&self) -> Result<(), Broken> {
+        let (mut payers, mut totals) = (Vec::new(), Totals::default());
+        self.inspect(|hash, it| {
+            payers.push((it.payer, *hash));
+            totals.add(Share::of(it));
+            let (is_early, has_ended) = (it.is_proposed() || it.is_held(), it.outcome().is_some());
+            holds(it.face.hash == *hash, "a payment lies under its hash")?;
+            holds(it.outcome().is_none_or(|it| it.ending.hash() == *hash), "an outcome fits")?;
+            holds(!is_early || it.has_hold, "a payment is held only behind a hold")?;
+            holds(!is_early || it.trunk.is_none(), "a held payment has no lock downstream")?;
+            holds(is_early || it.notice.is_none(), "a notice goes with the first release")?;
+            holds(has_ended || !it.payer_done, "a payer is done only after the outcome")?;
+            holds(it.refund_token.is_none() || it.is_in_doubt(), "only a doubt has a token")?;
+            holds(!it.owes_peer || !has_ended || it.is_debt(), "a refund leaves no debt")
+        })?;
+        holds(self.by_payer == payers.into(), "each payer has just its own payments")?;
+        holds(self.totals == totals, "the totals are those of the payments")
+    }
+}

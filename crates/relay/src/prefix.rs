@@ -1,0 +1,28 @@
+//! Where each table lies in the replicated state.
+
+/// The first byte of a table's keys. These are stored, so none may change or be used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Prefix {
+    Editions = b'E',
+    KeptEditions = b'K',
+    ReportedOutcomes = b'O',
+    Standing = b'S',
+    RecentTransactions = b'U',
+    Amends = b'V',
+    Strays = b'Y',
+    Addresses = b'a',
+    Channels = b'c',
+    Members = b'f',
+    Loans = b'g',
+    Cursor = b'h',
+    PagingMark = b'k',
+    ForwardingLog = b'l',
+    Mail = b'm',
+    Restores = b'n',
+    Coins = b'o',
+    Payments = b'p',
+    ForwardingsRead = b'r',
+    Forwardings = b'w',
+    Receipts = b'x',
+}
