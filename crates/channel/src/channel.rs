@@ -3,6 +3,8 @@
 //! Only the host proposes, and a proposal stands until it completes. So updates never collide,
 //! and no signed state is ever abandoned (R10).
 
+mod drafts;
+
 use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
@@ -13,6 +15,7 @@ use tallyfern_wire::crypto::{Secret, Verifier};
 use tallyfern_wire::peer::Revoked;
 use tallyfern_wire::{Height, RevocationHash, RevocationSecret, StateNumber};
 
+use self::drafts::Updates;
 use crate::memo::Memo;
 use crate::shachain::RevealedSecrets;
 use crate::signing::Digests;
@@ -26,7 +29,7 @@ pub struct Channel {
     keys: ChannelKeys,
     /// Signed by both sides, which have revoked all before it.
     current: LiveState,
-    pending: Option<Box<Pending>>,
+    updates: Updates,
     pub(crate) their_secrets: RevealedSecrets,
     /// For their commitment after `current`.
     their_next_hash: RevocationHash,
@@ -81,9 +84,9 @@ pub struct SignedPlan {
     step: Step,
 }
 
-/// The last complete state, and whether the next has their splits and their commitment. A state
-/// number has one content (R10), so this tells whether a channel has moved.
-type Position = (StateNumber, Option<(bool, bool)>);
+/// The last complete state, whether the next has their splits and their commitment, and the draft.
+/// A signed state number has one content (R10), so this tells whether a channel has moved.
+type Position = (StateNumber, Option<(bool, bool)>, Option<Changes>);
 
 /// How far this side may go with its parts of an update.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -125,7 +128,7 @@ impl Channel {
             side,
             keys,
             current,
-            pending: None,
+            updates: Updates::None,
             their_secrets,
             their_next_hash,
             their_key,
@@ -165,19 +168,20 @@ impl Channel {
         &self.current.state
     }
 
-    /// What the update under way does.
+    /// What the update under way does. A draft is not under way until the guest has signed it.
     pub fn pending_changes(&self) -> Option<&Changes> {
-        self.pending.as_ref().map(|pending| &pending.changes)
+        self.updates.pending().map(|pending| &pending.changes)
     }
 
-    /// The state that the update under way leads to, or else the last complete one.
+    /// The last of the live states.
     pub fn newest_state(&self) -> &State {
-        self.pending.as_ref().map_or(self.state(), |pending| &pending.next.state)
+        &self.live_states().last().expect("the current state is live").state
     }
 
-    /// The states that the other side has not revoked, oldest first.
+    /// The states that the other side has not revoked, oldest first. A draft's is among them.
     pub fn live_states(&self) -> impl Iterator<Item = &LiveState> {
-        [&self.current].into_iter().chain(self.pending.as_ref().map(|pending| &pending.next))
+        let later = self.updates.pending().into_iter().chain(self.updates.draft());
+        [&self.current].into_iter().chain(later.map(|update| &update.next))
     }
 
     /// The one state that this side can publish: signed by the other, and not revoked by this one.
@@ -198,7 +202,7 @@ impl Channel {
 
     /// Whether the channel can be spliced or closed as friends: no update and no claim is open.
     pub fn is_at_rest(&self) -> bool {
-        self.pending.is_none() && self.state().claims.is_empty()
+        self.updates.is_empty() && self.state().claims.is_empty()
     }
 
     /// Revokes the last state of a channel whose splice is final, in case a reorg undoes that.
@@ -226,13 +230,13 @@ impl Channel {
 
     /// The first of `propose`'s three parts. The channel takes no step until the last.
     pub fn plan(&mut self, changes: Changes) -> Result<(), Violation> {
-        require(self.side == Side::Host && self.pending.is_none(), "a proposal out of turn")?;
-        self.pending = Some(self.begin(changes)?);
+        require(self.side == Side::Host && self.updates.is_empty(), "a proposal out of turn")?;
+        self.updates = Updates::Pending(self.begin(changes)?);
         Ok(())
     }
 
     pub fn sign_plan(&self, presigned: Option<&Presigned>) -> SignedPlan {
-        let pending = self.pending.as_ref().expect("the caller has made a plan");
+        let pending = self.updates.pending().expect("the caller has made a plan");
         let digests = pending.digests(&self.terms);
         let usable = presigned.filter(|presigned| {
             presigned.guess == digests.guess
@@ -244,14 +248,17 @@ impl Channel {
     }
 
     pub fn adopt_plan(&mut self, SignedPlan { their_splits, step }: SignedPlan) -> Step {
-        self.pending.as_mut().expect("the caller has made a plan").next.their_splits = their_splits;
+        let Updates::Pending(plan) = &mut self.updates else {
+            unreachable!("the caller has made a plan")
+        };
+        plan.next.their_splits = their_splits;
         step
     }
 
     /// The guest's split signatures for the update that it expects next. They commit it to nothing,
     /// as long as the seal keeps them from fitting any other state's commitment.
     pub fn presign(&self, expected: Changes, height: Height) -> Option<Presigned> {
-        let may_guess = self.pending.is_none() && self.terms.kind == ChannelKind::Phone;
+        let may_guess = self.updates.is_empty() && self.terms.kind == ChannelKind::Phone;
         let pending = may_guess.then(|| self.begin(expected).ok())??;
         let digests = pending.digests(&self.terms);
         Some(Presigned {
@@ -263,8 +270,8 @@ impl Channel {
         })
     }
 
-    /// Takes the other side's step. The guest's `approve` sees a new proposal before it is signed.
-    /// A refused step changes nothing.
+    /// Takes the other side's step. `approve` sees a new proposal, or a draft that the guest has
+    /// signed, before this side signs it. A refused step changes nothing.
     pub fn receive(
         &mut self,
         step: Step,
@@ -288,11 +295,11 @@ impl Channel {
         let Examined { step, outcome, .. } =
             if is_current { examined } else { self.examine(examined.step) };
         let Some((pending, reply)) = outcome? else { return Ok(Progress::default()) };
-        if self.pending.is_none() {
+        if self.updates.pending().is_none() {
             approve(&pending.changes)?;
         }
         let Some(revocation) = step.revocation else {
-            self.pending = Some(pending);
+            self.updates.advance(pending);
             return Ok(Progress { reply, completed: None });
         };
         Ok(Progress { reply, completed: Some(self.complete(*pending, revocation)?) })
@@ -303,9 +310,9 @@ impl Channel {
     }
 
     fn position(&self) -> Position {
-        let next = self.pending.as_ref().map(|pending| &pending.next);
+        let next = self.updates.pending().map(|pending| &pending.next);
         let parts = next.map(|it| (it.their_splits.is_some(), it.their_commitment.is_some()));
-        (self.state().number, parts)
+        (self.state().number, parts, self.draft_changes().cloned())
     }
 
     fn outcome_of(&self, step: &Step) -> Result<Option<Outcome>, Violation> {
@@ -314,12 +321,21 @@ impl Channel {
         }
         require(self.keys.has_seed(), "an update of a channel that this side cannot revoke in")?;
         require(step.state == self.state().number + 1, "a step skips a state")?;
-        let (mut pending, before) = match (&self.pending, &step.changes) {
-            (Some(pending), _) => (pending.clone(), pending.turn(&self.terms)),
-            (None, Some(changes)) if self.side == Side::Guest => {
+        let (mut pending, before) = match (&self.updates, &step.changes) {
+            (Updates::Pending(pending) | Updates::Both { pending, .. }, _) => {
+                (pending.clone(), pending.turn(&self.terms))
+            }
+            (Updates::Draft(draft), _) => {
+                let is_signed = step.commitment.is_some() && step.revocation.is_none();
+                require(is_signed, "a draft is not answered with a signature")?;
+                (draft.clone(), Turn::Splits)
+            }
+            (Updates::None, Some(changes)) if self.side == Side::Guest => {
                 (self.begin(changes.clone())?, Turn::Unproposed)
             }
-            (None, _) => return Err(Violation("a step for an update that was not proposed")),
+            (Updates::None, _) => {
+                return Err(Violation("a step for an update that was not proposed"));
+            }
         };
         let their_key = self.their_key();
         if let (None, Some(splits)) = (&pending.next.their_splits, step.splits) {
@@ -345,7 +361,7 @@ impl Channel {
             commitment: None,
             revocation: Some(self.revocation_for(state)),
         });
-        let pending = self.pending.iter().filter(|_| their_state <= state);
+        let pending = self.updates.pending().into_iter().filter(|_| their_state <= state);
         missed
             .into_iter()
             .chain(pending.flat_map(|p| self.parts_after(Turn::Unproposed, p)))
@@ -353,10 +369,18 @@ impl Channel {
     }
 
     fn begin(&self, changes: Changes) -> Result<Box<Pending>, Violation> {
-        let own_hash = self.keys.revocation_secret(self.state().number + 1).hash();
-        let hashes =
-            Sides::from_fn(|side| if side == self.side { own_hash } else { self.their_next_hash });
-        let state = self.state().after(&self.terms, &changes, hashes)?;
+        self.begin_after(self.state(), self.their_next_hash, changes)
+    }
+
+    fn begin_after(
+        &self,
+        before: &State,
+        their_hash: RevocationHash,
+        changes: Changes,
+    ) -> Result<Box<Pending>, Violation> {
+        let own_hash = self.keys.revocation_secret(before.number + 1).hash();
+        let hashes = Sides::from_fn(|side| if side == self.side { own_hash } else { their_hash });
+        let state = before.after(&self.terms, &changes, hashes)?;
         let next = LiveState { state, their_splits: None, their_commitment: None };
         Ok(Box::new(Pending { changes, next, digests: OnceLock::new() }))
     }
@@ -398,9 +422,11 @@ impl Channel {
 
     fn complete(&mut self, pending: Pending, given: Revocation) -> Result<Completed, Violation> {
         require(pending.next.their_commitment.is_some(), "a revocation before a commitment")?;
+        let drafted = self.updates.draft().map(Pending::guests_hash);
+        require(drafted.is_none_or(|it| it == given.next_hash), "a revocation hash has changed")?;
         self.take_secret(given.secret)?;
         self.their_next_hash = given.next_hash;
-        self.pending = None;
+        self.updates.finish();
         let revoked = std::mem::replace(&mut self.current, pending.next).state;
         Ok(Completed { changes: pending.changes, revoked, secret: given.secret })
     }

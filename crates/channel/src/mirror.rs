@@ -71,7 +71,7 @@ impl Channel {
     }
 
     fn signed_proposal(&self) -> Option<Proposal> {
-        let (changes, next) = (self.pending_changes()?.clone(), self.live_states().last()?);
+        let (changes, next) = (self.pending_changes()?.clone(), self.live_states().nth(1)?);
         let (digests, key) = (Digests::new(self.terms(), &next.state), self.keys().signer());
         // R9: the guest is given no signature that it has not been sent already.
         let is_signed = next.their_splits.is_some() || !digests.has_splits();

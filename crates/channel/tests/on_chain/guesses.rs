@@ -1,10 +1,10 @@
-//! Splits that a phone has signed for a state that never came.
+//! States that never came: a phone's guesses, and a relay's drafts.
 
 use tallyfern_chain::Ledger;
 use tallyfern_channel::tx::host_cost;
 use tallyfern_channel::{Basis, ChannelKeys, Draft, Stake};
 use tallyfern_wire::channel::ChannelKind::{self, Phone, UnsealedPhone};
-use tallyfern_wire::channel::{Changes, Side};
+use tallyfern_wire::channel::{Changes, ClaimEnd, Side, Step};
 use tallyfern_wire::crypto::Secret;
 
 use crate::world::*;
@@ -63,4 +63,59 @@ fn a_phone_guesses_nothing_in_an_unsealed_channel_until_that_is_spliced() {
     let old = make(UnsealedPhone, None, 0);
     assert!(guess(&old).is_none());
     assert!(guess(&make(UnsealedPhone, Some(&old), 1)).is_some());
+}
+
+fn claiming(payments: std::ops::Range<u32>, claim_end: Option<ClaimEnd>) -> Changes {
+    Changes { claim_end, claims: vec![claim(payments, 100)], ..Changes::default() }
+}
+
+fn reply(channel: &mut tallyfern_channel::Channel, step: Step) -> Option<Step> {
+    channel.receive(step, |_| Ok(())).unwrap().reply
+}
+
+#[test]
+fn a_draft_bears_no_commitment_signature_nor_does_a_backup_or_a_greeting() {
+    let [mut host, guest] = make(Phone, None, 1);
+    let step = host.draft(claiming(0..1, None), None).unwrap();
+    assert_eq!((step.commitment, step.revocation), (None, None));
+    assert_eq!(host.resume(0), []);
+    assert!(guest.unheard_in(&host.mirror()).is_none());
+    assert!(host.receive(step_for(1), |_| Ok(())).is_err());
+}
+
+fn step_for(state: u64) -> Step {
+    Step { state, changes: None, splits: None, commitment: None, revocation: None }
+}
+
+#[test]
+fn a_draft_follows_an_update_that_lacks_only_the_guests_revocation_and_can_be_replaced() {
+    let [mut host, mut guest] = make(Phone, None, 1);
+    let signature = reply(&mut guest, host.draft(claiming(0..1, None), None).unwrap()).unwrap();
+    let (settled, hash) = (Some(ClaimEnd::Settled), Some(guest.hash_ahead().1));
+    assert!(host.draft(claiming(1..2, settled), hash).is_err(), "the first is not signed yet");
+    let countersigned = reply(&mut host, signature).unwrap();
+    host.draft(claiming(1..2, settled), hash).unwrap();
+    let mut host: tallyfern_channel::Channel =
+        tallyfern_wire::codec::decode(&tallyfern_wire::codec::encode(&host)).unwrap();
+    let (_, hash) = host.withdraw_draft().unwrap();
+    let second = host.draft(claiming(1..3, settled), Some(hash)).unwrap();
+
+    let revocation = reply(&mut guest, countersigned).unwrap();
+    let signature = reply(&mut guest, second).unwrap();
+    assert_eq!(reply(&mut host, revocation), None);
+    let revocation = reply(&mut guest, reply(&mut host, signature).unwrap()).unwrap();
+    assert_eq!(reply(&mut host, revocation), None);
+    assert_eq!(host.state(), guest.state());
+    assert_eq!((host.state().number, host.state().claimed_hashes().count()), (2, 2));
+}
+
+#[test]
+fn a_guest_cannot_change_the_hash_that_a_draft_rests_on() {
+    let [mut host, mut guest] = make(Phone, None, 1);
+    let signature = reply(&mut guest, host.draft(claiming(0..1, None), None).unwrap()).unwrap();
+    let countersigned = reply(&mut host, signature).unwrap();
+    let other = secret(Side::Guest, 7).hash();
+    host.draft(claiming(1..2, Some(ClaimEnd::Settled)), Some(other)).unwrap();
+    let revocation = reply(&mut guest, countersigned).unwrap();
+    assert!(host.receive(revocation, |_| Ok(())).is_err());
 }

@@ -1,0 +1,133 @@
+//! Updates that the host signs last, and may withdraw until the guest has signed.
+//!
+//! A draft bears only split signatures, which fit no other state. So withdrawing one abandons
+//! nothing that could be published (R10).
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::channel::{Changes, ChannelKind, Side, Step};
+use tallyfern_wire::{RevocationHash, StateNumber};
+
+use super::{Channel, Pending, Turn};
+use crate::{State, Violation, require};
+
+/// What follows the last complete state. The first two are stored as an `Option` would be.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) enum Updates {
+    #[default]
+    None,
+    Pending(Box<Pending>),
+    Draft(Box<Pending>),
+    /// `pending` lacks only the guest's revocation.
+    Both {
+        pending: Box<Pending>,
+        draft: Box<Pending>,
+    },
+}
+
+impl Updates {
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Self::None)
+    }
+
+    pub fn pending(&self) -> Option<&Pending> {
+        match self {
+            Self::Pending(pending) | Self::Both { pending, .. } => Some(pending),
+            Self::None | Self::Draft(_) => None,
+        }
+    }
+
+    pub fn draft(&self) -> Option<&Pending> {
+        match self {
+            Self::Draft(draft) | Self::Both { draft, .. } => Some(draft),
+            Self::None | Self::Pending(_) => None,
+        }
+    }
+
+    /// Replaces the oldest update with a later stage of it.
+    pub fn advance(&mut self, later: Box<Pending>) {
+        match self {
+            Self::Both { pending, .. } => *pending = later,
+            _ => *self = Self::Pending(later),
+        }
+    }
+
+    /// Drops the oldest update.
+    pub fn finish(&mut self) {
+        if let Self::Both { draft, .. } = std::mem::take(self) {
+            *self = Self::Draft(draft);
+        }
+    }
+
+    fn replace_draft(&mut self, new: Option<Box<Pending>>) -> Option<Box<Pending>> {
+        let (pending, old) = match std::mem::take(self) {
+            Self::None => (None, None),
+            Self::Pending(pending) => (Some(pending), None),
+            Self::Draft(draft) => (None, Some(draft)),
+            Self::Both { pending, draft } => (Some(pending), Some(draft)),
+        };
+        *self = match (pending, new) {
+            (None, None) => Self::None,
+            (Some(pending), None) => Self::Pending(pending),
+            (None, Some(draft)) => Self::Draft(draft),
+            (Some(pending), Some(draft)) => Self::Both { pending, draft },
+        };
+        old
+    }
+}
+
+impl Pending {
+    pub(super) fn guests_hash(&self) -> RevocationHash {
+        self.next.state.revocation_hashes.guest
+    }
+}
+
+impl Channel {
+    pub fn draft_changes(&self) -> Option<&Changes> {
+        self.updates.draft().map(|draft| &draft.changes)
+    }
+
+    /// The state that the draft leads to.
+    pub fn drafted_state(&self) -> Option<&State> {
+        self.updates.draft().map(|draft| &draft.next.state)
+    }
+
+    /// The state that a new draft would follow. There is none while the guest's signature is awaited.
+    pub fn draft_base(&self) -> Option<&State> {
+        let signed = &self.publishable().state;
+        (signed.number == self.newest_state().number).then_some(signed)
+    }
+
+    /// On the guest: the hash that its revocation will bring, for a draft that is to come sooner.
+    pub fn hash_ahead(&self) -> (StateNumber, RevocationHash) {
+        let number = self.newest_state().number + 1;
+        (number, self.keys.revocation_secret(number).hash())
+    }
+
+    /// On the host. `hash_ahead` is needed while the last update lacks the guest's revocation.
+    pub fn draft(
+        &mut self,
+        changes: Changes,
+        hash_ahead: Option<RevocationHash>,
+    ) -> Result<Step, Violation> {
+        require(self.side == Side::Host && self.may_draft(), "a channel that takes no draft")?;
+        let hash = if self.updates.is_empty() { Some(self.their_next_hash) } else { hash_ahead };
+        let (base, hash) = self.draft_base().zip(hash).ok_or(Violation("a draft out of turn"))?;
+        let draft = self.begin_after(base, hash, changes)?;
+        let step = self.parts(Turn::Unproposed, Turn::Splits, &draft).expect("a draft has a part");
+        self.updates.replace_draft(Some(draft));
+        Ok(step)
+    }
+
+    /// Without a seal on the holds, a withdrawn draft's split could fit another state.
+    pub fn may_draft(&self) -> bool {
+        self.terms.kind == ChannelKind::Phone
+    }
+
+    /// Only on the guest's word that it has not signed, as it never signs a number twice. Returns
+    /// the draft, and the `hash_ahead` for the next.
+    pub fn withdraw_draft(&mut self) -> Option<(Changes, RevocationHash)> {
+        let draft = self.updates.replace_draft(None)?;
+        let hash = draft.guests_hash();
+        Some((draft.changes, hash))
+    }
+}
