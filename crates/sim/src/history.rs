@@ -69,8 +69,10 @@ pub struct History {
     pub locks: BTreeMap<PaymentHash, BTreeSet<Tag>>,
     /// The payee's deadline under the last claim lock that it stored for each payment.
     pub claim_deadlines: BTreeMap<PaymentHash, Height>,
-    /// The claim locks of each channel when a copy of its wallet first stored it as closing.
-    pub closing_claims: BTreeMap<Tag, Vec<ClaimLock>>,
+    /// The claim locks of each channel when each handset first stored it as closing.
+    pub closing_claims: BTreeMap<(Party, Tag), Vec<ClaimLock>>,
+    /// The withdrawals that a wallet has called cancelled by a reorg, if the chain then showed that cause.
+    pub cancellations: Vec<Noted<Amount>>,
     /// The channels whose users asked for a close.
     pub user_closes: BTreeSet<Tag>,
     /// The channels in which a revoked state was published, with their phone and the side that did it.

@@ -26,6 +26,7 @@ mod receipts;
 mod receiving;
 mod recovery;
 mod reorgs;
+mod repeats;
 mod scanning;
 mod session;
 mod towers;

@@ -1,21 +1,26 @@
 //! Notes that the phone leaves with its relay, for what a published state cannot prove (R18).
 //!
-//! Each says that a payment's money is in the phone's balance from some state of a channel on.
+//! Most say that a payment's money is in the phone's balance from some state of a channel on.
 
 use std::collections::BTreeMap;
 
 use tallyfern_wire::backup::{MAX_RECEIPTS, Receipt};
 use tallyfern_wire::channel::Step;
 use tallyfern_wire::phone::ToRelay;
-use tallyfern_wire::{PaymentHash, StateNumber, Tag, codec};
+use tallyfern_wire::{Amount, PaymentHash, StateNumber, Tag, codec};
 
-use crate::Wallet;
+use crate::{Incoming, IncomingStage, Wallet};
 
+/// Those of claims name the amount, as a payer can write two letters with one hash.
 #[derive(Clone, Copy)]
 pub(crate) enum Kind {
     ReturnedHold,
     /// Once the preimages are out, the next state can only settle their locks (R4).
-    Claim,
+    Claim(Amount),
+    /// What 0.3.0 left in its place. None is made any more.
+    ClaimOfAnyAmount,
+    /// A lock of this channel pays it in full. That names no state, and the chain must prove the rest.
+    FairLock(Amount),
 }
 
 /// Those of one backup, by payment.
@@ -31,11 +36,14 @@ impl Receipts {
 
 impl Wallet {
     fn receipt(&self, kind: Kind, tag: Tag, hash: PaymentHash, state: StateNumber) -> Receipt {
-        let purpose = match kind {
-            Kind::ReturnedHold => "returned hold",
-            Kind::Claim => "revealed claim",
+        let subject = (tag, hash, state);
+        let (purpose, text) = match kind {
+            Kind::ReturnedHold => ("returned hold", codec::encode(&subject)),
+            Kind::Claim(amount) => ("revealed amount", codec::encode(&(subject, amount))),
+            Kind::ClaimOfAnyAmount => ("revealed claim", codec::encode(&subject)),
+            Kind::FairLock(amount) => ("fair lock", codec::encode(&(subject, amount))),
         };
-        let secret = self.setup.seed.derive(purpose, &[&codec::encode(&(tag, hash, state))]);
+        let secret = self.setup.seed.derive(purpose, &[&text]);
         Receipt { state, mac: *secret.0.first_chunk().expect("a secret is longer") }
     }
 
@@ -68,10 +76,32 @@ impl Wallet {
         let (tag, state) = (home.ticket.tag, home.channel.state());
         let number = state.number;
         if session.named && home.has_revealed() && session.receipted != Some(number) {
-            let mac = |&hash| self.receipt(Kind::Claim, tag, hash, number + 1).mac;
+            // A payment that has finished needs no receipt, and only keeps its place in the list.
+            let amount = |hash| self.incoming.get(&hash).map_or(0, |got| got.face.amount);
+            let mac = |&hash| self.receipt(Kind::Claim(amount(hash)), tag, hash, number + 1).mac;
             let macs = state.claimed_hashes().map(mac).collect();
             self.talk().receipted = Some(number);
             self.say(&ToRelay::ClaimReceipts(number, macs));
+        }
+    }
+
+    /// Only all the letters of a lock show that it pays in full, and the relay drops each once it is
+    /// shown. So a payment that is left pending needs a receipt, and its first may never have arrived.
+    pub(crate) fn vouch_for_ended_claims(&mut self) {
+        let Some(session) = self.session().filter(|it| it.welcomed) else { return };
+        let ended_tag = |got: &Incoming| {
+            let home = self.account.line(got.line).filter(|it| !it.is_usable());
+            home.filter(|_| self.is_here(got.line)).map(|it| it.ticket.tag)
+        };
+        let due = self.incoming.iter().filter(|got| {
+            got.stage == IncomingStage::Pending
+                && got.guarded
+                && !session.vouched.contains(&got.face.hash)
+        });
+        let due: Vec<_> = due.filter_map(|got| Some((ended_tag(got)?, got.face))).collect();
+        for (tag, face) in due {
+            self.talk().vouched.insert(face.hash);
+            self.leave_receipt(Kind::FairLock(face.amount), tag, face.hash, 0);
         }
     }
 
@@ -81,12 +111,12 @@ impl Wallet {
         let Some(home) = &self.account.home else { return };
         let (line, tag, state) = (home.line, home.ticket.tag, home.channel.state().number);
         let returned = self.outgoing.select(|it| it.line == line && it.returned_after.is_some());
-        let claimed = self.incoming.select(|it| it.line == line && it.settled);
-        for (kind, hashes) in [(Kind::ReturnedHold, returned), (Kind::Claim, claimed)] {
-            for hash in hashes {
-                self.leave_receipt(kind, tag, hash, state);
-                self.leave_receipt(kind, splice, hash, 0);
-            }
+        let mut all: Vec<_> = returned.into_iter().map(|it| (Kind::ReturnedHold, it)).collect();
+        let claimed = self.incoming.iter().filter(|it| it.line == line && it.settled);
+        all.extend(claimed.map(|it| (Kind::Claim(it.face.amount), it.face.hash)));
+        for (kind, hash) in all {
+            self.leave_receipt(kind, tag, hash, state);
+            self.leave_receipt(kind, splice, hash, 0);
         }
     }
 

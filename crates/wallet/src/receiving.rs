@@ -31,28 +31,23 @@ impl Wallet {
         let count = session.letters.len() + session.early_letters.len();
         require(count < 2 * MAX_ANNOUNCED_LETTERS, "too many letters at once")?;
         match self.incoming.get(&hash) {
-            Some(got) if self.is_open(got.line) => {}
+            Some(got) if self.is_open(got.line) => return Ok(()),
             Some(_) => drop(self.talk().early_letters.insert(hash, letter.clone())),
             None => self.take_letter(letter),
         }
+        self.talk().new_letters.push(hash);
         Ok(())
     }
 
     fn take_letter(&mut self, letter: &Letter) {
         let hash = letter.face.hash;
-        let Some(opened) = self.open_letter(letter).filter(|_| !self.ended_in_breach(&hash)) else {
+        let Some(opened) = self.open_letter(letter) else {
             return self.say(&ToRelay::Decline(hash));
         };
         let session = self.talk();
         if session.letters.insert(hash, opened).is_none() {
             session.unreleased.push(hash);
         }
-    }
-
-    /// A penalty pays a claim without its preimage, so the relay can still offer the payment.
-    fn ended_in_breach(&self, hash: &PaymentHash) -> bool {
-        let is_punished = |home: &Home| home.report().is_some_and(|it| it.penalty_taken > 0);
-        self.account.homes().any(|home| is_punished(home) && home.shown.contains(hash))
     }
 
     pub(crate) fn open_letter(&mut self, letter: &Letter) -> Option<OpenLetter> {
@@ -68,6 +63,7 @@ impl Wallet {
 
     fn take_early_letters(&mut self) {
         let Some(session) = self.session_mut() else { return };
+        session.new_letters.clear();
         let mut early = std::mem::take(&mut session.early_letters);
         let freed: Vec<_> = early.extract_if(.., |it, _| self.incoming.get(it).is_none()).collect();
         self.talk().early_letters = early;
@@ -194,10 +190,13 @@ impl Wallet {
         let fair = claims.filter(|claim| pays_in_full(std::slice::from_ref(claim), &letters));
         let locked: BTreeSet<_> = fair.flat_map(|claim| &claim.hashes).collect();
         for (hash, letter) in letters {
-            let paid_from = self.vouched_from((Kind::Claim, home.ticket.tag), receipts, hash);
+            let amount = letter.face.amount;
+            let vouched = |kind| self.vouched_from((kind, home.ticket.tag), receipts, hash);
+            let paid_from = vouched(Kind::Claim(amount)).or(vouched(Kind::ClaimOfAnyAmount));
+            let is_fair = locked.contains(&hash) || vouched(Kind::FairLock(amount)).is_some();
             let is_restored = |line| self.account.line(line).is_some_and(Home::is_restored);
             match self.incoming.get(&hash) {
-                _ if paid_from.is_none() && !locked.contains(&hash) => {}
+                _ if paid_from.is_none() && !is_fair => {}
                 None if self.has_shown(home, &hash) => {}
                 None => self.add_incoming(letter, home.line, paid_from),
                 Some(got) if !is_restored(got.line) => {}
@@ -283,8 +282,10 @@ impl Wallet {
         got.stage = IncomingStage::Received;
         let event =
             Event::Received { hash: *hash, amount: got.face.amount, memo: got.memo.clone() };
-        let (is_told, line) = (got.delivered, got.line);
-        if got.settled {
+        let (is_told, is_settled, line) = (got.delivered, got.settled, got.line);
+        // Its letter may have come again while it was pending.
+        self.decline_repeat(*hash);
+        if is_settled {
             self.incoming.finish(hash);
         }
         if is_told && self.is_here(line) {

@@ -49,6 +49,8 @@ pub(crate) struct Session {
     pub payment_key: Option<DhKey>,
     pub letters: BTreeMap<PaymentHash, OpenLetter>,
     pub unreleased: Vec<PaymentHash>,
+    /// Those of this turn, for `Wallet::decline_repeats`.
+    pub new_letters: Vec<PaymentHash>,
     /// The relay has letters that it has yet to show.
     pub more_letters: bool,
     /// The relay has seen these payments' locks time out on chain, and the phone has yet to.
@@ -59,6 +61,8 @@ pub(crate) struct Session {
     pub answered: Option<StateNumber>,
     /// The state whose claim locks this session has left receipts for.
     pub receipted: Option<StateNumber>,
+    /// The payments in ended channels that this session has left receipts for.
+    pub vouched: BTreeSet<PaymentHash>,
 }
 
 impl Session {

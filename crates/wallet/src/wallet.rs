@@ -329,6 +329,7 @@ impl Wallet {
     }
 
     fn advance(&mut self) {
+        self.take_locked_letters();
         self.advance_recovery();
         self.choose_relay();
         self.keep_link();
@@ -336,6 +337,7 @@ impl Wallet {
         self.close_if_due();
         self.decide_claims();
         self.leave_claim_receipts();
+        self.vouch_for_ended_claims();
         self.consult_towers();
         self.release_letters();
         self.offer_payments();

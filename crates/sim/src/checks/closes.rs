@@ -52,9 +52,15 @@ impl World {
             let own = sides.iter().find(|(relay, _)| !is_other(*relay));
             let is_expected = match (*party, own, phone) {
                 (Party::Phone(_), _, Some((_, channel))) => self.phone_had_cause(channel, close),
-                (_, Some((relay, stored)), Some((phone, _))) => {
-                    self.env.directory.status(RelayId(*relay)) == RelayStatus::Retired
-                        || self.env.wiretap.was_restored(phone, tag, close.at_ms)
+                // Its phone may have signed the funding, and never have seen it confirm.
+                (_, Some((relay, stored)), _)
+                    if stored.peer().is_none()
+                        && self.env.directory.status(RelayId(*relay)) == RelayStatus::Retired =>
+                {
+                    true
+                }
+                (_, Some((_, stored)), Some((phone, _))) => {
+                    self.env.wiretap.was_restored(phone, tag, close.at_ms)
                         || self.was_spare(phone, &stored.channel, *height)
                         || self.payee_vanished(phone, &stored.channel, close)
                 }
@@ -106,7 +112,10 @@ impl World {
             .any(|asked| history.channels.get(asked).is_some_and(|it| it.0 == phone))
             || self.env.hosted(tag).is_some_and(|(relay, _)| !self.is_honest_relay(relay))
             || (was_stalled
-                && history.closing_claims.get(&tag).is_some_and(|it| it.iter().any(is_short)))
+                && history
+                    .closing_claims
+                    .get(&(close.party, tag))
+                    .is_some_and(|it| it.iter().any(is_short)))
     }
 
     /// Two phones with the same words each had a channel at this relay.

@@ -9,6 +9,7 @@ mod payments;
 mod reorgs;
 mod tokens;
 mod wiretap;
+mod withdrawals;
 
 use tallyfern_wallet::Event;
 use tallyfern_wire::chain::is_commitment;
@@ -106,6 +107,7 @@ impl World {
             Event::Trouble(text) if is_news_to_copy(text) && self.has_lost_a_store(it.party) => {
                 None
             }
+            Event::Trouble(text) if self.is_true_cancellation(it, text) => None,
             Event::Trouble(text) => Some((it.party, it.at_ms, text)),
             _ => None,
         });

@@ -1,11 +1,10 @@
 //! Promises 1 to 3: one outcome for each payment, the same at both phones, and on time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tallyfern_channel::Channel;
 use tallyfern_wallet::{Direction, Event, Incoming, IncomingStage, Outgoing, OutgoingStage};
 use tallyfern_wire::Height;
-use tallyfern_wire::channel::Side;
 use tallyfern_wire::deadlines::cutoff;
 
 use super::Findings;
@@ -122,7 +121,7 @@ impl World {
     }
 
     pub(super) fn check_payments(&self, trails: &Trails, findings: &mut Findings) {
-        let (mut shown, mut forfeited) = (BTreeMap::<_, usize>::new(), BTreeSet::new());
+        let mut shown = BTreeMap::<_, usize>::new();
         for event in self
             .env
             .history
@@ -134,11 +133,6 @@ impl World {
                 Event::Delivered { id, .. }
                 | Event::Refunded { id, .. }
                 | Event::Rejected { id, .. } => ("an outcome", id.to_string()),
-                Event::Received { hash, .. }
-                    if self.was_forfeited_to_a_liar(hash) && forfeited.insert(*hash) =>
-                {
-                    continue;
-                }
                 Event::Received { memo, .. } => ("received", memo.clone()),
                 Event::Saved { id, .. } => {
                     let stage = trails.get(id).and_then(|it| it.sent).map(|sent| sent.stage);
@@ -163,16 +157,6 @@ impl World {
             findings.unless(self.has_one_outcome(trail), "promise 1", describe);
             findings.unless(self.is_on_time(trail), "deadline", describe);
         }
-    }
-
-    /// A phone that publishes a revoked state has only its relay's word on that channel's claims.
-    fn was_forfeited_to_a_liar(&self, hash: &tallyfern_wire::PaymentHash) -> bool {
-        self.env.history.thefts.iter().any(|(&tag, &(_, side))| {
-            let mut states = self.env.history.channels[&tag].1.live_states();
-            side == Side::Guest
-                && states.any(|live| live.state.claimed_hashes().any(|it| it == hash))
-                && self.env.hosted(tag).is_some_and(|(relay, _)| !self.is_honest_relay(relay))
-        })
     }
 
     /// R18: a restored wallet cannot prove what a void channel owed it.

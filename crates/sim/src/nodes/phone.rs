@@ -1,17 +1,21 @@
 //! A phone: the wallet, its store and its radio.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 
 use rand::Rng;
 use tallyfern_channel::Channel;
 use tallyfern_lab::thief::Loot;
 use tallyfern_net::Event as LinkEvent;
-use tallyfern_wallet::{self as wallet, ChainAnswer, Event, LinkId, Mark, Output, Setup, Wallet};
+use tallyfern_wallet::{
+    self as wallet, ChainAnswer, Direction, Event, IncomingStage, LinkId, Mark, Output, Setup,
+    Wallet,
+};
 use tallyfern_wire::channel::{Side, Sides};
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::{ConnectionId, RelayId};
+use tallyfern_wire::{ConnectionId, PaymentHash, RelayId};
 
-use crate::{Dial, Env, Input, Party};
+use crate::{Dial, Env, Input, Party, PhoneStore};
 
 /// Wallets take Unix time.
 const EPOCH_MS: u64 = 1_800_000_000_000;
@@ -139,6 +143,9 @@ impl Phone {
     }
 
     pub(crate) fn turn(&mut self, env: &mut Env) {
+        let store = &env.phone_stores[self.number];
+        let Ok(()) =
+            self.wallet.decline_repeats(|hash| Ok::<_, Infallible>(has_received(store, hash)));
         let (me, mut turn) = (self.me(), self.wallet.poll(EPOCH_MS + env.now_ms()));
         if turn.account.is_some() || turn.directory.is_some() || !turn.payments.is_empty() {
             if env.crashes_here(me) {
@@ -177,7 +184,10 @@ impl Phone {
     fn note_channel(&mut self, env: &mut Env) {
         for (channel, _) in self.wallet.closes() {
             let claims = || channel.live_states().flat_map(|it| it.state.claims.clone()).collect();
-            env.history.closing_claims.entry(channel.terms().tag()).or_insert_with(claims);
+            env.history
+                .closing_claims
+                .entry((self.me(), channel.terms().tag()))
+                .or_insert_with(claims);
         }
         let closed = self.wallet.closes().map(|(channel, _)| channel);
         let age = |it: &Channel| {
@@ -205,6 +215,9 @@ impl Phone {
         }
         if let Event::Refunded { id, .. } = event {
             env.check_refund(self.owner, id);
+        }
+        if let Event::Trouble(text) = &event {
+            env.weigh_warning(self.number, &self.wallet, text);
         }
         env.trace(self.me(), format_args!("shows {event:?}"));
         env.history.events.push(env.noted(self.me(), event));
@@ -238,6 +251,13 @@ impl Phone {
             }),
         }
     }
+}
+
+fn has_received(store: &PhoneStore, hash: &PaymentHash) -> bool {
+    store.payments.values().any(|payment| match &payment.direction {
+        Direction::Incoming(got) => got.face.hash == *hash && got.stage == IncomingStage::Received,
+        Direction::Outgoing(_) => false,
+    })
 }
 
 pub(crate) fn setup(env: &mut Env, number: usize) -> Setup {

@@ -9,7 +9,8 @@ use tallyfern_sim::{Action, Party, World};
 use tallyfern_wallet::{CloseError, Event, ReadOnly, Wallet};
 use tallyfern_wire::backup::{ChannelBackup, Generation, Receipt, SentBackup};
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Open, SPLICE_FEE, Side};
-use tallyfern_wire::payment::Letter;
+use tallyfern_wire::crypto::{DhKey, DhPublic, Secret};
+use tallyfern_wire::payment::{Face, Letter, Note, Notice, PaymentSecret};
 use tallyfern_wire::phone::{Ending, Hello, Offer, Outcome, ToPhone, ToRelay, Verdict};
 use tallyfern_wire::{RefundToken, codec};
 
@@ -248,6 +249,38 @@ fn a_letter_that_was_never_claimed_is_not_restored_as_money_even_if_its_payer_co
     world.run_for(1000);
     assert!(!shows(&world, PAYEE, is_pending) && !shows(&world, PAYEE, is_received));
     assert_eq!(world.wallet(PAYEE).balance().spendable, START);
+}
+
+/// The letter as its payer can write it again, with the same hash.
+fn rewritten(letter: &Letter, secret: &PaymentSecret, amount: u64) -> Letter {
+    let parts =
+        |it: &Letter| codec::decode::<(Face, DhPublic, Vec<u8>)>(&codec::encode(it)).unwrap();
+    let (key, face) = (DhKey::new(Secret([1; 32])), Face { amount, ..letter.face });
+    let note = Note { refund_hash: RefundToken([2; 32]).hash(), memo: "0".into() };
+    let to = (&key.public(), &key.public(), &outside_key("nobody"));
+    let (notice, _) = Notice::seal(&key, secret, to, &face, &note).unwrap();
+    let (_, sealed) = notice.open(&key, face).unwrap();
+    codec::decode(&codec::encode(&(face, parts(letter).1, parts(&sealed).2))).unwrap()
+}
+
+#[test]
+fn a_receipt_does_not_restore_a_larger_letter_with_the_same_hash() {
+    for (amount, is_shown) in [(AMOUNT, true), (3 * AMOUNT, false)] {
+        let mut world = world();
+        hold(&mut world, FAR);
+        let secret = payment_secret(&world, PAYER, 0);
+        world.rewrite((RELAY, Party::Phone(PAYEE)), |all| {
+            all.retain(|it| !matches!(it, ToPhone::Verdict(..)));
+        });
+        visit(&mut world, PAYEE);
+        world.remove_taps();
+        restore(&mut world, PAYEE, move |backup| {
+            backup.claimed.iter_mut().for_each(|it| *it = rewritten(it, &secret, amount));
+        });
+        wait(&mut world, |world| has_reopened(world, PAYEE));
+        world.run_for(3000);
+        assert_eq!(shows(&world, PAYEE, is_received), is_shown, "{amount}");
+    }
 }
 
 #[test]

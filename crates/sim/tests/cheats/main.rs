@@ -12,6 +12,7 @@ mod on_records;
 mod openings;
 mod phones;
 mod places;
+mod repeats;
 mod restores;
 mod scene;
 mod secrets;

@@ -2,7 +2,7 @@
 
 use bitcoin::Transaction;
 use tallyfern_channel::tx::payout;
-use tallyfern_sim::{Party, Shape, World};
+use tallyfern_sim::{Noted, Party, Shape, World};
 use tallyfern_wallet::phone::TransferStatus::{
     self, Cancelled, ChainFee, Deposited, Reversed, Withdrawing, Withdrawn,
 };
@@ -126,8 +126,18 @@ fn a_withdrawal_whose_coins_a_reorg_puts_back_into_a_channel_says_where_they_are
     assert_eq!(warnings.collect::<Vec<_>>(), [true]);
     assert!(lines(&world).contains(&(Cancelled, -AMOUNT.cast_signed())));
     world.start_relay(relay);
-    world.drain();
-    let checks: Vec<_> = world.check().iter().map(|finding| finding.check).collect();
-    assert_eq!(checks, ["violation"], "the warning, and nothing else");
+    world.finish();
     assert_eq!(world.ledger().coins(&world.bank_key(PHONE)), []);
+
+    // The same words are a finding where the chain does not bear them out.
+    let violations =
+        |world: &World| world.check().iter().filter(|it| it.check == "violation").count();
+    let events = &mut world.env.history.events;
+    let warning = events.iter().find(|it| matches!(it.what, Event::Trouble(_))).unwrap().clone();
+    events.push(Noted { at_ms: warning.at_ms + 1, ..warning });
+    assert_eq!(violations(&world), 1);
+    let bank = world.bank_key(PHONE);
+    world.env.chain.ledger.faucet(&[(bank, AMOUNT)]).unwrap();
+    world.mine(1);
+    assert_eq!(violations(&world), 2, "it was paid after all");
 }

@@ -14,6 +14,7 @@ mod mid_claim;
 mod outages;
 mod payments;
 mod races;
+mod rare_endings;
 mod reorgs;
 mod rollbacks;
 mod round_trips;

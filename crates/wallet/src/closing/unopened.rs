@@ -25,6 +25,8 @@ pub(crate) struct Unopened {
     wanted: BTreeMap<PaymentHash, Line>,
     /// Each is asked for once, so a lock that does not pay in full holds nothing up.
     answered: BTreeSet<(Line, PaymentHash)>,
+    /// This turn's answers, which wait for `Wallet::decline_repeats`.
+    arrived: BTreeMap<PaymentHash, (Line, Option<OpenLetter>)>,
     letters: BTreeMap<PaymentHash, OpenLetter>,
 }
 
@@ -64,11 +66,26 @@ impl Wallet {
         let line = self.covered().unopened.wanted.get(&hash).copied();
         let Some(line) = line.filter(|&line| self.is_here(line)) else { return };
         let opened = letter.filter(|it| it.face.hash == hash).and_then(|it| self.open_letter(it));
-        let Unopened { wanted, answered, letters, .. } = &mut self.covered().unopened;
-        wanted.remove(&hash);
-        answered.insert((line, hash));
-        letters.extend(opened.map(|letter| (hash, letter)));
-        self.open_fair_locks(line);
+        self.covered().unopened.arrived.insert(hash, (line, opened));
+    }
+
+    pub(crate) fn new_locked_letters(&self) -> Vec<PaymentHash> {
+        self.coverage.iter().flat_map(|it| it.unopened.arrived.keys()).copied().collect()
+    }
+
+    pub(crate) fn drop_locked_letter(&mut self, hash: &PaymentHash) {
+        let arrived = self.coverage.as_mut().and_then(|it| it.unopened.arrived.get_mut(hash));
+        arrived.into_iter().for_each(|(_, letter)| *letter = None);
+    }
+
+    pub(crate) fn take_locked_letters(&mut self) {
+        while let Some((hash, (line, opened))) = self.covered().unopened.arrived.pop_first() {
+            let Unopened { wanted, answered, letters, .. } = &mut self.covered().unopened;
+            wanted.remove(&hash);
+            answered.insert((line, hash));
+            letters.extend(opened.map(|letter| (hash, letter)));
+            self.open_fair_locks(line);
+        }
     }
 
     fn open_fair_locks(&mut self, line: Line) {

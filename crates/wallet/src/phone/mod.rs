@@ -321,6 +321,9 @@ impl Phone {
     fn finish_turn_of(&mut self, withdrawal: Option<u64>, extras: Extras) -> Result<(), Error> {
         self.check_disk()?;
         let now_ms = self.clock.unix_ms();
+        // A letter that could not be looked up must not be claimed in a later turn.
+        (self.wallet.decline_repeats(|hash| self.store.has_received(hash)))
+            .inspect_err(|_| self.write_failed = true)?;
         let mut turn = self.wallet.poll(now_ms);
         turn.events.extend(turn.payments.iter().filter_map(summary::ended_elsewhere));
         let mut books = self.books.clone();

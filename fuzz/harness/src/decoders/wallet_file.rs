@@ -19,8 +19,8 @@ const CHECKSUM_BYTES: usize = 8;
 const PAGE_BYTES: usize = 4096;
 
 struct Samples {
-    /// Of versions 1, 2 and 3.
-    files: [Vec<u8>; 3],
+    /// Of versions 1 to 4.
+    files: [Vec<u8>; 4],
     row_key: Secret,
 }
 
@@ -30,7 +30,7 @@ static SAMPLES: LazyLock<Samples> = LazyLock::new(|| {
     fs::write(&path, VERSION_1).unwrap();
     let seed = Store::open(&path, &KEY).unwrap().words().seed();
     fs::copy(&path, &older).unwrap();
-    let unbook = "DROP TABLE transfers; DROP TABLE unreported;
+    let unbook = "DROP TABLE transfers; DROP TABLE unreported; DROP TABLE received;
         DELETE FROM parts WHERE name = 'books'; PRAGMA user_version = 2";
     Connection::open(&older).unwrap().execute_batch(unbook).unwrap();
     let mut phone = open(&path).unwrap();
@@ -42,7 +42,10 @@ static SAMPLES: LazyLock<Samples> = LazyLock::new(|| {
     let event = [&[0; 12], &row_key.seal([0; 12], &[2], event)[..]].concat();
     let keep = "INSERT INTO events (created_ms, body) VALUES (1, ?)";
     Connection::open(&path).unwrap().execute(keep, [event]).unwrap();
-    let files = [VERSION_1.into(), fs::read(older).unwrap(), fs::read(path).unwrap()];
+    let (bookless, current) = (fs::read(older).unwrap(), fs::read(&path).unwrap());
+    let unindex = "DROP TABLE received; PRAGMA user_version = 3";
+    Connection::open(&path).unwrap().execute_batch(unindex).unwrap();
+    let files = [VERSION_1.into(), bookless, fs::read(path).unwrap(), current];
     Samples { files, row_key }
 });
 
@@ -52,7 +55,7 @@ fn open(path: &Path) -> Option<Phone> {
 
 /// Damaged in its pages, or in one row, outside its seal or checksum or inside.
 pub fn file(dice: &mut Dice) -> Option<()> {
-    let (dir, version) = (TempDir::new().unwrap(), 1 + dice.below(3));
+    let (dir, version) = (TempDir::new().unwrap(), 1 + dice.below(4));
     let (path, mut bytes) = (dir.path().join("w"), SAMPLES.files[version - 1].clone());
     let is_torn = dice.one_in(4);
     for _ in 0..if is_torn { 1 + dice.below(4) } else { 0 } {

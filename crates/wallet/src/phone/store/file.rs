@@ -13,7 +13,7 @@ use rustix::io::Errno;
 use crate::phone::Problem;
 
 pub const APPLICATION_ID: i32 = i32::from_be_bytes(*b"TFwl");
-pub const SCHEMA_VERSION: i64 = 3;
+pub const SCHEMA_VERSION: i64 = 4;
 pub const OWNER_ONLY: u32 = 0o600;
 /// Long enough for another command to finish a payment.
 const LOCK_WAIT: Duration = Duration::from_secs(5);
@@ -26,6 +26,8 @@ pub enum Format {
     Unencrypted,
     /// Version 2, which kept no books.
     Bookless,
+    /// Version 3, with no index of what it has received.
+    Unindexed,
     Current,
 }
 
@@ -57,6 +59,7 @@ pub fn format(connection: &Connection) -> Result<Format, Problem> {
         (0, 0, 0) => Ok(Format::Blank),
         (APPLICATION_ID, 1, _) => Ok(Format::Unencrypted),
         (APPLICATION_ID, 2, _) => Ok(Format::Bookless),
+        (APPLICATION_ID, 3, _) => Ok(Format::Unindexed),
         (APPLICATION_ID, SCHEMA_VERSION, _) => Ok(Format::Current),
         (APPLICATION_ID, found, _) => Err(Problem::Version { found, supported: SCHEMA_VERSION }),
         _ => Err(Problem::NotAWallet),

@@ -4,6 +4,7 @@ mod estate;
 mod events;
 mod file;
 mod history;
+mod received;
 mod sealing;
 #[cfg(test)]
 mod tests;
@@ -95,6 +96,7 @@ impl Store {
             if format != Format::Current {
                 let _lock = lock(path)?;
                 store.add_books()?;
+                store.add_received()?;
             }
             Ok(store)
         })
@@ -245,7 +247,9 @@ impl Store {
             store.connection.pragma_update(None, "journal_mode", "WAL")?;
             let making =
                 store.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-            for schema in [SCHEMA, events::SCHEMA, history::SCHEMA, unreported::SCHEMA] {
+            for schema in
+                [SCHEMA, events::SCHEMA, history::SCHEMA, unreported::SCHEMA, received::SCHEMA]
+            {
                 making.execute_batch(schema)?;
             }
             making.pragma_update(None, "application_id", APPLICATION_ID)?;
@@ -282,6 +286,7 @@ impl Store {
             }
             if let Some((heir, papers)) = &extras.inheritance {
                 papers.put(*heir, &writing, &self.cipher)?;
+                received::note_all(&writing, &self.seed)?;
             }
             if let Some(account) = &turn.account {
                 put_part(&writing, &self.cipher, "account", account)?;
@@ -294,6 +299,7 @@ impl Store {
                 let body = self.cipher.seal(Place::Payment(payment.number), &payment.encode());
                 let row = (payment.number, id, payment.is_open(), now_ms, body);
                 writing.prepare_cached(PUT_PAYMENT)?.execute(row)?;
+                received::note(&writing, &self.seed, payment)?;
             }
             events.try_for_each(|event| events::keep(&writing, &self.cipher, event, now_ms))?;
             booked.put(&writing, &self.cipher, now_ms)?;

@@ -85,6 +85,33 @@ fn a_version_1_file_opens_whole_and_no_plain_text_is_left() {
 }
 
 #[test]
+fn a_received_payment_is_found_by_its_hash_whether_it_was_upgraded_written_or_inherited() {
+    let old = OldFile::new();
+    let mut store = Store::open(&old.path, &KEY).unwrap();
+    let mut payments: Vec<_> =
+        store.payments(None, 9).unwrap().into_iter().map(|it| it.payment).collect();
+    payments.extend(turn(9..10, &[]).payments);
+    let hashes = payments.iter().map(|it| match &it.direction {
+        Direction::Outgoing(sent) => sent.face.hash,
+        Direction::Incoming(got) => got.face.hash,
+    });
+    let hashes: Vec<_> = hashes.collect();
+    let check_and_forget = |store: &Store| {
+        let found: Vec<_> = hashes.iter().map(|it| store.has_received(it).unwrap()).collect();
+        assert_eq!(found, [false, false, true, false, false]);
+        store.connection.execute_batch("DELETE FROM received").unwrap();
+    };
+    check_and_forget(&store);
+    store.write(&Turn { payments, ..Turn::default() }, &Booked::default(), 0).unwrap();
+    check_and_forget(&store);
+    let (directory, seed) = (store.wallet().unwrap().setup.directory, store.seed);
+    let heir = Wallet::await_handover(Setup { directory, seed, entropy: seed }).heir().unwrap();
+    let extras = Extras { inheritance: Some((heir, store.papers().unwrap())), mark_name: None };
+    store.write_with(&turn(9..10, &[]), &Booked::default(), &extras, 0).unwrap();
+    check_and_forget(&store);
+}
+
+#[test]
 fn an_upgrade_that_was_cut_short_before_its_wipe_is_finished() {
     let old = OldFile::new();
     let mut killed = file::connect(&old.path).unwrap();

@@ -4,7 +4,7 @@ use rusqlite::{Connection, TransactionBehavior};
 
 use super::file::{Format, SCHEMA_VERSION, empty_log, format};
 use super::sealing::{Cipher, Key, Place, SealedWords, parse_words, without_checksum};
-use super::{Booked, PUT_PART, Store, events, history, put_part, raw_part, unreported};
+use super::{Booked, PUT_PART, Store, events, history, put_part, raw_part, received, unreported};
 use crate::phone::{Books, Clock, Intent, Problem, Words, orders};
 use crate::{Payment, Turn, Wallet};
 
@@ -56,6 +56,18 @@ impl Store {
             Err(Problem::Damaged(_)) => {}
             wallet => self.bring_forward(wallet?)?,
         }
+        upgrading.pragma_update(None, "user_version", 3)?;
+        Ok(upgrading.commit()?)
+    }
+
+    /// From version 3, in one transaction. The caller holds the lock.
+    pub(super) fn add_received(&self) -> Result<(), Problem> {
+        let upgrading = self.begin()?;
+        if format(&upgrading)? != Format::Unindexed {
+            return Ok(());
+        }
+        upgrading.execute_batch(received::SCHEMA)?;
+        received::note_all(&upgrading, &self.seed)?;
         upgrading.pragma_update(None, "user_version", SCHEMA_VERSION)?;
         Ok(upgrading.commit()?)
     }

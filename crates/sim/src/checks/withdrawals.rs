@@ -1,0 +1,62 @@
+//! That a wallet which says that a reorg has cancelled its withdrawal says what the chain says.
+
+use tallyfern_channel::Channel;
+use tallyfern_wallet::Wallet;
+use tallyfern_wallet::phone::TransferStatus;
+use tallyfern_wire::Amount;
+use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::channel::SPLICE_FEE;
+
+use crate::{Env, Noted, Party, World};
+
+const WARNING: &str = "the withdrawal is cancelled, as a reorg has left money in a channel";
+
+impl Env {
+    /// Notes such a warning if its cause is on chain as it is shown.
+    pub(crate) fn weigh_warning(&mut self, phone: usize, wallet: &Wallet, text: &str) {
+        let mut transfers = self.phone_stores[phone].transfers.values();
+        let cancelled = transfers.rfind(|it| it.status == TransferStatus::Cancelled);
+        let Some(amount) = cancelled.map(|it| it.amount.unsigned_abs()) else { return };
+        let is_unspent =
+            |outpoint| matches!(self.chain.ledger.output(outpoint), OutputStatus::Unspent { .. });
+        let free: Amount =
+            wallet.coins().filter(|it| is_unspent(it.outpoint)).map(|it| it.amount).sum();
+        let mut closes = wallet.closes().filter(|_| !wallet.is_closed());
+        if text.starts_with(WARNING)
+            && free < amount + SPLICE_FEE
+            && closes.any(|(channel, _)| self.stands_after_reorg(channel))
+        {
+            self.history.cancellations.push(self.noted(Party::Phone(phone), amount));
+        }
+    }
+
+    /// Whether the chain has the channel, and a deep reorg has undone its funding or its close.
+    fn stands_after_reorg(&self, channel: &Channel) -> bool {
+        let (history, funding) = (&self.history, channel.terms().funding);
+        let is_its_own = |txid| {
+            txid == &funding.txid || history.broadcasts[txid].input[0].previous_output == funding
+        };
+        history.chain_is_harsh
+            && self.chain.ledger.output(funding) != OutputStatus::Unknown
+            && history.undone.keys().any(is_its_own)
+    }
+}
+
+impl World {
+    /// Whether the chain bore this warning out, and has not paid the withdrawal since.
+    pub(super) fn is_true_cancellation<T>(&self, warning: &Noted<T>, text: &str) -> bool {
+        let Party::Phone(phone) = warning.party else { return false };
+        let is_unpaid = |amount: Amount| {
+            let paid = self.ledger().coins(&self.bank_key(phone % self.env.shape.phones));
+            let others = self.env.phone_stores[phone].transfers.values().filter(|it| {
+                it.status == TransferStatus::Withdrawn && it.amount.unsigned_abs() == amount
+            });
+            paid.iter().filter(|coin| coin.amount == amount).count() <= others.count()
+        };
+        let mut noted = self.env.history.cancellations.iter();
+        text.starts_with(WARNING)
+            && noted.any(|it| {
+                (it.party, it.at_ms) == (warning.party, warning.at_ms) && is_unpaid(it.what)
+            })
+    }
+}

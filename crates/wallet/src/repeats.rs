@@ -1,0 +1,42 @@
+//! Declining the letter of a payment that has been received before. A relay that offers one again
+//! would pay it again, and the user would take one payment for two.
+
+use tallyfern_wire::PaymentHash;
+use tallyfern_wire::phone::ToRelay;
+
+use crate::account::Home;
+use crate::{Incoming, IncomingStage, Wallet};
+
+impl Wallet {
+    /// Call it between `handle` and `poll`, as the wallet itself keeps no finished payment.
+    /// `is_stored` tells whether a stored payment with that hash is received.
+    pub fn decline_repeats<E>(
+        &mut self,
+        mut is_stored: impl FnMut(&PaymentHash) -> Result<bool, E>,
+    ) -> Result<(), E> {
+        let mut hashes = self.new_locked_letters();
+        hashes.extend(self.session_mut().into_iter().flat_map(|it| it.new_letters.drain(..)));
+        for hash in hashes {
+            let is_received =
+                |got: &Incoming| got.face.hash == hash && got.stage == IncomingStage::Received;
+            if self.incoming.finished().any(is_received) || is_stored(&hash)? {
+                self.decline_repeat(hash);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn decline_repeat(&mut self, hash: PaymentHash) {
+        // A reorg may have taken the first claim back, and an honest relay then offers it again.
+        let line = self.incoming.get(&hash).map(|got| got.line);
+        let had_it = |home: &Home| Some(home.line) == line || home.shown.contains(&hash);
+        if self.account.homes().any(|home| home.was_undone && had_it(home)) {
+            return;
+        }
+        self.drop_locked_letter(&hash);
+        let Some(session) = self.session_mut() else { return };
+        if session.letters.remove(&hash).is_some() | session.early_letters.remove(&hash).is_some() {
+            self.say(&ToRelay::Decline(hash));
+        }
+    }
+}
