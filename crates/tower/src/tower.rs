@@ -267,6 +267,7 @@ impl<S: Store> Tower<S> {
         match event {
             ChainEvent::Connected(block) => {
                 self.moved = true;
+                self.watch.note_block(&block);
                 for closing in self.archive.connect(&block) {
                     self.watch.note_closing(&closing);
                 }

@@ -1,5 +1,6 @@
 //! R22: reorgs of up to 100 blocks, which undo what phones and relays had taken for final.
 
+mod claims;
 mod fundings;
 mod splices;
 mod trunks;

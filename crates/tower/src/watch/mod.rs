@@ -1,12 +1,14 @@
 //! What follows a funding spend: finding a remedy, offering it at every block, and burial (R16).
 //!
 //! Nothing here is stored. It is all found again from the closings and the chain, which is what
-//! makes a restart, a reorg and a long absence the same thing.
+//! makes a restart, a reorg and a long absence the same thing. Only the claims of
+//! others that a reorg may yet undo are lost at a restart.
 
 mod case;
 mod pace;
 mod rounds;
 mod search;
+mod undone;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,9 +18,11 @@ use pace::Pace;
 use rounds::Stage;
 pub use rounds::{ChainAnswer, ChainRequest, Round, Survey};
 use tallyfern_admin::{BreachLog, BreachOutcome};
+use tallyfern_chain::Block;
 use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::envelope::Record;
 use tallyfern_wire::{Height, StateNumber, Tag};
+use undone::Undone;
 
 use crate::archive::{Archive, Closing, DiskState};
 use crate::store::{Result, Store};
@@ -39,6 +43,7 @@ pub(crate) struct Watch {
     next_round: Round,
     pace: Pace,
     purse: Purse,
+    undone: Undone,
     pub breaches: BreachLog,
     pub requests: Vec<(Round, ChainRequest)>,
 }
@@ -62,6 +67,7 @@ impl Watch {
             next_round: Round(0),
             pace: Pace::default(),
             purse: Purse::new(coin_key),
+            undone: Undone::default(),
             breaches: BreachLog::default(),
             requests: Vec::new(),
         };
@@ -83,6 +89,10 @@ impl Watch {
         self.unexamined.len()
     }
 
+    pub fn note_block(&mut self, block: &Block) {
+        self.undone.connect(block);
+    }
+
     pub fn note_closing(&mut self, closing: &Closing) {
         let outputs = closing.commitment.as_ref().map_or(0, |tx| tx.output.len());
         self.unexamined.insert((Reverse(outputs), closing.height, closing.tag));
@@ -101,6 +111,7 @@ impl Watch {
         }
         let undone = self.resting.split_off(&(to.saturating_add(1), Tag([0; 16])));
         undone.into_iter().for_each(|(_, tag)| self.reexamine(tag));
+        self.undone.rewind(to);
         // Their answers may be from the old branch.
         self.rounds.clear();
     }
@@ -111,6 +122,7 @@ impl Watch {
             self.cases.iter().map(|(tag, case)| (case.rank(tag, &self.purse), *tag)).collect();
         let penalties = self.cases.values().filter(|case| case.is_penalty());
         self.pace.note_new_tip(tip, penalties.map(|case| case.deadline));
+        self.undone.note_new_tip();
         while let Some(&(height, tag)) = self.resting.first()
             && self.is_deep(height, tip)
         {
@@ -139,7 +151,7 @@ impl Watch {
     pub fn step<S: Store>(&mut self, archive: &mut Archive<S>) -> Result<bool> {
         let examining = !self.unexamined.is_empty();
         self.examine_some(archive)?;
-        let started = self.start_round(archive.totals.cursor.height);
+        let started = self.start_round(archive.totals.cursor.height) || self.offer_undone();
         Ok(examining || started || self.clear_some(archive)?)
     }
 

@@ -52,6 +52,8 @@ pub(super) enum Stage {
     /// A case whose remedy has changed since then has other outpoints.
     Surveying(Vec<(Tag, Vec<OutPoint>)>),
     Offering(Vec<(Tag, Offered)>),
+    /// What a reorg has undone. Only blocks tell what comes of it.
+    OfferingAgain,
 }
 
 impl Watch {
@@ -75,6 +77,13 @@ impl Watch {
         let coins_of = self.purse.key_to_list(tip, claims_open);
         self.request(Stage::Surveying(watched), ChainRequest::Survey { outpoints, coins_of });
         true
+    }
+
+    /// One batch at a time, so that a slow chain leaves the cases their rounds.
+    pub(super) fn offer_undone(&mut self) -> bool {
+        let is_busy = self.rounds.values().any(|stage| matches!(stage, Stage::OfferingAgain));
+        let offers = if is_busy { None } else { self.undone.take_offers() };
+        offers.map(|txs| self.request(Stage::OfferingAgain, ChainRequest::Broadcast(txs))).is_some()
     }
 
     pub fn hear(&mut self, round: Round, answer: ChainAnswer, tip: Height) {

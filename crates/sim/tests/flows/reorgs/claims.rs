@@ -1,0 +1,56 @@
+//! A reorg drops a claim that its relay never saw, no tower has a record of, and its payee sleeps on.
+
+use bitcoin::{OutPoint, Txid};
+use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wallet::Expiry;
+use tallyfern_wire::chain::OutputStatus;
+
+use super::{funding, harsh_world, pass_blocks, undo};
+use crate::{closers, hold, shown};
+
+const PAYEE: usize = 1;
+
+/// The payee vanishes before it reveals, and claims on chain once its relay has closed. By then that
+/// relay and `also_blind` have lost the chain. Gives the commitment and the claim, past the timeout.
+fn claimed_unseen(relays: u16, also_blind: &[Party]) -> (World, [Txid; 2]) {
+    let mut world = harsh_world(Shape { phones: 2, relays, ..Shape::default() });
+    let (expiry, channel) = (hold(&mut world, 0, PAYEE, Expiry::After(80)), funding(&world, PAYEE));
+    world.wake(PAYEE);
+    let is_signed = |it: &World| !it.hosted_channel(PAYEE).publishable().state.claims.is_empty();
+    assert!(world.run_until(5000, is_signed));
+    world.vanish(PAYEE);
+    assert!(world.run_until(200_000, |world| !closers(world).is_empty()));
+    pass_blocks(&mut world, 3);
+
+    let blind = [&[Party::Replica(relays - 1, 0)], also_blind].concat();
+    let sighted = (0..relays - 1).map(|relay| Party::Replica(relay, 0)).chain([Party::Chain]);
+    world.partition(&[&blind, &sighted.collect::<Vec<_>>()]);
+    world.wake(PAYEE);
+    assert!(world.run_until(20_000, |world| shown!(world, PAYEE, Received) == 1));
+    world.sleep(PAYEE);
+    world.run_to_height(expiry - 12);
+    let spender = |outpoint| match world.ledger().output(outpoint) {
+        OutputStatus::Spent(spend) => spend.tx.compute_txid(),
+        _ => panic!("{outpoint} is not spent"),
+    };
+    let commitment = spender(channel);
+    let claim = spender(OutPoint::new(commitment, 3));
+    (world, [commitment, claim])
+}
+
+fn assert_returns(mut world: World, undone: Txid, claim: Txid) {
+    undo(&mut world, undone);
+    pass_blocks(&mut world, 2);
+    assert!(world.ledger().height_of(claim).is_some());
+    world.heal();
+    pass_blocks(&mut world, 6);
+    world.finish();
+}
+
+#[test]
+fn towers_offer_an_undone_claim_again_and_its_commitment_if_need_be() {
+    for first_undone in [1, 0] {
+        let (world, txids) = claimed_unseen(1, &[]);
+        assert_returns(world, txids[first_undone], txids[1]);
+    }
+}
