@@ -23,7 +23,7 @@ pub fn generate(options: &generate::Options) -> anyhow::Result<ExitCode> {
 pub fn run(script: &Path, out: &Path) -> anyhow::Result<ExitCode> {
     process::raise_open_file_limit()?;
     let options = run::Options::new(local::this_program()?);
-    conclude(&process::runtime(options.fleet_threads)?.block_on(run::run(script, out, options))?)
+    conclude(&run::run(script, out, options)?)
 }
 
 pub fn conclude(report: &Report) -> anyhow::Result<ExitCode> {

@@ -39,8 +39,7 @@ pub fn run(Options { scenario, out, judge_only, .. }: &Options) -> anyhow::Resul
     } else {
         process::raise_open_file_limit()?;
         let options = run::Options::new(local::this_program()?);
-        process::runtime(options.fleet_threads)?
-            .block_on(scenarios::play(scenario, out, options))?
+        scenarios::play(scenario, out, options)?
     };
     say(outcome.to_string().trim_end())?;
     Ok(match (outcome.report.violations, outcome.met_targets()) {

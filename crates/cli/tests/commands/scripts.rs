@@ -219,3 +219,46 @@ fn more_awake_phones_than_one_process_has_files_for_are_spread_over_several() {
     assert!(status.success() && printed.contains(" processes"), "{printed}");
     assert_eq!((lab.lines("received").len(), lab.lines("balance").len()), (1, 400));
 }
+
+const LOSSY: &str = r#"{"world": {"phones": 4, "relays": 2, "replicas": 1, "towers": 3, "block_ms": 500, "rtt_ms": 20, "loss_percent": 5}}
+    {"t": -1, "op": "pay", "id": 1, "from": 0, "to": 1, "amount": 1000}
+    {"t": -1, "op": "pay", "id": 2, "from": 0, "to": 2, "amount": 2000}
+    {"t": -1, "op": "pay", "id": 3, "from": 0, "to": 3, "amount": 3000}
+    {"t": 0, "op": "wake", "phone": 0, "fade_ms": 50, "cut_after": 3}
+    {"t": 0, "op": "wake", "phone": 1, "loss_percent": 100}
+    {"t": 0, "op": "wake", "phone": 2, "udp": false}
+    {"t": 0, "op": "wake", "phone": 3, "mtu": 1280, "kbit_s": 64}
+    {"t": 100, "op": "restart", "phone": 3}
+    {"t": 1500, "op": "sleep", "phone": 1, "silent": true}
+    {"t": 1500, "op": "end"}"#;
+
+#[test]
+fn a_phone_whose_packets_are_all_lost_is_paid_only_in_the_drain() {
+    let lab = Shell::with_script(LOSSY);
+    let report = lab.run();
+    assert_eq!(outcomes(&report), [3, 0, 0]);
+    let received = lab.lines("received").into_iter().find(|line| line["phone"] == 1);
+    assert!(received.unwrap()["t"].as_i64() >= lab.lines("drain")[0]["t"].as_i64());
+    for key in ["phone_packets", "phone_packets_lost", "phone_ip_bytes", "phone_ip_bytes_per_wake"]
+    {
+        assert!(report[key].is_u64(), "{key}");
+    }
+}
+
+#[test]
+fn links_that_cannot_be_made_are_refused_before_any_node_starts() {
+    let lab = Shell::with_script(LOSSY);
+    let mut without_tun = Command::new("unshare");
+    let hide = r#"mount -t tmpfs none /dev/net && exec "$0" run script --out out"#;
+    without_tun.args(["--map-root-user", "--mount", "sh", "-c", hide]);
+    without_tun.arg(env!("CARGO_BIN_EXE_tallyfern")).current_dir(lab.path(""));
+    let Output { status, stderr, .. } = without_tun.output().unwrap();
+    let said = String::from_utf8(stderr).unwrap();
+    assert!(status.code() == Some(2) && said.contains("to open /dev/net/tun"), "{said}");
+    assert!(!lab.path("out/logs").exists());
+
+    lab.fails("remote plan script --out out --hosts a,b,c", 2, "on one machine only");
+    let real = r#"{"world": {"phones": 2, "links": "real"}}
+        {"t": 0, "op": "end"}"#;
+    Shell::with_script(real).refuses_to_run("`tallyfern remote`");
+}

@@ -2,20 +2,24 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::iter::zip;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bitcoin::Transaction;
 use tallyfern_chain::ChainClient;
 use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard};
+use tallyfern_wallet::phone::ask_chain;
 use tallyfern_wallet::{ChainAnswer, ChainQuery, Input, LinkId, Output};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::crypto::DhPublic;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use super::Tally;
 use super::gateway::ask_together;
+use super::packets::{Device, Ending, PipeId};
 use super::radio::{Coverage, Lane};
-use crate::script::Phone;
+use crate::script::{Links, Phone};
 
 /// What Noise adds to a hello, beyond what it adds to any frame.
 const HANDSHAKE_BYTES: usize = 80;
@@ -30,6 +34,10 @@ type LinkKey = (Stay, LinkId);
 struct Radio {
     stay: Stay,
     coverage: Coverage,
+    /// On links of packets.
+    pipe: Option<PipeId>,
+    /// On links of frames the phones share one, and the lab adds what connecting would cost.
+    own_chain: Option<ChainClient>,
     up: Lane,
     down: Lane,
     /// Those that the wallet has not closed, nor heard the end of.
@@ -76,6 +84,8 @@ pub(super) struct Arrival {
 pub(super) struct Air {
     pub switchboard: Switchboard,
     events: mpsc::Receiver<Event>,
+    device: Option<Device>,
+    chain_address: String,
     chain: ChainClient,
     queries: JoinSet<Vec<(Stay, Option<ChainAnswer>)>>,
     /// Questions to the chain wait this long for others, while channels open.
@@ -102,13 +112,15 @@ impl Radio {
 }
 
 impl Air {
-    pub fn new(chain_address: &str, gathering: Duration) -> Self {
+    pub fn new(chain_address: &str, gathering: Duration, device: Option<Device>) -> Self {
         let (switchboard, events) = Switchboard::new();
         let (radios, sockets, owners, steps, gathered) = Default::default();
         let (chain, queries, last_number) = (ChainClient::new(chain_address), JoinSet::new(), 0);
         Self {
             switchboard,
             events,
+            device,
+            chain_address: chain_address.into(),
             chain,
             queries,
             gathering,
@@ -136,15 +148,43 @@ impl Air {
 
     /// Starts the phone's coverage, or changes what it has.
     pub fn cover(&mut self, phone: Phone, coverage: Coverage) {
+        if let Some(radio) = self.radios.get_mut(&phone) {
+            radio.coverage = coverage;
+            if let (Some(device), Some(pipe)) = (&self.device, radio.pipe) {
+                device.change(pipe, coverage.link);
+            }
+            return;
+        }
+        let device = self.device.as_ref().filter(|_| coverage.made_of == Links::Packets);
+        let pipe = device.map(|device| device.open(phone, coverage.link));
+        let own_chain = (coverage.made_of != Links::Frames)
+            .then(|| ChainClient::new(through(pipe, self.chain_address.clone())));
         let (stay, lane) = (Stay(phone, self.next_number()), Lane::new(Instant::now()));
-        let (up, down, links) = (lane, lane, Vec::new());
-        let radio = Radio { stay, coverage, up, down, links, reached_chain: false, poll_at: None };
-        self.radios.entry(phone).or_insert(radio).coverage = coverage;
+        let (up, down, links, reached_chain, poll_at) = (lane, lane, Vec::new(), false, None);
+        let radio =
+            Radio { stay, coverage, pipe, own_chain, up, down, links, reached_chain, poll_at };
+        self.radios.insert(phone, radio);
+    }
+
+    fn end_pipe(&self, radio: &Radio, ending: Ending) {
+        if let (Some(device), Some(pipe)) = (&self.device, radio.pipe) {
+            device.end(pipe, ending);
+        }
+    }
+
+    /// Adds what has crossed the links.
+    pub fn count(&self, tally: &mut Tally) {
+        let traffic = self.switchboard.traffic();
+        tally.bytes = traffic.sent_bytes + traffic.received_bytes;
+        if let Some(device) = &self.device {
+            (tally.packets, tally.link_lags_ms) = device.tally();
+        }
     }
 
     /// Ends the coverage at once: frames on their way are lost. Returns what it was.
     pub fn uncover(&mut self, phone: Phone, silent: bool) -> Option<Coverage> {
         let radio = self.radios.remove(&phone)?;
+        self.end_pipe(&radio, if silent { Ending::Silent } else { Ending::Reset });
         for link in &radio.links {
             match self.forget((radio.stay, link.id)) {
                 Some(connection) if silent => self.switchboard.abandon(connection),
@@ -166,16 +206,17 @@ impl Air {
         match output {
             Output::Dial { link, addresses, own_key, peer_key, hello } => {
                 let bytes = (hello.len() + HANDSHAKE_BYTES) * addresses.len();
-                let due = radio.up.carry(&coverage, now, bytes) + coverage.round_trip();
+                let due = radio.up.carry_frame(&coverage, now, bytes) + coverage.round_trip();
                 radio.links.push(RadioLink { id: link, peer: peer_key, waiting: Some(Vec::new()) });
                 self.sockets.insert((stay, link), Socket::default());
+                let addresses = addresses.into_iter().map(|it| through(radio.pipe, it)).collect();
                 let dial = Dial { addresses, own_key, peer_key, hello, limits: Limits::phones() };
                 self.schedule(due, Step::Dial((stay, link), Box::new(dial)));
             }
             Output::Send { link, bytes } => self.send(phone, link, bytes),
             Output::Close { link } => {
                 radio.links.retain(|open| open.id != link);
-                let due = radio.up.carry(&coverage, now, 0);
+                let due = radio.up.carry_frame(&coverage, now, 0);
                 self.schedule(due, Step::Close((stay, link)));
             }
             Output::AskChain(query) => {
@@ -183,12 +224,13 @@ impl Air {
                 let bytes = txs.sum::<usize>() + OUTPOINT_BYTES * query.outputs.len();
                 let connects = !std::mem::replace(&mut radio.reached_chain, true);
                 let connecting = coverage.round_trip() * u32::from(connects);
-                let due = radio.up.carry(&coverage, now, bytes) + connecting;
+                let due = radio.up.carry_frame(&coverage, now, bytes) + connecting;
                 self.schedule(due, Step::Ask(stay, query));
             }
         }
         if is_last && let Some(mut radio) = self.radios.remove(&phone) {
-            let due = radio.up.carry(&coverage, now, 0);
+            self.end_pipe(&radio, Ending::Flush);
+            let due = radio.up.carry_frame(&coverage, now, 0);
             for link in radio.links {
                 let connecting = coverage.round_trip() * u32::from(link.waiting.is_some());
                 self.schedule(due + connecting, Step::Fade((stay, link.id)));
@@ -209,7 +251,7 @@ impl Air {
         match radio.link(id) {
             Some(RadioLink { waiting: Some(waiting), .. }) => waiting.push(bytes),
             Some(_) => {
-                let due = radio.up.carry(&radio.coverage, Instant::now(), bytes.len());
+                let due = radio.up.carry_frame(&radio.coverage, Instant::now(), bytes.len());
                 let key = (radio.stay, id);
                 self.schedule(due, Step::Send(key, bytes));
             }
@@ -258,7 +300,11 @@ impl Air {
                 self.switchboard.close(connection);
             }
             Step::Ask(stay, query) => {
-                self.radio(stay)?;
+                if let Some(chain) = self.radio(stay)?.own_chain.clone() {
+                    let answer = async move { vec![(stay, ask_chain(&chain, query).await.ok())] };
+                    self.queries.spawn(answer);
+                    return None;
+                }
                 self.gathered.push((stay, query));
                 if self.gathering.is_zero() {
                     self.ask_gathered();
@@ -345,7 +391,7 @@ impl Air {
 
     fn send_down(&mut self, stay: Stay, bytes: usize, input: Input) -> Option<()> {
         let radio = self.radio(stay)?;
-        let due = radio.down.carry(&radio.coverage, Instant::now(), bytes);
+        let due = radio.down.carry_frame(&radio.coverage, Instant::now(), bytes);
         self.schedule(due, Step::Arrive(stay, input));
         Some(())
     }
@@ -369,6 +415,13 @@ impl Air {
         self.last_number += 1;
         self.last_number
     }
+}
+
+/// The address at which a phone behind `pipe` finds the server at `address`.
+fn through(pipe: Option<PipeId>, address: String) -> String {
+    let Some(pipe) = pipe else { return address };
+    let server: SocketAddr = address.parse().expect("on one machine, hosts have no names");
+    SocketAddr::from((pipe.servers(), server.port())).to_string()
 }
 
 fn status_bytes(status: &OutputStatus) -> usize {

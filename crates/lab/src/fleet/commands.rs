@@ -47,8 +47,7 @@ impl Shard {
             Command::Round(guests, done) => self.start_round(&guests, done),
             Command::Survey(reply) => drop(reply.send(self.survey())),
             Command::Tally(reply) => {
-                let traffic = self.air.switchboard.traffic();
-                self.tally.bytes = traffic.sent_bytes + traffic.received_bytes;
+                self.air.count(&mut self.tally);
                 reply.send(std::mem::take(&mut self.tally)).ok();
             }
             Command::RecordBalances(done) => {
@@ -62,9 +61,9 @@ impl Shard {
         let Some(phone) = event.phone() else { return };
         self.handset(phone).named = true;
         match *event {
-            Event::Wake { rtt_ms, kbit_s, cut_after, .. } => {
-                let rtt_ms = rtt_ms.unwrap_or(self.common.world.rtt_ms);
-                self.wake(phone, Coverage { rtt_ms, kbit_s, cut_after });
+            Event::Wake { cut_after, .. } => {
+                let link = event.link(&self.common.world).expect("it is a wake");
+                self.wake(phone, Coverage { link, made_of: self.common.links, cut_after });
             }
             Event::Sleep { silent, .. } => self.sleep(phone, silent),
             Event::Restart { disk, .. } => self.restart(phone, disk),

@@ -23,7 +23,7 @@ use tokio::time::timeout;
 use super::link::{self, Hello, JOIN_TIMEOUT, LIMITS, Question, Share, ToFleet};
 use super::{Guests, Needs, Publication, Pulse, Survey, Tally};
 use crate::cluster::{Shape, Usage};
-use crate::script::Phone;
+use crate::script::{Links, Phone};
 
 /// A run that waits for its fleet.
 pub struct Muster {
@@ -43,7 +43,7 @@ impl Muster {
     }
 
     /// Deals the phones out once that many processes have joined, by their threads.
-    pub async fn gather(mut self, processes: NonZeroUsize) -> anyhow::Result<Crew> {
+    pub async fn gather(mut self, processes: NonZeroUsize, links: Links) -> anyhow::Result<Crew> {
         let mut joined = Vec::new();
         while joined.len() < processes.get() {
             let event = timeout(JOIN_TIMEOUT, self.events.recv()).await.ok().flatten();
@@ -66,7 +66,7 @@ impl Muster {
         let all = joined.iter().map(|&(_, threads)| threads).sum();
         for (connection, count) in joined {
             let share = Share { first, count, all };
-            self.switchboard.send(connection, codec::encode(&ToFleet::Join(share)));
+            self.switchboard.send(connection, codec::encode(&ToFleet::Join(share, links)));
             members.push(Member { connection, share });
             first += count;
         }

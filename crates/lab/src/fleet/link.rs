@@ -18,7 +18,7 @@ use tallyfern_wire::crypto::DhKey;
 
 use super::{Guests, Needs, Publication};
 use crate::cluster::{Folder, Shape};
-use crate::script::{self, Phone};
+use crate::script::{self, Links, Phone};
 
 /// For all the fleet's processes to find their run.
 pub(super) const JOIN_TIMEOUT: Duration = Duration::from_secs(600);
@@ -93,7 +93,7 @@ impl Share {
 /// An empty frame answers the hello. Then comes `Join` or `Refuse`.
 #[derive(Serialize, Deserialize)]
 pub(super) enum ToFleet {
-    Join(Share),
+    Join(Share, Links),
     Refuse(String),
     Open(Vec<(Phone, Coin)>),
     Base(Height),

@@ -22,7 +22,7 @@ use super::robbery::Robbery;
 use super::{Fleet, Recorder, set_up_block};
 use crate::cluster::{Folder, Shape, Usage};
 use crate::history::Writer;
-use crate::script::{self, Line, LineError, Reader};
+use crate::script::{self, Line, LineError, Links, Reader};
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(250);
 const HISTORY_CHUNK_BYTES: usize = 4 << 20;
@@ -53,7 +53,7 @@ pub async fn join(dir: &Path, address: &str, threads: NonZeroUsize) -> anyhow::R
     let (switchboard, mut events) = Switchboard::new();
     let connection = connect(&switchboard, &mut events, &dial).await?;
     let member = match next_message(&mut events).await? {
-        ToFleet::Join(share) => Arc::new(Member::start(dir, reader, share)?),
+        ToFleet::Join(share, links) => Arc::new(Member::start(dir, reader, share, links)?),
         ToFleet::Refuse(cause) => bail!("{address} refused this process: {cause}"),
         _ => bail!("{address} is a run of another release"),
     };
@@ -99,7 +99,7 @@ async fn next_message(events: &mut mpsc::Receiver<Event>) -> anyhow::Result<ToFl
 }
 
 impl Member {
-    fn start(dir: &Path, reader: Reader, share: Share) -> anyhow::Result<Self> {
+    fn start(dir: &Path, reader: Reader, share: Share, links: Links) -> anyhow::Result<Self> {
         let (folder, world) = (Folder(dir.into()), reader.world());
         let history = folder.shares().join(format!("{}.jsonl", share.first));
         let writer = fs::create_dir_all(folder.shares()).and_then(|()| Writer::create(&history));
@@ -109,7 +109,7 @@ impl Member {
         // Wallets look for their funding as often as their directory says that blocks come.
         let block_ms = set_up_block(world).as_millis() as u64;
         let hurried = Arc::new(Directory { block_ms, ..Directory::clone(&directory) });
-        let fleet = Fleet::start(world, hurried, recorder.clone(), share)?;
+        let fleet = Fleet::start(world, hurried, recorder.clone(), share, links)?;
         let robbery = Robbery::new(Shape::of(world), &directory.chain, recorder.clone());
         let lines = Mutex::new(reader.peekable());
         Ok(Self { share, fleet, recorder, directory, robbery, lines, history })

@@ -12,6 +12,7 @@ mod gateway;
 mod handset;
 mod link;
 mod member;
+pub mod packets;
 mod purse;
 mod radio;
 mod recorder;
@@ -36,6 +37,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 pub use self::crew::{Crew, Muster};
 use self::link::Share;
 pub use self::member::join;
+use self::packets::Device;
 use self::radio::Coverage;
 pub use self::recorder::Recorder;
 pub(crate) use self::robbery::patiently;
@@ -44,7 +46,7 @@ use self::shard::{Common, Shard};
 pub use self::survey::{Deadline, Pulse, Survey, Tally};
 use crate::cluster::Shape;
 use crate::history::{Line, Publisher};
-use crate::script::{Event, Pay, Phone, World};
+use crate::script::{Event, Links, Pay, Phone, World};
 use crate::thief::Loot;
 
 const MAX_QUEUED_ORDERS: usize = 16 * 1024;
@@ -137,17 +139,22 @@ impl Fleet {
         directory: Arc<Directory>,
         recorder: Recorder,
         share: Share,
+        links: Links,
     ) -> anyhow::Result<Self> {
-        let common =
-            Common { world: world.clone(), shape: Shape::of(world), directory, recorder, share };
+        let shape = Shape::of(world);
+        let common = Common { world: world.clone(), shape, directory, recorder, share, links };
         let pulses: Vec<watch::Sender<_>> = (0..share.count).map(|_| Default::default()).collect();
-        let start = |(index, pulse)| {
+        let start = |(index, pulse)| -> anyhow::Result<_> {
+            let start_device = || Device::start(index, &common.directory.chain, world.seed);
+            let device = (links == Links::Packets).then(start_device).transpose()?;
             let (common, (sender, orders)) = (common.clone(), mpsc::channel(MAX_QUEUED_ORDERS));
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let run = move || {
-                runtime.block_on(async { Shard::new(common, index).run(orders, pulse).await })
+                runtime
+                    .block_on(async { Shard::new(common, index, device).run(orders, pulse).await })
             };
-            thread::Builder::new().name(format!("phones-{index}")).spawn(run).map(|_| sender)
+            thread::Builder::new().name(format!("phones-{index}")).spawn(run)?;
+            Ok(sender)
         };
         let shards = (share.first..).zip(pulses.clone()).map(start).collect::<Result<_, _>>();
         Ok(Self { share, shards: shards.context("cannot start the fleet's threads")?, pulses })

@@ -18,11 +18,12 @@ use super::air::{Air, Arrival};
 use super::alarm::Alarm;
 use super::handset::Handset;
 use super::link::Share;
+use super::packets::Device;
 use super::rounds::Round;
 use super::{Command, Coverage, Order, Pulse, Recorder, Tally};
 use crate::cluster::Shape;
 use crate::history;
-use crate::script::{Phone, World};
+use crate::script::{Links, Phone, World};
 
 const MAX_WAITING_ORDERS: usize = 16 * 1024;
 /// Sockets are served this often, so that a busy thread still notes arrivals on time.
@@ -40,6 +41,8 @@ pub(super) struct Common {
     pub directory: Arc<Directory>,
     pub recorder: Recorder,
     pub share: Share,
+    /// In scripted time. The set-up and the drain have perfect ones.
+    pub links: Links,
 }
 
 impl Common {
@@ -69,12 +72,12 @@ pub(super) struct Shard {
 }
 
 impl Shard {
-    pub fn new(common: Common, index: u32) -> Self {
+    pub fn new(common: Common, index: u32, device: Option<Device>) -> Self {
         let phones = common.share.phones_of(index, common.world.phones);
         let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Self {
             handsets: phones.map(|_| Handset::default()).collect(),
-            air: Air::new(&common.directory.chain, super::set_up_block(&common.world)),
+            air: Air::new(&common.directory.chain, super::set_up_block(&common.world), device),
             common,
             index,
             round: None,
@@ -143,7 +146,8 @@ impl Shard {
         } else if let Some(due) = step_due {
             self.steps += 1;
             self.pulse.lag_ms = self.pulse.lag_ms.max(lag_ms(due));
-            if self.steps.is_multiple_of(LAG_SAMPLING) && self.round.is_none() {
+            let is_link = self.round.is_none() && self.common.links != Links::Packets;
+            if is_link && self.steps.is_multiple_of(LAG_SAMPLING) {
                 self.tally.link_lags_ms.push(lag_ms(due));
             }
             self.air.step().into_iter().for_each(|arrival| self.deliver(arrival));

@@ -6,6 +6,7 @@ use std::iter::Sum;
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::Height;
 
+use super::packets::PacketCounts;
 use crate::script::Phone;
 
 /// What open payments have in common. Millions share a few of these.
@@ -41,8 +42,9 @@ pub struct Tally {
     /// The rest counts from the last tally.
     pub troubles: u64,
     pub script_lags_ms: Vec<f32>,
-    /// How late the emulated links moved a sample of frames.
+    /// How late the emulated links moved a sample of frames or packets.
     pub link_lags_ms: Vec<f32>,
+    pub packets: PacketCounts,
 }
 
 /// Counts that cost nothing to ask for, even while a script plays.
@@ -82,6 +84,7 @@ impl Sum for Tally {
         for part in parts {
             sum.bytes += part.bytes;
             sum.troubles += part.troubles;
+            sum.packets += part.packets;
             sum.script_lags_ms.extend(part.script_lags_ms);
             sum.link_lags_ms.extend(part.link_lags_ms);
         }

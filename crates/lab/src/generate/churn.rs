@@ -171,7 +171,7 @@ impl<'a> Churn<'a> {
         if self.rng.random_bool(self.options.replay_share) {
             soon(Event::Replay { phone });
         }
-        let wake = |cut_after| Event::Wake { phone, rtt_ms: None, kbit_s: None, cut_after };
+        let wake = |cut_after| Event::wake(phone, None, cut_after);
         let fault = self.faults.choose(&mut self.rng).copied();
         let fault = fault.filter(|_| self.rng.random_bool(self.options.phone_fault_share));
         let mut cut_after = None;

@@ -4,6 +4,7 @@
 
 mod churn;
 mod faults;
+mod links;
 mod options;
 mod traffic;
 
@@ -15,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use tallyfern_wire::Amount;
 use tallyfern_wire::limits::MAX_AMOUNT;
 
+pub use links::LinkOptions;
 pub use options::{FaultKind, Options};
 
 use crate::script::{Event, Line, Millis, World};
@@ -57,9 +59,11 @@ pub(crate) fn events(
     let mut churn = Churn::new(options);
     let mut traffic = Traffic::new(options, world);
     let mut faults = faults::plan(options, world);
+    let mut links = random(options, Stream::Links);
     traffic.hold(&churn, |pay| emit(SET_UP_T, Event::Pay(pay)))?;
     for t in 0..end_t {
-        while let Some(event) = faults.pop_due(t).or_else(|| churn.pop_due(t)) {
+        while let Some(mut event) = faults.pop_due(t).or_else(|| churn.pop_due(t)) {
+            options.link.vary(&mut event, world.rtt_ms, &mut links);
             emit(t, event)?;
         }
         while let Some(pay) = traffic.pop_due(t, &churn) {
@@ -83,6 +87,8 @@ fn world(options: &Options) -> World {
         phone_balance: options.phone_balance,
         phone_inbound: options.phone_inbound.unwrap_or_else(inbound),
         rtt_ms: options.rtt_ms,
+        weather: options.link.weather(),
+        links: options.link.links,
         tower_history: options.tower_history,
         seed: options.seed,
         ..usual
@@ -98,6 +104,7 @@ enum Stream {
     Churn,
     Traffic,
     Faults,
+    Links,
 }
 
 fn random(options: &Options, stream: Stream) -> ChaCha8Rng {

@@ -3,6 +3,7 @@
 use clap::{Args, FromArgMatches, ValueEnum};
 use tallyfern_wire::Amount;
 
+use super::LinkOptions;
 use crate::script::json::within;
 
 const MAX_SECONDS: u32 = 30 * 86_400;
@@ -103,6 +104,9 @@ pub struct Options {
     /// The share of wakes that suffer one of the chosen phone faults.
     #[arg(long, default_value_t = 0.1, help_heading = "Faults")]
     pub phone_fault_share: f64,
+
+    #[command(flatten)]
+    pub link: LinkOptions,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -136,6 +140,7 @@ impl Default for Options {
 
 impl Options {
     pub(super) fn check(&self) -> Result<(), String> {
+        self.link.check()?;
         within("--phones", self.phones, 2..=u32::MAX)?;
         within("--rate", self.rate, 0.0..=1_000_000.0)?;
         within("--median-amount", self.median_amount, 1..=u32::MAX)?;

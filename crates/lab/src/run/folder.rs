@@ -9,7 +9,8 @@ use anyhow::{Context, bail};
 use super::outline::Outline;
 use super::say;
 use crate::cluster::{Cluster, Folder, Shape, remove};
-use crate::script::{self, Checked, LineError};
+use crate::fleet::packets::enter_own_network;
+use crate::script::{self, Checked, LineError, Links};
 use crate::{history, report};
 
 const DRAFT_NAME: &str = "script.jsonl.draft";
@@ -23,7 +24,7 @@ pub(super) struct Accepted {
 }
 
 /// Copies the script before it reads it, since it may be a pipe. An earlier run in the folder is
-/// replaced, but only for a sound script.
+/// replaced, but only for a sound script whose links this machine can make.
 pub(super) fn accept(script: &Path, out: &Path, is_remote: bool) -> anyhow::Result<Accepted> {
     let unreadable = |error| LineError {
         line: None,
@@ -40,6 +41,9 @@ pub(super) fn accept(script: &Path, out: &Path, is_remote: bool) -> anyhow::Resu
         .map_err(unreadable)
         .and_then(|_| check(&draft, is_remote));
     let accepted = read.map_err(anyhow::Error::from).and_then(|(checked, outline)| {
+        if outline.links == Links::Packets {
+            enter_own_network()?;
+        }
         clear(script, out)?;
         fs::rename(&draft, &copy)?;
         Ok(Accepted { checked, outline, _lock: lock })

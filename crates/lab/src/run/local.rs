@@ -9,8 +9,10 @@ use std::time::Instant;
 use anyhow::{Context, bail};
 use rustix::process::{Resource, getrlimit};
 use tokio::process::Command;
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::runtime::Builder;
+use tokio::task::JoinSet;
 
+use super::folder::Accepted;
 use super::outline::Outline;
 use super::{folder, say};
 use crate::audit::Audit;
@@ -45,19 +47,32 @@ impl Options {
 }
 
 /// Progress and warnings go to standard error. A script that cannot be played gives a
-/// [`crate::script::LineError`], before any node starts. Dropping the future ends every process.
-pub async fn run(script: &Path, out: &Path, options: Options) -> anyhow::Result<Report> {
-    Ok(run_and_keep_audit(script, out, options).await?.0)
+/// [`crate::script::LineError`], before any node starts. For links of packets the process moves to
+/// a network of its own, for good, and must have no other thread yet.
+pub fn run(script: &Path, out: &Path, options: Options) -> anyhow::Result<Report> {
+    Ok(run_and_keep_audit(script, out, options)?.0)
 }
 
-pub(crate) async fn run_and_keep_audit(
+pub(crate) fn run_and_keep_audit(
     script: &Path,
     out: &Path,
     options: Options,
 ) -> anyhow::Result<(Report, Audit)> {
     let began = Instant::now();
-    let paths = (script.to_owned(), out.to_owned());
-    let accepted = spawn_blocking(move || folder::accept(&paths.0, &paths.1, false)).await??;
+    let accepted = folder::accept(script, out, false)?;
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(options.fleet_threads.get())
+        .enable_all()
+        .build();
+    runtime.context("cannot start threads")?.block_on(start(&accepted, out, &options, began))
+}
+
+async fn start(
+    accepted: &Accepted,
+    out: &Path,
+    options: &Options,
+    began: Instant,
+) -> anyhow::Result<(Report, Audit)> {
     let (world, outline) = (&accepted.checked.world, &accepted.outline);
     let (shape, program) = (Shape::of(world), &options.program);
     let cluster = Cluster::create_with_proxies(out, shape, program, &outline.proxied).await?;
@@ -81,10 +96,10 @@ pub(crate) async fn run_and_keep_audit(
         fleet.spawn(async move { child.wait().await });
     }
     let crew = tokio::select! {
-        crew = muster.gather(processes) => crew?,
+        crew = muster.gather(processes, outline.links) => crew?,
         _ = fleet.join_next() => bail!("a fleet process ended before it joined the run"),
     };
-    let verdict = super::conduct(&accepted, cluster, crew, began).await?;
+    let verdict = super::conduct(accepted, cluster, crew, began).await?;
     fleet.join_all().await;
     Ok(verdict)
 }

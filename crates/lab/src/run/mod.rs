@@ -34,7 +34,7 @@ pub use self::local::{Options, run};
 use self::measure::Meter;
 use crate::audit::Audit;
 use crate::cluster::Cluster;
-use crate::fleet::{Crew, Recorder};
+use crate::fleet::{Crew, Recorder, packets};
 use crate::history::{self, Event, Writer};
 use crate::report::{Measured, Report};
 use crate::script::{self, Checked, Node, Reader, World};
@@ -172,6 +172,14 @@ async fn stage_and_measure(
     measured.script_lag_ms = measure::percentiles(lags_ms);
     let link_lag_ms = serde_json::to_value(measure::percentiles(tally.link_lags_ms))?;
     measured.extra.insert("link_lag_ms".into(), link_lag_ms);
+    measured.extra.extend(tally.packets.figures().map(|(key, count)| (key.into(), count.into())));
+    if tally.packets.wakes > 0 {
+        let overruns = packets::overruns()?;
+        if overruns > 0 {
+            say(format_args!("warning: short of CPU, the links lost {overruns} packets more"));
+        }
+        measured.extra.insert("phone_packets_overrun".into(), overruns.into());
+    }
     measured.extra.insert("wallet_troubles".into(), tally.troubles.into());
     Ok(measured)
 }

@@ -4,11 +4,12 @@ use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
 
 use crate::fleet::Needs;
-use crate::script::{Disk, Event, LineError, Node, Reader, Target};
+use crate::script::{Disk, Event, LineError, Link, Links, Node, Reader, Target};
 
 #[derive(Default)]
 pub(super) struct Outline {
     pub needs: Needs,
+    pub links: Links,
     /// Nodes between which a `partition` or a `delay` will stand.
     pub proxied: BTreeSet<(Node, Node)>,
     pub deepest_reorg: u32,
@@ -22,7 +23,14 @@ impl Outline {
         let (mut reader, mut outline) = (Reader::open(script)?, Self::default());
         let replicas = reader.world().replicas;
         let mut awake = HashSet::new();
+        let chosen = reader.world().links;
+        if chosen == Some(Links::Real) && !is_remote {
+            return Err(reader.error(r#"`links` is "real", which is for `tallyfern remote`"#));
+        }
+        outline.links = chosen.unwrap_or_default();
+        outline.note_link(&reader, Some(reader.world().link()), is_remote)?;
         while let Some(line) = reader.next().transpose()? {
+            outline.note_link(&reader, line.event.link(reader.world()), is_remote)?;
             match line.event {
                 Event::Kill { .. }
                 | Event::Pause { .. }
@@ -60,6 +68,24 @@ impl Outline {
             }
         }
         Ok(outline)
+    }
+
+    fn note_link(
+        &mut self,
+        reader: &Reader,
+        link: Option<Link>,
+        is_remote: bool,
+    ) -> Result<(), LineError> {
+        if self.links == Links::Frames && link.is_some_and(|link| link.drops_packets()) {
+            self.links = Links::Packets;
+        }
+        if self.links == Links::Packets && is_remote {
+            return Err(reader.error(
+                "the lab drops packets on one machine only: \
+                 make the network do it, and give the world `\"links\": \"real\"`",
+            ));
+        }
+        Ok(())
     }
 
     fn separate(&mut self, these: &[Target], those: &[Target], replicas: u8) {

@@ -69,6 +69,6 @@ pub async fn run(
     let accepted = folder::planned(dir)?;
     let muster = Muster::listen(dir, cluster.shape(), listen).await?;
     say(format_args!("waiting for {processes} fleet processes at {}", muster.address));
-    let crew = muster.gather(processes).await?;
+    let crew = muster.gather(processes, accepted.outline.links).await?;
     Ok(super::conduct(&accepted, cluster, crew, Instant::now()).await?.0)
 }

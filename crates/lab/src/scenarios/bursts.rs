@@ -22,10 +22,7 @@ pub(super) fn till(options: &Options, payments: u32, rtt_ms: u32) -> anyhow::Res
     let payers = draft.phones(options.scaled(payments / 10)).cycle();
     let pay = |payer| Probe { from_t: WAKE_T, ..draft.hold(payer, till) };
     let probes: Vec<_> = payers.take(options.scaled(payments) as usize).map(pay).collect();
-    draft.at(
-        WAKE_T,
-        Event::Wake { phone: till, rtt_ms: Some(rtt_ms), kbit_s: None, cut_after: None },
-    );
+    draft.at(WAKE_T, Event::wake(till, Some(rtt_ms), None));
     Scenario::new(draft, move |evidence| {
         let waits = evidence.until_paid(&probes);
         Ok(figures(evidence, "from the wake until all are paid, ms", &waits, last_bystander))

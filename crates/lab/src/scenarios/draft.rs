@@ -96,7 +96,7 @@ impl Draft {
     }
 
     pub fn wake(&mut self, t: Millis, phone: Phone) {
-        self.at(t, Event::Wake { phone, rtt_ms: None, kbit_s: None, cut_after: None });
+        self.at(t, Event::wake(phone, None, None));
     }
 
     pub fn stay(&mut self, phone: Phone, span: Range<Millis>) {

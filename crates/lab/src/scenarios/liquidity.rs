@@ -164,7 +164,7 @@ pub(super) fn jamming(options: &Options) -> anyhow::Result<Scenario> {
         }
         // Some leave before their release, some after their reveal, and most in between.
         let (t, cut_after) = (spans[2].start + 300 * Millis::from(jammer), Some(4 + jammer % 5));
-        draft.at(t, Event::Wake { phone, rtt_ms: None, kbit_s: None, cut_after });
+        draft.at(t, Event::wake(phone, None, cut_after));
     }
     let probes = spans.map(|span| -> Vec<_> {
         every(100, span).map(|t| draft.pay(t, customer, merchant)).collect()

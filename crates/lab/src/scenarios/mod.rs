@@ -254,11 +254,11 @@ pub fn write_script(options: &Options, out: impl Write) -> anyhow::Result<()> {
 }
 
 /// As [`run::run`], which gets the scenario's script.
-pub async fn play(options: &Options, out: &Path, run: run::Options) -> anyhow::Result<Outcome> {
+pub fn play(options: &Options, out: &Path, run: run::Options) -> anyhow::Result<Outcome> {
     let Scenario { script, judge } = options.scenario()?;
     let file = tempfile::NamedTempFile::new().context("cannot make a temporary file")?;
     script.write(file.as_file()).context("cannot write the script")?;
-    let (report, audit) = run::run_and_keep_audit(file.path(), out, run).await?;
+    let (report, audit) = run::run_and_keep_audit(file.path(), out, run)?;
     conclude(options, out, judge, report, audit)
 }
 

@@ -5,7 +5,7 @@ use tallyfern_wire::{Amount, RelayId};
 
 use super::json::{Fields, quote, within};
 use super::world::MAX_DELAY_MS;
-use super::{Millis, PaymentId, Phone, RunHeight, Target, World};
+use super::{Link, Links, Millis, PaymentId, Phone, RunHeight, Target, Weather, World};
 
 const MAX_FLOOD_TXS: u32 = 1_000_000;
 const MAX_FLOOD_FEE: f64 = 1_000_000.0;
@@ -32,6 +32,8 @@ pub enum Event {
         /// Coverage ends after this many frames, sent or received.
         #[serde(skip_serializing_if = "Option::is_none")]
         cut_after: Option<u32>,
+        #[serde(flatten)]
+        weather: Weather,
     },
     Sleep {
         phone: Phone,
@@ -134,6 +136,17 @@ impl Line {
 }
 
 impl Event {
+    /// A wake on the world's link, or with a round trip of its own.
+    pub fn wake(phone: Phone, rtt_ms: Option<u32>, cut_after: Option<u32>) -> Self {
+        Self::Wake { phone, rtt_ms, kbit_s: None, cut_after, weather: Weather::default() }
+    }
+
+    /// `None` for all but a wake.
+    pub fn link(&self, world: &World) -> Option<Link> {
+        let Self::Wake { rtt_ms, kbit_s, ref weather, .. } = *self else { return None };
+        Some(Link { rtt_ms: rtt_ms.unwrap_or(world.rtt_ms), kbit_s, ..world.link().under(weather) })
+    }
+
     /// The phone that acts: for a `pay`, the payer.
     pub fn phone(&self) -> Option<Phone> {
         match *self {
@@ -161,6 +174,7 @@ impl Event {
                 rtt_ms: keys.optional("rtt_ms")?,
                 kbit_s: keys.optional("kbit_s")?,
                 cut_after: keys.optional("cut_after")?,
+                weather: Weather::parse(keys)?,
             },
             "sleep" => Self::Sleep {
                 phone: keys.required("phone")?,
@@ -215,7 +229,13 @@ impl Event {
     fn check(&self, world: &World) -> Result<(), String> {
         self.phones().try_for_each(|phone| world.check_phone(phone))?;
         match *self {
-            Self::Wake { rtt_ms, kbit_s, .. } => {
+            Self::Wake { .. }
+                if world.links == Some(Links::Real) && self.link(world) != Some(world.link()) =>
+            {
+                Err(r#"`links` is "real", so a wake cannot have a link of its own"#.into())
+            }
+            Self::Wake { rtt_ms, kbit_s, weather, .. } => {
+                weather.check(world.links)?;
                 within("rtt_ms", rtt_ms.unwrap_or(0), 0..=MAX_DELAY_MS)?;
                 within("kbit_s", kbit_s.unwrap_or(1), 1..=u32::MAX).map(drop)
             }

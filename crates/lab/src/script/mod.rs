@@ -2,14 +2,17 @@
 
 mod event;
 pub(crate) mod json;
+mod link;
 mod node;
 mod reader;
 mod world;
 
 pub use event::{Disk, Event, Line, Pay};
 pub use json::{LineError, MAX_LINE_BYTES};
+pub use link::{Link, Links, Weather};
 pub use node::{Node, Target};
 pub use reader::{Checked, Reader, check};
+pub(crate) use world::MAX_DELAY_MS;
 pub use world::World;
 
 /// A script's copy in a run's folder.

@@ -135,7 +135,7 @@ impl<R: BufRead> Iterator for Reader<R> {
 }
 
 /// What a sound script holds.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Checked {
     pub world: World,
     pub events: u64,

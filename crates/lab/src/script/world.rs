@@ -6,14 +6,14 @@ use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::{Amount, RelayId};
 
 use super::json::{Fields, within};
-use super::{Node, Phone, Target};
+use super::{Link, Links, Node, Phone, Target, Weather};
 
 const MAX_PHONES: u32 = 100_000_000;
 const MAX_RELAYS: u16 = 1000;
 const MAX_TOWERS: u16 = 3000;
-pub(super) const MAX_DELAY_MS: u32 = 3_600_000;
+pub(crate) const MAX_DELAY_MS: u32 = 3_600_000;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct World {
     pub phones: u32,
     pub relays: u16,
@@ -28,6 +28,11 @@ pub struct World {
     /// All that a relay owns outside its phones' channels. `None` means plenty.
     pub relay_funds: Option<Amount>,
     pub rtt_ms: u32,
+    #[serde(flatten)]
+    pub weather: Weather,
+    /// `None` means packets if any link of the script drops some, and frames otherwise.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub links: Option<Links>,
     /// Older records, for other channels, that each tower holds at the start.
     pub tower_history: u64,
     pub seed: u64,
@@ -48,6 +53,8 @@ impl World {
             phone_inbound: 1_000_000,
             relay_funds: None,
             rtt_ms: 0,
+            weather: Weather::default(),
+            links: None,
             tower_history: 0,
             seed: 0,
         }
@@ -55,6 +62,11 @@ impl World {
 
     pub fn relay_of(&self, phone: Phone) -> RelayId {
         RelayId((phone % u32::from(self.relays)) as u16)
+    }
+
+    /// That of a wake that asks for nothing else.
+    pub fn link(&self) -> Link {
+        Link { rtt_ms: self.rtt_ms, ..Link::default() }.under(&self.weather)
     }
 
     /// A script's first line.
@@ -81,6 +93,8 @@ impl World {
             phone_inbound: keys.optional("phone_inbound")?.unwrap_or(usual.phone_inbound),
             relay_funds: keys.optional("relay_funds")?,
             rtt_ms: keys.optional("rtt_ms")?.unwrap_or(usual.rtt_ms),
+            weather: Weather::parse(&mut keys)?,
+            links: keys.choice("links")?,
             tower_history: keys.optional("tower_history")?.unwrap_or(usual.tower_history),
             seed: keys.optional("seed")?.unwrap_or(usual.seed),
         };
@@ -101,6 +115,7 @@ impl World {
         let windows = MIN_CLAIM_WINDOW_BLOCKS..=u16::MAX.into();
         within("penalty_window", self.penalty_window.into(), windows)?;
         within("rtt_ms", self.rtt_ms, 0..=MAX_DELAY_MS)?;
+        self.weather.check(self.links)?;
         let channel = u128::from(self.phone_balance) + u128::from(self.phone_inbound);
         let total = channel * u128::from(self.phones)
             + u128::from(self.relay_funds.unwrap_or(0)) * u128::from(self.relays);

@@ -11,6 +11,7 @@ const END: &str = r#"{"t":9000,"op":"end"}"#;
 const EVERY_EVENT: &str = r#"{"t":-5,"op":"pay","id":-1,"from":0,"to":1,"amount":5,"expires_at":90}
 {"t":0,"op":"pay","id":2,"from":0,"to":1,"amount":5,"expiry":40}
 {"t":0,"op":"wake","phone":1,"rtt_ms":300,"kbit_s":20,"cut_after":3}
+{"t":0,"op":"wake","phone":1,"loss_percent":3.5,"fade_ms":200,"udp":false,"mtu":1280}
 {"t":0,"op":"sleep","phone":1,"silent":true}
 {"t":0,"op":"restart","phone":1,"disk":"empty"}
 {"t":0,"op":"replay","phone":1}
@@ -68,6 +69,8 @@ fn a_bad_event_is_refused_with_its_line_and_cause() {
         (r#"{"t":5,"op":"wake"}"#, "`phone` is missing"),
         (r#"{"t":5,"op":"wake","phone":1,"phone":2}"#, "given twice"),
         (r#"{"t":5,"op":"wake","phone":1,"kbit_s":0}"#, "`kbit_s` is 0"),
+        (r#"{"t":5,"op":"wake","phone":1,"loss_percent":101}"#, "`loss_percent` is 101"),
+        (r#"{"t":5,"op":"wake","phone":1,"mtu":9000}"#, "`mtu` is 9000"),
         (r#"{"t":5,"op":"sleep","phone":1,"silnet":true}"#, "did you mean `silent`"),
         (r#"{"t":-5,"op":"wake","phone":1}"#, "only a `pay`"),
         (r#"{"t":4,"op":"heal"}"#, "out of order"),
@@ -97,6 +100,21 @@ fn a_script_starts_with_a_sound_world_and_stops_at_end() {
     assert_refused(r#"{"world":{"phones":9,"replicas":2}}"#, 1, "1 or 3");
     assert_refused(r#"{"world":{"phones":9,"relay":2}}"#, 1, "did you mean `relays`");
     assert_refused(r#"{"world":{"phones":9,"relay_funds":18446744073709551615}}"#, 1, "at most");
+}
+
+#[test]
+fn links_are_refused_what_they_cannot_do() {
+    let world = |keys: &str| format!(r#"{{"world":{{"phones":9,{keys}}}}}"#);
+    let wake = |keys: &str| format!(r#"{{"t":0,"op":"wake","phone":1,{keys}}}"#);
+    assert_refused(&world(r#""loss_percent":-1"#), 1, "`loss_percent` is -1");
+    assert_refused(&world(r#""links":"frames","loss_percent":1"#), 1, "cannot drop");
+    for (links, keys, cause) in [
+        ("Frames", r#""udp":false"#, "cannot drop"),
+        ("real", r#""rtt_ms":5"#, "a link of its own"),
+    ] {
+        let world = world(&format!(r#""links":"{links}""#));
+        assert_refused(&format!("{world}\n{}", wake(keys)), 2, cause);
+    }
 }
 
 #[test]
