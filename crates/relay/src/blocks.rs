@@ -129,8 +129,9 @@ impl Relay {
                 concerned.extend(self.channels.watchers(input.previous_output));
                 concerned.extend(self.chain.followers(input.previous_output.txid));
             }
-            shown_preimages(tx).for_each(|preimage| self.on_preimage_sighted(preimage));
-            self.note_transaction(tx, !concerned.is_empty());
+            // R22: the payee's own relay may have missed the claim that its payer is charged for.
+            let delivered = shown_preimages(tx).filter(|&it| self.on_preimage_sighted(it)).count();
+            self.note_transaction(tx, delivered > 0 || !concerned.is_empty());
             for tag in concerned {
                 self.on_funding_input_spent(tag, tx);
                 self.on_channel_spend(tag, tx);

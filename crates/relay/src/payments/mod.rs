@@ -213,11 +213,14 @@ impl Relay {
         self.tell_peer(relay, answer);
     }
 
-    /// R3: a claim that is final on chain before the refund is recorded means delivered.
-    pub(crate) fn on_preimage_sighted(&mut self, preimage: Preimage) {
-        if self.payments.sight(preimage, self.height()) {
+    /// R3: a claim that is final on chain before the refund is recorded means delivered. Tells
+    /// whether a payment now rests on this sighting.
+    pub(crate) fn on_preimage_sighted(&mut self, preimage: Preimage) -> bool {
+        let is_first = self.payments.sight(preimage, self.height());
+        if is_first {
             self.take_up_payment(preimage.hash());
         }
+        is_first
     }
 
     pub(crate) fn on_payment_due(&mut self, hash: PaymentHash) {

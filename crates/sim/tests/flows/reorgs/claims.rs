@@ -54,3 +54,9 @@ fn towers_offer_an_undone_claim_again_and_its_commitment_if_need_be() {
         assert_returns(world, txids[first_undone], txids[1]);
     }
 }
+
+#[test]
+fn a_payers_relay_offers_again_the_undone_claim_that_it_took_for_delivery() {
+    let (world, [_, claim]) = claimed_unseen(2, &[0, 1, 2].map(Party::Tower));
+    assert_returns(world, claim, claim);
+}
