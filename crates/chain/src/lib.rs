@@ -12,7 +12,7 @@ mod server;
 mod store;
 
 pub use block::{Block, ChainEvent, Cursor};
-pub use client::{ChainClient, ChainControl, ChainError};
+pub use client::{ChainClient, ChainControl, ChainError, Look};
 pub use ledger::*;
 pub use rejection::{Refusal, Rejection};
 pub use server::{Config, Server, read_blocks, run};

@@ -21,6 +21,7 @@ pub const MAX_REQUEST_ITEMS: usize = 1000;
 pub const BATCH_BYTES: usize = 1 << 20;
 
 /// One of the server's two ports.
+#[derive(Clone, Copy)]
 pub struct Service {
     name: &'static str,
     magic: [u8; 7],
@@ -82,37 +83,70 @@ pub struct Part {
 
 pub struct Link {
     stream: BufStream<TcpStream>,
-    max_frame_bytes: usize,
+    service: Service,
+    is_greeted: bool,
 }
 
 impl Link {
     /// Both ends greet in the same way.
     pub async fn greet(stream: TcpStream, service: &Service) -> Result<Self> {
+        let mut link = Self::begin(stream, service).await?;
+        link.stream.flush().await?;
+        link.hear_greeting().await?;
+        Ok(link)
+    }
+
+    /// The greeting leaves with the first frame, and the peer's is read before the first answer.
+    pub async fn begin(stream: TcpStream, service: &Service) -> Result<Self> {
         stream.set_nodelay(true)?;
         let mut stream = BufStream::new(stream);
         stream.write_all(&service.magic).await?;
         stream.write_u8(VERSION).await?;
-        stream.flush().await?;
+        Ok(Self { stream, service: *service, is_greeted: false })
+    }
+
+    async fn hear_greeting(&mut self) -> Result<()> {
         let mut greeting = [0; 8];
-        stream.read_exact(&mut greeting).await?;
-        let [magic @ .., version] = greeting;
-        if magic != service.magic {
-            return Err(invalid(format!("the peer does not speak the {} protocol", service.name)));
+        self.stream.read_exact(&mut greeting).await?;
+        let ([magic @ .., version], name) = (greeting, self.service.name);
+        if magic != self.service.magic {
+            return Err(invalid(format!("the peer does not speak the {name} protocol")));
         }
         if version != VERSION {
             return Err(invalid(format!("the peer speaks version {version}, not {VERSION}")));
         }
-        Ok(Self { stream, max_frame_bytes: service.max_frame_bytes })
+        self.is_greeted = true;
+        Ok(())
     }
 
     pub async fn send(&mut self, frame: &[u8]) -> Result<()> {
-        self.check_length(frame.len())?;
-        self.stream.write_u32(frame.len() as u32).await?;
-        self.stream.write_all(frame).await?;
+        self.write(frame).await?;
         self.stream.flush().await
     }
 
+    /// One answer for each frame, in one round trip.
+    pub async fn exchange(&mut self, frames: &[Vec<u8>]) -> Result<Vec<Vec<u8>>> {
+        for frame in frames {
+            self.write(frame).await?;
+        }
+        self.stream.flush().await?;
+        let mut answers = Vec::new();
+        while answers.len() < frames.len() {
+            answers.push(self.receive().await?);
+        }
+        Ok(answers)
+    }
+
+    async fn write(&mut self, frame: &[u8]) -> Result<()> {
+        self.check_length(frame.len())?;
+        self.stream.write_u32(frame.len() as u32).await?;
+        self.stream.write_all(frame).await
+    }
+
     pub async fn receive(&mut self) -> Result<Vec<u8>> {
+        if !self.is_greeted {
+            self.hear_greeting().await?;
+        }
         let length = self.stream.read_u32().await?;
         self.check_length(length as usize)?;
         // Grows as bytes arrive, so that a length alone reserves no memory.
@@ -124,7 +158,7 @@ impl Link {
     }
 
     fn check_length(&self, bytes: usize) -> Result<()> {
-        let limit = self.max_frame_bytes;
+        let limit = self.service.max_frame_bytes;
         if bytes > limit {
             return Err(invalid(format!("a frame of {bytes} bytes is over the limit of {limit}")));
         }

@@ -2,6 +2,7 @@
 
 mod control;
 mod follow;
+mod look;
 
 use std::io;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use tallyfern_wire::{Amount, Height, codec};
 use tokio::sync::{Mutex, Semaphore, mpsc};
 
 pub use control::ChainControl;
+pub use look::Look;
 
 use crate::ledger::rules::check_package_size;
 use crate::protocol::{BATCH_BYTES, CHAIN, Link, MAX_REQUEST_ITEMS, Request, Service, invalid};
@@ -78,11 +80,7 @@ impl ChainClient {
             }
             statuses.extend(answered);
         }
-        statuses.iter().try_for_each(|status| match status {
-            OutputStatus::Unknown => Ok(()),
-            OutputStatus::Unspent { height, .. } => check_height(*height),
-            OutputStatus::Spent(spend) => check_height(spend.height),
-        })?;
+        check_statuses(&statuses)?;
         Ok(statuses)
     }
 
@@ -150,20 +148,39 @@ impl ChainClient {
     }
 
     async fn call<T: DeserializeOwned>(&self, request: &Request) -> Result<T, ChainError> {
-        let (pool, frame) = (&self.0, codec::encode(request));
+        self.read(&self.exchange(std::slice::from_ref(request), Greeting::First).await?[0])
+    }
+
+    fn read<T: DeserializeOwned>(&self, answer: &[u8]) -> Result<T, ChainError> {
+        let answer: Result<T, Refusal> = codec::decode(answer).map_err(|cause| {
+            ChainError::Unreachable { address: self.0.address.clone(), cause: invalid(cause) }
+        })?;
+        Ok(answer?)
+    }
+
+    /// Sends all the requests before it reads their answers.
+    async fn exchange(
+        &self,
+        requests: &[Request],
+        greeting: Greeting,
+    ) -> Result<Vec<Vec<u8>>, ChainError> {
+        let (pool, frames) = (&self.0, requests.iter().map(codec::encode).collect::<Vec<_>>());
         let attempt = async {
             let _permit = pool.links.acquire().await;
             loop {
                 let idle = pool.idle.lock().await.pop();
                 let reused = idle.is_some();
-                let mut link = match idle {
-                    Some(link) => link,
-                    None => connect(&pool.address, &CHAIN).await?,
+                let mut link = match (idle, greeting) {
+                    (Some(link), _) => link,
+                    (None, Greeting::First) => connect(&pool.address, &CHAIN).await?,
+                    (None, Greeting::Rides) => {
+                        Link::begin(names::connect(&pool.address).await?, &CHAIN).await?
+                    }
                 };
-                match ask(&mut link, &frame).await {
-                    Ok(answer) => {
+                match link.exchange(&frames).await {
+                    Ok(answers) => {
                         pool.idle.lock().await.push(link);
-                        return Ok(answer);
+                        return Ok(Ok(answers));
                     }
                     // It may have died while idle, and every request is safe to repeat.
                     Err(_) if reused => {}
@@ -173,6 +190,23 @@ impl ChainClient {
         };
         answer_within(REQUEST_TIMEOUT, &pool.address, attempt).await
     }
+}
+
+/// How a new connection begins.
+#[derive(Clone, Copy)]
+enum Greeting {
+    /// Which shows a hung chain sooner.
+    First,
+    /// With the requests, for a link on which a round trip may take seconds.
+    Rides,
+}
+
+fn check_statuses(statuses: &[OutputStatus]) -> Result<(), Refusal> {
+    statuses.iter().try_for_each(|status| match status {
+        OutputStatus::Unknown => Ok(()),
+        OutputStatus::Unspent { height, .. } => check_height(*height),
+        OutputStatus::Spent(spend) => check_height(spend.height),
+    })
 }
 
 /// Nodes add delays to heights with no check, so none may come in that leaves no room for them.

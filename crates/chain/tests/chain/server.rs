@@ -305,3 +305,47 @@ async fn calls_work_from_spawned_tasks() {
     let statuses = tokio::spawn(task).await.unwrap();
     assert_eq!(statuses, [OutputStatus::Unspent { height: 1, amount: 0 }]);
 }
+
+#[tokio::test]
+async fn a_look_sends_its_greeting_and_every_request_before_it_hears_a_byte() {
+    let folder = TempDir::new().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    let [tx] = chain.spends(1, 0).await.try_into().unwrap();
+    let (spent, tip) = (tx.input[0].previous_output, chain.control.mine(1).await.unwrap());
+    let far = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (client, address) =
+        (ChainClient::new(far.local_addr().unwrap().to_string()), chain.server.address());
+    tokio::spawn(async move {
+        let (mut phone, _) = far.accept().await.unwrap();
+        let mut flight = phone.read_u64().await.unwrap().to_be_bytes().to_vec();
+        for _request in ["broadcast", "tip", "fee rate", "outputs", "coins"] {
+            let mut frame = vec![0; phone.read_u32().await.unwrap() as usize];
+            phone.read_exact(&mut frame).await.unwrap();
+            flight.extend((frame.len() as u32).to_be_bytes().into_iter().chain(frame));
+        }
+        let mut server = TcpStream::connect(address).await.unwrap();
+        server.write_all(&flight).await.unwrap();
+        let _ = tokio::io::copy(&mut server, &mut phone).await;
+    });
+    let look = client.look(vec![vec![tx]], &[spent], &[key(1).public()]).await.unwrap();
+    assert_eq!((look.tip, look.rejections, look.coins[0].len()), (tip.height, vec![], 1));
+    assert_eq!(look.outputs, [OutputStatus::Unspent { height: 1, amount: 10 * COIN }]);
+    assert_eq!(chain.control.mempool_len().await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn a_look_that_is_too_large_for_one_flight_is_answered_whole() {
+    let folder = TempDir::new().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    let txs = chain.spends(3, 30_000).await;
+    chain.control.mine(1).await.unwrap();
+    let mut outpoints = vec![bitcoin::OutPoint::null(); 1500];
+    outpoints.push(txs[0].input[0].previous_output);
+    let mut keys = vec![key(2).public(); 300];
+    keys.push(key(1).public());
+    let packages = txs.into_iter().map(|tx| vec![tx]).collect();
+    let look = chain.client.look(packages, &outpoints, &keys).await.unwrap();
+    assert!(matches!(look.outputs[1500..], [OutputStatus::Unspent { .. }]));
+    assert_eq!((look.coins.len(), look.coins[300].len()), (301, 3));
+    assert_eq!(chain.control.mempool_len().await.unwrap(), 3);
+}

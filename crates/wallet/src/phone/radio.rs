@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tallyfern_chain::{ChainClient, ChainError};
+use tallyfern_chain::{ChainClient, ChainError, Look};
 use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::chain::Coin;
@@ -163,14 +163,10 @@ impl Radio {
 
 /// The answer to [`Output::AskChain`].
 pub async fn ask_chain(chain: &ChainClient, query: ChainQuery) -> Result<ChainAnswer, ChainError> {
-    for refusal in chain.broadcast(query.broadcast).await?.into_iter().filter_map(Result::err) {
+    let Look { rejections, tip, fee_rate, outputs, coins } =
+        chain.look(query.broadcast, &query.outputs, &query.keys).await?;
+    for refusal in rejections {
         tracing::debug!(%refusal, "the chain did not take a transaction");
-    }
-    let tip = chain.tip().await?.height;
-    let (outputs, fee_rate) = tokio::try_join!(chain.outputs(&query.outputs), chain.fee_rate())?;
-    let mut coins = Vec::new();
-    for key in &query.keys {
-        coins.push(chain.coins(key).await?);
     }
     Ok(ChainAnswer { tip, fee_rate, outputs, coins })
 }

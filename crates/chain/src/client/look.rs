@@ -1,0 +1,68 @@
+//! All that a phone wants of the chain, in one round trip.
+
+use bitcoin::{OutPoint, Transaction};
+use tallyfern_wire::chain::{Coin, OutputStatus};
+use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::{Amount, Height};
+
+use super::{ChainClient, ChainError, Greeting, check_height, check_statuses};
+use crate::ledger::rules::check_package_size;
+use crate::protocol::{MAX_REQUEST_ITEMS, Request};
+use crate::{Cursor, Rejection};
+
+/// What is sent before any answer is read must fit the sockets' buffers, or both ends would wait.
+const MAX_KEYS_AT_ONCE: usize = 256;
+const MAX_BROADCAST_BYTES: usize = 64 << 10;
+
+pub struct Look {
+    /// Why each package that the chain did not take was refused.
+    pub rejections: Vec<Rejection>,
+    pub tip: Height,
+    pub fee_rate: Amount,
+    pub outputs: Vec<OutputStatus>,
+    pub coins: Vec<Vec<Coin>>,
+}
+
+impl ChainClient {
+    /// As [`Self::broadcast`], [`Self::tip`], [`Self::fee_rate`], [`Self::outputs`] and
+    /// [`Self::coins`], in that order. Only what is too large for one flight takes another.
+    pub async fn look(
+        &self,
+        mut packages: Vec<Vec<Transaction>>,
+        outpoints: &[OutPoint],
+        keys: &[VerifyKey],
+    ) -> Result<Look, ChainError> {
+        let bytes: usize = packages.iter().flatten().map(Transaction::total_size).sum();
+        let rides = bytes <= MAX_BROADCAST_BYTES
+            && packages.len() <= MAX_REQUEST_ITEMS
+            && packages.iter().all(|txs| check_package_size(txs).is_ok());
+        let mut results = Vec::new();
+        if !rides {
+            results = self.broadcast(std::mem::take(&mut packages)).await?;
+        }
+        let has_packages = !packages.is_empty();
+        let first_outpoints = outpoints.iter().take(MAX_REQUEST_ITEMS).copied().collect();
+        let (first_keys, other_keys) = keys.split_at(keys.len().min(MAX_KEYS_AT_ONCE));
+        let requests: Vec<_> = (has_packages.then_some(Request::Broadcast(packages)).into_iter())
+            .chain([Request::Tip, Request::FeeRate, Request::Outputs(first_outpoints)])
+            .chain(first_keys.iter().copied().map(Request::Coins))
+            .collect();
+        let mut answers = self.exchange(&requests, Greeting::Rides).await?.into_iter();
+        let mut next = || answers.next().expect("each request has its answer");
+
+        if has_packages {
+            results = self.read(&next())?;
+        }
+        let (tip, fee_rate) = (self.read::<Cursor>(&next())?.height, self.read(&next())?);
+        let mut outputs: Vec<_> = self.read(&next())?;
+        check_height(tip)?;
+        check_statuses(&outputs)?;
+        outputs.extend(self.outputs(outpoints.get(outputs.len()..).unwrap_or_default()).await?);
+        let mut coins = answers.map(|frame| self.read(&frame)).collect::<Result<Vec<_>, _>>()?;
+        for key in other_keys {
+            coins.push(self.coins(key).await?);
+        }
+        let rejections = results.into_iter().filter_map(Result::err).collect();
+        Ok(Look { rejections, tip, fee_rate, outputs, coins })
+    }
+}
