@@ -80,6 +80,8 @@ pub struct Shape {
     /// What a relay has beyond its phones' first room. `None` is plenty.
     pub relay_funds: Option<Amount>,
     pub phone_rtt_ms: u64,
+    /// Each way, on each of a phone's connections. `None` is plenty.
+    pub phone_kbit_s: Option<u64>,
     pub server_rtt_ms: u64,
     pub tuning: tallyfern_replica::Tuning,
     /// Prints all that happens. `SIM_TRACE=1` makes it the default.
@@ -105,6 +107,7 @@ impl Default for Shape {
             trunk_balance: 100_000_000,
             relay_funds: None,
             phone_rtt_ms: 100,
+            phone_kbit_s: None,
             server_rtt_ms: 2,
             tuning: tallyfern_replica::Tuning::default(),
             trace: std::env::var_os("SIM_TRACE").is_some(),

@@ -121,7 +121,7 @@ impl Wallet {
 
     pub(crate) fn watch_chain(&mut self) {
         let Coverage { link, chain, .. } = self.covered();
-        if link.failures >= UNREACHABLE_AFTER && !chain.up_to_date {
+        if link.failures() >= UNREACHABLE_AFTER && !chain.up_to_date {
             self.suspect_close();
         }
         // The relay's last secret says that a splice is final, so most of the pause is left out.

@@ -167,7 +167,7 @@ impl Wallet {
             self.ask_for_news();
             return self.say(&ToRelay::Ping);
         }
-        self.covered().link.failures = 0;
+        self.covered().link.on_welcome();
         // The phone has stopped signing, so a close that the relay does not know of is its own to make.
         // A splice inherits one from the channel whose commitment it has outrun.
         let is_left_to_phone = |it: &Home| match it.phase {

@@ -216,7 +216,8 @@ impl Wallet {
         let is_overdue = owed_since_ms.is_some_and(|ms| self.is_due(ms + patience_ms));
         let has_relay = self.session().is_some_and(|session| session.named) && !is_overdue;
         // With the relay out of reach, owed records still go to the towers directly.
-        let can_go = has_relay || is_overdue || (!is_question && self.covered().link.failures > 2);
+        let can_go =
+            has_relay || is_overdue || (!is_question && self.covered().link.failures() > 2);
         if !can_go || (has_relay && self.expects_place()) || !self.is_due(due_ms) {
             return;
         }
@@ -308,7 +309,7 @@ impl Wallet {
             _ => u64::MAX,
         };
         let patience_ms = self.patience_ms(round_trips).min(longest_ms);
-        let mut wait_ms = patience_ms + copies * bytes / crate::link::BYTES_PER_MS;
+        let mut wait_ms = patience_ms + self.transfer_ms(copies * bytes);
         if !route.is_direct() {
             // The relay chooses how large a batch is.
             wait_ms = wait_ms.min(self.relays_share_ms(errand));

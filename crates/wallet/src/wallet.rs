@@ -41,8 +41,6 @@ pub struct Wallet {
     pub(crate) incoming: Book<Incoming>,
     pub(crate) coverage: Option<Box<Coverage>>,
     pub(crate) now_ms: u64,
-    /// The last round trip to the relay.
-    pub(crate) rtt_ms: u64,
     pub(crate) last_attempt: u64,
     draws: u64,
     pub(crate) turn: Turn,
@@ -82,9 +80,6 @@ pub struct Balance {
     /// In channels from before a restore, which only their relay can close.
     pub stuck: Amount,
 }
-
-/// A guess that serves until the first answer from the relay.
-const FIRST_RTT_MS: u64 = 500;
 
 impl Wallet {
     /// `relay` must be in the directory.
@@ -129,7 +124,6 @@ impl Wallet {
             incoming: Book::default(),
             coverage: None,
             now_ms: 0,
-            rtt_ms: FIRST_RTT_MS,
             last_attempt: 0,
             draws: 0,
             turn: Turn::default(),

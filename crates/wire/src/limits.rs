@@ -10,6 +10,11 @@ pub const MAX_PHONE_FRAME_BYTES: usize = 256 * 1024;
 /// The largest frame between two servers.
 pub const MAX_SERVER_FRAME_BYTES: usize = 4 * 1024 * 1024;
 
+/// A relay ends a frame to a phone once it is this long. It then takes about a second at 8 kbit/s.
+pub const SMALL_FRAME_BYTES: usize = 1024;
+/// From this round trip on, a link is slow.
+pub const SLOW_LINK_MS: u64 = 700;
+
 /// Messages in one frame.
 pub const MAX_FRAME_MESSAGES: usize = 4096;
 

@@ -9,6 +9,9 @@ use super::dials::{Dial, Dialling};
 use super::{Action, Env, Frame, Input};
 use crate::Party;
 
+/// Of IP, TCP and a record.
+const FRAME_OVERHEAD_BYTES: u64 = 74;
+
 #[derive(Default)]
 pub(crate) struct Links {
     pub(super) ends: BTreeMap<ConnectionId, End>,
@@ -26,6 +29,8 @@ pub(super) struct End {
     pub link: Option<LinkId>,
     /// Nothing that it sends from now on arrives before this.
     pub busy_until_ms: u64,
+    /// When a narrow link will have taken all that it was given.
+    sending_until_ms: u64,
     silent_since_ms: Option<u64>,
 }
 
@@ -42,7 +47,11 @@ impl Links {
 
     pub(super) fn add(&mut self, owner: Party, state: State, link: Option<LinkId>) -> ConnectionId {
         let id = ConnectionId(self.new_id());
-        self.ends.insert(id, End { owner, state, link, busy_until_ms: 0, silent_since_ms: None });
+        let (busy_until_ms, sending_until_ms, silent_since_ms) = Default::default();
+        self.ends.insert(
+            id,
+            End { owner, state, link, busy_until_ms, sending_until_ms, silent_since_ms },
+        );
         id
     }
 
@@ -108,9 +117,13 @@ impl Env {
         let Some(&End { owner: from, state: State::Joined(to, receiver), .. }) = end else {
             return;
         };
-        let at_ms = self.now_ms + self.latency_ms(from, to) + delay_ms;
+        let latency_ms = self.latency_ms(from, to) + delay_ms;
+        let kbit_s = self.shape.phone_kbit_s.filter(|_| !(from.is_server() && to.is_server()));
+        let sending_ms =
+            kbit_s.map_or(0, |it| (bytes.len() as u64 + FRAME_OVERHEAD_BYTES) * 8 / it);
         let end = self.links.ends.get_mut(&sender).expect("it was just found");
-        end.busy_until_ms = end.busy_until_ms.max(at_ms);
+        end.sending_until_ms = end.sending_until_ms.max(self.now_ms) + sending_ms;
+        end.busy_until_ms = end.busy_until_ms.max(end.sending_until_ms + latency_ms);
         let at_ms = end.busy_until_ms;
         self.errand(from, to, at_ms, move |env| {
             if env.takes_frame(receiver, (from, sender)) {

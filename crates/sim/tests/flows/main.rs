@@ -18,6 +18,7 @@ mod rare_endings;
 mod reorgs;
 mod rollbacks;
 mod round_trips;
+mod slow_links;
 mod waits;
 
 use tallyfern_sim::{Action, Frame, Party, World};

@@ -1,4 +1,4 @@
-//! The account as releases 0.1.0 and 0.2.0 stored it. Its layout must not change.
+//! The account as earlier releases stored it. Its layout must not change.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +16,8 @@ use crate::custody::Role;
 
 /// The fields that version 2 added at the end, all empty.
 const ADDED_SINCE_VERSION_1: [u8; 3] = [0; 3];
+/// Those that version 4 added at the end, a zero for each.
+const ADDED_SINCE_VERSION_3: [u8; 2] = [0; 2];
 
 #[derive(Deserialize)]
 struct Account {
@@ -110,6 +112,10 @@ pub(super) fn decode_version_2(fields: &[u8]) -> Result<super::Account, DecodeEr
         scanned: old.scanned,
         ..super::Account::new(old.relay)
     })
+}
+
+pub(super) fn decode_version_3(fields: &[u8]) -> Result<super::Account, DecodeError> {
+    codec::decode(&[fields, &ADDED_SINCE_VERSION_3].concat())
 }
 
 impl From<Next> for crate::opening::Next {

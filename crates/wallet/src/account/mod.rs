@@ -20,13 +20,14 @@ use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Amount, GroupId, PaymentHash, RelayId, RevocationSecret, StateNumber};
 
 use crate::custody::Role;
+use crate::link::RoundTrip;
 use crate::mark::Marks;
 use crate::opening::Next;
 use crate::recovery::Recovery;
 use crate::reorgs::Unburied;
 use crate::{CloseReport, Opening};
 
-const ACCOUNT_VERSION: u8 = 3;
+const ACCOUNT_VERSION: u8 = 4;
 const MAX_UNCOVERED_STATES: usize = 2 * MAX_ENVELOPE_RECORDS;
 
 #[derive(Serialize, Deserialize)]
@@ -68,6 +69,9 @@ pub(crate) struct Account {
     /// 0 until the words are restored, and higher with each restore.
     pub generation: u64,
     pub unburied: Unburied,
+    pub round_trip: RoundTrip,
+    /// How many hellos this wallet has made.
+    pub attempts: u64,
 }
 
 impl Account {
@@ -98,6 +102,8 @@ impl Account {
             marks: Marks::default(),
             generation: 0,
             unburied: Unburied::default(),
+            round_trip: RoundTrip::default(),
+            attempts: 0,
         }
     }
 }
@@ -335,6 +341,7 @@ impl StoredAccount {
         let account = match bytes {
             [1, fields @ ..] => earlier::decode_version_1(fields)?,
             [2, fields @ ..] => earlier::decode_version_2(fields)?,
+            [3, fields @ ..] => earlier::decode_version_3(fields)?,
             _ => codec::decode_versioned(ACCOUNT_VERSION, bytes)?,
         };
         Ok(Self { account, changed: false, is_disowned: false })

@@ -1,0 +1,137 @@
+//! A connection that has answered: how slow it is, when to ping it, and when to take it for dead.
+
+use std::collections::VecDeque;
+
+use tallyfern_wire::codec;
+use tallyfern_wire::limits::{SLOW_LINK_MS, SMALL_FRAME_BYTES};
+use tallyfern_wire::phone::{ToPhone, ToRelay};
+
+use super::{BYTES_PER_MS, RoundTrip, SERVICE_MS};
+use crate::LinkId;
+use crate::session::Session;
+
+/// An idle link is pinged ever more rarely, within these bounds. A new leader makes itself known
+/// sooner, and the longest still leaves a payee its 30 s where that news is lost.
+const IDLE_PING_MS: (u64, u64) = (500, 20_000);
+/// What a link that may carry only 8 kbit/s is given for the next frame, and for what is ahead of it.
+const SLOW_FRAME_MS: u64 = 3000;
+/// More are out at once only if the relay talks and never answers them.
+const MAX_TIMED_PINGS: usize = 16;
+
+pub(super) struct Connection {
+    link: LinkId,
+    session: Session,
+    dialled_ms: u64,
+    dial_took_ms: u64,
+    /// As far as the dial tells.
+    first_round_trip_ms: u64,
+    quickest_pong_ms: Option<u64>,
+    /// The last frame was full, so the relay had more to send.
+    is_in_mid_flight: bool,
+    /// When the slowest link would have carried all that was sent since the relay last spoke.
+    uploaded_ms: u64,
+    /// When a message other than a ping or pong last moved.
+    active_ms: u64,
+    ping_at_ms: u64,
+    /// When each unanswered ping was sent, oldest first.
+    pinged_ms: VecDeque<u64>,
+    dead_at_ms: Option<u64>,
+}
+
+impl Connection {
+    pub fn new(link: LinkId, dialled_ms: u64, now_ms: u64, usual: RoundTrip) -> Self {
+        let dial_took_ms = now_ms.saturating_sub(dialled_ms);
+        Self {
+            link,
+            session: Session::default(),
+            dialled_ms,
+            dial_took_ms,
+            first_round_trip_ms: usual.of_dial_ms(dial_took_ms),
+            quickest_pong_ms: None,
+            is_in_mid_flight: false,
+            uploaded_ms: 0,
+            active_ms: now_ms,
+            ping_at_ms: 0,
+            pinged_ms: VecDeque::new(),
+            dead_at_ms: None,
+        }
+    }
+
+    pub fn link(&self) -> LinkId {
+        self.link
+    }
+
+    pub fn session(&self) -> &Session {
+        &self.session
+    }
+
+    pub fn session_mut(&mut self) -> &mut Session {
+        &mut self.session
+    }
+
+    pub fn dialled_ms(&self) -> u64 {
+        self.dialled_ms
+    }
+
+    pub fn dead_at_ms(&self) -> Option<u64> {
+        self.dead_at_ms
+    }
+
+    /// The best estimate, which a lost packet or an election does not spoil for long.
+    pub fn round_trip_ms(&self) -> u64 {
+        self.quickest_pong_ms.map_or(self.first_round_trip_ms, |ms| ms.min(self.dial_took_ms))
+    }
+
+    /// What to allow for a round trip. Pongs are small, so the dial knows a narrow link better.
+    pub fn allowed_round_trip_ms(&self) -> u64 {
+        self.round_trip_ms().max(self.dial_took_ms / 2)
+    }
+
+    fn may_be_narrow(&self) -> bool {
+        self.is_in_mid_flight || self.allowed_round_trip_ms() >= SLOW_LINK_MS
+    }
+
+    /// How long sending may take. A narrow link is slow to answer a dial too. It is allowed
+    /// 8 kbit/s, shared with as many bytes again.
+    pub fn transfer_ms(&self, bytes: u64) -> u64 {
+        if self.may_be_narrow() { 2 * bytes } else { bytes / BYTES_PER_MS }
+    }
+
+    pub fn on_frame(&mut self, bytes: &[u8], now_ms: u64) {
+        if bytes != codec::encode(&ToPhone::Pong) {
+            self.active_ms = now_ms;
+        }
+        let idle_ms = now_ms.saturating_sub(self.active_ms);
+        self.ping_at_ms = now_ms + idle_ms.clamp(IDLE_PING_MS.0, IDLE_PING_MS.1);
+        self.is_in_mid_flight = bytes.len() >= SMALL_FRAME_BYTES;
+        (self.uploaded_ms, self.dead_at_ms) = (0, None);
+    }
+
+    pub fn on_pong(&mut self, now_ms: u64) {
+        let took_ms = self.pinged_ms.pop_front().map(|at_ms| now_ms.saturating_sub(at_ms));
+        self.quickest_pong_ms = took_ms.into_iter().chain(self.quickest_pong_ms).min();
+    }
+
+    /// What the session has said, and a ping if the relay has been silent too long.
+    pub fn take_frames(&mut self, now_ms: u64, patience_ms: u64) -> Vec<Vec<u8>> {
+        let mut frames: Vec<_> = self.session.take_frames().collect();
+        if !frames.is_empty() {
+            let upload_ms = self.transfer_ms(frames.iter().map(|frame| frame.len() as u64).sum());
+            self.uploaded_ms = self.uploaded_ms.max(now_ms) + upload_ms;
+            self.active_ms = now_ms;
+            self.ping_at_ms = self.ping_at_ms.min(now_ms + patience_ms - SERVICE_MS / 2);
+        }
+        if self.dead_at_ms.is_none() && self.ping_at_ms <= now_ms {
+            frames.push(codec::encode(&ToRelay::Ping));
+            self.pinged_ms.extend((self.pinged_ms.len() < MAX_TIMED_PINGS).then_some(now_ms));
+            // It waits only for what is ahead of it, so a phone that keeps talking notices too.
+            let download_ms = if self.may_be_narrow() { SLOW_FRAME_MS } else { 0 };
+            self.dead_at_ms = Some(self.uploaded_ms.max(now_ms) + patience_ms + download_ms);
+        }
+        frames
+    }
+
+    pub fn next_look_ms(&self) -> u64 {
+        self.dead_at_ms.unwrap_or(self.ping_at_ms)
+    }
+}

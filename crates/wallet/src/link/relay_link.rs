@@ -1,0 +1,144 @@
+//! The one link to the relay: waiting, dialling or up, and how its attempts have gone.
+//!
+//! A dial is never given up here. The next one would have a later hello, which displaces a session
+//! that was about to begin. The transport repeats the same hello, and ends the dial in the end.
+
+use std::sync::Arc;
+
+use tallyfern_wire::crypto::{DhKey, Secret};
+
+use super::connection::Connection;
+use super::round_trip::GUESS_MS;
+use super::{RoundTrip, SERVICE_MS};
+use crate::LinkId;
+
+/// A connection that has lasted this long shows that earlier silences had another cause.
+const STEADY_MS: u64 = 5000;
+const FIRST_RETRY_MS: u64 = 100;
+/// A failover takes about a second, so the first retries do not slow down.
+const QUICK_RETRIES: u32 = 10;
+/// A machine that is off refuses nothing, and each silence takes longer than all quick retries.
+const SILENCES_TO_SEEK: u32 = 2;
+const MAX_RETRY_MS: u64 = 5000;
+const MAX_DOUBLINGS: u32 = 4;
+/// A dial takes two. Each time that this many more pass, it counts as a silence.
+const DIAL_ROUND_TRIPS: u64 = 4;
+
+#[derive(Default)]
+pub(crate) struct RelayLink {
+    state: State,
+    key: Option<Arc<DhKey>>,
+    /// Since the last welcome.
+    failures: u32,
+    /// Each silence doubles the patience, so that an overloaded relay is not dialled to death.
+    silences: u32,
+}
+
+enum State {
+    Waiting { until_ms: u64 },
+    Dialling { link: LinkId, since_ms: u64, counted_ms: u64 },
+    Up(Box<Connection>),
+}
+
+impl Default for State {
+    fn default() -> Self {
+        State::Waiting { until_ms: 0 }
+    }
+}
+
+impl RelayLink {
+    pub fn failures(&self) -> u32 {
+        self.failures
+    }
+
+    pub fn on_welcome(&mut self) {
+        self.failures = 0;
+    }
+
+    pub(super) fn id(&self) -> Option<LinkId> {
+        match &self.state {
+            State::Waiting { .. } => None,
+            State::Dialling { link, .. } => Some(*link),
+            State::Up(connection) => Some(connection.link()),
+        }
+    }
+
+    pub(super) fn connection(&self) -> Option<&Connection> {
+        if let State::Up(connection) = &self.state { Some(connection) } else { None }
+    }
+
+    pub(super) fn connection_mut(&mut self) -> Option<&mut Connection> {
+        if let State::Up(connection) = &mut self.state { Some(connection) } else { None }
+    }
+
+    pub(super) fn key(&mut self, seed: &Secret) -> Arc<DhKey> {
+        self.key.get_or_insert_with(|| seed.link_key().into()).clone()
+    }
+
+    pub(super) fn may_be_gone(&self) -> bool {
+        (self.failures > QUICK_RETRIES || self.silences >= SILENCES_TO_SEEK)
+            && self.connection().is_none()
+    }
+
+    pub(super) fn patience_ms(&self, round_trips: u64, usual: RoundTrip) -> u64 {
+        // The phone may have left the fast link that it remembers.
+        let usual_ms = usual.ms().max(GUESS_MS);
+        let round_trip_ms = self.connection().map_or(usual_ms, Connection::allowed_round_trip_ms);
+        (round_trips * round_trip_ms + SERVICE_MS) << self.silences.min(MAX_DOUBLINGS)
+    }
+
+    /// When the pause ends, or the silence has lasted too long.
+    pub(super) fn due_ms(&self, usual: RoundTrip) -> Option<u64> {
+        match &self.state {
+            State::Waiting { until_ms } => Some(*until_ms),
+            State::Dialling { counted_ms, .. } => {
+                Some(counted_ms + self.patience_ms(DIAL_ROUND_TRIPS, usual))
+            }
+            State::Up(connection) => connection.dead_at_ms(),
+        }
+    }
+
+    /// Call it at `due_ms`. A dial goes on. Gives the connection that is dead, which it forgets.
+    pub(super) fn on_due(&mut self, now_ms: u64) -> Option<LinkId> {
+        let link = self.id()?;
+        (self.silences, self.failures) = (self.silences + 1, self.failures + 1);
+        if let State::Dialling { counted_ms, .. } = &mut self.state {
+            *counted_ms = now_ms;
+            return None;
+        }
+        self.state = State::default();
+        Some(link)
+    }
+
+    pub(super) fn on_dial(&mut self, link: LinkId, now_ms: u64) {
+        assert!(self.id().is_none(), "a relay has one session for each phone");
+        self.state = State::Dialling { link, since_ms: now_ms, counted_ms: now_ms };
+    }
+
+    pub(super) fn on_frame(&mut self, bytes: &[u8], now_ms: u64, usual: RoundTrip) {
+        if let State::Dialling { link, since_ms, .. } = self.state {
+            self.state = State::Up(Box::new(Connection::new(link, since_ms, now_ms, usual)));
+        }
+        let connection = self.connection_mut().expect("frames come only on a dialled link");
+        connection.on_frame(bytes, now_ms);
+        if now_ms >= connection.dialled_ms() + STEADY_MS {
+            self.silences = 0;
+        }
+    }
+
+    pub(super) fn on_loss(&mut self, now_ms: u64, jitter: u8) {
+        let doublings = self.failures.saturating_sub(QUICK_RETRIES).min(16);
+        let delay_ms = (FIRST_RETRY_MS << doublings).min(MAX_RETRY_MS);
+        let until_ms = now_ms + delay_ms / 2 + delay_ms * u64::from(jitter) / 256;
+        (self.state, self.failures) = (State::Waiting { until_ms }, self.failures + 1);
+    }
+
+    /// A relay that has broken the protocol gets no quick retries.
+    pub(super) fn on_violation(&mut self) {
+        self.failures += QUICK_RETRIES;
+    }
+
+    pub(super) fn start_afresh(&mut self) {
+        (self.state, self.failures) = (State::default(), 0);
+    }
+}
