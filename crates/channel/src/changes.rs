@@ -99,7 +99,7 @@ impl State {
 
     pub(crate) fn check_limits(&self, kind: ChannelKind) -> Result<(), Violation> {
         let offered = |side| self.locks.iter().filter(move |lock| lock.offered_by == side);
-        let ChannelKind::Trunk { in_flight_cap } = kind else {
+        let Some(in_flight_cap) = kind.in_flight_cap() else {
             require(offered(Side::Host).next().is_none(), "only the phone offers holds")?;
             require(self.locks.len() <= MAX_HOLDS, "too many holds")?;
             require(self.claims.len() <= MAX_CLAIM_LOCKS, "too many claim locks")?;

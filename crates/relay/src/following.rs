@@ -82,12 +82,21 @@ impl Relay {
         if self.movable_from(&hash).is_none() {
             return;
         }
-        let bucket = self.forwardings.addresses.table.get(&hash).map(|it| it.bucket);
-        let changed = bucket.filter(|&(bucket, known)| self.forwardings.version(bucket) != known);
-        let records = changed.into_iter().flat_map(|(bucket, _)| self.forwardings.bucket(bucket));
-        for record in records.copied().collect::<Vec<_>>() {
+        if let Some(&record) = self.payees_record(&hash) {
             self.follow(hash, &record);
         }
+    }
+
+    pub(crate) fn has_payee_left(&self, hash: &PaymentHash, relay: RelayId) -> bool {
+        self.payees_record(hash).is_some_and(|record| record.to != relay)
+    }
+
+    /// `None` too if the bucket is as the payer knew it.
+    fn payees_record(&self, hash: &PaymentHash) -> Option<&Forwarding> {
+        let Address { bucket: (bucket, known), notice, spare, .. } =
+            self.forwardings.addresses.table.get(hash)?;
+        (self.forwardings.version(*bucket) != *known).then_some(())?;
+        self.forwardings.bucket(*bucket).find(|it| notice.key_from(spare, &it.identity).is_some())
     }
 
     /// R2: a payment moves only while no lock for it stands downstream.

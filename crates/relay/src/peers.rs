@@ -164,6 +164,9 @@ impl Relay {
                 self.on_notice(relay, face, (&notice, key), crowded)
             }
             ToPeer::Withdrawn(hash) => self.on_withdrawn(relay, hash),
+            ToPeer::Recall(hash) => self.on_recall(relay, hash),
+            ToPeer::Waiver(tag, hash, signature) => self.on_waiver(relay, tag, hash, signature),
+            ToPeer::Unclaimed(hash) => self.on_unclaimed(relay, hash),
             ToPeer::NoticeTaken(hash) => self.on_notice_answer(relay, hash, true),
             ToPeer::NoticeRefused(hash) => self.on_notice_answer(relay, hash, false),
             ToPeer::Release(release) => self.on_release(relay, release),

@@ -31,6 +31,7 @@ use crate::rollback::Rollback;
 use crate::sessions::Session;
 use crate::table::Table;
 use crate::towers::Towers;
+use crate::trunks::Waivers;
 use crate::{Input, LoadError, Node, Output, Prefix, Settings, Turn};
 
 /// One term of one leader. The tables are replicated; all else is rebuilt from them.
@@ -57,6 +58,7 @@ pub struct Relay {
     pub(crate) chain: ChainState,
     pub(crate) recent: Recent,
     pub(crate) amends: Table<Tag, Amends>,
+    pub(crate) waivers: Waivers,
     pub(crate) sessions: Sessions,
     pub(crate) peers: Peers,
     pub(crate) towers: Towers,
@@ -108,6 +110,7 @@ impl Relay {
             chain: ChainState::new(Table::load(state, Prefix::Cursor)?),
             recent: Recent::load(state)?,
             amends: Table::load(state, Prefix::Amends)?,
+            waivers: Waivers::load(state)?,
             sessions: Sessions::default(),
             peers: Peers::new(settings.directory.relays.len()),
             towers: Towers::new(settings.directory.towers.len()),
@@ -281,6 +284,7 @@ impl Relay {
         self.chain.write_changes(&mut turn.batch);
         self.recent.write_changes(&mut turn.batch);
         self.amends.write_changes(&mut turn.batch);
+        self.waivers.write_changes(&mut turn.batch);
         let next_timer_ms = self.timers.first().map(|&(at_ms, _)| at_ms);
         let is_busy = has_backlog || self.sessions.has_touched();
         turn.wake_at_ms = if is_busy { Some(self.now_ms) } else { next_timer_ms };

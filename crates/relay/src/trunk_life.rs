@@ -67,6 +67,20 @@ impl Relay {
         })
     }
 
+    /// Those of them beside which this relay needs no other. One whose locks cannot be waived is
+    /// used only until it has a successor.
+    fn serving_trunks(&self, relay: RelayId) -> impl Iterator<Item = Tag> {
+        let unmet = self.peers[relay].trunks.unmet();
+        self.lasting_trunks(relay).filter_map(move |(tag, trunk, channel)| {
+            let cap = in_flight_cap(channel);
+            let serves = Trunk::spare(channel, channel.side()) >= cap / 2
+                && cap >= CAP_TO_PAYMENT * unmet
+                && !trunk.is_jammed(channel)
+                && channel.terms().kind.has_waivers();
+            serves.then_some(tag)
+        })
+    }
+
     /// The trunks that are funded and in use, or whose money will be back at once.
     fn counted_trunks(&self, relay: RelayId) -> impl Iterator<Item = &Channel> {
         self.peers[relay].trunks.tags().filter_map(|tag| {
@@ -111,12 +125,7 @@ impl Relay {
         let (need, unmet, halvings) =
             (self.need(relay), peer.trunks.unmet(), peer.trunks.cap_halvings());
         let spare: Amount = self.lasting_trunks(relay).map(|(.., it)| Trunk::spare(it, side)).sum();
-        let is_served = self.lasting_trunks(relay).any(|(_, trunk, channel)| {
-            let half_cap = in_flight_cap(channel) / 2;
-            Trunk::spare(channel, side) >= half_cap
-                && in_flight_cap(channel) >= CAP_TO_PAYMENT * unmet
-                && !trunk.is_jammed(channel)
-        });
+        let is_served = self.serving_trunks(relay).next().is_some();
         let directory = &self.settings.directory;
         let is_leaving =
             [relay, self.settings.id].iter().any(|&it| directory.status(it).has_ended());
@@ -348,9 +357,16 @@ impl Relay {
             let is_drained = is_crowded && spare[side.other()] < cap / 2 && spare[side] >= 2 * held;
             // Its cap and its reserve are wanted for the next.
             let is_spent = self.is_short() && spare[side] < (cap / 2).min(held);
+            let is_outdated = !channel.terms().kind.has_waivers()
+                && self.serving_trunks(relay).any(|it| self.open_channel(&it).is_some());
             is_settled
                 && !is_handing_over
-                && (is_leaving || is_surplus || is_too_small || is_drained || is_spent)
+                && (is_leaving
+                    || is_surplus
+                    || is_too_small
+                    || is_drained
+                    || is_spent
+                    || is_outdated)
         });
         idle.max_by_key(|(.., channel)| Trunk::spare(channel, side)).map(|(tag, ..)| tag)
     }

@@ -184,15 +184,34 @@ pub enum ChannelKind {
     /// A phone's channel from the first release, whose commitments have no seal on their holds.
     /// It lasts until its next splice.
     UnsealedPhone,
+    /// A trunk from before 0.4.0, whose locks cannot be waived. It lasts until it is retired.
+    UnwaivableTrunk {
+        in_flight_cap: Amount,
+    },
+    Phone,
     /// `in_flight_cap` bounds the locked value of both directions together; each may use half.
     Trunk {
         in_flight_cap: Amount,
     },
-    Phone,
 }
 
 impl ChannelKind {
     pub fn is_trunk(self) -> bool {
+        self.in_flight_cap().is_some()
+    }
+
+    /// `None` for a phone's channel.
+    pub fn in_flight_cap(self) -> Option<Amount> {
+        match self {
+            Self::Trunk { in_flight_cap } | Self::UnwaivableTrunk { in_flight_cap } => {
+                Some(in_flight_cap)
+            }
+            Self::Phone | Self::UnsealedPhone => None,
+        }
+    }
+
+    /// Whether a lock's receiver can give it back once it is on chain.
+    pub fn has_waivers(self) -> bool {
         matches!(self, Self::Trunk { .. })
     }
 }

@@ -63,6 +63,12 @@ pub enum ToPeer {
     WantLetters(PaymentHash),
     /// Those that were claimed, with the preimage, or never will be; and where the next page starts.
     Letters(Vec<(Face, Option<Preimage>)>, Option<PaymentHash>),
+    /// The payee has moved, and the payment's trunk has ended. Sent at each block until the lock is gone.
+    Recall(PaymentHash),
+    /// Lets the offerer spend its lock in that trunk's commitment. Sent at each block until it has.
+    Waiver(Tag, PaymentHash, Signature),
+    /// Answers a `Recall`: the sender holds no lock for the payment, and has not paid it.
+    Unclaimed(PaymentHash),
 }
 
 /// A relay's word to one tower or peer that its records have got this far. Only it can check the seal.

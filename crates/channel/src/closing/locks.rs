@@ -6,7 +6,7 @@ use tallyfern_wire::channel::Lock;
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage};
 
 use super::resolver::{Allowance, Resolver, worth_taking};
-use super::{Fate, HoldChoice};
+use super::{Fate, HoldChoice, Waiver};
 use crate::tx::bidding::{Urgency, Window};
 use crate::tx::path::Path;
 use crate::tx::published::secrets_shown;
@@ -34,6 +34,8 @@ struct Groups {
     successes: Vec<(Take, Window)>,
     late_successes: Vec<(Take, Window)>,
     timeouts: Vec<(Take, Window)>,
+    /// A waiver fixes the lock time, so these cannot go with timeouts.
+    returns: Vec<(Take, Window)>,
 }
 
 impl Resolver<'_> {
@@ -49,6 +51,7 @@ impl Resolver<'_> {
                 }
             }
             self.offer_group(&groups.successes, outputs.allowance);
+            self.offer_group(&groups.returns, outputs.allowance);
             for contested in [groups.late_successes, groups.timeouts] {
                 self.offer_group(&contested, outputs.allowance);
                 // A rival spend of one lock, stuck in the mempool, would keep the whole group out.
@@ -69,8 +72,12 @@ impl Resolver<'_> {
 
     fn lock_spent(&mut self, lock: &Lock, outpoint: OutPoint, spend: &Spend) {
         let (height, shown) = (spend.height, secrets_shown(&spend.tx, outpoint));
+        // Only a waiver spares the wait. A miner can change a witness, but not the lock time.
+        let until = self.scripts.lock_wait(self.closing.terms.kind, lock).until;
+        let is_early = spend.tx.lock_time.to_consensus_u32() < until;
         let (fate, taker) = match shown.first().copied().map(Preimage) {
             Some(preimage) => (Fate::Succeeded { preimage, height }, lock.offered_by.other()),
+            None if is_early => (Fate::Returned { height }, lock.offered_by),
             None => (Fate::TimedOut { height }, lock.offered_by),
         };
         self.out.locks.insert(lock.hash, fate);
@@ -95,26 +102,38 @@ impl Resolver<'_> {
         let (kind, side) = (self.closing.terms.kind, self.closing.side);
         let wait = self.scripts.lock_wait(kind, lock);
         let timeout = wait.first_tip(outputs.height);
-        let (secrets, wait, window, group) = if lock.offered_by == side {
+        let (value, scripts) =
+            (outputs.tx.output[outpoint.vout as usize].value.to_sat(), self.scripts);
+        let take = |secrets, wait| Take {
+            outpoint,
+            value,
+            path: Path::p2wsh(scripts.lock(kind, lock)),
+            secrets,
+            wait,
+        };
+        let waiver = (self.waivers)(&lock.hash).filter(|_| kind.has_waivers());
+        let (take, window, group) = if lock.offered_by == side {
             if !self.reached(timeout) {
-                return;
+                let Some(Waiver::Got(signature)) = waiver else { return };
+                let receiver = &scripts.keys[side.other()];
+                let waived = take(Vec::new(), Wait::default()).waived(&signature, receiver);
+                // A payee waits for this, so it is made even if a fee coin has to help.
+                return groups.returns.extend(waived.zip(Some(Window::at_once(self.chain.tip))));
             }
-            (Vec::new(), wait, Window::at_once(timeout), &mut groups.timeouts)
+            (take(Vec::new(), wait), Window::at_once(timeout), &mut groups.timeouts)
+        } else if waiver == Some(Waiver::Given) {
+            if self.chain.tip < timeout {
+                let signature = take(Vec::new(), Wait::default()).sign_waiver(self.closing.key);
+                self.out.waivers.push((lock.hash, signature));
+            }
+            return self.wait_for_them(timeout);
         } else {
             let Some(preimage) = self.preimage(&lock.hash) else {
                 return self.wait_for_them(timeout);
             };
             let late = self.chain.tip >= timeout;
             let group = if late { &mut groups.late_successes } else { &mut groups.successes };
-            (vec![preimage.0], Wait::default(), wait.window(outputs.height), group)
-        };
-        let value = outputs.tx.output[outpoint.vout as usize].value.to_sat();
-        let take = Take {
-            outpoint,
-            value,
-            path: Path::p2wsh(self.scripts.lock(kind, lock)),
-            secrets,
-            wait,
+            (take(vec![preimage.0], Wait::default()), wait.window(outputs.height), group)
         };
         if worth_taking(&take) {
             group.push((take, window));

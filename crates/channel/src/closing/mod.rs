@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use bitcoin::{OutPoint, Transaction, Txid};
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::channel::{Coin, Lock, Side};
-use tallyfern_wire::crypto::SignKey;
+use tallyfern_wire::crypto::{SignKey, Signature};
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RevocationSecret, StateNumber};
 
 use crate::tx::ChainView;
@@ -50,6 +50,17 @@ pub enum HoldChoice {
     Wait,
 }
 
+/// A receiver's consent that a published trunk lock goes back to its offerer before its timeout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Waiver {
+    /// This side has given the lock up. It signs that, and never takes the lock.
+    Given,
+    /// The receiver's signature, unchecked.
+    Got(Signature),
+}
+
+type Waivers<'a> = &'a dyn Fn(&PaymentHash) -> Option<Waiver>;
+
 /// What to do at one tip, and all that has happened up to it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Resolution {
@@ -59,6 +70,8 @@ pub struct Resolution {
     /// To broadcast now, each a transaction or a parent and its child. Some may lose to a rival in
     /// the mempool, which needs no handling.
     pub packages: Vec<Vec<Transaction>>,
+    /// To send to the other side: a signature for each lock that was given up and still stands.
+    pub waivers: Vec<(PaymentHash, Signature)>,
     /// The size of fee coin that would let a package meet the going rate, if it cannot by itself.
     pub coin_wanted: Option<Amount>,
     /// The next tip at which to resolve again, even if no spend and no knowledge is new.
@@ -134,10 +147,19 @@ pub enum Fate {
     },
     /// Not in what ended the channel: it was added later, or removed before.
     Absent,
+    /// A trunk lock went back to its offerer, with its receiver's waiver.
+    Returned {
+        height: Height,
+    },
 }
 
 impl Closing<'_> {
     pub fn resolve(&self, chain: ChainView) -> Resolution {
-        resolver::Resolver::new(*self, chain).run()
+        self.resolve_with(chain, &|_| None)
+    }
+
+    /// For a trunk, some of whose locks may have been waived.
+    pub fn resolve_with(&self, chain: ChainView, waivers: Waivers) -> Resolution {
+        resolver::Resolver::new(*self, chain, waivers).run()
     }
 }

@@ -10,7 +10,7 @@ use tallyfern_wire::deadlines::{FINALITY_BLOCKS, is_final};
 use tallyfern_wire::{Amount, Height};
 
 use super::current::Current;
-use super::{Closing, Ending, Fate, Published, Resolution, Standing};
+use super::{Closing, Ending, Fate, Published, Resolution, Standing, Waivers};
 use crate::tx::bidding::Urgency;
 use crate::tx::commitment::{FIRST_LOCK, OTHER_BALANCE};
 use crate::tx::fees::LOCK_SPEND_FEE;
@@ -33,6 +33,7 @@ pub(super) enum Allowance {
 pub(super) struct Resolver<'a> {
     pub closing: Closing<'a>,
     pub chain: ChainView<'a>,
+    pub waivers: Waivers<'a>,
     pub scripts: Scripts<'a>,
     pub out: Resolution,
     /// What this side's coins would add up to if the chain were free.
@@ -69,10 +70,11 @@ impl Resolution {
 }
 
 impl<'a> Resolver<'a> {
-    pub fn new(closing: Closing<'a>, chain: ChainView<'a>) -> Self {
+    pub fn new(closing: Closing<'a>, chain: ChainView<'a>, waivers: Waivers<'a>) -> Self {
         let out = Resolution::with_every_fate(closing.live, Fate::Open);
         let scripts = closing.terms.scripts();
-        Self { closing, chain, scripts, out, won: 0, counted: BTreeSet::new(), waiting: false }
+        let counted = BTreeSet::new();
+        Self { closing, chain, waivers, scripts, out, won: 0, counted, waiting: false }
     }
 
     pub fn run(mut self) -> Resolution {

@@ -87,7 +87,9 @@ impl Shared {
                 ChannelKind::Phone | ChannelKind::UnsealedPhone => {
                     split_fees.hold_value(lock.amount, locked)
                 }
-                ChannelKind::Trunk { .. } => lock.amount + LOCK_SPEND_FEE,
+                ChannelKind::Trunk { .. } | ChannelKind::UnwaivableTrunk { .. } => {
+                    lock.amount + LOCK_SPEND_FEE
+                }
             };
             output(value, scripts.lock(terms.kind, lock).to_p2wsh())
         });
@@ -149,7 +151,9 @@ impl Commitment {
         let (scripts, revocation) = (terms.scripts(), &state.revocation_hashes[publisher]);
         let (holds, trunk_locks) = match terms.kind {
             ChannelKind::Phone | ChannelKind::UnsealedPhone => (shared.locks, Vec::new()),
-            ChannelKind::Trunk { .. } => (Vec::new(), shared.locks),
+            ChannelKind::Trunk { .. } | ChannelKind::UnwaivableTrunk { .. } => {
+                (Vec::new(), shared.locks)
+            }
         };
         let for_split =
             if holds.is_empty() { 0 } else { SplitFees::new(terms.kind, holds.len()).from_reserve };

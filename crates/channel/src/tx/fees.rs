@@ -32,7 +32,7 @@ pub const fn reserve(kind: ChannelKind) -> Amount {
             let claims = MAX_CLAIM_LOCKS as u64;
             commitment_fee(2 * claims) + (1 + claims) * BUDGET
         }
-        ChannelKind::Trunk { .. } => {
+        ChannelKind::Trunk { .. } | ChannelKind::UnwaivableTrunk { .. } => {
             let locks = 2 * MAX_TRUNK_LOCKS as u64;
             commitment_fee(locks) + locks * LOCK_SPEND_FEE + BUDGET
         }

@@ -35,11 +35,13 @@ pub(crate) struct Path {
     pub script_pubkey: ScriptBuf,
     /// Taproot's control block, or `None` for P2WSH.
     pub control: Option<Vec<u8>>,
+    /// The receiver's signature that ends a trunk lock's wait, as the script reads it. Else empty.
+    pub waiver: Vec<u8>,
 }
 
 impl Path {
     pub fn p2wsh(script: ScriptBuf) -> Self {
-        Self { script_pubkey: script.to_p2wsh(), script, control: None }
+        Self { script_pubkey: script.to_p2wsh(), script, control: None, waiver: Vec::new() }
     }
 
     /// Costs one Taproot tweak, unless `tweaks` has it. `siblings` run from the leaf to the root.
@@ -53,7 +55,7 @@ impl Path {
         let mut control = vec![TAPROOT_LEAF_TAPSCRIPT | parity.to_u8()];
         control.extend(UNSPENDABLE.serialize());
         control.extend(siblings.iter().flat_map(|node| node.to_byte_array()));
-        Self { script, script_pubkey: pay_to(&key), control: Some(control) }
+        Self { script, script_pubkey: pay_to(&key), control: Some(control), waiver: Vec::new() }
     }
 
     pub fn output(&self, value: Amount) -> TxOut {
@@ -71,7 +73,7 @@ impl Path {
         secrets.iter().rev().for_each(|secret| witness.push(secret));
         if secrets.is_empty() && self.control.is_none() {
             // Every P2WSH script here picks its branch by the size of this item.
-            witness.push([]);
+            witness.push(&self.waiver);
         }
         witness.push(&self.script);
         self.control.iter().for_each(|control| witness.push(control));

@@ -82,13 +82,20 @@ impl<'a> Scripts<'a> {
                 until: hold_timeout(lock.expiry, self.penalty_window),
                 blocks: self.penalty_window,
             },
-            ChannelKind::Trunk { .. } => Wait { until: trunk_timeout(lock.expiry), blocks: 0 },
+            ChannelKind::Trunk { .. } | ChannelKind::UnwaivableTrunk { .. } => {
+                Wait { until: trunk_timeout(lock.expiry), blocks: 0 }
+            }
         }
     }
 
     /// A hold or a trunk lock. The preimage picks the branch.
     pub fn lock(&self, kind: ChannelKind, lock: &Lock) -> ScriptBuf {
-        self.secret_or_wait(&lock.hash.0, lock.offered_by.other(), self.lock_wait(kind, lock))
+        let (hash, taker, wait) =
+            (&lock.hash.0, lock.offered_by.other(), self.lock_wait(kind, lock));
+        match kind.has_waivers() {
+            true => self.secret_waiver_or_wait(hash, taker, wait),
+            false => self.secret_or_wait(hash, taker, wait),
+        }
     }
 
     /// The leaves of a claim lock. The publisher's own leaf needs both signatures, which forces it
@@ -127,14 +134,7 @@ impl<'a> Scripts<'a> {
     /// `taker` with the preimage of `hash`, or the other side after `wait`. A top item of 32 bytes
     /// must be the preimage, so a witness always shows which branch it took.
     fn secret_or_wait(&self, hash: &[u8; 32], taker: Side, wait: Wait) -> ScriptBuf {
-        let with_secret = Builder::from(Vec::with_capacity(128))
-            .push_opcode(OP_SIZE)
-            .push_int(32)
-            .push_opcode(OP_EQUAL)
-            .push_opcode(OP_IF)
-            .push_opcode(OP_SHA256)
-            .push_slice(hash)
-            .push_opcode(OP_EQUALVERIFY)
+        let with_secret = if_secret(Builder::from(Vec::with_capacity(128)), hash)
             .push_slice(even_key(&self.keys[taker]));
         wait_for(with_secret.push_opcode(OP_ELSE).push_opcode(OP_DROP), wait)
             .push_slice(even_key(&self.keys[taker.other()]))
@@ -142,6 +142,37 @@ impl<'a> Scripts<'a> {
             .push_opcode(OP_CHECKSIG)
             .into_script()
     }
+
+    /// The same, but the other side need not wait if the top item is `taker`'s signature. That key
+    /// is pushed once for both branches, so that the smallest lock still pays for its own spend.
+    fn secret_waiver_or_wait(&self, hash: &[u8; 32], taker: Side, wait: Wait) -> ScriptBuf {
+        let key_below = Builder::from(Vec::with_capacity(128))
+            .push_slice(even_key(&self.keys[taker]))
+            .push_opcode(OP_SWAP);
+        let unless_waived = if_secret(key_below, hash)
+            .push_opcode(OP_ELSE)
+            .push_opcode(OP_SWAP)
+            .push_opcode(OP_CHECKSIG)
+            .push_opcode(OP_NOTIF);
+        wait_for(unless_waived, wait)
+            .push_opcode(OP_ENDIF)
+            .push_slice(even_key(&self.keys[taker.other()]))
+            .push_opcode(OP_ENDIF)
+            .push_opcode(OP_CHECKSIG)
+            .into_script()
+    }
+}
+
+/// Opens a branch for a top item of 32 bytes, and takes that as the preimage of `hash`.
+fn if_secret(builder: Builder, hash: &[u8; 32]) -> Builder {
+    builder
+        .push_opcode(OP_SIZE)
+        .push_int(32)
+        .push_opcode(OP_EQUAL)
+        .push_opcode(OP_IF)
+        .push_opcode(OP_SHA256)
+        .push_slice(hash)
+        .push_opcode(OP_EQUALVERIFY)
 }
 
 pub(crate) fn claim_wait(claim: &ClaimLock) -> Wait {

@@ -23,6 +23,8 @@ enum Covers {
     Everything,
     /// `SINGLE|ANYONECANPAY`: this input and the output in the same place.
     OwnPayout,
+    /// `NONE|ANYONECANPAY`: this input, and a lock time.
+    OwnInput,
 }
 
 impl Covers {
@@ -31,6 +33,9 @@ impl Covers {
             Covers::Everything => (TapSighashType::All, EcdsaSighashType::All),
             Covers::OwnPayout => {
                 (TapSighashType::SinglePlusAnyoneCanPay, EcdsaSighashType::SinglePlusAnyoneCanPay)
+            }
+            Covers::OwnInput => {
+                (TapSighashType::NonePlusAnyoneCanPay, EcdsaSighashType::NonePlusAnyoneCanPay)
             }
         }
     }
@@ -55,6 +60,23 @@ impl Take {
     /// Lets anybody spend this output, as long as `payout` is paid.
     pub fn presign(&self, payout: &TxOut, key: &SignKey) -> Signature {
         self.sign(self.payout_digest(payout), key)
+    }
+
+    /// Lets a trunk lock's offerer spend it at once, to any outputs and at any fee.
+    pub fn sign_waiver(&self, receiver: &SignKey) -> Signature {
+        self.sign(self.waiver_digest(), receiver)
+    }
+
+    /// The offerer's spend, unless `waiver` is wrong or was made for another commitment.
+    pub fn waived(mut self, waiver: &Signature, receiver: &VerifyKey) -> Option<Self> {
+        self.verifies(self.waiver_digest(), waiver, receiver).then(|| {
+            self.path.waiver = self.encode(waiver, Covers::OwnInput);
+            self
+        })
+    }
+
+    fn waiver_digest(&self) -> [u8; 32] {
+        Draft::new(&[self], Vec::new(), None).digest(0, self, Covers::OwnInput)
     }
 
     fn payout_digest(&self, payout: &TxOut) -> [u8; 32] {
@@ -86,6 +108,10 @@ impl Take {
     }
 
     fn witness(&self, signature: &Signature, covers: Covers) -> Witness {
+        self.path.witness(&[&self.encode(signature, covers)], &self.secrets)
+    }
+
+    fn encode(&self, signature: &Signature, covers: Covers) -> Vec<u8> {
         let mut bytes = match self.path.control {
             Some(_) => signature.0.to_vec(),
             None => {
@@ -95,7 +121,7 @@ impl Take {
         };
         // Both schemes number their flags alike.
         bytes.push(covers.flags().0 as u8);
-        self.path.witness(&[&bytes], &self.secrets)
+        bytes
     }
 }
 

@@ -7,4 +7,5 @@ mod guesses;
 mod scripts;
 mod splices;
 mod towers;
+mod waivers;
 mod world;

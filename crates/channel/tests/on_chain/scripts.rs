@@ -172,7 +172,11 @@ fn every_path_of_a_phone_channel_has_its_guards() {
 
 #[test]
 fn every_path_of_a_trunk_has_its_guards() {
-    let met = guards_met(TRUNK, |channel| {
+    [TRUNK, OLD_TRUNK].into_iter().for_each(check_trunk_guards);
+}
+
+fn check_trunk_guards(kind: ChannelKind) {
+    let met = guards_met(kind, |channel| {
         let locks = (0..4).map(|it| lock(it, 900, 30, SIDES[it as usize % 2])).collect();
         let state = channel.state(4_000_000, locks, vec![]);
         SIDES.map(|side| channel.node(side, &state).knowing(0..2)).map(|mut node| {

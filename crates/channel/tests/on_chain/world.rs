@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_chain::{Ledger, Rejection};
-use tallyfern_channel::closing::{Closing, HoldChoice, Resolution};
+use tallyfern_channel::closing::{Closing, HoldChoice, Resolution, Waiver};
 use tallyfern_channel::records::{Plan, Remedy, claim_record, penalty_record};
 use tallyfern_channel::tx::{ChainView, Commitment, FeeCoin, Funding, host_cost, reserve};
 use tallyfern_channel::{LiveState, State, Terms};
@@ -19,6 +19,7 @@ use tallyfern_wire::{Amount, Height, Preimage, RevocationSecret, StateNumber};
 pub const WINDOW: u16 = 20;
 pub const BALANCES: Amount = 10_000_000;
 pub const TRUNK: ChannelKind = ChannelKind::Trunk { in_flight_cap: 1_000_000 };
+pub const OLD_TRUNK: ChannelKind = ChannelKind::UnwaivableTrunk { in_flight_cap: 1_000_000 };
 pub const SIDES: [Side; 2] = [Side::Host, Side::Guest];
 pub const CLAIM: RecordKind = RecordKind::Claim { deadline: 0 };
 
@@ -144,6 +145,7 @@ impl Channel {
             revoked_below: 8,
             preimages: BTreeMap::new(),
             holds: BTreeMap::new(),
+            waivers: BTreeMap::new(),
             fee_coin: None,
         }
     }
@@ -239,6 +241,7 @@ pub struct Node {
     preimages: BTreeMap<tallyfern_wire::PaymentHash, Preimage>,
     /// `Take` unless listed.
     pub holds: BTreeMap<tallyfern_wire::PaymentHash, HoldChoice>,
+    pub waivers: BTreeMap<tallyfern_wire::PaymentHash, Waiver>,
     pub fee_coin: Option<(Coin, SignKey)>,
 }
 
@@ -273,8 +276,9 @@ impl Node {
         };
         let mut watched = Vec::new();
         loop {
-            let resolution =
-                closing.resolve(view(ledger, &spends(ledger, &watched), &self.fee_coin));
+            let spends = spends(ledger, &watched);
+            let waivers = |hash: &_| self.waivers.get(hash).copied();
+            let resolution = closing.resolve_with(view(ledger, &spends, &self.fee_coin), &waivers);
             if resolution.watch == watched {
                 return resolution;
             }

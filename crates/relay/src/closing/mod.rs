@@ -52,6 +52,8 @@ pub(crate) enum Settled {
     Open,
     Succeeded(tallyfern_wire::Preimage),
     TimedOut,
+    /// A trunk lock went back to its offerer, with a waiver (R25).
+    Returned,
     /// An unrevoked commitment without the lock was published.
     Absent,
     /// A revoked commitment was published, so the lock is no more.

@@ -7,6 +7,7 @@ use tallyfern_channel::tx::{ChainView, FeeCoin};
 use tallyfern_wire::chain::Spend;
 use tallyfern_wire::channel::{Coin, Lock};
 use tallyfern_wire::deadlines::{BURIED_BLOCKS, FINALITY_BLOCKS, MAX_EXPIRY_BLOCKS, is_final};
+use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::{Height, PaymentHash, Preimage, Tag};
 
 use super::Settled;
@@ -60,7 +61,7 @@ impl Relay {
             resolution.wake_at,
             patient_until,
             news_until,
-            (!resolution.packages.is_empty()).then_some(tip + 1),
+            (!resolution.packages.is_empty() || !resolution.waivers.is_empty()).then_some(tip + 1),
             resolution.last_spend.map(|height| height + FINALITY_BLOCKS),
             resolution.done.then_some(last_spend + kept_blocks(&resolution)),
         ];
@@ -102,7 +103,8 @@ impl Relay {
             hold: &|hold| self.hold_choice(hold),
         };
         let (tip, fee_rate) = (self.height(), self.chain.fee_rate);
-        Some(closing.resolve(ChainView { spends: &spends, tip, fee_rate, fee_coin }))
+        let chain = ChainView { spends: &spends, tip, fee_rate, fee_coin };
+        Some(closing.resolve_with(chain, &|&hash| self.waivers.get(tag, hash)))
     }
 
     /// One that a reorg has taken off the chain still keeps the relay's hands off the claim.
@@ -143,6 +145,7 @@ impl Relay {
                     Settled::Succeeded(preimage)
                 }
                 Some(&Fate::TimedOut { height }) if is_final(height, tip) => Settled::TimedOut,
+                Some(&Fate::Returned { height }) if is_final(height, tip) => Settled::Returned,
                 None | Some(Fate::Absent) => Settled::Absent,
                 // The other side has left its own money lying, and is not waited for.
                 Some(_) if resolution.done => Settled::TimedOut,
@@ -171,6 +174,9 @@ impl Relay {
                 for hash in hashes {
                     self.on_trunk_lock_fate((relay, tag), hash, settled(&resolution.locks, &hash));
                 }
+                for &(hash, signature) in &resolution.waivers {
+                    self.tell_peer(relay, ToPeer::Waiver(tag, hash, signature));
+                }
             }
         }
     }
@@ -197,6 +203,7 @@ impl Relay {
             self.leave_replaced(id, record.signed_at);
         }
         self.delete_channel(tag);
+        self.waivers.forget_trunk(tag);
         self.gauges.forget_breach(tag);
     }
 }

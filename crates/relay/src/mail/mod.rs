@@ -157,7 +157,7 @@ impl Relay {
         match fate {
             Settled::Open => return,
             Settled::Succeeded(preimage) => self.on_preimage(preimage),
-            Settled::TimedOut | Settled::Absent | Settled::Breached => {}
+            Settled::TimedOut | Settled::Returned | Settled::Absent | Settled::Breached => {}
         }
         self.on_claim_gone(hash);
         let freed = self.mail.get(&hash).filter(|mail| mail.is_waiting());

@@ -89,7 +89,7 @@ impl Relay {
     }
 
     /// Whether its lock went with a void or breached trunk, where `relay` cannot give it back.
-    fn has_lost_its_lock(&self, relay: RelayId, hash: &PaymentHash) -> bool {
+    pub(crate) fn has_lost_its_lock(&self, relay: RelayId, hash: &PaymentHash) -> bool {
         relay != self.settings.id
             && self.payments.to(relay, hash).is_some_and(Payment::is_forwarded_without_lock)
             && self.has_left_closed_trunks(relay)

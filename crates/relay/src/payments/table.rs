@@ -34,6 +34,7 @@ struct Totals {
     sighted: BTreeSet<PaymentHash>,
     /// Those that no trunk has taken yet.
     debts: Groups<RelayId, PaymentHash>,
+    lockless: Groups<RelayId, PaymentHash>,
 }
 
 /// What one payment adds to the totals.
@@ -45,6 +46,7 @@ struct Share {
     is_forwarded: bool,
     is_sighted: bool,
     is_unplaced_debt: bool,
+    is_lockless: bool,
 }
 
 impl Share {
@@ -56,6 +58,7 @@ impl Share {
             is_forwarded: payment.is_forwarded(),
             is_sighted: payment.sighted_at().is_some(),
             is_unplaced_debt: payment.is_debt() && payment.trunk.is_none(),
+            is_lockless: payment.is_forwarded_without_lock(),
         }
     }
 }
@@ -69,6 +72,7 @@ impl Totals {
         self.forwarded.extend(share.is_forwarded.then_some((face.expiry, face.hash)));
         self.sighted.extend(share.is_sighted.then_some(face.hash));
         self.debts.set(relay, face.hash, share.is_unplaced_debt);
+        self.lockless.set(relay, face.hash, share.is_lockless);
     }
 
     fn remove(&mut self, share @ Share { face, relay, .. }: Share) {
@@ -80,6 +84,7 @@ impl Totals {
         self.forwarded.remove(&(face.expiry, face.hash));
         self.sighted.remove(&face.hash);
         self.debts.set(relay, face.hash, false);
+        self.lockless.set(relay, face.hash, false);
     }
 }
 
@@ -130,6 +135,11 @@ impl Payments {
     /// What must be repaid to `relay`, and is on no trunk yet (R3).
     pub fn debts_to(&self, relay: RelayId) -> impl Iterator<Item = PaymentHash> {
         self.totals.debts.of(&relay).copied()
+    }
+
+    /// Forwarded to a peer, with locks that went with a void or breached trunk.
+    pub fn lockless_to(&self, relay: RelayId) -> impl Iterator<Item = PaymentHash> {
+        self.totals.lockless.of(&relay).copied()
     }
 
     pub fn held_bands(&self, tip: Height) -> Vec<HeldBand> {

@@ -1,5 +1,6 @@
 //! Trunks: both relays' wishes, the host's proposals, and what each lock's end means.
 
+mod recalls;
 mod trunk;
 mod wishes;
 
@@ -10,6 +11,7 @@ use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::{ToPeer, Wish};
 use tallyfern_wire::{PaymentHash, RelayId, StateNumber, Tag, deadlines};
 
+pub(crate) use self::recalls::Waivers;
 pub(crate) use self::trunk::{Trunk, Trunks, in_flight_cap};
 use self::wishes::{approve, is_new, is_proposed};
 use crate::Relay;
@@ -271,7 +273,12 @@ impl Relay {
             {
                 self.payments.on_repaid(&hash);
             }
-            Settled::Absent => self.call_attempt_off(relay, hash),
+            Settled::Returned
+                if self.payments.get(&hash).is_some_and(|it| it.preimage().is_some()) =>
+            {
+                self.payments.owe_peer(&hash)
+            }
+            Settled::Absent | Settled::Returned => self.call_attempt_off(relay, hash),
             // The payee may have been paid all the same, so a refund waits for the expiry (R3).
             Settled::Breached => {}
             Settled::TimedOut => self.payments.owe_peer(&hash),
@@ -288,6 +295,8 @@ impl Relay {
         let channel = &self.channels.get(&tag).expect("it is closing").channel;
         let lock = channel.live_states().find_map(|live| live.state.lock(&hash).copied());
         match (fate, lock.filter(|lock| lock.offered_by != channel.side())) {
+            // R25: its offerer can take it at any time.
+            (Settled::Open, Some(_)) if self.waivers.get(tag, hash).is_some() => {}
             (Settled::Open, Some(Lock { amount, expiry, .. })) => {
                 self.on_upstream_lock(relay, Face { hash, amount, expiry }, Some(tag));
             }
@@ -314,6 +323,7 @@ impl Relay {
         for tag in overdue.map(|(tag, _)| *tag).collect::<Vec<_>>() {
             self.force_close(tag, "a trunk lock is about to expire");
         }
+        self.recall_locks(relay);
         self.repay_debts(relay);
         let need = self.need(relay);
         self.peer(relay).trunks.cap_unmet(need);

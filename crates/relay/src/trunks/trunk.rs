@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
 use tallyfern_channel::{Channel, Violation, require};
-use tallyfern_wire::channel::{Changes, ChannelKind, Side};
+use tallyfern_wire::channel::{Changes, Side};
 use tallyfern_wire::limits::{MAX_BATCH, MAX_TRUNK_LOCKS};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::Wish;
@@ -230,10 +230,5 @@ impl Trunk {
 }
 
 pub(crate) fn in_flight_cap(channel: &Channel) -> Amount {
-    match channel.terms().kind {
-        ChannelKind::Trunk { in_flight_cap } => in_flight_cap,
-        ChannelKind::Phone | ChannelKind::UnsealedPhone => {
-            unreachable!("a peer's channels are trunks")
-        }
-    }
+    channel.terms().kind.in_flight_cap().expect("a peer's channels are trunks")
 }

@@ -297,7 +297,8 @@ impl Env {
                     "it signs before it has the splits",
                 );
             }
-            ChannelKind::Trunk { in_flight_cap } => {
+            ChannelKind::Trunk { in_flight_cap }
+            | ChannelKind::UnwaivableTrunk { in_flight_cap } => {
                 let in_flight: u64 = live.state.locks.iter().map(|lock| lock.amount).sum();
                 let lowest = live.state.balances[Side::Host].min(live.state.balances[Side::Guest]);
                 self.require(

@@ -1,5 +1,7 @@
 //! A relay cheats its peer. The first relay hosts the trunk.
 
+mod recalls;
+
 use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::{Forger, Job, Miner, say};
 use tallyfern_sim::{Party, World};

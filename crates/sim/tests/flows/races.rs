@@ -1,5 +1,7 @@
 //! What the chain or a late message does while a channel is being made.
 
+mod recalls;
+
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::tx::recoin;
 use tallyfern_sim::{Action, Frame, Party, Shape, World};
@@ -151,35 +153,6 @@ fn a_funding_that_confirms_after_its_wallet_was_restored_is_closed() {
     // No wallet has had that channel yet.
     assert!(!world.check().iter().any(|it| it.to_string().contains("unexpected close")));
     world.finish();
-}
-
-/// A lock on chain cannot be given back, and the payment cannot have two (R2).
-#[test]
-fn known_limit_a_payment_does_not_follow_its_payee_from_behind_a_closed_trunks_lock() {
-    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
-    let urgent = hold(&mut world, 0, PHONE, tallyfern_wallet::Expiry::After(40));
-    let expiry = hold(&mut world, 0, PHONE, LONG);
-    world.wake(PHONE);
-    let proposes = |it: &ToPhone| matches!(it, ToPhone::Step(_));
-    run_until_dropped(&mut world, move |frame| {
-        frame.to == Party::Phone(PHONE) && frame.messages().iter().any(proposes)
-    });
-    world.sleep(PHONE);
-    // The payer's relay closes the trunk over the urgent payment's lock, and so publishes both.
-    world.kill_relay(1);
-    world.run_to_height(urgent);
-    world.set_status(1, tallyfern_wire::directory::RelayStatus::Retired);
-    world.start_relay(1);
-    world.run_to_height(urgent + 5);
-    world.wake(PHONE);
-    assert!(world.run_until(2 * PROMISED_MS, |world| shown!(world, PHONE, Opened) == 2));
-    assert_eq!(world.wallet(PHONE).relay().0, 0);
-    world.run_for(2 * PROMISED_MS);
-    assert_eq!(shown!(world, PHONE, Pending), 0);
-    world.run_to_height(expiry + 1);
-    crate::visit(&mut world, 0);
-    assert_eq!((shown!(world, 0, Refunded), shown!(world, PHONE, Received)), (2, 0));
-    assert_eq!(world.wallet(0).balance().channel, crate::BALANCE);
 }
 
 /// The host keeps the record of what it signed, and after 30 blocks takes the same coin again.
