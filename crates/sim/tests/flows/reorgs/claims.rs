@@ -60,3 +60,19 @@ fn a_payers_relay_offers_again_the_undone_claim_that_it_took_for_delivery() {
     let (world, [_, claim]) = claimed_unseen(2, &[0, 1, 2].map(Party::Tower));
     assert_returns(world, claim, claim);
 }
+
+#[test]
+fn an_undone_claim_outbids_the_timeout_of_a_relay_that_is_back_first() {
+    let (mut world, [_, claim]) = claimed_unseen(1, &[]);
+    world.env.chain.is_mining = false;
+    (0..3).for_each(|tower| world.delay(Party::Chain, Party::Tower(tower), 300));
+    world.heal();
+    let undone = undo(&mut world, claim);
+    world.run_for(250);
+    assert_eq!(world.rivals_of(&undone).len(), 1);
+    world.run_for(1500);
+    world.env.chain.is_mining = true;
+    pass_blocks(&mut world, 2);
+    assert!(world.ledger().height_of(claim).is_some());
+    world.finish();
+}
