@@ -11,6 +11,7 @@ use tallyfern_wire::chain::coin_script;
 use tallyfern_wire::channel::Coin;
 use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
 
+use crate::invariants::{Broken, holds};
 use crate::table::Table;
 
 #[derive(Serialize, Deserialize)]
@@ -174,6 +175,14 @@ impl Purse {
 
     fn at_least(&self, amount: Amount) -> impl Iterator<Item = OutPoint> {
         self.free.range((amount, crate::blocks::first_outpoint())..).map(|(_, outpoint)| *outpoint)
+    }
+
+    pub fn check(&self) -> Result<(), Broken> {
+        let total: Amount = self.coins.iter().map(|(_, coin)| coin.amount).sum();
+        let is_owned =
+            |(amount, at): &(_, _)| self.coins.get(at).is_some_and(|it| it.amount == *amount);
+        holds(self.total == total, "the coins add up")?;
+        holds(self.free.iter().all(is_owned), "a free coin is in the purse")
     }
 
     pub fn write_changes(&mut self, batch: &mut Batch) {

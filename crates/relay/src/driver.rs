@@ -2,7 +2,7 @@
 
 mod refill;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use crate::admin::Desk;
 use crate::tip::READ_MS;
-use crate::{Config, Input, Node, Output, Relay, Sentry, Settings, remains};
+use crate::{Config, Gate, Input, Node, Output, Proposal, Relay, Sentry, Settings, remains};
 
 /// A busy leader takes a turn this often. Each costs a round of replication whatever it carries, and
 /// a payment waits for about a dozen.
@@ -124,7 +124,7 @@ async fn serve_chain(
     }
 }
 
-/// Answers each `Turn::read_tip`, on a link of its own so that none waits behind a broadcast.
+/// Answers each `Cleared::read_tip`, on a link of its own so that none waits behind a broadcast.
 fn read_tips(address: &str) -> (watch::Sender<u64>, mpsc::Receiver<Input>) {
     let chain = ChainClient::new(address);
     let ((questions, mut asked), (answers, answered)) = (watch::channel(0), mpsc::channel(1));
@@ -159,9 +159,7 @@ struct Term {
     relay: Relay,
     /// `None` until the relay is ready and has dialled.
     links: Option<HashMap<LinkId, Node>>,
-    /// The outputs of each proposal that is not yet committed, by its sequence number.
-    held: VecDeque<(u64, Vec<Output>)>,
-    proposals: u64,
+    gate: Gate,
     paged_out: Instant,
     /// More blocks are on their way. They come a few at a time, so they must not wait for beats.
     is_catching_up: bool,
@@ -256,13 +254,12 @@ impl Driver {
         let mut blocks = self.chain.follow(Some(relay.cursor()));
         let (tip_questions, mut tips) = read_tips(&self.settings.directory.chain);
         let remains = remains::keep_counting(relay.own_status(), self.replica.observer());
-        let (held, paged_out) = (VecDeque::new(), Instant::now());
+
         let mut term = Term {
             relay,
             links: None,
-            held,
-            proposals: 0,
-            paged_out,
+            gate: Gate::default(),
+            paged_out: Instant::now(),
             is_catching_up: false,
             remains,
         };
@@ -272,20 +269,18 @@ impl Driver {
         loop {
             let wake_at = self.started + Duration::from_millis(wake_at_ms.unwrap_or(0));
             let is_due = beat.is_due();
-            let has_room = is_due && term.held.len() < MAX_UNCOMMITTED_TURNS;
+            let has_room = is_due && term.gate.uncommitted() < MAX_UNCOMMITTED_TURNS;
             tokio::select! {
                 biased;
                 event = self.replica_events.recv() => {
                     let Some(replica::Event::Committed { sequence, .. }) = event else { return term };
-                    while let Some((_, outputs)) = term.held.pop_front_if(|(held, _)| *held <= sequence) {
-                        outputs.into_iter().for_each(|output| self.perform(output));
-                    }
+                    term.gate.on_committed(sequence).for_each(|output| self.perform(output));
                     self.desk.on_committed(sequence);
                     self.page_out_if_due(&mut term);
                     continue;
                 }
                 Some(question) = self.desk.questions.recv() => {
-                    self.desk.answer(question, &term.relay, *term.remains.borrow(), term.proposals);
+                    self.desk.answer(question, &term.relay, *term.remains.borrow(), term.gate.last_proposal());
                     continue;
                 }
                 () = beat.due_asleep(), if !is_due => continue,
@@ -311,21 +306,19 @@ impl Driver {
             let inputs = events.drain(..).filter_map(|event| term.input_of(event)).collect();
             term.relay.handle_all(self.now_ms(), inputs);
             if behind_since.is_some_and(|since| since.elapsed() >= OVERLOAD_AFTER)
-                || term.held.len() >= MAX_UNCOMMITTED_TURNS / 2
+                || term.gate.uncommitted() >= MAX_UNCOMMITTED_TURNS / 2
             {
                 term.relay.handle(self.now_ms(), Input::Overloaded);
             }
             let polled_ms = self.now_ms();
-            let turn = term.relay.poll(polled_ms);
+            let turn = term.gate.pass(term.relay.poll(polled_ms));
             turn.read_tip.map(|asked_ms| tip_questions.send_replace(asked_ms));
-            turn.at_once.into_iter().for_each(|output| self.perform(output));
-            if !turn.batch.is_empty() || !turn.after_commit.is_empty() {
-                term.proposals += 1;
-                self.replica.propose(number, term.proposals, turn.batch);
-                term.held.push_back((term.proposals, turn.after_commit));
-                self.desk.on_proposed(term.proposals, turn.receipts);
+            turn.outputs.into_iter().for_each(|output| self.perform(output));
+            if let Some(Proposal { sequence, batch, receipts }) = turn.proposal {
+                self.replica.propose(number, sequence, batch);
+                self.desk.on_proposed(sequence, receipts);
             }
-            self.desk.look_for_halt(&term.relay, term.proposals);
+            self.desk.look_for_halt(&term.relay, term.gate.last_proposal());
             wake_at_ms = turn.wake_at_ms;
             let has_more = is_behind || term.is_catching_up;
             if !has_more && wake_at_ms.is_none_or(|ms| ms > polled_ms) {

@@ -20,6 +20,11 @@ impl Relay {
         self.payments.check()?;
         self.mail.check()?;
         self.sessions.check()?;
+        self.purse.check()?;
+        self.liquidity.check()?;
+        self.loans.check(|phone| {
+            self.channels.attempts(phone).chain(self.channels.current(&phone)).next().is_some()
+        })?;
         self.check_trunks()?;
         self.mail.inspect(|_, mail| {
             let is_with = |tag, party: &dyn Fn(Party) -> bool| {

@@ -47,7 +47,7 @@ pub enum Input {
         connection: ConnectionId,
     },
     Chain(ChainEvent),
-    /// The answer to the `Turn::read_tip` that was `asked_ms`, or none if the read failed.
+    /// The answer to the `Cleared::read_tip` that was `asked_ms`, or none if the read failed.
     Tip {
         asked_ms: u64,
         height: Option<Height>,
@@ -73,17 +73,14 @@ pub enum Output {
     Broadcast(Vec<Vec<Transaction>>),
 }
 
+/// Only a [`Gate`](crate::Gate) opens it.
 #[derive(Default)]
 pub struct Turn {
-    pub batch: Batch,
+    pub(crate) batch: Batch,
     /// These wait until `batch`, even an empty one, is committed (R7).
-    pub after_commit: Vec<Output>,
-    /// These only pass on what a phone said to its towers.
-    pub at_once: Vec<Output>,
-    /// Ask the chain for its tip, now and in a new request, and pass this back in `Input::Tip`.
-    pub read_tip: Option<u64>,
-    /// The payments that `batch` ends.
-    pub receipts: Vec<crate::Receipt>,
-    /// Poll again by this time, even with no input.
-    pub wake_at_ms: Option<u64>,
+    pub(crate) after_commit: Vec<Output>,
+    pub(crate) at_once: Vec<Output>,
+    pub(crate) read_tip: Option<u64>,
+    pub(crate) receipts: Vec<crate::Receipt>,
+    pub(crate) wake_at_ms: Option<u64>,
 }

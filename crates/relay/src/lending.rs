@@ -1,36 +1,21 @@
 //! How much of its funds a relay puts into new phones' channels, which cost a stranger nothing.
 
+mod loans;
+
 use tallyfern_channel::tx::reserve;
-use tallyfern_replica::{Batch, StateView};
+
 use tallyfern_wire::channel::ChannelKind;
 use tallyfern_wire::{Amount, PhoneId};
 
+pub(crate) use self::loans::Loans;
+use crate::Relay;
 use crate::channels::Party;
 use crate::liquidity::{EXTRA_PART, MIN_TOP_UP};
-use crate::table::Table;
-use crate::{LoadError, Prefix, Relay};
 
 /// A new channel gets room only while the funds are this many times all that is lent.
 const ROOM_COVER: Amount = 2;
 /// No new phone is taken once what is lent is this many times the funds.
 const MOST_LENT: Amount = 8;
-
-/// What the relay has put into each phone's channel, or has signed for.
-pub(crate) struct Loans {
-    by_phone: Table<PhoneId, Amount>,
-    total: Amount,
-}
-
-impl Loans {
-    pub fn load(state: &StateView) -> Result<Self, LoadError> {
-        let by_phone = Table::load(state, Prefix::Loans)?;
-        Ok(Self { total: by_phone.iter().map(|(_, amount)| amount).sum(), by_phone })
-    }
-
-    pub fn write_changes(&mut self, batch: &mut Batch) {
-        self.by_phone.write_changes(batch);
-    }
-}
 
 impl Relay {
     /// Call it whenever the phone's channel or its fundings change.
@@ -39,12 +24,7 @@ impl Relay {
         let tags = self.channels.attempts(phone).chain(self.channels.current(&phone));
         let live = tags.filter(|tag| self.funding(tag).is_none_or(|it| !it.abandoned));
         let room = live.filter_map(|tag| self.channels.get(&tag)).map(|it| it.first_room).max();
-        let loans = &mut self.loans;
-        loans.total -= loans.by_phone.remove(&phone).unwrap_or(0);
-        if let Some(amount) = room.map(|room| room + reserve(ChannelKind::Phone)) {
-            loans.by_phone.insert(phone, amount);
-            loans.total += amount;
-        }
+        self.loans.set(phone, room.map(|room| room + reserve(ChannelKind::Phone)));
     }
 
     /// The room of a new channel, or `None` if the relay takes no new phone now. More room comes
@@ -55,7 +35,7 @@ impl Relay {
         (asked, brought): (Amount, Amount),
         cost: Amount,
     ) -> Option<Amount> {
-        let (lent, funds) = (self.loans.total + cost, self.funds());
+        let (lent, funds) = (self.loans.total() + cost, self.funds());
         let asked = asked.min(self.settings.max_room);
         let spare = (funds / ROOM_COVER).saturating_sub(lent).min(funds / EXTRA_PART);
         let assured = self.settings.assured_room.map(|room| room.min(asked));

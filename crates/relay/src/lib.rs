@@ -1,7 +1,7 @@
 //! Relays: held payments, mailboxes and trunks.
 //!
 //! [`Relay`] is the leader's logic alone: inputs in, and a [`Turn`] of writes and outputs out.
-//! [`run`] drives it on sockets and a replicated log.
+//! A [`Gate`] holds the outputs until the writes are committed. [`run`] drives both on sockets and a replicated log.
 
 mod admin;
 mod awake;
@@ -16,10 +16,12 @@ mod driver;
 mod following;
 mod forwardings;
 mod funding;
+mod gate;
 mod generations;
 mod groups;
 mod invariants;
 mod io;
+
 mod lending;
 mod liquidity;
 mod load;
@@ -53,6 +55,7 @@ mod trunks;
 pub use admin::Receipt;
 pub use config::{Config, Settings};
 pub use driver::run;
+pub use gate::{Cleared, Gate, Proposal};
 pub use invariants::Broken;
 pub use io::{Input, Node, Output, Turn};
 pub use liquidity::FEE_RESERVE;

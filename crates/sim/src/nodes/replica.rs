@@ -1,12 +1,12 @@
 //! One replica's process: the Raft machine and, while it leads, the relay.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::Rng;
 use tallyfern_chain::{ChainEvent, Cursor};
 use tallyfern_net::{Event as LinkEvent, LinkId};
-use tallyfern_relay::{self as relay, Node, Output, Relay, Sentry, Settings};
+use tallyfern_relay::{self as relay, Gate, Node, Output, Proposal, Relay, Sentry, Settings};
 use tallyfern_replica::store::{MemoryStore, Store};
 use tallyfern_replica::{Event, Identity, Machine, StateView, TICK, Write};
 use tallyfern_wire::{Amount, Height, RelayId};
@@ -50,8 +50,7 @@ struct Term {
     since_ms: u64,
     relay: Relay,
     links: Option<BTreeMap<LinkId, Node>>,
-    held: VecDeque<(u64, Vec<Output>)>,
-    proposals: u64,
+    gate: Gate,
     turn_at_ms: Option<u64>,
     /// What the next turn begins with.
     inputs: Vec<relay::Input>,
@@ -132,14 +131,13 @@ impl ReplicaNode {
         (self.sentry, self.last_cursor) = (None, None);
         env.stop_following(self.me);
         env.follow_chain(self.me, relay.cursor());
-        let held = VecDeque::new();
+
         self.term = Some(Term {
             number,
             since_ms: env.now_ms(),
             relay,
             links: None,
-            held,
-            proposals: 0,
+            gate: Gate::default(),
             turn_at_ms: None,
             inputs: Vec::new(),
         });
@@ -150,9 +148,7 @@ impl ReplicaNode {
             env.find(self.me, "promise 2", format_args!("term {number} commits a lost write"));
         }
         let term = self.term.as_mut().expect("only a leader commits");
-        while let Some((_, outputs)) = term.held.pop_front_if(|(held, _)| *held <= sequence) {
-            outputs.into_iter().for_each(|output| perform(env, self.me, output));
-        }
+        term.gate.on_committed(sequence).for_each(|output| perform(env, self.me, output));
     }
 
     fn look_for_stall(&mut self, env: &mut Env) {
@@ -244,18 +240,17 @@ impl ReplicaNode {
         if env.chance(env.weather.overloads) {
             term.relay.handle(env.now_ms() - self.started_ms, relay::Input::Overloaded);
         }
-        let turn = term.relay.poll(env.now_ms() - self.started_ms);
+        let turn = term.gate.pass(term.relay.poll(env.now_ms() - self.started_ms));
         if let Some(asked_ms) = turn.read_tip {
             env.call_chain(self.me, Call::Tip { asked_ms }, tip_and_fee_rate);
         }
-        turn.at_once.into_iter().for_each(|output| perform(env, self.me, output));
-        if !turn.batch.is_empty() || !turn.after_commit.is_empty() {
-            term.proposals += 1;
+        turn.outputs.into_iter().for_each(|output| perform(env, self.me, output));
+        if let Some(Proposal { sequence, batch, .. }) = turn.proposal {
             let store = &mut env.relay_stores[usize::from(self.relay)];
-            store.propose(term.number, term.proposals, &turn.batch);
-            self.machine.propose(term.number, term.proposals, turn.batch);
-            term.held.push_back((term.proposals, turn.after_commit));
-            if term.proposals % CHECK_EVERY == 1
+            store.propose(term.number, sequence, &batch);
+            self.machine.propose(term.number, sequence, batch);
+
+            if sequence % CHECK_EVERY == 1
                 && let Err(broken) = term.relay.check()
             {
                 env.find(self.me, "invariant", format_args!("{broken}"));

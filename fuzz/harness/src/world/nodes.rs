@@ -84,9 +84,13 @@ impl World {
     }
 
     fn poll_relay(&mut self, id: usize) -> bool {
-        let turn = self.relays[id].poll(self.disks.now_ms);
-        self.disks.write_relay(id, &turn.batch);
-        for output in turn.at_once.into_iter().chain(turn.after_commit) {
+        let mut gate = relay::Gate::default();
+        let mut turn = gate.pass(self.relays[id].poll(self.disks.now_ms));
+        if let Some(proposal) = &turn.proposal {
+            self.disks.write_relay(id, &proposal.batch);
+            turn.outputs.extend(gate.on_committed(proposal.sequence));
+        }
+        for output in turn.outputs {
             match output {
                 relay::Output::Send { connection, bytes } => {
                     self.send(Who::Relay(id), connection, bytes);

@@ -1,5 +1,7 @@
 //! Where the relay's money goes: its estimate of what it can carry, phones' room, and its coins.
 
+mod supply;
+
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::tx::recoin;
 use tallyfern_wire::channel::Coin;
@@ -7,13 +9,13 @@ use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::{Amount, ConnectionId, Height};
 
+pub(crate) use self::supply::Liquidity;
 use crate::Relay;
 use crate::trunk_life::TRUNK_RESERVE;
 
 /// Kept out of channels, to bump closes with.
 pub const FEE_RESERVE: Amount = 300_000;
-/// How long the relay goes on gathering funds after it has lacked some.
-const SHORTAGE_BLOCKS: Height = 15;
+
 /// The least that is worth a splice's fee to take back.
 const MIN_TAKE_BACK: Amount = 50_000;
 /// A splice costs about as much as this much idle room is worth, so none gives less.
@@ -24,30 +26,11 @@ pub(crate) const EXTRA_PART: Amount = 32;
 const IDLE_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
 /// What a funding pays without a child, and the most that a child brings it to.
 const BUMP_RATES: (Amount, Amount) = (2, 256);
-const COIN_TARGETS: (usize, usize) = (32, 4096);
-/// Each step takes a block or two, and a storm of top-ups does not wait.
-const COIN_GROWTH: usize = 16;
-const MAX_PIECES: usize = 1024;
-const MIN_PIECE: Amount = 50_000;
+
 /// A trunk that fits a payment takes three times its amount from each relay, and more to flow.
 const LARGEST_PART: Amount = 10;
 /// With less to spare, a storm takes so many trunks, one after another, that it lasts over 30 s.
 const SLACK_PART: Amount = 6;
-const SPLIT_BLOCKS: Height = 3;
-
-pub(crate) struct Liquidity {
-    short_until: Height,
-    /// Each funding takes whole coins for two blocks, so their number bounds the rate of splices.
-    coin_target: usize,
-    lacked_coins: bool,
-    splitting: Option<(OutPoint, Height)>,
-}
-
-impl Default for Liquidity {
-    fn default() -> Self {
-        Self { short_until: 0, coin_target: COIN_TARGETS.0, lacked_coins: false, splitting: None }
-    }
-}
 
 /// Twice what the payee has needed so far, so that a busy one is topped up ever more rarely.
 fn topped_up_room(waiting: Amount, drawn: Amount, most_extra: Amount) -> Amount {
@@ -65,11 +48,11 @@ impl Relay {
     }
 
     pub(crate) fn note_shortage(&mut self) {
-        self.liquidity.short_until = self.height() + SHORTAGE_BLOCKS;
+        self.liquidity.note_shortage(self.height());
     }
 
     pub(crate) fn is_short(&self) -> bool {
-        self.height() < self.liquidity.short_until
+        self.liquidity.is_short(self.height())
     }
 
     pub(crate) fn take_coins(
@@ -79,9 +62,7 @@ impl Relay {
         if !self.can_spare(cost(1).saturating_add(self.spare_on_all_trunks())) {
             self.note_shortage();
         }
-        let coins = self.can_spare(cost(1)).then(|| self.purse.take(cost))?;
-        self.liquidity.lacked_coins |= self.purse.free_coins_over(MIN_PIECE / 2, 1) == 0;
-        coins
+        self.can_spare(cost(1)).then(|| self.liquidity.take_coins(&mut self.purse, cost))?
     }
 
     /// For a splice that a phone cannot do without, as one with a channel of 0.2.0 cannot pay before.
@@ -154,38 +135,12 @@ impl Relay {
         [tx].into_iter().chain(child).collect()
     }
 
-    /// Once a block: breaks the largest coin up when few are free.
     pub(crate) fn tend_coins(&mut self) {
-        let height = self.height();
-        let is_over =
-            |(coin, until): &mut _| height >= *until || self.purse.spendable(*coin).is_none();
-        if let Some((coin, _)) = self.liquidity.splitting.take_if(is_over) {
-            self.purse.release(coin);
-        }
-        if self.liquidity.splitting.is_some() || self.is_sentry {
-            return;
-        }
-        let most = (self.funds() / (4 * MIN_PIECE)).min(COIN_TARGETS.1 as Amount) as usize;
-        let Liquidity { coin_target, lacked_coins, .. } = &mut self.liquidity;
-        let free = self.purse.free_coins_over(MIN_PIECE / 2, *coin_target);
-        // Before the first phone, only trunks take coins, and those want large ones.
-        if std::mem::take(lacked_coins) && self.members.iter().next().is_some() {
-            *coin_target = (*coin_target * COIN_GROWTH).min(most);
-        } else if free == *coin_target {
-            *coin_target -= *coin_target / 8;
-        }
-        *coin_target = COIN_TARGETS.0.max(*coin_target);
-        let missing = coin_target.saturating_sub(free);
-        let Some(coin) = self.purse.largest_plain().filter(|_| missing > *coin_target / 2) else {
-            return;
-        };
-        let count = missing.min(MAX_PIECES).min((coin.amount / 2 / MIN_PIECE) as usize);
-        let pieces = vec![coin.amount / 2 / count.max(1) as Amount; count];
-        let tx = recoin(&coin, self.purse.key_and_script().0, &pieces, self.chain.fee_rate, 0);
-        if let Some(tx) = tx.filter(|_| count > 0 && self.chain.fee_rate <= BUMP_RATES.0) {
-            self.purse.reserve(coin.outpoint);
-            self.liquidity.splitting = Some((coin.outpoint, height + SPLIT_BLOCKS));
-            self.chain.packages.push(vec![tx]);
+        if !self.is_sentry {
+            let (chain, has_phones) =
+                ((self.height(), self.chain.fee_rate), self.members.len() > 0);
+            let tx = self.liquidity.split_coin(&mut self.purse, chain, has_phones);
+            self.chain.packages.extend(tx.map(|tx| vec![tx]));
         }
     }
 }
