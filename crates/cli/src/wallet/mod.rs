@@ -74,9 +74,10 @@ pub fn run(Options { command, common }: &Options) -> anyhow::Result<ExitCode> {
     outcome?;
     let failure = printer.failure.into_inner();
     failure.map_or(Ok(()), Err).context("it is done, but could not be printed")?;
-    // The very last step, as a kill after it would hide the success.
-    let report = printer.report.into_inner().map_or(Ok(()), Report::make);
-    report.map(|()| ExitCode::SUCCESS).context("it is done, but that could not be noted")
+    let Some(report) = printer.report.into_inner() else { return Ok(ExitCode::SUCCESS) };
+    // A kill after this would hide the success, so the bare `_exit` follows, with no drop or exit hook.
+    report.make().context("it is done, but that could not be noted")?;
+    signal_hook::low_level::exit(0)
 }
 
 async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> anyhow::Result<()> {

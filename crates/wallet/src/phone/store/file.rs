@@ -85,7 +85,8 @@ pub fn lock(wallet: &Path) -> Result<File, Problem> {
 
 /// `None` if another keeps it for too long.
 pub fn lock_file(path: &Path) -> io::Result<Option<File>> {
-    let file = File::options().read(true).append(true).create(true).mode(OWNER_ONLY).open(path)?;
+    let mut options = File::options();
+    let file = options.read(true).write(true).create(true).mode(OWNER_ONLY).open(path)?;
     let started = Instant::now();
     loop {
         // The standard library's `try_lock` is not implemented on every phone's system.

@@ -1,7 +1,8 @@
 //! Orders that came with no id, kept until their user has been told of their success.
 
 use std::fs::File;
-use std::io::{self, Read, Seek, Write};
+use std::io::{self, Read, Seek};
+use std::os::unix::fs::FileExt;
 
 use rusqlite::{Connection, OptionalExtension};
 
@@ -28,8 +29,11 @@ pub struct Report {
 }
 
 impl Report {
-    pub fn make(mut self) -> io::Result<()> {
-        self.lock.write_all(&self.id.to_le_bytes())
+    /// Exit at once after it, without dropping even this.
+    pub fn make(&self) -> io::Result<()> {
+        // No order has this id. Growing the file can wait for the disk after the bytes are in it.
+        self.lock.write_all_at(&[0; 8], 0)?;
+        self.lock.write_all_at(&self.id.to_le_bytes(), 0)
     }
 }
 
