@@ -266,6 +266,24 @@ async fn what_a_release_left_unfinished_is_finished_and_nothing_is_lost() {
 }
 
 #[tokio::test]
+async fn a_trunk_whose_locks_cannot_be_waived_is_replaced_and_closed_as_friends() {
+    for network in releases() {
+        let shell = &network.shell;
+        let _up = shell.up("");
+        let deadline = shell.chain().tip().await.unwrap().height + 100;
+        // No phone's channel is so large.
+        let is_trunk = |tx: &Transaction| {
+            tx.output[0].value.to_sat() > 100_000_000
+                && tx.output.last().is_some_and(|seal| seal.script_pubkey.is_op_return())
+        };
+        let trunk = shell.first_tx(deadline, is_trunk).await.unwrap().compute_txid();
+        let ends_it = |tx: &Transaction| tx.input[0].previous_output == OutPoint::new(trunk, 0);
+        assert!(!is_commitment(&shell.first_tx(deadline, ends_it).await.expect("it is kept")));
+        shell.sync_until("payee", |it| it["spendable"] == 1_002_500 + 7000 + 900);
+    }
+}
+
+#[tokio::test]
 async fn states_that_were_revoked_under_a_release_are_still_punished() {
     for network in releases() {
         let shell = &network.shell;
