@@ -78,8 +78,11 @@ fn a_relay_pays_nothing_against_a_lock_that_it_has_waived() {
     world.wake(PAYEE);
     world.run_for(20_000);
     assert!(!shows(&world, PAYEE, is_pending));
-    // Once the lock is back, the payee is paid where it is.
+    // The waiver comes again unasked. Once the lock is back, the payee is paid where it is.
     world.remove_taps();
+    let heard = overhear::<ToPeer>(&mut world, (GUEST, HOST));
+    pass_blocks(&mut world, 2);
+    assert!(heard.borrow().iter().any(gives_up));
     wait(&mut world, |world| shows(world, PAYEE, is_received));
     assert_eq!(on_chain(&world, &channel, Side::Guest), STAKE);
 }
@@ -100,6 +103,20 @@ fn an_old_relays_word_or_false_waiver_gets_no_second_lock_offered() {
     assert!(!shows(&world, PAYEE, is_pending));
     world.remove_taps();
     wait(&mut world, |world| shows(world, PAYEE, is_received));
+}
+
+#[test]
+fn a_relay_that_calls_a_standing_lock_unclaimed_and_takes_it_gets_no_payer_refunded() {
+    let mut world = World::new(shape(2));
+    let (channel, hash, expiry) = publish_lock(&mut world, false);
+    assert!(say(&mut world.env, GUEST, HOST, &ToPeer::Unclaimed(hash)));
+    world.run_for(50);
+    let preimage = payment_secret(&world, PAYER, 0).preimage();
+    let job = Job::new(&channel).publishing_at(None).knowing(&[preimage]);
+    world.turn_thief(GUEST, vec![job], Miner::Bribed);
+    outwait(&mut world, expiry);
+    visit(&mut world, PAYER);
+    assert_eq!(world.wallet(PAYER).balance().spendable, START - COST);
 }
 
 #[test]
