@@ -1,7 +1,9 @@
 //! Serving HTTP within bounds, for the admin interface and the dashboard.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use http_body_util::Full;
@@ -13,7 +15,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet, yield_now};
 use tokio::time::{sleep, timeout};
 
 const MAX_CONNECTIONS: usize = 64;
@@ -30,23 +32,34 @@ pub trait Handler: Send + Sync + 'static {
     fn answer(&self, request: Request) -> impl Future<Output = Answer> + Send;
 }
 
+/// A newcomer always gets a place: that of the oldest caller that has not asked, or else the oldest.
 pub async fn serve(listener: TcpListener, handler: Arc<impl Handler>) {
-    let mut connections = JoinSet::new();
+    let mut tasks = JoinSet::new();
+    let mut callers = VecDeque::<(AbortHandle, Arc<AtomicBool>)>::new();
     loop {
-        let accepted = listener.accept().await;
-        while connections.try_join_next().is_some() {}
-        match accepted {
-            Ok(_) if connections.len() >= MAX_CONNECTIONS => {}
-            Ok((stream, _)) => drop(connections.spawn(converse(stream, handler.clone()))),
-            Err(_) => sleep(ACCEPT_RETRY_DELAY).await,
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(ACCEPT_RETRY_DELAY).await;
+            continue;
+        };
+        while tasks.try_join_next().is_some() {}
+        callers.retain(|(task, _)| !task.is_finished());
+        if callers.len() >= MAX_CONNECTIONS {
+            let silent = callers.iter().position(|(_, asked)| !asked.load(Ordering::Relaxed));
+            callers.remove(silent.unwrap_or(0)).expect("it is full").0.abort();
         }
+        let asked = Arc::new(AtomicBool::new(false));
+        callers.push_back((tasks.spawn(converse(stream, handler.clone(), asked.clone())), asked));
+        // Its request is read before a burst behind it can take its place.
+        yield_now().await;
     }
 }
 
-async fn converse(stream: TcpStream, handler: Arc<impl Handler>) {
+async fn converse(stream: TcpStream, handler: Arc<impl Handler>, asked: Arc<AtomicBool>) {
     let handler = &handler;
-    let service =
-        service_fn(|request| async { Ok::<_, Infallible>(handler.answer(request).await) });
+    let service = service_fn(|request| {
+        asked.store(true, Ordering::Relaxed);
+        async { Ok::<_, Infallible>(handler.answer(request).await) }
+    });
     let mut http = http1::Builder::new();
     http.keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);
     timeout(CONNECTION_TIMEOUT, http.serve_connection(TokioIo::new(stream), service)).await.ok();
@@ -59,4 +72,53 @@ pub fn text(status: StatusCode, line: &str) -> Answer {
 pub fn answer(status: StatusCode, content_type: &'static str, body: String) -> Answer {
     let head = Response::builder().status(status).header(CONTENT_TYPE, content_type);
     head.body(body.into()).expect("the head is well formed")
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::sync::Semaphore;
+
+    use super::*;
+
+    /// Answers as it is allowed to.
+    struct Slow {
+        asked: Semaphore,
+        allowed: Semaphore,
+    }
+
+    impl Handler for Slow {
+        async fn answer(&self, _: Request) -> Answer {
+            self.asked.add_permits(1);
+            self.allowed.acquire().await.unwrap().forget();
+            text(StatusCode::OK, "ok")
+        }
+    }
+
+    #[tokio::test]
+    async fn silent_sockets_keep_out_no_request_and_cut_none_short() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let handler = Arc::new(Slow { asked: Semaphore::new(0), allowed: Semaphore::new(0) });
+        tokio::spawn(serve(listener, handler.clone()));
+        let (mut askers, mut silent) = (Vec::new(), Vec::new());
+        for _ in 0..2 {
+            for _ in 0..100 {
+                silent.push(TcpStream::connect(address).await.unwrap());
+            }
+            let mut asker = TcpStream::connect(address).await.unwrap();
+            asker.write_all(b"GET /health HTTP/1.1\r\n\r\n").await.unwrap();
+            tokio::select! {
+                asked = handler.asked.acquire() => asked.unwrap().forget(),
+                _ = asker.read_u8() => panic!("it was turned away"),
+            }
+            askers.push(asker);
+        }
+        handler.allowed.add_permits(askers.len());
+        for mut asker in askers {
+            let mut answer = String::new();
+            asker.read_to_string(&mut answer).await.unwrap();
+            assert!(answer.starts_with("HTTP/1.1 200"), "{answer:?}");
+        }
+    }
 }
