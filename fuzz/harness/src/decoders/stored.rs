@@ -3,11 +3,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use tallyfern_channel::closing::Waiver;
+use tallyfern_relay::Prefix;
 use tallyfern_replica::store::{MemoryStore, Store as _};
 use tallyfern_replica::{Batch, Identity, Machine, Tuning};
 use tallyfern_tower::{Store as _, Tower, Writes};
 use tallyfern_wallet::phone::{Books, Transfer};
 use tallyfern_wallet::{Payment, Wallet};
+use tallyfern_wire::crypto::Signature;
+use tallyfern_wire::{PaymentHash, Tag, codec};
 
 use super::{lives, mates, spoiled, wallet_file};
 use crate::dice::Dice;
@@ -35,9 +39,20 @@ pub fn relay(dice: &mut Dice) -> Option<()> {
     let (key, value) = any_row(disks.relay_state(relay).scan(&[]).map(Result::unwrap), dice)?;
     // No life fills this table, so it borrows another's keys.
     let table = if dice.one_in(32) { b'k' } else { key[0] };
-    batch.put([&[table], &key[1..]].concat(), spoiled(&*value, dice));
+    let (key, value) = match dice.one_in(16) {
+        true => waiver_row(dice),
+        false => ([&[table], &key[1..]].concat(), value.to_vec()),
+    };
+    batch.put(key, spoiled(value, dice));
     disks.write_relay(relay, &batch);
     disks.try_relay(relay).ok().map(drop)
+}
+
+/// No life has a lock waived.
+fn waiver_row(dice: &mut Dice) -> (Vec<u8>, Vec<u8>) {
+    let waiver = dice.of([Waiver::Given, Waiver::Got(Signature([7; 64]))]);
+    let lock = (Tag([1; 16]), PaymentHash([2; 32]));
+    (codec::encode_versioned(Prefix::Waivers as u8, &lock), codec::encode_versioned(1, &waiver))
 }
 
 /// The tower then gives all that it has to an empty mate, and so reads every shelf.
