@@ -33,12 +33,23 @@ pub struct World {
     pub penalty_window: u16,
     pub phone_balance: u64,
     pub rtt_ms: u32,
+    pub loss_percent: f64,
+    pub fade_ms: u32,
 }
 
 impl Default for World {
     fn default() -> Self {
         let (relays, phone_balance) = (4.try_into().expect("not zero"), 1_000_000);
-        Self { relays, replicas: 3, towers: 6, penalty_window: 1800, phone_balance, rtt_ms: 0 }
+        Self {
+            relays,
+            replicas: 3,
+            towers: 6,
+            penalty_window: 1800,
+            phone_balance,
+            rtt_ms: 0,
+            loss_percent: 0.0,
+            fade_ms: 0,
+        }
     }
 }
 
@@ -56,6 +67,8 @@ pub enum Op {
         phone: Phone,
         rtt_ms: Option<u32>,
         kbit_s: Option<u32>,
+        loss_percent: Option<f64>,
+        fade_ms: Option<u32>,
     },
     Sleep {
         phone: Phone,

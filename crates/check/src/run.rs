@@ -107,9 +107,13 @@ impl<'a> Run<'a> {
                 self.life_mut(from);
                 self.life_mut(to);
             }
-            Op::Wake { phone, rtt_ms, kbit_s } => {
-                let rtt_ms = rtt_ms.unwrap_or(self.record.world.rtt_ms);
-                let is_poor = rtt_ms > 2000 || kbit_s.is_some_and(|kbit_s| kbit_s < 8);
+            Op::Wake { phone, rtt_ms, kbit_s, loss_percent, fade_ms } => {
+                let world = &self.record.world;
+                let has_long_fades = fade_ms.unwrap_or(world.fade_ms) > 1000;
+                let bearable_percent = if has_long_fades { 0.0 } else { 10.0 };
+                let is_poor = rtt_ms.unwrap_or(world.rtt_ms) > 3000
+                    || kbit_s.is_some_and(|kbit_s| kbit_s < 8)
+                    || loss_percent.unwrap_or(world.loss_percent) > bearable_percent;
                 self.life_mut(phone).poor_wakes.extend(is_poor.then_some(t));
             }
             Op::Restart { phone, ref disk } => {

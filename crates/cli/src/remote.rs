@@ -62,6 +62,9 @@ pub enum Command {
         /// How many `remote fleet` processes to wait for.
         #[arg(long, value_name = "COUNT")]
         fleets: NonZeroUsize,
+        /// After the set-up, wait until this file exists: time to make the network slow and lossy.
+        #[arg(long, value_name = "FILE")]
+        start_when: Option<PathBuf>,
     },
     /// Add a fault that you have staged to the history, in the folder of `remote run`.
     Note {
@@ -106,8 +109,8 @@ impl Command {
                 let threads = threads.map_or_else(thread::available_parallelism, Ok)?;
                 process::runtime(THREADS)?.block_on(fleet::join(&dir, &run, threads))?;
             }
-            Self::Run { dir, listen, fleets } => {
-                let run = remote::run(&dir, &listen, fleets, &program);
+            Self::Run { dir, listen, fleets, start_when } => {
+                let run = remote::run(&dir, &listen, fleets, &program, start_when.as_deref());
                 return lab::conclude(&process::runtime(THREADS)?.block_on(run)?);
             }
             Self::Note { dir, fault, names, at, empty } => {

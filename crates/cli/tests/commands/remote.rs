@@ -38,7 +38,8 @@ fn a_run_drives_nodes_and_fleets_that_were_started_elsewhere_through_a_replaced_
         |dir: &str, place: usize| machines.start(&format!("remote host {dir} {}", hosts[place]));
     let (_a, _b, c) = (host("a", 0), host("b", 1), host("c", 2));
 
-    let mut run = machines.start_with_progress("remote run run --listen 127.0.0.1:0 --fleets 2");
+    let mut run = machines
+        .start_with_progress("remote run run --listen 127.0.0.1:0 --fleets 2 --start-when go");
     let address = run.read_until("127.0.0.1:").rsplit(' ').next().unwrap().to_owned();
     let edited = machines.read("script") + "\n";
     std::fs::write(machines.path("other/script.jsonl"), edited).unwrap();
@@ -47,6 +48,9 @@ fn a_run_drives_nodes_and_fleets_that_were_started_elsewhere_through_a_replaced_
         machines.start(&format!("remote fleet phones --run {address} --threads {threads}"))
     });
 
+    run.read_until("waiting for go");
+    machines.fails("remote note run kill tower-0", 2, "has not begun");
+    std::fs::write(machines.path("go"), "").unwrap();
     run.read_until("breach of 1 channels");
     drop(c);
     machines.ok(&format!("remote note run kill {}", hosts[2]));

@@ -150,7 +150,7 @@ fn check_paid_promptly(
     }
     counts.missed += 1;
     let unexcused = unpaid.find_map(|(from_t, until_t, stay)| {
-        let has_link = !record.phones[&payment.to].had_poor_link(stay.from.t);
+        let has_link = !record.had_poor_link(payment.to, stay.from.t);
         has_link.then(|| first_chance_t(record, payment, saved, (from_t, until_t)))?
     });
     if let Some(t) = unexcused {

@@ -13,11 +13,13 @@ use super::spells::{self, Gap, Spells};
 use super::time::{Clock, Coverage, Edge, Moment};
 use super::{Kind, Violations};
 use crate::history::{self, Balance, Channel, Event, Fault, FaultOp, Publisher};
-use crate::script::{self, Millis, Node, PaymentId, Phone, RunHeight, World};
+use crate::script::{self, Link, Millis, Node, PaymentId, Phone, RunHeight, World};
 
 /// The 30 s promise is for links at least this good.
-const MAX_RTT_MS: u32 = 2000;
+const MAX_RTT_MS: u32 = 3000;
 const MIN_KBIT_S: u32 = 8;
+const MAX_LOSS_PERCENT: f64 = 10.0;
+const MAX_FADE_MS: u32 = 1000;
 
 /// Ten million of these are normal, so heights take 32 bits.
 pub struct Payment {
@@ -75,15 +77,8 @@ pub struct PhoneRecord {
     pub restarts_t: Vec<Millis>,
     /// Its last restart from its words alone.
     pub restored_t: Option<Millis>,
-    /// Each change in whether its wakes have a link good enough for the 30 s promise.
-    pub poor_link_from_t: Vec<(Millis, bool)>,
-}
-
-impl PhoneRecord {
-    pub fn had_poor_link(&self, t: Millis) -> bool {
-        let changes = self.poor_link_from_t.iter().take_while(|&&(from_t, _)| from_t <= t);
-        changes.last().is_some_and(|&(_, poor)| poor)
-    }
+    /// Each change of its wakes' link, which starts as the world's.
+    links_from_t: Vec<(Millis, Link)>,
 }
 
 /// A commitment. Ordered, so that findings come in the same order every time.
@@ -232,6 +227,20 @@ impl Record {
         spells.and_then(|it| it.relay_at(t)).unwrap_or(self.world.relay_of(phone))
     }
 
+    pub fn link_at(&self, phone: Phone, t: Millis) -> Link {
+        let changes = self.phones.get(&phone).map_or(&[][..], |it| &it.links_from_t);
+        let earlier = &changes[..changes.partition_point(|&(from_t, _)| from_t <= t)];
+        earlier.last().map_or_else(|| self.world.link(), |&(_, link)| link)
+    }
+
+    pub fn had_poor_link(&self, phone: Phone, t: Millis) -> bool {
+        let Link { rtt_ms, kbit_s, loss_percent, fade_ms, .. } = self.link_at(phone, t);
+        rtt_ms > MAX_RTT_MS
+            || kbit_s.is_some_and(|rate| rate < MIN_KBIT_S)
+            || loss_percent > MAX_LOSS_PERCENT
+            || loss_percent > 0.0 && fade_ms > MAX_FADE_MS
+    }
+
     /// The phone's times without a channel that had not ended by `t`.
     pub fn gaps_since(&self, phone: Phone, t: Millis) -> impl Iterator<Item = Gap> {
         let spells = self.phones.get(&phone).and_then(|it| it.spells.as_ref());
@@ -256,13 +265,9 @@ impl Record {
                     outcome: None,
                 });
             }
-            Wake { phone, rtt_ms, kbit_s, .. } => {
-                let poor = rtt_ms.unwrap_or(self.world.rtt_ms) > MAX_RTT_MS
-                    || kbit_s.is_some_and(|rate| rate < MIN_KBIT_S);
-                let changes = &mut self.phone(phone).poor_link_from_t;
-                if poor != changes.last().is_some_and(|&(_, was_poor)| was_poor) {
-                    changes.push((t, poor));
-                }
+            Wake { phone, .. } => {
+                let changed = event.link(&self.world).filter(|&it| it != self.link_at(phone, t));
+                self.phone(phone).links_from_t.extend(changed.map(|link| (t, link)));
             }
             Restart { phone, disk } => {
                 let phone = self.phone(phone);

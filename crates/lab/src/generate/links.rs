@@ -12,34 +12,33 @@ use crate::script::{Event, Links, MAX_DELAY_MS, Weather};
 const FAR_RTT_MS: RangeInclusive<u32> = 1000..=3000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Args, Serialize)]
-#[command(next_help_heading = "Links")]
 pub struct LinkOptions {
     /// The share of IP packets that are lost in each direction [default: 0]
-    #[arg(long)]
+    #[arg(long, help_heading = "Links")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub loss_percent: Option<f64>,
     /// Packets are lost in fades of this length [default: one by one]
-    #[arg(long, requires = "loss_percent")]
+    #[arg(long, requires = "loss_percent", help_heading = "Links")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fade_ms: Option<u32>,
     /// Larger packets vanish without a word [default: 1500]
-    #[arg(long, value_name = "BYTES")]
+    #[arg(long, value_name = "BYTES", help_heading = "Links")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mtu: Option<u16>,
     /// The share of wakes on a network that blocks UDP [default: 0]
-    #[arg(long)]
+    #[arg(long, help_heading = "Links")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub no_udp_share: Option<f64>,
     /// The share of wakes with a round trip of 1 to 3 s [default: 0]
-    #[arg(long)]
+    #[arg(long, help_heading = "Links")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub far_share: Option<f64>,
     /// The others' round trips are up to this many times shorter or longer [default: 1]
-    #[arg(long, value_name = "FACTOR")]
+    #[arg(long, value_name = "FACTOR", help_heading = "Links")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rtt_spread: Option<f64>,
     /// What the links are made of [default: packets if any can be dropped, else frames]
-    #[arg(long, ignore_case = true)]
+    #[arg(long, ignore_case = true, help_heading = "Links")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub links: Option<Links>,
 }

@@ -179,7 +179,7 @@ impl Options {
     }
 
     /// Merchants are the phones with the lowest numbers, so they spread over the relays.
-    pub(super) fn merchant_count(&self) -> u32 {
+    pub(crate) fn merchant_count(&self) -> u32 {
         self.merchants.min(self.phones / 10)
     }
 

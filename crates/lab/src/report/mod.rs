@@ -4,6 +4,7 @@ mod costs;
 mod page;
 mod percentiles;
 mod timeline;
+mod waits;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -15,10 +16,12 @@ use serde::{Deserialize, Serialize};
 pub use costs::{Costs, DiskWrites};
 pub use percentiles::Percentiles;
 pub use timeline::Timeline;
+pub use waits::Waits;
+use waits::{Wait, waits_to_paid, waits_to_saved};
 
-use crate::audit::{self, Audit, ChainUse, Counts, Record, Violations};
+use crate::audit::{self, Audit, ChainUse, Counts, Violations};
 use crate::scenarios::Figure;
-use crate::script::{Millis, World};
+use crate::script::World;
 
 /// The report in a run's folder.
 pub const FILE_NAME: &str = "report.json";
@@ -74,6 +77,7 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub wake_to_paid_round_trips: Option<Percentiles>,
     pub pay_to_saved_ms: Percentiles,
+    pub waits_by_link: BTreeMap<String, Waits>,
     #[serde(flatten)]
     pub chain_use: ChainUse,
     /// Both for each 1,000 delivered payments.
@@ -152,6 +156,7 @@ impl Report {
             wake_to_paid_round_trips: (rtt_ms > 0)
                 .then(|| wake_to_paid_ms.in_units_of(rtt_ms.into())),
             pay_to_saved_ms: Percentiles::of(waits_to_saved(record).map(|wait| wait.ms as f64)),
+            waits_by_link: Waits::by_link(record),
             chain_use: audit.chain_use,
             relay_capital_per_1000: per_1000(audit.chain_use.relay_capital),
             chain_txs_per_1000: per_1000(audit.chain_use.chain_txs),
@@ -160,37 +165,6 @@ impl Report {
             timeline: Timeline::of(record),
         }
     }
-}
-
-struct Wait {
-    end_t: Millis,
-    ms: Millis,
-    /// The payment was there before the coverage.
-    was_held: bool,
-}
-
-impl Wait {
-    fn new(due_t: Millis, woke_t: Millis, end_t: Millis) -> Self {
-        Self { end_t, ms: (end_t - woke_t.max(due_t)).max(0), was_held: due_t <= woke_t }
-    }
-}
-
-fn waits_to_paid(record: &Record) -> impl Iterator<Item = Wait> {
-    record.payments.iter().filter_map(|payment| {
-        let paid_t = payment.received_t.filter(|t| (0..record.drain_t).contains(t))?;
-        let woke_t = record.coverage.start_before(payment.to, paid_t)?;
-        let saved_t = payment.saved?.t;
-        // A payer on a slow link can hear `saved` after the payee has the money.
-        Some(Wait::new(saved_t, woke_t, paid_t))
-    })
-}
-
-fn waits_to_saved(record: &Record) -> impl Iterator<Item = Wait> {
-    record.payments.iter().filter(|payment| payment.tap_t >= 0).filter_map(|payment| {
-        let saved_t = payment.saved.filter(|saved| saved.t < record.drain_t)?.t;
-        let woke_t = record.coverage.start_before(payment.from, saved_t)?;
-        Some(Wait::new(payment.tap_t, woke_t, saved_t))
-    })
 }
 
 impl fmt::Display for ByRole {
@@ -211,6 +185,15 @@ impl fmt::Display for Report {
             writeln!(f, "              round trips: {round_trips:.1}")?;
         }
         writeln!(f, "pay to saved  ms: {}", self.pay_to_saved_ms)?;
+        for (kind, waits) in self.waits_by_link.iter().filter(|_| self.waits_by_link.len() > 1) {
+            writeln!(f, "wake to paid  ms: {} ({kind})", waits.wake_to_paid_ms)?;
+        }
+        let extra = |key: &str| measured.extra.get(key)?.as_u64();
+        if let [Some(all), Some(lost), Some(bytes)] =
+            ["phone_packets", "phone_packets_lost", "phone_ip_bytes_per_wake"].map(extra)
+        {
+            writeln!(f, "packets       {lost} of {all} lost; {bytes} IP bytes a wake")?;
+        }
         let Self { relay_capital_per_1000: capital, chain_txs_per_1000: txs, .. } = self;
         writeln!(f, "per 1,000     {capital:.0} of relay capital, {txs:.1} chain transactions")?;
         writeln!(f, "script lag    ms: {}", measured.script_lag_ms)?;

@@ -26,6 +26,11 @@ impl Percentiles {
         Self { count, p50: rank(500), p99: rank(990), p999: rank(999), max: rank(1000) }
     }
 
+    /// `None` if there were no values.
+    pub fn any(self) -> Option<Self> {
+        (self.count > 0).then_some(self)
+    }
+
     /// To two decimals.
     pub(super) fn in_units_of(self, unit: f64) -> Self {
         let [p50, p99, p999, max] = [self.p50, self.p99, self.p999, self.max]

@@ -99,7 +99,7 @@ async fn start(
         crew = muster.gather(processes, outline.links) => crew?,
         _ = fleet.join_next() => bail!("a fleet process ended before it joined the run"),
     };
-    let verdict = super::conduct(accepted, cluster, crew, began).await?;
+    let verdict = super::conduct(accepted, cluster, crew, began, None).await?;
     fleet.join_all().await;
     Ok(verdict)
 }

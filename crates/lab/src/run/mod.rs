@@ -18,6 +18,7 @@ mod watch;
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -25,7 +26,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep_until;
+use tokio::time::{sleep, sleep_until};
 
 use self::faults::Faults;
 use self::folder::Accepted;
@@ -42,6 +43,7 @@ use crate::script::{self, Checked, Node, Reader, World};
 const MAX_WAITING_EVENTS: usize = 16 * 1024;
 /// For every fleet process to hear of the start, and read its first events.
 const START_NOTICE: Duration = Duration::from_millis(100);
+const GATE_POLL_PAUSE: Duration = Duration::from_millis(20);
 
 /// What all the parts of a run share.
 struct Run {
@@ -61,12 +63,14 @@ impl Run {
     }
 }
 
-/// From a cluster with no money to the report. The set-up `began` before, with its files.
+/// From a cluster with no money to the report. The set-up `began` before, with its files. The
+/// script waits until the `gate` exists.
 async fn conduct(
     script: &Accepted,
     cluster: Cluster,
     fleet: Crew,
     began: Instant,
+    gate: Option<&Path>,
 ) -> anyhow::Result<(Report, Audit)> {
     let history = cluster.folder().0.join(history::FILE_NAME);
     let recorder = Writer::create(&history).and_then(Recorder::new);
@@ -76,7 +80,7 @@ async fn conduct(
     let played = async {
         let phones = run.cluster.unless_a_node_exits(setup::set_up(&run, &script.outline)).await?;
         let measured = tokio::select! {
-            measured = perform(&run, &script.checked) => measured?,
+            measured = perform(&run, &script.checked, gate) => measured?,
             Err(error) = watch::watch(&run, phones, &script.outline) => return Err(error),
             Err(error) = faults::mind_crashes(&run) => return Err(error),
         };
@@ -96,7 +100,7 @@ async fn conduct(
 }
 
 /// From the held payments to the balances.
-async fn perform(run: &Run, checked: &Checked) -> anyhow::Result<Measured> {
+async fn perform(run: &Run, checked: &Checked, gate: Option<&Path>) -> anyhow::Result<Measured> {
     let mut lines = Reader::open(&run.cluster.folder().0.join(script::FILE_NAME))?;
     if checked.held_at_start > 0 {
         say(format_args!("saving {} held payments", checked.held_at_start));
@@ -115,6 +119,12 @@ async fn perform(run: &Run, checked: &Checked) -> anyhow::Result<Measured> {
     let (set_up_s, events) =
         (run.began.elapsed().as_secs(), checked.events - checked.held_at_start);
     say(format_args!("the set-up took {set_up_s} s"));
+    if let Some(gate) = gate {
+        say(format_args!("waiting for {}", gate.display()));
+        while !gate.try_exists().with_context(|| format!("cannot look for {}", gate.display()))? {
+            sleep(GATE_POLL_PAUSE).await;
+        }
+    }
     say(format_args!("playing {events} events over {} s", checked.end_ms / 1000));
     let (meter, start) = (Meter::start(run).await?, Instant::now() + START_NOTICE);
     run.recorder.start(start);

@@ -53,12 +53,13 @@ pub async fn host(dir: &Path, name: &str, program: &Path) -> anyhow::Result<()> 
 }
 
 /// Waits at `listen` for the fleet's processes, and then does all that a local run does, except
-/// to start, stop or measure nodes.
+/// to start, stop or measure nodes. After the set-up it waits until the `gate` exists.
 pub async fn run(
     dir: &Path,
     listen: &str,
     processes: NonZeroUsize,
     program: &Path,
+    gate: Option<&Path>,
 ) -> anyhow::Result<Report> {
     let cluster = Cluster::attach(dir, program, None)?;
     ensure!(
@@ -70,5 +71,5 @@ pub async fn run(
     let muster = Muster::listen(dir, cluster.shape(), listen).await?;
     say(format_args!("waiting for {processes} fleet processes at {}", muster.address));
     let crew = muster.gather(processes, accepted.outline.links).await?;
-    Ok(super::conduct(&accepted, cluster, crew, Instant::now()).await?.0)
+    Ok(super::conduct(&accepted, cluster, crew, Instant::now(), gate).await?.0)
 }

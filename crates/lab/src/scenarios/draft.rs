@@ -87,6 +87,10 @@ impl Draft {
         self.lines.push(Line { t, event });
     }
 
+    pub fn events_mut(&mut self) -> impl Iterator<Item = &mut Event> {
+        self.lines.iter_mut().map(|line| &mut line.event)
+    }
+
     pub fn kill(&mut self, t: Millis, node: impl Into<Target>) {
         self.at(t, Event::Kill { node: node.into() });
     }

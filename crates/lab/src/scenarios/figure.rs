@@ -50,15 +50,18 @@ impl Figure {
         match self.value {
             None => "none".into(),
             Some(f64::INFINITY) => "never".into(),
-            Some(value) if value < 100.0 && value.fract() != 0.0 => format!("{value:.1}"),
-            Some(value) => format!("{value:.0}"),
+            Some(value) => shown(value),
         }
     }
 
     pub fn targets(&self) -> impl Iterator<Item = String> {
         let bounds = [("at least", self.at_least), ("at most", self.at_most)].into_iter();
-        bounds.filter_map(|(bound, limit)| Some(format!("{bound} {:.0}", limit?)))
+        bounds.filter_map(|(bound, limit)| Some(format!("{bound} {}", shown(limit?))))
     }
+}
+
+fn shown(value: f64) -> String {
+    format!("{value:.*}", usize::from(value < 100.0 && value.fract() != 0.0))
 }
 
 impl fmt::Display for Figure {

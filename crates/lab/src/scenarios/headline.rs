@@ -51,6 +51,7 @@ fn traffic(options: &Options) -> generate::Options {
         // Halfway through the storm's first tenth, in which half of its phones wake.
         kill_machine_at_s: (!options.no_kill).then_some(STORM_AT_S + storm_s / 20),
         down_s: storm_s / 5,
+        link: options.link,
         ..generate::Options::default()
     }
 }
@@ -132,6 +133,8 @@ fn costs(evidence: &Evidence, traffic: &generate::Options) -> Vec<Figure> {
         Figure::new("phones' bytes for a payment", evidence.phone_bytes_each()),
         Figure::new("phones' cores", measured.cpu_s.phones / report.scripted_s),
     ];
+    let ip_bytes = extra("phone_ip_bytes_per_wake");
+    figures.extend(ip_bytes.map(|bytes| Figure::new("IP bytes a wake", bytes)));
     if let Some(largest_mb) = extra("largest_replica_mb") {
         let servers_s = measured.cpu_s.relay + measured.cpu_s.tower + measured.cpu_s.chain;
         let delivered = report.delivered_per_s * report.scripted_s;

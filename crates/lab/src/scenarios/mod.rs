@@ -8,6 +8,7 @@ mod failover;
 mod figure;
 mod headline;
 mod liquidity;
+mod lossy;
 mod outage;
 mod saturation;
 mod storm;
@@ -43,6 +44,8 @@ const VERSION: u8 = 1;
 pub enum Name {
     /// 2 million phones pay 3,000 times a second, in a storm, while a machine fails.
     Headline,
+    /// 60,000 phones on links that lose packets, block UDP or are far away.
+    Lossy,
     /// Two relays are offered 4,000 payments a second: server CPU for each.
     Saturation,
     /// 20,000 channels of one relay are breached in one block.
@@ -129,6 +132,9 @@ pub struct Options {
     #[arg(long, help_heading = "Headline")]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub no_kill: bool,
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub link: generate::LinkOptions,
 }
 
 /// Reads a scenario's figures from its finished run.
@@ -182,13 +188,15 @@ impl Options {
         let is_tuned = self.load.is_some()
             || self.seconds.is_some()
             || self.tower_history.is_some()
-            || self.no_kill;
+            || self.no_kill
+            || self.link != generate::LinkOptions::default();
         ensure!(
             !is_tuned || self.name == Name::Headline,
-            "only `headline` takes --load, --seconds, --tower-history and --no-kill"
+            "only `headline` takes --load, --seconds, --tower-history, --no-kill and the options of links"
         );
         match self.name {
             Name::Headline => headline::headline(self),
+            Name::Lossy => lossy::lossy(self),
             Name::Saturation => saturation::saturation(self),
             Name::Breach => breach::mass(self, 20_000, Hardship::None),
             Name::BreachAll => breach::mass(self, 50_000, Hardship::None),
@@ -311,6 +319,7 @@ mod tests {
             seconds: None,
             tower_history: None,
             no_kill: false,
+            link: generate::LinkOptions::default(),
         }
     }
 

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use tallyfern_lab::generate::{self, FaultKind, Options};
-use tallyfern_lab::script::{Disk, Event, Line, Node, Pay, Reader, Target, World};
+use tallyfern_lab::generate::{self, FaultKind, LinkOptions, Options};
+use tallyfern_lab::script::{Disk, Event, Line, Link, Node, Pay, Reader, Target, World};
 
 fn bytes(options: &Options) -> Vec<u8> {
     let mut bytes = Vec::new();
@@ -34,6 +34,27 @@ fn minute() -> Options {
 fn a_seed_decides_the_script() {
     let seeded = |seed| bytes(&Options { seed, ..Options::default() });
     assert!(seeded(1) == seeded(1) && seeded(1) != seeded(2));
+}
+
+#[test]
+fn links_vary_by_their_shares_and_leave_the_traffic_as_it_was() {
+    let link = LinkOptions {
+        loss_percent: Some(3.5),
+        no_udp_share: Some(0.1),
+        far_share: Some(0.2),
+        rtt_spread: Some(2.0),
+        ..LinkOptions::default()
+    };
+    let plain = Options { rtt_ms: 300, cycle_s: 120, ..minute() };
+    let (world, lines) = script(&Options { link, ..plain.clone() });
+    let links = Vec::from_iter(lines.iter().filter_map(|line| line.event.link(&world)));
+    let percent = |is: fn(&&Link) -> bool| links.iter().filter(is).count() * 100 / links.len();
+    assert_eq!(percent(|link| link.loss_percent == 3.5), 100);
+    assert!((8..12).contains(&percent(|link| !link.udp)));
+    assert!((18..22).contains(&percent(|link| (1000..=3000).contains(&link.rtt_ms))));
+    assert!((37..43).contains(&percent(|link| (150..300).contains(&link.rtt_ms))));
+    assert!((37..43).contains(&percent(|link| (300..=600).contains(&link.rtt_ms))));
+    assert!(pays(&lines).eq(pays(&script(&plain).1)));
 }
 
 #[test]

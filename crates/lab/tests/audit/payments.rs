@@ -145,6 +145,20 @@ fn a_miss_is_counted_but_excused_if_faults_left_no_clear_thirty_seconds() {
 }
 
 #[test]
+fn only_a_link_worse_than_the_promise_names_excuses_a_miss() {
+    let on = |mut link: serde_json::Value| {
+        (link["t"], link["op"], link["phone"]) = (json!(10_000), json!("wake"), json!(1));
+        paid_at(69.0).scripted(link)
+    };
+    on(json!({"rtt_ms": 3000, "kbit_s": 8, "loss_percent": 10, "fade_ms": 1000})).finds(&[Missed]);
+    on(json!({"udp": false, "mtu": 576, "fade_ms": 5000})).finds(&[Missed]);
+    on(json!({"rtt_ms": 3001})).finds(&[]);
+    on(json!({"kbit_s": 7})).finds(&[]);
+    on(json!({"loss_percent": 10.1})).finds(&[]);
+    on(json!({"loss_percent": 1, "fade_ms": 1001})).finds(&[]);
+}
+
+#[test]
 fn every_named_phone_has_a_balance_that_adds_up() {
     let idle = || json!({"ev": "balance", "phone": 2});
     Run::clean().without(idle()).finds(&[WrongBalance]);

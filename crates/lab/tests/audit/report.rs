@@ -50,6 +50,17 @@ fn waits_start_at_saved_if_that_is_later_and_leave_out_the_drain() {
 }
 
 #[test]
+fn each_wait_counts_for_the_link_that_its_phone_had_then() {
+    let wake = |t, rtt_ms| json!({"t": t, "op": "wake", "phone": 1, "rtt_ms": rtt_ms, "loss_percent": 1, "udp": false});
+    let run = Run::clean().scripted(wake(10_000, 1200)).scripted(wake(20_000, 5000));
+    let by_link = Report::new(&run.audit(), &Measured::default()).waits_by_link;
+    assert_eq!(Vec::from_iter(by_link.keys()), ["1 to 3 s, loss, no UDP", "under 1 s"]);
+    let (payee, payer) = (by_link["1 to 3 s, loss, no UDP"], by_link["under 1 s"]);
+    assert_eq!((payee.wake_to_paid_ms.max, payee.wake_to_paid_round_trips.max), (600.0, 0.5));
+    assert_eq!((payer.wake_to_paid_ms.count, payer.pay_to_saved_ms.max), (0, 500.0));
+}
+
+#[test]
 fn the_plots_show_each_wait_and_payment_where_it_ended_and_mark_the_faults() {
     let dir = tempfile::tempdir().unwrap();
     let run = Run::clean().outage(&["relay-1.2"], 20.0, 30.0).fault(350.0, "pause", &["tower-1"]);
