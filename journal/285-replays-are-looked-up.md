@@ -12,5 +12,5 @@ covered only a punished channel.
 It covers letters in a session, and those for a lock on chain. The rule for punished channels is gone, so a claim that lapsed in one can be
 paid again. So is the checker's excuse for a second *received* after a payee's own breach.
 
-A letter is still taken if a reorg has undone the channel or close that paid it, since declining could lose the money. No test or seed that we
-know reaches that. A wallet restored from its words has no history to look in. The lab's fleet keeps none, and its relays replay nothing.
+A letter is still taken if a reorg has undone the channel or close that paid it, since declining could lose the money.
+A wallet restored from its words has no history to look in. The lab's fleet keeps none, and its relays replay nothing.

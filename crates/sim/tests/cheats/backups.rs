@@ -284,6 +284,25 @@ fn a_receipt_does_not_restore_a_larger_letter_with_the_same_hash() {
 }
 
 #[test]
+fn a_receipt_that_names_no_amount_still_restores_its_payment() {
+    let mut world = world();
+    hold(&mut world, FAR);
+    world.rewrite((RELAY, Party::Phone(PAYEE)), |all| {
+        all.retain(|it| !matches!(it, ToPhone::Verdict(..)));
+    });
+    visit(&mut world, PAYEE);
+    world.remove_taps();
+    let seed = world.env.shape.seed_of(Party::Phone(PAYEE));
+    restore(&mut world, PAYEE, move |backup| {
+        for (hash, receipt) in &mut backup.receipts {
+            let subject = codec::encode(&(backup.ticket.tag, *hash, receipt.state));
+            receipt.mac = *seed.derive("revealed claim", &[&subject]).0.first_chunk().unwrap();
+        }
+    });
+    wait(&mut world, |world| shows(world, PAYEE, is_received));
+}
+
+#[test]
 fn a_restored_payee_reveals_nothing_under_a_claim_lock_that_the_lost_one_refused() {
     let (mut world, letter) = with_letter();
     let forger = forger(&mut world, PAYEE);

@@ -71,3 +71,41 @@ fn a_replayed_letter_opens_no_lock_on_chain() {
     assert!(forger.state().heard.iter().any(|it| matches!(it, ToRelay::AskLetter(_))));
     assert_eq!(claims(&world), 1);
 }
+
+#[test]
+fn a_letter_is_taken_again_once_a_reorg_has_undone_the_claim_that_paid_it() {
+    let mut world = world();
+    world.env.history.chain_is_harsh = true;
+    hold(&mut world, FAR);
+    let without_lock = Job::new(&world.hosted_channel(PAYEE)).commitment(world.ledger());
+    let told = overhear(&mut world, (RELAY, PHONE));
+    let forger = forger(&mut world, PAYEE);
+    world.wake(PAYEE);
+    let changes = intended(&mut world, &forger);
+    forger.state().spoil = |step| step.revocation = None;
+    forger.propose(&mut world.env, changes);
+    world.run_for(700);
+    world.sleep(PAYEE);
+    world.remove_taps();
+    let letter = told.take().into_iter().find_map(|it| match it {
+        ToPhone::Letter(letter) => Some(letter),
+        _ => None,
+    });
+    let (letter, fork) = (letter.unwrap(), world.height());
+    let with_lock = Job::new(&forger.state().channel).commitment(world.ledger());
+    world.env.chain.ledger.force(with_lock).unwrap();
+    world.wake(PAYEE);
+    pass_blocks(&mut world, 8);
+    assert!(shows(&world, PAYEE, is_received));
+
+    world.sleep(PAYEE);
+    world.reorg_and_drop(world.height() - fork);
+    assert!(world.confirm_instead(without_lock));
+    world.wake(PAYEE);
+    pass_blocks(&mut world, 15);
+    let heard = overhear(&mut world, (PHONE, RELAY));
+    assert!(say(&mut world.env, RELAY, PHONE, &ToPhone::Letter(letter.clone())));
+    world.run_for(1000);
+    assert!(!heard.borrow().contains(&ToRelay::Decline(letter.face.hash)));
+    assert!(heard.borrow().iter().any(|it| matches!(it, ToRelay::Release(_))));
+}
