@@ -13,7 +13,7 @@ use tallyfern_wire::channel::{
 };
 use tallyfern_wire::crypto::{Secret, Verifier};
 use tallyfern_wire::peer::Revoked;
-use tallyfern_wire::{Height, RevocationHash, RevocationSecret, StateNumber};
+use tallyfern_wire::{RevocationHash, RevocationSecret, StateNumber};
 
 use self::drafts::Updates;
 use crate::memo::Memo;
@@ -257,14 +257,13 @@ impl Channel {
 
     /// The guest's split signatures for the update that it expects next. They commit it to nothing,
     /// as long as the seal keeps them from fitting any other state's commitment.
-    pub fn presign(&self, expected: Changes, height: Height) -> Option<Presigned> {
+    pub fn presign(&self, expected: Changes) -> Option<Presigned> {
         let may_guess = self.updates.is_empty() && self.terms.kind == ChannelKind::Phone;
         let pending = may_guess.then(|| self.begin(expected).ok())??;
         let digests = pending.digests(&self.terms);
         Some(Presigned {
             state: pending.next.state.number,
             resolved: pending.changes.resolved().map(|hash| hash.start()).collect(),
-            height,
             guess: digests.guess,
             splits: digests.sign_splits(self.keys.signer())?,
         })

@@ -1,6 +1,8 @@
 //! An awake payee's letters: released, locked upstream, and batched into claim locks.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod letters;
+
+use std::collections::BTreeSet;
 
 use tallyfern_channel::ClaimBatch;
 use tallyfern_wire::channel::ClaimLock;
@@ -8,9 +10,12 @@ use tallyfern_wire::deadlines::{self, claim_timeout};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Release, ToPhone};
-use tallyfern_wire::places::SHORT_WINDOW_BLOCKS;
-use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, Preimage, RelayId, Tag};
+use tallyfern_wire::{
+    Amount, ConnectionId, Height, PaymentHash, Preimage, RelayId, ReleaseToken, Tag,
+};
 
+use self::letters::Attempt;
+pub(crate) use self::letters::{Letters, Locked};
 use crate::Relay;
 use crate::blocks::Due;
 use crate::mail::Mail;
@@ -18,8 +23,6 @@ use crate::relay::Timer;
 use crate::showing::Showing;
 use crate::splicing::Splice;
 
-/// How long a batch waits for the locks of its releases. A slow payer's relay misses the batch.
-const GATHER_MS: u64 = 120;
 /// How often releases are looked over for a payer's relay that has come back.
 const RELEASE_POLL_MS: u64 = 100;
 /// The pause before a release that failed is tried again.
@@ -30,8 +33,6 @@ const SAME_URGENCY_BLOCKS: Height = 100;
 const TOP_UP_BLOCKS: Height = 15;
 /// Blocks that the payee gets to sign and reveal.
 const REVEAL_BLOCKS: Height = 2;
-/// It moves a window by one block at most.
-const HEIGHT_LEEWAY_BLOCKS: Height = 2;
 
 /// The last height at which a claim lock for this payment leaves its payee time to reveal.
 pub(crate) fn last_chance(face: Face) -> Height {
@@ -40,111 +41,8 @@ pub(crate) fn last_chance(face: Face) -> Height {
     deadline.saturating_sub(REVEAL_BLOCKS)
 }
 
-#[derive(Default)]
-pub(crate) struct Letters {
-    pub shown: Showing,
-    has_told_of_more: bool,
-    /// The smallest released payment that the channel has no room for.
-    pub blocked: Option<Amount>,
-    /// Released, and with no lock upstream yet.
-    attempts: BTreeMap<PaymentHash, Attempt>,
-    /// Announced, and failed at least once.
-    failed: BTreeSet<PaymentHash>,
-    next_look_ms: u64,
-    /// Locked upstream and in no claim lock yet, nearest expiry first.
-    ready: BTreeSet<(Height, PaymentHash)>,
-    /// The releases that the next batch waits for, and until when.
-    awaited: BTreeSet<PaymentHash>,
-    gather_until_ms: u64,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Attempt {
-    NotBefore(u64),
-    /// On this link to the payer's relay. It is lost if the link is.
-    Sent(Option<ConnectionId>),
-}
-
-impl Letters {
-    /// Tells whether the phone wants the payment.
-    pub fn on_locked(&mut self, face: Face) -> bool {
-        self.awaited.remove(&face.hash);
-        self.attempts.remove(&face.hash).is_some() && self.ready.insert((face.expiry, face.hash))
-    }
-
-    /// The next batch waits for a first attempt, unless it could be made already and the phone has
-    /// not foreseen it.
-    fn on_sent(
-        &mut self,
-        hash: PaymentHash,
-        link: Option<ConnectionId>,
-        now_ms: u64,
-        is_foreseen: bool,
-    ) {
-        let is_first =
-            self.attempts.insert(hash, Attempt::Sent(link)) == Some(Attempt::NotBefore(0));
-        if is_first && (self.ready.is_empty() || is_foreseen) {
-            if self.awaited.is_empty() {
-                self.gather_until_ms = now_ms + GATHER_MS;
-            }
-            self.awaited.insert(hash);
-        }
-    }
-
-    pub fn look_again(&mut self) {
-        (self.blocked, self.next_look_ms) = (None, 0);
-    }
-
-    pub fn is_ready(&self, face: Face) -> bool {
-        self.ready.contains(&(face.expiry, face.hash))
-    }
-
-    /// Where the next batch begins. A long payment that has failed goes without the short ones,
-    /// which may get no place again (R20).
-    fn batch_start(&self, batch: &ClaimBatch) -> Option<(Height, PaymentHash)> {
-        let long = self.ready.iter().skip_while(|it| batch.window(it.0) < SHORT_WINDOW_BLOCKS);
-        let has_failed = long.clone().any(|(_, hash)| self.failed.contains(hash));
-        if has_failed { long.clone().next() } else { self.ready.first() }.copied()
-    }
-
-    pub fn unready(&mut self, face: Face) {
-        self.ready.remove(&(face.expiry, face.hash));
-    }
-
-    pub fn try_again(&mut self, hash: PaymentHash, at_ms: u64) {
-        self.awaited.remove(&hash);
-        if self.shown.token(&hash).is_some() {
-            self.attempts.insert(hash, Attempt::NotBefore(at_ms));
-            self.failed.extend((at_ms > 0).then_some(hash));
-            self.next_look_ms = self.next_look_ms.min(at_ms);
-        }
-    }
-
-    /// Gives up a letter that has failed, so that those which cannot be claimed do not hide others.
-    fn set_one_aside(&mut self) -> Option<PaymentHash> {
-        let is_idle = |hash: &_| {
-            matches!(self.attempts.get(hash), Some(Attempt::NotBefore(_)))
-                && self.shown.is_in_the_way(hash)
-        };
-        let hash = self.failed.extract_if(.., is_idle).next()?;
-        self.attempts.remove(&hash);
-        self.shown.set_aside(hash);
-        Some(hash)
-    }
-
-    /// Tells whether the phone had been shown the letter.
-    pub fn forget(&mut self, face @ Face { hash, expiry, .. }: Face) -> bool {
-        self.failed.remove(&hash);
-        self.ready.remove(&(expiry, hash));
-        self.attempts.remove(&hash);
-        self.awaited.remove(&hash);
-        self.shown.forget(face)
-    }
-
-    pub fn into_ready(self) -> impl Iterator<Item = PaymentHash> {
-        self.ready.into_iter().map(|(_, hash)| hash)
-    }
-}
+/// A letter, its token unless it is asked for in advance, and its payer's relay.
+type Wanted = (Face, Option<ReleaseToken>, RelayId);
 
 impl Relay {
     pub(crate) fn show_mailbox(&mut self, connection: ConnectionId) {
@@ -154,10 +52,37 @@ impl Relay {
         self.gauges.on_greeted(connection, waiting.len());
         // A phone that now has a slower link gets fewer letters the next time.
         let shown = Showing::new(waiting, self.sessions.take_appetite(&phone));
-        let session = self.session(connection);
-        let has_told_of_more = session.letters.has_told_of_more;
-        session.letters = Letters { shown, has_told_of_more, ..Letters::default() };
+        let letters = &mut self.session(connection).letters;
+        let (locked, has_told_of_more) = (letters.take_locked(), letters.has_told_of_more);
+        *letters = Letters::default();
+        (letters.shown, letters.has_told_of_more) = (shown, has_told_of_more);
         self.announce_letters(connection);
+        for hash in locked.into_hashes() {
+            match self.session(connection).letters.shown.has(&hash) {
+                true => self.keep_for_next_claim(connection, hash),
+                false => self.give_back(hash),
+            }
+        }
+    }
+
+    /// For a letter that has left a draft or a session, and may still have its lock upstream. Past
+    /// the cutoff it needs its release, as the payee may have been asleep since before it came.
+    pub(crate) fn keep_for_next_claim(&mut self, connection: ConnectionId, hash: PaymentHash) {
+        let is_released = self.sessions[&connection].letters.shown.token(&hash).is_some();
+        let is_kept = |it: &&Mail| {
+            (it.is_waiting() && it.upstream.is_some() && it.claim.is_none())
+                && (is_released || self.is_before_cutoff(it.letter.face))
+        };
+        let Some(mail) = self.mail.get(&hash).filter(is_kept) else {
+            self.give_back(hash);
+            return self.retry_release(hash);
+        };
+        self.chain.due.insert(mail.past_cutoff());
+        self.sessions[&connection].letters.ready.insert((mail.letter.face.expiry, hash));
+    }
+
+    fn is_before_cutoff(&self, face: Face) -> bool {
+        self.is_fresh() && self.height() <= deadlines::cutoff(face.expiry)
     }
 
     /// A phone that is shown no letter must still know whether its sync is done.
@@ -185,7 +110,10 @@ impl Relay {
                 // The chain decides a claim lock of an earlier channel, and may take a day over it.
                 let is_free = |mail: &Mail| mail.claim.is_none() || mail.claim == session.tag;
                 match self.mail.get(&hash).filter(|mail| mail.is_waiting() && is_free(mail)) {
-                    Some(mail) => session.tell(&ToPhone::Letter(Box::new(mail.letter.clone()))),
+                    Some(mail) => {
+                        session.letters.unasked.insert(hash);
+                        session.tell(&ToPhone::Letter(Box::new(mail.letter.clone())))
+                    }
                     None => drop(session.letters.shown.withdraw(&hash)),
                 }
             } else if session.letters.shown.hides_untried()
@@ -203,13 +131,37 @@ impl Relay {
         connection: ConnectionId,
         Release { hash, token }: Release,
     ) {
-        let session = &mut self.sessions[&connection];
-        let letters = &mut session.letters;
-        let Some(mail) = self.mail.get(&hash) else { return };
-        if !letters.shown.take_token(hash, token) || mail.claim.is_some() {
-            return;
+        let session = self.session(connection);
+        if session.letters.shown.take_token(hash, token) {
+            session.presence.on_towers_answered();
+            self.want_letter(connection, hash);
         }
-        letters.try_again(hash, 0);
+    }
+
+    /// While the phone is surely there, its letters' locks are asked for without its releases.
+    pub(crate) fn advance_letters(&mut self, connection: ConnectionId) {
+        if self.session(connection).presence.take_turned_wary() {
+            let locked = self.session(connection).letters.drop_advances();
+            locked.into_hashes().for_each(|hash| self.give_back(hash));
+        }
+        if self.takes_advances(connection) {
+            let unasked = std::mem::take(&mut self.session(connection).letters.unasked);
+            unasked.into_iter().for_each(|hash| self.want_letter(connection, hash));
+        }
+    }
+
+    fn takes_advances(&self, connection: ConnectionId) -> bool {
+        let session = &self.sessions[&connection];
+        let channel = || session.tag.and_then(|tag| self.open_channel(&tag));
+        session.presence.allows_advances(self.now_ms) && channel().is_some_and(|it| it.may_draft())
+    }
+
+    fn want_letter(&mut self, connection: ConnectionId, hash: PaymentHash) {
+        let letters = &mut self.sessions[&connection].letters;
+        letters.unasked.remove(&hash);
+        let free = self.mail.get(&hash).filter(|it| it.claim.is_none() && letters.shown.has(&hash));
+        let Some(mail) = free else { return };
+        letters.want(mail.letter.face);
         if mail.upstream.is_some() {
             letters.on_locked(mail.letter.face);
         }
@@ -229,14 +181,18 @@ impl Relay {
         if session.letters.next_look_ms <= now_ms {
             let record = session.tag.and_then(|tag| self.channels.get(&tag));
             let is_unused = record.is_some_and(|record| room >= record.first_room);
-            let (mut due, promised) = self.due_releases(&session.letters);
+            let (is_greeted, may_advance) = (session.is_greeted(), self.takes_advances(connection));
+            let (mut due, promised) = self.due_releases(&session.letters, may_advance);
             let (mut room, mut blocked) = (room.saturating_sub(promised), None::<Amount>);
             due.retain(|(Face { amount, .. }, ..)| {
                 let left = room.checked_sub(*amount);
                 blocked = blocked.into_iter().chain(left.is_none().then_some(*amount)).min();
                 left.map(|left| room = left).is_some()
             });
-            if self.tops_up_first(connection, blocked) {
+            if !is_greeted && blocked.is_some() {
+                // Whether the top-up goes first is known once the phone has answered.
+                due.clear();
+            } else if self.tops_up_first(connection, blocked) {
                 let latest = self.height() + TOP_UP_BLOCKS;
                 due.retain(|(face, ..)| deadlines::cutoff(face.expiry) <= latest);
             } else {
@@ -252,11 +208,12 @@ impl Relay {
             if deadline.is_some_and(|deadline| !self.may_start(connection, deadline, due.len())) {
                 return;
             }
-            for (_, release, origin) in due {
+            for (Face { hash, .. }, token, origin) in due {
                 let link = self.link_to(origin).expect("only releases that can go are due");
-                let session = self.session(connection);
-                session.letters.on_sent(release.hash, link, now_ms, session.agenda.is_foreseen());
-                self.tell_peer(origin, ToPeer::Release(release));
+                let sent = Attempt::Sent { link, is_advance: token.is_none() };
+                self.session(connection).letters.on_sent(hash, sent, now_ms, !is_greeted);
+                let release = |token| ToPeer::Release(Release { hash, token });
+                self.tell_peer(origin, token.map_or(ToPeer::Advance(hash), release));
             }
             let letters = &mut self.session(connection).letters;
             (letters.blocked, letters.next_look_ms) = (blocked, now_ms + RELEASE_POLL_MS);
@@ -279,22 +236,20 @@ impl Relay {
     }
 
     /// The releases to send now, nearest expiry first, and the room that earlier ones will take.
-    fn due_releases(&self, letters: &Letters) -> (Vec<(Face, Release, RelayId)>, Amount) {
+    fn due_releases(&self, letters: &Letters, may_advance: bool) -> (Vec<Wanted>, Amount) {
         let amount = |hash| self.mail.get(hash).map_or(0, |mail| mail.letter.face.amount);
         let (mut due, mut promised) =
             (Vec::new(), letters.ready.iter().map(|(_, hash)| amount(hash)).sum());
         for (&hash, &attempt) in &letters.attempts {
-            let (Some(mail), Some(token)) = (self.mail.get(&hash), letters.shown.token(&hash))
-            else {
-                continue;
-            };
+            let Some(mail) = self.mail.get(&hash) else { continue };
+            let token = letters.shown.token(&hash);
             match attempt {
                 Attempt::NotBefore(at_ms) if at_ms > self.now_ms => {}
-                Attempt::Sent(link) if self.link_to(mail.origin) == Some(link) => {
+                Attempt::Sent { link, .. } if self.link_to(mail.origin) == Some(link) => {
                     promised += mail.letter.face.amount
                 }
-                _ if self.link_to(mail.origin).is_none() => {}
-                _ => due.push((mail.letter.face, Release { hash, token }, mail.origin)),
+                _ if self.link_to(mail.origin).is_none() || !(may_advance || token.is_some()) => {}
+                _ => due.push((mail.letter.face, token, mail.origin)),
             }
         }
         due.sort_by_key(|(face, ..)| face.expiry);
@@ -312,7 +267,8 @@ impl Relay {
         };
         if let Some(session) = self.touch(&payee).filter(|session| !session.letters.is_ready(face))
         {
-            session.letters.try_again(hash, at_ms);
+            let was_advance = session.letters.was_advance(&hash);
+            session.letters.try_again(hash, if was_advance { 0 } else { at_ms });
             if locked {
                 session.letters.on_locked(face);
             }
@@ -329,19 +285,17 @@ impl Relay {
         is_gathering
     }
 
-    /// Takes ready payments, nearest expiry first, into locks worth at most `room`. Their windows
-    /// count from `phones_height` if that is near enough, so that the phone's guess holds.
+    /// Takes ready payments, nearest expiry first, into locks worth at most `room`.
     pub(crate) fn batch_claims(
         &mut self,
         connection: ConnectionId,
         tag: Tag,
         mut room: Amount,
-        phones_height: Option<Height>,
+        binds: bool,
     ) -> Vec<ClaimLock> {
-        let (height, penalty_window) = (self.height(), self.settings.directory.penalty_window);
-        let near = phones_height.filter(|it| it.abs_diff(height) <= HEIGHT_LEEWAY_BLOCKS);
-        let mut batch = ClaimBatch::new(near.unwrap_or(height), penalty_window);
-        let Some(start) = self.session(connection).letters.batch_start(&batch) else {
+        let height = self.height();
+        let mut batch = ClaimBatch::new(height, self.settings.directory.penalty_window);
+        let Some(start) = self.session(connection).letters.batch_start(&batch, binds) else {
             return Vec::new();
         };
         while let Some(&(expiry, hash)) =
@@ -399,7 +353,8 @@ impl Relay {
         let claims =
             self.channels.get(tag)?.channel.live_states().flat_map(|live| &live.state.claims);
         let is_open = |claim: &&ClaimLock| {
-            self.mail.get(&claim.hashes[0]).is_some_and(|mail| mail.preimage.is_none())
+            let mail = self.mail.get(&claim.hashes[0]);
+            mail.is_some_and(|mail| mail.preimage.is_none() && mail.claim == Some(*tag))
         };
         claims.filter(is_open).map(ClaimLock::payee_deadline).min()
     }
@@ -416,6 +371,7 @@ impl Relay {
     }
 
     pub(crate) fn on_claim_deadline(&mut self, tag: Tag) {
+        self.void_overdue_draft(tag);
         match self.claim_deadline(&tag) {
             _ if self.is_published(&tag) => {}
             Some(deadline) if deadline <= self.height() => {

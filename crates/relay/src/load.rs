@@ -11,7 +11,7 @@ use crate::channels::Channels;
 use crate::mail::Mailboxes;
 use crate::members::Member;
 use crate::payments::Payments;
-
+use crate::sessions::HelloRank;
 use crate::table::Table;
 use crate::{Prefix, Relay, Settings};
 
@@ -40,17 +40,19 @@ pub(crate) struct LargeTables {
     pub payments: Payments,
     pub mail: Mailboxes,
     pub members: Table<PhoneId, Member>,
+    pub hellos: Table<PhoneId, HelloRank>,
 }
 
 impl Relay {
     /// The relay then needs the chain from its `cursor` on before it `is_ready`. It goes on reading
     /// from `state`, until `Input::Applied` gives it a later one.
     pub fn load(settings: Settings, state: &StateView, now_ms: u64) -> Result<Self, LoadError> {
-        let (channels, payments, mail, members) = thread::scope(|scope| {
+        let (channels, payments, mail, members, hellos) = thread::scope(|scope| {
             let payments = scope.spawn(|| Payments::load(state));
             let mail = scope.spawn(|| Mailboxes::load(state));
             let members = scope.spawn(|| Table::load(state, Prefix::Members));
-            (Channels::load(state), joined(payments), joined(mail), joined(members))
+            let hellos = scope.spawn(|| Table::load(state, Prefix::Hellos));
+            (Channels::load(state), joined(payments), joined(mail), joined(members), joined(hellos))
         });
         let ((channels, hosted), (payments, sent), (mail, mut received)) =
             (channels?, payments?, mail?);
@@ -58,7 +60,7 @@ impl Relay {
         if let Some(missing) = last.filter(|&relay| settings.directory.relay(relay).is_none()) {
             return Err(LoadError::MissingRelay(missing));
         }
-        let tables = LargeTables { channels, payments, mail, members: members? };
+        let tables = LargeTables { channels, payments, mail, members: members?, hellos: hellos? };
         let mut relay = Self::with_tables(settings, tables, state, now_ms)?;
         if relay.height() > MAX_HEIGHT {
             return Err(LoadError::Tip(relay.height()));

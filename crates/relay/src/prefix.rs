@@ -5,6 +5,7 @@
 #[repr(u8)]
 pub enum Prefix {
     Editions = b'E',
+    Hellos = b'H',
     Waivers = b'J',
     KeptEditions = b'K',
     ReportedOutcomes = b'O',

@@ -1,14 +1,16 @@
 //! Updating a phone's channel: one proposal for all that is waiting, and what its completion means.
 
+mod drafts;
+
 use std::collections::BTreeSet;
 
-use tallyfern_channel::{Completed, Violation, require};
+use tallyfern_channel::{Completed, State, Violation, require};
 use tallyfern_wire::backup::MAX_LABEL_BYTES;
 use tallyfern_wire::channel::{Changes, ClaimEnd, Presigned, Repayment, Side, Step};
 use tallyfern_wire::forwarding::Bucket;
 use tallyfern_wire::limits::{MAX_BATCH, MAX_HOLDS};
 use tallyfern_wire::phone::{Offer, ToPhone, Verdict};
-use tallyfern_wire::{Amount, ConnectionId, PaymentHash, StateNumber, Tag, codec};
+use tallyfern_wire::{Amount, ConnectionId, PaymentHash, RevocationHash, StateNumber, Tag, codec};
 
 use crate::cores::Counterparty;
 use crate::relay::Timer;
@@ -40,13 +42,17 @@ pub(crate) struct Agenda {
     repayments: BTreeSet<PaymentHash>,
     pub presigned: Option<Box<Presigned>>,
     /// The state whose claim locks the phone has cancelled.
-    pub cancelled: Option<StateNumber>,
+    cancelled: Option<StateNumber>,
+    /// The phone's revocation hash for a state after the one under way.
+    pub hash_ahead: Option<(StateNumber, RevocationHash)>,
+    /// The phone's signature on a draft, until the reveal that the draft settles has been opened.
+    signature: Option<Box<Step>>,
 }
 
 impl Agenda {
-    /// Whether a payer is waiting, and has guessed the update.
-    pub fn is_foreseen(&self) -> bool {
-        self.presigned.is_some() && !self.offers.is_empty()
+    /// Whether the phone waits to give money, which only a proposal that binds can take.
+    fn has_debits(&self) -> bool {
+        !self.offers.is_empty() || !self.repayments.is_empty()
     }
 
     fn add_offer(&mut self, offer: Offer) -> Result<(), Violation> {
@@ -88,21 +94,25 @@ impl Relay {
         }
     }
 
+    /// A draft need not wait for the phone's answer to the greeting, its revocation or its reveal.
     pub(crate) fn propose_to_phone(&mut self, connection: ConnectionId) {
         let session = &self.sessions[&connection];
         let (is_ready, splice) = (session.stage == Stage::Ready, session.splice);
-        let Some(tag) = session.tag.filter(|_| is_ready && splice != Splice::Invited) else {
+        let Some(tag) = session.tag.filter(|_| splice != Splice::Invited) else { return };
+        let Some(channel) = self.open_channel(&tag) else { return };
+        let Some(state) = channel.draft_base() else { return };
+        let (claim_end, is_decided) = match session.agenda.cancelled == Some(state.number) {
+            _ if state.claims.is_empty() => (None, true),
+            _ if self.is_revealed(state) => (Some(ClaimEnd::Settled), true),
+            true => (Some(ClaimEnd::Cancelled), true),
+            false => (Some(ClaimEnd::Settled), false),
+        };
+        let may_bind = is_ready && is_decided && channel.pending_changes().is_none();
+        let may_draft = self.may_draft(connection, channel);
+        let binds = !may_draft || session.agenda.has_debits();
+        if binds && !may_bind {
             return;
-        };
-        let idle = self.open_channel(&tag).filter(|channel| channel.pending_changes().is_none());
-        let Some(state) = idle.map(|channel| channel.state()) else { return };
-        let is_revealed = |hash| self.mail.get(hash).is_some_and(|mail| mail.preimage.is_some());
-        let claim_end = match state.claimed_hashes().next() {
-            None => None,
-            Some(hash) if is_revealed(hash) => Some(ClaimEnd::Settled),
-            Some(_) if session.agenda.cancelled == Some(state.number) => Some(ClaimEnd::Cancelled),
-            Some(_) => return,
-        };
+        }
         // What this update frees is left to the next one, so the sums hold in any order.
         let (mut funds, room) = (state.balances.guest, state.balances.host);
         let (locks, next_number) = (state.locks.len(), state.number + 1);
@@ -112,13 +122,15 @@ impl Relay {
         }
         funds += if claim_end == Some(ClaimEnd::Settled) { claimed } else { 0 };
         let mut changes = Changes { claim_end, ..Changes::default() };
+        let is_funded = !self.is_unfunded(&tag);
+        if is_funded && self.session(connection).presence.allows_claims() {
+            changes.claims = self.batch_claims(connection, tag, room, binds);
+        }
+        if !may_bind && changes == Changes::default() {
+            return;
+        }
         let presigned = self.session(connection).agenda.presigned.take();
         let presigned = presigned.filter(|it| it.state == next_number);
-        let is_funded = !self.is_unfunded(&tag);
-        if is_funded {
-            let height = presigned.as_ref().map(|it| it.height);
-            changes.claims = self.batch_claims(connection, tag, room, height);
-        }
         if splice != Splice::Wanted {
             changes.repaid = self.take_repayments(connection, &mut funds);
             if is_funded {
@@ -133,9 +145,21 @@ impl Relay {
             return;
         }
         self.pace.count_proposal(locks + changes.added.len());
-        let planned = self.plan_update(tag, changes, Counterparty::Phone(connection, presigned));
-        planned.expect("every part was checked against the channel's rules");
+        let only_gives = changes.added.is_empty() && changes.repaid.is_empty();
+        if !may_bind || (may_draft && only_gives && !changes.claims.is_empty()) {
+            self.send_draft(connection, tag, changes);
+        } else {
+            let to = Counterparty::Phone(connection, presigned);
+            let planned = self.plan_update(tag, changes, to);
+            planned.expect("every part was checked against the channel's rules");
+        }
         self.watch_claim_deadline(tag);
+    }
+
+    /// A state's claim locks are revealed together.
+    fn is_revealed(&self, state: &State) -> bool {
+        let first = state.claimed_hashes().next().and_then(|hash| self.mail.get(hash));
+        first.is_some_and(|mail| mail.preimage.is_some())
     }
 
     /// An update of their own would cost as much as the payments did, and nobody is waiting for it.
@@ -175,7 +199,8 @@ impl Relay {
         while changes.settled.len() + changes.returned.len() < MAX_BATCH
             && let Some(hash) = due.next()
         {
-            let stands = self.open_channel(&tag).is_some_and(|it| it.state().lock(&hash).is_some());
+            let stands =
+                self.open_channel(&tag).is_some_and(|it| it.newest_state().lock(&hash).is_some());
             let ended = self.payments.get(&hash).filter(|it| stands && it.outcome().is_some());
             match ended.map(|payment| payment.preimage()) {
                 Some(Some(preimage)) => changes.settled.push(preimage),
@@ -244,9 +269,11 @@ impl Relay {
     ) -> Result<(), Violation> {
         let tag = self.session(connection).tag;
         let Some(tag) = tag.filter(|tag| self.open_channel(tag).is_some()) else { return Ok(()) };
+        let Some(step) = self.screen_signature(connection, tag, step)? else { return Ok(()) };
         let examined = self.examined(tag, step);
         let channel = self.channels.update(&tag);
-        let progress = channel.take(examined, |_| Err(Violation("a phone proposes")))?;
+        // Only a guest takes changes from a step, so what is approved here is the relay's own draft.
+        let progress = channel.take(examined, |_| Ok(()))?;
         let state = channel.state().number;
         if progress.reply.is_none() && progress.completed.is_none() {
             return self.session(connection).count_unpaid_effort();

@@ -28,7 +28,7 @@ use crate::payments::{Payments, Releases};
 use crate::peers::{Peer, Peers};
 use crate::reorgs::{Amends, Recent};
 use crate::rollback::Rollback;
-use crate::sessions::Session;
+use crate::sessions::{HelloRank, Session};
 use crate::table::Table;
 use crate::towers::Towers;
 use crate::trunks::Waivers;
@@ -47,6 +47,8 @@ pub struct Relay {
     pub(crate) mail: Mailboxes,
     pub(crate) paging: Paging,
     pub(crate) members: Table<PhoneId, Member>,
+    /// The last that each member has had taken.
+    pub(crate) hellos: Table<PhoneId, HelloRank>,
     pub(crate) restores: Table<PhoneId, Restore>,
     /// For backups, newest first.
     pub(crate) receipts: Table<PaymentHash, Vec<Receipt>>,
@@ -87,7 +89,7 @@ pub(crate) enum Timer {
 impl Relay {
     pub(crate) fn with_tables(
         settings: Settings,
-        LargeTables { channels, payments, mail, members }: LargeTables,
+        LargeTables { channels, payments, mail, members, hellos }: LargeTables,
         state: &StateView,
         now_ms: u64,
     ) -> Result<Self, LoadError> {
@@ -100,6 +102,7 @@ impl Relay {
             mail,
             paging: Paging::load(state)?,
             members,
+            hellos,
             restores: Table::load(state, Prefix::Restores)?,
             forwardings: Forwardings::load(state)?,
             receipts: Table::load(state, Prefix::Receipts)?,
@@ -276,6 +279,7 @@ impl Relay {
         self.rollback.write_changes(&mut turn.batch);
         self.paging.write_changes(&mut turn.batch);
         self.members.write_changes(&mut turn.batch);
+        self.hellos.write_changes(&mut turn.batch);
         self.restores.write_changes(&mut turn.batch);
         self.receipts.write_changes(&mut turn.batch);
         self.forwardings.write_changes(&mut turn.batch);

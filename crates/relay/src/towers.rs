@@ -65,7 +65,7 @@ impl Relay {
     /// Tells whether a quorum may answer.
     pub(crate) fn ask_towers(&mut self, connection: ConnectionId, question: Question) -> bool {
         let Question { request, group, challenge } = question;
-        self.forward(
+        let is_sent = self.forward(
             (connection, request),
             group,
             None,
@@ -75,7 +75,11 @@ impl Relay {
                 uploader,
                 challenge,
             },
-        )
+        );
+        if is_sent {
+            self.session(connection).presence.on_towers_asked();
+        }
+        is_sent
     }
 
     pub(crate) fn upload(
@@ -108,8 +112,8 @@ impl Relay {
             |tag: &Tag| places::groups_for(&self.settings.directory, tag).contains(&group);
         let channel =
             self.sessions[&connection].tag.filter(may_ask).and_then(|it| self.open_channel(&it));
-        let newest = channel.map(|channel| channel.newest_state()).filter(|it| it.number == state);
-        if let Some(windows) = newest.map(|state| Windows::of(&state.claims)) {
+        let live = channel.and_then(|it| it.live_states().find(|it| it.state.number == state));
+        if let Some(windows) = live.map(|live| Windows::of(&live.state.claims)) {
             self.forward_wish((connection, number), group, |_| {
                 PlaceWish::Take(state, windows.as_slice().into())
             });
@@ -213,6 +217,9 @@ impl Relay {
         }
         if let Some(session) = self.sessions.get_mut(&connection) {
             session.tell(&ToPhone::Attestation { request: number, tower, attestation });
+            if has_quorum {
+                session.presence.on_towers_answered();
+            }
             if is_over {
                 session.greet_now();
             }

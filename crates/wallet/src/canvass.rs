@@ -92,8 +92,7 @@ impl Wallet {
             self.redial();
         }
         let (link, since_ms) = (self.new_link(), self.now_ms);
-        self.last_attempt = since_ms.max(self.last_attempt + 1);
-        let (attempt, directory) = (self.last_attempt, self.setup.directory.serial);
+        let (attempt, directory) = (self.next_attempt(), self.setup.directory.serial);
         let generation = self.generation();
         let hello = Hello { attempt, directory, generation, restore: true, ..Hello::default() };
         let hello = codec::encode(&hello);
@@ -145,6 +144,7 @@ impl Wallet {
                     self.end_calls();
                     break;
                 }
+                ToPhone::Stale(last) => self.skip_attempts(last),
                 ToPhone::Welcome(_) => {
                     let (relay, backup) = (call.relay, std::mem::take(&mut call.backup));
                     self.take_backup(relay, &backup)?;

@@ -1,10 +1,9 @@
 //! Guessing the relay's next update, and signing its splits ahead.
 //!
 //! With holds, a right guess makes an update three messages instead of four. A wrong one is free.
+//! Claim locks are not guessed, as a payee is paid just as soon when the relay signs last.
 
-use tallyfern_channel::ClaimBatch;
-use tallyfern_wire::Height;
-use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock};
+use tallyfern_wire::channel::{Changes, ClaimEnd};
 use tallyfern_wire::phone::{Ending, ToRelay};
 
 use crate::Wallet;
@@ -16,8 +15,6 @@ use crate::session::Session;
 pub(crate) enum Cue {
     #[default]
     None,
-    /// Letters keep coming to a merchant, so they are worth a guess only while an offer waits.
-    Release,
     /// An offer, or the end of an update.
     Change,
     /// After which the relay resolves holds even if nothing else is to be done.
@@ -35,18 +32,15 @@ impl Wallet {
         else {
             return;
         };
-        let least = if session.offered.is_empty() { Cue::Change } else { Cue::Release };
-        let is_due = session.cue >= least && home.channel.pending_changes().is_none();
-        let presigned = self.height().filter(|_| is_due).and_then(|height| {
-            let expected = self.expected_changes(session, home, height.high)?;
-            home.channel.presign(expected, height.high)
-        });
+        let is_due = session.cue != Cue::None && home.channel.pending_changes().is_none();
+        let expected = is_due.then(|| self.expected_changes(session, home)).flatten();
+        let presigned = expected.and_then(|changes| home.channel.presign(changes));
         self.talk().cue = Cue::None;
         presigned.into_iter().for_each(|it| self.say(&ToRelay::Presigned(Box::new(it))));
     }
 
     /// `None` if no update is coming, or it leaves no hold.
-    fn expected_changes(&self, session: &Session, home: &Home, height: Height) -> Option<Changes> {
+    fn expected_changes(&self, session: &Session, home: &Home) -> Option<Changes> {
         let (state, mut expected) = (home.channel.state(), Changes::default());
         if !state.claims.is_empty() {
             expected.claim_end = Some(home.has_revealed().then_some(ClaimEnd::Settled)?);
@@ -63,20 +57,6 @@ impl Wallet {
         }
         let resolved = expected.settled.len() + expected.returned.len();
         (state.locks.len() + expected.added.len() > resolved).then_some(())?;
-        expected.claims = self.expected_claims(session, height);
         (session.cue == Cue::Greeting || !expected.only_settles()).then_some(expected)
-    }
-
-    fn expected_claims(&self, session: &Session, height: Height) -> Vec<ClaimLock> {
-        let mut faces: Vec<_> = session.letters.values().map(|letter| letter.face).collect();
-        faces.sort_by_key(|face| face.expiry);
-        let mut batch = ClaimBatch::new(height, self.setup.directory.penalty_window);
-        for face in faces {
-            if !batch.has_place(face.expiry) {
-                break;
-            }
-            batch.add(face);
-        }
-        batch.into_locks()
     }
 }

@@ -4,10 +4,12 @@
 //! [`phone::Phone`] runs it on a disk and a network.
 
 mod account;
+mod attempts;
 mod canvass;
 mod choosing;
 mod closing;
 mod custody;
+mod drafts;
 mod foresight;
 mod funds;
 mod halted;

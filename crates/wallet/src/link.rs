@@ -109,12 +109,12 @@ impl Wallet {
     fn dial(&mut self) {
         let (link, since_ms) = (self.new_link(), self.now_ms);
         self.covered().link.on_dial(link, since_ms);
-        self.last_attempt = since_ms.max(self.last_attempt + 1);
         let next = self.account.next.as_ref().map(|next| &next.home);
         let home = self.account.home.as_ref().or(next).filter(|_| !self.is_visiting());
         let channel = home.map(|home| (home.ticket.tag, home.channel.state().number));
         let hello = Hello {
-            attempt: self.last_attempt,
+            has_signed_next: home.is_some_and(|home| home.channel.pending_changes().is_some()),
+            attempt: self.next_attempt(),
             channel,
             question: self.first_question(),
             directory: self.setup.directory.serial,
@@ -164,10 +164,14 @@ impl Wallet {
         let outcome = messages.and_then(|all| all.into_iter().try_for_each(|it| self.hear(it)));
         self.remember_round_trip();
         if let Err(cause) = outcome {
-            self.emit(Event::Trouble(format!("the relay broke the protocol: {cause}")));
-            self.covered().link.on_violation();
-            self.hang_up();
+            self.on_violation(cause);
         }
+    }
+
+    pub(crate) fn on_violation(&mut self, cause: impl std::fmt::Display) {
+        self.emit(Event::Trouble(format!("the relay broke the protocol: {cause}")));
+        self.covered().link.on_violation();
+        self.hang_up();
     }
 
     fn hear(&mut self, message: ToPhone) -> Result<(), String> {

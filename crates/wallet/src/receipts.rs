@@ -65,6 +65,12 @@ impl Wallet {
                 }
             }
         }
+        let signs_first = step.commitment.is_some() && step.revocation.is_none();
+        if let Some((state, hash)) =
+            self.channel().filter(|_| signs_first).map(|it| it.hash_ahead())
+        {
+            self.say(&ToRelay::HashAhead(state, hash));
+        }
         self.say(&ToRelay::Step(Box::new(step)));
     }
 

@@ -11,7 +11,6 @@ use tallyfern_wire::phone::{Release, ToRelay, Verdict};
 use tallyfern_wire::{Amount, Height, PaymentHash, StateNumber};
 
 use crate::account::{Claims, Custody, Home, Line};
-use crate::foresight::Cue;
 use crate::receipts::{Kind, Receipts};
 use crate::towers::{Heights, Placing};
 use crate::{Event, Incoming, IncomingStage, Wallet};
@@ -73,16 +72,18 @@ impl Wallet {
     /// Only while towers answer, as a claim that they cannot guard would tie up the relays.
     pub(crate) fn release_letters(&mut self) {
         self.take_early_letters();
-        let is_fit = self.account.usable_home().is_some_and(|home| home.custody == Custody::Own);
-        if !is_fit || self.trading_session().is_none() || self.height().is_none() {
-            return;
-        }
+        let is_due = self.trading_session().is_some_and(|it| !it.unreleased.is_empty());
+        let home = self.account.usable_home().filter(|home| home.custody == Custody::Own);
+        let Some(home) = home.filter(|_| is_due && self.height().is_some()) else { return };
+        // A letter in a claim lock needs its release only if that is cancelled.
+        let claimed = home.channel.newest_state().claimed_hashes();
+        let claimed: BTreeSet<_> =
+            claimed.copied().filter(|_| home.claims != Claims::Refused).collect();
         let session = self.talk();
-        for hash in std::mem::take(&mut session.unreleased) {
+        for hash in session.unreleased.extract_if(.., |hash| !claimed.contains(hash)) {
             if let Some(letter) = session.letters.get(&hash) {
                 let token = letter.secret.release_token();
                 session.frames.push(&ToRelay::Release(Release { hash, token }));
-                session.cue = session.cue.max(Cue::Release);
             }
         }
     }
@@ -95,7 +96,9 @@ impl Wallet {
         };
         let state = home.channel.state();
         let number = state.number;
-        if state.claims.is_empty() || home.channel.pending_changes().is_some() {
+        // A draft that the phone has signed may wait for the preimages.
+        let is_over = home.channel.pending_changes().is_some() && home.claims != Claims::Guarded;
+        if state.claims.is_empty() || is_over {
             return;
         }
         match (home.claims, self.height()) {
@@ -103,9 +106,7 @@ impl Wallet {
             (Claims::Untouched, None) | (Claims::Sent | Claims::Unknown, _) => {}
             (Claims::Untouched, Some(height)) => {
                 let hashes: Vec<_> = state.claimed_hashes().copied().collect();
-                let is_fair = pays_in_full(&state.claims, &session.letters)
-                    && state.claims.iter().all(|claim| self.leaves_time(claim, height));
-                if is_fair && home.custody == Custody::Own {
+                if self.are_fair(&state.claims, height) && home.custody == Custody::Own {
                     match self.placing(height.high) {
                         Placing::Placed => return self.reveal(&hashes),
                         Placing::Asking => return,
@@ -127,6 +128,11 @@ impl Wallet {
                 self.say(&ToRelay::Reveal(self.claimed_preimages()));
             }
         }
+    }
+
+    pub(crate) fn are_fair(&self, claims: &[ClaimLock], height: Heights) -> bool {
+        self.session().is_some_and(|session| pays_in_full(claims, &session.letters))
+            && claims.iter().all(|claim| self.leaves_time(claim, height))
     }
 
     /// R4: time to reveal, and half the window that each note would get alone.

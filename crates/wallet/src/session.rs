@@ -12,6 +12,7 @@ use tallyfern_wire::{PaymentHash, RevocationSecret, StateNumber};
 
 use crate::Wallet;
 use crate::account::{Custody, Home, Line, Phase};
+use crate::drafts::Draft;
 use crate::foresight::Cue;
 use crate::moving::Lookups;
 use crate::opening::Applying;
@@ -46,6 +47,7 @@ pub(crate) struct Session {
     /// Delivered since the greeting. A busy relay leaves their holds for its next update.
     pub lingering: BTreeSet<PaymentHash>,
     pub cue: Cue,
+    pub draft: Option<Draft>,
     pub payment_key: Option<DhKey>,
     pub letters: BTreeMap<PaymentHash, OpenLetter>,
     pub unreleased: Vec<PaymentHash>,
@@ -78,7 +80,7 @@ impl Session {
     pub fn switch_channel(&mut self) {
         (self.trading, self.asked_splice, self.invited) = (true, false, false);
         (self.last_secret, self.asked_to_leave, self.answered) = (None, None, None);
-        self.receipted = None;
+        (self.receipted, self.draft) = (None, None);
         self.offered.clear();
     }
 
@@ -127,6 +129,10 @@ impl Wallet {
             ToPhone::Behind => self.on_relay_behind(),
             ToPhone::Halted => self.on_relay_halted(),
             ToPhone::Superseded(later) => return self.on_later_generation(later),
+            ToPhone::Stale(last) => {
+                self.skip_attempts(last);
+                self.hang_up();
+            }
             // An earlier relay has no say on the current channel.
             _ if self.is_visiting() => {}
             ToPhone::LastRevoked(state, secret) => self.on_last_revoked(state, secret),
@@ -139,7 +145,8 @@ impl Wallet {
             ToPhone::LastSecret(secret) => self.talk().last_secret = Some(secret),
             ToPhone::Farewell(payout, signature) => return self.on_farewell(payout, signature),
             ToPhone::Closing => self.begin_closing(false),
-            ToPhone::Step(step) => return self.on_step(*step),
+            ToPhone::Step(step) => return self.on_relays_step(*step),
+            ToPhone::Draft(step) => return self.on_draft(*step),
             ToPhone::Saved(state) => self.on_saved(state),
             ToPhone::Rejected(hash, reason) => self.on_rejected(hash, reason),
             ToPhone::Forwarding(record) => return self.talk().lookups.keep(*record),

@@ -13,6 +13,14 @@ use crate::{Incoming, IncomingStage, Outgoing, OutgoingStage, Wallet};
 pub(crate) const MAX_OWED_RECORDS: usize = MAX_ENVELOPE_RECORDS - 1;
 
 impl Wallet {
+    pub(crate) fn on_relays_step(&mut self, step: Step) -> Result<(), Violation> {
+        // A relay proposes the next state only once it has the phone's answer to the last one's claims.
+        if step.changes.is_some() {
+            self.talk().answered = step.state.checked_sub(1);
+        }
+        self.on_step(step)
+    }
+
     pub(crate) fn on_step(&mut self, step: Step) -> Result<(), Violation> {
         // A phone that may publish its commitment must never revoke it, and a splice stops all updates.
         if self.account.usable_home().is_none() || self.account.next.is_some() {

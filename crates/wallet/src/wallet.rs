@@ -1,6 +1,7 @@
 //! The wallet's state, and the order in which a turn visits its parts.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tallyfern_channel::Channel;
@@ -41,7 +42,8 @@ pub struct Wallet {
     pub(crate) incoming: Book<Incoming>,
     pub(crate) coverage: Option<Box<Coverage>>,
     pub(crate) now_ms: u64,
-    pub(crate) last_attempt: u64,
+    /// The numbers for hellos that the account has reserved, and no hello has used.
+    pub(crate) attempts: Range<u64>,
     draws: u64,
     pub(crate) turn: Turn,
 }
@@ -124,7 +126,7 @@ impl Wallet {
             incoming: Book::default(),
             coverage: None,
             now_ms: 0,
-            last_attempt: 0,
+            attempts: 0..0,
             draws: 0,
             turn: Turn::default(),
         }
@@ -332,6 +334,7 @@ impl Wallet {
         self.decide_claims();
         self.leave_claim_receipts();
         self.vouch_for_ended_claims();
+        self.answer_draft();
         self.consult_towers();
         self.release_letters();
         self.offer_payments();

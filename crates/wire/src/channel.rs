@@ -149,7 +149,7 @@ pub struct Revocation {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {
     pub state: StateNumber,
-    /// From the host only. Once sent, it stands until the update completes.
+    /// From the host only. Unless it is a draft, it stands until the update completes.
     pub changes: Option<Changes>,
     pub splits: Option<SplitSignatures>,
     pub commitment: Option<CommitmentSignatures>,
@@ -163,8 +163,6 @@ pub struct Presigned {
     pub state: StateNumber,
     /// The holds that it expects to end. It has not heard of any other outcome.
     pub resolved: Vec<HashStart>,
-    /// From which it reckoned the claim windows.
-    pub height: Height,
     /// The first bytes of the expected host commitment's txid.
     pub guess: [u8; 8],
     pub splits: SplitSignatures,

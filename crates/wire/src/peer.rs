@@ -69,6 +69,8 @@ pub enum ToPeer {
     Waiver(Tag, PaymentHash, Signature),
     /// Answers a `Recall`: the sender holds no lock for the payment, and has not paid it.
     Unclaimed(PaymentHash),
+    /// A release with no token, on the sender's word that the payee is awake.
+    Advance(PaymentHash),
 }
 
 /// A relay's word to one tower or peer that its records have got this far. Only it can check the seal.

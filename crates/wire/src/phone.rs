@@ -13,7 +13,7 @@ use crate::peer::Revoked;
 use crate::tower::Ticket;
 use crate::{
     Amount, GroupId, Height, PaymentHash, Preimage, RefundToken, RelayId, ReleaseHash,
-    ReleaseToken, RevocationSecret, StateNumber, Tag, TowerId,
+    ReleaseToken, RevocationHash, RevocationSecret, StateNumber, Tag, TowerId,
 };
 
 /// The one reason for `OpenRefused` that a wallet acts on.
@@ -22,10 +22,12 @@ pub const HAS_CHANNEL: &str = "this phone has a channel with the relay already";
 /// Rides in the handshake's first message.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
-    /// Grows with every dial, so that a late or replayed hello cannot displace a newer session.
+    /// Grows with every dial, and is saved first. A relay takes each number once, in order (R26).
     pub attempt: u64,
     /// The channel that the phone wants to use, and its last complete state.
     pub channel: Option<(Tag, StateNumber)>,
+    /// The phone has signed for the state after that one, so a draft of it must stand.
+    pub has_signed_next: bool,
     pub question: Option<Question>,
     /// The serial of the phone's directory. The greeting brings a later one.
     pub directory: u32,
@@ -145,6 +147,10 @@ pub enum ToRelay {
     },
     /// Answers `Behind`.
     Revoked(Revoked),
+    /// The phone has not signed the draft of this state, and will not.
+    Refuse(StateNumber),
+    /// Its revocation hash for this state, so that a draft need not wait for its revocation.
+    HashAhead(StateNumber, RevocationHash),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -208,6 +214,10 @@ pub enum ToPhone {
     Behind,
     /// In place of a greeting: the relay has lost its latest records. It hangs up after one frame.
     Halted,
+    /// In place of a greeting: the relay has taken this attempt, little-endian, and no earlier one counts.
+    Stale([u8; 8]),
+    /// An update that the relay signs last. It withdraws it if the phone says that it has not signed.
+    Draft(Box<Step>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

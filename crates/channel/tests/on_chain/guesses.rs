@@ -58,7 +58,7 @@ type Both = [tallyfern_channel::Channel; 2];
 #[test]
 fn a_phone_guesses_nothing_in_an_unsealed_channel_until_that_is_spliced() {
     let guess = |[_, guest]: &Both| {
-        guest.presign(Changes { added: vec![hold(1, 300)], ..Changes::default() }, 0)
+        guest.presign(Changes { added: vec![hold(1, 300)], ..Changes::default() })
     };
     let old = make(UnsealedPhone, None, 0);
     assert!(guess(&old).is_none());

@@ -138,11 +138,10 @@ impl Shard {
             frames.take().for_each(|bytes| self.air.send(phone, link, bytes));
             return Some(());
         }
-        let relay = self.wallet(phone).relay();
+        let (relay, attempt) = (self.wallet(phone).relay(), self.wallet(phone).next_attempt());
         let Common { shape, directory, .. } = &self.common;
         let (relay, switchboard) = (directory.relay(relay)?, &self.air.switchboard);
-        // Older than any hello that the wallet may send next.
-        let hello = Hello { attempt: self.now_ms() - 1, ..Hello::default() };
+        let hello = Hello { attempt, ..Hello::default() };
         let connection = switchboard.dial(Dial {
             addresses: relay.addresses.clone(),
             own_key: Arc::new(shape.phone_seed(phone).link_key()),

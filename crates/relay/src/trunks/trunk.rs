@@ -143,7 +143,7 @@ impl Trunk {
         self.wishes.clear();
     }
 
-    pub fn offered(&self) -> impl Iterator<Item = PaymentHash> {
+    pub fn offered(&self) -> impl ExactSizeIterator<Item = PaymentHash> {
         self.offered.keys().copied()
     }
 

@@ -97,7 +97,7 @@ impl Forger {
     /// This and the next three tell whether the message goes on its way.
     fn tell_phone(&self, message: &mut ToPhone) -> bool {
         match message {
-            ToPhone::Step(step) => return self.withhold(step),
+            ToPhone::Step(step) | ToPhone::Draft(step) => return self.withhold(step),
             ToPhone::Closing => return false,
             ToPhone::Welcome(status) => {
                 *status = ChannelStatus::Open(self.state().channel.state().number);

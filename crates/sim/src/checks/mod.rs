@@ -1,6 +1,7 @@
 //! The checkers. They read only what was stored, sent, shown or mined.
 
 mod books;
+mod calls;
 mod channels;
 mod closes;
 mod envelopes;

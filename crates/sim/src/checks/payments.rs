@@ -224,8 +224,7 @@ impl World {
     fn is_on_time(&self, trail: &Trail) -> bool {
         let (history, Some(sent)) = (&self.env.history, trail.sent) else { return true };
         let (expiry, [own, other]) = (sent.face.expiry, trail.relays);
-        let (cutoff, released) =
-            (cutoff(expiry), history.releases.get(&sent.face.hash).map(|it| it.height));
+        let (cutoff, released) = (cutoff(expiry), self.env.wiretap.calls.first(&sent.face.hash));
         let was_out = |relay, heights| history.chain_is_harsh || history.had_outage(relay, heights);
         match sent.stage {
             OutgoingStage::Delivered { decided } => {
@@ -262,7 +261,9 @@ impl World {
             }
             OutgoingStage::Refunded { decided } => {
                 let is_in_doubt = decided >= expiry;
-                let due = if released.is_some() { expiry } else { cutoff + 1 };
+                // A draft can be stored for an awake payee, and then never be sent.
+                let was_claimed = history.claim_deadlines.contains_key(&sent.face.hash);
+                let due = if released.is_some() || was_claimed { expiry } else { cutoff + 1 };
                 // R24 has kept the payee's relay from closing over a stalled claim.
                 let could_not_close = |&deadline: &Height| {
                     history.was_unconfirmed(other, deadline.max(cutoff)..=expiry)

@@ -12,13 +12,17 @@ use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Ending, Hello, Outcome, ToPhone, ToRelay, Verdict};
 use tallyfern_wire::{ConnectionId, PaymentHash, StateNumber, Tag, codec};
 
+use super::calls::Calls;
 use super::envelopes::Envelopes;
+use crate::history::Noted;
 use crate::{Env, Frame, Party};
 
 #[derive(Default)]
 pub(crate) struct Wiretap {
     /// The first proposal for each state, encoded.
     proposals: BTreeMap<(Tag, StateNumber), Vec<u8>>,
+    /// The first state with each number that each side has signed, encoded.
+    signed: BTreeMap<(Tag, Side, StateNumber), Vec<u8>>,
     /// The last state with each hold that an update has given back.
     returned: BTreeMap<PaymentHash, StateNumber>,
     /// The last channel that has had each hold, as a splice carries holds over.
@@ -28,6 +32,7 @@ pub(crate) struct Wiretap {
     /// The channel that each of the relays' connections with phones is about.
     named: BTreeMap<ConnectionId, Tag>,
     pub(super) envelopes: Envelopes,
+    pub(super) calls: Calls,
     /// The generation in the hello of each of those connections.
     greeted_as: BTreeMap<ConnectionId, u64>,
     /// The generation of the wallet that opened each channel.
@@ -53,6 +58,7 @@ impl Env {
         let (from, to) = (frame.from, frame.to);
         match (from, to) {
             (Party::Phone(phone), Party::Replica(relay, _)) => {
+                self.note_word(from, relay);
                 for message in frame.messages() {
                     if let ToRelay::Switch(tag) = message {
                         let relays_end = self.far_end(frame.connection);
@@ -89,6 +95,11 @@ impl Env {
             }
             _ => {}
         }
+    }
+
+    pub(crate) fn note_word(&mut self, phone: Party, relay: u16) {
+        let Noted { at_ms, height, .. } = self.noted(phone, ());
+        self.wiretap.calls.on_word((phone, relay), at_ms, height);
     }
 
     pub(crate) fn note_hello(&mut self, from: Party, connection: ConnectionId, hello: &[u8]) {
@@ -218,6 +229,10 @@ impl Env {
                 self.history.doubts.insert(hash);
             }
         }
+        if let ToPhone::Letter(letter) = &message {
+            let (link, now_ms) = ((Party::Phone(phone), relay), self.now_ms());
+            self.wiretap.calls.on_letter(link, letter.face.hash, now_ms);
+        }
         if let ToPhone::Ticket(ticket) = &message {
             let generation = self.wiretap.greeted_as.get(&connection);
             self.wiretap.opened_by.insert(ticket.tag, generation.copied().unwrap_or(0));
@@ -228,9 +243,15 @@ impl Env {
         let Some(&tag) = self.wiretap.named.get(&connection) else { return };
         match message {
             ToPhone::Step(step) => {
-                let claims = step.changes.iter().flat_map(|changes| &changes.claims);
-                claims.flat_map(|it| &it.hashes).for_each(|hash| self.note_claim_at(relay, hash));
+                self.note_claims_at(relay, &step);
                 self.check_relay_step(me, relay, tag, &step);
+            }
+            ToPhone::Draft(step) => {
+                self.note_claims_at(relay, &step);
+                let is_unsigned = step.commitment.is_none() && step.revocation.is_none();
+                self.require(me, is_unsigned, "R27", "a draft is signed");
+                let stored = self.relay_stores[usize::from(relay)].channel(tag);
+                self.check_step(me, stored.map(|it| it.channel), &step);
             }
             ToPhone::Saved(state) => {
                 let stored = self.relay_stores[usize::from(relay)].channel(tag);
@@ -239,6 +260,11 @@ impl Env {
             }
             _ => {}
         }
+    }
+
+    fn note_claims_at(&mut self, relay: u16, step: &Step) {
+        let claims = step.changes.iter().flat_map(|changes| &changes.claims);
+        claims.flat_map(|it| &it.hashes).for_each(|hash| self.note_claim_at(relay, hash));
     }
 
     /// A payment follows its payee to the relay at which it is claimed.
@@ -287,6 +313,12 @@ impl Env {
         let Some(live) = channel.live_states().find(|live| live.state.number == step.state) else {
             return;
         };
+        if step.commitment.is_some() {
+            let (key, state) =
+                ((channel.terms().tag(), channel.side(), step.state), codec::encode(&live.state));
+            let is_same = *self.wiretap.signed.entry(key).or_insert(state.clone()) == state;
+            self.require(me, is_same, "R10", "it signs two states with one number");
+        }
         match channel.terms().kind {
             ChannelKind::Phone | ChannelKind::UnsealedPhone => {
                 let is_safe = live.state.locks.is_empty() || live.their_splits.is_some();

@@ -1,0 +1,160 @@
+//! How far each letter that an awake payee is shown has got on its way into a claim lock.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyfern_channel::ClaimBatch;
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::places::SHORT_WINDOW_BLOCKS;
+use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash};
+
+use crate::showing::Showing;
+
+/// How long a batch waits for the locks of its releases. A slow payer's relay misses the batch.
+const GATHER_MS: u64 = 120;
+
+/// Letters that have a lock upstream, and are in no claim lock.
+#[derive(Default)]
+pub(crate) struct Locked(BTreeSet<(Height, PaymentHash)>);
+
+impl Locked {
+    pub fn into_hashes(self) -> impl Iterator<Item = PaymentHash> {
+        self.0.into_iter().map(|(_, hash)| hash)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Letters {
+    pub shown: Showing,
+    pub(super) has_told_of_more: bool,
+    /// The smallest released payment that the channel has no room for.
+    pub blocked: Option<Amount>,
+    /// Shown, and neither released nor asked for in advance.
+    pub(super) unasked: BTreeSet<PaymentHash>,
+    /// Wanted, and with no lock upstream yet.
+    pub(super) attempts: BTreeMap<PaymentHash, Attempt>,
+    /// Announced, and failed at least once.
+    failed: BTreeSet<PaymentHash>,
+    pub(super) next_look_ms: u64,
+    /// Locked upstream and in no claim lock yet, nearest expiry first.
+    pub(super) ready: BTreeSet<(Height, PaymentHash)>,
+    /// The releases that the next batch waits for, and until when.
+    pub(super) awaited: BTreeSet<PaymentHash>,
+    pub(super) gather_until_ms: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Attempt {
+    NotBefore(u64),
+    /// On this link to the payer's relay. It is lost if the link is.
+    Sent {
+        link: Option<ConnectionId>,
+        is_advance: bool,
+    },
+}
+
+impl Letters {
+    pub fn inheriting(Locked(ready): Locked) -> Self {
+        Self { ready, ..Self::default() }
+    }
+
+    pub fn take_locked(&mut self) -> Locked {
+        Locked(std::mem::take(&mut self.ready))
+    }
+
+    /// Forgets all that was asked for in advance and has not been released since.
+    pub(super) fn drop_advances(&mut self) -> Locked {
+        let Self { shown, attempts, awaited, ready, .. } = self;
+        attempts.retain(|hash, _| shown.token(hash).is_some());
+        awaited.retain(|hash| shown.token(hash).is_some());
+        Locked(ready.extract_if(.., |(_, hash)| shown.token(hash).is_none()).collect())
+    }
+
+    pub(super) fn want(&mut self, face: Face) {
+        if !self.is_ready(face) && !self.attempts.contains_key(&face.hash) {
+            self.attempts.insert(face.hash, Attempt::NotBefore(0));
+        }
+        self.next_look_ms = 0;
+    }
+
+    pub(super) fn was_advance(&self, hash: &PaymentHash) -> bool {
+        matches!(self.attempts.get(hash), Some(Attempt::Sent { is_advance: true, .. }))
+    }
+
+    /// Tells whether the phone wants the payment.
+    pub fn on_locked(&mut self, face: Face) -> bool {
+        self.awaited.remove(&face.hash);
+        self.attempts.remove(&face.hash).is_some() && self.ready.insert((face.expiry, face.hash))
+    }
+
+    /// The next batch waits for a first attempt, unless it could be made already.
+    pub(super) fn on_sent(&mut self, hash: PaymentHash, sent: Attempt, now_ms: u64, waits: bool) {
+        let is_first = self.attempts.insert(hash, sent) == Some(Attempt::NotBefore(0));
+        if is_first && (self.ready.is_empty() || waits) {
+            if self.awaited.is_empty() {
+                self.gather_until_ms = now_ms + GATHER_MS;
+            }
+            self.awaited.insert(hash);
+        }
+    }
+
+    pub fn look_again(&mut self) {
+        (self.blocked, self.next_look_ms) = (None, 0);
+    }
+
+    pub fn is_ready(&self, face: Face) -> bool {
+        self.ready.contains(&(face.expiry, face.hash))
+    }
+
+    /// Where the next batch begins. A long payment that has failed goes without the short ones,
+    /// which may get no place again (R20). A batch that `binds` could be claimed past the cutoff,
+    /// so it takes short ones only if they were released.
+    pub(super) fn batch_start(
+        &self,
+        batch: &ClaimBatch,
+        binds: bool,
+    ) -> Option<(Height, PaymentHash)> {
+        let is_short = |it: &&(Height, _)| batch.window(it.0) < SHORT_WINDOW_BLOCKS;
+        let (mut short, long) =
+            (self.ready.iter().take_while(is_short), self.ready.iter().skip_while(is_short));
+        let skips_short = long.clone().any(|(_, hash)| self.failed.contains(hash))
+            || (binds && short.any(|(_, hash)| self.shown.token(hash).is_none()));
+        if skips_short { long.clone().next() } else { self.ready.first() }.copied()
+    }
+
+    pub fn unready(&mut self, face: Face) {
+        self.ready.remove(&(face.expiry, face.hash));
+    }
+
+    /// One that was asked for in advance waits for its release.
+    pub fn try_again(&mut self, hash: PaymentHash, at_ms: u64) {
+        self.awaited.remove(&hash);
+        self.attempts.remove(&hash);
+        if self.shown.token(&hash).is_some() {
+            self.attempts.insert(hash, Attempt::NotBefore(at_ms));
+            self.failed.extend((at_ms > 0).then_some(hash));
+            self.next_look_ms = self.next_look_ms.min(at_ms);
+        }
+    }
+
+    /// Gives up a letter that has failed, so that those which cannot be claimed do not hide others.
+    pub(super) fn set_one_aside(&mut self) -> Option<PaymentHash> {
+        let is_idle = |hash: &_| {
+            matches!(self.attempts.get(hash), Some(Attempt::NotBefore(_)))
+                && self.shown.is_in_the_way(hash)
+        };
+        let hash = self.failed.extract_if(.., is_idle).next()?;
+        self.attempts.remove(&hash);
+        self.shown.set_aside(hash);
+        Some(hash)
+    }
+
+    /// Tells whether the phone had been shown the letter.
+    pub fn forget(&mut self, face @ Face { hash, expiry, .. }: Face) -> bool {
+        self.failed.remove(&hash);
+        self.unasked.remove(&hash);
+        self.ready.remove(&(expiry, hash));
+        self.attempts.remove(&hash);
+        self.awaited.remove(&hash);
+        self.shown.forget(face)
+    }
+}

@@ -1,0 +1,91 @@
+//! The answer to a hello: all that waits for the phone, made from the records.
+
+use tallyfern_wire::phone::{ChannelStatus, Hello, ToPhone};
+use tallyfern_wire::{ConnectionId, StateNumber, Tag};
+
+use super::Stage;
+use crate::Relay;
+use crate::channels::Phase;
+
+impl Relay {
+    /// All but the welcome. The frames are held until then, and later news joins them.
+    pub(super) fn begin_greeting(&mut self, connection: ConnectionId, hello: &Hello) {
+        let signed = self.settings.signed_directory.clone();
+        let (serial, session) = (self.settings.directory.serial, self.session(connection));
+        if let Some(signed) = signed.filter(|_| hello.directory < serial) {
+            session.tell(&ToPhone::Directory(Box::new((*signed).clone())));
+        }
+        let (tag, their_state) = (session.tag, hello.channel.map_or(0, |(_, state)| state));
+        let news = self.channel_news(tag, their_state);
+        if hello.restore {
+            self.send_backup(connection);
+        } else {
+            hello.lookups.iter().for_each(|&bucket| self.show_bucket(connection, bucket));
+            // The phone must store each outcome before it signs the hold away, or calls it saved.
+            let (steps, standing): (Vec<_>, Vec<_>) =
+                news.into_iter().partition(|it| matches!(it, ToPhone::Step(_) | ToPhone::Saved(_)));
+            standing.iter().for_each(|message| self.session(connection).tell(message));
+            self.tell_endings(connection);
+            steps.iter().for_each(|message| self.session(connection).tell(message));
+            self.take_word_on_draft(connection, their_state, hello.has_signed_next);
+            self.show_mailbox(connection);
+        }
+    }
+
+    /// An old copy of the wallet has no say on a draft, and would sign none.
+    fn take_word_on_draft(&mut self, connection: ConnectionId, state: StateNumber, more: bool) {
+        let (signed, now_ms) = (state.saturating_add(more.into()), self.now_ms);
+        let channel = self.sessions[&connection].tag.and_then(|tag| self.open_channel(&tag));
+        if channel.is_some_and(|it| signed < it.publishable().state.number) {
+            self.session(connection).presence.turn_wary(now_ms);
+        }
+        self.withdraw_draft(connection, signed);
+    }
+
+    /// The welcome comes last, so the phone acts on the whole greeting even if it takes many frames.
+    pub(super) fn welcome(&mut self, connection: ConnectionId) {
+        let record = self.sessions[&connection].tag.and_then(|tag| self.channels.get(&tag));
+        let status = record.map_or(ChannelStatus::Unknown, |record| match record.phase {
+            Phase::Funding(_) => ChannelStatus::Funding,
+            Phase::Open => ChannelStatus::Open(record.channel.state().number),
+            Phase::Splicing | Phase::Replaced { .. } => ChannelStatus::Splicing,
+            Phase::Closing(_) => ChannelStatus::Closing,
+        });
+        let (at_ms, session) = (self.now_ms, self.session(connection));
+        session.stage = Stage::Welcomed { at_ms };
+        session.tell(&ToPhone::Welcome(status));
+    }
+
+    fn channel_news(&self, tag: Option<Tag>, their_state: StateNumber) -> Vec<ToPhone> {
+        let Some((tag, record)) = tag.and_then(|tag| Some((tag, self.channels.get(&tag)?))) else {
+            return Vec::new();
+        };
+        let (channel, state) = (&record.channel, record.channel.state().number);
+        let proof = (their_state < state).then(|| channel.their_secret(state - 1)).flatten();
+        let mut news: Vec<_> =
+            proof.map(|secret| ToPhone::LastRevoked(state - 1, secret)).into_iter().collect();
+        let step = |step| ToPhone::Step(Box::new(step));
+        match record.phase {
+            Phase::Funding(_) | Phase::Splicing => {}
+            Phase::Open => news.extend(channel.resume(their_state).into_iter().map(step)),
+            Phase::Replaced { .. } => news.push(ToPhone::LastSecret(channel.last_secret())),
+            Phase::Closing(_) => news.extend([ToPhone::Saved(state), self.closing_news(&tag)]),
+        }
+        news
+    }
+
+    pub(crate) fn tell_endings(&mut self, connection: ConnectionId) {
+        let session = &mut self.sessions[&connection];
+
+        for payment in self.payments.of(session.phone) {
+            payment.untold_outcome().inspect(|&outcome| session.tell_outcome(outcome));
+            session.agenda.ended.extend(payment.outcome().map(|_| payment.face.hash));
+        }
+        for mail in self.mail.of(session.phone) {
+            let revealed = mail.preimage.filter(|_| mail.claim.is_some() || mail.verdict.is_none());
+            revealed.inspect(|&preimage| session.tell(&ToPhone::Revealed(preimage)));
+            let (hash, verdict) = (mail.letter.face.hash, mail.untold_verdict());
+            verdict.inspect(|&verdict| session.tell(&ToPhone::Verdict(hash, verdict)));
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Which hellos start a session. Each is taken once, by any leader, and only in order (R26).
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::forwarding::MAX_LOOKUPS;
+use tallyfern_wire::phone::{Hello, ToPhone};
+use tallyfern_wire::{ConnectionId, Height, PhoneId, Tag, codec};
+
+use super::Session;
+use crate::channels::{Party, Phase};
+use crate::{Output, Relay};
+
+/// A restored wallet counts its attempts afresh.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct HelloRank {
+    generation: Option<u64>,
+    attempt: u64,
+}
+
+impl HelloRank {
+    pub(super) fn of(hello: &Hello) -> Self {
+        Self { generation: hello.generation.map(|it| it.number), attempt: hello.attempt }
+    }
+}
+
+impl Relay {
+    pub(crate) fn on_hello(&mut self, connection: ConnectionId, phone: PhoneId, hello: &[u8]) {
+        let Some(hello) = self.admit_hello(connection, phone, hello) else { return };
+        let older = self.sessions.connection_of(&phone);
+        // Locks that were given back could not be had again at once.
+        let locked = older.map(|old| self.session(old).letters.take_locked()).unwrap_or_default();
+        older.into_iter().for_each(|old| self.hang_up(old));
+        self.admit_generation(phone, hello.generation);
+        if hello.restore && self.is_opening(&phone) {
+            locked.into_hashes().for_each(|hash| self.give_back(hash));
+            return self.turn.at_once.push(Output::Close { connection });
+        }
+        let is_theirs = |tag: &Tag| {
+            self.channels.get(tag).is_some_and(
+                |record| matches!(record.party, Party::Phone { id, .. } if id == phone),
+            )
+        };
+        let tag = hello.channel.map(|(tag, _)| tag).filter(is_theirs);
+        if tag.is_some() && tag == self.channels.current(&phone) {
+            self.leave_replaced(phone, Height::MAX);
+        }
+        let record = tag.and_then(|tag| self.channels.get(&tag));
+        let is_gone = record.is_none_or(|it| matches!(it.phase, Phase::Replaced { .. }));
+        let (question, names_gone_channel) = (hello.question, hello.channel.is_some() && is_gone);
+        let mut session = Session::new(phone, hello, tag, locked, self.now_ms);
+        session.names_gone_channel = names_gone_channel;
+        self.sessions.begin(connection, session);
+        if !question.is_some_and(|question| self.ask_towers(connection, question)) {
+            self.session(connection).greet_now();
+        }
+    }
+
+    /// A hello that is turned away displaces nobody, and its answer shows nothing of the mailbox.
+    fn admit_hello(
+        &mut self,
+        connection: ConnectionId,
+        phone: PhoneId,
+        hello: &[u8],
+    ) -> Option<Hello> {
+        let hello = codec::decode::<Hello>(hello).ok().filter(|it| it.lookups.len() <= MAX_LOOKUPS);
+        let Some(hello) = hello else {
+            self.turn.at_once.push(Output::Close { connection });
+            return None;
+        };
+        let rank = HelloRank::of(&hello);
+        let awake = self.sessions.connection_of(&phone).map(|it| self.sessions[&it].rank);
+        let last = self.hellos.get(&phone).copied().max(awake).filter(|&last| last >= rank);
+        let superseded = self.later_generation(&phone, hello.generation).map(ToPhone::Superseded);
+        if let Some(refusal) =
+            superseded.or(last.map(|it| ToPhone::Stale(it.attempt.to_le_bytes())))
+        {
+            let bytes = codec::encode(&refusal);
+            let refusal = [Output::Send { connection, bytes }, Output::Close { connection }];
+            self.turn.after_commit.extend(refusal);
+            return None;
+        }
+        // Strangers leave no record.
+        if self.members.get(&phone).is_some() {
+            self.hellos.insert(phone, rank);
+        }
+        Some(hello)
+    }
+}

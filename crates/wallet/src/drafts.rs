@@ -1,0 +1,72 @@
+//! Signing or refusing a draft: an update that the relay signs last (R27).
+
+use tallyfern_channel::{Violation, require};
+use tallyfern_wire::channel::{Changes, ClaimEnd, Step};
+use tallyfern_wire::phone::ToRelay;
+
+use crate::Wallet;
+use crate::account::{Claims, Custody};
+
+/// One that the phone has not answered.
+pub(crate) struct Draft {
+    step: Step,
+    came_ms: u64,
+}
+
+enum Answer {
+    Sign,
+    Refuse,
+    /// The phone's cancellation withdraws it.
+    Ignore,
+    AfterReveal,
+    AfterHeight,
+}
+
+impl Wallet {
+    pub(crate) fn on_draft(&mut self, step: Step) -> Result<(), Violation> {
+        // R10: to refuse it would be to say that the phone has signed nothing with its number.
+        let is_new = self.channel().is_none_or(|it| it.newest_state().number < step.state);
+        require(is_new && step.changes.is_some(), "a draft of a state that was signed")?;
+        let came_ms = self.now_ms;
+        self.talk().draft = Some(Draft { step, came_ms });
+        Ok(())
+    }
+
+    pub(crate) fn answer_draft(&mut self) {
+        let session = self.session_mut().filter(|session| session.welcomed);
+        let Some(draft) = session.and_then(|session| session.draft.take()) else { return };
+        let changes = draft.step.changes.as_ref().expect("it was checked as it came");
+        let (answer, until_ms) = (self.judge_draft(changes), draft.came_ms + self.patience_ms(2));
+        match answer {
+            Answer::Ignore => {}
+            Answer::AfterReveal => self.talk().draft = Some(draft),
+            Answer::AfterHeight if !self.is_due(until_ms) => self.talk().draft = Some(draft),
+            Answer::AfterHeight | Answer::Refuse => {
+                // The relay keeps the locks of what is released, and gives the others back.
+                self.release_letters();
+                self.say(&ToRelay::Refuse(draft.step.state));
+            }
+            Answer::Sign => {
+                if let Err(violation) = self.on_step(draft.step) {
+                    self.on_violation(violation);
+                }
+            }
+        }
+    }
+
+    fn judge_draft(&self, changes: &Changes) -> Answer {
+        let home = self.trading_session().and(self.account.usable_home());
+        let Some(home) = home.filter(|home| home.custody == Custody::Own) else {
+            return Answer::Refuse;
+        };
+        let settles = changes.claim_end == Some(ClaimEnd::Settled);
+        match (home.claims, self.height()) {
+            (Claims::Refused, _) if settles => Answer::Ignore,
+            (Claims::Untouched, _) if settles => Answer::AfterReveal,
+            _ if changes.claims.is_empty() => Answer::Sign,
+            (_, None) => Answer::AfterHeight,
+            (_, Some(height)) if self.are_fair(&changes.claims, height) => Answer::Sign,
+            (_, Some(_)) => Answer::Refuse,
+        }
+    }
+}
