@@ -184,7 +184,8 @@ impl Relay {
     }
 
     pub(crate) fn on_claimed(&mut self, relay: RelayId, preimage: Preimage) {
-        match self.releasable(relay, &preimage.hash()) {
+        let held = self.payments.to(relay, &preimage.hash()).filter(|it| it.is_held());
+        match held.map(|payment| payment.face) {
             // The peer may be lying, so this needs all that a release would (R21, R22).
             Some(face) => self.admit_release(relay, face, Some(preimage)),
             None => self.answer_claim(relay, preimage),
@@ -243,6 +244,13 @@ impl Relay {
     }
 
     pub(crate) fn end_payment(&mut self, ending: Ending) {
+        let ending = match ending {
+            // Its payee has been paid, and hands that back only for the token (R5).
+            Ending::Refunded(hash) if self.releases.has_claim(&hash) => {
+                Ending::RefundedInDoubt(hash)
+            }
+            ending => ending,
+        };
         let (hash, outcome) = (ending.hash(), Outcome { ending, decided: self.height() });
         let Payment { payer, channel, face, payee_relay, crowded, .. } =
             *self.payments.end(outcome);

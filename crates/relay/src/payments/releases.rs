@@ -28,13 +28,17 @@ pub(crate) struct Releases {
     /// These came before the read that is under way was asked.
     asked: Queue,
     unasked: Queue,
-    /// The preimages of those that were claimed with no lock.
+    /// The preimages of those that were claimed with no lock. Each waits while its payment is held.
     claims: BTreeMap<PaymentHash, Preimage>,
 }
 
 impl Releases {
     pub fn on_tip_asked(&mut self) {
         self.asked.append(&mut self.unasked);
+    }
+
+    pub fn has_claim(&self, hash: &PaymentHash) -> bool {
+        self.claims.contains_key(hash)
     }
 }
 
@@ -66,10 +70,10 @@ impl Relay {
 
     /// `claim` is the preimage, if the payee has been paid already.
     pub(super) fn admit_release(&mut self, relay: RelayId, face: Face, claim: Option<Preimage>) {
-        if self.highest_tip().is_some_and(|tip| tip + NEAR_CUTOFF_BLOCKS < cutoff(face.expiry)) {
-            return self.end_release(relay, face.hash, Some(face), claim);
-        }
         let hash = face.hash;
+        if self.highest_tip().is_some_and(|tip| tip + NEAR_CUTOFF_BLOCKS < cutoff(face.expiry)) {
+            return self.end_release(relay, hash, self.releasable(relay, &hash), claim);
+        }
         self.releases.claims.extend(claim.map(|preimage| (hash, preimage)));
         let waiting = (face.expiry, hash, relay);
         if !self.releases.asked.contains(&waiting) {
@@ -100,9 +104,19 @@ impl Relay {
         match (admitted, claim) {
             (Some(face), None) => self.take_release(relay, face),
             (Some(_), Some(preimage)) => self.deliver_held(relay, preimage),
-            (None, Some(preimage)) => self.answer_claim(relay, preimage),
+            (None, Some(preimage)) => self.refuse_claim(relay, preimage),
             (None, None) => self.tell_peer(relay, ToPeer::ReleaseRefused(hash)),
         }
+    }
+
+    /// An answer would end the peer's asking, so a claim on a held payment waits for the next read.
+    fn refuse_claim(&mut self, relay: RelayId, preimage: Preimage) {
+        let hash = preimage.hash();
+        let Some(held) = self.payments.to(relay, &hash).filter(|it| it.is_held()) else {
+            return self.answer_claim(relay, preimage);
+        };
+        self.releases.unasked.insert((held.face.expiry, hash, relay));
+        self.releases.claims.insert(hash, preimage);
     }
 
     /// Whether its lock went with a void or breached trunk, where `relay` cannot give it back.

@@ -4,6 +4,8 @@ use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::Job;
 use tallyfern_sim::{Action, Frame, Party, Shape, World};
 use tallyfern_wallet::Expiry;
+use tallyfern_wire::Height;
+use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::peer::{ToPeer, Wish};
 
 use super::{harsh_world, is_on_chain, pass_blocks, replace};
@@ -78,13 +80,13 @@ fn a_release_from_before_a_trunk_was_void_does_not_undo_the_claim_that_followed_
     world.finish();
 }
 
-#[test]
-fn a_claim_on_a_trunk_lock_that_a_reorg_took_away_is_delivered() {
+/// Phone 0 is paid for a payment that its payer's relay holds again, and the relays are apart. Gives its cutoff.
+fn paid_on_a_lock_that_a_reorg_took_away() -> (World, Height) {
     let mut world = harsh_world(Shape::default());
     let without_lock = Job::new(&first_trunk(&world)).commitment(world.ledger());
     // The first payment's expiry closes the trunk, whose guest alone holds the state with the locks.
     let first_expiry = hold(&mut world, 1, 0, Expiry::After(50));
-    hold(&mut world, 1, 0, LONG);
+    let expiry = hold(&mut world, 1, 0, LONG);
     world.wake(0);
     let is_step = |it: &ToPeer| matches!(it, ToPeer::Step(..));
     run_until_dropped(&mut world, move |frame| said_upstream(frame).iter().any(is_step));
@@ -104,7 +106,37 @@ fn a_claim_on_a_trunk_lock_that_a_reorg_took_away_is_delivered() {
     world.reorg_and_drop(world.height() - closing);
     assert!(world.confirm_instead(without_lock));
     pass_blocks(&mut world, 6);
+    (world, cutoff(expiry))
+}
+
+#[test]
+fn a_claim_on_a_trunk_lock_that_a_reorg_took_away_is_delivered() {
+    let (mut world, _) = paid_on_a_lock_that_a_reorg_took_away();
     world.heal();
     assert!(world.run_until(30_000, |world| shown!(world, 0, Received) == 1));
     world.finish();
+}
+
+/// The claim reaches the payer's relay, which cannot read the chain until this far from the cutoff.
+fn claimed_without_a_tip(until: impl Fn(Height) -> Height) -> World {
+    let (mut world, cutoff) = paid_on_a_lock_that_a_reorg_took_away();
+    world.run_to_height(cutoff - 20);
+    world.partition(&[&[Party::Replica(1, 0)], &[Party::Chain]]);
+    world.run_to_height(until(cutoff));
+    assert_eq!(shown!(world, 0, Received), 0);
+    world.heal();
+    world.finish();
+    world
+}
+
+#[test]
+fn a_claim_that_finds_no_tip_is_delivered_once_the_chain_answers() {
+    let world = claimed_without_a_tip(|cutoff| cutoff - 10);
+    assert_eq!((shown!(world, 1, Refunded), shown!(world, 0, Lapsed)), (1, 0));
+}
+
+#[test]
+fn a_claim_that_finds_no_tip_until_the_cutoff_lapses_for_the_refund_token() {
+    let world = claimed_without_a_tip(|cutoff| cutoff + 2);
+    assert_eq!((shown!(world, 1, Refunded), shown!(world, 0, Lapsed)), (2, 1));
 }
