@@ -4,7 +4,7 @@ use bitcoin::{OutPoint, Transaction};
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::Amount;
-use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::chain::{OutputStatus, shown_preimages};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToPhone;
 
@@ -15,14 +15,15 @@ const PAYERS_RELAY: Party = Party::Replica(0, 0);
 const OLD_RELAY: Party = Party::Replica(1, 0);
 const PROMISED_MS: u64 = 30_000;
 
-/// The payee has released all that is held, and has missed the proposal of its claim locks.
+/// All that is held has its trunk lock, and the payee has missed the proposal of its claim locks.
 fn vanish_in_mid_claim(world: &mut World) {
     world.wake(PAYEE);
-    let proposes = |it: &ToPhone| matches!(it, ToPhone::Step(_));
+    let proposes = |it: &ToPhone| matches!(it, ToPhone::Step(_) | ToPhone::Draft(_));
     run_until_dropped(world, move |frame| {
         frame.to == Party::Phone(PAYEE) && frame.messages().iter().any(proposes)
     });
     world.sleep(PAYEE);
+    assert_eq!(shown!(world, PAYEE, Pending), 0);
 }
 
 /// Gives a world in which the payee will move when it wakes, and where its lock is on chain.
@@ -61,9 +62,10 @@ fn assert_paid_in_time(world: &mut World) {
 #[test]
 fn a_payment_follows_its_payee_from_behind_a_closed_trunks_lock() {
     for (relays, amount) in [(2, AMOUNT), (2, 1), (3, AMOUNT), (4, AMOUNT)] {
-        let (mut world, _) = stranded(relays, amount);
+        let (mut world, lock) = stranded(relays, amount);
         world.wake(PAYEE);
         assert_paid_in_time(&mut world);
+        assert_eq!(shown_preimages(&spender(&world, lock).expect("it is back")).count(), 0);
         assert_ne!(world.wallet(PAYEE).relay().0, 1);
         world.finish();
         assert_eq!(shown!(world, 0, Refunded), 1);
