@@ -9,7 +9,7 @@ use super::{Machine, raft_id};
 /// How often `Machine::tick` is called.
 pub const TICK: Duration = Duration::from_millis(50);
 pub(super) const HEARTBEAT_TICKS: usize = 3;
-/// How long a follower stays loyal to a silent leader, and a leader waits to hear a majority.
+/// The longest that a follower stays loyal to a silent leader, and a leader waits to hear a majority.
 pub(super) const ELECTION_TICKS: usize = 12;
 /// Replicas stand in turn rather than at random, so that a simulation repeats. Their ticks are not
 /// in step, so turns one tick apart could coincide.
@@ -26,6 +26,10 @@ impl Machine {
         let is_syncing = self.last_sync().is_some();
         let write_ticks = self.write_started_tick.map_or(0, |started| self.ticks - started);
         let defers = self.defers_to_sound_replicas();
+        if !is_syncing {
+            self.watch.tick();
+        }
+        let is_its_turn = self.leave_lost_leader();
         let raft = &mut self.node.raft;
         if raft.leader_id != raft::INVALID_ID {
             self.patience = 1;
@@ -34,7 +38,14 @@ impl Machine {
             StateRole::Leader if write_ticks > MAX_WRITE_TICKS && self.peers.len() > 1 => {
                 self.resign("its disk does not respond");
             }
-            StateRole::Leader => drop(raft.tick()),
+            StateRole::Leader => {
+                self.watch.on_leading();
+                // A slow write may have kept it from ticking.
+                if write_ticks > 0 {
+                    raft.ping();
+                }
+                raft.tick();
+            }
             // Time spent on its own disk is not the silence of others.
             _ if is_syncing => {}
             _ if self.recovery.is_some() => raft.election_elapsed += 1,
@@ -46,13 +57,28 @@ impl Machine {
                     self.patience = (2 * self.patience).min(MAX_PATIENCE);
                 }
             }
-            StateRole::Follower | StateRole::PreCandidate => drop(raft.tick()),
+            StateRole::Follower | StateRole::PreCandidate => {
+                if is_its_turn {
+                    raft.election_elapsed = timeout_ticks(self.index);
+                }
+                raft.tick();
+            }
         }
+    }
+
+    /// Tells whether to stand now. It does so at each tick, as the other may be loyal a little longer.
+    fn leave_lost_leader(&mut self) -> bool {
+        let Some((leader, ticks)) = self.watch.lost_leader(self.node.raft.term) else {
+            return false;
+        };
+        self.node.raft.leader_id = raft::INVALID_ID;
+        ticks >= TURN_TICKS * (0..self.index).filter(|&index| index != leader).count()
     }
 
     /// The link to `peer` has closed. This only saves time: silence has the same effect.
     pub fn link_closed(&mut self, peer: usize) {
         self.abort_transfer(peer);
+        self.watch.on_link_closed(peer);
         self.node.report_unreachable(raft_id(peer));
         if self.node.raft.leader_id == raft_id(peer) {
             self.hasten_election();

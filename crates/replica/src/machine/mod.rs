@@ -9,6 +9,7 @@ mod recovery;
 mod spare;
 mod standing;
 mod transfer;
+mod watch;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use message::{Body, ChunkId, Envelope};
 use recovery::Recovery;
 use spare::Spare;
 pub use standing::Standing;
+use watch::Watch;
 
 use crate::layout::Position;
 use crate::store::Store;
@@ -105,6 +107,7 @@ pub struct Machine {
     chores_due: bool,
     applied_written_tick: u64,
     spare: Spare,
+    watch: Watch,
     write_started_tick: Option<u64>,
     current_sync: Option<Sync>,
     next_sync: Option<Sync>,
@@ -168,6 +171,7 @@ impl Machine {
             chores_due: false,
             applied_written_tick: 0,
             spare: Spare::default(),
+            watch: Watch::default(),
             write_started_tick: None,
             current_sync: None,
             next_sync: None,
@@ -274,6 +278,8 @@ impl Machine {
                 self.settled_index = settled_index;
             }
         }
+        let raft = &self.node.raft;
+        self.watch.hear(peer, (raft.leader_id == raft_id(peer)).then_some(raft.term));
     }
 
     fn step(&mut self, message: Message) {

@@ -5,6 +5,7 @@
 mod bursts;
 mod cluster;
 mod damage;
+mod elections;
 
 use std::hash::Hasher;
 use std::ops::Range;
@@ -160,8 +161,12 @@ fn a_cut_off_leader_is_replaced_within_a_second_and_learns_it() {
         let (mut cluster, leader) = serving(seed);
         let term = cluster.newest_term();
         cluster.isolate(leader);
+        let learns_by_ms = cluster.now_ms + 1300;
         assert!(cluster.reaches(1000, |it| it.newest_term() > term), "seed {seed}");
-        assert!(cluster.reaches(700, |it| !it.believes_it_leads(leader)), "seed {seed}");
+        assert!(
+            cluster.reaches(learns_by_ms - cluster.now_ms, |it| !it.believes_it_leads(leader)),
+            "seed {seed}"
+        );
     }
 }
 

@@ -1,0 +1,72 @@
+//! How soon a silent leader is replaced, and that one which is only late is not.
+
+use crate::cluster::{CALM, Cluster};
+use crate::serving;
+
+fn stall(cluster: &mut Cluster, index: usize, duration_ms: u64) {
+    cluster.processes[index].as_mut().unwrap().paused_until_ms = cluster.now_ms + duration_ms;
+    cluster.run_for(duration_ms);
+}
+
+fn is_replaced_within(cluster: &mut Cluster, within_ms: u64) -> bool {
+    let (leader, term) = (cluster.leader().unwrap(), cluster.newest_term());
+    cluster.isolate(leader);
+    cluster.reaches(within_ms, |it| it.newest_term() > term)
+}
+
+/// Quietly, as that is quicker to simulate.
+fn forget_lateness(cluster: &mut Cluster) {
+    cluster.conditions.load = 0.0;
+    cluster.run_for(61_000);
+    cluster.conditions = CALM;
+    cluster.run_for(2500);
+}
+
+#[test]
+fn a_punctual_leader_is_replaced_within_half_a_second_whichever_it_is() {
+    for seed in 0..30 {
+        let (mut cluster, _) = serving(seed);
+        // The ticks of the three fall out of step.
+        (0..3)
+            .for_each(|index| stall(&mut cluster, index, 51 + (seed * 7 + 13 * index as u64) % 9));
+        for _ in 0..3 {
+            forget_lateness(&mut cluster);
+            cluster.run_for(seed * 11);
+            assert!(is_replaced_within(&mut cluster, 500), "seed {seed}");
+            cluster.run_for(2000);
+            cluster.cut = Default::default();
+        }
+    }
+}
+
+#[test]
+fn a_leader_that_grows_ever_later_is_not_replaced() {
+    for seed in 0..30 {
+        let (mut cluster, leader) = serving(seed);
+        let term = cluster.newest_term();
+        for duration_ms in [100, 150, 200, 250, 300, 350, 400, 400] {
+            cluster.run_for(1000 + seed * 7);
+            stall(&mut cluster, leader, duration_ms);
+        }
+        cluster.run_for(1000);
+        assert_eq!(cluster.newest_term(), term, "seed {seed}");
+        forget_lateness(&mut cluster);
+        assert!(is_replaced_within(&mut cluster, 500), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_false_election_is_not_repeated() {
+    for seed in 0..30 {
+        let (mut cluster, leader) = serving(seed);
+        let first_term = cluster.newest_term();
+        cluster.run_for(2500);
+        stall(&mut cluster, leader, 600);
+        cluster.run_for(3000 + seed * 7);
+        let (leader, term) = (cluster.leader().unwrap(), cluster.newest_term());
+        assert!(term > first_term, "seed {seed}");
+        stall(&mut cluster, leader, 420);
+        cluster.run_for(1000);
+        assert_eq!(cluster.newest_term(), term, "seed {seed}");
+    }
+}
