@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use tallyfern_lab::cluster::{Folder, Roster, Stage};
+use tallyfern_lab::cluster::{Folder, Hosts, Roster, Stage};
 use tallyfern_wallet::phone::Address;
 use tallyfern_wire::RelayId;
 
@@ -81,7 +81,7 @@ enum Command {
 fn place(text: &str) -> Result<(String, u16), &'static str> {
     let (host, port) = text.trim().rsplit_once(':').unwrap_or_default();
     let port = port.parse().ok().filter(|&port| port > 0 && !host.is_empty());
-    Ok((host.into(), port.ok_or("a place is HOST:PORT, such as 10.0.0.7:7200")?))
+    Ok((Hosts::plain_name(host), port.ok_or("a place is HOST:PORT, such as 10.0.0.7:7200")?))
 }
 
 pub fn run(Options { command, data, wait }: &Options) -> anyhow::Result<ExitCode> {

@@ -26,7 +26,7 @@ pub enum Command {
         script: PathBuf,
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
-        /// The servers' names or IPv4 addresses, separated by commas.
+        /// The servers' names or IP addresses, separated by commas.
         #[arg(long, required = true, value_delimiter = ',')]
         hosts: Vec<String>,
         /// The chain's host, which must keep its disk [default: the first]

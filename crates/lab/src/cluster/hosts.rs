@@ -1,7 +1,7 @@
 //! Dealing a cluster's nodes out to machines.
 
 use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, ensure};
 use tallyfern_net::Reservations;
@@ -11,7 +11,7 @@ use super::plan::Addresses;
 use crate::script::Node;
 
 pub struct Hosts {
-    /// Names or IPv4 addresses, by which every machine reaches them.
+    /// Names or IP addresses, by which every machine reaches them.
     pub names: Vec<String>,
     /// The chain's host, if not the first. It gets other nodes only if it is among `names`.
     pub chain: Option<String>,
@@ -28,17 +28,29 @@ impl Hosts {
                 name.starts_with(|c: char| c.is_ascii_alphanumeric()) && name.chars().all(is_plain);
             // No name is all digits, so such a one must be a whole address.
             let is_numeric = name.chars().all(|c| c.is_ascii_digit() || c == '.');
-            let is_sound = if is_numeric { name.parse::<Ipv4Addr>().is_ok() } else { is_name };
-            ensure!(is_sound, "{name:?} is not a host's name or an IPv4 address");
+            let is_sound = name.parse::<IpAddr>().is_ok() || (is_name && !is_numeric);
+            ensure!(is_sound, "{name:?} is not a host's name or an IP address");
         }
         let mut seen = BTreeSet::new();
-        let twice = self.names.iter().find(|name| !seen.insert(name.to_ascii_lowercase()));
+        let twice = self.names.iter().find(|name| !seen.insert(Self::plain_name(name)));
         twice.map_or(Ok(()), |name| anyhow::bail!("the host {name} is named twice"))
     }
 
     /// A machine's own name often means loopback to it, so only an address is bound.
     pub(super) fn listen_on(host: &str, port: u16) -> SocketAddr {
-        (host.parse().unwrap_or(Ipv4Addr::UNSPECIFIED), port).into()
+        SocketAddr::new(host.parse().unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port)
+    }
+
+    /// An IPv6 address gets its brackets.
+    pub(super) fn reach(host: &str, port: u16) -> String {
+        let literal = |ip| SocketAddr::new(ip, port).to_string();
+        host.parse().map_or_else(|_| format!("{host}:{port}"), literal)
+    }
+
+    /// One spelling for each host, with no brackets, as `ssh` takes it.
+    pub fn plain_name(host: &str) -> String {
+        let bare = host.strip_prefix('[').and_then(|it| it.strip_suffix(']')).unwrap_or(host);
+        bare.parse::<IpAddr>().map_or_else(|_| host.to_ascii_lowercase(), |ip| ip.to_string())
     }
 
     /// A port can be free on one loopback address, and taken on another.

@@ -115,13 +115,13 @@ impl Plan {
     /// What others dial.
     pub fn reach_public(&self, node: Node) -> String {
         let at = self.public(node);
-        self.host(node).map_or_else(|| at.to_string(), |host| format!("{host}:{}", at.port()))
+        self.host(node).map_or_else(|| at.to_string(), |host| Hosts::reach(host, at.port()))
     }
 
     pub fn reach_private(&self, node: Node) -> String {
         let at = self.private(node);
         let name = self.host(node).filter(|_| at.ip().is_unspecified());
-        name.map_or_else(|| at.to_string(), |host| format!("{host}:{}", at.port()))
+        name.map_or_else(|| at.to_string(), |host| Hosts::reach(host, at.port()))
     }
 
     pub fn admin(&self, node: Node) -> tallyfern_admin::Config {

@@ -67,9 +67,9 @@ pub enum Command {
     Fetch,
     /// Add a host, or give one a new private address.
     Host {
-        /// Its DNS name or IPv4 address.
+        /// Its DNS name or IP address.
         name: String,
-        /// Its IPv4 address on the network that only your machines reach.
+        /// Its IP address on the network that only your machines reach.
         private: Option<String>,
     },
     /// Reach a host no more, once it has no nodes.
@@ -159,7 +159,7 @@ pub struct Key {
 
 #[derive(Args)]
 pub struct Init {
-    /// A text file. Each line has a host's name or IPv4 address, and perhaps its private address.
+    /// A text file. Each line has a host's name or IP address, and perhaps its private address.
     pub hosts: PathBuf,
     #[command(flatten)]
     pub key: Key,

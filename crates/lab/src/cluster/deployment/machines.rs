@@ -1,6 +1,6 @@
 //! The list of hosts, and the addresses that nodes get on them.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::str::FromStr;
 
@@ -19,7 +19,7 @@ pub struct Machine {
     /// By which phones and other machines reach it.
     pub name: String,
     /// On a network that only the operator's machines reach. It carries Raft and the admin interface.
-    pub private: Option<Ipv4Addr>,
+    pub private: Option<IpAddr>,
 }
 
 impl FromStr for Machine {
@@ -29,19 +29,23 @@ impl FromStr for Machine {
         let (name, private) = match line.split_whitespace().collect::<Vec<_>>()[..] {
             [name] => (name, None),
             [name, private] => {
-                let address = private.parse().ok().filter(|it: &Ipv4Addr| !it.is_unspecified());
+                let address = Hosts::plain_name(private)
+                    .parse()
+                    .ok()
+                    .filter(|it: &IpAddr| !it.is_unspecified());
                 (
                     name,
                     Some(
                         address
-                            .with_context(|| format!("{private:?} is not a host's IPv4 address"))?,
+                            .with_context(|| format!("{private:?} is not a host's IP address"))?,
                     ),
                 )
             }
             _ => bail!("expected a host's name, and perhaps its private address"),
         };
-        Hosts { names: vec![name.into()], chain: None, first_port: 0 }.check()?;
-        Ok(Self { name: name.to_ascii_lowercase(), private })
+        let name = Hosts::plain_name(name);
+        Hosts { names: vec![name.clone()], chain: None, first_port: 0 }.check()?;
+        Ok(Self { name, private })
     }
 }
 
@@ -60,8 +64,8 @@ impl Machine {
             .collect()
     }
 
-    fn loopback(&self) -> Option<Ipv4Addr> {
-        self.name.parse().ok().filter(Ipv4Addr::is_loopback)
+    fn loopback(&self) -> Option<IpAddr> {
+        self.name.parse().ok().filter(IpAddr::is_loopback)
     }
 }
 
@@ -95,7 +99,7 @@ impl Site {
     }
 
     pub(super) fn machine(&self, name: &str) -> anyhow::Result<&Machine> {
-        let machine = self.machines.iter().find(|it| it.name.eq_ignore_ascii_case(name.trim()));
+        let machine = self.machines.iter().find(|it| it.name == Hosts::plain_name(name.trim()));
         machine.with_context(|| format!("there is no host {name:?}; `deploy host` adds one"))
     }
 }
@@ -134,9 +138,9 @@ impl State {
             .admin
             .map_or_else(|| self.next_port(&machine.name), |it| Ok(it.port()))?;
         let at = self.plan.addresses_mut(node);
-        let admin_ip = machine.private.or(machine.loopback()).unwrap_or(Ipv4Addr::LOCALHOST);
+        let admin_ip = machine.private.or(machine.loopback()).unwrap_or(Ipv4Addr::LOCALHOST.into());
         at.admin = Some((admin_ip, port).into());
-        let raft_ip = machine.private.map_or(at.public.ip(), Into::into);
+        let raft_ip = machine.private.unwrap_or(at.public.ip());
         at.private = at.private.map(|it| SocketAddr::new(raft_ip, it.port()));
         Ok(())
     }
