@@ -8,11 +8,10 @@ use std::time::Duration;
 use bytes::BytesMut;
 use snow::{HandshakeState, StatelessTransportState};
 
-use crate::budget::Share;
-use crate::framing::{put_payload, put_record, take_frame, take_record};
+use crate::delivery::Delivery;
+use crate::framing::{put_payload, put_record, take_record};
 use crate::noise::{MAX_MESSAGE_BYTES, TAG_BYTES};
 use crate::outbox::{Ending, Outbox};
-use crate::pace::{FRAME_COST_BYTES, Pace};
 use crate::socket::{Reader, Socket, Writer};
 use crate::timers::{next_beat, patiently};
 use crate::{CloseCause, ConnectionId, Event, Switchboard};
@@ -57,6 +56,11 @@ impl Connection {
             Ok(session) => self.carry(session).await,
             Err(cause) => Some(cause),
         };
+        self.finish(cause).await;
+    }
+
+    /// With no cause, the owner has ended it.
+    pub async fn finish(&self, cause: Option<CloseCause>) {
         if self.switchboard.forget(self.id).is_some()
             && let Some(cause) = cause
         {
@@ -91,7 +95,8 @@ impl Connection {
         match ending {
             Ending::Close => None,
             Ending::Abandon => {
-                self.switchboard.park(session.socket.reader, self.outbox.limits.idle_timeout);
+                self.switchboard
+                    .park_socket(session.socket.reader, self.outbox.limits.idle_timeout);
                 None
             }
             Ending::Fail(cause) => Some(cause),
@@ -105,39 +110,29 @@ impl Connection {
         stream: &mut BytesMut,
     ) -> Result<Infallible, CloseCause> {
         let limits = &self.outbox.limits;
-        let mut share = Share::new(self.outbox.budget.clone(), Arc::downgrade(&self.outbox));
-        let is_accepted = self.outbox.budget.is_some();
-        let mut pace =
-            Pace::new(if is_accepted { limits.max_read_bytes_per_s() } else { usize::MAX });
+        let mut delivery = Delivery::new(self);
         let mut nonce = 0;
         loop {
-            let (received_bytes, mut has_frames) = (reader.received.len(), false);
-            share.set(received_bytes + stream.len()).cut_off();
+            let received_bytes = reader.received.len();
+            delivery.hold(received_bytes + stream.len());
             loop {
-                while let Some(bytes) = take_frame(stream, limits.max_frame_bytes)? {
-                    self.switchboard.report(Event::Frame { connection: self.id, bytes }).await;
-                    pace.spend(FRAME_COST_BYTES).await;
-                    has_frames = true;
-                }
+                delivery.hand_over(stream).await?;
                 let Some(message) = take_record(&mut reader.received) else { break };
                 put_payload(stream, &message, |sealed, out| {
                     ciphers.read_message(nonce, sealed, out)
                 })?;
                 nonce += 1;
             }
-            // One byte left over must not keep the room of all that came before it.
-            if has_frames || stream.is_empty() {
-                *stream = BytesMut::from(&stream[..]);
-            }
+            delivery.trim(stream);
             if reader.received.len() < received_bytes {
                 reader.received = BytesMut::from(&reader.received[..]);
             }
             let kept_bytes = reader.received.len();
-            share.set(kept_bytes + stream.len()).cut_off();
+            delivery.hold(kept_bytes + stream.len());
             // Only this wait counts as silence: time spent on a full event queue is our own.
             let filled = patiently(limits.idle_timeout, reader.fill()).await;
             filled.ok_or(CloseCause::IdleTimeout)??;
-            pace.spend(reader.received.len() - kept_bytes).await;
+            delivery.pace(reader.received.len() - kept_bytes).await;
         }
     }
 

@@ -1,5 +1,7 @@
 //! Outbound connections, and links that redial.
 
+use std::io::ErrorKind;
+use std::iter::zip;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::connection::{Connection, Session};
 use crate::framing::{Opening, put_payload, put_record};
+use crate::names::Route;
 use crate::noise::{self, MESSAGE_1_OVERHEAD_BYTES};
 use crate::outbox::Ending;
 use crate::socket::{Meter, Socket};
@@ -46,23 +49,34 @@ pub async fn dial_once(connection: Connection, dial: Box<Dial>) {
         }
     })
     .await;
-    let Dial { addresses: mut others, limits, .. } = { *dial };
     match handshake {
-        // With keep-alives, silence shows soon enough.
-        Ok((place, session)) if others.len() > 1 && limits.keep_alive.is_none() => {
-            others.swap_remove(place);
-            tokio::select! {
-                biased;
-                () = connection.run(Ok(session)) => {}
-                _ = Box::pin(stand_by(&connection, others)) => {}
-            }
+        Ok((place, session)) => {
+            with_tokens_left(&connection, dial, place, connection.run(Ok(session))).await;
         }
-        _ => connection.run(handshake.map(|(_, session)| session)).await,
+        Err(cause) => connection.finish(Some(cause)).await,
+    }
+}
+
+/// While the connection is `carried`, the group's other servers can tell it of a takeover.
+pub async fn with_tokens_left(
+    connection: &Connection,
+    dial: Box<Dial>,
+    place: usize,
+    carried: impl Future<Output = ()>,
+) {
+    let Dial { addresses: mut others, limits, .. } = { *dial };
+    others.swap_remove(place);
+    // With keep-alives, silence shows soon enough.
+    let needs_tokens = !others.is_empty() && limits.keep_alive.is_none();
+    tokio::select! {
+        biased;
+        () = carried => {}
+        _ = Box::pin(stand_by(connection, others)), if needs_tokens => {}
     }
 }
 
 /// A dial goes on if it has frames to flush, or if the peer must not see it end.
-async fn called_off(connection: &Connection) -> CloseCause {
+pub async fn called_off(connection: &Connection) -> CloseCause {
     match connection.outbox.ending().await {
         Ending::Fail(cause) => cause,
         Ending::Close if connection.outbox.is_empty() => CloseCause::PeerClosed,
@@ -100,8 +114,16 @@ pub async fn keep_dialling(switchboard: Switchboard, link: LinkId, dial: Dial) {
 
 /// Whether the server is merely down or not leading, which says the least about why a dial failed.
 fn is_outage(cause: &CloseCause) -> bool {
-    use CloseCause::{HandshakeTimeout, Io, NotAccepting, Unreachable};
-    matches!(cause, Unreachable { .. } | NotAccepting | HandshakeTimeout | Io(_))
+    use CloseCause::{HandshakeTimeout, Io, NoNameServer, NoNetwork, NotAccepting, Unreachable};
+    matches!(
+        cause,
+        Unreachable { .. }
+            | NoNameServer { .. }
+            | NoNetwork
+            | NotAccepting
+            | HandshakeTimeout
+            | Io(_)
+    )
 }
 
 /// Sends one message 1 to every address, and keeps the first socket whose answer is authentic.
@@ -117,28 +139,44 @@ async fn shake_hands(dial: &Dial, meter: &Arc<Meter>) -> Result<(usize, Box<Sess
     })
     .map_err(|_| CloseCause::WrongKey)?;
 
-    let (opening, began) = (&opening, Instant::now());
+    let mut stream = BytesMut::new();
+    let open = |message: &[u8]| {
+        put_payload(&mut stream, message, |sealed, out| handshake.read_message(sealed, out))
+    };
+    let question = Question { opening, answer: Opening::Message2, route: Route::Wired };
+    let (place, socket, ()) = ask_all(dial, &question, meter, open).await?;
+    Ok((place, Session::new(socket, handshake, stream, Vec::new())))
+}
+
+/// What each address is asked, by TCP.
+pub struct Question {
+    pub opening: Vec<u8>,
+    pub answer: Opening,
+    pub route: Route,
+}
+
+/// Gives the place and the socket of the first address whose first record will `open`.
+pub async fn ask_all<T>(
+    dial: &Dial,
+    question: &Question,
+    meter: &Arc<Meter>,
+    mut open: impl FnMut(&[u8]) -> Result<T, CloseCause>,
+) -> Result<(usize, Socket, T), CloseCause> {
+    let began = Instant::now();
     let attempt = |index: usize, again: bool| async move {
         if again {
             sleep(ASK_AGAIN_PAUSE.max(began.elapsed().saturating_sub(ASK_OFTEN_FOR))).await;
         }
-        (index, ask(&dial.addresses[index], opening, meter).await)
+        (index, ask(&dial.addresses[index], question, meter).await)
     };
     let mut attempts: FuturesUnordered<_> =
         (0..dial.addresses.len()).map(|index| attempt(index, false)).collect();
     let mut failures = vec![None; dial.addresses.len()];
-    let mut stream = BytesMut::new();
     let race = async {
         while failures.contains(&None) {
             let (index, answer) = attempts.next().await?;
-            let authentic = answer.and_then(|(socket, message)| {
-                put_payload(&mut stream, &message, |sealed, out| {
-                    handshake.read_message(sealed, out)
-                })
-                .map(|()| socket)
-            });
-            match authentic {
-                Ok(socket) => return Some((index, socket)),
+            match answer.and_then(|(socket, message)| Ok((index, socket, open(&message)?))) {
+                Ok(authentic) => return Some(authentic),
                 Err(cause) => {
                     if is_outage(&cause) {
                         attempts.push(attempt(index, true));
@@ -149,25 +187,19 @@ async fn shake_hands(dial: &Dial, meter: &Arc<Meter>) -> Result<(usize, Box<Sess
         }
         None
     };
-    match patiently(dial.limits.handshake_timeout, race).await.flatten() {
-        Some((index, socket)) => Ok((index, Session::new(socket, handshake, stream, Vec::new()))),
-        None => Err(most_telling(failures)),
-    }
+    let winner = patiently(dial.limits.handshake_timeout, race).await.flatten();
+    winner.ok_or_else(|| most_telling(&dial.addresses, failures))
 }
 
 async fn ask(
     address: &str,
-    opening: &[u8],
+    question: &Question,
     meter: &Arc<Meter>,
 ) -> Result<(Socket, BytesMut), CloseCause> {
     let exchange = async {
-        let stream = names::connect(address).await.map_err(|error| match error.kind() {
-            std::io::ErrorKind::ConnectionReset => CloseCause::PeerClosed,
-            _ => CloseCause::Unreachable { address: address.into(), reason: error.to_string() },
-        })?;
-        let mut socket = Socket::new(stream, meter)?;
-        socket.writer.write(opening).await?;
-        let message = socket.reader.read_opening(Opening::Message2).await?;
+        let mut socket = connect(address, question.route, meter).await?;
+        socket.writer.write(&question.opening).await?;
+        let message = socket.reader.read_opening(question.answer).await?;
         Ok((socket, message))
     };
     exchange.await.map_err(|cause| match cause {
@@ -176,10 +208,29 @@ async fn ask(
     })
 }
 
+pub async fn connect(
+    address: &str,
+    route: Route,
+    meter: &Arc<Meter>,
+) -> Result<Socket, CloseCause> {
+    let stream = names::connect_by(address, route).await.map_err(|error| match error.kind() {
+        ErrorKind::ConnectionReset => CloseCause::PeerClosed,
+        ErrorKind::NetworkUnreachable | ErrorKind::NetworkDown => CloseCause::NoNetwork,
+        _ => CloseCause::Unreachable { address: address.into(), reason: error.to_string() },
+    })?;
+    Ok(Socket::new(stream, meter)?)
+}
+
 /// `None` stands for an address that never answered.
-fn most_telling(failures: Vec<Option<CloseCause>>) -> CloseCause {
-    let causes = failures.into_iter().map(|cause| cause.unwrap_or(CloseCause::HandshakeTimeout));
-    causes
-        .min_by_key(|cause| (is_outage(cause), *cause != CloseCause::HandshakeTimeout))
-        .unwrap_or(CloseCause::NoAddress)
+fn most_telling(addresses: &[String], failures: Vec<Option<CloseCause>>) -> CloseCause {
+    let silence = |address: &String| match names::is_unanswered(address) {
+        true => CloseCause::NoNameServer { address: address.clone() },
+        false => CloseCause::HandshakeTimeout,
+    };
+    let causes = zip(addresses, failures).map(|(at, cause)| cause.unwrap_or_else(|| silence(at)));
+    // Where one address has a route, the lack of one to another is not the trouble.
+    let rank = |cause: &CloseCause| {
+        (is_outage(cause), *cause != CloseCause::HandshakeTimeout, *cause == CloseCause::NoNetwork)
+    };
+    causes.min_by_key(rank).unwrap_or(CloseCause::NoAddress)
 }

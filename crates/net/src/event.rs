@@ -33,6 +33,10 @@ pub enum CloseCause {
     PeerClosed,
     #[error("cannot reach {address:?}: {reason}")]
     Unreachable { address: String, reason: String },
+    #[error("this device has no network that leads there")]
+    NoNetwork,
+    #[error("no name server has answered for {address:?}")]
+    NoNameServer { address: String },
     #[error("there is no address to dial")]
     NoAddress,
     #[error("the peer is not accepting connections")]

@@ -11,7 +11,7 @@ const RECORD_HEADER_BYTES: usize = size_of::<u16>();
 const FRAME_HEADER_BYTES: usize = size_of::<u32>();
 
 /// What the first record in either direction is.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Opening {
     Message1 = 1,
     Message2 = 2,
@@ -20,11 +20,19 @@ pub enum Opening {
     Busy = 5,
     /// The peer learns the cause from the preamble.
     OtherVersion = 6,
+    /// Each record holds what a datagram would.
+    Pipe = 11,
 }
 
 impl Opening {
     pub fn start(self) -> Vec<u8> {
         [&PREAMBLE[..], &[self as u8]].concat()
+    }
+
+    /// Which of its two openings a dialler seems to be sending.
+    pub fn of_dialler(received: &[u8]) -> Self {
+        let is_pipe = received.get(PREAMBLE.len()) == Some(&(Self::Pipe as u8));
+        if is_pipe { Self::Pipe } else { Self::Message1 }
     }
 
     /// Takes this opening's Noise message, once all of it has arrived.
@@ -69,6 +77,11 @@ pub fn put_record(
     let start = out.len();
     out.resize(start + message_bytes, 0);
     seal(&mut out[start..]).map(drop)
+}
+
+pub fn put_datagram(out: &mut Vec<u8>, datagram: &[u8]) {
+    out.put_u16(datagram.len().try_into().expect("a datagram is short"));
+    out.put_slice(datagram);
 }
 
 pub fn take_record(received: &mut BytesMut) -> Option<BytesMut> {

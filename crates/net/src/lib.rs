@@ -1,7 +1,10 @@
-//! Noise over TCP, framing and limits. See `docs/links.md`.
+//! Noise over UDP and TCP, framing and limits. See `docs/links.md`.
 
 mod budget;
+mod connecting;
 mod connection;
+pub mod datagram;
+mod delivery;
 mod dial;
 mod event;
 pub mod event_loop;
@@ -18,11 +21,11 @@ mod standby;
 mod switchboard;
 mod timers;
 
+pub use datagram::Notice as DatagramKind;
 pub use dial::Dial;
 pub use event::{CloseCause, ConnectionId, Event, LinkId};
 pub use limits::{Limits, MAX_HELLO_BYTES, MAX_PENDING_HANDSHAKES};
 pub use listen::ListenError;
 pub use ports::{Reservations, own_loopback};
 pub use socket::Traffic;
-pub use standby::Kind as DatagramKind;
 pub use switchboard::Switchboard;

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::budget::Budget;
 use crate::connection::{Connection, Session};
+use crate::datagram::Port;
 use crate::framing::{Opening, put_payload, put_record};
 use crate::noise::{self, MAX_MESSAGE_BYTES, MESSAGE_2_OVERHEAD_BYTES};
 use crate::outbox::Ending;
@@ -31,6 +33,8 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const CROWDED_HELLO_TIMEOUT: Duration = Duration::from_millis(250);
 /// With this many handshakes waiting, as after a failover, more threads do their cryptography.
 const RUSH_HANDSHAKES: usize = 64;
+/// TCP has a backlog in the kernel. This is that of datagrams.
+const MAX_PENDING_DATAGRAMS: usize = 8192;
 const RUSH_THREADS: usize = 4;
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 
@@ -41,21 +45,28 @@ pub struct ListenError {
     pub cause: io::Error,
 }
 
-pub async fn bind(address: &str) -> io::Result<TcpListener> {
-    let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(BACKLOG)
+/// Gives the address that was bound too.
+pub async fn bind(address: &str) -> Result<(TcpListener, SocketAddr), ListenError> {
+    let bound = async {
+        let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        let bound = socket.local_addr()?;
+        Ok((socket.listen(BACKLOG)?, bound))
+    };
+    bound.await.map_err(|cause| ListenError { address: address.into(), cause })
 }
 
 type LimitsFor = Box<dyn Fn(&DhPublic) -> Option<Limits> + Send + Sync>;
 
 pub struct Listener {
-    switchboard: Switchboard,
+    pub switchboard: Switchboard,
     key: Arc<DhKey>,
     limits_for: LimitsFor,
     pending: Arc<Semaphore>,
+    /// Hellos that came by datagram, and have not yet reached the owner.
+    pending_datagrams: Arc<Semaphore>,
     crowded: Notify,
     rush_threads: Semaphore,
     rooms: Mutex<HashMap<Limits, Room>>,
@@ -68,13 +79,13 @@ struct Room {
 }
 
 /// A peer whose message 1 is authentic and for which there is room.
-struct Admitted {
-    handshake: HandshakeState,
-    peer: DhPublic,
-    hello: Vec<u8>,
-    limits: Limits,
-    seat: OwnedSemaphorePermit,
-    budget: Arc<Budget>,
+pub struct Admitted {
+    pub handshake: HandshakeState,
+    pub peer: DhPublic,
+    pub hello: Vec<u8>,
+    pub limits: Limits,
+    pub seat: OwnedSemaphorePermit,
+    pub budget: Arc<Budget>,
 }
 
 impl Listener {
@@ -82,11 +93,26 @@ impl Listener {
         let pending = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
         let (crowded, rooms) = Default::default();
         let rush_threads = Semaphore::new(RUSH_THREADS);
-        Arc::new(Self { switchboard, key, limits_for, pending, crowded, rush_threads, rooms })
+        let pending_datagrams = Arc::new(Semaphore::new(MAX_PENDING_DATAGRAMS));
+        Arc::new(Self {
+            switchboard,
+            key,
+            limits_for,
+            pending,
+            pending_datagrams,
+            crowded,
+            rush_threads,
+            rooms,
+        })
     }
 
-    async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        if MAX_PENDING_HANDSHAKES - self.pending.available_permits() < RUSH_HANDSHAKES {
+    pub fn place_for_datagram(&self) -> Option<OwnedSemaphorePermit> {
+        self.pending_datagrams.clone().try_acquire_owned().ok()
+    }
+
+    pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let free = self.pending.available_permits() + self.pending_datagrams.available_permits();
+        if MAX_PENDING_HANDSHAKES + MAX_PENDING_DATAGRAMS - free < RUSH_HANDSHAKES {
             return work();
         }
         let _thread = self.rush_threads.acquire().await;
@@ -97,14 +123,14 @@ impl Listener {
         }
     }
 
-    pub async fn accept_all(self: Arc<Self>, socket: TcpListener) {
+    pub async fn accept_all(self: Arc<Self>, socket: TcpListener, port: Option<Arc<Port>>) {
         let mut failing = false;
         loop {
             match socket.accept().await {
                 Ok((stream, _)) if self.switchboard.accepts_soon().await => {
                     failing = false;
                     let place = self.pending_place().await;
-                    tokio::spawn(self.clone().serve(stream, place));
+                    tokio::spawn(self.clone().serve(stream, place, port.clone()));
                 }
                 Ok((stream, _)) => drop(stream.set_zero_linger()),
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
@@ -133,9 +159,15 @@ impl Listener {
         }
     }
 
-    async fn serve(self: Arc<Self>, stream: TcpStream, place: OwnedSemaphorePermit) {
+    async fn serve(
+        self: Arc<Self>,
+        stream: TcpStream,
+        place: OwnedSemaphorePermit,
+        port: Option<Arc<Port>>,
+    ) {
         // Boxed, so that an idle connection does not keep the room that its handshake needed.
-        let Some((connection, session, _seat)) = Box::pin(self.shake_hands(stream, place)).await
+        let Some((connection, session, _seat)) =
+            Box::pin(self.shake_hands(stream, place, port)).await
         else {
             return;
         };
@@ -146,10 +178,15 @@ impl Listener {
         self: &Arc<Self>,
         stream: TcpStream,
         place: OwnedSemaphorePermit,
+        port: Option<Arc<Port>>,
     ) -> Option<(Connection, Result<Box<Session>, CloseCause>, OwnedSemaphorePermit)> {
         let mut socket = Socket::new(stream, self.switchboard.meter()).ok()?;
-        let admitted = match self.read_message_1(&mut socket).await? {
-            Ok(message) if self.switchboard.is_accepting() => {
+        let admitted = match self.read_opening(&mut socket).await? {
+            Ok((Opening::Pipe, first)) => {
+                port?.take_pipe(socket, &first, place);
+                return None;
+            }
+            Ok((_, message)) if self.switchboard.is_accepting() => {
                 let listener = self.clone();
                 self.compute(move || listener.admit(&message)).await
             }
@@ -170,19 +207,22 @@ impl Listener {
         Some((connection, session, seat))
     }
 
-    async fn read_message_1(&self, socket: &mut Socket) -> Option<Result<BytesMut, CloseCause>> {
+    async fn read_opening(
+        &self,
+        socket: &mut Socket,
+    ) -> Option<Result<(Opening, BytesMut), CloseCause>> {
         let crowded_out = async {
             patiently(CROWDED_HELLO_TIMEOUT, std::future::pending::<()>()).await;
             self.crowded.notified().await;
         };
         tokio::select! {
             biased;
-            read = patiently(HELLO_TIMEOUT, socket.reader.read_opening(Opening::Message1)) => read,
+            read = patiently(HELLO_TIMEOUT, socket.reader.read_diallers_opening()) => read,
             () = crowded_out => None,
         }
     }
 
-    fn admit(&self, message: &[u8]) -> Result<Admitted, Opening> {
+    pub fn admit(&self, message: &[u8]) -> Result<Admitted, Opening> {
         let mut handshake = noise::responder(&self.key);
         let mut hello = BytesMut::new();
         put_payload(&mut hello, message, |sealed, out| handshake.read_message(sealed, out))
@@ -222,7 +262,7 @@ async fn answer(
         Err(Ending::Fail(cause)) => return Err(cause),
         Err(Ending::Close) => return Err(CloseCause::PeerClosed),
         Err(Ending::Abandon) => {
-            switchboard.park(socket.reader, outbox.limits.handshake_timeout);
+            switchboard.park_socket(socket.reader, outbox.limits.handshake_timeout);
             return Err(CloseCause::PeerClosed);
         }
     };

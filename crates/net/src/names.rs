@@ -12,6 +12,9 @@ use std::time::{Duration, Instant};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 
+pub use crate::connecting::Route;
+use crate::connecting::connect_to_any;
+
 /// A name is not asked for again until this long after the last answer.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Past it, the name that has been unused for longest is forgotten.
@@ -24,17 +27,27 @@ static SYSTEM: LazyLock<Names> = LazyLock::new(|| {
 
 /// Connects to `host:port`.
 pub async fn connect(address: &str) -> io::Result<TcpStream> {
+    connect_by(address, Route::Wired).await
+}
+
+pub async fn connect_by(address: &str, route: Route) -> io::Result<TcpStream> {
     match address.parse::<SocketAddr>() {
-        Ok(literal) => TcpStream::connect(literal).await,
-        Err(_) => Box::pin(SYSTEM.connect(address)).await,
+        Ok(literal) => connect_to_any(&[literal], route).await,
+        Err(_) => Box::pin(SYSTEM.connect(address, route)).await,
     }
 }
 
-pub(crate) async fn resolve(address: &str) -> io::Result<SocketAddr> {
+/// At least one, with the two families in turn.
+pub(crate) async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
     match address.parse() {
-        Ok(literal) => Ok(literal),
-        Err(_) => Ok(SYSTEM.ask(address)?.addresses().await?[0]),
+        Ok(literal) => Ok(vec![literal]),
+        Err(_) => SYSTEM.ask(address)?.addresses().await,
     }
+}
+
+/// Whether the name's first look-up is still under way.
+pub fn is_unanswered(address: &str) -> bool {
+    SYSTEM.is_unanswered(address)
 }
 
 /// For a server that may have to dial these `host:port`s at a moment's notice. It never returns.
@@ -72,16 +85,23 @@ impl Names {
         Self { look_up: Arc::new(look_up), known: Mutex::default() }
     }
 
-    async fn connect(&self, address: &str) -> io::Result<TcpStream> {
+    async fn connect(&self, address: &str, route: Route) -> io::Result<TcpStream> {
         let mut answers = self.ask(address)?;
         loop {
             let addresses = answers.addresses().await?;
             // A machine that has been given up may not even refuse.
             tokio::select! {
-                connected = TcpStream::connect(&addresses[..]) => return connected,
+                connected = connect_to_any(&addresses, route) => return connected,
                 Some(()) = answers.leave_out(addresses[0].ip()) => {}
             }
         }
+    }
+
+    fn is_unanswered(&self, address: &str) -> bool {
+        let known = self.known.lock().expect("no holder panics");
+        let entry = address.rsplit_once(':').and_then(|(host, _)| known.get(host));
+        let record = entry.map(|(record, _)| record.borrow());
+        record.is_some_and(|it| it.hosts.is_empty() && it.ask_from.is_none())
     }
 
     fn ask(&self, address: &str) -> io::Result<Answers> {
@@ -117,10 +137,18 @@ impl Record {
         self.ask_from = Some(Instant::now() + ASK_AGAIN_AFTER);
         match answer {
             Ok(hosts) if hosts.is_empty() => self.failure = "the name has no address".into(),
-            Ok(hosts) => self.hosts = hosts,
+            Ok(hosts) => self.hosts = families_in_turn(hosts),
             Err(error) => self.failure = error.to_string(),
         }
     }
+}
+
+/// A network may drop one family without a word.
+fn families_in_turn(hosts: Vec<IpAddr>) -> Vec<IpAddr> {
+    let (first, other): (Vec<_>, Vec<_>) =
+        hosts.iter().partition(|host| host.is_ipv4() == hosts[0].is_ipv4());
+    let turns = (0..hosts.len()).flat_map(|turn| [first.get(turn), other.get(turn)]);
+    turns.flatten().copied().collect()
 }
 
 impl Answers {
@@ -165,7 +193,8 @@ mod tests {
 
     impl Names {
         async fn reached(&self, address: &str) -> IpAddr {
-            let connected = timeout(PATIENCE, self.connect(address)).await.expect("it waited");
+            let connected =
+                timeout(PATIENCE, self.connect(address, Route::Wired)).await.expect("it waited");
             connected.unwrap().peer_addr().unwrap().ip()
         }
     }
@@ -200,7 +229,7 @@ mod tests {
         let port = silent.local_addr().unwrap().port();
         let (_server, address) = (TcpListener::bind((new, port)).await, &format!("a:{port}"));
         answers.send(Ok(old)).unwrap();
-        let _filler = names.connect(address).await.unwrap();
+        let _filler = names.connect(address, Route::Wired).await.unwrap();
         tokio::time::sleep(ASK_AGAIN_AFTER).await;
         let (reached, ()) = tokio::join!(biased; names.reached(address), async {
             answers.send(Ok(new)).unwrap()
@@ -215,9 +244,11 @@ mod tests {
         let address = &format!("a:{}", server.local_addr().unwrap().port());
         answers.send(Err(io::Error::other("no such name"))).unwrap();
         for (address, cause) in [("b:1", "no such name"), ("b", "invalid"), ("b:c", "invalid")] {
-            assert!(names.connect(address).await.unwrap_err().to_string().contains(cause));
+            assert!(
+                names.connect(address, Route::Wired).await.unwrap_err().to_string().contains(cause)
+            );
         }
-        assert!(timeout(Duration::ZERO, names.connect(address)).await.is_err());
+        assert!(timeout(Duration::ZERO, names.connect(address, Route::Wired)).await.is_err());
         answers.send(Ok(host)).unwrap();
         assert_eq!(names.reached(address).await, host);
     }

@@ -16,6 +16,12 @@ pub enum Ending {
     Fail(CloseCause),
 }
 
+impl From<CloseCause> for Ending {
+    fn from(cause: CloseCause) -> Self {
+        Self::Fail(cause)
+    }
+}
+
 struct Queue {
     stream: BytesMut,
     /// Since all was last written, as the allocation stays until then.
@@ -90,17 +96,22 @@ impl Outbox {
     /// Waits for up to `max_bytes` of frames, or for the ending once none are left.
     pub async fn take(&self, max_bytes: usize) -> Result<BytesMut, Ending> {
         loop {
-            match &mut *self.queue() {
-                Queue { stream, .. } if !stream.is_empty() => {
-                    return Ok(take_front(stream, max_bytes));
-                }
-                Queue { ending: Some(ending), .. } => return Err(ending.clone()),
-                Queue { ending: None, peak_bytes, share, .. } => {
-                    *peak_bytes = 0;
-                    share.clear();
-                }
+            if let Some(taken) = self.try_take(max_bytes) {
+                return taken;
             }
             self.writable.notified().await;
+        }
+    }
+
+    pub fn try_take(&self, max_bytes: usize) -> Option<Result<BytesMut, Ending>> {
+        match &mut *self.queue() {
+            Queue { stream, .. } if !stream.is_empty() => Some(Ok(take_front(stream, max_bytes))),
+            Queue { ending: Some(ending), .. } => Some(Err(ending.clone())),
+            Queue { ending: None, peak_bytes, share, .. } => {
+                *peak_bytes = 0;
+                share.clear();
+                None
+            }
         }
     }
 

@@ -1,22 +1,25 @@
-//! A TCP connection that counts its bytes and holds no buffer while it waits.
+//! Sockets that count their bytes, and hold no buffer while they wait.
 
 use std::future::poll_fn;
 use std::io;
 use std::mem::MaybeUninit;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use bytes::BytesMut;
-use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpStream, UdpSocket};
 
 use crate::CloseCause;
 use crate::framing::Opening;
 
 const READ_BYTES: usize = 64 * 1024;
+/// Asked for, and lowered by the kernel to its own limit. Thousands of connections share a UDP socket.
+const DATAGRAM_BUFFER_BYTES: usize = 4 << 20;
 
 /// TCP and UDP payload bytes of a whole switchboard, handshakes and keep-alives included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -78,7 +81,7 @@ impl Reader {
         poll_fn(|context| self.poll_fill(context)).await
     }
 
-    fn poll_fill(&mut self, context: &mut Context) -> Poll<Result<(), CloseCause>> {
+    pub fn poll_fill(&mut self, context: &mut Context) -> Poll<Result<(), CloseCause>> {
         let mut scratch = [const { MaybeUninit::uninit() }; READ_BYTES];
         let mut scratch = ReadBuf::uninit(&mut scratch);
         ready!(Pin::new(&mut self.half).poll_read(context, &mut scratch))?;
@@ -95,6 +98,20 @@ impl Reader {
             }
             self.fill().await?;
         }
+    }
+
+    pub async fn read_diallers_opening(&mut self) -> Result<(Opening, BytesMut), CloseCause> {
+        loop {
+            let opening = Opening::of_dialler(&self.received);
+            if let Some(message) = opening.take(&mut self.received)? {
+                return Ok((opening, message));
+            }
+            self.fill().await?;
+        }
+    }
+
+    pub fn peer_address(&self) -> Result<SocketAddr, CloseCause> {
+        Ok(self.half.peer_addr()?)
     }
 
     pub async fn discard_until_closed(&mut self) {
@@ -116,6 +133,18 @@ impl Writer {
         Ok(())
     }
 
+    /// Gives the number of bytes written.
+    pub fn poll_write(
+        &mut self,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<Result<usize, CloseCause>> {
+        let half = self.half.as_mut().ok_or(CloseCause::PeerClosed)?;
+        let written = ready!(Pin::new(half).poll_write(context, bytes))?;
+        self.meter.count_sent(written);
+        Poll::Ready(Ok(written))
+    }
+
     /// Sends FIN, after all that was written.
     pub fn finish(&mut self) {
         self.half = None;
@@ -128,5 +157,38 @@ impl Drop for Writer {
         if let Some(half) = self.half.take() {
             half.forget();
         }
+    }
+}
+
+#[derive(Clone)]
+pub struct DatagramSocket {
+    socket: Arc<UdpSocket>,
+    meter: Arc<Meter>,
+}
+
+impl DatagramSocket {
+    pub async fn bind(address: SocketAddr, meter: &Arc<Meter>) -> io::Result<Self> {
+        let socket = UdpSocket::bind(address).await?;
+        let options = socket2::SockRef::from(&socket);
+        options.set_recv_buffer_size(DATAGRAM_BUFFER_BYTES)?;
+        options.set_send_buffer_size(DATAGRAM_BUFFER_BYTES)?;
+        socket.writable().await?;
+        Ok(Self { socket: Arc::new(socket), meter: meter.clone() })
+    }
+
+    /// Never waits. Tells whether it left: if not, it is as good as lost.
+    pub fn send(&self, datagram: &[u8], to: SocketAddr) -> bool {
+        self.socket.try_send_to(datagram, to).map(|sent| self.meter.count_sent(sent)).is_ok()
+    }
+
+    pub async fn readable(&self) {
+        // An error shows in `try_receive` too.
+        let _ = self.socket.readable().await;
+    }
+
+    pub fn try_receive<'a>(&self, buffer: &'a mut [u8]) -> Option<(&'a [u8], SocketAddr)> {
+        let (length, from) = self.socket.try_recv_from(buffer).ok()?;
+        self.meter.count_received(length);
+        Some((&buffer[..length], from))
     }
 }

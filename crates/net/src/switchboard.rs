@@ -13,10 +13,10 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::budget::Budget;
 use crate::connection::{CLOSE_TIMEOUT, Connection};
+use crate::datagram::{self, MAX_FIRST_HELLO_BYTES, Port, Post};
 use crate::listen::{self, Listener};
 use crate::outbox::{Ending, Outbox};
 use crate::socket::{Meter, Reader};
-use crate::standby::{self, Post};
 use crate::{ConnectionId, Dial, Event, Limits, LinkId, ListenError, Traffic, dial};
 
 const MAX_QUEUED_EVENTS: usize = 1024;
@@ -90,18 +90,26 @@ impl Switchboard {
         key: Arc<DhKey>,
         limits_for: impl Fn(&DhPublic) -> Option<Limits> + Send + Sync + 'static,
     ) -> Result<SocketAddr, ListenError> {
-        let explain = |cause| ListenError { address: address.into(), cause };
-        let socket = listen::bind(address).await.map_err(explain)?;
-        let bound = socket.local_addr().map_err(explain)?;
+        let (socket, bound) = listen::bind(address).await?;
         let listener = Listener::new(self.clone(), key, Box::new(limits_for));
-        self.spawn(listener.accept_all(socket));
+        self.spawn(listener.accept_all(socket, None));
         Ok(bound)
     }
 
-    /// For one server of a group, with the address that `listen` gave. Whenever it starts to accept,
-    /// it tells the phones that are connected to the others, which then see `TakenOver`.
-    pub fn announce_takeovers(&self, address: SocketAddr) {
-        self.spawn(standby::keep_tokens(address, self.0.accepting.subscribe()));
+    /// As `listen`, and on the same UDP port for [`dial_by_datagram`](Self::dial_by_datagram).
+    /// Whenever it starts to accept, the phones that are connected to the other servers of its group
+    /// see `TakenOver`.
+    pub async fn listen_for_phones(
+        &self,
+        address: &str,
+        key: Arc<DhKey>,
+        limits_for: impl Fn(&DhPublic) -> Option<Limits> + Send + Sync + 'static,
+    ) -> Result<SocketAddr, ListenError> {
+        let (socket, bound) = listen::bind(address).await?;
+        let listener = Listener::new(self.clone(), key, Box::new(limits_for));
+        let port = Port::open(listener.clone(), bound).await;
+        self.spawn(listener.accept_all(socket, Some(port)));
+        Ok(bound)
     }
 
     /// While false, every listener closes new sockets at once, with no cryptography. Starts true.
@@ -120,6 +128,18 @@ impl Switchboard {
         let connection = self.register(dial.limits, None);
         let id = connection.id;
         self.0.runtime.spawn(dial::dial_once(connection, Box::new(dial)));
+        id
+    }
+
+    /// As `dial`, but a round trip sooner, and a lost packet costs little. The servers must
+    /// `listen_for_phones`. `round_trip` is what the last one took. It sends no keep-alives.
+    pub fn dial_by_datagram(&self, dial: Dial, round_trip: Duration) -> ConnectionId {
+        if dial.hello.len() > MAX_FIRST_HELLO_BYTES {
+            return self.dial(dial);
+        }
+        let connection = self.register(dial.limits, None);
+        let id = connection.id;
+        self.0.runtime.spawn(datagram::call(connection, Box::new(dial), round_trip));
         id
     }
 
@@ -232,10 +252,16 @@ impl Switchboard {
     }
 
     /// Keeps an abandoned socket open until the peer gives up, which should take `peer_timeout`.
-    pub(crate) fn park(&self, mut reader: Reader, peer_timeout: Duration) {
-        let parked = self.0.runtime.spawn(async move {
-            let _ = timeout(peer_timeout.saturating_mul(2), reader.discard_until_closed()).await;
-        });
+    pub(crate) fn park_socket(&self, mut reader: Reader, peer_timeout: Duration) {
+        self.park(async move { reader.discard_until_closed().await }, peer_timeout);
+    }
+
+    pub(crate) fn park(
+        &self,
+        until_closed: impl Future<Output = ()> + Send + 'static,
+        peer_timeout: Duration,
+    ) {
+        let parked = self.0.runtime.spawn(timeout(peer_timeout.saturating_mul(2), until_closed));
         let mut table = self.table();
         table.abandoned.push_back(parked.abort_handle());
         let overflow = table.abandoned.len() > MAX_ABANDONED;
@@ -256,6 +282,15 @@ impl Switchboard {
 
     pub(crate) fn is_accepting(&self) -> bool {
         *self.0.accepting.borrow()
+    }
+
+    pub(crate) fn may_accept_soon(&self) -> bool {
+        self.is_accepting()
+            || *self.0.holds_until.lock().expect("no holder panics") > Instant::now()
+    }
+
+    pub(crate) fn watch_accepting(&self) -> watch::Receiver<bool> {
+        self.0.accepting.subscribe()
     }
 
     pub(crate) async fn accepts_soon(&self) -> bool {

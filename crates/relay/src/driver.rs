@@ -61,8 +61,8 @@ async fn serve(config: Config) -> Result<()> {
     let limits_for = move |key: &_| {
         Some(directory.relay_with_key(key).map_or_else(Limits::phones, |_| Limits::servers()))
     };
-    let address = switchboard.listen(&config.listen, link_key.clone(), limits_for).await?;
-    switchboard.announce_takeovers(address);
+    let address =
+        switchboard.listen_for_phones(&config.listen, link_key.clone(), limits_for).await?;
     let (replica, replica_events) = Replica::start(config.replica_config()).await?;
     let desk = Desk::open(&config, &settings, &replica).await?;
     tracing::info!(id = %config.id, replica = config.replica, %address, "the relay is listening");

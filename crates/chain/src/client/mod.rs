@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bitcoin::{OutPoint, Transaction};
 use serde::de::DeserializeOwned;
-use tallyfern_net::names;
+use tallyfern_net::names::{self, Route};
 use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::{Secret, VerifyKey};
 use tallyfern_wire::deadlines::MAX_HEIGHT;
@@ -27,6 +27,7 @@ use crate::{ChainEvent, Cursor, FaucetId, MAX_FAUCET_OUTPUTS, Refusal, Rejection
 /// Long enough for a broadcast to wait its turn behind every tower's during a mass breach.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const PHONE_CONNECT_OVERDUE: Duration = Duration::from_millis(600);
 const MAX_LINKS: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
@@ -51,14 +52,24 @@ pub struct ChainClient(Arc<Pool>);
 
 struct Pool {
     address: String,
+    route: Route,
     idle: Mutex<Vec<Link>>,
     links: Semaphore,
 }
 
 impl ChainClient {
     pub fn new(address: impl Into<String>) -> Self {
-        let (address, links) = (address.into(), Semaphore::new(MAX_LINKS));
-        Self(Arc::new(Pool { address, idle: Mutex::default(), links }))
+        Self::by(address.into(), Route::Wired)
+    }
+
+    /// For a network that loses packets, and large ones above all.
+    pub fn on_phone(address: impl Into<String>) -> Self {
+        Self::by(address.into(), Route::Radio { overdue_after: PHONE_CONNECT_OVERDUE })
+    }
+
+    fn by(address: String, route: Route) -> Self {
+        let links = Semaphore::new(MAX_LINKS);
+        Self(Arc::new(Pool { address, route, idle: Mutex::default(), links }))
     }
 
     pub async fn tip(&self) -> Result<Cursor, ChainError> {
@@ -172,9 +183,12 @@ impl ChainClient {
                 let reused = idle.is_some();
                 let mut link = match (idle, greeting) {
                     (Some(link), _) => link,
-                    (None, Greeting::First) => connect(&pool.address, &CHAIN).await?,
+                    (None, Greeting::First) => {
+                        connect_by(&pool.address, pool.route, &CHAIN).await?
+                    }
                     (None, Greeting::Rides) => {
-                        Link::begin(names::connect(&pool.address).await?, &CHAIN).await?
+                        Link::begin(names::connect_by(&pool.address, pool.route).await?, &CHAIN)
+                            .await?
                     }
                 };
                 match link.exchange(&frames).await {
@@ -215,7 +229,11 @@ fn check_height(height: Height) -> Result<(), Refusal> {
 }
 
 async fn connect(address: &str, service: &Service) -> io::Result<Link> {
-    let greeted = async { Link::greet(names::connect(address).await?, service).await };
+    connect_by(address, Route::Wired, service).await
+}
+
+async fn connect_by(address: &str, route: Route, service: &Service) -> io::Result<Link> {
+    let greeted = async { Link::greet(names::connect_by(address, route).await?, service).await };
     tokio::time::timeout(CONNECT_TIMEOUT, greeted).await?
 }
 

@@ -62,7 +62,8 @@ struct Socket {
 }
 
 enum Step {
-    Dial(LinkKey, Box<Dial>),
+    /// By datagram, if it has the round trip that the wallet remembers.
+    Dial(LinkKey, Box<Dial>, Option<Duration>),
     Send(LinkKey, Vec<u8>),
     Close(LinkKey),
     /// As `Close`, but a hello that is under way reaches the server first.
@@ -158,7 +159,7 @@ impl Air {
         let device = self.device.as_ref().filter(|_| coverage.made_of == Links::Packets);
         let pipe = device.map(|device| device.open(phone, coverage.link));
         let own_chain = (coverage.made_of != Links::Frames)
-            .then(|| ChainClient::new(through(pipe, self.chain_address.clone())));
+            .then(|| ChainClient::on_phone(through(pipe, self.chain_address.clone())));
         let (stay, lane) = (Stay(phone, self.next_number()), Lane::new(Instant::now()));
         let (up, down, links, reached_chain, poll_at) = (lane, lane, Vec::new(), false, None);
         let radio =
@@ -196,7 +197,7 @@ impl Air {
     }
 
     /// False if the phone has no coverage left. A frame that uses up `cut_after` still arrives.
-    pub fn transmit(&mut self, phone: Phone, output: Output) -> bool {
+    pub fn transmit(&mut self, phone: Phone, output: Output, round_trip: Duration) -> bool {
         let (Some(radio), now) = (self.radios.get_mut(&phone), Instant::now()) else {
             return false;
         };
@@ -211,7 +212,8 @@ impl Air {
                 self.sockets.insert((stay, link), Socket::default());
                 let addresses = addresses.into_iter().map(|it| through(radio.pipe, it)).collect();
                 let dial = Dial { addresses, own_key, peer_key, hello, limits: Limits::phones() };
-                self.schedule(due, Step::Dial((stay, link), Box::new(dial)));
+                let round_trip = (coverage.made_of != Links::Frames).then_some(round_trip);
+                self.schedule(due, Step::Dial((stay, link), Box::new(dial), round_trip));
             }
             Output::Send { link, bytes } => self.send(phone, link, bytes),
             Output::Close { link } => {
@@ -283,9 +285,12 @@ impl Air {
     pub fn step(&mut self) -> Option<Arrival> {
         let ((due, _), step) = self.steps.pop_first()?;
         match step {
-            Step::Dial(key, dial) => {
+            Step::Dial(key, dial, round_trip) => {
                 let socket = self.sockets.get_mut(&key)?;
-                let connection = self.switchboard.dial(*dial);
+                let connection = match round_trip {
+                    Some(round_trip) => self.switchboard.dial_by_datagram(*dial, round_trip),
+                    None => self.switchboard.dial(*dial),
+                };
                 socket.connection = Some(connection);
                 self.owners.insert(connection, key);
             }

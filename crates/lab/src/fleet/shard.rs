@@ -242,9 +242,10 @@ impl Shard {
         if cut {
             return self.sleep(phone, false);
         }
+        let round_trip = Duration::from_millis(self.wallet(phone).round_trip_ms());
         for output in turn.outputs {
             self.keep_releases(phone, &output);
-            if !self.air.transmit(phone, output) {
+            if !self.air.transmit(phone, output, round_trip) {
                 return self.fall_asleep(phone);
             }
         }

@@ -1,60 +1,20 @@
 //! A dialler's side: it leaves tokens, and ends the connection whose token comes back.
 
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::future::pending;
-use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tokio::net::UdpSocket;
-use tokio::sync::OnceCell;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{DATAGRAM_BYTES, Kind, RENEW_EVERY, Token};
+use super::RENEW_EVERY;
 use crate::connection::Connection;
-use crate::outbox::{Ending, Outbox};
-use crate::{CloseCause, Switchboard, names};
+use crate::datagram::{Datagram, Id, Notice};
+use crate::outbox::Ending;
+use crate::{CloseCause, names};
 
-/// A short visit sends nothing. Until then the owner's own timeouts are short.
+/// A short visit sends nothing. Until then its hello serves as a token.
 const ENLIST_AFTER: Duration = Duration::from_secs(1);
-
-/// What all the connections of one switchboard share.
-#[derive(Default)]
-pub struct Post {
-    /// For IPv4 and IPv6.
-    sockets: [OnceCell<Arc<UdpSocket>>; 2],
-    entries: Mutex<HashMap<Token, Entry>>,
-}
-
-struct Entry {
-    outbox: Arc<Outbox>,
-    has_receipt: bool,
-}
-
-/// Keeps an entry in the post.
-struct Lease<'a>(&'a Post, Token);
-
-impl Drop for Lease<'_> {
-    fn drop(&mut self) {
-        self.0.entries().remove(&self.1);
-    }
-}
-
-impl Post {
-    fn entries(&self) -> MutexGuard<'_, HashMap<Token, Entry>> {
-        self.entries.lock().expect("no holder panics")
-    }
-
-    fn lease(&self, outbox: Arc<Outbox>) -> Lease<'_> {
-        let mut token = Token::default();
-        aws_lc_rs::rand::fill(&mut token).expect("the system has random bytes");
-        self.entries().insert(token, Entry { outbox, has_receipt: false });
-        Lease(self, token)
-    }
-}
 
 /// Keeps a token of `connection` at each of the `others`, until it is dropped.
 pub async fn stand_by(connection: &Connection, others: Vec<String>) -> Infallible {
@@ -64,47 +24,29 @@ pub async fn stand_by(connection: &Connection, others: Vec<String>) -> Infallibl
 }
 
 async fn keep_token_at(connection: &Connection, address: String) -> Option<Infallible> {
-    let server = Box::pin(names::resolve(&address)).await.ok()?;
-    let board = &connection.switchboard;
-    let socket =
-        board.post().sockets[usize::from(server.is_ipv6())].get_or_try_init(|| open(board, server));
-    let socket = Box::pin(socket).await.ok()?;
-    let Lease(post, token) = &board.post().lease(connection.outbox.clone());
-    let has_receipt = || post.entries().get(token).is_some_and(|entry| entry.has_receipt);
-    let mut pause = ENLIST_AFTER;
+    let (board, servers) =
+        (&connection.switchboard, Box::pin(names::resolve(&address)).await.ok()?);
+    let mut token = Id::default();
+    aws_lc_rs::rand::fill(&mut token).expect("the system has random bytes");
+    let mut inbox = board.post().inbox(token)?;
+    let (mut pause, mut has_receipt, mut turn) = (ENLIST_AFTER, false, 0);
     loop {
-        let kind = if has_receipt() { Kind::Renew } else { Kind::Enlist };
-        board.meter().count_sent(socket.try_send_to(&kind.datagram(*token), server).unwrap_or(0));
-        sleep(pause).await;
-        if has_receipt() {
-            sleep(RENEW_EVERY - pause).await;
-            pause = RENEW_EVERY;
+        let server = servers[turn % servers.len()];
+        if let Ok(socket) = Box::pin(board.post().socket_for(board, server)).await {
+            let notice = if has_receipt { Notice::Renew } else { Notice::Enlist };
+            socket.send(&notice.datagram(token), server);
         }
+        let sent = Instant::now();
+        while let Ok(arrival) = timeout_at(sent + pause, inbox.next()).await {
+            match arrival.datagram() {
+                Datagram::Notice(Notice::Receipt, _) => (has_receipt, pause) = (true, RENEW_EVERY),
+                Datagram::Notice(Notice::TakenOver, _) => {
+                    connection.outbox.end(Ending::Fail(CloseCause::TakenOver));
+                }
+                _ => {}
+            }
+        }
+        turn += usize::from(!has_receipt);
         pause = RENEW_EVERY.min(2 * pause);
-    }
-}
-
-async fn open(switchboard: &Switchboard, server: SocketAddr) -> io::Result<Arc<UdpSocket>> {
-    let any: SocketAddr = match server {
-        SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
-        SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
-    };
-    let socket = Arc::new(UdpSocket::bind(any).await?);
-    socket.writable().await?;
-    switchboard.spawn(read_answers(switchboard.clone(), socket.clone()));
-    Ok(socket)
-}
-
-async fn read_answers(switchboard: Switchboard, socket: Arc<UdpSocket>) {
-    let mut buffer = [0; DATAGRAM_BYTES + 1];
-    loop {
-        let Ok(length) = socket.recv(&mut buffer).await else { continue };
-        switchboard.meter().count_received(length);
-        let Some((kind, token)) = Kind::read(&buffer[..length]) else { continue };
-        match (kind, switchboard.post().entries().get_mut(&token)) {
-            (Kind::Receipt, Some(entry)) => entry.has_receipt = true,
-            (Kind::TakenOver, Some(entry)) => entry.outbox.end(Ending::Fail(CloseCause::TakenOver)),
-            _ => {}
-        }
     }
 }

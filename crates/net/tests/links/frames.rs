@@ -4,7 +4,7 @@ use tallyfern_net::{CloseCause, Dial, Event, Limits, MAX_HELLO_BYTES};
 
 use crate::rig::*;
 
-fn pattern(bytes: usize) -> Vec<u8> {
+pub fn pattern(bytes: usize) -> Vec<u8> {
     (0..bytes).map(|index| (index % 251) as u8).collect()
 }
 

@@ -2,9 +2,11 @@
 
 mod bad_input;
 mod budget;
+mod datagrams;
 mod dialling;
 mod frames;
 mod liveness;
+mod middlebox;
 mod raw;
 mod rig;
 mod takeovers;

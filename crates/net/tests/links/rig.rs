@@ -51,6 +51,13 @@ impl Node {
         Self { address: bound.unwrap().to_string(), ..node }
     }
 
+    /// It takes datagrams too.
+    pub async fn relay(address: &str, limits: Limits) -> Self {
+        let node = Self::client();
+        let bound = node.board.listen_for_phones(address, key(SERVER), move |_| Some(limits)).await;
+        Self { address: bound.unwrap().to_string(), ..node }
+    }
+
     pub async fn next(&mut self) -> Event {
         eventually(self.events.recv()).await.unwrap()
     }

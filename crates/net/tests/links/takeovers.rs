@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use tallyfern_net::{CloseCause, ConnectionId, Limits, own_loopback};
+use tallyfern_net::{CloseCause, ConnectionId, Limits};
 use tallyfern_wire::limits::PROTOCOL_VERSION;
 use tokio::net::UdpSocket;
 
+use crate::middlebox::free_address;
 use crate::rig::{Node, dial_to, eventually, stay_quiet};
 
 const ENLIST: u8 = 7;
@@ -17,17 +18,13 @@ fn datagram(kind: u8, token: &[u8]) -> Vec<u8> {
     [&[b'T', b'F', PROTOCOL_VERSION, kind], token].concat()
 }
 
-/// A follower, and the UDP port of its address.
+/// A follower, and the UDP port of its address, for which it waits.
 async fn follower() -> (Node, UdpSocket) {
-    // Phones' UDP sockets hold a port on every address, but the system gives them none this low.
-    let node = Node::server_at(&format!("{}:17000", own_loopback()), Limits::phones()).await;
+    let address = free_address();
+    let port = UdpSocket::bind(&address).await.unwrap();
+    let node = Node::relay(&address, Limits::phones()).await;
     node.board.set_accepting(false);
-    let port = UdpSocket::bind(&node.address).await.unwrap();
     (node, port)
-}
-
-fn announce(node: &Node) {
-    node.board.announce_takeovers(node.address.parse().unwrap());
 }
 
 async fn idle_phone(leader: &mut Node, follower: &Node) -> (Node, ConnectionId) {
@@ -54,7 +51,6 @@ async fn a_takeover_ends_an_idle_connection_though_its_first_token_was_lost() {
     let (mut leader, (successor, port)) = (Node::server(Limits::phones()).await, follower().await);
     let (mut phone, outbound) = idle_phone(&mut leader, &successor).await;
     // The successor waits for its port, and the first token goes astray meanwhile.
-    announce(&successor);
     eventually(port.recv(&mut [0; 64])).await.unwrap();
     drop(port);
     until_receipt(&phone).await;
@@ -82,9 +78,7 @@ async fn only_the_phones_own_token_ends_its_connection() {
 
 #[tokio::test]
 async fn a_server_answers_no_junk_and_takes_no_token_while_it_leads() {
-    let (server, _) = follower().await;
-    server.board.set_accepting(true);
-    announce(&server);
+    let server = Node::relay(&free_address(), Limits::phones()).await;
     let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let mut answer = [0; 64];
     let mut ask = async |question: &[u8]| {

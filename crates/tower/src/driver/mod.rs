@@ -99,7 +99,7 @@ async fn listen(board: &Switchboard, address: &str, settings: &Settings) -> Resu
         Role::Phone => Some(Limits::phones()),
         Role::Relay(_) | Role::Mate => Some(Limits::towers()),
     };
-    Ok(board.listen(address, Arc::new(settings.seed.link_key()), limits_for).await?)
+    Ok(board.listen_for_phones(address, Arc::new(settings.seed.link_key()), limits_for).await?)
 }
 
 impl Post {

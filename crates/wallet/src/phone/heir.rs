@@ -147,7 +147,7 @@ impl Phone {
         let papers = Papers::decode(&wallet.inherit(&will.estate)?).map_err(unreadable)?;
         let (mut books, exit) = papers.books_and_exit().map_err(unreadable)?;
         let void = books.take_back_handover();
-        self.chain = ChainClient::new(&wallet.directory().chain);
+        self.chain = ChainClient::on_phone(&wallet.directory().chain);
         (self.wallet, self.books, self.exit, self.radio) = (wallet, books, exit, None);
         let inheritance = Some((will.heir, papers.with_books(&self.books, void)));
         self.finish_turn_of(None, Extras { inheritance, ..Extras::default() })

@@ -145,7 +145,7 @@ impl Phone {
 
     fn with_store(store: Store, keystore: Arc<dyn Keystore>) -> Result<Self, Error> {
         let (wallet, mark) = store.wallet_and_mark(&keystore)?;
-        let (chain, clock) = (ChainClient::new(&wallet.setup.directory.chain), Clock::now());
+        let (chain, clock) = (ChainClient::on_phone(&wallet.setup.directory.chain), Clock::now());
         let (books, exit) = (store.books()?, store.exit()?);
         let (errands, radio, wake_at, events, write_failed) = Default::default();
         let mut phone = Self {
@@ -338,8 +338,7 @@ impl Phone {
             "a turn is stored"
         );
         if let Some(radio) = &mut self.radio {
-            let directory = &self.wallet.setup.directory;
-            turn.outputs.into_iter().for_each(|output| radio.carry_out(output, directory));
+            turn.outputs.into_iter().for_each(|output| radio.carry_out(output, &self.wallet));
         }
         self.events.extend(turn.events);
         self.wake_at = turn.wake_at_ms.and_then(|unix_ms| self.clock.instant(unix_ms));

@@ -8,12 +8,11 @@ use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::directory::Directory;
 use tokio::sync::mpsc::Receiver;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::{ChainAnswer, ChainQuery, Input, LinkId, Output};
+use crate::{ChainAnswer, ChainQuery, Input, LinkId, Output, Wallet};
 
 const CHAIN_RETRY: Duration = Duration::from_millis(200);
 
@@ -60,12 +59,14 @@ impl Radio {
         Self { switchboard, events, links, chain, chain_query, relay_outage, chain_outage }
     }
 
-    pub fn carry_out(&mut self, output: Output, directory: &Directory) {
+    pub fn carry_out(&mut self, output: Output, wallet: &Wallet) {
         match output {
             Output::Dial { link, addresses, own_key, peer_key, hello } => {
                 let dial = Dial { addresses, own_key, peer_key, hello, limits: Limits::phones() };
-                let link = Link { id: link, relay: directory.relay_with_key(&peer_key) };
-                self.links.insert(self.switchboard.dial(dial), link);
+                let link =
+                    Link { id: link, relay: wallet.setup.directory.relay_with_key(&peer_key) };
+                let round_trip = Duration::from_millis(wallet.round_trip_ms());
+                self.links.insert(self.switchboard.dial_by_datagram(dial, round_trip), link);
             }
             Output::Send { link, bytes } => {
                 if let Some(connection) = self.connection_of(link) {

@@ -1,0 +1,229 @@
+//! A dial that sends its hello by datagram at once, and by TCP if no answer is on its way.
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::net::SocketAddr;
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use snow::HandshakeState;
+use tokio::time::{Instant, sleep};
+
+use super::carrier::Carrier;
+use super::round_trip::{COPY_AFTER, RoundTrip};
+use super::routes::{Arrival, Inbox, Source};
+use super::seal::Seal;
+use super::{Courier, Datagram, Hello, MAX_DATAGRAM_BYTES, Notice, Sealed};
+use crate::connection::Connection;
+use crate::dial::{Question, ask_all, called_off, connect, with_tokens_left};
+use crate::framing::{Opening, put_datagram};
+use crate::names::{self, Route};
+use crate::noise::{self, MESSAGE_1_OVERHEAD_BYTES};
+use crate::socket::Socket;
+use crate::{CloseCause, Dial, Switchboard};
+
+/// TCP starts this much later. Its handshake then ends after the answer to the datagrams, is called
+/// off, and wakes no server.
+const TCP_AFTER: Duration = COPY_AFTER.saturating_add(Duration::from_millis(10));
+/// A radio may come up a little after the app thinks so.
+const NO_NETWORK_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The first hello is padded, as the answer may be only three times as large.
+pub(super) fn padded_bytes(round_trip: RoundTrip) -> usize {
+    if round_trip.is_slow() { 450 } else { 800 }
+}
+
+pub async fn call(connection: Connection, dial: Box<Dial>, round_trip: Duration) {
+    // Boxed, so that an idle connection does not keep the room that its handshake needed.
+    let answered = Box::pin(async {
+        tokio::select! {
+            biased;
+            cause = called_off(&connection) => Err(cause),
+            answered = shake_hands(&connection.switchboard, &dial, round_trip) => answered,
+        }
+    });
+    match answered.await {
+        Ok((place, carrier)) => {
+            with_tokens_left(&connection, dial, place, carrier.run(&connection)).await;
+        }
+        Err(cause) => connection.finish(Some(cause)).await,
+    }
+}
+
+/// Gives the place of the address that answered too.
+async fn shake_hands(
+    switchboard: &Switchboard,
+    dial: &Dial,
+    remembered: Duration,
+) -> Result<(usize, Box<Carrier>), CloseCause> {
+    let call = Call::new(switchboard, dial, remembered)?;
+    let id = call.hello(0, 0).id();
+    let mut inbox = switchboard.post().inbox(id).expect("ephemeral keys do not repeat");
+    let answer = loop {
+        let answer = tokio::select! {
+            biased;
+            answer = call.answer_by_datagram(&mut inbox) => Ok(answer),
+            answer = call.answer_by_pipe() => answer,
+            never = call.keep_sending() => match never {},
+        };
+        match answer {
+            Err(CloseCause::NoNetwork) if call.began.elapsed() < NO_NETWORK_PATIENCE => {}
+            answer => break answer?,
+        }
+    };
+    let (Answer { place, server, way }, route) = (answer, call.route());
+    let socket = switchboard.post().socket_for(switchboard, server).await.ok().cloned();
+    let seal = Seal::new(id, call.handshake.into_inner().expect("no holder panics"));
+    let courier = Courier::dialler(server, remembered);
+    let mut carrier = Carrier::new(courier, seal, inbox, socket, call.began);
+    match way {
+        AnswerWay::Datagram(arrival) => {
+            let meter = switchboard.meter().clone();
+            let pipe_dial =
+                async move { Box::pin(connect(&server.to_string(), route, &meter)).await };
+            carrier.start_by_datagram(*arrival, Box::pin(pipe_dial))?;
+        }
+        AnswerWay::Pipe(socket, record) => carrier.start_by_pipe(socket, &record)?,
+    }
+    Ok((place, carrier))
+}
+
+struct Answer {
+    place: usize,
+    server: SocketAddr,
+    way: AnswerWay,
+}
+
+enum AnswerWay {
+    Datagram(Box<Arrival>),
+    Pipe(Socket, Vec<u8>),
+}
+
+struct Call<'a> {
+    switchboard: &'a Switchboard,
+    dial: &'a Dial,
+    round_trip: RoundTrip,
+    began: Instant,
+    handshake: Mutex<HandshakeState>,
+    message: Vec<u8>,
+    /// Each server that was sent the hello, and the place of its name. A hello's mark counts in here.
+    targets: Mutex<Vec<(usize, SocketAddr)>>,
+}
+
+impl<'a> Call<'a> {
+    fn new(
+        switchboard: &'a Switchboard,
+        dial: &'a Dial,
+        remembered: Duration,
+    ) -> Result<Self, CloseCause> {
+        let mut handshake = noise::initiator(&dial.own_key, &dial.peer_key);
+        let mut message = vec![0; MESSAGE_1_OVERHEAD_BYTES + dial.hello.len()];
+        handshake.write_message(&dial.hello, &mut message).map_err(|_| CloseCause::WrongKey)?;
+        let (round_trip, began) = (RoundTrip::guess(remembered), Instant::now());
+        let (handshake, targets) = (Mutex::new(handshake), Mutex::default());
+        Ok(Self { switchboard, dial, round_trip, began, handshake, message, targets })
+    }
+
+    fn targets(&self) -> MutexGuard<'_, Vec<(usize, SocketAddr)>> {
+        self.targets.lock().expect("no holder panics")
+    }
+
+    fn route(&self) -> Route {
+        Route::Radio { overdue_after: self.round_trip.patience(0, self.upload_bytes()) }
+    }
+
+    fn upload_bytes(&self) -> usize {
+        self.dial.addresses.len() * self.hello(0, padded_bytes(self.round_trip)).bytes()
+    }
+
+    fn hello(&self, mark: u8, least_bytes: usize) -> Hello<'_> {
+        Hello {
+            stamp: self.began.elapsed().as_millis() as u16,
+            round_trip_ms: self.round_trip.smoothed().as_millis() as u16,
+            mark,
+            message: &self.message,
+            padding_bytes: least_bytes.saturating_sub(Hello::OVERHEAD_BYTES + self.message.len()),
+        }
+    }
+
+    async fn keep_sending(&self) -> Infallible {
+        join_all((0..self.dial.addresses.len()).map(|place| self.keep_sending_to(place))).await;
+        pending().await
+    }
+
+    /// Each try turns to the name's next address, and so to the other family.
+    async fn keep_sending_to(&self, place: usize) -> Option<Infallible> {
+        let (round_trip, mut turn) = (self.round_trip, 0);
+        let answer_bytes = self.upload_bytes() + MAX_DATAGRAM_BYTES;
+        let mut pauses = round_trip.hello_pauses(answer_bytes);
+        loop {
+            let servers = names::resolve(&self.dial.addresses[place]).await.ok()?;
+            for _ in 0..servers.len() {
+                let (server, is_new) = (servers[turn % servers.len()], turn < servers.len());
+                turn += 1;
+                if self.send_hello(place, server, is_new).await {
+                    break;
+                }
+            }
+            sleep(pauses.next()?).await;
+        }
+    }
+
+    /// Tells whether it left.
+    async fn send_hello(&self, place: usize, server: SocketAddr, is_padded: bool) -> bool {
+        let socket = self.switchboard.post().socket_for(self.switchboard, server).await;
+        let mut targets = self.targets();
+        let mark = targets.iter().position(|&it| it == (place, server)).unwrap_or_else(|| {
+            targets.push((place, server));
+            targets.len() - 1
+        });
+        let (Ok(socket), Ok(mark)) = (socket, u8::try_from(mark)) else { return false };
+        let hello = self.hello(mark, if is_padded { padded_bytes(self.round_trip) } else { 0 });
+        socket.send(&Datagram::Hello(hello).to_bytes(), server)
+    }
+
+    async fn answer_by_datagram(&self, inbox: &mut Inbox) -> Answer {
+        loop {
+            let arrival = inbox.next().await;
+            let Source::Address(from) = arrival.source else { continue };
+            match arrival.datagram() {
+                Datagram::Sealed(sealed @ Sealed { welcome: Some((mark, _)), .. }) => {
+                    let target = self.targets().get(usize::from(mark)).copied();
+                    if let Some((place, server)) = target.filter(|_| self.is_authentic(&sealed)) {
+                        return Answer { place, server, way: AnswerWay::Datagram(arrival) };
+                    }
+                }
+                // It was a follower when the hello came.
+                Datagram::Notice(Notice::TakenOver, _) => {
+                    let target = self.targets().iter().copied().find(|&(_, it)| it == from);
+                    if let Some((place, server)) = target {
+                        self.send_hello(place, server, true).await;
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    async fn answer_by_pipe(&self) -> Result<Answer, CloseCause> {
+        sleep(TCP_AFTER.max(self.round_trip.smoothed() / 4)).await;
+        let mut opening = Opening::Pipe.start();
+        put_datagram(&mut opening, &Datagram::Hello(self.hello(0, 0)).to_bytes());
+        let question = Question { opening, answer: Opening::Pipe, route: self.route() };
+        let open = |record: &[u8]| match Datagram::read(record) {
+            Some(Datagram::Sealed(sealed)) if self.is_authentic(&sealed) => Ok(record.to_vec()),
+            _ => Err(CloseCause::Corrupt),
+        };
+        let (place, socket, record) =
+            ask_all(self.dial, &question, self.switchboard.meter(), open).await?;
+        let server = socket.reader.peer_address()?;
+        Ok(Answer { place, server, way: AnswerWay::Pipe(socket, record) })
+    }
+
+    /// If so, the handshake is over.
+    fn is_authentic(&self, sealed: &Sealed) -> bool {
+        let mut handshake = self.handshake.lock().expect("no holder panics");
+        sealed.welcome.is_some_and(|(_, it)| handshake.read_message(it, &mut []).is_ok())
+    }
+}

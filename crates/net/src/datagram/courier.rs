@@ -1,0 +1,375 @@
+//! One end's decisions: what to send, when, and by which way. It does no I/O and reads no clock.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use tallyfern_wire::codec;
+
+use super::MAX_DATAGRAM_BYTES;
+use super::format::{Challenge, Hello, Kind, Packet, Sealed};
+use super::incoming::{Incoming, MAX_STRETCHES};
+use super::outgoing::{Outgoing, Piece};
+use super::path::Path;
+use super::round_trip::{ACK_DELAY, RoundTrip, Tries};
+use crate::CloseCause;
+
+/// Every IPv4 path carries this. Some drop larger packets without a word, so retries are this small.
+const SMALL_DATAGRAM_BYTES: usize = 548;
+/// A packet's fields at their longest, while nothing is missing and the streams are under 256 MiB.
+const FIELD_BYTES: usize = 32;
+const MAX_FIELD_BYTES: usize = FIELD_BYTES + 12 + 4 * MAX_STRETCHES;
+/// An address with credit for less than this much of the stream waits for more.
+const LEAST_DATA_BYTES: usize = 32;
+pub const TYPICAL_WELCOME_OVERHEAD_BYTES: usize =
+    Sealed::OVERHEAD_BYTES + Sealed::WELCOME_BYTES + FIELD_BYTES;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    Datagram(SocketAddr),
+    Pipe,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Datagrams {
+    /// None has arrived.
+    Untried,
+    Pass,
+    /// They stalled, and the pipe has taken over for good.
+    Failed,
+}
+
+/// Times are counted from any fixed moment.
+pub struct Courier {
+    is_listener: bool,
+    has_heard: bool,
+    outgoing: Outgoing,
+    incoming: Incoming,
+    round_trip: RoundTrip,
+    path: Option<Path>,
+    datagrams: Datagrams,
+    max_datagram_bytes: usize,
+    has_pipe: bool,
+    peer_wants_pipe: bool,
+    /// A packet with no data must go through the pipe: its first, or the stream's end.
+    owes_pipe: bool,
+    is_closing: bool,
+    newest_number: Option<u32>,
+    /// The peer's latest stamp, and when it came.
+    stamp: Option<(u16, Duration)>,
+    /// The peer's challenge, for as long as it repeats it.
+    proof: Option<Challenge>,
+    ack_due: Option<Duration>,
+    /// Of a proof or the stream's end, which must arrive though no data carries them.
+    reminder: Option<Tries>,
+}
+
+impl Courier {
+    /// For a dialler that has the listener's first packet in hand.
+    pub fn dialler(server: SocketAddr, round_trip: Duration) -> Self {
+        Self { is_listener: false, path: Some(Path::dialled(server)), ..Self::listener(round_trip) }
+    }
+
+    pub fn listener(round_trip: Duration) -> Self {
+        Self {
+            is_listener: true,
+            has_heard: false,
+            outgoing: Outgoing::default(),
+            incoming: Incoming::default(),
+            round_trip: RoundTrip::guess(round_trip),
+            path: None,
+            datagrams: Datagrams::Untried,
+            max_datagram_bytes: MAX_DATAGRAM_BYTES,
+            has_pipe: false,
+            peer_wants_pipe: false,
+            owes_pipe: false,
+            is_closing: false,
+            newest_number: None,
+            stamp: None,
+            proof: None,
+            ack_due: None,
+            reminder: None,
+        }
+    }
+
+    /// Whether packets must still carry Noise message 2.
+    pub fn is_welcoming(&self) -> bool {
+        self.is_listener && !self.has_heard
+    }
+
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.path.as_ref().map(Path::address)
+    }
+
+    /// Where to say that this end is `Gone`, if a datagram may be sent.
+    pub fn last_address(&self) -> Option<SocketAddr> {
+        self.open_path().map(Path::address)
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.outgoing.held_bytes() + self.incoming.held_bytes()
+    }
+
+    pub fn unconfirmed_bytes(&self) -> usize {
+        self.outgoing.held_bytes()
+    }
+
+    pub fn peer_has_closed(&self) -> bool {
+        self.incoming.has_ended()
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.outgoing.is_stalled()
+    }
+
+    /// Only the dialler can open one, so the listener says so in its packets.
+    pub fn wants_pipe(&self) -> bool {
+        !self.has_pipe && (self.peer_wants_pipe || self.outgoing.is_bulk() || self.is_stalled())
+    }
+
+    pub fn push(&mut self, bytes: BytesMut) {
+        self.outgoing.push(bytes);
+    }
+
+    /// Ends the stream. The peer answers that it is `Gone` once it has had all of it.
+    pub fn close(&mut self, now: Duration) {
+        (self.is_closing, self.owes_pipe) = (true, self.uses_pipe());
+        if self.outgoing.sent() == self.outgoing.end() && !self.uses_pipe() {
+            self.ack_due = Some(now);
+        }
+    }
+
+    /// The pipe has already carried the first `opening_bytes`.
+    pub fn join_pipe(&mut self, opening_bytes: u64) {
+        (self.has_pipe, self.owes_pipe) = (true, !self.is_listener || self.is_closing);
+        self.outgoing.forget_up_to(opening_bytes);
+    }
+
+    /// Each hello gets the answer at its own address, until the dialler has spoken. After that it is
+    /// a late copy or a replay, and changes nothing.
+    pub fn on_hello(&mut self, at: Duration, from: SocketAddr, hello: &Hello) {
+        if self.is_welcoming() {
+            self.heard_from(from, hello.bytes());
+            self.stamp = Some((hello.stamp, at));
+        }
+    }
+
+    /// Takes a packet that is authentic, and appends to `stream` what has come into order. Tells
+    /// whether it shows that the peer is still there.
+    pub fn on_packet(
+        &mut self,
+        at: Duration,
+        way: Way,
+        number: u32,
+        packet: &Packet,
+        stream: &mut BytesMut,
+    ) -> Result<bool, CloseCause> {
+        if (way == Way::Pipe) != (packet.kind == Kind::Piped) {
+            return Ok(false);
+        }
+        self.has_heard = true;
+        self.outgoing.acknowledge(at, packet.received, &packet.early)?;
+        let mut is_news = self.incoming.add(packet.offset, &packet.data, packet.is_last, stream)?;
+        self.peer_wants_pipe |= packet.wants_pipe && !self.is_listener;
+        if let (Some(path), Some(proof)) = (&mut self.path, packet.proof) {
+            is_news |= path.prove(proof);
+        }
+        // An old packet may be a replay, and says nothing of where the peer is now.
+        let is_newest = self.newest_number < Some(number);
+        if is_newest {
+            self.newest_number = Some(number);
+            is_news |= self.take_challenge(packet.challenge.filter(|_| !self.is_listener));
+        }
+        let Way::Datagram(from) = way else { return Ok(is_newest) };
+        if is_newest {
+            is_news |= self.heard_from(from, Sealed::OVERHEAD_BYTES + packet_bytes(packet));
+            self.stamp = Some((packet.stamp, at));
+            if let Some(echo) = packet.echo {
+                // Rounding can put it just below zero.
+                let sample_ms = (stamp(at).wrapping_sub(echo) as i16).max(0);
+                self.round_trip.measure(Duration::from_millis(sample_ms as u64));
+            }
+        }
+        let asks = !packet.data.is_empty() || packet.proof.is_some();
+        if is_news || (asks && is_newest && packet.kind != Kind::Copy) {
+            let due = if packet.is_held_up { at } else { at + ACK_DELAY };
+            self.ack_due = Some(self.ack_due.map_or(due, |earlier| earlier.min(due)));
+        }
+        Ok(is_newest)
+    }
+
+    /// Tells whether it is new.
+    fn take_challenge(&mut self, challenge: Option<Challenge>) -> bool {
+        let is_changed = std::mem::replace(&mut self.proof, challenge) != challenge;
+        self.reminder.take_if(|_| is_changed && !self.is_closing);
+        is_changed && challenge.is_some()
+    }
+
+    /// Tells whether the dialler has moved.
+    fn heard_from(&mut self, from: SocketAddr, bytes: usize) -> bool {
+        if self.datagrams == Datagrams::Untried {
+            self.datagrams = Datagrams::Pass;
+        }
+        let has_moved = self.is_listener && self.address() != Some(from);
+        if has_moved {
+            self.path = Some(Path::claimed(from));
+            self.outgoing.start_over();
+        }
+        self.path.iter_mut().for_each(|path| path.count_received(bytes));
+        has_moved
+    }
+
+    /// For a pipe that has brought the hello, and may be anyone's. It gets the start of the stream.
+    pub fn opening_packet(&self, now: Duration, offset: u64) -> Option<Packet> {
+        let room = self.data_room(MAX_DATAGRAM_BYTES);
+        let piece = self.outgoing.peek_opening(offset, room).filter(|_| self.is_welcoming())?;
+        Some(self.packet(now, Way::Pipe, Some(piece)))
+    }
+
+    /// Call it until it gives `None`: after any other call, and at `next_due`.
+    pub fn next_packet(&mut self, now: Duration, pipe_has_room: bool) -> Option<(Way, Packet)> {
+        if self.has_pipe && self.is_stalled() {
+            self.datagrams = Datagrams::Failed;
+        }
+        if pipe_has_room && let Some(packet) = self.next_for_pipe(now) {
+            self.ack_due = None;
+            return Some((Way::Pipe, packet));
+        }
+        let way = Way::Datagram(self.open_path()?.address());
+        let packet = match self.next_piece(now) {
+            None if self.reminder_due().is_some_and(|due| due <= now) => self.remind(now, way),
+            None if self.ack_due.is_none_or(|due| due > now) => return None,
+            piece => self.packet(now, way, piece),
+        };
+        if packet.proof.is_some() || packet.is_last {
+            self.reminder.get_or_insert(Tries::first(now, !packet.is_last));
+        }
+        self.ack_due = None;
+        let bytes = self.overhead_bytes() + packet_bytes(&packet);
+        self.path.as_mut()?.count_sent(bytes);
+        Some((way, packet))
+    }
+
+    pub fn next_due(&self) -> Option<Duration> {
+        self.open_path()?;
+        let flights = self.outgoing.next_due(&self.round_trip).filter(|_| self.has_room_for_data());
+        [flights, self.reminder_due(), self.ack_due].into_iter().flatten().min()
+    }
+
+    /// Whether new data goes through the pipe.
+    fn uses_pipe(&self) -> bool {
+        self.has_pipe
+            && (!self.trusts_datagrams()
+                || self.outgoing.is_bulk()
+                || self.outgoing.has_bytes_in_pipe())
+    }
+
+    fn trusts_datagrams(&self) -> bool {
+        self.open_path().is_some_and(|path| path.challenge().is_none())
+    }
+
+    fn next_for_pipe(&mut self, now: Duration) -> Option<Packet> {
+        // The pipe would repeat what is under way, which a slow link cannot afford.
+        let waits =
+            self.trusts_datagrams() && self.round_trip.is_slow() && self.outgoing.has_flights();
+        let room = self.data_room(MAX_DATAGRAM_BYTES);
+        let piece = (self.uses_pipe() && !waits).then(|| self.outgoing.take_for_pipe(room));
+        let piece = piece.flatten();
+        // With datagrams given up, the peer's may still come, and are acknowledged this way.
+        let owes_ack = self.datagrams == Datagrams::Failed && self.ack_due.is_some();
+        let owes = std::mem::take(&mut self.owes_pipe) || owes_ack;
+        (piece.is_some() || owes).then(|| self.packet(now, Way::Pipe, piece))
+    }
+
+    /// The path, if it may be sent a packet with no data.
+    fn open_path(&self) -> Option<&Path> {
+        let least_bytes = self.overhead_bytes() + self.field_bytes();
+        let path = self.path.as_ref().filter(|_| self.datagrams == Datagrams::Pass);
+        path.filter(|path| path.room() >= least_bytes)
+    }
+
+    fn has_room_for_data(&self) -> bool {
+        self.data_room(self.path.as_ref().map_or(0, Path::room)) >= LEAST_DATA_BYTES
+    }
+
+    fn next_piece(&mut self, now: Duration) -> Option<Piece> {
+        let credit = self.path.as_ref().filter(|_| self.has_room_for_data())?.room();
+        let room = self.data_room(credit.min(self.max_datagram_bytes));
+        let small_room = self.data_room(credit.min(SMALL_DATAGRAM_BYTES));
+        if let Some(piece) = self.outgoing.take_retry(now, &self.round_trip, small_room) {
+            self.max_datagram_bytes = SMALL_DATAGRAM_BYTES;
+            return Some(piece);
+        }
+        let fresh = (!self.uses_pipe()).then(|| self.outgoing.start_flight(now, room));
+        fresh.flatten().or_else(|| self.outgoing.take_copy(now, &self.round_trip, room))
+    }
+
+    fn reminder_due(&self) -> Option<Duration> {
+        let tries = self.reminder.filter(|_| !self.outgoing.has_flights())?;
+        let retry_due = tries.began() + self.round_trip.patience(tries.round(), 0);
+        Some(tries.copy_due(&self.round_trip).unwrap_or(retry_due))
+    }
+
+    fn remind(&mut self, now: Duration, way: Way) -> Packet {
+        let mut packet = self.packet(now, way, None);
+        match &mut self.reminder {
+            Some(tries) if tries.copy_due(&self.round_trip).is_some() => {
+                tries.note_copy(now);
+                packet.kind = Kind::Copy;
+            }
+            tries => tries.iter_mut().for_each(|tries| tries.note_retry(now, true)),
+        }
+        packet
+    }
+
+    fn packet(&self, now: Duration, way: Way, piece: Option<Piece>) -> Packet {
+        let empty = || Piece { offset: self.outgoing.sent(), data: Vec::new(), is_copy: false };
+        let Piece { offset, data, is_copy } = piece.unwrap_or_else(empty);
+        let path = self.path.as_ref().filter(|_| way != Way::Pipe);
+        let challenge = path.and_then(Path::challenge);
+        let has_more = self.outgoing.sent() < self.outgoing.end();
+        let credit_left = |path: &Path| self.data_room(path.room()).saturating_sub(data.len());
+        let is_out_of_credit =
+            path.is_some_and(|path| self.data_room(credit_left(path)) < LEAST_DATA_BYTES);
+        Packet {
+            stamp: stamp(now),
+            echo: self.stamp.map(|(theirs, at)| theirs.wrapping_add(stamp(now.saturating_sub(at)))),
+            received: self.incoming.received(),
+            early: self.incoming.stretches(),
+            challenge,
+            proof: self.proof,
+            kind: match way {
+                Way::Pipe => Kind::Piped,
+                Way::Datagram(_) if is_copy => Kind::Copy,
+                Way::Datagram(_) => Kind::Plain,
+            },
+            is_held_up: has_more && (is_out_of_credit || !self.outgoing.can_start_flight()),
+            wants_pipe: self.is_listener && self.wants_pipe(),
+            is_last: self.is_closing && offset + data.len() as u64 == self.outgoing.end(),
+            offset,
+            data,
+        }
+    }
+
+    fn overhead_bytes(&self) -> usize {
+        Sealed::OVERHEAD_BYTES + if self.is_welcoming() { Sealed::WELCOME_BYTES } else { 0 }
+    }
+
+    fn field_bytes(&self) -> usize {
+        let is_usual = self.incoming.held_bytes() == 0
+            && self.incoming.received().max(self.outgoing.end()) < 1 << 28;
+        if is_usual { FIELD_BYTES } else { MAX_FIELD_BYTES }
+    }
+
+    fn data_room(&self, datagram_bytes: usize) -> usize {
+        datagram_bytes.saturating_sub(self.overhead_bytes() + self.field_bytes())
+    }
+}
+
+fn stamp(time: Duration) -> u16 {
+    time.as_millis() as u16
+}
+
+fn packet_bytes(packet: &Packet) -> usize {
+    codec::encode(packet).len()
+}

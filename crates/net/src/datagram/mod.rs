@@ -1,0 +1,42 @@
+//! A phone's connection, whose small flights go by datagram and are soon sent again.
+//!
+//! It is one Noise session and one stream each way. A [`Courier`] cuts the stream into packets, and
+//! sends each by UDP or through a *pipe*: a TCP connection, for bulk and for networks that block UDP.
+
+mod call;
+mod carrier;
+mod courier;
+mod format;
+mod incoming;
+mod outgoing;
+mod path;
+mod pipe;
+mod port;
+mod post;
+mod round_trip;
+mod routes;
+mod seal;
+
+pub(crate) use call::call;
+pub use courier::{Courier, Way};
+pub use format::{Datagram, Hello, Id, Kind, Notice, Packet, Sealed};
+pub(crate) use port::Port;
+pub(crate) use post::Post;
+
+use crate::noise::MESSAGE_1_OVERHEAD_BYTES;
+
+/// Fits in IPv6's smallest packet, and so passes tunnels.
+pub const MAX_DATAGRAM_BYTES: usize = 1200;
+/// A larger hello goes by TCP, which takes a round trip more.
+pub const MAX_FIRST_HELLO_BYTES: usize =
+    MAX_DATAGRAM_BYTES - Hello::OVERHEAD_BYTES - MESSAGE_1_OVERHEAD_BYTES;
+/// No more than this is under way by datagram: what TCP sends before its first acknowledgement.
+pub const WINDOW_BYTES: usize = 12_000;
+
+/// About how much of the answer to a hello comes in the first round trip.
+pub fn first_answer_bytes(hello_bytes: usize, round_trip: std::time::Duration) -> usize {
+    let bytes = Hello::OVERHEAD_BYTES + MESSAGE_1_OVERHEAD_BYTES + hello_bytes;
+    let padded = bytes.max(call::padded_bytes(round_trip::RoundTrip::guess(round_trip)));
+    let credit = path::AMPLIFICATION * padded;
+    credit - credit.div_ceil(MAX_DATAGRAM_BYTES) * courier::TYPICAL_WELCOME_OVERHEAD_BYTES
+}

@@ -1,0 +1,222 @@
+//! Our stream: what has yet to be sent, and what may have to be sent again.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+
+use super::WINDOW_BYTES;
+use super::round_trip::{RoundTrip, Tries};
+use crate::CloseCause;
+
+/// With more than this under way or waiting, copies would only lengthen a queue.
+const MAX_COPIED_BYTES: usize = 4800;
+/// Frames that are queued after this many wait, and leave together.
+const MAX_FLIGHTS: usize = 32;
+/// Datagrams are in doubt once something has been sent again this often.
+const STALLED_ROUND: u32 = 2;
+
+#[derive(Default)]
+pub struct Outgoing {
+    /// From `start` on. What went into a pipe is not kept.
+    kept: BytesMut,
+    start: u64,
+    /// All before it has gone into a pipe or a flight.
+    sent: u64,
+    acknowledged: u64,
+    /// In order of offset.
+    flights: Vec<Flight>,
+    /// Acknowledgements that keep coming show a queue, not a loss.
+    progress_at: Duration,
+}
+
+/// The piece of the stream in a datagram that has not been acknowledged.
+struct Flight {
+    range: Range<u64>,
+    tries: Tries,
+    /// Something later has arrived.
+    is_overtaken: bool,
+}
+
+pub struct Piece {
+    pub offset: u64,
+    pub data: Vec<u8>,
+    pub is_copy: bool,
+}
+
+impl Outgoing {
+    pub fn push(&mut self, bytes: BytesMut) {
+        self.kept.unsplit(bytes);
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.kept.len()
+    }
+
+    pub fn sent(&self) -> u64 {
+        self.sent
+    }
+
+    pub fn end(&self) -> u64 {
+        self.start + self.kept.len() as u64
+    }
+
+    pub fn has_flights(&self) -> bool {
+        !self.flights.is_empty()
+    }
+
+    pub fn is_bulk(&self) -> bool {
+        self.kept.len() > WINDOW_BYTES
+    }
+
+    pub fn has_bytes_in_pipe(&self) -> bool {
+        self.acknowledged < self.start
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.flights.iter().any(|flight| flight.tries.round() >= STALLED_ROUND)
+    }
+
+    pub fn acknowledge(
+        &mut self,
+        now: Duration,
+        received: u64,
+        early: &[(u16, u16)],
+    ) -> Result<(), CloseCause> {
+        if received > self.end() {
+            return Err(CloseCause::Corrupt);
+        }
+        let early = early.iter().map(|&(a, b)| received + u64::from(a)..received + u64::from(b));
+        let latest_start = early.clone().map(|stretch| stretch.start).max().unwrap_or(0);
+        let flights = self.flights.len();
+        self.flights.retain_mut(|Flight { range, is_overtaken, .. }| {
+            range.start = range.start.max(received);
+            *is_overtaken |= range.start < latest_start;
+            !range.is_empty()
+                && !early.clone().any(|it| it.start <= range.start && range.end <= it.end)
+        });
+        if self.flights.len() < flights {
+            self.progress_at = self.progress_at.max(now);
+        }
+        self.acknowledged = self.acknowledged.max(received);
+        self.forget_up_to(received);
+        Ok(())
+    }
+
+    /// For bytes that need never be sent again.
+    pub fn forget_up_to(&mut self, offset: u64) {
+        if offset > self.start {
+            self.kept.advance((offset - self.start) as usize);
+            (self.start, self.sent) = (offset, self.sent.max(offset));
+            self.flights.retain_mut(|Flight { range, .. }| {
+                range.start = range.start.max(offset);
+                !range.is_empty()
+            });
+        }
+        // An idle connection holds no buffer.
+        if self.kept.is_empty() {
+            (self.kept, self.flights) = Default::default();
+        }
+    }
+
+    /// All that is under way went to an address that is no longer the peer's.
+    pub fn start_over(&mut self) {
+        (self.sent, self.flights) = (self.start, Vec::new());
+    }
+
+    /// Up to `room` bytes from `offset` on, if they are kept and within the first window.
+    pub fn peek_opening(&self, offset: u64, room: usize) -> Option<Piece> {
+        let end = self.end().min(offset + room as u64).min(WINDOW_BYTES as u64);
+        (self.start <= offset && offset < end).then(|| self.piece(offset..end, false))
+    }
+
+    /// The oldest bytes, whether or not they are in a flight: a pipe must leave no gap behind it.
+    pub fn take_for_pipe(&mut self, room: usize) -> Option<Piece> {
+        let range = self.start..self.end().min(self.start + room as u64);
+        let piece = (!range.is_empty()).then(|| self.piece(range.clone(), false))?;
+        self.forget_up_to(range.end);
+        Some(piece)
+    }
+
+    pub fn can_start_flight(&self) -> bool {
+        self.sent < self.window_end() && self.flights.len() < MAX_FLIGHTS
+    }
+
+    fn window_end(&self) -> u64 {
+        self.end().min(self.acknowledged + WINDOW_BYTES as u64)
+    }
+
+    pub fn start_flight(&mut self, now: Duration, room: usize) -> Option<Piece> {
+        if !self.can_start_flight() {
+            return None;
+        }
+        let range = self.sent..self.window_end().min(self.sent + room as u64);
+        let tries = Tries::first(now, self.kept.len() <= MAX_COPIED_BYTES);
+        self.sent = range.end;
+        self.flights.push(Flight { range: range.clone(), tries, is_overtaken: false });
+        Some(self.piece(range, false))
+    }
+
+    pub fn next_due(&self, round_trip: &RoundTrip) -> Option<Duration> {
+        let retries = (0..self.flights.len()).filter_map(|index| self.retry_due(index, round_trip));
+        retries.chain(self.flights.iter().filter_map(|it| it.tries.copy_due(round_trip))).min()
+    }
+
+    fn retry_due(&self, index: usize, round_trip: &RoundTrip) -> Option<Duration> {
+        let Flight { range, tries, is_overtaken } = &self.flights[index];
+        if *is_overtaken && tries.round() == 0 {
+            return Some(tries.latest() + round_trip.at_most());
+        }
+        // On a slow link the others are most likely queued behind the first.
+        let patience = round_trip.patience(tries.round(), (range.end - range.start) as usize);
+        (index == 0 || !round_trip.is_slow())
+            .then_some(tries.began().max(self.progress_at) + patience)
+    }
+
+    pub fn take_retry(
+        &mut self,
+        now: Duration,
+        round_trip: &RoundTrip,
+        room: usize,
+    ) -> Option<Piece> {
+        let is_due = |&index: &usize| self.retry_due(index, round_trip).is_some_and(|at| at <= now);
+        let index = (0..self.flights.len()).find(is_due)?;
+        let flights_bytes = self.flights.iter().map(|it| it.range.end - it.range.start);
+        let with_copy = flights_bytes.sum::<u64>() <= MAX_COPIED_BYTES as u64;
+        let range = self.cut(index, room);
+        self.flights[index].tries.note_retry(now, with_copy);
+        Some(self.piece(range, false))
+    }
+
+    pub fn take_copy(
+        &mut self,
+        now: Duration,
+        round_trip: &RoundTrip,
+        room: usize,
+    ) -> Option<Piece> {
+        let is_due = |it: &Flight| it.tries.copy_due(round_trip).is_some_and(|at| at <= now);
+        let index = self.flights.iter().position(is_due)?;
+        let range = self.cut(index, room);
+        self.flights[index].tries.note_copy(now);
+        Some(self.piece(range, true))
+    }
+
+    /// Leaves what does not fit in `room` to a flight of its own, which is due at once.
+    fn cut(&mut self, index: usize, room: usize) -> Range<u64> {
+        let Flight { range, tries, is_overtaken } = &mut self.flights[index];
+        let rest = range.end.min(range.start + room as u64)..range.end;
+        range.end = rest.start;
+        let (range, rest) =
+            (range.clone(), Flight { range: rest, tries: *tries, is_overtaken: *is_overtaken });
+        if !rest.range.is_empty() {
+            self.flights.insert(index + 1, rest);
+        }
+        range
+    }
+
+    fn piece(&self, range: Range<u64>, is_copy: bool) -> Piece {
+        let place = |offset: u64| (offset - self.start) as usize;
+        let data = self.kept[place(range.start)..place(range.end)].to_vec();
+        Piece { offset: range.start, data, is_copy }
+    }
+}

@@ -1,0 +1,59 @@
+//! A dialler's UDP sockets, which all the connections of one switchboard share.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use tokio::sync::OnceCell;
+
+use super::routes::{Arrival, Inbox, Routes, Source};
+use super::{Datagram, Id, MAX_DATAGRAM_BYTES, Notice, Sealed};
+use crate::Switchboard;
+use crate::socket::DatagramSocket;
+
+#[derive(Default)]
+pub struct Post {
+    /// For IPv4 and IPv6.
+    sockets: [OnceCell<DatagramSocket>; 2],
+    routes: Routes,
+}
+
+impl Post {
+    pub fn inbox(&self, id: Id) -> Option<Inbox> {
+        self.routes.inbox(id)
+    }
+
+    pub async fn socket_for(
+        &self,
+        switchboard: &Switchboard,
+        server: SocketAddr,
+    ) -> io::Result<&DatagramSocket> {
+        let open = async || {
+            let any: SocketAddr = match server {
+                SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
+                SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
+            };
+            let socket = DatagramSocket::bind(any, switchboard.meter()).await?;
+            switchboard.spawn(read_all(socket.clone(), self.routes.clone()));
+            Ok(socket)
+        };
+        self.sockets[usize::from(server.is_ipv6())].get_or_try_init(open).await
+    }
+}
+
+async fn read_all(socket: DatagramSocket, routes: Routes) {
+    let mut buffer = [0; MAX_DATAGRAM_BYTES + 1];
+    loop {
+        socket.readable().await;
+        while let Some((bytes, from)) = socket.try_receive(&mut buffer) {
+            let stray =
+                Arrival::new(bytes, Source::Address(from)).and_then(|it| routes.deliver(it));
+            // The answer to a dial that was called off.
+            if let Some(Datagram::Sealed(Sealed { id, welcome: Some(_), .. })) =
+                stray.as_ref().map(|it| it.datagram())
+            {
+                socket.send(&Notice::Gone.datagram(id), from);
+            }
+            tokio::task::consume_budget().await;
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! How long an answer takes, and so when to send again.
+
+use std::time::Duration;
+
+/// An acknowledgement waits this long for an answer to ride with.
+pub const ACK_DELAY: Duration = Duration::from_millis(60);
+/// On a fast link a copy follows this long after a small flight, before anyone can know of a loss.
+pub const COPY_AFTER: Duration = Duration::from_millis(100);
+/// From here on a link is slow: it is likely narrow too, so nothing is sent twice unless it was lost.
+const SLOW: Duration = Duration::from_millis(900);
+/// The phone may have moved from a better network since it last measured.
+const LEAST_GUESS: Duration = Duration::from_millis(300);
+const LONGEST: Duration = Duration::from_secs(8);
+/// What a byte may take on a slow link: 8 kbit/s.
+const SLOW_BYTE: Duration = Duration::from_millis(1);
+/// Headers, and the answer that an acknowledgement rides with.
+const ANSWER_BYTES: usize = 600;
+/// The first try and the next come with a copy, and at the same pace. Then the pauses double.
+const EAGER_ROUNDS: u32 = 2;
+
+#[derive(Clone, Copy, Debug)]
+pub struct RoundTrip {
+    smoothed: Duration,
+    variation: Duration,
+    is_measured: bool,
+    /// The first exchange is a large one. Pings would hide that a link is narrow.
+    began_slow: bool,
+}
+
+impl RoundTrip {
+    pub fn guess(remembered: Duration) -> Self {
+        let smoothed = remembered.clamp(LEAST_GUESS, LONGEST);
+        Self { smoothed, variation: Duration::ZERO, is_measured: false, began_slow: false }
+    }
+
+    pub fn measure(&mut self, sample: Duration) {
+        let sample = sample.min(LONGEST);
+        if std::mem::replace(&mut self.is_measured, true) {
+            self.variation = (3 * self.variation + self.smoothed.abs_diff(sample)) / 4;
+            self.smoothed = (7 * self.smoothed + sample) / 8;
+        } else {
+            (self.smoothed, self.began_slow) = (sample, sample >= SLOW);
+        }
+    }
+
+    pub fn smoothed(&self) -> Duration {
+        self.smoothed
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.began_slow || self.smoothed >= SLOW
+    }
+
+    /// With a margin for jitter.
+    pub fn at_most(&self) -> Duration {
+        self.smoothed + self.smoothed / 8 + 2 * self.variation
+    }
+
+    pub fn sends_copy(&self, round: u32) -> bool {
+        !self.is_slow() && round < EAGER_ROUNDS
+    }
+
+    /// How long to wait for the answer to `bytes` that have been sent again `round` times.
+    pub fn patience(&self, round: u32, bytes: usize) -> Duration {
+        let mut first = (self.at_most() + ACK_DELAY).max(2 * COPY_AFTER);
+        if self.is_slow() {
+            first += SLOW_BYTE * (bytes + ANSWER_BYTES) as u32;
+        }
+        let doublings = (round + 1).saturating_sub(EAGER_ROUNDS).min(8);
+        (first * (1 << doublings)).min(LONGEST.max(first))
+    }
+
+    /// Between one hello and the next. They grow sooner: a hello goes to a whole group, and the link
+    /// may have become slow.
+    pub fn hello_pauses(self, bytes: usize) -> impl Iterator<Item = Duration> {
+        let copy = self.sends_copy(0).then_some(COPY_AFTER);
+        let first = self.patience(0, bytes) - copy.unwrap_or_default();
+        let later = (EAGER_ROUNDS..).map(move |round| self.patience(round, bytes));
+        copy.into_iter().chain([first]).chain(later)
+    }
+}
+
+/// The sendings so far of something that has had no answer.
+#[derive(Clone, Copy, Debug)]
+pub struct Tries {
+    round: u32,
+    began: Duration,
+    latest: Duration,
+    has_copy_left: bool,
+}
+
+impl Tries {
+    pub fn first(now: Duration, with_copy: bool) -> Self {
+        Self { round: 0, began: now, latest: now, has_copy_left: with_copy }
+    }
+
+    pub fn round(&self) -> u32 {
+        self.round
+    }
+
+    pub fn began(&self) -> Duration {
+        self.began
+    }
+
+    pub fn latest(&self) -> Duration {
+        self.latest
+    }
+
+    pub fn copy_due(&self, round_trip: &RoundTrip) -> Option<Duration> {
+        (self.has_copy_left && round_trip.sends_copy(self.round)).then_some(self.began + COPY_AFTER)
+    }
+
+    pub fn note_copy(&mut self, now: Duration) {
+        (self.latest, self.has_copy_left) = (now, false);
+    }
+
+    pub fn note_retry(&mut self, now: Duration, with_copy: bool) {
+        *self = Self { round: self.round.saturating_add(1), ..Self::first(now, with_copy) };
+    }
+}

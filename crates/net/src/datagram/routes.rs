@@ -1,0 +1,101 @@
+//! Bringing each datagram to the connection that it names.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use super::{Datagram, Id, MAX_DATAGRAM_BYTES};
+use crate::socket::Socket;
+
+/// A window in small packets. More are dropped, as by a full socket.
+const MAX_WAITING: usize = 32;
+
+/// A datagram that is well formed.
+pub struct Arrival {
+    pub at: Instant,
+    pub source: Source,
+    bytes: Vec<u8>,
+}
+
+pub enum Source {
+    Address(SocketAddr),
+    /// It was this pipe's first record.
+    Pipe(Socket),
+}
+
+impl Arrival {
+    pub fn new(bytes: &[u8], source: Source) -> Option<Box<Self>> {
+        Datagram::read(bytes).filter(|_| bytes.len() <= MAX_DATAGRAM_BYTES)?;
+        Some(Box::new(Self { at: Instant::now(), source, bytes: bytes.to_vec() }))
+    }
+
+    pub fn datagram(&self) -> Datagram<'_> {
+        Datagram::read(&self.bytes).expect("it was read when it came")
+    }
+
+    pub fn into_parts(self) -> (Source, Vec<u8>) {
+        (self.source, self.bytes)
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Routes(Arc<Mutex<HashMap<Id, mpsc::Sender<Box<Arrival>>>>>);
+
+/// What comes for one id, until this is dropped.
+pub struct Inbox {
+    arrivals: mpsc::Receiver<Box<Arrival>>,
+    _lease: Lease,
+}
+
+struct Lease(Routes, Id);
+
+impl Routes {
+    fn table(&self) -> MutexGuard<'_, HashMap<Id, mpsc::Sender<Box<Arrival>>>> {
+        self.0.lock().expect("no holder panics")
+    }
+
+    pub fn has(&self, id: &Id) -> bool {
+        self.table().contains_key(id)
+    }
+
+    /// `None` if the id has one.
+    pub fn inbox(&self, id: Id) -> Option<Inbox> {
+        let (sender, arrivals) = mpsc::channel(MAX_WAITING);
+        let mut table = self.table();
+        let Entry::Vacant(entry) = table.entry(id) else { return None };
+        entry.insert(sender);
+        Some(Inbox { arrivals, _lease: Lease(self.clone(), id) })
+    }
+
+    /// Gives it back if its id has no inbox.
+    pub fn deliver(&self, arrival: Box<Arrival>) -> Option<Box<Arrival>> {
+        match self.table().get(&arrival.datagram().id()) {
+            Some(inbox) => drop(inbox.try_send(arrival)),
+            None => return Some(arrival),
+        }
+        None
+    }
+}
+
+impl Inbox {
+    /// Safe to cancel.
+    pub async fn next(&mut self) -> Box<Arrival> {
+        self.arrivals.recv().await.expect("the lease keeps the sender")
+    }
+
+    /// What had come.
+    pub fn close(self) -> impl Iterator<Item = Box<Arrival>> {
+        let mut arrivals = { self }.arrivals;
+        std::iter::from_fn(move || arrivals.try_recv().ok())
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.0.table().remove(&self.1);
+    }
+}

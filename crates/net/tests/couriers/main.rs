@@ -1,0 +1,249 @@
+//! What is sent when, and by which way. All times are simulated.
+
+mod network;
+
+use std::time::Duration;
+
+use bytes::BytesMut;
+use network::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tallyfern_net::CloseCause;
+use tallyfern_net::datagram::{Kind, Packet, WINDOW_BYTES, Way, first_answer_bytes};
+
+const SERVICE: Duration = Duration::from_millis(30);
+
+/// A payee's three exchanges.
+fn wake(weather: Weather, seed: u64) -> Network {
+    let mut network = Network::new(weather, seed);
+    for (up, down) in [(0, 900), (400, 200), (900, 200)] {
+        network.say(PHONE, up);
+        network.run_for(SERVICE);
+        network.say(SERVER, down);
+    }
+    network
+}
+
+fn greeted(weather: Weather) -> Network {
+    let mut network = Network::new(weather, 0);
+    network.say(SERVER, 100);
+    network.run_until(Network::is_quiet);
+    network.sent.clear();
+    network
+}
+
+#[test]
+fn both_streams_arrive_whole_and_in_order_in_any_weather() {
+    for seed in 0..400 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let weather = Weather {
+            round_trip: ms(random.random_range(1..3000)),
+            loss: random.random_range(0.0..0.4),
+            doubled: random.random_range(0.0..0.3),
+            has_fades: random.random(),
+            jitter: ms(random.random_range(0..1000)),
+            per_byte: ms(random.random_range(0..2)),
+            max_bytes: if random.random() { 1200 } else { 548 },
+            has_tcp: random.random(),
+        };
+        let mut network = Network::new(weather, seed);
+        network.say(SERVER, 1 + seed as usize * 10);
+        for turn in 0..20 {
+            let (end, pause) = (random.random_range(0..2), random.random_range(0..800));
+            let most = [10, 500, 3000, 30_000][random.random_range(0..4)];
+            let bytes = random.random_range(1..most);
+            if random.random_bool(0.1) {
+                network.phone_address = address(10 + turn);
+            }
+            network.write(end, bytes);
+            network.run_for(ms(pause));
+        }
+        // A phone that has moved is found again by its pings.
+        while !(network.has_all(PHONE) && network.has_all(SERVER)) {
+            network.say(PHONE, 5);
+            network.run_for(ms(20_000));
+            assert!(network.now < ms(3_600_000), "seed {seed}");
+        }
+        network.write(PHONE, seed as usize % 3 * 700);
+        network.close(PHONE);
+        network.run_until(|it| it.ends[SERVER].courier.peer_has_closed());
+    }
+}
+
+#[test]
+fn a_lost_packet_costs_a_fraction_of_a_round_trip() {
+    let p99 = |loss, has_fades| {
+        let weather = Weather { loss, has_fades, ..FAIR };
+        let mut times: Vec<_> = (0..1000).map(|seed| wake(weather, seed).now).collect();
+        times.sort();
+        times[990]
+    };
+    assert_eq!(p99(0.0, false), 3 * (FAIR.round_trip + SERVICE));
+    for (loss, has_fades, most_ms) in
+        [(0.035, false, 1400), (0.07, false, 1600), (0.07, true, 2000)]
+    {
+        let p99 = p99(loss, has_fades);
+        assert!(p99 <= ms(most_ms), "{p99:?} at {loss}");
+    }
+}
+
+#[test]
+fn a_fast_link_carries_each_flight_twice_and_then_falls_quiet() {
+    let mut network = wake(FAIR, 0);
+    network.run_until(Network::is_quiet);
+    assert_eq!(network.data_bytes(|_| true), 2 * 2600);
+    assert!(network.ip_bytes() < 2 * 2600 + 1200, "{}", network.ip_bytes());
+    assert!(network.ends.iter().all(|end| end.courier.held_bytes() == 0));
+}
+
+#[test]
+fn a_slow_link_carries_nothing_twice() {
+    for (round_trip_ms, per_byte_ms) in [(1000, 0), (3000, 0), (1000, 1), (2000, 1), (3000, 1)] {
+        let weather = Weather { round_trip: ms(round_trip_ms), per_byte: ms(per_byte_ms), ..FAIR };
+        let mut network = wake(weather, 0);
+        for (end, bytes) in [(SERVER, 6000), (PHONE, 9000), (SERVER, 40_000)] {
+            network.say(end, bytes);
+        }
+        network.run_until(Network::is_quiet);
+        assert_eq!(network.data_bytes(|_| true), 57_600, "{round_trip_ms}, {per_byte_ms}");
+    }
+}
+
+#[test]
+fn a_link_that_turns_out_narrow_gets_no_more_copies() {
+    let mut network = Network::new(Weather { per_byte: ms(1), ..FAIR }, 0);
+    network.say(SERVER, 900);
+    network.run_until(Network::is_quiet);
+    network.sent.clear();
+    for _ in 0..30 {
+        network.say(PHONE, 5);
+        network.say(SERVER, 5);
+    }
+    assert_eq!(network.data_bytes(|_| true), 300);
+}
+
+#[test]
+fn an_address_that_never_answers_gets_at_most_three_times_its_bytes() {
+    let mut network = Network::new(Weather { loss: 1.0, ..FAIR }, 0);
+    network.write(SERVER, 40_000);
+    let first_bytes = network.data_bytes(|_| true);
+    assert!(first_bytes >= first_answer_bytes(0, FAIR.round_trip), "{first_bytes}");
+    network.run_for(ms(60_000));
+    assert!(network.sent.iter().map(|it| it.bytes).sum::<usize>() <= 3 * 800);
+}
+
+#[test]
+fn a_dialler_cannot_turn_the_stream_on_an_address_that_it_does_not_hear() {
+    let mut network = greeted(FAIR);
+    network.write(PHONE, 5);
+    let mut forged = network.sent[0].clone();
+    (forged.way, forged.number, forged.packet.proof) =
+        (Way::Datagram(address(9)), 1000, Some([0; 8]));
+    (forged.bytes, network.weather.loss) = (forged.bytes + 10, 1.0);
+    network.arrive(&forged);
+    network.write(SERVER, 10_000);
+    network.run_for(ms(100));
+    assert!(network.data_bytes(|it| it.to == PHONE) < 200);
+}
+
+#[test]
+fn the_rest_of_a_long_greeting_takes_one_more_round_trip() {
+    let mut network = Network::new(FAIR, 0);
+    network.say(SERVER, WINDOW_BYTES);
+    assert_eq!(network.now, 2 * FAIR.round_trip);
+}
+
+#[test]
+fn a_greeting_that_waits_for_a_proof_gets_it_though_the_first_ones_are_lost() {
+    let mut network = Network::new(FAIR, 0);
+    network.write(SERVER, WINDOW_BYTES);
+    network.weather.loss = 1.0;
+    network.run_for(ms(3000));
+    network.weather.loss = 0.0;
+    network.run_until(|it| it.has_all(PHONE));
+}
+
+#[test]
+fn a_replayed_hello_or_packet_takes_nothing_from_the_phone() {
+    let mut network = greeted(FAIR);
+    network.say(PHONE, 5);
+    let mut replay = network.sent[0].clone();
+    replay.way = Way::Datagram(address(9));
+    network.hello_from(address(9), 800);
+    network.arrive(&replay);
+    let asked = network.now;
+    network.say(SERVER, 3000);
+    assert_eq!(network.now, asked + FAIR.round_trip / 2);
+    assert_eq!(network.ends[SERVER].read.len(), 5);
+}
+
+#[test]
+fn a_phone_that_changes_its_address_is_answered_there() {
+    let mut network = greeted(FAIR);
+    network.phone_address = address(3);
+    network.say(PHONE, 400);
+    let asked = network.now;
+    network.say(SERVER, 900);
+    assert_eq!(network.now, asked + FAIR.round_trip / 2);
+    network.say(SERVER, 10_000);
+}
+
+#[test]
+fn where_large_packets_vanish_each_end_finds_that_out_once() {
+    let network = wake(Weather { max_bytes: 548, has_tcp: false, ..FAIR }, 0);
+    assert!(network.now < 3 * (FAIR.round_trip + SERVICE) + ms(900), "{:?}", network.now);
+}
+
+#[test]
+fn bulk_goes_through_a_pipe_and_small_flights_then_go_by_datagram_again() {
+    for end in [PHONE, SERVER] {
+        let mut network = greeted(FAIR);
+        network.say(end, 1_000_000);
+        assert!(network.data_bytes(|it| it.way != Way::Pipe) <= 2 * WINDOW_BYTES);
+        network.say(1 - end, 100);
+        network.sent.clear();
+        network.say(end, 100);
+        assert_eq!(network.data_bytes(|it| it.way == Way::Pipe), 0);
+    }
+}
+
+#[test]
+fn when_datagrams_stop_passing_a_pipe_takes_over() {
+    let mut network = greeted(FAIR);
+    network.weather.loss = 1.0;
+    network.say(PHONE, 400);
+    network.say(SERVER, 400);
+    let began = network.now;
+    network.say(PHONE, 400);
+    network.say(SERVER, 400);
+    assert_eq!(network.now, began + FAIR.round_trip);
+    network.run_until(Network::is_quiet);
+}
+
+#[test]
+fn a_peer_that_has_vanished_is_sent_ever_less() {
+    let mut network = greeted(Weather { has_tcp: false, ..FAIR });
+    network.weather.loss = 1.0;
+    network.write(SERVER, 200);
+    network.run_for(ms(90_000));
+    assert!(network.sent.len() < 20, "{}", network.sent.len());
+}
+
+#[test]
+fn a_packet_that_breaks_the_rules_is_an_error_and_a_datagram_never_counts_as_a_pipes() {
+    let take = |way, packet| {
+        let mut courier = greeted(FAIR).ends.into_iter().nth(SERVER).unwrap().courier;
+        courier.on_packet(ms(5000), way, 100, &packet, &mut BytesMut::new())
+    };
+    let (way, one) = (Way::Datagram(address(2)), Packet { data: vec![1], ..Packet::default() });
+    assert_eq!(take(way, Packet { offset: WINDOW_BYTES as u64 - 1, ..one.clone() }), Ok(true));
+    for packet in [
+        Packet { offset: WINDOW_BYTES as u64, ..one.clone() },
+        Packet { offset: u64::MAX, ..one.clone() },
+        Packet { received: 101, ..one.clone() },
+    ] {
+        assert_eq!(take(way, packet), Err(CloseCause::Corrupt));
+    }
+    assert_eq!(take(Way::Pipe, one.clone()), Ok(false));
+    assert_eq!(take(way, Packet { kind: Kind::Piped, ..one }), Ok(false));
+}
