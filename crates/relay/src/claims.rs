@@ -20,6 +20,7 @@ use crate::Relay;
 use crate::blocks::Due;
 use crate::mail::Mail;
 use crate::relay::Timer;
+use crate::sessions::Stage;
 use crate::showing::Showing;
 use crate::splicing::Splice;
 
@@ -189,7 +190,7 @@ impl Relay {
                 blocked = blocked.into_iter().chain(left.is_none().then_some(*amount)).min();
                 left.map(|left| room = left).is_some()
             });
-            if !is_greeted && blocked.is_some() {
+            if self.sessions[&connection].stage != Stage::Ready && blocked.is_some() {
                 // Whether the top-up goes first is known once the phone has answered.
                 due.clear();
             } else if self.tops_up_first(connection, blocked) {

@@ -12,7 +12,7 @@ use crate::Relay;
 use crate::channels::Party;
 use crate::liquidity::{EXTRA_PART, MIN_TOP_UP};
 
-/// A new channel gets room only while the funds are this many times all that is lent.
+/// Room is given ahead of need only while the funds are this many times all that is lent.
 const ROOM_COVER: Amount = 2;
 /// No new phone is taken once what is lent is this many times the funds.
 const MOST_LENT: Amount = 8;
@@ -27,6 +27,12 @@ impl Relay {
         self.loans.set(phone, room.map(|room| room + reserve(ChannelKind::Phone)));
     }
 
+    /// The most room that one phone gets with nothing to receive, once `beside` is lent too.
+    pub(crate) fn lendable(&self, beside: Amount) -> Amount {
+        let (lent, funds) = (self.loans.total() + beside, self.funds());
+        (funds / ROOM_COVER).saturating_sub(lent).min(funds / EXTRA_PART)
+    }
+
     /// The room of a new channel, or `None` if the relay takes no new phone now. More room comes
     /// by a splice, when there is something to receive. `cost` is that of a channel with none.
     pub(crate) fn opening_room(
@@ -37,7 +43,7 @@ impl Relay {
     ) -> Option<Amount> {
         let (lent, funds) = (self.loans.total() + cost, self.funds());
         let asked = asked.min(self.settings.max_room);
-        let spare = (funds / ROOM_COVER).saturating_sub(lent).min(funds / EXTRA_PART);
+        let spare = self.lendable(cost);
         let assured = self.settings.assured_room.map(|room| room.min(asked));
         let room = assured.filter(|room| self.can_spare(room + cost)).unwrap_or(0);
         let room = room.max(asked.min(brought.max(MIN_TOP_UP)).min(spare));

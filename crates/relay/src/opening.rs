@@ -166,7 +166,8 @@ impl Relay {
         }
         let guest_coins = guest.coins.len().min(MAX_FUNDING_COINS);
         let cost = |room| move |coins| splice_cost(balances.host + fee, room, coins + guest_coins);
-        let room = self.wanted_room(connection).unwrap_or(balances.host);
+        let room = self.wanted_room(connection).or_else(|| self.room_ahead(connection));
+        let room = room.unwrap_or(balances.host);
         // With no coin to be had, a splice that the phone needs is paid for out of its room,
         // or else the reserve.
         let least = balances.host.saturating_sub(cost(balances.host)(0));

@@ -47,11 +47,25 @@ pub(crate) struct Showing {
     counted_since_ms: u64,
     /// The payments claimed in the last period, and in this one.
     claimed: [usize; 2],
+    /// How many letters waited at the start.
+    backlog: usize,
 }
 
 impl Showing {
     pub fn new(line: BTreeSet<Turn>, appetite: Appetite) -> Self {
-        Self { line, appetite, ..Self::default() }
+        Self { backlog: line.len(), line, appetite, ..Self::default() }
+    }
+
+    pub fn backlog(&self) -> usize {
+        self.backlog
+    }
+
+    pub fn has_claimed(&self) -> bool {
+        self.claimed[1] > 0
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.line.is_empty() && self.shown.is_empty()
     }
 
     pub fn queue(&mut self, turn: Turn) {

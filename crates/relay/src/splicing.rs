@@ -62,10 +62,23 @@ impl Relay {
         let session = &self.sessions[&connection];
         let record =
             session.tag.filter(|tag| self.can_splice(tag)).and_then(|tag| self.channels.get(&tag));
-        if session.splice == Splice::Wanted && record.is_some_and(|it| it.channel.is_at_rest()) {
+        if record.is_some_and(|it| it.channel.is_at_rest())
+            && (session.splice == Splice::Wanted || self.tops_up_ahead(connection))
+        {
             self.session(connection).splice = Splice::Invited;
             self.session(connection).tell(&ToPhone::Invitation);
         }
+    }
+
+    /// Only when nothing else is to be done, and not again after a refusal.
+    fn tops_up_ahead(&self, connection: ConnectionId) -> bool {
+        let session = &self.sessions[&connection];
+        let is_open = |tag: Tag| self.open_channel(&tag).is_some() && !self.is_unfunded(&tag);
+        (session.stage == Stage::Ready && session.splice == Splice::NotBefore(0))
+            && session.letters.shown.is_empty()
+            && session.place.is_none()
+            && self.room_ahead(connection).is_some()
+            && session.tag.is_some_and(is_open)
     }
 
     /// The signed splices of `old` that may yet confirm.

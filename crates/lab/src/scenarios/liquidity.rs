@@ -8,6 +8,7 @@ use tallyfern_wire::{Amount, RelayId};
 use super::draft::{Draft, Probe, every, traffic};
 use super::evidence::{Evidence, unharmed};
 use super::{Figure, Options, Scenario};
+use crate::audit::Payment;
 use crate::generate::{self, SET_UP_T};
 use crate::history;
 use crate::script::{Event, Millis, Pay, Phone};
@@ -28,19 +29,62 @@ fn pay(draft: &mut Draft, t: Millis, (from, to): (Phone, Phone), amount: Amount)
     Probe { id, from_t: t }
 }
 
-/// Each relay owns a quarter more than the largest net flow of any relay.
-pub(super) fn one_way(options: &Options, room: Amount) -> anyhow::Result<Scenario> {
-    let traffic = generate::Options {
-        cycle_s: 720,
+fn towns_and_villages(options: &Options, seconds: u32) -> generate::Options {
+    generate::Options {
         merchants: 12,
         median_amount: 3000,
         phone_inbound: Some(1_000_000_000),
         expiring_share: 0.0,
-        ..traffic(options, 2000, 160, 80)
+        ..traffic(options, 2000, 160, seconds)
+    }
+}
+
+/// Each relay owns a quarter more than the largest net flow of any relay.
+pub(super) fn one_way(options: &Options, room: Amount) -> anyhow::Result<Scenario> {
+    let traffic = generate::Options { cycle_s: 720, ..towns_and_villages(options, 80) };
+    Scenario::new(one_way_draft(options, &traffic, room, 5)?, |it| Ok(one_way_figures(it)))
+}
+
+/// Each payee wakes ten times, and starts with room for about five payments. Relays can lend.
+pub(super) fn one_way_steady(options: &Options) -> anyhow::Result<Scenario> {
+    let traffic = generate::Options {
+        cycle_s: 72,
+        phone_balance: 10_000_000,
+        ..towns_and_villages(options, 720)
     };
-    let (world, mut draft) = (generate::checked_world(&traffic)?, Draft::quiet(options, 4));
+    let mut draft = one_way_draft(options, &traffic, 50_000, 16)?;
+    draft.world.phone_balance = traffic.phone_balance;
+    Scenario::new(draft, |evidence| {
+        let mut figures = one_way_figures(evidence);
+        figures.push(Figure::new("waited for a splice, of 10,000", waited(evidence)).at_most(49));
+        Ok(figures)
+    })
+}
+
+/// Of 10,000 payments, those whose payee was awake for half a block before it had them, in one wake
+/// or several. Nothing but a splice takes that long here.
+fn waited(Evidence { record, .. }: &Evidence) -> f64 {
+    let awake_ms = |payment: &Payment| {
+        let (saved_t, paid_t) = (payment.saved?.t, payment.received_t.unwrap_or(record.drain_t));
+        let until_t = paid_t.min(record.drain_t);
+        let stays = record.coverage.since(payment.to, saved_t).take_while(|it| it.from.t < until_t);
+        stays.map(|it| it.until_t.min(until_t) - it.from.t.max(saved_t)).reduce(|a, b| a + b)
+    };
+    let waits: Vec<_> = record.payments.iter().filter_map(awake_ms).collect();
+    let long = waits.iter().filter(|&&ms| ms > record.world.block_ms as Millis / 2);
+    long.count() as f64 * 10_000.0 / waits.len() as f64
+}
+
+/// Each relay owns so many quarters of the largest net flow of any relay.
+fn one_way_draft(
+    options: &Options,
+    traffic: &generate::Options,
+    room: Amount,
+    quarters: Amount,
+) -> anyhow::Result<Draft> {
+    let (world, mut draft) = (generate::checked_world(traffic)?, Draft::quiet(options, 4));
     let mut net_flow = [0i64; 4];
-    generate::events(&traffic, &world, |t, event| {
+    generate::events(traffic, &world, |t, event| {
         let Event::Pay(Pay { id, from, to, amount, .. }) = event else {
             draft.at(t, event);
             return Ok(());
@@ -55,21 +99,23 @@ pub(super) fn one_way(options: &Options, room: Amount) -> anyhow::Result<Scenari
     })?;
     let flow = net_flow.iter().map(|net| net.unsigned_abs()).max().unwrap_or(0);
     (draft.world.phones, draft.world.phone_inbound) = (world.phones, room);
-    draft.world.relay_funds = Some(flow / 4 * 5 + TRUNK_RESERVES);
+    draft.world.relay_funds = Some(flow / 4 * quarters + TRUNK_RESERVES);
     draft.end_t = Millis::from(traffic.seconds) * 1000;
-    Scenario::new(draft, |evidence| {
-        let report = evidence.report;
-        let rejected = report.counts.rejected as f64 * 10_000.0 / report.counts.payments as f64;
-        Ok(vec![
-            Figure::new("longest wake-to-paid, ms", report.wake_to_paid_ms.max).at_most(PROMISE_MS),
-            Figure::new("rejected, of 10,000", rejected).at_most(9),
-            Figure::new("refunded", report.counts.refunded as f64).at_most(0),
-            evidence.no_misses(),
-            evidence.no_closes(),
-            Figure::new("relay capital for 1,000 payments", report.relay_capital_per_1000),
-            Figure::new("chain transactions for 1,000 payments", report.chain_txs_per_1000),
-        ])
-    })
+    Ok(draft)
+}
+
+fn one_way_figures(evidence: &Evidence) -> Vec<Figure> {
+    let report = evidence.report;
+    let rejected = report.counts.rejected as f64 * 10_000.0 / report.counts.payments as f64;
+    vec![
+        Figure::new("longest wake-to-paid, ms", report.wake_to_paid_ms.max).at_most(PROMISE_MS),
+        Figure::new("rejected, of 10,000", rejected).at_most(9),
+        Figure::new("refunded", report.counts.refunded as f64).at_most(0),
+        evidence.no_misses(),
+        evidence.no_closes(),
+        Figure::new("relay capital for 1,000 payments", report.relay_capital_per_1000),
+        Figure::new("chain transactions for 1,000 payments", report.chain_txs_per_1000),
+    ]
 }
 
 /// Two relays with `FUNDS` each, and rich phones in pairs: a payer at relay 0 and its payee.

@@ -98,6 +98,8 @@ pub enum Name {
     OneWay,
     /// The same, with no room at all.
     OneWayNoRoom,
+    /// The same for twelve minutes, to payees that wake often and start with room for a few payments.
+    OneWaySteady,
     /// A relay is offered twice its funds, and then the flow turns.
     Shortage,
     /// Payments that are larger than their trunk's cap.
@@ -223,6 +225,7 @@ impl Options {
             Name::Payroll => bursts::payroll(self),
             Name::OneWay => liquidity::one_way(self, 10_000),
             Name::OneWayNoRoom => liquidity::one_way(self, 0),
+            Name::OneWaySteady => liquidity::one_way_steady(self),
             Name::Shortage => liquidity::shortage(self),
             Name::LargePayments => liquidity::large_payments(self),
             Name::Jamming => liquidity::jamming(self),

@@ -1,5 +1,6 @@
 //! Where the relay's money goes: its estimate of what it can carry, phones' room, and its coins.
 
+mod ahead;
 mod supply;
 
 use bitcoin::{OutPoint, Transaction};
@@ -107,7 +108,9 @@ impl Relay {
             // Short of funds, only a payee that has used its room up is likely to use more.
             let most_extra = if self.is_short() { drawn } else { Amount::MAX };
             let most_extra = most_extra.min(self.funds() / EXTRA_PART).min(at_hand / 2);
-            let wanted = topped_up_room(waiting, drawn, most_extra).min(self.settings.max_room);
+            let ample = waiting + self.spare_room(connection, waiting);
+            let wanted = topped_up_room(waiting, drawn, most_extra).max(ample);
+            let wanted = wanted.min(self.settings.max_room);
             return (wanted >= smallest && wanted > room && self.can_spare(wanted - room))
                 .then_some(wanted);
         }

@@ -6,6 +6,7 @@ use tallyfern_channel::tx::recoin;
 use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::{Amount, Height};
 
+use super::ahead::UsualPayment;
 use super::{BUMP_RATES, FEE_RESERVE};
 use crate::coins::Purse;
 use crate::invariants::{Broken, holds};
@@ -25,11 +26,13 @@ pub(crate) struct Liquidity {
     coin_target: usize,
     lacked_coins: bool,
     splitting: Option<(OutPoint, Height)>,
+    usual_payment: UsualPayment,
 }
 
 impl Default for Liquidity {
     fn default() -> Self {
-        Self { short_until: 0, coin_target: COIN_TARGETS.0, lacked_coins: false, splitting: None }
+        let (short_until, lacked_coins, splitting, usual_payment) = Default::default();
+        Self { short_until, coin_target: COIN_TARGETS.0, lacked_coins, splitting, usual_payment }
     }
 }
 
@@ -40,6 +43,14 @@ impl Liquidity {
 
     pub fn is_short(&self, height: Height) -> bool {
         height < self.short_until
+    }
+
+    pub fn note_claimed(&mut self, amount: Amount) {
+        self.usual_payment.note(amount);
+    }
+
+    pub(super) fn usual_payment(&self) -> &UsualPayment {
+        &self.usual_payment
     }
 
     pub fn take_coins(

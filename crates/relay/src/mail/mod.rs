@@ -131,6 +131,7 @@ impl Relay {
         let Some(mail) = self.mail.reveal(preimage) else { return };
         let Mail { payee, origin, upstream, verdict, .. } = *mail;
         let face = mail.letter.face;
+        self.liquidity.note_claimed(face.amount);
         if let Some(Upstream::Trunk(tag)) = upstream {
             self.wish(origin, tag, Wish::Settle(preimage));
             self.resolve_again(tag);

@@ -139,3 +139,42 @@ fn strangers_get_no_more_room_than_they_bring_and_leave_the_relay_funds_for_top_
         assert_eq!(closers(&world), []);
     }
 }
+
+/// The payee has room for four payments, and is paid one at each wake. Gives each wait.
+fn waits_ms(world: &mut World, wakes: usize) -> Vec<u64> {
+    let wait_ms = |paid| {
+        hold(world, 0, 1, LONG);
+        let woke_ms = world.now_ms();
+        world.wake(1);
+        assert!(world.run_until(30_000, |world| shown!(world, 1, Received) > paid));
+        let wait_ms = world.now_ms() - woke_ms;
+        assert!(world.run_until(30_000, |world| world.wallet(1).is_synced()));
+        world.sleep(1);
+        wait_ms
+    };
+    (0..wakes).map(wait_ms).collect()
+}
+
+#[test]
+fn a_payee_that_is_running_out_of_room_is_topped_up_after_a_payment_and_none_waits() {
+    let mut world = World::new(Shape { phones: 2, phone_room: 4 * AMOUNT, ..Shape::default() });
+    let waits_ms = waits_ms(&mut world, 20);
+    assert!(waits_ms.iter().all(|&ms| ms < 1000), "{waits_ms:?}");
+    assert!((1..=3).contains(&shown!(world, 1, Spliced)));
+    world.finish();
+}
+
+#[test]
+fn a_relay_lends_no_room_ahead_beyond_its_share_or_while_blocks_are_full() {
+    for is_flooded in [false, true] {
+        let shape = Shape { phones: 3, relays: 1, phone_room: 4 * AMOUNT, ..Shape::default() };
+        let relay_funds = (!is_flooded).then_some(0);
+        let mut world = World::new(Shape { relay_funds, block_txs: 12, ..shape });
+        is_flooded.then(|| world.flood(30, 4.0));
+        // A relay with no phone awake does not follow the fees.
+        world.wake(2);
+        world.run_for(4000);
+        waits_ms(&mut world, 4);
+        assert_eq!(shown!(world, 1, Spliced), 0, "flooded: {is_flooded}");
+    }
+}
