@@ -1,18 +1,30 @@
-//! What replicas and towers need around fjall for a disk that fails or spoils their data.
+//! What replicas and towers need around fjall: a log that is cheap to sync, and care for a disk that
+//! fails or spoils their data. See `docs/storage.md`.
 
 pub mod aside;
-mod flushes;
+mod batch;
+mod log;
 mod opening;
 mod scrub;
+mod store;
 mod syncs;
+mod tables;
+mod view;
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-pub use flushes::{flush, wait_for_room};
-pub use opening::{check_manifests, sparing_journals};
+pub use batch::{Batch, Change, changes};
+use opening::check_manifests;
+pub use opening::sparing_journals;
 pub use scrub::Scrub;
-pub use syncs::{count_sync, syncs};
+pub use store::LoggedStore;
+pub use syncs::syncs;
+pub use tables::Tables;
+pub use view::{Pairs, View, overlay};
+
+/// What a disk says of a sector that it can no longer read.
+const EIO: i32 = 5;
 
 /// What a store's error means to its owner.
 #[derive(Debug)]
@@ -24,6 +36,11 @@ pub enum Fault {
     /// The system refused, which says nothing against the data.
     Io(io::Error),
     Damaged(String),
+    /// A later release wrote the log.
+    Version {
+        found: u8,
+        supported: u8,
+    },
 }
 
 impl From<io::Error> for Fault {
@@ -52,6 +69,17 @@ impl From<fjall::Error> for Fault {
 
 fn changed(file: &Path) -> Fault {
     Fault::Damaged(format!("{} has changed since it was written", file.display()))
+}
+
+/// For a part of `file` that was written.
+fn unreadable(file: &Path, cause: io::Error) -> Fault {
+    match cause.kind() {
+        ErrorKind::InvalidData | ErrorKind::UnexpectedEof => changed(file),
+        kind if kind == ErrorKind::NotFound || cause.raw_os_error() == Some(EIO) => {
+            Fault::Damaged(format!("{}: {cause}", file.display()))
+        }
+        _ => cause.into(),
+    }
 }
 
 /// A folder that is not there has none.

@@ -14,7 +14,7 @@ const PAGE: &[u8] = &[0; 4096];
 
 /// Call it before opening. fjall keeps a checksum of each list of tables but never looks at it, and
 /// it deletes the tables that a damaged list leaves out.
-pub fn check_manifests(store: &Path) -> Result<(), Fault> {
+pub(crate) fn check_manifests(store: &Path) -> Result<(), Fault> {
     // A running owner replaces them at any time, and fjall refuses its store anyway.
     let lock = File::open(store.join("lock")).ok();
     if lock.as_ref().is_some_and(|lock| lock.try_lock().is_err()) {
@@ -40,7 +40,7 @@ fn check_manifest(keyspace: &Path) -> Result<(), Fault> {
     if is_whole { Ok(()) } else { Err(changed(&manifest)) }
 }
 
-/// For a store that has no other copy. fjall takes a record that it cannot parse for the torn end
+/// For a store of a release before 0.4.0 that has no other copy. fjall takes a record that it cannot parse for the torn end
 /// of its journal, and cuts the file there. If that loses whole writes, they are put back.
 pub fn sparing_journals<T, E: From<Fault>>(
     store: &Path,

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 static SYNCS: AtomicU64 = AtomicU64::new(0);
 
-pub fn count_sync() {
+pub(crate) fn count_sync() {
     SYNCS.fetch_add(1, Relaxed);
 }
 

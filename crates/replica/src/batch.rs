@@ -1,6 +1,6 @@
-//! Key writes that take effect together.
+//! The limits of a batch, and how it becomes log entries.
 
-use serde_bytes::Bytes;
+use crate::Batch;
 
 pub const MAX_KEY_BYTES: usize = 1024;
 pub const MAX_VALUE_BYTES: usize = 32 << 20;
@@ -10,81 +10,14 @@ pub const MAX_VALUE_BYTES: usize = 32 << 20;
 pub(crate) const PART: [u8; 3] = [0xff, 0xff, 0];
 pub(crate) const LAST_PART: [u8; 3] = [0xff, 0xff, 1];
 
-/// A key and its new value; `None` deletes it.
-pub type Change<'a> = (&'a [u8], Option<&'a [u8]>);
-
-/// Writes that are applied atomically and in order, so the last one to a key wins.
-///
-/// They are kept encoded, back to back: a batch is its own log entry.
-#[derive(Clone, Default, PartialEq, Eq)]
-pub struct Batch(Vec<u8>);
-
-impl Batch {
-    pub fn put(&mut self, key: Vec<u8>, value: Vec<u8>) {
-        self.push((&key, Some(&value)));
+/// Log entries of about `entry_bytes` at most. More batches may be appended to the last.
+pub(crate) fn into_entries(batch: Batch, entry_bytes: usize) -> Vec<Vec<u8>> {
+    let encoded = batch.into_encoded();
+    if encoded.len() <= entry_bytes {
+        return vec![encoded];
     }
-
-    pub fn delete(&mut self, key: Vec<u8>) {
-        self.push((&key, None));
-    }
-
-    pub fn push(&mut self, (key, value): Change) {
-        let change = (Bytes::new(key), value.map(Bytes::new));
-        postcard::to_io(&change, &mut self.0).expect("a vector takes any bytes");
-    }
-
-    /// Adds the writes of `later` after these.
-    pub fn append(&mut self, later: Batch) {
-        if self.is_empty() {
-            *self = later;
-        } else {
-            self.0.extend_from_slice(&later.0);
-        }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// The encoded size.
-    pub fn bytes(&self) -> usize {
-        self.0.len()
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = Change<'_>> {
-        changes(&self.0).map(|change| change.expect("a batch holds what it encoded"))
-    }
-
-    pub(crate) fn into_encoded(self) -> Vec<u8> {
-        self.0
-    }
-
-    /// Log entries of about `entry_bytes` at most. More batches may be appended to the last.
-    pub(crate) fn into_entries(self, entry_bytes: usize) -> Vec<Vec<u8>> {
-        if self.bytes() <= entry_bytes {
-            return vec![self.0];
-        }
-        let count = self.bytes().div_ceil(entry_bytes);
-        let entry =
-            |(number, part)| [if number < count { &PART[..] } else { &LAST_PART }, part].concat();
-        (1..).zip(self.0.chunks(entry_bytes)).map(entry).collect()
-    }
-}
-
-/// Reads an encoded batch, up to and including the first error.
-pub(crate) fn changes(mut encoded: &[u8]) -> impl Iterator<Item = postcard::Result<Change<'_>>> {
-    std::iter::from_fn(move || {
-        let rest = Some(std::mem::take(&mut encoded)).filter(|rest| !rest.is_empty())?;
-        Some(postcard::take_from_bytes(rest).map(|(change, rest)| {
-            encoded = rest;
-            change
-        }))
-    })
-}
-
-/// Values may be secrets, so only the size shows.
-impl std::fmt::Debug for Batch {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "Batch({} bytes)", self.bytes())
-    }
+    let count = encoded.len().div_ceil(entry_bytes);
+    let entry =
+        |(number, part)| [if number < count { &PART[..] } else { &LAST_PART }, part].concat();
+    (1..).zip(encoded.chunks(entry_bytes)).map(entry).collect()
 }

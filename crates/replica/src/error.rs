@@ -65,6 +65,7 @@ impl Error {
             Fault::Poisoned => Self::Compaction,
             Fault::Io(cause) => Self::Io(cause),
             Fault::Damaged(cause) => Self::Damaged(cause),
+            Fault::Version { found, supported } => Self::Version { found, supported },
         }
     }
 

@@ -7,7 +7,8 @@ use crate::store::View;
 use crate::{Batch, Error};
 
 /// Covers the keys below, the header and the encoding of batches.
-const FORMAT_VERSION: u8 = 1;
+/// Version 2 changed none of them. It keeps older releases, which would not read the log, away.
+const FORMAT_VERSION: u8 = 2;
 
 const HEADER_KEY: &[u8] = b"h";
 const LOG: u8 = b'l';
@@ -64,7 +65,8 @@ pub(crate) struct Header {
 impl Header {
     pub fn read(view: &dyn View) -> Result<Option<Self>, Error> {
         let Some(bytes) = view.get(HEADER_KEY)? else { return Ok(None) };
-        codec::decode_versioned(FORMAT_VERSION, &bytes).map(Some).map_err(|error| match error {
+        let version = if bytes.starts_with(&[1]) { 1 } else { FORMAT_VERSION };
+        codec::decode_versioned(version, &bytes).map(Some).map_err(|error| match error {
             DecodeError::Version { found, supported } => Error::Version { found, supported },
             error => Error::damaged(error),
         })

@@ -13,13 +13,14 @@ use std::path::PathBuf;
 
 use tallyfern_wire::crypto::Secret;
 
-pub use batch::{Batch, Change, MAX_KEY_BYTES, MAX_VALUE_BYTES};
+pub use batch::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 pub use driver::{LINK_LIMITS, Observer, Replica};
 pub use error::Error;
 pub use layout::Identity;
 pub use machine::{Machine, Output, Standing, TICK, Tuning, Write};
 pub use state::StateView;
 pub use store::Bytes;
+pub use tallyfern_disk::{Batch, Change};
 
 #[derive(Clone, Debug)]
 pub struct Config {

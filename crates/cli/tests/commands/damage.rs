@@ -10,6 +10,9 @@ use tallyfern_replica::store::{DiskStore, Store};
 
 use crate::rig::{Rehearsal, eventually};
 
+/// A new store's first write has used up the other file.
+const LOG: &str = "1.wal";
+
 fn data_dir(shell: &Rehearsal, node: &str) -> PathBuf {
     let hosts = fs::read_dir(shell.path("tallyfern-data/hosts")).unwrap();
     hosts.map(|host| host.unwrap().path().join("data").join(node)).find(|it| it.exists()).unwrap()
@@ -23,7 +26,6 @@ fn flush(data_dir: &Path) {
     filler.put(b"m".into(), vec![1; 1 << 20]);
     filler.put(before_cursor.into(), vec![1; 12 << 20]);
     store.write(&filler, true).unwrap();
-    eventually(|| fs::metadata(data_dir.join("keyspaces/1/v1")).map_err(|it| it.to_string()));
 }
 
 fn flip(file: &Path, offset: u64) {
@@ -33,8 +35,8 @@ fn flip(file: &Path, offset: u64) {
 }
 
 fn spoil_channels(data_dir: &Path) {
-    let mut tables = fs::read_dir(data_dir.join("keyspaces/1/tables")).unwrap();
-    flip(&tables.next().unwrap().unwrap().path(), 2 << 20);
+    let tables = fs::read_dir(data_dir.join("keyspaces/1/tables")).unwrap().map(Result::unwrap);
+    flip(&tables.max_by_key(|it| it.metadata().unwrap().len()).unwrap().path(), 2 << 20);
 }
 
 fn wait_for_status(shell: &Rehearsal, words: &[&str]) {
@@ -70,16 +72,16 @@ fn each_replica_in_turn_finds_its_damage_and_refills_and_a_held_payment_is_deliv
     shell.ok(&format!("deploy start {first}"));
     has_refilled(&first);
 
-    // A running follower's journal, while it cannot be spared.
+    // A running follower's log, while it cannot be spared.
     eventually(|| shell.feed(&format!("deploy stop {first}"), ""));
-    flip(&data_dir(&shell, &second).join("0.jnl"), 100);
+    flip(&data_dir(&shell, &second).join(LOG), 100);
     wait_for_status(&shell, &[&format!("{second} has a damaged store")]);
     shell.ok(&format!("wallet pay -w alice {bob} 7 --wait 90"));
     shell.ok(&format!("deploy start {first}"));
     has_refilled(&second);
 
     // The leader's. After that only copies are left.
-    flip(&data_dir(&shell, &third).join("0.jnl"), 100);
+    flip(&data_dir(&shell, &third).join(LOG), 100);
     has_refilled(&third);
     shell.sync_until("bob", |it| it["spendable"] == 1_002_507);
 }
@@ -108,17 +110,11 @@ fn an_only_replica_reports_its_damage_and_keeps_its_store() {
     let folder = data_dir(&shell, "relay-0.0");
 
     shell.ok("wallet new -w alice --wait 90");
-    // A running replica compares its journal with what its earlier rereads saw.
-    eventually(|| {
-        let status = shell.json("status").remove(0);
-        let uptime = &status["relays"][0]["replicas"][0]["status"]["uptime_ms"];
-        (uptime.as_u64() > Some(3000)).then_some(()).ok_or(status.to_string())
-    });
-    flip(&folder.join("0.jnl"), 100);
+    flip(&folder.join(LOG), 100);
     wait_for_status(&shell, &["relay-0.0 has a damaged store, and no other replica"]);
     shell.ok("deploy stop --force");
     shell.fails("deploy start", 1, "its store has been left as it is");
-    flip(&folder.join("0.jnl"), 100);
+    flip(&folder.join(LOG), 100);
     shell.ok("deploy start");
     shell.sync_until("alice", |it| it["spendable"] == 1_000_000);
 }
@@ -143,7 +139,7 @@ fn lose_two_stores(lose: impl FnOnce(&Rehearsal, &[String; 2])) {
 fn with_two_stores_damaged_the_relay_waits_until_its_operator_goes_on_from_the_third() {
     lose_two_stores(|shell, nodes| {
         let both = nodes.join(" ");
-        nodes.iter().for_each(|node| flip(&data_dir(shell, node).join("0.jnl"), 100));
+        nodes.iter().for_each(|node| flip(&data_dir(shell, node).join(LOG), 100));
         shell.feed(&format!("deploy start {both} --wait 3"), "").unwrap_err();
         for node in nodes {
             wait_for_status(shell, &[&format!("{node} has set a damaged store aside")]);

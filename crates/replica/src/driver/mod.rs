@@ -14,7 +14,7 @@ use tallyfern_disk::sparing_journals;
 use tallyfern_net::event_loop::{self, Beat};
 use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedReceiver, UnboundedSender};
 use tokio::sync::{oneshot, watch};
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
 use tracing::Instrument;
 
 use crate::layout::Header;
@@ -33,6 +33,9 @@ const MAX_INPUTS_PER_TURN: usize = 4096;
 const ROUND_INTERVAL: Duration = Duration::from_millis(8);
 /// Payments wait this long too, so the operator should know.
 const SLOW_WRITE: Duration = Duration::from_millis(500);
+/// An unsynced write rides on the next synced one, or is synced after this long. A replica that is
+/// killed while its group has no quorum must find all that it had applied, to stand sentry.
+const SYNC_WITHIN: Duration = Duration::from_secs(1);
 
 enum Command {
     Propose { term: u64, sequence: u64, batch: Batch },
@@ -284,9 +287,21 @@ impl Disk {
         let (writes, mut inbox) = mpsc::unbounded_channel();
         let (outbox, results) = mpsc::unbounded_channel();
         let writer = async move {
-            while let Some(Write { batch, sync }) = inbox.recv().await {
+            let mut sync_at = None;
+            loop {
+                let next = match sync_at {
+                    Some(at) => timeout_at(at, inbox.recv()).await,
+                    None => Ok(inbox.recv().await),
+                };
+                let is_asked_for = next.is_ok();
+                let only_sync = |_| Some(Write { batch: Batch::default(), sync: true });
+                let Some(Write { batch, sync }) = next.unwrap_or_else(only_sync) else { return };
                 let started = Instant::now();
-                let _ = outbox.send(store.write(&batch, sync));
+                sync_at = sync_at.or(Some(started + SYNC_WITHIN)).filter(|_| !sync);
+                let result = store.write(&batch, sync);
+                if is_asked_for || result.is_err() {
+                    let _ = outbox.send(result);
+                }
                 if started.elapsed() >= SLOW_WRITE {
                     tracing::warn!(took = ?started.elapsed(), bytes = batch.bytes(), "a slow write");
                 }

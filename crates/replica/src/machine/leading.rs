@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use raft::StateRole;
 
 use super::Machine;
+use crate::batch::into_entries;
 use crate::{Batch, Change, Event, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 const MAX_BACKLOG_BYTES: usize = 512 << 20;
@@ -54,7 +55,7 @@ impl Machine {
             }
             // No part counts as applied before the last, so they can share the number.
             _ => {
-                for entry in batch.into_entries(entry_bytes) {
+                for entry in into_entries(batch, entry_bytes) {
                     leadership.backlog_bytes += entry.len();
                     leadership.backlog.push_back((entry, sequence));
                 }

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
+use tallyfern_disk::changes;
 
-use crate::batch::{LAST_PART, PART, changes};
+use crate::batch::{LAST_PART, PART};
 use crate::layout::{Header, Identity, Position, log_key, state_key};
 use crate::store::Store;
 use crate::{Batch, Error, StateView};

@@ -9,10 +9,11 @@ use std::time::Duration;
 use tallyfern_replica::store::{DiskStore, Store, View};
 use tallyfern_replica::{Batch, Error, Replica};
 
-use crate::folders::{journals, spoil};
+use crate::folders::log;
 use crate::group::{Group, copy_folder, put};
 
-const MORE_THAN_A_MEMTABLE: usize = 13 << 20;
+const MORE_THAN_MEMORY_KEEPS: usize = 13 << 20;
+const LARGE_TABLE_BYTES: u64 = 1 << 20;
 
 fn files(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
@@ -25,12 +26,23 @@ fn flip(path: &Path, offset: u64) {
     file.write_all_at(&[byte[0] ^ 0x10], offset).unwrap();
 }
 
-/// Waits for one whose flush has ended.
-fn first_table(folder: &Path) -> PathBuf {
-    while fs::read(folder.join("keyspaces/1/current")).unwrap()[0] == 0 {
+/// Waits until there are so many, and their flushes have ended.
+fn large_tables(folder: &Path, count: usize) -> Vec<PathBuf> {
+    let modified = |path: &Path| path.metadata().and_then(|it| it.modified()).ok();
+    loop {
+        let listed_at = modified(&folder.join("keyspaces/1/current"));
+        let mut tables = files(&folder.join("keyspaces/1/tables"));
+        tables.retain(|it| it.metadata().is_ok_and(|it| it.len() > LARGE_TABLE_BYTES));
+        tables.sort();
+        if tables.len() >= count && tables.iter().all(|table| modified(table) <= listed_at) {
+            return tables;
+        }
         std::thread::sleep(Duration::from_millis(10));
     }
-    files(&folder.join("keyspaces/1/tables")).into_iter().min().unwrap()
+}
+
+fn first_table(folder: &Path) -> PathBuf {
+    large_tables(folder, 1).remove(0)
 }
 
 async fn condemn_and_start(group: &mut Group, index: usize) {
@@ -62,15 +74,11 @@ async fn unread_group() -> Group {
         group.start_on(index, Arc::new(Unread(DiskStore::open(&group.path(index)).unwrap()))).await;
     }
     group.elect().await;
-    group.commit([put("large", MORE_THAN_A_MEMTABLE)]).await;
+    group.commit([put("large", MORE_THAN_MEMORY_KEEPS)]).await;
     for index in 0..3 {
         group.catch_up(index).await;
     }
     group
-}
-
-fn tables(folder: &Path) -> Vec<PathBuf> {
-    files(&folder.join("keyspaces/1/tables"))
 }
 
 #[track_caller]
@@ -84,14 +92,10 @@ fn no_changed_byte_in_a_table_or_in_the_files_that_describe_it_goes_unnoticed() 
     let folder = tempfile::tempdir().unwrap();
     let (whole, copy) = (folder.path().join("whole"), folder.path().join("copy"));
     let store = DiskStore::open(&whole).unwrap();
-    // Replaced values count for a memtable, so it is flushed, but into a small table.
-    while !whole.join("keyspaces/1/v1").exists() {
-        store.write(&put("key", 1 << 20), false).unwrap();
-    }
-    first_table(&whole);
+    // A store's first write goes to its tables at once.
+    store.write(&put("key", 1 << 20), false).unwrap();
     store.reread(None).unwrap();
     drop(store);
-    journals(&whole).iter().for_each(|it| drop(File::create(it)));
     let check = || DiskStore::open(&copy).and_then(|it| it.reread(None));
     copy_folder(&whole, &copy);
     check().unwrap();
@@ -111,25 +115,25 @@ fn no_changed_byte_in_a_table_or_in_the_files_that_describe_it_goes_unnoticed() 
 }
 
 #[test]
-fn a_reread_finds_a_changed_byte_in_the_journal_and_none_in_one_that_grows() {
+fn a_reread_finds_a_changed_byte_in_the_log_and_none_in_one_that_grows() {
     let folder = tempfile::tempdir().unwrap();
     let store = DiskStore::open(folder.path()).unwrap();
     std::thread::scope(|scope| {
-        let write = |number| store.write(&put(format!("write {number}"), 3000), false).unwrap();
+        let write = |number| store.write(&put(format!("write {number}"), 3000), true).unwrap();
         let writer = scope.spawn(move || (0..500).for_each(write));
         while !writer.is_finished() {
             store.reread(Some(1)).unwrap();
         }
     });
     store.reread(None).unwrap();
-    spoil(&journals(folder.path())[0], b"write 499");
+    flip(&log(folder.path()), 498 << 12);
     assert!(matches!(store.reread(None), Err(Error::Damaged(_))));
 }
 
 #[tokio::test]
 async fn a_follower_with_a_changed_table_is_refused_at_its_start_and_then_refills() {
     let mut group = Group::started(3).await;
-    group.commit([put("large", MORE_THAN_A_MEMTABLE)]).await;
+    group.commit([put("large", MORE_THAN_MEMORY_KEEPS)]).await;
     let (damaged, other) = group.followers();
     group.catch_up(damaged).await;
     first_table(&group.path(damaged));
@@ -149,7 +153,8 @@ async fn a_follower_with_a_changed_table_is_refused_at_its_start_and_then_refill
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     assert!(!group.path(damaged).join("refilling").exists());
-    first_table(&group.path(damaged).join("damaged-1"));
+    let kept = group.path(damaged).join("damaged-1");
+    assert!(log(&kept).exists() && !files(&kept.join("keyspaces/1/tables")).is_empty());
 }
 
 #[tokio::test]
@@ -164,21 +169,19 @@ async fn only_so_many_stores_are_set_aside() {
 }
 
 #[tokio::test]
-async fn an_only_replica_keeps_a_journal_that_breaks_off_before_its_end() {
+async fn an_only_replica_keeps_a_log_that_breaks_off_before_its_end() {
     let mut group = Group::started(1).await;
     for key in ["the damaged write", "a later one"] {
         group.commit([put(key, 100)]).await;
     }
     group.stop(0);
-    let journal = &journals(&group.path(0))[0];
-    let whole = fs::read(journal).unwrap();
-    let trailer = whole.windows(4).position(|it| it == b"FJL\x03").unwrap() as u64;
-    flip(journal, trailer);
+    let (log, first_number) = (&log(&group.path(0)), 4);
+    flip(log, first_number);
     for _ in 0..2 {
         assert!(matches!(Replica::start(group.config(0)).await, Err(Error::Damaged(_))));
         assert!(!group.config(0).condemn_store().unwrap());
     }
-    flip(journal, trailer);
+    flip(log, first_number);
     group.start_all().await;
 }
 
@@ -193,7 +196,7 @@ async fn a_follower_whose_compaction_meets_damage_stops_as_damaged_and_refills()
             break;
         }
         assert!(round < 60, "no compaction has met it");
-        group.commit([put("large", 4 << 20)]).await;
+        group.commit([put("large", MORE_THAN_MEMORY_KEEPS)]).await;
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
     group.running.insert(damaged, (replica, events));
@@ -207,17 +210,13 @@ async fn a_leader_whose_snapshot_meets_damage_passes_none_on_and_the_third_refil
     let mut group = unread_group().await;
     let (damaged, (emptied, _)) = (group.leader, group.followers());
     let folder = group.path(damaged);
-    let is_large =
-        |it: &PathBuf| it.metadata().is_ok_and(|it| it.len() > MORE_THAN_A_MEMTABLE as u64);
     // One has the log's entry, and one the state. Only after a later write do reads go to them.
-    while tables(&folder).into_iter().filter(is_large).count() < 2 {
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
+    large_tables(&folder, 2);
     for key in 0..3 {
         group.commit([put(key, 10)]).await;
         group.catch_up(damaged).await;
     }
-    tables(&folder).into_iter().filter(is_large).for_each(|table| flip(&table, 1 << 20));
+    large_tables(&folder, 2).iter().for_each(|table| flip(table, 1 << 20));
     group.stop(emptied);
     fs::remove_dir_all(group.path(emptied)).unwrap();
     group.start(emptied).await;

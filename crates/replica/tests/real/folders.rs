@@ -14,12 +14,17 @@ async fn refusal(config: Config) -> Error {
     Replica::start(config).await.err().expect("the start should be refused")
 }
 
+/// Its first write has used up the other file.
+pub fn log(new_store: &Path) -> PathBuf {
+    new_store.join("1.wal")
+}
+
 pub fn journals(folder: &Path) -> Vec<PathBuf> {
     let paths = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     paths.filter(|path| path.extension().is_some_and(|it| it == "jnl")).collect()
 }
 
-fn offset_of(journal: &[u8], key: &[u8]) -> usize {
+pub fn offset_of(journal: &[u8], key: &[u8]) -> usize {
     journal.windows(key.len()).position(|window| window == key).unwrap()
 }
 
@@ -70,34 +75,15 @@ async fn a_folder_of_another_format_version_is_refused() {
     assert!(matches!(refusal(group.config(0)).await, Error::Version { found: 99, .. }));
 }
 
-#[test]
-fn a_hole_in_the_history_is_noticed_though_fjall_opens_cleanly() {
-    let folder = tempfile::tempdir().unwrap();
-    let store = DiskStore::open(folder.path()).unwrap();
-    for key in ["write 1", "write 2", "write 3", "write 4"] {
-        store.write(&put(key, 0), true).unwrap();
-    }
-    drop(store);
-    let [path] = &journals(folder.path())[..] else { panic!("one journal") };
-    let mut journal = std::fs::read(path).unwrap();
-    // The writes are alike, so cutting from one's key to the next's removes exactly one of them.
-    let (first, second) = (offset_of(&journal, b"write 2"), offset_of(&journal, b"write 3"));
-    let lead_in = offset_of(&journal, b"write 1");
-    journal.drain(first - lead_in..second - lead_in);
-    std::fs::write(path, journal).unwrap();
-    let error = DiskStore::open(folder.path()).err().unwrap().to_string();
-    assert!(error.contains("is damaged (writes are missing from the middle"), "{error}");
-}
-
 #[tokio::test]
-async fn a_replica_whose_journal_lost_its_tail_gets_it_back() {
+async fn a_replica_whose_log_lost_its_tail_gets_it_back() {
     let mut group = Group::started(3).await;
     for key in ["early", "the damaged write", "late"] {
         group.commit([put(key, 100)]).await;
     }
     let damaged = group.leader;
     group.running.clear();
-    let path = journals(&group.path(damaged)).remove(0);
+    let path = log(&group.path(damaged));
     let offset = offset_of(&std::fs::read(&path).unwrap(), b"the damaged write");
     File::options().write(true).open(path).unwrap().set_len(offset as u64).unwrap();
     group.start_all().await;
@@ -105,11 +91,11 @@ async fn a_replica_whose_journal_lost_its_tail_gets_it_back() {
 }
 
 #[tokio::test]
-async fn a_changed_byte_in_the_journal_is_noticed() {
+async fn a_changed_byte_in_the_log_is_noticed() {
     let mut group = Group::started(1).await;
     group.commit([put("the damaged write", 100)]).await;
     group.stop(0);
-    spoil(&journals(&group.path(0))[0], b"the damaged write");
+    spoil(&log(&group.path(0)), b"the damaged write");
     assert!(matches!(refusal(group.config(0)).await, Error::Damaged(_)));
 }
 
@@ -117,17 +103,9 @@ async fn a_changed_byte_in_the_journal_is_noticed() {
 fn a_changed_byte_in_a_table_is_noticed() {
     let folder = tempfile::tempdir().unwrap();
     let store = DiskStore::open(folder.path()).unwrap();
-    store.write(&put("more than a memtable", 25 << 20), true).unwrap();
-    let tables = folder.path().join("keyspaces/1/tables");
-    let table = loop {
-        match std::fs::read_dir(&tables).unwrap().next() {
-            Some(table) => break table.unwrap().path(),
-            None => std::thread::sleep(std::time::Duration::from_millis(10)),
-        }
-    };
-    // Waits for the flush that has begun.
+    store.write(&put("the first write", 1 << 20), true).unwrap();
     drop(store);
-    spoil(&table, b"more than a memtable");
-    let read = DiskStore::open(folder.path()).and_then(|it| it.view().get(b"more than a memtable"));
+    spoil(&folder.path().join("keyspaces/1/tables/0"), b"the first write");
+    let read = DiskStore::open(folder.path()).and_then(|it| it.view().get(b"the first write"));
     assert!(matches!(read, Err(Error::Damaged(_))));
 }

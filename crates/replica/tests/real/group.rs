@@ -189,7 +189,7 @@ impl Group {
         }
     }
 
-    fn expect(&mut self, batch: &Batch) {
+    pub fn expect(&mut self, batch: &Batch) {
         for (key, value) in batch.iter() {
             match value {
                 Some(value) => self.expected.insert(key.to_vec(), value.to_vec()),

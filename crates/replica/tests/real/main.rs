@@ -4,6 +4,7 @@ mod damage;
 mod folders;
 mod group;
 mod slow_disks;
+mod upgrade;
 
 use group::{Group, copy_folder, own_addresses, put};
 use tallyfern_replica::{Batch, Config, Event, MAX_KEY_BYTES, MAX_VALUE_BYTES, Replica};

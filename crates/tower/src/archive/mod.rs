@@ -29,7 +29,8 @@ use tallyfern_wire::{RelayId, Tag, TowerId, codec};
 
 use crate::store::{Result, Staged, Store, Writes};
 
-const FORMAT_VERSION: u8 = 2;
+/// Version 3 changed no record. It keeps older releases, which would not read the log, away.
+const FORMAT_VERSION: u8 = 3;
 /// The field that version 2 added to the totals, empty.
 const ADDED_SINCE_VERSION_1: [u8; 1] = [0];
 /// Twice a tower's share of two million phones.
@@ -103,6 +104,7 @@ impl<S: Store> Archive<S> {
     pub fn open(store: S, quotas: Quotas) -> Result<Self> {
         let totals = match store.get(keys::TOTALS)?.as_deref() {
             Some([1, fields @ ..]) => codec::decode(&[fields, &ADDED_SINCE_VERSION_1].concat())?,
+            Some([2, fields @ ..]) => codec::decode(fields)?,
             Some(bytes) => codec::decode_versioned(FORMAT_VERSION, bytes)?,
             None => Totals {
                 cursor: Cursor::genesis(),

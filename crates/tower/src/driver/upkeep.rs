@@ -85,7 +85,7 @@ impl Chores {
         if is_quiet
             && !self.store.is_compacting()
             && self.store.table_bytes() != self.released_at_table_bytes
-            && self.store.release_replaced_tables().is_ok()
+            && self.store.flush().is_ok()
         {
             self.released_at_table_bytes = self.store.table_bytes();
         }

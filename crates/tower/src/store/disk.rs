@@ -1,88 +1,66 @@
-//! The store on a disk: a large keyspace that is only added to, and a small busy one.
+//! The store on a disk: a log before a large keyspace that is only added to, and a small busy one.
 
 use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
+use fjall::compaction::Leveled;
 use fjall::config::{CompressionPolicy, FilterPolicy, PartitioningPolicy, PinningPolicy};
-use fjall::{
-    AbstractTree, CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode,
-};
-use tallyfern_disk::{Fault, Scrub, check_manifests, flush, wait_for_room};
+use fjall::{Keyspace, KeyspaceCreateOptions};
+use tallyfern_disk::{Batch, Fault, LoggedStore, Scrub, Tables};
+use tallyfern_wire::codec::DecodeError;
 
 use super::{Entries, Result, Store, StoreError, Writes};
 
 /// Keys that begin with this byte go to the large keyspace.
 pub(crate) const BULK_PREFIX: u8 = b'P';
-/// fjall skips the rest of a damaged journal in silence. So each write has a number, its stamp. In
-/// the small keyspace the stamp is a key, which the next write deletes: a gap leaves two. In the
-/// large one, which is always flushed first, it is a value, and the two must agree.
+/// Releases before 0.4.0 wrote to fjall's journals, of which it skips a damaged one's rest in
+/// silence. So each of their writes had a number, its stamp. In the small keyspace the stamp is a
+/// key, which the next write deleted: a gap leaves two. In the large one, which is always flushed
+/// first, it is a value, and the two must agree.
 const STAMP_PREFIX: u8 = b'#';
 
-const MEMTABLE_BYTES: u64 = 16 << 20;
+const UNSAVED_BYTES: usize = 24 << 20;
 const CACHE_BYTES: u64 = 32 << 20;
-const JOURNAL_BYTES: u64 = 64 << 20;
+/// Their product is the size of the first level, all of which each compaction rewrites.
+const TABLE_BYTES: u64 = 8 << 20;
+const SAVES_TO_COMPACT: u8 = 10;
 /// Less dead space than this is not worth a rewrite.
 const NEGLIGIBLE_BYTES: u64 = 1 << 20;
 
 #[derive(Clone)]
-pub(crate) struct DiskStore {
-    database: Database,
-    bulk: Keyspace,
-    index: Keyspace,
-    stamp: Arc<AtomicU64>,
-}
+pub(crate) struct DiskStore(Arc<LoggedStore>);
 
 impl DiskStore {
     pub fn open(folder: &Path) -> Result<Self> {
-        let store = Self::open_unchecked(folder)?;
-        let stamp = store.bulk.get([STAMP_PREFIX])?.and_then(|it| it.first_chunk().copied());
+        let store = Self(LoggedStore::open(open_tables(folder)?, UNSAVED_BYTES)?.into());
+        let stamp = store.bulk().get([STAMP_PREFIX])?.and_then(|it| it.first_chunk().copied());
         let stamp = stamp.map(u64::from_be_bytes);
-        let keys = store.index.prefix([STAMP_PREFIX]).take(2).map(|entry| entry.key());
+        let keys = store.index().prefix([STAMP_PREFIX]).take(2).map(|entry| entry.key());
         if keys.collect::<fjall::Result<Vec<_>>>()? != stamp.map(stamp_key).as_slice() {
             return Err(StoreError::Damaged("some of its writes are missing".into()));
         }
-        store.stamp.store(stamp.unwrap_or(0), Ordering::Relaxed);
-        // A killed process can leave a write that reads back but was never synced.
-        store.database.persist(PersistMode::SyncAll)?;
         Ok(store)
     }
 
     /// For reading what is left of a damaged store.
     pub fn open_unchecked(folder: &Path) -> Result<Self> {
-        check_manifests(folder)?;
-        // With more workers, fjall's first one spins for as long as the others are compacting.
-        let builder = Database::builder(folder).worker_threads(1).cache_size(CACHE_BYTES);
-        let builder = builder.max_journaling_size(JOURNAL_BYTES);
-        let database = builder.journal_compression(CompressionType::None).open()?;
-        let bulk = database.keyspace("penalties", || {
-            // Whole filters and indexes would make memory grow with history.
-            shared_options()
-                .filter_policy(FilterPolicy::disabled())
-                .index_block_partitioning_policy(PartitioningPolicy::all(true))
-        })?;
-        let index = database.keyspace("index", || {
-            shared_options()
-                .filter_block_pinning_policy(PinningPolicy::all(true))
-                .index_block_pinning_policy(PinningPolicy::all(true))
-        })?;
-        Ok(Self { database, bulk, index, stamp: Arc::default() })
+        Ok(Self(LoggedStore::open_damaged(open_tables(folder)?).into()))
     }
 
-    /// Adds `entries`, which are sorted and all bulk, far faster than `write` would.
+    /// Adds `entries`, which are sorted, new and all bulk, far faster than `write` would.
     pub fn load_bulk(&self, entries: impl Iterator<Item = (Vec<u8>, Vec<u8>)>) -> Result<()> {
-        let mut ingestion = self.bulk.start_ingestion()?;
+        let mut ingestion = self.bulk().start_ingestion()?;
         for (key, value) in entries {
             ingestion.write(key, value)?;
         }
         Ok(ingestion.finish()?)
     }
 
-    /// Not of the journals: a store with a damaged one could not be opened to be salvaged.
+    /// Not of the log: all that it holds is in memory too, and would be lost with the store.
     pub fn scrub(&self) -> Scrub {
-        Scrub::of_tables(vec![self.bulk.clone(), self.index.clone()])
+        self.0.tables().scrub()
     }
 
     /// New writes push deleted records out of the tables by themselves, but a quiet tower, or one
@@ -91,42 +69,52 @@ impl DiskStore {
         self.table_bytes() > live_bytes + live_bytes / 2 + NEGLIGIBLE_BYTES
     }
 
+    /// It is also when fjall deletes the tables that a compaction has replaced.
     pub fn flush(&self) -> Result<()> {
-        Ok([&self.bulk, &self.index].iter().try_for_each(|it| flush(&self.database, it))?)
+        Ok(self.0.save()?)
     }
 
     pub fn compact(&self) -> Result<()> {
         self.flush()?;
-        Ok(self.bulk.major_compact()?)
+        Ok(self.bulk().major_compact()?)
     }
 
     /// Of the large keyspace. It changes with every flush and compaction.
     pub fn table_bytes(&self) -> u64 {
-        self.bulk.disk_space()
+        self.bulk().disk_space()
     }
 
     pub fn is_compacting(&self) -> bool {
-        self.database.active_compactions() > 0
+        self.0.tables().is_compacting()
     }
 
-    /// fjall deletes the tables that a compaction has replaced only when it next rotates a
-    /// memtable, and it rotates no empty one.
-    pub fn release_replaced_tables(&self) -> Result<()> {
-        wait_for_room(&self.database, &self.bulk)?;
-        self.bulk.remove([BULK_PREFIX])?;
-        self.flush()
+    fn bulk(&self) -> &Keyspace {
+        self.0.tables().keyspace_of(&[BULK_PREFIX])
     }
 
-    fn keyspace(&self, key: &[u8]) -> &Keyspace {
-        if key.first() == Some(&BULK_PREFIX) { &self.bulk } else { &self.index }
+    fn index(&self) -> &Keyspace {
+        self.0.tables().keyspace_of(&[STAMP_PREFIX])
     }
 }
 
-fn shared_options() -> KeyspaceCreateOptions {
-    // Records are ciphertext. `write` rotates the memtables, as fjall would queue a request for
-    // each write past its limit, and its lone worker deadlocks when that queue is full.
-    let options = KeyspaceCreateOptions::default().max_memtable_size(u64::MAX);
-    options.data_block_compression_policy(CompressionPolicy::disabled())
+fn open_tables(folder: &Path) -> Result<Tables> {
+    let shared = || {
+        let levels = Leveled::default().with_table_target_size(TABLE_BYTES);
+        KeyspaceCreateOptions::default()
+            .compaction_strategy(Arc::new(levels.with_l0_threshold(SAVES_TO_COMPACT)))
+            // Records are ciphertext.
+            .data_block_compression_policy(CompressionPolicy::disabled())
+    };
+    // Whole filters and indexes would make memory grow with history.
+    let bulk = shared()
+        .filter_policy(FilterPolicy::disabled())
+        .index_block_partitioning_policy(PartitioningPolicy::all(true));
+    let index = shared()
+        .filter_block_pinning_policy(PinningPolicy::all(true))
+        .index_block_pinning_policy(PinningPolicy::all(true));
+    let keyspaces = vec![("penalties", bulk), ("index", index)];
+    let index_of = |key: &[u8]| usize::from(key.first() != Some(&BULK_PREFIX));
+    Ok(Tables::open(folder, CACHE_BYTES, keyspaces, index_of)?)
 }
 
 fn stamp_key(stamp: u64) -> Vec<u8> {
@@ -135,36 +123,20 @@ fn stamp_key(stamp: u64) -> Vec<u8> {
 
 impl Store for DiskStore {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        Ok(self.keyspace(key).get(key)?.map(|value| value.to_vec()))
+        Ok(self.0.get(key)?.map(|value| value.to_vec()))
     }
 
     fn range(&self, keys: Range<Vec<u8>>) -> Entries<'_> {
-        Box::new(self.keyspace(&keys.start).range(keys).map(|entry| {
-            let (key, value) = entry.into_inner()?;
+        Box::new(self.0.view().range(keys).map(|entry| {
+            let (key, value) = entry?;
             Ok((key.to_vec(), value.to_vec()))
         }))
     }
 
     fn write(&self, writes: &Writes) -> Result<()> {
-        let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
-        for (key, change) in writes {
-            match change {
-                Some(value) => batch.insert(self.keyspace(key), &key[..], &value[..]),
-                None => batch.remove(self.keyspace(key), &key[..]),
-            }
-        }
-        let (both, stamp) = ([&self.bulk, &self.index], self.stamp.fetch_add(1, Ordering::Relaxed));
-        batch.remove(&self.index, stamp_key(stamp));
-        batch.insert(&self.index, stamp_key(stamp + 1), []);
-        batch.insert(&self.bulk, [STAMP_PREFIX], (stamp + 1).to_be_bytes());
-        both.iter().try_for_each(|keyspace| wait_for_room(&self.database, keyspace))?;
-        batch.commit()?;
-        tallyfern_disk::count_sync();
-        // Together, since a journal can go only when both have been flushed past it.
-        if both.iter().any(|keyspace| keyspace.tree.active_memtable().size() > MEMTABLE_BYTES) {
-            both.iter().try_for_each(|keyspace| keyspace.rotate_memtable().map(drop))?;
-        }
-        Ok(())
+        let mut batch = Batch::default();
+        writes.iter().for_each(|(key, change)| batch.push((key, change.as_deref())));
+        Ok(self.0.write(&batch, true)?)
     }
 }
 
@@ -175,6 +147,7 @@ impl From<Fault> for StoreError {
             Fault::Poisoned => Self::Io(io::Error::other("an earlier write or compaction failed")),
             Fault::Io(cause) => Self::Io(cause),
             Fault::Damaged(cause) => Self::Damaged(cause),
+            Fault::Version { found, supported } => DecodeError::Version { found, supported }.into(),
         }
     }
 }
@@ -216,11 +189,10 @@ mod tests {
         let being_read = fs::File::create(&slow).unwrap();
         spawn(|store| {
             loop {
-                store.write(&Writes::new())?;
-                store.bulk.rotate_memtable()?;
+                store.write(&Writes::from([(b"Pc".into(), Some(vec![0; UNSAVED_BYTES]))]))?;
             }
         });
-        while store.bulk.sealed_memtable_count() < 3 {
+        while store.index().sealed_memtable_count() < 1 {
             thread::yield_now();
         }
         assert!(endings.recv_timeout(Duration::from_millis(500)).is_err());
@@ -232,20 +204,20 @@ mod tests {
     }
 
     #[test]
-    fn writes_that_went_missing_from_the_middle_or_from_one_keyspace_are_noticed() {
+    fn an_older_releases_writes_that_went_missing_from_the_middle_or_from_one_keyspace_are_noticed()
+    {
         let losses: [fn(&DiskStore) -> fjall::Result<()>; 3] = [
             |_| Ok(()),
-            |store| store.index.insert(stamp_key(1), []),
-            |store| store.bulk.insert([STAMP_PREFIX], 2u64.to_be_bytes()),
+            |store| store.index().insert(stamp_key(1), []),
+            |store| store.bulk().insert([STAMP_PREFIX], 2u64.to_be_bytes()),
         ];
         let is_damaged = losses.map(|lose| {
             let folder = tempfile::tempdir().unwrap();
-            for _ in 0..3 {
-                let store = DiskStore::open(folder.path()).unwrap();
-                store.flush().unwrap();
-                store.write(&Writes::new()).unwrap();
-            }
-            lose(&DiskStore::open(folder.path()).unwrap()).unwrap();
+            let store = DiskStore::open(folder.path()).unwrap();
+            store.index().insert(stamp_key(3), []).unwrap();
+            store.bulk().insert([STAMP_PREFIX], 3u64.to_be_bytes()).unwrap();
+            lose(&store).unwrap();
+            drop(store);
             matches!(DiskStore::open(folder.path()), Err(StoreError::Damaged(_)))
         });
         assert_eq!(is_damaged, [false, true, true]);

@@ -1,8 +1,9 @@
 //! Group commit: one batch is on its way to the disk while the next one fills. Reads see both.
 
-use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
+
+use tallyfern_disk::overlay;
 
 use super::{Entries, Result, Store, Writes};
 
@@ -32,7 +33,10 @@ impl<S: Store> Staged<S> {
 
     pub fn range(&self, keys: Range<Vec<u8>>) -> Entries<'_> {
         let layers = self.writing.as_deref().into_iter().chain([&self.open]);
-        layers.fold(self.store.range(keys.clone()), |under, layer| overlay(layer, &keys, under))
+        layers.fold(self.store.range(keys.clone()), |under, layer| {
+            let over = layer.range(keys.clone()).map(|(key, change)| (key.clone(), change.clone()));
+            Box::new(overlay(over, under))
+        })
     }
 
     pub fn put(&mut self, key: Vec<u8>, value: Vec<u8>) {
@@ -70,27 +74,6 @@ impl<S: Store> Staged<S> {
     pub fn staged_batches(&self) -> u64 {
         self.written_batches + u64::from(self.writing.is_some()) + u64::from(!self.open.is_empty())
     }
-}
-
-fn overlay<'a>(layer: &'a Writes, keys: &Range<Vec<u8>>, under: Entries<'a>) -> Entries<'a> {
-    let (mut over, mut under) = (layer.range(keys.clone()).peekable(), under.peekable());
-    Box::new(std::iter::from_fn(move || {
-        loop {
-            let order = match (over.peek(), under.peek()) {
-                (None, _) | (_, Some(Err(_))) => Ordering::Greater,
-                (Some(_), None) => Ordering::Less,
-                (Some((changed, _)), Some(Ok((stored, _)))) => changed.cmp(&stored),
-            };
-            match order {
-                Ordering::Greater => return under.next(),
-                Ordering::Equal => drop(under.next()),
-                Ordering::Less => {}
-            }
-            if let (key, Some(value)) = over.next()? {
-                return Some(Ok((key.clone(), value.clone())));
-            }
-        }
-    }))
 }
 
 #[cfg(test)]

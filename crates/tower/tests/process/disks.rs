@@ -24,7 +24,8 @@ fn flip_bit(file: &Path, place: impl Fn(&[u8]) -> usize) {
 }
 
 fn large_upload(channel: &Channel, state: u64) -> Question {
-    channel.uploader(0).upload(&[Record { bytes: vec![7; 50_000], ..junk(state) }])
+    let bytes = rand::random_iter().take(50_000).collect();
+    channel.uploader(0).upload(&[Record { bytes, ..junk(state) }])
 }
 
 #[tokio::test]
@@ -48,7 +49,7 @@ async fn a_rotten_table_is_noticed_and_the_rest_is_salvaged_until_a_mate_supplie
 }
 
 #[tokio::test]
-async fn whatever_a_damaged_journal_loses_comes_back_from_a_mate() {
+async fn whatever_a_damaged_log_loses_comes_back_from_a_mate() {
     let site = site(2).await;
     let channel = &site.open_channels(1).await[0];
     let (mut tower, mut mate) = (site.start(0), site.start(1));
@@ -59,10 +60,11 @@ async fn whatever_a_damaged_journal_loses_comes_back_from_a_mate() {
     until("the mate has copies", async || site.stats(1).records == 3).await;
     tower.kill().await.unwrap();
     let folder = site.data_dir(0);
-    let journal =
-        files(&folder).into_iter().find(|it| it.extension().is_some_and(|it| it == "jnl"));
-    let penalty = channel.penalty(0).bytes;
-    flip_bit(&journal.unwrap(), |bytes| bytes.windows(96).position(|it| it == penalty).unwrap());
+    let penalty = &channel.penalty(0).bytes;
+    // The start of a sector may come between its halves.
+    let place =
+        |bytes: &[u8]| bytes.windows(48).position(|it| penalty.chunks(48).any(|half| it == half));
+    flip_bit(&folder.join("store/1.wal"), |bytes| place(bytes).unwrap());
     fs::remove_file(folder.join("stats.json")).ok();
 
     let _tower = site.start(0);

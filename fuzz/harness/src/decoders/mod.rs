@@ -5,6 +5,7 @@ mod admin;
 mod custody;
 mod deployment;
 mod lives;
+mod log;
 mod mates;
 mod published;
 mod stored;
@@ -64,6 +65,7 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     wallet_file::file,
     stored::books,
     stored::replica_frames,
+    log::files,
     custody::code,
     custody::estate,
     custody::inheritance,

@@ -1,0 +1,167 @@
+//! Numbered records in two files that are used in turn, over and over.
+//!
+//! A synced write to blocks that were written before costs those blocks. One that lengthens a file
+//! also costs a commit of the file system's journal, which is several times as much.
+
+mod replay;
+mod sectors;
+mod stream;
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{Advice, fadvise};
+pub(crate) use sectors::BLOCK_BYTES;
+use sectors::Sector;
+use stream::Packer;
+
+use crate::{Batch, Fault, changed, syncs};
+pub(crate) use replay::replay;
+
+pub(crate) const FILE_NAMES: [&str; 2] = ["0.wal", "1.wal"];
+/// A file is full at either. Together they bound the time that a start takes.
+const FILE_BYTES: u64 = 32 << 20;
+const BATCH_BYTES: u64 = 128 << 20;
+/// A file grows by this many zeros at a time, until it has been full once.
+const GROWTH_BYTES: u64 = 256 << 10;
+/// Unsynced batches wait for a synced one, up to this size.
+const WAITING_BYTES: usize = 1 << 20;
+
+/// Where the next record goes.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct End {
+    pub number: u64,
+    file: usize,
+    offset: u64,
+    /// What the records so far in this file hold, uncompressed.
+    batch_bytes: u64,
+    /// The tables lack records that are in the other file.
+    pub needs_other_file: bool,
+}
+
+pub(crate) struct Log {
+    files: [LogFile; 2],
+    end: End,
+    packer: Packer,
+    waiting_bytes: usize,
+}
+
+struct LogFile {
+    path: PathBuf,
+    file: File,
+    length: u64,
+}
+
+pub(crate) fn create_files(folder: &Path) -> io::Result<()> {
+    for name in FILE_NAMES {
+        File::options().create(true).append(true).open(folder.join(name))?;
+    }
+    File::open(folder)?.sync_all()
+}
+
+/// Reading ahead would cache the file in large pieces, all of which each record then dirties.
+fn open_to_read(path: &Path) -> io::Result<File> {
+    let file = File::open(path)?;
+    fadvise(&file, 0, None, Advice::Random)?;
+    Ok(file)
+}
+
+impl LogFile {
+    fn open(path: PathBuf) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).open(&path)?;
+        // A killed process can leave a record that reads back but was never synced.
+        file.sync_data()?;
+        Ok(Self { path, length: file.metadata()?.len(), file })
+    }
+
+    fn write(&mut self, record: &[u8], offset: u64) -> io::Result<()> {
+        let end = offset + record.len() as u64;
+        if end > self.length {
+            let length = end.next_multiple_of(GROWTH_BYTES);
+            // One large write would be cached as one piece, all of which each record then dirties.
+            for at in (self.length..length).step_by(BLOCK_BYTES) {
+                self.file.write_all_at(&[0; BLOCK_BYTES], at)?;
+            }
+            self.length = length;
+        }
+        self.file.write_all_at(record, offset)?;
+        syncs::count_sync();
+        self.file.sync_data()
+    }
+}
+
+impl Log {
+    pub fn open(folder: &Path, end: End) -> io::Result<Self> {
+        let [first, second] = FILE_NAMES.map(|name| LogFile::open(folder.join(name)));
+        Ok(Self { files: [first?, second?], end, packer: Packer::new()?, waiting_bytes: 0 })
+    }
+
+    pub fn end(&self) -> End {
+        self.end
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.end.offset >= FILE_BYTES || self.end.batch_bytes >= BATCH_BYTES
+    }
+
+    /// After an error nothing more may be added.
+    pub fn add(&mut self, batch: &Batch, sync: bool) -> io::Result<()> {
+        self.packer.add(batch.encoded())?;
+        self.waiting_bytes += batch.bytes();
+        if sync || self.waiting_bytes >= WAITING_BYTES { self.sync() } else { Ok(()) }
+    }
+
+    /// Writes the batches that wait, as one record.
+    pub fn sync(&mut self) -> io::Result<()> {
+        if self.waiting_bytes == 0 {
+            return Ok(());
+        }
+        let record = sectors::encode(self.end.number, &self.packer.take_record()?);
+        self.files[self.end.file].write(&record, self.end.offset)?;
+        self.end.number += 1;
+        self.end.offset += record.len() as u64;
+        self.end.batch_bytes += std::mem::take(&mut self.waiting_bytes) as u64;
+        Ok(())
+    }
+
+    /// Goes on in the other file, whose records must all be in the tables by the next write.
+    pub fn turn(&mut self) -> io::Result<()> {
+        self.sync()?;
+        self.end = End { number: self.end.number, file: 1 - self.end.file, ..End::default() };
+        self.packer = Packer::new()?;
+        Ok(())
+    }
+
+    /// The other file's records must all be in the tables. Gives back what a large one took.
+    pub fn trim_other_file(&mut self) -> io::Result<()> {
+        let other = &mut self.files[1 - self.end.file];
+        if other.length > 2 * FILE_BYTES {
+            other.length = FILE_BYTES;
+            other.file.set_len(FILE_BYTES)?;
+        }
+        Ok(())
+    }
+
+    /// The records of the file in use, for reading beside its writer.
+    pub fn written(&self) -> Written {
+        Written { path: self.files[self.end.file].path.clone(), bytes: self.end.offset }
+    }
+}
+
+pub(crate) struct Written {
+    path: PathBuf,
+    pub bytes: u64,
+}
+
+impl Written {
+    /// Both ends must be multiples of a block.
+    pub fn check(&self, from: u64, to: u64) -> Result<(), Fault> {
+        let mut bytes = vec![0; (to - from) as usize];
+        let read = open_to_read(&self.path).and_then(|it| it.read_exact_at(&mut bytes, from));
+        read.map_err(|cause| crate::unreadable(&self.path, cause))?;
+        let is_sound = Sector::all(&bytes).all(|sector| sector.number().is_some());
+        if is_sound { Ok(()) } else { Err(changed(&self.path)) }
+    }
+}

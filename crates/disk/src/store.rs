@@ -1,0 +1,223 @@
+//! A log, the latest changes in memory, and tables that take them now and then.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle};
+
+use fjall::Slice;
+
+use crate::log::{self, Log};
+use crate::view::{Changes, Unsaved};
+use crate::{Batch, Fault, Tables, View, changes};
+
+/// A larger batch is applied to a copy, which costs more but keeps no reader waiting.
+const IN_PLACE_BYTES: usize = 256 << 10;
+
+/// Writes are atomic and ordered: a crash may lose the latest unsynced ones, and nothing else.
+/// After one has failed, it takes no more, and can still be read.
+pub struct LoggedStore {
+    shared: Arc<Shared>,
+    /// `None` once a write has failed, or if the store is only read.
+    writer: Mutex<Option<Writer>>,
+    saver: Mutex<Option<JoinHandle<()>>>,
+    /// How many saves there had been when this pass over the log began, and what is left of it.
+    reread: Mutex<(u64, Range<u64>)>,
+}
+
+struct Shared {
+    tables: Arc<Tables>,
+    state: Mutex<State>,
+    save_ended: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    unsaved: Unsaved,
+    save_has_failed: bool,
+}
+
+struct Writer {
+    log: Log,
+    /// Changes go to the tables when they take this much memory, or sooner.
+    save_at_bytes: usize,
+    saves: u64,
+    /// The next write must reach the tables before it returns: they are new or of an older release,
+    /// which is to find a version there that it refuses; or a crash has left neither file free.
+    must_save: bool,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
+}
+
+impl LoggedStore {
+    /// It writes nothing that the folder's last owner would miss. It keeps twice `save_at_bytes`
+    /// in memory at most, and the last write.
+    pub fn open(tables: Tables, save_at_bytes: usize) -> Result<Self, Fault> {
+        let (folder, first) = (tables.folder(), tables.first_unsaved()?);
+        if first.is_none() {
+            log::create_files(folder)?;
+        }
+        let mut recent = Changes::default();
+        let end = replay(folder, first, &mut recent)?;
+        let must_save = first.is_none() || end.needs_other_file || tables.has_journals()?;
+        let writer = Writer { log: Log::open(folder, end)?, save_at_bytes, saves: 0, must_save };
+        Ok(Self::new(tables, recent, Some(writer)))
+    }
+
+    /// For reading the tables, and the log up to its first damage.
+    pub fn open_damaged(tables: Tables) -> Self {
+        let mut recent = Changes::default();
+        let _ = tables.first_unsaved().and_then(|at| replay(tables.folder(), at, &mut recent));
+        Self::new(tables, recent, None)
+    }
+
+    fn new(tables: Tables, recent: Changes, writer: Option<Writer>) -> Self {
+        let state = State { unsaved: Unsaved { recent, saving: None }, save_has_failed: false };
+        let shared =
+            Shared { tables: tables.into(), state: state.into(), save_ended: Condvar::new() };
+        let (saver, reread) = Default::default();
+        Self { shared: shared.into(), writer: writer.into(), saver, reread }
+    }
+
+    pub fn tables(&self) -> &Tables {
+        &self.shared.tables
+    }
+
+    pub fn get(&self, key: &[u8]) -> Result<Option<Slice>, Fault> {
+        let unsaved = lock(&self.shared.state).unsaved.get(key);
+        unsaved.map_or_else(|| Ok(self.tables().keyspace_of(key).get(key)?), Ok)
+    }
+
+    pub fn view(&self) -> View {
+        // Under the lock, so that the snapshot has whatever has left memory.
+        let (state, tables) = (lock(&self.shared.state), self.shared.tables.clone());
+        View { unsaved: state.unsaved.clone(), snapshot: tables.snapshot(), tables }
+    }
+
+    /// With `sync`, this write and all earlier ones are durable on return.
+    pub fn write(&self, batch: &Batch, sync: bool) -> Result<(), Fault> {
+        self.with_writer(|writer| {
+            // During a save, the worker may hold the lock that this takes for as long as an fsync.
+            if !lock(&self.shared.state).is_saving() {
+                self.tables().check_worker()?;
+            }
+            writer.log.add(batch, sync)?;
+            let is_full = self.shared.apply(batch) >= writer.save_at_bytes || writer.log.is_full();
+            if is_full || writer.must_save { self.begin_save(writer) } else { Ok(()) }
+        })
+    }
+
+    /// Returns once the tables hold all that has been written. Writes go on meanwhile.
+    pub fn save(&self) -> Result<(), Fault> {
+        self.shared.wait_for_save()?;
+        // Until the first write, an older release must go on finding its own store.
+        self.with_writer(|it| if it.log.end().number > 0 { self.begin_save(it) } else { Ok(()) })?;
+        self.shared.wait_for_save()
+    }
+
+    /// Checks the next so many bytes of the log for damage, or else all of them.
+    pub fn reread_log(&self, bytes: Option<u64>) -> Result<(), Fault> {
+        let look = || lock(&self.writer).as_ref().map(|it| (it.saves, it.log.written()));
+        let (mut reread, Some((saves, written))) = (lock(&self.reread), look()) else {
+            return Ok(());
+        };
+        if bytes.is_none() || reread.0 != saves || reread.1.is_empty() {
+            *reread = (saves, 0..written.bytes);
+        }
+        let Range { start, end } = reread.1;
+        reread.1.start =
+            bytes.map_or(end, |it| end.min(start + it.next_multiple_of(log::BLOCK_BYTES as u64)));
+        // After a save the file is free to be written again.
+        written.check(start, reread.1.start).or_else(|fault| match look() {
+            Some((now, _)) if now == saves => Err(fault),
+            _ => Ok(()),
+        })
+    }
+
+    fn with_writer(
+        &self,
+        work: impl FnOnce(&mut Writer) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        let mut writer = lock(&self.writer);
+        work(writer.as_mut().ok_or(Fault::Poisoned)?).inspect_err(|_| *writer = None)
+    }
+
+    fn begin_save(&self, writer: &mut Writer) -> Result<(), Fault> {
+        self.shared.wait_for_save()?;
+        if !writer.must_save {
+            writer.log.trim_other_file()?;
+        }
+        writer.log.turn()?;
+        writer.saves += 1;
+        let (shared, next_number) = (self.shared.clone(), writer.log.end().number);
+        let mut state = lock(&self.shared.state);
+        let changes = state.unsaved.recent.clone();
+        let saver = thread::Builder::new().name("save".into());
+        let saver = saver.spawn(move || shared.save(&changes, next_number))?;
+        state.unsaved.saving = Some(std::mem::take(&mut state.unsaved.recent));
+        drop(state);
+        if let Some(last) = lock(&self.saver).replace(saver) {
+            last.join().expect("saving does not panic");
+        }
+        if std::mem::take(&mut writer.must_save) {
+            self.shared.wait_for_save()?;
+            self.tables().empty_journals()?;
+        }
+        Ok(())
+    }
+}
+
+fn replay(folder: &Path, first: Option<u64>, recent: &mut Changes) -> Result<log::End, Fault> {
+    log::replay(folder, first.unwrap_or(0), |batches| {
+        let unreadable = |cause| Fault::Damaged(format!("a record of its log: {cause}"));
+        changes(batches).try_for_each(|it| it.map(|it| recent.apply(it)).map_err(unreadable))
+    })
+}
+
+impl State {
+    fn is_saving(&self) -> bool {
+        self.unsaved.saving.is_some() && !self.save_has_failed
+    }
+}
+
+impl Shared {
+    /// Gives the memory that the recent changes now take.
+    fn apply(&self, batch: &Batch) -> usize {
+        let mut state = lock(&self.state);
+        if batch.bytes() <= IN_PLACE_BYTES {
+            batch.iter().for_each(|change| state.unsaved.recent.apply(change));
+            return state.unsaved.recent.bytes();
+        }
+        let mut recent = state.unsaved.recent.clone();
+        drop(state);
+        batch.iter().for_each(|change| recent.apply(change));
+        let bytes = recent.bytes();
+        let _freed_unlocked = std::mem::replace(&mut lock(&self.state).unsaved.recent, recent);
+        bytes
+    }
+
+    fn save(&self, changes: &Changes, next_number: u64) {
+        let is_saved = self.tables.save(changes, next_number).is_ok();
+        let mut state = lock(&self.state);
+        state.save_has_failed = !is_saved;
+        state.unsaved.saving.take_if(|_| is_saved);
+        self.save_ended.notify_all();
+    }
+
+    fn wait_for_save(&self) -> Result<(), Fault> {
+        let state = self.save_ended.wait_while(lock(&self.state), |it| it.is_saving());
+        if state.expect("no holder panics").save_has_failed { Err(Fault::Poisoned) } else { Ok(()) }
+    }
+}
+
+impl Drop for LoggedStore {
+    fn drop(&mut self) {
+        // These are unsynced writes, which may be lost.
+        let _ = self.with_writer(|writer| Ok(writer.log.sync()?));
+        if let Some(saver) = lock(&self.saver).take() {
+            let _ = saver.join();
+        }
+    }
+}

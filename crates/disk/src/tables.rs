@@ -1,0 +1,138 @@
+//! fjall's tables, written without its journal: the log has made the changes durable already.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use fjall::{
+    AbstractTree, Database, DatabaseBuilder, Keyspace, KeyspaceCreateOptions, PersistMode,
+};
+
+use crate::view::Changes;
+use crate::{Fault, Scrub, check_manifests, journals};
+
+/// In each keyspace: the log's version, and the number of the first record that the keyspace may
+/// lack. No other key may begin with this byte.
+const SAVED_KEY: &[u8] = b"\xff";
+const LOG_VERSION: u8 = 1;
+
+const POLL_PAUSE: Duration = Duration::from_millis(5);
+/// Each run in the first level slows reads, so writers must not outrun the compactions.
+const MAX_RUNS: usize = 26;
+
+pub struct Tables {
+    folder: PathBuf,
+    database: Database,
+    keyspaces: Vec<Keyspace>,
+    index_of: fn(&[u8]) -> usize,
+}
+
+impl Tables {
+    /// `index_of` gives each key's place among the `keyspaces`. Their options count only when they
+    /// are first made.
+    pub fn open(
+        folder: &Path,
+        cache_bytes: u64,
+        keyspaces: Vec<(&str, KeyspaceCreateOptions)>,
+        index_of: fn(&[u8]) -> usize,
+    ) -> Result<Self, Fault> {
+        check_manifests(folder)?;
+        // With more workers, fjall's first one spins for as long as the others are compacting.
+        let builder: DatabaseBuilder<_> = Database::builder(folder).worker_threads(1);
+        let database = builder.cache_size(cache_bytes).open()?;
+        let keyspaces = keyspaces
+            .into_iter()
+            .map(|(name, options)| database.keyspace(name, || options.max_memtable_size(u64::MAX)));
+        let keyspaces = keyspaces.collect::<Result<_, _>>()?;
+        Ok(Self { folder: folder.into(), database, keyspaces, index_of })
+    }
+
+    pub fn keyspace_of(&self, key: &[u8]) -> &Keyspace {
+        &self.keyspaces[(self.index_of)(key)]
+    }
+
+    pub fn scrub(&self) -> Scrub {
+        Scrub::of_tables(self.keyspaces.clone())
+    }
+
+    pub fn is_compacting(&self) -> bool {
+        self.database.active_compactions() > 0
+    }
+
+    pub(crate) fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    pub(crate) fn snapshot(&self) -> fjall::Snapshot {
+        self.database.snapshot()
+    }
+
+    /// The first record of the log that some keyspace lacks. `None` until each has had a save.
+    pub(crate) fn first_unsaved(&self) -> Result<Option<u64>, Fault> {
+        let of = |keyspace: &Keyspace| match keyspace.get(SAVED_KEY)?.as_deref() {
+            None => Ok(None),
+            Some(&[found, ..]) if found != LOG_VERSION => {
+                Err(Fault::Version { found, supported: LOG_VERSION })
+            }
+            Some(value) => match value.split_last_chunk() {
+                Some(([_], number)) => Ok(Some(u64::from_be_bytes(*number))),
+                _ => Err(Fault::Damaged("its place in the log is unreadable".into())),
+            },
+        };
+        let numbers: Vec<_> = self.keyspaces.iter().map(of).collect::<Result<_, _>>()?;
+        Ok(numbers.into_iter().min().flatten())
+    }
+
+    /// Each keyspace takes its `changes` whole or not at all. They are those of the records below
+    /// `next_number`. Until it returns, a reader of the tables may see some of them.
+    pub(crate) fn save(&self, changes: &Changes, next_number: u64) -> Result<(), Fault> {
+        self.wait_until(|keyspace| keyspace.tree.l0_run_count() <= MAX_RUNS)?;
+        let supervisor = &self.database.supervisor;
+        let sequence = supervisor.seqno.next();
+        for (key, value) in changes.iter() {
+            let tree = &self.keyspace_of(key).tree;
+            match value {
+                Some(value) => tree.insert(key.clone(), value.clone(), sequence),
+                None => tree.remove(key.clone(), sequence),
+            };
+        }
+        let saved = [&[LOG_VERSION][..], &next_number.to_be_bytes()].concat();
+        supervisor.snapshot_tracker.publish(sequence);
+        for keyspace in &self.keyspaces {
+            keyspace.tree.insert(SAVED_KEY, &saved[..], sequence);
+            keyspace.rotate_memtable()?;
+        }
+        self.wait_until(|keyspace| keyspace.sealed_memtable_count() == 0)?;
+        // fjall frees the flushed memory once all views are a whole number past the flush.
+        supervisor.snapshot_tracker.publish(supervisor.seqno.next());
+        Ok(())
+    }
+
+    /// Releases before 0.4.0 wrote to them. A new store's is long too, though it holds nothing.
+    pub(crate) fn has_journals(&self) -> Result<bool, Fault> {
+        let is_long = |path: &PathBuf| path.metadata().is_ok_and(|it| it.len() > 0);
+        Ok(journals(&self.folder)?.iter().any(is_long))
+    }
+
+    /// A save has flushed what they held. They stay, as fjall forgets its numbers if it finds none.
+    pub(crate) fn empty_journals(&self) -> Result<(), Fault> {
+        for path in journals(&self.folder)? {
+            File::create(path)?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// It fails once a flush or a compaction has.
+    pub(crate) fn check_worker(&self) -> Result<(), Fault> {
+        Ok(self.database.persist(PersistMode::Buffer)?)
+    }
+
+    /// fjall's own waits never end if its worker fails meanwhile.
+    fn wait_until(&self, is_done: impl Fn(&Keyspace) -> bool) -> Result<(), Fault> {
+        while !self.keyspaces.iter().all(&is_done) {
+            self.check_worker()?;
+            std::thread::sleep(POLL_PAUSE);
+        }
+        Ok(())
+    }
+}
