@@ -38,6 +38,11 @@ impl UsualPayment {
     fn enough_room(&self, backlog: usize) -> Amount {
         self.mean.saturating_mul((SPARE_PAYMENTS + backlog as Amount).min(self.count))
     }
+
+    /// Twice what will be enough once it has seen twice as many payments.
+    fn ample_room(&self, backlog: usize) -> Amount {
+        Self { count: 2 * self.count, ..*self }.enough_room(backlog).saturating_mul(2)
+    }
 }
 
 impl Relay {
@@ -47,7 +52,7 @@ impl Relay {
         let drawn = record.first_room.saturating_sub(record.channel.state().balances.host);
         let blocks = self.height().saturating_sub(record.signed_at).max(1);
         let at_its_pace = drawn * Amount::from(TILL_BLOCKS / blocks).min(MOST_FORESIGHT);
-        self.enough_room(connection).saturating_mul(2).max(at_its_pace).min(self.most_ahead(needed))
+        self.ample_room(connection).max(at_its_pace).min(self.most_ahead(needed))
     }
 
     fn most_ahead(&self, beside: Amount) -> Amount {
@@ -65,7 +70,7 @@ impl Relay {
             && self.own_status() == RelayStatus::Serving
             && self.purse.free_coins_over(MIN_TOP_UP, KEPT_COINS + 1) > KEPT_COINS;
         is_worth.then_some(())?;
-        let wanted = enough.saturating_mul(2).max(room + MIN_TOP_UP);
+        let wanted = self.ample_room(connection).max(room + MIN_TOP_UP);
         let wanted = wanted.min(self.most_ahead(0)).min(self.settings.max_room);
         (wanted >= enough.max(room + MIN_TOP_UP)).then_some(wanted)
     }
@@ -73,6 +78,11 @@ impl Relay {
     fn enough_room(&self, connection: ConnectionId) -> Amount {
         let backlog = self.sessions[&connection].letters.shown.backlog();
         self.liquidity.usual_payment().enough_room(backlog)
+    }
+
+    fn ample_room(&self, connection: ConnectionId) -> Amount {
+        let backlog = self.sessions[&connection].letters.shown.backlog();
+        self.liquidity.usual_payment().ample_room(backlog)
     }
 
     fn record_of(&self, connection: ConnectionId) -> Option<&ChannelRecord> {

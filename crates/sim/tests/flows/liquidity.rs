@@ -160,7 +160,7 @@ fn a_payee_that_is_running_out_of_room_is_topped_up_after_a_payment_and_none_wai
     let mut world = World::new(Shape { phones: 2, phone_room: 4 * AMOUNT, ..Shape::default() });
     let waits_ms = waits_ms(&mut world, 20);
     assert!(waits_ms.iter().all(|&ms| ms < 1000), "{waits_ms:?}");
-    assert!((1..=3).contains(&shown!(world, 1, Spliced)));
+    assert!((1..=2).contains(&shown!(world, 1, Spliced)));
     world.finish();
 }
 
