@@ -95,8 +95,21 @@ impl Relay {
     fn payees_record(&self, hash: &PaymentHash) -> Option<&Forwarding> {
         let Address { bucket: (bucket, known), notice, spare, .. } =
             self.forwardings.addresses.table.get(hash)?;
-        (self.forwardings.version(*bucket) != *known).then_some(())?;
-        self.forwardings.bucket(*bucket).find(|it| notice.key_from(spare, &it.identity).is_some())
+        self.record_for((*bucket, *known), notice, spare)
+    }
+
+    pub(crate) fn has_payee_moved(&self, offer: &Offer) -> bool {
+        self.record_for(offer.bucket, &offer.notice, &offer.spare).is_some()
+    }
+
+    fn record_for(
+        &self,
+        (bucket, known): (Bucket, u64),
+        notice: &Notice,
+        spare: &SpareKey,
+    ) -> Option<&Forwarding> {
+        (self.forwardings.version(bucket) != known).then_some(())?;
+        self.forwardings.bucket(bucket).find(|it| notice.key_from(spare, &it.identity).is_some())
     }
 
     /// R2: a payment moves only while no lock for it stands downstream.

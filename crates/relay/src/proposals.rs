@@ -1,6 +1,7 @@
 //! Updating a phone's channel: one proposal for all that is waiting, and what its completion means.
 
 mod drafts;
+mod early;
 
 use std::collections::BTreeSet;
 
@@ -50,11 +51,6 @@ pub(crate) struct Agenda {
 }
 
 impl Agenda {
-    /// Whether the phone waits to give money, which only a proposal that binds can take.
-    fn has_debits(&self) -> bool {
-        !self.offers.is_empty() || !self.repayments.is_empty()
-    }
-
     fn add_offer(&mut self, offer: Offer) -> Result<(), Violation> {
         require(self.offers.len() < 2 * MAX_BATCH, "too many offers at once")?;
         require(
@@ -97,7 +93,8 @@ impl Relay {
     /// A draft need not wait for the phone's answer to the greeting, its revocation or its reveal.
     pub(crate) fn propose_to_phone(&mut self, connection: ConnectionId) {
         let session = &self.sessions[&connection];
-        let (is_ready, splice) = (session.stage == Stage::Ready, session.splice);
+        let is_ready = session.stage == Stage::Ready || !session.agenda.offers.is_empty();
+        let splice = session.splice;
         let Some(tag) = session.tag.filter(|_| splice != Splice::Invited) else { return };
         let Some(channel) = self.open_channel(&tag) else { return };
         let Some(state) = channel.draft_base() else { return };
@@ -109,8 +106,7 @@ impl Relay {
         };
         let may_bind = is_ready && is_decided && channel.pending_changes().is_none();
         let may_draft = self.may_draft(connection, channel);
-        let binds = !may_draft || session.agenda.has_debits();
-        if binds && !may_bind {
+        if !may_draft && !may_bind {
             return;
         }
         // What this update frees is left to the next one, so the sums hold in any order.
@@ -123,14 +119,15 @@ impl Relay {
         funds += if claim_end == Some(ClaimEnd::Settled) { claimed } else { 0 };
         let mut changes = Changes { claim_end, ..Changes::default() };
         let is_funded = !self.is_unfunded(&tag);
-        if is_funded && self.session(connection).presence.allows_claims() {
-            changes.claims = self.batch_claims(connection, tag, room, binds);
+        if is_funded && self.session(connection).presence.has_towers() {
+            changes.claims = self.batch_claims(connection, tag, room, !may_draft);
         }
         if !may_bind && changes == Changes::default() {
             return;
         }
         let presigned = self.session(connection).agenda.presigned.take();
-        let presigned = presigned.filter(|it| it.state == next_number);
+        // A phone guesses no claim locks.
+        let presigned = presigned.filter(|it| it.state == next_number && changes.claims.is_empty());
         if splice != Splice::Wanted {
             changes.repaid = self.take_repayments(connection, &mut funds);
             if is_funded {
@@ -145,8 +142,7 @@ impl Relay {
             return;
         }
         self.pace.count_proposal(locks + changes.added.len());
-        let only_gives = changes.added.is_empty() && changes.repaid.is_empty();
-        if !may_bind || (may_draft && only_gives && !changes.claims.is_empty()) {
+        if !may_bind || (may_draft && !changes.claims.is_empty()) {
             self.send_draft(connection, tag, changes);
         } else {
             let to = Counterparty::Phone(connection, presigned);
@@ -193,7 +189,7 @@ impl Relay {
         let is_heard =
             |hash: &PaymentHash| heard.as_ref().is_none_or(|it| it.contains(&hash.start()));
         let agenda = &mut self.session(connection).agenda;
-        (agenda.is_under_way, agenda.settle_at_ms) = (true, None);
+        agenda.settle_at_ms = None;
         let mut ended = std::mem::take(&mut agenda.ended);
         let mut due = ended.extract_if(.., is_heard);
         while changes.settled.len() + changes.returned.len() < MAX_BATCH
@@ -209,7 +205,9 @@ impl Relay {
             }
         }
         drop(due);
-        self.session(connection).agenda.ended = ended;
+        let agenda = &mut self.session(connection).agenda;
+        agenda.is_under_way |= ended.is_empty();
+        agenda.ended = ended;
     }
 
     fn take_repayments(&mut self, connection: ConnectionId, funds: &mut Amount) -> Vec<Repayment> {

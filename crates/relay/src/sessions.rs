@@ -153,13 +153,15 @@ impl Relay {
     pub(crate) fn advance_session(&mut self, connection: ConnectionId) {
         let Some(session) = self.sessions.get_mut(&connection) else { return };
         let until_ms = session.offered.as_ref().map(|offered| offered.until_ms);
-        if let Some(hello) = session.hello.take() {
-            self.begin_greeting(connection, &hello);
-        }
+        let hello = session.hello.take();
         if until_ms.is_some_and(|at_ms| self.is_due(at_ms, Timer::Session(connection))) {
             return self.hang_up(connection);
         }
-        if let Err(violation) = self.resume_draft(connection) {
+        let outcome = match hello {
+            Some(hello) => self.begin_greeting(connection, *hello),
+            None => self.resume_draft(connection),
+        };
+        if let Err(violation) = outcome {
             return self.expel(connection, violation);
         }
         self.announce_letters(connection);
@@ -167,6 +169,7 @@ impl Relay {
         self.pass_releases_on(connection);
         if let Stage::Greeting { at_ms } = self.session(connection).stage {
             if self.is_due(at_ms, Timer::Session(connection)) && !self.is_gathering(connection) {
+                self.put_early_offers_off(connection);
                 self.propose_to_phone(connection);
                 self.welcome(connection);
             }

@@ -3,12 +3,14 @@
 //! With holds, a right guess makes an update three messages instead of four. A wrong one is free.
 //! Claim locks are not guessed, as a payee is paid just as soon when the relay signs last.
 
-use tallyfern_wire::channel::{Changes, ClaimEnd};
+use std::collections::BTreeSet;
+
+use tallyfern_wire::PaymentHash;
+use tallyfern_wire::channel::{Changes, ClaimEnd, Presigned};
 use tallyfern_wire::phone::{Ending, ToRelay};
 
 use crate::Wallet;
 use crate::account::Home;
-use crate::session::Session;
 
 /// Why the phone's last guess no longer holds, weakest first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,19 +30,24 @@ impl Wallet {
     }
 
     pub(crate) fn presign(&mut self) {
-        let (Some(session), Some(home)) = (self.trading_session(), self.account.usable_home())
-        else {
-            return;
-        };
-        let is_due = session.cue != Cue::None && home.channel.pending_changes().is_none();
-        let expected = is_due.then(|| self.expected_changes(session, home)).flatten();
-        let presigned = expected.and_then(|changes| home.channel.presign(changes));
+        let Some(session) = self.trading_session().filter(|it| it.cue != Cue::None) else { return };
+        let presigned = self.presigned_with(&session.offered, session.cue == Cue::Greeting);
         self.talk().cue = Cue::None;
         presigned.into_iter().for_each(|it| self.say(&ToRelay::Presigned(Box::new(it))));
     }
 
-    /// `None` if no update is coming, or it leaves no hold.
-    fn expected_changes(&self, session: &Session, home: &Home) -> Option<Changes> {
+    pub(crate) fn presigned_with(
+        &self,
+        offered: &BTreeSet<PaymentHash>,
+        is_greeting: bool,
+    ) -> Option<Presigned> {
+        let home = self.account.usable_home()?;
+        let expected = self.expected_changes(offered, home)?;
+        home.channel.presign((is_greeting || !expected.only_settles()).then_some(expected)?)
+    }
+
+    /// `None` if the next update must wait, or leaves no hold.
+    fn expected_changes(&self, offered: &BTreeSet<PaymentHash>, home: &Home) -> Option<Changes> {
         let (state, mut expected) = (home.channel.state(), Changes::default());
         if !state.claims.is_empty() {
             expected.claim_end = Some(home.has_revealed().then_some(ClaimEnd::Settled)?);
@@ -49,14 +56,11 @@ impl Wallet {
             match (state.lock(&sent.face.hash), sent.outcome.map(|told| told.ending)) {
                 (Some(_), Some(Ending::Delivered(preimage))) => expected.settled.push(preimage),
                 (Some(_), Some(_)) => expected.returned.push(sent.face.hash),
-                (None, _) if session.offered.contains(&sent.face.hash) => {
-                    expected.added.push(sent.hold())
-                }
+                (None, _) if offered.contains(&sent.face.hash) => expected.added.push(sent.hold()),
                 _ => {}
             }
         }
         let resolved = expected.settled.len() + expected.returned.len();
-        (state.locks.len() + expected.added.len() > resolved).then_some(())?;
-        (session.cue == Cue::Greeting || !expected.only_settles()).then_some(expected)
+        (state.locks.len() + expected.added.len() > resolved).then_some(expected)
     }
 }

@@ -112,7 +112,7 @@ impl Wallet {
         let next = self.account.next.as_ref().map(|next| &next.home);
         let home = self.account.home.as_ref().or(next).filter(|_| !self.is_visiting());
         let channel = home.map(|home| (home.ticket.tag, home.channel.state().number));
-        let hello = Hello {
+        let mut hello = Hello {
             has_signed_next: home.is_some_and(|home| home.channel.pending_changes().is_some()),
             attempt: self.next_attempt(),
             channel,
@@ -120,8 +120,9 @@ impl Wallet {
             directory: self.setup.directory.serial,
             lookups: self.lookups(),
             generation: self.generation(),
-            restore: false,
+            ..Hello::default()
         };
+        self.offer_early(&mut hello);
         let seed = self.setup.seed;
         let own_key = self.covered().link.key(&seed);
         let relay =
@@ -160,6 +161,8 @@ impl Wallet {
     pub(crate) fn on_relay_frame(&mut self, bytes: &[u8]) {
         let (now_ms, usual) = (self.now_ms, self.account.round_trip);
         self.covered().link.on_frame(bytes, now_ms, usual);
+        let offered = std::mem::take(&mut self.covered().offered_early);
+        self.talk().offered.extend(offered);
         let messages = frame::messages(bytes).map_err(|error| error.to_string());
         let outcome = messages.and_then(|all| all.into_iter().try_for_each(|it| self.hear(it)));
         self.remember_round_trip();

@@ -1,6 +1,9 @@
 //! The payer's side: from the outbox to saved or rejected.
 
+mod early;
 mod outcomes;
+
+use std::collections::BTreeSet;
 
 use tallyfern_wire::backup::SentBackup;
 use tallyfern_wire::codec;
@@ -12,8 +15,10 @@ use tallyfern_wire::payment::{Face, Note, Notice, PaymentSecret};
 use tallyfern_wire::phone::{Offer, Rejection, ToRelay};
 use tallyfern_wire::{Amount, Height, PaymentHash, StateNumber};
 
+pub(crate) use self::early::LastHeight;
 use crate::account::{Custody, Home, Wish};
 use crate::foresight::Cue;
+use crate::moving::Lookups;
 use crate::payment::Sealing;
 use crate::receipts::{Kind, Receipts};
 use crate::update::MAX_OWED_RECORDS;
@@ -112,40 +117,56 @@ impl Wallet {
         else {
             return;
         };
-        let state = home.channel.newest_state();
-        let unproposed = |sent: &Outgoing| {
-            self.is_unsigned(sent) && sent.outcome.is_none() && sent.line == home.line
-        };
-        let (offered, waiting): (Vec<_>, Vec<_>) = (self.outgoing.select(unproposed).into_iter())
-            .partition(|hash| session.offered.contains(hash));
         // New payments wait while towers are out, so that claims and refunds never have to.
-        let height = self
-            .height()
-            .filter(|_| home.owed.len() < MAX_OWED_RECORDS / 2 && home.custody == Custody::Own);
-        if let Some(height) = height.filter(|_| !waiting.is_empty()) {
-            let total = |hash: &PaymentHash| self.outgoing.get(hash).map_or(0, Outgoing::total);
-            let promised =
-                self.held_back() + self.withdrawing() + offered.iter().map(total).sum::<Amount>();
-            let mut funds = state.balances.guest.saturating_sub(promised);
-            let affordable = |hash: &&PaymentHash| {
-                funds.checked_sub(total(hash)).map(|left| funds = left).is_some()
-            };
-            let room = MAX_BATCH.saturating_sub(offered.len());
-            let chosen: Vec<_> =
-                waiting.iter().take(room).take_while(affordable).copied().collect();
-            chosen.into_iter().for_each(|hash| self.offer(hash, height.low));
+        let Some(height) = self.height() else { return };
+        for hash in self.offerable(home, &session.offered) {
+            let lookups = std::mem::take(&mut self.talk().lookups);
+            let offer = self.make_offer(hash, height.low, &lookups);
+            self.talk().lookups = lookups;
+            match offer {
+                Ok(offer) => {
+                    self.say(&ToRelay::Offer(Box::new(offer)));
+                    self.talk().offered.insert(hash);
+                    self.cue(Cue::Change);
+                }
+                Err(reason) => self.reject(&hash, reason),
+            }
         }
     }
 
-    fn offer(&mut self, hash: PaymentHash, height: Height) {
+    /// The queued payments that the balance covers, beside those `offered` already.
+    fn offerable(&self, home: &Home, offered: &BTreeSet<PaymentHash>) -> Vec<PaymentHash> {
+        let unproposed = |sent: &Outgoing| {
+            self.is_unsigned(sent) && sent.outcome.is_none() && sent.line == home.line
+        };
+        let (offered, waiting): (Vec<_>, Vec<_>) =
+            self.outgoing.select(unproposed).into_iter().partition(|hash| offered.contains(hash));
+        let is_fit = home.owed.len() < MAX_OWED_RECORDS / 2 && home.custody == Custody::Own;
+        if !is_fit || waiting.is_empty() {
+            return Vec::new();
+        }
+        let total = |hash: &PaymentHash| self.outgoing.get(hash).map_or(0, Outgoing::total);
+        let promised =
+            self.held_back() + self.withdrawing() + offered.iter().map(total).sum::<Amount>();
+        let mut funds = home.channel.newest_state().balances.guest.saturating_sub(promised);
+        let affordable =
+            |hash: &PaymentHash| funds.checked_sub(total(hash)).map(|left| funds = left).is_some();
+        let room = MAX_BATCH.saturating_sub(offered.len());
+        waiting.into_iter().take(room).take_while(affordable).collect()
+    }
+
+    fn make_offer(
+        &mut self,
+        hash: PaymentHash,
+        height: Height,
+        lookups: &Lookups,
+    ) -> Result<Offer, Rejection> {
         let refund_hash = self.refund_token(&hash).hash();
         let home = self.account.usable_home().expect("it trades");
         let offered_in = (home.index, home.channel.newest_state().number);
         let order = self.outgoing.get(&hash).and_then(|sent| sent.payee.zip(sent.sealing));
-        let Some((payee, Sealing { expiry, ephemeral, secret })) = order else {
-            return self.reject(&hash, Rejection::Lapsed);
-        };
-        let (payee_relay, bucket) = self.talk().lookups.find(&payee);
+        let (payee, Sealing { expiry, ephemeral, secret }) = order.ok_or(Rejection::Lapsed)?;
+        let (payee_relay, bucket) = lookups.find(&payee);
         let sent = self.outgoing.edit(&hash).expect("it was just selected");
         sent.face.expiry = match expiry {
             Expiry::After(blocks) => height.saturating_add(blocks),
@@ -165,14 +186,9 @@ impl Wallet {
                 &note,
             )
         });
-        let Some((notice, spare)) = notice else {
-            return self.reject(&hash, Rejection::UnknownRelay);
-        };
+        let (notice, spare) = notice.ok_or(Rejection::UnknownRelay)?;
         let release_hash = secret.release_token().hash();
-        let offer = Offer { face, fee, release_hash, payee_relay, notice, spare, bucket, label };
-        self.say(&ToRelay::Offer(Box::new(offer)));
-        self.talk().offered.insert(hash);
-        self.cue(Cue::Change);
+        Ok(Offer { face, fee, release_hash, payee_relay, notice, spare, bucket, label })
     }
 
     pub(crate) fn on_saved(&mut self, state: StateNumber) {

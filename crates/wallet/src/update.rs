@@ -47,7 +47,8 @@ impl Wallet {
         // Recorded with the signature, as the relay can then publish a state without these holds.
         let decided = self.height().map_or(0, |height| height.high);
         taken.iter().for_each(|preimage| self.show_delivered(preimage, decided));
-        if let Some(reply) = progress.reply {
+        // The welcome has the phone send all that the relay lacks.
+        if let Some(reply) = progress.reply.filter(|_| self.talk().welcomed) {
             self.say_step(reply);
         }
         if let Some(completed) = progress.completed {

@@ -10,7 +10,7 @@ use tallyfern_wire::codec::DecodeError;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::{Directory, RelayEntry};
 use tallyfern_wire::invoice::Invoice;
-use tallyfern_wire::{Amount, RelayId, StateNumber};
+use tallyfern_wire::{Amount, PaymentHash, RelayId, StateNumber};
 
 use crate::account::{Custody, Line, OwnCoin, Phase, StoredAccount, Wish};
 use crate::canvass::Canvass;
@@ -65,6 +65,8 @@ pub(crate) struct Coverage {
     /// The state whose short claims await their settlement, and since when.
     pub stalled: Option<(StateNumber, u64)>,
     pub since_ms: u64,
+    /// In the last hello, until its session begins.
+    pub offered_early: BTreeSet<PaymentHash>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -337,6 +339,8 @@ impl Wallet {
         self.answer_draft();
         self.consult_towers();
         self.release_letters();
+        self.remember_height();
+        self.drop_lapsed_offers();
         self.offer_payments();
         self.presign();
         self.apply_for_channel();

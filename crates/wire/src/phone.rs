@@ -19,6 +19,10 @@ use crate::{
 /// The one reason for `OpenRefused` that a wallet acts on.
 pub const HAS_CHANNEL: &str = "this phone has a channel with the relay already";
 
+/// A longer hello does not fit the first datagram.
+pub const MAX_QUICK_HELLO_BYTES: usize = 1090;
+pub const MAX_EARLY_OFFERS: usize = 4;
+
 /// Rides in the handshake's first message.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
@@ -37,6 +41,15 @@ pub struct Hello {
     pub generation: Option<Generation>,
     /// The phone has only its seed, and wants a backup in place of a greeting.
     pub restore: bool,
+    pub offers: Vec<EarlyOffer>,
+    pub presigned: Option<Box<Presigned>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EarlyOffer {
+    pub offer: Offer,
+    /// The height that its expiry was counted from, if it was.
+    pub guess: Option<Height>,
 }
 
 /// Asks a group of towers for the height.
@@ -171,7 +184,7 @@ pub enum ToPhone {
     /// The records of a bucket come before its `Bucket`.
     Forwarding(Box<Forwarding>),
     Bucket(Bucket, u64),
-    /// The offer's bucket has a later version, so it must be made again.
+    /// The offer must be made again, as when its bucket has a later version.
     LookAgain(PaymentHash),
     /// The relay has the phone's forwarding records, and is passing them on.
     MoveStored,

@@ -117,6 +117,16 @@ impl Relay {
         Ok(hold)
     }
 
+    /// The draft with its hold is withdrawn, so unless it has lapsed it is as if never offered.
+    pub(crate) fn unadmit(&mut self, hash: PaymentHash) {
+        if self.payments.get(&hash).is_some_and(|it| !it.is_proposed()) {
+            return self.on_hold_gone(hash);
+        }
+        let payment = self.payments.remove_proposed(&hash);
+        self.chain.due.remove(&payment.past_cutoff());
+        self.forwardings.addresses.forget(hash);
+    }
+
     pub(crate) fn on_hold_irrevocable(&mut self, hash: PaymentHash) {
         if let Some(payment) = self.payments.hold(&hash) {
             let (relay, face, errand) =

@@ -290,6 +290,14 @@ impl Payments {
                 || it.refund_token.is_some()
         };
         self.get(hash).filter(|payment| !is_needed(payment))?;
+        self.remove(hash)
+    }
+
+    pub fn remove_proposed(&mut self, hash: &PaymentHash) -> Payment {
+        self.remove(hash).filter(Payment::is_proposed).expect("no signed state has had its hold")
+    }
+
+    fn remove(&mut self, hash: &PaymentHash) -> Option<Payment> {
         let payment = self.table.remove(hash)?;
         self.by_payer.set(payment.payer, *hash, false);
         self.totals.remove(Share::of(&payment));

@@ -38,6 +38,14 @@ impl Relay {
         let agenda = &mut self.session(connection).agenda;
         (agenda.hash_ahead, agenda.signature) = (Some((signed + 1, hash)), None);
         agenda.ended.extend(changes.resolved());
+        agenda.repayments.extend(changes.repaid.iter().map(|it| it.hash));
+        for hold in &changes.added {
+            self.unadmit(hold.hash);
+            // A new session has had no offer but those in its hello.
+            if self.session(connection).is_greeted() {
+                self.session(connection).tell(&ToPhone::LookAgain(hold.hash));
+            }
+        }
         self.unwatch_claim_deadlines(tag, &changes.claims);
         for hash in changes.claims.iter().filter(|_| !is_void).flat_map(|claim| &claim.hashes) {
             self.mail.end_claim(hash);

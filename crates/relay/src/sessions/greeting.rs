@@ -1,5 +1,6 @@
 //! The answer to a hello: all that waits for the phone, made from the records.
 
+use tallyfern_channel::Violation;
 use tallyfern_wire::phone::{ChannelStatus, Hello, ToPhone};
 use tallyfern_wire::{ConnectionId, StateNumber, Tag};
 
@@ -9,7 +10,11 @@ use crate::channels::Phase;
 
 impl Relay {
     /// All but the welcome. The frames are held until then, and later news joins them.
-    pub(super) fn begin_greeting(&mut self, connection: ConnectionId, hello: &Hello) {
+    pub(super) fn begin_greeting(
+        &mut self,
+        connection: ConnectionId,
+        hello: Hello,
+    ) -> Result<(), Violation> {
         let signed = self.settings.signed_directory.clone();
         let (serial, session) = (self.settings.directory.serial, self.session(connection));
         if let Some(signed) = signed.filter(|_| hello.directory < serial) {
@@ -20,6 +25,7 @@ impl Relay {
         if hello.restore {
             self.send_backup(connection);
         } else {
+            self.take_word_on_draft(connection, their_state, hello.has_signed_next);
             hello.lookups.iter().for_each(|&bucket| self.show_bucket(connection, bucket));
             // The phone must store each outcome before it signs the hold away, or calls it saved.
             let (steps, standing): (Vec<_>, Vec<_>) =
@@ -27,9 +33,11 @@ impl Relay {
             standing.iter().for_each(|message| self.session(connection).tell(message));
             self.tell_endings(connection);
             steps.iter().for_each(|message| self.session(connection).tell(message));
-            self.take_word_on_draft(connection, their_state, hello.has_signed_next);
             self.show_mailbox(connection);
+            self.session(connection).agenda.presigned = hello.presigned;
+            hello.offers.into_iter().try_for_each(|it| self.on_early_offer(connection, it))?;
         }
+        Ok(())
     }
 
     /// An old copy of the wallet has no say on a draft, and would sign none.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::forwarding::MAX_LOOKUPS;
-use tallyfern_wire::phone::{Hello, ToPhone};
+use tallyfern_wire::phone::{Hello, MAX_EARLY_OFFERS, ToPhone};
 use tallyfern_wire::{ConnectionId, Height, PhoneId, Tag, codec};
 
 use super::Session;
@@ -61,7 +61,9 @@ impl Relay {
         phone: PhoneId,
         hello: &[u8],
     ) -> Option<Hello> {
-        let hello = codec::decode::<Hello>(hello).ok().filter(|it| it.lookups.len() <= MAX_LOOKUPS);
+        let hello = codec::decode::<Hello>(hello)
+            .ok()
+            .filter(|it| it.lookups.len() <= MAX_LOOKUPS && it.offers.len() <= MAX_EARLY_OFFERS);
         let Some(hello) = hello else {
             self.turn.at_once.push(Output::Close { connection });
             return None;

@@ -67,8 +67,8 @@ impl Presence {
             && now_ms <= self.heard_ms + self.round_trip_ms + ANSWER_MS
     }
 
-    /// Whether the phone will have a height by the time that it sees a claim lock.
-    pub fn allows_claims(&self) -> bool {
+    /// Whether the phone will have a height by the time that it sees an update.
+    pub fn has_towers(&self) -> bool {
         self.towers == Towers::Answered
     }
 }

@@ -9,7 +9,7 @@ use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{ChannelKind, Side, Step};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::peer::ToPeer;
-use tallyfern_wire::phone::{Ending, Hello, Outcome, ToPhone, ToRelay, Verdict};
+use tallyfern_wire::phone::{EarlyOffer, Ending, Hello, Outcome, ToPhone, ToRelay, Verdict};
 use tallyfern_wire::{ConnectionId, PaymentHash, StateNumber, Tag, codec};
 
 use super::calls::Calls;
@@ -102,8 +102,21 @@ impl Env {
         self.wiretap.calls.on_word((phone, relay), at_ms, height);
     }
 
-    pub(crate) fn note_hello(&mut self, from: Party, connection: ConnectionId, hello: &[u8]) {
-        let Ok(Hello { channel: named, generation, .. }) = codec::decode(hello) else { return };
+    pub(crate) fn note_hello(
+        &mut self,
+        from: Party,
+        to: Party,
+        connection: ConnectionId,
+        hello: &[u8],
+    ) {
+        let Ok(Hello { channel: named, generation, offers, .. }) = codec::decode(hello) else {
+            return;
+        };
+        if let Party::Replica(relay, _) = to {
+            for EarlyOffer { offer, .. } in offers {
+                self.history.routes.entry(offer.face.hash).or_insert([relay, offer.payee_relay.0]);
+            }
+        }
         if let Some(number) = generation.map(|it| it.number) {
             let (now_ms, phone) = (self.now_ms(), self.shape.owner(from));
             self.wiretap.greeted_as.insert(connection, number);

@@ -122,7 +122,7 @@ impl Env {
         if self.is_accepting(to) {
             let connection = self.links.add(to, State::Joined(from, dial), None);
             self.review_silence(connection);
-            self.note_hello(from, connection, &bytes);
+            self.note_hello(from, to, connection, &bytes);
             self.hand(to, Input::Link(Event::Accepted { connection, peer: key, hello: bytes }));
         } else {
             let at_ms = self.now_ms + self.latency_ms(to, from);

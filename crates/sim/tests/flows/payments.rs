@@ -36,7 +36,7 @@ fn a_payment_is_taken_at_its_cutoff_and_refunded_one_block_later() {
 }
 
 #[test]
-fn paying_takes_four_round_trips_from_coverage_and_being_paid_five() {
+fn paying_takes_two_round_trips_beside_the_dial_and_being_paid_three() {
     const RTT_MS: u64 = 400;
     let mut world = World::new(Shape { phone_rtt_ms: RTT_MS, replicas: 3, ..Shape::default() });
     let round_trips = |world: &mut World, phone, is_done: fn(&Event) -> bool| {
@@ -48,9 +48,12 @@ fn paying_takes_four_round_trips_from_coverage_and_being_paid_five() {
         visit(world, phone);
         count
     };
-    world.pay(0, 1, AMOUNT, LONG).unwrap();
-    assert_eq!(round_trips(&mut world, 0, |event| matches!(event, Event::Saved { .. })), 4);
-    assert_eq!(round_trips(&mut world, 1, |event| matches!(event, Event::Received { .. })), 5);
+    // A wallet guesses the height from the last that it has heard.
+    visit(&mut world, 0);
+    world.run_for(600_000);
+    world.pay(0, 1, AMOUNT, Expiry::After(43_200)).unwrap();
+    assert_eq!(round_trips(&mut world, 0, |event| matches!(event, Event::Saved { .. })), 1 + 2);
+    assert_eq!(round_trips(&mut world, 1, |event| matches!(event, Event::Received { .. })), 1 + 3);
 }
 
 #[test]
@@ -146,6 +149,6 @@ fn a_merchant_back_from_a_nap_gets_three_locks_of_payments_in_five_round_trips()
         world.sleep(0);
     }
     // The first time, its link has yet to prove itself.
-    assert_eq!(round_trips, [8, 5]);
+    assert_eq!(round_trips, [7, 5]);
     world.finish();
 }

@@ -50,7 +50,8 @@ impl Wake {
     }
 }
 
-/// Wakes the payer, who taps at these times after that. Gives the longest wait for *saved*.
+/// Wakes the payer, who taps at these times after that. Gives the longest wait for *saved*, from
+/// when the hello can leave: the simulator's links take a round trip to dial, as TCP's do.
 fn longest_wait_ms(world: &mut World, taps_ms: impl Iterator<Item = u64>) -> u64 {
     let woke_ms = world.now_ms();
     let mut taps = vec![(world.pay(PAYER, MERCHANT, 10, DAY).unwrap(), woke_ms)];
@@ -63,7 +64,7 @@ fn longest_wait_ms(world: &mut World, taps_ms: impl Iterator<Item = u64>) -> u64
     let wait_ms = |(tapped, tapped_ms)| {
         let mut events = world.env.history.events.iter();
         let saved = events.find(|it| matches!(it.what, Event::Saved { id, .. } if id == tapped));
-        saved.expect("it is saved").at_ms - tapped_ms
+        saved.expect("it is saved").at_ms - u64::max(tapped_ms, woke_ms + RTT_MS)
     };
     taps.into_iter().map(wait_ms).max().unwrap()
 }
@@ -71,21 +72,24 @@ fn longest_wait_ms(world: &mut World, taps_ms: impl Iterator<Item = u64>) -> u64
 fn world() -> World {
     let mut world = World::new(Shape { phone_rtt_ms: RTT_MS, ..Shape::default() });
     world.wake(MERCHANT);
+    // It guesses the height from the last that it has heard.
+    visit(&mut world, PAYER);
     world
 }
 
 #[test]
-fn letters_and_outcomes_in_the_same_wake_cost_the_payer_no_round_trip() {
+fn a_payer_is_saved_in_two_round_trips_or_in_three_if_it_is_paid_in_the_same_three() {
     for wake in Wake::all() {
         let mut world = world();
         wake.prepare(&mut world);
         let woke_ms = world.now_ms();
         let wait_ms = longest_wait_ms(&mut world, std::iter::empty());
-        assert!(wait_ms <= 4 * RTT_MS + SERVERS_MS, "{wake:?}: {wait_ms} ms");
+        let round_trips = 2 + u64::from(wake.letters);
+        assert!(wait_ms <= round_trips * RTT_MS + SERVERS_MS, "{wake:?}: {wait_ms} ms");
         let is_late = |it: &&tallyfern_sim::Noted<Event>| {
             it.party == Party::Phone(PAYER)
                 && matches!(it.what, Event::Received { .. })
-                && it.at_ms > woke_ms + 5 * RTT_MS + SERVERS_MS
+                && it.at_ms > woke_ms + (1 + 3) * RTT_MS + SERVERS_MS
         };
         assert_eq!(world.env.history.events.iter().filter(is_late).count(), 0, "{wake:?}");
         assert_eq!(shown!(world, PAYER, Received), 2 * usize::from(wake.letters));

@@ -23,6 +23,7 @@ use crate::custody::Role;
 use crate::link::RoundTrip;
 use crate::mark::Marks;
 use crate::opening::Next;
+use crate::paying::LastHeight;
 use crate::recovery::Recovery;
 use crate::reorgs::Unburied;
 use crate::{CloseReport, Opening};
@@ -70,8 +71,9 @@ pub(crate) struct Account {
     pub generation: u64,
     pub unburied: Unburied,
     pub round_trip: RoundTrip,
-    /// How many hellos this wallet has made.
+    /// No hello of this wallet's has had this number, or a later one.
     pub attempts: u64,
+    pub last_height: Option<LastHeight>,
 }
 
 impl Account {
@@ -104,6 +106,7 @@ impl Account {
             unburied: Unburied::default(),
             round_trip: RoundTrip::default(),
             attempts: 0,
+            last_height: None,
         }
     }
 }

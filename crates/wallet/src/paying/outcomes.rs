@@ -53,6 +53,23 @@ impl Wallet {
         }
     }
 
+    /// A hold that lapsed in a draft which the phone did not sign will never be added or returned.
+    pub(crate) fn drop_lapsed_offers(&mut self) {
+        if self.trading_session().is_none_or(|session| session.draft.is_some()) {
+            return;
+        }
+        let has_lapsed = |sent: &Outgoing| {
+            sent.outcome.is_some_and(|it| matches!(it.ending, Ending::NeverSaved(_)))
+                && self.account.usable_home().is_some_and(|home| home.line == sent.line)
+                && self.is_unsigned(sent)
+        };
+        for hash in self.outgoing.select(has_lapsed) {
+            self.talk().offered.remove(&hash);
+            self.reject(&hash, Rejection::Lapsed);
+            self.say(&ToRelay::OutcomeStored(hash));
+        }
+    }
+
     /// The preimage is the proof, so this need not wait for the hold to be gone.
     pub(crate) fn show_delivered(&mut self, preimage: &Preimage, decided: Height) {
         let hash = preimage.hash();

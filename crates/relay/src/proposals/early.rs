@@ -1,0 +1,46 @@
+//! Offers that came in a hello. Any that the phone might now make otherwise, it is told to make again.
+
+use tallyfern_channel::Violation;
+use tallyfern_wire::deadlines::{MAX_EXPIRY_BLOCKS, MIN_EXPIRY_BLOCKS};
+use tallyfern_wire::phone::{EarlyOffer, ToPhone};
+use tallyfern_wire::{ConnectionId, Height};
+
+use crate::Relay;
+
+/// A guess of the height may change a payment's life by one part in this many.
+const LIFE_TO_ERROR: Height = 100;
+
+impl Relay {
+    pub(crate) fn on_early_offer(
+        &mut self,
+        connection: ConnectionId,
+        early: EarlyOffer,
+    ) -> Result<(), Violation> {
+        let hash = early.offer.face.hash;
+        let is_new = self.payments.get(&hash).is_none();
+        if is_new && self.is_guessed_well(&early) && !self.has_payee_moved(&early.offer) {
+            return self.session(connection).agenda.add_offer(early.offer);
+        }
+        self.session(connection).tell(&ToPhone::LookAgain(hash));
+        Ok(())
+    }
+
+    fn is_guessed_well(&self, EarlyOffer { offer, guess }: &EarlyOffer) -> bool {
+        let (height, expiry) = (self.height(), offer.face.expiry);
+        guess.is_none_or(|guess| {
+            guess.abs_diff(height) <= expiry.saturating_sub(guess) / LIFE_TO_ERROR
+                // A block may come while the greeting waits.
+                && (MIN_EXPIRY_BLOCKS + 1..=MAX_EXPIRY_BLOCKS).contains(&expiry.saturating_sub(height))
+        })
+    }
+
+    /// A phone makes no payment while its towers are out, and only the greeting tells it so.
+    pub(crate) fn put_early_offers_off(&mut self, connection: ConnectionId) {
+        let session = self.session(connection);
+        if !session.presence.has_towers() {
+            for offer in std::mem::take(&mut session.agenda.offers) {
+                session.tell(&ToPhone::LookAgain(offer.face.hash));
+            }
+        }
+    }
+}
