@@ -28,6 +28,8 @@ pub(crate) struct Desk {
     uploaders: Cache<(Tag, DhPublic), Uploader>,
     /// Each with the archive's mark at its arrival.
     waiting: VecDeque<(u64, Reply)>,
+    /// The latest of those marks that keeps a payee from its money.
+    payees_mark: u64,
     pub answers: Vec<(ConnectionId, FromTower)>,
     /// Penalty records that came after the funding spend and found no room.
     pub homeless: Vec<(Tag, Record)>,
@@ -60,6 +62,7 @@ impl Desk {
             allowance,
             uploaders: Cache::new(CACHED_CHANNELS),
             waiting: VecDeque::new(),
+            payees_mark: 0,
             answers: Vec::new(),
             homeless: Vec::new(),
         }
@@ -67,6 +70,11 @@ impl Desk {
 
     pub fn is_congested(&self) -> bool {
         self.waiting.len() >= MAX_WAITING
+    }
+
+    /// Whether a claim record or a place waits for the disk. A penalty record alone holds up no payment.
+    pub fn is_payee_waiting<S: Store>(&self, archive: &Archive<S>) -> bool {
+        !archive.is_durable(self.payees_mark)
     }
 
     /// Tells whether this asker may ask such a thing. `relay` is the asker, if it is one.
@@ -122,6 +130,9 @@ impl Desk {
         // A repeat waits too, as its first copy may not be durable yet.
         let is_kept = !matches!(reply.refusal, Some(Finding::Full | Finding::Denied));
         if !is_question && is_kept && !archive.is_durable(archive.mark()) {
+            if !is_upload || reply.claim_deadline.is_some() {
+                self.payees_mark = archive.mark();
+            }
             self.waiting.push_back((archive.mark(), reply));
         } else {
             self.answer(archive, fresh, &reply)?;

@@ -247,9 +247,20 @@ impl<S: Store> Tower<S> {
         Ok(self.freshness.is_fresh(now_ms) && self.watch.step(&mut self.archive)?)
     }
 
+    /// Whether the next output is a write that had better wait for more: it is small, and no payee
+    /// waits for it. If so, a driver may use [`Self::take_outputs_but_write`] for a moment.
+    pub fn has_idle_write(&self) -> bool {
+        self.archive.next_batch_is_large() == Some(false)
+            && !self.desk.is_payee_waiting(&self.archive)
+    }
+
     pub fn take_outputs(&mut self) -> Vec<Output> {
-        let mut outputs = Vec::from_iter(self.archive.take_batch().map(Output::Write));
-        outputs.append(&mut self.outputs);
+        let write = self.archive.take_batch().map(Output::Write);
+        write.into_iter().chain(self.take_outputs_but_write()).collect()
+    }
+
+    pub fn take_outputs_but_write(&mut self) -> Vec<Output> {
+        let mut outputs = std::mem::take(&mut self.outputs);
         let mut answers = BTreeMap::<_, Frames>::new();
         for (connection, answer) in self.desk.answers.drain(..) {
             answers.entry(connection).or_default().push(&answer);

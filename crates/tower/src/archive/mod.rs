@@ -138,6 +138,11 @@ impl<S: Store> Archive<S> {
         })
     }
 
+    /// Whether `take_batch` would give one, and if so whether it is large.
+    pub fn next_batch_is_large(&self) -> Option<bool> {
+        self.staged.is_ready_to_write().then(|| self.staged.is_large())
+    }
+
     pub fn finish_batch(&mut self) {
         self.staged.finish_writing();
     }

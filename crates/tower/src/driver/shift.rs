@@ -7,7 +7,7 @@ use tallyfern_chain::{ChainClient, ChainEvent};
 use tallyfern_net::event_loop::Beat;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{JoinSet, yield_now};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, sleep_until};
 
 use super::{Post, chain, salvage, upkeep};
 use crate::store::{DiskStore, Result};
@@ -16,8 +16,11 @@ use crate::{Input, Output, Stats, Store, Tower, Writes};
 const TICK: Duration = Duration::from_millis(500);
 /// How long one turn goes on taking input before it sends what it has.
 const TURN: Duration = Duration::from_micros(500);
-/// A busy tower takes its links' input, and so writes, this often.
+/// A busy tower takes its links' input this often.
 const BEAT: Duration = Duration::from_millis(8);
+/// A small write that no payee waits for comes no sooner than this after the last. Most ride on a
+/// payee's.
+const IDLE_WRITE_GAP: Duration = Duration::from_millis(50);
 /// How long a tower whose disk refused a write serves from memory before it tries the disk again.
 const REOPEN_DELAY: Duration = Duration::from_secs(60);
 const QUEUED_REPORTS: usize = 16;
@@ -41,6 +44,7 @@ pub(super) struct Shift<'a> {
     salvaged: mpsc::Receiver<Input>,
     stats: watch::Sender<Stats>,
     chain_requests: JoinSet<()>,
+    idle_write_at: Instant,
     failed: Option<Instant>,
     disk_low: bool,
 }
@@ -78,6 +82,7 @@ impl<'a> Shift<'a> {
             salvaged,
             stats,
             chain_requests: JoinSet::new(),
+            idle_write_at: Instant::now(),
             failed: None,
             disk_low: false,
         };
@@ -115,6 +120,7 @@ impl<'a> Shift<'a> {
                 Some(event) = self.post.links.recv(), if listening => Some(Input::Link(event)),
                 Some(input) = self.salvaged.recv(), if listening => Some(input),
                 () = std::future::ready(()), if busy => None,
+                () = sleep_until(self.idle_write_at.into()), if is_due && self.tower.has_idle_write() => None,
                 () = beat.due_asleep(), if !is_due => continue,
             };
             let is_from_link = matches!(input, Some(Input::Link(_)));
@@ -150,11 +156,19 @@ impl<'a> Shift<'a> {
     }
 
     fn carry_out(&mut self) {
-        for output in self.tower.take_outputs() {
+        let outputs = if self.tower.has_idle_write() && Instant::now() < self.idle_write_at {
+            self.tower.take_outputs_but_write()
+        } else {
+            self.tower.take_outputs()
+        };
+        for output in outputs {
             match output {
                 Output::Send(connection, frame) => self.post.switchboard.send(connection, frame),
                 Output::Close(connection) => self.post.switchboard.close(connection),
-                Output::Write(batch) => drop(self.batches.send(batch)),
+                Output::Write(batch) => {
+                    self.idle_write_at = Instant::now() + IDLE_WRITE_GAP;
+                    self.batches.send(batch).ok();
+                }
                 Output::AskChain(round, request) => {
                     while self.chain_requests.try_join_next().is_some() {}
                     let (chain, reports) = (self.chain.clone(), self.reports.0.clone());

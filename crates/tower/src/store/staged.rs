@@ -9,6 +9,8 @@ use super::{Entries, Result, Store, Writes};
 
 /// Past this much unwritten data, work that would add more has to wait.
 const CONGESTED_BYTES: usize = 2 << 20;
+/// A batch of this size is worth an fsync of its own.
+const LARGE_BYTES: usize = 16 << 10;
 const ENTRY_OVERHEAD_BYTES: usize = 64;
 
 pub(crate) struct Staged<S> {
@@ -51,6 +53,10 @@ impl<S: Store> Staged<S> {
 
     pub fn is_congested(&self) -> bool {
         self.open_bytes > CONGESTED_BYTES
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.open_bytes >= LARGE_BYTES
     }
 
     pub fn is_ready_to_write(&self) -> bool {

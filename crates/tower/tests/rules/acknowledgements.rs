@@ -2,7 +2,7 @@
 
 use tallyfern_chain::{Block, ChainEvent};
 use tallyfern_net::{ConnectionId, Event};
-use tallyfern_tower::Input;
+use tallyfern_tower::{Input, Output};
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::envelope::Finding::{Behind, Denied, Good, Late, Spent};
 use tallyfern_wire::envelope::Record;
@@ -237,4 +237,19 @@ fn the_disk_shows_no_secret_and_nothing_of_the_channel_before_a_breach() {
         assert!(!stored.concat().windows(32).any(|window| window == hidden));
     }
     assert!(rig.disk_holds(0, &channel.penalty(0).bytes));
+}
+
+#[test]
+fn only_a_small_write_that_no_payee_waits_for_may_wait_for_more() {
+    let large = Record { bytes: vec![1; 20_000], ..junk(0) };
+    for (record, is_idle) in [(junk(0), true), (junk_claim(1, 100), false), (large, false)] {
+        let mut rig = Rig::new(1);
+        let bytes = codec::encode(&stranger().upload(&[record]).message);
+        rig.tell(0, Input::Link(Event::Frame { connection: RELAY, bytes }));
+        let tower = rig.nodes[0].tower.as_mut().unwrap();
+        assert_eq!(tower.has_idle_write(), is_idle);
+        assert!(tower.take_outputs_but_write().is_empty());
+        assert!(matches!(tower.take_outputs()[..], [Output::Write(_)]));
+        assert!(!tower.has_idle_write());
+    }
 }
