@@ -21,7 +21,6 @@ mod standby;
 mod switchboard;
 mod timers;
 
-pub use datagram::Notice as DatagramKind;
 pub use dial::Dial;
 pub use event::{CloseCause, ConnectionId, Event, LinkId};
 pub use limits::{Limits, MAX_HELLO_BYTES, MAX_PENDING_HANDSHAKES};

@@ -3,6 +3,7 @@
 
 mod admin;
 mod custody;
+mod datagrams;
 mod deployment;
 mod lives;
 mod log;
@@ -16,7 +17,6 @@ use std::fmt::Debug;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tallyfern_net::DatagramKind;
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::envelope::{Envelope, GatedReveal, PairKey, Share, Subject};
 use tallyfern_wire::payment::{Face, Letter, Notice};
@@ -40,7 +40,8 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     messages::<ToTower>,
     messages::<FromTower>,
     messages::<Edition>,
-    datagram,
+    datagrams::datagram,
+    datagrams::packets,
     admin::request,
     admin::answer,
     sealed,
@@ -93,14 +94,6 @@ fn messages<T: Serialize + DeserializeOwned + PartialEq + Debug>(dice: &mut Dice
     for message in frame::messages::<T>(&spoiled(valid, dice)).ok()? {
         assert_eq!(codec::decode(&codec::encode(&message)), Ok(message));
     }
-    Some(())
-}
-
-fn datagram(dice: &mut Dice) -> Option<()> {
-    use DatagramKind::{Enlist, Receipt, Renew, TakenOver};
-    let bytes = spoiled(dice.of([Enlist, Renew, Receipt, TakenOver]).datagram([1; 8]), dice);
-    let (kind, token) = DatagramKind::read(&bytes)?;
-    assert_eq!(kind.datagram(token), bytes);
     Some(())
 }
 

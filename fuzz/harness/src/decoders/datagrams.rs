@@ -1,0 +1,88 @@
+//! What reaches a UDP port, and what a peer that holds the keys may seal.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use tallyfern_net::datagram::{
+    Courier, Datagram, Hello, Kind, MAX_DATAGRAM_BYTES, Notice, Packet, Sealed, Way,
+};
+use tallyfern_wire::codec;
+
+use super::spoiled;
+use crate::dice::Dice;
+
+const HELLO: Hello =
+    Hello { stamp: 1, round_trip_ms: 300, mark: 0, message: &[1; 120], padding_bytes: 200 };
+const STEPS: u32 = 40;
+
+pub fn datagram(dice: &mut Dice) -> Option<()> {
+    use Notice::{Enlist, Gone, Receipt, Renew, TakenOver};
+    let sealed = Sealed { id: [1; 8], welcome: None, number: 2, message: &[3; 30] };
+    let notice = Datagram::Notice(dice.of([Enlist, Renew, Receipt, TakenOver, Gone]), [1; 8]);
+    let welcome = Datagram::Sealed(Sealed { welcome: Some((1, &[4; 48])), ..sealed });
+    let valid = dice.of([notice, Datagram::Hello(HELLO), Datagram::Sealed(sealed), welcome]);
+    let bytes = spoiled(valid.to_bytes(), dice);
+    let datagram = Datagram::read(&bytes)?;
+    let again = datagram.to_bytes();
+    let again = Datagram::read(&again).expect("what was read can be written");
+    assert_eq!((again, again.id()), (datagram, datagram.id()));
+    Some(())
+}
+
+/// A courier has a stream to send, and is told anything at all.
+pub fn packets(dice: &mut Dice) -> Option<()> {
+    let address = |dice: &mut Dice| SocketAddr::from(([192, 0, 2, 1], dice.of([1, 1, 1, 2])));
+    let round_trip = Duration::from_millis(dice.of([0, 300, 65_535]));
+    let mut courier = match dice.one_in(4) {
+        true => Courier::dialler(address(dice), round_trip),
+        false => Courier::listener(round_trip),
+    };
+    let (mut now, mut stream, mut last) = (Duration::ZERO, BytesMut::new(), Packet::default());
+    let (mut has_pipe, mut is_closed) = (false, false);
+    for number in 0..STEPS {
+        now += Duration::from_millis(dice.of([0, 1, 100, 500, 70_000]));
+        match dice.below(12) {
+            0 | 1 => courier.on_hello(now, address(dice), &HELLO),
+            2 | 3 if !is_closed => courier.push(BytesMut::zeroed(dice.of([1, 900, 20_000]))),
+            4 if dice.one_in(4) && !std::mem::replace(&mut has_pipe, true) => courier.join_pipe(0),
+            5 if dice.one_in(4) && !std::mem::replace(&mut is_closed, true) => courier.close(now),
+            _ => {
+                let is_piped = has_pipe && dice.one_in(2);
+                let way = if is_piped { Way::Pipe } else { Way::Datagram(address(dice)) };
+                let Some(packet) = answer_to(&last, is_piped, dice) else { continue };
+                let number = dice.of([number, number, 0, u32::MAX]);
+                courier.on_packet(now, way, number, &packet, &mut stream).ok()?;
+            }
+        }
+        while let Some((_, packet)) = courier.next_packet(now, true) {
+            let welcome_bytes = usize::from(courier.is_welcoming()) * Sealed::WELCOME_BYTES;
+            let bytes = Sealed::OVERHEAD_BYTES + welcome_bytes + codec::encode(&packet).len();
+            assert!(bytes <= MAX_DATAGRAM_BYTES);
+            last = packet;
+        }
+        assert!(courier.next_due().is_none_or(|due| due > now), "it spins");
+    }
+    Some(())
+}
+
+fn answer_to(last: &Packet, is_piped: bool, dice: &mut Dice) -> Option<Packet> {
+    let mut place = || u16::from(dice.byte()) * 40;
+    let (stamp, early) = (place(), vec![(place(), place()), (place(), place())]);
+    let packet = Packet {
+        stamp,
+        echo: Some(last.stamp),
+        received: last.offset / dice.of([1, 2, 100]),
+        early,
+        challenge: dice.one_in(4).then(|| [dice.byte(); 8]),
+        proof: last.challenge.filter(|_| dice.one_in(2)),
+        kind: if is_piped { Kind::Piped } else { dice.of([Kind::Plain, Kind::Copy]) },
+        offset: last.received + dice.of([0, 0, 1, 700, 3000, 9000]),
+        data: vec![1; dice.of([0, 1, 30])],
+        ..Packet::default()
+    };
+    match dice.one_in(4) {
+        true => codec::decode(&spoiled(codec::encode(&packet), dice)).ok(),
+        false => Some(packet),
+    }
+}
