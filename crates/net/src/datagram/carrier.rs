@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::format::Message2;
 use super::pipe::{Pipe, Pipes};
+use super::round_trip::COPY_AFTER;
 use super::routes::{Arrival, Inbox, Source};
 use super::seal::Seal;
 use super::{Courier, Datagram, Kind, Notice, Packet, Sealed, WINDOW_BYTES, Way};
@@ -47,6 +48,9 @@ pub struct Carrier {
     /// The courier's times are counted from here.
     began: Instant,
     heard_at: Instant,
+    /// TCP waits three round trips before it repeats a lost last segment, and only one if a later
+    /// segment arrives. So an empty record follows each flight through a pipe.
+    nudge_at: Option<Instant>,
     /// Set once the owner has closed.
     close_by: Option<Instant>,
     has_taken_all: bool,
@@ -74,6 +78,7 @@ impl Carrier {
             welcome: None,
             began,
             heard_at: Instant::now(),
+            nudge_at: None,
             close_by: None,
             has_taken_all: false,
             stream: BytesMut::new(),
@@ -132,11 +137,11 @@ impl Carrier {
                 if self.courier.peer_has_closed() {
                     return Err(Ending::Fail(CloseCause::PeerClosed));
                 }
-                let deadline = self.deadline(connection);
-                let due = self.courier.next_due().map_or(deadline, |due| self.began + due);
+                let timers = [self.courier.next_due().map(|due| self.began + due), self.nudge_at];
+                let due = timers.into_iter().flatten().fold(self.deadline(connection), Ord::min);
                 // A timer that rings early costs less than moving it for every packet.
-                if alarm.is_elapsed() || due.min(deadline) < alarm.deadline() {
-                    alarm.as_mut().reset(due.min(deadline));
+                if alarm.is_elapsed() || due < alarm.deadline() {
+                    alarm.as_mut().reset(due);
                 }
                 self.wait(connection, alarm.as_mut()).await
             };
@@ -257,8 +262,10 @@ impl Carrier {
     fn send_due(&mut self) -> Result<(), CloseCause> {
         let now = self.began.elapsed();
         let welcome = self.welcome.as_ref().map(|it| (it.mark, &it.message_2));
+        let mut has_piped = false;
         while let Some((way, packet)) = self.courier.next_packet(now, self.pipes.has_room()) {
             let datagram = self.seal.seal(&packet, welcome)?;
+            has_piped |= way == Way::Pipe;
             match (way, &self.socket, self.pipes.joined()) {
                 (Way::Datagram(peer), Some(socket), _) => drop(socket.send(&datagram, peer)),
                 (Way::Pipe, _, Some(pipe)) => pipe.put(&datagram),
@@ -269,7 +276,13 @@ impl Carrier {
             while let Some(packet) = self.courier.opening_packet(now, pipe.opening_bytes) {
                 pipe.opening_bytes += packet.data.len() as u64;
                 pipe.put(&self.seal.seal(&packet, welcome)?);
+                has_piped = true;
             }
+        }
+        if has_piped && !self.courier.is_slow() {
+            self.nudge_at = Some(self.began + now + COPY_AFTER);
+        } else if self.nudge_at.take_if(|at| *at <= self.began + now).is_some() {
+            self.pipes.nudge();
         }
         Ok(())
     }
@@ -332,6 +345,10 @@ impl Carrier {
     ) -> Result<(), CloseCause> {
         match news {
             Ok(None) => Ok(()),
+            Ok(Some(nudge)) if nudge.is_empty() => {
+                self.unpaced_bytes += Sealed::OVERHEAD_BYTES;
+                Ok(())
+            }
             Ok(Some(record)) if self.pipes.is_joined() => self.take_record(&record),
             Ok(Some(record)) => {
                 let pipe = self.pipes.take_candidate(index);

@@ -118,6 +118,10 @@ impl Courier {
         self.incoming.has_ended()
     }
 
+    pub fn is_slow(&self) -> bool {
+        self.round_trip.is_slow()
+    }
+
     pub fn is_stalled(&self) -> bool {
         self.outgoing.is_stalled()
     }

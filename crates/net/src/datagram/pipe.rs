@@ -105,6 +105,11 @@ impl Pipes {
         *self = Self { all: vec![pipe], is_joined: true };
     }
 
+    /// Adds an empty record to each.
+    pub fn nudge(&mut self) {
+        self.all.iter_mut().for_each(|pipe| pipe.put(&[]));
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.all.iter().map(|pipe| pipe.unwritten.len() + pipe.socket.reader.received.len()).sum()
     }

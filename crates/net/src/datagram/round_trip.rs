@@ -11,6 +11,8 @@ const SLOW: Duration = Duration::from_millis(900);
 /// The phone may have moved from a better network since it last measured.
 const LEAST_GUESS: Duration = Duration::from_millis(300);
 const LONGEST: Duration = Duration::from_secs(8);
+/// A radio that comes up late is noticed this soon.
+const LONGEST_HELLO_PAUSE: Duration = Duration::from_secs(2);
 /// What a byte may take on a slow link: 8 kbit/s.
 const SLOW_BYTE: Duration = Duration::from_millis(1);
 /// Headers, and the answer that an acknowledgement rides with.
@@ -75,7 +77,8 @@ impl RoundTrip {
     pub fn hello_pauses(self, bytes: usize) -> impl Iterator<Item = Duration> {
         let copy = self.sends_copy(0).then_some(COPY_AFTER);
         let first = self.patience(0, bytes) - copy.unwrap_or_default();
-        let later = (EAGER_ROUNDS..).map(move |round| self.patience(round, bytes));
+        let longest = LONGEST_HELLO_PAUSE.max(first);
+        let later = (EAGER_ROUNDS..).map(move |round| self.patience(round, bytes).min(longest));
         copy.into_iter().chain([first]).chain(later)
     }
 }
