@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use bitcoin::Transaction;
 use tallyfern_chain::ChainClient;
+use tallyfern_net::datagram::{MAX_FIRST_HELLO_BYTES, first_answer_bytes, first_hello_bytes};
 use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard};
 use tallyfern_wallet::phone::ask_chain;
 use tallyfern_wallet::{ChainAnswer, ChainQuery, Input, LinkId, Output};
@@ -19,10 +20,9 @@ use super::Tally;
 use super::gateway::ask_together;
 use super::packets::{Device, Ending, PipeId};
 use super::radio::{Coverage, Lane};
+use super::window::Window;
 use crate::script::{Links, Phone};
 
-/// What Noise adds to a hello, beyond what it adds to any frame.
-const HANDSHAKE_BYTES: usize = 80;
 const OUTPOINT_BYTES: usize = 36;
 
 /// One unbroken stretch of one wallet's coverage. What belongs to an earlier one is lost.
@@ -51,6 +51,8 @@ struct RadioLink {
     peer: DhPublic,
     /// Frames that wait for the handshake's answer. `None` once the phone has it.
     waiting: Option<Vec<Vec<u8>>>,
+    up: Window,
+    down: Window,
 }
 
 /// The far end of a link: what the server sees.
@@ -62,8 +64,8 @@ struct Socket {
 }
 
 enum Step {
-    /// By datagram, if it has the round trip that the wallet remembers.
-    Dial(LinkKey, Box<Dial>, Option<Duration>),
+    /// With the round trip that the wallet remembers.
+    Dial(LinkKey, Box<Dial>, Duration),
     Send(LinkKey, Vec<u8>),
     Close(LinkKey),
     /// As `Close`, but a hello that is under way reaches the server first.
@@ -206,13 +208,20 @@ impl Air {
         let is_last = is_frame && radio.count_frame();
         match output {
             Output::Dial { link, addresses, own_key, peer_key, hello } => {
-                let bytes = (hello.len() + HANDSHAKE_BYTES) * addresses.len();
-                let due = radio.up.carry_frame(&coverage, now, bytes) + coverage.round_trip();
-                radio.links.push(RadioLink { id: link, peer: peer_key, waiting: Some(Vec::new()) });
+                let bytes = first_hello_bytes(hello.len(), round_trip) * addresses.len();
+                let (connecting, down) = match hello.len() > MAX_FIRST_HELLO_BYTES {
+                    true => (coverage.round_trip(), Window::default()),
+                    false => {
+                        let answer_bytes = first_answer_bytes(hello.len(), round_trip);
+                        (Duration::ZERO, Window::starting_with(answer_bytes))
+                    }
+                };
+                let due = radio.up.carry_frame(&coverage, now, bytes) + connecting;
+                let (waiting, up) = (Some(Vec::new()), Window::default());
+                radio.links.push(RadioLink { id: link, peer: peer_key, waiting, up, down });
                 self.sockets.insert((stay, link), Socket::default());
                 let addresses = addresses.into_iter().map(|it| through(radio.pipe, it)).collect();
                 let dial = Dial { addresses, own_key, peer_key, hello, limits: Limits::phones() };
-                let round_trip = (coverage.made_of != Links::Frames).then_some(round_trip);
                 self.schedule(due, Step::Dial((stay, link), Box::new(dial), round_trip));
             }
             Output::Send { link, bytes } => self.send(phone, link, bytes),
@@ -250,10 +259,10 @@ impl Air {
     /// Does not count against `cut_after`.
     pub fn send(&mut self, phone: Phone, id: LinkId, bytes: Vec<u8>) {
         let Some(radio) = self.radios.get_mut(&phone) else { return };
-        match radio.link(id) {
+        match radio.links.iter_mut().find(|link| link.id == id) {
             Some(RadioLink { waiting: Some(waiting), .. }) => waiting.push(bytes),
-            Some(_) => {
-                let due = radio.up.carry_frame(&radio.coverage, Instant::now(), bytes.len());
+            Some(RadioLink { up, .. }) => {
+                let due = radio.up.carry_within(up, &radio.coverage, Instant::now(), bytes.len());
                 let key = (radio.stay, id);
                 self.schedule(due, Step::Send(key, bytes));
             }
@@ -287,10 +296,7 @@ impl Air {
         match step {
             Step::Dial(key, dial, round_trip) => {
                 let socket = self.sockets.get_mut(&key)?;
-                let connection = match round_trip {
-                    Some(round_trip) => self.switchboard.dial_by_datagram(*dial, round_trip),
-                    None => self.switchboard.dial(*dial),
-                };
+                let connection = self.switchboard.dial_by_datagram(*dial, round_trip);
                 socket.connection = Some(connection);
                 self.owners.insert(connection, key);
             }
@@ -395,8 +401,14 @@ impl Air {
     }
 
     fn send_down(&mut self, stay: Stay, bytes: usize, input: Input) -> Option<()> {
-        let radio = self.radio(stay)?;
-        let due = radio.down.carry_frame(&radio.coverage, Instant::now(), bytes);
+        let (Radio { coverage, down, links, .. }, now) = (self.radio(stay)?, Instant::now());
+        let due = match input {
+            Input::Frame { link, .. } => {
+                let link = links.iter_mut().find(|open| open.id == link)?;
+                down.carry_within(&mut link.down, coverage, now, bytes)
+            }
+            _ => down.carry_frame(coverage, now, bytes),
+        };
         self.schedule(due, Step::Arrive(stay, input));
         Some(())
     }

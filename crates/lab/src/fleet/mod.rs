@@ -20,6 +20,7 @@ mod robbery;
 mod rounds;
 mod shard;
 mod survey;
+mod window;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use super::window::Window;
 use crate::script::{Link, Links};
 
 /// A frame's length and its Noise record.
@@ -43,6 +44,20 @@ impl Lane {
     /// When a frame that is sent `now` arrives.
     pub fn carry_frame(&mut self, coverage: &Coverage, now: Instant, bytes: usize) -> Instant {
         self.carry(&coverage.for_frames(), now, bytes + FRAME_OVERHEAD_BYTES)
+    }
+
+    /// As [`Self::carry_frame`], but no sooner than its connection's `window` lets it go.
+    pub fn carry_within(
+        &mut self,
+        window: &mut Window,
+        coverage: &Coverage,
+        now: Instant,
+        bytes: usize,
+    ) -> Instant {
+        let round_trip = coverage.round_trip();
+        let soonest = window.admit(now, bytes, round_trip) + round_trip / 2;
+        self.last_arrival = self.last_arrival.max(soonest);
+        self.carry_frame(coverage, now, bytes)
     }
 
     pub fn carry(&mut self, link: &Link, now: Instant, bytes: usize) -> Instant {

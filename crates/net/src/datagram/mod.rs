@@ -33,10 +33,14 @@ pub const MAX_FIRST_HELLO_BYTES: usize =
 /// No more than this is under way by datagram: what TCP sends before its first acknowledgement.
 pub const WINDOW_BYTES: usize = 12_000;
 
+/// The first datagram that each address gets, with its padding.
+pub fn first_hello_bytes(hello_bytes: usize, round_trip: std::time::Duration) -> usize {
+    let bytes = Hello::OVERHEAD_BYTES + MESSAGE_1_OVERHEAD_BYTES + hello_bytes;
+    bytes.max(call::padded_bytes(round_trip::RoundTrip::guess(round_trip)))
+}
+
 /// About how much of the answer to a hello comes in the first round trip.
 pub fn first_answer_bytes(hello_bytes: usize, round_trip: std::time::Duration) -> usize {
-    let bytes = Hello::OVERHEAD_BYTES + MESSAGE_1_OVERHEAD_BYTES + hello_bytes;
-    let padded = bytes.max(call::padded_bytes(round_trip::RoundTrip::guess(round_trip)));
-    let credit = path::AMPLIFICATION * padded;
+    let credit = path::AMPLIFICATION * first_hello_bytes(hello_bytes, round_trip);
     credit - credit.div_ceil(MAX_DATAGRAM_BYTES) * courier::TYPICAL_WELCOME_OVERHEAD_BYTES
 }
