@@ -64,10 +64,9 @@ pub async fn with_tokens_left(
     place: usize,
     carried: impl Future<Output = ()>,
 ) {
-    let Dial { addresses: mut others, limits, .. } = { *dial };
+    let Dial { addresses: mut others, .. } = { *dial };
     others.swap_remove(place);
-    // With keep-alives, silence shows soon enough.
-    let needs_tokens = !others.is_empty() && limits.keep_alive.is_none();
+    let needs_tokens = !others.is_empty();
     tokio::select! {
         biased;
         () = carried => {}
@@ -89,12 +88,13 @@ pub async fn keep_dialling(switchboard: Switchboard, link: LinkId, dial: Dial) {
     let mut last_cause = None;
     while switchboard.has_link(link) {
         match shake_hands(&dial, switchboard.meter()).await {
-            Ok((_, session)) => {
+            Ok((place, session)) => {
                 let Some(connection) = switchboard.register_on_link(link, dial.limits) else {
                     return;
                 };
                 switchboard.report(Event::Dialled { link, connection: connection.id }).await;
-                connection.run(Ok(session)).await;
+                let carried = connection.run(Ok(session));
+                with_tokens_left(&connection, Box::new(dial.clone()), place, carried).await;
                 (pause, last_cause) = (MIN_REDIAL_PAUSE, None);
             }
             Err(cause) if last_cause.as_ref() == Some(&cause) => {}

@@ -9,6 +9,9 @@ use crate::budget::{Budget, Share};
 use crate::framing::{put_frame, take_front};
 use crate::{CloseCause, Limits};
 
+/// A frame of no more than this is taken for a ping.
+const PING_BYTES: usize = 8;
+
 #[derive(Clone)]
 pub enum Ending {
     Close,
@@ -36,6 +39,7 @@ pub struct Outbox {
     queue: Mutex<Queue>,
     writable: Notify,
     ended: Notify,
+    business: Notify,
 }
 
 impl Outbox {
@@ -43,8 +47,8 @@ impl Outbox {
         Arc::new_cyclic(|own| {
             let share = Share::new(budget.clone(), own.clone());
             let queue = Queue { stream: BytesMut::new(), peak_bytes: 0, share, ending: None };
-            let (writable, ended) = Default::default();
-            Self { limits, budget, queue: Mutex::new(queue), writable, ended }
+            let (writable, ended, business) = Default::default();
+            Self { limits, budget, queue: Mutex::new(queue), writable, ended, business }
         })
     }
 
@@ -70,9 +74,17 @@ impl Outbox {
                 let evicted = share.set(*peak_bytes);
                 drop(queue);
                 self.writable.notify_one();
+                if frame.len() > PING_BYTES {
+                    self.business.notify_waiters();
+                }
                 evicted.cut_off();
             }
         }
+    }
+
+    /// Waits until the owner sends more than a ping.
+    pub async fn next_business(&self) {
+        self.business.notified().await;
     }
 
     /// The first ending stands.

@@ -114,13 +114,18 @@ impl Switchboard {
 
     /// While false, every listener closes new sockets at once, with no cryptography. Starts true.
     pub fn set_accepting(&self, accepting: bool) {
+        if !accepting {
+            *self.0.holds_until.lock().expect("no holder panics") = Instant::now();
+        }
         self.0.accepting.send_replace(accepting);
     }
 
     /// For a server that is about to accept: new sockets wait for that, for up to `patience`. A
-    /// refusal would cost each phone two more round trips.
+    /// refusal would cost each phone two more round trips. The takeover is announced now, so that the
+    /// news and the dials travel while the server gets ready.
     pub fn hold_dials(&self, patience: Duration) {
         *self.0.holds_until.lock().expect("no holder panics") = Instant::now() + patience;
+        self.0.accepting.send_modify(|_| {});
     }
 
     /// Asks all addresses at once; the first authentic answer wins. Frames sent meanwhile wait.

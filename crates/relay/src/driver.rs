@@ -16,6 +16,7 @@ use tallyfern_replica::{self as replica, Replica};
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::DhKey;
 use tokio::sync::{mpsc, watch};
+use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
 use crate::admin::Desk;
@@ -192,9 +193,12 @@ impl Driver {
         while let Some(event) = self.follow().await? {
             if let replica::Event::Leading { term, state } = event {
                 self.switchboard.hold_dials(TAKEOVER_PATIENCE);
-                let mut relay = Relay::load(self.settings.clone(), &state, self.now_ms())?;
+                // This thread tells the phones meanwhile.
+                let (settings, now_ms) = (self.settings.clone(), self.now_ms());
+                let mut relay =
+                    spawn_blocking(move || Relay::load(settings, &state, now_ms)).await??;
                 relay.take_over(self.replica.observer().standing().first_term);
-                drop(state);
+
                 // Freeing the relay takes a while, and its phones should be on their way by then.
                 let _ended = self.lead(term, relay).await;
                 self.switchboard.set_accepting(false);

@@ -34,6 +34,8 @@ pub enum Notice {
     TakenOver = 10,
     /// The sender has no such connection any more.
     Gone = 12,
+    /// As `Renew`, and the connection is in use just now.
+    Busy = 16,
 }
 
 /// Only `message` is authenticated. The rest only times and directs the answer.
@@ -151,8 +153,8 @@ impl<'a> Datagram<'a> {
                 (Some((mark, message_2)), rest)
             }
             _ => {
-                use Notice::{Enlist, Gone, Receipt, Renew, TakenOver};
-                let mut notices = [Enlist, Renew, Receipt, TakenOver, Gone].into_iter();
+                use Notice::{Busy, Enlist, Gone, Receipt, Renew, TakenOver};
+                let mut notices = [Enlist, Renew, Receipt, TakenOver, Gone, Busy].into_iter();
                 let notice = notices.find(|&notice| notice as u8 == kind)?;
                 return rest.is_empty().then_some(Self::Notice(notice, id));
             }

@@ -18,7 +18,7 @@ use crate::framing::Opening;
 use crate::listen::{Admitted, Listener};
 use crate::outbox::Ending;
 use crate::socket::{DatagramSocket, Socket};
-use crate::standby::{self, Tokens};
+use crate::standby::{self, Sign, Tokens};
 use crate::timers::patiently;
 use crate::{CloseCause, Event, Switchboard};
 
@@ -77,19 +77,19 @@ impl Port {
 
     async fn serve(self: &Arc<Self>, socket: &DatagramSocket) {
         let (mut tokens, mut accepting) = (Tokens::default(), self.switchboard().watch_accepting());
-        let mut sweeps = interval(standby::SWEEP_EVERY);
+        let (mut sweeps, mut news_until) = (interval(standby::SWEEP_EVERY), Instant::now());
         loop {
             tokio::select! {
                 biased;
                 Ok(()) = accepting.changed() => {
-                    if self.switchboard().is_accepting() {
-                        self.announce(socket, std::mem::take(&mut tokens));
+                    if self.switchboard().may_accept_soon() {
+                        news_until = news_until.max(self.announce(socket, std::mem::take(&mut tokens)));
                     }
                 }
-                _ = sweeps.tick(), if !tokens.is_empty() => tokens.sweep(),
+                _ = sweeps.tick(), if !tokens.is_empty() => tokens.sweep(Instant::now()),
                 () = socket.readable() => {
                     let mut reads = 0..MAX_READS_AT_ONCE;
-                    if reads.all(|_| self.read_one(socket, &mut tokens)) {
+                    if reads.all(|_| self.read_one(socket, &mut tokens, news_until)) {
                         yield_now().await;
                     } else if !self.switchboard().may_accept_soon() {
                         sleep(FOLLOWERS_READ_PAUSE).await;
@@ -99,14 +99,22 @@ impl Port {
         }
     }
 
-    fn announce(self: &Arc<Self>, socket: &DatagramSocket, tokens: Tokens) {
-        let port = self.clone();
-        let is_news = move |id: &Id| port.switchboard().is_accepting() && !port.routes.has(id);
-        self.switchboard().spawn(standby::announce(socket.clone(), tokens, is_news));
+    /// Tells when all will have been told.
+    fn announce(self: &Arc<Self>, socket: &DatagramSocket, tokens: Tokens) -> Instant {
+        let (routes, line) = (self.routes.clone(), tokens.into_line(Instant::now()));
+        let until = standby::announced_by(line.len());
+        self.switchboard()
+            .spawn(standby::announce(socket.clone(), line, move |id| !routes.has(id)));
+        until
     }
 
     /// Tells whether there was a datagram.
-    fn read_one(self: &Arc<Self>, socket: &DatagramSocket, tokens: &mut Tokens) -> bool {
+    fn read_one(
+        self: &Arc<Self>,
+        socket: &DatagramSocket,
+        tokens: &mut Tokens,
+        news_until: Instant,
+    ) -> bool {
         let mut buffer = [0; MAX_DATAGRAM_BYTES + 1];
         let Some((bytes, from)) = socket.try_receive(&mut buffer) else { return false };
         let arrival = Arrival::new(bytes, Source::Address(from));
@@ -114,7 +122,7 @@ impl Port {
         let answer = |notice: Notice, id| socket.send(&notice.datagram(id), from);
         match stray.datagram() {
             Datagram::Hello(hello) if !self.switchboard().may_accept_soon() => {
-                tokens.note_hello(hello.id(), from);
+                tokens.keep(hello.id(), from, Sign::Hello, stray.at);
             }
             Datagram::Hello(_) => {
                 let unproven = self.unproven.clone().try_acquire_owned().ok();
@@ -123,9 +131,15 @@ impl Port {
                 }
             }
             Datagram::Sealed(sealed) => drop(answer(Notice::Gone, sealed.id)),
+            // It need not wait for its turn.
+            Datagram::Notice(Notice::Busy, token) if stray.at < news_until => {
+                answer(Notice::TakenOver, token);
+            }
             // A leader takes none. One that was hung finds those of its successor's phones.
-            Datagram::Notice(notice @ (Notice::Enlist | Notice::Renew), token) => {
-                let is_kept = !self.switchboard().is_accepting() && tokens.keep(token, from);
+            Datagram::Notice(notice @ (Notice::Enlist | Notice::Renew | Notice::Busy), token) => {
+                let sign = if notice == Notice::Busy { Sign::Busy } else { Sign::Idle };
+                let is_kept =
+                    !self.switchboard().is_accepting() && tokens.keep(token, from, sign, stray.at);
                 if is_kept && notice == Notice::Enlist {
                     answer(Notice::Receipt, token);
                 }

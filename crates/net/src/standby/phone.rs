@@ -5,7 +5,7 @@ use std::future::pending;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::RENEW_EVERY;
 use crate::connection::Connection;
@@ -15,6 +15,9 @@ use crate::{CloseCause, names};
 
 /// A short visit sends nothing. Until then its hello serves as a token.
 const ENLIST_AFTER: Duration = Duration::from_secs(1);
+
+/// The others hear this often that a connection is in use, and tell the latest of those first.
+const BUSY_EVERY: Duration = Duration::from_secs(2);
 
 /// Keeps a token of `connection` at each of the `others`, until it is dropped.
 pub async fn stand_by(connection: &Connection, others: Vec<String>) -> Infallible {
@@ -30,23 +33,36 @@ async fn keep_token_at(connection: &Connection, address: String) -> Option<Infal
     aws_lc_rs::rand::fill(&mut token).expect("the system has random bytes");
     let mut inbox = board.post().inbox(token)?;
     let (mut pause, mut has_receipt, mut turn) = (ENLIST_AFTER, false, 0);
+    // Its hello has just said so.
+    let mut busy_again_at = Instant::now() + BUSY_EVERY - ENLIST_AFTER;
     loop {
         let server = servers[turn % servers.len()];
-        if let Ok(socket) = Box::pin(board.post().socket_for(board, server)).await {
-            let notice = if has_receipt { Notice::Renew } else { Notice::Enlist };
-            socket.send(&notice.datagram(token), server);
-        }
+        let socket = Box::pin(board.post().socket_for(board, server)).await.ok();
+        let send = |notice: Notice| socket.map(|it| it.send(&notice.datagram(token), server));
+        send(if has_receipt { Notice::Renew } else { Notice::Enlist });
         let sent = Instant::now();
-        while let Ok(arrival) = timeout_at(sent + pause, inbox.next()).await {
-            match arrival.datagram() {
-                Datagram::Notice(Notice::Receipt, _) => (has_receipt, pause) = (true, RENEW_EVERY),
-                Datagram::Notice(Notice::TakenOver, _) => {
-                    connection.outbox.end(Ending::Fail(CloseCause::TakenOver));
+        loop {
+            tokio::select! {
+                arrival = inbox.next() => match arrival.datagram() {
+                    Datagram::Notice(Notice::Receipt, _) => (has_receipt, pause) = (true, RENEW_EVERY),
+                    Datagram::Notice(Notice::TakenOver, _) => {
+                        connection.outbox.end(Ending::Fail(CloseCause::TakenOver));
+                    }
+                    _ => {}
+                },
+                () = business_after(connection, busy_again_at) => {
+                    busy_again_at = Instant::now() + BUSY_EVERY;
+                    send(Notice::Busy);
                 }
-                _ => {}
+                () = sleep_until(sent + pause) => break,
             }
         }
         turn += usize::from(!has_receipt);
         pause = RENEW_EVERY.min(2 * pause);
     }
+}
+
+async fn business_after(connection: &Connection, at: Instant) {
+    sleep_until(at).await;
+    connection.outbox.next_business().await;
 }

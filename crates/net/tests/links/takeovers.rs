@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallyfern_net::{CloseCause, ConnectionId, Limits};
+use tallyfern_net::{CloseCause, ConnectionId, Event, Limits};
 use tallyfern_wire::limits::PROTOCOL_VERSION;
 use tokio::net::UdpSocket;
 
@@ -12,6 +12,7 @@ use crate::rig::{Node, dial_to, eventually, stay_quiet};
 const ENLIST: u8 = 7;
 const RECEIPT: u8 = 9;
 const TAKEN_OVER: u8 = 10;
+const BUSY: u8 = 16;
 const A_WHILE: Duration = Duration::from_millis(50);
 
 fn datagram(kind: u8, token: &[u8]) -> Vec<u8> {
@@ -100,4 +101,49 @@ async fn a_server_answers_no_junk_and_takes_no_token_while_it_leads() {
         }
     });
     assert_eq!(first.await, datagram(RECEIPT, &[1; 8]));
+}
+
+#[tokio::test]
+async fn a_link_between_servers_moves_to_a_successor_that_is_still_loading() {
+    let limits = Limits { idle_timeout: Duration::from_secs(600), ..Limits::servers() };
+    let (mut leader, mut peer) = (Node::server(limits).await, Node::client());
+    let mut successor = Node::relay(&free_address(), limits).await;
+    successor.board.set_accepting(false);
+    peer.board.keep_dialling(dial_to(&[&successor.address, &leader.address], limits));
+    leader.answer(b"").await;
+    let Event::Dialled { connection, .. } = peer.next().await else { panic!("it is not up") };
+    peer.frame(connection).await;
+    // The leader takes no more dials, and its link shows no sign of that.
+    leader.board.set_accepting(false);
+    eventually(async {
+        while peer.events.is_empty() {
+            successor.board.hold_dials(Duration::from_secs(30));
+            tokio::time::sleep(A_WHILE).await;
+        }
+    })
+    .await;
+    assert_eq!(peer.closed(connection).await, CloseCause::TakenOver);
+    successor.board.set_accepting(true);
+    successor.answer(b"").await;
+}
+
+#[tokio::test]
+async fn a_phone_that_talks_tells_the_followers_and_one_that_pings_does_not() {
+    let (mut leader, follower) = (Node::server(Limits::phones()).await, Node::client());
+    let port = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let follower = Node { address: port.local_addr().unwrap().to_string(), ..follower };
+    let (phone, outbound) = idle_phone(&mut leader, &follower).await;
+    let kind_heard = async |frame: &[u8]| {
+        let mut heard = [0; 12];
+        loop {
+            phone.board.send(outbound, frame.to_vec());
+            if tokio::time::timeout(A_WHILE, port.recv(&mut heard)).await.is_ok() {
+                return heard[3];
+            }
+        }
+    };
+    for _ in 0..3 {
+        assert_eq!(eventually(kind_heard(&[0])).await, ENLIST);
+    }
+    eventually(async { while kind_heard(&[0; 100]).await != BUSY {} }).await;
 }
