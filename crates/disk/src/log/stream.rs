@@ -9,9 +9,9 @@ use zstd::stream::raw::CParameter;
 use zstd::stream::write::{Decoder, Encoder};
 
 const LEVEL: i32 = -3;
-/// 4 MiB: about as much as a busy relay writes during a phone's visit.
-const WINDOW_LOG: u32 = 22;
-const HASH_LOG: u32 = 17;
+/// 2 MiB: about as much as a busy relay writes during a phone's visit.
+const WINDOW_LOG: u32 = 21;
+const HASH_LOG: u32 = 16;
 
 /// The first byte of a record's contents.
 const BEGINS: u8 = 1;

@@ -1,7 +1,7 @@
 //! The log and the state as Raft sees them, and the write that brings the store up to date.
 
 use std::cell::Cell;
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
@@ -25,6 +25,13 @@ struct Slot {
     data: Option<bytes::Bytes>,
 }
 
+/// Encoded batches that have been applied, oldest first.
+#[derive(Default)]
+struct Gathered {
+    batches: Vec<bytes::Bytes>,
+    bytes: usize,
+}
+
 pub(super) struct Log {
     store: Arc<dyn Store>,
     /// As of the writes not yet made.
@@ -36,7 +43,7 @@ pub(super) struct Log {
     unwritten: Batch,
     /// The last entry applied, and the changes to the state since `header.applied`. They gather,
     /// as the log already makes them durable and most keys soon change again.
-    applied: (Position, Batch),
+    applied: (Position, Gathered),
     slots: VecDeque<Slot>,
     total_bytes: usize,
     /// The committed parts of a batch whose last part is still to come, and their term.
@@ -73,7 +80,7 @@ impl Log {
             store,
             writing: header.clone(),
             stored: header.clone(),
-            applied: (header.applied, Batch::default()),
+            applied: (header.applied, Gathered::default()),
             header,
             unwritten: Batch::default(),
             total_bytes: slots.iter().map(|slot| slot.bytes).sum(),
@@ -128,30 +135,41 @@ impl Log {
     }
 
     /// A batch in parts is applied with its last, or never if its leader fell before that.
-    pub fn apply(&mut self, entry: &Entry) -> Result<(), Error> {
+    pub fn apply(&mut self, entry: &Entry) {
         let (term, parts) = std::mem::take(&mut self.parts);
         let mut parts = if term == entry.term { parts } else { Vec::new() };
         if let Some(part) = entry.data.strip_prefix(&PART) {
             parts.extend_from_slice(part);
             self.parts = (entry.term, parts);
-            return Ok(());
+            return;
         }
         self.applied.0 = Position { term: entry.term, index: entry.index };
-        let batch = entry.data.strip_prefix(&LAST_PART).map_or(&entry.data[..], |part| {
-            parts.extend_from_slice(part);
-            &parts
-        });
-        change_copy(&mut self.applied.1, self.header.live_copy, batch)
+        let batch = match entry.data.strip_prefix(&LAST_PART) {
+            Some(part) => {
+                parts.extend_from_slice(part);
+                parts.into()
+            }
+            None => entry.data.clone(),
+        };
+        self.applied.1.bytes += batch.len();
+        self.applied.1.batches.push(batch);
     }
 
     pub fn gathered_bytes(&self) -> usize {
-        self.applied.1.bytes()
+        self.applied.1.bytes
     }
 
-    /// Puts all that has been applied into the next write.
-    pub fn write_applied(&mut self) {
+    /// Puts the last applied change of each key into the next write.
+    pub fn write_applied(&mut self) -> Result<(), Error> {
         self.header.applied = self.applied.0;
-        self.unwritten.append(std::mem::take(&mut self.applied.1));
+        let Gathered { batches, .. } = std::mem::take(&mut self.applied.1);
+        let all = batches.iter().flat_map(|batch| changes(batch)).collect::<Result<Vec<_>, _>>();
+        let all = all.map_err(Error::damaged)?;
+        let mut seen = HashSet::with_capacity(all.len());
+        for (key, value) in all.into_iter().rev().filter(|(key, _)| seen.insert(*key)) {
+            self.unwritten.push((&state_key(self.header.live_copy, key), value));
+        }
+        Ok(())
     }
 
     /// Drops applied entries that every replica holds, and others while the log is too large.
@@ -219,7 +237,11 @@ impl Log {
     pub fn receive_pairs(&mut self, encoded_batch: &[u8]) -> Result<(), Error> {
         let copy = *self.incoming_copy.get_or_insert(self.header.newest_copy + 1);
         self.header.newest_copy = copy;
-        change_copy(&mut self.unwritten, copy, encoded_batch)
+        for change in changes(encoded_batch) {
+            let (key, value) = change.map_err(Error::damaged)?;
+            self.unwritten.push((&state_key(copy, key), value));
+        }
+        Ok(())
     }
 
     pub fn abandon_incoming(&mut self) {
@@ -229,7 +251,7 @@ impl Log {
     /// Makes the received pairs the state as of `position`, with an empty log.
     pub fn install_incoming(&mut self, position: Position) {
         self.truncate_from(self.header.compacted.index + 1);
-        self.applied = (position, Batch::default());
+        self.applied = (position, Gathered::default());
         let header = &mut self.header;
         (header.compacted, header.applied, header.last) = (position, position, position);
         header.swept_below = header.swept_below.min(header.live_copy);
@@ -260,14 +282,6 @@ impl Log {
         }
         Ok(())
     }
-}
-
-fn change_copy(writes: &mut Batch, copy: u64, encoded_batch: &[u8]) -> Result<(), Error> {
-    for change in changes(encoded_batch) {
-        let (key, value) = change.map_err(Error::damaged)?;
-        writes.push((&state_key(copy, key), value));
-    }
-    Ok(())
 }
 
 fn split_entry(value: &[u8]) -> Result<(u64, &[u8]), Error> {

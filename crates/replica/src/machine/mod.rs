@@ -302,7 +302,7 @@ impl Machine {
                 log.set_vote(hard_state.term, hard_state.vote);
             }
             ready.take_entries().into_iter().for_each(|entry| log.append(entry));
-            ready.committed_entries().iter().try_for_each(|entry| log.apply(entry))?;
+            ready.committed_entries().iter().for_each(|entry| log.apply(entry));
             ready.read_states().iter().for_each(|read| self.confirm_check(&read.request_ctx));
             if ready.must_sync() {
                 self.next_sync.get_or_insert_default();
@@ -342,7 +342,7 @@ impl Machine {
         let log = self.node.mut_store();
         if is_applying {
             self.applied_written_tick = self.ticks;
-            log.write_applied();
+            log.write_applied()?;
         }
         if is_applying || self.next_sync.is_some() {
             log.compact(self.settled_index, self.tuning.max_log_bytes);
