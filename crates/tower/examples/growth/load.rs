@@ -105,11 +105,12 @@ pub async fn run(link: &mut Link, options: &Options, victims: &Arc<Vec<Channel>>
 pub async fn time_single_uploads(link: &mut Link) {
     let (uploader, mut waits) = (uploader(u64::MAX), Vec::new());
     for state in 0..SINGLE_UPLOADS {
-        let (upload, started) = ([uploader.upload(&[junk(state)])], Instant::now());
+        let upload = [uploader.upload(&[junk(state), junk_claim(state + 1, u32::MAX)])];
+        let started = Instant::now();
         link.upload(&upload).await;
         waits.push(started.elapsed());
     }
     waits.sort();
     let (median, slow) = (waits[waits.len() / 2], waits[waits.len() * 99 / 100]);
-    println!("one upload at a time: p50 {median:.2?}, p99 {slow:.2?}");
+    println!("one claim at a time: p50 {median:.2?}, p99 {slow:.2?}");
 }
