@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyfern_channel::Channel;
 use tallyfern_wire::codec;
+use tallyfern_wire::phone::{Hello, ToRelay};
 
 pub use forger::Forger;
 pub use thief::{Job, Miner, Thief};
@@ -43,6 +44,20 @@ impl World {
             if (frame.from, frame.to) == (from, to) {
                 edit(frame, &mut change);
             }
+            Action::Pass
+        });
+    }
+
+    /// No relay hears the phone's questions for its towers, so none asks for a lock before a release.
+    pub fn forbid_advances(&mut self, phone: usize) {
+        self.tap(move |frame, _| {
+            if frame.from != Party::Phone(phone) || frame.to.relay().is_none() {
+                return Action::Pass;
+            }
+            if let Some(hello) = codec::decode(&frame.bytes).ok().filter(|_| frame.is_hello) {
+                frame.bytes = codec::encode(&Hello { question: None, ..hello });
+            }
+            edit(frame, |all| all.retain(|it| !matches!(it, ToRelay::Ask(_))));
             Action::Pass
         });
     }

@@ -19,6 +19,8 @@ pub enum Trick {
     Stall,
     /// And says that it is closing.
     StallAndSayClosing,
+    /// Takes the phone's signature on a draft of the settlement, and never gives its own.
+    StallBeforeSigning,
     /// Signs the settlement, but never revokes the state with the claim locks.
     StallBeforeRevoking,
     DropUploads,
@@ -40,9 +42,10 @@ pub enum Trick {
 }
 
 impl Trick {
-    pub const ALL: [Trick; 13] = [
+    pub const ALL: [Trick; 14] = [
         Trick::Stall,
         Trick::StallAndSayClosing,
+        Trick::StallBeforeSigning,
         Trick::StallBeforeRevoking,
         Trick::DropUploads,
         Trick::DelayUploads,
@@ -119,21 +122,28 @@ impl Trickster {
 
     /// Tells whether the message, as it is now, goes out.
     fn tell(&mut self, phone: Party, message: &mut ToPhone) -> bool {
-        use Trick::{Stall, StallAndSayClosing, StallBeforeRevoking};
+        use Trick::{Stall, StallAndSayClosing, StallBeforeRevoking, StallBeforeSigning};
         let settles = |step: &Step| {
             step.changes.as_ref().is_some_and(|it| it.claim_end == Some(ClaimEnd::Settled))
         };
         match (self.trick, &mut *message) {
-            (Stall | StallAndSayClosing | StallBeforeRevoking, ToPhone::Verdict(..)) => {
+            // A draft comes before the reveal, which that word would prevent.
+            (StallAndSayClosing, ToPhone::Verdict(..)) => *message = ToPhone::Closing,
+            (Stall | StallBeforeSigning | StallBeforeRevoking, ToPhone::Verdict(..)) => {
                 return false;
             }
-            (Stall, ToPhone::Step(step)) if settles(step) => return false,
-            (StallAndSayClosing, ToPhone::Step(step)) if settles(step) => {
-                *message = ToPhone::Closing;
+            (Stall | StallAndSayClosing, ToPhone::Step(step) | ToPhone::Draft(step)) => {
+                return !settles(step);
             }
-            (StallBeforeRevoking, ToPhone::Step(step)) => {
+            (StallBeforeSigning | StallBeforeRevoking, ToPhone::Draft(step)) => {
                 self.marked.extend(settles(step).then_some((phone, step.state)));
-                step.revocation.take_if(|_| self.marked.contains(&(phone, step.state)));
+            }
+            (StallBeforeSigning | StallBeforeRevoking, ToPhone::Step(step)) => {
+                self.marked.extend(settles(step).then_some((phone, step.state)));
+                if self.marked.contains(&(phone, step.state)) {
+                    step.revocation = None;
+                    return self.trick == StallBeforeRevoking;
+                }
             }
             (Trick::DropUploadsAndDisown, _) if self.marked.contains(&(phone, 0)) => {
                 let ToPhone::Welcome(status) = message else { return *message == ToPhone::Pong };

@@ -30,7 +30,8 @@ impl Cue {
         use Party::{Phone, Replica, Tower};
         match (self, frame.from, frame.to) {
             (Cue::ClaimLock, Replica(..), Phone(_)) => frame.messages().iter().any(|it| {
-                matches!(it, ToPhone::Step(step) if step.changes.iter().any(|it| !it.claims.is_empty()))
+                matches!(it, ToPhone::Step(step) | ToPhone::Draft(step)
+                    if step.changes.iter().any(|it| !it.claims.is_empty()))
             }),
             (Cue::Reveal, Phone(_), Replica(..)) => {
                 frame.messages().iter().any(|it| matches!(it, ToRelay::Upload(it) if it.reveal.is_some()))
@@ -39,7 +40,7 @@ impl Cue {
             (Cue::Claimed, Replica(..), Replica(..)) => frame.messages().iter().any(|it| matches!(it, ToPeer::Claimed(_))),
             (Cue::Verdict, Replica(..), Replica(..)) => frame.messages().iter().any(|it| matches!(it, ToPeer::Verdict(..))),
             (Cue::Opening, Phone(_), Replica(..)) => frame.messages().iter().any(|it| matches!(it, ToRelay::Open(_))),
-_ => false,
+            _ => false,
         }
     }
 }

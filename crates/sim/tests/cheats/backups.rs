@@ -218,12 +218,12 @@ fn a_delivered_payment_is_neither_paid_again_nor_restored_as_a_refund() {
     }
 }
 
-/// The payee has seen the letter of a held payment, and not released it.
+/// The payee has seen the letter of a held payment, and has had no claim lock for it.
 pub fn with_letter() -> (World, Letter) {
     let (mut world, phone) = (world(), Party::Phone(PAYEE));
     hold(&mut world, FAR);
     let told = overhear(&mut world, (RELAY, phone));
-    world.rewrite((phone, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Release(_))));
+    withhold_calls(&mut world, PAYEE);
     visit(&mut world, PAYEE);
     let letter = told.borrow().iter().find_map(|message| match message {
         ToPhone::Letter(letter) => Some(*letter.clone()),

@@ -210,21 +210,20 @@ fn a_payment_follows_its_payee_after_its_payers_relay_was_down_for_the_move() {
 fn an_old_relay_gets_no_lock_for_a_payment_that_has_followed_its_payee_even_with_the_token() {
     let mut world = robbed_payee(2, 0);
     world.distrust(OTHER);
-    // The payee's new relay is the payer's, and does not hear its releases for now.
-    world.rewrite((Party::Phone(PAYEE), RELAY), |all| {
-        all.retain(|it| !matches!(it, ToRelay::Release(_)));
-    });
+    // The payee's new relay is the payer's, and locks nothing for now.
+    withhold_calls(&mut world, PAYEE);
     let told = overhear::<ToPeer>(&mut world, (RELAY, OTHER));
     world.wake(PAYEE);
     wait(&mut world, |_| told.borrow().iter().any(|it| matches!(it, ToPeer::Withdrawn(_))));
     let secret = payment_secret(&world, PAYER, 1);
     let hash = secret.preimage().hash();
     let release = ToPeer::Release(Release { hash, token: secret.release_token() });
-    for theft in [release, ToPeer::Claimed(secret.preimage())] {
+    for theft in [release, ToPeer::Advance(hash), ToPeer::Claimed(secret.preimage())] {
         assert!(say(&mut world.env, OTHER, RELAY, &theft));
     }
     world.run_for(1000);
-    assert!(told.borrow().ends_with(&[ToPeer::ReleaseRefused(hash), ToPeer::AwaitToken(hash)]));
+    let refused = ToPeer::ReleaseRefused(hash);
+    assert!(told.borrow().ends_with(&[refused.clone(), refused, ToPeer::AwaitToken(hash)]));
     world.sleep(PAYEE);
     world.remove_taps();
     assert_paid_after_move(&mut world);

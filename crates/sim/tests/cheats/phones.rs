@@ -3,7 +3,8 @@
 use tallyfern_sim::cheats::{Job, Miner, say};
 use tallyfern_sim::{Death, Disk, Party, World};
 use tallyfern_wallet::{Event, Expiry};
-use tallyfern_wire::channel::Side;
+use tallyfern_wire::channel::{ClaimEnd, Side};
+use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Offer, Release, ToPhone, ToRelay};
 use tallyfern_wire::{Amount, Preimage, ReleaseToken};
 
@@ -119,6 +120,8 @@ fn a_relay_turns_down_a_crooked_offer_and_nobody_is_paid() {
 fn a_release_with_the_wrong_token_locks_nothing() {
     let mut world = World::new(shape(2));
     hold(&mut world, NEAR);
+    world.forbid_advances(PAYEE);
+    let answers = overhear(&mut world, (RELAY, PAYEES_RELAY));
     world.rewrite((Party::Phone(PAYEE), PAYEES_RELAY), |all| {
         for message in all {
             if let ToRelay::Release(Release { token, .. }) = message {
@@ -126,8 +129,10 @@ fn a_release_with_the_wrong_token_locks_nothing() {
             }
         }
     });
-    visit(&mut world, PAYEE);
+    world.wake(PAYEE);
+    wait(&mut world, |_| answers.borrow().iter().any(|it| matches!(it, ToPeer::ReleaseRefused(_))));
     pass_blocks(&mut world, 6);
+    assert!(!answers.borrow().iter().any(|it| matches!(it, ToPeer::Step(..))));
     assert_eq!([PAYER, PAYEE].map(|phone| spendable(&mut world, phone)), [START; 2]);
 }
 
@@ -135,12 +140,17 @@ fn a_release_with_the_wrong_token_locks_nothing() {
 fn a_payee_that_cancels_and_then_claims_on_chain_is_paid_by_the_payer_and_not_by_a_relay() {
     let mut world = World::new(shape(2));
     let expiry = hold(&mut world, NEAR);
+    let phone = Party::Phone(PAYEE);
+    // It signs no settlement, as it means to cancel.
+    world.rewrite((PAYEES_RELAY, phone), |all| {
+        all.retain(|it| !matches!(it, ToPhone::Step(it) | ToPhone::Draft(it) if it.state > 1))
+    });
     let preimage = locked(&mut world);
-    let (phone, channel) = (Party::Phone(PAYEE), own_channel(&world, PAYEE));
-    world.rewrite((PAYEES_RELAY, phone), |all| all.retain(|it| !matches!(it, ToPhone::Step(_))));
+    let channel = own_channel(&world, PAYEE);
     say(&mut world.env, phone, PAYEES_RELAY, &ToRelay::CancelClaims(1));
     world.run_for(300);
-    assert!(world.hosted_channel(PAYEE).newest_state().claims.is_empty());
+    let ending = world.hosted_channel(PAYEE).pending_changes().and_then(|it| it.claim_end);
+    assert_eq!(ending, Some(ClaimEnd::Cancelled));
     world.sleep(PAYEE);
     pass_blocks(&mut world, 6);
     turn_thief(&mut world, PAYEE, Job::new(&channel).knowing(&[preimage]));

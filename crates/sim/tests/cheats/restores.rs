@@ -55,7 +55,7 @@ fn a_cancelled_claim_in_an_old_backup_is_neither_revealed_nor_received() {
         });
         world.rewrite((RELAY, PHONE), |all| all.retain(|it| !matches!(it, ToPhone::Unclaimed(_))));
         // Or the honest relay would deliver the payment in the next channel.
-        world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Release(_))));
+        withhold_calls(&mut world, PAYEE);
         world.wake(PAYEE);
         world.run_for(2000);
         assert!(say(&mut world.env, RELAY, PHONE, &ToPhone::Verdict(hash, Verdict::Delivered)));

@@ -16,7 +16,7 @@ use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{Changes, Side};
 use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey, digest};
 use tallyfern_wire::payment::PaymentSecret;
-use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
 use tallyfern_wire::{Amount, Height, Preimage, codec};
 
 pub const PAYER: usize = 0;
@@ -206,6 +206,13 @@ where
     let log = heard.clone();
     world.rewrite(ends, move |all| log.borrow_mut().extend_from_slice(all));
     heard
+}
+
+/// The first relay shows the phone its letters, and has no cause to lock any.
+pub fn withhold_calls(world: &mut World, phone: usize) {
+    world.forbid_advances(phone);
+    let ends = (Party::Phone(phone), RELAY);
+    world.rewrite(ends, |all| all.retain(|it| !matches!(it, ToRelay::Release(_))));
 }
 
 /// The phone is lost, and a new one has only its seed. It is asleep.

@@ -27,6 +27,7 @@ fn has_published(world: &World, phone: usize) -> bool {
 fn one_tower_takes_a_stalled_claim_for_a_sleeping_payee_whenever_it_is_published() {
     for (lifetime, is_late) in [(NEAR, false), (NEAR, true), (FAR, false), (FAR, true)] {
         let (mut world, expiry) = stalled(Trick::Stall, lifetime);
+        assert!(!world.hosted_channel(PAYEE).publishable().state.claims.is_empty());
         world.sleep(PAYEE);
         TOWERS[1..].iter().for_each(|&tower| world.kill(tower, Death::PowerCut));
         let job = Job::new(&world.hosted_channel(PAYEE));
@@ -39,7 +40,8 @@ fn one_tower_takes_a_stalled_claim_for_a_sleeping_payee_whenever_it_is_published
 
 #[test]
 fn a_payee_closes_over_a_short_stalled_claim_whatever_its_relay_says() {
-    for trick in [Trick::Stall, Trick::StallAndSayClosing, Trick::StallBeforeRevoking] {
+    use Trick::{Stall, StallAndSayClosing, StallBeforeRevoking, StallBeforeSigning};
+    for trick in [Stall, StallAndSayClosing, StallBeforeSigning, StallBeforeRevoking] {
         let (mut world, _) = stalled(trick, NEAR);
         assert!(world.run_until(11_000, |world| has_published(world, PAYEE)), "{trick:?}");
         let job = Job::new(&world.hosted_channel(PAYEE)).publishing_at(None);

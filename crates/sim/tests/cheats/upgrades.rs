@@ -103,12 +103,13 @@ fn its_close_publishes_only_the_spliced_channel_unless_it_is_unchecked() {
 
 #[test]
 fn an_update_that_the_upgrade_cut_short_ends_and_the_payment_comes_after_the_splice() {
-    for frames in 3..=5 {
+    for frames in 2..=3 {
         let mut world = world();
         hold(&mut world, FAR);
         world.cut_after(PAYEE, frames);
         visit(&mut world, PAYEE);
         assert!(!shows(&world, PAYEE, is_pending), "{frames} frames");
+        assert!(!world.hosted_channel(PAYEE).is_at_rest(), "{frames} frames");
         upgrade(&mut world, Flag::None);
         world.wake(PAYEE);
         wait(&mut world, |world| shows(world, PAYEE, is_received));

@@ -9,6 +9,7 @@ use tallyfern_wallet::phone::TransferStatus::{
 use tallyfern_wallet::{Event, Opening};
 use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
+use tallyfern_wire::phone::ToPhone;
 
 use crate::{AMOUNT, BALANCE, LONG, shown, visit};
 
@@ -89,6 +90,10 @@ fn a_withdrawal_of_money_that_is_received_and_not_yet_settled_is_counted_once() 
     [0, PHONE].into_iter().for_each(|phone| world.wake(phone));
     assert!(world.run_until(60_000, |it| shown!(it, 0, Opened) + shown!(it, PHONE, Opened) == 2));
     world.pay(0, PHONE, AMOUNT, LONG).unwrap();
+    // The second update would settle the claim.
+    world.rewrite((Party::Replica(1, 0), Party::Phone(PHONE)), |all| {
+        all.retain(|it| !matches!(it, ToPhone::Step(it) | ToPhone::Draft(it) if it.state > 1))
+    });
     assert!(world.run_until(60_000, |it| shown!(it, PHONE, Received) == 1));
     world.vanish(PHONE);
     assert_eq!(world.wallet(PHONE).balance().channel, 0);

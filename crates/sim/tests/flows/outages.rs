@@ -245,7 +245,7 @@ fn an_emptied_replica_and_one_that_lagged_wait_for_the_one_that_has_the_payment(
     assert_eq!(shown!(world, 1, Received), 2);
 }
 
-/// The trunk has an urgent payment's lock, and `payee` has released a long payment whose lock its
+/// The trunk has an urgent payment's lock, and `payee` has called for a long payment whose lock its
 /// relay has not heard of. Gives the number of blocks until the trunk closes.
 fn with_a_lock_on_its_way(payer: usize, payee: usize) -> (World, u32) {
     let mut world = World::new(Shape::default());
@@ -255,7 +255,7 @@ fn with_a_lock_on_its_way(payer: usize, payee: usize) -> (World, u32) {
     world.wake(silent);
     run_until_dropped(&mut world, move |frame| {
         frame.to == Party::Phone(silent)
-            && frame.messages().iter().any(|it| matches!(it, ToPhone::Step(_)))
+            && frame.messages().iter().any(|it| matches!(it, ToPhone::Draft(_)))
     });
     world.sleep(silent);
     world.wake(payee);

@@ -17,12 +17,12 @@ use crate::scene::*;
 fn publish_lock(world: &mut World, has_claim_lock: bool) -> (Channel, PaymentHash, Height) {
     let expiry = hold(world, FAR);
     world.rewrite((GUEST, Party::Phone(PAYEE)), |all| {
-        all.retain(|it| !matches!(it, ToPhone::Step(_)))
+        all.retain(|it| !matches!(it, ToPhone::Step(_) | ToPhone::Draft(_)))
     });
     world.delay(HOST, GUEST, 100);
     world.wake(PAYEE);
     wait(world, |world| match has_claim_lock {
-        true => world.hosted_channel(PAYEE).pending_changes().is_some(),
+        true => world.hosted_channel(PAYEE).drafted_state().is_some(),
         false => trunk(world, 0).pending_changes().is_some(),
     });
     world.sleep(PAYEE);
