@@ -129,7 +129,7 @@ impl Stage {
             21..25 => villain.propose(world, dice)?,
             25..29 => drop(villain.lure(world, own, villain.any_lure(dice))?),
             29 => villain.mute_recent(dice)?,
-            30 => villain.toggle_mute(&(dice.below(32) as u8)),
+            30 => villain.toggle_mute(&(dice.below(48) as u8)),
             31 => villain.upload(world, dice)?,
             32 => villain.publish(dice)?,
             33 if *plot == Plot::Tower => {

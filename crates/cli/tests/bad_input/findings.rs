@@ -22,6 +22,10 @@ fn send(stage: &mut Stage, from: Who, lure: Lure) -> PaymentHash {
     stage.villain.lure(&mut stage.world, from, lure).unwrap()
 }
 
+fn empty_step() -> Box<Step> {
+    Box::new(Step { state: 0, changes: None, splits: None, commitment: None, revocation: None })
+}
+
 fn with_puppet_phones() -> Stage {
     let mut stage = Stage::new(Plot::Phones);
     stage.seize_links_to_others();
@@ -29,15 +33,43 @@ fn with_puppet_phones() -> Stage {
 }
 
 #[test]
-fn a_payee_that_releases_and_then_stalls_closes_no_trunk() {
-    let mut stage = Stage::new(Plot::Phones);
-    stage.world.set_online(3, false);
-    stage.villain.toggle_mute(&ToRelay::Ready);
-    stage.world.set_online(3, true);
-    stage.world.pay(0, 3, 5, 36).unwrap();
-    stage.mine(40);
-    stage.check();
-    assert!(stage.world.events.iter().any(|(_, event)| matches!(event, Event::Refunded { .. })));
+fn a_payee_that_calls_for_a_lock_and_then_stalls_closes_no_trunk() {
+    // A wary relay sends no draft, and proposes nothing to a phone that is not ready.
+    for is_wary in [false, true] {
+        let mut stage = Stage::new(Plot::Phones);
+        stage.world.set_online(3, false);
+        stage.villain.toggle_mute(&ToRelay::Ready);
+        stage.villain.toggle_mute(&ToRelay::Step(empty_step()));
+        stage.world.set_online(3, true);
+        stage.wait(0);
+        if is_wary {
+            Villain::say(&mut stage.world, Who::Phone(3), Who::Relay(1), &ToRelay::Refuse(0));
+        }
+        stage.world.pay(0, 3, 5, 36).unwrap();
+        stage.wait(1000);
+        let channels = stage.world.disks.relay_channels(1);
+        let has_draft = channels.iter().any(|(_, it)| it.drafted_state().is_some());
+        let is_locked =
+            channels.iter().any(|it| it.0 == Who::Relay(0) && !it.1.state().locks.is_empty());
+        assert_eq!((is_locked, has_draft), (true, !is_wary));
+        stage.mine(40);
+        stage.check();
+        let mut events = stage.world.events.iter();
+        assert!(events.any(|(_, event)| matches!(event, Event::Refunded { .. })), "{is_wary}");
+    }
+}
+
+#[test]
+fn a_puppet_phone_is_paid_through_drafts() {
+    let mut stage = with_puppet_phones();
+    let balance = |stage: &Stage| {
+        let mut channels = stage.world.disks.relay_channels(1).into_iter();
+        channels.find(|it| it.0 == Who::Phone(3)).unwrap().1.state().balances.guest
+    };
+    let before = balance(&stage);
+    stage.world.pay(0, 3, 5, 1000).unwrap();
+    stage.wait(1000);
+    assert_eq!(balance(&stage), before + 5);
 }
 
 #[test]
@@ -85,9 +117,8 @@ fn one_tower_that_lies_about_the_height_stops_no_payment() {
 fn steps_that_lead_nowhere_cost_a_phone_its_connection() {
     let mut stage = with_puppet_phones();
     let route = stage.world.network.routes(Who::Phone(1)).next().unwrap();
-    let step = Step { state: 0, changes: None, splits: None, commitment: None, revocation: None };
     for _ in 0..100 {
-        Villain::say(&mut stage.world, route.from, route.to, &ToRelay::Step(step.clone().into()));
+        Villain::say(&mut stage.world, route.from, route.to, &ToRelay::Step(empty_step()));
     }
     stage.wait(0);
     assert!(!stage.world.network.is_heard(route));

@@ -33,13 +33,22 @@ impl Cue {
                 matches!(it, ToPhone::Step(step) | ToPhone::Draft(step)
                     if step.changes.iter().any(|it| !it.claims.is_empty()))
             }),
-            (Cue::Reveal, Phone(_), Replica(..)) => {
-                frame.messages().iter().any(|it| matches!(it, ToRelay::Upload(it) if it.reveal.is_some()))
+            (Cue::Reveal, Phone(_), Replica(..)) => frame
+                .messages()
+                .iter()
+                .any(|it| matches!(it, ToRelay::Upload(it) if it.reveal.is_some())),
+            (Cue::TowersShare, Tower(_), Replica(..)) => {
+                frame.messages().iter().any(|it: &FromTower| it.share.is_some())
             }
-            (Cue::TowersShare, Tower(_), Replica(..)) => frame.messages().iter().any(|it: &FromTower| it.share.is_some()),
-            (Cue::Claimed, Replica(..), Replica(..)) => frame.messages().iter().any(|it| matches!(it, ToPeer::Claimed(_))),
-            (Cue::Verdict, Replica(..), Replica(..)) => frame.messages().iter().any(|it| matches!(it, ToPeer::Verdict(..))),
-            (Cue::Opening, Phone(_), Replica(..)) => frame.messages().iter().any(|it| matches!(it, ToRelay::Open(_))),
+            (Cue::Claimed, Replica(..), Replica(..)) => {
+                frame.messages().iter().any(|it| matches!(it, ToPeer::Claimed(_)))
+            }
+            (Cue::Verdict, Replica(..), Replica(..)) => {
+                frame.messages().iter().any(|it| matches!(it, ToPeer::Verdict(..)))
+            }
+            (Cue::Opening, Phone(_), Replica(..)) => {
+                frame.messages().iter().any(|it| matches!(it, ToRelay::Open(_)))
+            }
             _ => false,
         }
     }

@@ -44,6 +44,9 @@ fn crashes(world: &mut World, phone: usize, party: Party, edge: u32) -> bool {
     world.crash_at_write(party, u32::MAX);
     world.start_relay(0);
     world.start_relay(1);
+    // A hello is a write too, and a dial that dies with it has to time out.
+    let ends = (Party::Phone(phone), Party::Replica(world.env.shape.relay_of(phone), 0));
+    assert!(world.run_until(30_000, |world| world.env.connection(ends.0, ends.1).is_some()));
     world.run_for(1500);
     has_crashed
 }

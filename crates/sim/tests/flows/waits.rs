@@ -1,5 +1,6 @@
 //! A payee waits for nothing that cannot come.
 
+use tallyfern_sim::cheats::edit;
 use tallyfern_sim::{Action, Frame, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::channel::Side;
@@ -77,7 +78,11 @@ fn direct_links_that_break_do_not_have_a_payee_close_over_its_claim() {
     hold(&mut world, 0, PAYEE, Expiry::After(50));
     let mut breaks_left = 12;
     world.tap(move |frame, _| match (frame.from, frame.to) {
-        _ if is_reveal(frame) => Action::Drop,
+        _ if is_reveal(frame) => {
+            // The signature on the settlement shares its frame.
+            edit(frame, |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
+            Action::Pass
+        }
         (Party::Phone(PAYEE), Party::Tower(1..)) if breaks_left > 0 => {
             breaks_left -= 1;
             Action::Cut

@@ -84,7 +84,9 @@ impl Villain {
     fn answer(&mut self, world: &mut World, route: Route, message: &[u8]) -> bool {
         match (route.from, route.to) {
             (Who::Relay(_), Who::Phone(_)) => match codec::decode(message) {
-                Ok(ToPhone::Step(step)) => self.sign(world, route.back(), *step),
+                Ok(ToPhone::Step(step) | ToPhone::Draft(step)) => {
+                    self.sign(world, route.back(), *step)
+                }
                 Ok(ToPhone::Letter(letter)) => self.release(world, route.back(), &letter),
                 _ => false,
             },
@@ -99,7 +101,9 @@ impl Villain {
                     world.network.send(route.back(), codec::encode(&verdict));
                     true
                 }),
-                Ok(ToPeer::Release(release)) => self.forward(world, route.back(), release.hash),
+                Ok(ToPeer::Release(Release { hash, .. }) | ToPeer::Advance(hash)) => {
+                    self.forward(world, route.back(), hash)
+                }
                 _ => false,
             },
             (Who::Relay(_) | Who::Phone(_), Who::Tower(_)) => {

@@ -15,6 +15,7 @@ use tallyfern_wire::{Preimage, codec};
 
 use super::Villain;
 use crate::dice::Dice;
+use crate::forge::Forge;
 use crate::world::{Route, WINDOW, Who, World, relay_of};
 
 pub(super) struct Puppet {
@@ -35,6 +36,28 @@ impl Puppet {
             (_, Who::Phone(_)) => Villain::say(world, owner, other, &ToPhone::Step(step)),
             _ => Villain::say(world, owner, other, &ToPeer::Step(tag, step)),
         }
+    }
+
+    /// As a phone's host. It withdraws its last draft, whatever the phone has signed.
+    fn draft(&mut self, world: &mut World, changes: Changes) -> Option<()> {
+        let hash_ahead = self.channel.withdraw_draft().map(|(_, hash)| hash);
+        let step = self.channel.draft(changes, hash_ahead).ok()?;
+        Villain::say(world, self.owner, self.other, &ToPhone::Draft(Box::new(step)));
+        Some(())
+    }
+
+    /// As a phone. It takes back what it has signed, or promises a hash that it may not keep to.
+    fn unsettle_draft(&self, world: &mut World, forge: &Forge, dice: &mut Dice) -> Option<()> {
+        let (next, hash) = self.channel.hash_ahead();
+        let state = next.saturating_sub(dice.of([1, 0, 2]));
+        let message = match dice.below(4) {
+            0 => ToRelay::Refuse(state),
+            1 => ToRelay::CancelClaims(state),
+            2 => ToRelay::HashAhead(next, hash),
+            _ => ToRelay::HashAhead(state + 1, forge.value(dice)?),
+        };
+        Villain::say(world, self.owner, self.other, &message);
+        Some(())
     }
 
     /// Proposes as a host, and wishes as a trunk's guest.
@@ -100,6 +123,9 @@ impl Villain {
     pub(crate) fn propose(&mut self, world: &mut World, dice: &mut Dice) -> Option<()> {
         let at = dice.below(self.puppets.len());
         let (forge, puppet) = (&self.forge, self.puppets.get_mut(at)?);
+        if let Who::Phone(_) = puppet.owner {
+            return puppet.unsettle_draft(world, forge, dice);
+        }
         let (state, mut changes) = (puppet.channel.state(), Changes::default());
         if !state.claims.is_empty() {
             changes.claim_end = Some(dice.of([ClaimEnd::Settled, ClaimEnd::Cancelled]));
@@ -126,7 +152,10 @@ impl Villain {
                 _ => changes.repaid.push(forge.value(dice)?),
             }
         }
-        puppet.ask_for(world, changes)
+        match puppet.other {
+            Who::Phone(_) if dice.one_in(2) => puppet.draft(world, changes),
+            _ => puppet.ask_for(world, changes),
+        }
     }
 
     /// Any state that a puppet has had, revoked or not.
