@@ -16,7 +16,7 @@ const LIFE_TO_GUESS: Height = 8;
 const KEPT_MS: u64 = 600_000;
 const DRIFT_BLOCKS: Height = 2;
 
-/// What towers last said, and when by the phone's clock.
+/// The last height that the phone heard, and when by the phone's clock.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct LastHeight {
     height: Height,
@@ -31,7 +31,9 @@ impl LastHeight {
 
 impl Wallet {
     pub(crate) fn remember_height(&mut self) {
-        let Some(height) = self.height().map(|it| it.low) else { return };
+        // A new wallet has read the chain, and may sleep before its towers have answered.
+        let first = self.covered_tip().filter(|_| self.account.last_height.is_none());
+        let Some(height) = self.height().map(|it| it.low).or(first) else { return };
         let (at_ms, block_ms) = (self.now_ms, self.setup.directory.block_ms);
         let serves = |last: LastHeight| {
             let guess = last.blocks_since(at_ms, block_ms).map(|it| last.height.saturating_add(it));
