@@ -72,7 +72,10 @@ impl Sessions {
     }
 
     pub fn keep_appetite(&mut self, phone: PhoneId, appetite: Appetite) {
-        self.appetites.insert(phone, appetite);
+        match appetite.is_worth_keeping() {
+            true => self.appetites.insert(phone, appetite),
+            false => self.appetites.remove(&phone),
+        };
     }
 
     pub fn take_appetite(&mut self, phone: &PhoneId) -> Appetite {

@@ -21,7 +21,6 @@ use crate::blocks::Due;
 use crate::mail::Mail;
 use crate::relay::Timer;
 use crate::sessions::Stage;
-use crate::showing::Showing;
 use crate::splicing::Splice;
 
 /// How often releases are looked over for a payer's relay that has come back.
@@ -48,12 +47,14 @@ type Wanted = (Face, Option<ReleaseToken>, RelayId);
 impl Relay {
     pub(crate) fn show_mailbox(&mut self, connection: ConnectionId) {
         let phone = self.sessions[&connection].phone;
-        let mail = self.mail.of(phone);
-        let waiting: BTreeSet<_> = mail.filter(|mail| mail.is_waiting()).map(Mail::turn).collect();
+        let mail = self.mail.of(phone).filter(|mail| mail.is_waiting());
+        let in_claims = mail.clone().filter(|mail| mail.claim.is_some()).count();
+        let waiting: BTreeSet<_> = mail.map(Mail::turn).collect();
         self.gauges.on_greeted(connection, waiting.len());
         // A phone that now has a slower link gets fewer letters the next time.
-        let shown = Showing::new(waiting, self.sessions.take_appetite(&phone));
+        let appetite = self.sessions.take_appetite(&phone).at(self.now_ms);
         let letters = &mut self.session(connection).letters;
+        let shown = letters.shown.afresh(waiting, appetite, in_claims);
         let (locked, has_told_of_more) = (letters.take_locked(), letters.has_told_of_more);
         *letters = Letters::default();
         (letters.shown, letters.has_told_of_more) = (shown, has_told_of_more);
@@ -194,8 +195,7 @@ impl Relay {
                 // Whether the top-up goes first is known once the phone has answered.
                 due.clear();
             } else if self.tops_up_first(connection, blocked) {
-                let latest = self.height() + TOP_UP_BLOCKS;
-                due.retain(|(face, ..)| deadlines::cutoff(face.expiry) <= latest);
+                due.retain(|(face, ..)| self.cannot_await_top_up(*face));
             } else {
                 // New room is used before more is added, or a busy payee would go from splice to splice.
                 blocked.take_if(|_| is_unused && (promised > 0 || !due.is_empty()));
@@ -224,6 +224,10 @@ impl Relay {
         }
         let next_look_ms = self.session(connection).letters.next_look_ms;
         self.is_due(next_look_ms, Timer::Session(connection));
+    }
+
+    pub(crate) fn cannot_await_top_up(&self, face: Face) -> bool {
+        deadlines::cutoff(face.expiry) <= self.height() + TOP_UP_BLOCKS
     }
 
     /// On a slow link, claiming what fits would add three round trips to the wait of all the rest.

@@ -46,6 +46,7 @@ mod sessions;
 mod showing;
 mod splicing;
 mod survey;
+mod switching;
 mod table;
 mod tip;
 mod towers;

@@ -7,6 +7,7 @@ mod presence;
 use tallyfern_channel::{Violation, require};
 use tallyfern_wire::backup::Generation;
 use tallyfern_wire::frame::Frames;
+use tallyfern_wire::limits::SLOW_LINK_MS;
 use tallyfern_wire::phone::{Hello, Outcome, ToPhone, ToRelay};
 use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, Tag};
 
@@ -19,12 +20,10 @@ use crate::pace::Place;
 use crate::proposals::Agenda;
 use crate::relay::Timer;
 use crate::splicing::Splice;
+use crate::switching::Switch;
 
 /// How long the greeting waits for a quorum of towers, so that the height can ride on it.
 const TOWER_WAIT_MS: u64 = 150;
-
-/// From this round trip on, a top-up goes before the payments that would fit without it.
-const SLOW_LINK_MS: u64 = 700;
 
 /// An honest phone sends a few in a session. Each costs the relay far more than it costs the phone.
 const MAX_UNPAID_EFFORTS: u32 = 32;
@@ -46,6 +45,7 @@ pub(crate) struct Session {
     pub agenda: Agenda,
     pub letters: Letters,
     pub splice: Splice,
+    pub switch: Switch,
     /// The phone has asked for one.
     pub wants_splice: bool,
     pub offered: Option<Box<Offered>>,
@@ -79,10 +79,11 @@ impl Session {
             stage: Stage::Greeting { at_ms: now_ms + TOWER_WAIT_MS },
             splices_first: false,
             unpaid_efforts: 0,
-            frames: Frames::default(),
+            frames: Frames::small(),
             agenda: Agenda::default(),
             letters: Letters::inheriting(locked),
             splice: Splice::NotBefore(0),
+            switch: Switch::None,
             wants_splice: false,
             offered: None,
             hello: Some(Box::new(hello)),
@@ -96,6 +97,7 @@ impl Session {
 
     /// News before the greeting is dropped, as the greeting is made from the records.
     pub fn tell(&mut self, message: &ToPhone) {
+        self.switch.on_told(message);
         if self.hello.is_none() || matches!(message, ToPhone::Attestation { .. }) {
             self.frames.push(message);
         }
@@ -164,6 +166,7 @@ impl Relay {
         if let Err(violation) = outcome {
             return self.expel(connection, violation);
         }
+        self.switch_if_covered(connection);
         self.announce_letters(connection);
         self.advance_letters(connection);
         self.pass_releases_on(connection);
@@ -171,6 +174,7 @@ impl Relay {
             if self.is_due(at_ms, Timer::Session(connection)) && !self.is_gathering(connection) {
                 self.put_early_offers_off(connection);
                 self.propose_to_phone(connection);
+                self.invite_in_greeting(connection);
                 self.welcome(connection);
             }
             return;
@@ -191,6 +195,8 @@ impl Relay {
         let (phone, tag) = (session.phone, session.tag);
         match message {
             ToRelay::Ready => {
+                self.end_greetings_invitation(connection);
+                let session = &mut self.sessions[&connection];
                 if let Stage::Welcomed { at_ms } = session.stage {
                     let round_trip_ms = self.now_ms - at_ms;
                     session.splices_first = round_trip_ms >= SLOW_LINK_MS;
@@ -200,6 +206,8 @@ impl Relay {
                 session.stage = Stage::Ready;
             }
             ToRelay::Switch(new) => self.on_switch(connection, new),
+            ToRelay::SwitchAhead(new) => session.switch = Switch::Asked(new),
+            ToRelay::ShowAtMost(letters) => session.letters.shown.show_at_most(letters),
             // Only a phone that is given no session is asked for it.
             ToRelay::Revoked(_) => {}
             ToRelay::Ping => session.tell(&ToPhone::Pong),
@@ -233,7 +241,10 @@ impl Relay {
             ToRelay::LeavePlaces { request, group, state, proofs } => {
                 self.leave_places((connection, request), group, state, &proofs)
             }
-            ToRelay::Upload(upload) => return self.upload(connection, *upload),
+            ToRelay::Upload(upload) => {
+                self.note_upload(connection, &upload);
+                return self.upload(connection, *upload);
+            }
             ToRelay::Reveal(preimages) => {
                 tag.into_iter().for_each(|tag| self.on_reveal(tag, &preimages))
             }

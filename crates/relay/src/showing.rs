@@ -9,10 +9,18 @@ use tallyfern_wire::{Height, PaymentHash, ReleaseToken};
 use crate::mail::Turn;
 
 /// A phone's first claim waits until all that it was shown has arrived, so a link must prove itself
-/// before it gets more than these.
+/// before it gets more. A greeting has these, which fit the answer to one datagram.
+const FIRST_PLACES: usize = 12;
+/// A greeting also has those that are in a claim lock, up to these, or the phone must cancel it.
+const RESUMED_PLACES: usize = 128;
+/// Once the phone has answered. At 8 kbit/s they take about 4 s.
+const LEAST_PLACES: usize = 36;
+/// For a phone that has found its link wide enough.
 const USUAL_PLACES: usize = 2 * MAX_CLAIM_HASHES;
 /// A phone gets twice as many places as it has claimed payments in this long.
 const APPETITE_MS: u64 = 5000;
+/// It keeps them over a nap this long. After a longer one it may be on another link.
+const NAP_MS: u64 = 60_000;
 /// Crowded letters fill less than one lock, so that any other payment joins the next.
 const CROWDED_PLACES: usize = MAX_CLAIM_HASHES * 9 / 10;
 /// Beside other payers they get this many for each millisecond of the round trip, and at least a
@@ -29,7 +37,20 @@ const FIRST_HASH: PaymentHash = PaymentHash([0; 32]);
 
 /// The places that a phone has earned.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Appetite(u16);
+pub(crate) struct Appetite {
+    places: usize,
+    earned_ms: u64,
+}
+
+impl Appetite {
+    pub fn is_worth_keeping(self) -> bool {
+        self.places > LEAST_PLACES
+    }
+
+    pub fn at(self, now_ms: u64) -> Self {
+        if now_ms <= self.earned_ms + NAP_MS { self } else { Self::default() }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Showing {
@@ -44,6 +65,9 @@ pub(crate) struct Showing {
     /// How many more crowded letters go in small batches.
     shared_letters: usize,
     appetite: Appetite,
+    /// What the phone has said that its link can carry.
+    most: Option<usize>,
+    in_claims: usize,
     counted_since_ms: u64,
     /// The payments claimed in the last period, and in this one.
     claimed: [usize; 2],
@@ -52,8 +76,15 @@ pub(crate) struct Showing {
 }
 
 impl Showing {
-    pub fn new(line: BTreeSet<Turn>, appetite: Appetite) -> Self {
-        Self { backlog: line.len(), line, appetite, ..Self::default() }
+    /// Starts again, on the same link. `in_claims` of the letters are in a claim lock already.
+    pub fn afresh(&self, line: BTreeSet<Turn>, appetite: Appetite, in_claims: usize) -> Self {
+        let Self { round_trip_ms, most, .. } = *self;
+        let backlog = line.len();
+        Self { line, appetite, round_trip_ms, most, in_claims, backlog, ..Self::default() }
+    }
+
+    pub fn show_at_most(&mut self, letters: u16) {
+        self.most = Some(usize::from(letters).max(LEAST_PLACES));
     }
 
     pub fn backlog(&self) -> usize {
@@ -79,8 +110,17 @@ impl Showing {
         places.clamp(CROWDED_PLACES / 3, CROWDED_PLACES)
     }
 
+    fn places(&self) -> usize {
+        let earned = self.appetite.places;
+        match (self.most, self.round_trip_ms) {
+            (Some(most), _) => most.min(earned.max(USUAL_PLACES)),
+            (None, Some(_)) => earned.max(LEAST_PLACES + self.in_claims.min(RESUMED_PLACES)),
+            (None, None) => earned.max(FIRST_PLACES + self.in_claims.min(RESUMED_PLACES)),
+        }
+    }
+
     fn is_full(&self) -> bool {
-        self.shown.len() >= usize::from(self.appetite.0).max(USUAL_PLACES)
+        self.shown.len() >= self.places()
     }
 
     fn first_from(&self, expiry: Height) -> Option<&Turn> {
@@ -91,9 +131,10 @@ impl Showing {
     pub fn show_next(&mut self) -> Option<PaymentHash> {
         let (front, aside) = (self.line.first().filter(|turn| !turn.0), self.first_from(SET_ASIDE));
         let crowded = self.first_from(0).filter(|turn| turn.1 != SET_ASIDE);
+        let sure = SURE_PLACES.min(self.places() / 4);
         let by_right = [
-            aside.filter(|_| self.retried.len() < SURE_PLACES),
-            crowded.filter(|_| self.crowded.len() < SURE_PLACES),
+            aside.filter(|_| self.retried.len() < sure),
+            crowded.filter(|_| self.crowded.len() < sure),
             front,
             crowded.filter(|_| self.crowded.len() < self.crowded_places()),
             aside.filter(|_| self.retried.len() < CROWDED_PLACES),
@@ -164,7 +205,8 @@ impl Showing {
         }
         self.claimed[1] += payments;
         let places = 2 * self.claimed[0].max(self.claimed[1]);
-        self.appetite = Appetite(places.min(MAX_ANNOUNCED_LETTERS) as u16);
+        let places = places.min(self.most.unwrap_or(usize::MAX)).min(MAX_ANNOUNCED_LETTERS);
+        (self.appetite, self.in_claims) = (Appetite { places, earned_ms: now_ms }, 0);
         self.appetite
     }
 }
@@ -179,13 +221,19 @@ mod tests {
         (is_crowded, 100, hash)
     }
 
+    fn on_a_wide_link(line: BTreeSet<Turn>) -> Showing {
+        let mut showing = Showing::default().afresh(line, Appetite::default(), 0);
+        showing.show_at_most(u16::MAX);
+        showing
+    }
+
     fn show_all(showing: &mut Showing) -> Vec<PaymentHash> {
         std::iter::from_fn(|| showing.show_next()).collect()
     }
 
     #[test]
     fn the_back_of_the_line_gets_the_next_place_though_the_front_is_never_empty() {
-        let mut showing = Showing::new((0..3000).map(|it| turn(false, it)).collect(), Appetite(0));
+        let mut showing = on_a_wide_link((0..3000).map(|it| turn(false, it)).collect());
         let shown = show_all(&mut showing);
         assert_eq!(shown.len(), USUAL_PLACES);
         showing.set_aside(shown[0]);
@@ -196,7 +244,7 @@ mod tests {
 
     #[test]
     fn a_flood_leaves_places_for_others() {
-        let mut showing = Showing::new((0..3000).map(|it| turn(true, it)).collect(), Appetite(0));
+        let mut showing = on_a_wide_link((0..3000).map(|it| turn(true, it)).collect());
         assert_eq!(show_all(&mut showing).len(), CROWDED_PLACES);
         showing.queue(turn(false, 5000));
         assert_eq!(show_all(&mut showing), [turn(false, 5000).2]);
@@ -207,8 +255,7 @@ mod tests {
         for (round_trip_ms, has_others, places) in
             [(50, true, 150), (50, false, 450), (300, true, 450)]
         {
-            let mut showing =
-                Showing::new((0..3000).map(|it| turn(true, it)).collect(), Appetite(0));
+            let mut showing = on_a_wide_link((0..3000).map(|it| turn(true, it)).collect());
             showing.round_trip_ms = Some(round_trip_ms);
             showing.queue(turn(!has_others, 5000));
             assert_eq!(show_all(&mut showing).len(), places + usize::from(has_others));
@@ -219,8 +266,31 @@ mod tests {
     fn only_a_phone_that_claims_quickly_is_shown_more_at_once() {
         for (gap_ms, places) in [(700, MAX_ANNOUNCED_LETTERS), (20_000, USUAL_PLACES)] {
             let line = (0..9000).map(|it| turn(false, it)).collect();
-            let mut showing = Showing::new(line, Appetite(0));
+            let mut showing = on_a_wide_link(line);
             (0..7).for_each(|batch| _ = showing.count_claimed(400, batch * gap_ms));
+            assert_eq!(show_all(&mut showing).len(), places);
+        }
+    }
+
+    #[test]
+    fn a_link_gets_few_letters_until_it_has_proved_itself_and_a_flood_not_all_of_them() {
+        let line = (0..3000).map(|it| turn(it > 0, it)).collect();
+        let mut showing = Showing::default().afresh(line, Appetite::default(), 0);
+        let first = show_all(&mut showing);
+        assert!(first.len() == FIRST_PLACES && first.contains(&turn(false, 0).2));
+        showing.round_trip_ms = Some(2000);
+        assert_eq!(show_all(&mut showing).len(), LEAST_PLACES - FIRST_PLACES);
+        showing.show_at_most(0);
+        assert!(!showing.count_claimed(LEAST_PLACES, 0).is_worth_keeping());
+        assert_eq!(show_all(&mut showing), []);
+    }
+
+    #[test]
+    fn an_appetite_outlasts_only_a_nap() {
+        let appetite = on_a_wide_link(BTreeSet::new()).count_claimed(400, 0);
+        for (woke_ms, places) in [(NAP_MS, 800), (NAP_MS + 1, FIRST_PLACES)] {
+            let line = (0..3000).map(|it| turn(false, it)).collect();
+            let mut showing = Showing::default().afresh(line, appetite.at(woke_ms), 0);
             assert_eq!(show_all(&mut showing).len(), places);
         }
     }

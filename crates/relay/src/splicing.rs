@@ -1,7 +1,7 @@
 //! Bringing a phone's channel to rest for a splice or a friendly close, and the old channel's end.
 
 use tallyfern_channel::tx::Farewell;
-use tallyfern_channel::{Violation, require};
+use tallyfern_channel::{Channel, Violation, require};
 use tallyfern_wire::crypto::{Signature, VerifyKey};
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::phone::ToPhone;
@@ -67,6 +67,34 @@ impl Relay {
         {
             self.session(connection).splice = Splice::Invited;
             self.session(connection).tell(&ToPhone::Invitation);
+        }
+    }
+
+    /// Saves a round trip. The phone knows its link, and so whether what fits is to be paid first.
+    pub(crate) fn invite_in_greeting(&mut self, connection: ConnectionId) {
+        let session = &self.sessions[&connection];
+        let channel = session.tag.and_then(|tag| self.open_channel(&tag));
+        let is_blocked = |it: &&Channel| it.is_at_rest() && session.letters.blocked.is_some();
+        let Some(room) = channel.filter(is_blocked).map(|it| it.state().balances.host) else {
+            return;
+        };
+        let has_urgent = (self.mail.of(session.phone).map(|mail| mail.letter.face))
+            .any(|face| face.amount <= room && self.cannot_await_top_up(face));
+        if !has_urgent && self.wanted_room(connection).is_some() {
+            self.session(connection).splice = Splice::Invited;
+            self.session(connection).tell(&ToPhone::Invitation);
+        }
+    }
+
+    /// The phone has answered its greeting, and that with no `Request`.
+    pub(crate) fn end_greetings_invitation(&mut self, connection: ConnectionId) {
+        let session = self.session(connection);
+        if session.stage != Stage::Ready
+            && session.splice == Splice::Invited
+            && session.offered.is_none()
+        {
+            session.splice = Splice::NotBefore(0);
+            session.letters.look_again();
         }
     }
 
@@ -139,18 +167,6 @@ impl Relay {
         }
     }
 
-    /// Saves the phone a new connection, and its releases. In any doubt it connects again.
-    pub(crate) fn on_switch(&mut self, connection: ConnectionId, new: Tag) {
-        let (phone, old) = (self.session(connection).phone, self.session(connection).tag);
-        let was_spliced = self.channels.replaced(phone).any(|tag| Some(tag) == old);
-        if !was_spliced || self.channels.current(&phone) != Some(new) {
-            return self.hang_up(connection);
-        }
-        self.leave_replaced(phone, Height::MAX);
-        self.session(connection).switch_channel(new);
-        self.tell_endings(connection);
-    }
-
     fn is_replaced(&self, tag: &Tag) -> bool {
         self.channels.get(tag).is_some_and(|it| matches!(it.phase, Phase::Replaced { .. }))
     }
@@ -174,6 +190,7 @@ impl Relay {
         payout: VerifyKey,
     ) -> Result<(), Violation> {
         require(payout.point().is_some(), "a payout key is not valid")?;
+        self.end_greetings_invitation(connection);
         let tag = self
             .session(connection)
             .tag

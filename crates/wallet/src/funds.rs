@@ -162,6 +162,30 @@ impl Wallet {
         }
         let own = home.channel.last_secret();
         self.say(&ToRelay::LastSecret(own));
+        let next = self.account.next.as_ref().map(|next| &next.home);
+        let tag = next.filter(|it| it.custody == Custody::Own).map(|it| it.ticket.tag);
+        if let Some(tag) = tag.filter(|_| self.may_switch()) {
+            self.say(&ToRelay::SwitchAhead(tag));
+        }
+    }
+
+    /// Whether the session could go on in the spliced channel.
+    fn may_switch(&self) -> bool {
+        self.named_heir().is_none()
+            && !self.is_visiting()
+            && self.session().is_some_and(|session| session.named)
+    }
+
+    /// Once the old channel is revoked, any update or invitation is for the new one.
+    pub(crate) fn follow_switch(&mut self) {
+        let is_spliced = |wallet: &Self| wallet.account.home.as_ref().is_some_and(|it| it.replaced);
+        if is_spliced(self) && self.session().is_some() && !self.is_inert() {
+            self.finish_splice();
+            // R12: the relay took the towers' answers for a quorum, and the phone does not.
+            if is_spliced(self) {
+                self.hang_up();
+            }
+        }
     }
 
     pub(crate) fn move_to_next(&mut self) {
@@ -188,11 +212,7 @@ impl Wallet {
         account.wish.take_if(|wish| withdrawn > 0 && matches!(wish, Wish::Withdraw { .. }));
         self.emit(Event::Spliced { fee, withdrawn });
         self.forget_towers();
-        if !is_plain
-            || self.named_heir().is_some()
-            || self.is_visiting()
-            || self.session().is_none_or(|session| !session.named)
-        {
+        if !is_plain || !self.may_switch() {
             return self.redial();
         }
         self.talk().switch_channel();

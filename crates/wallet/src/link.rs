@@ -3,6 +3,7 @@
 mod connection;
 mod relay_link;
 mod round_trip;
+mod width;
 
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
 use tallyfern_wire::{codec, frame};
@@ -60,6 +61,11 @@ impl Wallet {
     pub(crate) fn patience_ms(&mut self, round_trips: u64) -> u64 {
         let usual = self.account.round_trip;
         self.covered().link.patience_ms(round_trips, usual)
+    }
+
+    /// The round trip that is allowed for, if the link is up and slow.
+    pub(crate) fn slow_round_trip_ms(&self) -> Option<u64> {
+        self.connection().filter(|it| it.is_slow()).map(Connection::allowed_round_trip_ms)
     }
 
     /// How long the phone's link may take over sending `bytes`.
@@ -178,12 +184,20 @@ impl Wallet {
     }
 
     fn hear(&mut self, message: ToPhone) -> Result<(), String> {
+        if matches!(message, ToPhone::Step(_) | ToPhone::Draft(_) | ToPhone::Invitation) {
+            self.follow_switch();
+        }
         let (now_ms, is_inert) = (self.now_ms, self.is_inert());
         let Some(connection) = self.connection_mut().filter(|_| !is_inert) else { return Ok(()) };
         if message == ToPhone::Pong {
             connection.on_pong(now_ms);
         }
-        self.on_message(message).map_err(|violation| violation.to_string())
+        let ends_greeting = matches!(message, ToPhone::Welcome(_));
+        self.on_message(message).map_err(|violation| violation.to_string())?;
+        if ends_greeting {
+            self.weigh_invitation();
+        }
+        Ok(())
     }
 
     fn remember_round_trip(&mut self) {

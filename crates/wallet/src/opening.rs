@@ -138,6 +138,21 @@ impl Wallet {
         }
     }
 
+    /// One in a greeting is the phone's to decline. On a slow link, claiming what fits first would
+    /// make all the rest late.
+    pub(crate) fn weigh_invitation(&mut self) {
+        let Some(session) = self.session().filter(|session| session.invited) else { return };
+        let home = self.account.usable_home().filter(|home| home.channel.is_at_rest());
+        let is_free = self.account.next.is_none() && self.account.recovery.is_none();
+        let amounts = || session.letters.values().map(|letter| letter.face.amount);
+        let goes_first = |room: Amount| {
+            amounts().fold(0, Amount::saturating_add) > room
+                && (self.slow_round_trip_ms().is_some() || amounts().all(|it| it > room))
+        };
+        let room = home.filter(|_| is_free).map(|home| home.channel.state().balances.host);
+        self.talk().invited = room.is_some_and(goes_first);
+    }
+
     fn request_splice(&mut self) {
         let Some(home) = self.account.usable_home().filter(|home| home.channel.is_at_rest()) else {
             return;
@@ -227,6 +242,7 @@ impl Wallet {
                 self.account.edit().next_channel =
                     self.account.next_channel.max(applying.index + 1);
                 self.carry_receipts_over(draft.tag());
+                self.reach_chain_ahead();
                 applying.stage = Stage::Committed(Box::new(draft));
                 self.talk().applying = Some(applying);
                 self.say(&ToRelay::Open(Box::new(commit)));
@@ -249,6 +265,7 @@ impl Wallet {
                 let account = self.account.edit();
                 account.next = Some(Box::new(Next { home, tx, fee, withdrawn, confirmed: None }));
                 (self.talk().named, self.talk().trading) = (true, applying.fee.is_none());
+                self.expect_funding();
             }
         }
         Ok(())

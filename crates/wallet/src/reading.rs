@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_wire::chain::{Coin, OutputStatus, Spend, USUAL_FEE_RATE};
-use tallyfern_wire::deadlines::is_final;
+use tallyfern_wire::deadlines::{FINALITY_BLOCKS, is_final};
 use tallyfern_wire::{Amount, Height};
 
 use crate::account::{OwnCoin, Phase, Wish};
@@ -17,6 +17,8 @@ use crate::{ChainAnswer, ChainQuery, Output, Wallet};
 const UNREACHABLE_AFTER: u32 = 12;
 /// How often a phone that stays awake looks again at what is not yet buried (R22).
 const RECHECK_BLOCKS: u64 = 10;
+/// For the relay to store a funding and broadcast it.
+const BROADCAST_MS: u64 = 100;
 
 struct Asked {
     outputs: Vec<OutPoint>,
@@ -32,6 +34,8 @@ pub(crate) struct ChainWatch {
     /// `None` until a query of this coverage has been answered, or has failed.
     recheck_at_ms: Option<u64>,
     not_before_ms: u64,
+    /// On a slow link: when a question would find the funding final, and the round trip.
+    final_at_ms: Option<(u64, u64)>,
     /// What the closes watch and offer.
     pub watch: BTreeSet<OutPoint>,
     pub packages: Vec<Vec<Transaction>>,
@@ -105,6 +109,21 @@ impl Wallet {
         }
     }
 
+    /// On a slow link, connecting only when the funding is signed would cost a round trip.
+    pub(crate) fn reach_chain_ahead(&mut self) {
+        let ChainWatch { asked, recheck_at_ms, .. } = &self.covered().chain;
+        if asked.is_none() && recheck_at_ms.is_none() && self.slow_round_trip_ms().is_some() {
+            self.ask_chain(BTreeSet::new(), Vec::new(), true);
+        }
+    }
+
+    /// The phone has just signed one.
+    pub(crate) fn expect_funding(&mut self) {
+        let blocks_ms = u64::from(1 + FINALITY_BLOCKS) * self.setup.directory.block_ms;
+        let at_ms = self.now_ms + BROADCAST_MS + blocks_ms;
+        self.covered().chain.final_at_ms = self.slow_round_trip_ms().map(|ms| (at_ms, ms));
+    }
+
     fn has_chain_work(&self) -> bool {
         let awaits_coins = self.lacks_channel() && self.reopening_coins().is_none();
         let awaits_deposit = self.account.usable_home().is_some()
@@ -127,8 +146,13 @@ impl Wallet {
         // The relay's last secret says that a splice is final, so most of the pause is left out.
         let is_news = self.session().is_some_and(|session| session.last_secret.is_some());
         let haste_ms = if is_news { self.setup.directory.block_ms * 9 / 20 } else { 0 };
+        let (now_ms, may_wait) = (self.now_ms, !is_news && !self.is_closing());
         let (has_work, chain) = (self.has_chain_work(), &self.covered().chain);
-        let not_before_ms = chain.not_before_ms.saturating_sub(haste_ms);
+        let soonest_ms = chain.not_before_ms.saturating_sub(haste_ms).max(now_ms);
+        // A question that is too early would still be out when the next one is due.
+        let is_near = |&(at_ms, round_trip_ms): &(u64, u64)| soonest_ms + round_trip_ms > at_ms;
+        let near = chain.final_at_ms.filter(|it| may_wait && is_near(it));
+        let not_before_ms = near.map_or(0, |(at_ms, _)| at_ms).max(soonest_ms);
         if chain.asked.is_some() {
             return;
         } else if !(has_work || chain.suspicious) {

@@ -3,7 +3,7 @@
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::codec::{self, DecodeError};
-use crate::limits::MAX_FRAME_MESSAGES;
+use crate::limits::{MAX_FRAME_MESSAGES, SMALL_FRAME_BYTES};
 
 /// A frame takes no further message once it is this long, so that a slow link still shows progress.
 const FULL_FRAME_BYTES: usize = 8192;
@@ -14,20 +14,28 @@ pub struct Frames {
     full: Vec<Vec<u8>>,
     open: Vec<u8>,
     open_messages: usize,
+    are_small: bool,
 }
 
 impl Frames {
+    /// For a phone, which tells from them how fast its link is, and that it lives.
+    pub fn small() -> Self {
+        Self { are_small: true, ..Self::default() }
+    }
+
     pub fn push<T: Serialize>(&mut self, message: &T) {
         self.open = codec::append(message, std::mem::take(&mut self.open));
         self.open_messages += 1;
-        if self.open.len() >= FULL_FRAME_BYTES || self.open_messages == MAX_FRAME_MESSAGES {
+        let full_bytes = if self.are_small { SMALL_FRAME_BYTES } else { FULL_FRAME_BYTES };
+        if self.open.len() >= full_bytes || self.open_messages == MAX_FRAME_MESSAGES {
             self.full.push(std::mem::take(&mut self.open));
             self.open_messages = 0;
         }
     }
 
     pub fn take(&mut self) -> impl Iterator<Item = Vec<u8>> + use<> {
-        let Self { full, open, .. } = std::mem::take(self);
+        let (full, open) = (std::mem::take(&mut self.full), std::mem::take(&mut self.open));
+        self.open_messages = 0;
         full.into_iter().chain((!open.is_empty()).then_some(open))
     }
 }

@@ -164,6 +164,10 @@ pub enum ToRelay {
     Refuse(StateNumber),
     /// Its revocation hash for this state, so that a draft need not wait for its revocation.
     HashAhead(StateNumber, RevocationHash),
+    /// The relay may act on `Switch` as soon as a quorum has stored the upload that follows.
+    SwitchAhead(Tag),
+    /// How many letters the phone's link can carry at once.
+    ShowAtMost(u16),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -176,7 +180,8 @@ pub enum ToPhone {
     BackupPart(#[serde(with = "serde_bytes")] Vec<u8>),
     Ticket(Box<Ticket>),
     Open(Box<Open>),
-    /// The channel is at rest, and stays so for the phone's `Request` to splice it.
+    /// The channel is at rest, and stays so for the phone's `Request` to splice it. One in a
+    /// greeting lapses at `Ready`.
     Invitation,
     LastSecret(RevocationSecret),
     /// The relay's signature on a friendly close that pays this key. The channel updates no more.

@@ -60,7 +60,7 @@ impl Env {
             (Party::Phone(phone), Party::Replica(relay, _)) => {
                 self.note_word(from, relay);
                 for message in frame.messages() {
-                    if let ToRelay::Switch(tag) = message {
+                    if let ToRelay::Switch(tag) | ToRelay::SwitchAhead(tag) = message {
                         let relays_end = self.far_end(frame.connection);
                         self.wiretap.named.extend(relays_end.map(|connection| (connection, tag)));
                     }

@@ -160,6 +160,10 @@ fn a_payee_that_is_superseded_in_mid_claim_and_restores_its_file_is_paid() {
 fn several_unopened_locks_are_paid_within_30_seconds_at_a_round_trip_of_two() {
     const PAYMENTS: usize = 600;
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    // Only a phone that has just claimed many is shown them all at once.
+    (0..PAYMENTS).for_each(|_| _ = world.pay(0, PAYEE, 100, LONG).unwrap());
+    [0, PAYEE, 0].into_iter().for_each(|phone| crate::visit(&mut world, phone));
+    assert_eq!(shown!(world, PAYEE, Received), PAYMENTS);
     (0..PAYMENTS).for_each(|_| _ = world.pay(0, PAYEE, 100, LONG).unwrap());
     let expiry = hold(&mut world, 0, PAYEE, NEAR);
     world.wake(PAYEE);
@@ -167,13 +171,13 @@ fn several_unopened_locks_are_paid_within_30_seconds_at_a_round_trip_of_two() {
     assert!(world.run_until(5000, is_signed));
     world.vanish(PAYEE);
     world.run_to_height(expiry);
-    assert_eq!((closers(&world).len(), shown!(world, PAYEE, Pending)), (1, 0));
+    assert_eq!((closers(&world).len(), shown!(world, PAYEE, Pending)), (1, PAYMENTS));
     world.env.shape.phone_rtt_ms = 2000;
     world.wake(PAYEE);
     world.run_for(PROMISED_MS);
-    assert!(shown!(world, PAYEE, Received) > MAX_CLAIM_HASHES, "those on chain");
+    assert!(shown!(world, PAYEE, Received) > PAYMENTS + MAX_CLAIM_HASHES, "those on chain");
     world.run_for(10_000);
-    assert_eq!(shown!(world, PAYEE, Received), PAYMENTS);
+    assert_eq!(shown!(world, PAYEE, Received), 2 * PAYMENTS);
     world.env.shape.phone_rtt_ms = 100;
     world.finish();
 }

@@ -4,8 +4,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use tallyfern_sim::{Action, Party, Shape, World};
+use tallyfern_wallet::Expiry;
+use tallyfern_wire::phone::ToPhone;
 
-use crate::{LONG, hold, shown, visit};
+use crate::{AMOUNT, LONG, hold, shown, visit};
 
 const PAYER: usize = 0;
 const PAYEE: usize = 1;
@@ -62,5 +64,86 @@ fn a_wallet_remembers_its_round_trip_across_a_restart() {
         world.restart_phone(PAYEE);
         let remembered_ms = world.wallet(PAYEE).round_trip_ms();
         assert!(remembered_ms.abs_diff(rtt_ms) <= rtt_ms / 4, "{remembered_ms} for {rtt_ms}");
+    }
+}
+
+#[test]
+fn on_a_fast_link_what_fits_is_paid_before_the_top_up() {
+    let mut world = World::new(Shape { phones: 2, phone_room: 2 * AMOUNT, ..Shape::default() });
+    (0..4).for_each(|_| _ = hold(&mut world, PAYER, PAYEE, LONG));
+    assert!(wait_ms(&mut world, 2) < 1000);
+    wait_ms(&mut world, 2);
+    world.finish();
+}
+
+/// The relay has gone ahead into the new channel, and the phone hears nothing of that.
+#[test]
+fn a_payee_that_misses_the_switch_signs_nothing_uncovered_and_is_paid_all_the_same() {
+    for sleeps in [false, true] {
+        let mut world = World::new(Shape { phones: 2, phone_room: 0, ..Shape::default() });
+        hold(&mut world, PAYER, PAYEE, LONG);
+        world.wake(PAYEE);
+        world.run_for(1000);
+        let has_drafted = Rc::new(Cell::new(false));
+        let seen = has_drafted.clone();
+        world.tap(move |frame, _| {
+            if frame.to == Party::Phone(PAYEE) && frame.from.relay().is_some() && !seen.get() {
+                let mut messages = frame.messages();
+                messages.retain(|it| !matches!(it, ToPhone::Attestation { .. }));
+                seen.set(messages.iter().any(|it| matches!(it, ToPhone::Draft(_))));
+                frame.set_messages(&messages);
+            }
+            Action::Pass
+        });
+        assert!(world.run_until(10_000, |_| has_drafted.get()));
+        world.run_for(if sleeps { 0 } else { 60 });
+        assert_eq!(shown!(world, PAYEE, Spliced), 0);
+        sleeps.then(|| world.sleep(PAYEE));
+        assert!(wait_ms(&mut world, 1) < 2000);
+        world.finish();
+    }
+}
+
+fn with_backlog(payments: usize, (rtt_ms, kbit_s): (u64, Option<u64>)) -> World {
+    // Each payer has few enough payments to be no flood.
+    let payers = 2..2 + payments.div_ceil(60);
+    let mut world =
+        World::new(Shape { phones: payers.end, penalty_window: 1800, ..Shape::default() });
+    for payer in payers.clone().cycle().take(payments) {
+        world.pay(payer, PAYEE, 100, Expiry::After(43_200)).unwrap();
+    }
+    payers.for_each(|payer| visit(&mut world, payer));
+    (world.env.shape.phone_rtt_ms, world.env.shape.phone_kbit_s) = (rtt_ms, kbit_s);
+    world
+}
+
+/// The table of docs/promises.md.
+#[test]
+fn each_link_carries_its_backlog_within_30_seconds_on_one_connection() {
+    for (link, payments) in [
+        ((3000, Some(8)), 30),
+        ((2000, Some(8)), 40),
+        ((100, Some(8)), 60),
+        ((3000, Some(64)), 150),
+        ((1000, Some(64)), 500),
+        ((3000, None), 1000),
+    ] {
+        let mut world = with_backlog(payments, link);
+        let dials = count_dials(&mut world);
+        let wait_ms = wait_ms(&mut world, payments);
+        assert!(wait_ms <= 30_000 && dials.get() == 1, "{link:?}: {wait_ms} ms, {dials:?}");
+    }
+}
+
+#[test]
+fn each_short_wake_on_the_narrowest_link_collects_some_of_a_large_backlog() {
+    let mut world = with_backlog(400, (2000, Some(8)));
+    for _wake in 0..6 {
+        let received = shown!(world, PAYEE, Received);
+        world.wake(PAYEE);
+        world.run_for(18_000);
+        world.vanish(PAYEE);
+        assert!(shown!(world, PAYEE, Received) > received, "after {received}");
+        world.run_for(10_000);
     }
 }

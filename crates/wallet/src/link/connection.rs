@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 
 use tallyfern_wire::codec;
-use tallyfern_wire::limits::{SLOW_LINK_MS, SMALL_FRAME_BYTES};
+use tallyfern_wire::limits::SLOW_LINK_MS;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 
+use super::width::Width;
 use super::{BYTES_PER_MS, RoundTrip, SERVICE_MS};
 use crate::LinkId;
 use crate::session::Session;
@@ -26,8 +27,7 @@ pub(super) struct Connection {
     /// As far as the dial tells.
     first_round_trip_ms: u64,
     quickest_pong_ms: Option<u64>,
-    /// The last frame was full, so the relay had more to send.
-    is_in_mid_flight: bool,
+    width: Width,
     /// When the slowest link would have carried all that was sent since the relay last spoke.
     uploaded_ms: u64,
     /// When a message other than a ping or pong last moved.
@@ -48,7 +48,7 @@ impl Connection {
             dial_took_ms,
             first_round_trip_ms: usual.of_dial_ms(dial_took_ms),
             quickest_pong_ms: None,
-            is_in_mid_flight: false,
+            width: Width::default(),
             uploaded_ms: 0,
             active_ms: now_ms,
             ping_at_ms: 0,
@@ -87,8 +87,12 @@ impl Connection {
         self.round_trip_ms().max(self.dial_took_ms / 2)
     }
 
+    pub fn is_slow(&self) -> bool {
+        self.width.is_narrow() || self.allowed_round_trip_ms() >= SLOW_LINK_MS
+    }
+
     fn may_be_narrow(&self) -> bool {
-        self.is_in_mid_flight || self.allowed_round_trip_ms() >= SLOW_LINK_MS
+        self.width.is_in_mid_flight() || self.is_slow()
     }
 
     /// How long sending may take. A narrow link is slow to answer a dial too. It is allowed
@@ -103,7 +107,7 @@ impl Connection {
         }
         let idle_ms = now_ms.saturating_sub(self.active_ms);
         self.ping_at_ms = now_ms + idle_ms.clamp(IDLE_PING_MS.0, IDLE_PING_MS.1);
-        self.is_in_mid_flight = bytes.len() >= SMALL_FRAME_BYTES;
+        self.width.on_frame(bytes.len(), now_ms);
         (self.uploaded_ms, self.dead_at_ms) = (0, None);
     }
 
@@ -114,6 +118,11 @@ impl Connection {
 
     /// What the session has said, and a ping if the relay has been silent too long.
     pub fn take_frames(&mut self, now_ms: u64, patience_ms: u64) -> Vec<Vec<u8>> {
+        if self.session.welcomed
+            && let Some(letters) = self.width.take_news(self.session.more_letters)
+        {
+            self.session.frames.push(&ToRelay::ShowAtMost(letters));
+        }
         let mut frames: Vec<_> = self.session.take_frames().collect();
         if !frames.is_empty() {
             let upload_ms = self.transfer_ms(frames.iter().map(|frame| frame.len() as u64).sum());

@@ -1,0 +1,54 @@
+//! How many letters a connection can carry at once, from how fast its long flights come in.
+
+use tallyfern_wire::limits::{MAX_ANNOUNCED_LETTERS, SMALL_FRAME_BYTES};
+
+/// So much may have come in one packet with the first frame.
+const PACKET_BYTES: usize = 1500;
+/// A shorter flight tells nothing.
+const LEAST_FLIGHT_BYTES: usize = 2500;
+const LETTER_BYTES: u64 = 128;
+/// A batch's letters may take this long. Claiming them takes about as long again.
+const BATCH_MS: u64 = 4000;
+/// A link that carries fewer says so at once, or its relay would go by how many it has claimed.
+const NARROW_LETTERS: u16 = 100;
+
+#[derive(Default)]
+pub(super) struct Width {
+    /// When the flight that is coming in began, and its bytes so far.
+    flight: Option<(u64, usize)>,
+    /// By the best flight, as a lost packet makes one look slow.
+    letters: Option<u16>,
+    told: Option<u16>,
+}
+
+impl Width {
+    pub fn on_frame(&mut self, bytes: usize, now_ms: u64) {
+        let (since_ms, before) = self.flight.take().unwrap_or((now_ms, 0));
+        let total = before + bytes;
+        // The relay ends a frame early only if it has more to send.
+        if bytes >= SMALL_FRAME_BYTES {
+            self.flight = Some((since_ms, total));
+        } else if before > 0 && total >= LEAST_FLIGHT_BYTES {
+            let took_ms = now_ms.saturating_sub(since_ms).max(1);
+            let letters = (total - PACKET_BYTES) as u64 * BATCH_MS / took_ms / LETTER_BYTES;
+            self.letters = self.letters.max(Some(letters.min(MAX_ANNOUNCED_LETTERS as u64) as u16));
+        }
+    }
+
+    pub fn is_in_mid_flight(&self) -> bool {
+        self.flight.is_some()
+    }
+
+    pub fn is_narrow(&self) -> bool {
+        self.letters.is_some_and(|letters| letters < NARROW_LETTERS)
+    }
+
+    /// What to tell the relay, if that would change what it shows.
+    pub fn take_news(&mut self, has_more_letters: bool) -> Option<u16> {
+        let matters = has_more_letters || self.is_narrow() || self.told.is_some();
+        let is_new = |&letters: &u16| self.told.is_none_or(|told| letters > told + told / 2);
+        let news = self.letters.filter(is_new).filter(|_| matters)?;
+        self.told = Some(news);
+        Some(news)
+    }
+}
