@@ -41,10 +41,11 @@ impl ChainClient {
             results = self.broadcast(std::mem::take(&mut packages)).await?;
         }
         let has_packages = !packages.is_empty();
-        let first_outpoints = outpoints.iter().take(MAX_REQUEST_ITEMS).copied().collect();
+        let first_outpoints = outpoints.chunks(MAX_REQUEST_ITEMS).next();
         let (first_keys, other_keys) = keys.split_at(keys.len().min(MAX_KEYS_AT_ONCE));
         let requests: Vec<_> = (has_packages.then_some(Request::Broadcast(packages)).into_iter())
-            .chain([Request::Tip, Request::FeeRate, Request::Outputs(first_outpoints)])
+            .chain([Request::Tip, Request::FeeRate])
+            .chain(first_outpoints.map(|first| Request::Outputs(first.to_vec())))
             .chain(first_keys.iter().copied().map(Request::Coins))
             .collect();
         let mut answers = self.exchange(&requests, Greeting::Rides).await?.into_iter();
@@ -54,7 +55,7 @@ impl ChainClient {
             results = self.read(&next())?;
         }
         let (tip, fee_rate) = (self.read::<Cursor>(&next())?.height, self.read(&next())?);
-        let mut outputs: Vec<_> = self.read(&next())?;
+        let mut outputs = first_outpoints.map_or(Ok(Vec::new()), |_| self.read(&next()))?;
         check_height(tip)?;
         check_statuses(&outputs)?;
         outputs.extend(self.outputs(outpoints.get(outputs.len()..).unwrap_or_default()).await?);

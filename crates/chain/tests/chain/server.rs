@@ -334,9 +334,10 @@ async fn a_look_sends_its_greeting_and_every_request_before_it_hears_a_byte() {
 }
 
 #[tokio::test]
-async fn a_look_that_is_too_large_for_one_flight_is_answered_whole() {
+async fn a_look_that_is_empty_or_too_large_for_one_flight_is_answered_whole() {
     let folder = TempDir::new().unwrap();
     let chain = Chain::start(config(&folder)).await;
+    assert_eq!(chain.client.look(Vec::new(), &[], &[]).await.unwrap().tip, 0);
     let txs = chain.spends(3, 30_000).await;
     chain.control.mine(1).await.unwrap();
     let mut outpoints = vec![bitcoin::OutPoint::null(); 1500];
