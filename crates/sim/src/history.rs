@@ -8,6 +8,7 @@ use bitcoin::Transaction;
 use tallyfern_channel::Channel;
 use tallyfern_wallet::{Event, Payment};
 use tallyfern_wire::channel::{ClaimLock, Side};
+use tallyfern_wire::payment::Letter;
 use tallyfern_wire::phone::Release;
 use tallyfern_wire::{Amount, Height, PaymentHash, Tag};
 
@@ -93,6 +94,8 @@ pub struct History {
     pub doubts: BTreeSet<PaymentHash>,
     /// The first that was sent for each payment.
     pub releases: BTreeMap<PaymentHash, Noted<Release>>,
+    /// Those that have left for each handset.
+    pub letters: BTreeMap<(usize, PaymentHash), Letter>,
     /// Heights that passed while a relay could not commit, or could not reach another.
     pub outages: BTreeSet<(u16, Height)>,
     /// Each spell without coverage: the phone, its start and its end.

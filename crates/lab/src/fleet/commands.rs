@@ -7,12 +7,12 @@ use tallyfern_wallet::{Expiry, Input, Opening, Order};
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, cutoff};
-use tallyfern_wire::frame::Frames;
 use tallyfern_wire::invoice::Invoice;
-use tallyfern_wire::phone::{Hello, ToRelay};
+use tallyfern_wire::phone::Hello;
 use tallyfern_wire::{RelayId, codec};
 
 use super::handset::Undecided;
+use super::replays::Replays;
 use super::shard::{Common, Shard};
 use super::{Command, Coverage, Deadline, Needs, Prey, Publication, Survey};
 use crate::history::{self, Channel};
@@ -130,10 +130,7 @@ impl Shard {
     }
 
     fn replay(&mut self, phone: Phone) -> Option<()> {
-        let mut frames = Frames::default();
-        let releases = self.handset(phone).spy.as_ref()?.releases.as_ref()?;
-        releases.first()?;
-        releases.iter().for_each(|&release| frames.push(&ToRelay::Release(release)));
+        let mut frames = self.handset(phone).replays()?.frames()?;
         if let Some(link) = self.relay_link(phone) {
             frames.take().for_each(|bytes| self.air.send(phone, link, bytes));
             return Some(());
@@ -171,6 +168,8 @@ impl Shard {
         if needs.breached.contains(&relay) || needs.cheaters.contains(&phone) {
             self.wallet(phone);
         }
+        let payment_key = || self.common.shape.phone_seed(phone).payment_key();
+        let replays = needs.replayers.contains(&phone).then(|| Replays::new(payment_key()));
         let handset = self.handset(phone);
         if needs.breached.contains(&relay) {
             handset.keep_loot(Side::Host);
@@ -178,8 +177,8 @@ impl Shard {
         if needs.cheaters.contains(&phone) {
             handset.keep_loot(Side::Guest);
         }
-        if needs.replayers.contains(&phone) {
-            handset.spy.get_or_insert_default().releases = Some(Vec::new());
+        if replays.is_some() {
+            handset.spy.get_or_insert_default().replays = replays;
         }
         if needs.lost.contains(&phone) {
             handset.spy.get_or_insert_default().shown = Some(Default::default());

@@ -6,11 +6,11 @@ use std::mem::{Discriminant, discriminant};
 use tallyfern_wallet::phone::Status;
 use tallyfern_wallet::{Direction, Event, Mark, OutgoingStage, Payment, Setup, Turn, Wallet};
 use tallyfern_wire::channel::Side;
-use tallyfern_wire::phone::Release;
 use tallyfern_wire::{Amount, Height, RelayId};
 
 use super::Recorder;
 use super::purse::Purse;
+use super::replays::Replays;
 use crate::history::{self, Balance, Line};
 use crate::script::{Pay, PaymentId, Phone};
 use crate::thief::Loot;
@@ -57,7 +57,7 @@ pub(super) struct Undecided {
 /// What is kept of a phone only because the script will misuse it.
 #[derive(Default)]
 pub(super) struct Spy {
-    pub releases: Option<Vec<Release>>,
+    pub replays: Option<Replays>,
     /// The host of the channel in `relays_loot`.
     pub relay: Option<RelayId>,
     pub relays_loot: Option<Loot>,
@@ -104,6 +104,10 @@ impl Handset {
             // An emptied map keeps its root.
             (self.payments, self.undecided) = Default::default();
         }
+    }
+
+    pub fn replays(&mut self) -> Option<&mut Replays> {
+        self.spy.as_mut()?.replays.as_mut()
     }
 
     pub fn unsaved(&self) -> usize {

@@ -16,6 +16,7 @@ pub mod packets;
 mod purse;
 mod radio;
 mod recorder;
+mod replays;
 mod robbery;
 mod rounds;
 mod shard;

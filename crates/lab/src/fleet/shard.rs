@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use bitcoin::OutPoint;
-use tallyfern_wallet::{Event, Input, Output, Setup, Wallet};
+use tallyfern_wallet::{Event, Input, LinkId, Output, Setup, Wallet};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::frame::{self, Frames};
-use tallyfern_wire::phone::{ToPhone, ToRelay};
+use tallyfern_wire::phone::ToPhone;
 use tokio::sync::{mpsc, watch};
 use tokio::task::yield_now;
 
@@ -19,6 +19,7 @@ use super::alarm::Alarm;
 use super::handset::Handset;
 use super::link::Share;
 use super::packets::Device;
+use super::replays::Replays;
 use super::rounds::Round;
 use super::{Command, Coverage, Order, Pulse, Recorder, Tally};
 use crate::cluster::Shape;
@@ -218,11 +219,16 @@ impl Shard {
         {
             hide_letters(bytes);
         }
+        if let Some(Input::Frame { link, bytes }) = &input
+            && let Some(replays) = self.replays_on(phone, *link)
+        {
+            replays.on_heard(bytes);
+        }
         input.into_iter().for_each(|input| self.handle(phone, input));
         self.turn(phone, is_last);
     }
 
-    pub fn relay_link(&self, phone: Phone) -> Option<tallyfern_wallet::LinkId> {
+    pub fn relay_link(&self, phone: Phone) -> Option<LinkId> {
         let wallet = self.handsets[self.common.share.row_of(phone) as usize].wallet.as_ref()?;
         let relay = self.common.directory.relay(wallet.relay())?;
         self.air.link_to(phone, &relay.link_key)
@@ -244,7 +250,11 @@ impl Shard {
         }
         let round_trip = Duration::from_millis(self.wallet(phone).round_trip_ms());
         for output in turn.outputs {
-            self.keep_releases(phone, &output);
+            if let Output::Send { link, bytes } = &output
+                && let Some(replays) = self.replays_on(phone, *link)
+            {
+                replays.on_said(bytes);
+            }
             if !self.air.transmit(phone, output, round_trip) {
                 return self.fall_asleep(phone);
             }
@@ -261,6 +271,9 @@ impl Shard {
         handset.record(phone, &event, &self.common.recorder);
         match event {
             Event::Opened => self.pulse.opened += 1,
+            Event::Pending { hash, .. } => {
+                handset.replays().into_iter().for_each(|it| it.on_called_for(&hash));
+            }
             Event::Saved { .. } => self.pulse.saved += 1,
             Event::Received { .. } => self.pulse.received += 1,
             Event::Delivered { .. } | Event::Refunded { .. } | Event::Rejected { .. } => {
@@ -287,15 +300,11 @@ impl Shard {
         }
     }
 
-    fn keep_releases(&mut self, phone: Phone, output: &Output) -> Option<()> {
-        let Output::Send { link, bytes } = output else { return None };
-        self.handset(phone).spy.as_ref()?.releases.as_ref()?;
-        self.relay_link(phone).filter(|relay_link| relay_link == link)?;
-        let sent = frame::messages(bytes).ok()?.into_iter().filter_map(|message| {
-            if let ToRelay::Release(release) = message { Some(release) } else { None }
-        });
-        self.handset(phone).spy.as_mut()?.releases.as_mut()?.extend(sent);
-        Some(())
+    /// For a phone that the script has replay, if `link` is the one to its relay.
+    fn replays_on(&mut self, phone: Phone, link: LinkId) -> Option<&mut Replays> {
+        self.handset(phone).replays()?;
+        self.relay_link(phone).filter(|&it| it == link)?;
+        self.handset(phone).replays()
     }
 }
 

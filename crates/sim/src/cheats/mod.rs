@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyfern_channel::Channel;
 use tallyfern_wire::codec;
-use tallyfern_wire::phone::{Hello, ToRelay};
+use tallyfern_wire::phone::{Hello, Offer, ToRelay};
 
 pub use forger::Forger;
 pub use thief::{Job, Miner, Thief};
@@ -24,6 +24,14 @@ pub fn edit<T: Serialize + DeserializeOwned>(frame: &mut Frame, change: impl FnO
     if !messages.is_empty() {
         change(&mut messages);
         frame.set_messages(&messages);
+    }
+}
+
+/// Does nothing to a frame that is no phone's hello.
+pub fn edit_hello(frame: &mut Frame, change: impl FnOnce(&mut Hello)) {
+    if let Some(mut hello) = frame.is_hello.then(|| codec::decode(&frame.bytes).ok()).flatten() {
+        change(&mut hello);
+        frame.bytes = codec::encode(&hello);
     }
 }
 
@@ -48,15 +56,30 @@ impl World {
         });
     }
 
+    /// Lets `change` at each offer that the phone makes, in a hello or after it.
+    pub fn rewrite_offers(&mut self, phone: usize, mut change: impl FnMut(&mut Offer) + 'static) {
+        self.tap(move |frame, _| {
+            if frame.from == Party::Phone(phone) && frame.to.relay().is_some() {
+                edit_hello(frame, |it| it.offers.iter_mut().for_each(|it| change(&mut it.offer)));
+                edit(frame, |all| {
+                    for message in all {
+                        if let ToRelay::Offer(offer) = message {
+                            change(offer);
+                        }
+                    }
+                });
+            }
+            Action::Pass
+        });
+    }
+
     /// No relay hears the phone's questions for its towers, so none asks for a lock before a release.
     pub fn forbid_advances(&mut self, phone: usize) {
         self.tap(move |frame, _| {
             if frame.from != Party::Phone(phone) || frame.to.relay().is_none() {
                 return Action::Pass;
             }
-            if let Some(hello) = codec::decode(&frame.bytes).ok().filter(|_| frame.is_hello) {
-                frame.bytes = codec::encode(&Hello { question: None, ..hello });
-            }
+            edit_hello(frame, |hello| hello.question = None);
             edit(frame, |all| all.retain(|it| !matches!(it, ToRelay::Ask(_))));
             Action::Pass
         });

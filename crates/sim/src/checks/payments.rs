@@ -220,15 +220,15 @@ impl World {
             && trail.sent.is_none_or(|it| !(is_open(it) || is_dropped(it)) || may_stay_open(it))
     }
 
-    /// Only an outage of a relay excuses a late outcome. Nothing excuses a late release.
+    /// Only an outage of a relay excuses a late outcome. Nothing excuses a late call.
     fn is_on_time(&self, trail: &Trail) -> bool {
         let (history, Some(sent)) = (&self.env.history, trail.sent) else { return true };
         let (expiry, [own, other]) = (sent.face.expiry, trail.relays);
-        let (cutoff, released) = (cutoff(expiry), self.env.wiretap.calls.first(&sent.face.hash));
+        let cutoff = cutoff(expiry);
         let was_out = |relay, heights| history.chain_is_harsh || history.had_outage(relay, heights);
         match sent.stage {
             OutgoingStage::Delivered { decided } => {
-                released.is_some_and(|height| height <= cutoff)
+                self.env.was_in_touch(trail.order.to, sent.face)
                     && (decided <= expiry || was_out(own, cutoff..=expiry))
             }
             OutgoingStage::Refunded { decided } if decided <= cutoff => {
@@ -261,9 +261,8 @@ impl World {
             }
             OutgoingStage::Refunded { decided } => {
                 let is_in_doubt = decided >= expiry;
-                // A draft can be stored for an awake payee, and then never be sent.
-                let was_claimed = history.claim_deadlines.contains_key(&sent.face.hash);
-                let due = if released.is_some() || was_claimed { expiry } else { cutoff + 1 };
+                let was_called_for = self.env.was_called_for(trail.order.to, sent.face);
+                let due = if was_called_for { expiry } else { cutoff + 1 };
                 // R24 has kept the payee's relay from closing over a stalled claim.
                 let could_not_close = |&deadline: &Height| {
                     history.was_unconfirmed(other, deadline.max(cutoff)..=expiry)

@@ -14,7 +14,6 @@ use tallyfern_wire::{ConnectionId, PaymentHash, StateNumber, Tag, codec};
 
 use super::calls::Calls;
 use super::envelopes::Envelopes;
-use crate::history::Noted;
 use crate::{Env, Frame, Party};
 
 #[derive(Default)]
@@ -56,9 +55,9 @@ impl Wiretap {
 impl Env {
     pub(crate) fn check_frame(&mut self, frame: &Frame) {
         let (from, to) = (frame.from, frame.to);
+        self.note_calls(frame);
         match (from, to) {
             (Party::Phone(phone), Party::Replica(relay, _)) => {
-                self.note_word(from, relay);
                 for message in frame.messages() {
                     if let ToRelay::Switch(tag) | ToRelay::SwitchAhead(tag) = message {
                         let relays_end = self.far_end(frame.connection);
@@ -95,11 +94,6 @@ impl Env {
             }
             _ => {}
         }
-    }
-
-    pub(crate) fn note_word(&mut self, phone: Party, relay: u16) {
-        let Noted { at_ms, height, .. } = self.noted(phone, ());
-        self.wiretap.calls.on_word((phone, relay), at_ms, height);
     }
 
     pub(crate) fn note_hello(
@@ -243,8 +237,7 @@ impl Env {
             }
         }
         if let ToPhone::Letter(letter) = &message {
-            let (link, now_ms) = ((Party::Phone(phone), relay), self.now_ms());
-            self.wiretap.calls.on_letter(link, letter.face.hash, now_ms);
+            self.history.letters.insert((phone, letter.face.hash), *letter.clone());
         }
         if let ToPhone::Ticket(ticket) = &message {
             let generation = self.wiretap.greeted_as.get(&connection);

@@ -112,9 +112,6 @@ impl Env {
                 env.on_hello(Frame { connection, ..copy }, key)
             });
         }
-        if let (Party::Phone(_), Party::Replica(relay, _)) = (from, to) {
-            self.note_word(from, relay);
-        }
         self.errand(from, to, at_ms, move |env| env.on_hello(frame, key));
     }
 

@@ -82,6 +82,11 @@ impl Env {
         }
     }
 
+    /// A party that vanishes leaves its peers' ends standing.
+    pub(crate) fn has_far_end(&self, connection: ConnectionId) -> bool {
+        self.far_end(connection).is_some_and(|other| self.links.ends.contains_key(&other))
+    }
+
     pub fn send(&mut self, connection: ConnectionId, bytes: Vec<u8>) {
         let Some(end) = self.links.ends.get_mut(&connection) else { return };
         let (from, to) = match &mut end.state {

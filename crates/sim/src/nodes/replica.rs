@@ -246,6 +246,7 @@ impl ReplicaNode {
         }
         turn.outputs.into_iter().for_each(|output| perform(env, self.me, output));
         if let Some(Proposal { sequence, batch, .. }) = turn.proposal {
+            env.note_drafts(self.relay, &batch);
             let store = &mut env.relay_stores[usize::from(self.relay)];
             store.propose(term.number, sequence, &batch);
             self.machine.propose(term.number, sequence, batch);

@@ -3,7 +3,7 @@
 use tallyfern_wallet::{CloseError, Event, Expiry, Opening, Order, PayError, Wallet};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::invoice::Invoice;
-use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::phone::{Release, ToRelay};
 use tallyfern_wire::{Amount, RelayId, codec};
 
 use super::World;
@@ -88,12 +88,21 @@ impl World {
         Ok(id)
     }
 
-    /// Every release that the phone has ever sent arrives again. Tells whether it is connected.
+    /// A release arrives for each letter that the phone has released or signed a claim lock for, as
+    /// most are claimed with none. Tells whether it is connected.
     pub fn replay_releases(&mut self, phone: usize) -> bool {
         let leader = self.leader(self.wallet(phone).relay().0);
         let connection = leader.and_then(|leader| self.env.connection(Party::Phone(phone), leader));
-        let own = self.env.history.releases.values().filter(|it| it.party == Party::Phone(phone));
-        let frame = own.flat_map(|it| codec::encode(&ToRelay::Release(it.what))).collect();
+        let (history, seed) = (&self.env.history, self.env.shape.seed_of(Party::Phone(phone)));
+        let (key, mut frame) = (seed.payment_key(), Vec::new());
+        for (&(_, hash), letter) in history.letters.iter().filter(|(it, _)| it.0 == phone) {
+            let is_called_for =
+                history.releases.contains_key(&hash) || history.claim_deadlines.contains_key(&hash);
+            if let Some((secret, _)) = letter.open(&key).filter(|_| is_called_for) {
+                let release = Release { hash, token: secret.release_token() };
+                frame.extend(codec::encode(&ToRelay::Release(release)));
+            }
+        }
         connection.map(|connection| self.env.inject(connection, frame)).is_some()
     }
 

@@ -7,11 +7,11 @@ use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::{Forger, Job, Miner, say};
 use tallyfern_sim::{Action, Party, World};
 use tallyfern_wallet::{CloseError, Event, ReadOnly, Wallet};
-use tallyfern_wire::backup::{ChannelBackup, Generation, Receipt, SentBackup};
+use tallyfern_wire::backup::{ChannelBackup, Generation, Receipt};
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Open, SPLICE_FEE, Side};
 use tallyfern_wire::crypto::{DhKey, DhPublic, Secret};
 use tallyfern_wire::payment::{Face, Letter, Note, Notice, PaymentSecret};
-use tallyfern_wire::phone::{Ending, Hello, Offer, Outcome, ToPhone, ToRelay, Verdict};
+use tallyfern_wire::phone::{Ending, Hello, Outcome, ToPhone, ToRelay, Verdict};
 use tallyfern_wire::{RefundToken, codec};
 
 use crate::scene::*;
@@ -176,18 +176,9 @@ fn hide_lack_of_news(world: &mut World, phone: usize) {
     });
 }
 
-/// Gives the payer's first offer, and all its receipts.
-fn offers_and_receipts(asked: &Heard) -> (SentBackup, Vec<Receipt>) {
-    let (mut offers, mut receipts) = (Vec::new(), Vec::new());
-    for message in asked.borrow().iter() {
-        match message {
-            ToRelay::Offer(offer) => offers.push(offer.clone()),
-            ToRelay::Receipt(_, receipt) => receipts.push(*receipt),
-            _ => {}
-        }
-    }
-    let Offer { face, fee, label, .. } = *offers.remove(0);
-    (SentBackup { face, fee, label, is_saved: true }, receipts)
+fn receipts(asked: &Heard) -> Vec<Receipt> {
+    let receipt = |it: &ToRelay| if let ToRelay::Receipt(_, it) = it { Some(*it) } else { None };
+    asked.borrow().iter().filter_map(receipt).collect()
 }
 
 #[test]
@@ -195,11 +186,12 @@ fn a_delivered_payment_is_neither_paid_again_nor_restored_as_a_refund() {
     for has_others_receipt in [false, true] {
         let mut world = world();
         let asked = overhear(&mut world, (Party::Phone(PAYER), RELAY));
+        let offers = overhear_offers(&mut world, PAYER);
         paid(&mut world);
         hold(&mut world, 34);
         pass_blocks(&mut world, 6);
         visit(&mut world, PAYER);
-        let (sent, receipts) = offers_and_receipts(&asked);
+        let (sent, receipts) = (as_saved(offers.take().remove(0)), receipts(&asked));
         let hash = sent.face.hash;
         hide_lack_of_news(&mut world, PAYER);
         let heard = restore(&mut world, PAYER, move |backup| {
@@ -212,8 +204,8 @@ fn a_delivered_payment_is_neither_paid_again_nor_restored_as_a_refund() {
         assert!(say(&mut world.env, RELAY, Party::Phone(PAYER), &ToPhone::Outcome(outcome)));
         world.run_for(1000);
         assert!(!shows(&world, PAYER, |it| matches!(it, Event::Refunded { id: 0, .. })));
-        let gives = |it: &ToRelay| matches!(it, ToRelay::RefundToken(..) | ToRelay::Offer(_));
-        assert!(!heard.borrow().iter().any(gives));
+        assert!(!heard.borrow().iter().any(|it| matches!(it, ToRelay::RefundToken(..))));
+        assert!(offers.borrow().is_empty());
         assert_eq!(world.wallet(PAYER).balance().spendable, START - COST);
     }
 }

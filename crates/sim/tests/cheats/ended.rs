@@ -4,7 +4,6 @@ use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::{Job, Miner, say};
 use tallyfern_sim::{Party, World};
 use tallyfern_wallet::Event;
-use tallyfern_wire::backup::SentBackup;
 use tallyfern_wire::channel::Changes;
 use tallyfern_wire::phone::{Ending, Outcome, ToPhone, ToRelay};
 
@@ -35,6 +34,7 @@ enum End {
 fn is_deceived(old: Old, end: End) -> bool {
     let mut world = world();
     let asked = overhear::<ToRelay>(&mut world, (PHONE, RELAY));
+    let offers = overhear_offers(&mut world, PAYER);
     let offered = world.hosted_channel(PAYER);
     hold(&mut world, FAR);
     let held = world.hosted_channel(PAYER);
@@ -52,13 +52,8 @@ fn is_deceived(old: Old, end: End) -> bool {
         End::RevokedWithHold => Some(held),
     };
     end_channel(&mut world, published);
-    let sent = asked.take().into_iter().find_map(|message| match message {
-        ToRelay::Offer(it) => {
-            Some(SentBackup { face: it.face, fee: it.fee, label: it.label, is_saved: true })
-        }
-        _ => None,
-    });
-    let (sent, shown) = (sent.unwrap(), world.events(PAYER).count());
+    asked.take();
+    let (sent, shown) = (as_saved(offers.take().remove(0)), world.events(PAYER).count());
     let outcome = Outcome { ending: Ending::RefundedInDoubt(sent.face.hash), decided: 1 };
 
     lose_phone(&mut world, PAYER);

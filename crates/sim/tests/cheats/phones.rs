@@ -102,13 +102,7 @@ fn a_relay_turns_down_a_crooked_offer_and_nobody_is_paid() {
     ];
     for (case, twist) in twists {
         let mut world = World::new(shape(2));
-        world.rewrite((Party::Phone(PAYER), RELAY), move |all| {
-            for message in all {
-                if let ToRelay::Offer(offer) = message {
-                    twist(offer);
-                }
-            }
-        });
+        world.rewrite_offers(PAYER, twist);
         world.pay(PAYER, PAYEE, AMOUNT, Expiry::After(FAR)).unwrap();
         visit(&mut world, PAYER);
         assert!(shows(&world, PAYER, |it| matches!(it, Event::Rejected { .. })), "{case}");

@@ -11,12 +11,12 @@ use tallyfern_channel::tx::Farewell;
 use tallyfern_sim::cheats::{Forger, Job, Miner, say};
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::{Direction, Event, Expiry};
-use tallyfern_wire::backup::Backup;
+use tallyfern_wire::backup::{Backup, SentBackup};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{Changes, Side};
 use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey, digest};
 use tallyfern_wire::payment::PaymentSecret;
-use tallyfern_wire::phone::{ToPhone, ToRelay};
+use tallyfern_wire::phone::{Offer, ToPhone, ToRelay};
 use tallyfern_wire::{Amount, Height, Preimage, codec};
 
 pub const PAYER: usize = 0;
@@ -206,6 +206,19 @@ where
     let log = heard.clone();
     world.rewrite(ends, move |all| log.borrow_mut().extend_from_slice(all));
     heard
+}
+
+/// All that the phone offers from now on.
+pub fn overhear_offers(world: &mut World, phone: usize) -> Rc<RefCell<Vec<Offer>>> {
+    let heard = Rc::<RefCell<Vec<Offer>>>::default();
+    let log = heard.clone();
+    world.rewrite_offers(phone, move |offer| log.borrow_mut().push(offer.clone()));
+    heard
+}
+
+/// How a relay's backup would list the payment.
+pub fn as_saved(Offer { face, fee, label, .. }: Offer) -> SentBackup {
+    SentBackup { face, fee, label, is_saved: true }
 }
 
 /// The first relay shows the phone its letters, and has no cause to lock any.

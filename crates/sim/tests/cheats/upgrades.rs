@@ -51,10 +51,12 @@ fn it_offers_and_releases_nothing_before_its_splice_and_everything_after() {
     let old = own_channel(&world, PAYEE);
     world.pay(PAYEE, PAYER, 1000, Expiry::After(FAR)).unwrap();
     let heard = overhear(&mut world, (PHONE, RELAY));
+    let offers = overhear_offers(&mut world, PAYEE);
     refuse_splices(&mut world);
     visit(&mut world, PAYEE);
     assert!(heard.borrow().contains(&ToRelay::WantSplice));
-    assert!(!heard.borrow().iter().any(|it| matches!(it, ToRelay::Offer(_) | ToRelay::Release(_))));
+    assert!(!heard.borrow().iter().any(|it| matches!(it, ToRelay::Step(_) | ToRelay::Release(_))));
+    assert!(offers.borrow().is_empty());
     world.remove_taps();
     world.wake(PAYEE);
     wait(&mut world, |world| shows(world, PAYEE, is_received));

@@ -26,8 +26,8 @@ fn at_every_step(phone: usize, least: u32, upset: impl Fn(&mut World, u32) -> bo
 
 #[test]
 fn paying_and_claiming_resume_after_a_cut_at_any_frame() {
-    for phone in [0, 1] {
-        at_every_step(phone, 7, |world, frames| {
+    for (phone, least) in [(0, 6), (1, 7)] {
+        at_every_step(phone, least, |world, frames| {
             world.cut_after(phone, frames);
             world.wake(phone);
             world.run_for(900);
