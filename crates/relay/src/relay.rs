@@ -116,7 +116,7 @@ impl Relay {
             waivers: Waivers::load(state)?,
             sessions: Sessions::default(),
             peers: Peers::new(settings.directory.relays.len()),
-            towers: Towers::new(settings.directory.towers.len()),
+            towers: Towers::new(settings.directory.towers.len(), now_ms),
             servers: BTreeMap::new(),
 
             timers: BTreeSet::new(),
@@ -136,7 +136,7 @@ impl Relay {
         let relays = directory.relays.iter().filter(|relay| relay.id > self.settings.id);
         let relays =
             relays.map(|relay| (Node::Relay(relay.id), relay.addresses.clone(), relay.link_key));
-        let towers = directory.towers.iter();
+        let towers = directory.running_towers();
         let towers = towers
             .map(|tower| (Node::Tower(tower.id), vec![tower.address.clone()], tower.link_key));
         relays.chain(towers).collect()
@@ -158,7 +158,7 @@ impl Relay {
                 self.servers.insert(connection, node);
                 match node {
                     Node::Relay(relay) => self.adopt_link(relay, connection),
-                    Node::Tower(tower) => self.towers.set_link(tower, Some(connection)),
+                    Node::Tower(tower) => self.towers.on_linked(tower, connection),
                 }
             }
             Input::Frame { connection, bytes } => {
@@ -212,7 +212,7 @@ impl Relay {
         self.gauges.on_gone(connection);
         match self.servers.remove(&connection) {
             Some(Node::Relay(relay)) => self.on_link_lost(relay, connection),
-            Some(Node::Tower(tower)) => self.towers.set_link(tower, None),
+            Some(Node::Tower(tower)) => self.towers.on_lost(tower, self.now_ms),
             None => self.end_session(connection),
         }
     }

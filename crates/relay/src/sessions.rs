@@ -98,7 +98,9 @@ impl Session {
     /// News before the greeting is dropped, as the greeting is made from the records.
     pub fn tell(&mut self, message: &ToPhone) {
         self.switch.on_told(message);
-        if self.hello.is_none() || matches!(message, ToPhone::Attestation { .. }) {
+        if self.hello.is_none()
+            || matches!(message, ToPhone::Attestation { .. } | ToPhone::Unreached(_))
+        {
             self.frames.push(message);
         }
     }

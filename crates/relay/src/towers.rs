@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tallyfern_channel::{Violation, require};
+use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, GatedReveal, MAX_ENVELOPE_BYTES, Share};
 use tallyfern_wire::frame::Frames;
 use tallyfern_wire::phone::{Question, ToPhone, Upload};
@@ -17,10 +18,14 @@ use crate::relay::Timer;
 /// With the lifetime, this bounds what one phone can push at the towers' links unanswered.
 const MAX_REQUESTS: usize = 8;
 const REQUEST_LIFETIME_MS: u64 = 3000;
+/// A new leader has its links by then. Sending all its phones to the towers directly would swamp them.
+const DOWN_AFTER_MS: u64 = 1000;
 
 pub(crate) struct Towers {
     /// By tower id.
     links: Vec<Option<(ConnectionId, Frames)>>,
+    /// Since when each has had no link, if it has none.
+    lost_ms: Vec<u64>,
     /// They outlive the phone's session, so that a phone that has revealed may sleep at once.
     requests: BTreeMap<(ConnectionId, u32), Request>,
 }
@@ -38,12 +43,28 @@ struct Request {
 }
 
 impl Towers {
-    pub fn new(count: usize) -> Self {
-        Self { links: (0..count).map(|_| None).collect(), requests: BTreeMap::new() }
+    pub fn new(count: usize, now_ms: u64) -> Self {
+        let links = (0..count).map(|_| None).collect();
+        Self { links, lost_ms: vec![now_ms; count], requests: BTreeMap::new() }
     }
 
-    pub fn set_link(&mut self, tower: TowerId, connection: Option<ConnectionId>) {
-        self.links[usize::from(tower.0)] = connection.map(|it| (it, Frames::default()));
+    pub fn on_linked(&mut self, tower: TowerId, connection: ConnectionId) {
+        self.links[usize::from(tower.0)] = Some((connection, Frames::default()));
+    }
+
+    pub fn on_lost(&mut self, tower: TowerId, now_ms: u64) {
+        if self.links[usize::from(tower.0)].take().is_some() {
+            self.lost_ms[usize::from(tower.0)] = now_ms;
+        }
+    }
+
+    /// Also a group that this relay has not heard of.
+    fn is_down(&self, group: GroupId, directory: &Directory, now_ms: u64) -> bool {
+        let may_answer = |id: TowerId| {
+            self.is_linked(id) || now_ms < self.lost_ms[usize::from(id.0)] + DOWN_AFTER_MS
+        };
+        let hopes = directory.group(group).filter(|tower| may_answer(tower.id)).count();
+        hopes < directory.quorum(group).max(1) || directory.group_status(group).is_retired()
     }
 
     pub fn is_linked(&self, tower: TowerId) -> bool {
@@ -64,7 +85,11 @@ impl Towers {
 impl Relay {
     /// Tells whether a quorum may answer.
     pub(crate) fn ask_towers(&mut self, connection: ConnectionId, question: Question) -> bool {
-        let Question { request, group, challenge } = question;
+        let Question { request, group, challenge, reserve } = question;
+        let mut choices = [(request, group)].into_iter().chain(reserve);
+        let Some((request, group)) = choices.find(|&it| !self.turn_down(connection, it)) else {
+            return false;
+        };
         let is_sent = self.forward(
             (connection, request),
             group,
@@ -82,12 +107,24 @@ impl Relay {
         is_sent
     }
 
+    /// Tells the phone if the group is down, so that it need not wait.
+    fn turn_down(&mut self, connection: ConnectionId, (request, group): (u32, GroupId)) -> bool {
+        let is_down = self.towers.is_down(group, &self.settings.directory, self.now_ms);
+        if is_down {
+            self.session(connection).tell(&ToPhone::Unreached(request));
+        }
+        is_down
+    }
+
     pub(crate) fn upload(
         &mut self,
         connection: ConnectionId,
         upload: Upload,
     ) -> Result<(), Violation> {
         let Upload { request, group, envelope, reveal } = upload;
+        if self.turn_down(connection, (request, group)) {
+            return Ok(());
+        }
         let has_keys = envelope.keys.len() == self.settings.directory.group(group).count();
         require(has_keys && envelope.body.len() <= MAX_ENVELOPE_BYTES, "an envelope does not fit")?;
         self.forward((connection, request), group, reveal, |request, ticket, place| {
@@ -155,7 +192,7 @@ impl Relay {
         let Some(Party::Phone { ticket, .. }) = record.map(|record| record.party) else {
             return false;
         };
-        let Towers { links, requests } = &mut self.towers;
+        let Towers { links, requests, .. } = &mut self.towers;
         let (directory, own) = (&self.settings.directory, (connection, 0)..=(connection, u32::MAX));
         // One silent tower must not hold a busy phone up.
         let is_full = requests.range(own.clone()).count() >= MAX_REQUESTS

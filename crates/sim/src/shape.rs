@@ -171,6 +171,7 @@ impl Shape {
             chain: format!("{:?}", Party::Chain),
             block_ms: self.block_ms,
             penalty_window: self.penalty_window,
+            group_changes: Vec::new(),
             relays: (0..self.relays).map(relay).collect(),
             towers: (0..self.towers).map(tower).collect(),
         }

@@ -60,12 +60,14 @@ impl Wallet {
             return Answer::Refuse;
         };
         let settles = changes.claim_end == Some(ClaimEnd::Settled);
+        // Signing gives nothing away, and `decide_claims` judges the locks again by a fresh height.
+        let is_fair =
+            || self.reckoned_height().is_some_and(|it| self.are_fair(&changes.claims, it.heights));
         match (home.claims, self.height()) {
             (Claims::Refused, _) if settles => Answer::Ignore,
             (Claims::Untouched, _) if settles => Answer::AfterReveal,
-            _ if changes.claims.is_empty() => Answer::Sign,
+            _ if changes.claims.is_empty() || is_fair() => Answer::Sign,
             (_, None) => Answer::AfterHeight,
-            (_, Some(height)) if self.are_fair(&changes.claims, height) => Answer::Sign,
             (_, Some(_)) => Answer::Refuse,
         }
     }

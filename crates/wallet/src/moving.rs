@@ -63,12 +63,10 @@ impl Wallet {
         let newer = signed
             .verified(Some(&known.authority))
             .or(Err(Violation("a directory is not signed")))?;
-        // A channel's records are with the group that this number picks.
-        require(
-            newer.group_count() == known.group_count(),
-            "a directory changes the number of tower groups",
-        )?;
         if newer.serial > known.serial && newer.relays.len() >= known.relays.len() {
+            // Nothing would have handed the records of the missing groups on.
+            require(newer.has_groups_of(known), "a directory has other tower groups")?;
+            let is_regrouped = newer.group_changes != known.group_changes;
             // Another phone with these words may have gone to a relay that this one had not heard of.
             if !self.account.unasked.is_empty() {
                 let added = &newer.relays[known.relays.len()..];
@@ -76,6 +74,9 @@ impl Wallet {
             }
             self.setup.directory = Arc::new(newer.clone());
             self.turn.directory = Some(self.setup.directory.clone());
+            if is_regrouped {
+                self.on_regrouping();
+            }
         }
         Ok(())
     }
@@ -109,8 +110,13 @@ impl Wallet {
     pub(crate) fn seek_directory(&mut self) {
         let account = &self.account;
         let has_none = account.home.is_none() && account.recovery.is_none();
-        if (has_none || account.opening.is_some())
-            && account.next.is_none()
+        if has_none || account.opening.is_some() {
+            self.visit_for_directory();
+        }
+    }
+
+    pub(crate) fn visit_for_directory(&mut self) {
+        if self.account.next.is_none()
             && !std::mem::replace(&mut self.covered().has_sought_directory, true)
             && let Some(relay) = self.draw_other_relay()
         {

@@ -118,10 +118,18 @@ impl Wallet {
             return;
         };
         // New payments wait while towers are out, so that claims and refunds never have to.
-        let Some(height) = self.height() else { return };
+        let Some(reckoning) = self.reckoned_height() else { return };
         for hash in self.offerable(home, &session.offered) {
+            let expiry = self.outgoing.get(&hash).and_then(|sent| Some(sent.sealing?.expiry));
+            let is_exact = |expiry| match expiry {
+                Expiry::After(life) => reckoning.serves_for(life),
+                Expiry::At(_) => true,
+            };
+            if self.height().is_none() && !expiry.is_none_or(is_exact) {
+                return;
+            }
             let lookups = std::mem::take(&mut self.talk().lookups);
-            let offer = self.make_offer(hash, height.low, &lookups);
+            let offer = self.make_offer(hash, reckoning.heights.low, &lookups);
             self.talk().lookups = lookups;
             match offer {
                 Ok(offer) => {

@@ -74,7 +74,9 @@ impl Wallet {
         self.take_early_letters();
         let is_due = self.trading_session().is_some_and(|it| !it.unreleased.is_empty());
         let home = self.account.usable_home().filter(|home| home.custody == Custody::Own);
-        let Some(home) = home.filter(|_| is_due && self.height().is_some()) else { return };
+        let Some(home) = home.filter(|_| is_due && self.reckoned_height().is_some()) else {
+            return;
+        };
         // A letter in a claim lock needs its release only if that is cancelled.
         let claimed = home.channel.newest_state().claimed_hashes();
         let claimed: BTreeSet<_> =
@@ -103,6 +105,12 @@ impl Wallet {
         }
         match (home.claims, self.height()) {
             _ if session.answered == Some(number) => {}
+            // It has signed on an old height. The lock would stand until towers are back.
+            (Claims::Untouched, None) if self.has_lost_towers() => {
+                self.account.edit_home().claims = Claims::Refused;
+                // Its releases last as long as the session, and would bring the lock again.
+                self.redial();
+            }
             (Claims::Untouched, None) | (Claims::Sent | Claims::Unknown, _) => {}
             (Claims::Untouched, Some(height)) => {
                 let hashes: Vec<_> = state.claimed_hashes().copied().collect();

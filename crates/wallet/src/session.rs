@@ -158,6 +158,7 @@ impl Wallet {
             ToPhone::Letter(letter) => return self.on_letter(&letter),
             ToPhone::MoreLetters(more) => self.talk().more_letters = more,
             ToPhone::LetterWithdrawn(hash) => self.on_letter_withdrawn(&hash),
+            ToPhone::Unreached(request) => self.on_group_unreached(request),
             ToPhone::Attestation { request, tower, attestation } => {
                 self.on_attestation(request, tower, &attestation)
             }

@@ -1,121 +1,46 @@
 //! Getting the height from towers, and the phone's records onto them.
 
 mod answers;
+mod direct;
+mod heights;
+mod keys;
 mod owing;
 mod places;
+mod requests;
+mod route;
+mod sending;
+mod silences;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use tallyfern_wire::GroupId;
+use tallyfern_wire::phone::Question;
 
-use tallyfern_channel::records::stamp_signer;
-use tallyfern_wire::crypto::{DhKey, SignKey};
-use tallyfern_wire::envelope::{Attestation, Challenge, Envelope, GatedReveal, PairKey, Subject};
-use tallyfern_wire::phone::{Question, ToRelay, Upload};
-use tallyfern_wire::stamp::Parcel;
-use tallyfern_wire::tower::{RequestId, ToTower};
-use tallyfern_wire::{GroupId, Height, StateNumber, TowerId, codec};
-
-use self::owing::{OWED_PATIENCE_MS, Refusals, claim_record};
+use self::direct::Direct;
+use self::heights::KnownHeight;
+pub(crate) use self::heights::{Heights, Reckoning};
+use self::keys::Keys;
+use self::owing::{OWED_PATIENCE_MS, Refusals};
 use self::places::Places;
 pub(crate) use self::places::Placing;
+use self::requests::{Requests, Wait};
+use self::route::{Route, Routing};
+pub(crate) use self::silences::Silences;
 use crate::account::Home;
-use crate::{LinkId, OutgoingStage, Output, Wallet};
+use crate::invariants::Broken;
+use crate::{OutgoingStage, Output, Wallet};
 
-/// Between answers the phone counts blocks by its clock. Towers enforce the deadline themselves.
-const HEIGHT_LIFETIME_MS: u64 = 60_000;
-/// A phone with no use for the height asks only to hear of a close.
-const IDLE_QUESTION_MS: u64 = 600_000;
-const MAX_REQUESTS: usize = 8;
-/// When every route has failed this often, the phone pauses between tries.
-const QUICK_FAILURES: u32 = 8;
-const PAUSE_MS: u64 = 2000;
-/// Full pauses would use up the blocks after which the wallet closes over a claim.
-const CLAIM_PAUSE_MS: u64 = 250;
-/// A phone that has had no word from its towers for this long after it was due reads the chain.
-const UNHEARD_MS: u64 = 20_000;
 /// A claim tries its next route after this, or two blocks. A late quorum still counts.
 const CLAIM_WAIT_MS: u64 = 2000;
 
+/// For one channel and one spell of coverage.
 #[derive(Default)]
 pub(crate) struct Towers {
-    route: Route,
-    /// Counted from the home group. Set by `Full`, which a relay can bring about in any group, and
-    /// so could otherwise send the phone to the towers of its choice (R14).
-    furthest_group: Option<u32>,
-    failures: u32,
-    not_before_ms: u64,
-    owed_since_ms: Option<u64>,
-    uploader: Option<Arc<DhKey>>,
-    stamp_key: Option<SignKey>,
-    pair_keys: BTreeMap<TowerId, PairKey>,
-    links: BTreeMap<TowerId, LinkId>,
-    requests: BTreeMap<u32, Request>,
-    next_request: u32,
-    height: Option<(Heights, u64)>,
+    routing: Routing,
+    requests: Requests,
+    height: KnownHeight,
+    keys: Keys,
+    direct: Direct,
     refusals: Refusals,
     places: Places,
-    /// When towers last gave a height, or the phone turned to the chain for want of one.
-    heard_ms: Option<u64>,
-}
-
-impl Towers {
-    /// While records are owed, only their uploads choose the route and the pauses. A relay can have
-    /// as many questions asked, answered or failed as it likes, by hanging up.
-    fn is_steered_by(&self, errand: Errand) -> bool {
-        errand != Errand::default() || self.owed_since_ms.is_none()
-    }
-}
-
-/// The lowest and highest of a quorum's answers. Each use takes the one that is safe for it.
-#[derive(Clone, Copy)]
-pub(crate) struct Heights {
-    pub low: Height,
-    pub high: Height,
-}
-
-/// Counts through the ways to a quorum: two groups through the relay, the same two directly,
-/// then the next two.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-struct Route(u32);
-
-impl Route {
-    fn is_direct(self) -> bool {
-        self.0 % 4 >= 2
-    }
-
-    fn offset(self) -> u32 {
-        self.0 / 4 * 2 + self.0 % 2
-    }
-
-    fn group(self, home: GroupId, groups: u16) -> GroupId {
-        GroupId(((u32::from(home.0) + self.offset()) % u32::from(groups)) as u16)
-    }
-
-    fn next(self, furthest_group: Option<u32>) -> Self {
-        let is_allowed = |route: &Self| furthest_group.is_none_or(|it| route.offset() <= it);
-        [1, 2].map(|step| Self(self.0 + step)).into_iter().find(is_allowed).unwrap_or_default()
-    }
-}
-
-struct Request {
-    route: Route,
-    group: GroupId,
-    subject: Subject,
-    errand: Errand,
-    sent_ms: u64,
-    /// `None` once the phone has stopped waiting. A late quorum still counts.
-    give_up_at_ms: Option<u64>,
-    answers: BTreeMap<TowerId, Attestation>,
-    /// Those whose direct link ended before they answered.
-    cut_off: BTreeSet<TowerId>,
-}
-
-/// What a request carries. A question carries nothing.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-struct Errand {
-    /// The first and last state of its penalty records.
-    penalties: Option<(StateNumber, StateNumber)>,
-    claim: Option<StateNumber>,
 }
 
 impl Wallet {
@@ -123,62 +48,75 @@ impl Wallet {
         &mut self.covered().towers
     }
 
+    fn home(&self) -> &Home {
+        self.account.home.as_ref().expect("towers are consulted for a channel")
+    }
+
+    pub(crate) fn check_towers(&self) -> Result<(), Broken> {
+        self.account.silences.check()?;
+        let Some(Towers { routing, requests, keys, direct, places, .. }) =
+            self.coverage.as_ref().map(|coverage| &coverage.towers)
+        else {
+            return Ok(());
+        };
+        routing.check()?;
+        requests.check(&self.setup.directory)?;
+        keys.check(self.account.home.as_ref())?;
+        direct.check(&self.setup.directory)?;
+        places.check()
+    }
+
     pub(crate) fn height(&self) -> Option<Heights> {
-        let (Heights { low, high }, at_ms) = self.coverage.as_ref()?.towers.height?;
-        let age_ms = self.now_ms.saturating_sub(at_ms);
-        let blocks = (age_ms / self.setup.directory.block_ms.max(1)) as Height;
-        (age_ms < 2 * HEIGHT_LIFETIME_MS)
-            .then(|| Heights { low: low.saturating_add(blocks), high: high.saturating_add(blocks) })
+        self.coverage.as_ref()?.towers.height.fresh(self.now_ms, self.setup.directory.block_ms)
+    }
+
+    /// For the steps that give nothing away, so that an idle phone need not ask first.
+    pub(crate) fn reckoned_height(&self) -> Option<Reckoning> {
+        let height = &self.coverage.as_ref().filter(|_| !self.has_lost_towers())?.towers.height;
+        height.reckoned(self.now_ms, self.setup.directory.block_ms)
+    }
+
+    /// Whether its height has grown old, and it has asked for another in vain.
+    pub(crate) fn has_lost_towers(&self) -> bool {
+        let is_lost = |it: &Towers| it.height.is_known() && it.routing.is_lost();
+        self.height().is_none() && self.coverage.as_ref().is_some_and(|it| is_lost(&it.towers))
     }
 
     /// Whether a payment is moving, or the phone has yet to hear from its towers.
     pub(crate) fn wants_height(&self) -> bool {
-        self.coverage.as_ref().is_none_or(|coverage| coverage.towers.height.is_none())
+        self.coverage.as_ref().is_none_or(|coverage| !coverage.towers.height.is_known())
             || self.session().is_some_and(|session| !session.is_quiet())
             || self.channel().is_some_and(|channel| !channel.state().claims.is_empty())
             || self.outgoing.iter().any(|sent| sent.stage == OutgoingStage::Queued)
     }
 
     pub(crate) fn forget_height(&mut self) {
-        self.towers().height = None;
+        self.towers().height.forget();
     }
 
-    /// The question that rides on the hello. What earlier sessions asked will not be answered.
+    /// The question that rides on the hello.
     pub(crate) fn first_question(&mut self) -> Option<Question> {
         self.account
             .usable_home()
             .filter(|_| !self.is_visiting() && self.account.next.is_none())?;
-        let towers = self.towers();
-        towers.requests.retain(|_, request| request.route.is_direct());
+        let (first, towers) = (self.first_route(), self.towers());
+        towers.requests.start_session();
         towers.places.start_session();
-        let kept = towers.route;
-        if kept.is_direct() {
-            towers.route = Route::default();
-        }
-        let question = self.new_question();
-        if !self.towers().is_steered_by(Errand::default()) {
-            self.towers().route = kept;
-        }
-        // The link's own patience covers the dial.
-        self.towers().requests.get_mut(&question.request)?.give_up_at_ms = Some(u64::MAX);
-        Some(question)
+        let route = towers.routing.start_session(first);
+        Some(self.new_question(route, Wait::UntilWelcome))
     }
 
     /// The relay's welcome waits a moment for the towers, so without a quorum one is not coming.
     pub(crate) fn give_up_first_question(&mut self) {
-        let mut requests = self.towers().requests.iter();
-        if let Some((&number, _)) = requests.find(|(_, sent)| sent.give_up_at_ms == Some(u64::MAX))
-        {
-            self.give_up(number);
-        }
+        let waits = self.towers().requests.waits().into_iter();
+        waits.filter(|it| it.1 == Wait::UntilWelcome).for_each(|(number, _)| self.give_up(number));
     }
 
     pub(crate) fn consult_towers(&mut self) {
         self.mind_places();
-        let waits =
-            self.towers().requests.iter().filter_map(|(&n, sent)| Some((n, sent.give_up_at_ms?)));
-        for (number, at_ms) in waits.filter(|&(_, at_ms)| at_ms != u64::MAX).collect::<Vec<_>>() {
-            if self.is_due(at_ms) {
+        self.note_silences();
+        for (number, wait) in self.towers().requests.waits() {
+            if matches!(wait, Wait::Until(at_ms) if self.is_due(at_ms)) {
                 self.give_up(number);
             }
         }
@@ -187,218 +125,114 @@ impl Wallet {
             return;
         }
         let (errand, now_ms) = (self.errand(), self.now_ms);
-        let is_question = errand == Errand::default();
-        if is_question && (self.account.next.is_some() || !self.home().is_exposed()) {
+        let is_upload = errand.is_upload();
+        if !is_upload && (self.account.next.is_some() || !self.home().is_exposed()) {
             return;
         }
         self.read_chain_if_unheard();
-        let lifetime_ms = if self.wants_height() { HEIGHT_LIFETIME_MS } else { IDLE_QUESTION_MS };
-        let towers = self.towers();
-        towers.owed_since_ms = (!is_question).then(|| towers.owed_since_ms.unwrap_or(now_ms));
-        let mut waiting = towers.requests.values().filter(|sent| sent.give_up_at_ms.is_some());
-        let covers = |sent: &Request| {
-            (errand.penalties.is_none()
-                || sent.errand.penalties.map(|p| p.1) == errand.penalties.map(|p| p.1))
-                && (errand.claim.is_none() || sent.errand.claim == errand.claim)
-        };
-        if waiting.any(covers) {
+        self.recheck_silences();
+        let (is_wanted, towers) = (self.wants_height(), self.towers());
+        towers.routing.set_owing(is_upload, now_ms);
+        if towers.requests.awaits(errand) {
             return;
         }
-        let stale_at_ms = towers.height.map_or(0, |(_, at_ms)| at_ms + lifetime_ms);
-        let spared_ms = errand.claim.map_or(0, |_| PAUSE_MS - CLAIM_PAUSE_MS);
-        let due_ms = towers.not_before_ms.saturating_sub(spared_ms).max(if is_question {
-            stale_at_ms
-        } else {
-            0
-        });
-        let owed_since_ms = towers.owed_since_ms;
+        let wanted_ms = if is_upload { 0 } else { towers.height.next_question_ms(is_wanted) };
+        let due_ms = towers.routing.not_before_ms(errand.claim.is_some()).max(wanted_ms);
+        let owed_since_ms = towers.routing.owed_since_ms();
         let patience_ms = self.relays_share_ms(errand).min(OWED_PATIENCE_MS);
         let is_overdue = owed_since_ms.is_some_and(|ms| self.is_due(ms + patience_ms));
         let has_relay = self.session().is_some_and(|session| session.named) && !is_overdue;
         // With the relay out of reach, owed records still go to the towers directly.
-        let can_go =
-            has_relay || is_overdue || (!is_question && self.covered().link.failures() > 2);
+        let can_go = has_relay || is_overdue || (is_upload && self.covered().link.failures() > 2);
         if !can_go || (has_relay && self.expects_place()) || !self.is_due(due_ms) {
             return;
         }
+        // They may all have been retired, and the relay is not going to say so.
+        if errand.claim.is_none() && is_overdue && self.has_called_all_in_vain() {
+            self.visit_for_directory();
+        }
         if is_overdue {
-            self.towers().owed_since_ms = Some(now_ms);
+            self.towers().routing.owe_since(now_ms);
         }
-        while !has_relay && !self.towers().route.is_direct() {
-            self.towers().route.0 += 1;
+        if !has_relay {
+            self.towers().routing.go_direct();
         }
-        if is_question { self.ask() } else { self.upload(errand) }
+        if is_upload { self.upload(errand) } else { self.ask() }
     }
 
-    /// A relay that talks, but passes no question on, must not hide that it has published.
-    fn read_chain_if_unheard(&mut self) {
-        let since_ms = self.covered().since_ms;
-        let due_ms = self.towers().heard_ms.map_or(since_ms, |ms| ms + IDLE_QUESTION_MS);
-        if self.is_due(due_ms + UNHEARD_MS) {
-            self.towers().heard_ms = Some(self.now_ms);
-            self.suspect_close();
+    /// The directory has opened or retired a group.
+    pub(crate) fn on_regrouping(&mut self) {
+        self.towers().routing.start_over();
+        let directory = self.setup.directory.clone();
+        let is_gone = |group: &GroupId| directory.group_status(*group).is_retired();
+        if self.account.home.as_ref().is_some_and(|home| home.places.keys().any(is_gone)) {
+            self.account.edit_home().places.retain(|group, _| !is_gone(group));
         }
-    }
-
-    fn new_question(&mut self) -> Question {
-        let challenge = Challenge(self.draw_bytes());
-        let (request, group) =
-            self.register(Subject::of_challenge(&challenge), Errand::default(), 0);
-        Question { request, group, challenge }
-    }
-
-    fn ask(&mut self) {
-        let question @ Question { request, group, challenge } = self.new_question();
-        if !self.towers().route.is_direct() {
-            return self.say(&ToRelay::Ask(question));
-        }
-        let ticket = self.home().ticket;
-        let (tag, uploader) = (ticket.tag, ticket.uploader);
-        self.send_direct(group, request, |request, _| ToTower::Ask {
-            request,
-            tag,
-            uploader,
-            challenge,
-        });
-    }
-
-    /// R4: the claim record travels with every penalty record that is owed.
-    fn upload(&mut self, errand: Errand) {
-        let (key, before) = (self.stamp_key(), self.home().covered_hash);
-        let (ticket, owed) = (self.home().ticket, self.home().owed.clone());
-        let preimages = errand.claim.map(|_| self.claimed_preimages());
-        let claim = preimages.as_ref().map(|preimages| claim_record(self.home(), preimages));
-        let parcel = Parcel::stamp(&key, &ticket, before, owed, claim);
-        let group = self.route_group();
-        let members: Vec<_> = self.setup.directory.group(group).map(|tower| tower.id).collect();
-        let keys: Vec<_> = members.into_iter().filter_map(|tower| self.pair_key(tower)).collect();
-        let (envelope, subject) = Envelope::seal(self.draw(), &parcel, &keys);
-        let (request, _) = self.register(subject, errand, envelope.body.len() as u64);
-        if self.towers().route.is_direct() {
-            return self.send_direct(group, request, |request, place| ToTower::Upload {
-                request,
-                ticket: Box::new(ticket),
-                key: envelope.keys[place],
-                body: envelope.body.clone(),
-            });
-        }
-        let shares: Vec<_> = keys.iter().map(|key| key.share(&subject)).collect();
-        let reveal = preimages.map(|preimages| GatedReveal::seal(self.draw(), &preimages, &shares));
-        self.say(&ToRelay::Upload(Box::new(Upload { request, group, envelope, reveal })));
-    }
-
-    fn home(&self) -> &Home {
-        self.account.home.as_ref().expect("towers are consulted for a channel")
-    }
-
-    fn route_group(&mut self) -> GroupId {
-        let directory = &self.setup.directory;
-        let (home, groups) =
-            (directory.home_group(&self.home().ticket.tag), directory.group_count());
-        self.towers().route.group(home, groups)
-    }
-
-    fn register(&mut self, subject: Subject, errand: Errand, bytes: u64) -> (u32, GroupId) {
-        let (group, route) = (self.route_group(), self.towers().route);
-        // A direct upload sends a copy to each tower, and may have to dial first.
-        let (round_trips, copies) = if route.is_direct() { (4, 3) } else { (2, 1) };
-        // The link's patience is as long as the relay's stalls have made it, and records cannot wait.
-        let longest_ms = match errand {
-            Errand { claim: Some(_), .. } => CLAIM_WAIT_MS.max(2 * self.setup.directory.block_ms),
-            Errand { penalties: Some(_), .. } => round_trips / 2 * OWED_PATIENCE_MS,
-            _ => u64::MAX,
-        };
-        let patience_ms = self.patience_ms(round_trips).min(longest_ms);
-        let mut wait_ms = patience_ms + self.transfer_ms(copies * bytes);
-        if !route.is_direct() {
-            // The relay chooses how large a batch is.
-            wait_ms = wait_ms.min(self.relays_share_ms(errand));
-        }
-        let (sent_ms, answers, cut_off) = (self.now_ms, BTreeMap::new(), BTreeSet::new());
-        let give_up_at_ms = Some(sent_ms + wait_ms);
-        self.is_due(self.now_ms + wait_ms);
-        let towers = self.towers();
-        if towers.requests.len() == MAX_REQUESTS {
-            towers.requests.pop_first();
-        }
-        let number = self.new_request_number();
-        self.towers().requests.insert(
-            number,
-            Request { route, group, subject, errand, sent_ms, give_up_at_ms, answers, cut_off },
-        );
-        (number, group)
-    }
-
-    pub(crate) fn new_request_number(&mut self) -> u32 {
-        self.towers().next_request += 1;
-        self.towers().next_request
     }
 
     /// Keys and answers belong to one channel.
     pub(crate) fn forget_towers(&mut self) {
-        // The session may go on, and the relay tells requests apart by number.
-        let (next_request, heard_ms) = (self.towers().next_request, Some(self.now_ms));
-        let fresh = Towers { next_request, heard_ms, ..Towers::default() };
-        let links = std::mem::replace(self.towers(), fresh).links;
-        links.into_values().for_each(|link| self.output(Output::Close { link }));
+        let mut fresh = Towers { requests: self.towers().requests.emptied(), ..Towers::default() };
+        fresh.height.hear_otherwise(self.now_ms);
+        let links = std::mem::replace(self.towers(), fresh).direct.into_links();
+        links.for_each(|link| self.output(Output::Close { link }));
+    }
+
+    /// A relay that talks, but passes no question on, must not hide that it has published.
+    fn read_chain_if_unheard(&mut self) {
+        let (since_ms, now_ms) = (self.covered().since_ms, self.now_ms);
+        let overdue_ms = self.towers().height.overdue_ms(since_ms);
+        if self.is_due(overdue_ms) {
+            self.towers().height.hear_otherwise(now_ms);
+            self.suspect_close();
+        }
     }
 
     fn give_up(&mut self, number: u32) {
-        let now_ms = self.now_ms;
-        let towers = self.towers();
-        let Some(request) = towers.requests.get_mut(&number) else { return };
-        if request.give_up_at_ms.take().is_none() || request.route != towers.route {
+        let (now_ms, towers) = (self.now_ms, self.towers());
+        for sent in towers.requests.give_up(number) {
+            towers.routing.on_failure(sent.route, sent.errand.is_upload(), now_ms);
+        }
+    }
+
+    fn group_order(&self) -> Vec<GroupId> {
+        self.setup.directory.group_order(&self.home().ticket.tag)
+    }
+
+    fn first_route(&self) -> Route {
+        Route::first(&self.group_order(), |group| {
+            self.account.silences.contains(group, self.now_ms)
+        })
+    }
+
+    fn has_called_all_in_vain(&mut self) -> bool {
+        let directory = self.setup.directory.clone();
+        directory.serving_groups().all(|group| self.towers().direct.has_called_in_vain(group))
+    }
+
+    /// With no word from the relay either, it is the phone that has no coverage.
+    fn note_silences(&mut self) {
+        let (now_ms, directory) = (self.now_ms, self.setup.directory.clone());
+        for group in self.towers().direct.take_silent(now_ms, &directory) {
+            if self.session().is_some() && !self.account.silences.is_recent(group, now_ms) {
+                self.account.edit().silences.add(group, now_ms);
+            }
+        }
+        self.towers().direct.next_verdict_ms().inspect(|&at_ms| _ = self.is_due(at_ms));
+    }
+
+    /// Dials the groups that it passes over, once in a coverage. No payment waits for that.
+    fn recheck_silences(&mut self) {
+        if self.session().is_none() || self.towers().routing.route().offset() < 2 {
             return;
         }
-        let errand = request.errand;
-        towers.route = towers.route.next(towers.furthest_group);
-        if towers.is_steered_by(errand) {
-            towers.failures += 1;
-            if towers.failures >= QUICK_FAILURES {
-                towers.not_before_ms = now_ms + PAUSE_MS;
+        let passed_over = self.first_route().offset();
+        for group in self.group_order().into_iter().take(passed_over) {
+            if !self.account.silences.is_recent(group, self.now_ms)
+                && !self.towers().direct.has_called(group)
+            {
+                self.call_group(group);
             }
-        }
-    }
-
-    fn uploader(&mut self) -> Arc<DhKey> {
-        let secret = self.home().channel.keys().uploader_secret();
-        self.towers().uploader.get_or_insert_with(|| DhKey::new(secret).into()).clone()
-    }
-
-    fn stamp_key(&mut self) -> SignKey {
-        let known = self.towers().stamp_key.take();
-        let channel = &self.home().channel;
-        let key = known.unwrap_or_else(|| stamp_signer(channel.terms(), channel.keys().signer()));
-        self.towers().stamp_key.insert(key).clone()
-    }
-
-    pub(crate) fn pair_key(&mut self, tower: TowerId) -> Option<PairKey> {
-        self.account.home.as_ref()?;
-        if let Some(key) = self.towers().pair_keys.get(&tower) {
-            return Some(*key);
-        }
-        let tower_key = self.setup.directory.tower(tower)?.link_key;
-        let key = PairKey::new(&self.uploader(), &tower_key, &self.home().ticket.tag)?;
-        self.towers().pair_keys.insert(tower, key);
-        Some(key)
-    }
-
-    pub(crate) fn send_direct(
-        &mut self,
-        group: GroupId,
-        number: u32,
-        message: impl Fn(RequestId, usize) -> ToTower,
-    ) {
-        for (place, tower) in self.setup.directory.clone().group(group).enumerate() {
-            if !self.towers().links.contains_key(&tower.id) {
-                let (link, own_key) = (self.new_link(), self.uploader());
-                let (addresses, peer_key) = (vec![tower.address.clone()], tower.link_key);
-                self.output(Output::Dial { link, addresses, own_key, peer_key, hello: Vec::new() });
-                self.towers().links.insert(tower.id, link);
-            }
-            let bytes = codec::encode(&message(RequestId { session: 0, number }, place));
-            let link = self.towers().links[&tower.id];
-            self.output(Output::Send { link, bytes });
         }
     }
 }

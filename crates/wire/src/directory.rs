@@ -6,12 +6,17 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::DecodeError;
 use crate::config::{FileError, read_toml};
 use crate::crypto::{DhPublic, Secret, SignKey, Signature, VerifyKey, digest};
 use crate::deadlines::MIN_CLAIM_WINDOW_BLOCKS;
-use crate::{Amount, GroupId, RelayId, Tag, TowerId, codec};
+use crate::groups::GroupChange;
+use crate::{Amount, GroupId, RelayId, TowerId, codec};
 
-pub const DIRECTORY_VERSION: u8 = 1;
+/// A directory whose groups have never changed stays at version 1, and so keeps its signature.
+const DIRECTORY_VERSION: u8 = 2;
+/// The field that version 2 added, empty.
+const ADDED_SINCE_VERSION_1: [u8; 1] = [0];
 pub const MAX_GROUP_TOWERS: usize = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +35,9 @@ pub struct Directory {
     pub relays: Vec<RelayEntry>,
     /// In order of id, from 0.
     pub towers: Vec<TowerEntry>,
+    /// Oldest first. A later directory keeps them all.
+    #[serde(default)]
+    pub group_changes: Vec<GroupChange>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,13 +111,14 @@ impl SignedDirectory {
     /// With `authority`, only that signer will do.
     pub fn verified(&self, authority: Option<&VerifyKey>) -> Result<&Directory, String> {
         let Self { version, signature, directory } = self;
-        if *version != DIRECTORY_VERSION {
+        if !(1..=DIRECTORY_VERSION).contains(version) {
             return Err(format!("directory version {version} is not supported"));
         }
         if authority.is_some_and(|expected| *expected != directory.authority) {
             return Err("the directory belongs to another network".into());
         }
-        if !directory.authority.verifies(directory.digest(), signature) {
+        let is_signed = directory.authority.verifies(directory.digest(), signature);
+        if !is_signed || *version != directory.version() {
             return Err("the directory was changed after it was signed".into());
         }
         directory.check().map(|()| directory)
@@ -151,7 +160,23 @@ impl Directory {
 
     pub fn signed(&self, authority: &SignKey) -> SignedDirectory {
         let signature = authority.sign(self.digest());
-        SignedDirectory { version: DIRECTORY_VERSION, signature, directory: self.clone() }
+        SignedDirectory { version: self.version(), signature, directory: self.clone() }
+    }
+
+    /// As it is signed and stored, behind its version.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = codec::encode_versioned(self.version(), self);
+        if self.version() == 1 {
+            bytes.truncate(bytes.len() - ADDED_SINCE_VERSION_1.len());
+        }
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match bytes {
+            [1, fields @ ..] => codec::decode(&[fields, &ADDED_SINCE_VERSION_1].concat()),
+            _ => codec::decode_versioned(DIRECTORY_VERSION, bytes),
+        }
     }
 
     /// The text of a directory file.
@@ -180,7 +205,7 @@ impl Directory {
         self.towers.iter().filter(move |tower| tower.group == group)
     }
 
-    /// Groups are numbered from 0.
+    /// Groups are numbered from 0, and retired ones keep their numbers.
     pub fn group_count(&self) -> u16 {
         self.towers.iter().map(|tower| tower.group.0 + 1).max().unwrap_or(0)
     }
@@ -190,13 +215,17 @@ impl Directory {
         self.group(group).count().min(2)
     }
 
-    /// Where a new channel keeps its records.
-    pub fn home_group(&self, tag: &Tag) -> GroupId {
-        GroupId(u16::from_le_bytes([tag.0[0], tag.0[1]]) % self.group_count())
+    /// All but those of retired groups.
+    pub fn running_towers(&self) -> impl Iterator<Item = &TowerEntry> {
+        self.towers.iter().filter(|tower| !self.group_status(tower.group).is_retired())
+    }
+
+    fn version(&self) -> u8 {
+        if self.group_changes.is_empty() { 1 } else { DIRECTORY_VERSION }
     }
 
     fn digest(&self) -> [u8; 32] {
-        digest("directory", &[&codec::encode_versioned(DIRECTORY_VERSION, self)])
+        digest("directory", &[&self.encode()])
     }
 
     fn check(&self) -> Result<(), String> {
@@ -218,6 +247,6 @@ impl Directory {
         if u32::from(self.penalty_window) < MIN_CLAIM_WINDOW_BLOCKS {
             return Err(format!("penalty_window is below {MIN_CLAIM_WINDOW_BLOCKS} blocks"));
         }
-        Ok(())
+        self.check_groups()
     }
 }

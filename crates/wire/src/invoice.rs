@@ -133,6 +133,7 @@ pub(crate) mod tests {
             chain: String::new(),
             block_ms: 2000,
             penalty_window: 1800,
+            group_changes: Vec::new(),
             relays: Vec::new(),
             towers: Vec::new(),
         }

@@ -58,6 +58,8 @@ pub struct Question {
     pub request: u32,
     pub group: GroupId,
     pub challenge: Challenge,
+    /// The request and the group to use instead, if that group is down.
+    pub reserve: Option<(u32, GroupId)>,
 }
 
 /// A hold that the phone wants added.
@@ -236,6 +238,8 @@ pub enum ToPhone {
     Stale([u8; 8]),
     /// An update that the relay signs last. It withdraws it if the phone says that it has not signed.
     Draft(Box<Step>),
+    /// The relay has had no link to a quorum of this request's group for a while.
+    Unreached(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ use crate::channel::ClaimLock;
 use crate::deadlines::SETTLE_BLOCKS;
 use crate::directory::Directory;
 use crate::envelope::{PairKey, Share, Subject};
+use crate::groups::WHOLE_PPM;
 use crate::limits::MAX_CLAIM_LOCKS;
 use crate::{GroupId, RelayId, StateNumber, Tag, codec};
 
@@ -95,29 +96,47 @@ pub fn proves(key: &PairKey, state: StateNumber, proof: &Share) -> bool {
 
 /// The groups at which a channel may have places, so that one phone cannot hold some at every group.
 pub fn groups_for(directory: &Directory, tag: &Tag) -> [GroupId; 2] {
-    let home = directory.home_group(tag);
-    [home, GroupId((home.0 + 1) % directory.group_count())]
+    let order = directory.group_order(tag);
+    [order[0], order[1 % order.len()]]
 }
 
 /// How many places one tower gives one relay.
 #[derive(Clone, Copy, Debug)]
 pub struct Allowance {
     block_txs: u64,
-    shares: u64,
+    /// What one place may stand for, in slots.
+    slots: u64,
+    groups: u64,
+    free_ppm: u64,
 }
 
 impl Allowance {
     /// A relay may use every group. And in each, a tower that lies makes a quorum with any other.
     pub fn new(directory: &Directory, group: GroupId, block_txs: u32) -> Self {
         let quorums = directory.group(group).count().saturating_sub(1).max(1) as u64;
-        let shares = SLOTS_PER_LOCK * quorums * u64::from(directory.group_count());
-        Self { block_txs: block_txs.into(), shares }
+        let groups = directory.group_ids().filter(|&it| !directory.group_status(it).is_retired());
+        Self {
+            block_txs: block_txs.into(),
+            slots: SLOTS_PER_LOCK * quorums,
+            groups: groups.count() as u64,
+            free_ppm: directory.free_ppm().into(),
+        }
     }
 
     /// For all windows up to this one together.
     pub fn up_to(&self, window: u16) -> u64 {
-        let blocks = u64::from(window).saturating_sub(SETTLE_BLOCKS.into());
-        (blocks * self.block_txs).div_ceil(self.shares)
+        let shares = self.slots * self.groups * u64::from(WHOLE_PPM);
+        (self.room(window) * self.free_ppm).div_ceil(shares)
+    }
+
+    /// The part of the room up to `window` that so many places at this tower may stand for.
+    pub fn part_ppm(&self, window: u16, places: u64) -> u32 {
+        let ppm = (places * self.slots * u64::from(WHOLE_PPM)).div_ceil(self.room(window).max(1));
+        ppm.min(WHOLE_PPM.into()) as u32
+    }
+
+    fn room(&self, window: u16) -> u64 {
+        u64::from(window).saturating_sub(SETTLE_BLOCKS.into()) * self.block_txs
     }
 }
 

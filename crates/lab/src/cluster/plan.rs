@@ -172,6 +172,7 @@ impl Plan {
             chain: self.reach_public(Node::Chain),
             block_ms: shape.block_ms,
             penalty_window: shape.penalty_window,
+            group_changes: Vec::new(),
             relays: shape.relay_ids().map(relay).collect(),
             towers: shape.tower_ids().map(tower).collect(),
         }

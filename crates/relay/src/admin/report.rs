@@ -14,7 +14,7 @@ impl Relay {
     pub fn status(&self) -> LeaderStatus {
         let (gauges, tip) = (&self.gauges, self.height());
         let peers: Vec<_> = self.other_relays().map(|relay| self.peer_status(relay)).collect();
-        let towers = self.settings.directory.towers.iter().map(|tower| tower.id);
+        let towers = self.settings.directory.running_towers().map(|tower| tower.id);
         LeaderStatus {
             is_fresh: self.is_fresh(),
             phones_online: self.sessions.len() as u64,

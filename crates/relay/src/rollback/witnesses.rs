@@ -190,7 +190,7 @@ impl Relay {
         let since_ms = *wait.since_ms.get_or_insert(self.now_ms);
         let (directory, answered) = (&self.settings.directory, &self.rollback.witnesses.answered);
         let peers = self.other_relays().filter(|&relay| !directory.status(relay).has_ended());
-        let towers = directory.towers.iter().map(|tower| Node::Tower(tower.id));
+        let towers = directory.running_towers().map(|tower| Node::Tower(tower.id));
         let has_all = peers.map(Node::Relay).chain(towers).all(|it| answered.contains_key(&it));
         let has_any = !answered.is_empty();
         let patience_ms = if has_any { STRAGGLER_MS } else { SILENCE_MS };

@@ -147,6 +147,9 @@ impl Phone {
         let Ok(()) =
             self.wallet.decline_repeats(|hash| Ok::<_, Infallible>(has_received(store, hash)));
         let (me, mut turn) = (self.me(), self.wallet.poll(EPOCH_MS + env.now_ms()));
+        if let Err(broken) = self.wallet.check() {
+            env.find(me, "invariant", format_args!("{broken}"));
+        }
         if turn.account.is_some() || turn.directory.is_some() || !turn.payments.is_empty() {
             if env.crashes_here(me) {
                 return self.restart(env);

@@ -5,6 +5,7 @@ mod breaches;
 mod copies;
 mod cutoffs;
 mod cuts;
+mod dead_groups;
 mod handovers;
 mod histories;
 mod liquidity;

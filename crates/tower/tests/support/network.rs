@@ -29,6 +29,7 @@ pub fn directory(chain: &str, towers: &[String], penalty_window: u16) -> Directo
         chain: chain.into(),
         block_ms: 2000,
         penalty_window,
+        group_changes: Vec::new(),
         relays: vec![relay(0), relay(1)],
         towers: towers.iter().enumerate().map(tower).collect(),
     }

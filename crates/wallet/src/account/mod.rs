@@ -26,6 +26,7 @@ use crate::opening::Next;
 use crate::paying::LastHeight;
 use crate::recovery::Recovery;
 use crate::reorgs::Unburied;
+use crate::towers::Silences;
 use crate::{CloseReport, Opening};
 
 const ACCOUNT_VERSION: u8 = 4;
@@ -74,6 +75,7 @@ pub(crate) struct Account {
     /// No hello of this wallet's has had this number, or a later one.
     pub attempts: u64,
     pub last_height: Option<LastHeight>,
+    pub silences: Silences,
 }
 
 impl Account {
@@ -107,6 +109,7 @@ impl Account {
             round_trip: RoundTrip::default(),
             attempts: 0,
             last_height: None,
+            silences: Silences::default(),
         }
     }
 }

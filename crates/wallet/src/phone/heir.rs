@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_chain::ChainClient;
 use tallyfern_wire::codec::{self, DecodeError};
 use tallyfern_wire::crypto::{Nonce, Secret};
-use tallyfern_wire::directory::{DIRECTORY_VERSION, Directory};
+use tallyfern_wire::directory::Directory;
 
 use super::store::{Extras, Papers};
 use super::{Error, Phone};
@@ -120,7 +120,7 @@ impl Phone {
     pub fn estate(&mut self) -> Result<Option<Vec<u8>>, Error> {
         self.check_disk()?;
         let Role::HandedOver(heir) = self.wallet.account.role else { return Ok(None) };
-        let directory = codec::encode_versioned(DIRECTORY_VERSION, self.directory());
+        let directory = self.directory().encode();
         let estate = self.wallet.estate(self.store.papers()?.encode());
         Ok(estate.map(|estate| Will { heir, directory, estate }.seal(&self.wallet.setup.seed)))
     }
@@ -134,8 +134,7 @@ impl Phone {
         if self.heir()? != will.heir {
             return Err(HandoverError::Foreign.into());
         }
-        let theirs: Directory =
-            codec::decode_versioned(DIRECTORY_VERSION, &will.directory).map_err(unreadable)?;
+        let theirs: Directory = Directory::decode(&will.directory).map_err(unreadable)?;
         if theirs.authority != self.directory().authority {
             return Err(Error::OtherNetwork);
         }

@@ -47,6 +47,7 @@ impl Rig {
             chain: address.clone(),
             block_ms: 2000,
             penalty_window: 1800,
+            group_changes: Vec::new(),
             relays: vec![RelayEntry {
                 status: RelayStatus::Serving,
                 id: RelayId(0),

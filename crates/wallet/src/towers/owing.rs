@@ -9,14 +9,14 @@ use tallyfern_wire::deadlines::MIN_CLAIM_WINDOW_BLOCKS;
 use tallyfern_wire::envelope::{Finding, Record, RecordKind};
 use tallyfern_wire::{GroupId, Height, Preimage, StateNumber};
 
-use super::Errand;
+use super::requests::Errand;
 use crate::Wallet;
 use crate::account::{Claims, Home};
 
 /// Records that stay owed this long go directly.
 pub(super) const OWED_PATIENCE_MS: u64 = 4000;
 /// A relay can fill its own quota in any number of groups.
-const REFUSING_GROUPS: u16 = 2;
+const REFUSING_GROUPS: usize = 2;
 
 /// Why towers have not taken the claim record of one state.
 #[derive(Default)]
@@ -63,10 +63,12 @@ impl Wallet {
 
     /// Whether the preimages have left the phone, and no tower is going to claim with them.
     pub(crate) fn is_claim_unguardable(&self) -> bool {
-        let groups = self.setup.directory.group_count().min(REFUSING_GROUPS);
+        let directory = &self.setup.directory;
+        let needed = directory.serving_groups().take(REFUSING_GROUPS).count();
+        let serving =
+            |it: &Refusals| it.groups.iter().filter(|&&it| directory.is_serving(it)).count();
         self.account.home.as_ref().is_some_and(|home| home.claims == Claims::Sent)
-            && (self.is_claim_late()
-                || self.refusals().is_some_and(|it| it.groups.len() >= groups.into()))
+            && (self.is_claim_late() || self.refusals().is_some_and(|it| serving(it) >= needed))
     }
 
     /// Half the time that is sure to remain, which leaves the other half for going directly.

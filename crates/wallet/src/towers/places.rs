@@ -11,11 +11,13 @@ use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::places::{self, Windows};
 use tallyfern_wire::{GroupId, Height, StateNumber, TowerId};
 
+use super::CLAIM_WAIT_MS;
 use super::owing::deadline;
-use super::{CLAIM_WAIT_MS, MAX_REQUESTS};
+use super::requests::MAX_REQUESTS;
 use crate::Wallet;
 use crate::account::Claims;
 use crate::foresight::Cue;
+use crate::invariants::{Broken, holds};
 
 /// Past the cutoff a cancelled payment is refunded, so the phone keeps asking. But all its other
 /// payments wait meanwhile.
@@ -60,6 +62,10 @@ impl Places {
     /// What an earlier session asked will not be answered.
     pub fn start_session(&mut self) {
         *self = Self { placed: self.placed, ..Self::default() };
+    }
+
+    pub fn check(&self) -> Result<(), Broken> {
+        holds(self.requests.len() <= MAX_REQUESTS, "a phone has few questions for places open")
     }
 }
 
@@ -114,7 +120,7 @@ impl Wallet {
         let known = self.towers().places.search.take().filter(|search| search.state == state);
         let mut search = known.unwrap_or_else(|| {
             let mut groups = places::groups_for(&self.setup.directory, &ticket.tag);
-            if self.route_group() == groups[1] {
+            if self.towers().routing.route().group(&self.group_order()) == groups[1] {
                 groups.reverse();
             }
             Search { state, since_ms: now_ms, groups, tries: 0, last_request: 0, next_ms: 0 }
@@ -145,9 +151,8 @@ impl Wallet {
             if sent.any(|it| it.is_leaving && (it.group, it.state) == (group, state)) {
                 continue;
             }
-            let (directory, subject) = (self.setup.directory.clone(), places::leaving(state));
-            let keys = directory.group(group).filter_map(|tower| self.pair_key(tower.id));
-            let proofs = keys.map(|key| key.share(&subject)).collect();
+            let subject = places::leaving(state);
+            let proofs = self.pair_keys(group).iter().map(|key| key.share(&subject)).collect();
             let request = self.register_place(group, state, true, subject);
             self.say(&ToRelay::LeavePlaces { request, group, state, proofs });
         }
@@ -160,7 +165,7 @@ impl Wallet {
         is_leaving: bool,
         subject: Subject,
     ) -> u32 {
-        let (number, answers) = (self.new_request_number(), BTreeMap::new());
+        let (number, answers) = (self.towers().requests.new_number(), BTreeMap::new());
         let requests = &mut self.towers().places.requests;
         if requests.len() == MAX_REQUESTS {
             requests.pop_first();

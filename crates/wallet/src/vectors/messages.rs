@@ -10,6 +10,7 @@ use tallyfern_wire::channel::{ChannelKind, ClaimEnd, Open, Side};
 use tallyfern_wire::codec;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::envelope::{Finding, Record, RecordKind};
+use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::payment::Note;
 use tallyfern_wire::phone::{ChannelStatus, Ending, Hello, Rejection, ToPhone, ToRelay, Verdict};
@@ -89,7 +90,7 @@ fn every_message_is_encoded_as_published_and_is_named_on_the_page() {
     let (types, lines) = sample! {
         Hello, ToRelay, ToPhone, ToTower, FromTower, Invoice, Note, Record, Backup, Open,
         ChannelKind, Side, ClaimEnd, ChannelStatus, Rejection, Ending, Verdict, RecordKind, Claim, Finding,
-        RelayStatus, PlaceWish
+        RelayStatus, GroupStatus, PlaceWish
     };
     assert_published("wire-messages.jsonl", &lines);
 

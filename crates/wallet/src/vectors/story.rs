@@ -58,6 +58,7 @@ fn directory() -> Directory {
         chain: "chain.example:7000".into(),
         block_ms: 2000,
         penalty_window: PENALTY_WINDOW,
+        group_changes: Vec::new(),
         relays: vec![relay],
         towers: (0..3).map(tower).collect(),
     }

@@ -51,6 +51,7 @@ pub static DIRECTORY: LazyLock<Arc<Directory>> = LazyLock::new(|| {
         chain: String::new(),
         block_ms: 1000,
         penalty_window: WINDOW,
+        group_changes: Vec::new(),
         relays: (0..RELAYS).map(relay).collect(),
         towers: (0..TOWERS).map(tower).collect(),
     })

@@ -21,7 +21,7 @@ use rusqlite::{Connection, Params, Transaction, TransactionBehavior};
 use serde::de::DeserializeOwned;
 use tallyfern_wire::codec;
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::directory::{DIRECTORY_VERSION, Directory};
+use tallyfern_wire::directory::Directory;
 
 pub use estate::Papers;
 pub use events::KeptEvent;
@@ -143,10 +143,7 @@ impl Store {
 
     fn read_wallet(&self) -> Result<Wallet, Problem> {
         let setup = Setup {
-            directory: Arc::new(codec::decode_versioned(
-                DIRECTORY_VERSION,
-                &self.part("directory")?,
-            )?),
+            directory: Arc::new(Directory::decode(&self.part("directory")?)?),
             seed: self.seed,
             entropy: Secret::random(),
         };
@@ -333,7 +330,7 @@ fn put_part(to: &Connection, cipher: &Cipher, name: &str, body: &[u8]) -> Result
 }
 
 fn put_directory(to: &Connection, cipher: &Cipher, directory: &Directory) -> Result<(), Problem> {
-    put_part(to, cipher, "directory", &codec::encode_versioned(DIRECTORY_VERSION, directory))
+    put_part(to, cipher, "directory", &directory.encode())
 }
 
 fn at<T>(path: &Path, work: impl FnOnce() -> Result<T, Problem>) -> Result<T, Error> {

@@ -1,0 +1,88 @@
+//! The height that towers last gave, and how long it serves.
+
+use tallyfern_wire::Height;
+use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
+
+/// Between answers the phone counts blocks by its clock. Towers enforce the deadline themselves.
+const LIFETIME_MS: u64 = 60_000;
+/// A phone with no use for the height asks only to hear of a close.
+const IDLE_QUESTION_MS: u64 = 600_000;
+/// A phone that has had no word from its towers for this long after it was due reads the chain.
+const UNHEARD_MS: u64 = 20_000;
+
+/// The lowest and highest of a quorum's answers. Each use takes the one that is safe for it.
+#[derive(Clone, Copy)]
+pub(crate) struct Heights {
+    pub low: Height,
+    pub high: Height,
+}
+
+/// A height that may be too old to reveal by. Ask for a fresh one in the same flight.
+#[derive(Clone, Copy)]
+pub(crate) struct Reckoning {
+    pub heights: Heights,
+    /// How many of its blocks only the clock has counted.
+    counted: Height,
+}
+
+impl Reckoning {
+    /// Whether a payment of this life would be out by 1% at most, had the chain stood still.
+    pub fn serves_for(self, life: Height) -> bool {
+        self.counted <= life / 100 && life.saturating_add(self.counted) <= MAX_EXPIRY_BLOCKS
+    }
+}
+
+#[derive(Default)]
+pub(super) struct KnownHeight {
+    /// With the time of the request, as the relay may have sat on the answers (R19).
+    known: Option<(Heights, u64)>,
+    /// When towers last gave a height, or the phone turned to the chain for want of one.
+    heard_ms: Option<u64>,
+}
+
+impl KnownHeight {
+    pub fn is_known(&self) -> bool {
+        self.known.is_some()
+    }
+
+    pub fn fresh(&self, now_ms: u64, block_ms: u64) -> Option<Heights> {
+        self.no_older_than(2 * LIFETIME_MS, now_ms, block_ms).map(|it| it.heights)
+    }
+
+    pub fn reckoned(&self, now_ms: u64, block_ms: u64) -> Option<Reckoning> {
+        self.no_older_than(IDLE_QUESTION_MS + UNHEARD_MS, now_ms, block_ms)
+    }
+
+    pub fn next_question_ms(&self, is_wanted: bool) -> u64 {
+        let lifetime_ms = if is_wanted { LIFETIME_MS } else { IDLE_QUESTION_MS };
+        self.known.map_or(0, |(_, asked_ms)| asked_ms + lifetime_ms)
+    }
+
+    /// `since_ms` is the start of the coverage.
+    pub fn overdue_ms(&self, since_ms: u64) -> u64 {
+        self.heard_ms.map_or(since_ms, |ms| ms + IDLE_QUESTION_MS) + UNHEARD_MS
+    }
+
+    pub fn take(&mut self, heights: Heights, asked_ms: u64) {
+        if self.known.is_none_or(|(_, known_ms)| known_ms <= asked_ms) {
+            (self.known, self.heard_ms) = (Some((heights, asked_ms)), Some(asked_ms));
+        }
+    }
+
+    pub fn forget(&mut self) {
+        self.known = None;
+    }
+
+    /// The phone has other word of its channel.
+    pub fn hear_otherwise(&mut self, now_ms: u64) {
+        self.heard_ms = Some(now_ms);
+    }
+
+    fn no_older_than(&self, limit_ms: u64, now_ms: u64, block_ms: u64) -> Option<Reckoning> {
+        let (Heights { low, high }, asked_ms) = self.known?;
+        let age_ms = Some(now_ms.saturating_sub(asked_ms)).filter(|&ms| ms < limit_ms)?;
+        let counted = (age_ms / block_ms.max(1)) as Height;
+        let (low, high) = (low.saturating_add(counted), high.saturating_add(counted));
+        Some(Reckoning { heights: Heights { low, high }, counted })
+    }
+}

@@ -1,0 +1,144 @@
+//! Making questions and envelopes, and sending them through the relay or directly.
+
+use tallyfern_wire::envelope::{Challenge, Envelope, GatedReveal, PairKey, Subject};
+use tallyfern_wire::phone::{Question, ToRelay, Upload};
+use tallyfern_wire::stamp::Parcel;
+use tallyfern_wire::tower::{RequestId, ToTower};
+use tallyfern_wire::{GroupId, TowerId, codec};
+
+use super::CLAIM_WAIT_MS;
+use super::keys::Keys;
+use super::owing::{OWED_PATIENCE_MS, claim_record};
+use super::requests::{Errand, Sent, Wait};
+use super::route::Route;
+use crate::account::Home;
+use crate::{Output, Wallet};
+
+/// What goes directly may have to dial first.
+const DIRECT_ROUND_TRIPS: u64 = 4;
+
+impl Wallet {
+    /// It is for both groups of a pair, so that a dead first group costs no round trip.
+    pub(super) fn new_question(&mut self, route: Route, wait: Wait) -> Question {
+        let (challenge, order) = (Challenge(self.draw_bytes()), self.group_order());
+        let (subject, errand, at_ms) =
+            (Subject::of_challenge(&challenge), Errand::default(), self.now_ms);
+        let towers = self.towers();
+        let twin = towers.routing.twin_of(route).filter(|_| order.len() > 1);
+        let mut add = |route: Route, wait| {
+            let group = route.group(&order);
+            (towers.requests.add(Sent { route, group, subject, errand, at_ms }, wait), group)
+        };
+        let (request, group) = add(route, wait);
+        let twin_wait = if route.is_direct() { wait } else { Wait::InReserve };
+        Question { request, group, challenge, reserve: twin.map(|twin| add(twin, twin_wait)) }
+    }
+
+    pub(super) fn ask(&mut self) {
+        let route = self.towers().routing.route();
+        let wait = self.wait_for(route, Errand::default(), 0);
+        let question @ Question { request, group, challenge, reserve } =
+            self.new_question(route, wait);
+        if !route.is_direct() {
+            return self.say(&ToRelay::Ask(question));
+        }
+        let (tag, uploader) = (self.home().ticket.tag, self.home().ticket.uploader);
+        let ask = |request, _| ToTower::Ask { request, tag, uploader, challenge };
+        for (number, group) in [(request, group)].into_iter().chain(reserve) {
+            self.send_direct(group, number, ask);
+        }
+    }
+
+    /// R4: the claim record travels with every penalty record that is owed.
+    pub(super) fn upload(&mut self, errand: Errand) {
+        let preimages = errand.claim.map(|_| self.claimed_preimages());
+        let (keys, home) = self.keys();
+        let (ticket, owed) = (home.ticket, home.owed.clone());
+        let claim = preimages.as_ref().map(|preimages| claim_record(home, preimages));
+        let parcel = Parcel::stamp(keys.stamp(home), &ticket, home.covered_hash, owed, claim);
+        let route = self.towers().routing.route();
+        let group = route.group(&self.group_order());
+        let keys = self.pair_keys(group);
+        let (envelope, subject) = Envelope::seal(self.draw(), &parcel, &keys);
+        let wait = self.wait_for(route, errand, envelope.body.len() as u64);
+        let sent = Sent { route, group, subject, errand, at_ms: self.now_ms };
+        let request = self.towers().requests.add(sent, wait);
+        if route.is_direct() {
+            return self.send_direct(group, request, |request, place| ToTower::Upload {
+                request,
+                ticket: Box::new(ticket),
+                key: envelope.keys[place],
+                body: envelope.body.clone(),
+            });
+        }
+        let shares: Vec<_> = keys.iter().map(|key| key.share(&subject)).collect();
+        let reveal = preimages.map(|preimages| GatedReveal::seal(self.draw(), &preimages, &shares));
+        self.say(&ToRelay::Upload(Box::new(Upload { request, group, envelope, reveal })));
+    }
+
+    /// Dials the group's towers that have no link.
+    pub(super) fn call_group(&mut self, group: GroupId) {
+        let until_ms = self.now_ms + self.patience_ms(DIRECT_ROUND_TRIPS);
+        self.is_due(until_ms);
+        self.towers().direct.on_call(group, until_ms);
+        for tower in self.setup.directory.clone().group(group) {
+            if self.towers().direct.link_to(tower.id).is_none() {
+                let (keys, home) = self.keys();
+                let (own_key, link) = (keys.uploader(home), self.new_link());
+                let (addresses, peer_key) = (vec![tower.address.clone()], tower.link_key);
+                let hello = codec::encode(&self.setup.directory.serial);
+                self.output(Output::Dial { link, addresses, own_key, peer_key, hello });
+                self.towers().direct.on_dial(tower.id, link);
+            }
+        }
+    }
+
+    pub(super) fn pair_key(&mut self, tower: TowerId) -> Option<PairKey> {
+        let (home, tower) = (self.account.home.as_ref()?, self.setup.directory.tower(tower)?);
+        self.coverage.as_mut()?.towers.keys.pair(home, tower)
+    }
+
+    pub(super) fn pair_keys(&mut self, group: GroupId) -> Vec<PairKey> {
+        let directory = self.setup.directory.clone();
+        directory.group(group).filter_map(|tower| self.pair_key(tower.id)).collect()
+    }
+
+    fn keys(&mut self) -> (&mut Keys, &Home) {
+        let keys = self.coverage.as_mut().map(|coverage| &mut coverage.towers.keys);
+        keys.zip(self.account.home.as_ref()).expect("towers are consulted online, for a channel")
+    }
+
+    fn wait_for(&mut self, route: Route, errand: Errand, bytes: u64) -> Wait {
+        // A direct upload sends a copy to each tower.
+        let (round_trips, copies) =
+            if route.is_direct() { (DIRECT_ROUND_TRIPS, 3) } else { (2, 1) };
+        // The link's patience is as long as the relay's stalls have made it, and records cannot wait.
+        let longest_ms = match errand {
+            Errand { claim: Some(_), .. } => CLAIM_WAIT_MS.max(2 * self.setup.directory.block_ms),
+            Errand { penalties: Some(_), .. } => round_trips / 2 * OWED_PATIENCE_MS,
+            _ => u64::MAX,
+        };
+        let patience_ms = self.patience_ms(round_trips).min(longest_ms);
+        let mut wait_ms = patience_ms + self.transfer_ms(copies * bytes);
+        if !route.is_direct() {
+            // The relay chooses how large a batch is.
+            wait_ms = wait_ms.min(self.relays_share_ms(errand));
+        }
+        self.is_due(self.now_ms + wait_ms);
+        Wait::Until(self.now_ms + wait_ms)
+    }
+
+    fn send_direct(
+        &mut self,
+        group: GroupId,
+        number: u32,
+        message: impl Fn(RequestId, usize) -> ToTower,
+    ) {
+        self.call_group(group);
+        for (place, tower) in self.setup.directory.clone().group(group).enumerate() {
+            let bytes = codec::encode(&message(RequestId { session: 0, number }, place));
+            let link = self.towers().direct.link_to(tower.id).expect("it has just been dialled");
+            self.output(Output::Send { link, bytes });
+        }
+    }
+}

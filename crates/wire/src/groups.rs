@@ -1,0 +1,246 @@
+//! How groups of towers join and leave a network, and the order in which a channel uses them.
+//!
+//! Any tower serves any channel and reads the whole chain, so a record is as good in one group as
+//! in another. A new group therefore copies nothing, and a group that leaves hands everything on.
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::digest;
+use crate::directory::Directory;
+use crate::{GroupId, Tag};
+
+/// All the room in blocks that places for short claims may take (R20).
+pub const WHOLE_PPM: u32 = 1_000_000;
+
+/// A group goes through these in order. One that the network began with starts as `Serving`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase", deny_unknown_fields)]
+pub enum GroupStatus {
+    /// No phone uses it. It reads the chain, while the others give up its share of the places.
+    Joining,
+    Serving,
+    /// It takes no more records and gives no more places, while the serving groups copy from it.
+    Retiring,
+    /// It may be switched off. Places that it may still have had are never given again.
+    Retired {
+        kept_ppm: u32,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GroupChange {
+    pub group: GroupId,
+    pub to: GroupStatus,
+}
+
+impl GroupStatus {
+    pub fn is_retired(self) -> bool {
+        matches!(self, Self::Retired { .. })
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Joining => "joining",
+            Self::Serving => "serving",
+            Self::Retiring => "retiring",
+            Self::Retired { .. } => "retired",
+        }
+    }
+
+    pub fn of(group: GroupId, changes: &[GroupChange]) -> Self {
+        changes.iter().rfind(|it| it.group == group).map_or(Self::Serving, |it| it.to)
+    }
+}
+
+impl Directory {
+    /// Retired ones too.
+    pub fn group_ids(&self) -> impl Iterator<Item = GroupId> + use<> {
+        (0..self.group_count()).map(GroupId)
+    }
+
+    pub fn group_status(&self, group: GroupId) -> GroupStatus {
+        GroupStatus::of(group, &self.group_changes)
+    }
+
+    pub fn is_serving(&self, group: GroupId) -> bool {
+        self.group_status(group) == GroupStatus::Serving
+    }
+
+    pub fn serving_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.group_ids().filter(|&group| self.is_serving(group))
+    }
+
+    /// The serving groups, in the order in which a channel tries them.
+    ///
+    /// An added group takes a random place and moves no other, so a relay gains few new choices by
+    /// showing a phone one directory or another (R14).
+    pub fn group_order(&self, tag: &Tag) -> Vec<GroupId> {
+        let (first_added, draw) = (self.founding_groups(), |group: &GroupId| {
+            let hash = digest("group", &[&tag.0, &group.0.to_le_bytes()]);
+            u32::from_le_bytes(*hash.first_chunk().expect("a hash is longer"))
+        });
+        let mut order = Vec::from_iter((0..first_added).map(GroupId));
+        order.rotate_left(usize::from(u16::from_le_bytes([tag.0[0], tag.0[1]]) % first_added));
+        // Otherwise the next group would get all of its channels.
+        if !self.is_serving(order[0]) {
+            order[1..].sort_by_cached_key(draw);
+        }
+        for group in self.group_ids().skip(first_added.into()) {
+            order.insert(draw(&group) as usize % (order.len() + 1), group);
+        }
+        order.retain(|&group| self.is_serving(group));
+        order
+    }
+
+    /// Where a channel's new records go, and those of a group that retires.
+    pub fn home_group(&self, tag: &Tag) -> GroupId {
+        self.group_order(tag)[0]
+    }
+
+    /// Whether its groups are those of `earlier`, with changes since.
+    pub fn has_groups_of(&self, earlier: &Self) -> bool {
+        self.founding_groups() == earlier.founding_groups()
+            && self.group_changes.starts_with(&earlier.group_changes)
+            && self.towers.len() >= earlier.towers.len()
+    }
+
+    /// The room for places that retired groups have not kept.
+    pub fn free_ppm(&self) -> u32 {
+        self.group_changes.iter().fold(WHOLE_PPM, |free, change| match change.to {
+            GroupStatus::Retired { kept_ppm } => free.saturating_sub(kept_ppm),
+            _ => free,
+        })
+    }
+
+    /// Says why the group cannot go from where it is to `to`.
+    pub fn check_group_step(&self, group: GroupId, to: GroupStatus) -> Result<(), String> {
+        if group.0 >= self.group_count() {
+            return Err(format!("there is no {group}"));
+        }
+        check_step(group, self.group_status(group), to)?;
+        let is_last = to > GroupStatus::Serving && self.serving_groups().all(|it| it == group);
+        match is_last {
+            true => Err(format!("no group would serve without {group}; add and open one first")),
+            false => Ok(()),
+        }
+    }
+
+    pub(crate) fn check_groups(&self) -> Result<(), String> {
+        let mut statuses = vec![GroupStatus::Serving; self.founding_groups().into()];
+        for &GroupChange { group, to } in &self.group_changes {
+            let is_next = usize::from(group.0) == statuses.len();
+            match statuses.get_mut(usize::from(group.0)) {
+                Some(status) => check_step(group, std::mem::replace(status, to), to)?,
+                None if is_next && to == GroupStatus::Joining => statuses.push(to),
+                None => return Err(format!("{group} has changed before it has joined")),
+            }
+        }
+        let is_whole = statuses.len() == usize::from(self.group_count());
+        if !is_whole || self.founding_groups() == 0 || !statuses.contains(&GroupStatus::Serving) {
+            return Err("every group that is added must have towers, and one must serve".into());
+        }
+        Ok(())
+    }
+
+    fn founding_groups(&self) -> u16 {
+        let added = self.group_changes.iter().find(|it| it.to == GroupStatus::Joining);
+        added.map_or_else(|| self.group_count(), |first| first.group.0)
+    }
+}
+
+fn check_step(group: GroupId, from: GroupStatus, to: GroupStatus) -> Result<(), String> {
+    use GroupStatus::*;
+    match (from, to) {
+        (Joining, Serving) | (Joining | Serving, Retiring) | (Retiring, Retired { .. }) => Ok(()),
+        (Joining | Serving, Retired { .. }) => Err(format!("retire {group} first")),
+        _ => Err(format!("{group} is {}, and there is no way back", from.name())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::GroupStatus::*;
+    use super::*;
+    use crate::TowerId;
+    use crate::crypto::{DhPublic, Secret, sha256};
+    use crate::directory::TowerEntry;
+    use crate::places::Allowance;
+
+    const TAGS: u32 = 6000;
+
+    fn directory(groups: u16, changes: &[(u16, GroupStatus)]) -> Directory {
+        let tower = |id| TowerEntry {
+            id: TowerId(id),
+            group: GroupId(id / 3),
+            link_key: DhPublic([9; 32]),
+            address: String::new(),
+        };
+        let change = |&(group, to)| GroupChange { group: GroupId(group), to };
+        Directory {
+            authority: Secret([1; 32]).identity_key().public(),
+            serial: 0,
+            chain: String::new(),
+            block_ms: 2000,
+            penalty_window: 1800,
+            relays: Vec::new(),
+            towers: (0..3 * groups).map(tower).collect(),
+            group_changes: changes.iter().map(change).collect(),
+        }
+    }
+
+    fn tags() -> impl Iterator<Item = Tag> {
+        (0..TAGS).map(|n| Tag(*sha256(&n.to_le_bytes()).first_chunk().unwrap()))
+    }
+
+    #[test]
+    fn with_no_change_the_order_is_that_of_earlier_releases() {
+        let (directory, joining) = (directory(5, &[]), directory(6, &[(5, Joining)]));
+        for tag in tags() {
+            let home = u16::from_le_bytes([tag.0[0], tag.0[1]]) % 5;
+            let order = Vec::from_iter((0..5).map(|step| GroupId((home + step) % 5)));
+            assert_eq!(
+                (directory.group_order(&tag), joining.group_order(&tag)),
+                (order.clone(), order)
+            );
+        }
+    }
+
+    #[test]
+    fn a_change_moves_only_the_channels_that_it_must_and_leaves_even_shares() {
+        let changes = [(4, Joining), (4, Serving), (1, Retiring)];
+        let steps = [directory(4, &[]), directory(5, &changes[..2]), directory(5, &changes)];
+        for (pair, changed) in steps.windows(2).zip([GroupId(4), GroupId(1)]) {
+            let mut shares = [0; 5];
+            for tag in tags() {
+                let homes = [pair[0].home_group(&tag), pair[1].home_group(&tag)];
+                assert!(homes[0] == homes[1] || homes.contains(&changed));
+                shares[usize::from(homes[1].0)] += 1;
+            }
+            let even = TAGS / pair[1].serving_groups().count() as u32;
+            let is_even = |group: GroupId| even.abs_diff(shares[usize::from(group.0)]) < even / 10;
+            assert!(pair[1].serving_groups().all(is_even), "{shares:?}");
+        }
+    }
+
+    #[test]
+    fn a_group_has_a_share_of_the_places_from_its_joining_until_none_can_be_left() {
+        let cap = |groups, changes: &[_]| {
+            Allowance::new(&directory(groups, changes), GroupId(1), 2000).up_to(5)
+        };
+        assert_eq!((cap(2, &[]), cap(4, &[(2, Joining), (3, Joining)])), (500, 250));
+        let retired = |kept_ppm| cap(2, &[(0, Retiring), (0, Retired { kept_ppm })]);
+        assert_eq!((cap(2, &[(0, Retiring)]), retired(0), retired(100_000)), (500, 1000, 900));
+    }
+
+    #[test]
+    fn only_changes_in_their_order_pass() {
+        let is_valid = |groups, changes: &[_]| directory(groups, changes).check_groups().is_ok();
+        let gone = Retired { kept_ppm: 0 };
+        assert!(is_valid(2, &[(1, Joining), (1, Serving), (0, Retiring), (0, gone)]));
+        assert!(!is_valid(2, &[(1, Joining), (0, Retiring)]), "none serves");
+        assert!(!is_valid(2, &[(0, gone)]) && !is_valid(2, &[(0, Retiring), (0, Serving)]));
+        assert!(!is_valid(3, &[(1, Joining)]) && !is_valid(2, &[(2, Joining)]));
+        assert!(!is_valid(1, &[(0, Joining), (0, Serving)]));
+    }
+}
