@@ -14,6 +14,7 @@ struct FaultyStore {
     inner: MemoryStore,
     sync_ms: AtomicU64,
     is_full: AtomicBool,
+    has_unsynced: AtomicBool,
 }
 
 impl Store for FaultyStore {
@@ -23,6 +24,7 @@ impl Store for FaultyStore {
         } else if sync {
             std::thread::sleep(Duration::from_millis(self.sync_ms.load(SeqCst)));
         }
+        self.has_unsynced.store(!sync, SeqCst);
         self.inner.write(batch, sync)
     }
 
@@ -57,4 +59,18 @@ async fn a_failed_write_stops_the_replica_without_a_commit() {
     assert!(group.next_event().await.1.is_none());
     let (replica, _) = group.running.remove(&0).unwrap();
     assert!(matches!(replica.stop(), Err(Error::Io(_))));
+}
+
+#[tokio::test]
+async fn what_an_idle_replica_has_applied_is_synced_in_the_end() {
+    let (mut group, stores) = start(1).await;
+    group.commit([put("applied", 10)]).await;
+    group.catch_up(0).await;
+    let synced = async {
+        while stores[0].has_unsynced.load(SeqCst) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), synced).await.expect("it is never synced");
+    group.commit([put("later", 10)]).await;
 }
