@@ -16,7 +16,9 @@ use super::pipe::{Pipe, Pipes};
 use super::round_trip::COPY_AFTER;
 use super::routes::{Arrival, Inbox, Source};
 use super::seal::Seal;
-use super::{Courier, Datagram, Kind, Notice, Packet, Sealed, WINDOW_BYTES, Way};
+use super::{
+    Courier, Datagram, Kind, Notice, Packet, Sealed, WIDE_WINDOW_BYTES, WINDOW_BYTES, Way,
+};
 use crate::CloseCause;
 use crate::connection::{CLOSE_TIMEOUT, Connection};
 use crate::delivery::Delivery;
@@ -25,7 +27,7 @@ use crate::outbox::Ending;
 use crate::socket::{DatagramSocket, Socket};
 
 /// The rest waits in the outbox, whose limit then applies. It must let the courier see bulk.
-const MAX_TAKEN_BYTES: usize = 4 * WINDOW_BYTES;
+const MAX_TAKEN_BYTES: usize = WIDE_WINDOW_BYTES + WINDOW_BYTES;
 
 /// A dialler's TCP connection, which starts when it is first polled.
 pub type PipeDial = BoxFuture<'static, Result<Socket, CloseCause>>;

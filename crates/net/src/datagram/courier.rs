@@ -8,17 +8,25 @@ use tallyfern_wire::codec;
 
 use super::MAX_DATAGRAM_BYTES;
 use super::format::{Challenge, Hello, Kind, Packet, Sealed};
-use super::incoming::{Incoming, MAX_STRETCHES};
+use super::incoming::Incoming;
 use super::outgoing::{Outgoing, Piece};
 use super::path::Path;
 use super::round_trip::{ACK_DELAY, RoundTrip, Tries};
+use super::width::Width;
 use crate::CloseCause;
 
-/// Every IPv4 path carries this. Some drop larger packets without a word, so retries are this small.
+/// Every IPv4 path carries this. Some drop larger packets without a word.
 const SMALL_DATAGRAM_BYTES: usize = 548;
+/// A greeting that is longer than its credit comes in three packets, so that any two show the width.
+pub const TRAIN_DATAGRAM_BYTES: usize = 800;
 /// A packet's fields at their longest, while nothing is missing and the streams are under 256 MiB.
-const FIELD_BYTES: usize = 32;
-const MAX_FIELD_BYTES: usize = FIELD_BYTES + 12 + 4 * MAX_STRETCHES;
+const FIELD_BYTES: usize = 33;
+const STRETCH_BYTES: usize = 6;
+const LONG_OFFSETS_BYTES: usize = 12;
+/// An older stamp would report a queue that is long gone.
+const LONGEST_ECHO: Duration = Duration::from_secs(1);
+/// How long the pipe stands in after the first stall. It doubles with each.
+const FIRST_REST: Duration = Duration::from_secs(2);
 /// An address with credit for less than this much of the stream waits for more.
 const LEAST_DATA_BYTES: usize = 32;
 pub const TYPICAL_WELCOME_OVERHEAD_BYTES: usize =
@@ -35,8 +43,10 @@ enum Datagrams {
     /// None has arrived.
     Untried,
     Pass,
-    /// They stalled, and the pipe has taken over for good.
-    Failed,
+    /// They stalled, and the pipe stands in until then.
+    Rest {
+        until: Duration,
+    },
 }
 
 /// Times are counted from any fixed moment.
@@ -48,7 +58,9 @@ pub struct Courier {
     round_trip: RoundTrip,
     path: Option<Path>,
     datagrams: Datagrams,
-    max_datagram_bytes: usize,
+    stalls: u32,
+    width: Width,
+    has_retried: bool,
     has_pipe: bool,
     peer_wants_pipe: bool,
     /// A packet with no data must go through the pipe: its first, or the stream's end.
@@ -79,7 +91,9 @@ impl Courier {
             round_trip: RoundTrip::guess(round_trip),
             path: None,
             datagrams: Datagrams::Untried,
-            max_datagram_bytes: MAX_DATAGRAM_BYTES,
+            stalls: 0,
+            width: Width::default(),
+            has_retried: false,
             has_pipe: false,
             peer_wants_pipe: false,
             owes_pipe: false,
@@ -128,7 +142,8 @@ impl Courier {
 
     /// Only the dialler can open one, so the listener says so in its packets.
     pub fn wants_pipe(&self) -> bool {
-        !self.has_pipe && (self.peer_wants_pipe || self.outgoing.is_bulk() || self.is_stalled())
+        !self.has_pipe
+            && (self.peer_wants_pipe || self.outgoing.is_bulk(&self.width) || self.is_stalled())
     }
 
     pub fn push(&mut self, bytes: BytesMut) {
@@ -153,7 +168,7 @@ impl Courier {
     /// a late copy or a replay, and changes nothing.
     pub fn on_hello(&mut self, at: Duration, from: SocketAddr, hello: &Hello) {
         if self.is_welcoming() {
-            self.heard_from(from, hello.bytes());
+            self.heard_from(at, from, hello.bytes());
             self.stamp = Some((hello.stamp, at));
         }
     }
@@ -186,12 +201,16 @@ impl Courier {
         }
         let Way::Datagram(from) = way else { return Ok(is_newest) };
         if is_newest {
-            is_news |= self.heard_from(from, Sealed::OVERHEAD_BYTES + packet_bytes(packet));
+            let bytes = Sealed::OVERHEAD_BYTES + packet_bytes(packet);
+            is_news |= self.heard_from(at, from, bytes);
+            self.width.note_arrival(at, bytes, packet.has_seen_wide);
             self.stamp = Some((packet.stamp, at));
             if let Some(echo) = packet.echo {
                 // Rounding can put it just below zero.
                 let sample_ms = (stamp(at).wrapping_sub(echo) as i16).max(0);
-                self.round_trip.measure(Duration::from_millis(sample_ms as u64));
+                let sample = Duration::from_millis(sample_ms as u64);
+                self.round_trip.measure(sample);
+                self.width.note_round_trip(at, sample);
             }
         }
         let asks = !packet.data.is_empty() || packet.proof.is_some();
@@ -210,12 +229,15 @@ impl Courier {
     }
 
     /// Tells whether the dialler has moved.
-    fn heard_from(&mut self, from: SocketAddr, bytes: usize) -> bool {
+    fn heard_from(&mut self, at: Duration, from: SocketAddr, bytes: usize) -> bool {
         if self.datagrams == Datagrams::Untried {
             self.datagrams = Datagrams::Pass;
         }
         let has_moved = self.is_listener && self.address() != Some(from);
         if has_moved {
+            if self.has_heard && self.path.is_some() {
+                self.width.shut(at);
+            }
             self.path = Some(Path::claimed(from));
             self.outgoing.start_over();
         }
@@ -232,9 +254,7 @@ impl Courier {
 
     /// Call it until it gives `None`: after any other call, and at `next_due`.
     pub fn next_packet(&mut self, now: Duration, pipe_has_room: bool) -> Option<(Way, Packet)> {
-        if self.has_pipe && self.is_stalled() {
-            self.datagrams = Datagrams::Failed;
-        }
+        self.review_datagrams(now);
         if pipe_has_room && let Some(packet) = self.next_for_pipe(now) {
             self.ack_due = None;
             return Some((Way::Pipe, packet));
@@ -250,22 +270,38 @@ impl Courier {
         }
         self.ack_due = None;
         let bytes = self.overhead_bytes() + packet_bytes(&packet);
+        self.width.note_sent(now, bytes);
         self.path.as_mut()?.count_sent(bytes);
         Some((way, packet))
     }
 
+    fn review_datagrams(&mut self, now: Duration) {
+        self.width.advance_to(now);
+        if self.width.is_congested() {
+            self.outgoing.drop_copies();
+        }
+        match self.datagrams {
+            Datagrams::Pass if self.has_pipe && self.is_stalled() => {
+                let until = now + FIRST_REST * (1 << self.stalls.min(10));
+                (self.datagrams, self.stalls) = (Datagrams::Rest { until }, self.stalls + 1);
+            }
+            Datagrams::Rest { until } if until <= now => self.datagrams = Datagrams::Pass,
+            _ => {}
+        }
+    }
+
     pub fn next_due(&self) -> Option<Duration> {
         self.open_path()?;
-        let flights = self.outgoing.next_due(&self.round_trip).filter(|_| self.has_room_for_data());
-        [flights, self.reminder_due(), self.ack_due].into_iter().flatten().min()
+        let fresh = self.can_start_flight().then_some(Duration::ZERO);
+        let data = fresh.or_else(|| self.outgoing.next_due(&self.round_trip));
+        let data =
+            data.filter(|_| self.has_room_for_data()).map(|due| due.max(self.width.free_at()));
+        [data, self.reminder_due(), self.ack_due].into_iter().flatten().min()
     }
 
     /// Whether new data goes through the pipe.
     fn uses_pipe(&self) -> bool {
-        self.has_pipe
-            && (!self.trusts_datagrams()
-                || self.outgoing.is_bulk()
-                || self.outgoing.has_bytes_in_pipe())
+        self.has_pipe && (!self.trusts_datagrams() || self.outgoing.is_bulk(&self.width))
     }
 
     fn trusts_datagrams(&self) -> bool {
@@ -273,14 +309,13 @@ impl Courier {
     }
 
     fn next_for_pipe(&mut self, now: Duration) -> Option<Packet> {
-        // The pipe would repeat what is under way, which a slow link cannot afford.
-        let waits =
-            self.trusts_datagrams() && self.round_trip.is_slow() && self.outgoing.has_flights();
+        // The pipe would repeat what is under way.
+        let waits = self.trusts_datagrams() && self.outgoing.has_flights();
         let room = self.data_room(MAX_DATAGRAM_BYTES);
         let piece = (self.uses_pipe() && !waits).then(|| self.outgoing.take_for_pipe(room));
         let piece = piece.flatten();
-        // With datagrams given up, the peer's may still come, and are acknowledged this way.
-        let owes_ack = self.datagrams == Datagrams::Failed && self.ack_due.is_some();
+        // While ours rest, the peer's datagrams may still come, and are acknowledged this way.
+        let owes_ack = matches!(self.datagrams, Datagrams::Rest { .. }) && self.ack_due.is_some();
         let owes = std::mem::take(&mut self.owes_pipe) || owes_ack;
         (piece.is_some() || owes).then(|| self.packet(now, Way::Pipe, piece))
     }
@@ -296,16 +331,29 @@ impl Courier {
         self.data_room(self.path.as_ref().map_or(0, Path::room)) >= LEAST_DATA_BYTES
     }
 
+    fn can_start_flight(&self) -> bool {
+        !self.uses_pipe() && self.outgoing.can_start_flight(&self.width)
+    }
+
     fn next_piece(&mut self, now: Duration) -> Option<Piece> {
-        let credit = self.path.as_ref().filter(|_| self.has_room_for_data())?.room();
-        let room = self.data_room(credit.min(self.max_datagram_bytes));
-        let small_room = self.data_room(credit.min(SMALL_DATAGRAM_BYTES));
-        if let Some(piece) = self.outgoing.take_retry(now, &self.round_trip, small_room) {
-            self.max_datagram_bytes = SMALL_DATAGRAM_BYTES;
+        let is_free = self.has_room_for_data() && self.width.free_at() <= now;
+        let credit = self.path.as_ref().filter(|_| is_free)?.room();
+        let is_train = self.is_welcoming() && self.outgoing.held_bytes() > credit;
+        let most_bytes = if is_train { TRAIN_DATAGRAM_BYTES } else { MAX_DATAGRAM_BYTES };
+        let [large, small] =
+            [most_bytes, SMALL_DATAGRAM_BYTES].map(|bytes| self.data_room(credit.min(bytes)));
+        let large_ones_pass = self.outgoing.largest_arrived_bytes() > SMALL_DATAGRAM_BYTES;
+        let room = |is_stalled: bool| if large_ones_pass && !is_stalled { large } else { small };
+        if let Some(piece) = self.outgoing.take_retry(now, &self.round_trip, &self.width, room) {
+            self.has_retried = true;
+            self.width.note_retry(now);
             return Some(piece);
         }
-        let fresh = (!self.uses_pipe()).then(|| self.outgoing.start_flight(now, room));
-        fresh.flatten().or_else(|| self.outgoing.take_copy(now, &self.round_trip, room))
+        let room = if self.has_retried && !large_ones_pass { small } else { large };
+        match self.can_start_flight() {
+            true => self.outgoing.start_flight(now, &self.width, room),
+            false => self.outgoing.take_copy(now, &self.round_trip, room),
+        }
     }
 
     fn reminder_due(&self) -> Option<Duration> {
@@ -337,9 +385,9 @@ impl Courier {
             path.is_some_and(|path| self.data_room(credit_left(path)) < LEAST_DATA_BYTES);
         Packet {
             stamp: stamp(now),
-            echo: self.stamp.map(|(theirs, at)| theirs.wrapping_add(stamp(now.saturating_sub(at)))),
+            echo: self.echo(now),
             received: self.incoming.received(),
-            early: self.incoming.stretches(),
+            early: self.incoming.stretches().to_vec(),
             challenge,
             proof: self.proof,
             kind: match way {
@@ -347,12 +395,20 @@ impl Courier {
                 Way::Datagram(_) if is_copy => Kind::Copy,
                 Way::Datagram(_) => Kind::Plain,
             },
-            is_held_up: has_more && (is_out_of_credit || !self.outgoing.can_start_flight()),
+            is_held_up: has_more
+                && (is_out_of_credit || !self.outgoing.can_start_flight(&self.width)),
             wants_pipe: self.is_listener && self.wants_pipe(),
+            has_seen_wide: self.width.has_seen_wide(),
             is_last: self.is_closing && offset + data.len() as u64 == self.outgoing.end(),
             offset,
             data,
         }
+    }
+
+    fn echo(&self, now: Duration) -> Option<u16> {
+        let (theirs, at) = self.stamp?;
+        let held = now.saturating_sub(at);
+        (held <= LONGEST_ECHO).then_some(theirs.wrapping_add(stamp(held)))
     }
 
     fn overhead_bytes(&self) -> usize {
@@ -360,9 +416,10 @@ impl Courier {
     }
 
     fn field_bytes(&self) -> usize {
-        let is_usual = self.incoming.held_bytes() == 0
-            && self.incoming.received().max(self.outgoing.end()) < 1 << 28;
-        if is_usual { FIELD_BYTES } else { MAX_FIELD_BYTES }
+        let is_long = self.incoming.received().max(self.outgoing.end()) >= 1 << 28;
+        FIELD_BYTES
+            + STRETCH_BYTES * self.incoming.stretches().len()
+            + LONG_OFFSETS_BYTES * usize::from(is_long)
     }
 
     fn data_room(&self, datagram_bytes: usize) -> usize {

@@ -73,7 +73,7 @@ pub struct Packet {
     /// All before this offset has arrived.
     pub received: u64,
     /// So have these stretches, counted from there.
-    pub early: Vec<(u16, u16)>,
+    pub early: Vec<(u32, u32)>,
     /// Sent only to an address that has yet to return it as `proof`.
     pub challenge: Option<Challenge>,
     pub proof: Option<Challenge>,
@@ -81,6 +81,8 @@ pub struct Packet {
     /// The sender has more than it may send, so it should be acknowledged at once.
     pub is_held_up: bool,
     pub wants_pipe: bool,
+    /// Two large packets have come close together.
+    pub has_seen_wide: bool,
     /// The stream ends with this piece.
     pub is_last: bool,
     pub offset: u64,
@@ -101,11 +103,6 @@ pub enum Kind {
 impl Notice {
     pub fn datagram(self, id: Id) -> Vec<u8> {
         Datagram::Notice(self, id).to_bytes()
-    }
-
-    pub fn read(bytes: &[u8]) -> Option<(Self, Id)> {
-        let Datagram::Notice(notice, id) = Datagram::read(bytes)? else { return None };
-        Some((notice, id))
     }
 }
 

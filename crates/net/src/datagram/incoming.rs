@@ -1,18 +1,24 @@
 //! Putting the peer's stream back in order.
 
+use std::collections::BTreeMap;
+
 use bytes::BytesMut;
 
-use super::WINDOW_BYTES;
+use super::WIDE_WINDOW_BYTES;
 use crate::CloseCause;
 
-/// A window has ten full packets, so five gaps.
-pub const MAX_STRETCHES: usize = 5;
+const MAX_STRETCHES: usize = 8;
+/// Twice a window in small packets. Past it, a packet that leaves a gap counts as lost.
+const MAX_PIECES: usize = 600;
 
 #[derive(Default)]
 pub struct Incoming {
     received: u64,
-    /// What follows the first missing byte. Empty unless something is missing.
-    early: Vec<Option<u8>>,
+    /// What follows a missing byte, by offset. No two overlap.
+    early: BTreeMap<u64, Vec<u8>>,
+    early_bytes: usize,
+    /// The first runs of those, counted from `received`.
+    stretches: Vec<(u32, u32)>,
     end: Option<u64>,
 }
 
@@ -21,12 +27,16 @@ impl Incoming {
         self.received
     }
 
+    pub fn stretches(&self) -> &[(u32, u32)] {
+        &self.stretches
+    }
+
     pub fn has_ended(&self) -> bool {
         self.end == Some(self.received)
     }
 
     pub fn held_bytes(&self) -> usize {
-        size_of_val(&self.early[..])
+        self.early_bytes + self.early.len() * size_of::<(u64, Vec<u8>)>()
     }
 
     /// Appends to `stream` all that is now in order. Tells whether any byte was new.
@@ -44,35 +54,58 @@ impl Incoming {
         if data.is_empty() || end <= self.received {
             return Ok(false);
         }
-        if end - self.received > WINDOW_BYTES as u64 {
+        if end - self.received > WIDE_WINDOW_BYTES as u64 {
             return Err(CloseCause::Corrupt);
         }
-        let data = &data[self.received.saturating_sub(offset) as usize..];
-        let start = offset.saturating_sub(self.received) as usize;
-        if start == 0 && self.early.is_empty() {
-            stream.extend_from_slice(data);
-            self.received = end;
-            return Ok(true);
+        let is_new = offset <= self.received || self.keep_early(offset, data);
+        self.append(offset, data, stream);
+        while let Some(next) = self.early.first_entry().filter(|it| *it.key() <= self.received) {
+            let (offset, data) = next.remove_entry();
+            self.early_bytes -= data.len();
+            self.append(offset, &data, stream);
         }
-        self.early.resize(self.early.len().max(start + data.len()), None);
-        let mut is_new = false;
-        for (slot, &byte) in self.early[start..].iter_mut().zip(data) {
-            is_new |= slot.replace(byte).is_none();
+        if is_new {
+            self.stretches = self.find_stretches();
         }
-        let ready = self.early.iter().take_while(|byte| byte.is_some()).count();
-        stream.extend(self.early.drain(..ready).flatten());
-        self.early.shrink_to_fit();
-        self.received += ready as u64;
         Ok(is_new)
     }
 
-    /// The first stretches that came early, counted from `received`.
-    pub fn stretches(&self) -> Vec<(u16, u16)> {
-        let mut end = 0;
-        let runs = self.early.chunk_by(|a, b| a.is_some() == b.is_some()).filter_map(|run| {
-            end += run.len() as u16;
-            run[0].map(|_| (end - run.len() as u16, end))
-        });
-        runs.take(MAX_STRETCHES).collect()
+    fn append(&mut self, offset: u64, data: &[u8], stream: &mut BytesMut) {
+        let known_bytes = self.received.checked_sub(offset);
+        let new = known_bytes.and_then(|known| data.get(known as usize..)).unwrap_or_default();
+        stream.extend_from_slice(new);
+        self.received += new.len() as u64;
+    }
+
+    /// Tells whether any byte was new.
+    fn keep_early(&mut self, offset: u64, data: &[u8]) -> bool {
+        let (end, before_bytes) = (offset + data.len() as u64, self.early_bytes);
+        let end_of = |(start, piece): (&u64, &Vec<u8>)| start + piece.len() as u64;
+        let mut at = self.early.range(..offset).next_back().map_or(offset, end_of).max(offset);
+        while at < end && self.early.len() < MAX_PIECES {
+            let next = self.early.range(at..end).next();
+            let (gap_end, after) = next.map_or((end, end), |next| (*next.0, end_of(next)));
+            if at < gap_end {
+                let new = &data[(at - offset) as usize..(gap_end - offset) as usize];
+                self.early.insert(at, new.to_vec());
+                self.early_bytes += new.len();
+            }
+            at = after;
+        }
+        self.early_bytes > before_bytes
+    }
+
+    fn find_stretches(&self) -> Vec<(u32, u32)> {
+        let mut stretches: Vec<(u32, u32)> = Vec::new();
+        for (offset, piece) in &self.early {
+            let start = (offset - self.received) as u32;
+            let is_full = stretches.len() == MAX_STRETCHES;
+            match stretches.last_mut() {
+                Some((_, end)) if *end == start => *end += piece.len() as u32,
+                _ if is_full => break,
+                _ => stretches.push((start, start + piece.len() as u32)),
+            }
+        }
+        stretches
     }
 }

@@ -16,6 +16,7 @@ mod post;
 mod round_trip;
 mod routes;
 mod seal;
+mod width;
 
 pub(crate) use call::call;
 pub use courier::{Courier, Way};
@@ -30,8 +31,10 @@ pub const MAX_DATAGRAM_BYTES: usize = 1200;
 /// A larger hello goes by TCP, which takes a round trip more.
 pub const MAX_FIRST_HELLO_BYTES: usize =
     MAX_DATAGRAM_BYTES - Hello::OVERHEAD_BYTES - MESSAGE_1_OVERHEAD_BYTES;
-/// No more than this is under way by datagram: what TCP sends before its first acknowledgement.
+/// What may be under way by datagram: as much as TCP sends before its first acknowledgement.
 pub const WINDOW_BYTES: usize = 12_000;
+/// The same, on a link that has shown that it is wide. More goes by TCP.
+pub const WIDE_WINDOW_BYTES: usize = 128_000;
 
 /// The first datagram that each address gets, with its padding.
 pub fn first_hello_bytes(hello_bytes: usize, round_trip: std::time::Duration) -> usize {
@@ -42,5 +45,6 @@ pub fn first_hello_bytes(hello_bytes: usize, round_trip: std::time::Duration) ->
 /// About how much of the answer to a hello comes in the first round trip.
 pub fn first_answer_bytes(hello_bytes: usize, round_trip: std::time::Duration) -> usize {
     let credit = path::AMPLIFICATION * first_hello_bytes(hello_bytes, round_trip);
-    credit - credit.div_ceil(MAX_DATAGRAM_BYTES) * courier::TYPICAL_WELCOME_OVERHEAD_BYTES
+    credit
+        - credit.div_ceil(courier::TRAIN_DATAGRAM_BYTES) * courier::TYPICAL_WELCOME_OVERHEAD_BYTES
 }

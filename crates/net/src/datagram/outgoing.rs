@@ -7,12 +7,13 @@ use bytes::{Buf, BytesMut};
 
 use super::WINDOW_BYTES;
 use super::round_trip::{RoundTrip, Tries};
+use super::width::Width;
 use crate::CloseCause;
 
-/// With more than this under way or waiting, copies would only lengthen a queue.
+/// With more than this under way or waiting, copies might only lengthen a narrow link's queue.
 const MAX_COPIED_BYTES: usize = 4800;
-/// Frames that are queued after this many wait, and leave together.
-const MAX_FLIGHTS: usize = 32;
+/// A window holds one flight for this many of its bytes. Later frames wait, and leave together.
+const BYTES_A_FLIGHT: usize = 400;
 /// Datagrams are in doubt once something has been sent again this often.
 const STALLED_ROUND: u32 = 2;
 
@@ -28,6 +29,7 @@ pub struct Outgoing {
     flights: Vec<Flight>,
     /// Acknowledgements that keep coming show a queue, not a loss.
     progress_at: Duration,
+    largest_arrived_bytes: usize,
 }
 
 /// The piece of the stream in a datagram that has not been acknowledged.
@@ -65,12 +67,14 @@ impl Outgoing {
         !self.flights.is_empty()
     }
 
-    pub fn is_bulk(&self) -> bool {
-        self.kept.len() > WINDOW_BYTES
+    /// What is still in a pipe counts too.
+    pub fn is_bulk(&self, width: &Width) -> bool {
+        self.end() - self.acknowledged > width.window_bytes() as u64
     }
 
-    pub fn has_bytes_in_pipe(&self) -> bool {
-        self.acknowledged < self.start
+    /// The most data in one datagram that has arrived.
+    pub fn largest_arrived_bytes(&self) -> usize {
+        self.largest_arrived_bytes
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -81,7 +85,7 @@ impl Outgoing {
         &mut self,
         now: Duration,
         received: u64,
-        early: &[(u16, u16)],
+        early: &[(u32, u32)],
     ) -> Result<(), CloseCause> {
         if received > self.end() {
             return Err(CloseCause::Corrupt);
@@ -90,10 +94,14 @@ impl Outgoing {
         let latest_start = early.clone().map(|stretch| stretch.start).max().unwrap_or(0);
         let flights = self.flights.len();
         self.flights.retain_mut(|Flight { range, is_overtaken, .. }| {
-            range.start = range.start.max(received);
+            let has_arrived = range.end <= received
+                || early.clone().any(|it| it.start <= range.start && range.end <= it.end);
+            if has_arrived {
+                let bytes = (range.end - range.start) as usize;
+                self.largest_arrived_bytes = self.largest_arrived_bytes.max(bytes);
+            }
             *is_overtaken |= range.start < latest_start;
-            !range.is_empty()
-                && !early.clone().any(|it| it.start <= range.start && range.end <= it.end)
+            !has_arrived
         });
         if self.flights.len() < flights {
             self.progress_at = self.progress_at.max(now);
@@ -121,7 +129,7 @@ impl Outgoing {
 
     /// All that is under way went to an address that is no longer the peer's.
     pub fn start_over(&mut self) {
-        (self.sent, self.flights) = (self.start, Vec::new());
+        (self.sent, self.flights, self.largest_arrived_bytes) = (self.start, Vec::new(), 0);
     }
 
     /// Up to `room` bytes from `offset` on, if they are kept and within the first window.
@@ -138,20 +146,24 @@ impl Outgoing {
         Some(piece)
     }
 
-    pub fn can_start_flight(&self) -> bool {
-        self.sent < self.window_end() && self.flights.len() < MAX_FLIGHTS
+    pub fn can_start_flight(&self, width: &Width) -> bool {
+        self.sent < self.window_end(width)
+            && self.flights.len() < width.window_bytes() / BYTES_A_FLIGHT
     }
 
-    fn window_end(&self) -> u64 {
-        self.end().min(self.acknowledged + WINDOW_BYTES as u64)
+    fn window_end(&self, width: &Width) -> u64 {
+        self.end().min(self.acknowledged + width.window_bytes() as u64)
     }
 
-    pub fn start_flight(&mut self, now: Duration, room: usize) -> Option<Piece> {
-        if !self.can_start_flight() {
+    pub fn start_flight(&mut self, now: Duration, width: &Width, room: usize) -> Option<Piece> {
+        if !self.can_start_flight(width) {
             return None;
         }
-        let range = self.sent..self.window_end().min(self.sent + room as u64);
-        let tries = Tries::first(now, self.kept.len() <= MAX_COPIED_BYTES);
+        let range = self.sent..self.window_end(width).min(self.sent + room as u64);
+        let tries = Tries::first(
+            now,
+            (width.is_wide() && !self.is_bulk(width)) || self.kept.len() <= MAX_COPIED_BYTES,
+        );
         self.sent = range.end;
         self.flights.push(Flight { range: range.clone(), tries, is_overtaken: false });
         Some(self.piece(range, false))
@@ -169,21 +181,29 @@ impl Outgoing {
         }
         // On a slow link the others are most likely queued behind the first.
         let patience = round_trip.patience(tries.round(), (range.end - range.start) as usize);
-        (index == 0 || !round_trip.is_slow())
+        (index == 0 || *is_overtaken || !round_trip.is_slow())
             .then_some(tries.began().max(self.progress_at) + patience)
     }
 
+    pub fn drop_copies(&mut self) {
+        if self.kept.len() > MAX_COPIED_BYTES {
+            self.flights.iter_mut().for_each(|flight| flight.tries.drop_copy());
+        }
+    }
+
+    /// `room` is told whether this one has stalled.
     pub fn take_retry(
         &mut self,
         now: Duration,
         round_trip: &RoundTrip,
-        room: usize,
+        width: &Width,
+        room: impl FnOnce(bool) -> usize,
     ) -> Option<Piece> {
         let is_due = |&index: &usize| self.retry_due(index, round_trip).is_some_and(|at| at <= now);
         let index = (0..self.flights.len()).find(is_due)?;
         let flights_bytes = self.flights.iter().map(|it| it.range.end - it.range.start);
-        let with_copy = flights_bytes.sum::<u64>() <= MAX_COPIED_BYTES as u64;
-        let range = self.cut(index, room);
+        let with_copy = width.is_wide() || flights_bytes.sum::<u64>() <= MAX_COPIED_BYTES as u64;
+        let range = self.cut(index, room(self.flights[index].tries.round() + 1 >= STALLED_ROUND));
         self.flights[index].tries.note_retry(now, with_copy);
         Some(self.piece(range, false))
     }

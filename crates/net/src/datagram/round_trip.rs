@@ -113,6 +113,10 @@ impl Tries {
         (self.has_copy_left && round_trip.sends_copy(self.round)).then_some(self.began + COPY_AFTER)
     }
 
+    pub fn drop_copy(&mut self) {
+        self.has_copy_left = false;
+    }
+
     pub fn note_copy(&mut self, now: Duration) {
         (self.latest, self.has_copy_left) = (now, false);
     }

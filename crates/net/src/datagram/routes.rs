@@ -5,20 +5,24 @@ use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Instant;
 
 use super::{Datagram, Id, MAX_DATAGRAM_BYTES};
 use crate::socket::Socket;
 
-/// A window in small packets. More are dropped, as by a full socket.
-const MAX_WAITING: usize = 32;
+/// For one connection: a wide window and its copies. More are dropped, as by a full socket.
+const MAX_WAITING: usize = 256;
+/// Each is sure of this many places. The others come from a stock that all share.
+const OWN_PLACES: usize = 32;
+const SHARED_PLACES: usize = 16_384;
 
 /// A datagram that is well formed.
 pub struct Arrival {
     pub at: Instant,
     pub source: Source,
     bytes: Vec<u8>,
+    shared_place: Option<OwnedSemaphorePermit>,
 }
 
 pub enum Source {
@@ -30,7 +34,12 @@ pub enum Source {
 impl Arrival {
     pub fn new(bytes: &[u8], source: Source) -> Option<Box<Self>> {
         Datagram::read(bytes).filter(|_| bytes.len() <= MAX_DATAGRAM_BYTES)?;
-        Some(Box::new(Self { at: Instant::now(), source, bytes: bytes.to_vec() }))
+        Some(Box::new(Self {
+            at: Instant::now(),
+            source,
+            bytes: bytes.to_vec(),
+            shared_place: None,
+        }))
     }
 
     pub fn datagram(&self) -> Datagram<'_> {
@@ -42,8 +51,17 @@ impl Arrival {
     }
 }
 
-#[derive(Clone, Default)]
-pub struct Routes(Arc<Mutex<HashMap<Id, mpsc::Sender<Box<Arrival>>>>>);
+#[derive(Clone)]
+pub struct Routes {
+    table: Arc<Mutex<HashMap<Id, mpsc::Sender<Box<Arrival>>>>>,
+    shared_places: Arc<Semaphore>,
+}
+
+impl Default for Routes {
+    fn default() -> Self {
+        Self { table: Arc::default(), shared_places: Arc::new(Semaphore::new(SHARED_PLACES)) }
+    }
+}
 
 /// What comes for one id, until this is dropped.
 pub struct Inbox {
@@ -55,7 +73,7 @@ struct Lease(Routes, Id);
 
 impl Routes {
     fn table(&self) -> MutexGuard<'_, HashMap<Id, mpsc::Sender<Box<Arrival>>>> {
-        self.0.lock().expect("no holder panics")
+        self.table.lock().expect("no holder panics")
     }
 
     pub fn has(&self, id: &Id) -> bool {
@@ -72,11 +90,13 @@ impl Routes {
     }
 
     /// Gives it back if its id has no inbox.
-    pub fn deliver(&self, arrival: Box<Arrival>) -> Option<Box<Arrival>> {
-        match self.table().get(&arrival.datagram().id()) {
-            Some(inbox) => drop(inbox.try_send(arrival)),
-            None => return Some(arrival),
+    pub fn deliver(&self, mut arrival: Box<Arrival>) -> Option<Box<Arrival>> {
+        let table = self.table();
+        let Some(inbox) = table.get(&arrival.datagram().id()) else { return Some(arrival) };
+        if MAX_WAITING - inbox.capacity() >= OWN_PLACES {
+            arrival.shared_place = Some(self.shared_places.clone().try_acquire_owned().ok()?);
         }
+        drop(inbox.try_send(arrival));
         None
     }
 }

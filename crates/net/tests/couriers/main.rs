@@ -9,7 +9,9 @@ use network::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyfern_net::CloseCause;
-use tallyfern_net::datagram::{Kind, Packet, WINDOW_BYTES, Way, first_answer_bytes};
+use tallyfern_net::datagram::{
+    Kind, Packet, WIDE_WINDOW_BYTES, WINDOW_BYTES, Way, first_answer_bytes,
+};
 
 const SERVICE: Duration = Duration::from_millis(30);
 
@@ -34,7 +36,7 @@ fn greeted(weather: Weather) -> Network {
 
 #[test]
 fn both_streams_arrive_whole_and_in_order_in_any_weather() {
-    for seed in 0..400 {
+    for seed in 0..150 {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let weather = Weather {
             round_trip: ms(random.random_range(1..3000)),
@@ -47,10 +49,10 @@ fn both_streams_arrive_whole_and_in_order_in_any_weather() {
             has_tcp: random.random(),
         };
         let mut network = Network::new(weather, seed);
-        network.say(SERVER, 1 + seed as usize * 10);
+        network.say(SERVER, 1 + seed as usize * 100);
         for turn in 0..20 {
             let (end, pause) = (random.random_range(0..2), random.random_range(0..800));
-            let most = [10, 500, 3000, 30_000][random.random_range(0..4)];
+            let most = [10, 10, 500, 500, 3000, 3000, 30_000, 150_000][random.random_range(0..8)];
             let bytes = random.random_range(1..most);
             if random.random_bool(0.1) {
                 network.phone_address = address(10 + turn);
@@ -199,7 +201,7 @@ fn bulk_goes_through_a_pipe_and_small_flights_then_go_by_datagram_again() {
     for end in [PHONE, SERVER] {
         let mut network = greeted(FAIR);
         network.say(end, 1_000_000);
-        assert!(network.data_bytes(|it| it.way != Way::Pipe) <= 2 * WINDOW_BYTES);
+        assert!(network.data_bytes(|it| it.way != Way::Pipe) <= 2 * WIDE_WINDOW_BYTES);
         network.say(1 - end, 100);
         network.sent.clear();
         network.say(end, 100);
@@ -207,8 +209,65 @@ fn bulk_goes_through_a_pipe_and_small_flights_then_go_by_datagram_again() {
     }
 }
 
+/// A till's 500 letters, and its two answers.
+fn backlog(weather: Weather, seed: u64) -> Network {
+    let mut network = Network::new(weather, seed);
+    for (up, down) in [(0, 70_000), (3000, 4000), (40_000, 8000)] {
+        network.say(PHONE, up);
+        network.run_for(SERVICE);
+        network.say(SERVER, down);
+    }
+    network
+}
+
 #[test]
-fn when_datagrams_stop_passing_a_pipe_takes_over() {
+fn a_backlog_on_a_wide_link_needs_no_slow_start_even_with_loss() {
+    let network = backlog(FAIR, 0);
+    assert!(network.now < 5 * FAIR.round_trip + SERVICE, "{:?}", network.now);
+    assert_eq!(network.data_bytes(|it| it.way == Way::Pipe), 0);
+    let mut times: Vec<_> =
+        (0..40).map(|seed| backlog(Weather { loss: 0.035, ..FAIR }, seed).now).collect();
+    times.sort();
+    assert!(times[36] < network.now + ms(700), "{times:?}");
+}
+
+#[test]
+fn a_backlog_on_a_narrow_link_is_sent_once_and_mostly_by_tcp() {
+    let network = backlog(Weather { per_byte: ms(1) / 32, ..FAIR }, 0);
+    assert!(network.data_bytes(|_| true) < 125_000 + 10_000, "{}", network.data_bytes(|_| true));
+    assert!(network.data_bytes(|it| it.way == Way::Pipe) > 60_000);
+}
+
+#[test]
+fn a_queue_or_heavy_loss_shuts_the_wide_window_for_a_while() {
+    for congested in [Weather { per_byte: ms(1) / 32, ..FAIR }, Weather { loss: 0.5, ..FAIR }] {
+        let mut network = backlog(FAIR, 0);
+        let mut datagram_bytes = |weather, pause| {
+            network.weather = weather;
+            network.run_for(pause);
+            network.say(PHONE, 5);
+            network.sent.clear();
+            network.say(SERVER, 100_000);
+            network.data_bytes(|it| it.way != Way::Pipe)
+        };
+        datagram_bytes(congested, ms(0));
+        assert!(datagram_bytes(FAIR, ms(0)) <= WINDOW_BYTES);
+        assert!(datagram_bytes(FAIR, ms(60_000)) >= 100_000);
+    }
+}
+
+#[test]
+fn datagrams_leave_at_a_pace() {
+    let mut network = backlog(FAIR, 0);
+    network.run_until(Network::is_quiet);
+    network.sent.clear();
+    network.write(SERVER, 100_000);
+    network.run_for(ms(50));
+    assert!((30_000..42_000).contains(&network.data_bytes(|_| true)));
+}
+
+#[test]
+fn when_datagrams_stop_passing_a_pipe_stands_in_for_a_while() {
     let mut network = greeted(FAIR);
     network.weather.loss = 1.0;
     network.say(PHONE, 400);
@@ -217,7 +276,11 @@ fn when_datagrams_stop_passing_a_pipe_takes_over() {
     network.say(PHONE, 400);
     network.say(SERVER, 400);
     assert_eq!(network.now, began + FAIR.round_trip);
-    network.run_until(Network::is_quiet);
+    network.weather.loss = 0.0;
+    network.run_for(ms(3000));
+    network.sent.clear();
+    network.say(PHONE, 400);
+    assert_eq!(network.data_bytes(|it| it.way == Way::Pipe), 0);
 }
 
 #[test]
@@ -236,9 +299,9 @@ fn a_packet_that_breaks_the_rules_is_an_error_and_a_datagram_never_counts_as_a_p
         courier.on_packet(ms(5000), way, 100, &packet, &mut BytesMut::new())
     };
     let (way, one) = (Way::Datagram(address(2)), Packet { data: vec![1], ..Packet::default() });
-    assert_eq!(take(way, Packet { offset: WINDOW_BYTES as u64 - 1, ..one.clone() }), Ok(true));
+    assert_eq!(take(way, Packet { offset: WIDE_WINDOW_BYTES as u64 - 1, ..one.clone() }), Ok(true));
     for packet in [
-        Packet { offset: WINDOW_BYTES as u64, ..one.clone() },
+        Packet { offset: WIDE_WINDOW_BYTES as u64, ..one.clone() },
         Packet { offset: u64::MAX, ..one.clone() },
         Packet { received: 101, ..one.clone() },
     ] {

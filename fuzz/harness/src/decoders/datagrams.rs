@@ -44,7 +44,9 @@ pub fn packets(dice: &mut Dice) -> Option<()> {
         now += Duration::from_millis(dice.of([0, 1, 100, 500, 70_000]));
         match dice.below(12) {
             0 | 1 => courier.on_hello(now, address(dice), &HELLO),
-            2 | 3 if !is_closed => courier.push(BytesMut::zeroed(dice.of([1, 900, 20_000]))),
+            2 | 3 if !is_closed => {
+                courier.push(BytesMut::zeroed(dice.of([1, 900, 20_000, 140_000])))
+            }
             4 if dice.one_in(4) && !std::mem::replace(&mut has_pipe, true) => courier.join_pipe(0),
             5 if dice.one_in(4) && !std::mem::replace(&mut is_closed, true) => courier.close(now),
             _ => {
@@ -68,7 +70,7 @@ pub fn packets(dice: &mut Dice) -> Option<()> {
 
 fn answer_to(last: &Packet, is_piped: bool, dice: &mut Dice) -> Option<Packet> {
     let mut place = || u16::from(dice.byte()) * 40;
-    let (stamp, early) = (place(), vec![(place(), place()), (place(), place())]);
+    let (stamp, early) = (place(), [(); 2].map(|()| (place().into(), place().into())).into());
     let packet = Packet {
         stamp,
         echo: Some(last.stamp),
@@ -77,6 +79,7 @@ fn answer_to(last: &Packet, is_piped: bool, dice: &mut Dice) -> Option<Packet> {
         challenge: dice.one_in(4).then(|| [dice.byte(); 8]),
         proof: last.challenge.filter(|_| dice.one_in(2)),
         kind: if is_piped { Kind::Piped } else { dice.of([Kind::Plain, Kind::Copy]) },
+        has_seen_wide: dice.one_in(4),
         offset: last.received + dice.of([0, 0, 1, 700, 3000, 9000]),
         data: vec![1; dice.of([0, 1, 30])],
         ..Packet::default()
