@@ -1,7 +1,6 @@
 //! What phones and relays have made durable.
 
-use std::collections::BTreeMap;
-
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::Deserialize;
@@ -11,9 +10,10 @@ use tallyfern_relay::Prefix;
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_wallet::phone::{Books, Transfer};
 use tallyfern_wallet::{Mark, Payment, Setup, Wallet};
+use tallyfern_wire::channel::Step;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{Height, PhoneId, RelayId, Tag, codec};
+use tallyfern_wire::{Height, PhoneId, RelayId, StateNumber, Tag, codec};
 
 #[derive(Clone)]
 pub struct PhoneStore {
@@ -91,6 +91,8 @@ pub struct RelayStore {
     records: BTreeMap<Vec<u8>, Vec<u8>>,
     deleted_channels: BTreeMap<Vec<u8>, Vec<u8>>,
     first_channels: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// Each with its state and its encoded changes.
+    drafts: BTreeSet<(Tag, StateNumber, Vec<u8>)>,
     /// The newest term that has had a leader, and that leader.
     term: u64,
     pub(crate) leader: usize,
@@ -117,6 +119,12 @@ impl RelayStore {
         let value =
             self.first_channels.get(&codec::encode_versioned(Prefix::Channels as u8, &tag))?;
         Some(StoredChannel::decode(value))
+    }
+
+    /// The write that withdraws a draft may be committed along with the one that made it.
+    pub(crate) fn has_had_draft(&self, tag: Tag, step: &Step) -> bool {
+        let changes = step.changes.as_ref().map(codec::encode);
+        changes.is_some_and(|changes| self.drafts.contains(&(tag, step.state, changes)))
     }
 
     /// Of the last block that the relay has read.
@@ -193,12 +201,20 @@ impl RelayStore {
         survivors.is_some()
     }
 
+    fn note_channel(&mut self, key: &[u8], value: &[u8]) {
+        self.first_channels.entry(key.to_vec()).or_insert_with(|| value.to_vec());
+        let channel = StoredChannel::decode(value).channel;
+        if let Some((state, changes)) = channel.drafted_state().zip(channel.draft_changes()) {
+            self.drafts.insert((channel.terms().tag(), state.number, codec::encode(changes)));
+        }
+    }
+
     fn apply_next(&mut self) {
         let (_, batch) = self.proposed.pop_first().expect("the caller has counted them");
         for (key, value) in batch.iter() {
             if let Some(value) = value {
-                if key[0] == Prefix::Channels as u8 && !self.first_channels.contains_key(key) {
-                    self.first_channels.insert(key.to_vec(), value.to_vec());
+                if key[0] == Prefix::Channels as u8 {
+                    self.note_channel(key, value);
                 }
                 self.deleted_channels.remove(key);
                 self.records.insert(key.to_vec(), value.to_vec());

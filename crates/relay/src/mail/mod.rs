@@ -200,14 +200,19 @@ impl Relay {
         else {
             return;
         };
-        let (height, last_chance) = (self.height(), last_chance(face));
-        if self.touch(&payee).is_some_and(|session| session.letters.is_ready(face)) {
-            if height <= last_chance {
-                self.chain.due.insert((last_chance + 1, Due::Mail(hash)));
+        let height = self.height();
+        if let Some(session) = self.touch(&payee).filter(|it| it.letters.is_ready(face)) {
+            // A payee that has fallen silent must not keep the lock until its trunk closes, nor
+            // past the cutoff if it has not released the payment.
+            let last = match session.letters.shown.token(&hash) {
+                Some(_) => last_chance(face),
+                None => deadlines::cutoff(face.expiry),
+            };
+            if height <= last {
+                self.chain.due.insert((last + 1, Due::Mail(hash)));
                 return;
             }
-            // A payee that has fallen silent must not keep the lock until its trunk closes.
-            self.touch(&payee).expect("it was just found").letters.unready(face);
+            session.letters.unready(face);
         }
         self.give_back(hash);
     }

@@ -9,7 +9,7 @@ use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::ToPhone;
-use tallyfern_wire::{Height, PaymentHash};
+use tallyfern_wire::{ConnectionId, Height, PaymentHash};
 
 use crate::store::StoredChannel;
 use crate::{Env, Frame, Party};
@@ -17,42 +17,46 @@ use crate::{Env, Frame, Party};
 /// A phone's word stands for this long, on the slowest link.
 const STANDS_MS: u64 = 5000;
 
-/// When each relay did something about each payment.
-type Moments = BTreeMap<PaymentHash, Vec<(u16, u64)>>;
+/// Anything that a phone has sent to a relay.
+struct Word {
+    at_ms: u64,
+    height: Height,
+    /// The phone's end.
+    connection: ConnectionId,
+}
 
 #[derive(Default)]
 pub(crate) struct Calls {
-    /// When and at which height each phone has sent anything to each relay.
-    words: BTreeMap<(Party, u16), Vec<(u64, Height)>>,
-    /// The letter left for a phone that was still connected.
-    shown: Moments,
-    /// The relay asked for a lock in advance, or wrote a claim lock down.
-    taken_up: Moments,
+    /// By phone and relay, oldest first.
+    words: BTreeMap<(Party, u16), Vec<Word>>,
+    /// When each letter left a relay for a phone that was still connected, and that phone's end.
+    shown: BTreeMap<PaymentHash, Vec<(u16, u64, ConnectionId)>>,
+    /// When a relay asked for a lock in advance, or wrote a draft down.
+    taken_up: BTreeMap<PaymentHash, Vec<(u16, u64)>>,
 }
 
 impl Calls {
-    /// The heights of the phone's word that stood at that moment, and of its next one.
-    fn words_around(&self, phone: usize, (relay, at_ms): (u16, u64)) -> [Option<Height>; 2] {
+    /// Those that stood at that moment, and all later ones.
+    fn words_since(&self, phone: usize, relay: u16, at_ms: u64) -> &[Word] {
         let words = self.words.get(&(Party::Phone(phone), relay)).map_or(&[][..], Vec::as_slice);
-        let (earlier, later) = words.split_at(words.partition_point(|it| it.0 <= at_ms));
-        let standing = earlier.last().filter(|it| at_ms <= it.0 + STANDS_MS);
-        [standing, later.first()].map(|word| word.map(|it| it.1))
+        &words[words.partition_point(|it| it.at_ms + STANDS_MS < at_ms)..]
     }
 }
 
 impl Env {
     pub(super) fn note_calls(&mut self, frame: &Frame) {
         let (now_ms, height, phone) = (self.now_ms(), self.height(), self.shape.owner(frame.from));
-        let is_heard = self.has_far_end(frame.connection);
+        let far_end = self.living_far_end(frame.connection);
         let Calls { words, shown, taken_up } = &mut self.wiretap.calls;
         match (frame.from, frame.to) {
             (Party::Phone(_), Party::Replica(relay, _)) => {
-                words.entry((phone, relay)).or_default().push((now_ms, height));
+                let word = Word { at_ms: now_ms, height, connection: frame.connection };
+                words.entry((phone, relay)).or_default().push(word);
             }
-            (Party::Replica(relay, _), Party::Phone(_)) if is_heard => {
+            (Party::Replica(relay, _), Party::Phone(_)) => {
                 for message in frame.messages() {
-                    if let ToPhone::Letter(letter) = message {
-                        shown.entry(letter.face.hash).or_default().push((relay, now_ms));
+                    if let (ToPhone::Letter(letter), Some(end)) = (message, far_end) {
+                        shown.entry(letter.face.hash).or_default().push((relay, now_ms, end));
                     }
                 }
             }
@@ -78,24 +82,26 @@ impl Env {
         }
     }
 
-    /// Whether the payee was shown the letter, on a word that it gave by the cutoff.
+    /// Whether the payee spoke by the cutoff, on a connection on which it was shown the letter.
     pub(super) fn was_in_touch(&self, payee: usize, face: Face) -> bool {
         let calls = &self.wiretap.calls;
-        calls.shown.get(&face.hash).into_iter().flatten().any(|&moment| {
-            let [standing, next] = calls.words_around(payee, moment);
-            standing.or(next).is_some_and(|height| height <= cutoff(face.expiry))
+        calls.shown.get(&face.hash).into_iter().flatten().any(|&(relay, at_ms, connection)| {
+            let mut words = calls.words_since(payee, relay, at_ms).iter();
+            words.any(|it| it.connection == connection && it.height <= cutoff(face.expiry))
         })
     }
 
-    /// Whether a lock may stand for it past the cutoff: it was released by then, or its relay took it
-    /// up for a payee that was there.
+    /// Whether a lock may stand for it past the cutoff: it was released, or its relay took it up, for
+    /// a payee that was there in time.
     pub(super) fn was_called_for(&self, payee: usize, face: Face) -> bool {
         let (calls, is_in_time) = (&self.wiretap.calls, |height| height <= cutoff(face.expiry));
-        let had_cause = |&moment: &_| {
-            calls.words_around(payee, moment)[0].is_some_and(is_in_time)
-                || self.was_in_touch(payee, face)
+        let taken_up = calls.taken_up.get(&face.hash);
+        let rests_on_a_word = |&(relay, at_ms): &_| {
+            let mut words = calls.words_since(payee, relay, at_ms).iter();
+            words.any(|it| it.at_ms <= at_ms && is_in_time(it.height))
         };
-        self.history.releases.get(&face.hash).is_some_and(|it| is_in_time(it.height))
-            || calls.taken_up.get(&face.hash).into_iter().flatten().any(had_cause)
+        let is_asked_for = taken_up.is_some() || self.history.releases.contains_key(&face.hash);
+        (is_asked_for && self.was_in_touch(payee, face))
+            || taken_up.into_iter().flatten().any(rests_on_a_word)
     }
 }

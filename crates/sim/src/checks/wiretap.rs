@@ -256,8 +256,8 @@ impl Env {
                 self.note_claims_at(relay, &step);
                 let is_unsigned = step.commitment.is_none() && step.revocation.is_none();
                 self.require(me, is_unsigned, "R27", "a draft is signed");
-                let stored = self.relay_stores[usize::from(relay)].channel(tag);
-                self.check_step(me, stored.map(|it| it.channel), &step);
+                let is_durable = self.relay_stores[usize::from(relay)].has_had_draft(tag, &step);
+                self.require(me, is_durable, "R7", "a draft leaves before it is durable");
             }
             ToPhone::Saved(state) => {
                 let stored = self.relay_stores[usize::from(relay)].channel(tag);

@@ -83,8 +83,8 @@ impl Env {
     }
 
     /// A party that vanishes leaves its peers' ends standing.
-    pub(crate) fn has_far_end(&self, connection: ConnectionId) -> bool {
-        self.far_end(connection).is_some_and(|other| self.links.ends.contains_key(&other))
+    pub(crate) fn living_far_end(&self, connection: ConnectionId) -> Option<ConnectionId> {
+        self.far_end(connection).filter(|other| self.links.ends.contains_key(other))
     }
 
     pub fn send(&mut self, connection: ConnectionId, bytes: Vec<u8>) {

@@ -1,9 +1,14 @@
 //! R21: no release is taken past the cutoff, however old the relay's news of the chain is.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tallyfern_sim::cheats::say;
 use tallyfern_sim::{Death, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::Height;
 use tallyfern_wire::deadlines::{MIN_EXPIRY_BLOCKS, cutoff};
+use tallyfern_wire::phone::{ToPhone, ToRelay};
 
 use crate::{AMOUNT, BALANCE, hold, shown, visit};
 
@@ -132,4 +137,31 @@ fn a_relay_in_mid_reorg_takes_no_payment_whose_cutoff_it_has_seen_pass() {
     world.run_for(5000);
     assert_eq!((shown!(world, 0, Saved), shown!(world, 0, Rejected)), (0, 1));
     world.finish();
+}
+
+/// The payee falls silent in mid-claim, so no draft can follow, and its session outlives the cutoff.
+#[test]
+fn a_lock_that_was_taken_in_advance_and_is_in_no_draft_goes_back_at_the_cutoff() {
+    for (mut world, _) in worlds(1, FAR) {
+        let (phone, relay) = (Party::Phone(1), Party::Replica(world.env.shape.relay_of(1), 0));
+        let told = Rc::new(Cell::new(0));
+        let letters = told.clone();
+        world.rewrite((relay, phone), move |all| {
+            let shown = all.iter().filter(|it| matches!(it, ToPhone::Letter(_)));
+            letters.set(letters.get() + shown.count());
+            all.retain(|it| !matches!(it, ToPhone::Draft(_)));
+        });
+        // The relay hears the phone all the while, but no release.
+        world.rewrite((phone, relay), |all| all.retain(|it| !matches!(it, ToRelay::Release(_))));
+        world.wake(1);
+        world.wake(0);
+        world.run_until_quiet();
+        let expiry = world.height() + MIN_EXPIRY_BLOCKS + 2;
+        world.pay(0, 1, AMOUNT, Expiry::At(expiry)).unwrap();
+        assert!(world.run_until(1000, |_| told.get() == 2));
+        assert!(say(&mut world.env, phone, relay, &ToRelay::Ping));
+        world.run_to_height(cutoff(expiry) + 1);
+        world.run_for(1000);
+        assert_eq!(shown!(world, 0, Refunded), 1);
+    }
 }
