@@ -5,7 +5,17 @@ use tallyfern_wire::PaymentHash;
 use tallyfern_wire::phone::ToRelay;
 
 use crate::account::Home;
-use crate::{Incoming, IncomingStage, Wallet};
+use crate::{Direction, Incoming, IncomingStage, Payment, Wallet};
+
+impl Payment {
+    /// What `Wallet::poll` asks its store for.
+    pub fn received_hash(&self) -> Option<PaymentHash> {
+        match &self.direction {
+            Direction::Incoming(got) if got.stage == IncomingStage::Received => Some(got.face.hash),
+            _ => None,
+        }
+    }
+}
 
 impl Wallet {
     /// Call it between `handle` and `poll`, as the wallet itself keeps no finished payment.

@@ -1,12 +1,13 @@
 //! One phone: its storage, its wallet while that has work, and what the history needs of it.
 
 use std::collections::{BTreeMap, HashSet};
+use std::convert::Infallible;
 use std::mem::{Discriminant, discriminant};
 
 use tallyfern_wallet::phone::Status;
 use tallyfern_wallet::{Direction, Event, Mark, OutgoingStage, Payment, Setup, Turn, Wallet};
 use tallyfern_wire::channel::Side;
-use tallyfern_wire::{Amount, Height, RelayId};
+use tallyfern_wire::{Amount, Height, PaymentHash, RelayId};
 
 use super::Recorder;
 use super::purse::Purse;
@@ -29,8 +30,10 @@ pub(super) struct Handset {
     account: Box<[u8]>,
     /// Its keystore.
     mark: Option<Mark>,
-    /// The open ones, by number. The others are never read again.
+    /// The open ones, by number.
     payments: BTreeMap<u64, Box<[u8]>>,
+    /// All that is kept of the finished ones.
+    received: HashSet<PaymentHash>,
     pub undecided: BTreeMap<PaymentId, Undecided>,
     purse: Purse,
     pub opened: bool,
@@ -114,8 +117,19 @@ impl Handset {
         self.held.len() + self.undecided.values().filter(|payment| !payment.saved).count()
     }
 
-    pub fn store(&mut self, turn: &mut Turn) {
+    /// Takes the running wallet's turn, and stores it.
+    pub fn turn(&mut self, now_ms: u64) -> Turn {
+        let wallet = self.wallet.as_mut().expect("the caller has started it");
+        let Ok(()) =
+            wallet.decline_repeats(|hash| Ok::<_, Infallible>(self.received.contains(hash)));
+        let mut turn = wallet.poll(now_ms);
+        self.store(&mut turn);
+        turn
+    }
+
+    fn store(&mut self, turn: &mut Turn) {
         for payment in turn.payments.drain(..) {
+            self.received.extend(payment.received_hash());
             if let Direction::Outgoing(sent) = &payment.direction
                 && let Some(undecided) = self.undecided.get_mut(&sent.id.cast_signed())
             {
@@ -155,7 +169,7 @@ impl Handset {
         if let Some(shown) = self.spy.as_mut().and_then(|spy| spy.shown.as_mut()) {
             shown.by_lost_wallets.extend(shown.by_this_wallet.drain());
         }
-        (self.account, self.mark, self.payments) = Default::default();
+        (self.account, self.mark, self.payments, self.received) = Default::default();
         self.undecided.values_mut().for_each(|payment| payment.is_lost = true);
         self.wallet = Some(Box::new(Wallet::recover(setup)));
     }

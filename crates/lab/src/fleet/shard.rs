@@ -237,8 +237,8 @@ impl Shard {
     /// Polls the wallet, stores, and only then acts. With `cut`, coverage ends before it can send.
     pub fn turn(&mut self, phone: Phone, cut: bool) {
         let now_ms = self.now_ms();
-        let mut turn = self.wallet(phone).poll(now_ms);
-        self.handset(phone).store(&mut turn);
+        self.wallet(phone);
+        let turn = self.handset(phone).turn(now_ms);
         turn.events.into_iter().for_each(|event| self.note(phone, event));
         let row = self.common.share.row_of(phone) as usize;
         self.handsets[row].reject_lost_outbox(&self.common.recorder);
