@@ -6,7 +6,6 @@
 use tallyfern_channel::Channel;
 use tallyfern_wallet::{Direction, OutgoingStage, Payment};
 use tallyfern_wire::PaymentHash;
-use tallyfern_wire::channel::Side;
 
 use crate::World;
 
@@ -27,9 +26,9 @@ impl World {
         })
     }
 
-    /// A restored wallet cannot prove that a hold came back from a void channel, or by a penalty.
+    /// A restored wallet cannot prove that a hold came back from a void channel, or from a revoked state.
     pub(super) fn hides_refunds(&self, channel: &Channel) -> bool {
-        self.is_void(channel) || self.env.history.thief_of(channel) == Some(Side::Host)
+        self.is_void(channel) || self.env.history.thief_of(channel).is_some()
     }
 
     pub(super) fn is_token_withheld(&self, hash: &[u8]) -> bool {

@@ -101,15 +101,18 @@ fn a_payee_that_is_lost_in_mid_claim_is_paid() {
 
 #[test]
 fn a_restored_payee_shows_nothing_pending_for_a_lock_that_was_only_proposed() {
-    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
-    hold(&mut world, 0, PAYEE, LONG);
-    world.wake(PAYEE);
-    let is_proposed = |it: &World| it.hosted_channel(PAYEE).pending_changes().is_some();
-    assert!(world.run_until(5000, is_proposed));
-    world.restore_from_seed(PAYEE);
-    assert!(world.run_until(PROMISED_MS, |world| is_received(world, "0")));
-    assert_eq!(shown!(world, PAYEE, Pending), 1);
-    world.finish();
+    let is_drafted: fn(&World) -> bool = |it| it.hosted_channel(PAYEE).drafted_state().is_some();
+    let is_signed: fn(&World) -> bool = |it| it.hosted_channel(PAYEE).pending_changes().is_some();
+    for is_proposed in [is_drafted, is_signed] {
+        let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+        hold(&mut world, 0, PAYEE, LONG);
+        world.wake(PAYEE);
+        assert!(world.run_until(5000, is_proposed));
+        world.restore_from_seed(PAYEE);
+        assert!(world.run_until(PROMISED_MS, |world| is_received(world, "0")));
+        assert_eq!(shown!(world, PAYEE, Pending), 1);
+        world.finish();
+    }
 }
 
 /// Its relay may never have heard it sign the state that it publishes.

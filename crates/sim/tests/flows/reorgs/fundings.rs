@@ -102,7 +102,9 @@ fn a_phone_pays_and_claims_nothing_on_an_absent_funding_whatever_its_relay_says(
     hold(&mut world, 1, 0, LONG);
     world.pay(0, 1, AMOUNT, LONG).unwrap();
     world.run_for(3000);
-    assert!(world.env.history.releases.is_empty() && shown!(world, 0, Saved) == 0);
+    let history = &world.env.history;
+    assert!(history.releases.is_empty() && history.claim_deadlines.is_empty());
+    assert_eq!(shown!(world, 0, Saved), 0);
     assert!(!world.wallet(0).is_synced());
     world.finish();
     assert_eq!(shown!(world, 0, Received), 2);

@@ -1,5 +1,8 @@
 //! Reorgs that undo a trunk, or its close.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::Job;
 use tallyfern_sim::{Action, Frame, Party, Shape, World};
@@ -56,27 +59,37 @@ fn a_payment_whose_lock_went_with_a_void_trunk_is_forwarded_again() {
 
 #[test]
 fn a_release_from_before_a_trunk_was_void_does_not_undo_the_claim_that_followed_it() {
+    [true, false].into_iter().for_each(repeat_a_call_across_a_void_trunk);
+}
+
+fn repeat_a_call_across_a_void_trunk(is_advance: bool) {
     let mut world = harsh_world(Shape::default());
     let trunk = first_trunk(&world).terms().funding;
     hold(&mut world, 0, 1, LONG);
     // A repeat of the release is held up until the payer's relay has done with the trunk.
-    let mut release = None;
+    let (mut release, is_repeated) = (None, Rc::new(Cell::new(false)));
+    let seen = is_repeated.clone();
+    (!is_advance).then(|| world.forbid_advances(1));
     world.tap(move |frame, _| {
         let said = said_upstream(frame);
-        release =
-            said.iter().find(|it| matches!(it, ToPeer::Release(_))).cloned().or(release.take());
+        let calls = |it: &&ToPeer| {
+            matches!((it, is_advance), (ToPeer::Advance(_), true) | (ToPeer::Release(_), false))
+        };
+        release = said.iter().find(calls).cloned().or(release.take());
         let is_leaving = said.iter().any(|it| matches!(it, ToPeer::Sync(open) if open.is_empty()));
         let Some(repeat) = release.take_if(|_| is_leaving) else { return Action::Pass };
+        seen.set(true);
         frame.set_messages(&[vec![repeat], said].concat());
         Action::Delay(2500)
     });
     world.wake(1);
-    assert!(world.run_until(5000, |world| world.hosted_channel(1).pending_changes().is_some()));
+    assert!(world.run_until(10_000, |world| world.hosted_channel(1).pending_changes().is_some()));
     world.sleep(1);
     replace(&mut world, trunk.txid);
     pass_blocks(&mut world, 10);
     world.wake(1);
     assert!(world.run_until(30_000, |world| shown!(world, 1, Received) == 1));
+    assert!(is_repeated.get());
     world.finish();
 }
 
