@@ -11,6 +11,7 @@ use crate::account::{Claims, Custody};
 pub(crate) struct Draft {
     step: Step,
     came_ms: u64,
+    is_in_greeting: bool,
 }
 
 enum Answer {
@@ -27,16 +28,15 @@ impl Wallet {
         // R10: to refuse it would be to say that the phone has signed nothing with its number.
         let is_new = self.channel().is_none_or(|it| it.newest_state().number < step.state);
         require(is_new && step.changes.is_some(), "a draft of a state that was signed")?;
-        let came_ms = self.now_ms;
-        self.talk().draft = Some(Draft { step, came_ms });
+        let (came_ms, is_in_greeting) = (self.now_ms, !self.talk().welcomed);
+        self.talk().draft = Some(Draft { step, came_ms, is_in_greeting });
         Ok(())
     }
 
     pub(crate) fn answer_draft(&mut self) {
         let session = self.session_mut().filter(|session| session.welcomed);
         let Some(draft) = session.and_then(|session| session.draft.take()) else { return };
-        let changes = draft.step.changes.as_ref().expect("it was checked as it came");
-        let (answer, until_ms) = (self.judge_draft(changes), draft.came_ms + self.patience_ms(2));
+        let (answer, until_ms) = (self.judge_draft(&draft), draft.came_ms + self.patience_ms(2));
         match answer {
             Answer::Ignore => {}
             Answer::AfterReveal => self.talk().draft = Some(draft),
@@ -54,7 +54,8 @@ impl Wallet {
         }
     }
 
-    fn judge_draft(&self, changes: &Changes) -> Answer {
+    fn judge_draft(&self, draft: &Draft) -> Answer {
+        let changes = draft.step.changes.as_ref().expect("it was checked as it came");
         let home = self.trading_session().and(self.account.usable_home());
         let Some(home) = home.filter(|home| home.custody == Custody::Own) else {
             return Answer::Refuse;
@@ -68,7 +69,18 @@ impl Wallet {
             (Claims::Untouched, _) if settles => Answer::AfterReveal,
             _ if changes.claims.is_empty() || is_fair() => Answer::Sign,
             (_, None) => Answer::AfterHeight,
+            // Its letters may follow the welcome. A signature gives nothing away, and the reveal is judged anew.
+            (_, Some(_)) if draft.is_in_greeting && self.may_letters_follow(changes) => {
+                Answer::Sign
+            }
             (_, Some(_)) => Answer::Refuse,
         }
+    }
+
+    fn may_letters_follow(&self, changes: &Changes) -> bool {
+        let last = changes.claims.last().and_then(|claim| claim.hashes.last());
+        self.session().is_some_and(|session| {
+            !session.has_declined && last.is_some_and(|hash| !session.letters.contains_key(hash))
+        })
     }
 }

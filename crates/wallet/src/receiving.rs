@@ -41,7 +41,7 @@ impl Wallet {
     fn take_letter(&mut self, letter: &Letter) {
         let hash = letter.face.hash;
         let Some(opened) = self.open_letter(letter) else {
-            return self.say(&ToRelay::Decline(hash));
+            return self.talk().decline(hash);
         };
         let session = self.talk();
         if session.letters.insert(hash, opened).is_none() {

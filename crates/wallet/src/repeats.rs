@@ -2,7 +2,6 @@
 //! would pay it again, and the user would take one payment for two.
 
 use tallyfern_wire::PaymentHash;
-use tallyfern_wire::phone::ToRelay;
 
 use crate::account::Home;
 use crate::{Direction, Incoming, IncomingStage, Payment, Wallet};
@@ -46,7 +45,7 @@ impl Wallet {
         self.drop_locked_letter(&hash);
         let Some(session) = self.session_mut() else { return };
         if session.letters.remove(&hash).is_some() | session.early_letters.remove(&hash).is_some() {
-            self.say(&ToRelay::Decline(hash));
+            session.decline(hash);
         }
     }
 }

@@ -51,6 +51,7 @@ pub(crate) struct Session {
     pub payment_key: Option<DhKey>,
     pub letters: BTreeMap<PaymentHash, OpenLetter>,
     pub unreleased: Vec<PaymentHash>,
+    pub has_declined: bool,
     /// Those of this turn, for `Wallet::decline_repeats`.
     pub new_letters: Vec<PaymentHash>,
     /// The relay has letters that it has yet to show.
@@ -68,6 +69,11 @@ pub(crate) struct Session {
 }
 
 impl Session {
+    pub fn decline(&mut self, hash: PaymentHash) {
+        self.has_declined = true;
+        self.frames.push(&ToRelay::Decline(hash));
+    }
+
     pub fn is_quiet(&self) -> bool {
         self.letters.is_empty()
     }

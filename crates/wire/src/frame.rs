@@ -28,8 +28,14 @@ impl Frames {
         self.open_messages += 1;
         let full_bytes = if self.are_small { SMALL_FRAME_BYTES } else { FULL_FRAME_BYTES };
         if self.open.len() >= full_bytes || self.open_messages == MAX_FRAME_MESSAGES {
+            self.end_frame();
+        }
+    }
+
+    /// A frame is read only once it is whole, so what has been pushed then waits for nothing later.
+    pub fn end_frame(&mut self) {
+        if std::mem::take(&mut self.open_messages) > 0 {
             self.full.push(std::mem::take(&mut self.open));
-            self.open_messages = 0;
         }
     }
 
