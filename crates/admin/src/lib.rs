@@ -12,6 +12,7 @@ mod metrics;
 mod overview;
 mod payment;
 mod places;
+mod regrouping;
 mod rolling;
 mod search;
 mod server;
@@ -24,6 +25,7 @@ pub use metrics::ALERT_RULES;
 pub use overview::{GroupView, Network, Overview, RelayView, Report};
 pub use payment::{Ended, Ending, Incoming, Outgoing, Sighting, Trace};
 pub use places::PlaceUse;
+pub use regrouping::Regrouping;
 pub use search::Findings;
 pub use server::{Config, Server, Source, serve};
 pub use status::{

@@ -57,6 +57,9 @@ pub struct ChainStatus {
 pub struct TowerStatus {
     pub id: TowerId,
     pub group: GroupId,
+    /// The retiring towers whose records it has on its disk, as far as they are its group's to keep.
+    #[serde(default)]
+    pub inherited_from: Vec<TowerId>,
     pub directory_serial: u32,
     pub height: Height,
     /// It had the chain's tip a moment ago. If not, it acknowledges nothing.

@@ -29,6 +29,10 @@ pub fn relay(text: &str) -> Result<u16, String> {
     number(text, "relay-")
 }
 
+pub fn group(text: &str) -> Result<u16, String> {
+    number(text, "group-")
+}
+
 pub fn number(text: &str, prefix: &str) -> Result<u16, String> {
     let text = text.trim().to_ascii_lowercase();
     let digits = text.strip_prefix(prefix).unwrap_or(&text);

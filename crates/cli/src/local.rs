@@ -32,9 +32,7 @@ pub async fn fund(cluster: &Cluster) -> anyhow::Result<()> {
     if !cluster.was_changed() {
         cluster.fund().await?;
     }
-    for relay in cluster.added_relays() {
-        cluster.fund_added(relay).await?;
-    }
+    cluster.fund_added().await?;
     let height = cluster.chain().tip().await?.height;
     for relay in cluster.shape().relay_ids().filter(|&it| cluster.stage(it) == Stage::Serving) {
         let missing = missing_coins(cluster, relay).await?;

@@ -2,6 +2,7 @@
 
 mod arguments;
 mod demo;
+mod groups;
 mod lab;
 mod local;
 mod node;
@@ -41,6 +42,8 @@ enum Command {
     Wallet(wallet::Options),
     /// Add, drain and retire a cluster's relays while it runs.
     Relays(relays::Options),
+    /// Add and retire a cluster's groups of towers while it runs.
+    Groups(groups::Options),
     /// Put a network on your own machines, and start, restart and change it.
     Deploy(operator::deploy::Options),
     /// Show how a running network is: leaders, slack, held payments, funds, towers and breaches.
@@ -102,6 +105,7 @@ impl Command {
             Self::Up(options) => up::run(&options),
             Self::Wallet(options) => wallet::run(&options),
             Self::Relays(options) => relays::run(&options),
+            Self::Groups(options) => groups::run(&options),
             Self::Deploy(options) => operator::deploy::run(&options),
             Self::Status(options) => operator::status::run(&options),
             Self::Payment(options) => operator::payment::run(&options),

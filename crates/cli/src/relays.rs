@@ -78,7 +78,7 @@ enum Command {
     },
 }
 
-fn place(text: &str) -> Result<(String, u16), &'static str> {
+pub fn place(text: &str) -> Result<(String, u16), &'static str> {
     let (host, port) = text.trim().rsplit_once(':').unwrap_or_default();
     let port = port.parse().ok().filter(|&port| port > 0 && !host.is_empty());
     Ok((Hosts::plain_name(host), port.ok_or("a place is HOST:PORT, such as 10.0.0.7:7200")?))
@@ -129,7 +129,7 @@ fn list(roster: &Roster) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn wait_for_up(dir: &Path, changes: usize, patience: Duration) -> anyhow::Result<()> {
+pub fn wait_for_up(dir: &Path, changes: usize, patience: Duration) -> anyhow::Result<()> {
     let (folder, started) = (Folder(dir.into()), Instant::now());
     while folder.applied_changes() < Some(changes) {
         if !up::is_running(dir) {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use tallyfern_lab::cluster::deployment::Deployment;
-use tallyfern_lab::cluster::{Cluster, Shape, Stage};
+use tallyfern_lab::cluster::{Cluster, Shape};
 use tallyfern_lab::script::{Disk, Node, World};
 use tallyfern_wire::crypto::Secret;
 
@@ -76,6 +76,7 @@ impl Wishes {
     fn check_against(&self, cluster: &Cluster, dir: &Path) -> anyhow::Result<()> {
         let shape = cluster.shape();
         let first_relays = cluster.added_relays().next().map_or(shape.relays, |relay| relay.0);
+        let first_towers = cluster.added_towers().next().map_or(shape.towers, |tower| tower.0);
         let check = |flag: &str, wish: Option<u64>, made: u64| {
             ensure!(
                 wish.is_none_or(|wish| wish == made),
@@ -87,7 +88,7 @@ impl Wishes {
         };
         check("relays", self.relays.map(u64::from), first_relays.into())?;
         check("replicas", self.replicas.map(u64::from), shape.replicas.into())?;
-        check("towers", self.towers.map(u64::from), shape.towers.into())?;
+        check("towers", self.towers.map(u64::from), first_towers.into())?;
         check("block-ms", self.block_ms, shape.block_ms)?;
         check("penalty-window", self.penalty_window.map(u64::from), shape.penalty_window.into())
     }
@@ -156,7 +157,7 @@ async fn stay_up(options: &Options, new_shape: Shape) -> anyhow::Result<Infallib
             unchanged => unchanged.map(drop),
         };
         let pause = outcome.map(|()| WATCH_PAUSE).unwrap_or_else(|error| {
-            warn(format_args!("The relays cannot be changed yet: {error:#}"));
+            warn(format_args!("The cluster cannot be changed yet: {error:#}"));
             RETRY_PAUSE
         });
         keeper.during(&cluster, tokio::time::sleep(pause)).await?;
@@ -220,8 +221,7 @@ impl Keeper {
         loop {
             if let Some(&(node, ended)) = self.recent.back().filter(|_| self.is_due) {
                 tokio::time::sleep_until((ended + RESTART_PAUSE).into()).await;
-                if !matches!(node, Node::Replica(relay, _) if cluster.stage(relay) == Stage::Stopped)
-                {
+                if !cluster.is_removed(node) {
                     cluster.start(node, Disk::Kept)?;
                 }
                 self.is_due = false;

@@ -7,7 +7,7 @@ use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, RelayStatus, TowerEntry};
 use tallyfern_wire::{Amount, GroupId, RelayId, TowerId};
 
-const GROUP_TOWERS: u16 = 3;
+pub(crate) const GROUP_TOWERS: u16 = 3;
 /// Whoever publishes revoked states for `World::steal`.
 pub(crate) const THIEF: Party = Party::Stranger(1000);
 

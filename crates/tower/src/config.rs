@@ -79,8 +79,8 @@ impl Config {
     pub(crate) fn settings(&self) -> Result<Settings> {
         let id = self.id;
         let listed_key = |directory: &Directory| Some(directory.tower(id)?.link_key);
-        let directory =
-            Arc::new(OwnDirectory::read(&self.directory, id, &self.seed, listed_key)?.directory);
+        let own = OwnDirectory::read(&self.directory, id, &self.seed, listed_key)?;
+        let (directory, signed_directory) = (Arc::new(own.directory), Some(Arc::new(own.signed)));
         let window = Height::from(directory.penalty_window);
         let bury_blocks = self.bury_blocks.unwrap_or(window + DEFAULT_EXTRA_BURY_BLOCKS);
         ensure!(bury_blocks >= window, "bury_blocks is below the penalty window of {window}");
@@ -98,6 +98,14 @@ impl Config {
             ticket_bytes: bytes(self.max_ticket_mib).unwrap_or(DEFAULT_TICKET_BYTES),
         };
         let block_txs = self.block_txs.map_or(Params::default().block_txs, NonZeroU32::get);
-        Ok(Settings { id, seed: self.seed, directory, quotas, bury_blocks, block_txs })
+        Ok(Settings {
+            id,
+            seed: self.seed,
+            directory,
+            signed_directory,
+            quotas,
+            bury_blocks,
+            block_txs,
+        })
     }
 }

@@ -8,6 +8,7 @@ use tallyfern_net::ConnectionId;
 use tallyfern_wire::crypto::{DhKey, DhPublic, VerifyKey};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, PairKey, Record, RecordKind, Subject};
+use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::places::{self, Allowance, PlaceWish};
 use tallyfern_wire::stamp::Parcel;
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
@@ -25,6 +26,7 @@ pub(crate) struct Desk {
     directory: Arc<Directory>,
     link_key: DhKey,
     allowance: Allowance,
+    status: GroupStatus,
     uploaders: Cache<(Tag, DhPublic), Uploader>,
     /// Each with the archive's mark at its arrival.
     waiting: VecDeque<(u64, Reply)>,
@@ -55,11 +57,17 @@ struct Reply {
 }
 
 impl Desk {
-    pub fn new(directory: Arc<Directory>, link_key: DhKey, allowance: Allowance) -> Self {
+    pub fn new(
+        directory: Arc<Directory>,
+        link_key: DhKey,
+        allowance: Allowance,
+        status: GroupStatus,
+    ) -> Self {
         Self {
             directory,
             link_key,
             allowance,
+            status,
             uploaders: Cache::new(CACHED_CHANNELS),
             waiting: VecDeque::new(),
             payees_mark: 0,
@@ -150,6 +158,8 @@ impl Desk {
         reply: &Reply,
     ) -> Result<Option<Finding>> {
         Ok(match (wish, judge(archive, fresh, reply)?) {
+            // Its share is not yet free, or is about to be given to the others.
+            (PlaceWish::Take(..), _) if self.status != GroupStatus::Serving => Some(Finding::Full),
             (PlaceWish::Take(state, windows), Finding::Good) => {
                 let Ok(windows) = windows.try_into() else { return Ok(Some(Finding::Denied)) };
                 let holder = Holder { uploader, state, windows };
@@ -230,7 +240,11 @@ impl Desk {
             RecordKind::Penalty => None,
             RecordKind::Claim { deadline } => Some(deadline),
         });
-        let mut filed = archive.file_penalties(&name, ticket, &run, Bearer::Phone)?;
+        // Its heirs may have finished copying.
+        let mut filed = match self.status >= GroupStatus::Retiring {
+            true => Filed::Full,
+            false => archive.file_penalties(&name, ticket, &run, Bearer::Phone)?,
+        };
         if let Some(last) = run.penalties.last().filter(|_| filed <= Filed::Stored) {
             archive.leave_places(ticket.tag, ticket.uploader, last.state);
         }

@@ -7,10 +7,11 @@ use tallyfern_admin::TowerStatus;
 use tallyfern_chain::{ChainEvent, Cursor};
 use tallyfern_net::{ConnectionId, Event, LinkId};
 use tallyfern_wire::crypto::{DhPublic, Secret};
-use tallyfern_wire::directory::{Directory, TowerEntry};
+use tallyfern_wire::directory::{Directory, SignedDirectory, TowerEntry};
 use tallyfern_wire::frame::{self, Frames};
+use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::places::Allowance;
-use tallyfern_wire::{Height, RelayId, TowerId, codec};
+use tallyfern_wire::{GroupId, Height, RelayId, TowerId, codec};
 
 use crate::Stats;
 use crate::archive::{Archive, Copies, DiskState, Quotas, ShelfName};
@@ -30,6 +31,8 @@ pub struct Settings {
     pub id: TowerId,
     pub seed: Secret,
     pub directory: Arc<Directory>,
+    /// For a phone that dials with an older one, as its relay may be withholding this.
+    pub signed_directory: Option<Arc<SignedDirectory>>,
     pub quotas: Quotas,
     /// A channel's records go once its last spend is this deep.
     pub bury_blocks: Height,
@@ -38,22 +41,38 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// The other towers of the group. The driver keeps a link dialled to each.
-    pub fn mates(&self) -> impl Iterator<Item = &TowerEntry> {
-        let group = self.directory.tower(self.id).map(|own| self.directory.group(own.group));
-        group.into_iter().flatten().filter(|tower| tower.id != self.id)
+    /// The towers that it copies from. The driver keeps a link dialled to each.
+    pub fn sources(&self) -> impl Iterator<Item = &TowerEntry> {
+        let is_bequeathing = |it: &&TowerEntry| self.inherits(self.group(), it.group);
+        self.mates().chain(self.directory.towers.iter().filter(is_bequeathing))
+    }
+
+    fn mates(&self) -> impl Iterator<Item = &TowerEntry> {
+        self.directory.group(self.group()).filter(|tower| tower.id != self.id)
+    }
+
+    fn group(&self) -> GroupId {
+        self.directory.tower(self.id).expect("the config was checked").group
+    }
+
+    fn inherits(&self, heir: GroupId, from: GroupId) -> bool {
+        self.directory.is_serving(heir)
+            && self.directory.group_status(from) == GroupStatus::Retiring
     }
 
     fn allowance(&self) -> Allowance {
-        let own = self.directory.tower(self.id).expect("the config was checked");
-        Allowance::new(&self.directory, own.group, self.block_txs)
+        Allowance::new(&self.directory, self.group(), self.block_txs)
     }
 
     pub(crate) fn role_of(&self, key: &DhPublic) -> Role {
+        let is_heir =
+            |it: &TowerEntry| it.link_key == *key && self.inherits(it.group, self.group());
         if let Some(relay) = self.directory.relay_with_key(key) {
             Role::Relay(relay)
         } else if self.mates().any(|mate| mate.link_key == *key) {
             Role::Mate
+        } else if self.directory.towers.iter().any(is_heir) {
+            Role::Heir
         } else {
             Role::Phone
         }
@@ -64,6 +83,8 @@ impl Settings {
 pub(crate) enum Role {
     Relay(RelayId),
     Mate,
+    /// Only once this tower takes no more records, so an heir that has copied all has all for good.
+    Heir,
     Phone,
 }
 
@@ -131,6 +152,8 @@ pub struct Tower<S> {
     pullers: BTreeMap<ConnectionId, Puller>,
     /// The mates that it has caught up with since it started.
     refilled_from: BTreeSet<TowerId>,
+    /// The retiring towers that it has copied from, each with the archive's mark at the end of that.
+    inherited_from: BTreeMap<TowerId, u64>,
     mate_links: BTreeMap<LinkId, TowerId>,
     outputs: Vec<Output>,
 }
@@ -140,7 +163,8 @@ impl<S: Store> Tower<S> {
         let Settings { seed, directory, .. } = &settings;
         let archive = Archive::open(store, settings.quotas)?;
         let window = directory.penalty_window;
-        let desk = Desk::new(directory.clone(), seed.link_key(), settings.allowance());
+        let status = directory.group_status(settings.group());
+        let desk = Desk::new(directory.clone(), seed.link_key(), settings.allowance(), status);
         Ok(Self {
             watch: Watch::open(&archive, window, settings.bury_blocks, seed.coin_key())?,
             desk,
@@ -153,12 +177,13 @@ impl<S: Store> Tower<S> {
             suppliers: BTreeMap::new(),
             pullers: BTreeMap::new(),
             refilled_from: BTreeSet::new(),
+            inherited_from: BTreeMap::new(),
             mate_links: BTreeMap::new(),
             outputs: Vec::new(),
         })
     }
 
-    /// Says which mate a kept link leads to. The tower copies over no other link.
+    /// Says which source a kept link leads to. The tower copies over no other link.
     pub fn name_link(&mut self, link: LinkId, mate: TowerId) {
         self.mate_links.insert(link, mate);
     }
@@ -182,7 +207,7 @@ impl<S: Store> Tower<S> {
             height: totals.cursor.height,
             open_cases: self.watch.open_cases() as u64,
             unexamined_closings: self.watch.unexamined() as u64,
-            places: self.archive.place_use(),
+            places: self.archive.place_use(self.settings.allowance()),
         }
     }
 
@@ -190,9 +215,13 @@ impl<S: Store> Tower<S> {
     pub fn status(&self, now_ms: u64) -> TowerStatus {
         let (Settings { id, directory, quotas, .. }, totals) =
             (&self.settings, &self.archive.totals);
+        let is_durable = |(_, mark): &(&TowerId, &u64)| self.archive.is_durable(**mark);
         TowerStatus {
             id: *id,
-            group: directory.tower(*id).expect("the config was checked").group,
+            group: self.settings.group(),
+            inherited_from: Vec::from_iter(
+                self.inherited_from.iter().filter(is_durable).map(|(&tower, _)| tower),
+            ),
             directory_serial: directory.serial,
             height: totals.cursor.height,
             is_fresh: self.freshness.is_fresh(now_ms),
@@ -210,7 +239,7 @@ impl<S: Store> Tower<S> {
                 .first_deadline()
                 .map(|it| it.saturating_sub(totals.cursor.height)),
             breaches: self.watch.breaches.summary(),
-            places: self.archive.place_use(),
+            places: self.archive.place_use(self.settings.allowance()),
         }
     }
 
@@ -306,24 +335,34 @@ impl<S: Store> Tower<S> {
 
     fn handle_link(&mut self, now_ms: u64, event: Event) -> Result<()> {
         match event {
-            Event::Accepted { connection, peer, .. } => {
+            Event::Accepted { connection, peer, hello } => {
                 match self.settings.role_of(&peer) {
-                    Role::Mate => self.suppliers.extend([(connection, Supplier::new())]),
+                    Role::Mate => self.suppliers.extend([(connection, Supplier::for_mate())]),
+                    Role::Heir => self.suppliers.extend([(connection, Supplier::for_heir())]),
                     Role::Relay(relay) => self.askers.extend([(connection, Asker::Relay(relay))]),
                     Role::Phone => {
                         self.askers.extend([(connection, Asker::Phone(Meter::default()))])
                     }
                 }
-                let edition = match self.askers.get(&connection) {
-                    Some(&Asker::Relay(relay)) => self.archive.edition(relay)?,
-                    _ => None,
+                let Settings { directory, signed_directory, .. } = &self.settings;
+                let is_old = codec::decode(&hello).is_ok_and(|it: u32| it < directory.serial);
+                let greeting = match self.askers.get(&connection) {
+                    Some(&Asker::Relay(relay)) => {
+                        self.archive.edition(relay)?.as_ref().map(codec::encode)
+                    }
+                    Some(Asker::Phone(_)) if is_old => {
+                        signed_directory.as_deref().map(codec::encode)
+                    }
+                    Some(Asker::Phone(_)) => None,
+                    None => self.suppliers[&connection].greeting().as_ref().map(codec::encode),
                 };
-                let greeting = edition.as_ref().map(codec::encode).unwrap_or_default();
-                self.outputs.push(Output::Send(connection, greeting));
+                self.outputs.push(Output::Send(connection, greeting.unwrap_or_default()));
             }
             Event::Dialled { link, connection } => {
-                let mate = self.mate_links.get(&link);
-                self.pullers.extend(mate.map(|&mate| (connection, Puller::new(mate))));
+                let Some(&source) = self.mate_links.get(&link) else { return Ok(()) };
+                let is_mate = self.settings.mates().any(|mate| mate.id == source);
+                let heir = (!is_mate).then(|| self.settings.group());
+                self.pullers.insert(connection, Puller::new(source, heir));
             }
             // The answer to a dial.
             Event::Frame { bytes, .. } if bytes.is_empty() => {}
@@ -363,7 +402,13 @@ impl<S: Store> Tower<S> {
         } else if let Some(puller) = self.pullers.get_mut(&from) {
             let Ok(answer) = codec::decode(bytes) else { return Ok(false) };
             puller.hear(&mut self.archive, &self.settings.directory, now_ms, answer)?;
-            self.refilled_from.extend(puller.is_refilled().then_some(puller.mate));
+            match (puller.is_heir(), puller.is_refilled()) {
+                (false, is_done) => self.refilled_from.extend(is_done.then_some(puller.mate)),
+                (true, true) => {
+                    _ = self.inherited_from.entry(puller.mate).or_insert(self.archive.mark())
+                }
+                (true, false) => _ = self.inherited_from.remove(&puller.mate),
+            }
         }
         Ok(true)
     }

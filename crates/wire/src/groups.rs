@@ -126,7 +126,7 @@ impl Directory {
         }
     }
 
-    pub(crate) fn check_groups(&self) -> Result<(), String> {
+    pub fn check_groups(&self) -> Result<(), String> {
         let mut statuses = vec![GroupStatus::Serving; self.founding_groups().into()];
         for &GroupChange { group, to } in &self.group_changes {
             let is_next = usize::from(group.0) == statuses.len();

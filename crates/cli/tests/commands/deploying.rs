@@ -8,8 +8,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use serde_json::Value;
+use tallyfern_lab::cluster::deployment::Deployment;
+use tallyfern_wire::RelayId;
+use tallyfern_wire::channel::Side;
 
 use crate::rig::{Rehearsal, Shell, eventually, wait_for_page};
+use crate::theft::PENALTY_WINDOW;
 
 const BALANCE: u64 = 1_000_000;
 
@@ -224,4 +228,49 @@ async fn a_deployed_relay_is_replaced_while_its_phones_pay() {
     shell.ok("deploy apply");
     assert!(!eventually(|| shell.feed("status", "")).contains("relay-1"));
     assert_eq!(shell.force_closes().await, 0);
+}
+
+#[tokio::test]
+async fn groups_of_towers_are_added_and_retired_while_phones_pay_and_a_sleeper_stays_guarded() {
+    let shell = Rehearsal::start(&format!("--block-ms 200 --penalty-window {PENALTY_WINDOW}"));
+    let phones = Phones::new(&shell);
+    for sleeper in ["victim", "late"] {
+        shell.ok(&format!("wallet new -w {sleeper} --relay 1 --wait 90"));
+    }
+    shell.copy_wallet("victim", "victim-old");
+    shell.ok(&format!("wallet pay -w victim {} 7 --wait 90", shell.invoice("late")));
+    shell.sync_until("late", |it| it["spendable"] == BALANCE + 7);
+    shell.sync_until("victim", |it| it["sending"] == 0);
+
+    let change =
+        |words: &str| eventually(|| shell.feed(&format!("deploy {words} --key signing.key"), ""));
+    let refuses =
+        |words, cause| shell.fails(&format!("deploy {words} --key signing.key"), 1, cause);
+    phones.pay_during(|| {
+        refuses("retire-group 0", "no group would serve without group-0");
+        change("add-group");
+        change("add-group");
+        refuses("open-group 1", "does not have the last change yet");
+        for step in ["open-group 1", "open-group 2"] {
+            shell.ok("deploy apply");
+            change(step);
+        }
+        shell.ok("deploy apply");
+        refuses("remove-group 0", "retire group-0 first");
+        change("retire-group 0");
+        refuses("remove-group 0 --force", "does not have the last change yet");
+        shell.ok("deploy apply");
+        change("remove-group 0");
+        shell.ok("deploy apply");
+    });
+    assert_eq!((phones.settle(), shell.force_closes().await), (0, 0));
+    assert!(!eventually(|| shell.feed("status", "")).contains("group-0"));
+
+    // Its directory names no tower that still runs.
+    shell.ok(&format!("wallet pay -w p0 {} 5", shell.invoice("late")));
+    shell.sync_until("late", |it| it["spendable"] == BALANCE + 12);
+    let seed =
+        Deployment::open(&shell.path("tallyfern-data")).unwrap().shape().relay_seed(RelayId(1));
+    let commitment = shell.relays_commitment(shell.loot("victim", Side::Host), &seed).await;
+    shell.assert_punished(commitment).await;
 }

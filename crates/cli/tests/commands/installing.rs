@@ -74,7 +74,7 @@ fn a_host_gets_only_its_own_secrets_and_only_their_owner_can_read_them() {
         ("fund relay-9 640,000,000", "\"relay-9\""),
         ("add-relay --key other.key", "another network"),
         ("add-relay --key signing.key --on a.example,b.example,A.example", "two nodes of relay-3"),
-        ("add-tower 2 --key signing.key", "number of groups cannot change"),
+        ("add-tower 2 --key signing.key", "`deploy add-group` adds one"),
         ("host 'e;f'", "not a host's name"),
         ("forget-host a.example", "chain is still on"),
         ("restart relay-9", "\"relay-9\""),

@@ -27,3 +27,4 @@ mod rig;
 mod scenarios;
 mod scripts;
 mod support;
+mod theft;

@@ -1,4 +1,4 @@
-//! An operator replaces a relay while payments flow.
+//! An operator replaces a relay, or a group of towers, while payments flow.
 
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -105,4 +105,27 @@ async fn a_wallet_that_has_left_hears_from_another_relay_that_its_own_is_gone() 
     // As a machine that is switched off, it neither answers nor refuses.
     let _silent = TcpListener::bind(&shell.directory().relays[1].addresses[0]).unwrap();
     shell.ok("wallet sync -w ignored");
+}
+
+#[tokio::test]
+async fn a_clusters_only_group_of_towers_is_replaced_while_payments_flow() {
+    let shell = Shell::new();
+    let up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 30"));
+    let bob = shell.alice_and_bob();
+    while_paying(&shell, &bob, || {
+        assert!(shell.ok("groups add").contains("group-1 is now listed as joining"));
+        for step in ["open 1", "retire 0", "remove 0"] {
+            eventually(|| shell.feed(&format!("groups {step}"), ""));
+        }
+    });
+    shell.fails("groups open 0", 1, "no way back");
+    assert_eq!(shell.ok("groups list"), "group-0   retired\ngroup-1   serving\n");
+    up.stop(Signal::INT);
+
+    let up = shell.up("--towers 3");
+    let is_tower = |&process: &i32| command_line(process).contains("tower-");
+    assert_eq!(up.children().into_iter().filter(is_tower).count(), 3);
+    let paid = shell.payments("alice").len() as u64;
+    shell.sync_until("bob", |it| it["spendable"] == 1_000_000 + 10 * paid);
+    assert_eq!(shell.force_closes().await, 0);
 }

@@ -8,19 +8,17 @@ use std::process::Command;
 
 use bitcoin::{OutPoint, Transaction};
 use serde_json::Value;
-use tallyfern_channel::Channel;
 use tallyfern_lab::cluster::Cluster;
 use tallyfern_lab::thief::Loot;
 use tallyfern_net::Reservations;
-use tallyfern_wallet::phone::{FolderKeystore, Key, Keystore, Store};
+use tallyfern_wallet::phone::{FolderKeystore, Keystore, Store};
 use tallyfern_wire::chain::is_commitment;
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::{Secret, sha256};
 use tallyfern_wire::{RelayId, codec};
 
-use crate::rig::{KEY, MARKS, Shell, eventually};
-
-const PENALTY_WINDOW: u32 = 600;
+use crate::rig::{MARKS, Shell, eventually};
+use crate::theft::{PENALTY_WINDOW, key_of};
 
 /// A release's network, moved to ports that are free here.
 struct Network {
@@ -88,18 +86,6 @@ impl Network {
         Self { shell, is_early, _ports: ports }
     }
 
-    fn channel(&self, wallet: &str) -> Channel {
-        let path = self.shell.path(&format!("tallyfern-data/wallets/{wallet}.wallet"));
-        self.shell.balance(wallet);
-        Store::open(&path, &key_of(&self.shell))
-            .unwrap()
-            .wallet()
-            .unwrap()
-            .channel()
-            .unwrap()
-            .clone()
-    }
-
     fn wallets(&self, prefix: &str) -> Vec<String> {
         let files = fs::read_dir(self.shell.path("tallyfern-data/wallets")).unwrap();
         let names = files.map(|it| it.unwrap().file_name().into_string().unwrap());
@@ -130,31 +116,6 @@ impl Network {
     fn relay_seed(&self) -> Secret {
         let (dir, program) = (self.shell.path("tallyfern-data"), env!("CARGO_BIN_EXE_tallyfern"));
         Cluster::open(&dir, program.as_ref()).unwrap().shape().relay_seed(RelayId(1))
-    }
-
-    async fn relays_commitment(&self, loot: Loot, seed: &Secret) -> Transaction {
-        let is_funding = |tx: &Transaction| tx.compute_txid() == loot.terms().funding.txid;
-        let funding = self.shell.first_tx(PENALTY_WINDOW, is_funding).await.unwrap();
-        loot.breach(seed, &funding).unwrap().commitment()
-    }
-
-    /// What `side` could publish of the state in the wallet's old copy.
-    fn loot(&self, wallet: &str, side: Side) -> Loot {
-        let old = self.channel(&format!("{wallet}-old"));
-        let mut loot = Loot::new(side, &old);
-        loot.observe(&self.channel(wallet));
-        loot.acknowledge(old.state().number);
-        loot
-    }
-
-    /// Only a penalty can spend the first output within the window.
-    async fn assert_punished(&self, commitment: Transaction) {
-        let (chain, vault) = (self.shell.chain(), OutPoint::new(commitment.compute_txid(), 0));
-        let offered_at = chain.tip().await.unwrap().height;
-        chain.broadcast(vec![vec![commitment]]).await.unwrap().remove(0).unwrap();
-        let takes_vault = |tx: &Transaction| tx.input.iter().any(|it| it.previous_output == vault);
-        let penalty = self.shell.first_tx(offered_at + PENALTY_WINDOW, takes_vault).await;
-        assert!(penalty.is_some(), "the breach went unpunished");
     }
 }
 
@@ -199,10 +160,6 @@ fn renew_marks(folder: &Path) {
         let name = file.file_name().unwrap().to_str().unwrap();
         FolderKeystore::new(folder).write(name, mark).unwrap();
     }
-}
-
-fn key_of(shell: &Shell) -> Key {
-    Key::Raw(serde_json::from_value(shell.read(KEY).trim().into()).unwrap())
 }
 
 #[test]
@@ -291,13 +248,13 @@ async fn states_that_were_revoked_under_a_release_are_still_punished() {
         let _up = shell.up("");
 
         // The victim sleeps, so only the towers' old records can do it.
-        let loot = network.loot("victim", Side::Host);
-        network.assert_punished(network.relays_commitment(loot, &seed).await).await;
+        let loot = network.shell.loot("victim", Side::Host);
+        network.shell.assert_punished(network.shell.relays_commitment(loot, &seed).await).await;
         eventually(|| shell.feed("wallet sync -w victim --wait 90", ""));
         shell.sync_until("victim", |it| it["spendable"].as_u64() > Some(1_030_000));
 
-        let cheat = network.loot("cheat", Side::Guest).cheat().unwrap();
-        network.assert_punished(cheat.commitment()).await;
+        let cheat = network.shell.loot("cheat", Side::Guest).cheat().unwrap();
+        network.shell.assert_punished(cheat.commitment()).await;
     }
 }
 
@@ -305,7 +262,7 @@ async fn states_that_were_revoked_under_a_release_are_still_punished() {
 fn a_wallet_gets_a_mark_when_it_is_first_used_and_a_seed_of_its_own_at_its_first_sync() {
     for network in early_releases() {
         let shell = &network.shell;
-        let before = network.channel("cheat");
+        let before = network.shell.channel("cheat");
         let _up = shell.up("");
         shell.ok(&format!("wallet pay -w cheat {} 5 --offline", shell.invoice("payee")));
         shell.copy_wallet("cheat", "copy");
@@ -314,7 +271,7 @@ fn a_wallet_gets_a_mark_when_it_is_first_used_and_a_seed_of_its_own_at_its_first
         assert_eq!(shell.statuses("cheat").last().unwrap(), "saved");
 
         // A copy from before the upgrade has a mark of its own, and only the spent channel.
-        assert_ne!(network.channel("cheat").terms().funding, before.terms().funding);
+        assert_ne!(network.shell.channel("cheat").terms().funding, before.terms().funding);
         shell.fails("wallet sync -w cheat-old --wait 90", 1, "It is read-only");
         shell.ok(&format!("wallet pay -w cheat {} 6 --wait 90", shell.invoice("payee")));
         assert_eq!(shell.statuses("cheat").last().unwrap(), "saved");
@@ -362,7 +319,7 @@ async fn towers_claim_for_a_sleeping_payee_with_the_record_that_a_release_gave_t
         shell.ok("wallet sync -w payer --wait 90");
         let (sent, mut claimed) = (shell.payments("payer"), 0);
         for name in network.wallets("payee-") {
-            let (channel, got) = (network.channel(&name), shell.payments(&name));
+            let (channel, got) = (network.shell.channel(&name), shell.payments(&name));
             let is_revealed = |it: &&Value| {
                 sent.iter().any(|sent| sent["hash"] == it["hash"] && sent["status"] == "delivered")
             };
@@ -370,7 +327,8 @@ async fn towers_claim_for_a_sleeping_payee_with_the_record_that_a_release_gave_t
                 && channel.newest_state().number == channel.state().number;
             let Some(got) = got.iter().find(is_revealed).filter(|_| is_locked) else { continue };
 
-            let commitment = network.relays_commitment(Loot::present(Side::Host, &channel), &seed);
+            let commitment =
+                network.shell.relays_commitment(Loot::present(Side::Host, &channel), &seed);
             let (commitment, chain) = (commitment.await, shell.chain());
             let offered_at = chain.tip().await.unwrap().height;
             chain.broadcast(vec![vec![commitment]]).await.unwrap().remove(0).unwrap();

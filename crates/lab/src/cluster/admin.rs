@@ -45,8 +45,7 @@ impl NodeList {
             .running_relays()
             .map(|id| Family { id, nodes: plan.shape.replicas_of(id).map(listed).collect() });
         let groups = plan
-            .shape
-            .group_ids()
+            .running_groups()
             .map(|id| Family { id, nodes: plan.shape.towers_of(id).map(listed).collect() });
         Self {
             version: LIST_VERSION,
@@ -79,8 +78,8 @@ impl Plan {
                 .running_relays()
                 .map(|id| (id, shape.replicas_of(id).map(named).collect()))
                 .collect(),
-            groups: shape
-                .group_ids()
+            groups: self
+                .running_groups()
                 .map(|id| (id, shape.towers_of(id).map(named).collect()))
                 .collect(),
         }

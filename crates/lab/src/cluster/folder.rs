@@ -6,7 +6,6 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use tallyfern_wire::RelayId;
 use tallyfern_wire::directory::Directory;
 
 use super::plan::Plan;
@@ -103,8 +102,8 @@ impl Folder {
         write_file(&self.plan(), &toml::to_string(plan)?, SECRET)
     }
 
-    pub(super) fn write_configs_of(&self, plan: &Plan, relay: RelayId) -> anyhow::Result<()> {
-        plan.shape.replicas_of(relay).try_for_each(|node| {
+    pub(super) fn write_configs_of(&self, plan: &Plan, nodes: &[Node]) -> anyhow::Result<()> {
+        nodes.iter().try_for_each(|&node| {
             let text = config(plan, node, SHARED_DIRECTORY.into(), str::to_owned)?;
             replace_file(&self.config(node), &text, SECRET)
         })

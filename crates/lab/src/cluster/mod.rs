@@ -5,6 +5,7 @@ mod admin;
 pub mod deployment;
 mod folder;
 mod funds;
+mod groups;
 mod hosts;
 mod plan;
 mod probe;
@@ -29,6 +30,7 @@ use tokio::time::{sleep, timeout};
 
 pub use folder::Folder;
 pub use funds::{Trunk, TrunkFinder};
+pub use groups::GroupStep;
 pub use hosts::Hosts;
 pub use processes::Exit;
 pub(crate) use processes::remove;

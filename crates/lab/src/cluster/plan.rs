@@ -11,7 +11,7 @@ use tallyfern_wire::config::read_toml;
 use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, TowerEntry};
 
 use super::roster::Change;
-use super::{Hosts, Shape, Stage};
+use super::{Hosts, Shape};
 use crate::script::Node;
 
 const PLAN_VERSION: u8 = 1;
@@ -80,7 +80,9 @@ impl Plan {
             groups.into_iter().enumerate().all(|(at, id)| at == id),
             "`tower_groups` must be numbered from 0, with no gap"
         );
-        Ok(())
+        let is_regrouped = !self.group_changes().is_empty();
+        let changes = is_regrouped.then(|| self.directory().check_groups());
+        changes.transpose().map(drop).map_err(anyhow::Error::msg)
     }
 
     /// One that is free on this machine, and that no node has, whether or not it runs.
@@ -168,11 +170,11 @@ impl Plan {
         };
         Directory {
             authority: shape.authority().public(),
-            serial: self.changes.iter().filter(|it| it.to != Stage::Stopped).count() as u32,
+            serial: self.changes.iter().filter(|it| it.is_listed()).count() as u32,
             chain: self.reach_public(Node::Chain),
             block_ms: shape.block_ms,
             penalty_window: shape.penalty_window,
-            group_changes: Vec::new(),
+            group_changes: self.group_changes(),
             relays: shape.relay_ids().map(relay).collect(),
             towers: shape.tower_ids().map(tower).collect(),
         }

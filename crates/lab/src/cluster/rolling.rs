@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyfern_wire::RelayId;
+use tallyfern_wire::{RelayId, TowerId};
 
 use super::plan::Plan;
 use super::roster::Change;
@@ -23,10 +23,21 @@ impl Cluster {
         self.plan.added_relays()
     }
 
+    /// The towers of the groups that the cluster was not made with.
+    pub fn added_towers(&self) -> impl Iterator<Item = TowerId> {
+        self.plan.added_towers()
+    }
+
+    /// Whether it is no longer run.
+    pub fn is_removed(&self, node: Node) -> bool {
+        self.plan.is_removed(node)
+    }
+
     /// Reads the plan again, and tells whether it has changes that the nodes have not taken in.
     pub fn reload(&mut self) -> anyhow::Result<bool> {
         let plan = Plan::read(&self.folder.plan())?;
-        for at in plan.addresses.iter().skip(self.plan.addresses.len()) {
+        let known = Vec::from_iter(self.plan.addresses.iter().map(|at| at.public));
+        for at in plan.addresses.iter().filter(|at| !known.contains(&at.public)) {
             at.private
                 .into_iter()
                 .chain([at.public])
@@ -44,14 +55,13 @@ impl Cluster {
         self.folder.write_applied(self.plan.changes.len())
     }
 
-    /// As [`Self::start_all`], without the relays that have been stopped for good.
+    /// As [`Self::start_all`], without the nodes that have been stopped for good.
     pub async fn resume(&self) -> anyhow::Result<()> {
         Roster::open(&self.folder.0)?.publish()?;
         self.start(Node::Chain, Disk::Kept)?;
         self.wait_for_chain().await?;
-        let shape = self.shape();
-        let replicas = self.plan.running_relays().flat_map(|relay| shape.replicas_of(relay));
-        let nodes: Vec<_> = shape.tower_ids().map(Node::Tower).chain(replicas).collect();
+        let mut nodes = self.shape().nodes();
+        nodes.retain(|&node| node != Node::Chain && !self.is_removed(node));
         nodes.iter().try_for_each(|&node| self.start(node, Disk::Kept).map(drop))?;
         for node in nodes {
             self.wait_for_service(node).await?;
@@ -59,20 +69,32 @@ impl Cluster {
         Ok(())
     }
 
-    /// Gives an added relay its own money, once in the chain's life.
-    pub async fn fund_added(&self, relay: RelayId) -> anyhow::Result<()> {
-        let grants = self.plan.first_coins(Node::Replica(relay, 0));
-        self.grant(&format!("own funds of {relay}"), &grants).await.map(drop)
+    /// Gives each added relay and tower its own money, once in the chain's life.
+    pub async fn fund_added(&self) -> anyhow::Result<()> {
+        let relays = self.added_relays().map(|it| (it.to_string(), Node::Replica(it, 0)));
+        let towers = self.added_towers().map(|it| (it.to_string(), Node::Tower(it)));
+        for (name, node) in Vec::from_iter(relays.chain(towers)) {
+            self.grant(&format!("own funds of {name}"), &self.plan.first_coins(node)).await?;
+        }
+        Ok(())
     }
 
     /// Towers go first, so that they know a new relay before any phone moves to it.
     pub async fn roll_out(&self, tell: impl Fn(&str, Node)) -> anyhow::Result<()> {
         Roster::open(&self.folder.0)?.publish()?;
         let (shape, changes) = (self.shape(), self.unapplied());
-        let has_new_directory = changes.iter().any(|change| change.to != Stage::Stopped);
-        if has_new_directory {
-            self.restart(&Vec::from_iter(shape.tower_ids().map(Node::Tower)), &tell).await?;
+        let has_new_directory = changes.iter().any(Change::is_listed);
+        let mut towers = Vec::new();
+        for node in shape.tower_ids().map(Node::Tower) {
+            if self.is_removed(node) {
+                self.kill(&[node])?.into_iter().for_each(|node| tell("Stopped", node));
+            } else if self.start(node, Disk::Kept)? {
+                tell("Starting", node);
+            } else if has_new_directory {
+                towers.push(node);
+            }
         }
+        self.restart(&towers, &tell).await?;
         let mut to_restart = Vec::new();
         for relay in shape.relay_ids() {
             let replicas: Vec<_> = shape.replicas_of(relay).collect();

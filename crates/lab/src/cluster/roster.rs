@@ -1,4 +1,4 @@
-//! Adding, draining and retiring relays: the changes to a cluster's files.
+//! Adding and retiring relays and groups of towers: the changes to a cluster's files.
 
 use std::fs::{self, File};
 use std::path::Path;
@@ -7,13 +7,15 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfern_admin::Network;
 use tallyfern_net::Reservations;
-use tallyfern_wire::RelayId;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::groups::{GroupChange, GroupStatus};
+use tallyfern_wire::{GroupId, RelayId};
 
 use super::deployment::Deployment;
 use super::plan::{Addresses, Plan};
-use super::{Folder, Hosts};
+use super::shape::GROUP_TOWERS;
+use super::{Folder, GroupStep, Hosts};
 use crate::script::{Node, World};
 
 /// A relay goes through these in order. It can be abandoned at any time, and need never be.
@@ -28,10 +30,24 @@ pub enum Stage {
     Stopped,
 }
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(untagged, expecting = "a change to a relay or to a group")]
+pub(super) enum Change {
+    Relay(RelayChange),
+    Group(GroupChange),
+}
+
+impl Change {
+    /// Whether it makes a new directory.
+    pub fn is_listed(&self) -> bool {
+        !matches!(self, Self::Relay(RelayChange { to: Stage::Stopped, .. }))
+    }
+}
+
 /// A change to `Serving` adds the relay.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct Change {
+pub(super) struct RelayChange {
     pub relay: RelayId,
     pub to: Stage,
 }
@@ -48,9 +64,28 @@ impl Stage {
 }
 
 impl Plan {
+    fn relay_changes(&self) -> impl DoubleEndedIterator<Item = &RelayChange> {
+        self.changes.iter().filter_map(|change| match change {
+            Change::Relay(change) => Some(change),
+            Change::Group(_) => None,
+        })
+    }
+
+    pub fn push_step(&mut self, relay: RelayId, to: Stage) {
+        self.changes.push(Change::Relay(RelayChange { relay, to }));
+    }
+
     /// The relays that the cluster was not made with.
     pub fn added_relays(&self) -> impl Iterator<Item = RelayId> {
-        self.changes.iter().filter(|it| it.to == Stage::Serving).map(|it| it.relay)
+        self.relay_changes().filter(|it| it.to == Stage::Serving).map(|it| it.relay)
+    }
+
+    pub fn is_removed(&self, node: Node) -> bool {
+        match node {
+            Node::Chain => false,
+            Node::Tower(tower) => self.is_retired(tower),
+            Node::Replica(relay, _) => self.stage(relay) == Stage::Stopped,
+        }
     }
 
     pub fn running_relays(&self) -> impl Iterator<Item = RelayId> {
@@ -72,17 +107,17 @@ impl Plan {
     }
 
     pub fn listed_as(&self, relay: RelayId) -> RelayStatus {
-        let last = self.changes.iter().rfind(|it| it.relay == relay && it.to != Stage::Stopped);
+        let last = self.relay_changes().rfind(|it| it.relay == relay && it.to != Stage::Stopped);
         last.map_or(Stage::Serving, |change| change.to).listed_as()
     }
 
     pub fn stage(&self, relay: RelayId) -> Stage {
-        let last = self.changes.iter().rfind(|change| change.relay == relay);
+        let last = self.relay_changes().rfind(|change| change.relay == relay);
         last.map_or(Stage::Serving, |change| change.to)
     }
 }
 
-/// A cluster's relays, whether or not it runs. One process at a time has it.
+/// A cluster's relays and groups, whether or not it runs. One process at a time has it.
 pub struct Roster {
     folder: Folder,
     plan: Plan,
@@ -156,7 +191,55 @@ impl Roster {
             }
         }
         self.plan.shape.relays = relays;
-        self.record(Change { relay, to: Stage::Serving }).map(|()| relay)
+        self.plan.push_step(relay, Stage::Serving);
+        self.record(&Vec::from_iter(self.plan.shape.replicas_of(relay))).map(|()| relay)
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = (GroupId, GroupStatus)> {
+        self.plan.shape.group_ids().map(|group| (group, self.group_status(group)))
+    }
+
+    pub fn group_status(&self, group: GroupId) -> GroupStatus {
+        self.plan.group_status(group)
+    }
+
+    /// In a cluster on several machines, `places` has each tower's host and port.
+    pub fn add_group(&mut self, places: &[(String, u16)]) -> anyhow::Result<GroupId> {
+        match self.plan.host(Node::Chain) {
+            None => ensure!(places.is_empty(), "this cluster is on one machine, so leave --at out"),
+            Some(_) => ensure!(
+                places.len() == usize::from(GROUP_TOWERS),
+                "give --at HOST:PORT for each of the group's {GROUP_TOWERS} towers"
+            ),
+        }
+        let own_host = Hosts::loopback_of(&self.plan.public(Node::Chain).ip().to_string());
+        let ((group, towers), mut ports) = (self.plan.add_group()?, Reservations::default());
+        let nodes = Vec::from_iter(towers.into_iter().map(Node::Tower));
+        for (place, &node) in nodes.iter().enumerate() {
+            let (host, public) = match places.get(place) {
+                Some((host, port)) => (Some(host.clone()), Hosts::listen_on(host, *port)),
+                None => (None, (own_host, self.plan.free_port_on(own_host, &mut ports)?).into()),
+            };
+            let at = Addresses { host, public, private: None, admin: None };
+            self.plan.addresses.insert(self.plan.place_of(node), at);
+        }
+        self.record(&nodes).map(|()| group)
+    }
+
+    /// Says why `group` cannot take the step now. `None` if it has already.
+    pub async fn check_group_step(
+        &self,
+        group: GroupId,
+        step: GroupStep,
+    ) -> anyhow::Result<Option<GroupChange>> {
+        step.check(group, &self.plan.directory(), &self.network()).await
+    }
+
+    /// Safe to repeat.
+    pub async fn step_group(&mut self, group: GroupId, step: GroupStep) -> anyhow::Result<()> {
+        let Some(change) = self.check_group_step(group, step).await? else { return self.publish() };
+        self.plan.changes.push(Change::Group(change));
+        self.record(&[])
     }
 
     /// Says why `relay` cannot go on to `stage`. False if it is there already.
@@ -171,21 +254,20 @@ impl Roster {
 
     /// Safe to repeat.
     pub fn step(&mut self, relay: RelayId, stage: Stage) -> anyhow::Result<()> {
-        match self.check_step(relay, stage)? {
-            true => self.record(Change { relay, to: stage }),
-            false => self.publish(),
+        if !self.check_step(relay, stage)? {
+            return self.publish();
         }
+        self.plan.push_step(relay, stage);
+        self.record(&[])
     }
 
-    fn record(&mut self, change: Change) -> anyhow::Result<()> {
+    /// Stores the plan's last change, which has added these nodes.
+    fn record(&self, added: &[Node]) -> anyhow::Result<()> {
         ensure!(
             self.plan.host(Node::Chain).is_some() || self.folder.applied_changes().is_some(),
             "the cluster has not been ready yet; run `tallyfern up`, and wait for it"
         );
-        if change.to == Stage::Serving {
-            self.folder.write_configs_of(&self.plan, change.relay)?;
-        }
-        self.plan.changes.push(change);
+        self.folder.write_configs_of(&self.plan, added)?;
         self.folder.replace_plan(&self.plan)?;
         self.publish()
     }

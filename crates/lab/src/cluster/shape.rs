@@ -11,7 +11,7 @@ use crate::script::{Node, Phone, World};
 
 /// A relay gives this much without being told to.
 const LARGE_ROOM: Amount = 1_000_000_000;
-const GROUP_TOWERS: u16 = 3;
+pub(super) const GROUP_TOWERS: u16 = 3;
 /// Enough for four trunks of the largest size.
 pub(super) const PLENTY_FOR_A_PEER: Amount = 400_000_000_000;
 

@@ -65,7 +65,7 @@ impl Env {
             && self.delays_ms.values().all(|&delay_ms| delay_ms == 0)
             && self.weather.phone_breaks + self.weather.server_breaks + self.weather.overloads
                 == 0.0
-            && (0..self.shape.towers).all(|tower| self.is_accepting(Party::Tower(tower)))
+            && self.directory.running_towers().all(|it| self.is_accepting(Party::Tower(it.id.0)))
             && (0..self.shape.relays).all(|relay| self.is_in_touch(relay));
         if !is_calm {
             self.note_disturbance();

@@ -17,7 +17,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyfern_chain::ChainEvent;
 use tallyfern_wire::Height;
-use tallyfern_wire::directory::Directory;
+use tallyfern_wire::directory::{Directory, SignedDirectory};
 
 pub use chain::Chain;
 pub use dials::Dial;
@@ -93,6 +93,8 @@ pub struct Env {
     pub phone_stores: Vec<PhoneStore>,
     pub relay_stores: Vec<RelayStore>,
     pub(crate) tower_stores: BTreeMap<Party, tallyfern_tower::MemoryStore>,
+    /// Of those that run, as of their last tick.
+    pub(crate) tower_statuses: BTreeMap<Party, tallyfern_admin::TowerStatus>,
     now_ms: u64,
     scheduled: u64,
     queue: BTreeMap<Slot, Scheduled>,
@@ -122,6 +124,7 @@ impl Env {
             phone_stores: vec![PhoneStore::new(directory); shape.phones],
             relay_stores: (0..shape.relays).map(|_| RelayStore::default()).collect(),
             tower_stores: BTreeMap::new(),
+            tower_statuses: BTreeMap::new(),
             now_ms: 0,
             scheduled: 0,
             queue: BTreeMap::new(),
@@ -138,6 +141,12 @@ impl Env {
             digest: DefaultHasher::new(),
             shape,
         }
+    }
+
+    /// `None` while no phone can have an older one.
+    pub(crate) fn signed_directory(&self) -> Option<Arc<SignedDirectory>> {
+        let authority = || self.shape.seed_of(Party::Chain).identity_key();
+        (self.directory.serial > 0).then(|| Arc::new(self.directory.signed(&authority())))
     }
 
     pub fn now_ms(&self) -> u64 {

@@ -60,14 +60,12 @@ pub(crate) fn relay_settings(env: &Env, relay: u16) -> Settings {
     let seed = env.shape.seed_of(Party::Replica(relay, 0));
     let defaults = Settings::new(RelayId(relay), seed, env.directory.clone());
     let max_room = defaults.max_room.max(env.shape.phone_room);
-    let sign = || Arc::new(env.directory.signed(&env.shape.seed_of(Party::Chain).identity_key()));
-    let signed_directory = (env.directory.serial > 0).then(sign);
     // So few that records leave memory and come back all the time.
     let (trunk_balance, resident_records) = (env.shape.trunk_balance, usize::from(relay % 2) * 3);
     let assured_room = env.shape.assures_room.then_some(env.shape.phone_room);
     Settings {
         trunk_balance,
-        signed_directory,
+        signed_directory: env.signed_directory(),
         max_room,
         assured_room,
         resident_records,

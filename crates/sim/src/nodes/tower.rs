@@ -30,6 +30,7 @@ impl TowerNode {
             id: TowerId(id),
             seed: env.shape.seed_of(Party::Tower(id)),
             directory: env.directory.clone(),
+            signed_directory: env.signed_directory(),
             quotas: env.shape.tower_quotas,
             bury_blocks: Height::from(env.shape.penalty_window) + EXTRA_BURY_BLOCKS,
             block_txs: env.shape.block_txs,
@@ -42,7 +43,7 @@ impl TowerNode {
         env.set_accepting(me, true);
         env.follow_chain(me, self.tower.cursor());
         let own_key = env.directory.towers[usize::from(self.settings.id.0)].link_key;
-        for mate in self.settings.mates() {
+        for mate in self.settings.sources() {
             let link = env.keep_dialling(
                 me,
                 Dial { to: vec![Party::Tower(mate.id.0)], own_key, hello: Vec::new() },
@@ -91,6 +92,7 @@ impl Actor for TowerNode {
                     self.start(env, me);
                 }
                 env.set_timer(me, env.now_ms() + TICK_MS, TICK_TIMER);
+                env.tower_statuses.insert(me, self.tower.status(env.now_ms()));
                 None
             }
             Input::Timer(_) => {

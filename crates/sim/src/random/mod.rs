@@ -2,6 +2,7 @@
 
 mod ambush;
 mod faults;
+mod groups;
 mod lives;
 mod mix;
 mod reorgs;
@@ -72,6 +73,7 @@ impl Run {
         self.start_users();
         self.plan_fault();
         self.plan_life_event();
+        self.plan_regrouping();
         while self.world.now_ms() < end_ms {
             let next_ms = self.plans.keys().next().map_or(end_ms, |&(at_ms, _)| at_ms.min(end_ms));
             if self.world.step(next_ms) {
@@ -84,6 +86,7 @@ impl Run {
         }
         self.world.remove_taps();
         self.leave_liars();
+        self.world.update_towers();
         self.world.drain();
         let findings = self.world.check();
         self.count_outcomes();

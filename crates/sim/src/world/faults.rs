@@ -54,6 +54,7 @@ impl World {
         }
         self.env.trace(party, format_args!("dies: {death:?}"));
         self.actors.remove(&party);
+        self.env.tower_statuses.remove(&party);
         self.env.fuses.remove(&party);
         match (party, death) {
             (Party::Chain, _) => return self.env.stop_chain(),
@@ -70,9 +71,10 @@ impl World {
         self.env.end_life(party, death == Death::PowerCut);
     }
 
-    /// Harmless if it runs.
+    /// Harmless if it runs, or its group has been retired.
     pub fn start(&mut self, party: Party, disk: Disk) {
-        if self.is_running(party) {
+        let is_listed = |id| self.env.directory.running_towers().any(|tower| tower.id.0 == id);
+        if self.is_running(party) || matches!(party, Party::Tower(id) if !is_listed(id)) {
             return;
         }
         self.env.trace(party, format_args!("starts: {disk:?}"));

@@ -206,7 +206,7 @@ impl World {
         relay
     }
 
-    fn publish_directory(&mut self) {
+    pub(super) fn publish_directory(&mut self) {
         Arc::make_mut(&mut self.env.directory).serial += 1;
         self.env.note_disturbance();
         for relay in 0..self.env.shape.relays {

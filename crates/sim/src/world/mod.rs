@@ -2,6 +2,7 @@
 
 mod drain;
 mod faults;
+mod groups;
 mod lives;
 mod phones;
 mod reorgs;

@@ -5,6 +5,7 @@ mod copies;
 mod defences;
 mod ended;
 mod grid;
+mod groups;
 mod moves;
 mod on_payees;
 mod on_payers;

@@ -50,7 +50,7 @@ impl<S: Store> Archive<S> {
         })
     }
 
-    /// Stops at the first run that it cannot take. A copy is never late (R15).
+    /// Passes over a run that it refuses, and stops when it is full. A copy is never late (R15).
     /// `source` is the summary of the shelf that they are from.
     pub fn file_copies(
         &mut self,
@@ -74,16 +74,17 @@ impl<S: Store> Archive<S> {
         };
         let mut worst = Filed::Needless;
         for run in runs {
-            if !run.is_stamped_by(&key, ticket) {
-                return Ok(Filed::Refused);
+            let mut filed = match run.is_stamped_by(&key, ticket) {
+                true => self.file_penalties(name, ticket, run, Bearer::Copier)?,
+                false => Filed::Refused,
+            };
+            if filed <= Filed::Stored {
+                filed = filed.max(self.file_claim(name, ticket, run)?);
             }
-            worst = worst.max(self.file_penalties(name, ticket, run, Bearer::Copier)?);
-            if worst <= Filed::Stored {
-                worst = worst.max(self.file_claim(name, ticket, run)?);
+            if filed == Filed::Full {
+                return Ok(filed);
             }
-            if worst > Filed::Stored {
-                break;
-            }
+            worst = worst.max(filed);
         }
         Ok(worst)
     }

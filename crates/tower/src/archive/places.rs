@@ -97,9 +97,18 @@ impl<S: Store> Archive<S> {
         Ok(())
     }
 
-    pub fn place_use(&self) -> PlaceUse {
+    pub fn place_use(&self, caps: Allowance) -> PlaceUse {
         let held = self.places.counts.values().filter_map(|counts| counts.last()).sum();
-        PlaceUse { held, ..self.places.usage }
+        let counts = || self.places.counts.values().flat_map(|counts| (0..).zip(*counts));
+        PlaceUse {
+            held,
+            is_overdrawn: counts().any(|(window, count)| count > caps.up_to(window)),
+            held_ppm: counts()
+                .map(|(window, count)| caps.part_ppm(window, count))
+                .max()
+                .unwrap_or(0),
+            ..self.places.usage
+        }
     }
 
     /// Gives the refusal, if any. The caller vouches that `relay` itself has asked.

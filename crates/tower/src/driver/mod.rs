@@ -97,7 +97,7 @@ async fn listen(board: &Switchboard, address: &str, settings: &Settings) -> Resu
     let roles = settings.clone();
     let limits_for = move |key: &_| match roles.role_of(key) {
         Role::Phone => Some(Limits::phones()),
-        Role::Relay(_) | Role::Mate => Some(Limits::towers()),
+        Role::Relay(_) | Role::Mate | Role::Heir => Some(Limits::towers()),
     };
     Ok(board.listen_for_phones(address, Arc::new(settings.seed.link_key()), limits_for).await?)
 }
@@ -126,7 +126,7 @@ impl Post {
 
     fn dial_mates(&self, tower: &mut Tower<DiskStore>) {
         let own_key = Arc::new(self.settings.seed.link_key());
-        for mate in self.settings.mates() {
+        for mate in self.settings.sources() {
             let link = self.switchboard.keep_dialling(Dial {
                 addresses: vec![mate.address.clone()],
                 own_key: own_key.clone(),

@@ -2,6 +2,8 @@
 //!
 //! Each tower dials its mates and pulls. A mate lists a summary of every shelf once, and from then
 //! on only of those that grow. Records move only where two summaries differ. No mate is trusted.
+//!
+//! The towers of a retiring group are copied from in the same way, by their heirs in all the others.
 
 mod puller;
 mod supplier;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use quick_cache::unsync::Cache;
 use tallyfern_wire::directory::Directory;
-use tallyfern_wire::{StateNumber, TowerId};
+use tallyfern_wire::{GroupId, StateNumber, TowerId};
 
 use super::{FromMate, MAX_SHELVES, PAGE_BYTES, ToMate};
 use crate::archive::{Archive, Filed, ShelfName, Summary};
@@ -23,6 +23,8 @@ const REMEMBERED_SHELVES: usize = 10_000;
 
 pub(crate) struct Puller {
     pub mate: TowerId,
+    /// This tower's group, if the other is a retiring one. It takes the channels whose home it is.
+    heir: Option<GroupId>,
     /// Whether the mate has listed every shelf.
     is_swept: bool,
     has_lacked_room: bool,
@@ -45,17 +47,23 @@ struct Want {
 }
 
 impl Puller {
-    pub fn new(mate: TowerId) -> Self {
+    pub fn new(mate: TowerId, heir: Option<GroupId>) -> Self {
         Self {
             mate,
+            heir,
             is_swept: false,
             has_lacked_room: false,
             wants: VecDeque::new(),
-            awaiting_answer: false,
+            // A tower that is not retiring yet would take it for a phone.
+            awaiting_answer: heir.is_some(),
             next_list_ms: 0,
             failures: Cache::new(REMEMBERED_SHELVES),
             failures_since_ms: 0,
         }
+    }
+
+    pub fn is_heir(&self) -> bool {
+        self.heir.is_some()
     }
 
     /// Whether this tower has all that the mate had when the link opened.
@@ -90,7 +98,8 @@ impl Puller {
                     self.failures_since_ms = now_ms;
                 }
                 for (name, listed) in shelves.into_iter().take(MAX_SHELVES) {
-                    if self.failures.get(&name).is_none_or(|&count| count < MAX_FAILURES)
+                    if self.heir.is_none_or(|heir| directory.home_group(&name.tag) == heir)
+                        && self.failures.get(&name).is_none_or(|&count| count < MAX_FAILURES)
                         && let Some(from) = self.lacks(archive, &name, &listed)?
                     {
                         self.wants.push_back(Want { name, listed, floor: from, reach: 1, from });
@@ -109,6 +118,11 @@ impl Puller {
                     let name = want.name.when_copied_from(self.mate);
                     match archive.file_copies(directory, &name, &copies, Some(want.listed))? {
                         Filed::Full => self.has_lacked_room = true,
+                        // Summaries need never come to match, so an heir reads each shelf to its end.
+                        _ if self.is_heir() => {
+                            let next = copies.resume().filter(|&from| from > want.from);
+                            self.wants.extend(next.map(|from| Want { from, ..want }));
+                        }
                         // The mate may be honest, as it checks few of a phone's own stamps.
                         Filed::Refused => self.note_failure(want.name),
                         Filed::Needless | Filed::Stored => {
@@ -136,7 +150,7 @@ impl Puller {
     /// The state from which to fetch, if the mate seems to have something that this tower lacks.
     ///
     /// A lighter stamped shelf may have something too. But the mate then copies from this tower,
-    /// which makes its shelf the heavier, and lists it again.
+    /// which makes its shelf the heavier, and lists it again. A retiring tower does not.
     fn lacks<S: Store>(
         &self,
         archive: &mut Archive<S>,
@@ -148,6 +162,9 @@ impl Puller {
         let (own, next_state) = own.map(|it| (it.summary, it.next_state)).unwrap_or_default();
         if own == *theirs || archive.is_buried(&name.tag)? {
             return Ok(None);
+        }
+        if name.is_stamped() && self.is_heir() {
+            return Ok(Some(0));
         }
         if name.is_stamped() {
             return Ok((own.weight() <= theirs.weight()).then_some(next_state));

@@ -13,6 +13,7 @@ const SWEEP_INTERVAL_MS: u64 = 60 * 60 * 1000;
 
 pub(crate) struct Supplier {
     sweep: Sweep,
+    is_for_heir: bool,
     grown: BTreeSet<ShelfName>,
 }
 
@@ -23,8 +24,17 @@ enum Sweep {
 }
 
 impl Supplier {
-    pub fn new() -> Self {
-        Self { sweep: Sweep::After(None), grown: BTreeSet::new() }
+    pub fn for_mate() -> Self {
+        Self { sweep: Sweep::After(None), is_for_heir: false, grown: BTreeSet::new() }
+    }
+
+    pub fn for_heir() -> Self {
+        Self { is_for_heir: true, ..Self::for_mate() }
+    }
+
+    /// The link's first frame, if it is not to be empty. An heir waits for it.
+    pub fn greeting(&self) -> Option<FromMate> {
+        self.is_for_heir.then(|| FromMate::Listing { shelves: Vec::new(), more: true })
     }
 
     pub fn note_growth(&mut self, name: ShelfName) {
@@ -34,7 +44,7 @@ impl Supplier {
         }
         self.grown.insert(name);
         if self.grown.len() > CACHED_CHANNELS {
-            *self = Self::new();
+            (self.sweep, self.grown) = (Sweep::After(None), BTreeSet::new());
         }
     }
 
@@ -51,7 +61,10 @@ impl Supplier {
     }
 
     fn list<S: Store>(&mut self, archive: &mut Archive<S>, now_ms: u64) -> Result<FromMate> {
-        if matches!(self.sweep, Sweep::Ended { at_ms } if now_ms >= at_ms + SWEEP_INTERVAL_MS) {
+        // An heir would fetch everything again.
+        if !self.is_for_heir
+            && matches!(self.sweep, Sweep::Ended { at_ms } if now_ms >= at_ms + SWEEP_INTERVAL_MS)
+        {
             self.sweep = Sweep::After(None);
         }
         let mut shelves = Vec::new();

@@ -93,6 +93,7 @@ impl Rig {
             id,
             seed: own_seed,
             directory,
+            signed_directory: None,
             quotas,
             bury_blocks: BURY_BLOCKS,
             block_txs: self.block_txs,

@@ -116,6 +116,7 @@ fn roles() -> [Role; 3] {
         height: 7,
         is_fresh: true,
         is_writable: true,
+        inherited_from: vec![TowerId(1)],
         is_refilled: true,
         records: 1,
         record_bytes: 96,

@@ -71,6 +71,7 @@ pub fn folder(dice: &mut Dice) -> Option<()> {
     match dice.below(8) {
         0 => deployment.add_relay(&[], &key).ok().map(drop),
         1 => deployment.add_tower(GroupId(0), None, &key).ok().map(drop),
+        2 => deployment.add_group(&[], &key).ok().map(drop),
         _ => Some(()),
     }
 }

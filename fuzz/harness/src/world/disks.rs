@@ -167,6 +167,7 @@ impl Disks {
             seed: Who::Tower(tower).seed(),
             directory: DIRECTORY.clone(),
             quotas: Quotas { ticket_bytes: 200_000, ..Quotas::UNLIMITED },
+            signed_directory: Some(Arc::new(DIRECTORY.signed(&Secret([0; 32]).identity_key()))),
             bury_blocks: 40,
             block_txs: 4,
         }

@@ -10,12 +10,14 @@ use anyhow::{Context, ensure};
 pub use options::Options;
 use options::{Command, Init, Key, Nodes};
 use tallyfern_lab::cluster::deployment::{Deployment, Machine, Operation, Shell, Site};
-use tallyfern_lab::cluster::{Shape, Stage};
+use tallyfern_lab::cluster::{GroupStep, Shape, Stage};
 use tallyfern_lab::script::Node;
 use tallyfern_wallet::phone::Address;
+use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::{GroupId, RelayId, TowerId};
 
 use super::{block_on, headings, table, winding};
+use crate::groups::Group;
 use crate::local;
 use crate::terminal::{count, money, say, shell_word};
 
@@ -73,11 +75,18 @@ fn init(dir: &Path, wishes: &Init) -> anyhow::Result<()> {
 }
 
 fn list(deployment: &Deployment) -> String {
+    let directory = deployment.directory();
     let row = |node: Node| {
         let (public, raft, admin) = deployment.addresses(node);
         let part = match node {
             Node::Chain => "simulated".into(),
-            Node::Tower(tower) => deployment.shape().group_of(tower).to_string(),
+            Node::Tower(tower) => {
+                let group = deployment.shape().group_of(tower);
+                match directory.group_status(group) {
+                    GroupStatus::Serving => group.to_string(),
+                    status => format!("{group}, {}", status.name()),
+                }
+            }
             Node::Replica(relay, _) => winding::name(deployment.stage(relay)),
         };
         let is_first = !matches!(node, Node::Replica(_, 1..));
@@ -154,6 +163,22 @@ fn change(deployment: &mut Deployment, command: &Command) -> anyhow::Result<Stri
             let tower = deployment.add_tower(GroupId(*group), on.as_ref(), &key)?;
             format!("Added {tower} on {}.", deployment.host(Node::Tower(tower)))
         }
+        Command::AddGroup { on, key } => {
+            let group = deployment.add_group(on, &deployment.signing_key(&key.path)?)?;
+            let hosts: Vec<_> =
+                deployment.shape().towers_of(group).map(|it| deployment.host(it)).collect();
+            format!(
+                "Added {group} on {}. Once it runs, `deploy open-group` sends phones to it.",
+                hosts.join(", ")
+            )
+        }
+        Command::OpenGroup { group, key } => step_group(deployment, group, GroupStep::Open, key)?,
+        Command::RetireGroup { group, key } => {
+            step_group(deployment, group, GroupStep::Retire, key)?
+        }
+        Command::RemoveGroup { group, force, key } => {
+            step_group(deployment, group, GroupStep::Remove { is_forced: *force }, key)?
+        }
         Command::MoveTower { tower, host, key } => {
             let key = deployment.signing_key(&key.path)?;
             block_on(deployment.move_tower(TowerId(*tower), host, &key))?;
@@ -171,6 +196,17 @@ fn change(deployment: &mut Deployment, command: &Command) -> anyhow::Result<Stri
         Command::Remove { relay } => step(deployment, *relay, Stage::Stopped, None, false)?,
         _ => unreachable!("the others change no file"),
     })
+}
+
+fn step_group(
+    deployment: &mut Deployment,
+    group: &Group,
+    step: GroupStep,
+    key: &Key,
+) -> anyhow::Result<String> {
+    let (group, key) = (group.id(), deployment.signing_key(&key.path)?);
+    block_on(deployment.step_group(group, step, &key))?;
+    Ok(format!("{group} is now listed as {}.", deployment.directory().group_status(group).name()))
 }
 
 fn step(

@@ -6,6 +6,7 @@ use clap::{Args, Subcommand};
 use tallyfern_wire::Amount;
 
 use crate::arguments::{self, number, relay};
+use crate::groups::Group;
 use crate::up::{DEFAULT_DATA_DIR, Wishes};
 
 /// Less would not pay for its own spending.
@@ -88,11 +89,43 @@ pub enum Command {
     /// Add a tower to a group, which can have five.
     AddTower {
         /// Such as group-0.
-        #[arg(value_parser = |text: &str| number(text, "group-"))]
+        #[arg(value_parser = arguments::group)]
         group: u16,
         /// Its host [default: the one with the fewest nodes]
         #[arg(long, value_name = "HOST")]
         on: Option<String>,
+        #[command(flatten)]
+        key: Key,
+    },
+    /// Add a group of three towers. No phone uses it until it is opened.
+    AddGroup {
+        /// Its towers' hosts, separated by commas [default: those with the fewest nodes]
+        #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
+        on: Vec<String>,
+        #[command(flatten)]
+        key: Key,
+    },
+    /// Send phones to an added group.
+    OpenGroup {
+        #[command(flatten)]
+        group: Group,
+        #[command(flatten)]
+        key: Key,
+    },
+    /// Have a group take no more records, and the others copy those that it has. This is for good.
+    RetireGroup {
+        #[command(flatten)]
+        group: Group,
+        #[command(flatten)]
+        key: Key,
+    },
+    /// Run a retiring group no more, once the others have its records.
+    RemoveGroup {
+        #[command(flatten)]
+        group: Group,
+        /// Go ahead even if a tower does not answer, or the group still holds places.
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         key: Key,
     },

@@ -3,12 +3,14 @@
 use anyhow::{Context, ensure};
 use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::directory::MAX_GROUP_TOWERS;
+use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::{GroupId, RelayId, TowerId};
 
 use super::{Deployment, Machine};
 use crate::cluster::plan::Addresses;
 use crate::cluster::roster::Change;
-use crate::cluster::{Hosts, Stage};
+use crate::cluster::shape::GROUP_TOWERS;
+use crate::cluster::{GroupStep, Hosts, Stage};
 use crate::script::{Node, World};
 
 impl Deployment {
@@ -46,11 +48,37 @@ impl Deployment {
         for (node, host) in self.shape().replicas_of(relay).zip(hosts) {
             self.insert(node, &host)?;
         }
-        self.state.plan.changes.push(Change { relay, to: Stage::Serving });
+        self.state.plan.push_step(relay, Stage::Serving);
         self.save(Some(key)).map(|()| relay)
     }
 
-    /// The number of groups never changes: a wallet finds its records by it.
+    /// No phone uses it until it is opened.
+    pub fn add_group(&mut self, wanted: &[String], key: &SignKey) -> anyhow::Result<GroupId> {
+        let towers = usize::from(GROUP_TOWERS);
+        ensure!([0, towers].contains(&wanted.len()), "name {towers} hosts, or none");
+        let mut hosts = Vec::new();
+        for place in 0..towers {
+            hosts.push(self.choose_host(wanted.get(place), &hosts, "the new group")?);
+        }
+        let (group, towers) = self.state.plan.add_group()?;
+        for (tower, host) in towers.into_iter().zip(hosts) {
+            self.insert(Node::Tower(tower), &host)?;
+        }
+        self.save(Some(key)).map(|()| group)
+    }
+
+    /// Safe to repeat.
+    pub async fn step_group(
+        &mut self,
+        group: GroupId,
+        step: GroupStep,
+        key: &SignKey,
+    ) -> anyhow::Result<()> {
+        let change = step.check(group, &self.directory(), &self.network()).await?;
+        self.state.plan.changes.extend(change.map(Change::Group));
+        self.save(Some(key))
+    }
+
     pub fn add_tower(
         &mut self,
         group: GroupId,
@@ -58,7 +86,8 @@ impl Deployment {
         key: &SignKey,
     ) -> anyhow::Result<TowerId> {
         let (tower, mates) = (TowerId(self.shape().towers), self.hosts_of(group));
-        ensure!(!mates.is_empty(), "there is no {group}, and the number of groups cannot change");
+        ensure!(!mates.is_empty(), "there is no {group}; `deploy add-group` adds one");
+        self.check_staying(group)?;
         ensure!(
             mates.len() < MAX_GROUP_TOWERS,
             "{group} has {MAX_GROUP_TOWERS} towers, which is the most"
@@ -80,6 +109,7 @@ impl Deployment {
     ) -> anyhow::Result<()> {
         ensure!(tower.0 < self.shape().towers, "there is no {tower}");
         let (node, group) = (Node::Tower(tower), self.shape().group_of(tower));
+        self.check_staying(group)?;
         let host = self.choose_host(Some(wanted), &self.hosts_of(group), group)?;
         // It starts empty, so its mates must have everything. One that has just moved does not.
         self.check_spare(node).await.with_context(|| format!("{tower} cannot be spared"))?;
@@ -103,9 +133,15 @@ impl Deployment {
         key: Option<&SignKey>,
     ) -> anyhow::Result<()> {
         if self.check_step(relay, stage)? {
-            self.state.plan.changes.push(Change { relay, to: stage });
+            self.state.plan.push_step(relay, stage);
         }
         self.save(key)
+    }
+
+    fn check_staying(&self, group: GroupId) -> anyhow::Result<()> {
+        let status = self.state.plan.group_status(group);
+        ensure!(status < GroupStatus::Retiring, "{group} is {}", status.name());
+        Ok(())
     }
 
     fn hosts_of(&self, group: GroupId) -> Vec<String> {

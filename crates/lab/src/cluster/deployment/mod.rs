@@ -205,7 +205,7 @@ impl Deployment {
     }
 
     fn is_removed(&self, node: Node) -> bool {
-        matches!(node, Node::Replica(relay, _) if self.stage(relay) == Stage::Stopped)
+        self.state.plan.is_removed(node)
     }
 
     pub fn host(&self, node: Node) -> &str {
