@@ -211,10 +211,11 @@ impl Wallet {
         (account.home, account.past_fees) = (Some(home), account.past_fees + fee);
         account.wish.take_if(|wish| withdrawn > 0 && matches!(wish, Wish::Withdraw { .. }));
         self.emit(Event::Spliced { fee, withdrawn });
-        self.forget_towers();
         if !is_plain || !self.may_switch() {
+            self.forget_towers();
             return self.redial();
         }
+        self.switch_towers();
         self.talk().switch_channel();
         self.say(&ToRelay::Switch(tag));
     }

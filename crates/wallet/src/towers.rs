@@ -170,6 +170,13 @@ impl Wallet {
         }
     }
 
+    /// The height serves until the new channel's towers answer, which saves a top-up a round trip.
+    pub(crate) fn switch_towers(&mut self) {
+        let height = std::mem::take(&mut self.towers().height);
+        self.forget_towers();
+        self.towers().height.inherit(height);
+    }
+
     /// Keys and answers belong to one channel.
     pub(crate) fn forget_towers(&mut self) {
         let mut fresh = Towers { requests: self.towers().requests.emptied(), ..Towers::default() };

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::Expiry;
-use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
 
 use crate::{AMOUNT, LONG, hold, shown, visit};
 
@@ -64,6 +64,22 @@ fn a_wallet_remembers_its_round_trip_across_a_restart() {
         world.restart_phone(PAYEE);
         let remembered_ms = world.wallet(PAYEE).round_trip_ms();
         assert!(remembered_ms.abs_diff(rtt_ms) <= rtt_ms / 4, "{remembered_ms} for {rtt_ms}");
+    }
+}
+
+#[test]
+fn a_payee_that_needs_a_top_up_is_paid_in_eight_round_trips_and_two_blocks() {
+    // Room for none of the payments or for some, and a wake at each moment of a block.
+    let cases = [0, 2 * AMOUNT].into_iter().flat_map(|it| (0..8).map(move |at| (it, 250 * at)));
+    for ((phone_room, pause_ms), rtt_ms) in cases.flat_map(|it| [(it, 2900), (it, 3000)]) {
+        let mut world = World::new(Shape { phones: 2, phone_room, ..Shape::default() });
+        (0..4).for_each(|_| _ = hold(&mut world, PAYER, PAYEE, LONG));
+        world.run_for(pause_ms);
+        world.env.shape.phone_rtt_ms = rtt_ms;
+        let wait_ms = wait_ms(&mut world, 4);
+        assert!(wait_ms <= 8 * rtt_ms + 4100 + SERVERS_MS, "{wait_ms} ms, room {phone_room}");
+        world.env.shape.phone_rtt_ms = 100;
+        world.finish();
     }
 }
 
@@ -146,4 +162,22 @@ fn each_short_wake_on_the_narrowest_link_collects_some_of_a_large_backlog() {
         assert!(shown!(world, PAYEE, Received) > received, "after {received}");
         world.run_for(10_000);
     }
+}
+
+/// The relay's answer takes longer than a phone on a fast link would wait for it.
+#[test]
+fn a_payee_on_a_slow_link_asks_once_for_a_short_claims_place() {
+    let mut world = world();
+    hold(&mut world, PAYER, PAYEE, Expiry::After(60));
+    world.env.shape.phone_rtt_ms = 3000;
+    let asked = Rc::new(Cell::new(0));
+    let count = asked.clone();
+    world.tap(move |frame, _| {
+        let asks = |it: &ToRelay| matches!(it, ToRelay::TakePlaces { .. });
+        let is_payees = frame.from == Party::Phone(PAYEE) && !frame.is_hello;
+        count.set(count.get() + usize::from(is_payees && frame.messages().iter().any(asks)));
+        Action::Pass
+    });
+    wait_ms(&mut world, 1);
+    assert_eq!(asked.get(), 1);
 }

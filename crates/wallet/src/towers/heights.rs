@@ -38,6 +38,8 @@ pub(super) struct KnownHeight {
     known: Option<(Heights, u64)>,
     /// When towers last gave a height, or the phone turned to the chain for want of one.
     heard_ms: Option<u64>,
+    /// It was given for the channel before a splice, so it says nothing of this one's funding.
+    is_inherited: bool,
 }
 
 impl KnownHeight {
@@ -55,7 +57,11 @@ impl KnownHeight {
 
     pub fn next_question_ms(&self, is_wanted: bool) -> u64 {
         let lifetime_ms = if is_wanted { LIFETIME_MS } else { IDLE_QUESTION_MS };
-        self.known.map_or(0, |(_, asked_ms)| asked_ms + lifetime_ms)
+        self.known.filter(|_| !self.is_inherited).map_or(0, |(_, asked_ms)| asked_ms + lifetime_ms)
+    }
+
+    pub fn inherit(&mut self, old: Self) {
+        (self.known, self.is_inherited) = (old.known, true);
     }
 
     /// `since_ms` is the start of the coverage.
@@ -64,6 +70,7 @@ impl KnownHeight {
     }
 
     pub fn take(&mut self, heights: Heights, asked_ms: u64) {
+        self.is_inherited = false;
         if self.known.is_none_or(|(_, known_ms)| known_ms <= asked_ms) {
             (self.known, self.heard_ms) = (Some((heights, asked_ms)), Some(asked_ms));
         }

@@ -79,12 +79,18 @@ impl Wallet {
         }
         // The relay closes over a claim that is still open at the deadline.
         let is_last_chance = height.saturating_add(SETTLE_BLOCKS) >= deadline(self.home());
+        let patience_ms = PATIENCE_MS.max(2 * self.longest_try_ms());
         let is_over = |search: &Search| {
             search.state == state.number
                 && (search.tries > 1 || now_ms >= search.next_ms)
-                && (is_last_chance || now_ms >= search.since_ms + PATIENCE_MS)
+                && (is_last_chance || now_ms >= search.since_ms + patience_ms)
         };
         if places.search.as_ref().is_some_and(is_over) { Placing::Refused } else { Placing::Asking }
+    }
+
+    /// On a slow link an answer cannot come sooner. A relay can feign a round trip of 3 s at most.
+    fn longest_try_ms(&self) -> u64 {
+        CLAIM_WAIT_MS.max(self.round_trip_ms() + CLAIM_WAIT_MS / 4)
     }
 
     /// Whether a claim record is about to join the penalty records, and save them an envelope.
@@ -134,7 +140,7 @@ impl Wallet {
             self.account.edit_home().places.insert(group, state);
             self.say(&ToRelay::TakePlaces { request, group, state });
             (search.tries, search.last_request) = (search.tries + 1, request);
-            search.next_ms = now_ms + self.patience_ms(1).min(CLAIM_WAIT_MS);
+            search.next_ms = now_ms + self.patience_ms(1).min(self.longest_try_ms());
             self.is_due(search.next_ms);
         }
         self.towers().places.search = Some(search);
