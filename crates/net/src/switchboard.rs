@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::budget::Budget;
 use crate::connection::{CLOSE_TIMEOUT, Connection};
-use crate::datagram::{self, MAX_FIRST_HELLO_BYTES, Port, Post};
+use crate::datagram::{self, MAX_FIRST_HELLO_BYTES, Outlook, Port, Post};
 use crate::listen::{self, Listener};
 use crate::outbox::{Ending, Outbox};
 use crate::socket::{Meter, Reader};
@@ -137,14 +137,14 @@ impl Switchboard {
     }
 
     /// As `dial`, but a round trip sooner, and a lost packet costs little. The servers must
-    /// `listen_for_phones`. `round_trip` is what the last one took. It sends no keep-alives.
-    pub fn dial_by_datagram(&self, dial: Dial, round_trip: Duration) -> ConnectionId {
+    /// `listen_for_phones`. It sends no keep-alives.
+    pub fn dial_by_datagram(&self, dial: Dial, outlook: Outlook) -> ConnectionId {
         if dial.hello.len() > MAX_FIRST_HELLO_BYTES {
             return self.dial(dial);
         }
         let connection = self.register(dial.limits, None);
         let id = connection.id;
-        self.0.runtime.spawn(datagram::call(connection, Box::new(dial), round_trip));
+        self.0.runtime.spawn(datagram::call(connection, Box::new(dial), outlook));
         id
     }
 

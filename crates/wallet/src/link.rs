@@ -1,13 +1,18 @@
 //! Keeping one live connection to the relay's leader: dialling, pinging and backing off.
 
+mod bustle;
 mod connection;
 mod relay_link;
 mod round_trip;
 mod width;
 
+use std::time::Duration;
+
+use tallyfern_net::datagram::Outlook;
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
 use tallyfern_wire::{codec, frame};
 
+pub(crate) use self::bustle::Bustle;
 use self::connection::Connection;
 pub(crate) use self::relay_link::RelayLink;
 pub(crate) use self::round_trip::RoundTrip;
@@ -27,6 +32,12 @@ impl Wallet {
     /// The round trip to the relay, as the last session found it. It outlasts a restart.
     pub fn round_trip_ms(&self) -> u64 {
         self.account.round_trip.ms()
+    }
+
+    /// What the transport should expect of a dial.
+    pub fn outlook(&self) -> Outlook {
+        let round_trip = Duration::from_millis(self.round_trip_ms());
+        Outlook { round_trip, long_answer: self.account.bustle.expects_many() }
     }
 
     fn link(&self) -> Option<&RelayLink> {
@@ -187,12 +198,20 @@ impl Wallet {
         if matches!(message, ToPhone::Step(_) | ToPhone::Draft(_) | ToPhone::Invitation) {
             self.follow_switch();
         }
-        let (now_ms, is_inert) = (self.now_ms, self.is_inert());
+        let (now_ms, is_inert, bustle) = (self.now_ms, self.is_inert(), self.account.bustle);
         let Some(connection) = self.connection_mut().filter(|_| !is_inert) else { return Ok(()) };
         if message == ToPhone::Pong {
             connection.on_pong(now_ms);
         }
         let ends_greeting = matches!(message, ToPhone::Welcome(_));
+        let new_bustle = match message {
+            ToPhone::Welcome { .. } => bustle.after_welcome(),
+            ToPhone::Letter(_) => bustle.after_letters(connection.count_letter()),
+            _ => bustle,
+        };
+        if new_bustle != bustle {
+            self.account.edit().bustle = new_bustle;
+        }
         self.on_message(message).map_err(|violation| violation.to_string())?;
         if ends_greeting {
             self.weigh_invitation();

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use bitcoin::Transaction;
 use tallyfern_chain::ChainClient;
-use tallyfern_net::datagram::{MAX_FIRST_HELLO_BYTES, first_answer_bytes, first_hello_bytes};
+use tallyfern_net::datagram::{
+    MAX_FIRST_HELLO_BYTES, Outlook, first_answer_bytes, first_hello_bytes,
+};
 use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard};
 use tallyfern_wallet::phone::ask_chain;
 use tallyfern_wallet::{ChainAnswer, ChainQuery, Input, LinkId, Output};
@@ -65,7 +67,7 @@ struct Socket {
 
 enum Step {
     /// With the round trip that the wallet remembers.
-    Dial(LinkKey, Box<Dial>, Duration),
+    Dial(LinkKey, Box<Dial>, Outlook),
     Send(LinkKey, Vec<u8>),
     Close(LinkKey),
     /// As `Close`, but a hello that is under way reaches the server first.
@@ -199,7 +201,7 @@ impl Air {
     }
 
     /// False if the phone has no coverage left. A frame that uses up `cut_after` still arrives.
-    pub fn transmit(&mut self, phone: Phone, output: Output, round_trip: Duration) -> bool {
+    pub fn transmit(&mut self, phone: Phone, output: Output, outlook: Outlook) -> bool {
         let (Some(radio), now) = (self.radios.get_mut(&phone), Instant::now()) else {
             return false;
         };
@@ -208,11 +210,11 @@ impl Air {
         let is_last = is_frame && radio.count_frame();
         match output {
             Output::Dial { link, addresses, own_key, peer_key, hello } => {
-                let bytes = first_hello_bytes(hello.len(), round_trip) * addresses.len();
+                let bytes = first_hello_bytes(hello.len(), outlook) * addresses.len();
                 let (connecting, down) = match hello.len() > MAX_FIRST_HELLO_BYTES {
                     true => (coverage.round_trip(), Window::default()),
                     false => {
-                        let answer_bytes = first_answer_bytes(hello.len(), round_trip);
+                        let answer_bytes = first_answer_bytes(hello.len(), outlook);
                         (Duration::ZERO, Window::starting_with(answer_bytes))
                     }
                 };
@@ -222,7 +224,7 @@ impl Air {
                 self.sockets.insert((stay, link), Socket::default());
                 let addresses = addresses.into_iter().map(|it| through(radio.pipe, it)).collect();
                 let dial = Dial { addresses, own_key, peer_key, hello, limits: Limits::phones() };
-                self.schedule(due, Step::Dial((stay, link), Box::new(dial), round_trip));
+                self.schedule(due, Step::Dial((stay, link), Box::new(dial), outlook));
             }
             Output::Send { link, bytes } => self.send(phone, link, bytes),
             Output::Close { link } => {
@@ -294,9 +296,9 @@ impl Air {
     pub fn step(&mut self) -> Option<Arrival> {
         let ((due, _), step) = self.steps.pop_first()?;
         match step {
-            Step::Dial(key, dial, round_trip) => {
+            Step::Dial(key, dial, outlook) => {
                 let socket = self.sockets.get_mut(&key)?;
-                let connection = self.switchboard.dial_by_datagram(*dial, round_trip);
+                let connection = self.switchboard.dial_by_datagram(*dial, outlook);
                 socket.connection = Some(connection);
                 self.owners.insert(connection, key);
             }

@@ -248,14 +248,14 @@ impl Shard {
         if cut {
             return self.sleep(phone, false);
         }
-        let round_trip = Duration::from_millis(self.wallet(phone).round_trip_ms());
+        let outlook = self.wallet(phone).outlook();
         for output in turn.outputs {
             if let Output::Send { link, bytes } = &output
                 && let Some(replays) = self.replays_on(phone, *link)
             {
                 replays.on_said(bytes);
             }
-            if !self.air.transmit(phone, output, round_trip) {
+            if !self.air.transmit(phone, output, outlook) {
                 return self.fall_asleep(phone);
             }
         }

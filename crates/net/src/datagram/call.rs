@@ -14,7 +14,9 @@ use super::carrier::Carrier;
 use super::round_trip::{COPY_AFTER, RoundTrip};
 use super::routes::{Arrival, Inbox, Source};
 use super::seal::Seal;
-use super::{Courier, Datagram, Hello, MAX_DATAGRAM_BYTES, Notice, Sealed};
+use super::{
+    Courier, Datagram, Hello, MAX_DATAGRAM_BYTES, Notice, Outlook, Sealed, first_hello_bytes,
+};
 use crate::connection::Connection;
 use crate::dial::{Question, ask_all, called_off, connect, with_tokens_left};
 use crate::framing::{Opening, put_datagram};
@@ -29,18 +31,23 @@ const TCP_AFTER: Duration = COPY_AFTER.saturating_add(Duration::from_millis(10))
 /// A radio may come up a little after the app thinks so.
 const NO_NETWORK_PATIENCE: Duration = Duration::from_secs(2);
 
-/// The first hello is padded, as the answer may be only three times as large.
-pub(super) fn padded_bytes(round_trip: RoundTrip) -> usize {
-    if round_trip.is_slow() { 450 } else { 800 }
+/// How many datagrams carry the first hello, and their least size. The answer may be only three
+/// times as large.
+pub(super) fn padding(outlook: Outlook) -> (usize, usize) {
+    match (RoundTrip::guess(outlook.round_trip).is_slow(), outlook.long_answer) {
+        (true, _) => (1, 450),
+        (false, false) => (1, 800),
+        (false, true) => (4, MAX_DATAGRAM_BYTES),
+    }
 }
 
-pub async fn call(connection: Connection, dial: Box<Dial>, round_trip: Duration) {
+pub async fn call(connection: Connection, dial: Box<Dial>, outlook: Outlook) {
     // Boxed, so that an idle connection does not keep the room that its handshake needed.
     let answered = Box::pin(async {
         tokio::select! {
             biased;
             cause = called_off(&connection) => Err(cause),
-            answered = shake_hands(&connection.switchboard, &dial, round_trip) => answered,
+            answered = shake_hands(&connection.switchboard, &dial, outlook) => answered,
         }
     });
     match answered.await {
@@ -55,9 +62,9 @@ pub async fn call(connection: Connection, dial: Box<Dial>, round_trip: Duration)
 async fn shake_hands(
     switchboard: &Switchboard,
     dial: &Dial,
-    remembered: Duration,
+    outlook: Outlook,
 ) -> Result<(usize, Box<Carrier>), CloseCause> {
-    let call = Call::new(switchboard, dial, remembered)?;
+    let call = Call::new(switchboard, dial, outlook)?;
     let id = call.hello(0, 0).id();
     let mut inbox = switchboard.post().inbox(id).expect("ephemeral keys do not repeat");
     let answer = loop {
@@ -75,7 +82,7 @@ async fn shake_hands(
     let (Answer { place, server, way }, route) = (answer, call.route());
     let socket = switchboard.post().socket_for(switchboard, server).await.ok().cloned();
     let seal = Seal::new(id, call.handshake.into_inner().expect("no holder panics"));
-    let courier = Courier::dialler(server, remembered);
+    let courier = Courier::dialler(server, outlook.round_trip);
     let mut carrier = Carrier::new(courier, seal, inbox, socket, call.began);
     match way {
         AnswerWay::Datagram(arrival) => {
@@ -103,6 +110,7 @@ enum AnswerWay {
 struct Call<'a> {
     switchboard: &'a Switchboard,
     dial: &'a Dial,
+    outlook: Outlook,
     round_trip: RoundTrip,
     began: Instant,
     handshake: Mutex<HandshakeState>,
@@ -115,14 +123,14 @@ impl<'a> Call<'a> {
     fn new(
         switchboard: &'a Switchboard,
         dial: &'a Dial,
-        remembered: Duration,
+        outlook: Outlook,
     ) -> Result<Self, CloseCause> {
         let mut handshake = noise::initiator(&dial.own_key, &dial.peer_key);
         let mut message = vec![0; MESSAGE_1_OVERHEAD_BYTES + dial.hello.len()];
         handshake.write_message(&dial.hello, &mut message).map_err(|_| CloseCause::WrongKey)?;
-        let (round_trip, began) = (RoundTrip::guess(remembered), Instant::now());
+        let (round_trip, began) = (RoundTrip::guess(outlook.round_trip), Instant::now());
         let (handshake, targets) = (Mutex::new(handshake), Mutex::default());
-        Ok(Self { switchboard, dial, round_trip, began, handshake, message, targets })
+        Ok(Self { switchboard, dial, outlook, round_trip, began, handshake, message, targets })
     }
 
     fn targets(&self) -> MutexGuard<'_, Vec<(usize, SocketAddr)>> {
@@ -134,7 +142,7 @@ impl<'a> Call<'a> {
     }
 
     fn upload_bytes(&self) -> usize {
-        self.dial.addresses.len() * self.hello(0, padded_bytes(self.round_trip)).bytes()
+        self.dial.addresses.len() * first_hello_bytes(self.dial.hello.len(), self.outlook)
     }
 
     fn hello(&self, mark: u8, least_bytes: usize) -> Hello<'_> {
@@ -179,8 +187,9 @@ impl<'a> Call<'a> {
             targets.len() - 1
         });
         let (Ok(socket), Ok(mark)) = (socket, u8::try_from(mark)) else { return false };
-        let hello = self.hello(mark, if is_padded { padded_bytes(self.round_trip) } else { 0 });
-        socket.send(&Datagram::Hello(hello).to_bytes(), server)
+        let (datagrams, least_bytes) = if is_padded { padding(self.outlook) } else { (1, 0) };
+        let hello = Datagram::Hello(self.hello(mark, least_bytes)).to_bytes();
+        (0..datagrams).all(|_| socket.send(&hello, server))
     }
 
     async fn answer_by_datagram(&self, inbox: &mut Inbox) -> Answer {

@@ -169,6 +169,7 @@ impl Courier {
     pub fn on_hello(&mut self, at: Duration, from: SocketAddr, hello: &Hello) {
         if self.is_welcoming() {
             self.heard_from(at, from, hello.bytes());
+            self.width.note_arrival(at, hello.bytes(), false);
             self.stamp = Some((hello.stamp, at));
         }
     }

@@ -18,6 +18,8 @@ mod routes;
 mod seal;
 mod width;
 
+use std::time::Duration;
+
 pub(crate) use call::call;
 pub use courier::{Courier, Way};
 pub use format::{Datagram, Hello, Id, Kind, Notice, Packet, Sealed};
@@ -36,15 +38,24 @@ pub const WINDOW_BYTES: usize = 12_000;
 /// The same, on a link that has shown that it is wide. More goes by TCP.
 pub const WIDE_WINDOW_BYTES: usize = 128_000;
 
-/// The first datagram that each address gets, with its padding.
-pub fn first_hello_bytes(hello_bytes: usize, round_trip: std::time::Duration) -> usize {
+/// What a dialler expects, from its last connections. Either may be wrong.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Outlook {
+    pub round_trip: Duration,
+    /// Then the hello goes in several full datagrams, which let the server answer with a window.
+    pub long_answer: bool,
+}
+
+/// What each address is sent at once, with the padding.
+pub fn first_hello_bytes(hello_bytes: usize, outlook: Outlook) -> usize {
     let bytes = Hello::OVERHEAD_BYTES + MESSAGE_1_OVERHEAD_BYTES + hello_bytes;
-    bytes.max(call::padded_bytes(round_trip::RoundTrip::guess(round_trip)))
+    let (datagrams, padded_bytes) = call::padding(outlook);
+    datagrams * bytes.max(padded_bytes)
 }
 
 /// About how much of the answer to a hello comes in the first round trip.
-pub fn first_answer_bytes(hello_bytes: usize, round_trip: std::time::Duration) -> usize {
-    let credit = path::AMPLIFICATION * first_hello_bytes(hello_bytes, round_trip);
+pub fn first_answer_bytes(hello_bytes: usize, outlook: Outlook) -> usize {
+    let credit = path::AMPLIFICATION * first_hello_bytes(hello_bytes, outlook);
     credit
         - credit.div_ceil(courier::TRAIN_DATAGRAM_BYTES) * courier::TYPICAL_WELCOME_OVERHEAD_BYTES
 }

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyfern_net::CloseCause;
 use tallyfern_net::datagram::{
-    Kind, Packet, WIDE_WINDOW_BYTES, WINDOW_BYTES, Way, first_answer_bytes,
+    Kind, Outlook, Packet, WIDE_WINDOW_BYTES, WINDOW_BYTES, Way, first_answer_bytes,
 };
 
 const SERVICE: Duration = Duration::from_millis(30);
@@ -129,7 +129,7 @@ fn an_address_that_never_answers_gets_at_most_three_times_its_bytes() {
     let mut network = Network::new(Weather { loss: 1.0, ..FAIR }, 0);
     network.write(SERVER, 40_000);
     let first_bytes = network.data_bytes(|_| true);
-    assert!(first_bytes >= first_answer_bytes(0, FAIR.round_trip), "{first_bytes}");
+    assert!(first_bytes >= first_answer_bytes(0, Outlook::default()), "{first_bytes}");
     network.run_for(ms(60_000));
     assert!(network.sent.iter().map(|it| it.bytes).sum::<usize>() <= 3 * 800);
 }

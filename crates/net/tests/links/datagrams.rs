@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use tallyfern_net::datagram::{Datagram, MAX_FIRST_HELLO_BYTES, Notice};
+use tallyfern_net::datagram::{Datagram, MAX_FIRST_HELLO_BYTES, Notice, Outlook};
 use tallyfern_net::{CloseCause, ConnectionId, Dial, Event, Limits};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
@@ -18,7 +18,7 @@ const PHONES: Limits = Limits::phones();
 const A_WHILE: Duration = Duration::from_millis(300);
 
 fn call(phone: &Node, addresses: &[&str]) -> ConnectionId {
-    phone.board.dial_by_datagram(dial_to(addresses, PHONES), Duration::ZERO)
+    phone.board.dial_by_datagram(dial_to(addresses, PHONES), Outlook::default())
 }
 
 async fn pair_behind(
@@ -95,10 +95,23 @@ async fn the_largest_first_hello_needs_no_tcp_and_a_larger_one_still_arrives() {
         let (phone, mut server) = (Node::client(), Node::relay(&free_address(), PHONES).await);
         let middlebox = Middlebox::start(&server.address, tcp, |_, _| true).await;
         let dial = Dial { hello: pattern(bytes), ..dial_to(&[&middlebox.address], PHONES) };
-        phone.board.dial_by_datagram(dial, Duration::ZERO);
+        phone.board.dial_by_datagram(dial, Outlook::default());
         let Event::Accepted { peer, hello, .. } = server.next().await else { panic!() };
         assert_eq!((peer, hello), (key(CLIENT).public(), pattern(bytes)));
     }
+}
+
+#[tokio::test]
+async fn a_phone_that_expects_a_long_answer_gets_it_without_a_proof() {
+    let (mut phone, mut server) = (Node::client(), Node::relay(&free_address(), PHONES).await);
+    let first_hellos = |seen: &Seen, is_phones: bool| !is_phones || seen.from_phone.len() <= 4;
+    let middlebox = Middlebox::start(&server.address, Tcp::Vanishes, first_hellos).await;
+    let outlook = Outlook { long_answer: true, ..Outlook::default() };
+    let outbound = phone.board.dial_by_datagram(dial_to(&[&middlebox.address], PHONES), outlook);
+    let greeting = pattern(11_000);
+    server.answer(&greeting).await;
+    assert_eq!(phone.frame(outbound).await, greeting);
+    assert!(middlebox.seen().from_server.concat().len() <= 3 * 4 * 1200);
 }
 
 #[tokio::test]
@@ -201,7 +214,7 @@ async fn a_refused_dial_names_the_cause() {
     let (mut phone, server) = (Node::client(), Node::relay(&free_address(), PHONES).await);
     let full = Node::relay(&free_address(), Limits { max_connections: 0, ..PHONES }).await;
     let wrong = Dial { peer_key: key(3).public(), ..dial_to(&[&server.address], PHONES) };
-    let outbound = phone.board.dial_by_datagram(wrong, Duration::ZERO);
+    let outbound = phone.board.dial_by_datagram(wrong, Outlook::default());
     assert_eq!(phone.closed(outbound).await, CloseCause::WrongKey);
     let outbound = call(&phone, &[&full.address]);
     assert_eq!(phone.closed(outbound).await, CloseCause::Busy);

@@ -17,7 +17,7 @@ use crate::custody::Role;
 /// The fields that version 2 added at the end, all empty.
 const ADDED_SINCE_VERSION_1: [u8; 3] = [0; 3];
 /// Those that version 4 added at the end, a zero for each.
-const ADDED_SINCE_VERSION_3: [u8; 4] = [0; 4];
+const ADDED_SINCE_VERSION_3: [u8; 5] = [0; 5];
 
 #[derive(Deserialize)]
 struct Account {

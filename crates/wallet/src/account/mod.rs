@@ -20,7 +20,7 @@ use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Amount, GroupId, PaymentHash, RelayId, RevocationSecret, StateNumber};
 
 use crate::custody::Role;
-use crate::link::RoundTrip;
+use crate::link::{Bustle, RoundTrip};
 use crate::mark::Marks;
 use crate::opening::Next;
 use crate::paying::LastHeight;
@@ -76,6 +76,7 @@ pub(crate) struct Account {
     pub attempts: u64,
     pub last_height: Option<LastHeight>,
     pub silences: Silences,
+    pub bustle: Bustle,
 }
 
 impl Account {
@@ -110,6 +111,7 @@ impl Account {
             attempts: 0,
             last_height: None,
             silences: Silences::default(),
+            bustle: Bustle::default(),
         }
     }
 }

@@ -36,6 +36,7 @@ pub(super) struct Connection {
     /// When each unanswered ping was sent, oldest first.
     pinged_ms: VecDeque<u64>,
     dead_at_ms: Option<u64>,
+    letters: usize,
 }
 
 impl Connection {
@@ -54,6 +55,7 @@ impl Connection {
             ping_at_ms: 0,
             pinged_ms: VecDeque::new(),
             dead_at_ms: None,
+            letters: 0,
         }
     }
 
@@ -109,6 +111,12 @@ impl Connection {
         self.ping_at_ms = now_ms + idle_ms.clamp(IDLE_PING_MS.0, IDLE_PING_MS.1);
         self.width.on_frame(bytes.len(), now_ms);
         (self.uploaded_ms, self.dead_at_ms) = (0, None);
+    }
+
+    /// Gives how many there have been.
+    pub fn count_letter(&mut self) -> usize {
+        self.letters += 1;
+        self.letters
     }
 
     pub fn on_pong(&mut self, now_ms: u64) {

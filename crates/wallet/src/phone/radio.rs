@@ -65,8 +65,7 @@ impl Radio {
                 let dial = Dial { addresses, own_key, peer_key, hello, limits: Limits::phones() };
                 let link =
                     Link { id: link, relay: wallet.setup.directory.relay_with_key(&peer_key) };
-                let round_trip = Duration::from_millis(wallet.round_trip_ms());
-                self.links.insert(self.switchboard.dial_by_datagram(dial, round_trip), link);
+                self.links.insert(self.switchboard.dial_by_datagram(dial, wallet.outlook()), link);
             }
             Output::Send { link, bytes } => {
                 if let Some(connection) = self.connection_of(link) {
