@@ -56,7 +56,7 @@ def agree(ours: object, theirs: object) -> bool:
         case tuple((name, None)), str():
             return name.lower() == theirs.lower()
         case tuple((name, fields)), dict():
-            return agree({name: fields}, theirs)
+            return agree({name.lower(): fields}, {key.lower(): it for key, it in theirs.items()})
         case dict(), dict():
             return list(ours) == list(theirs) and agree([*ours.values()], [*theirs.values()])
         case list(), list():
@@ -183,8 +183,8 @@ def test_a_live_relay_greets_this_client_and_answers_its_ping(directory: Path) -
                 found.append(read("ToPhone", frame))
             return found
 
-        hello = dict.fromkeys(TYPES["Hello"][1], 0) | {"channel": None, "question": None}
-        hello = enc("Hello", hello | {"attempt": 1, "lookups": [], "generation": None})
+        hello = dict.fromkeys(TYPES["Hello"][1]) | {"has_signed_next": False, "restore": False}
+        hello = enc("Hello", hello | {"attempt": 1, "directory": 0, "lookups": [], "offers": []})
         link.sendall(b"TF\4\1" + prefixed(noise.write_message(hello), 2))
         assert got.read(4) == b"TF\4\2"
         assert messages(bytes(noise.read_message(record())))[-1] == ("Welcome", ("Unknown", None))
