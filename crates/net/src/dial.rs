@@ -16,7 +16,7 @@ use crate::names::Route;
 use crate::noise::{self, MESSAGE_1_OVERHEAD_BYTES};
 use crate::outbox::Ending;
 use crate::socket::{Meter, Socket};
-use crate::standby::stand_by;
+use crate::standby::{stand_by, token_for};
 use crate::timers::patiently;
 use crate::{CloseCause, Event, Limits, LinkId, MAX_HELLO_BYTES, Switchboard, names};
 
@@ -64,13 +64,14 @@ pub async fn with_tokens_left(
     place: usize,
     carried: impl Future<Output = ()>,
 ) {
+    let token = token_for(&dial);
     let Dial { addresses: mut others, .. } = { *dial };
     others.swap_remove(place);
     let needs_tokens = !others.is_empty();
     tokio::select! {
         biased;
         () = carried => {}
-        _ = Box::pin(stand_by(connection, others)), if needs_tokens => {}
+        _ = Box::pin(stand_by(connection, token, others)), if needs_tokens => {}
     }
 }
 

@@ -27,4 +27,5 @@ pub use limits::{Limits, MAX_HELLO_BYTES, MAX_PENDING_HANDSHAKES};
 pub use listen::ListenError;
 pub use ports::{Reservations, own_loopback};
 pub use socket::Traffic;
+pub use standby::{TakeoverToken, takeover_token};
 pub use switchboard::Switchboard;

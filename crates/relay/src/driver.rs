@@ -317,6 +317,7 @@ impl Driver {
             let polled_ms = self.now_ms();
             let turn = term.gate.pass(term.relay.poll(polled_ms));
             turn.read_tip.map(|asked_ms| tip_questions.send_replace(asked_ms));
+            self.switchboard.summon(turn.summons);
             turn.outputs.into_iter().for_each(|output| self.perform(output));
             if let Some(Proposal { sequence, batch, receipts }) = turn.proposal {
                 self.replica.propose(number, sequence, batch);

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use tallyfern_net::TakeoverToken;
 use tallyfern_replica::Batch;
 
 use crate::{Output, Receipt, Turn};
@@ -19,6 +20,8 @@ pub struct Cleared {
     /// These only pass on what a phone said to its towers, or turn a caller away.
     pub outputs: Vec<Output>,
     pub proposal: Option<Proposal>,
+    /// Of phones that have mail, and may still be connected to the last leader.
+    pub summons: Vec<TakeoverToken>,
     /// Ask the chain for its tip, now and in a new request, and pass this back in `Input::Tip`.
     pub read_tip: Option<u64>,
     /// Poll again by this time, even with no input.
@@ -35,13 +38,13 @@ pub struct Proposal {
 
 impl Gate {
     pub fn pass(&mut self, turn: Turn) -> Cleared {
-        let Turn { batch, after_commit, at_once, read_tip, receipts, wake_at_ms } = turn;
+        let Turn { batch, after_commit, at_once, summons, read_tip, receipts, wake_at_ms } = turn;
         let proposal = (!batch.is_empty() || !after_commit.is_empty()).then(|| {
             self.proposals += 1;
             self.held.push_back((self.proposals, after_commit));
             Proposal { sequence: self.proposals, batch, receipts }
         });
-        Cleared { outputs: at_once, proposal, read_tip, wake_at_ms }
+        Cleared { outputs: at_once, proposal, summons, read_tip, wake_at_ms }
     }
 
     /// Lets out, in order, what the proposals up to `sequence` had to say.

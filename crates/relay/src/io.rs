@@ -5,6 +5,7 @@ use std::fmt;
 use bitcoin::Transaction;
 use serde::{Deserialize, Serialize};
 use tallyfern_chain::ChainEvent;
+use tallyfern_net::TakeoverToken;
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::{Amount, ConnectionId, Height, RelayId, TowerId};
@@ -80,6 +81,7 @@ pub struct Turn {
     /// These wait until `batch`, even an empty one, is committed (R7).
     pub(crate) after_commit: Vec<Output>,
     pub(crate) at_once: Vec<Output>,
+    pub(crate) summons: Vec<TakeoverToken>,
     pub(crate) read_tip: Option<u64>,
     pub(crate) receipts: Vec<crate::Receipt>,
     pub(crate) wake_at_ms: Option<u64>,

@@ -11,7 +11,7 @@ use crate::channels::Channels;
 use crate::mail::Mailboxes;
 use crate::members::Member;
 use crate::payments::Payments;
-use crate::sessions::HelloRank;
+use crate::sessions::LastHello;
 use crate::table::Table;
 use crate::{Prefix, Relay, Settings};
 
@@ -40,7 +40,7 @@ pub(crate) struct LargeTables {
     pub payments: Payments,
     pub mail: Mailboxes,
     pub members: Table<PhoneId, Member>,
-    pub hellos: Table<PhoneId, HelloRank>,
+    pub hellos: Table<PhoneId, LastHello>,
 }
 
 impl Relay {
@@ -72,6 +72,7 @@ impl Relay {
         sent.active.into_iter().for_each(|hash| relay.take_up_payment(hash));
         received.active.into_iter().for_each(|hash| relay.take_up_mail(hash));
         relay.other_relays().for_each(|peer| relay.recall_unproposed_locks(peer));
+        relay.summon_payees();
         Ok(relay)
     }
 }

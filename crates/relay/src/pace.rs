@@ -3,10 +3,13 @@
 //! What has begun never waits here. Its messages then stay quick under any load, so that phones do
 //! not take a busy relay for a dead one and begin again.
 
+mod lobby;
+
 use std::collections::BTreeSet;
 
 use tallyfern_wire::{ConnectionId, Height};
 
+use self::lobby::Lobby;
 use crate::Relay;
 use crate::relay::Timer;
 
@@ -29,6 +32,7 @@ pub(crate) type Place = (Height, u64, ConnectionId);
 #[derive(Default)]
 pub(crate) struct Pace {
     line: BTreeSet<Place>,
+    lobby: Lobby,
     arrivals: u64,
     /// The one that has just left the head of the line.
     called: Option<Place>,
@@ -55,6 +59,20 @@ impl Pace {
         place.inspect(|place| _ = self.line.remove(place));
     }
 
+    fn is_next(&self, deadline: Height, now_ms: u64) -> bool {
+        self.line.first().is_none_or(|&(first, ..)| deadline < first) && self.is_free(now_ms)
+    }
+
+    fn join(&mut self, deadline: Height, connection: ConnectionId) -> Place {
+        self.arrivals += 1;
+        self.line.insert((deadline, self.arrivals, connection));
+        (deadline, self.arrivals, connection)
+    }
+
+    fn charge(&mut self, cost_us: u64, now_ms: u64) {
+        self.free_at_us = self.free_at_us.max((now_ms * 1000).saturating_sub(BURST_US)) + cost_us;
+    }
+
     fn is_free(&self, now_ms: u64) -> bool {
         self.free_at_us <= now_ms * 1000
     }
@@ -68,7 +86,10 @@ impl Relay {
         self.sessions.next_touched().or_else(|| {
             self.pace.is_free(self.now_ms).then_some(())?;
             let place @ (.., connection) = self.pace.line.pop_first()?;
-            (self.pace.called, self.session(connection).place) = (Some(place), None);
+            self.pace.called = Some(place);
+            if !self.call_in(connection) {
+                self.session(connection).place = None;
+            }
             Some(connection)
         })
     }
@@ -82,18 +103,15 @@ impl Relay {
     ) -> bool {
         let (pace, now_ms) = (&mut self.pace, self.now_ms);
         let place = &mut self.sessions[&connection].place;
-        let is_first = pace.line.first().is_none_or(|&(first, ..)| deadline < first);
         if pace.called.is_some_and(|(called, ..)| deadline <= called)
-            || (is_first && pace.is_free(now_ms))
+            || pace.is_next(deadline, now_ms)
         {
-            let from_us = pace.free_at_us.max((now_ms * 1000).saturating_sub(BURST_US));
-            pace.free_at_us = from_us + UPDATE_US + PAYMENT_US * payments as u64;
+            pace.charge(UPDATE_US + PAYMENT_US * payments as u64, now_ms);
             return true;
         }
         if place.is_none_or(|(waiting, ..)| deadline < waiting) {
             pace.leave(*place);
-            pace.arrivals += 1;
-            pace.line.insert(*place.insert((deadline, pace.arrivals, connection)));
+            *place = Some(pace.join(deadline, connection));
         }
         false
     }
@@ -101,6 +119,7 @@ impl Relay {
     /// Ends the turn's count. Tells whether the line waits for nothing but the next turn.
     pub(crate) fn rest(&mut self) -> bool {
         self.pace.turn_locks = 0;
+        self.dismiss_late_callers();
         !self.pace.line.is_empty() && self.is_due(self.pace.free_at_us.div_ceil(1000), Timer::Line)
     }
 }

@@ -28,7 +28,7 @@ use crate::payments::{Payments, Releases};
 use crate::peers::{Peer, Peers};
 use crate::reorgs::{Amends, Recent};
 use crate::rollback::Rollback;
-use crate::sessions::{HelloRank, Session};
+use crate::sessions::{LastHello, Session};
 use crate::table::Table;
 use crate::towers::Towers;
 use crate::trunks::Waivers;
@@ -48,7 +48,7 @@ pub struct Relay {
     pub(crate) paging: Paging,
     pub(crate) members: Table<PhoneId, Member>,
     /// The last that each member has had taken.
-    pub(crate) hellos: Table<PhoneId, HelloRank>,
+    pub(crate) hellos: Table<PhoneId, LastHello>,
     pub(crate) restores: Table<PhoneId, Restore>,
     /// For backups, newest first.
     pub(crate) receipts: Table<PaymentHash, Vec<Receipt>>,
@@ -150,9 +150,8 @@ impl Relay {
             Input::Accepted { connection, peer, hello } => {
                 match self.settings.directory.relay_with_key(&peer) {
                     Some(relay) => self.on_peer_accepted(connection, relay),
-                    None => self.on_hello(connection, peer, &hello),
+                    None => self.on_caller(connection, peer, hello),
                 }
-                self.gauge_wake(connection);
             }
             Input::Dialled { connection, node } => {
                 self.servers.insert(connection, node);
@@ -210,6 +209,7 @@ impl Relay {
 
     fn forget(&mut self, connection: ConnectionId) {
         self.gauges.on_gone(connection);
+        self.leave_lobby(connection);
         match self.servers.remove(&connection) {
             Some(Node::Relay(relay)) => self.on_link_lost(relay, connection),
             Some(Node::Tower(tower)) => self.towers.on_lost(tower, self.now_ms),

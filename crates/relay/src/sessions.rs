@@ -11,7 +11,8 @@ use tallyfern_wire::limits::SLOW_LINK_MS;
 use tallyfern_wire::phone::{Hello, Outcome, ToPhone, ToRelay};
 use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, Tag};
 
-pub(crate) use self::hellos::HelloRank;
+use self::hellos::HelloRank;
+pub(crate) use self::hellos::LastHello;
 use self::presence::Presence;
 use crate::Relay;
 use crate::claims::{Letters, Locked};

@@ -77,19 +77,18 @@ impl Port {
 
     async fn serve(self: &Arc<Self>, socket: &DatagramSocket) {
         let (mut tokens, mut accepting) = (Tokens::default(), self.switchboard().watch_accepting());
-        let (mut sweeps, mut news_until) = (interval(standby::SWEEP_EVERY), Instant::now());
+        let mut sweeps = interval(standby::SWEEP_EVERY);
         loop {
             tokio::select! {
                 biased;
                 Ok(()) = accepting.changed() => {
-                    if self.switchboard().may_accept_soon() {
-                        news_until = news_until.max(self.announce(socket, std::mem::take(&mut tokens)));
+                    if self.switchboard().may_accept_soon() && !tokens.is_empty() { self.announce(socket, std::mem::take(&mut tokens));
                     }
                 }
                 _ = sweeps.tick(), if !tokens.is_empty() => tokens.sweep(Instant::now()),
                 () = socket.readable() => {
                     let mut reads = 0..MAX_READS_AT_ONCE;
-                    if reads.all(|_| self.read_one(socket, &mut tokens, news_until)) {
+                    if reads.all(|_| self.read_one(socket, &mut tokens)) {
                         yield_now().await;
                     } else if !self.switchboard().may_accept_soon() {
                         sleep(FOLLOWERS_READ_PAUSE).await;
@@ -99,22 +98,14 @@ impl Port {
         }
     }
 
-    /// Tells when all will have been told.
-    fn announce(self: &Arc<Self>, socket: &DatagramSocket, tokens: Tokens) -> Instant {
-        let (routes, line) = (self.routes.clone(), tokens.into_line(Instant::now()));
-        let until = standby::announced_by(line.len());
-        self.switchboard()
-            .spawn(standby::announce(socket.clone(), line, move |id| !routes.has(id)));
-        until
+    fn announce(&self, socket: &DatagramSocket, tokens: Tokens) {
+        let (board, routes, line) =
+            (self.switchboard(), self.routes.clone(), tokens.into_line(Instant::now()));
+        board.spawn(board.post().news.announce(socket.clone(), line, move |id| !routes.has(id)));
     }
 
     /// Tells whether there was a datagram.
-    fn read_one(
-        self: &Arc<Self>,
-        socket: &DatagramSocket,
-        tokens: &mut Tokens,
-        news_until: Instant,
-    ) -> bool {
+    fn read_one(self: &Arc<Self>, socket: &DatagramSocket, tokens: &mut Tokens) -> bool {
         let mut buffer = [0; MAX_DATAGRAM_BYTES + 1];
         let Some((bytes, from)) = socket.try_receive(&mut buffer) else { return false };
         let arrival = Arrival::new(bytes, Source::Address(from));
@@ -131,9 +122,8 @@ impl Port {
                 }
             }
             Datagram::Sealed(sealed) => drop(answer(Notice::Gone, sealed.id)),
-            // It need not wait for its turn.
-            Datagram::Notice(Notice::Busy, token) if stray.at < news_until => {
-                answer(Notice::TakenOver, token);
+            Datagram::Notice(Notice::Busy, token) if self.switchboard().may_accept_soon() => {
+                self.switchboard().summon([standby::token_in(token)]);
             }
             // A leader takes none. One that was hung finds those of its successor's phones.
             Datagram::Notice(notice @ (Notice::Enlist | Notice::Renew | Notice::Busy), token) => {

@@ -9,12 +9,15 @@ use super::routes::{Arrival, Inbox, Routes, Source};
 use super::{Datagram, Id, MAX_DATAGRAM_BYTES, Notice, Sealed};
 use crate::Switchboard;
 use crate::socket::DatagramSocket;
+use crate::standby::News;
 
 #[derive(Default)]
 pub struct Post {
     /// For IPv4 and IPv6.
     sockets: [OnceCell<DatagramSocket>; 2],
     routes: Routes,
+    /// For a switchboard that listens too.
+    pub news: News,
 }
 
 impl Post {

@@ -1,36 +1,79 @@
-//! A new leader sends its tokens back, no faster than it can greet their phones.
+//! A new leader sends its tokens back: at once where there is business, and slowly to the idle.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use tokio::time::{Instant, interval};
+use tokio::time::interval;
 
+use super::tokens::Line;
+use super::{TakeoverToken, token_in};
+use crate::Switchboard;
 use crate::datagram::{Id, Notice};
 use crate::socket::DatagramSocket;
 
 const STEP: Duration = Duration::from_millis(5);
 /// Any faster, and phones that have business would queue behind the idle at each of their flights.
-const TOKENS_A_STEP: usize = 40;
+const IDLE_A_STEP: usize = 5;
+const BUSY_A_STEP: usize = 20;
 /// Datagrams get lost, so each goes again this many steps after its first.
 const COPIES_AFTER_STEPS: [usize; 3] = [0, 30, 90];
 
-/// When all of `tokens` that are announced now will have had their first news.
-pub fn announced_by(tokens: usize) -> Instant {
-    Instant::now() + STEP * tokens.div_ceil(TOKENS_A_STEP) as u32
+/// What has not been sent yet of the latest takeover's news.
+#[derive(Clone, Default)]
+pub struct News(Arc<Mutex<Untold>>);
+
+#[derive(Default)]
+struct Untold {
+    phones: HashMap<TakeoverToken, (Id, SocketAddr)>,
+    /// These go at the next step.
+    summoned: Vec<(Id, SocketAddr)>,
 }
 
-/// `is_news` says no to a token that has found this server.
-pub async fn announce(
-    socket: DatagramSocket,
-    line: Vec<(Id, SocketAddr)>,
-    is_news: impl Fn(&Id) -> bool,
-) {
-    let (lots, mut steps) = (Vec::from_iter(line.chunks(TOKENS_A_STEP)), interval(STEP));
-    for step in 0..lots.len() + COPIES_AFTER_STEPS[2] {
-        steps.tick().await;
-        let due = COPIES_AFTER_STEPS.iter().filter_map(|&after| lots.get(step.checked_sub(after)?));
-        for &(token, phone) in due.copied().flatten().filter(|(token, _)| is_news(token)) {
-            socket.send(&Notice::TakenOver.datagram(token), phone);
+impl Switchboard {
+    /// After a takeover, these connections hear of it now, and not in their turn.
+    pub fn summon(&self, tokens: impl IntoIterator<Item = TakeoverToken>) {
+        self.post().news.summon(tokens);
+    }
+}
+
+impl News {
+    fn untold(&self) -> MutexGuard<'_, Untold> {
+        self.0.lock().expect("no holder panics")
+    }
+
+    fn summon(&self, tokens: impl IntoIterator<Item = TakeoverToken>) {
+        let Untold { phones, summoned } = &mut *self.untold();
+        summoned.extend(tokens.into_iter().filter_map(|token| phones.remove(&token)));
+    }
+
+    /// `is_news` says no to a token that has found this server.
+    pub fn announce<F: Fn(&Id) -> bool>(
+        &self,
+        socket: DatagramSocket,
+        Line { tokens, busy }: Line,
+        is_news: F,
+    ) -> impl Future<Output = ()> + use<F> {
+        self.untold().phones.extend(tokens.iter().map(|&it| (token_in(it.0), it)));
+        let news = self.clone();
+        async move {
+            let (mut line, mut steps) = (tokens.iter(), interval(STEP));
+            let (mut lots, mut last_step) = (Vec::<Vec<_>>::new(), 0);
+            while line.len() > 0 || lots.len() <= last_step + COPIES_AFTER_STEPS[2] {
+                steps.tick().await;
+                let is_busy = tokens.len() - line.len() < busy;
+                let due = line.by_ref().take(if is_busy { BUSY_A_STEP } else { IDLE_A_STEP });
+                news.summon(due.map(|&(id, _)| token_in(id)));
+                let lot = std::mem::take(&mut news.untold().summoned);
+                last_step = if lot.is_empty() { last_step } else { lots.len() };
+                lots.push(lot);
+                let copies = COPIES_AFTER_STEPS.iter().filter_map(|&age| lots.iter().nth_back(age));
+                for &(token, phone) in copies.flatten().filter(|(token, _)| is_news(token)) {
+                    socket.send(&Notice::TakenOver.datagram(token), phone);
+                }
+            }
+            news.untold().phones.shrink_to_fit();
         }
     }
 }

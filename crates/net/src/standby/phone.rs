@@ -7,11 +7,11 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::RENEW_EVERY;
+use super::{RENEW_EVERY, TakeoverToken, takeover_token};
 use crate::connection::Connection;
 use crate::datagram::{Datagram, Id, Notice};
 use crate::outbox::Ending;
-use crate::{CloseCause, names};
+use crate::{CloseCause, Dial, names};
 
 /// A short visit sends nothing. Until then its hello serves as a token.
 const ENLIST_AFTER: Duration = Duration::from_secs(1);
@@ -19,18 +19,32 @@ const ENLIST_AFTER: Duration = Duration::from_secs(1);
 /// The others hear this often that a connection is in use, and tell the latest of those first.
 const BUSY_EVERY: Duration = Duration::from_secs(2);
 
-/// Keeps a token of `connection` at each of the `others`, until it is dropped.
-pub async fn stand_by(connection: &Connection, others: Vec<String>) -> Infallible {
+/// With an empty hello anybody could work the token out, so it is random then.
+pub fn token_for(dial: &Dial) -> TakeoverToken {
+    let mut token = takeover_token(&dial.own_key.public(), &dial.hello);
+    if dial.hello.is_empty() {
+        aws_lc_rs::rand::fill(&mut token).expect("the system has random bytes");
+    }
+    token
+}
+
+/// Keeps `token` at each of the `others`, until it is dropped. A last byte tells their answers apart.
+pub async fn stand_by(
+    connection: &Connection,
+    token: TakeoverToken,
+    others: Vec<String>,
+) -> Infallible {
     sleep(ENLIST_AFTER).await;
-    join_all(others.into_iter().map(|address| keep_token_at(connection, address))).await;
+    let id = |place: usize| std::array::from_fn(|at| token.get(at).copied().unwrap_or(place as u8));
+    let others = others.into_iter().enumerate();
+    join_all(others.map(|(place, address)| keep_token_at(connection, id(place), address))).await;
     pending().await
 }
 
-async fn keep_token_at(connection: &Connection, address: String) -> Option<Infallible> {
+async fn keep_token_at(connection: &Connection, token: Id, address: String) -> Option<Infallible> {
     let (board, servers) =
         (&connection.switchboard, Box::pin(names::resolve(&address)).await.ok()?);
-    let mut token = Id::default();
-    aws_lc_rs::rand::fill(&mut token).expect("the system has random bytes");
+
     let mut inbox = board.post().inbox(token)?;
     let (mut pause, mut has_receipt, mut turn) = (ENLIST_AFTER, false, 0);
     // Its hello has just said so.

@@ -22,6 +22,16 @@ const SITE_BITS: u32 = 48;
 /// No sender has more than this many of its tokens announced before the others have had a turn.
 const TURN_TOKENS: usize = 1024;
 
+/// A connection says that it is busy every 2 s at most, and an election has passed since.
+const BUSY_FOR: Duration = Duration::from_secs(3);
+
+/// In the order in which they are announced.
+pub struct Line {
+    pub tokens: Vec<(Id, SocketAddr)>,
+    /// How many were busy.
+    pub busy: usize,
+}
+
 /// How a token came.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Sign {
@@ -106,9 +116,10 @@ impl Tokens {
 
     /// Those that were busy last come first. But each sender's come in turn with the others', or one
     /// that calls all of its own busy would be ahead of everybody.
-    pub fn into_line(self, now: Instant) -> Vec<(Id, SocketAddr)> {
+    pub fn into_line(self, now: Instant) -> Line {
         let mut line = Vec::from_iter(self.all.into_iter().filter(|(_, it)| it.until > now));
         line.sort_by_key(|(_, token)| Reverse(token.busy_at));
+        let busy = line.partition_point(|(_, it)| it.busy_at.is_some_and(|at| now < at + BUSY_FOR));
         let mut turns = BTreeMap::<IpAddr, usize>::new();
         let mut next_turn = |sender| *turns.entry(sender).and_modify(|it| *it += 1).or_default();
         let mut line: Vec<_> = line
@@ -116,7 +127,7 @@ impl Tokens {
             .map(|((sender, id), token)| (next_turn(sender) / TURN_TOKENS, id, token.phone))
             .collect();
         line.sort_by_key(|&(turn, ..)| turn);
-        line.into_iter().map(|(_, id, phone)| (id, phone)).collect()
+        Line { tokens: line.into_iter().map(|(_, id, phone)| (id, phone)).collect(), busy }
     }
 }
 
@@ -147,7 +158,7 @@ mod tests {
                 }
                 assert!(tokens.keep(id(phone), carrier, Sign::Idle, now));
             }
-            let line = tokens.into_line(now);
+            let line = tokens.into_line(now).tokens;
             assert_eq!(line.len(), MAX_TOKENS);
             assert_eq!(line[..3 * TURN_TOKENS].iter().filter(|it| it.1 == carrier).count(), 1000);
         }
@@ -167,6 +178,7 @@ mod tests {
             assert!(tokens.keep(id(number), phone, sign, now));
             now += Duration::from_millis(10);
         }
-        assert_eq!(tokens.into_line(now), [3, 2, 1, 0].map(|it| (id(it), phone)));
+        let line = tokens.into_line(now);
+        assert_eq!((line.tokens, line.busy), ([3, 2, 1, 0].map(|it| (id(it), phone)).into(), 3));
     }
 }

@@ -1,13 +1,14 @@
 //! An idle phone hears of a new leader from that leader, not from the silence of the old one.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tallyfern_net::{CloseCause, ConnectionId, Event, Limits};
+use tallyfern_net::{CloseCause, ConnectionId, Event, Limits, takeover_token};
 use tallyfern_wire::limits::PROTOCOL_VERSION;
 use tokio::net::UdpSocket;
 
 use crate::middlebox::free_address;
-use crate::rig::{Node, dial_to, eventually, stay_quiet};
+use crate::rig::{CLIENT, Node, dial_to, eventually, key, stay_quiet};
 
 const ENLIST: u8 = 7;
 const RECEIPT: u8 = 9;
@@ -146,4 +147,40 @@ async fn a_phone_that_talks_tells_the_followers_and_one_that_pings_does_not() {
         assert_eq!(eventually(kind_heard(&[0])).await, ENLIST);
     }
     eventually(async { while kind_heard(&[0; 100]).await != BUSY {} }).await;
+}
+
+#[tokio::test]
+async fn an_idle_phone_that_is_summoned_passes_the_line() {
+    let mut leader = Node::server(Limits::phones()).await;
+    let successor = Node::relay(&free_address(), Limits::phones()).await;
+    successor.board.set_accepting(false);
+    let (mut phone, outbound) = idle_phone(&mut leader, &successor).await;
+    until_receipt(&phone).await;
+    // These are all ahead of it.
+    let others = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    for lot in 0..30u64 {
+        for number in lot * 100..(lot + 1) * 100 {
+            others
+                .send_to(&datagram(BUSY, &number.to_le_bytes()), &successor.address)
+                .await
+                .unwrap();
+        }
+        others.send_to(&datagram(ENLIST, &[0xff; 8]), &successor.address).await.unwrap();
+        eventually(others.recv(&mut [0; 12])).await.unwrap();
+    }
+    successor.board.set_accepting(true);
+    eventually(others.recv(&mut [0; 12])).await.unwrap();
+    successor.board.summon([takeover_token(&key(CLIENT).public(), b"hello")]);
+    let mut told = BTreeSet::new();
+    let count = async {
+        let mut news = [0; 12];
+        while others.recv(&mut news).await.is_ok() {
+            told.insert(news);
+        }
+    };
+    tokio::select! {
+        cause = phone.closed(outbound) => assert_eq!(cause, CloseCause::TakenOver),
+        () = count => unreachable!("the socket stays open"),
+    }
+    assert!(told.len() < 1500, "{} heard first", told.len());
 }

@@ -57,6 +57,10 @@ impl Mailboxes {
         self.by_payee.of(&payee).filter_map(|(_, hash)| self.table.get(hash))
     }
 
+    pub fn first_expiry(&self, payee: &PhoneId) -> Option<Height> {
+        self.by_payee.of(payee).next().map(|&(expiry, _)| expiry)
+    }
+
     pub fn has_any_for(&self, payee: &PhoneId) -> bool {
         self.by_payee.count(payee) > 0
     }

@@ -71,8 +71,9 @@ impl Relay {
         let past_cutoff = mail.past_cutoff();
         self.mail.post(mail).then_some(())?;
         self.chain.due.insert(past_cutoff);
-        if let Some(session) = self.touch(&payee) {
-            session.letters.shown.queue((crowded, face.expiry, face.hash));
+        match self.touch(&payee) {
+            Some(session) => session.letters.shown.queue((crowded, face.expiry, face.hash)),
+            None => self.summon(&payee),
         }
         Some(())
     }

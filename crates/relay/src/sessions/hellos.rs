@@ -1,6 +1,7 @@
 //! Which hellos start a session. Each is taken once, by any leader, and only in order (R26).
 
 use serde::{Deserialize, Serialize};
+use tallyfern_net::{TakeoverToken, takeover_token};
 use tallyfern_wire::forwarding::MAX_LOOKUPS;
 use tallyfern_wire::phone::{Hello, MAX_EARLY_OFFERS, ToPhone};
 use tallyfern_wire::{ConnectionId, Height, PhoneId, Tag, codec};
@@ -22,7 +23,24 @@ impl HelloRank {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LastHello {
+    rank: HelloRank,
+    /// By which the next leader can call the phone, if that connection still stands.
+    token: TakeoverToken,
+}
+
 impl Relay {
+    /// For a phone that has mail and no session. Idle phones hear of a takeover only slowly.
+    pub(crate) fn summon(&mut self, phone: &PhoneId) {
+        self.turn.summons.extend(self.hellos.get(phone).map(|it| it.token));
+    }
+
+    pub(crate) fn summon_payees(&mut self) {
+        let payees = self.hellos.iter().filter(|(phone, _)| self.mail.has_any_for(phone));
+        self.turn.summons.extend(payees.map(|(_, it)| it.token));
+    }
+
     pub(crate) fn on_hello(&mut self, connection: ConnectionId, phone: PhoneId, hello: &[u8]) {
         let Some(hello) = self.admit_hello(connection, phone, hello) else { return };
         let older = self.sessions.connection_of(&phone);
@@ -49,6 +67,7 @@ impl Relay {
         let mut session = Session::new(phone, hello, tag, locked, self.now_ms);
         session.names_gone_channel = names_gone_channel;
         self.sessions.begin(connection, session);
+        self.gauge_wake(connection);
         if !question.is_some_and(|question| self.ask_towers(connection, question)) {
             self.session(connection).greet_now();
         }
@@ -59,9 +78,9 @@ impl Relay {
         &mut self,
         connection: ConnectionId,
         phone: PhoneId,
-        hello: &[u8],
+        bytes: &[u8],
     ) -> Option<Hello> {
-        let hello = codec::decode::<Hello>(hello)
+        let hello = codec::decode::<Hello>(bytes)
             .ok()
             .filter(|it| it.lookups.len() <= MAX_LOOKUPS && it.offers.len() <= MAX_EARLY_OFFERS);
         let Some(hello) = hello else {
@@ -70,7 +89,8 @@ impl Relay {
         };
         let rank = HelloRank::of(&hello);
         let awake = self.sessions.connection_of(&phone).map(|it| self.sessions[&it].rank);
-        let last = self.hellos.get(&phone).copied().max(awake).filter(|&last| last >= rank);
+        let last =
+            self.hellos.get(&phone).map(|it| it.rank).max(awake).filter(|&last| last >= rank);
         let superseded = self.later_generation(&phone, hello.generation).map(ToPhone::Superseded);
         if let Some(refusal) =
             superseded.or(last.map(|it| ToPhone::Stale(it.attempt.to_le_bytes())))
@@ -82,7 +102,7 @@ impl Relay {
         }
         // Strangers leave no record.
         if self.members.get(&phone).is_some() {
-            self.hellos.insert(phone, rank);
+            self.hellos.insert(phone, LastHello { rank, token: takeover_token(&phone, bytes) });
         }
         Some(hello)
     }

@@ -13,6 +13,7 @@ mod lives;
 mod losses;
 mod mid_claim;
 mod outages;
+mod overloads;
 mod payments;
 mod races;
 mod rare_endings;

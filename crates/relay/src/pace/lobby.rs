@@ -1,0 +1,64 @@
+//! Hellos that wait in the line, unanswered.
+//!
+//! A greeting costs nearly as much as a claim. If an overloaded relay gave one to every phone that
+//! woke, it would have no time left to pay any.
+
+use std::collections::BTreeMap;
+
+use tallyfern_wire::{ConnectionId, PhoneId};
+
+use super::{LAST, Place};
+use crate::relay::Timer;
+use crate::{Output, Relay};
+
+/// After this the phone may have lost coverage unheard. One that has not dials again.
+const WAIT_MS: u64 = 3000;
+const GREETING_US: u64 = 200;
+
+/// There are no more than connections.
+pub(super) type Lobby = BTreeMap<ConnectionId, Caller>;
+
+pub(super) struct Caller {
+    phone: PhoneId,
+    hello: Vec<u8>,
+    place: Place,
+    until_ms: u64,
+}
+
+impl Relay {
+    /// The hello is taken at once, unless more urgent work waits.
+    pub(crate) fn on_caller(&mut self, connection: ConnectionId, phone: PhoneId, hello: Vec<u8>) {
+        let deadline = self.mail.first_expiry(&phone).unwrap_or(LAST);
+        if self.pace.is_next(deadline, self.now_ms) {
+            return self.on_hello(connection, phone, &hello);
+        }
+        let (place, until_ms) = (self.pace.join(deadline, connection), self.now_ms + WAIT_MS);
+        self.pace.lobby.insert(connection, Caller { phone, hello, place, until_ms });
+        self.is_due(until_ms, Timer::Line);
+    }
+
+    /// Tells whether the connection was a caller's.
+    pub(super) fn call_in(&mut self, connection: ConnectionId) -> bool {
+        let Some(Caller { phone, hello, .. }) = self.pace.lobby.remove(&connection) else {
+            return false;
+        };
+        self.pace.charge(GREETING_US, self.now_ms);
+        self.on_hello(connection, phone, &hello);
+        true
+    }
+
+    pub(crate) fn leave_lobby(&mut self, connection: ConnectionId) {
+        let place = self.pace.lobby.remove(&connection).map(|caller| caller.place);
+        self.pace.leave(place);
+    }
+
+    /// Connections are numbered in the order in which they are made.
+    pub(super) fn dismiss_late_callers(&mut self) {
+        while let Some((&connection, caller)) = self.pace.lobby.first_key_value()
+            && caller.until_ms <= self.now_ms
+        {
+            self.leave_lobby(connection);
+            self.turn.at_once.push(Output::Close { connection });
+        }
+    }
+}
