@@ -15,9 +15,13 @@ Round trips from a wake until the last held payment is received, at 600 ms with 
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Frames | 3.0 | 3.1 | 4.0 | 4.1 | 5.0 | 8.1 | 15.1 |
 | Packets | 3.0 | 3.0 | 4.1 | 4.1 | 6.1 | 8.9 | 17.4 |
+| Frames, with the wide window | 3.2 | 3.1 | 4.2 | 5.2 | 5.2 | 5.3 | 12.9 |
+| Packets, with the wide window | 3.1 | 3.1 | 4.1 | 5.1 | 5.1 | 5.3 | 12.7 |
 
-From 100 on, frames are one or two round trips too kind. I did not tune that away. A hello that the transport sends again after a
-takeover is free on frames too, so failovers must be timed on packets.
+The transport later got a window of 128 kB for links of 1 Mbit/s or more, and the frames follow it. Other changes came in between too.
+Narrower links keep the first model, which was one or two round trips too kind from 100 on.
+
+A hello that the transport sends again after a takeover is free on frames, so failovers must be timed on packets.
 
 ## Links of packets against real loss, again
 

@@ -54,8 +54,7 @@ impl Lane {
         now: Instant,
         bytes: usize,
     ) -> Instant {
-        let round_trip = coverage.round_trip();
-        let soonest = window.admit(now, bytes, round_trip) + round_trip / 2;
+        let soonest = window.admit(now, bytes, &coverage.for_frames()) + coverage.round_trip() / 2;
         self.last_arrival = self.last_arrival.max(soonest);
         self.carry_frame(coverage, now, bytes)
     }

@@ -2,50 +2,67 @@
 
 use std::time::{Duration, Instant};
 
-use tallyfern_net::datagram::WINDOW_BYTES;
+use tallyfern_net::datagram::{WIDE_WINDOW_BYTES, WINDOW_BYTES};
 
-/// One direction of one connection. It sends a flight each round trip: one of datagrams, and then
-/// TCP's, which start as large and double.
+use crate::script::Link;
+
+/// From this rate on the transport finds a link wide, and then sends at this pace.
+const WIDE_KBIT_S: u32 = 1000;
+const PACED_BYTE: Duration = Duration::from_micros(2);
+
+/// One direction of one connection. It sends a flight each round trip. On a wide link those are
+/// large, and paced. On a narrow one there is one of datagrams, and then TCP's, which double.
 #[derive(Clone, Copy)]
 pub(super) struct Window {
     /// When the latest flight leaves. `None` before the first.
     leaves: Option<Instant>,
-    /// What that can still take.
-    room: usize,
-    /// Those that were full, and had more waiting.
-    full_flights: u32,
+    /// What that has taken.
+    used: usize,
+    /// The size of flight 0, which goes to an address that is not proved yet.
+    first_bytes: usize,
+    /// Counts up while flights are full.
+    flight: u32,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { leaves: None, room: WINDOW_BYTES, full_flights: 1 }
+        Self { flight: 1, ..Self::starting_with(0) }
     }
 }
 
 impl Window {
     /// For a server, which may send only so much until the phone has proved its address.
-    pub fn starting_with(bytes: usize) -> Self {
-        Self { leaves: None, room: bytes, full_flights: 0 }
+    pub fn starting_with(first_bytes: usize) -> Self {
+        Self { leaves: None, used: 0, first_bytes, flight: 0 }
     }
 
     /// When the last byte of a frame that is sent `now` can leave.
-    pub fn admit(&mut self, now: Instant, mut bytes: usize, round_trip: Duration) -> Instant {
+    pub fn admit(&mut self, now: Instant, bytes: usize, link: &Link) -> Instant {
+        let round_trip = Duration::from_millis(link.rtt_ms.into());
+        if round_trip.is_zero() {
+            return now;
+        }
         let mut leaves = self.leaves.unwrap_or(now);
         if leaves + round_trip < now {
-            self.full_flights = self.full_flights.max(1);
-            (leaves, self.room) = (now, self.flight_bytes());
+            (leaves, self.used, self.flight) = (now, 0, self.flight.max(1));
         }
-        while bytes > self.room {
-            bytes -= self.room;
-            self.full_flights += 1;
-            (leaves, self.room) = (leaves + round_trip, self.flight_bytes());
+        let is_wide = link.kbit_s.is_none_or(|rate| rate >= WIDE_KBIT_S);
+        self.used += bytes;
+        while self.used > self.flight_bytes(is_wide) {
+            self.used -= self.flight_bytes(is_wide);
+            (leaves, self.flight) = (leaves + round_trip, self.flight + 1);
         }
-        (self.leaves, self.room) = (Some(leaves), self.room - bytes);
-        leaves.max(now)
+        self.leaves = Some(leaves);
+        let paced = if is_wide { self.used.saturating_sub(WINDOW_BYTES) } else { 0 };
+        now.max(leaves + PACED_BYTE * paced as u32)
     }
 
-    fn flight_bytes(&self) -> usize {
-        WINDOW_BYTES.saturating_mul(2usize.saturating_pow(self.full_flights.saturating_sub(2)))
+    fn flight_bytes(&self, is_wide: bool) -> usize {
+        match self.flight {
+            0 => self.first_bytes,
+            _ if is_wide => WIDE_WINDOW_BYTES,
+            flight => WINDOW_BYTES.saturating_mul(2usize.saturating_pow(flight.saturating_sub(2))),
+        }
     }
 }
 
@@ -53,22 +70,33 @@ impl Window {
 mod tests {
     use super::*;
 
-    const ROUND_TRIP: Duration = Duration::from_secs(1);
+    /// Of frames that are all sent at once, in answer to a hello.
+    fn waits_ms<const N: usize>(rtt_ms: u32, kbit_s: u32, sizes: [usize; N]) -> [u128; N] {
+        let link = Link { rtt_ms, kbit_s: Some(kbit_s), ..Link::default() };
+        let (now, mut window) = (Instant::now(), Window::starting_with(2000));
+        sizes.map(|bytes| (window.admit(now, bytes, &link) - now).as_millis())
+    }
 
     #[test]
     fn what_does_not_fit_a_flight_waits_a_round_trip_for_the_next() {
-        let (now, mut window) = (Instant::now(), Window::starting_with(2000));
         let sizes = [2000, 1, WINDOW_BYTES - 1, WINDOW_BYTES, 2 * WINDOW_BYTES, 5 * WINDOW_BYTES];
-        let waits = sizes.map(|bytes| (window.admit(now, bytes, ROUND_TRIP) - now).as_secs());
-        assert_eq!(waits, [0, 1, 1, 2, 3, 5]);
+        assert_eq!(waits_ms(1000, 999, sizes), [0, 1000, 1000, 2000, 3000, 5000]);
+        assert_eq!(waits_ms(0, 999, sizes), [0; 6]);
+    }
+
+    #[test]
+    fn a_wide_link_has_large_flights_that_are_paced() {
+        let sizes = [2000, WINDOW_BYTES, WIDE_WINDOW_BYTES - WINDOW_BYTES, 1];
+        assert_eq!(waits_ms(1000, 1000, sizes), [0, 1000, 1232, 2000]);
     }
 
     #[test]
     fn a_round_trip_later_there_is_room_again() {
-        let (now, mut window) = (Instant::now(), Window::starting_with(2000));
-        for now in [now, now + 2 * ROUND_TRIP, now + 4 * ROUND_TRIP] {
-            let bytes = if window.leaves.is_none() { 2000 } else { WINDOW_BYTES };
-            assert_eq!(window.admit(now, bytes, ROUND_TRIP), now);
+        let link = Link { rtt_ms: 1000, kbit_s: Some(100), ..Link::default() };
+        let (start, mut window) = (Instant::now(), Window::starting_with(2000));
+        for (seconds, bytes) in [(0, 2000), (2, WINDOW_BYTES), (4, WINDOW_BYTES)] {
+            let now = start + Duration::from_secs(seconds);
+            assert_eq!(window.admit(now, bytes, &link), now);
         }
     }
 }
