@@ -113,13 +113,14 @@ impl Relay {
         let (mut funds, room) = (state.balances.guest, state.balances.host);
         let (locks, next_number) = (state.locks.len(), state.number + 1);
         let claimed: Amount = state.claims.iter().map(|claim| claim.amount).sum();
+        let may_claim = is_decided || self.may_claim_behind(connection, state);
         if self.is_gathering(connection) {
             return;
         }
         funds += if claim_end == Some(ClaimEnd::Settled) { claimed } else { 0 };
         let mut changes = Changes { claim_end, ..Changes::default() };
         let is_funded = !self.is_unfunded(&tag);
-        if is_funded && self.session(connection).presence.has_towers() {
+        if is_funded && may_claim && self.session(connection).presence.has_towers() {
             changes.claims = self.batch_claims(connection, tag, room, !may_draft);
         }
         if !may_bind && changes == Changes::default() {
@@ -129,7 +130,7 @@ impl Relay {
         // A phone guesses no claim locks.
         let presigned = presigned.filter(|it| it.state == next_number && changes.claims.is_empty());
         if splice != Splice::Wanted {
-            changes.repaid = self.take_repayments(connection, &mut funds);
+            changes.repaid = self.take_repayments(connection, tag, &mut funds);
             if is_funded {
                 self.admit_offers(connection, tag, funds, &mut changes);
             }
@@ -210,7 +211,17 @@ impl Relay {
         agenda.ended = ended;
     }
 
-    fn take_repayments(&mut self, connection: ConnectionId, funds: &mut Amount) -> Vec<Repayment> {
+    fn take_repayments(
+        &mut self,
+        connection: ConnectionId,
+        tag: Tag,
+        funds: &mut Amount,
+    ) -> Vec<Repayment> {
+        // After a cut the phone asks again for those that it has signed for.
+        let signed = self.open_channel(&tag).and_then(|it| it.pending_changes());
+        for repayment in signed.map(|it| it.repaid.clone()).unwrap_or_default() {
+            self.session(connection).agenda.repayments.remove(&repayment.hash);
+        }
         let mut repaid = Vec::new();
         while repaid.len() < MAX_BATCH
             && let Some(hash) = self.session(connection).agenda.repayments.pop_first()

@@ -105,6 +105,11 @@ impl Letters {
         self.ready.contains(&(face.expiry, face.hash))
     }
 
+    /// The first expiry among those that are ready.
+    pub fn nearest_ready(&self) -> Option<Height> {
+        self.ready.first().map(|&(expiry, _)| expiry)
+    }
+
     /// Where the next batch begins. A long payment that has failed goes without the short ones,
     /// which may get no place again (R20). A batch that `binds` could be claimed past the cutoff,
     /// so it takes short ones only if they were released.

@@ -1,8 +1,9 @@
 //! A draft from the moment when it is sent: signed by the phone, withdrawn, or void (R27).
 
-use tallyfern_channel::{Channel, Violation, require};
+use tallyfern_channel::{Channel, ClaimBatch, State, Violation, require};
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Step};
 use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::places::SHORT_WINDOW_BLOCKS;
 use tallyfern_wire::{ConnectionId, StateNumber, Tag};
 
 use crate::Relay;
@@ -15,6 +16,15 @@ impl Relay {
         let has_hash = channel.pending_changes().is_none()
             || session.agenda.hash_ahead.is_some_and(|(state, _)| state == next);
         channel.may_draft() && has_hash && !session.presence.is_wary(self.now_ms)
+    }
+
+    /// Whether a draft that awaits the reveal for `last` may claim what is ready. A long claim can
+    /// wait for its towers. A short one behind it would go void meanwhile, and close the channel.
+    pub(super) fn may_claim_behind(&self, connection: ConnectionId, last: &State) -> bool {
+        let batch = ClaimBatch::new(self.height(), self.settings.directory.penalty_window);
+        let nearest = self.sessions[&connection].letters.nearest_ready();
+        nearest.is_none_or(|expiry| batch.window(expiry) >= SHORT_WINDOW_BLOCKS)
+            || last.claims.iter().any(|claim| claim.window < SHORT_WINDOW_BLOCKS)
     }
 
     pub(super) fn send_draft(&mut self, connection: ConnectionId, tag: Tag, changes: Changes) {
