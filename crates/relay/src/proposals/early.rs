@@ -18,7 +18,13 @@ impl Relay {
     ) -> Result<(), Violation> {
         let hash = early.offer.face.hash;
         let is_new = self.payments.get(&hash).is_none();
-        if is_new && self.is_guessed_well(&early) && !self.has_payee_moved(&early.offer) {
+        // A proposal would stand, and the copy of the wallet that is in use would never sign it.
+        let is_old_copy = self.sessions[&connection].presence.is_wary(self.now_ms);
+        if is_new
+            && !is_old_copy
+            && self.is_guessed_well(&early)
+            && !self.has_payee_moved(&early.offer)
+        {
             return self.session(connection).agenda.add_offer(early.offer);
         }
         self.session(connection).tell(&ToPhone::LookAgain(hash));
