@@ -91,6 +91,11 @@ impl Channel {
         self.updates.draft().map(|draft| &draft.next.state)
     }
 
+    /// The live states but for a draft's, which the host has not signed and nobody can publish.
+    pub fn binding_states(&self) -> impl Iterator<Item = &State> {
+        [self.state()].into_iter().chain(self.updates.pending().map(|it| &it.next.state))
+    }
+
     /// The state that a new draft would follow. There is none while the guest's signature is awaited.
     pub fn draft_base(&self) -> Option<&State> {
         let signed = &self.publishable().state;

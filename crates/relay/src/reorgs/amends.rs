@@ -26,7 +26,7 @@ impl Relay {
             return;
         };
         // Every claim lock counts as paid: the phone may have taken it on a branch that the relay never saw.
-        let kept = record.channel.live_states().map(|live| live.state.balances.host);
+        let kept = record.channel.binding_states().map(|state| state.balances.host);
         let least_kept = kept.min().expect("one state is live");
         let (to, amount) =
             (record.channel.terms().keys.guest, record.first_room.saturating_sub(least_kept));

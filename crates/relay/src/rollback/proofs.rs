@@ -48,7 +48,7 @@ impl Relay {
             let is_unknown = match is_commitment(tx) {
                 true => {
                     let record = self.channels.get(&tag).expect("it is watched");
-                    state_number(tx) > Some(record.channel.newest_state().number)
+                    state_number(tx) > record.channel.binding_states().last().map(|it| it.number)
                 }
                 false => funds_stray || !(is_funding(tx) || self.has_agreed_to_part(&tag)),
             };
