@@ -36,6 +36,8 @@ pub struct Phone {
     pub(crate) frames_left: Option<u32>,
     links: BTreeMap<ConnectionId, LinkId>,
     timer_ms: Option<u64>,
+    /// What its clock would have shown as the world began.
+    epoch_ms: u64,
 }
 
 impl Phone {
@@ -53,6 +55,7 @@ impl Phone {
             frames_left: None,
             links,
             timer_ms: None,
+            epoch_ms: EPOCH_MS,
         }
     }
 
@@ -107,6 +110,12 @@ impl Phone {
         }
     }
 
+    /// A running wallet counts on from its start, so only a restart shows it the change.
+    pub(crate) fn shift_clock(&mut self, env: &mut Env, by_ms: i64) {
+        self.epoch_ms = self.epoch_ms.saturating_add_signed(by_ms);
+        self.restart(env);
+    }
+
     pub(crate) fn handle(&mut self, env: &mut Env, input: Input) {
         match input {
             Input::Timer(at_ms) if self.timer_ms == Some(at_ms) => {
@@ -116,7 +125,7 @@ impl Phone {
             Input::Link(LinkEvent::Frame { connection, bytes }) => {
                 if let Some(&link) = self.links.get(&connection) {
                     self.wallet
-                        .handle(EPOCH_MS + env.now_ms(), wallet::Input::Frame { link, bytes });
+                        .handle(self.epoch_ms + env.now_ms(), wallet::Input::Frame { link, bytes });
                     self.count_frame();
                     self.turn(env);
                 }
@@ -138,7 +147,7 @@ impl Phone {
     }
 
     fn take(&mut self, env: &mut Env, input: wallet::Input) {
-        self.wallet.handle(EPOCH_MS + env.now_ms(), input);
+        self.wallet.handle(self.epoch_ms + env.now_ms(), input);
         self.turn(env);
     }
 
@@ -146,7 +155,7 @@ impl Phone {
         let store = &env.phone_stores[self.number];
         let Ok(()) =
             self.wallet.decline_repeats(|hash| Ok::<_, Infallible>(has_received(store, hash)));
-        let (me, mut turn) = (self.me(), self.wallet.poll(EPOCH_MS + env.now_ms()));
+        let (me, mut turn) = (self.me(), self.wallet.poll(self.epoch_ms + env.now_ms()));
         if let Err(broken) = self.wallet.check() {
             env.find(me, "invariant", format_args!("{broken}"));
         }
@@ -177,7 +186,7 @@ impl Phone {
             let silent = env.chance(0.5);
             return self.sleep(env, silent);
         }
-        let at_ms = turn.wake_at_ms.map(|at_ms| at_ms - EPOCH_MS);
+        let at_ms = turn.wake_at_ms.map(|at_ms| at_ms - self.epoch_ms);
         if let Some(at_ms) = at_ms.filter(|&at_ms| self.timer_ms != Some(at_ms)) {
             env.set_timer(me, at_ms, at_ms);
         }

@@ -63,6 +63,11 @@ impl World {
         self.phones[phone].restart(&mut self.env);
     }
 
+    /// Sets the phone's clock forward or back, and restarts it.
+    pub fn shift_clock(&mut self, phone: usize, by_ms: i64) {
+        self.phones[phone].shift_clock(&mut self.env, by_ms);
+    }
+
     /// Pays the invoice that `to` printed at the start. Gives the order's id, which is also the payment's memo.
     pub fn pay(
         &mut self,

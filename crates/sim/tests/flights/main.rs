@@ -1,0 +1,10 @@
+//! Hellos, offers that ride on them, locks in advance and drafts (R26, R27).
+
+mod advances;
+mod clocks;
+mod cuts;
+mod drafts;
+mod hellos;
+mod offers;
+mod scene;
+mod waits;

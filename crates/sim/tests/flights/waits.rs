@@ -1,0 +1,119 @@
+//! How long a merchant waits, in halves of a round trip. A phone that wakes waits six, from its hello.
+
+use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wallet::Event;
+use tallyfern_wire::phone::ToPhone;
+
+use crate::scene::*;
+
+const RTT_MS: u64 = 400;
+const HALF_MS: u64 = RTT_MS / 2;
+const SERVERS_MS: u64 = 150;
+const WAKING: u64 = 6;
+/// Several, so that their payments come at any moment of the merchant's round trip.
+const CUSTOMERS: [usize; 5] = [0, 2, 4, 6, 8];
+
+struct Shop {
+    world: World,
+    down: Heard<ToPhone>,
+    ids: Vec<u64>,
+}
+
+impl Shop {
+    fn new() -> Self {
+        let mut world = new_world(Shape { phones: 9, phone_rtt_ms: RTT_MS, ..shape() });
+        CUSTOMERS.into_iter().for_each(|customer| world.wake(customer));
+        world.run_until_quiet();
+        Self { down: Heard::between(&mut world, DOWN), world, ids: Vec::new() }
+    }
+
+    fn sell(&mut self, count: usize, gap_ms: u64) {
+        for _ in 0..count {
+            let customer = CUSTOMERS[self.ids.len() % CUSTOMERS.len()];
+            self.ids.push(self.world.pay(customer, PAYEE, 10, DAY).unwrap());
+            self.world.run_for(gap_ms);
+        }
+    }
+
+    /// From when its relay had a payment, or from the merchant's last hello if that was later.
+    fn longest_wait(mut self) -> u64 {
+        self.world.wake(PAYEE);
+        self.world.run_until_quiet();
+        let (events, welcomes) = (&self.world.env.history.events, self.down.times(is_welcome));
+        let wait_ms = |&id: &u64| {
+            let is_saved = |it: &Event| matches!(it, Event::Saved { id: own, .. } if *own == id);
+            let is_received =
+                |it: &Event| matches!(it, Event::Received { memo, .. } if *memo == id.to_string());
+            let saved_ms = events.iter().find(|it| is_saved(&it.what)).unwrap().at_ms;
+            let mut own = events.iter().filter(|it| it.party == Party::Phone(PAYEE));
+            let received_ms = own.find(|it| is_received(&it.what)).unwrap().at_ms;
+            let welcome_ms = welcomes.iter().rfind(|&&it| it < received_ms).unwrap();
+            received_ms - (saved_ms.max(*welcome_ms) - HALF_MS)
+        };
+        let longest_ms = self.ids.iter().map(wait_ms).max().unwrap();
+        (longest_ms - SERVERS_MS).div_ceil(HALF_MS)
+    }
+}
+
+#[test]
+fn a_merchant_that_wakes_waits_three_round_trips() {
+    let mut shop = Shop::new();
+    shop.sell(10, 170);
+    shop.world.run_until_quiet();
+    assert_eq!(shop.longest_wait(), WAKING);
+}
+
+/// A payment that just misses a draft, or finds the merchant idle, waits a round trip before its own five halves.
+#[test]
+fn a_merchant_that_stays_awake_waits_at_most_half_a_round_trip_more() {
+    for gap_ms in [30, 170, 530, 1130, 5000, 200_000] {
+        let mut shop = Shop::new();
+        shop.world.wake(PAYEE);
+        shop.world.run_until_quiet();
+        shop.sell(if gap_ms < 5000 { 40 } else { 3 }, gap_ms);
+        let wait = shop.longest_wait();
+        assert!(wait <= WAKING + 1, "{wait} halves, with a payment every {gap_ms} ms");
+    }
+}
+
+#[test]
+fn a_busy_merchant_that_naps_waits_no_longer_than_one_that_wakes() {
+    for nap_ms in (0..RTT_MS).step_by(50) {
+        let mut shop = Shop::new();
+        shop.world.wake(PAYEE);
+        shop.sell(15, 170);
+        shop.world.run_for(nap_ms);
+        shop.world.vanish(PAYEE);
+        shop.sell(5, 170);
+        shop.world.run_for(2000);
+        shop.ids.drain(..10);
+        assert_eq!(shop.longest_wait(), WAKING, "{nap_ms} ms");
+    }
+}
+
+#[test]
+fn a_merchant_whose_last_signature_was_lost_waits_at_most_one_round_trip_more() {
+    let mut shop = Shop::new();
+    shop.world.wake(PAYEE);
+    shop.sell(15, 170);
+    lose(&mut shop.world, UP, is_signature);
+    shop.world.vanish(PAYEE);
+    shop.sell(5, 170);
+    shop.world.run_for(2000);
+    assert!(shop.longest_wait() <= WAKING + 2);
+}
+
+/// The proposal that settles its own payment binds, and so comes first.
+#[test]
+fn a_merchant_that_slept_through_a_proposal_waits_at_most_one_round_trip_more() {
+    let mut shop = Shop::new();
+    shop.world.sleep(PAYER);
+    shop.world.pay(PAYEE, PAYER, AMOUNT, DAY).unwrap();
+    shop.world.wake(PAYEE);
+    shop.world.run_until_quiet();
+    shop.world.vanish(PAYEE);
+    shop.world.wake(PAYER);
+    shop.sell(5, 170);
+    shop.world.run_until_quiet();
+    assert!(shop.longest_wait() <= WAKING + 2);
+}
