@@ -29,7 +29,10 @@ impl Relay {
     pub(crate) fn enrol(&mut self, phone: PhoneId, index: u32) {
         match self.members.edit(&phone) {
             Some(member) => member.last_index = member.last_index.max(index),
-            None => self.members.insert(phone, Member { last_index: index, identity: None }),
+            None => {
+                self.members.insert(phone, Member { last_index: index, identity: None });
+                self.enrol_hello(phone);
+            }
         }
     }
 

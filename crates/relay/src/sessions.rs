@@ -11,7 +11,6 @@ use tallyfern_wire::limits::SLOW_LINK_MS;
 use tallyfern_wire::phone::{Hello, Outcome, ToPhone, ToRelay};
 use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, Tag};
 
-use self::hellos::HelloRank;
 pub(crate) use self::hellos::LastHello;
 use self::presence::Presence;
 use crate::Relay;
@@ -32,7 +31,7 @@ const MAX_UNPAID_EFFORTS: u32 = 32;
 pub(crate) struct Session {
     pub phone: PhoneId,
     pub generation: Option<Generation>,
-    rank: HelloRank,
+    taken: LastHello,
     pub presence: Presence,
     unpaid_efforts: u32,
     /// The phone's channel, if this relay has the one that the hello named.
@@ -69,12 +68,18 @@ pub(crate) enum Stage {
 }
 
 impl Session {
-    fn new(phone: PhoneId, hello: Hello, tag: Option<Tag>, locked: Locked, now_ms: u64) -> Self {
+    fn new(
+        phone: PhoneId,
+        (hello, taken): (Hello, LastHello),
+        tag: Option<Tag>,
+        locked: Locked,
+        now_ms: u64,
+    ) -> Self {
         Self {
             phone,
             names_gone_channel: false,
             generation: hello.generation,
-            rank: HelloRank::of(&hello),
+            taken,
             presence: Presence::new(now_ms),
             tag,
             stage: Stage::Greeting { at_ms: now_ms + TOWER_WAIT_MS },

@@ -12,18 +12,18 @@ use crate::{Output, Relay};
 
 /// A restored wallet counts its attempts afresh.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct HelloRank {
+struct HelloRank {
     generation: Option<u64>,
     attempt: u64,
 }
 
 impl HelloRank {
-    pub(super) fn of(hello: &Hello) -> Self {
+    fn of(hello: &Hello) -> Self {
         Self { generation: hello.generation.map(|it| it.number), attempt: hello.attempt }
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct LastHello {
     rank: HelloRank,
     /// By which the next leader can call the phone, if that connection still stands.
@@ -42,7 +42,7 @@ impl Relay {
     }
 
     pub(crate) fn on_hello(&mut self, connection: ConnectionId, phone: PhoneId, hello: &[u8]) {
-        let Some(hello) = self.admit_hello(connection, phone, hello) else { return };
+        let Some((hello, taken)) = self.admit_hello(connection, phone, hello) else { return };
         let older = self.sessions.connection_of(&phone);
         // Locks that were given back could not be had again at once.
         let locked = older.map(|old| self.session(old).letters.take_locked()).unwrap_or_default();
@@ -64,7 +64,7 @@ impl Relay {
         let record = tag.and_then(|tag| self.channels.get(&tag));
         let is_gone = record.is_none_or(|it| matches!(it.phase, Phase::Replaced { .. }));
         let (question, names_gone_channel) = (hello.question, hello.channel.is_some() && is_gone);
-        let mut session = Session::new(phone, hello, tag, locked, self.now_ms);
+        let mut session = Session::new(phone, (hello, taken), tag, locked, self.now_ms);
         session.names_gone_channel = names_gone_channel;
         self.sessions.begin(connection, session);
         self.gauge_wake(connection);
@@ -79,7 +79,7 @@ impl Relay {
         connection: ConnectionId,
         phone: PhoneId,
         bytes: &[u8],
-    ) -> Option<Hello> {
+    ) -> Option<(Hello, LastHello)> {
         let hello = codec::decode::<Hello>(bytes)
             .ok()
             .filter(|it| it.lookups.len() <= MAX_LOOKUPS && it.offers.len() <= MAX_EARLY_OFFERS);
@@ -88,7 +88,7 @@ impl Relay {
             return None;
         };
         let rank = HelloRank::of(&hello);
-        let awake = self.sessions.connection_of(&phone).map(|it| self.sessions[&it].rank);
+        let awake = self.sessions.connection_of(&phone).map(|it| self.sessions[&it].taken.rank);
         let last =
             self.hellos.get(&phone).map(|it| it.rank).max(awake).filter(|&last| last >= rank);
         let superseded = self.later_generation(&phone, hello.generation).map(ToPhone::Superseded);
@@ -100,10 +100,18 @@ impl Relay {
             self.turn.after_commit.extend(refusal);
             return None;
         }
+        let taken = LastHello { rank, token: takeover_token(&phone, bytes) };
         // Strangers leave no record.
         if self.members.get(&phone).is_some() {
-            self.hellos.insert(phone, LastHello { rank, token: takeover_token(&phone, bytes) });
+            self.hellos.insert(phone, taken);
         }
-        Some(hello)
+        Some((hello, taken))
+    }
+
+    /// For a phone that was a stranger when it said it.
+    pub(crate) fn enrol_hello(&mut self, phone: PhoneId) {
+        if let Some(connection) = self.sessions.connection_of(&phone) {
+            self.hellos.insert(phone, self.sessions[&connection].taken);
+        }
     }
 }

@@ -91,6 +91,22 @@ fn a_replayed_hello_displaces_no_session_and_withdraws_no_draft() {
 }
 
 #[test]
+fn the_hello_with_which_a_phone_joined_counts_once_too() {
+    let mut world = World::without_channels(shape());
+    world.run_for(20_000);
+    let hellos = record_hellos(&mut world, true);
+    world.open(PAYEE);
+    wait(&mut world, |_| !hellos.borrow().is_empty());
+    world.run_for(250);
+    let hello = hellos.borrow()[0].clone();
+    let down = Heard::between(&mut world, DOWN);
+    wait(&mut world, |world| world.env.relay_stores[1].channels().any(|it| it.peer().is_none()));
+    world.sleep(PAYEE);
+    assert_eq!((hellos.borrow().len(), down.count(is_welcome)), (1, 0));
+    assert_stale(&replay(&mut world, &hello));
+}
+
+#[test]
 fn a_strangers_replayed_hello_does_not_displace_it() {
     let mut world = World::without_channels(shape());
     world.run_for(20_000);
