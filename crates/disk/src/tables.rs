@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use fjall::{
@@ -25,6 +26,7 @@ pub struct Tables {
     database: Database,
     keyspaces: Vec<Keyspace>,
     index_of: fn(&[u8]) -> usize,
+    is_rewriting: AtomicBool,
 }
 
 impl Tables {
@@ -44,7 +46,13 @@ impl Tables {
             .into_iter()
             .map(|(name, options)| database.keyspace(name, || options.max_memtable_size(u64::MAX)));
         let keyspaces = keyspaces.collect::<Result<_, _>>()?;
-        Ok(Self { folder: folder.into(), database, keyspaces, index_of })
+        Ok(Self {
+            folder: folder.into(),
+            database,
+            keyspaces,
+            index_of,
+            is_rewriting: false.into(),
+        })
     }
 
     pub fn keyspace_of(&self, key: &[u8]) -> &Keyspace {
@@ -57,6 +65,15 @@ impl Tables {
 
     pub fn is_compacting(&self) -> bool {
         self.database.active_compactions() > 0
+    }
+
+    /// Drops all the dead space of `key`'s keyspace, which may take hours. Saves go on meanwhile, up
+    /// to `MAX_RUNS` of them.
+    pub fn rewrite(&self, key: &[u8]) -> Result<(), Fault> {
+        self.is_rewriting.store(true, Ordering::Relaxed);
+        let rewritten = self.keyspace_of(key).major_compact();
+        self.is_rewriting.store(false, Ordering::Relaxed);
+        Ok(rewritten?)
     }
 
     pub(crate) fn folder(&self) -> &Path {
@@ -131,7 +148,19 @@ impl Tables {
     fn wait_until(&self, is_done: impl Fn(&Keyspace) -> bool) -> Result<(), Fault> {
         while !self.keyspaces.iter().all(&is_done) {
             self.check_worker()?;
+            if self.is_rewriting.load(Ordering::Relaxed) {
+                self.flush_here()?;
+            }
             std::thread::sleep(POLL_PAUSE);
+        }
+        Ok(())
+    }
+
+    /// fjall's worker waits for a rewrite to end before its next compaction, and so its next flush.
+    fn flush_here(&self) -> fjall::Result<()> {
+        let oldest_seen = self.database.supervisor.snapshot_tracker.get_seqno_safe_to_gc();
+        for keyspace in &self.keyspaces {
+            keyspace.tree.flush(&keyspace.tree.get_flush_lock(), oldest_seen)?;
         }
         Ok(())
     }

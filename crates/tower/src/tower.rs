@@ -47,7 +47,7 @@ impl Settings {
         self.mates().chain(self.directory.towers.iter().filter(is_bequeathing))
     }
 
-    fn mates(&self) -> impl Iterator<Item = &TowerEntry> {
+    pub(crate) fn mates(&self) -> impl Iterator<Item = &TowerEntry> {
         self.directory.group(self.group()).filter(|tower| tower.id != self.id)
     }
 

@@ -218,3 +218,33 @@ fn the_places_of_a_removed_group_stay_taken_and_its_claims_are_paid() {
         assert_eq!(coins(&world, payee), due);
     }
 }
+
+#[test]
+fn a_tower_gives_no_place_until_it_has_the_directory_that_opens_its_group() {
+    let mut world = stall(12);
+    let added = world.add_group();
+    apply(&mut world);
+    world.open_group(added).unwrap();
+    world.run_for(4000);
+    assert_eq!(wake_all(&mut world, 0..12), 2);
+}
+
+/// Its last group but one has refused it, which would have the wallet close if that still served.
+#[test]
+fn a_payee_closes_over_no_claim_that_a_retiring_group_has_refused() {
+    let mut world = world();
+    grow(&mut world);
+    let home = home(&world);
+    hold(&mut world, FAR);
+    world.retire_group(home).unwrap();
+    apply(&mut world);
+    // The payee hears of the change only from the towers, once it has revealed.
+    let phone = Party::Phone(PAYEE);
+    world.distrust(RELAY);
+    world.rewrite((RELAY, phone), |all| all.retain(|it| !matches!(it, ToPhone::Directory(_))));
+    let is_elsewhere = move |it: &ToRelay| matches!(it, ToRelay::Upload(it) if it.group != home);
+    world.rewrite((phone, RELAY), move |all| all.retain(|it| !is_elsewhere(it)));
+    world.wake(PAYEE);
+    wait(&mut world, |world| received(world) == 1);
+    assert!(world.wallet(PAYEE).close_report().is_none());
+}

@@ -60,7 +60,14 @@ impl<'a> Shift<'a> {
         let (stats, latest_stats) = watch::channel(tower.stats());
         let (found, salvaged) = mpsc::channel(1);
         let (mut helpers, folder) = (JoinSet::new(), post.data_dir.clone());
-        helpers.spawn(upkeep::run(store.clone(), folder.clone(), latest_stats, reports.0.clone()));
+        let place = post.settings.mates().filter(|mate| mate.id < post.settings.id).count();
+        helpers.spawn(upkeep::run(
+            store.clone(),
+            folder.clone(),
+            place,
+            latest_stats,
+            reports.0.clone(),
+        ));
         helpers.spawn_blocking(move || salvage::run(&folder, &found));
         let (written, (writing, has_written)) = (reports.0.clone(), oneshot::channel::<()>());
         let writer = async move {

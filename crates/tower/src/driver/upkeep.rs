@@ -31,6 +31,7 @@ struct Chores {
 pub(super) async fn run(
     store: DiskStore,
     data_dir: PathBuf,
+    place_in_group: usize,
     mut stats: watch::Receiver<Stats>,
     reports: Reports,
 ) {
@@ -67,7 +68,7 @@ pub(super) async fn run(
         let is_due = is_new || busy_at.elapsed() >= retry_after;
         if !compaction.is_empty() {
             busy_at = Instant::now();
-        } else if fits && is_due && chores.store.is_wasteful(latest.bytes) {
+        } else if fits && is_due && chores.store.is_wasteful(latest.bytes, place_in_group) {
             retry_after = if is_new { FIRST_RETRY } else { retry_after.saturating_mul(4) };
             busy_at = Instant::now();
             let store = chores.store.clone();

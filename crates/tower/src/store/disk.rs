@@ -64,9 +64,9 @@ impl DiskStore {
     }
 
     /// New writes push deleted records out of the tables by themselves, but a quiet tower, or one
-    /// that is full, has none.
-    pub fn is_wasteful(&self, live_bytes: u64) -> bool {
-        self.table_bytes() > live_bytes + live_bytes / 2 + NEGLIGIBLE_BYTES
+    /// that is full, has none. Mates have the same waste, so each `place` in a group bears more.
+    pub fn is_wasteful(&self, live_bytes: u64, place: usize) -> bool {
+        self.table_bytes() > live_bytes + live_bytes / 20 * (8 + place as u64) + NEGLIGIBLE_BYTES
     }
 
     /// It is also when fjall deletes the tables that a compaction has replaced.
@@ -76,7 +76,7 @@ impl DiskStore {
 
     pub fn compact(&self) -> Result<()> {
         self.flush()?;
-        Ok(self.bulk().major_compact()?)
+        Ok(self.0.tables().rewrite(&[BULK_PREFIX])?)
     }
 
     /// Of the large keyspace. It changes with every flush and compaction.
@@ -168,9 +168,9 @@ mod tests {
 
     use super::*;
 
-    /// fjall's one worker flushes nothing during a major compaction, so writes queue up behind it.
+    /// fjall's one worker flushes nothing during a major compaction.
     #[test]
-    fn a_disk_that_fails_during_a_long_compaction_leaves_no_write_waiting() {
+    fn writes_go_on_during_a_long_compaction_and_none_hangs_if_the_disk_then_fails() {
         let folder = tempfile::tempdir().unwrap();
         let store = DiskStore::open(folder.path()).unwrap();
         for key in [b"Pa", b"Pb"] {
@@ -187,14 +187,18 @@ mod tests {
         };
         spawn(DiskStore::compact);
         let being_read = fs::File::create(&slow).unwrap();
+        fn write_and_save(store: &DiskStore) -> Result<()> {
+            store.write(&Writes::from([(b"Pc".into(), Some(vec![0; 100]))]))?;
+            store.flush()
+        }
+        spawn(|store| (0..10).try_for_each(|_| write_and_save(store)));
+        endings.recv_timeout(Duration::from_secs(30)).expect("writes stall").unwrap();
+        // Until there are too many runs.
         spawn(|store| {
             loop {
-                store.write(&Writes::from([(b"Pc".into(), Some(vec![0; UNSAVED_BYTES]))]))?;
+                write_and_save(store)?;
             }
         });
-        while store.index().sealed_memtable_count() < 1 {
-            thread::yield_now();
-        }
         assert!(endings.recv_timeout(Duration::from_millis(500)).is_err());
         fs::rename(&tables, folder.path().join("gone")).unwrap();
         drop(being_read);
