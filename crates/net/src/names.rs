@@ -3,7 +3,7 @@
 //! With one dead name server each look-up takes 5 s, which is longer than a handshake may. So only
 //! the first use of a name waits. Later ones get the last answer, and ask again in the background.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, LazyLock, Mutex};
@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 
+use crate::CloseCause;
 pub use crate::connecting::Route;
 use crate::connecting::connect_to_any;
 
@@ -45,9 +46,27 @@ pub(crate) async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
     }
 }
 
+/// The IP addresses of each name.
+pub type Hosts = BTreeMap<String, Vec<IpAddr>>;
+
+/// The last answers for these `host:port`s.
+pub fn known<'a>(addresses: impl Iterator<Item = &'a String>) -> Hosts {
+    SYSTEM.known(addresses)
+}
+
+/// Takes what an earlier process found, until a look-up says otherwise.
+pub fn assume(hosts: Hosts) {
+    SYSTEM.assume(hosts);
+}
+
 /// Whether the name's first look-up is still under way.
-pub fn is_unanswered(address: &str) -> bool {
+pub(crate) fn is_unanswered(address: &str) -> bool {
     SYSTEM.is_unanswered(address)
+}
+
+/// For whoever has waited in vain for this `host:port`: the cause, if it lies with the name servers.
+pub fn trouble(address: &str) -> Option<CloseCause> {
+    is_unanswered(address).then(|| CloseCause::NoNameServer { address: address.into() })
 }
 
 /// For a server that may have to dial these `host:port`s at a moment's notice. It never returns.
@@ -94,6 +113,22 @@ impl Names {
                 connected = connect_to_any(&addresses, route) => return connected,
                 Some(()) = answers.leave_out(addresses[0].ip()) => {}
             }
+        }
+    }
+
+    fn known<'a>(&self, addresses: impl Iterator<Item = &'a String>) -> Hosts {
+        let known = self.known.lock().expect("no holder panics");
+        let entries = addresses.filter_map(|it| known.get_key_value(it.rsplit_once(':')?.0));
+        let found =
+            entries.map(|(name, (record, _))| (name.clone(), record.borrow().hosts.clone()));
+        found.filter(|(_, hosts)| !hosts.is_empty()).collect()
+    }
+
+    fn assume(&self, hosts: Hosts) {
+        let (mut known, now) = (self.known.lock().expect("no holder panics"), Instant::now());
+        for (name, hosts) in hosts.into_iter().take(MAX_NAMES.saturating_sub(known.len())) {
+            let record = Record { hosts, failure: String::new(), ask_from: Some(now) };
+            known.entry(name).or_insert_with(|| (watch::Sender::new(record), now));
         }
     }
 
@@ -217,6 +252,34 @@ mod tests {
             timeout(PATIENCE, record.changed()).await.unwrap().unwrap();
             assert_eq!(names.reached(address).await, then);
         }
+    }
+
+    #[tokio::test]
+    async fn what_an_earlier_process_found_serves_while_no_name_server_answers() {
+        let ((earlier, answers), (later, _silence), host) = (names(), names(), own_loopback());
+        let server = TcpListener::bind((host, 0)).await.unwrap();
+        let address = format!("a:{}", server.local_addr().unwrap().port());
+        answers.send(Ok(host)).unwrap();
+        earlier.reached(&address).await;
+        later.assume(earlier.known([&address].into_iter()));
+        assert_eq!(later.reached(&address).await, host);
+        drop(later.ask("b:1"));
+        assert_eq!([&address, "b:1"].map(|it| later.is_unanswered(it)), [false, true]);
+    }
+
+    #[tokio::test]
+    async fn a_silent_address_gives_way_to_the_next_and_the_families_take_turns() {
+        let (old, new) = (own_loopback(), own_loopback());
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind((old, 0).into()).unwrap();
+        let silent = socket.listen(0).unwrap();
+        let port = silent.local_addr().unwrap().port();
+        let _filler = TcpStream::connect((old, port)).await.unwrap();
+        let _server = TcpListener::bind((new, port)).await;
+        let names = Names::new(move |_| Ok(vec![old.into(), new.into()]));
+        assert_eq!(names.reached(&format!("a:{port}")).await, new);
+        let hosts = |text: &str| text.split(' ').map(|it| it.parse().unwrap()).collect();
+        assert_eq!(families_in_turn(hosts("::1 ::2 ::3 0.0.0.1")), hosts("::1 0.0.0.1 ::2 ::3"));
     }
 
     #[tokio::test]

@@ -249,5 +249,9 @@ async fn answer_within<T>(
 ) -> Result<T, ChainError> {
     let outcome =
         tokio::time::timeout(limit, attempt).await.unwrap_or_else(|late| Err(late.into()));
-    Ok(outcome.map_err(|cause| ChainError::Unreachable { address: address.into(), cause })??)
+    let unreachable = |cause| {
+        let cause = names::trouble(address).map_or(cause, io::Error::other);
+        ChainError::Unreachable { address: address.into(), cause }
+    };
+    Ok(outcome.map_err(unreachable)??)
 }

@@ -7,7 +7,7 @@ use tallyfern_wire::Amount;
 use tallyfern_wire::channel::SPLICE_FEE;
 
 use super::line::Line;
-use super::online::{Needs, Online, by, is_synced};
+use super::online::{Needs, Online, is_synced};
 use crate::terminal::{money, warn};
 
 fn unfinished(what: &str) -> impl Fn(String) -> anyhow::Error {
@@ -19,9 +19,9 @@ pub async fn deposit(mut online: Online<'_>, faucet: Option<Amount>) -> anyhow::
     online.printer.line(&Line::Address { address: online.phone.wallet().address().to_string() });
     if let Some(amount) = faucet {
         let id = online.order_id(None, &Intent::faucet(amount))?;
-        by(online.deadline, online.phone.ask_faucet_as(id, amount)).await?;
+        online.ask_chain(async |phone| phone.ask_faucet_as(id, amount).await).await?;
     }
-    by(online.deadline, online.phone.find_coins()).await?;
+    online.ask_chain(async |phone| phone.find_coins().await).await?;
     let wallet = online.phone.wallet();
     let is_idle = matches!(wallet.status(), Status::Open | Status::NoChannel);
     if is_idle && wallet.holdings().on_chain == 0 && faucet.is_none() {
@@ -56,7 +56,7 @@ async fn prepare(online: &mut Online<'_>) -> anyhow::Result<Needs> {
         return Ok(Needs::RelayAndChain);
     }
     online.refuse_read_only()?;
-    by(online.deadline, online.phone.find_coins()).await?;
+    online.ask_chain(async |phone| phone.find_coins().await).await?;
     Ok(Needs::Chain)
 }
 

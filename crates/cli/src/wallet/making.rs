@@ -12,7 +12,7 @@ use tallyfern_wire::directory::{Directory, RelayStatus};
 use super::custody::Custody;
 use super::keys::keystore;
 use super::line::Line;
-use super::online::{Needs, Online, by};
+use super::online::{Needs, Online};
 use super::options::{Budget, Common, Network, New};
 use super::{Printer, is_absent, online, open_phone, read_input};
 use crate::terminal::{money, shell_word, warn};
@@ -82,7 +82,9 @@ fn create(common: &Common, options: &New) -> anyhow::Result<Phone> {
 
 async fn open_channel(online: &mut Online<'_>, options: &New) -> anyhow::Result<()> {
     if online.phone.wallet().status() == Status::NoChannel {
-        by(online.deadline, online.phone.open_from_faucet(options.balance, FIRST_ROOM)).await?;
+        online
+            .ask_chain(async |phone| phone.open_from_faucet(options.balance, FIRST_ROOM).await)
+            .await?;
     }
     let is_open = |phone: &Phone| phone.wallet().channel().is_some();
     online.until(Needs::RelayAndChain, is_open).await?.map_err(anyhow::Error::msg)
@@ -130,7 +132,10 @@ pub async fn restore(
     if online.phone.wallet().read_only().is_some() {
         online.phone.take_over()?;
     }
-    by(online.deadline, online.phone.find_coins()).await.context("run `restore` again")?;
+    online
+        .ask_chain(async |phone| phone.find_coins().await)
+        .await
+        .context("run `restore` again")?;
     // A silent relay is no reason to stop, as the wallet goes to another.
     let is_done = |phone: &Phone| phone.is_up_to_date() && !phone.wallet().is_restoring();
     if let Err(cause) = online.until(Needs::Chain, is_done).await? {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use tallyfern_wallet::phone::text::quoted;
 use tallyfern_wallet::phone::{Error, Intent, Outage, Phone};
 use tallyfern_wallet::{Event, ReadOnly};
@@ -59,6 +59,18 @@ impl Online<'_> {
         self.phone.wallet().read_only().map_or(Ok(()), |cause| Err(Error::from(cause).into()))
     }
 
+    /// For the calls that wait on the chain alone.
+    pub async fn ask_chain(
+        &mut self,
+        call: impl AsyncFnOnce(&mut Phone) -> Result<(), Error>,
+    ) -> anyhow::Result<()> {
+        let Ok(outcome) = timeout_at(self.deadline, call(&mut self.phone)).await else {
+            let cause = self.phone.chains_name_trouble().map(|it| format!(": {it}"));
+            bail!("the chain took longer than --wait{}", cause.unwrap_or_default());
+        };
+        Ok(outcome?)
+    }
+
     /// Prints events until `is_done`, or else gives the cause.
     pub async fn until(
         &mut self,
@@ -89,7 +101,9 @@ impl Online<'_> {
         }
         let suspects = if needs == Needs::Nobody { Needs::RelayAndChain } else { needs };
         let obstacle = self.phone.wallet().obstacle().map(|obstacle| obstacle.to_string());
-        let cause = outage(&self.phone, suspects).map(|outage| outage.cause.clone()).or(obstacle);
+        let cause = outage(&self.phone, suspects).map(|outage| outage.cause.clone());
+        let dial = self.phone.unanswered_dial().filter(|_| suspects == Needs::RelayAndChain);
+        let cause = cause.or(dial).or(obstacle);
         Ok(Err(cause.unwrap_or_else(|| "the time given by --wait ran out".into())))
     }
 }
@@ -104,14 +118,6 @@ fn is_halted(phone: &Phone, needs: Needs) -> bool {
 
 pub fn is_synced(phone: &Phone) -> bool {
     phone.wallet().is_synced()
-}
-
-/// For the calls that wait on the chain alone.
-pub async fn by(
-    deadline: Instant,
-    call: impl Future<Output = Result<(), Error>>,
-) -> anyhow::Result<()> {
-    Ok(timeout_at(deadline, call).await.ok().context("the chain took longer than --wait")??)
 }
 
 fn outage(phone: &Phone, needs: Needs) -> Option<&Outage> {

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
-use crate::rig::{Shell, eventually};
+use crate::rig::{Running, Shell, eventually};
 
 const FOLDER_VARIABLE: &str = "NAME_FILES_UNDER_TEST";
 const SET_UP: &str = r#"ip link set lo up && for file in hosts resolv.conf; do
@@ -14,13 +14,22 @@ const SET_UP: &str = r#"ip link set lo up && for file in hosts resolv.conf; do
 
 #[test]
 fn a_new_leader_serves_though_no_name_can_be_looked_up_any_more() {
+    run_in_a_namespace("names::in_the_namespace");
+}
+
+#[test]
+fn a_wallet_needs_a_name_server_only_once_and_a_host_may_have_an_ipv6_address() {
+    run_in_a_namespace("names::wallets_in_the_namespace");
+}
+
+fn run_in_a_namespace(test: &str) {
     let files = Shell::new();
     fs::write(files.path("hosts"), "127.0.0.1 a.test b.test c.test\n").unwrap();
     fs::write(files.path("resolv.conf"), "nameserver 127.0.0.53\n").unwrap();
     let mut inside = Command::new("unshare");
     inside.args(["--map-root-user", "--net", "--mount", "sh", "-c", SET_UP, "sh"]);
     inside.arg(std::env::current_exe().unwrap()).env(FOLDER_VARIABLE, files.path(""));
-    let output = inside.args(["--exact", "names::in_the_namespace", "--ignored"]).output().unwrap();
+    let output = inside.args(["--exact", test, "--ignored"]).output().unwrap();
     let said = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap()).concat();
     assert!(said.contains("1 passed"), "{said}");
 }
@@ -30,22 +39,48 @@ fn a_new_leader_serves_though_no_name_can_be_looked_up_any_more() {
 fn in_the_namespace() {
     let Ok(files) = std::env::var(FOLDER_VARIABLE) else { return };
     let (shell, _silent) = (Shell::new(), UdpSocket::bind("127.0.0.53:53").unwrap());
-    fs::write(shell.path("hosts.txt"), "a.test\nb.test\nc.test").unwrap();
+    let mut nodes = start_nodes(&shell, "a.test\nb.test\nc.test");
+
+    fs::write(format!("{files}/hosts"), "").unwrap();
+    let leader = format!("relay-0.{}", serving_leader(&shell));
+    nodes.retain(|(_, name)| *name != leader);
+    assert_ne!(format!("relay-0.{}", serving_leader(&shell)), leader);
+}
+
+#[test]
+#[ignore = "a test above runs it"]
+fn wallets_in_the_namespace() {
+    let Ok(files) = std::env::var(FOLDER_VARIABLE) else { return };
+    let (shell, _silent) = (Shell::new(), UdpSocket::bind("127.0.0.53:53").unwrap());
+    let mut nodes = start_nodes(&shell, "a.test\nb.test\n[0::1] ::1");
+    let directory =
+        fs::read_to_string(shell.path("tallyfern-data/hosts/::1/directory.toml")).unwrap();
+    fs::write(shell.path("tallyfern-data/directory.toml"), &directory).unwrap();
+    assert!(directory.contains("\"[::1]:"), "{directory}");
+    // Whichever leads now needs the replica on the IPv6 host.
+    nodes.retain(|(_, name)| name != "relay-0.1");
+    shell.ok("wallet new -w alice --relay 0 --wait 90");
+    shell.ok("wallet new -w bob --relay 0 --wait 90");
+
+    fs::write(format!("{files}/hosts"), "").unwrap();
+    shell.ok(&format!("wallet pay -w alice {} 500 --wait 90", shell.invoice("bob")));
+    shell.ok("wallet sync -w alice --wait 90");
+    shell.fails("wallet new -w carol --wait 2", 1, "no name server has answered for \"a.test:");
+}
+
+fn start_nodes(shell: &Shell, hosts: &str) -> Vec<(Running, String)> {
+    fs::write(shell.path("hosts.txt"), hosts).unwrap();
     shell.ok("deploy init hosts.txt --key signing.key --block-ms 200");
     let hosts = fs::read_dir(shell.path("tallyfern-data/hosts")).unwrap();
     let configs = hosts.flat_map(|host| fs::read_dir(host.unwrap().path().join("config")).unwrap());
-    let mut nodes = Vec::from_iter(configs.map(|config| {
+    let nodes = Vec::from_iter(configs.map(|config| {
         let path = config.unwrap().path();
         let name = path.file_stem().unwrap().to_str().unwrap().to_owned();
         let role = name.split('-').next().unwrap();
         (shell.start(&format!("{role} --config '{}'", path.display())), name)
     }));
     eventually(|| shell.feed("deploy start --ssh true", ""));
-
-    fs::write(format!("{files}/hosts"), "").unwrap();
-    let leader = format!("relay-0.{}", serving_leader(&shell));
-    nodes.retain(|(_, name)| *name != leader);
-    assert_ne!(format!("relay-0.{}", serving_leader(&shell)), leader);
+    nodes
 }
 
 /// Waits until relay 0 has the chain's tip, and links to every tower and to the other relay.

@@ -84,6 +84,17 @@ fn a_payee_that_needs_a_top_up_is_paid_in_eight_round_trips_and_two_blocks() {
 }
 
 #[test]
+fn a_wallet_that_got_many_letters_expects_a_long_greeting_for_two_sessions() {
+    let mut world = world();
+    for (payments, expects_many) in [(15, false), (16, true), (1, true), (0, false)] {
+        (0..payments).for_each(|_| _ = hold(&mut world, PAYER, PAYEE, LONG));
+        visit(&mut world, PAYEE);
+        world.restart_phone(PAYEE);
+        assert_eq!(world.wallet(PAYEE).outlook().long_answer, expects_many, "after {payments}");
+    }
+}
+
+#[test]
 fn on_a_fast_link_what_fits_is_paid_before_the_top_up() {
     let mut world = World::new(Shape { phones: 2, phone_room: 2 * AMOUNT, ..Shape::default() });
     (0..4).for_each(|_| _ = hold(&mut world, PAYER, PAYEE, LONG));

@@ -6,6 +6,7 @@ mod coins;
 mod custody;
 mod error;
 mod heir;
+mod hosts;
 mod keystore;
 mod leaving;
 mod orders;
@@ -163,6 +164,7 @@ impl Phone {
             events,
             write_failed,
         };
+        phone.recall_hosts();
         if phone.wallet.account.is_unsaved() {
             phone.finish_turn()?;
         }
@@ -267,6 +269,7 @@ impl Phone {
     pub async fn go_offline(&mut self) {
         self.wallet.handle(self.clock.unix_ms(), Input::Offline);
         if let Some(radio) = self.radio.take() {
+            self.keep_hosts();
             let _ = timeout(GOODBYE, radio.shut_down()).await;
         }
     }
@@ -279,6 +282,11 @@ impl Phone {
     /// Why the relay cannot be reached just now.
     pub fn relay_outage(&self) -> Option<&Outage> {
         self.radio.as_ref()?.relay_outage.as_ref()
+    }
+
+    /// What a dial that has neither failed nor been answered is waiting for.
+    pub fn unanswered_dial(&self) -> Option<String> {
+        self.radio.as_ref()?.unanswered_dial(&self.wallet)
     }
 
     pub fn chain_outage(&self) -> Option<&Outage> {

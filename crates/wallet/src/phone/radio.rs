@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tallyfern_chain::{ChainClient, ChainError, Look};
-use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard};
+use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard, names};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::crypto::VerifyKey;
@@ -40,6 +40,7 @@ struct Link {
     id: LinkId,
     /// `None` for a tower.
     relay: Option<RelayId>,
+    is_answered: bool,
 }
 
 pub(super) struct Radio {
@@ -63,8 +64,8 @@ impl Radio {
         match output {
             Output::Dial { link, addresses, own_key, peer_key, hello } => {
                 let dial = Dial { addresses, own_key, peer_key, hello, limits: Limits::phones() };
-                let link =
-                    Link { id: link, relay: wallet.setup.directory.relay_with_key(&peer_key) };
+                let relay = wallet.setup.directory.relay_with_key(&peer_key);
+                let link = Link { id: link, relay, is_answered: false };
                 self.links.insert(self.switchboard.dial_by_datagram(dial, wallet.outlook()), link);
             }
             Output::Send { link, bytes } => {
@@ -96,6 +97,16 @@ impl Radio {
             }
         }
         coins.ok()
+    }
+
+    pub fn unanswered_dial(&self, wallet: &Wallet) -> Option<String> {
+        let relay =
+            self.links.values().find_map(|link| link.relay.filter(|_| !link.is_answered))?;
+        let addresses = &wallet.setup.directory.relay(relay)?.addresses;
+        let cause = addresses.iter().find_map(|address| names::trouble(address));
+        let cause =
+            cause.map_or("nothing has come back, by UDP or TCP".into(), |it| it.to_string());
+        Some(format!("no answer from {relay} ({cause})"))
     }
 
     /// A phone has a handful of links at most.
@@ -137,7 +148,8 @@ impl Radio {
     fn input_of(&mut self, event: Event) -> Option<Input> {
         match event {
             Event::Frame { connection, bytes } => {
-                let link = *self.links.get(&connection)?;
+                let link = self.links.get_mut(&connection)?;
+                link.is_answered = true;
                 self.relay_outage.take_if(|_| link.relay.is_some());
                 Some(Input::Frame { link: link.id, bytes })
             }

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
 use rusqlite::Connection;
+use tallyfern_net::names::Hosts;
 use tallyfern_wallet::phone::{FolderKeystore, Intent, Key, Phone, Store};
 use tallyfern_wire::codec;
 use tallyfern_wire::crypto::{Secret, sha256};
@@ -42,6 +43,10 @@ static SAMPLES: LazyLock<Samples> = LazyLock::new(|| {
     let event = [&[0; 12], &row_key.seal([0; 12], &[2], event)[..]].concat();
     let keep = "INSERT INTO events (created_ms, body) VALUES (1, ?)";
     Connection::open(&path).unwrap().execute(keep, [event]).unwrap();
+    let hosts = Hosts::from([("a.test".into(), vec![[127, 0, 0, 1].into()])]);
+    let hosts = row_key.seal([0; 12], b"\0hosts", codec::encode_versioned(1, &hosts));
+    let keep = "INSERT INTO parts VALUES ('hosts', ?)";
+    Connection::open(&path).unwrap().execute(keep, [[&[0; 12], &hosts[..]].concat()]).unwrap();
     let (bookless, current) = (fs::read(older).unwrap(), fs::read(&path).unwrap());
     let unindex = "DROP TABLE received; PRAGMA user_version = 3";
     Connection::open(&path).unwrap().execute_batch(unindex).unwrap();

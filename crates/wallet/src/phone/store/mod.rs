@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use rusqlite::{Connection, Params, Transaction, TransactionBehavior};
 use serde::de::DeserializeOwned;
+use tallyfern_net::names::Hosts;
 use tallyfern_wire::codec;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::Directory;
@@ -47,6 +48,7 @@ const SCHEMA: &str = "
     ) STRICT;
     CREATE INDEX open_payments ON payments (number) WHERE is_open;";
 const EXIT_VERSION: u8 = 1;
+const HOSTS_VERSION: u8 = 1;
 const MARK_NAME_VERSION: u8 = 1;
 const PUT_PART: &str = "INSERT OR REPLACE INTO parts VALUES (?, ?)";
 /// A wallet that starts its restore afresh gets its payments again, under new numbers.
@@ -189,6 +191,15 @@ impl Store {
     pub(super) fn set_exit(&self, exit: Option<Address>) -> Result<(), Error> {
         let body = codec::encode_versioned(EXIT_VERSION, &exit.map(|to| to.key()));
         at(&self.path, || put_part(&self.connection, &self.cipher, "exit", &body))
+    }
+
+    pub(super) fn hosts(&self) -> Result<Hosts, Error> {
+        Ok(self.optional_part("hosts", HOSTS_VERSION)?.unwrap_or_default())
+    }
+
+    pub(super) fn set_hosts(&self, hosts: &Hosts) -> Result<(), Error> {
+        let body = codec::encode_versioned(HOSTS_VERSION, hosts);
+        at(&self.path, || put_part(&self.connection, &self.cipher, "hosts", &body))
     }
 
     fn begin(&self) -> Result<Transaction<'_>, Problem> {
