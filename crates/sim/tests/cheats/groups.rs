@@ -244,7 +244,11 @@ fn a_payee_closes_over_no_claim_that_a_retiring_group_has_refused() {
     world.rewrite((RELAY, phone), |all| all.retain(|it| !matches!(it, ToPhone::Directory(_))));
     let is_elsewhere = move |it: &ToRelay| matches!(it, ToRelay::Upload(it) if it.group != home);
     world.rewrite((phone, RELAY), move |all| all.retain(|it| !is_elsewhere(it)));
+    let heirs = towers_of(&world, GroupId(1 - home.0));
+    world.partition(&[&[phone], &heirs]);
     world.wake(PAYEE);
+    world.run_for(20_000);
+    assert!(shows(&world, PAYEE, is_pending) && world.wallet(PAYEE).close_report().is_none());
+    world.heal();
     wait(&mut world, |world| received(world) == 1);
-    assert!(world.wallet(PAYEE).close_report().is_none());
 }
