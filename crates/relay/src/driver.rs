@@ -23,9 +23,9 @@ use crate::admin::Desk;
 use crate::tip::READ_MS;
 use crate::{Config, Gate, Input, Node, Output, Proposal, Relay, Sentry, Settings, remains};
 
-/// A busy leader takes a turn this often. Each costs a round of replication whatever it carries, and
-/// a payment waits for about a dozen.
-const BEAT: Duration = Duration::from_millis(8);
+/// A busy leader takes a turn this often. Each costs two fsyncs whatever it carries, and a payee
+/// waits for about nine.
+const BEAT: Duration = Duration::from_millis(14);
 /// Nobody waits for a follower's refusals and receipts, so it sees to them together.
 const FOLLOWER_BEAT: Duration = Duration::from_millis(100);
 /// How long a new leader keeps dials waiting while it loads, and reads the chain.

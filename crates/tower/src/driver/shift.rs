@@ -17,7 +17,7 @@ const TICK: Duration = Duration::from_millis(500);
 /// How long one turn goes on taking input before it sends what it has.
 const TURN: Duration = Duration::from_micros(500);
 /// A busy tower takes its links' input this often.
-const BEAT: Duration = Duration::from_millis(8);
+const BEAT: Duration = Duration::from_millis(14);
 /// A small write that no payee waits for comes no sooner than this after the last. Most ride on a
 /// payee's.
 const IDLE_WRITE_GAP: Duration = Duration::from_millis(50);
