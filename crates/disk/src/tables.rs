@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use fjall::{
@@ -19,14 +18,13 @@ const LOG_VERSION: u8 = 1;
 
 const POLL_PAUSE: Duration = Duration::from_millis(5);
 /// Each run in the first level slows reads, so writers must not outrun the compactions.
-const MAX_RUNS: usize = 26;
+const MAX_RUNS: usize = 36;
 
 pub struct Tables {
     folder: PathBuf,
     database: Database,
     keyspaces: Vec<Keyspace>,
     index_of: fn(&[u8]) -> usize,
-    is_rewriting: AtomicBool,
 }
 
 impl Tables {
@@ -46,13 +44,7 @@ impl Tables {
             .into_iter()
             .map(|(name, options)| database.keyspace(name, || options.max_memtable_size(u64::MAX)));
         let keyspaces = keyspaces.collect::<Result<_, _>>()?;
-        Ok(Self {
-            folder: folder.into(),
-            database,
-            keyspaces,
-            index_of,
-            is_rewriting: false.into(),
-        })
+        Ok(Self { folder: folder.into(), database, keyspaces, index_of })
     }
 
     pub fn keyspace_of(&self, key: &[u8]) -> &Keyspace {
@@ -70,10 +62,7 @@ impl Tables {
     /// Drops all the dead space of `key`'s keyspace, which may take hours. Saves go on meanwhile, up
     /// to `MAX_RUNS` of them.
     pub fn rewrite(&self, key: &[u8]) -> Result<(), Fault> {
-        self.is_rewriting.store(true, Ordering::Relaxed);
-        let rewritten = self.keyspace_of(key).major_compact();
-        self.is_rewriting.store(false, Ordering::Relaxed);
-        Ok(rewritten?)
+        Ok(self.keyspace_of(key).major_compact()?)
     }
 
     pub(crate) fn folder(&self) -> &Path {
@@ -103,7 +92,7 @@ impl Tables {
     /// Each keyspace takes its `changes` whole or not at all. They are those of the records below
     /// `next_number`. Until it returns, a reader of the tables may see some of them.
     pub(crate) fn save(&self, changes: &Changes, next_number: u64) -> Result<(), Fault> {
-        self.wait_until(|keyspace| keyspace.tree.l0_run_count() <= MAX_RUNS)?;
+        self.wait_for_compactions()?;
         let supervisor = &self.database.supervisor;
         let sequence = supervisor.seqno.next();
         for (key, value) in changes.iter() {
@@ -118,8 +107,11 @@ impl Tables {
         for keyspace in &self.keyspaces {
             keyspace.tree.insert(SAVED_KEY, &saved[..], sequence);
             keyspace.rotate_memtable()?;
+            // Not left to fjall's one worker, which may be in a long compaction.
+            let oldest_seen = supervisor.snapshot_tracker.get_seqno_safe_to_gc();
+            let flushed = keyspace.tree.flush(&keyspace.tree.get_flush_lock(), oldest_seen);
+            flushed.map_err(fjall::Error::from)?;
         }
-        self.wait_until(|keyspace| keyspace.sealed_memtable_count() == 0)?;
         // fjall frees the flushed memory once all views are a whole number past the flush.
         supervisor.snapshot_tracker.publish(supervisor.seqno.next());
         Ok(())
@@ -144,23 +136,11 @@ impl Tables {
         Ok(self.database.persist(PersistMode::Buffer)?)
     }
 
-    /// fjall's own waits never end if its worker fails meanwhile.
-    fn wait_until(&self, is_done: impl Fn(&Keyspace) -> bool) -> Result<(), Fault> {
-        while !self.keyspaces.iter().all(&is_done) {
+    /// fjall's own wait never ends if its worker fails meanwhile.
+    fn wait_for_compactions(&self) -> Result<(), Fault> {
+        while self.keyspaces.iter().any(|keyspace| keyspace.tree.l0_run_count() > MAX_RUNS) {
             self.check_worker()?;
-            if self.is_rewriting.load(Ordering::Relaxed) {
-                self.flush_here()?;
-            }
             std::thread::sleep(POLL_PAUSE);
-        }
-        Ok(())
-    }
-
-    /// fjall's worker waits for a rewrite to end before its next compaction, and so its next flush.
-    fn flush_here(&self) -> fjall::Result<()> {
-        let oldest_seen = self.database.supervisor.snapshot_tracker.get_seqno_safe_to_gc();
-        for keyspace in &self.keyspaces {
-            keyspace.tree.flush(&keyspace.tree.get_flush_lock(), oldest_seen)?;
         }
         Ok(())
     }
