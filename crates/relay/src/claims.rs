@@ -27,6 +27,8 @@ use crate::splicing::Splice;
 const RELEASE_POLL_MS: u64 = 100;
 /// The pause before a release that failed is tried again.
 const RELEASE_RETRY_MS: u64 = 500;
+/// A payer's relay that works has locked a payment or refused it by then.
+const OVERDUE_MS: u64 = 2000;
 /// Expiries this close to the first in line count as just as urgent.
 const SAME_URGENCY_BLOCKS: Height = 100;
 /// A top-up on the slowest link takes less.
@@ -112,6 +114,10 @@ impl Relay {
                 // The chain decides a claim lock of an earlier channel, and may take a day over it.
                 let is_free = |mail: &Mail| mail.claim.is_none() || mail.claim == session.tag;
                 match self.mail.get(&hash).filter(|mail| mail.is_waiting() && is_free(mail)) {
+                    Some(mail) if mail.claim.is_none() && !session.is_greeted() => {
+                        session.letters.unasked.insert(hash);
+                        session.letters.unsent.push(hash);
+                    }
                     Some(mail) => {
                         session.letters.unasked.insert(hash);
                         session.tell(&ToPhone::Letter(Box::new(mail.letter.clone())))
@@ -126,6 +132,13 @@ impl Relay {
                 return;
             }
         }
+    }
+
+    pub(crate) fn take_greetings_letters(&mut self, connection: ConnectionId) -> Vec<ToPhone> {
+        let letters = &mut self.sessions[&connection].letters;
+        let shown = std::mem::take(&mut letters.unsent).into_iter();
+        let mail = shown.filter(|it| letters.shown.has(it)).filter_map(|it| self.mail.get(&it));
+        mail.map(|mail| ToPhone::Letter(Box::new(mail.letter.clone()))).collect()
     }
 
     pub(crate) fn on_phone_release(
@@ -181,6 +194,8 @@ impl Relay {
         let moving = channel.filter(|_| matches!(session.splice, Splice::NotBefore(_)));
         let Some(room) = moving.map(|channel| channel.newest_state().balances.host) else { return };
         if session.letters.next_look_ms <= now_ms {
+            self.doubt_slow_peers(connection);
+            let session = &self.sessions[&connection];
             let record = session.tag.and_then(|tag| self.channels.get(&tag));
             let is_unused = record.is_some_and(|record| room >= record.first_room);
             let (is_greeted, may_advance) = (session.is_greeted(), self.takes_advances(connection));
@@ -200,7 +215,7 @@ impl Relay {
                 // New room is used before more is added, or a busy payee would go from splice to splice.
                 blocked.take_if(|_| is_unused && (promised > 0 || !due.is_empty()));
             }
-            let deadline = due.first().map(|(face, ..)| face.expiry);
+            let deadline = due.iter().map(|(face, ..)| face.expiry).min();
             // Payments that have time do not jump the line along with an urgent one.
             let latest = self.pace.first_deadline().saturating_add(SAME_URGENCY_BLOCKS);
             if deadline.is_some_and(|deadline| deadline <= latest) {
@@ -211,7 +226,7 @@ impl Relay {
             }
             for (Face { hash, .. }, token, origin) in due {
                 let link = self.link_to(origin).expect("only releases that can go are due");
-                let sent = Attempt::Sent { link, is_advance: token.is_none() };
+                let sent = Attempt::Sent { link, is_advance: token.is_none(), at_ms: now_ms };
                 self.session(connection).letters.on_sent(hash, sent, now_ms, !is_greeted);
                 let release = |token| ToPeer::Release(Release { hash, token });
                 self.tell_peer(origin, token.map_or(ToPeer::Advance(hash), release));
@@ -240,7 +255,15 @@ impl Relay {
         false
     }
 
-    /// The releases to send now, nearest expiry first, and the room that earlier ones will take.
+    fn doubt_slow_peers(&mut self, connection: ConnectionId) {
+        let Letters { attempts, doubted, .. } = &mut self.sessions[&connection].letters;
+        let is_overdue = |it: &Attempt| matches!(it, Attempt::Sent { at_ms, .. } if at_ms + OVERDUE_MS <= self.now_ms);
+        let overdue = attempts.iter().filter(|(_, attempt)| is_overdue(attempt));
+        doubted.extend(overdue.filter_map(|(hash, _)| Some(self.mail.get(hash)?.origin)));
+    }
+
+    /// The releases to send now, nearest expiry first and doubted relays' last, and the room that
+    /// earlier ones will take.
     fn due_releases(&self, letters: &Letters, may_advance: bool) -> (Vec<Wanted>, Amount) {
         let amount = |hash| self.mail.get(hash).map_or(0, |mail| mail.letter.face.amount);
         let (mut due, mut promised) =
@@ -251,13 +274,14 @@ impl Relay {
             match attempt {
                 Attempt::NotBefore(at_ms) if at_ms > self.now_ms => {}
                 Attempt::Sent { link, .. } if self.link_to(mail.origin) == Some(link) => {
-                    promised += mail.letter.face.amount
+                    let counts = !letters.doubted.contains(&mail.origin);
+                    promised += if counts { mail.letter.face.amount } else { 0 }
                 }
                 _ if self.link_to(mail.origin).is_none() || !(may_advance || token.is_some()) => {}
                 _ => due.push((mail.letter.face, token, mail.origin)),
             }
         }
-        due.sort_by_key(|(face, ..)| face.expiry);
+        due.sort_by_key(|(face, _, origin)| (letters.doubted.contains(origin), face.expiry));
         (due, promised)
     }
 
@@ -265,14 +289,15 @@ impl Relay {
     pub(crate) fn retry_release(&mut self, hash: PaymentHash) {
         let at_ms = self.now_ms + RELEASE_RETRY_MS;
         let idle = self.mail.get(&hash).filter(|mail| mail.is_waiting() && mail.claim.is_none());
-        let Some((payee, face, locked)) =
-            idle.map(|it| (it.payee, it.letter.face, it.upstream.is_some()))
+        let Some((payee, origin, face, locked)) =
+            idle.map(|it| (it.payee, it.origin, it.letter.face, it.upstream.is_some()))
         else {
             return;
         };
         if let Some(session) = self.touch(&payee).filter(|session| !session.letters.is_ready(face))
         {
             let was_advance = session.letters.was_advance(&hash);
+            session.letters.doubted.extend((!was_advance).then_some(origin));
             session.letters.try_again(hash, if was_advance { 0 } else { at_ms });
             if locked {
                 session.letters.on_locked(face);
@@ -296,11 +321,10 @@ impl Relay {
         connection: ConnectionId,
         tag: Tag,
         mut room: Amount,
-        binds: bool,
     ) -> Vec<ClaimLock> {
         let height = self.height();
         let mut batch = ClaimBatch::new(height, self.settings.directory.penalty_window);
-        let Some(start) = self.session(connection).letters.batch_start(&batch, binds) else {
+        let Some(start) = self.session(connection).letters.batch_start(&batch) else {
             return Vec::new();
         };
         while let Some(&(expiry, hash)) =

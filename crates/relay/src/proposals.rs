@@ -20,6 +20,8 @@ use crate::splicing::Splice;
 use crate::{Relay, pace};
 
 const MAX_LOOKS: usize = 2 * MAX_HOLDS;
+/// About what the first answer to a datagram holds, beside signatures and heights.
+const GREETING_HASHES: usize = 40;
 /// With this many phones awake, a delivered hold waits for an update that it can ride on.
 const BUSY_SESSIONS: usize = 64;
 const SETTLE_WAIT_MS: u64 = 60_000;
@@ -121,7 +123,7 @@ impl Relay {
         let mut changes = Changes { claim_end, ..Changes::default() };
         let is_funded = !self.is_unfunded(&tag);
         if is_funded && may_claim && self.session(connection).presence.has_towers() {
-            changes.claims = self.batch_claims(connection, tag, room, !may_draft);
+            changes.claims = self.batch_claims(connection, tag, room);
         }
         if !may_bind && changes == Changes::default() {
             return;
@@ -134,7 +136,8 @@ impl Relay {
             if is_funded {
                 self.admit_offers(connection, tag, funds, &mut changes);
             }
-            if changes != Changes::default() || !self.may_holds_wait(connection, room) {
+            let is_due = changes != Changes::default() || !self.may_holds_wait(connection, room);
+            if is_due && !self.is_greeting_full(connection, &changes) {
                 self.resolve_holds(connection, tag, presigned.as_deref(), &mut changes);
             }
         }
@@ -143,7 +146,10 @@ impl Relay {
             return;
         }
         self.pace.count_proposal(locks + changes.added.len());
-        if !may_bind || (may_draft && !changes.claims.is_empty()) {
+        // A proposal to a phone that has fallen asleep would stand in the way of its next wake.
+        let is_there =
+            !changes.added.is_empty() || self.sessions[&connection].presence.is_there(self.now_ms);
+        if !may_bind || (may_draft && !(is_there && changes.claims.is_empty())) {
             self.send_draft(connection, tag, changes);
         } else {
             let to = Counterparty::Phone(connection, presigned);
@@ -157,6 +163,15 @@ impl Relay {
     fn is_revealed(&self, state: &State) -> bool {
         let first = state.claimed_hashes().next().and_then(|hash| self.mail.get(hash));
         first.is_some_and(|mail| mail.preimage.is_some())
+    }
+
+    /// The next draft follows at once, and can resolve the holds instead.
+    fn is_greeting_full(&self, connection: ConnectionId, changes: &Changes) -> bool {
+        let session = &self.sessions[&connection];
+        let claimed: usize = changes.claims.iter().map(|claim| claim.hashes.len()).sum();
+        // Each hold is named in its outcome too.
+        let hashes = claimed + 2 * session.agenda.ended.len();
+        !session.is_greeted() && claimed > 0 && hashes > GREETING_HASHES
     }
 
     /// An update of their own would cost as much as the payments did, and nobody is waiting for it.

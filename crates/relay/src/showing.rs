@@ -9,8 +9,8 @@ use tallyfern_wire::{Height, PaymentHash, ReleaseToken};
 use crate::mail::Turn;
 
 /// A phone's first claim waits until all that it was shown has arrived, so a link must prove itself
-/// before it gets more. A greeting has these, which fit the answer to one datagram.
-const FIRST_PLACES: usize = 12;
+/// before it gets more. A greeting has these. With more, the claim record is padded to 4 kB.
+const FIRST_PLACES: usize = 20;
 /// A greeting also has those that are in a claim lock, up to these, or the phone must cancel it.
 const RESUMED_PLACES: usize = 128;
 /// Once the phone has answered. At 8 kbit/s they take about 4 s.

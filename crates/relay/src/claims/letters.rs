@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyfern_channel::ClaimBatch;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::places::SHORT_WINDOW_BLOCKS;
-use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash};
+use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, RelayId};
 
 use crate::showing::Showing;
 
@@ -28,12 +28,16 @@ pub(crate) struct Letters {
     pub(super) has_told_of_more: bool,
     /// The smallest released payment that the channel has no room for.
     pub blocked: Option<Amount>,
+    /// Shown in the greeting, which has yet to place them.
+    pub(super) unsent: Vec<PaymentHash>,
     /// Shown, and neither released nor asked for in advance.
     pub(super) unasked: BTreeSet<PaymentHash>,
     /// Wanted, and with no lock upstream yet.
     pub(super) attempts: BTreeMap<PaymentHash, Attempt>,
     /// Announced, and failed at least once.
     failed: BTreeSet<PaymentHash>,
+    /// Payers' relays that have refused a release, or sat on one. They can keep no room from others.
+    pub(super) doubted: BTreeSet<RelayId>,
     pub(super) next_look_ms: u64,
     /// Locked upstream and in no claim lock yet, nearest expiry first.
     pub(super) ready: BTreeSet<(Height, PaymentHash)>,
@@ -49,6 +53,7 @@ pub(super) enum Attempt {
     Sent {
         link: Option<ConnectionId>,
         is_advance: bool,
+        at_ms: u64,
     },
 }
 
@@ -111,19 +116,11 @@ impl Letters {
     }
 
     /// Where the next batch begins. A long payment that has failed goes without the short ones,
-    /// which may get no place again (R20). A batch that `binds` could be claimed past the cutoff,
-    /// so it takes short ones only if they were released.
-    pub(super) fn batch_start(
-        &self,
-        batch: &ClaimBatch,
-        binds: bool,
-    ) -> Option<(Height, PaymentHash)> {
-        let is_short = |it: &&(Height, _)| batch.window(it.0) < SHORT_WINDOW_BLOCKS;
-        let (mut short, long) =
-            (self.ready.iter().take_while(is_short), self.ready.iter().skip_while(is_short));
-        let skips_short = long.clone().any(|(_, hash)| self.failed.contains(hash))
-            || (binds && short.any(|(_, hash)| self.shown.token(hash).is_none()));
-        if skips_short { long.clone().next() } else { self.ready.first() }.copied()
+    /// which may get no place again (R20).
+    pub(super) fn batch_start(&self, batch: &ClaimBatch) -> Option<(Height, PaymentHash)> {
+        let long = self.ready.iter().skip_while(|it| batch.window(it.0) < SHORT_WINDOW_BLOCKS);
+        let has_failed = long.clone().any(|(_, hash)| self.failed.contains(hash));
+        if has_failed { long.clone().next() } else { self.ready.first() }.copied()
     }
 
     pub fn unready(&mut self, face: Face) {

@@ -8,6 +8,9 @@ use super::Stage;
 use crate::Relay;
 use crate::channels::Phase;
 
+/// The first answer to a datagram is short. More letters than these could push the draft out of it.
+const LETTERS_BEFORE_WELCOME: usize = 4;
+
 impl Relay {
     /// All but the welcome. The frames are held until then, and later news joins them.
     pub(super) fn begin_greeting(
@@ -50,7 +53,8 @@ impl Relay {
         self.withdraw_draft(connection, signed);
     }
 
-    /// The welcome comes last, so the phone acts on the whole greeting even if it takes many frames.
+    /// The phone acts on the whole greeting at the welcome. It can sign a draft without the letters,
+    /// which then have another round trip to arrive.
     pub(super) fn welcome(&mut self, connection: ConnectionId) {
         let record = self.sessions[&connection].tag.and_then(|tag| self.channels.get(&tag));
         let status = record.map_or(ChannelStatus::Unknown, |record| match record.phase {
@@ -59,9 +63,20 @@ impl Relay {
             Phase::Splicing | Phase::Replaced { .. } => ChannelStatus::Splicing,
             Phase::Closing(_) => ChannelStatus::Closing,
         });
+        let draft = record.and_then(|record| record.channel.draft_changes());
+        let has_claims = draft.is_some_and(|changes| !changes.claims.is_empty());
+        let mut rest = self.take_greetings_letters(connection);
+        let goes_first = has_claims && rest.len() > LETTERS_BEFORE_WELCOME;
         let (at_ms, session) = (self.now_ms, self.session(connection));
         session.stage = Stage::Welcomed { at_ms };
+        if !goes_first {
+            rest.drain(..).for_each(|letter| session.tell(&letter));
+        }
         session.tell(&ToPhone::Welcome(status));
+        if goes_first {
+            session.frames.end_frame();
+        }
+        rest.iter().for_each(|letter| session.tell(letter));
     }
 
     fn channel_news(&self, tag: Option<Tag>, their_state: StateNumber) -> Vec<ToPhone> {

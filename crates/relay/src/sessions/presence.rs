@@ -62,9 +62,11 @@ impl Presence {
 
     /// A phone falls asleep without a word, and its locks would then stand until it wakes.
     pub fn allows_advances(&self, now_ms: u64) -> bool {
-        self.towers != Towers::Unreached
-            && !self.is_wary(now_ms)
-            && now_ms <= self.heard_ms + self.round_trip_ms + ANSWER_MS
+        self.towers != Towers::Unreached && !self.is_wary(now_ms) && self.is_there(now_ms)
+    }
+
+    pub fn is_there(&self, now_ms: u64) -> bool {
+        now_ms <= self.heard_ms + self.round_trip_ms + ANSWER_MS
     }
 
     /// Whether the phone will have a height by the time that it sees an update.

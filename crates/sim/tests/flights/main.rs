@@ -6,5 +6,6 @@ mod cuts;
 mod drafts;
 mod hellos;
 mod offers;
+mod room;
 mod scene;
 mod waits;

@@ -103,9 +103,8 @@ fn a_merchant_whose_last_signature_was_lost_waits_at_most_one_round_trip_more() 
     assert!(shop.longest_wait() <= WAKING + 2);
 }
 
-/// The proposal that settles its own payment binds, and so comes first.
 #[test]
-fn a_merchant_that_slept_through_a_proposal_waits_at_most_one_round_trip_more() {
+fn a_merchant_that_slept_through_the_end_of_its_own_payment_waits_no_longer() {
     let mut shop = Shop::new();
     shop.world.sleep(PAYER);
     shop.world.pay(PAYEE, PAYER, AMOUNT, DAY).unwrap();
@@ -115,5 +114,24 @@ fn a_merchant_that_slept_through_a_proposal_waits_at_most_one_round_trip_more() 
     shop.world.wake(PAYER);
     shop.sell(5, 170);
     shop.world.run_until_quiet();
-    assert!(shop.longest_wait() <= WAKING + 2);
+    assert_eq!(shop.longest_wait(), WAKING);
+}
+
+#[test]
+fn a_long_greeting_has_its_draft_and_welcome_first_and_takes_no_longer() {
+    let mut shop = Shop::new();
+    shop.sell(20, 50);
+    shop.world.run_until_quiet();
+    let lengths = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+    let seen = lengths.clone();
+    shop.world.tap(move |frame, _| {
+        if (frame.from, frame.to) == DOWN {
+            seen.borrow_mut().push((frame.bytes.len(), frame.messages().iter().any(is_welcome)));
+        }
+        tallyfern_sim::Action::Pass
+    });
+    assert_eq!(shop.longest_wait(), WAKING);
+    let lengths = lengths.borrow();
+    let first = lengths.split_inclusive(|&(_, has_welcome)| has_welcome).next().unwrap();
+    assert!(first.iter().map(|it| it.0).sum::<usize>() < 1200, "{lengths:?}");
 }
