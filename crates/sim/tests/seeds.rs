@@ -49,3 +49,8 @@ fn junk_between_any_two_honest_parties_is_noticed() {
         assert_eq!(checks, ["violation"], "{link:?}");
     }
 }
+
+#[test]
+fn seeds_with_slow_links_keep_every_promise() {
+    pass(1_000_000_000_000..1_000_000_000_010);
+}

@@ -14,7 +14,7 @@ const SPARE_PAYMENTS: Amount = 15;
 const REMEMBERED_PAYMENTS: Amount = 256;
 /// A till is never idle, and each splice stops it. So one brings room for this long at its pace,
 const TILL_BLOCKS: Height = 300;
-/// but for no more than this many times as long as it has kept that pace up.
+/// but at most this many times what it has used, and at least twice that.
 const MOST_FORESIGHT: Amount = 32;
 /// Top-ups that a payment waits for have these to themselves.
 const KEPT_COINS: usize = 8;
@@ -51,7 +51,7 @@ impl Relay {
         let Some(record) = self.record_of(connection) else { return 0 };
         let drawn = record.first_room.saturating_sub(record.channel.state().balances.host);
         let blocks = self.height().saturating_sub(record.signed_at).max(1);
-        let at_its_pace = drawn * Amount::from(TILL_BLOCKS / blocks).min(MOST_FORESIGHT);
+        let at_its_pace = drawn * Amount::from(TILL_BLOCKS / blocks).clamp(2, MOST_FORESIGHT);
         self.ample_room(connection).max(at_its_pace).min(self.most_ahead(needed))
     }
 
@@ -70,7 +70,7 @@ impl Relay {
             && self.own_status() == RelayStatus::Serving
             && self.purse.free_coins_over(MIN_TOP_UP, KEPT_COINS + 1) > KEPT_COINS;
         is_worth.then_some(())?;
-        let wanted = self.ample_room(connection).max(room + MIN_TOP_UP);
+        let wanted = self.spare_room(connection, 0).max(room + MIN_TOP_UP);
         let wanted = wanted.min(self.most_ahead(0)).min(self.settings.max_room);
         (wanted >= enough.max(room + MIN_TOP_UP)).then_some(wanted)
     }

@@ -10,6 +10,9 @@ use super::faults::Fault;
 use super::lives::LifeEvent;
 use crate::{Shape, Weather};
 
+/// From this one on, phones have round trips of seconds.
+const FIRST_SLOW_SEED: u64 = 1_000_000_000_000;
+
 #[derive(Debug)]
 pub(super) struct Mix {
     pub shape: Shape,
@@ -101,7 +104,19 @@ impl Mix {
             largest_amount: dice.pick(&[5000, 200_000]),
         };
         mix.faults.extend(dice.0.random_bool(0.25).then_some(Fault::CorruptTower));
+        if seed >= FIRST_SLOW_SEED {
+            mix.slow_down(dice.pick(&[1000, 2000, 3000, 3000]));
+        }
         mix
+    }
+
+    /// Only a long stay tests promise 3. On such a link the promise covers no second splice, which
+    /// a deposit or a small room soon brings.
+    fn slow_down(&mut self, phone_rtt_ms: u64) {
+        self.duration_ms = self.duration_ms / self.shape.block_ms * 2000;
+        (self.shape.phone_rtt_ms, self.shape.block_ms) = (phone_rtt_ms, 2000);
+        self.awake_ms = self.awake_ms.max(2000) * 10;
+        (self.life_events, self.shape.phone_room) = (Vec::new(), 100_000_000);
     }
 
     pub fn is_harsh(&self) -> bool {

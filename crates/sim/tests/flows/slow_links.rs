@@ -192,3 +192,20 @@ fn a_payee_on_a_slow_link_asks_once_for_a_short_claims_place() {
     wait_ms(&mut world, 1);
     assert_eq!(asked.get(), 1);
 }
+
+/// The wallet closes over a short claim that has gone unsettled for five blocks of coverage.
+#[test]
+fn a_slow_dial_does_not_have_a_payee_close_over_the_claim_that_it_slept_on() {
+    let mut world = world();
+    hold(&mut world, PAYER, PAYEE, LONG);
+    world.wake(PAYEE);
+    let reveals = |it: &ToRelay| matches!(it, ToRelay::Upload(it) if it.reveal.is_some());
+    crate::run_until_dropped(&mut world, move |frame| {
+        frame.from == Party::Phone(PAYEE) && frame.messages().iter().any(reveals)
+    });
+    world.vanish(PAYEE);
+    world.env.shape.phone_rtt_ms = 2500;
+    wait_ms(&mut world, 1);
+    world.run_for(20_000);
+    assert_eq!(crate::closers(&world), []);
+}
