@@ -2,7 +2,7 @@
 
 use tallyfern_relay::Relay;
 use tallyfern_sim::{Death, Disk, Party, RelayStore, Shape, World};
-use tallyfern_wallet::Expiry;
+use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
@@ -317,4 +317,78 @@ fn a_drafted_state_on_chain_shows_up_old_disks() {
     world.run_for(5000);
     let stored = Relay::load(world.relay_settings(0), &world.replica_state(relay), 0).unwrap();
     assert!(stored.status().old_disks.is_some_and(|proof| proof.contains("chain")));
+}
+
+#[test]
+fn a_hold_that_a_refused_draft_would_have_settled_goes_in_the_same_session() {
+    let mut world = new_world(shape());
+    hold(&mut world, PAYEE, PAYER, LONG);
+    hold(&mut world, PAYER, PAYEE, LONG);
+    spoil_a_letter(&mut world);
+    visit(&mut world, PAYEE);
+    assert_eq!(world.wallet(PAYEE).channel().unwrap().state().locks, []);
+}
+
+#[test]
+fn a_repayment_in_a_withdrawn_draft_is_made_in_the_same_session() {
+    let mut world = with_debt();
+    hold(&mut world, PAYER, PAYEE, Expiry::After(60));
+    let up = Heard::between(&mut world, UP);
+    world.rewrite(UP, |all| all.retain(|it| !matches!(it, ToRelay::TakePlaces { .. })));
+    world.wake(PAYEE);
+    wait(&mut world, |_| up.count(|it| matches!(it, ToRelay::CancelClaims(_))) == 1);
+    assert_eq!(world.hosted_channel(PAYEE).draft_changes().unwrap().repaid.len(), 1);
+    world.remove_taps();
+    world.run_for(3000);
+    assert_eq!(world.wallet(PAYEE).balance().channel, START + AMOUNT);
+}
+
+#[test]
+fn the_unreleased_locks_of_a_refused_draft_go_back_and_into_no_proposal() {
+    let mut world = new_world(shape());
+    hold(&mut world, PAYER, PAYEE, LONG);
+    world.rewrite(UP, |all| {
+        all.retain(|it| !matches!(it, ToRelay::Release(_) | ToRelay::HashAhead(..)));
+        all.iter_mut().filter(|it| is_signature(it)).for_each(|it| *it = ToRelay::Refuse(1));
+    });
+    world.wake(PAYEE);
+    world.run_for(600);
+    assert_eq!((trunk_locks(&world), signed(&world)), (0, (0, false)));
+}
+
+/// The relay could not punish the state that the draft leads to.
+#[test]
+fn a_revocation_that_brings_another_hash_than_was_given_ahead_is_not_taken() {
+    let mut world = new_world(shape());
+    world.distrust(UP.0);
+    hold(&mut world, PAYER, PAYEE, LONG);
+    world.rewrite(UP, |all| {
+        for message in all {
+            if let ToRelay::HashAhead(_, hash) = message {
+                hash.0[0] ^= 1;
+            }
+        }
+    });
+    let up = Heard::between(&mut world, UP);
+    world.wake(PAYEE);
+    wait(&mut world, |_| up.count(is_reveal) == 1);
+    world.sleep(PAYEE);
+    world.run_for(500);
+    assert_eq!(signed(&world), (0, true));
+}
+
+/// R10: to refuse it would be to say that the phone has not signed.
+#[test]
+fn a_second_draft_of_a_signed_state_gets_no_answer() {
+    let mut world = new_world(shape());
+    hold(&mut world, PAYER, PAYEE, LONG);
+    let mut first = None;
+    world.rewrite(DOWN, move |all: &mut Vec<ToPhone>| match first.take() {
+        Some(draft) => *all = vec![draft],
+        None => first = all.iter().find(|it| is_draft(it)).cloned(),
+    });
+    world.wake(PAYEE);
+    let is_told =
+        |it: &Event| matches!(it, Event::Trouble(it) if it.contains("a draft of a state"));
+    wait(&mut world, |world| world.events(PAYEE).any(is_told));
 }

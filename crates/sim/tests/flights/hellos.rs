@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use tallyfern_sim::{Action, Death, Dial, Party, Shape, World};
 use tallyfern_wire::frame;
+use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 
 use crate::scene::*;
@@ -153,4 +154,26 @@ fn a_relay_that_lies_cannot_use_the_numbers_up() {
     hold(&mut world, PAYER, PAYEE, LONG);
     world.wake(PAYEE);
     wait(&mut world, |world| shown!(world, PAYEE, Received) == 1);
+}
+
+#[test]
+fn a_new_session_keeps_the_locks_of_the_one_that_it_displaces() {
+    let mut world = new_world(shape());
+    hold(&mut world, PAYER, PAYEE, LONG);
+    let peer = Heard::between(&mut world, (PAYEES_RELAY, PAYERS_RELAY));
+    // With no word from towers, the lock waits in no draft.
+    world.tap(
+        |frame, _| if matches!(frame.from, Party::Tower(_)) { Action::Drop } else { Action::Pass },
+    );
+    world.wake(PAYEE);
+    world.run_for(400);
+    assert_eq!((trunk_locks(&world), peer.count(|it| matches!(it, ToPeer::Advance(_)))), (1, 1));
+    world.vanish(PAYEE);
+    world.run_for(200);
+    world.remove_taps();
+    let peer = Heard::between(&mut world, (PAYEES_RELAY, PAYERS_RELAY));
+    visit(&mut world, PAYEE);
+    let asks = peer.count(|it| matches!(it, ToPeer::Advance(_) | ToPeer::Release(_)));
+    assert_eq!((asks, shown!(world, PAYEE, Received)), (0, 1));
+    finish_with_no_close(&mut world);
 }

@@ -1,7 +1,11 @@
 //! Offers that ride on the hello.
 
-use tallyfern_sim::Party;
+use tallyfern_sim::{Party, Shape};
+use tallyfern_wallet::Expiry;
+use tallyfern_wire::deadlines::MIN_EXPIRY_BLOCKS;
+use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::tower::ToTower;
 
 use crate::hellos::{record_hellos, replay};
 use crate::scene::*;
@@ -38,8 +42,10 @@ fn an_offer_whose_greeting_was_lost_keeps_its_terms_until_the_next() {
     lose(&mut world, DOWN, is_welcome);
     world.sleep(PAYEE);
     world.run_to_height(world.height() + 10);
+    let down = Heard::between(&mut world, DOWN);
     visit(&mut world, PAYEE);
     assert!(last_expiry(&world, PAYEE).abs_diff(expiry) <= 2);
+    assert_eq!(down.count(|it| matches!(it, ToPhone::Rejected(..))), 0, "it is no duplicate");
     finish_with_no_close(&mut world);
 }
 
@@ -97,4 +103,32 @@ fn an_offer_in_a_hello_waits_while_towers_are_out() {
     assert_eq!((down.count(is_look_again), shown!(world, PAYEE, Saved)), (1, 0));
     finish_with_no_close(&mut world);
     assert_eq!(shown!(world, PAYEE, Rejected), 0);
+}
+
+#[test]
+fn a_block_during_the_greeting_does_not_get_the_shortest_offer_rejected() {
+    let mut world = new_world(Shape { block_ms: 60_000, ..shape() });
+    (0..3).for_each(|tower| world.delay(PAYEES_RELAY, Party::Tower(tower), 80));
+    let asked = Heard::<ToTower>::between(&mut world, (PAYEES_RELAY, Party::Tower(0)));
+    world.pay(PAYEE, PAYER, AMOUNT, Expiry::After(MIN_EXPIRY_BLOCKS)).unwrap();
+    world.wake(PAYEE);
+    wait(&mut world, |_| asked.count(|it| matches!(it, ToTower::Ask { .. })) == 1);
+    world.mine(1);
+    world.run_until_quiet();
+    assert_eq!((shown!(world, PAYEE, Saved), shown!(world, PAYEE, Rejected)), (1, 0));
+}
+
+#[test]
+fn an_offer_for_a_payee_that_has_left_a_retired_relay_is_made_again() {
+    let mut world = new_world(shape());
+    world.set_status(0, RelayStatus::Draining);
+    world.wake(PAYER);
+    assert!(world.run_until(60_000, |world| shown!(world, PAYER, Opened) == 2));
+    visit(&mut world, PAYER);
+    world.set_status(0, RelayStatus::Retired);
+    world.run_for(5000);
+    let down = Heard::between(&mut world, DOWN);
+    hold(&mut world, PAYEE, PAYER, DAY);
+    visit(&mut world, PAYER);
+    assert_eq!((down.count(is_look_again), shown!(world, PAYER, Received)), (1, 1));
 }
