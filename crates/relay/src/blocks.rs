@@ -113,7 +113,9 @@ impl Relay {
             ChainEvent::Connected(block) => self.on_block(&block),
             ChainEvent::Rewound { to } => self.rewind(to),
             ChainEvent::AtTip { .. } => {
-                self.chain.has_reached_tip = true;
+                if !std::mem::replace(&mut self.chain.has_reached_tip, true) {
+                    self.pace.on_ready(self.now_ms);
+                }
                 self.chain.tip.want();
             }
             ChainEvent::Lost => self.chain.tip.on_chain_lost(),

@@ -21,6 +21,9 @@ const UPDATE_US: u64 = 200;
 const PAYMENT_US: u64 = 20;
 const BURST_US: u64 = 20_000;
 const OVERLOAD_PAUSE_US: u64 = 20_000;
+/// A new leader's links to towers and relays are up by then. A greeting without them would lack the
+/// height and the draft, which costs its phone two round trips.
+const TAKEOVER_PAUSE_US: u64 = 60_000;
 /// A turn ends after proposing states with this many locks, which bounds its time and its batch.
 const TURN_LOCKS: usize = 16_384;
 /// A state with no locks counts as this many.
@@ -44,6 +47,10 @@ pub(crate) struct Pace {
 impl Pace {
     pub fn on_overload(&mut self, now_ms: u64) {
         self.free_at_us = self.free_at_us.max(now_ms * 1000 + OVERLOAD_PAUSE_US);
+    }
+
+    pub fn on_ready(&mut self, now_ms: u64) {
+        self.free_at_us = now_ms * 1000 + TAKEOVER_PAUSE_US;
     }
 
     /// The nearest deadline that waits.
