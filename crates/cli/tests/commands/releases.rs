@@ -248,21 +248,34 @@ async fn states_that_were_revoked_under_a_release_are_still_punished() {
         let _up = shell.up("");
 
         // The victim sleeps, so only the towers' old records can do it.
-        let loot = network.shell.loot("victim", Side::Host);
-        network.shell.assert_punished(network.shell.relays_commitment(loot, &seed).await).await;
+        let loot = shell.loot("victim", Side::Host);
+        shell.assert_punished(shell.relays_commitment(loot, &seed).await).await;
         eventually(|| shell.feed("wallet sync -w victim --wait 90", ""));
         shell.sync_until("victim", |it| it["spendable"].as_u64() > Some(1_030_000));
 
-        let cheat = network.shell.loot("cheat", Side::Guest).cheat().unwrap();
-        network.shell.assert_punished(cheat.commitment()).await;
+        let cheat = shell.loot("cheat", Side::Guest).cheat().unwrap();
+        shell.assert_punished(cheat.commitment()).await;
     }
+}
+
+/// The early releases' records have no stamp.
+#[tokio::test]
+async fn a_releases_records_outlast_the_group_that_had_them() {
+    let network = early_releases().next().unwrap();
+    let (shell, seed) = (&network.shell, network.relay_seed());
+    let _up = shell.up("");
+    for step in ["add", "open 1", "retire 0", "remove 0"] {
+        eventually(|| shell.feed(&format!("groups {step}"), ""));
+    }
+    let loot = shell.loot("victim", Side::Host);
+    shell.assert_punished(shell.relays_commitment(loot, &seed).await).await;
 }
 
 #[test]
 fn a_wallet_gets_a_mark_when_it_is_first_used_and_a_seed_of_its_own_at_its_first_sync() {
     for network in early_releases() {
         let shell = &network.shell;
-        let before = network.shell.channel("cheat");
+        let before = shell.channel("cheat");
         let _up = shell.up("");
         shell.ok(&format!("wallet pay -w cheat {} 5 --offline", shell.invoice("payee")));
         shell.copy_wallet("cheat", "copy");
@@ -271,7 +284,7 @@ fn a_wallet_gets_a_mark_when_it_is_first_used_and_a_seed_of_its_own_at_its_first
         assert_eq!(shell.statuses("cheat").last().unwrap(), "saved");
 
         // A copy from before the upgrade has a mark of its own, and only the spent channel.
-        assert_ne!(network.shell.channel("cheat").terms().funding, before.terms().funding);
+        assert_ne!(shell.channel("cheat").terms().funding, before.terms().funding);
         shell.fails("wallet sync -w cheat-old --wait 90", 1, "It is read-only");
         shell.ok(&format!("wallet pay -w cheat {} 6 --wait 90", shell.invoice("payee")));
         assert_eq!(shell.statuses("cheat").last().unwrap(), "saved");
@@ -319,7 +332,7 @@ async fn towers_claim_for_a_sleeping_payee_with_the_record_that_a_release_gave_t
         shell.ok("wallet sync -w payer --wait 90");
         let (sent, mut claimed) = (shell.payments("payer"), 0);
         for name in network.wallets("payee-") {
-            let (channel, got) = (network.shell.channel(&name), shell.payments(&name));
+            let (channel, got) = (shell.channel(&name), shell.payments(&name));
             let is_revealed = |it: &&Value| {
                 sent.iter().any(|sent| sent["hash"] == it["hash"] && sent["status"] == "delivered")
             };
@@ -327,8 +340,7 @@ async fn towers_claim_for_a_sleeping_payee_with_the_record_that_a_release_gave_t
                 && channel.newest_state().number == channel.state().number;
             let Some(got) = got.iter().find(is_revealed).filter(|_| is_locked) else { continue };
 
-            let commitment =
-                network.shell.relays_commitment(Loot::present(Side::Host, &channel), &seed);
+            let commitment = shell.relays_commitment(Loot::present(Side::Host, &channel), &seed);
             let (commitment, chain) = (commitment.await, shell.chain());
             let offered_at = chain.tip().await.unwrap().height;
             chain.broadcast(vec![vec![commitment]]).await.unwrap().remove(0).unwrap();

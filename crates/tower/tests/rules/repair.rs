@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyfern_net::{ConnectionId, Event};
-use tallyfern_tower::{Input, MemoryStore};
-use tallyfern_wire::Tag;
+use tallyfern_tower::{Input, MemoryStore, Quotas};
 use tallyfern_wire::envelope::Finding::Good;
 use tallyfern_wire::envelope::{Record, RecordKind};
+use tallyfern_wire::groups::{GroupChange, GroupStatus};
+use tallyfern_wire::{GroupId, Tag, TowerId};
 
 use crate::rig::Rig;
 use crate::support::network::seed;
@@ -135,4 +136,38 @@ fn a_tower_says_that_it_has_refilled_only_once_it_has_heard_from_every_mate() {
     rig.start(2);
     rig.kill(2);
     assert!(is_refilled(&rig) && rig.records(0) == 1);
+}
+
+#[test]
+fn heirs_share_a_retiring_towers_records_and_say_so_only_once_all_are_on_their_disks() {
+    let mut rig = Rig::new(3);
+    [1, 2].into_iter().for_each(|heir| rig.kill(heir));
+    (0..600).for_each(|channel| upload(&mut rig, 0, channel, &[junk(0)]));
+    upload(&mut rig, 0, 600, &Vec::from_iter((0..3000).map(junk)));
+    rig.regroup = |directory| {
+        directory.towers.iter_mut().for_each(|tower| tower.group = GroupId(tower.id.0));
+        directory.group_changes =
+            vec![GroupChange { group: GroupId(0), to: GroupStatus::Retiring }];
+    };
+    rig.kill(0);
+    rig.start(0);
+    let has_inherited = |rig: &Rig| {
+        [1, 2].map(|heir| {
+            rig.nodes[heir].tower.as_ref().unwrap().status(0).inherited_from == [TowerId(0)]
+        })
+    };
+
+    rig.nodes[1].slow_disk = true;
+    rig.start(1);
+    rig.quotas.disk_bytes = 10_000;
+    rig.start(2);
+    rig.mine(3);
+    assert_eq!(has_inherited(&rig), [false, false]);
+
+    (rig.nodes[1].slow_disk, rig.quotas) = (false, Quotas::UNLIMITED);
+    rig.kill(2);
+    rig.start(2);
+    assert_eq!(has_inherited(&rig), [true, true]);
+    assert_eq!(rig.records(1) + rig.records(2), 3600);
+    assert!(rig.records(1).min(rig.records(2)) > 250);
 }

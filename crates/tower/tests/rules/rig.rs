@@ -11,6 +11,7 @@ use tallyfern_tower::{
     Survey, Tower, Writes,
 };
 use tallyfern_wire::crypto::DhPublic;
+use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, Record};
 use tallyfern_wire::tower::FromTower;
 use tallyfern_wire::{Amount, Height, TowerId, codec, frame};
@@ -39,6 +40,8 @@ pub struct Rig {
     pub quotas: Quotas,
     /// For towers that start from now on.
     pub block_txs: u32,
+    /// Likewise. It may put them into groups of their own.
+    pub regroup: fn(&mut Directory),
     pub now_ms: u64,
     /// Every transaction that a tower has offered.
     pub offers: Vec<(Transaction, Result<(), Rejection>)>,
@@ -71,6 +74,7 @@ impl Rig {
             nodes: (0..towers).map(node).collect(),
             quotas,
             block_txs: 2000,
+            regroup: |_| {},
             now_ms: 0,
             offers: Vec::new(),
             closed: Vec::new(),
@@ -87,23 +91,31 @@ impl Rig {
 
     /// Leaves it yet to hear from the chain.
     pub fn boot(&mut self, tower: usize) {
-        let directory = Arc::new(directory("", &vec![String::new(); self.nodes.len()], WINDOW));
+        let settings = self.settings(tower);
+        let node = &mut self.nodes[tower];
+        node.tower = Some(Tower::open(settings, node.store.clone()).unwrap());
+        self.accept(tower, RELAY, seed("relay", 0).link_key().public());
+        for other in self.running() {
+            for (from, to) in [(tower, other), (other, tower)] {
+                if self.settings(from).sources().any(|source| usize::from(source.id.0) == to) {
+                    self.link(from, to);
+                }
+            }
+        }
+    }
+
+    fn settings(&self, tower: usize) -> Settings {
+        let mut directory = directory("", &vec![String::new(); self.nodes.len()], WINDOW);
+        (self.regroup)(&mut directory);
         let (id, own_seed, quotas) = (TowerId(tower as u16), seed("tower", tower), self.quotas);
-        let settings = Settings {
+        Settings {
             id,
             seed: own_seed,
-            directory,
+            directory: Arc::new(directory),
             signed_directory: None,
             quotas,
             bury_blocks: BURY_BLOCKS,
             block_txs: self.block_txs,
-        };
-        let node = &mut self.nodes[tower];
-        node.tower = Some(Tower::open(settings, node.store.clone()).unwrap());
-        self.accept(tower, RELAY, seed("relay", 0).link_key().public());
-        for mate in self.running().into_iter().filter(|&mate| mate != tower) {
-            self.link(tower, mate);
-            self.link(mate, tower);
         }
     }
 
