@@ -56,6 +56,7 @@ fn a_replayed_letter_opens_no_lock_on_chain() {
     let (mut world, forger, letter) = received();
     forger.state().spoil = |step| step.revocation = None;
     lock_again(&mut world, &forger, &letter);
+    bind_real_relay(&mut world);
     world.sleep(PAYEE);
     world.rewrite((RELAY, PHONE), move |all| {
         for message in all {
@@ -85,6 +86,7 @@ fn a_letter_is_taken_again_once_a_reorg_has_undone_the_claim_that_paid_it() {
     forger.state().spoil = |step| step.revocation = None;
     forger.propose(&mut world.env, changes);
     world.run_for(700);
+    bind_real_relay(&mut world);
     world.sleep(PAYEE);
     world.remove_taps();
     let letter = told.take().into_iter().find_map(|it| match it {

@@ -107,6 +107,16 @@ pub fn intended(world: &mut World, forger: &Forger) -> Changes {
     forger.state().intended.take().unwrap()
 }
 
+/// Has the real relay propose what it had only drafted. It would otherwise take the forger's
+/// commitment for proof that its disks are old, and halt (R24).
+#[track_caller]
+pub fn bind_real_relay(world: &mut World) {
+    let stored = |world: &World| world.hosted_channel(PAYEE);
+    let refusal = ToRelay::Refuse(stored(world).newest_state().number);
+    assert!(say(&mut world.env, Party::Phone(PAYEE), RELAY, &refusal));
+    wait(world, |world| stored(world).pending_changes().is_some());
+}
+
 /// The relay publishes these channels, and takes all that it can with a miner's help.
 pub fn abscond(world: &mut World, channels: &[Channel], preimages: &[Preimage]) {
     let jobs = channels.iter().map(|channel| Job::new(channel).knowing(preimages));

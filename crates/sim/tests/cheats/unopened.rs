@@ -38,6 +38,7 @@ fn published(shave: impl Fn(&mut ClaimLock, &World)) -> World {
     forger.state().spoil = |step| step.revocation = None;
     forger.propose(&mut world.env, changes);
     world.run_for(700);
+    bind_real_relay(&mut world);
     world.sleep(PAYEE);
     let commitment = Job::new(&forger.state().channel).commitment(world.ledger());
     world.env.chain.ledger.force(commitment).unwrap();
