@@ -201,12 +201,15 @@ impl Relay {
             let (is_greeted, may_advance) = (session.is_greeted(), self.takes_advances(connection));
             let (mut due, promised) = self.due_releases(&session.letters, may_advance);
             let (mut room, mut blocked) = (room.saturating_sub(promised), None::<Amount>);
-            due.retain(|(Face { amount, .. }, ..)| {
+            // A top-up holds the phone's own payments up, so only its greeting offers one unasked.
+            let is_ready = session.stage == Stage::Ready;
+            due.retain(|(Face { amount, .. }, token, _)| {
                 let left = room.checked_sub(*amount);
-                blocked = blocked.into_iter().chain(left.is_none().then_some(*amount)).min();
+                let counts = left.is_none() && (token.is_some() || !is_ready);
+                blocked = blocked.into_iter().chain(counts.then_some(*amount)).min();
                 left.map(|left| room = left).is_some()
             });
-            if self.sessions[&connection].stage != Stage::Ready && blocked.is_some() {
+            if !is_ready && blocked.is_some() {
                 // Whether the top-up goes first is known once the phone has answered.
                 due.clear();
             } else if self.tops_up_first(connection, blocked) {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallyfern_wire::limits::{MAX_ANNOUNCED_LETTERS, MAX_CLAIM_HASHES};
+use tallyfern_wire::limits::{MAX_ANNOUNCED_LETTERS, MAX_CLAIM_HASHES, MAX_CLAIMED_PAYMENTS};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::{Height, PaymentHash, ReleaseToken};
 
@@ -16,7 +16,7 @@ const RESUMED_PLACES: usize = 128;
 /// Once the phone has answered. At 8 kbit/s they take about 4 s.
 const LEAST_PLACES: usize = 36;
 /// For a phone that has found its link wide enough.
-const USUAL_PLACES: usize = 2 * MAX_CLAIM_HASHES;
+const USUAL_PLACES: usize = MAX_CLAIMED_PAYMENTS;
 /// A phone gets twice as many places as it has claimed payments in this long.
 const APPETITE_MS: u64 = 5000;
 /// It keeps them over a nap this long. After a longer one it may be on another link.

@@ -149,6 +149,6 @@ fn a_merchant_back_from_a_nap_gets_three_locks_of_payments_in_five_round_trips()
         world.sleep(0);
     }
     // The first time, its link has yet to prove itself, as promise 3 needs on a narrow one.
-    assert_eq!(round_trips, [10, 5]);
+    assert_eq!(round_trips, [8, 5]);
     world.finish();
 }

@@ -209,3 +209,18 @@ fn a_slow_dial_does_not_have_a_payee_close_over_the_claim_that_it_slept_on() {
     world.run_for(20_000);
     assert_eq!(crate::closers(&world), []);
 }
+
+#[test]
+fn a_letter_that_is_never_released_brings_no_top_up_and_holds_no_payment_up() {
+    let mut world = World::new(Shape { phones: 2, phone_room: 0, ..Shape::default() });
+    hold(&mut world, PAYER, PAYEE, LONG);
+    world.rewrite((Party::Replica(1, 0), Party::Phone(PAYEE)), |all| {
+        all.retain(|it| !matches!(it, ToPhone::Letter(_)))
+    });
+    world.wake(PAYEE);
+    world.run_for(500);
+    world.pay(PAYEE, PAYER, 10, LONG).unwrap();
+    assert!(world.run_until(1000, |world| shown!(world, PAYEE, Saved) == 1));
+    world.run_for(10_000);
+    assert_eq!(shown!(world, PAYEE, Spliced), 0);
+}
