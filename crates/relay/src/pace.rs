@@ -5,7 +5,7 @@
 
 mod lobby;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_wire::{ConnectionId, Height};
 
@@ -24,6 +24,9 @@ const OVERLOAD_PAUSE_US: u64 = 20_000;
 /// A new leader's links to towers and relays are up by then. A greeting without them would lack the
 /// height and the draft, which costs its phone two round trips.
 const TAKEOVER_PAUSE_US: u64 = 60_000;
+/// A claim that has waited this long is next, or a stream of older letters would keep a merchant's
+/// fresh ones waiting for ever (promise 3).
+const OVERDUE_MS: u64 = 8000;
 /// A turn ends after proposing states with this many locks, which bounds its time and its batch.
 const TURN_LOCKS: usize = 16_384;
 /// A state with no locks counts as this many.
@@ -35,6 +38,8 @@ pub(crate) type Place = (Height, u64, ConnectionId);
 #[derive(Default)]
 pub(crate) struct Pace {
     line: BTreeSet<Place>,
+    /// The places that have a deadline, by arrival, and since when each waits.
+    claims: BTreeMap<u64, (u64, Place)>,
     lobby: Lobby,
     arrivals: u64,
     /// The one that has just left the head of the line.
@@ -63,17 +68,31 @@ impl Pace {
     }
 
     pub fn leave(&mut self, place: Option<Place>) {
-        place.inspect(|place| _ = self.line.remove(place));
+        if let Some(place @ (_, arrival, _)) = place {
+            self.line.remove(&place);
+            self.claims.remove(&arrival);
+        }
     }
 
     fn is_next(&self, deadline: Height, now_ms: u64) -> bool {
         self.line.first().is_none_or(|&(first, ..)| deadline < first) && self.is_free(now_ms)
     }
 
-    fn join(&mut self, deadline: Height, connection: ConnectionId) -> Place {
+    fn join(&mut self, deadline: Height, connection: ConnectionId, now_ms: u64) -> Place {
         self.arrivals += 1;
-        self.line.insert((deadline, self.arrivals, connection));
-        (deadline, self.arrivals, connection)
+        let place = (deadline, self.arrivals, connection);
+        self.line.insert(place);
+        self.claims.extend((deadline != LAST).then_some((self.arrivals, (now_ms, place))));
+        place
+    }
+
+    fn call_next(&mut self, now_ms: u64) -> Option<Place> {
+        self.is_free(now_ms).then_some(())?;
+        let overdue =
+            self.claims.values().next().filter(|(since_ms, _)| since_ms + OVERDUE_MS <= now_ms);
+        self.called = overdue.map(|&(_, place)| place).or(self.line.first().copied());
+        self.leave(self.called);
+        self.called
     }
 
     fn charge(&mut self, cost_us: u64, now_ms: u64) {
@@ -91,9 +110,7 @@ impl Relay {
         self.pace.called = None;
         (self.pace.turn_locks < TURN_LOCKS).then_some(())?;
         self.sessions.next_touched().or_else(|| {
-            self.pace.is_free(self.now_ms).then_some(())?;
-            let place @ (.., connection) = self.pace.line.pop_first()?;
-            self.pace.called = Some(place);
+            let (.., connection) = self.pace.call_next(self.now_ms)?;
             if !self.call_in(connection) {
                 self.session(connection).place = None;
             }
@@ -118,7 +135,7 @@ impl Relay {
         }
         if place.is_none_or(|(waiting, ..)| deadline < waiting) {
             pace.leave(*place);
-            *place = Some(pace.join(deadline, connection));
+            *place = Some(pace.join(deadline, connection, now_ms));
         }
         false
     }
@@ -128,5 +145,22 @@ impl Relay {
         self.pace.turn_locks = 0;
         self.dismiss_late_callers();
         !self.pace.line.is_empty() && self.is_due(self.pace.free_at_us.div_ceil(1000), Timer::Line)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_deadline_waits_behind_nearer_ones_but_not_for_ever() {
+        let mut pace = Pace::default();
+        pace.join(LAST, ConnectionId(0), 0);
+        let merchant = pace.join(5000, ConnectionId(1), 0);
+        let is_called = |&now_ms: &u64| {
+            pace.join(100, ConnectionId(now_ms + 2), now_ms);
+            pace.call_next(now_ms) == Some(merchant)
+        };
+        assert_eq!((0..30_000).step_by(10).find(is_called), Some(OVERDUE_MS));
     }
 }

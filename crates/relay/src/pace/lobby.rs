@@ -32,7 +32,8 @@ impl Relay {
         if self.pace.is_next(deadline, self.now_ms) {
             return self.on_hello(connection, phone, &hello);
         }
-        let (place, until_ms) = (self.pace.join(deadline, connection), self.now_ms + WAIT_MS);
+        let (place, until_ms) =
+            (self.pace.join(deadline, connection, self.now_ms), self.now_ms + WAIT_MS);
         self.pace.lobby.insert(connection, Caller { phone, hello, place, until_ms });
         self.is_due(until_ms, Timer::Line);
     }

@@ -21,6 +21,7 @@ mod reorgs;
 mod rollbacks;
 mod round_trips;
 mod slow_links;
+mod takeovers;
 mod waits;
 
 use tallyfern_sim::{Action, Frame, Party, World};
