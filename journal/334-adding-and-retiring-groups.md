@@ -10,7 +10,7 @@ A record punishes from any group, and each tower reads every spent tag from the 
 | Who inherits | Each channel's new home group | One named heir, whose load would double. |
 | When copying is finished | The group first refuses records, and only then lets heirs copy. | Serving to the end, which races with the switch-off. |
 | How heirs copy | Each shelf whole, from each tower | The mates' rule, which passes over a lighter shelf. It relies on copying both ways, and an heir with newer records lost the old ones. |
-| A new group's places | It joins, the others lower their caps, and it opens once none is past them. | Opening at once: going from one group to two allowed 1.5 times what blocks hold. |
+| A new group's places | It joins, the others lower their caps, and it opens once none is past them. | Opening at once: going from one group to two would allow 1.5 times what blocks hold. |
 | A removed group's places | The directory keeps their room taken for good. | Waiting for them, as a place never lapses and one lost phone would block the removal. |
 
 The seeds found that an heir which had the change first was taken for a phone, hung up on, and dialled again without end. It now waits for the
