@@ -96,13 +96,6 @@ impl Relay {
         self.chain.has_reached_tip
     }
 
-    /// Whether `Input::FeeRate` is of use: for closes, or to tell whether a top-up can wait.
-    pub fn has_closes(&self) -> bool {
-        self.sessions.len() > 0
-            || self.channels.unsettled().next().is_some()
-            || self.recent.undone().next().is_some()
-    }
-
     pub(crate) fn height(&self) -> Height {
         self.cursor().height
     }

@@ -14,6 +14,7 @@ use tallyfern_net::event_loop::{self, Beat};
 use tallyfern_net::{self as net, Dial, Limits, LinkId, Switchboard};
 use tallyfern_replica::{self as replica, Replica};
 use tallyfern_wire::Amount;
+use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::crypto::DhKey;
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
@@ -70,7 +71,7 @@ async fn serve(config: Config) -> Result<()> {
 
     let chain = ChainClient::new(&settings.directory.chain);
     let (broadcasts, queued) = mpsc::channel(MAX_QUEUED_BROADCASTS);
-    let (fee_rate_sender, fee_rate) = watch::channel(0);
+    let (fee_rate_sender, fee_rate) = watch::channel(USUAL_FEE_RATE);
     tokio::spawn(serve_chain(chain.clone(), queued, fee_rate_sender));
     let mut driver = Driver {
         settings,
@@ -342,7 +343,7 @@ impl Driver {
     }
 
     fn on_chain_event(&mut self, term: &mut Term, event: ChainEvent) {
-        if matches!(event, ChainEvent::AtTip { .. }) && term.relay.has_closes() {
+        if matches!(event, ChainEvent::AtTip { .. }) {
             self.perform(Output::Broadcast(Vec::new()));
             let rate = *self.fee_rate.borrow();
             term.relay.handle(self.now_ms(), Input::FeeRate(rate));

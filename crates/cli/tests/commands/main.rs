@@ -6,6 +6,7 @@ mod crashes;
 mod damage;
 mod demo;
 mod deploying;
+mod fee_rates;
 mod funds;
 mod handover;
 mod history;

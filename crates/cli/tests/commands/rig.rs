@@ -15,7 +15,7 @@ use tallyfern_wire::directory::Directory;
 use tempfile::TempDir;
 
 /// Only a test that has already failed waits this long.
-const PATIENCE: Duration = Duration::from_secs(90);
+pub const PATIENCE: Duration = Duration::from_secs(90);
 /// What the wallet commands make when they first need a key.
 pub const KEY: &str = "config/tallyfern/wallet.key";
 pub const MARKS: &str = "state/tallyfern/marks";

@@ -9,6 +9,7 @@ use tallyfern_net::{Event as LinkEvent, LinkId};
 use tallyfern_relay::{self as relay, Gate, Node, Output, Proposal, Relay, Sentry, Settings};
 use tallyfern_replica::store::{MemoryStore, Store};
 use tallyfern_replica::{Event, Identity, Machine, StateView, TICK, Write};
+use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::{Amount, Height, RelayId};
 
 use crate::{Actor, Dial, Env, Input, Party};
@@ -88,7 +89,7 @@ impl ReplicaNode {
             term: None,
             sentry: None,
             last_cursor: None,
-            fee_rate: 0,
+            fee_rate: USUAL_FEE_RATE,
             started_ms: env.now_ms(),
         }
     }
@@ -169,12 +170,12 @@ impl ReplicaNode {
         if let Some(sentry) = &mut self.sentry {
             return perform(env, self.me, Output::Broadcast(sentry.watch(event, self.fee_rate)));
         }
-        let Some(term) = &self.term else { return };
-        if matches!(event, ChainEvent::AtTip { .. }) && term.relay.has_closes() {
-            perform(env, self.me, Output::Broadcast(Vec::new()));
-            self.tell_relay(env, relay::Input::FeeRate(self.fee_rate));
+        if self.term.is_none() {
+            return;
         }
         if matches!(event, ChainEvent::AtTip { .. }) {
+            perform(env, self.me, Output::Broadcast(Vec::new()));
+            self.tell_relay(env, relay::Input::FeeRate(self.fee_rate));
             if let Some(term) = self.term.as_ref().filter(|it| it.relay.status().is_unconfirmed) {
                 env.note_unconfirmed(self.relay, term.since_ms);
             }
