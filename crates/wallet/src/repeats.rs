@@ -17,9 +17,7 @@ impl Payment {
 }
 
 impl Wallet {
-    /// Call it between `handle` and `poll`, as the wallet itself keeps no finished payment.
-    /// `is_stored` tells whether a stored payment with that hash is received.
-    pub fn decline_repeats<E>(
+    pub(crate) fn decline_repeats<E>(
         &mut self,
         mut is_stored: impl FnMut(&PaymentHash) -> Result<bool, E>,
     ) -> Result<(), E> {

@@ -303,7 +303,18 @@ impl Wallet {
     }
 
     /// Does all that is due. Call it after `handle`, `open`, `pay` and `close`, and at `wake_at_ms`.
-    pub fn poll(&mut self, now_ms: u64) -> Turn {
+    /// The wallet keeps no finished payment, so `is_received` tells whether a stored one has that
+    /// `Payment::received_hash`. If it fails, drop the wallet.
+    pub fn poll<E>(
+        &mut self,
+        now_ms: u64,
+        is_received: impl FnMut(&PaymentHash) -> Result<bool, E>,
+    ) -> Result<Turn, E> {
+        self.decline_repeats(is_received)?;
+        Ok(self.take_turn(now_ms))
+    }
+
+    pub(crate) fn take_turn(&mut self, now_ms: u64) -> Turn {
         self.now_ms = now_ms;
         if self.coverage.is_some() && !self.is_inert() {
             self.finish_splice();

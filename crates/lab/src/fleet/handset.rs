@@ -120,9 +120,8 @@ impl Handset {
     /// Takes the running wallet's turn, and stores it.
     pub fn turn(&mut self, now_ms: u64) -> Turn {
         let wallet = self.wallet.as_mut().expect("the caller has started it");
-        let Ok(()) =
-            wallet.decline_repeats(|hash| Ok::<_, Infallible>(self.received.contains(hash)));
-        let mut turn = wallet.poll(now_ms);
+        let Ok(mut turn) =
+            wallet.poll(now_ms, |hash| Ok::<_, Infallible>(self.received.contains(hash)));
         self.store(&mut turn);
         turn
     }

@@ -7,10 +7,7 @@ use rand::Rng;
 use tallyfern_channel::Channel;
 use tallyfern_lab::thief::Loot;
 use tallyfern_net::Event as LinkEvent;
-use tallyfern_wallet::{
-    self as wallet, ChainAnswer, Direction, Event, IncomingStage, LinkId, Mark, Output, Setup,
-    Wallet,
-};
+use tallyfern_wallet::{self as wallet, ChainAnswer, Event, LinkId, Mark, Output, Setup, Wallet};
 use tallyfern_wire::channel::{Side, Sides};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::{ConnectionId, PaymentHash, RelayId};
@@ -153,9 +150,9 @@ impl Phone {
 
     pub(crate) fn turn(&mut self, env: &mut Env) {
         let store = &env.phone_stores[self.number];
-        let Ok(()) =
-            self.wallet.decline_repeats(|hash| Ok::<_, Infallible>(has_received(store, hash)));
-        let (me, mut turn) = (self.me(), self.wallet.poll(self.epoch_ms + env.now_ms()));
+        let (me, now_ms) = (self.me(), self.epoch_ms + env.now_ms());
+        let Ok(mut turn) =
+            self.wallet.poll(now_ms, |hash| Ok::<_, Infallible>(has_received(store, hash)));
         if let Err(broken) = self.wallet.check() {
             env.find(me, "invariant", format_args!("{broken}"));
         }
@@ -266,10 +263,7 @@ impl Phone {
 }
 
 fn has_received(store: &PhoneStore, hash: &PaymentHash) -> bool {
-    store.payments.values().any(|payment| match &payment.direction {
-        Direction::Incoming(got) => got.face.hash == *hash && got.stage == IncomingStage::Received,
-        Direction::Outgoing(_) => false,
-    })
+    store.payments.values().any(|payment| payment.received_hash() == Some(*hash))
 }
 
 pub(crate) fn setup(env: &mut Env, number: usize) -> Setup {

@@ -260,7 +260,8 @@ fn a_second_channel_that_an_old_copy_opened_is_closed_and_its_money_joins_the_fi
     let (phone, directory) = (Party::Phone(1), world.env.directory.clone());
     let seed = world.env.shape.seed_of(phone);
     let setup = Setup { directory: directory.clone(), seed, entropy: seed };
-    let turn = Wallet::new(setup, RelayId(0)).poll(0);
+    let Ok(turn) =
+        Wallet::new(setup, RelayId(0)).poll(0, |_| Ok::<_, std::convert::Infallible>(false));
     let store = PhoneStore { account: turn.account.unwrap(), ..PhoneStore::new(directory) };
     world.run_image(1, (store, turn.mark));
     world.deposit(1, BALANCE).unwrap_err();

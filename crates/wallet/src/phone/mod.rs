@@ -125,7 +125,8 @@ impl Phone {
         start: impl FnOnce(Setup) -> Wallet,
     ) -> Result<Self, Error> {
         let (directory, seed, entropy) = (Arc::new(directory), words.seed(), Secret::random());
-        let account = start(Setup { directory: directory.clone(), seed, entropy }).poll(0).account;
+        let account =
+            start(Setup { directory: directory.clone(), seed, entropy }).take_turn(0).account;
         let account = account.expect("a new account is unsaved");
         Self::with_store(Store::create(path, key, &directory, words, &account)?, keystore)
     }
@@ -330,9 +331,8 @@ impl Phone {
         self.check_disk()?;
         let now_ms = self.clock.unix_ms();
         // A letter that could not be looked up must not be claimed in a later turn.
-        (self.wallet.decline_repeats(|hash| self.store.has_received(hash)))
+        let mut turn = (self.wallet.poll(now_ms, |hash| self.store.has_received(hash)))
             .inspect_err(|_| self.write_failed = true)?;
-        let mut turn = self.wallet.poll(now_ms);
         turn.events.extend(turn.payments.iter().filter_map(summary::ended_elsewhere));
         let mut books = self.books.clone();
         let transfers = &books.follow(&mut self.wallet, &mut turn, withdrawal);

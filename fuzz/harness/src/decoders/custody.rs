@@ -102,7 +102,7 @@ pub fn inheritance(dice: &mut Dice) -> Option<()> {
         (new.heir().unwrap(), Setup { directory: DIRECTORY.clone(), seed: *seed, entropy: *seed });
     let mut old = Wallet::new(setup, RelayId(0));
     old.hand_over(heir).unwrap();
-    old.poll(0);
+    let Ok(_) = old.poll(0, |_| Ok::<_, std::convert::Infallible>(false));
     let will = codec::encode(&(heir, directory, old.estate(papers).unwrap()));
     new.inherit(&[header, nonce, &key.seal(*nonce, &[], will)].concat()).ok()?;
     new.store().history(None, 99).and(new.store().events(99)).ok().map(drop)

@@ -96,7 +96,8 @@ pub fn books(dice: &mut Dice) -> Option<()> {
     let mut disks = opening();
     let (setup, account) = (disks.wallet_setup(0), disks.phones[0].account.clone()?);
     let mut wallet = Wallet::restore(setup, &account, Vec::new()).ok()?;
-    let (mut books, mut turn) = (Books::default(), wallet.poll(0));
+    let mut books = Books::default();
+    let Ok(mut turn) = wallet.poll(0, |_| Ok::<_, std::convert::Infallible>(false));
     turn.account = Some(account);
     let transfer = *books.follow(&mut wallet, &mut turn, None).first()?;
     let transfer = Transfer::decode(&spoiled(transfer.encode(), dice));

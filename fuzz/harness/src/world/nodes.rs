@@ -1,5 +1,7 @@
 //! Inputs for the real nodes, and what becomes of their outputs.
 
+use std::convert::Infallible;
+
 use tallyfern_chain::ChainEvent;
 use tallyfern_net::{self as net, CloseCause};
 use tallyfern_relay::{self as relay, Node};
@@ -146,7 +148,10 @@ impl World {
     }
 
     fn poll_wallet(&mut self, id: usize) -> bool {
-        let (who, turn) = (Who::Phone(id), self.wallets[id].poll(self.disks.now_ms));
+        let (who, stored) = (Who::Phone(id), &self.disks.phones[id].payments);
+        let Ok(turn) = self.wallets[id].poll(self.disks.now_ms, |hash| {
+            Ok::<_, Infallible>(stored.values().any(|it| it.received_hash() == Some(*hash)))
+        });
         let disk = &mut self.disks.phones[id];
         disk.account = turn.account.or(disk.account.take());
         disk.payments.extend(turn.payments.into_iter().map(|payment| (payment.number, payment)));
