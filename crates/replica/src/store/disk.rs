@@ -17,14 +17,14 @@ use super::{Bytes, Pairs, Store, View};
 use crate::{Batch, Error};
 
 /// Drawn anew at each start, or replicas that share a disk and a load would all save at once.
-const UNSAVED_BYTES: Range<usize> = 8 << 20..12 << 20;
+const UNSAVED_BYTES: Range<usize> = 6 << 20..8 << 20;
 const CACHE_BYTES: u64 = 4 << 20;
 /// The state is read by long scans, which large blocks make faster.
 const BLOCK_BYTES: u32 = 32 << 10;
 /// Their product is the size of the first level. Keys are hashes, so each compaction rewrites all
 /// of it: a relay's whole state, once for about as many bytes of changes.
 const TABLE_BYTES: u64 = 24 << 20;
-const SAVES_TO_COMPACT: u8 = 20;
+const SAVES_TO_COMPACT: u8 = 24;
 const FILTER_BITS_PER_KEY: f32 = 10.0;
 /// The log's share of a reread. It is the smaller part, and is soon replaced.
 const LOG_SHARE: u64 = 8;
