@@ -1,13 +1,17 @@
-//! A new leader's first greetings.
+//! Whom a new leader calls first, and its first greetings.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use tallyfern_net::takeover_token;
+use tallyfern_relay::{Gate, Input, Relay};
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::Expiry;
+use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::{ConnectionId, codec};
 
-use crate::{hold, shown};
+use crate::{hold, shown, visit};
 
 const DAY: Expiry = Expiry::After(43_200);
 
@@ -35,4 +39,40 @@ fn a_hello_that_beats_the_new_leaders_links_is_greeted_with_their_answers() {
     assert!(world.run_until(5000, |it| shown!(it, 0, Received) == 1));
     assert_eq!(has_height.get(), Some(true));
     world.finish();
+}
+
+/// The simulator's links carry no tokens, so this loads a leader of its own.
+#[test]
+fn a_new_leader_summons_just_the_phones_that_have_mail_or_get_some() {
+    let mut world = World::new(Shape { phones: 6, ..Shape::default() });
+    let (tokens, notices) = (Rc::new(RefCell::new([[0; 7]; 6])), Rc::new(RefCell::new(Vec::new())));
+    let (seen_tokens, seen_notices) = (tokens.clone(), notices.clone());
+    world.tap(move |frame, env| {
+        match (frame.from, frame.to) {
+            (from @ Party::Phone(phone), Party::Replica(..)) if frame.is_hello => {
+                let key = env.shape.seed_of(from).link_key().public();
+                seen_tokens.borrow_mut()[phone] = takeover_token(&key, &frame.bytes);
+            }
+            (Party::Replica(0, _), Party::Replica(1, _)) => {
+                let is_notice = |it: &ToPeer| matches!(it, ToPeer::Notice { .. });
+                seen_notices.borrow_mut().extend(frame.messages().into_iter().filter(is_notice));
+            }
+            _ => {}
+        }
+        Action::Pass
+    });
+    [1, 3, 5].into_iter().for_each(|phone| visit(&mut world, phone));
+    hold(&mut world, 0, 1, DAY);
+    world.run_for(2000);
+    let state = world.replica_state(world.leader(1).unwrap());
+    let mut relay = Relay::load(world.relay_settings(1), &state, 0).unwrap();
+    let mut gate = Gate::default();
+    assert_eq!(gate.pass(relay.poll(0)).summons, [tokens.borrow()[1]]);
+
+    hold(&mut world, 0, 3, DAY);
+    let (connection, peer) = (ConnectionId(1), world.env.directory.relays[0].link_key);
+    relay.handle(0, Input::Accepted { connection, peer, hello: Vec::new() });
+    let bytes = codec::encode(notices.borrow().last().unwrap());
+    relay.handle(0, Input::Frame { connection, bytes });
+    assert_eq!(gate.pass(relay.poll(0)).summons, [tokens.borrow()[3]]);
 }
