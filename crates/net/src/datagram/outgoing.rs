@@ -12,6 +12,8 @@ use crate::CloseCause;
 
 /// With more than this under way or waiting, copies might only lengthen a narrow link's queue.
 const MAX_COPIED_BYTES: usize = 4800;
+/// Nobody waits for a frame this small, and an idle phone sends little else. It gets no copy.
+const PING_BYTES: usize = 5;
 /// A window holds one flight for this many of its bytes. Later frames wait, and leave together.
 const BYTES_A_FLIGHT: usize = 400;
 /// Datagrams are in doubt once something has been sent again this often.
@@ -160,10 +162,9 @@ impl Outgoing {
             return None;
         }
         let range = self.sent..self.window_end(width).min(self.sent + room as u64);
-        let tries = Tries::first(
-            now,
-            (width.is_wide() && !self.is_bulk(width)) || self.kept.len() <= MAX_COPIED_BYTES,
-        );
+        let has_room =
+            (width.is_wide() && !self.is_bulk(width)) || self.kept.len() <= MAX_COPIED_BYTES;
+        let tries = Tries::first(now, has_room && self.kept.len() > PING_BYTES);
         self.sent = range.end;
         self.flights.push(Flight { range: range.clone(), tries, is_overtaken: false });
         Some(self.piece(range, false))

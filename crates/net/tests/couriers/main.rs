@@ -99,6 +99,15 @@ fn a_fast_link_carries_each_flight_twice_and_then_falls_quiet() {
 }
 
 #[test]
+fn a_ping_and_its_answer_cost_three_packets() {
+    let mut network = greeted(FAIR);
+    network.say(PHONE, 5);
+    network.say(SERVER, 5);
+    network.run_until(Network::is_quiet);
+    assert_eq!(network.sent.len(), 3);
+}
+
+#[test]
 fn a_slow_link_carries_nothing_twice() {
     for (round_trip_ms, per_byte_ms) in [(1000, 0), (3000, 0), (1000, 1), (2000, 1), (3000, 1)] {
         let weather = Weather { round_trip: ms(round_trip_ms), per_byte: ms(per_byte_ms), ..FAIR };
@@ -118,10 +127,10 @@ fn a_link_that_turns_out_narrow_gets_no_more_copies() {
     network.run_until(Network::is_quiet);
     network.sent.clear();
     for _ in 0..30 {
-        network.say(PHONE, 5);
-        network.say(SERVER, 5);
+        network.say(PHONE, 10);
+        network.say(SERVER, 10);
     }
-    assert_eq!(network.data_bytes(|_| true), 300);
+    assert_eq!(network.data_bytes(|_| true), 600);
 }
 
 #[test]

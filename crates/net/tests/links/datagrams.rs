@@ -11,7 +11,7 @@ use tokio::net::{TcpStream, UdpSocket};
 
 use crate::frames::pattern;
 use crate::middlebox::{Middlebox, Seen, Tcp, free_address};
-use crate::raw::{PREAMBLE, read_to_close, record};
+use crate::raw::{PREAMBLE, read_record, read_to_close, record};
 use crate::rig::*;
 
 const PHONES: Limits = Limits::phones();
@@ -112,6 +112,20 @@ async fn a_phone_that_expects_a_long_answer_gets_it_without_a_proof() {
     server.answer(&greeting).await;
     assert_eq!(phone.frame(outbound).await, greeting);
     assert!(middlebox.seen().from_server.concat().len() <= 3 * 4 * 1200);
+}
+
+#[tokio::test]
+async fn an_empty_record_follows_a_flight_through_a_pipe() {
+    let (phone, mut server) = (Node::client(), Node::relay(&free_address(), PHONES).await);
+    let (socket, mut hello) = (UdpSocket::bind(free_address()).await.unwrap(), [0; 800]);
+    call(&phone, &[&socket.local_addr().unwrap().to_string()]);
+    eventually(socket.recv(&mut hello)).await.unwrap();
+    let mut pipe = TcpStream::connect(&server.address).await.unwrap();
+    pipe.write_all(&[&PREAMBLE[..], &[11], &record(&hello)].concat()).await.unwrap();
+    server.answer(b"welcome").await;
+    assert_eq!(pipe.read_u32().await.unwrap().to_be_bytes()[3], 11);
+    assert!(matches!(Datagram::read(&read_record(&mut pipe).await), Some(Datagram::Sealed(_))));
+    assert_eq!(eventually(read_record(&mut pipe)).await, []);
 }
 
 #[tokio::test]
