@@ -16,7 +16,7 @@ const BURST: Duration = PACED_BYTE.saturating_mul(WINDOW_BYTES as u32 * 5 / 4);
 /// A round trip this much above the shortest shows a queue.
 const QUEUE: Duration = Duration::from_millis(250);
 /// So do this many packets that must be sent again within a second.
-const HEAVY_LOSS: u32 = 24;
+const HEAVY_LOSS: u32 = 12;
 const SHUT_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]

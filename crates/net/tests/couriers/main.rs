@@ -152,9 +152,11 @@ fn a_dialler_cannot_turn_the_stream_on_an_address_that_it_does_not_hear() {
         (Way::Datagram(address(9)), 1000, Some([0; 8]));
     (forged.bytes, network.weather.loss) = (forged.bytes + 10, 1.0);
     network.arrive(&forged);
+    forged.number += 1;
+    network.arrive(&forged);
     network.write(SERVER, 10_000);
     network.run_for(ms(100));
-    assert!(network.data_bytes(|it| it.to == PHONE) < 200);
+    assert!(network.data_bytes(|it| it.to == PHONE) < 400);
 }
 
 #[test]
@@ -249,19 +251,27 @@ fn a_backlog_on_a_narrow_link_is_sent_once_and_mostly_by_tcp() {
 
 #[test]
 fn a_queue_or_heavy_loss_shuts_the_wide_window_for_a_while() {
-    for congested in [Weather { per_byte: ms(1) / 32, ..FAIR }, Weather { loss: 0.5, ..FAIR }] {
-        let mut network = backlog(FAIR, 0);
-        let mut datagram_bytes = |weather, pause| {
+    let fair = Weather { has_tcp: false, ..FAIR };
+    for congested in [Weather { per_byte: ms(1) / 32, ..fair }, Weather { loss: 0.5, ..fair }] {
+        let mut network = backlog(fair, 0);
+        let mut first_flight_bytes = |weather, pause| {
             network.weather = weather;
             network.run_for(pause);
             network.say(PHONE, 5);
-            network.sent.clear();
-            network.say(SERVER, 100_000);
-            network.data_bytes(|it| it.way != Way::Pipe)
+            let start = network.ends[SERVER].written.len() as u64;
+            network.write(SERVER, 100_000);
+            network.run_for(ms(250));
+            let bytes = network.data_bytes(|it| {
+                it.to == PHONE && it.packet.offset >= start && it.packet.kind == Kind::Plain
+            });
+            network.run_for(ms(500));
+            network.weather = fair;
+            network.run_until(|it| it.has_all(PHONE));
+            bytes
         };
-        datagram_bytes(congested, ms(0));
-        assert!(datagram_bytes(FAIR, ms(0)) <= WINDOW_BYTES);
-        assert!(datagram_bytes(FAIR, ms(60_000)) >= 100_000);
+        assert!(first_flight_bytes(congested, ms(0)) >= 100_000);
+        assert!(first_flight_bytes(fair, ms(0)) <= WINDOW_BYTES);
+        assert!(first_flight_bytes(fair, ms(20_000)) >= 100_000);
     }
 }
 

@@ -7,6 +7,7 @@ mod dialling;
 mod frames;
 mod liveness;
 mod middlebox;
+mod no_network;
 mod raw;
 mod rig;
 mod takeovers;
