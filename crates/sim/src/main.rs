@@ -42,7 +42,7 @@ fn main() -> ExitCode {
     }));
     let (sender, reports) = mpsc::channel();
     let (mut counts, mut checks) = (BTreeMap::<_, u64>::new(), BTreeMap::<_, u64>::new());
-    let (mut seeds, mut failures) = (0, 0);
+    let (mut seeds, mut failures, mut digest) = (0, 0, 0);
     std::thread::scope(|scope| {
         for sender in vec![sender; options.threads.into()] {
             let (options, next) = (&options, &next);
@@ -57,6 +57,7 @@ fn main() -> ExitCode {
         }
         for (seed, report) in reports {
             seeds += 1;
+            digest ^= report.digest;
             report.counts.iter().for_each(|(what, n)| *counts.entry(*what).or_default() += n);
             report.findings.iter().for_each(|finding| println!("seed {seed}: {finding}"));
             if let Some(first) = report.findings.first() {
@@ -69,6 +70,7 @@ fn main() -> ExitCode {
         }
     });
     counts.iter().for_each(|(what, count)| println!("{count:>12} {what}"));
+    println!("digest of all runs: {digest:016x}");
     println!("{seeds} seeds in {:.1?}, {failures} failed {checks:?}", started.elapsed());
     if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

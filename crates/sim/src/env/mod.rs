@@ -312,7 +312,11 @@ impl Env {
         }
     }
 
-    /// Stands for every frame so far, and its time.
+    pub(crate) fn add_to_digest(&mut self, party: Party, what: impl Hash) {
+        (self.now_ms, party, what).hash(&mut self.digest);
+    }
+
+    /// Stands for every frame so far, all that phones have stored and shown, and the time of each.
     pub fn digest(&self) -> u64 {
         let mut digest = self.digest.clone();
         (self.scheduled, self.chain.ledger.tip().hash).hash(&mut digest);

@@ -153,6 +153,11 @@ impl Phone {
         let (me, now_ms) = (self.me(), self.epoch_ms + env.now_ms());
         let Ok(mut turn) =
             self.wallet.poll(now_ms, |hash| Ok::<_, Infallible>(has_received(store, hash)));
+        let payments: Vec<_> = turn.payments.iter().map(|it| it.encode()).collect();
+        env.add_to_digest(
+            me,
+            (&turn.account, payments, tallyfern_wire::codec::encode(&turn.events)),
+        );
         if let Err(broken) = self.wallet.check() {
             env.find(me, "invariant", format_args!("{broken}"));
         }

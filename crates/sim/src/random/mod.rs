@@ -24,7 +24,7 @@ use mix::Mix;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
     pub findings: Vec<Finding>,
-    /// The same for two runs only if they sent the same frames at the same times.
+    /// The same for two runs only if the same was sent, and stored and shown by phones, at the same times.
     pub digest: u64,
     /// How often each thing happened, to show what the seeds reach.
     pub counts: BTreeMap<&'static str, u64>,
