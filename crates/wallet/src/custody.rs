@@ -87,14 +87,12 @@ impl Wallet {
         self.drop_opening();
         let is_delivered = |sent: &Outgoing| matches!(sent.stage, OutgoingStage::Delivered { .. });
         let over = self.outgoing.select(|sent| self.is_unsigned(sent) || is_delivered(sent));
-        over.iter().for_each(|hash| self.leave_to_other_copy(hash));
+        over.iter().for_each(|hash| self.outgoing.leave_to_other_copy(hash));
     }
 
     /// A splice starts again at state 0, with all that the old channel had returned or settled.
     fn count_states_afresh(&mut self, line: Line) {
-        for hash in self.outgoing.select(|it| it.line == line && it.back_from.is_some()) {
-            self.outgoing.edit(&hash).expect("it is open").back_from = Some(0);
-        }
+        self.outgoing.count_states_afresh(line);
         for hash in self.incoming.select(|it| it.line == line && it.settled) {
             self.incoming.edit(&hash).expect("it is open").paid_from = Some(0);
         }
@@ -133,7 +131,10 @@ impl Wallet {
     /// Once its channels have paid out, a superseded wallet has nothing more to learn.
     pub(crate) fn leave_news_to_successor(&mut self) {
         if self.account.role == Role::Superseded && !self.is_closing() {
-            self.outgoing.select(|_| true).iter().for_each(|hash| self.leave_to_other_copy(hash));
+            self.outgoing
+                .select(|_| true)
+                .iter()
+                .for_each(|hash| self.outgoing.leave_to_other_copy(hash));
             self.incoming.select(|_| true).iter().for_each(|hash| self.leave_unproved(hash));
         }
     }

@@ -31,7 +31,8 @@ impl Wallet {
 
     pub(crate) fn presign(&mut self) {
         let Some(session) = self.trading_session().filter(|it| it.cue != Cue::None) else { return };
-        let presigned = self.presigned_with(&session.offered, session.cue == Cue::Greeting);
+        let presigned =
+            self.presigned_with(session.offers.standing(), session.cue == Cue::Greeting);
         self.talk().cue = Cue::None;
         presigned.into_iter().for_each(|it| self.say(&ToRelay::Presigned(Box::new(it))));
     }

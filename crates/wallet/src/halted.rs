@@ -60,7 +60,7 @@ impl Wallet {
                 sent.awaits_outcome() || matches!(sent.stage, OutgoingStage::Refunded { .. });
             awaits_relay && self.has_last_word(sent.line)
         });
-        sent.iter().for_each(|hash| self.leave_to_other_copy(hash));
+        sent.iter().for_each(|hash| self.outgoing.leave_to_other_copy(hash));
         let got = self.incoming.select(|got| {
             let is_paid = got.stage == IncomingStage::Pending && got.settled && got.guarded;
             is_paid && self.has_last_word(got.line)

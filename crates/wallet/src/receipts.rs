@@ -60,9 +60,7 @@ impl Wallet {
             let tag = home.ticket.tag;
             for hash in changes.returned.clone() {
                 self.leave_receipt(Kind::ReturnedHold, tag, hash, step.state);
-                if let Some(sent) = self.outgoing.edit(&hash) {
-                    sent.back_from = Some(step.state);
-                }
+                self.outgoing.prove_return(&hash, step.state);
             }
         }
         let signs_first = step.commitment.is_some() && step.revocation.is_none();

@@ -1,5 +1,7 @@
 //! The payee's side: from a letter to received.
 
+mod record;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_channel::{Violation, require};
@@ -10,10 +12,11 @@ use tallyfern_wire::payment::{Face, Letter, Note, PaymentSecret};
 use tallyfern_wire::phone::{Release, ToRelay, Verdict};
 use tallyfern_wire::{Amount, Height, PaymentHash, StateNumber};
 
+pub use self::record::{Incoming, IncomingStage};
 use crate::account::{Claims, Custody, Home, Line};
 use crate::receipts::{Kind, Receipts};
 use crate::towers::{Heights, Placing};
-use crate::{Event, Incoming, IncomingStage, Wallet};
+use crate::{Event, Wallet};
 
 /// R5: with no refund token for 30 days, the payee keeps the money.
 const TOKEN_WAIT_BLOCKS: Height = MAX_EXPIRY_BLOCKS;

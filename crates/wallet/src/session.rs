@@ -16,6 +16,7 @@ use crate::drafts::Draft;
 use crate::foresight::Cue;
 use crate::moving::Lookups;
 use crate::opening::Applying;
+use crate::paying::Offers;
 use crate::receiving::OpenLetter;
 
 #[derive(Default)]
@@ -40,12 +41,7 @@ pub(crate) struct Session {
     pub unstored_moves: Option<usize>,
     pub lookups: Lookups,
     pub ask_for_news_at_ms: u64,
-    /// Offered in this session, and not yet in a proposal.
-    pub offered: BTreeSet<PaymentHash>,
-    /// The payments whose outcome the relay has told in its greeting.
-    pub told: BTreeSet<PaymentHash>,
-    /// Delivered since the greeting. A busy relay leaves their holds for its next update.
-    pub lingering: BTreeSet<PaymentHash>,
+    pub offers: Offers,
     pub cue: Cue,
     pub draft: Option<Draft>,
     pub payment_key: Option<DhKey>,
@@ -87,7 +83,7 @@ impl Session {
         (self.trading, self.asked_splice, self.invited) = (true, false, false);
         (self.last_secret, self.asked_to_leave, self.answered) = (None, None, None);
         (self.receipted, self.draft) = (None, None);
-        self.offered.clear();
+        self.offers.switch_channel();
     }
 
     /// `Ready` goes last, so that the relay's first update takes in all that the phone wants.
@@ -159,7 +155,7 @@ impl Wallet {
             ToPhone::Bucket(bucket, version) => {
                 return self.talk().lookups.set_version(bucket, version);
             }
-            ToPhone::LookAgain(hash) => drop(self.talk().offered.remove(&hash)),
+            ToPhone::LookAgain(hash) => drop(self.talk().offers.forget(&hash)),
             ToPhone::MoveStored => self.on_move_stored(),
             ToPhone::Letter(letter) => return self.on_letter(&letter),
             ToPhone::MoreLetters(more) => self.talk().more_letters = more,

@@ -72,10 +72,7 @@ impl Wallet {
             revoked.claimed_hashes().for_each(|hash| self.on_claim_settled(hash));
         }
         changes.repaid.iter().for_each(|repayment| self.incoming.finish(&repayment.hash));
-        for hold in &changes.added {
-            self.talk().offered.remove(&hold.hash);
-        }
-        changes.resolved().for_each(|hash| _ = self.talk().lingering.remove(&hash));
+        self.talk().offers.on_update(changes);
         self.cue(Cue::Change);
     }
 }

@@ -72,9 +72,10 @@ impl Wallet {
         let at_ms = *revisit.at_ms.get_or_insert(now_ms + pause_ms);
         // A phone may never stay awake for as long as a pause.
         let at_ms = if self.owes_first_visit() && !self.is_offering() { now_ms } else { at_ms };
-        let is_idle = self.session().is_some_and(|it| it.is_idle() && it.offered.is_empty())
-            && self.account.next.is_none()
-            && !self.has_channel_work();
+        let is_idle =
+            self.session().is_some_and(|it| it.is_idle() && it.offers.standing().is_empty())
+                && self.account.next.is_none()
+                && !self.has_channel_work();
         if self.is_due(at_ms) && is_idle {
             let coverage = self.covered();
             (coverage.visits, coverage.revisit) = (relays, Revisit { at_ms: None, pause_ms });

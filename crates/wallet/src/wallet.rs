@@ -17,14 +17,14 @@ use crate::canvass::Canvass;
 use crate::choosing::Search;
 use crate::closing::Unopened;
 use crate::link::RelayLink;
+use crate::paying::{OfferedEarly, OutgoingPayments};
 use crate::payment::Book;
 use crate::reading::ChainWatch;
 use crate::session::Session;
 use crate::towers::Towers;
 use crate::visits::Revisit;
 use crate::{
-    Direction, Event, Incoming, IncomingStage, Input, LinkId, Outgoing, OutgoingStage, Output,
-    Payment, Turn,
+    Direction, Event, Incoming, IncomingStage, Input, LinkId, Outgoing, Output, Payment, Turn,
 };
 
 #[derive(Clone)]
@@ -38,7 +38,7 @@ pub struct Setup {
 pub struct Wallet {
     pub(crate) setup: Setup,
     pub(crate) account: StoredAccount,
-    pub(crate) outgoing: Book<Outgoing>,
+    pub(crate) outgoing: OutgoingPayments,
     pub(crate) incoming: Book<Incoming>,
     pub(crate) coverage: Option<Box<Coverage>>,
     pub(crate) now_ms: u64,
@@ -65,8 +65,7 @@ pub(crate) struct Coverage {
     /// The state whose short claims await their settlement, and since when.
     pub stalled: Option<(StateNumber, u64)>,
     pub since_ms: u64,
-    /// In the last hello, until its session begins.
-    pub offered_early: BTreeSet<PaymentHash>,
+    pub offered_early: OfferedEarly,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -109,14 +108,14 @@ impl Wallet {
     pub(crate) fn load_payments(&mut self, open: Vec<Payment>) {
         for Payment { number, direction, .. } in open {
             match direction {
-                Direction::Outgoing(sent) => self.outgoing.load(sent.face.hash, number, *sent),
+                Direction::Outgoing(sent) => self.outgoing.load(number, *sent),
                 Direction::Incoming(got) => self.incoming.load(got.face.hash, number, got),
             }
         }
     }
 
     pub(crate) fn open_payments(&self) -> Vec<Payment> {
-        let sent = self.outgoing.records(|sent| Direction::Outgoing(Box::new(sent)));
+        let sent = self.outgoing.to_records();
         sent.chain(self.incoming.records(Direction::Incoming)).collect()
     }
 
@@ -124,7 +123,7 @@ impl Wallet {
         Self {
             setup,
             account,
-            outgoing: Book::default(),
+            outgoing: OutgoingPayments::default(),
             incoming: Book::default(),
             coverage: None,
             now_ms: 0,
@@ -266,18 +265,9 @@ impl Wallet {
     }
 
     fn has_payment_work(&self) -> bool {
-        let lingers = |hash| self.session().is_some_and(|it| it.lingering.contains(&hash));
-        let moving = |sent: &Outgoing| {
-            (sent.outcome.is_some() && !lingers(sent.face.hash))
-                || sent.stage == OutgoingStage::Queued
-        };
-        let owes_token = |sent: &Outgoing| matches!(sent.stage, OutgoingStage::Refunded { .. });
         self.incoming.len() > 0
             || self.account.homes().any(|home| self.lacks_locked_letters(home.line))
-            || self.outgoing.iter().any(owes_token)
-            || self.account.usable_home().is_some_and(|home| {
-                self.outgoing.iter().any(|sent| sent.line == home.line && moving(sent))
-            })
+            || self.has_paying_work()
     }
 
     /// `now_ms` counts from the Unix epoch. Call `poll` after one input or several.
@@ -331,7 +321,7 @@ impl Wallet {
             return turn;
         }
         self.note_shown_payments();
-        self.outgoing.take_writes(|sent| Direction::Outgoing(Box::new(sent)), &mut turn.payments);
+        self.outgoing.take_writes(&mut turn.payments);
         self.incoming.take_writes(Direction::Incoming, &mut turn.payments);
         self.store_account(&mut turn);
         turn

@@ -158,7 +158,7 @@ impl Phone {
             me,
             (&turn.account, payments, tallyfern_wire::codec::encode(&turn.events)),
         );
-        if let Err(broken) = self.wallet.check() {
+        if let Err(broken) = self.wallet.check(&turn) {
             env.find(me, "invariant", format_args!("{broken}"));
         }
         if turn.account.is_some() || turn.directory.is_some() || !turn.payments.is_empty() {

@@ -83,10 +83,9 @@ impl Wallet {
         let end = End { resolution, published, tip, is_restored, is_uncovered, lacks_amends };
         let held = self.outgoing.select(|it| it.line == line && it.is_undecided() && !it.safe);
         // No receipt has reached the relay for these, and the commitment itself is the proof.
-        let returned =
-            home.unheard_published_as(txid).map_or(Vec::new(), |it| it.returned().into());
-        for hash in held.iter().filter(|hash| returned.contains(hash)) {
-            self.outgoing.edit(hash).expect("it is open").back_from = published.map(|it| it.state);
+        if let Some((unheard, published)) = home.unheard_published_as(txid).zip(published) {
+            let returned = held.iter().filter(|hash| unheard.returned().contains(hash));
+            returned.for_each(|hash| self.outgoing.prove_return(hash, published.state));
         }
         held.iter().for_each(|hash| self.follow_hold(hash, &end));
         let claimed = self.incoming.select(|got| got.line == line && !got.settled);
@@ -105,7 +104,7 @@ impl Wallet {
         let holds = self.outgoing.select(|it| it.line == old && is_carried(&it.face.hash));
         let next = next.line;
         for hash in &holds {
-            self.outgoing.edit(hash).expect("it is open").line = next;
+            self.outgoing.carry_over(hash, next);
             self.account.edit_line(next).follow_again();
         }
     }

@@ -23,6 +23,10 @@ pub(crate) struct LastHeight {
     at_ms: u64,
 }
 
+/// The payments in the last hello, until its session begins.
+#[derive(Default)]
+pub(crate) struct OfferedEarly(Vec<PaymentHash>);
+
 impl LastHeight {
     fn blocks_since(self, now_ms: u64, block_ms: u64) -> Option<Height> {
         (now_ms.checked_sub(self.at_ms)? / block_ms.max(1)).try_into().ok()
@@ -50,7 +54,14 @@ impl Wallet {
         if self.add_early_offers(hello).is_none() {
             (hello.offers, hello.presigned) = (Vec::new(), None);
         }
-        self.covered().offered_early = hello.offers.iter().map(|it| it.offer.face.hash).collect();
+        let hashes = hello.offers.iter().map(|it| it.offer.face.hash).collect();
+        self.covered().offered_early = OfferedEarly(hashes);
+    }
+
+    /// The hello's offers stand in the session that it has begun.
+    pub(crate) fn adopt_early_offers(&mut self) {
+        let OfferedEarly(hashes) = std::mem::take(&mut self.covered().offered_early);
+        hashes.into_iter().for_each(|hash| self.talk().offers.make(hash));
     }
 
     fn add_early_offers(&mut self, hello: &mut Hello) -> Option<()> {

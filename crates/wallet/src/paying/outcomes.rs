@@ -4,7 +4,7 @@ use tallyfern_wire::phone::{Ending, Outcome, Rejection, ToRelay};
 use tallyfern_wire::{Height, PaymentHash, Preimage, RefundToken, StateNumber};
 
 use crate::account::{Home, Phase};
-use crate::{Event, Outgoing, OutgoingStage, Wallet};
+use crate::{Outgoing, OutgoingStage, Wallet};
 
 impl Wallet {
     pub(crate) fn on_outcome(&mut self, outcome: Outcome) {
@@ -20,7 +20,7 @@ impl Wallet {
         let was_saved = !matches!(outcome.ending, Ending::NeverSaved(_));
         if was_saved && self.outgoing.get(&hash).is_some_and(is_unsigned) {
             // Another copy has made it, on terms that this one does not know.
-            return self.leave_to_other_copy(&hash);
+            return self.outgoing.leave_to_other_copy(&hash);
         }
         match (line, outcome.ending) {
             (None, Ending::RefundedInDoubt(_)) => {}
@@ -31,8 +31,8 @@ impl Wallet {
             _ => {}
         }
         let is_locked = self.is_locked(&hash);
-        let Some(sent) = self.outgoing.edit(&hash) else { return };
-        match (sent.stage, outcome.ending) {
+        let Some(stage) = self.outgoing.hear(outcome) else { return };
+        match (stage, outcome.ending) {
             (OutgoingStage::Refunded { .. }, _) => self.hand_out_token(hash),
             (OutgoingStage::Delivered { .. }, _) => {}
             (_, Ending::Delivered(preimage)) => {
@@ -41,15 +41,12 @@ impl Wallet {
                     self.outgoing.finish(&hash);
                 }
             }
-            _ => {
-                sent.outcome = Some(outcome);
-                self.show_refunded(&hash);
-            }
+            _ => self.show_refunded(&hash),
         }
         if !self.talk().welcomed {
-            self.talk().told.insert(hash);
+            self.talk().offers.note_told(hash);
         } else if is_locked && matches!(outcome.ending, Ending::Delivered(_)) {
-            self.talk().lingering.insert(hash);
+            self.talk().offers.let_linger(hash);
         }
     }
 
@@ -64,7 +61,7 @@ impl Wallet {
                 && self.is_unsigned(sent)
         };
         for hash in self.outgoing.select(has_lapsed) {
-            self.talk().offered.remove(&hash);
+            self.talk().offers.forget(&hash);
             self.reject(&hash, Rejection::Lapsed);
             self.say(&ToRelay::OutcomeStored(hash));
         }
@@ -72,15 +69,7 @@ impl Wallet {
 
     /// The preimage is the proof, so this need not wait for the hold to be gone.
     pub(crate) fn show_delivered(&mut self, preimage: &Preimage, decided: Height) {
-        let hash = preimage.hash();
-        self.mark_saved(&hash);
-        let Some(sent) = self.outgoing.edit(&hash).filter(|sent| sent.is_undecided()) else {
-            return;
-        };
-        sent.stage = OutgoingStage::Delivered { decided };
-        sent.outcome = Some(Outcome { ending: Ending::Delivered(*preimage), decided });
-        let id = sent.id;
-        self.emit(Event::Delivered { id, decided });
+        self.turn.events.extend(self.outgoing.deliver(preimage, decided).into_iter().flatten());
     }
 
     pub(crate) fn on_hold_taken(&mut self, preimage: &Preimage) {
@@ -90,12 +79,7 @@ impl Wallet {
 
     pub(crate) fn on_hold_returned(&mut self, hash: &PaymentHash, last_state: StateNumber) {
         let decided = self.height().map_or(0, |height| height.high);
-        let Some(sent) = self.outgoing.edit(hash) else { return };
-        if !sent.is_undecided() {
-            return self.outgoing.finish(hash);
-        }
-        sent.returned_after = Some(last_state);
-        sent.outcome.get_or_insert(Outcome { ending: Ending::Refunded(*hash), decided });
+        self.outgoing.return_hold(hash, last_state, decided);
     }
 
     /// R5: a returned hold is safe once towers can punish every state that has it.
@@ -120,22 +104,20 @@ impl Wallet {
     }
 
     pub(crate) fn on_money_safe(&mut self, hash: &PaymentHash) {
-        let sent = self.outgoing.edit(hash).expect("it was just selected");
-        (sent.safe, sent.back_from) = (true, sent.back_from.or(Some(0)));
+        self.outgoing.make_safe(hash);
         self.show_refunded(hash);
     }
 
     /// A restored channel has ended without the hold, and nothing proves that it came back.
     pub(crate) fn on_hold_vanished(&mut self, hash: &PaymentHash) {
-        let sent = self.outgoing.edit(hash).expect("it was just selected");
-        (sent.safe, sent.back_from) = (true, None);
+        self.outgoing.lose_sight_of_hold(hash);
         self.show_refunded(hash);
     }
 
     /// Does nothing until both the money is safe and the relay has told the outcome (R3, R5).
     fn show_refunded(&mut self, hash: &PaymentHash) {
         let Some(sent) = self.outgoing.get(hash).filter(|sent| sent.safe) else { return };
-        let (Some(Outcome { ending, decided }), id) = (sent.outcome, sent.id) else { return };
+        let Some(outcome @ Outcome { ending, .. }) = sent.outcome else { return };
         let is_unsaved =
             sent.stage == OutgoingStage::Queued && matches!(ending, Ending::NeverSaved(_));
         let is_in_doubt = matches!(ending, Ending::RefundedInDoubt(_));
@@ -144,32 +126,22 @@ impl Wallet {
         }
         let sent = self.outgoing.get(hash).filter(|sent| sent.back_from.is_none());
         if sent.and_then(|it| self.account.line(it.line)).is_some_and(Home::is_restored) {
-            return self.leave_to_other_copy(hash);
+            return self.outgoing.leave_to_other_copy(hash);
         }
         if is_unsaved {
             return self.reject(hash, Rejection::Lapsed);
         }
-        self.mark_saved(hash);
-        self.outgoing.edit(hash).expect("it is open").stage = OutgoingStage::Refunded { decided };
-        self.emit(Event::Refunded { id, decided });
+        self.turn.events.extend(self.outgoing.refund(outcome).into_iter().flatten());
         if is_in_doubt {
             self.hand_out_token(*hash);
             self.revisit_soon();
-        } else {
-            self.outgoing.finish(hash);
         }
     }
 
     pub(crate) fn on_forgotten(&mut self, hash: &PaymentHash) {
         if self.outgoing.get(hash).is_some_and(|it| it.awaits_outcome() && self.is_here(it.line)) {
-            self.leave_to_other_copy(hash);
+            self.outgoing.leave_to_other_copy(hash);
         }
-    }
-
-    pub(crate) fn leave_to_other_copy(&mut self, hash: &PaymentHash) {
-        let undecided = self.outgoing.edit(hash).filter(|sent| sent.is_undecided());
-        undecided.into_iter().for_each(|sent| sent.stage = OutgoingStage::Elsewhere);
-        self.outgoing.finish(hash);
     }
 
     fn hand_out_token(&mut self, hash: PaymentHash) {
@@ -188,7 +160,7 @@ impl Wallet {
 
     /// The greeting names every refund whose token the relay still wants.
     pub(crate) fn finish_untold_refunds(&mut self) {
-        let told = std::mem::take(&mut self.talk().told);
+        let told = self.talk().offers.end_greeting();
         let untold = self.outgoing.select(|sent| !told.contains(&sent.face.hash));
         untold.iter().for_each(|hash| self.on_token_stored(hash));
     }

@@ -1,0 +1,146 @@
+//! From the outbox to saved or rejected.
+
+use std::collections::BTreeSet;
+
+use tallyfern_wire::crypto::DhKey;
+use tallyfern_wire::limits::MAX_BATCH;
+use tallyfern_wire::payment::{Note, Notice};
+use tallyfern_wire::phone::{Offer, Rejection, ToRelay};
+use tallyfern_wire::{Amount, Height, PaymentHash, StateNumber, codec};
+
+use super::Sealing;
+use crate::account::{Custody, Home};
+use crate::foresight::Cue;
+use crate::moving::Lookups;
+use crate::update::MAX_OWED_RECORDS;
+use crate::{Expiry, Outgoing, OutgoingStage, Wallet};
+
+impl Wallet {
+    pub(crate) fn offer_payments(&mut self) {
+        let (Some(session), Some(home)) = (self.trading_session(), self.account.usable_home())
+        else {
+            return;
+        };
+        // New payments wait while towers are out, so that claims and refunds never have to.
+        let Some(reckoning) = self.reckoned_height() else { return };
+        for hash in self.offerable(home, session.offers.standing()) {
+            let expiry = self.outgoing.get(&hash).and_then(|sent| Some(sent.sealing?.expiry));
+            let is_exact = |expiry| match expiry {
+                Expiry::After(life) => reckoning.serves_for(life),
+                Expiry::At(_) => true,
+            };
+            if self.height().is_none() && !expiry.is_none_or(is_exact) {
+                return;
+            }
+            let lookups = std::mem::take(&mut self.talk().lookups);
+            let offer = self.make_offer(hash, reckoning.heights.low, &lookups);
+            self.talk().lookups = lookups;
+            match offer {
+                Ok(offer) => {
+                    self.say(&ToRelay::Offer(Box::new(offer)));
+                    self.talk().offers.make(hash);
+                    self.cue(Cue::Change);
+                }
+                Err(reason) => self.reject(&hash, reason),
+            }
+        }
+    }
+
+    /// The queued payments that the balance covers, beside those `offered` already.
+    pub(super) fn offerable(
+        &self,
+        home: &Home,
+        offered: &BTreeSet<PaymentHash>,
+    ) -> Vec<PaymentHash> {
+        let unproposed = |sent: &Outgoing| {
+            self.is_unsigned(sent) && sent.outcome.is_none() && sent.line == home.line
+        };
+        let (offered, waiting): (Vec<_>, Vec<_>) =
+            self.outgoing.select(unproposed).into_iter().partition(|hash| offered.contains(hash));
+        let is_fit = home.owed.len() < MAX_OWED_RECORDS / 2 && home.custody == Custody::Own;
+        if !is_fit || waiting.is_empty() {
+            return Vec::new();
+        }
+        let total = |hash: &PaymentHash| self.outgoing.get(hash).map_or(0, Outgoing::total);
+        let promised =
+            self.held_back() + self.withdrawing() + offered.iter().map(total).sum::<Amount>();
+        let mut funds = home.channel.newest_state().balances.guest.saturating_sub(promised);
+        let affordable =
+            |hash: &PaymentHash| funds.checked_sub(total(hash)).map(|left| funds = left).is_some();
+        let room = MAX_BATCH.saturating_sub(offered.len());
+        waiting.into_iter().take(room).take_while(affordable).collect()
+    }
+
+    pub(super) fn make_offer(
+        &mut self,
+        hash: PaymentHash,
+        height: Height,
+        lookups: &Lookups,
+    ) -> Result<Offer, Rejection> {
+        let refund_hash = self.refund_token(&hash).hash();
+        let home = self.account.usable_home().expect("it trades");
+        let offered_in = (home.index, home.channel.newest_state().number);
+        let order = self.outgoing.get(&hash).and_then(|sent| sent.payee.zip(sent.sealing));
+        let (payee, Sealing { ephemeral, secret, .. }) = order.ok_or(Rejection::Lapsed)?;
+        let (payee_relay, bucket) = lookups.find(&payee);
+        let sent = self.outgoing.fix_expiry(&hash, height);
+        let (face, fee, note) =
+            (sent.face, sent.fee, Note { refund_hash, memo: sent.memo.clone() });
+        let words = codec::encode(&(sent.id, &sent.memo));
+        let sealed = self.label_key(&face, fee, offered_in).seal([0; 12], &[], words);
+        let label = codec::encode(&(offered_in, sealed));
+        let notice = self.setup.directory.relay(payee_relay).and_then(|relay| {
+            Notice::seal(
+                &DhKey::new(ephemeral),
+                &secret,
+                (&relay.link_key, &payee.phone, &payee.identity_key),
+                &face,
+                &note,
+            )
+        });
+        let (notice, spare) = notice.ok_or(Rejection::UnknownRelay)?;
+        let release_hash = secret.release_token().hash();
+        Ok(Offer { face, fee, release_hash, payee_relay, notice, spare, bucket, label })
+    }
+
+    pub(crate) fn on_saved(&mut self, state: StateNumber) {
+        let live = self.channel().and_then(|channel| {
+            channel.live_states().map(|live| &live.state).filter(|live| live.number <= state).last()
+        });
+        let Some(live) = live else { return };
+        let saved = self.outgoing.select(|sent| {
+            sent.stage == OutgoingStage::Queued
+                && sent.outcome.is_none()
+                && live.lock(&sent.face.hash).is_some()
+        });
+        saved.iter().for_each(|hash| self.mark_saved(hash));
+    }
+
+    pub(super) fn mark_saved(&mut self, hash: &PaymentHash) {
+        self.turn.events.extend(self.outgoing.save(hash));
+    }
+
+    pub(crate) fn on_rejected(&mut self, hash: PaymentHash, reason: Rejection) {
+        if !self.is_locked(&hash) && self.talk().offers.forget(&hash) {
+            self.reject(&hash, reason);
+        }
+    }
+
+    /// Whether this file has never signed for the payment's hold.
+    pub(crate) fn is_unsigned(&self, sent: &Outgoing) -> bool {
+        sent.stage == OutgoingStage::Queued
+            && sent.returned_after.is_none()
+            && sent.back_from.is_none()
+            && !self.is_locked(&sent.face.hash)
+    }
+
+    /// Whether a state that either side could publish, unrevoked, has this hold.
+    pub(crate) fn is_locked(&self, hash: &PaymentHash) -> bool {
+        let mut states = self.account.homes().flat_map(|home| home.channel.live_states());
+        states.any(|live| live.state.lock(hash).is_some())
+    }
+
+    pub(crate) fn reject(&mut self, hash: &PaymentHash, reason: Rejection) {
+        self.turn.events.extend(self.outgoing.reject(hash, reason));
+    }
+}

@@ -1,0 +1,73 @@
+//! What one session has offered, and what it has been told of the outcomes.
+
+use std::collections::BTreeSet;
+
+use tallyfern_wire::PaymentHash;
+use tallyfern_wire::channel::Changes;
+
+use super::OutgoingPayments;
+use crate::invariants::{Broken, holds};
+
+#[derive(Default)]
+pub(crate) struct Offers {
+    /// Offered in this session, and not yet in a complete update.
+    standing: BTreeSet<PaymentHash>,
+    /// The payments whose outcome the relay has told in its greeting.
+    told: BTreeSet<PaymentHash>,
+    /// Delivered since the greeting. A busy relay leaves their holds for its next update.
+    lingering: BTreeSet<PaymentHash>,
+}
+
+impl Offers {
+    pub fn standing(&self) -> &BTreeSet<PaymentHash> {
+        &self.standing
+    }
+
+    pub(super) fn make(&mut self, hash: PaymentHash) {
+        self.standing.insert(hash);
+    }
+
+    /// Tells whether it stood.
+    pub fn forget(&mut self, hash: &PaymentHash) -> bool {
+        self.standing.remove(hash)
+    }
+
+    pub fn on_update(&mut self, changes: &Changes) {
+        changes.added.iter().for_each(|hold| _ = self.standing.remove(&hold.hash));
+        changes.resolved().for_each(|hash| _ = self.lingering.remove(&hash));
+    }
+
+    /// They are made again in the spliced channel.
+    pub fn switch_channel(&mut self) {
+        self.standing.clear();
+    }
+
+    pub(super) fn note_told(&mut self, hash: PaymentHash) {
+        self.told.insert(hash);
+    }
+
+    pub(super) fn end_greeting(&mut self) -> BTreeSet<PaymentHash> {
+        std::mem::take(&mut self.told)
+    }
+
+    pub(super) fn let_linger(&mut self, hash: PaymentHash) {
+        self.lingering.insert(hash);
+    }
+
+    pub(super) fn lingers(&self, hash: &PaymentHash) -> bool {
+        self.lingering.contains(hash)
+    }
+
+    pub(super) fn check(
+        &self,
+        is_welcomed: bool,
+        outgoing: &OutgoingPayments,
+    ) -> Result<(), Broken> {
+        holds(!is_welcomed || self.told.is_empty(), "the welcome ends what a greeting tells")?;
+        holds(is_welcomed || self.lingering.is_empty(), "no hold lingers before the welcome")?;
+        let mut offered = self.standing.iter().filter_map(|hash| outgoing.get(hash));
+        holds(offered.all(|sent| sent.face.expiry > 0), "an offer has an expiry")?;
+        let mut lingering = self.lingering.iter().filter_map(|hash| outgoing.get(hash));
+        holds(lingering.all(|sent| !sent.is_undecided()), "only a decided payment's hold lingers")
+    }
+}

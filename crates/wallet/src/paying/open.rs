@@ -1,0 +1,241 @@
+//! The open payments that this wallet makes, and every step by which one of them changes.
+//!
+//! A step that the user is to be shown gives its event, so that no stage changes in silence.
+
+use std::ops::Deref;
+
+use tallyfern_wire::invoice::Payee;
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::phone::{Ending, Outcome, Rejection};
+use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, StateNumber, deadlines};
+
+use super::record::{Expiry, Outgoing, OutgoingStage, Sealing};
+use crate::account::Line;
+use crate::invariants::{Broken, holds};
+use crate::payment::Book;
+use crate::{Direction, Event, Payment};
+
+#[derive(Default)]
+pub(crate) struct OutgoingPayments(Book<Outgoing>);
+
+/// What an order and a backup both say of a payment.
+pub(super) struct Terms {
+    pub id: u64,
+    pub face: Face,
+    pub fee: Amount,
+    pub memo: String,
+    pub line: Line,
+}
+
+impl Terms {
+    fn queued(self) -> Outgoing {
+        let Terms { id, face, fee, memo, line } = self;
+        Outgoing {
+            id,
+            payee: None,
+            face,
+            fee,
+            memo,
+            stage: OutgoingStage::Queued,
+            line,
+            sealing: None,
+            outcome: None,
+            returned_after: None,
+            safe: false,
+            back_from: None,
+        }
+    }
+}
+
+fn direction(sent: Outgoing) -> Direction {
+    Direction::Outgoing(Box::new(sent))
+}
+
+impl Deref for OutgoingPayments {
+    type Target = Book<Outgoing>;
+
+    fn deref(&self) -> &Book<Outgoing> {
+        &self.0
+    }
+}
+
+impl OutgoingPayments {
+    pub fn load(&mut self, number: u64, sent: Outgoing) {
+        self.0.load(sent.face.hash, number, sent);
+    }
+
+    pub fn to_records(&self) -> impl Iterator<Item = Payment> {
+        self.0.records(direction)
+    }
+
+    pub fn store_all(&mut self) {
+        self.0.store_all();
+    }
+
+    pub fn take_writes(&mut self, writes: &mut Vec<Payment>) {
+        self.0.take_writes(direction, writes);
+    }
+
+    fn selected(&mut self, hash: &PaymentHash) -> &mut Outgoing {
+        self.0.edit(hash).expect("the caller has seen it open")
+    }
+
+    #[must_use]
+    pub(super) fn queue(
+        &mut self,
+        number: u64,
+        terms: Terms,
+        payee: Payee,
+        sealing: Sealing,
+    ) -> Event {
+        let Terms { id, face, fee, .. } = terms;
+        let sent = Outgoing { payee: Some(payee), sealing: Some(sealing), ..terms.queued() };
+        self.0.add(face.hash, number, sent);
+        Event::Queued { id, amount: face.amount, fee }
+    }
+
+    /// For an offer that is made at `height`.
+    pub(super) fn fix_expiry(&mut self, hash: &PaymentHash, height: Height) -> &Outgoing {
+        let sent = self.selected(hash);
+        sent.face.expiry = match sent.sealing.expect("only an order is offered").expiry {
+            Expiry::After(blocks) => height.saturating_add(blocks),
+            Expiry::At(expiry) => expiry.max(1),
+        };
+        sent
+    }
+
+    #[must_use]
+    pub(super) fn save(&mut self, hash: &PaymentHash) -> Option<Event> {
+        let sent = self.0.edit(hash).filter(|sent| sent.stage == OutgoingStage::Queued)?;
+        sent.stage = OutgoingStage::Saved;
+        let (id, fee, expiry) = (sent.id, sent.fee, sent.face.expiry);
+        Some(Event::Saved { id, hash: *hash, expiry, cutoff: deadlines::cutoff(expiry), fee })
+    }
+
+    #[must_use]
+    pub(super) fn reject(&mut self, hash: &PaymentHash, reason: Rejection) -> Option<Event> {
+        let sent = self.0.edit(hash)?;
+        sent.stage = OutgoingStage::Rejected(reason);
+        let id = sent.id;
+        self.0.finish(hash);
+        Some(Event::Rejected { id, reason })
+    }
+
+    /// Keeps the relay's word of a refund until the money is safe. Gives the payment's stage.
+    pub(super) fn hear(&mut self, outcome: Outcome) -> Option<OutgoingStage> {
+        let sent = self.0.edit(&outcome.ending.hash())?;
+        if sent.is_undecided() && !matches!(outcome.ending, Ending::Delivered(_)) {
+            sent.outcome = Some(outcome);
+        }
+        Some(sent.stage)
+    }
+
+    #[must_use]
+    pub(super) fn deliver(&mut self, preimage: &Preimage, decided: Height) -> [Option<Event>; 2] {
+        let hash = preimage.hash();
+        let saved = self.save(&hash);
+        let delivered = self.0.edit(&hash).filter(|sent| sent.is_undecided()).map(|sent| {
+            sent.stage = OutgoingStage::Delivered { decided };
+            sent.outcome = Some(Outcome { ending: Ending::Delivered(*preimage), decided });
+            Event::Delivered { id: sent.id, decided }
+        });
+        [saved, delivered]
+    }
+
+    /// The phone has signed `state`, or the chain has shown it, and it gives the hold back.
+    pub fn prove_return(&mut self, hash: &PaymentHash, state: StateNumber) {
+        self.0.edit(hash).into_iter().for_each(|sent| sent.back_from = Some(state));
+    }
+
+    /// The update that gives the hold back is complete.
+    pub(super) fn return_hold(
+        &mut self,
+        hash: &PaymentHash,
+        last_state: StateNumber,
+        decided: Height,
+    ) {
+        let Some(sent) = self.0.edit(hash) else { return };
+        if !sent.is_undecided() {
+            return self.0.finish(hash);
+        }
+        sent.returned_after = Some(last_state);
+        sent.outcome.get_or_insert(Outcome { ending: Ending::Refunded(*hash), decided });
+    }
+
+    pub(super) fn make_safe(&mut self, hash: &PaymentHash) {
+        let sent = self.selected(hash);
+        (sent.safe, sent.back_from) = (true, sent.back_from.or(Some(0)));
+    }
+
+    pub(super) fn lose_sight_of_hold(&mut self, hash: &PaymentHash) {
+        let sent = self.selected(hash);
+        (sent.safe, sent.back_from) = (true, None);
+    }
+
+    /// One that is in doubt stays open until its relay has the refund token.
+    #[must_use]
+    pub(super) fn refund(&mut self, Outcome { ending, decided }: Outcome) -> [Option<Event>; 2] {
+        let hash = ending.hash();
+        let saved = self.save(&hash);
+        let sent = self.selected(&hash);
+        sent.stage = OutgoingStage::Refunded { decided };
+        let refunded = Event::Refunded { id: sent.id, decided };
+        if !matches!(ending, Ending::RefundedInDoubt(_)) {
+            self.0.finish(&hash);
+        }
+        [saved, Some(refunded)]
+    }
+
+    /// Nothing more is to be done for a payment that is decided.
+    pub fn finish(&mut self, hash: &PaymentHash) {
+        self.0.finish(hash);
+    }
+
+    /// One that is undecided ends as *elsewhere*.
+    pub fn leave_to_other_copy(&mut self, hash: &PaymentHash) {
+        let undecided = self.0.edit(hash).filter(|sent| sent.is_undecided());
+        undecided.into_iter().for_each(|sent| sent.stage = OutgoingStage::Elsewhere);
+        self.0.finish(hash);
+    }
+
+    /// Takes in one that only a backup knows.
+    pub(super) fn recover(&mut self, number: u64, terms: Terms, back_from: Option<StateNumber>) {
+        self.0.add(terms.face.hash, number, Outgoing { back_from, ..terms.queued() });
+    }
+
+    /// A backup has one that the file knew, perhaps in a channel that a later copy has spliced.
+    pub(super) fn rejoin(
+        &mut self,
+        hash: &PaymentHash,
+        line: Line,
+        back_from: Option<StateNumber>,
+    ) {
+        let sent = self.selected(hash);
+        // The chain is read again for what the file alone could not prove.
+        if std::mem::replace(&mut sent.line, line) != line || sent.back_from.is_none() {
+            (sent.safe, sent.back_from) = (false, None);
+        }
+        sent.back_from = sent.back_from.or(back_from);
+    }
+
+    /// Its hold has gone into a splice that a restored wallet knows as `line`.
+    pub fn carry_over(&mut self, hash: &PaymentHash, line: Line) {
+        self.selected(hash).line = line;
+    }
+
+    /// A splice starts again at state 0, with all that the old channel had returned.
+    pub fn count_states_afresh(&mut self, line: Line) {
+        for hash in self.select(|it| it.line == line && it.back_from.is_some()) {
+            self.prove_return(&hash, 0);
+        }
+    }
+
+    pub(super) fn check(&self) -> Result<(), Broken> {
+        self.iter().try_for_each(|sent| {
+            let is_over =
+                matches!(sent.stage, OutgoingStage::Rejected(_) | OutgoingStage::Elsewhere);
+            holds(!is_over, "a payment that is rejected or elsewhere is finished")?;
+            sent.check()
+        })
+    }
+}

@@ -1,0 +1,112 @@
+//! The stored record of a payment that this wallet makes.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::channel::{Lock, Side};
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::invoice::Payee;
+use tallyfern_wire::payment::{Face, PaymentSecret};
+use tallyfern_wire::phone::{Ending, Outcome, Rejection};
+use tallyfern_wire::{Amount, Height, StateNumber};
+
+use crate::account::Line;
+use crate::invariants::{Broken, holds};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expiry {
+    /// Blocks from the moment of locking.
+    After(Height),
+    At(Height),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outgoing {
+    pub id: u64,
+    /// `None` for a payment that came back from a backup.
+    pub payee: Option<Payee>,
+    /// Its expiry is 0 until the payment is first offered.
+    pub face: Face,
+    pub fee: Amount,
+    pub memo: String,
+    pub stage: OutgoingStage,
+    pub(crate) line: Line,
+    pub(crate) sealing: Option<Sealing>,
+    /// The relay's word, which is not yet shown if the money is not yet safe.
+    pub(crate) outcome: Option<Outcome>,
+    /// The last state with the hold, once an update has given the hold back.
+    pub(crate) returned_after: Option<StateNumber>,
+    /// The hold's money is back, and the relay can no longer take it.
+    pub(crate) safe: bool,
+    /// The first state known to have given the hold back. In a restored channel, a `safe` payment
+    /// without it has only left the channel, perhaps as paid (R18).
+    pub(crate) back_from: Option<StateNumber>,
+}
+
+/// What it takes to offer a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sealing {
+    pub expiry: Expiry,
+    pub ephemeral: Secret,
+    pub secret: PaymentSecret,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutgoingStage {
+    /// In the outbox, or offered and not yet acknowledged.
+    Queued,
+    Saved,
+    Delivered {
+        decided: Height,
+    },
+    Refunded {
+        decided: Height,
+    },
+    Rejected(Rejection),
+    /// This wallet has no proof of how it ended. Nothing is held for it any more.
+    Elsewhere,
+}
+
+impl Outgoing {
+    /// What the payment takes from the balance.
+    pub fn total(&self) -> Amount {
+        self.face.amount + self.fee
+    }
+
+    pub(crate) fn hold(&self) -> Lock {
+        let Face { hash, expiry, .. } = self.face;
+        Lock { hash, amount: self.total(), expiry, offered_by: Side::Guest }
+    }
+
+    /// Its money is back, and only the relay's word is missing.
+    pub(crate) fn awaits_outcome(&self) -> bool {
+        self.is_undecided() && self.safe && self.outcome.is_none()
+    }
+
+    pub(crate) fn is_undecided(&self) -> bool {
+        matches!(self.stage, OutgoingStage::Queued | OutgoingStage::Saved)
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Broken> {
+        let ending = self.outcome.map(|outcome| outcome.ending);
+        holds(ending.is_none_or(|it| it.hash() == self.face.hash), "an outcome is its payment's")?;
+        holds(
+            matches!(self.stage, OutgoingStage::Delivered { .. })
+                == matches!(ending, Some(Ending::Delivered(_))),
+            "a payment is delivered exactly when its preimage is known",
+        )?;
+        holds(
+            !matches!(self.stage, OutgoingStage::Refunded { .. })
+                || (self.safe && ending.is_some()),
+            "a refund is shown only with its money safe and its outcome told",
+        )?;
+        holds(self.returned_after.is_none() || ending.is_some(), "a returned hold has an outcome")?;
+        let was_saved = matches!(
+            self.stage,
+            OutgoingStage::Saved | OutgoingStage::Delivered { .. } | OutgoingStage::Refunded { .. }
+        );
+        holds(!was_saved || self.face.expiry > 0, "only a payment that was offered is saved")?;
+        holds(
+            self.payee.is_some() == self.sealing.is_some(),
+            "an order has all that its offer takes",
+        )
+    }
+}

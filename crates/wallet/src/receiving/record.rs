@@ -1,0 +1,50 @@
+//! The stored record of a payment that this wallet claims.
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::{Preimage, RefundHash, StateNumber};
+
+use crate::account::Line;
+use crate::invariants::{Broken, holds};
+
+/// A payment whose preimage the wallet has sent out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incoming {
+    pub face: Face,
+    pub memo: String,
+    pub stage: IncomingStage,
+    pub(crate) preimage: Preimage,
+    pub(crate) line: Line,
+    /// `None` for a payment that 0.2.0 took from a backup.
+    pub(crate) refund_hash: Option<RefundHash>,
+    /// The money is in this phone's balance, or in its coins on chain.
+    pub(crate) settled: bool,
+    /// Towers or the chain keep the relay from taking the money back.
+    pub(crate) guarded: bool,
+    /// The relay's word, which is not yet shown if the money is not yet guarded.
+    pub(crate) delivered: bool,
+    /// The relay has shown the preimage.
+    pub(crate) known_to_relay: bool,
+    /// The first state known to have the money in this phone's balance (R18).
+    pub(crate) paid_from: Option<StateNumber>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IncomingStage {
+    Pending,
+    Received,
+    /// The payer was refunded.
+    Lapsed,
+    /// This wallet has no proof of how it ended. What the claim paid is kept.
+    Elsewhere,
+}
+
+impl Incoming {
+    pub(crate) fn check(&self) -> Result<(), Broken> {
+        holds(self.preimage.hash() == self.face.hash, "a claimed payment has its preimage")?;
+        holds(
+            self.stage != IncomingStage::Pending || !(self.delivered && self.guarded),
+            "a payment that is delivered and guarded is shown",
+        )
+    }
+}
