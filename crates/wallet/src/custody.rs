@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::Secret;
 
-use crate::account::{Custody, Line, Phase};
+use crate::account::{Custody, Phase};
 use crate::{CloseReport, Event, Heir, Outgoing, OutgoingStage, Wallet};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,19 +83,14 @@ impl Wallet {
                 home.phase = Phase::Closing { publish: false, report: CloseReport::default() };
             }
         }
-        spliced_line.into_iter().for_each(|line| self.count_states_afresh(line));
+        if let Some(line) = spliced_line {
+            self.outgoing.count_states_afresh(line);
+            self.incoming.count_states_afresh(line);
+        }
         self.drop_opening();
         let is_delivered = |sent: &Outgoing| matches!(sent.stage, OutgoingStage::Delivered { .. });
         let over = self.outgoing.select(|sent| self.is_unsigned(sent) || is_delivered(sent));
         over.iter().for_each(|hash| self.outgoing.leave_to_other_copy(hash));
-    }
-
-    /// A splice starts again at state 0, with all that the old channel had returned or settled.
-    fn count_states_afresh(&mut self, line: Line) {
-        self.outgoing.count_states_afresh(line);
-        for hash in self.incoming.select(|it| it.line == line && it.settled) {
-            self.incoming.edit(&hash).expect("it is open").paid_from = Some(0);
-        }
     }
 
     /// `proof` must be something that only another copy of this file can have brought about.

@@ -79,8 +79,6 @@ impl Wallet {
 
     fn may_letters_follow(&self, changes: &Changes) -> bool {
         let last = changes.claims.last().and_then(|claim| claim.hashes.last());
-        self.session().is_some_and(|session| {
-            !session.has_declined && last.is_some_and(|hash| !session.letters.contains_key(hash))
-        })
+        self.session().zip(last).is_some_and(|(session, hash)| session.inbox.may_follow(hash))
     }
 }

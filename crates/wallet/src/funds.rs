@@ -240,7 +240,7 @@ impl Wallet {
         let home = self.account.usable_home().expect("it trades");
         let number = home.channel.state().number;
         let is_idle =
-            home.channel.is_at_rest() && session.is_quiet() && !self.has_payments(home.line);
+            home.channel.is_at_rest() && session.inbox.is_empty() && !self.has_payments(home.line);
         if is_idle && session.asked_to_leave != Some(number) {
             self.talk().asked_to_leave = Some(number);
             self.say(&ToRelay::Leave(payout));

@@ -19,6 +19,7 @@ impl Wallet {
         turn.payments.iter().try_for_each(Payment::check)?;
         self.check_numbers()?;
         self.check_paying()?;
+        self.check_receiving()?;
         self.check_towers()
     }
 

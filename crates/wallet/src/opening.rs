@@ -144,7 +144,7 @@ impl Wallet {
         let Some(session) = self.session().filter(|session| session.invited) else { return };
         let home = self.account.usable_home().filter(|home| home.channel.is_at_rest());
         let is_free = self.account.next.is_none() && self.account.recovery.is_none();
-        let amounts = || session.letters.values().map(|letter| letter.face.amount);
+        let amounts = || session.inbox.faces().map(|face| face.amount);
         let goes_first = |room: Amount| {
             amounts().fold(0, Amount::saturating_add) > room
                 && (self.slow_round_trip_ms().is_some() || amounts().all(|it| it > room))

@@ -79,12 +79,12 @@ impl Wallet {
         };
         let (tag, state) = (home.ticket.tag, home.channel.state());
         let number = state.number;
-        if session.named && home.has_revealed() && session.receipted != Some(number) {
+        if session.named && home.has_revealed() && !session.answers.has_receipted(number) {
             // A payment that has finished needs no receipt, and only keeps its place in the list.
             let amount = |hash| self.incoming.get(&hash).map_or(0, |got| got.face.amount);
             let mac = |&hash| self.receipt(Kind::Claim(amount(hash)), tag, hash, number + 1).mac;
             let macs = state.claimed_hashes().map(mac).collect();
-            self.talk().receipted = Some(number);
+            self.talk().answers.receipt(number);
             self.say(&ToRelay::ClaimReceipts(number, macs));
         }
     }
@@ -92,20 +92,20 @@ impl Wallet {
     /// Only all the letters of a lock show that it pays in full, and the relay drops each once it is
     /// shown. So a payment that is left pending needs a receipt, and its first may never have arrived.
     pub(crate) fn vouch_for_ended_claims(&mut self) {
-        let Some(session) = self.session().filter(|it| it.welcomed) else { return };
+        if !self.session().is_some_and(|it| it.welcomed) {
+            return;
+        }
         let ended_tag = |got: &Incoming| {
             let home = self.account.line(got.line).filter(|it| !it.is_usable());
             home.filter(|_| self.is_here(got.line)).map(|it| it.ticket.tag)
         };
-        let due = self.incoming.iter().filter(|got| {
-            got.stage == IncomingStage::Pending
-                && got.guarded
-                && !session.vouched.contains(&got.face.hash)
-        });
+        let due =
+            self.incoming.iter().filter(|got| got.stage == IncomingStage::Pending && got.guarded);
         let due: Vec<_> = due.filter_map(|got| Some((ended_tag(got)?, got.face))).collect();
         for (tag, face) in due {
-            self.talk().vouched.insert(face.hash);
-            self.leave_receipt(Kind::FairLock(face.amount), tag, face.hash, 0);
+            if self.talk().answers.vouch(face.hash) {
+                self.leave_receipt(Kind::FairLock(face.amount), tag, face.hash, 0);
+            }
         }
     }
 

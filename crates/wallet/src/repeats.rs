@@ -22,7 +22,7 @@ impl Wallet {
         mut is_stored: impl FnMut(&PaymentHash) -> Result<bool, E>,
     ) -> Result<(), E> {
         let mut hashes = self.new_locked_letters();
-        hashes.extend(self.session_mut().into_iter().flat_map(|it| it.new_letters.drain(..)));
+        hashes.extend(self.session_mut().into_iter().flat_map(|it| it.inbox.take_new()));
         for hash in hashes {
             let is_received =
                 |got: &Incoming| got.face.hash == hash && got.stage == IncomingStage::Received;
@@ -41,9 +41,7 @@ impl Wallet {
             return;
         }
         self.drop_locked_letter(&hash);
-        let Some(session) = self.session_mut() else { return };
-        if session.letters.remove(&hash).is_some() | session.early_letters.remove(&hash).is_some() {
-            session.decline(hash);
-        }
+        let refusal = self.session_mut().and_then(|session| session.inbox.decline(hash));
+        refusal.iter().for_each(|refusal| self.say(refusal));
     }
 }

@@ -1,12 +1,10 @@
 //! One conversation with the relay, and where each of its messages goes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tallyfern_channel::Violation;
 use tallyfern_wire::channel::Open;
-use tallyfern_wire::crypto::DhKey;
 use tallyfern_wire::frame::Frames;
-use tallyfern_wire::payment::Letter;
 use tallyfern_wire::phone::{ChannelStatus, ToPhone, ToRelay};
 use tallyfern_wire::{PaymentHash, RevocationSecret, StateNumber};
 
@@ -17,7 +15,7 @@ use crate::foresight::Cue;
 use crate::moving::Lookups;
 use crate::opening::Applying;
 use crate::paying::Offers;
-use crate::receiving::OpenLetter;
+use crate::receiving::{ClaimAnswers, Inbox};
 
 #[derive(Default)]
 pub(crate) struct Session {
@@ -44,45 +42,22 @@ pub(crate) struct Session {
     pub offers: Offers,
     pub cue: Cue,
     pub draft: Option<Draft>,
-    pub payment_key: Option<DhKey>,
-    pub letters: BTreeMap<PaymentHash, OpenLetter>,
-    pub unreleased: Vec<PaymentHash>,
-    pub has_declined: bool,
-    /// Those of this turn, for `Wallet::decline_repeats`.
-    pub new_letters: Vec<PaymentHash>,
-    /// The relay has letters that it has yet to show.
-    pub more_letters: bool,
-    /// The relay has seen these payments' locks time out on chain, and the phone has yet to.
-    pub early_letters: BTreeMap<PaymentHash, Letter>,
+    pub inbox: Inbox,
     /// The payments whose letter this session has asked for.
     pub asked_letters: BTreeSet<PaymentHash>,
-    /// The state whose claim locks this session has cancelled, or opened for the relay.
-    pub answered: Option<StateNumber>,
-    /// The state whose claim locks this session has left receipts for.
-    pub receipted: Option<StateNumber>,
-    /// The payments in ended channels that this session has left receipts for.
-    pub vouched: BTreeSet<PaymentHash>,
+    pub answers: ClaimAnswers,
 }
 
 impl Session {
-    pub fn decline(&mut self, hash: PaymentHash) {
-        self.has_declined = true;
-        self.frames.push(&ToRelay::Decline(hash));
-    }
-
-    pub fn is_quiet(&self) -> bool {
-        self.letters.is_empty()
-    }
-
     pub fn is_idle(&self) -> bool {
-        self.welcomed && self.is_quiet() && !self.invited && self.applying.is_none()
+        self.welcomed && self.inbox.is_empty() && !self.invited && self.applying.is_none()
     }
 
     /// Letters and their releases carry over a splice. Offers are made again.
     pub fn switch_channel(&mut self) {
         (self.trading, self.asked_splice, self.invited) = (true, false, false);
-        (self.last_secret, self.asked_to_leave, self.answered) = (None, None, None);
-        (self.receipted, self.draft) = (None, None);
+        (self.last_secret, self.asked_to_leave, self.draft) = (None, None, None);
+        self.answers.switch_channel();
         self.offers.switch_channel();
     }
 
@@ -118,10 +93,7 @@ impl Wallet {
             ToPhone::Welcome(status) => self.on_welcome(status),
             ToPhone::Outcome(outcome) => self.on_outcome(outcome),
             ToPhone::Verdict(hash, verdict) => self.on_verdict(hash, verdict),
-            ToPhone::Revealed(preimage) => {
-                self.talk().expects_news = true;
-                self.note_progress(&preimage.hash(), |got| got.known_to_relay = true)
-            }
+            ToPhone::Revealed(preimage) => self.on_revealed(&preimage),
             ToPhone::Unclaimed(hash) => self.on_unclaimed(&hash),
             ToPhone::LockedLetter(hash, letter) => self.on_locked_letter(hash, letter.as_deref()),
             ToPhone::TokenStored(hash) => self.on_token_stored(&hash),
@@ -158,8 +130,8 @@ impl Wallet {
             ToPhone::LookAgain(hash) => drop(self.talk().offers.forget(&hash)),
             ToPhone::MoveStored => self.on_move_stored(),
             ToPhone::Letter(letter) => return self.on_letter(&letter),
-            ToPhone::MoreLetters(more) => self.talk().more_letters = more,
-            ToPhone::LetterWithdrawn(hash) => self.on_letter_withdrawn(&hash),
+            ToPhone::MoreLetters(more) => self.talk().inbox.expect_more(more),
+            ToPhone::LetterWithdrawn(hash) => drop(self.talk().inbox.withdraw(&hash)),
             ToPhone::Unreached(request) => self.on_group_unreached(request),
             ToPhone::Attestation { request, tower, attestation } => {
                 self.on_attestation(request, tower, &attestation)

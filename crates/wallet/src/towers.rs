@@ -85,7 +85,7 @@ impl Wallet {
     /// Whether a payment is moving, or the phone has yet to hear from its towers.
     pub(crate) fn wants_height(&self) -> bool {
         self.coverage.as_ref().is_none_or(|coverage| !coverage.towers.height.is_known())
-            || self.session().is_some_and(|session| !session.is_quiet())
+            || self.session().is_some_and(|session| !session.inbox.is_empty())
             || self.channel().is_some_and(|channel| !channel.state().claims.is_empty())
             || self.outgoing.iter().any(|sent| sent.stage == OutgoingStage::Queued)
     }

@@ -14,9 +14,8 @@ pub(crate) const MAX_OWED_RECORDS: usize = MAX_ENVELOPE_RECORDS - 1;
 
 impl Wallet {
     pub(crate) fn on_relays_step(&mut self, step: Step) -> Result<(), Violation> {
-        // A relay proposes the next state only once it has the phone's answer to the last one's claims.
         if step.changes.is_some() {
-            self.talk().answered = step.state.checked_sub(1);
+            self.talk().answers.on_proposal(step.state);
         }
         self.on_step(step)
     }

@@ -18,8 +18,8 @@ use crate::choosing::Search;
 use crate::closing::Unopened;
 use crate::link::RelayLink;
 use crate::paying::{OfferedEarly, OutgoingPayments};
-use crate::payment::Book;
 use crate::reading::ChainWatch;
+use crate::receiving::IncomingPayments;
 use crate::session::Session;
 use crate::towers::Towers;
 use crate::visits::Revisit;
@@ -39,7 +39,7 @@ pub struct Wallet {
     pub(crate) setup: Setup,
     pub(crate) account: StoredAccount,
     pub(crate) outgoing: OutgoingPayments,
-    pub(crate) incoming: Book<Incoming>,
+    pub(crate) incoming: IncomingPayments,
     pub(crate) coverage: Option<Box<Coverage>>,
     pub(crate) now_ms: u64,
     /// The numbers for hellos that the account has reserved, and no hello has used.
@@ -109,14 +109,13 @@ impl Wallet {
         for Payment { number, direction, .. } in open {
             match direction {
                 Direction::Outgoing(sent) => self.outgoing.load(number, *sent),
-                Direction::Incoming(got) => self.incoming.load(got.face.hash, number, got),
+                Direction::Incoming(got) => self.incoming.load(number, got),
             }
         }
     }
 
     pub(crate) fn open_payments(&self) -> Vec<Payment> {
-        let sent = self.outgoing.to_records();
-        sent.chain(self.incoming.records(Direction::Incoming)).collect()
+        self.outgoing.to_records().chain(self.incoming.to_records()).collect()
     }
 
     fn with_account(setup: Setup, account: StoredAccount) -> Self {
@@ -124,7 +123,7 @@ impl Wallet {
             setup,
             account,
             outgoing: OutgoingPayments::default(),
-            incoming: Book::default(),
+            incoming: IncomingPayments::default(),
             coverage: None,
             now_ms: 0,
             attempts: 0..0,
@@ -322,7 +321,7 @@ impl Wallet {
         }
         self.note_shown_payments();
         self.outgoing.take_writes(&mut turn.payments);
-        self.incoming.take_writes(Direction::Incoming, &mut turn.payments);
+        self.incoming.take_writes(&mut turn.payments);
         self.store_account(&mut turn);
         turn
     }

@@ -176,9 +176,4 @@ impl Wallet {
             self.leave_unproved(hash);
         }
     }
-
-    fn on_claim_lost(&mut self, hash: &PaymentHash) {
-        self.show_lapsed(hash);
-        self.incoming.finish(hash);
-    }
 }

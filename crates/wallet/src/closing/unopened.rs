@@ -65,7 +65,8 @@ impl Wallet {
     pub(crate) fn on_locked_letter(&mut self, hash: PaymentHash, letter: Option<&Letter>) {
         let line = self.covered().unopened.wanted.get(&hash).copied();
         let Some(line) = line.filter(|&line| self.is_here(line)) else { return };
-        let opened = letter.filter(|it| it.face.hash == hash).and_then(|it| self.open_letter(it));
+        let (letter, seed) = (letter.filter(|it| it.face.hash == hash), self.setup.seed);
+        let opened = letter.and_then(|it| self.talk().inbox.open(it, &seed));
         self.covered().unopened.arrived.insert(hash, (line, opened));
     }
 
@@ -106,7 +107,7 @@ impl Wallet {
         for hash in &lock.hashes {
             let letter = self.covered().unopened.letters.remove(hash).expect("the lock pays it");
             // No other channel may claim it too.
-            self.session_mut().into_iter().for_each(|session| drop(session.letters.remove(hash)));
+            self.session_mut().into_iter().for_each(|session| drop(session.inbox.claim(hash)));
             self.add_incoming(letter, line, None);
         }
         self.read_chain_now();

@@ -127,7 +127,7 @@ impl Connection {
     /// What the session has said, and a ping if the relay has been silent too long.
     pub fn take_frames(&mut self, now_ms: u64, patience_ms: u64) -> Vec<Vec<u8>> {
         if self.session.welcomed
-            && let Some(letters) = self.width.take_news(self.session.more_letters)
+            && let Some(letters) = self.width.take_news(self.session.inbox.has_more())
         {
             self.session.frames.push(&ToRelay::ShowAtMost(letters));
         }

@@ -11,6 +11,7 @@ use super::connection::Connection;
 use super::round_trip::GUESS_MS;
 use super::{RoundTrip, SERVICE_MS};
 use crate::LinkId;
+use crate::session::Session;
 
 /// A connection that has lasted this long shows that earlier silences had another cause.
 const STEADY_MS: u64 = 5000;
@@ -53,6 +54,10 @@ impl RelayLink {
 
     pub fn on_welcome(&mut self) {
         self.failures = 0;
+    }
+
+    pub fn session_mut(&mut self) -> Option<&mut Session> {
+        self.connection_mut().map(Connection::session_mut)
     }
 
     pub(super) fn id(&self) -> Option<LinkId> {

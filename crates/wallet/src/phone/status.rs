@@ -64,10 +64,10 @@ pub enum Obstacle {
 impl Wallet {
     pub fn obstacle(&self) -> Option<Obstacle> {
         let Some(session) = self.trading_session() else {
-            let is_held = self.has_unshown_letters() || !self.session()?.is_quiet();
+            let is_held = self.has_unshown_letters() || !self.session()?.inbox.is_empty();
             return is_held.then_some(Obstacle::Channel);
         };
-        let letters = session.letters.len();
+        let letters = session.inbox.faces().len();
         let lacks_height = self.height().is_none() && self.wants_height();
         if lacks_height || !self.account.usable_home()?.owed.is_empty() {
             return Some(Obstacle::Towers);
@@ -149,6 +149,6 @@ impl Wallet {
 
     /// Whether the relay holds payments that it has yet to show.
     pub(super) fn has_unshown_letters(&self) -> bool {
-        self.session().is_some_and(|session| session.more_letters)
+        self.session().is_some_and(|session| session.inbox.has_more())
     }
 }

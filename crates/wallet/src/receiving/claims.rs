@@ -1,0 +1,125 @@
+//! Judging claim locks, and revealing or cancelling them (R4).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyfern_wire::channel::ClaimLock;
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::{Amount, PaymentHash, StateNumber, deadlines};
+
+use super::OpenLetter;
+use crate::Wallet;
+use crate::account::{Claims, Custody, Line};
+use crate::towers::{Heights, Placing};
+
+impl Wallet {
+    /// Reveals or cancels, for all the claim locks of the current state together.
+    pub(crate) fn decide_claims(&mut self) {
+        let (Some(session), Some(home)) = (self.trading_session(), self.account.usable_home())
+        else {
+            return;
+        };
+        let state = home.channel.state();
+        let number = state.number;
+        // A draft that the phone has signed may wait for the preimages.
+        let is_over = home.channel.pending_changes().is_some() && home.claims != Claims::Guarded;
+        if state.claims.is_empty() || is_over {
+            return;
+        }
+        match (home.claims, self.height()) {
+            _ if session.answers.has_answered(number) => {}
+            // It has signed on an old height. The lock would stand until towers are back.
+            (Claims::Untouched, None) if self.has_lost_towers() => {
+                self.account.edit_home().claims = Claims::Refused;
+                // Its releases last as long as the session, and would bring the lock again.
+                self.redial();
+            }
+            (Claims::Untouched, None) | (Claims::Sent | Claims::Unknown, _) => {}
+            (Claims::Untouched, Some(height)) => {
+                let hashes: Vec<_> = state.claimed_hashes().copied().collect();
+                if self.are_fair(&state.claims, height) && home.custody == Custody::Own {
+                    match self.placing(height.high) {
+                        Placing::Placed => return self.reveal(&hashes),
+                        Placing::Asking => return,
+                        Placing::Refused => {}
+                    }
+                } else {
+                    // In case the fault is in this phone's reckoning of the height.
+                    self.forget_height();
+                }
+                self.account.edit_home().claims = Claims::Refused;
+                self.decide_claims();
+            }
+            (Claims::Refused, _) => {
+                self.talk().answers.answer(number);
+                self.say(&ToRelay::CancelClaims(number));
+            }
+            (Claims::Guarded, _) => {
+                self.talk().answers.answer(number);
+                self.say(&ToRelay::Reveal(self.claimed_preimages()));
+            }
+        }
+    }
+
+    pub(crate) fn are_fair(&self, claims: &[ClaimLock], height: Heights) -> bool {
+        self.session().is_some_and(|session| pays_faces(claims, |hash| session.inbox.face(hash)))
+            && claims.iter().all(|claim| self.leaves_time(claim, height))
+    }
+
+    /// R4: time to reveal, and half the window that each note would get alone.
+    fn leaves_time(&self, claim: &ClaimLock, Heights { low, high }: Heights) -> bool {
+        let inbox = &self.session().expect("claims are decided in a session").inbox;
+        let penalty_window = self.setup.directory.penalty_window;
+        let has_window = |face: Face| {
+            let timeout = deadlines::claim_timeout(face.expiry);
+            claim.window >= deadlines::claim_window(timeout, low, penalty_window) / 2
+        };
+        claim.hashes.iter().all(|hash| inbox.face(hash).is_some_and(has_window))
+            && high < claim.payee_deadline()
+    }
+
+    /// Storing the payments comes first; `consult_towers` then sends the preimages.
+    fn reveal(&mut self, hashes: &[PaymentHash]) {
+        let home = self.account.edit_home();
+        home.claims = Claims::Sent;
+        let (line, paid_from) = (home.line, Some(home.channel.state().number + 1));
+        for hash in hashes {
+            let letter = self.talk().inbox.claim(hash).expect("the claim was found fair");
+            self.add_incoming(letter, line, paid_from);
+        }
+    }
+
+    pub(crate) fn add_incoming(
+        &mut self,
+        letter: OpenLetter,
+        line: Line,
+        paid_from: Option<StateNumber>,
+    ) {
+        let pending = self.incoming.claim(self.account.take_number(), letter, line, paid_from);
+        self.emit(pending);
+    }
+
+    pub(crate) fn pays_incoming_in_full(&self, claim: &ClaimLock) -> bool {
+        pays_faces(std::slice::from_ref(claim), |hash| Some(self.incoming.get(hash)?.face))
+    }
+}
+
+/// R4: each claimed letter is known, and is paid once, in full, by its own timeout.
+pub(crate) fn pays_in_full(
+    claims: &[ClaimLock],
+    letters: &BTreeMap<PaymentHash, OpenLetter>,
+) -> bool {
+    pays_faces(claims, |hash| Some(letters.get(hash)?.face))
+}
+
+fn pays_faces(claims: &[ClaimLock], face_of: impl Fn(&PaymentHash) -> Option<Face>) -> bool {
+    let mut seen = BTreeSet::new();
+    claims.iter().all(|claim| {
+        let total = claim.hashes.iter().try_fold(0, |sum: Amount, hash| {
+            let face = face_of(hash)?;
+            let is_in_time = claim.timeout <= deadlines::claim_timeout(face.expiry);
+            sum.checked_add(face.amount).filter(|_| is_in_time && seen.insert(hash))
+        });
+        total == Some(claim.amount)
+    })
+}

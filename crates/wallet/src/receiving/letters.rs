@@ -1,0 +1,47 @@
+//! Taking letters in, and releasing their payments.
+
+use std::collections::BTreeSet;
+
+use tallyfern_channel::Violation;
+use tallyfern_wire::payment::Letter;
+
+use crate::Wallet;
+use crate::account::{Claims, Custody};
+
+impl Wallet {
+    pub(crate) fn on_letter(&mut self, letter: &Letter) -> Result<(), Violation> {
+        self.talk().inbox.require_room()?;
+        match self.incoming.get(&letter.face.hash) {
+            Some(got) if self.is_open(got.line) => {}
+            Some(_) => self.talk().inbox.take_early(letter),
+            None => {
+                let seed = self.setup.seed;
+                let refusal = self.talk().inbox.take(letter, &seed);
+                refusal.iter().for_each(|refusal| self.say(refusal));
+            }
+        }
+        Ok(())
+    }
+
+    fn sort_letters(&mut self) {
+        let session = self.coverage.as_mut().and_then(|coverage| coverage.link.session_mut());
+        let refusals = session.map(|it| it.inbox.sort(&self.incoming, &self.setup.seed));
+        refusals.iter().flatten().for_each(|refusal| self.say(refusal));
+    }
+
+    /// Only while towers answer, as a claim that they cannot guard would tie up the relays.
+    pub(crate) fn release_letters(&mut self) {
+        self.sort_letters();
+        let is_due = self.trading_session().is_some_and(|it| it.inbox.has_unreleased());
+        let home = self.account.usable_home().filter(|home| home.custody == Custody::Own);
+        let Some(home) = home.filter(|_| is_due && self.reckoned_height().is_some()) else {
+            return;
+        };
+        // A letter in a claim lock needs its release only if that is cancelled.
+        let claimed = home.channel.newest_state().claimed_hashes();
+        let claimed: BTreeSet<_> =
+            claimed.copied().filter(|_| home.claims != Claims::Refused).collect();
+        let releases = self.talk().inbox.release_all_but(&claimed);
+        releases.iter().for_each(|release| self.say(release));
+    }
+}

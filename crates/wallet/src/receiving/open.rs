@@ -1,0 +1,167 @@
+//! The open payments that this wallet has claimed, and every step by which one of them changes.
+//!
+//! A step that the user is to be shown gives its event, so that no stage changes in silence.
+
+use std::ops::Deref;
+
+use tallyfern_wire::{PaymentHash, StateNumber};
+
+use super::inbox::OpenLetter;
+use super::record::{Incoming, IncomingStage};
+use crate::account::Line;
+use crate::invariants::{Broken, holds};
+use crate::payment::Book;
+use crate::{Direction, Event, Payment};
+
+#[derive(Default)]
+pub(crate) struct IncomingPayments(Book<Incoming>);
+
+/// What the wallet learns of a claim. Each stays true once it is.
+#[derive(Clone, Copy)]
+pub(super) enum Progress {
+    KnownToRelay,
+    Delivered,
+    Guarded,
+}
+
+impl Deref for IncomingPayments {
+    type Target = Book<Incoming>;
+
+    fn deref(&self) -> &Book<Incoming> {
+        &self.0
+    }
+}
+
+impl IncomingPayments {
+    pub fn load(&mut self, number: u64, got: Incoming) {
+        self.0.load(got.face.hash, number, got);
+    }
+
+    pub fn to_records(&self) -> impl Iterator<Item = Payment> {
+        self.0.records(Direction::Incoming)
+    }
+
+    pub fn store_all(&mut self) {
+        self.0.store_all();
+    }
+
+    pub fn take_writes(&mut self, writes: &mut Vec<Payment>) {
+        self.0.take_writes(Direction::Incoming, writes);
+    }
+
+    fn pending(&mut self, hash: &PaymentHash) -> Option<&mut Incoming> {
+        self.0.edit(hash).filter(|got| got.stage == IncomingStage::Pending)
+    }
+
+    #[must_use]
+    pub(super) fn claim(
+        &mut self,
+        number: u64,
+        OpenLetter { face, secret, note }: OpenLetter,
+        line: Line,
+        paid_from: Option<StateNumber>,
+    ) -> Event {
+        let got = Incoming {
+            face,
+            memo: note.memo.clone(),
+            stage: IncomingStage::Pending,
+            preimage: secret.preimage(),
+            line,
+            refund_hash: Some(note.refund_hash),
+            settled: false,
+            guarded: false,
+            delivered: false,
+            known_to_relay: false,
+            paid_from,
+        };
+        self.0.add(face.hash, number, got);
+        Event::Pending { hash: face.hash, amount: face.amount, memo: note.memo }
+    }
+
+    /// Tells whether the payment is now both delivered and guarded.
+    pub(super) fn note(&mut self, hash: &PaymentHash, progress: Progress) -> bool {
+        let Some(got) = self.0.edit(hash) else { return false };
+        match progress {
+            Progress::KnownToRelay => got.known_to_relay = true,
+            Progress::Delivered => got.delivered = true,
+            Progress::Guarded => got.guarded = true,
+        }
+        got.delivered && got.guarded
+    }
+
+    /// It stays open until its money has come.
+    #[must_use]
+    pub(super) fn receive(&mut self, hash: &PaymentHash) -> Option<Event> {
+        let got = self.pending(hash)?;
+        got.stage = IncomingStage::Received;
+        let received =
+            Event::Received { hash: *hash, amount: got.face.amount, memo: got.memo.clone() };
+        if got.settled {
+            self.0.finish(hash);
+        }
+        Some(received)
+    }
+
+    /// It stays open, as its money may have to go back.
+    #[must_use]
+    pub(super) fn lapse(&mut self, hash: &PaymentHash) -> Option<Event> {
+        let got = self.pending(hash)?;
+        got.stage = IncomingStage::Lapsed;
+        Some(Event::Lapsed { hash: *hash, amount: got.face.amount })
+    }
+
+    /// Its money has come. Tells whether that is owed back to the payer.
+    pub(super) fn settle(&mut self, hash: &PaymentHash) -> bool {
+        let Some(got) = self.0.edit(hash) else { return false };
+        got.settled = true;
+        let stage = got.stage;
+        if matches!(stage, IncomingStage::Received | IncomingStage::Elsewhere) {
+            self.0.finish(hash);
+        }
+        stage == IncomingStage::Lapsed
+    }
+
+    /// One that is pending ends as *elsewhere*.
+    pub(super) fn leave_unproved(&mut self, hash: &PaymentHash, has_closed: impl Fn(Line) -> bool) {
+        self.pending(hash).into_iter().for_each(|got| got.stage = IncomingStage::Elsewhere);
+        // R19: a lock that stands opens only with all its preimages.
+        if self.get(hash).is_some_and(|got| got.settled || has_closed(got.line)) {
+            self.0.finish(hash);
+        }
+    }
+
+    /// Nothing more is to be done for a payment that is not pending.
+    pub fn finish(&mut self, hash: &PaymentHash) {
+        self.0.finish(hash);
+    }
+
+    /// A backup has one that the file knew, perhaps in a channel that a later copy has spliced.
+    pub(super) fn rejoin(
+        &mut self,
+        hash: &PaymentHash,
+        line: Line,
+        paid_from: Option<StateNumber>,
+    ) {
+        let got = self.0.edit(hash).expect("the caller has seen it open");
+        let is_same = std::mem::replace(&mut got.line, line) == line;
+        got.paid_from = paid_from.or(got.paid_from.filter(|_| is_same));
+    }
+
+    /// A splice starts again at state 0, with all that the old channel had settled.
+    pub fn count_states_afresh(&mut self, line: Line) {
+        for hash in self.select(|it| it.line == line && it.settled) {
+            self.0.edit(&hash).expect("it is open").paid_from = Some(0);
+        }
+    }
+
+    pub(super) fn check(&self) -> Result<(), Broken> {
+        self.iter().try_for_each(|got| {
+            let may_go_back = matches!(got.stage, IncomingStage::Pending | IncomingStage::Lapsed);
+            holds(
+                !got.settled || may_go_back,
+                "a settled payment is open only while it may go back",
+            )?;
+            got.check()
+        })
+    }
+}

@@ -1,0 +1,37 @@
+//! Taking claimed payments back from a relay's backup.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyfern_wire::payment::Letter;
+
+use super::{OpenLetter, pays_in_full};
+use crate::Wallet;
+use crate::account::Home;
+use crate::receipts::{Kind, Receipts};
+
+impl Wallet {
+    /// The relay has letters that were never claimed too, and a payer can show any preimage. So each
+    /// needs a claim lock that pays it in full, or the lost phone's receipt.
+    pub(crate) fn restore_claimed(&mut self, home: &Home, receipts: &Receipts, claimed: &[Letter]) {
+        let key = self.setup.seed.payment_key();
+        let opened = claimed.iter().filter_map(|letter| OpenLetter::new(letter, &key));
+        let letters: BTreeMap<_, _> = opened.map(|letter| (letter.face.hash, letter)).collect();
+        let claims = home.states().flat_map(|state| &state.claims);
+        let fair = claims.filter(|claim| pays_in_full(std::slice::from_ref(claim), &letters));
+        let locked: BTreeSet<_> = fair.flat_map(|claim| &claim.hashes).collect();
+        for (hash, letter) in letters {
+            let amount = letter.face.amount;
+            let vouched = |kind| self.vouched_from((kind, home.ticket.tag), receipts, hash);
+            let paid_from = vouched(Kind::Claim(amount)).or(vouched(Kind::ClaimOfAnyAmount));
+            let is_fair = locked.contains(&hash) || vouched(Kind::FairLock(amount)).is_some();
+            let is_restored = |line| self.account.line(line).is_some_and(Home::is_restored);
+            match self.incoming.get(&hash) {
+                _ if paid_from.is_none() && !is_fair => {}
+                None if self.has_shown(home, &hash) => {}
+                None => self.add_incoming(letter, home.line, paid_from),
+                Some(got) if !is_restored(got.line) => {}
+                Some(_) => self.incoming.rejoin(&hash, home.line, paid_from),
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! How a claimed payment ends for its payee: received, lapsed or elsewhere.
+
+use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
+use tallyfern_wire::phone::{ToRelay, Verdict};
+use tallyfern_wire::{Height, PaymentHash, Preimage};
+
+use super::open::Progress;
+use crate::account::Home;
+use crate::{Event, Incoming, IncomingStage, Wallet};
+
+/// R5: with no refund token for 30 days, the payee keeps the money.
+const TOKEN_WAIT_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
+
+impl Wallet {
+    pub(crate) fn on_verdict(&mut self, hash: PaymentHash, verdict: Verdict) {
+        match (verdict, self.incoming.get(&hash)) {
+            // A backup that is still to come may have the payment.
+            (_, None) if self.account.unasked.contains_key(&self.dialled_relay()) => return,
+            (_, None) => {}
+            (_, Some(got)) if !self.is_here(got.line) => {}
+            // The relay keeps it for a restored wallet until the payment is shown.
+            (Verdict::Delivered, Some(got)) if got.stage == IncomingStage::Pending => {
+                return self.note_progress(&hash, Progress::Delivered);
+            }
+            (Verdict::Refunded(token), Some(got)) if got.stage != IncomingStage::Received => {
+                // No relay can check a token, so an honest one passes on a payer's forgery too.
+                if got.refund_hash.is_some_and(|hash| hash != token.hash()) {
+                    return self.emit(Event::Trouble("a refund token is forged".into()));
+                }
+                if got.refund_hash.is_none() {
+                    self.leave_unproved(&hash);
+                    return self.say(&ToRelay::VerdictStored(hash));
+                }
+                let waits = self.is_open(got.line);
+                // R19: a lock that stands opens only with all its preimages. The chain ends it.
+                let is_locked =
+                    !got.settled && self.account.line(got.line).is_some_and(|it| !it.is_closed());
+                self.show_lapsed(&hash);
+                if waits {
+                    return self.offer_repayment(hash);
+                }
+                if !is_locked {
+                    self.incoming.finish(&hash);
+                }
+            }
+            _ => {}
+        }
+        self.say(&ToRelay::VerdictStored(hash));
+    }
+
+    /// R18: whatever the claim has paid is kept, and nothing is said of the payer.
+    pub(crate) fn leave_unproved(&mut self, hash: &PaymentHash) {
+        self.incoming
+            .leave_unproved(hash, |line| self.account.line(line).is_none_or(Home::is_closed));
+    }
+
+    pub(crate) fn on_revealed(&mut self, preimage: &Preimage) {
+        self.talk().expects_news = true;
+        self.note_progress(&preimage.hash(), Progress::KnownToRelay);
+    }
+
+    pub(crate) fn on_claim_guarded(&mut self, hash: &PaymentHash) {
+        self.note_progress(hash, Progress::Guarded);
+    }
+
+    /// R5: the relay's word alone shows nothing, as it could still time the claim out.
+    fn note_progress(&mut self, hash: &PaymentHash, progress: Progress) {
+        if self.incoming.note(hash, progress) {
+            self.show_received(hash);
+        }
+    }
+
+    pub(crate) fn show_received(&mut self, hash: &PaymentHash) {
+        let pending = self.incoming.get(hash).filter(|got| got.stage == IncomingStage::Pending);
+        if let Some((is_told, line)) = pending.map(|got| (got.delivered, got.line)) {
+            // Its letter may have come again while it was pending.
+            self.decline_repeat(*hash);
+            if is_told && self.is_here(line) {
+                self.say(&ToRelay::VerdictStored(*hash));
+            }
+        }
+        self.turn.events.extend(self.incoming.receive(hash));
+    }
+
+    fn show_lapsed(&mut self, hash: &PaymentHash) {
+        self.turn.events.extend(self.incoming.lapse(hash));
+    }
+
+    pub(crate) fn on_claim_lost(&mut self, hash: &PaymentHash) {
+        self.show_lapsed(hash);
+        self.incoming.finish(hash);
+    }
+
+    pub(crate) fn on_claim_settled(&mut self, hash: &PaymentHash) {
+        if self.incoming.settle(hash) {
+            self.offer_repayment(*hash);
+        }
+    }
+
+    fn offer_repayment(&mut self, hash: PaymentHash) {
+        let settled = self.incoming.get(&hash).filter(|got| got.settled);
+        match settled.map(|got| (got.refund_hash, got.line)) {
+            Some((Some(_), line)) if self.is_open(line) => self.say(&ToRelay::Repay(hash)),
+            Some(_) => self.incoming.finish(&hash),
+            None => {}
+        }
+    }
+
+    pub(crate) fn keep_unclaimed_money(&mut self, height: Height) {
+        let unclaimed = |got: &Incoming| {
+            got.settled
+                && got.guarded
+                && height >= got.face.expiry.saturating_add(TOKEN_WAIT_BLOCKS)
+        };
+        self.incoming.select(unclaimed).iter().for_each(|hash| self.show_received(hash));
+    }
+}
