@@ -27,3 +27,6 @@ A first measurement showed 0.3.0 at only 6.4. Its phones slept after 1.5 s, so t
 **An idle phone's old height.** Asking every two minutes would be five times the questions. Releasing and signing give nothing away, so they now
 go by the clock, and the reveal waits for the answer that comes in the same flight. When all towers are gone the phone cancels such a claim. At first
 the relay then proposed it again for ever, 30 states in 30 s, as a release lasts for its session. So the phone also dials anew.
+
+A later seed found a payment that waited for good. After its release, a question failed at the relay, which then held claims back until one
+succeeded there. The phone had gone to its towers directly, and stayed. A release now allows claims for the rest of its session.

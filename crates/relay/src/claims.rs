@@ -148,7 +148,7 @@ impl Relay {
     ) {
         let session = self.session(connection);
         if session.letters.shown.take_token(hash, token) {
-            session.presence.on_towers_answered();
+            session.presence.on_release();
             self.want_letter(connection, hash);
         }
     }

@@ -122,7 +122,7 @@ impl Relay {
         funds += if claim_end == Some(ClaimEnd::Settled) { claimed } else { 0 };
         let mut changes = Changes { claim_end, ..Changes::default() };
         let is_funded = !self.is_unfunded(&tag);
-        if is_funded && may_claim && self.session(connection).presence.has_towers() {
+        if is_funded && may_claim && self.session(connection).presence.allows_claims() {
             changes.claims = self.batch_claims(connection, tag, room);
         }
         if !may_bind && changes == Changes::default() {

@@ -11,6 +11,7 @@ pub(crate) struct Presence {
     /// 0 until the phone has answered the greeting.
     round_trip_ms: u64,
     towers: Towers,
+    has_released: bool,
     wary_until_ms: u64,
     /// Locks that were taken in advance have yet to be given back.
     has_turned_wary: bool,
@@ -26,8 +27,15 @@ enum Towers {
 
 impl Presence {
     pub fn new(heard_ms: u64) -> Self {
-        let towers = Towers::Unreached;
-        Self { heard_ms, round_trip_ms: 0, towers, wary_until_ms: 0, has_turned_wary: false }
+        let (towers, has_released) = (Towers::Unreached, false);
+        Self {
+            heard_ms,
+            round_trip_ms: 0,
+            towers,
+            has_released,
+            wary_until_ms: 0,
+            has_turned_wary: false,
+        }
     }
 
     pub fn on_heard(&mut self, now_ms: u64) {
@@ -42,7 +50,12 @@ impl Presence {
         self.towers = Towers::Asked;
     }
 
-    /// A release says so too, as a phone sends none without a height.
+    /// A phone sends none without a height. If a later question fails here, it may get its answer
+    /// directly, and would never say so.
+    pub fn on_release(&mut self) {
+        (self.towers, self.has_released) = (Towers::Answered, true);
+    }
+
     pub fn on_towers_answered(&mut self) {
         self.towers = Towers::Answered;
     }
@@ -67,6 +80,10 @@ impl Presence {
 
     pub fn is_there(&self, now_ms: u64) -> bool {
         now_ms <= self.heard_ms + self.round_trip_ms + ANSWER_MS
+    }
+
+    pub fn allows_claims(&self) -> bool {
+        self.has_towers() || self.has_released
     }
 
     /// Whether the phone will have a height by the time that it sees an update.

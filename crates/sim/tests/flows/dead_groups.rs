@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use tallyfern_sim::{Death, Disk, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
-use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
+use tallyfern_wire::tower::ToTower;
 
 use crate::{AMOUNT, hold, shown};
 
@@ -147,4 +148,18 @@ fn an_idle_phone_whose_towers_have_all_gone_reveals_nothing_and_gives_the_claim_
     assert!(state.number == 2 && state.claims.is_empty() && shown!(world, PAYEE, Pending) == 0);
     world.finish();
     assert_eq!(shown!(world, PAYEE, Received), 2);
+}
+
+#[test]
+fn a_question_that_fails_at_the_relay_after_a_release_keeps_no_claim_back() {
+    let mut world = world();
+    let (relay, phone) = (Party::Replica(1, 0), Party::Phone(PAYEE));
+    world.wake(PAYEE);
+    world.run_for(300_000);
+    world.rewrite((phone, relay), |all| all.sort_by_key(|it| matches!(it, ToRelay::Ask(_))));
+    for tower in (0..world.env.shape.towers).map(Party::Tower) {
+        world.rewrite((relay, tower), |all| all.retain(|it| !matches!(it, ToTower::Ask { .. })));
+    }
+    hold(&mut world, PAYER, PAYEE, DAY);
+    assert!(world.run_until(30_000, |world| shown!(world, PAYEE, Received) == 1));
 }
