@@ -26,10 +26,11 @@ pub(super) struct Caller {
 }
 
 impl Relay {
-    /// The hello is taken at once, unless more urgent work waits.
+    /// The hello is taken at once, unless more urgent work waits. A stranger's costs no record and no
+    /// tower, and is how tools find the leader.
     pub(crate) fn on_caller(&mut self, connection: ConnectionId, phone: PhoneId, hello: Vec<u8>) {
         let deadline = self.mail.first_expiry(&phone).unwrap_or(LAST);
-        if self.pace.is_next(deadline, self.now_ms) {
+        if self.pace.is_next(deadline, self.now_ms) || self.members.get(&phone).is_none() {
             return self.on_hello(connection, phone, &hello);
         }
         let (place, until_ms) =

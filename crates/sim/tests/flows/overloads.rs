@@ -3,8 +3,11 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use tallyfern_relay::{Gate, Input, Output, Relay};
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::Expiry;
+use tallyfern_wire::ConnectionId;
+use tallyfern_wire::crypto::Secret;
 
 use crate::{LONG, hold, shown};
 
@@ -52,4 +55,26 @@ fn hellos_wait_and_the_most_urgent_is_answered_first() {
 #[test]
 fn phones_that_are_sent_away_dial_again() {
     assert_eq!(answers_after_overload(8000).len(), 3);
+}
+
+#[test]
+fn a_tool_that_looks_for_the_leader_is_answered_all_the_same() {
+    let mut world = World::new(Shape::default());
+    let hello = Rc::new(RefCell::new(Vec::new()));
+    let seen = hello.clone();
+    world.tap(move |frame, _| {
+        if frame.is_hello && frame.from == Party::Phone(0) {
+            seen.replace(frame.bytes.clone());
+        }
+        Action::Pass
+    });
+    crate::visit(&mut world, 0);
+    let state = world.replica_state(world.leader(0).unwrap());
+    let mut relay = Relay::load(world.relay_settings(0), &state, 0).unwrap();
+    let (connection, peer) = (ConnectionId(1), Secret([9; 32]).link_key().public());
+    relay.handle(0, Input::Overloaded);
+    relay.handle(0, Input::Accepted { connection, peer, hello: hello.take() });
+    let mut gate = Gate::default();
+    gate.pass(relay.poll(0));
+    assert!(gate.on_committed(1).any(|it| matches!(it, Output::Send { .. })));
 }
