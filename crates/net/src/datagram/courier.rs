@@ -60,7 +60,8 @@ pub struct Courier {
     datagrams: Datagrams,
     stalls: u32,
     width: Width,
-    has_retried: bool,
+    /// A packet was lost that was larger than any that has arrived.
+    doubts_large_ones: bool,
     has_pipe: bool,
     peer_wants_pipe: bool,
     /// A packet with no data must go through the pipe: its first, or the stream's end.
@@ -93,7 +94,7 @@ impl Courier {
             datagrams: Datagrams::Untried,
             stalls: 0,
             width: Width::default(),
-            has_retried: false,
+            doubts_large_ones: false,
             has_pipe: false,
             peer_wants_pipe: false,
             owes_pipe: false,
@@ -343,14 +344,18 @@ impl Courier {
         let most_bytes = if is_train { TRAIN_DATAGRAM_BYTES } else { MAX_DATAGRAM_BYTES };
         let [large, small] =
             [most_bytes, SMALL_DATAGRAM_BYTES].map(|bytes| self.data_room(credit.min(bytes)));
-        let large_ones_pass = self.outgoing.largest_arrived_bytes() > SMALL_DATAGRAM_BYTES;
-        let room = |is_stalled: bool| if large_ones_pass && !is_stalled { large } else { small };
+        let sure = self.outgoing.largest_arrived_bytes().clamp(small, large);
+        let mut is_too_large = false;
+        let room = |bytes: usize, is_stalled: bool| {
+            is_too_large = bytes > sure + FIELD_BYTES;
+            if is_stalled { small } else { sure }
+        };
         if let Some(piece) = self.outgoing.take_retry(now, &self.round_trip, &self.width, room) {
-            self.has_retried = true;
+            self.doubts_large_ones |= is_too_large;
             self.width.note_retry(now);
             return Some(piece);
         }
-        let room = if self.has_retried && !large_ones_pass { small } else { large };
+        let room = if self.doubts_large_ones { sure } else { large };
         match self.can_start_flight() {
             true => self.outgoing.start_flight(now, &self.width, room),
             false => self.outgoing.take_copy(now, &self.round_trip, room),

@@ -192,19 +192,21 @@ impl Outgoing {
         }
     }
 
-    /// `room` is told whether this one has stalled.
+    /// `room` is told its size, and whether it has stalled.
     pub fn take_retry(
         &mut self,
         now: Duration,
         round_trip: &RoundTrip,
         width: &Width,
-        room: impl FnOnce(bool) -> usize,
+        room: impl FnOnce(usize, bool) -> usize,
     ) -> Option<Piece> {
         let is_due = |&index: &usize| self.retry_due(index, round_trip).is_some_and(|at| at <= now);
         let index = (0..self.flights.len()).find(is_due)?;
         let flights_bytes = self.flights.iter().map(|it| it.range.end - it.range.start);
         let with_copy = width.is_wide() || flights_bytes.sum::<u64>() <= MAX_COPIED_BYTES as u64;
-        let range = self.cut(index, room(self.flights[index].tries.round() + 1 >= STALLED_ROUND));
+        let Flight { range, tries, .. } = &self.flights[index];
+        let room = room((range.end - range.start) as usize, tries.round() + 1 >= STALLED_ROUND);
+        let range = self.cut(index, room);
         self.flights[index].tries.note_retry(now, with_copy);
         Some(self.piece(range, false))
     }

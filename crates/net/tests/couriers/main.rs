@@ -208,6 +208,17 @@ fn where_large_packets_vanish_each_end_finds_that_out_once() {
 }
 
 #[test]
+fn a_middling_packet_that_arrives_does_not_vouch_for_a_full_one() {
+    let mut network = greeted(Weather { max_bytes: 972, ..FAIR });
+    for bytes in [800, 1500, 1500] {
+        network.say(PHONE, bytes);
+        network.say(SERVER, 200);
+    }
+    assert!(network.sent.iter().all(|it| it.way != Way::Pipe));
+    assert!(network.sent.iter().filter(|it| it.bytes > 972).count() <= 2);
+}
+
+#[test]
 fn bulk_goes_through_a_pipe_and_small_flights_then_go_by_datagram_again() {
     for end in [PHONE, SERVER] {
         let mut network = greeted(FAIR);
