@@ -103,7 +103,8 @@ impl Stage {
     pub fn new(plot: Plot) -> Self {
         let world = World::start(opening(), plot.villains());
         let mut stage = Self { world, villain: Villain::knowing(FORGE.clone()), plot };
-        stage.wait(0);
+        // A relay that has just started lets hellos wait for its links.
+        stage.wait(TICK_MS);
         [1, 3].into_iter().for_each(|phone| stage.world.set_online(phone, true));
         stage.wait(0);
         stage
