@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader, Lines, Read, Seek, Write};
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use bitcoin::Transaction;
@@ -101,7 +102,14 @@ impl Shell {
 
     pub fn up(&self, options: &str) -> Running {
         let mut up = self.start(&format!("up {options}"));
+        let (id, (is_ready, readiness)) = (Pid::from_child(&up.child), mpsc::channel::<()>());
+        std::thread::spawn(move || {
+            if readiness.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout) {
+                kill_process(id, Signal::KILL).ok();
+            }
+        });
         up.read_until("Ready.");
+        drop(is_ready);
         up
     }
 
