@@ -128,6 +128,7 @@ impl Inbox {
 
     /// No other lock can be paid by it after this.
     pub fn claim(&mut self, hash: &PaymentHash) -> Option<OpenLetter> {
+        self.unreleased.retain(|it| it != hash);
         self.letters.remove(hash)
     }
 
@@ -143,8 +144,49 @@ impl Inbox {
 
     pub(super) fn check(&self, incoming: &IncomingPayments) -> Result<(), Broken> {
         holds(self.letters.len() + self.early.len() <= MAX_LETTERS, "letters are bounded")?;
+        let is_kept = |hash| self.letters.contains_key(hash);
+        holds(
+            self.unreleased.iter().all(is_kept),
+            "only a letter that is kept awaits its release",
+        )?;
         holds(self.new.is_empty(), "each letter is sorted in the turn that brings it")?;
         let is_unclaimed = |hash| incoming.get(hash).is_none();
         holds(self.letters.keys().all(is_unclaimed), "no letter is of a payment that is open")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_wire::invoice::Payee;
+    use tallyfern_wire::payment::Notice;
+    use tallyfern_wire::{RefundToken, RelayId, codec};
+
+    use super::*;
+
+    const SEED: Secret = Secret([1; 32]);
+
+    fn letter() -> Letter {
+        let (phone, identity) = (SEED.link_key().public(), SEED.identity_key().public());
+        let fields = ([0u8; 4], RelayId(0), phone, SEED.payment_key().public(), identity);
+        let payee: Payee = codec::decode(&codec::encode(&fields)).unwrap();
+        let (ephemeral, relay) = (DhKey::new(Secret([2; 32])), Secret([3; 32]).link_key());
+        let secret = PaymentSecret::for_payer(&ephemeral, &payee).unwrap();
+        let face = Face { hash: secret.preimage().hash(), amount: 500, expiry: 900 };
+        let note = Note { refund_hash: RefundToken([4; 32]).hash(), memo: String::new() };
+        let to = (&relay.public(), &payee.phone, &payee.identity_key);
+        let (notice, _) = Notice::seal(&ephemeral, &secret, to, &face, &note).unwrap();
+        notice.open(&relay, face).unwrap().1
+    }
+
+    #[test]
+    fn a_letter_that_is_shown_and_withdrawn_over_and_over_is_released_once() {
+        let (mut inbox, letter) = (Inbox::default(), letter());
+        for _ in 0..3 {
+            assert_eq!(inbox.take(&letter, &SEED), None);
+            assert!(inbox.withdraw(&letter.face.hash));
+        }
+        assert!(!inbox.has_unreleased());
+        assert_eq!(inbox.take(&letter, &SEED), None);
+        assert_eq!(inbox.release_all_but(&BTreeSet::new()).len(), 1);
     }
 }
