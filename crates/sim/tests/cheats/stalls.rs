@@ -1,7 +1,7 @@
 //! The relay takes the preimages, and does not settle.
 
 use tallyfern_sim::cheats::{Job, Miner, Trick};
-use tallyfern_sim::{Death, Party, Shape, World};
+use tallyfern_sim::{Action, Death, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::Height;
 use tallyfern_wire::limits::MAX_HOLDS;
@@ -48,6 +48,15 @@ fn a_payee_closes_over_a_short_stalled_claim_whatever_its_relay_says() {
         world.turn_thief(RELAY, vec![job], Miner::Bribed);
         assert_swept(cash_out(&mut world, PAYEE), START + AMOUNT, trick);
     }
+}
+
+#[test]
+fn a_relay_that_feigns_a_slow_link_does_not_put_that_close_off() {
+    let (mut world, _) = stalled(Trick::Stall, NEAR);
+    world.sleep(PAYEE);
+    world.tap(|frame, _| if frame.from == RELAY { Action::Delay(3000) } else { Action::Pass });
+    world.wake(PAYEE);
+    assert!(world.run_until(11_000, |world| has_published(world, PAYEE)));
 }
 
 #[test]

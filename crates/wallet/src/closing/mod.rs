@@ -169,9 +169,6 @@ impl Wallet {
             stalled.filter(|&(state, _)| state == number).unwrap_or((number, now_ms))
         });
         let (since_ms, block_ms) = (stalled.map(|(_, ms)| ms), self.setup.directory.block_ms);
-        // On a slow link the dial would use up most of the wait. A relay can feign 6 s at most.
-        let dial_ms = self.slow_round_trip_ms().map_or(0, |_| 2 * self.round_trip_ms());
-        let since_ms = since_ms.map(|ms| ms.max(self.covered().since_ms + dial_ms));
         let nearly = since_ms.is_some_and(|ms| self.is_due(ms + (STALL_BLOCKS - 2) * block_ms));
         if nearly && !self.covered().chain.up_to_date {
             // With the towers out of reach, nobody else would say that the relay has published.
