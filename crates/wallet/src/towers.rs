@@ -113,6 +113,22 @@ impl Wallet {
     }
 
     pub(crate) fn consult_towers(&mut self) {
+        self.follow_route();
+        self.copy_claim_to_relay();
+    }
+
+    /// A claim record that has gone directly takes the relay too, which is one round trip in place
+    /// of four. Nothing waits for that copy, so it gives the relay no hold on the route (R19).
+    fn copy_claim_to_relay(&mut self) {
+        let is_named = self.trading_session().is_some_and(|session| session.named);
+        let Some(errand) = is_named.then(|| self.errand()) else { return };
+        if errand.claim.is_some_and(|state| self.towers().requests.has_only_direct(state)) {
+            let route = self.towers().routing.route().through_relay();
+            self.upload(errand, route, |_, _| Wait::GivenUp);
+        }
+    }
+
+    fn follow_route(&mut self) {
         self.mind_places();
         self.note_silences();
         for (number, wait) in self.towers().requests.waits() {
@@ -157,7 +173,11 @@ impl Wallet {
         if !has_relay {
             self.towers().routing.go_direct();
         }
-        if is_upload { self.upload(errand) } else { self.ask() }
+        if !is_upload {
+            return self.ask();
+        }
+        let route = self.towers().routing.route();
+        self.upload(errand, route, |wallet, bytes| wallet.wait_for(route, errand, bytes));
     }
 
     /// The directory has opened or retired a group.

@@ -204,7 +204,7 @@ fn a_slow_dial_does_not_have_a_payee_close_over_the_claim_that_it_slept_on() {
         frame.from == Party::Phone(PAYEE) && frame.messages().iter().any(reveals)
     });
     world.vanish(PAYEE);
-    world.env.shape.phone_rtt_ms = 2500;
+    world.env.shape.phone_rtt_ms = 3000;
     wait_ms(&mut world, 1);
     world.run_for(20_000);
     assert_eq!(crate::closers(&world), []);

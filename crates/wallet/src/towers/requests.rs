@@ -140,6 +140,12 @@ impl Requests {
         self.open.values().any(|it| it.is_awaited() && it.sent.errand.covers(errand))
     }
 
+    /// Whether this state's claim record is on its way, but not through this session's relay.
+    pub fn has_only_direct(&self, state: StateNumber) -> bool {
+        let mut claims = self.open.values().filter(|it| it.sent.errand.claim == Some(state));
+        claims.clone().next().is_some() && claims.all(|it| it.sent.route.is_direct())
+    }
+
     /// The relay has turned from this request to the one that it had in reserve.
     pub fn call_reserve(&mut self, number: u32) {
         let wait = self.open.get(&number).filter(|it| it.is_awaited()).map(|it| it.wait);

@@ -27,6 +27,11 @@ impl Route {
         self.0 % 4 >= 2
     }
 
+    /// To the same group.
+    pub fn through_relay(self) -> Self {
+        Self(self.0 / 4 * 4 + self.0 % 2)
+    }
+
     /// How many groups it passes over.
     pub fn offset(self) -> usize {
         (self.0 / 4 * 2 + self.0 % 2) as usize

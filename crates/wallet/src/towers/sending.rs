@@ -49,18 +49,22 @@ impl Wallet {
         }
     }
 
-    /// R4: the claim record travels with every penalty record that is owed.
-    pub(super) fn upload(&mut self, errand: Errand) {
+    /// R4: the claim record travels with every penalty record that is owed. `wait` is given their size.
+    pub(super) fn upload(
+        &mut self,
+        errand: Errand,
+        route: Route,
+        wait: impl FnOnce(&mut Self, u64) -> Wait,
+    ) {
         let preimages = errand.claim.map(|_| self.claimed_preimages());
         let (keys, home) = self.keys();
         let (ticket, owed) = (home.ticket, home.owed.clone());
         let claim = preimages.as_ref().map(|preimages| claim_record(home, preimages));
         let parcel = Parcel::stamp(keys.stamp(home), &ticket, home.covered_hash, owed, claim);
-        let route = self.towers().routing.route();
         let group = route.group(&self.group_order());
         let keys = self.pair_keys(group);
         let (envelope, subject) = Envelope::seal(self.draw(), &parcel, &keys);
-        let wait = self.wait_for(route, errand, envelope.body.len() as u64);
+        let wait = wait(self, envelope.body.len() as u64);
         let sent = Sent { route, group, subject, errand, at_ms: self.now_ms };
         let request = self.towers().requests.add(sent, wait);
         if route.is_direct() {
@@ -108,7 +112,7 @@ impl Wallet {
         keys.zip(self.account.home.as_ref()).expect("towers are consulted online, for a channel")
     }
 
-    fn wait_for(&mut self, route: Route, errand: Errand, bytes: u64) -> Wait {
+    pub(super) fn wait_for(&mut self, route: Route, errand: Errand, bytes: u64) -> Wait {
         // A direct upload sends a copy to each tower.
         let (round_trips, copies) =
             if route.is_direct() { (DIRECT_ROUND_TRIPS, 3) } else { (2, 1) };
