@@ -24,7 +24,8 @@ use crate::session::Session;
 use crate::towers::Towers;
 use crate::visits::Revisit;
 use crate::{
-    Direction, Event, Incoming, IncomingStage, Input, LinkId, Outgoing, Output, Payment, Turn,
+    Direction, Event, Incoming, IncomingStage, Input, LinkId, Outgoing, OutgoingStage, Output,
+    Payment, Turn,
 };
 
 #[derive(Clone)]
@@ -158,9 +159,14 @@ impl Wallet {
         };
         if let Some(home) = self.account.home.as_ref().filter(|home| home.phase == Phase::Open) {
             let state = home.channel.state();
+            // The news of a delivery can outrun the end of the update that adds its hold.
+            let is_early = |sent: &Outgoing| {
+                matches!(sent.stage, OutgoingStage::Delivered { .. })
+                    && home.channel.newest_state().lock(&sent.face.hash).is_some()
+            };
             let unlocked = |sent: &&Outgoing| {
                 sent.line == home.line
-                    && sent.is_undecided()
+                    && (sent.is_undecided() || is_early(sent))
                     && state.lock(&sent.face.hash).is_none()
             };
             let going: Amount = self.outgoing.iter().filter(unlocked).map(Outgoing::total).sum();

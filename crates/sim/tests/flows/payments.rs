@@ -1,6 +1,7 @@
-use tallyfern_sim::{Shape, World};
+use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::deadlines::cutoff;
+use tallyfern_wire::phone::ToPhone;
 
 use crate::{AMOUNT, BALANCE, FEE, LONG, closers, hold, shown, visit};
 
@@ -150,5 +151,24 @@ fn a_merchant_back_from_a_nap_gets_three_locks_of_payments_in_five_round_trips()
     }
     // The first time, its link has yet to prove itself, as promise 3 needs on a narrow one.
     assert_eq!(round_trips, [8, 5]);
+    world.finish();
+}
+
+#[test]
+fn a_payment_that_is_delivered_before_its_update_has_ended_cannot_be_spent_again() {
+    let mut world = World::new(Shape::default());
+    world.rewrite((Party::Replica(0, 0), Party::Phone(0)), |all| {
+        all.retain(|it| match it {
+            ToPhone::Step(step) => step.revocation.is_none(),
+            other => !matches!(other, ToPhone::Saved(_)),
+        })
+    });
+    world.pay(0, 1, AMOUNT, LONG).unwrap();
+    (0..2).for_each(|phone| world.wake(phone));
+    assert!(world.run_until(5000, |world| shown!(world, 0, Delivered) == 1));
+    let balance = world.wallet(0).balance();
+    assert_eq!((balance.channel, balance.spendable), (BALANCE, BALANCE - AMOUNT - FEE));
+    world.sleep(0);
+    world.remove_taps();
     world.finish();
 }
