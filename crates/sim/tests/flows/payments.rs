@@ -159,7 +159,7 @@ fn a_payment_that_is_delivered_before_its_update_has_ended_cannot_be_spent_again
     let mut world = World::new(Shape::default());
     world.rewrite((Party::Replica(0, 0), Party::Phone(0)), |all| {
         all.retain(|it| match it {
-            ToPhone::Step(step) => step.revocation.is_none(),
+            ToPhone::Step(step) => step.state == 1 && step.revocation.is_none(),
             other => !matches!(other, ToPhone::Saved(_)),
         })
     });
