@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::Secret;
 
-use crate::account::{Custody, Phase};
-use crate::{CloseReport, Event, Heir, Outgoing, OutgoingStage, Wallet};
+use crate::account::Custody;
+use crate::{Event, Heir, Outgoing, OutgoingStage, Wallet};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Role {
@@ -79,9 +79,7 @@ impl Wallet {
             home.is_old |= is_known_old || home.custody == Custody::Heir;
             (home.custody, home.has_had_backup) = (Custody::Restored, false);
             home.owed.clear();
-            if home.phase == Phase::Open {
-                home.phase = Phase::Closing { publish: false, report: CloseReport::default() };
-            }
+            home.phase.begin(false);
         }
         if let Some(line) = spliced_line {
             self.outgoing.count_states_afresh(line);

@@ -11,7 +11,7 @@ use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{Amount, StateNumber};
 
-use crate::account::{Custody, OwnCoin, Phase, Wish};
+use crate::account::{Custody, OwnCoin, Wish};
 use crate::{Event, ReadOnly, Wallet};
 
 const MAX_COINS: usize = 16_384;
@@ -145,7 +145,7 @@ impl Wallet {
         let (Some(height), Some(home)) = (confirmed, &self.account.home) else { return };
         // With a splice this deep, the old channel's last state needs no revoking.
         let is_buried = self.covered_tip().is_some_and(|tip| tip >= height + BURIED_BLOCKS);
-        let is_ending = home.phase != Phase::Open;
+        let is_ending = !home.is_usable();
         if is_ending || is_buried || (home.replaced && home.owed.is_empty()) {
             return self.move_to_next();
         }
@@ -205,7 +205,7 @@ impl Wallet {
             // The relay may have forgotten the holds that it saw end with that commitment.
             home.was_undone = true;
             let publish = home.custody == Custody::Own;
-            home.phase = Phase::Closing { publish, report: Default::default() };
+            home.phase.begin_afresh(publish);
         }
         account.unburied.keep_spliced(old);
         (account.home, account.past_fees) = (Some(home), account.past_fees + fee);
@@ -241,8 +241,7 @@ impl Wallet {
         let number = home.channel.state().number;
         let is_idle =
             home.channel.is_at_rest() && session.inbox.is_empty() && !self.has_payments(home.line);
-        if is_idle && session.asked_to_leave != Some(number) {
-            self.talk().asked_to_leave = Some(number);
+        if is_idle && self.talk().inquiries.ask_to_leave(number) {
             self.say(&ToRelay::Leave(payout));
         }
     }

@@ -4,7 +4,7 @@ use tallyfern_channel::Channel;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToRelay;
 
-use crate::account::{Custody, Home, Line, Phase, Wish};
+use crate::account::{Custody, Home, Line, Wish};
 use crate::{Event, IncomingStage, OutgoingStage, Wallet};
 
 impl Wallet {
@@ -45,11 +45,7 @@ impl Wallet {
         if !self.account.homes().any(|home| self.is_abandoned(home)) {
             return;
         }
-        let is_unpublished = |home: &Home| match &home.phase {
-            Phase::Open => true,
-            Phase::Closing { publish, report } => !publish && report.ending.is_none(),
-            Phase::Closed(_) => false,
-        };
+        let is_unpublished = |home: &Home| home.is_exposed() && !home.phase.will_publish();
         let home = self.account.home.as_ref().filter(|home| self.is_abandoned(home));
         if home.is_some_and(is_unpublished) && self.account.wish != Some(Wish::Close) {
             // A wallet that may not publish has nothing else to try.

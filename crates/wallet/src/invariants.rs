@@ -20,6 +20,7 @@ impl Wallet {
         self.check_numbers()?;
         self.check_paying()?;
         self.check_receiving()?;
+        self.check_closing()?;
         self.check_towers()
     }
 

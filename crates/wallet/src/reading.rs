@@ -8,7 +8,7 @@ use tallyfern_wire::chain::{Coin, OutputStatus, Spend, USUAL_FEE_RATE};
 use tallyfern_wire::deadlines::{FINALITY_BLOCKS, is_final};
 use tallyfern_wire::{Amount, Height};
 
-use crate::account::{OwnCoin, Phase, Wish};
+use crate::account::{OwnCoin, Wish};
 use crate::plain::Calm;
 use crate::wallet::Coverage;
 use crate::{ChainAnswer, ChainQuery, Output, Wallet};
@@ -104,7 +104,7 @@ impl Wallet {
     }
 
     pub(crate) fn suspect_close(&mut self) {
-        if self.account.home.as_ref().is_some_and(|home| home.phase == Phase::Open) {
+        if self.account.home.as_ref().is_some_and(|home| home.is_usable()) {
             self.covered().chain.suspicious = true;
         }
     }

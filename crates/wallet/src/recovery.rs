@@ -10,12 +10,12 @@ use tallyfern_wire::forwarding::MAX_PAST_RELAYS;
 use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::{PaymentHash, RelayId, codec};
 
-use crate::account::{Custody, Home, Line, Phase};
+use crate::account::{Custody, Home, Line};
 use crate::canvass::RETIRED_TRIES;
 use crate::choosing::PATIENCE_MS;
 use crate::opening::payout_secret;
 use crate::receipts::Receipts;
-use crate::{CloseReport, Event, IncomingStage, Outgoing, OutgoingStage, Setup, Wallet};
+use crate::{Event, IncomingStage, Outgoing, OutgoingStage, Setup, Wallet};
 
 /// Leaves the wallet as many indexes again.
 const MAX_SAID_INDEX: u32 = 1 << 30;
@@ -200,7 +200,7 @@ impl Wallet {
         home.is_old = true;
         home.uncovered.extend(home.channel.other_state_in(&backup.mirror));
         home.unheard = home.channel.unheard_in(&backup.mirror).map(Box::new);
-        home.phase = Phase::Closing { publish: false, report: CloseReport::default() };
+        home.phase.begin(false);
         Ok(home)
     }
 
@@ -231,7 +231,7 @@ impl Wallet {
         self.restore_claimed(&home, &receipts, &backup.claimed);
         // The file may have followed the close to its end without these payments.
         if self.has_payments(home.line) {
-            self.account.edit_line(home.line).follow_again();
+            self.account.edit_line(home.line).phase.follow_again();
         }
         let account = self.account.edit();
         account.room = account.room.max(home.channel.state().balances.host);

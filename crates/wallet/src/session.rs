@@ -1,15 +1,14 @@
 //! One conversation with the relay, and where each of its messages goes.
 
-use std::collections::BTreeSet;
-
 use tallyfern_channel::Violation;
 use tallyfern_wire::channel::Open;
 use tallyfern_wire::frame::Frames;
 use tallyfern_wire::phone::{ChannelStatus, ToPhone, ToRelay};
-use tallyfern_wire::{PaymentHash, RevocationSecret, StateNumber};
+use tallyfern_wire::{RevocationSecret, StateNumber};
 
 use crate::Wallet;
-use crate::account::{Custody, Home, Line, Phase};
+use crate::account::{Custody, Home, Line};
+use crate::closing::Inquiries;
 use crate::drafts::Draft;
 use crate::foresight::Cue;
 use crate::moving::Lookups;
@@ -35,16 +34,14 @@ pub(crate) struct Session {
     pub asked_splice: bool,
     pub invited: bool,
     pub last_secret: Option<RevocationSecret>,
-    pub asked_to_leave: Option<StateNumber>,
+    pub inquiries: Inquiries,
     pub unstored_moves: Option<usize>,
     pub lookups: Lookups,
-    pub ask_for_news_at_ms: u64,
+
     pub offers: Offers,
     pub cue: Cue,
     pub draft: Option<Draft>,
     pub inbox: Inbox,
-    /// The payments whose letter this session has asked for.
-    pub asked_letters: BTreeSet<PaymentHash>,
     pub answers: ClaimAnswers,
 }
 
@@ -56,7 +53,8 @@ impl Session {
     /// Letters and their releases carry over a splice. Offers are made again.
     pub fn switch_channel(&mut self) {
         (self.trading, self.asked_splice, self.invited) = (true, false, false);
-        (self.last_secret, self.asked_to_leave, self.draft) = (None, None, None);
+        (self.last_secret, self.draft) = (None, None);
+        self.inquiries.switch_channel();
         self.answers.switch_channel();
         self.offers.switch_channel();
     }
@@ -152,16 +150,11 @@ impl Wallet {
         self.covered().link.on_welcome();
         // The phone has stopped signing, so a close that the relay does not know of is its own to make.
         // A splice inherits one from the channel whose commitment it has outrun.
-        let is_left_to_phone = |it: &Home| match it.phase {
-            Phase::Closing { publish: true, .. } => true,
+        let is_left_to_phone = |it: &Home| {
             // A retired relay comes to it by itself, and the phone's money then waits for no window.
-            Phase::Closing { .. } if self.setup.directory.status(it.ticket.relay).has_ended() => {
-                false
-            }
-            Phase::Closing { .. } => {
-                it.custody == Custody::Own && it.is_exposed() && it.farewell.is_none()
-            }
-            _ => false,
+            let is_retired = self.setup.directory.status(it.ticket.relay).has_ended();
+            let is_unknown = it.phase.is_unconfirmed() && it.farewell.is_none();
+            it.phase.will_publish() || (is_unknown && it.custody == Custody::Own && !is_retired)
         };
         if matches!(status, ChannelStatus::Open(_))
             && self.account.home.as_ref().is_some_and(is_left_to_phone)

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyfern_wire::RelayId;
 
-use crate::account::{Home, Phase, spend_try};
+use crate::account::{Home, spend_try};
 use crate::{IncomingStage, Outgoing, OutgoingStage, Wallet};
 
 /// The pause between visits in one coverage doubles within these bounds.
@@ -42,8 +42,7 @@ impl Wallet {
     pub(crate) fn owe_visits(&mut self) {
         let sent = self.outgoing.finished().map(|sent| sent.line);
         let lines = sent.chain(self.incoming.finished().map(|got| got.line));
-        let ended =
-            lines.filter_map(|it| self.account.line(it)).filter(|it| it.phase != Phase::Open);
+        let ended = lines.filter_map(|it| self.account.line(it)).filter(|it| !it.is_usable());
         for relay in ended.map(|home| home.ticket.relay).collect::<BTreeSet<_>>() {
             self.owe_visit(relay);
         }

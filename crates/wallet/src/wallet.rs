@@ -10,12 +10,12 @@ use tallyfern_wire::codec::DecodeError;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::{Directory, RelayEntry};
 use tallyfern_wire::invoice::Invoice;
-use tallyfern_wire::{Amount, PaymentHash, RelayId, StateNumber};
+use tallyfern_wire::{Amount, PaymentHash, RelayId};
 
-use crate::account::{Custody, Line, OwnCoin, Phase, StoredAccount, Wish};
+use crate::account::{Custody, Line, OwnCoin, StoredAccount, Wish};
 use crate::canvass::Canvass;
 use crate::choosing::Search;
-use crate::closing::Unopened;
+use crate::closing::{Stall, Unopened};
 use crate::link::RelayLink;
 use crate::paying::{OfferedEarly, OutgoingPayments};
 use crate::reading::ChainWatch;
@@ -63,8 +63,7 @@ pub(crate) struct Coverage {
     pub has_sought_directory: bool,
     pub has_heard_of_halt: bool,
     pub search: Search,
-    /// The state whose short claims await their settlement, and since when.
-    pub stalled: Option<(StateNumber, u64)>,
+    pub stall: Stall,
     pub since_ms: u64,
     pub offered_early: OfferedEarly,
 }
@@ -157,7 +156,7 @@ impl Wallet {
             stuck: stuck.map(|home| home.channel.state().balances.guest).sum(),
             ..Balance::default()
         };
-        if let Some(home) = self.account.home.as_ref().filter(|home| home.phase == Phase::Open) {
+        if let Some(home) = self.account.usable_home() {
             let state = home.channel.state();
             // The news of a delivery can outrun the end of the update that adds its hold.
             let is_early = |sent: &Outgoing| {
@@ -181,7 +180,7 @@ impl Wallet {
 
     /// Money that is received and can be spent, but is not yet in the open channel's balance.
     pub(crate) fn coming(&self) -> Amount {
-        let open = self.account.home.as_ref().filter(|home| home.phase == Phase::Open);
+        let open = self.account.usable_home();
         let unsettled = |got: &&Incoming| {
             open.is_some_and(|home| got.line == home.line)
                 && got.stage == IncomingStage::Received
@@ -244,9 +243,10 @@ impl Wallet {
 
     fn has_funding_work(&self) -> bool {
         let account = &self.account;
-        let is_ending = account.home.as_ref().is_some_and(|home| {
-            home.farewell.is_some() || matches!(home.phase, Phase::Closing { publish: true, .. })
-        });
+        let is_ending = account
+            .home
+            .as_ref()
+            .is_some_and(|home| home.farewell.is_some() || home.phase.will_publish());
         account.opening.is_some()
             || account.next.is_some()
             || account.recovery.is_some()

@@ -10,8 +10,9 @@ use tallyfern_wire::envelope::Record;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Amount, Height, RelayId};
 
-use super::{Claims, Custody, Line, OwnCoin, Phase, Wish};
+use super::{Claims, Custody, Line, OwnCoin, Wish};
 use crate::Opening;
+use crate::closing::Phase;
 use crate::custody::Role;
 
 /// The fields that version 2 added at the end, all empty.
@@ -81,11 +82,8 @@ pub(super) fn decode_version_1(fields: &[u8]) -> Result<super::Account, DecodeEr
 pub(super) fn decode_version_2(fields: &[u8]) -> Result<super::Account, DecodeError> {
     let old: Account = codec::decode(fields)?;
     let is_stale = old.home.as_ref().or(old.ended.last()).is_some_and(|home| home.stale);
-    let is_open_copy = |home: &Home| match &home.phase {
-        Phase::Open => home.restored,
-        Phase::Closing { report, .. } => home.restored && report.ending.is_none(),
-        Phase::Closed(_) => false,
-    };
+    let is_open_copy =
+        |home: &Home| home.restored && (home.phase.is_open() || home.phase.is_unconfirmed());
     // `Wallet::restore` starts such a restore afresh.
     let is_restoring =
         old.recovery.is_some() || old.home.iter().chain(&old.ended).any(is_open_copy);

@@ -19,6 +19,7 @@ use tallyfern_wire::stamp::RecordHash;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Amount, GroupId, PaymentHash, RelayId, RevocationSecret, StateNumber};
 
+use crate::closing::Phase;
 use crate::custody::Role;
 use crate::link::{Bustle, RoundTrip};
 use crate::mark::Marks;
@@ -216,17 +217,6 @@ pub(crate) enum Claims {
     Refused,
 }
 
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Phase {
-    Open,
-    /// `publish` if this phone has resolved to publish its own commitment.
-    Closing {
-        publish: bool,
-        report: CloseReport,
-    },
-    Closed(CloseReport),
-}
-
 impl Home {
     pub fn new(channel: Channel, ticket: Ticket, index: u32, line: Line, custody: Custody) -> Self {
         Self {
@@ -238,7 +228,7 @@ impl Home {
             covered_hash: RecordHash::START,
             uncovered: Vec::new(),
             claims: Claims::Untouched,
-            phase: Phase::Open,
+            phase: Phase::default(),
             custody,
             is_old: false,
             replaced: false,
@@ -252,10 +242,7 @@ impl Home {
     }
 
     pub fn report(&self) -> Option<&CloseReport> {
-        match &self.phase {
-            Phase::Open => None,
-            Phase::Closing { report, .. } | Phase::Closed(report) => Some(report),
-        }
+        self.phase.report()
     }
 
     pub fn is_restored(&self) -> bool {
@@ -274,7 +261,7 @@ impl Home {
             std::mem::swap(&mut self.channel, &mut other.channel);
             // Only a later copy can have signed that state.
             self.is_old = true;
-            self.follow_again();
+            self.phase.follow_again();
         }
         self.unheard = other.unheard.or(self.unheard.take());
         let states = other.channel.live_states().map(|live| live.state.clone());
@@ -282,12 +269,6 @@ impl Home {
         self.uncovered.sort_by_key(|state| state.number);
         self.uncovered.dedup();
         self.uncovered.drain(..self.uncovered.len().saturating_sub(MAX_UNCOVERED_STATES));
-    }
-
-    pub fn follow_again(&mut self) {
-        if let Phase::Closed(report) = &self.phase {
-            self.phase = Phase::Closing { publish: false, report: report.clone() };
-        }
     }
 
     /// Those that the phone could recognise on chain.
@@ -305,7 +286,7 @@ impl Home {
     }
 
     pub fn is_closed(&self) -> bool {
-        matches!(self.phase, Phase::Closed(_))
+        self.phase.is_closed()
     }
 
     pub fn owe_penalty(&mut self, revoked: &State, secret: &RevocationSecret) {
@@ -315,16 +296,12 @@ impl Home {
     }
 
     pub fn is_usable(&self) -> bool {
-        self.phase == Phase::Open
+        self.phase.is_open()
     }
 
     /// Whether the relay could still publish a state, as far as this phone has seen for itself.
     pub fn is_exposed(&self) -> bool {
-        match &self.phase {
-            Phase::Open => true,
-            Phase::Closing { report, .. } => report.ending.is_none(),
-            Phase::Closed(_) => false,
-        }
+        self.phase.is_open() || self.phase.is_unconfirmed()
     }
 
     pub fn has_revealed(&self) -> bool {

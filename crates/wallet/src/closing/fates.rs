@@ -105,7 +105,7 @@ impl Wallet {
         let next = next.line;
         for hash in &holds {
             self.outgoing.carry_over(hash, next);
-            self.account.edit_line(next).follow_again();
+            self.account.edit_line(next).phase.follow_again();
         }
     }
 

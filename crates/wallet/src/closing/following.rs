@@ -12,7 +12,7 @@ use tallyfern_wire::deadlines::{SETTLE_BLOCKS, is_final};
 use tallyfern_wire::{Height, PaymentHash};
 
 use super::CloseReport;
-use crate::account::{Claims, Home, Line, OwnCoin, Phase};
+use crate::account::{Claims, Home, Line, OwnCoin};
 use crate::reading::Facts;
 use crate::wallet::Coverage;
 use crate::{Event, Wallet};
@@ -67,7 +67,7 @@ impl Wallet {
             .account
             .homes()
             .filter(|it| !awaits_backup(it))
-            .filter(|it| matches!(it.phase, Phase::Closing { .. }) && Some(it.line) != skipped);
+            .filter(|it| it.phase.is_closing() && Some(it.line) != skipped);
         let resolve = |home: &Home| {
             let mut resolution = self.resolve(home, facts);
             resolution.done &= !self.waits_for_amends(home.line, facts.tip);
@@ -102,9 +102,7 @@ impl Wallet {
     /// An image of the whole disk matches its mark, and only the relay can show it up (R6). But no
     /// relay can hold a close back for longer than this (R19).
     fn awaits_relays_word(&self) -> bool {
-        let is_due = |home: &Home| {
-            home.is_exposed() && matches!(home.phase, Phase::Closing { publish: true, .. })
-        };
+        let is_due = |home: &Home| home.is_exposed() && home.phase.will_publish();
         // A relay that has halted has no more to say.
         let is_early =
             |it: &Coverage| self.now_ms < it.since_ms + RELAYS_WORD_MS && !it.has_heard_of_halt;
@@ -171,7 +169,7 @@ impl Wallet {
             side: channel.side(),
             key: channel.keys().signer(),
             live: &uncovered.chain(channel.live_states().cloned()).collect::<Vec<_>>(),
-            publish: can_publish && matches!(home.phase, Phase::Closing { publish: true, .. }),
+            publish: can_publish && home.phase.will_publish(),
             may_be_behind: home.is_restored(),
             their_secret: &|state| channel.their_secret(state),
             preimage: &|hash| self.account.unburied.shown_preimage(hash).or_else(|| preimage(hash)),
@@ -234,12 +232,10 @@ impl Wallet {
                 |home: &&Home| home.was_undone || home.states().any(|it| !it.claims.is_empty());
             let relay = self.account.line(line).filter(has_news).map(|home| home.ticket.relay);
             relay.into_iter().for_each(|relay| self.owe_visit(relay));
-            self.account.edit_line(line).phase = Phase::Closed(latest);
+            self.account.edit_line(line).phase.finish(latest);
             self.emit(Event::Closed);
-        } else if known != latest
-            && let Phase::Closing { report, .. } = &mut self.account.edit_line(line).phase
-        {
-            *report = latest;
+        } else if known != latest {
+            self.account.edit_line(line).phase.record(latest);
         }
         if ending.is_some_and(|ending| is_final(ending.height, tip))
             && self.account.home.as_ref().is_some_and(|it| it.line == line)

@@ -1,20 +1,13 @@
-//! Claiming on chain the locks that a channel closed over before the phone had opened them (R4).
-//!
-//! Such a lock stands until its timeout, and its payments can be paid in no other way until then.
-//! Letters last only for a session, so the phone asks the channel's relay for them again.
+//! The locks that a channel closed over unopened, and the letters that are gathered for them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice;
 
-use tallyfern_channel::closing::{Fate, Resolution, Standing};
+use tallyfern_wire::PaymentHash;
 use tallyfern_wire::channel::ClaimLock;
-use tallyfern_wire::deadlines::{SETTLE_BLOCKS, is_final};
-use tallyfern_wire::payment::Letter;
-use tallyfern_wire::phone::ToRelay;
-use tallyfern_wire::{Height, PaymentHash};
 
-use crate::Wallet;
-use crate::account::{Home, Line};
+use crate::account::Line;
+use crate::invariants::{Broken, holds};
 use crate::receiving::{OpenLetter, pays_in_full};
 
 /// What one coverage knows of such locks.
@@ -30,98 +23,65 @@ pub(crate) struct Unopened {
     letters: BTreeMap<PaymentHash, OpenLetter>,
 }
 
-impl Wallet {
-    pub(super) fn note_unopened_locks(&mut self, line: Line, resolution: &Resolution, tip: Height) {
-        let home = self.account.line(line).expect("it was just resolved");
-        let is_unopened = |hash: &PaymentHash| {
-            resolution.claims.get(hash) == Some(&Fate::Open) && self.incoming.get(hash).is_none()
-        };
-        let locks: Vec<_> = (irrevocable_locks(home, resolution, tip).iter())
-            .filter(|it| tip + SETTLE_BLOCKS <= it.timeout && it.hashes.iter().all(is_unopened))
-            .cloned()
-            .collect();
-        let Unopened { locks: known, wanted, answered, .. } = &mut self.covered().unopened;
+impl Unopened {
+    /// They replace what was known of `line`.
+    pub(super) fn find(&mut self, line: Line, locks: Vec<ClaimLock>) {
         let hashes = locks.iter().flat_map(|lock| &lock.hashes);
-        wanted.retain(|_, it| *it != line);
-        wanted.extend(hashes.filter(|&&it| !answered.contains(&(line, it))).map(|&it| (it, line)));
-        known.insert(line, locks);
-        self.open_fair_locks(line);
+        let unanswered = hashes.filter(|&&it| !self.answered.contains(&(line, it)));
+        self.wanted.retain(|_, it| *it != line);
+        self.wanted.extend(unanswered.map(|&it| (it, line)));
+        self.locks.insert(line, locks);
     }
 
-    pub(crate) fn lacks_locked_letters(&self, line: Line) -> bool {
-        self.coverage.as_ref().is_some_and(|it| it.unopened.wanted.values().any(|&it| it == line))
+    pub(super) fn wanted(&self) -> &BTreeMap<PaymentHash, Line> {
+        &self.wanted
     }
 
-    pub(super) fn ask_for_locked_letters(&mut self) {
-        let wanted = self.coverage.iter().flat_map(|coverage| &coverage.unopened.wanted);
-        let here: Vec<_> = wanted.filter(|(_, it)| self.is_here(**it)).map(|(it, _)| *it).collect();
-        for hash in here {
-            if self.talk().asked_letters.insert(hash) {
-                self.say(&ToRelay::AskLetter(hash));
-            }
+    pub(super) fn lacks_letters(&self, line: Line) -> bool {
+        self.wanted.values().any(|&it| it == line)
+    }
+
+    pub(super) fn hear(&mut self, hash: PaymentHash, line: Line, letter: Option<OpenLetter>) {
+        self.arrived.insert(hash, (line, letter));
+    }
+
+    pub(super) fn arrivals(&self) -> impl Iterator<Item = PaymentHash> {
+        self.arrived.keys().copied()
+    }
+
+    /// It still counts as an answer.
+    pub(super) fn decline(&mut self, hash: &PaymentHash) {
+        self.arrived.get_mut(hash).into_iter().for_each(|(_, letter)| *letter = None);
+    }
+
+    /// Takes in one answer, and gives its line.
+    pub(super) fn take_arrival(&mut self) -> Option<Line> {
+        let (hash, (line, letter)) = self.arrived.pop_first()?;
+        self.wanted.remove(&hash);
+        self.answered.insert((line, hash));
+        self.letters.extend(letter.map(|letter| (hash, letter)));
+        Some(line)
+    }
+
+    /// None until every answer for `line` is in, and then each once.
+    pub(super) fn take_fair_locks(&mut self, line: Line) -> Vec<ClaimLock> {
+        if self.lacks_letters(line) {
+            return Vec::new();
         }
+        let mut fair = self.locks.remove(&line).unwrap_or_default();
+        fair.retain(|lock| pays_in_full(slice::from_ref(lock), &self.letters));
+        fair
     }
 
-    pub(crate) fn on_locked_letter(&mut self, hash: PaymentHash, letter: Option<&Letter>) {
-        let line = self.covered().unopened.wanted.get(&hash).copied();
-        let Some(line) = line.filter(|&line| self.is_here(line)) else { return };
-        let (letter, seed) = (letter.filter(|it| it.face.hash == hash), self.setup.seed);
-        let opened = letter.and_then(|it| self.talk().inbox.open(it, &seed));
-        self.covered().unopened.arrived.insert(hash, (line, opened));
+    pub(super) fn claim(&mut self, hash: &PaymentHash) -> OpenLetter {
+        self.letters.remove(hash).expect("a fair lock pays it")
     }
 
-    pub(crate) fn new_locked_letters(&self) -> Vec<PaymentHash> {
-        self.coverage.iter().flat_map(|it| it.unopened.arrived.keys()).copied().collect()
+    pub(super) fn check(&self) -> Result<(), Broken> {
+        self.wanted.iter().try_for_each(|(hash, line)| {
+            holds(!self.answered.contains(&(*line, *hash)), "no locked letter is wanted twice")?;
+            let mut locks = self.locks.get(line).into_iter().flatten();
+            holds(locks.any(|it| it.hashes.contains(hash)), "a letter is wanted only for a lock")
+        })
     }
-
-    pub(crate) fn drop_locked_letter(&mut self, hash: &PaymentHash) {
-        let arrived = self.coverage.as_mut().and_then(|it| it.unopened.arrived.get_mut(hash));
-        arrived.into_iter().for_each(|(_, letter)| *letter = None);
-    }
-
-    pub(crate) fn take_locked_letters(&mut self) {
-        while let Some((hash, (line, opened))) = self.covered().unopened.arrived.pop_first() {
-            let Unopened { wanted, answered, letters, .. } = &mut self.covered().unopened;
-            wanted.remove(&hash);
-            answered.insert((line, hash));
-            letters.extend(opened.map(|letter| (hash, letter)));
-            self.open_fair_locks(line);
-        }
-    }
-
-    fn open_fair_locks(&mut self, line: Line) {
-        if !self.lacks_locked_letters(line) {
-            let Unopened { locks, letters, .. } = &mut self.covered().unopened;
-            let mut fair = locks.remove(&line).unwrap_or_default();
-            fair.retain(|lock| pays_in_full(slice::from_ref(lock), letters));
-            fair.iter().for_each(|lock| self.open_lock(line, lock));
-        }
-    }
-
-    /// Storing the payments comes first. The next reading of the chain then makes the claim.
-    fn open_lock(&mut self, line: Line, lock: &ClaimLock) {
-        // A relay can put one payment in two locks.
-        if lock.hashes.iter().any(|hash| self.incoming.get(hash).is_some()) {
-            return;
-        }
-        for hash in &lock.hashes {
-            let letter = self.covered().unopened.letters.remove(hash).expect("the lock pays it");
-            // No other channel may claim it too.
-            self.session_mut().into_iter().for_each(|session| drop(session.inbox.claim(hash)));
-            self.add_incoming(letter, line, None);
-        }
-        self.read_chain_now();
-    }
-}
-
-/// Only a final commitment makes its locks irrevocable. A revoked one's go with the penalty.
-fn irrevocable_locks<'a>(home: &'a Home, resolution: &Resolution, tip: Height) -> &'a [ClaimLock] {
-    let ending = resolution.ending.filter(|ending| is_final(ending.height, tip));
-    let published = ending.and_then(|it| it.commitment).filter(|it| it.standing == Standing::Live);
-    // The lost phone may have published a state that its relay never heard it sign.
-    let mut states = home.states().skip(if home.is_restored() { 0 } else { home.uncovered.len() });
-    let state = published.and_then(|it| states.find(|state| state.number == it.state));
-    // What the phone has revealed, it follows by its payments.
-    let is_revealed = |number| home.has_revealed() && home.channel.state().number == number;
-    state.filter(|it| !is_revealed(it.number)).map_or(&[], |state| &state.claims)
 }

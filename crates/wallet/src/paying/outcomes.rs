@@ -3,7 +3,7 @@
 use tallyfern_wire::phone::{Ending, Outcome, Rejection, ToRelay};
 use tallyfern_wire::{Height, PaymentHash, Preimage, RefundToken, StateNumber};
 
-use crate::account::{Home, Phase};
+use crate::account::Home;
 use crate::{Outgoing, OutgoingStage, Wallet};
 
 impl Wallet {
@@ -13,9 +13,7 @@ impl Wallet {
         if line.is_some_and(|line| !self.is_here(line)) {
             return;
         }
-        let is_open = line
-            .and_then(|line| self.account.line(line))
-            .is_some_and(|home| home.phase == Phase::Open);
+        let is_open = line.and_then(|line| self.account.line(line)).is_some_and(Home::is_usable);
         let is_unsigned = |it: &Outgoing| it.payee.is_some() && self.is_unsigned(it);
         let was_saved = !matches!(outcome.ending, Ending::NeverSaved(_));
         if was_saved && self.outgoing.get(&hash).is_some_and(is_unsigned) {

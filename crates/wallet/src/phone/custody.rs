@@ -7,7 +7,7 @@ use tallyfern_wire::RelayId;
 use super::keystore::{LockedMark, MarkName};
 use super::store::{Booked, Extras};
 use super::{Error, Keystore, Phone, Problem, Status, Store};
-use crate::account::{Home, Phase};
+use crate::account::Home;
 use crate::mark::Marks;
 use crate::{Turn, Wallet};
 
@@ -69,7 +69,7 @@ impl Wallet {
 
     /// Whether a close that this wallet has resolved on has yet to confirm.
     pub fn is_publishing(&self) -> bool {
-        let is_unconfirmed = |home: &Home| matches!(&home.phase, Phase::Closing { publish: true, report } if report.ending.is_none());
+        let is_unconfirmed = |home: &Home| home.phase.will_publish() && home.phase.is_unconfirmed();
         let is_ending = self.channel().is_some() && self.status() != Status::Open;
         is_ending || self.account.ended.iter().any(is_unconfirmed)
     }

@@ -5,7 +5,7 @@ use tallyfern_wire::Amount;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::directory::Directory;
 
-use crate::account::{Home, OwnCoin, Phase, Wish};
+use crate::account::{Home, OwnCoin, Wish};
 use crate::{ReadOnly, Wallet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -94,7 +94,7 @@ impl Wallet {
             };
         };
         match account.wish {
-            _ if home.phase != Phase::Open => Status::Closing,
+            _ if !home.is_usable() => Status::Closing,
             Some(Wish::Close) => Status::Closing,
             Some(Wish::Leave { .. }) => Status::Leaving,
             _ if self.named_heir().is_some() => Status::HandingOver,
@@ -113,7 +113,7 @@ impl Wallet {
     }
 
     pub(super) fn awaited_from(&self, home: &Home) -> Amount {
-        let Phase::Closing { report, .. } = &home.phase else { return 0 };
+        let Some(report) = home.report().filter(|_| !home.is_closed()) else { return 0 };
         // A restored wallet can find a payout before it has read the close.
         let found = self.plain_money(|own| own.channel == Some(home.index));
         let paid = report.on_chain().max(found) + report.chain_fees;

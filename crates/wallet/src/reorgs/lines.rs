@@ -9,8 +9,8 @@ use tallyfern_wire::{Amount, Height};
 
 use super::recent::Recent;
 use super::{PATIENCE_BLOCKS, funding_txid};
-use crate::account::{Home, Line, Phase};
-use crate::{CloseReport, Event, Wallet};
+use crate::account::{Home, Line};
+use crate::{Event, Wallet};
 
 const VOID: &str = "a reorg has undone a channel or a splice for good, with what it deposited and \
                     withdrew. The money comes back on chain";
@@ -158,5 +158,5 @@ impl Wallet {
 fn close(home: &mut Home) {
     home.was_undone = true;
     let publish = !home.is_old && !home.is_restored();
-    home.phase = Phase::Closing { publish, report: CloseReport::default() };
+    home.phase.begin_afresh(publish);
 }

@@ -12,7 +12,7 @@ use tallyfern_wire::{Height, PaymentHash, Preimage};
 
 use self::coins::YoungCoin;
 use self::recent::{Recent, Role, Standing};
-use crate::account::{Home, Line, Phase};
+use crate::account::{Home, Line};
 use crate::opening::Next;
 use crate::reading::Facts;
 use crate::{Event, Wallet};
@@ -100,9 +100,8 @@ impl Wallet {
                 recent.miss_funding(funding.txid, facts.tip);
             }
         }
-        let is_ending = |txid| {
-            self.account.homes().any(|it| funding_txid(it) == txid && it.phase != Phase::Open)
-        };
+        let is_ending =
+            |txid| self.account.homes().any(|it| funding_txid(it) == txid && !it.is_usable());
         let patience = |txid| PATIENCE_BLOCKS + if is_ending(txid) { 0 } else { BURIED_BLOCKS };
         let upset = recent.recheck(facts, patience);
         let before = self.set_recent(recent);
@@ -166,9 +165,7 @@ impl Wallet {
         if self.account.line(line).is_some() {
             let home = self.account.edit_line(line);
             home.was_undone = true;
-            if let Phase::Closed(report) = &home.phase {
-                home.phase = Phase::Closing { publish: false, report: report.clone() };
-            }
+            home.phase.follow_again();
         }
     }
 }

@@ -1,0 +1,97 @@
+//! Claiming on chain the locks that a channel closed over before the phone had opened them (R4).
+//!
+//! Such a lock stands until its timeout, and its payments can be paid in no other way until then.
+//! Letters last only for a session, so the phone asks the channel's relay for them again.
+
+use tallyfern_channel::closing::{Fate, Resolution, Standing};
+use tallyfern_wire::channel::ClaimLock;
+use tallyfern_wire::deadlines::{SETTLE_BLOCKS, is_final};
+use tallyfern_wire::payment::Letter;
+use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::{Height, PaymentHash};
+
+use crate::Wallet;
+use crate::account::{Home, Line};
+
+impl Wallet {
+    pub(super) fn note_unopened_locks(&mut self, line: Line, resolution: &Resolution, tip: Height) {
+        let home = self.account.line(line).expect("it was just resolved");
+        let is_unopened = |hash: &PaymentHash| {
+            resolution.claims.get(hash) == Some(&Fate::Open) && self.incoming.get(hash).is_none()
+        };
+        let locks: Vec<_> = (irrevocable_locks(home, resolution, tip).iter())
+            .filter(|it| tip + SETTLE_BLOCKS <= it.timeout && it.hashes.iter().all(is_unopened))
+            .cloned()
+            .collect();
+        self.covered().unopened.find(line, locks);
+        self.open_fair_locks(line);
+    }
+
+    pub(crate) fn lacks_locked_letters(&self, line: Line) -> bool {
+        self.coverage.as_ref().is_some_and(|it| it.unopened.lacks_letters(line))
+    }
+
+    pub(super) fn ask_for_locked_letters(&mut self) {
+        let wanted = self.coverage.iter().flat_map(|coverage| coverage.unopened.wanted());
+        let here: Vec<_> = wanted.filter(|(_, it)| self.is_here(**it)).map(|(it, _)| *it).collect();
+        for hash in here {
+            if self.talk().inquiries.ask_for_letter(hash) {
+                self.say(&ToRelay::AskLetter(hash));
+            }
+        }
+    }
+
+    pub(crate) fn on_locked_letter(&mut self, hash: PaymentHash, letter: Option<&Letter>) {
+        let line = self.covered().unopened.wanted().get(&hash).copied();
+        let Some(line) = line.filter(|&line| self.is_here(line)) else { return };
+        let (letter, seed) = (letter.filter(|it| it.face.hash == hash), self.setup.seed);
+        let opened = letter.and_then(|it| self.talk().inbox.open(it, &seed));
+        self.covered().unopened.hear(hash, line, opened);
+    }
+
+    pub(crate) fn new_locked_letters(&self) -> Vec<PaymentHash> {
+        self.coverage.iter().flat_map(|it| it.unopened.arrivals()).collect()
+    }
+
+    pub(crate) fn drop_locked_letter(&mut self, hash: &PaymentHash) {
+        self.coverage.iter_mut().for_each(|coverage| coverage.unopened.decline(hash));
+    }
+
+    pub(crate) fn take_locked_letters(&mut self) {
+        while let Some(line) = self.covered().unopened.take_arrival() {
+            self.open_fair_locks(line);
+        }
+    }
+
+    fn open_fair_locks(&mut self, line: Line) {
+        let fair = self.covered().unopened.take_fair_locks(line);
+        fair.iter().for_each(|lock| self.open_lock(line, lock));
+    }
+
+    /// Storing the payments comes first. The next reading of the chain then makes the claim.
+    fn open_lock(&mut self, line: Line, lock: &ClaimLock) {
+        // A relay can put one payment in two locks.
+        if lock.hashes.iter().any(|hash| self.incoming.get(hash).is_some()) {
+            return;
+        }
+        for hash in &lock.hashes {
+            let letter = self.covered().unopened.claim(hash);
+            // No other channel may claim it too.
+            self.session_mut().into_iter().for_each(|session| drop(session.inbox.claim(hash)));
+            self.add_incoming(letter, line, None);
+        }
+        self.read_chain_now();
+    }
+}
+
+/// Only a final commitment makes its locks irrevocable. A revoked one's go with the penalty.
+fn irrevocable_locks<'a>(home: &'a Home, resolution: &Resolution, tip: Height) -> &'a [ClaimLock] {
+    let ending = resolution.ending.filter(|ending| is_final(ending.height, tip));
+    let published = ending.and_then(|it| it.commitment).filter(|it| it.standing == Standing::Live);
+    // The lost phone may have published a state that its relay never heard it sign.
+    let mut states = home.states().skip(if home.is_restored() { 0 } else { home.uncovered.len() });
+    let state = published.and_then(|it| states.find(|state| state.number == it.state));
+    // What the phone has revealed, it follows by its payments.
+    let is_revealed = |number| home.has_revealed() && home.channel.state().number == number;
+    state.filter(|it| !is_revealed(it.number)).map_or(&[], |state| &state.claims)
+}

@@ -1,0 +1,48 @@
+//! Asking a relay how the payments of a channel that has ended turned out.
+
+use tallyfern_wire::PaymentHash;
+use tallyfern_wire::phone::ToRelay;
+
+use crate::account::{Home, Line};
+use crate::{Incoming, IncomingStage, Wallet};
+
+impl Wallet {
+    /// Whether `line` has ended on chain, and was with the relay that the phone is talking to.
+    fn has_ended_here(&self, line: Line) -> bool {
+        self.is_here(line)
+            && self.account.line(line).and_then(Home::report).is_some_and(|it| it.ending.is_some())
+    }
+
+    /// The relay says only when asked that it has no news: it never got the preimages, or another
+    /// copy of the wallet has had the news.
+    pub(crate) fn ask_for_news(&mut self) {
+        let Some(at_ms) =
+            self.session().filter(|it| it.welcomed).map(|it| it.inquiries.next_for_news_ms())
+        else {
+            return;
+        };
+        self.ask_for_locked_letters();
+        let got = self.incoming.select(|got| self.awaits_verdict(got));
+        let sent = self.outgoing.select(|sent| sent.awaits_outcome() && self.is_here(sent.line));
+        if got.len() + sent.len() > 0 && self.is_due(at_ms) {
+            got.into_iter().for_each(|hash| self.say(&ToRelay::AskVerdict(hash)));
+            sent.into_iter().for_each(|hash| self.say(&ToRelay::AskOutcome(hash)));
+            let next_ms = self.now_ms + self.setup.directory.block_ms;
+            self.talk().inquiries.pause_news(next_ms);
+            self.is_due(next_ms);
+        }
+    }
+
+    /// While the claim can still be taken, only the chain decides it.
+    fn awaits_verdict(&self, got: &Incoming) -> bool {
+        let is_over = got.settled || self.account.line(got.line).is_some_and(Home::is_closed);
+        got.stage == IncomingStage::Pending && self.has_ended_here(got.line) && is_over
+    }
+
+    pub(crate) fn on_unclaimed(&mut self, hash: &PaymentHash) {
+        let is_unproved = |got| self.awaits_verdict(got) && !(got.delivered && got.settled);
+        if self.incoming.get(hash).is_some_and(is_unproved) {
+            self.leave_unproved(hash);
+        }
+    }
+}

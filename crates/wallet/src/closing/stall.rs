@@ -1,0 +1,54 @@
+//! Closing over revealed claims that the relay does not settle.
+
+use tallyfern_wire::StateNumber;
+use tallyfern_wire::places::SHORT_WINDOW_BLOCKS;
+
+use crate::Wallet;
+use crate::account::Custody;
+
+const STALL_BLOCKS: u64 = 5;
+
+/// The state whose short claims await their settlement, and since when.
+#[derive(Default)]
+pub(crate) struct Stall(Option<(StateNumber, u64)>);
+
+impl Stall {
+    /// Gives since when `waiting` has been the state that waits.
+    fn watch(&mut self, waiting: Option<StateNumber>, now_ms: u64) -> Option<u64> {
+        let same = self.0.filter(|&(state, _)| Some(state) == waiting);
+        self.0 = same.or(waiting.map(|state| (state, now_ms)));
+        self.0.map(|(_, since_ms)| since_ms)
+    }
+}
+
+impl Wallet {
+    /// The one case in which a wallet closes by itself. It counts only time with coverage, in which
+    /// the relay has had the chance to answer (R6).
+    pub(super) fn close_over_stall(&mut self) {
+        // Neither the relay's word that it closes, nor its signature on a settlement, keeps it from
+        // publishing the locks later. Only its revocation does.
+        let waiting = self.account.home.as_ref().filter(|home| {
+            home.has_revealed()
+                && home.is_exposed()
+                && !home.phase.will_publish()
+                && home.custody == Custody::Own
+        });
+        let state = waiting.map(|home| home.channel.state());
+        // A long window helps only a claim that towers will make, and one tower can read the record.
+        let is_alone = self.is_claim_unguardable();
+        let short = state.filter(|state| {
+            is_alone || state.claims.iter().any(|c| c.window < SHORT_WINDOW_BLOCKS)
+        });
+        let (number, now_ms) = (short.map(|state| state.number), self.now_ms);
+        let since_ms = self.covered().stall.watch(number, now_ms);
+        let block_ms = self.setup.directory.block_ms;
+        let nearly = since_ms.is_some_and(|ms| self.is_due(ms + (STALL_BLOCKS - 2) * block_ms));
+        if nearly && !self.covered().chain.up_to_date {
+            // With the towers out of reach, nobody else would say that the relay has published.
+            self.suspect_close();
+        }
+        if since_ms.is_some_and(|ms| self.is_due(ms + STALL_BLOCKS * block_ms)) {
+            self.begin_closing(true);
+        }
+    }
+}
