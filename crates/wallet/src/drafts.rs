@@ -7,8 +7,19 @@ use tallyfern_wire::phone::ToRelay;
 use crate::Wallet;
 use crate::account::{Claims, Custody};
 
-/// One that the phone has not answered.
-pub(crate) struct Draft {
+/// The one that a session has not answered, if any.
+#[derive(Default)]
+pub(crate) struct Drafts {
+    waiting: Option<Draft>,
+}
+
+impl Drafts {
+    pub fn is_waiting(&self) -> bool {
+        self.waiting.is_some()
+    }
+}
+
+struct Draft {
     step: Step,
     came_ms: u64,
     is_in_greeting: bool,
@@ -28,19 +39,21 @@ impl Wallet {
         // R10: to refuse it would be to say that the phone has signed nothing with its number.
         let is_new = self.channel().is_none_or(|it| it.newest_state().number < step.state);
         require(is_new && step.changes.is_some(), "a draft of a state that was signed")?;
-        let (came_ms, is_in_greeting) = (self.now_ms, !self.talk().welcomed);
-        self.talk().draft = Some(Draft { step, came_ms, is_in_greeting });
+        let (came_ms, is_in_greeting) = (self.now_ms, !self.talk().is_welcomed());
+        self.talk().drafts.waiting = Some(Draft { step, came_ms, is_in_greeting });
         Ok(())
     }
 
     pub(crate) fn answer_draft(&mut self) {
-        let session = self.session_mut().filter(|session| session.welcomed);
-        let Some(draft) = session.and_then(|session| session.draft.take()) else { return };
+        let session = self.session_mut().filter(|session| session.is_welcomed());
+        let Some(draft) = session.and_then(|session| session.drafts.waiting.take()) else { return };
         let (answer, until_ms) = (self.judge_draft(&draft), draft.came_ms + self.patience_ms(2));
         match answer {
             Answer::Ignore => {}
-            Answer::AfterReveal => self.talk().draft = Some(draft),
-            Answer::AfterHeight if !self.is_due(until_ms) => self.talk().draft = Some(draft),
+            Answer::AfterReveal => self.talk().drafts.waiting = Some(draft),
+            Answer::AfterHeight if !self.is_due(until_ms) => {
+                self.talk().drafts.waiting = Some(draft)
+            }
             Answer::AfterHeight | Answer::Refuse => {
                 // The relay keeps the locks of what is released, and gives the others back.
                 self.release_letters();

@@ -23,17 +23,26 @@ pub(crate) enum Cue {
     Greeting,
 }
 
+/// Whether a session has a guess to make.
+#[derive(Default)]
+pub(crate) struct Foresight {
+    cue: Cue,
+}
+
 impl Wallet {
     pub(crate) fn cue(&mut self, cue: Cue) {
-        let session = self.talk();
-        session.cue = session.cue.max(cue);
+        let foresight = &mut self.talk().foresight;
+        foresight.cue = foresight.cue.max(cue);
     }
 
     pub(crate) fn presign(&mut self) {
-        let Some(session) = self.trading_session().filter(|it| it.cue != Cue::None) else { return };
+        let Some(session) = self.trading_session().filter(|it| it.foresight.cue != Cue::None)
+        else {
+            return;
+        };
         let presigned =
-            self.presigned_with(session.offers.standing(), session.cue == Cue::Greeting);
-        self.talk().cue = Cue::None;
+            self.presigned_with(session.offers.standing(), session.foresight.cue == Cue::Greeting);
+        self.talk().foresight.cue = Cue::None;
         presigned.into_iter().for_each(|it| self.say(&ToRelay::Presigned(Box::new(it))));
     }
 

@@ -126,15 +126,11 @@ impl Wallet {
     }
 
     pub(crate) fn ask_for_splice(&mut self) {
-        let (Some(home), Some(session)) = (self.account.usable_home(), self.trading_session())
-        else {
-            return;
-        };
+        let Some(home) = self.trading_session().and(self.account.usable_home()) else { return };
         let withdraws = matches!(self.account.wish, Some(Wish::Withdraw { .. }));
         let needs_new_seed = home.custody == Custody::Shared || self.named_heir().is_some();
-        if !session.asked_splice && (needs_new_seed || withdraws || self.deposit_coins().is_some())
-        {
-            self.talk().asked_splice = true;
+        let is_wanted = needs_new_seed || withdraws || self.deposit_coins().is_some();
+        if is_wanted && self.talk().application.ask_for_splice() {
             self.say(&ToRelay::WantSplice);
         }
     }
@@ -149,7 +145,8 @@ impl Wallet {
         if is_ending || is_buried || (home.replaced && home.owed.is_empty()) {
             return self.move_to_next();
         }
-        let Some(secret) = self.session_mut().and_then(|session| session.last_secret.take()) else {
+        let Some(secret) = self.session_mut().and_then(|it| it.application.take_last_secret())
+        else {
             return;
         };
         let home = self.account.edit_home();
@@ -173,7 +170,7 @@ impl Wallet {
     fn may_switch(&self) -> bool {
         self.named_heir().is_none()
             && !self.is_visiting()
-            && self.session().is_some_and(|session| session.named)
+            && self.session().is_some_and(|session| session.is_named())
     }
 
     /// Once the old channel is revoked, any update or invitation is for the new one.

@@ -89,7 +89,7 @@ impl Wallet {
     pub fn hand_over(&mut self, heir: Heir) -> Result<(), HandoverError> {
         let is_signed =
             self.account.next.as_ref().is_some_and(|it| it.home.custody == Custody::Heir)
-                || self.session().is_some_and(|it| it.applying.is_some());
+                || self.session().is_some_and(|it| it.application.is_under_way());
         match self.account.role {
             _ if heir != Heir::new(&self.setup.seed, heir.hashes) => Err(HandoverError::OtherWords),
             Role::HandedOver(named) if named == heir => Ok(()),

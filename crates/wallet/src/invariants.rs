@@ -18,6 +18,7 @@ impl Wallet {
     pub fn check(&self, turn: &Turn) -> Result<(), Broken> {
         turn.payments.iter().try_for_each(Payment::check)?;
         self.check_numbers()?;
+        self.check_link(turn.wake_at_ms)?;
         self.check_paying()?;
         self.check_receiving()?;
         self.check_closing()?;

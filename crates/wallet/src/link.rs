@@ -16,6 +16,7 @@ pub(crate) use self::bustle::Bustle;
 use self::connection::Connection;
 pub(crate) use self::relay_link::RelayLink;
 pub(crate) use self::round_trip::RoundTrip;
+use crate::invariants::{Broken, holds};
 use crate::session::Session;
 use crate::{Event, LinkId, Output, Wallet};
 
@@ -87,7 +88,7 @@ impl Wallet {
     /// Queues a message for the relay. With no session it is dropped: each session starts afresh.
     pub(crate) fn say(&mut self, message: &ToRelay) {
         if let Some(session) = self.session_mut() {
-            session.frames.push(message);
+            session.say(message);
         }
     }
 
@@ -223,6 +224,15 @@ impl Wallet {
         if let Some(new) = measured_ms.and_then(|ms| self.account.round_trip.replaced_by(ms)) {
             self.account.edit().round_trip = new;
         }
+    }
+
+    /// `wake_at_ms` is what the last turn asked for.
+    pub(crate) fn check_link(&self, wake_at_ms: Option<u64>) -> Result<(), Broken> {
+        let Some(link) = self.link() else { return Ok(()) };
+        holds(!self.is_inert() || link.id().is_none(), "a read-only file talks to no relay")?;
+        let is_trading = self.trading_session().is_some();
+        holds(!(is_trading && self.is_visiting()), "an earlier relay moves no payments")?;
+        link.check(wake_at_ms, self.account.round_trip)
     }
 
     /// Sends what the turn has said, and a ping if the relay has been silent too long.

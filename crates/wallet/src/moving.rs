@@ -49,6 +49,26 @@ impl Lookups {
     }
 }
 
+/// How many of the forwarding records that a session has sent its relay has yet to store.
+#[derive(Default)]
+pub(crate) struct Announcement(Option<usize>);
+
+impl Announcement {
+    fn is_made(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Tells whether all are stored now.
+    fn on_stored(&mut self) -> bool {
+        self.0 = self.0.map(|count| count.saturating_sub(1));
+        self.0 == Some(0)
+    }
+
+    pub fn start_again(&mut self) {
+        self.0 = None;
+    }
+}
+
 impl Wallet {
     pub(crate) fn lookups(&self) -> Vec<Bucket> {
         let queued = self.outgoing.iter().filter(|sent| sent.stage == OutgoingStage::Queued);
@@ -128,25 +148,21 @@ impl Wallet {
     /// Printed invoices name earlier relays, so every relay is told where the phone is now. That
     /// goes with its signature on the new channel, so that a phone lost later has been heard of.
     pub(crate) fn announce_move(&mut self) {
-        let is_known = |it: &&Session| {
-            self.trading_session().is_some()
-                || it.applying.as_ref().is_some_and(|it| it.is_committed())
-        };
+        let is_known =
+            |it: &&Session| self.trading_session().is_some() || it.application.is_committed();
         if !self.account.move_is_stored
-            && self.session().filter(is_known).is_some_and(|it| it.unstored_moves.is_none())
+            && self.session().filter(is_known).is_some_and(|it| !it.announcement.is_made())
         {
             let (identity, account) = (self.setup.seed.identity_key(), &self.account);
             let record = |&from| Forwarding::new(&identity, from, account.relay, account.moves);
             let records: Vec<_> = account.past_relays.iter().map(record).collect();
-            self.talk().unstored_moves = Some(records.len());
+            self.talk().announcement = Announcement(Some(records.len()));
             records.into_iter().for_each(|record| self.say(&ToRelay::Moved(Box::new(record))));
         }
     }
 
     pub(crate) fn on_move_stored(&mut self) {
-        let unstored = &mut self.talk().unstored_moves;
-        *unstored = unstored.map(|count| count.saturating_sub(1));
-        if *unstored == Some(0) {
+        if self.talk().announcement.on_stored() {
             self.account.edit().move_is_stored = true;
         }
     }

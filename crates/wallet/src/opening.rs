@@ -1,5 +1,7 @@
 //! Making a channel: the first, one after a close, or a splice of the current one.
 
+mod application;
+
 use bitcoin::{OutPoint, Transaction};
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::tx::MAX_FUNDING_COINS;
@@ -11,12 +13,13 @@ use tallyfern_wire::crypto::{DhKey, DhPublic, Secret, VerifyKey};
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::tower::Ticket;
 
+pub(crate) use self::application::Application;
+use self::application::{Applying, Stage};
 use crate::account::{Custody, Home, OwnCoin, Wish};
 use crate::reading::Facts;
 use crate::{Event, ReadOnly, Wallet};
 
 const MAX_REFUSAL_CHARS: usize = 200;
-const REFUSAL_PAUSE_MS: u64 = 3000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opening {
@@ -48,29 +51,6 @@ pub(crate) struct Next {
     pub withdrawn: Amount,
     /// The height of its block, once that is final.
     pub confirmed: Option<tallyfern_wire::Height>,
-}
-
-/// A request that the phone has not signed for yet. Dropping it costs nothing.
-pub(crate) struct Applying {
-    stage: Stage,
-    uploader: DhPublic,
-    /// `Some` for a splice.
-    fee: Option<Amount>,
-    withdrawn: Amount,
-    ticket: Option<Ticket>,
-    index: u32,
-    custody: Custody,
-}
-
-impl Applying {
-    pub fn is_committed(&self) -> bool {
-        matches!(self.stage, Stage::Committed(_))
-    }
-}
-
-enum Stage {
-    Requested(Box<Stake>),
-    Committed(Box<Draft>),
 }
 
 /// What a close pays is found from the seed alone.
@@ -110,13 +90,15 @@ impl Wallet {
     }
 
     pub(crate) fn apply_for_channel(&mut self) {
-        let is_free =
-            |session: &crate::session::Session| session.welcomed && session.applying.is_none();
+        let is_free = |session: &crate::session::Session| {
+            session.is_welcomed() && !session.application.is_under_way()
+        };
         let Some(session) = self.session().filter(|it| is_free(it) && !self.is_visiting()) else {
             return;
         };
-        let is_invited = session.invited;
-        let not_before_ms = session.apply_at_ms.max(self.shunned_until_ms(self.account.relay));
+        let is_invited = session.application.is_invited();
+        let not_before_ms =
+            session.application.not_before_ms().max(self.shunned_until_ms(self.account.relay));
         if self.account.next.is_some() || self.account.recovery.is_some() {
             return;
         }
@@ -141,7 +123,10 @@ impl Wallet {
     /// One in a greeting is the phone's to decline. On a slow link, claiming what fits first would
     /// make all the rest late.
     pub(crate) fn weigh_invitation(&mut self) {
-        let Some(session) = self.session().filter(|session| session.invited) else { return };
+        let Some(session) = self.session().filter(|session| session.application.is_invited())
+        else {
+            return;
+        };
         let home = self.account.usable_home().filter(|home| home.channel.is_at_rest());
         let is_free = self.account.next.is_none() && self.account.recovery.is_none();
         let amounts = || session.inbox.faces().map(|face| face.amount);
@@ -150,7 +135,9 @@ impl Wallet {
                 && (self.slow_round_trip_ms().is_some() || amounts().all(|it| it > room))
         };
         let room = home.filter(|_| is_free).map(|home| home.channel.state().balances.host);
-        self.talk().invited = room.is_some_and(goes_first);
+        if !room.is_some_and(goes_first) {
+            self.talk().application.end_invitation();
+        }
     }
 
     fn request_splice(&mut self) {
@@ -172,7 +159,7 @@ impl Wallet {
             ));
         }
         let fee = if coins.is_empty() && withdrawn == 0 { 0 } else { SPLICE_FEE };
-        self.talk().invited = false;
+        self.talk().application.end_invitation();
         self.request(
             (&coins, had + OwnCoin::sum(&coins) - withdrawn - fee),
             change_key,
@@ -213,16 +200,12 @@ impl Wallet {
             index,
             custody,
         };
-        self.talk().applying = Some(Box::new(applying));
-    }
-
-    pub(crate) fn on_ticket(&mut self, ticket: Ticket) {
-        self.talk().applying.iter_mut().for_each(|applying| applying.ticket = Some(ticket));
+        self.talk().application.await_answer(Box::new(applying));
     }
 
     pub(crate) fn on_open(&mut self, answer: Open) -> Result<(), Violation> {
         let mut applying =
-            self.talk().applying.take().ok_or(Violation("an answer to no request"))?;
+            self.talk().application.on_answer().ok_or(Violation("an answer to no request"))?;
         let old = self.account.usable_home().map(|home| &home.channel);
         if applying.fee.is_some() && old.is_none() {
             return Ok(());
@@ -244,7 +227,7 @@ impl Wallet {
                 self.carry_receipts_over(draft.tag());
                 self.reach_chain_ahead();
                 applying.stage = Stage::Committed(Box::new(draft));
-                self.talk().applying = Some(applying);
+                self.talk().application.await_answer(applying);
                 self.say(&ToRelay::Open(Box::new(commit)));
             }
             Stage::Committed(draft) => {
@@ -264,7 +247,7 @@ impl Wallet {
                 let (fee, withdrawn) = (applying.fee.unwrap_or(0), applying.withdrawn);
                 let account = self.account.edit();
                 account.next = Some(Box::new(Next { home, tx, fee, withdrawn, confirmed: None }));
-                (self.talk().named, self.talk().trading) = (true, applying.fee.is_none());
+                self.talk().on_channel_signed(applying.fee.is_some());
                 self.expect_funding();
             }
         }
@@ -272,11 +255,11 @@ impl Wallet {
     }
 
     pub(crate) fn on_open_refused(&mut self, reason: &str) {
-        let Some(applying) = self.talk().applying.take() else { return };
-        self.talk().apply_at_ms = self.now_ms + REFUSAL_PAUSE_MS;
+        let now_ms = self.now_ms;
+        let Some(applying) = self.talk().application.on_refusal(now_ms) else { return };
         // The relay keeps no record of a move until it has signed a channel.
         if applying.fee.is_none() {
-            self.talk().unstored_moves = None;
+            self.talk().announcement.start_again();
         }
         let goes_on = self.take_refusal(applying.fee.is_some(), reason);
         let printable = reason.chars().filter(|character| !character.is_control());
@@ -312,7 +295,7 @@ impl Wallet {
                 (account.opening, account.stays) = (None, true);
                 self.emit(Event::Opened);
                 self.close_if_superseded();
-                if self.session().is_some_and(|session| session.missed_step) {
+                if self.session().is_some_and(|session| session.application.has_missed_step()) {
                     self.redial();
                 }
             }

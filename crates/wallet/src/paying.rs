@@ -129,6 +129,6 @@ impl Wallet {
             let holds_payments = home.channel.state().locks.iter().all(is_payment);
             holds(holds_payments, "each hold is that of an open payment, whose money is not back")?;
         }
-        self.session().map_or(Ok(()), |it| it.offers.check(it.welcomed, &self.outgoing))
+        self.session().map_or(Ok(()), |it| it.offers.check(it.is_welcomed(), &self.outgoing))
     }
 }

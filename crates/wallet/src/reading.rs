@@ -144,7 +144,7 @@ impl Wallet {
             self.suspect_close();
         }
         // The relay's last secret says that a splice is final, so most of the pause is left out.
-        let is_news = self.session().is_some_and(|session| session.last_secret.is_some());
+        let is_news = self.session().is_some_and(|session| session.application.has_last_secret());
         let haste_ms = if is_news { self.setup.directory.block_ms * 9 / 20 } else { 0 };
         let (now_ms, may_wait) = (self.now_ms, !is_news && !self.is_closing());
         let (has_work, chain) = (self.has_chain_work(), &self.covered().chain);

@@ -79,7 +79,7 @@ impl Wallet {
         };
         let (tag, state) = (home.ticket.tag, home.channel.state());
         let number = state.number;
-        if session.named && home.has_revealed() && !session.answers.has_receipted(number) {
+        if session.is_named() && home.has_revealed() && !session.answers.has_receipted(number) {
             // A payment that has finished needs no receipt, and only keeps its place in the list.
             let amount = |hash| self.incoming.get(&hash).map_or(0, |got| got.face.amount);
             let mac = |&hash| self.receipt(Kind::Claim(amount(hash)), tag, hash, number + 1).mac;
@@ -92,7 +92,7 @@ impl Wallet {
     /// Only all the letters of a lock show that it pays in full, and the relay drops each once it is
     /// shown. So a payment that is left pending needs a receipt, and its first may never have arrived.
     pub(crate) fn vouch_for_ended_claims(&mut self) {
-        if !self.session().is_some_and(|it| it.welcomed) {
+        if !self.session().is_some_and(|it| it.is_welcomed()) {
             return;
         }
         let ended_tag = |got: &Incoming| {

@@ -187,7 +187,7 @@ impl Wallet {
         }
         account.moves = account.moves.saturating_add(1).max(minutes);
         account.move_is_stored = false;
-        self.session_mut().into_iter().for_each(|session| session.unstored_moves = None);
+        self.session_mut().into_iter().for_each(|session| session.announcement.start_again());
     }
 
     fn read_channel(&self, relay: RelayId, backup: &ChannelBackup) -> Result<Home, Violation> {

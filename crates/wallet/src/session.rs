@@ -1,72 +1,16 @@
 //! One conversation with the relay, and where each of its messages goes.
 
+mod state;
+
 use tallyfern_channel::Violation;
 use tallyfern_wire::channel::Open;
-use tallyfern_wire::frame::Frames;
 use tallyfern_wire::phone::{ChannelStatus, ToPhone, ToRelay};
 use tallyfern_wire::{RevocationSecret, StateNumber};
 
+pub(crate) use self::state::Session;
 use crate::Wallet;
 use crate::account::{Custody, Home, Line};
-use crate::closing::Inquiries;
-use crate::drafts::Draft;
 use crate::foresight::Cue;
-use crate::moving::Lookups;
-use crate::opening::Applying;
-use crate::paying::Offers;
-use crate::receiving::{ClaimAnswers, Inbox};
-
-#[derive(Default)]
-pub(crate) struct Session {
-    pub frames: Frames,
-    pub welcomed: bool,
-    owes_ready: bool,
-    /// The relay may have news later that this session cannot have acknowledged.
-    pub expects_news: bool,
-    /// The relay will take updates on the phone's channel.
-    pub trading: bool,
-    /// The relay has the channel that the hello named, and so can reach its towers.
-    pub named: bool,
-    /// The relay proposed before the phone had seen the funding, and repeats that only in a greeting.
-    pub missed_step: bool,
-    pub applying: Option<Box<Applying>>,
-    pub apply_at_ms: u64,
-    pub asked_splice: bool,
-    pub invited: bool,
-    pub last_secret: Option<RevocationSecret>,
-    pub inquiries: Inquiries,
-    pub unstored_moves: Option<usize>,
-    pub lookups: Lookups,
-
-    pub offers: Offers,
-    pub cue: Cue,
-    pub draft: Option<Draft>,
-    pub inbox: Inbox,
-    pub answers: ClaimAnswers,
-}
-
-impl Session {
-    pub fn is_idle(&self) -> bool {
-        self.welcomed && self.inbox.is_empty() && !self.invited && self.applying.is_none()
-    }
-
-    /// Letters and their releases carry over a splice. Offers are made again.
-    pub fn switch_channel(&mut self) {
-        (self.trading, self.asked_splice, self.invited) = (true, false, false);
-        (self.last_secret, self.draft) = (None, None);
-        self.inquiries.switch_channel();
-        self.answers.switch_channel();
-        self.offers.switch_channel();
-    }
-
-    /// `Ready` goes last, so that the relay's first update takes in all that the phone wants.
-    pub fn take_frames(&mut self) -> impl Iterator<Item = Vec<u8>> + use<> {
-        if std::mem::take(&mut self.owes_ready) {
-            self.frames.push(&ToRelay::Ready);
-        }
-        self.frames.take()
-    }
-}
 
 impl Wallet {
     pub(crate) fn talk(&mut self) -> &mut Session {
@@ -76,7 +20,7 @@ impl Wallet {
     /// The session, if payments can move in it.
     pub(crate) fn trading_session(&self) -> Option<&Session> {
         let home = self.account.usable_home().filter(|_| self.account.next.is_none());
-        home.and(self.session()).filter(|session| session.trading && !self.is_unfunded())
+        home.and(self.session()).filter(|session| session.is_trading() && !self.is_unfunded())
     }
 
     /// Whether the relay that the phone is talking to has the say on `line`'s payments.
@@ -108,13 +52,13 @@ impl Wallet {
             // An earlier relay has no say on the current channel.
             _ if self.is_visiting() => {}
             ToPhone::LastRevoked(state, secret) => self.on_last_revoked(state, secret),
-            ToPhone::Ticket(ticket) => self.on_ticket(*ticket),
+            ToPhone::Ticket(ticket) => self.talk().application.keep_ticket(*ticket),
             ToPhone::Open(message) => return self.on_open(*message),
             ToPhone::OpenRefused(reason) => self.on_open_refused(&reason),
-            ToPhone::Invitation => self.talk().invited = true,
+            ToPhone::Invitation => self.talk().application.invite(),
             // Another copy of the wallet has spliced the channel.
             ToPhone::LastSecret(_) if self.account.next.is_none() => self.suspect_close(),
-            ToPhone::LastSecret(secret) => self.talk().last_secret = Some(secret),
+            ToPhone::LastSecret(secret) => self.talk().application.keep_last_secret(secret),
             ToPhone::Farewell(payout, signature) => return self.on_farewell(payout, signature),
             ToPhone::Closing => self.begin_closing(false),
             ToPhone::Step(step) => return self.on_relays_step(*step),
@@ -139,7 +83,7 @@ impl Wallet {
     }
 
     fn on_welcome(&mut self, status: ChannelStatus) {
-        if std::mem::replace(&mut self.talk().welcomed, true) {
+        if !self.talk().welcome() {
             return;
         }
         self.finish_untold_refunds();
@@ -161,9 +105,8 @@ impl Wallet {
         {
             self.begin_closing(true);
         }
-        self.talk().owes_ready = true;
+        self.talk().enter(&status);
         self.cue(Cue::Greeting);
-        self.talk().named = !matches!(status, ChannelStatus::Unknown | ChannelStatus::Closing);
         if let Some(next) = self.account.next.as_ref().filter(|next| next.confirmed.is_none()) {
             self.say(&ToRelay::Open(Box::new(Open::Signed(next.tx.clone()))));
         }
@@ -172,7 +115,6 @@ impl Wallet {
         if matches!(status, ChannelStatus::Splicing) && is_unspliced {
             self.say(&ToRelay::WantSplice);
         }
-        self.talk().trading = matches!(status, ChannelStatus::Funding | ChannelStatus::Open(_));
         match status {
             ChannelStatus::Open(state) => {
                 self.on_saved(state);

@@ -120,7 +120,7 @@ impl Wallet {
     /// A claim record that has gone directly takes the relay too, which is one round trip in place
     /// of four. Nothing waits for that copy, so it gives the relay no hold on the route (R19).
     fn copy_claim_to_relay(&mut self) {
-        let is_named = self.trading_session().is_some_and(|session| session.named);
+        let is_named = self.trading_session().is_some_and(|session| session.is_named());
         let Some(errand) = is_named.then(|| self.errand()) else { return };
         if errand.claim.is_some_and(|state| self.towers().requests.has_only_direct(state)) {
             let route = self.towers().routing.route().through_relay();
@@ -157,7 +157,7 @@ impl Wallet {
         let owed_since_ms = towers.routing.owed_since_ms();
         let patience_ms = self.relays_share_ms(errand).min(OWED_PATIENCE_MS);
         let is_overdue = owed_since_ms.is_some_and(|ms| self.is_due(ms + patience_ms));
-        let has_relay = self.session().is_some_and(|session| session.named) && !is_overdue;
+        let has_relay = self.session().is_some_and(|session| session.is_named()) && !is_overdue;
         // With the relay out of reach, owed records still go to the towers directly.
         let can_go = has_relay || is_overdue || (is_upload && self.covered().link.failures() > 2);
         if !can_go || (has_relay && self.expects_place()) || !self.is_due(due_ms) {

@@ -23,10 +23,12 @@ impl Wallet {
     pub(crate) fn on_step(&mut self, step: Step) -> Result<(), Violation> {
         // A phone that may publish its commitment must never revoke it, and a splice stops all updates.
         if self.account.usable_home().is_none() || self.account.next.is_some() {
-            self.talk().missed_step |= self.account.home.is_none() && self.account.next.is_some();
+            if self.account.home.is_none() && self.account.next.is_some() {
+                self.talk().application.miss_step();
+            }
             return Ok(());
         }
-        require(self.talk().applying.is_none(), "an update in the middle of a splice")?;
+        require(!self.talk().application.is_under_way(), "an update in the middle of a splice")?;
         let home = self.account.edit_home();
         let (revealed, owed) = (home.has_revealed(), home.owed.len());
         let mut taken = Vec::new();
@@ -47,7 +49,7 @@ impl Wallet {
         let decided = self.height().map_or(0, |height| height.high);
         taken.iter().for_each(|preimage| self.show_delivered(preimage, decided));
         // The welcome has the phone send all that the relay lacks.
-        if let Some(reply) = progress.reply.filter(|_| self.talk().welcomed) {
+        if let Some(reply) = progress.reply.filter(|_| self.talk().is_welcomed()) {
             self.say_step(reply);
         }
         if let Some(completed) = progress.completed {

@@ -51,7 +51,7 @@ impl Wallet {
     /// Also when a channel ends, as its relay may have news of payments that the phone never signed.
     pub(crate) fn owe_visit(&mut self, relay: RelayId) {
         self.account.edit().owed_visits.insert(relay, OWED_TRIES);
-        self.session_mut().into_iter().for_each(|session| session.expects_news = true);
+        self.session_mut().into_iter().for_each(|session| session.expect_news());
         self.revisit_soon();
     }
 
@@ -106,7 +106,7 @@ impl Wallet {
     /// The relay has answered all that the phone had to say to its greeting.
     pub(crate) fn complete_visit(&mut self) {
         let relay = self.dialled_relay();
-        if !self.talk().expects_news && self.account.owed_visits.contains_key(&relay) {
+        if !self.talk().expects_news() && self.account.owed_visits.contains_key(&relay) {
             self.account.edit().owed_visits.remove(&relay);
         }
         self.end_visit();

@@ -106,7 +106,7 @@ impl Wallet {
         // A relay that has halted has no more to say.
         let is_early =
             |it: &Coverage| self.now_ms < it.since_ms + RELAYS_WORD_MS && !it.has_heard_of_halt;
-        let has_word = self.session().is_some_and(|it| it.welcomed && !self.is_visiting());
+        let has_word = self.session().is_some_and(|it| it.is_welcomed() && !self.is_visiting());
         self.account.homes().any(is_due)
             && self.coverage.as_deref().is_some_and(is_early)
             && !has_word

@@ -107,7 +107,7 @@ impl Wallet {
             self.emit(Event::Closing);
             self.drop_unsigned_payments(line);
         }
-        if resolved && self.session().is_some_and(|it| it.welcomed) && !self.is_visiting() {
+        if resolved && self.session().is_some_and(|it| it.is_welcomed()) && !self.is_visiting() {
             self.say(&ToRelay::Closing);
         }
         self.coverage.iter_mut().for_each(|coverage| coverage.chain.up_to_date = false);

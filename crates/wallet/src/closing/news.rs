@@ -17,7 +17,7 @@ impl Wallet {
     /// copy of the wallet has had the news.
     pub(crate) fn ask_for_news(&mut self) {
         let Some(at_ms) =
-            self.session().filter(|it| it.welcomed).map(|it| it.inquiries.next_for_news_ms())
+            self.session().filter(|it| it.is_welcomed()).map(|it| it.inquiries.next_for_news_ms())
         else {
             return;
         };

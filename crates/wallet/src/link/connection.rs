@@ -9,6 +9,7 @@ use tallyfern_wire::phone::{ToPhone, ToRelay};
 use super::width::Width;
 use super::{BYTES_PER_MS, RoundTrip, SERVICE_MS};
 use crate::LinkId;
+use crate::invariants::{Broken, holds};
 use crate::session::Session;
 
 /// An idle link is pinged ever more rarely, within these bounds. A new leader makes itself known
@@ -126,10 +127,10 @@ impl Connection {
 
     /// What the session has said, and a ping if the relay has been silent too long.
     pub fn take_frames(&mut self, now_ms: u64, patience_ms: u64) -> Vec<Vec<u8>> {
-        if self.session.welcomed
+        if self.session.is_welcomed()
             && let Some(letters) = self.width.take_news(self.session.inbox.has_more())
         {
-            self.session.frames.push(&ToRelay::ShowAtMost(letters));
+            self.session.say(&ToRelay::ShowAtMost(letters));
         }
         let mut frames: Vec<_> = self.session.take_frames().collect();
         if !frames.is_empty() {
@@ -150,5 +151,12 @@ impl Connection {
 
     pub fn next_look_ms(&self) -> u64 {
         self.dead_at_ms.unwrap_or(self.ping_at_ms)
+    }
+
+    pub fn check(&self) -> Result<(), Broken> {
+        holds(self.pinged_ms.len() <= MAX_TIMED_PINGS, "timed pings are bounded")?;
+        let is_pinged = !self.pinged_ms.is_empty();
+        holds(self.dead_at_ms.is_none() || is_pinged, "only an unanswered ping ends a connection")?;
+        self.session.check()
     }
 }

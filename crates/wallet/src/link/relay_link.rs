@@ -11,6 +11,7 @@ use super::connection::Connection;
 use super::round_trip::GUESS_MS;
 use super::{RoundTrip, SERVICE_MS};
 use crate::LinkId;
+use crate::invariants::{Broken, holds};
 use crate::session::Session;
 
 /// A connection that has lasted this long shows that earlier silences had another cause.
@@ -145,5 +146,15 @@ impl RelayLink {
 
     pub(super) fn start_afresh(&mut self) {
         (self.state, self.failures) = (State::default(), 0);
+    }
+
+    pub(super) fn check(&self, wake_at_ms: Option<u64>, usual: RoundTrip) -> Result<(), Broken> {
+        let look_ms = match &self.state {
+            State::Waiting { .. } => return Ok(()),
+            State::Dialling { .. } => self.due_ms(usual),
+            State::Up(connection) => Some(connection.next_look_ms()),
+        };
+        holds(wake_at_ms.is_some() && wake_at_ms <= look_ms, "a silent relay will be noticed")?;
+        self.connection().map_or(Ok(()), Connection::check)
     }
 }

@@ -41,7 +41,7 @@ impl Wallet {
             }
             _ => self.show_refunded(&hash),
         }
-        if !self.talk().welcomed {
+        if !self.talk().is_welcomed() {
             self.talk().offers.note_told(hash);
         } else if is_locked && matches!(outcome.ending, Ending::Delivered(_)) {
             self.talk().offers.let_linger(hash);
@@ -50,7 +50,7 @@ impl Wallet {
 
     /// A hold that lapsed in a draft which the phone did not sign will never be added or returned.
     pub(crate) fn drop_lapsed_offers(&mut self) {
-        if self.trading_session().is_none_or(|session| session.draft.is_some()) {
+        if self.trading_session().is_none_or(|session| session.drafts.is_waiting()) {
             return;
         }
         let has_lapsed = |sent: &Outgoing| {

@@ -159,7 +159,7 @@ impl Wallet {
     }
 
     pub fn has_reached_relay(&self) -> bool {
-        self.session().is_some_and(|session| session.welcomed)
+        self.session().is_some_and(|session| session.is_welcomed())
     }
 
     pub fn holdings(&self) -> Holdings {

@@ -55,7 +55,7 @@ impl Wallet {
     }
 
     pub(crate) fn on_revealed(&mut self, preimage: &Preimage) {
-        self.talk().expects_news = true;
+        self.talk().expect_news();
         self.note_progress(&preimage.hash(), Progress::KnownToRelay);
     }
 

@@ -1,0 +1,117 @@
+//! One session's dealings over a new channel or a splice, from asking for it to switching to it.
+
+use tallyfern_channel::{Draft, Stake};
+use tallyfern_wire::crypto::DhPublic;
+use tallyfern_wire::tower::Ticket;
+use tallyfern_wire::{Amount, RevocationSecret};
+
+use crate::account::Custody;
+
+const REFUSAL_PAUSE_MS: u64 = 3000;
+
+/// A request that the phone has not signed for yet. Dropping it costs nothing.
+pub(super) struct Applying {
+    pub stage: Stage,
+    pub uploader: DhPublic,
+    /// `Some` for a splice.
+    pub fee: Option<Amount>,
+    pub withdrawn: Amount,
+    pub ticket: Option<Ticket>,
+    pub index: u32,
+    pub custody: Custody,
+}
+
+pub(super) enum Stage {
+    Requested(Box<Stake>),
+    Committed(Box<Draft>),
+}
+
+#[derive(Default)]
+pub(crate) struct Application {
+    applying: Option<Box<Applying>>,
+    not_before_ms: u64,
+    has_asked_for_splice: bool,
+    is_invited: bool,
+    /// The relay proposed before the phone had seen the funding, and repeats that only in a greeting.
+    has_missed_step: bool,
+    /// The relay's, which revokes the spliced channel.
+    last_secret: Option<RevocationSecret>,
+}
+
+impl Application {
+    pub fn is_idle(&self) -> bool {
+        !self.is_invited && !self.is_under_way()
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        self.applying.is_some()
+    }
+
+    pub fn is_committed(&self) -> bool {
+        self.applying.as_ref().is_some_and(|it| matches!(it.stage, Stage::Committed(_)))
+    }
+
+    /// Tells whether this is the first time for the channel.
+    pub fn ask_for_splice(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_asked_for_splice, true)
+    }
+
+    pub fn invite(&mut self) {
+        self.is_invited = true;
+    }
+
+    pub(super) fn is_invited(&self) -> bool {
+        self.is_invited
+    }
+
+    /// It is taken up, or declined.
+    pub(super) fn end_invitation(&mut self) {
+        self.is_invited = false;
+    }
+
+    pub(super) fn not_before_ms(&self) -> u64 {
+        self.not_before_ms
+    }
+
+    pub(super) fn await_answer(&mut self, applying: Box<Applying>) {
+        self.applying = Some(applying);
+    }
+
+    pub fn keep_ticket(&mut self, ticket: Ticket) {
+        self.applying.iter_mut().for_each(|applying| applying.ticket = Some(ticket));
+    }
+
+    /// Gives the request that is answered, if there is one.
+    pub(super) fn on_answer(&mut self) -> Option<Box<Applying>> {
+        self.applying.take()
+    }
+
+    /// Likewise, and the next request must wait.
+    pub(super) fn on_refusal(&mut self, now_ms: u64) -> Option<Box<Applying>> {
+        self.applying.take().inspect(|_| self.not_before_ms = now_ms + REFUSAL_PAUSE_MS)
+    }
+
+    pub fn miss_step(&mut self) {
+        self.has_missed_step = true;
+    }
+
+    pub(super) fn has_missed_step(&self) -> bool {
+        self.has_missed_step
+    }
+
+    pub fn keep_last_secret(&mut self, secret: RevocationSecret) {
+        self.last_secret = Some(secret);
+    }
+
+    pub fn has_last_secret(&self) -> bool {
+        self.last_secret.is_some()
+    }
+
+    pub fn take_last_secret(&mut self) -> Option<RevocationSecret> {
+        self.last_secret.take()
+    }
+
+    pub fn switch_channel(&mut self) {
+        (self.has_asked_for_splice, self.is_invited, self.last_secret) = (false, false, None);
+    }
+}
