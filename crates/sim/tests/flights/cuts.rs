@@ -81,8 +81,12 @@ fn ended(world: &World, phone: usize) -> (usize, usize, usize) {
 }
 
 /// Plays each part with steps 1, 2, 3 and so on, until `upset` says that it was not touched.
-fn at_every_step(replicas: usize, least: u32, upset: impl Fn(&mut World, Part, u32) -> bool) {
-    for part in Part::ALL {
+fn at_every_step(
+    replicas: usize,
+    least: u32,
+    upset: impl Fn(&mut World, Part, u32) -> bool + Sync,
+) {
+    let play = |part: Part| {
         for step in 1.. {
             let mut world = new_world(Shape { seed: step.into(), replicas, ..shape() });
             part.prepare(&mut world);
@@ -99,7 +103,10 @@ fn at_every_step(replicas: usize, least: u32, upset: impl Fn(&mut World, Part, u
             assert_eq!(counts, [(made, got, 0), (got, made, 0)], "{part:?} at step {step}");
             finish_with_no_close(&mut world);
         }
-    }
+    };
+    std::thread::scope(|scope| {
+        Part::ALL.into_iter().for_each(|part| _ = scope.spawn(move || play(part)))
+    });
 }
 
 #[test]
