@@ -44,7 +44,8 @@ static SAMPLES: LazyLock<Samples> = LazyLock::new(|| {
     let keep = "INSERT INTO events (created_ms, body) VALUES (1, ?)";
     Connection::open(&path).unwrap().execute(keep, [event]).unwrap();
     let hosts = Hosts::from([("a.test".into(), vec![[127, 0, 0, 1].into()])]);
-    let hosts = row_key.seal([0; 12], b"\0hosts", codec::encode_versioned(1, &hosts));
+    let place = codec::encode(&(0u8, "hosts"));
+    let hosts = row_key.seal([0; 12], &place, codec::encode_versioned(1, &hosts));
     let keep = "INSERT INTO parts VALUES ('hosts', ?)";
     Connection::open(&path).unwrap().execute(keep, [[&[0; 12], &hosts[..]].concat()]).unwrap();
     let (bookless, current) = (fs::read(older).unwrap(), fs::read(&path).unwrap());
