@@ -35,6 +35,8 @@ const SAME_URGENCY_BLOCKS: Height = 100;
 const TOP_UP_BLOCKS: Height = 15;
 /// Blocks that the payee gets to sign and reveal.
 const REVEAL_BLOCKS: Height = 2;
+/// And on the slowest link. It is less than the cutoff leaves, as one late answer can mislead.
+const SLOW_REVEAL_BLOCKS: Height = 5;
 
 /// The last height at which a claim lock for this payment leaves its payee time to reveal.
 pub(crate) fn last_chance(face: Face) -> Height {
@@ -340,7 +342,7 @@ impl Relay {
             };
             let face @ Face { amount, .. } = mail.letter.face;
             let deadline = deadlines::payee_deadline(claim_timeout(expiry), batch.window(expiry));
-            let in_time = height + REVEAL_BLOCKS <= deadline;
+            let in_time = height + self.reveal_blocks(connection) <= deadline;
             if !(in_time && self.is_fresh() && amount <= room && mail.upstream.is_some()) {
                 self.give_back(hash);
                 let at_ms = self.now_ms + RELEASE_RETRY_MS;
@@ -352,6 +354,13 @@ impl Relay {
             self.mail.begin_claim(&hash, tag);
         }
         batch.into_locks()
+    }
+
+    /// Two round trips, and the block that has begun. With less, the relay would close over the lock.
+    fn reveal_blocks(&self, connection: ConnectionId) -> Height {
+        let round_trip_ms = self.sessions[&connection].presence.round_trip_ms();
+        let blocks = 1 + (2 * round_trip_ms).div_ceil(self.settings.directory.block_ms);
+        blocks.clamp(REVEAL_BLOCKS.into(), SLOW_REVEAL_BLOCKS.into()) as Height
     }
 
     /// R4: all the locks of a state, or none. A channel that is closing takes no reveal (R3).

@@ -42,6 +42,10 @@ impl Presence {
         self.heard_ms = now_ms;
     }
 
+    pub fn round_trip_ms(&self) -> u64 {
+        self.round_trip_ms
+    }
+
     pub fn set_round_trip(&mut self, ms: u64) {
         self.round_trip_ms = ms;
     }
