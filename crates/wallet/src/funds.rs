@@ -15,6 +15,8 @@ use crate::account::{Custody, OwnCoin, Wish};
 use crate::{Event, ReadOnly, Wallet};
 
 const MAX_COINS: usize = 16_384;
+/// Promise 3. Letters that are still there after it may never be claimed.
+const LETTERS_FIRST_MS: u64 = 30_000;
 
 #[derive(Clone, Debug, thiserror::Error, PartialEq, Eq)]
 pub enum FundsError {
@@ -129,10 +131,19 @@ impl Wallet {
         let Some(home) = self.trading_session().and(self.account.usable_home()) else { return };
         let withdraws = matches!(self.account.wish, Some(Wish::Withdraw { .. }));
         let needs_new_seed = home.custody == Custody::Shared || self.named_heir().is_some();
-        let is_wanted = needs_new_seed || withdraws || self.deposit_coins().is_some();
+        let deposits = self.deposit_coins().is_some() && !self.letters_go_first();
+        let is_wanted = needs_new_seed || withdraws || deposits;
         if is_wanted && self.talk().application.ask_for_splice() {
             self.say(&ToRelay::WantSplice);
         }
+    }
+
+    /// On a slow link a deposit's splice would make them late.
+    fn letters_go_first(&mut self) -> bool {
+        let has_letters =
+            self.session().is_some_and(|it| !it.inbox.is_empty() || it.inbox.has_more());
+        let until_ms = self.covered().since_ms + LETTERS_FIRST_MS;
+        has_letters && self.slow_round_trip_ms().is_some() && !self.is_due(until_ms)
     }
 
     /// Revokes the spliced channel, and moves to the new one once towers have that (R12).

@@ -3,9 +3,11 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tallyfern_sim::{Action, Party, Shape, World};
+use tallyfern_sim::{Action, Death, Party, Shape, World};
 use tallyfern_wallet::Expiry;
-use tallyfern_wire::phone::{ToPhone, ToRelay};
+use tallyfern_wire::codec;
+use tallyfern_wire::deadlines::{claim_timeout, payee_deadline};
+use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
 
 use crate::{AMOUNT, LONG, hold, shown, visit};
 
@@ -223,4 +225,65 @@ fn a_letter_that_is_never_released_brings_no_top_up_and_holds_no_payment_up() {
     assert!(world.run_until(1000, |world| shown!(world, PAYEE, Saved) == 1));
     world.run_for(10_000);
     assert_eq!(shown!(world, PAYEE, Spliced), 0);
+}
+
+/// With no question in the hello, the relay asks for no lock before the payee has spoken again.
+fn await_releases(world: &mut World) {
+    world.tap(|frame, _| {
+        if frame.is_hello && frame.from == Party::Phone(PAYEE) && frame.to.relay().is_some() {
+            let hello = Hello { question: None, ..codec::decode(&frame.bytes).unwrap() };
+            frame.bytes = codec::encode(&hello);
+        }
+        Action::Pass
+    });
+}
+
+#[test]
+fn a_deposit_on_a_slow_link_waits_for_the_letters() {
+    let mut world = world();
+    hold(&mut world, PAYER, PAYEE, LONG);
+    world.deposit(PAYEE, 100_000).unwrap();
+    world.env.shape.phone_rtt_ms = 3000;
+    await_releases(&mut world);
+    let wait_ms = wait_ms(&mut world, 1);
+    assert!(wait_ms <= 7 * 3000, "{wait_ms} ms");
+    assert!(world.run_until(40_000, |world| shown!(world, PAYEE, Spliced) == 1));
+}
+
+#[test]
+fn a_letter_that_cannot_be_claimed_holds_a_deposit_up_only_for_a_while() {
+    let mut world = world();
+    hold(&mut world, PAYER, PAYEE, LONG);
+    world.kill(Party::Replica(0, 0), Death::PowerCut);
+    world.deposit(PAYEE, 100_000).unwrap();
+    world.env.shape.phone_rtt_ms = 3000;
+    world.wake(PAYEE);
+    assert!(world.run_until(70_000, |world| shown!(world, PAYEE, Spliced) == 1));
+}
+
+#[test]
+fn a_lock_that_comes_too_late_for_a_slow_payee_costs_it_no_channel() {
+    let is_paid_with = |blocks_left| {
+        let mut world = world();
+        world.env.shape.phone_rtt_ms = 3000;
+        world.wake(PAYEE);
+        world.run_for(50_000);
+        let expiry = world.height() + 60;
+        world.pay(PAYER, PAYEE, AMOUNT, Expiry::At(expiry)).unwrap();
+        world.wake(PAYER);
+        assert!(world.run_until(20_000, |world| !world.env.history.letters.is_empty()));
+        // The lock misses this payment's update, and waits behind it.
+        let is_late = |from: Party, to: Party| (from.relay(), to.relay()) == (Some(0), Some(1));
+        world.tap(
+            move |it, _| if is_late(it.from, it.to) { Action::Delay(200) } else { Action::Pass },
+        );
+        world.pay(PAYEE, PAYER, AMOUNT, LONG).unwrap();
+        world.run_for(4000);
+        world.mine(payee_deadline(claim_timeout(expiry), 5) - blocks_left - world.height());
+        world.run_for(40_000);
+        assert_eq!(crate::closers(&world), [], "{blocks_left} blocks");
+        shown!(world, PAYEE, Received) == 1
+    };
+    let paid = [2, 3, 4, 5, 6, 7].map(is_paid_with);
+    assert!(!paid[0] && paid[5], "{paid:?}");
 }
