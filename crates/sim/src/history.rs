@@ -74,6 +74,8 @@ pub struct History {
     pub closing_claims: BTreeMap<(Party, Tag), Vec<ClaimLock>>,
     /// The withdrawals that a wallet has called cancelled by a reorg, if the chain then showed that cause.
     pub cancellations: Vec<Noted<Amount>>,
+    /// When each relay was first listed as retired.
+    pub retired_ms: BTreeMap<u16, u64>,
     /// The channels whose users asked for a close.
     pub user_closes: BTreeSet<Tag>,
     /// The channels in which a revoked state was published, with their phone and the side that did it.

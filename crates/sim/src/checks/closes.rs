@@ -5,8 +5,7 @@ use tallyfern_channel::{Channel, records};
 use tallyfern_wallet::Event;
 use tallyfern_wire::channel::{ClaimLock, Side};
 use tallyfern_wire::deadlines::{cutoff, trunk_close};
-use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::{Height, RelayId, Tag};
+use tallyfern_wire::{Height, Tag};
 
 use super::Findings;
 use super::payments::Trails;
@@ -17,8 +16,8 @@ const SHORT_WINDOW_BLOCKS: u16 = 30;
 const STALL_BLOCKS: u64 = 5;
 /// A payee that has had this long, undisturbed, has not vanished.
 const CLAIM_MS: u64 = 10_000;
-/// On a slow link: to dial, to finish the update that was cut, and to cancel its claim.
-const CLAIM_ROUND_TRIPS: u64 = 6;
+/// On a slow link: two to dial, one to finish the update that was cut, one for a place, one to reveal.
+const CLAIM_ROUND_TRIPS: u64 = 5;
 
 impl World {
     pub(super) fn check_closes(&self, trails: &Trails, findings: &mut Findings) {
@@ -57,7 +56,12 @@ impl World {
                 // Its phone may have signed the funding, and never have seen it confirm.
                 (_, Some((relay, stored)), _)
                     if stored.peer().is_none()
-                        && self.env.directory.status(RelayId(*relay)) == RelayStatus::Retired =>
+                        && self
+                            .env
+                            .history
+                            .retired_ms
+                            .get(relay)
+                            .is_some_and(|&ms| ms <= close.at_ms) =>
                 {
                     true
                 }

@@ -185,6 +185,10 @@ impl World {
     pub fn set_status(&mut self, relay: u16, status: RelayStatus) {
         self.env.trace(Party::Replica(relay, 0), format_args!("is now {status:?}"));
         Arc::make_mut(&mut self.env.directory).relays[usize::from(relay)].status = status;
+        if status == RelayStatus::Retired {
+            let now_ms = self.now_ms();
+            self.env.history.retired_ms.entry(relay).or_insert(now_ms);
+        }
         self.publish_directory();
     }
 
