@@ -17,7 +17,7 @@ nothing, for the same reason. So a link whose round trip jumps in mid-session is
 
 Two other timers assumed a fast link. A place was asked for again after 2 s. And a wallet that woke on a revealed short claim
 closed after 10 s of coverage, 6 of which went on the dial: 5 of 400 slow seeds closed so. The dial no longer counts on a slow
-link. A relay can feign one, which delays that close by 6 s at most.
+link. A relay can feign one, which delays that close by 6 s at most. [329](329-the-stall-rule-comes-back.md) undid this.
 
 The simulator's checks changed for slow links only: from 1 s, the 30 s start again at *saved*, as the promise does, and a payee
 has six round trips, if that is over 10 s, before it counts as having vanished.
