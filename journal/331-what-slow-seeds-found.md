@@ -13,9 +13,9 @@ With small rooms and life events, which the slow seeds leave out, 22 of 300 stil
 
 | seeds | what waited | |
 | --- | --- | --- |
-| 12 | Only payments that were not yet saved. In the four that I traced, they were saved late, and paid within 10 s of that. | Not promised |
+| 12 | Only payments that were not yet saved. Four such payments that I traced were paid within 11 s of being saved. | Not promised |
 | 3 | A payee with two splices | A stated limit |
-| 7 | A payee with one splice. In the three that I traced, an unfinished update came before the top-up. | A stated limit |
+| 7 | A payee with one splice. In the three that I traced, an unfinished update came before the top-up. | Now stated |
 
 Not mended: after a direct upload the route stays direct, so at a splice the relay does not draft ahead, which costs a round trip.
 A withdrawal's splice still goes before the letters.
