@@ -75,6 +75,12 @@ pub(super) fn shelf_name(key: &[u8]) -> Result<ShelfName> {
     Ok(ShelfName { tag: Tag(field(key, 1)?), writer })
 }
 
+/// A higher one would not fit its keys, and no tower ever gives one out.
+pub(super) fn check_shelf_id(id: u64) -> Result<()> {
+    let too_high = || StoreError::Damaged(format!("a shelf has the number {id}"));
+    (id < SPANS - 1).then_some(()).ok_or_else(too_high)
+}
+
 /// Twelve bytes, since each costs a tower 2 GB a year.
 fn place(prefix: u8, shelf_id: u64, state: StateNumber) -> Vec<u8> {
     [&[prefix][..], &shelf_id.to_be_bytes()[3..], &state.to_be_bytes()[2..]].concat()

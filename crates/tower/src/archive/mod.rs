@@ -102,7 +102,7 @@ pub(crate) struct Archive<S> {
 
 impl<S: Store> Archive<S> {
     pub fn open(store: S, quotas: Quotas) -> Result<Self> {
-        let totals = match store.get(keys::TOTALS)?.as_deref() {
+        let totals: Totals = match store.get(keys::TOTALS)?.as_deref() {
             Some([1, fields @ ..]) => codec::decode(&[fields, &ADDED_SINCE_VERSION_1].concat())?,
             Some([2, fields @ ..]) => codec::decode(fields)?,
             Some(bytes) => codec::decode_versioned(FORMAT_VERSION, bytes)?,
@@ -116,6 +116,7 @@ impl<S: Store> Archive<S> {
                 mate_bytes: BTreeMap::new(),
             },
         };
+        keys::check_shelf_id(totals.next_shelf_id)?;
         let mut archive = Self {
             staged: Staged::new(store),
             totals,

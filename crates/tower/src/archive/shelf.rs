@@ -222,5 +222,35 @@ fn decode_shelf(name: &ShelfName, mut row: Vec<u8>) -> Result<Shelf> {
     if let Writer::Uploader(_) = name.writer {
         row.extend(ADDED_SINCE_VERSION_1);
     }
-    Ok(codec::decode(&row)?)
+    let shelf: Shelf = codec::decode(&row)?;
+    keys::check_shelf_id(shelf.id)?;
+    Ok(shelf)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::StoreError;
+
+    #[test]
+    fn a_stored_shelf_with_an_impossible_number_is_damage() {
+        let name = ShelfName { tag: Tag([1; 16]), writer: Writer::Stamp(VerifyKey([2; 32])) };
+        let read = |id| {
+            let (relay, summary) = (RelayId(0), Summary::default());
+            let shelf = Shelf {
+                id,
+                relay,
+                bytes: 0,
+                next_state: 0,
+                summary,
+                latest_span: None,
+                copied: None,
+            };
+            decode_shelf(&name, encode_shelf(&name, &shelf))
+        };
+        assert_eq!(read(7).unwrap().id, 7);
+        for id in [1 << 39, u64::MAX] {
+            assert!(matches!(read(id), Err(StoreError::Damaged(_))));
+        }
+    }
 }
