@@ -25,7 +25,7 @@ pub(super) enum Blow {
 }
 
 /// Payments that need the relay, each begun around a fault. Their waits are for the whole
-/// payment, so they overstate the gap in service by about five round trips.
+/// payment, so they overstate the gap in service by the round trips that it always takes.
 struct Clients {
     waking: Vec<Probe>,
     peers: Vec<Probe>,

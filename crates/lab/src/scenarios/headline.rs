@@ -15,9 +15,12 @@ const STORM_AT_S: u32 = 40;
 const STORM_S: u32 = 600;
 /// What one tower stores in a day, at any scale.
 const TOWER_DAY_RECORDS: u64 = 5_000_000;
-const PAID_MS: u32 = 5 * RTT_MS + 250;
-const PAID_AT_WORST_MS: u32 = PAID_MS + 3000;
-const SAVED_MS: u32 = 4 * RTT_MS + 150;
+const PAID_MS: u32 = 3 * RTT_MS + 250;
+const PAID_WITH_LOSS_MS: u32 = 1750;
+const PAID_P999_MS: u32 = 4750;
+/// What a failed machine may add to the run's p99.
+const FAILURE_COST_MS: f64 = 1500.0;
+const SAVED_MS: u32 = 1350;
 /// A wait that touches this long after the kill counts as the failed machine's.
 const FAILOVER_MS: Millis = 10_000;
 /// With events later than this, the run was not the script's.
@@ -72,14 +75,15 @@ fn waits(evidence: &Evidence, traffic: &generate::Options) -> Vec<Figure> {
     let peak = storm_t..storm_t + Millis::from(traffic.storm_s) * 100;
     let at_peak = evidence.wake_to_paid(|_, from_t| peak.contains(&from_t));
     let after_peak = evidence.wake_to_paid(|_, from_t| from_t >= peak.end + FAILOVER_MS);
+    let has_loss = traffic.link.loss_percent.is_some_and(|percent| percent > 0.0);
+    let paid_ms = if has_loss { PAID_WITH_LOSS_MS } else { PAID_MS };
     let mut figures = vec![
         Figure::new("wake-to-paid p50, ms", report.wake_to_paid_ms.p50),
-        Figure::new("wake-to-paid p99, ms", report.wake_to_paid_ms.p99).at_most(PAID_MS),
+        Figure::new("wake-to-paid p99, ms", report.wake_to_paid_ms.p99).at_most(paid_ms),
         Figure::new("  of payments that waited for the wake", report.held_wake_to_paid_ms.p99),
         Figure::new("  in the storm's peak", at_peak.p99()),
         Figure::new("  after the peak", after_peak.p99()),
-        Figure::new("wake-to-paid p99.9, ms", report.wake_to_paid_ms.p999)
-            .at_most(PAID_AT_WORST_MS),
+        Figure::new("wake-to-paid p99.9, ms", report.wake_to_paid_ms.p999).at_most(PAID_P999_MS),
     ];
     if let Some(failed) = failed_machines_waits(evidence) {
         let killed = record.kills.iter().filter(|(_, node)| matches!(node, Node::Replica(..)));
@@ -87,7 +91,7 @@ fn waits(evidence: &Evidence, traffic: &generate::Options) -> Vec<Figure> {
             Figure::count("replicas killed", killed).at_least(traffic.relays.div_ceil(10)),
             Figure::new("the failed machine's phones: wake-to-paid p99, ms", failed.p99()),
             Figure::new("the failed machine's phones: the longest, ms", failed.longest())
-                .at_most(PAID_AT_WORST_MS),
+                .at_most(report.wake_to_paid_ms.p99 + FAILURE_COST_MS),
         ]);
     }
     let racing = || record.payments.iter().filter(|payment| payment.expires_at.is_some());
