@@ -1,6 +1,6 @@
 # A review of drafts, locks in advance and offers in the hello
 
-**Problem.** The new flights were read by someone who had not written them. Each suspicion got a scripted test before any fix.
+**Problem.** The new flights got a second reading, apart from the work that wrote them. Each suspicion got a scripted test before any fix.
 
 | Fault | Why | Fix |
 | --- | --- | --- |
