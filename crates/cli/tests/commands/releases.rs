@@ -36,6 +36,12 @@ fn early_releases() -> impl Iterator<Item = Network> {
     releases().filter(|network| network.is_early)
 }
 
+fn releases_before_waivers() -> impl Iterator<Item = Network> {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases");
+    let archives = ["27862d2", "0.2.0", "0.3.0"].map(|name| folder.join(format!("{name}.tar.xz")));
+    archives.into_iter().map(|archive| Network::unpack(&archive))
+}
+
 /// Each has a payer who has paid 50,000 to every `payee-*`, and a shop that every `payer-*` pays 500.
 fn cut_short() -> impl Iterator<Item = Network> {
     networks_in("tests/releases/cut")
@@ -224,7 +230,7 @@ async fn what_a_release_left_unfinished_is_finished_and_nothing_is_lost() {
 
 #[tokio::test]
 async fn a_trunk_whose_locks_cannot_be_waived_is_replaced_and_closed_as_friends() {
-    for network in releases() {
+    for network in releases_before_waivers() {
         let shell = &network.shell;
         let _up = shell.up("");
         let deadline = shell.chain().tip().await.unwrap().height + 100;
@@ -336,8 +342,9 @@ async fn towers_claim_for_a_sleeping_payee_with_the_record_that_a_release_gave_t
             let is_revealed = |it: &&Value| {
                 sent.iter().any(|sent| sent["hash"] == it["hash"] && sent["status"] == "delivered")
             };
+            // A draft that settles is signed with the reveal, and ends no lock until the relay signs it.
             let is_locked = !channel.state().claims.is_empty()
-                && channel.newest_state().number == channel.state().number;
+                && channel.publishable().state.number == channel.state().number;
             let Some(got) = got.iter().find(is_revealed).filter(|_| is_locked) else { continue };
 
             let commitment = shell.relays_commitment(Loot::present(Side::Host, &channel), &seed);

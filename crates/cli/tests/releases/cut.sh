@@ -21,16 +21,16 @@ trap 'kill "$up" 2>/dev/null || true; rm -rf "$scratch"' EXIT
 
 wallet() { "$program" wallet "$1" --wallet "$2" "${@:3}"; }
 # CALL-N: killed at its Nth such call. At an fsync a turn is stored and not sent. At the write
-# after one, it is sent and its answer is not stored.
+# after its mark's fdatasync, it is sent and its answer is not stored.
 killed() {
     strace -o /dev/null -e "inject=${1%-*}:signal=KILL:when=${1#*-}" \
         "$program" wallet "$2" --wallet "$3" "${@:4}" || true
 }
 # The cuts of a whole run of this command, from its first turn on.
 cuts() {
-    strace -o trace -e trace=fsync,pwrite64 "$program" wallet "$1" --wallet "$2" "${@:3}" >/dev/null
-    awk -F'(' '$1 == "fsync" && ++syncs >= 3 { print "fsync-" syncs }
-        $1 == "pwrite64" && ++writes && last == "fsync" && syncs >= 3 { print "pwrite64-" writes }
+    strace -o trace -e trace=fsync,fdatasync,pwrite64 "$program" wallet "$1" --wallet "$2" "${@:3}" >/dev/null
+    awk -F'(' '$1 == "fsync" && ++syncs >= 4 { print "fsync-" syncs }
+        $1 == "pwrite64" && ++writes && last == "fdatasync" && syncs >= 4 { print "pwrite64-" writes }
         { last = $1 }' trace | sed -n 1,8p
 }
 
