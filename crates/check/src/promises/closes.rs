@@ -2,12 +2,18 @@
 //! And the phone gets another channel, or the wait for that could excuse everything.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
+use super::waits::{first_chance, poor_link, restarts};
 use crate::blocks::Blocks;
 use crate::moves::Gap;
-use crate::record::{Height, Millis, Phone};
-use crate::run::{Life, Payment, Run};
+use crate::record::{Event, Height, Line, Millis, Phone};
+use crate::run::{Life, Payment, Run, Saved};
 use crate::verdict::{Kind, Verdict};
+
+const SHORTEST_WINDOW: Height = 5;
+/// Two blocks to confirm, and one that may have been on its way.
+const CLOSING_BLOCKS: Height = 3;
 
 pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
     let mut incoming = HashMap::<_, Vec<_>>::new();
@@ -20,15 +26,21 @@ pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
                 check_reopened(run, *phone, gap, verdict);
             }
             let Some(commitment) = gap.commitment.filter(|it| !it.revoked) else { continue };
-            let mut payments = incoming.get(phone).into_iter().flatten();
+            let payments = incoming.get(phone).map_or(&[][..], Vec::as_slice);
             let cause = if gap.is_scripted || life.cheats {
                 "closes: the user's"
             } else if commitment.by == "phone" && blocks.has_locks(commitment.txid) {
                 "closes: over a stalled claim"
-            } else if commitment.by == "relay" && payments.any(|it| was_overdue(run, it, gap)) {
+            } else if commitment.by == "relay"
+                && payments.iter().any(|it| was_overdue(run, it, gap))
+            {
                 "closes: at a payee's deadline"
             } else if commitment.by == "relay" && is_retired(life, gap) {
                 "closes: at a restore"
+            } else if commitment.by == "relay"
+                && payments.iter().any(|it| left_void_draft(run, it, payments, gap))
+            {
+                "closes: over a void draft"
             } else {
                 let example = format_args!("phone {phone}, by the {}", commitment.by);
                 verdict.require(false, Kind::NeedlessClose, example);
@@ -41,8 +53,12 @@ pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
 
 /// Whether the phone was restored while it had this channel.
 fn is_retired(life: &Life, gap: &Gap) -> bool {
-    let opened = life.openings.iter().rfind(|it| it.t <= gap.start);
-    life.was_wiped(opened.map_or(Millis::MIN, |it| it.t)..gap.start + 1)
+    life.was_wiped(opened_t(life, gap)..gap.start + 1)
+}
+
+/// Of the channel that ends in this gap.
+fn opened_t(life: &Life, gap: &Gap) -> Millis {
+    life.openings.iter().rfind(|it| it.t <= gap.start).map_or(Millis::MIN, |it| it.t)
 }
 
 /// For a close with no `opened` line after it.
@@ -57,11 +73,66 @@ fn check_reopened(run: &Run, phone: Phone, gap: &Gap, verdict: &mut Verdict) {
 /// its expiry, or later after an outage. The phone signs last, so only its state may have the lock.
 fn was_overdue(run: &Run, payment: &Payment, gap: &Gap) -> bool {
     let Some(saved) = payment.saved.first() else { return false };
-    let claim_timeout = saved.expiry - 15;
-    let longest = Height::from(run.record.world.penalty_window);
-    let window = ((claim_timeout - run.height_at(payment.tapped)) / 4).max(5).min(longest);
     let (stays, height) = (&run.phones[&payment.to].stays, run.height_at(gap.start));
     stays.iter().any(|stay| stay.end >= payment.tapped && stay.start <= gap.start)
-        && height >= claim_timeout - 2 - window
+        && height >= earliest_deadline(run, payment, saved)
         && (height <= saved.expiry || run.relay_was_out(gap.old_relay, saved.expiry))
+}
+
+fn deadline(saved: &Saved, window: Height) -> Height {
+    saved.expiry - 17 - window
+}
+
+/// The later a claim begins, the shorter its window.
+fn earliest_deadline(run: &Run, payment: &Payment, saved: &Saved) -> Height {
+    let longest = Height::from(run.record.world.penalty_window);
+    let quarter = (saved.expiry - 15 - run.height_at(payment.tapped)) / 4;
+    deadline(saved, quarter.max(SHORTEST_WINDOW).min(longest))
+}
+
+/// Whether the payee may have signed a draft for it and vanished until its deadline, and the channel
+/// closed as soon as the payee was back (R27). No record shows the signature itself.
+fn left_void_draft(run: &Run, payment: &Payment, incoming: &[&Payment], gap: &Gap) -> bool {
+    let Some(saved) = payment.saved.first() else { return false };
+    let (life, earliest) = (&run.phones[&payment.to], earliest_deadline(run, payment, saved));
+    // A draft keeps its lock until the deadline. The payer's relay may be a block behind.
+    let is_early = |line: &&Line| matches!(line.event, Event::Refunded { decided, .. } if decided < earliest - 1);
+    if payment.outcomes.iter().any(is_early) || payment.received.iter().any(|it| it.t < gap.start) {
+        return false;
+    }
+    let sent = run.height_at(gap.start) - CLOSING_BLOCKS;
+    let is_return = |stay: &&Range<Millis>| {
+        let left = run.height_at(stay.end);
+        stay.start <= gap.start
+            && left >= earliest
+            && (left >= sent
+                || run.relay_was_out(gap.old_relay, left + 1)
+                    && run.relay_was_out(gap.old_relay, sent))
+    };
+    let Some(back) = life.stays.iter().rfind(is_return) else { return false };
+    let too_late_t = run.time_of(deadline(saved, SHORTEST_WINDOW)).min(back.start);
+    let Some(last) = life.stays.iter().rfind(|stay| stay.start < too_late_t) else { return false };
+    last.end >= payment.tapped.max(opened_t(life, gap))
+        && !reached_relay(run, life, incoming, gap.old_relay, last.end..run.time_of(sent))
+}
+
+/// Whether it surely did: it was paid, or had coverage for as long as a payment may take.
+fn reached_relay(
+    run: &Run,
+    life: &Life,
+    incoming: &[&Payment],
+    relay: u16,
+    within: Range<Millis>,
+) -> bool {
+    let had_chance = |stay: &Range<Millis>| {
+        let mut spans = run.outages.spans_without(|weather| weather.relay_serves(relay));
+        spans.extend(restarts(life).chain(poor_link(life, stay)));
+        first_chance(&(stay.start..stay.end.min(within.end)), &mut spans).is_some()
+    };
+    let was_paid = |stay: &Range<Millis>| {
+        let mut receipts = incoming.iter().flat_map(|it| &it.received);
+        receipts.any(|line| stay.contains(&line.t) && line.t < within.end)
+    };
+    let mut stays = life.stays.iter().filter(|stay| within.contains(&stay.start));
+    stays.any(|stay| was_paid(stay) || had_chance(stay))
 }

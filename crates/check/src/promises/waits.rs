@@ -175,7 +175,7 @@ impl Waits<'_> {
     }
 }
 
-fn first_chance(wait: &Span, spans: &mut [Span]) -> Option<Millis> {
+pub(super) fn first_chance(wait: &Span, spans: &mut [Span]) -> Option<Millis> {
     spans.sort_by_key(|span| span.start);
     first_clear(wait.clone(), PROMISED_MS, spans)
 }
@@ -185,11 +185,11 @@ fn after(t: Millis) -> Span {
 }
 
 /// A wallet that restarts has to reconnect, so its 30 s begin again.
-fn restarts(phone: &Life) -> impl Iterator<Item = Span> {
+pub(super) fn restarts(phone: &Life) -> impl Iterator<Item = Span> {
     phone.restarts.iter().map(|&t| t..t)
 }
 
-fn poor_link(phone: &Life, stay: &Span) -> Option<Span> {
+pub(super) fn poor_link(phone: &Life, stay: &Span) -> Option<Span> {
     // A script's wake comes a moment before its `online` line.
     let woken = stay.start - 1000..stay.end;
     phone.poor_wakes.iter().find(|t| woken.contains(t)).map(|&t| after(t))

@@ -1,5 +1,6 @@
 //! Each planted fault is found, and only what the manual excuses is excused.
 
+mod drafts;
 mod moves;
 mod sample;
 
