@@ -1,8 +1,6 @@
 //! `groups`: adding and retiring a cluster's groups of towers.
 
-use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use clap::{Args, Subcommand};
 use tallyfern_lab::cluster::{GroupStep, Roster};
@@ -11,9 +9,8 @@ use tallyfern_wire::groups::GroupStatus;
 
 use crate::arguments;
 use crate::operator::block_on;
-use crate::relays::{place, wait_for_up};
+use crate::roster::{Cluster, place};
 use crate::terminal::say;
-use crate::up::DEFAULT_DATA_DIR;
 
 #[derive(Args)]
 #[command(after_help = "Example, to replace group 0 while `tallyfern up` runs in this folder:
@@ -25,13 +22,8 @@ use crate::up::DEFAULT_DATA_DIR;
 pub struct Options {
     #[command(subcommand)]
     command: Command,
-    /// The cluster's folder.
-    #[arg(long, global = true, value_name = "DIR")]
-    #[arg(env = "TALLYFERN_DATA", default_value = DEFAULT_DATA_DIR)]
-    data: PathBuf,
-    /// The longest time to wait for `up` to restart its nodes.
-    #[arg(long, global = true, value_name = "SECONDS", default_value_t = 600)]
-    wait: u64,
+    #[command(flatten)]
+    cluster: Cluster,
 }
 
 #[derive(Subcommand)]
@@ -71,8 +63,8 @@ impl Group {
     }
 }
 
-pub fn run(Options { command, data, wait }: &Options) -> anyhow::Result<ExitCode> {
-    let mut roster = Roster::open(data)?;
+pub fn run(Options { command, cluster }: &Options) -> anyhow::Result<ExitCode> {
+    let mut roster = cluster.roster()?;
     let mut take =
         |group: &Group, step| block_on(roster.step_group(group.id(), step)).map(|()| group.id());
     let group = match command {
@@ -83,9 +75,7 @@ pub fn run(Options { command, data, wait }: &Options) -> anyhow::Result<ExitCode
         Command::Remove { group, force } => take(group, GroupStep::Remove { is_forced: *force })?,
     };
     say(format_args!("{group} is now listed as {}.", roster.group_status(group).name()))?;
-    let changes = roster.changes();
-    drop(roster);
-    wait_for_up(data, changes, Duration::from_secs(*wait))?;
+    cluster.apply(roster)?;
     Ok(ExitCode::SUCCESS)
 }
 

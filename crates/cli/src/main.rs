@@ -10,6 +10,7 @@ mod operator;
 mod process;
 mod relays;
 mod remote;
+mod roster;
 mod scenario;
 mod terminal;
 mod up;

@@ -1,21 +1,17 @@
 //! `relays`: adding, draining and retiring a cluster's relays.
 
-use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use clap::{Args, Subcommand};
-use tallyfern_lab::cluster::{Folder, Hosts, Roster, Stage};
+use tallyfern_lab::cluster::{Roster, Stage};
 use tallyfern_wallet::phone::Address;
 use tallyfern_wire::RelayId;
 
 use crate::arguments;
 use crate::operator::winding::{self, describe, name};
+use crate::roster::{Cluster, place};
 use crate::terminal::say;
-use crate::up::{self, DEFAULT_DATA_DIR};
-
-const POLL_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
 #[command(after_help = "Example, to replace relay 0 while `tallyfern up` runs in this folder:
@@ -27,13 +23,8 @@ const POLL_PAUSE: Duration = Duration::from_millis(100);
 pub struct Options {
     #[command(subcommand)]
     command: Command,
-    /// The cluster's folder.
-    #[arg(long, global = true, value_name = "DIR")]
-    #[arg(env = "TALLYFERN_DATA", default_value = DEFAULT_DATA_DIR)]
-    data: PathBuf,
-    /// The longest time to wait for `up` to restart its nodes.
-    #[arg(long, global = true, value_name = "SECONDS", default_value_t = 600)]
-    wait: u64,
+    #[command(flatten)]
+    cluster: Cluster,
 }
 
 #[derive(Subcommand)]
@@ -78,14 +69,8 @@ enum Command {
     },
 }
 
-pub fn place(text: &str) -> Result<(String, u16), &'static str> {
-    let (host, port) = text.trim().rsplit_once(':').unwrap_or_default();
-    let port = port.parse().ok().filter(|&port| port > 0 && !host.is_empty());
-    Ok((Hosts::plain_name(host), port.ok_or("a place is HOST:PORT, such as 10.0.0.7:7200")?))
-}
-
-pub fn run(Options { command, data, wait }: &Options) -> anyhow::Result<ExitCode> {
-    let mut roster = Roster::open(data)?;
+pub fn run(Options { command, cluster }: &Options) -> anyhow::Result<ExitCode> {
+    let mut roster = cluster.roster()?;
     match *command {
         Command::List => return list(&roster).map(|()| ExitCode::SUCCESS),
         Command::Add { ref at } => {
@@ -102,9 +87,7 @@ pub fn run(Options { command, data, wait }: &Options) -> anyhow::Result<ExitCode
         }
         Command::Stop { relay } => step(&mut roster, RelayId(relay), Stage::Stopped, false)?,
     }
-    let changes = roster.changes();
-    drop(roster);
-    wait_for_up(data, changes, Duration::from_secs(*wait))?;
+    cluster.apply(roster)?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -127,24 +110,4 @@ fn list(roster: &Roster) -> anyhow::Result<()> {
         say(format!("{:<9} {:<9} {left}", relay.to_string(), name(stage)).trim_end())?;
     }
     Ok(())
-}
-
-pub fn wait_for_up(dir: &Path, changes: usize, patience: Duration) -> anyhow::Result<()> {
-    let (folder, started) = (Folder(dir.into()), Instant::now());
-    while folder.applied_changes() < Some(changes) {
-        if !up::is_running(dir) {
-            let directory = folder.directory();
-            return Ok(say(format_args!(
-                "No `tallyfern up` runs here; the next one starts with the change. Give nodes that \
-                 you run yourself {}, and restart them one at a time.",
-                directory.display()
-            ))?);
-        }
-        ensure!(
-            started.elapsed() < patience,
-            "the change is stored, but `tallyfern up` is still at work on it; see its output"
-        );
-        std::thread::sleep(POLL_PAUSE);
-    }
-    Ok(say("Every node has the change.")?)
 }
