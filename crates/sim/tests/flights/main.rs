@@ -2,6 +2,8 @@
 
 mod advances;
 mod clocks;
+#[path = "../common/mod.rs"]
+mod common;
 mod cuts;
 mod drafts;
 mod hellos;

@@ -5,9 +5,11 @@ use std::rc::Rc;
 
 use serde::de::DeserializeOwned;
 use tallyfern_sim::{Action, Party, Shape, World};
-use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wallet::Expiry;
+use tallyfern_wire::Amount;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
-use tallyfern_wire::{Amount, Height};
+
+pub(crate) use crate::common::{AMOUNT, closers, hold, last_expiry, shown, visit};
 
 pub const PAYER: usize = 0;
 pub const PAYEE: usize = 1;
@@ -17,7 +19,6 @@ pub const UP: (Party, Party) = (Party::Phone(PAYEE), PAYEES_RELAY);
 pub const DOWN: (Party, Party) = (PAYEES_RELAY, Party::Phone(PAYEE));
 
 pub const START: Amount = 1_000_000;
-pub const AMOUNT: Amount = 5000;
 /// Lifetimes that give the shortest claim window, and one that needs no place.
 pub const SHORT: Expiry = Expiry::After(40);
 pub const LONG: Expiry = Expiry::After(200);
@@ -34,45 +35,9 @@ pub fn new_world(shape: Shape) -> World {
     world
 }
 
-pub fn visit(world: &mut World, phone: usize) {
-    world.wake(phone);
-    world.run_until_quiet();
-    world.sleep(phone);
-}
-
-/// Has `AMOUNT` held for `to`, and gives its expiry.
-pub fn hold(world: &mut World, from: usize, to: usize, expiry: Expiry) -> Height {
-    world.pay(from, to, AMOUNT, expiry).unwrap();
-    visit(world, from);
-    last_expiry(world, from)
-}
-
-pub fn last_expiry(world: &World, phone: usize) -> Height {
-    let saved = world.events(phone).rev().find_map(|event| match event {
-        Event::Saved { expiry, .. } => Some(*expiry),
-        _ => None,
-    });
-    saved.expect("a payment is saved")
-}
-
-/// How many events of this kind the phone has shown.
-macro_rules! shown {
-    ($world:expr, $phone:expr, $kind:ident) => {
-        $world
-            .events($phone)
-            .filter(|it| matches!(it, tallyfern_wallet::Event::$kind { .. }))
-            .count()
-    };
-}
-pub(crate) use shown;
-
 #[track_caller]
 pub fn wait(world: &mut World, is_done: impl FnMut(&World) -> bool) {
     assert!(world.run_until(20_000, is_done), "it never happened");
-}
-
-pub fn closers(world: &World) -> Vec<Party> {
-    world.env.history.commitments.iter().map(|close| close.party).collect()
 }
 
 #[track_caller]
