@@ -54,3 +54,5 @@ It costs one more write of the channel at the relay, and 35 bytes for the phone'
   waited for a return that never came (412).
 - A lock taken in advance let a payee that fell asleep a moment before a payment collect it after the cutoff (941). A draft's
   lock now outlives the cutoff only with a release.
+- That fix went by the relay's own height. A payee that woke 100 ms after the block past the cutoff was still paid (30014068, 30017714): R21's
+  fault, made again. Near the cutoff the lock now goes back, and the payer's relay asks the chain for the next.

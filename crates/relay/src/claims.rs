@@ -71,13 +71,13 @@ impl Relay {
         }
     }
 
-    /// For a letter that has left a draft or a session, and may still have its lock upstream. Past
-    /// the cutoff it needs its release, as the payee may have been asleep since before it came.
+    /// For a letter that has left a draft or a session, and may still have its lock upstream. Near
+    /// the cutoff it needs its release, or a new lock (R21): the payee may have slept since before it came.
     pub(crate) fn keep_for_next_claim(&mut self, connection: ConnectionId, hash: PaymentHash) {
         let is_released = self.sessions[&connection].letters.shown.token(&hash).is_some();
         let is_kept = |it: &&Mail| {
             (it.is_waiting() && it.upstream.is_some() && it.claim.is_none())
-                && (is_released || self.is_before_cutoff(it.letter.face))
+                && (is_released || self.is_far_from_cutoff(it.letter.face))
         };
         let Some(mail) = self.mail.get(&hash).filter(is_kept) else {
             self.give_back(hash);
@@ -85,10 +85,6 @@ impl Relay {
         };
         self.chain.due.insert(mail.past_cutoff());
         self.sessions[&connection].letters.ready.insert((mail.letter.face.expiry, hash));
-    }
-
-    fn is_before_cutoff(&self, face: Face) -> bool {
-        self.is_fresh() && self.height() <= deadlines::cutoff(face.expiry)
     }
 
     /// A phone that is shown no letter must still know whether its sync is done.

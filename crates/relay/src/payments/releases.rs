@@ -68,10 +68,14 @@ impl Relay {
         }
     }
 
+    pub(crate) fn is_far_from_cutoff(&self, face: Face) -> bool {
+        self.highest_tip().is_some_and(|tip| tip + NEAR_CUTOFF_BLOCKS < cutoff(face.expiry))
+    }
+
     /// `claim` is the preimage, if the payee has been paid already.
     pub(super) fn admit_release(&mut self, relay: RelayId, face: Face, claim: Option<Preimage>) {
         let hash = face.hash;
-        if self.highest_tip().is_some_and(|tip| tip + NEAR_CUTOFF_BLOCKS < cutoff(face.expiry)) {
+        if self.is_far_from_cutoff(face) {
             return self.end_release(relay, hash, self.releasable(relay, &hash), claim);
         }
         self.releases.claims.extend(claim.map(|preimage| (hash, preimage)));

@@ -115,6 +115,20 @@ fn a_payee_that_wakes_past_the_cutoff_is_not_paid_with_the_lock_of_an_unseen_dra
 }
 
 #[test]
+fn nor_is_it_if_its_relay_has_yet_to_hear_of_that_block() {
+    let mut world = new_world(shape());
+    let expiry = hold(&mut world, PAYER, PAYEE, SHORT);
+    miss_draft(&mut world);
+    world.run_to_height(cutoff(expiry));
+    world.run_for(1500);
+    world.delay(Party::Chain, PAYEES_RELAY, 1200);
+    world.run_to_height(cutoff(expiry) + 1);
+    visit(&mut world, PAYEE);
+    visit(&mut world, PAYER);
+    assert_eq!((shown!(world, PAYER, Refunded), shown!(world, PAYEE, Pending)), (1, 0));
+}
+
+#[test]
 fn a_draft_that_settles_is_signed_only_with_the_preimages() {
     let mut world = new_world(shape());
     hold(&mut world, PAYER, PAYEE, LONG);
