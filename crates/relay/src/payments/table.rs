@@ -178,6 +178,10 @@ impl Payments {
         self.change(hash, |it| it.has_hold = false);
     }
 
+    pub fn revive_hold(&mut self, hash: &PaymentHash) {
+        self.change(hash, |it| it.has_hold = true);
+    }
+
     pub fn move_to_channel(&mut self, hash: &PaymentHash, channel: Tag) {
         self.change(hash, |it| it.channel = channel);
     }

@@ -55,9 +55,20 @@ impl Relay {
             }
         }
         if let Some(tag) = self.channel_at(funding_of(txid)) {
+            self.revive_holds(tag);
             self.resolve_again(tag);
             self.phone_of(&tag).and_then(|phone| self.touch(&phone));
         }
+    }
+
+    /// Holds that ended with a void channel come back with it. Their records must outlast the
+    /// payer's visit, as the relay takes a hold only with the preimage that its record has.
+    fn revive_holds(&mut self, tag: Tag) {
+        let record = self.channels.get(&tag).filter(|it| matches!(it.phase, Phase::Closing(_)));
+        let states = || record.into_iter().flat_map(|it| it.channel.live_states());
+        let ended = self.payments_in(tag).filter(|it| !it.has_hold).map(|it| it.face.hash);
+        let standing = ended.filter(|hash| states().any(|live| live.state.lock(hash).is_some()));
+        standing.collect::<Vec<_>>().iter().for_each(|hash| self.payments.revive_hold(hash));
     }
 
     /// Once a block: offers all that was undone again, just as it was, since later transactions

@@ -252,3 +252,22 @@ fn a_relay_hears_a_phone_that_has_seen_its_channel_void_first() {
     assert_eq!(shown!(world, 0, Refunded), 1);
     world.finish();
 }
+
+#[test]
+fn a_relay_takes_a_delivered_hold_in_a_void_channel_that_comes_back_while_the_payer_sleeps() {
+    let mut world = harsh_world(Shape::default());
+    hold(&mut world, 0, 1, LONG);
+    visit(&mut world, 1);
+    let void = funding(&world, 0);
+    let (first, fork) = (confirmed(&world, void.txid), world.height());
+    replace(&mut world, void.txid);
+    pass_blocks(&mut world, 4);
+    let undone = world.reorg_and_drop(world.height() - fork);
+    assert!(world.confirm_instead(first));
+    undone.into_iter().for_each(|tx| _ = world.confirm_instead(tx));
+    pass_blocks(&mut world, 4);
+    assert!(matches!(world.ledger().output(void), OutputStatus::Spent(_)));
+    visit(&mut world, 0);
+    assert_eq!(shown!(world, 0, Delivered), 1);
+    world.finish();
+}
