@@ -23,3 +23,10 @@ confirmed, the relay could not take the holds, and the wallet left them as deliv
 A record that is deleted while the channel is void cannot be revived. That happens if the payer stores the outcome before the
 funding returns. The relay then loses that payment, as it would if the channel had stayed void. A wallet that saw the reorg takes
 the hold back, and one that did not leaves it on chain. This is from reading the code, and has no test.
+
+## A check that was changed
+
+Seed 30045657 had 5 cross a trunk with nothing delivered or in doubt. Both payments had been refunded in doubt, but their payer was
+restored and its relay punished, so it showed them as *elsewhere* and gave no token. `docs/promises.md` lists that case. The
+trunks' check knew a doubt only by the payer's *refunded*. It now also counts a payment whose token is withheld, as the phones'
+check does. That needs the relay's *refunded in doubt* on the wire, and a void or breached channel.

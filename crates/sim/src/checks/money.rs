@@ -314,7 +314,10 @@ impl World {
                 Some((OutgoingStage::Refunded { decided }, expiry)) if decided >= expiry => {
                     in_doubt += towards_guest.abs() * amount;
                 }
-
+                // Refunded in doubt too, though its restored payer cannot show that.
+                _ if trail.sent.is_some_and(|it| self.is_token_withheld(&it.face.hash.0)) => {
+                    in_doubt += towards_guest.abs() * amount;
+                }
                 _ => {}
             }
         }
