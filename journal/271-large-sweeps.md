@@ -10,7 +10,8 @@ seeds after each change found little, so we ran large sweeps, each on seeds that
 | f5a321b | 100,000 from 4000000 | 26 | Journals 260 to 264. Eleven were one fault, which a narrowed check (255) had just begun to see |
 | 151354d | 100,000 from 10000000 | 10 | Journals 265 to 270. One lost 47,977 at a restore |
 | d4abeb5 | 100,000 from 12000000 | 5 | Below. One check was looser then (269) |
-| 7b364fb | 100,000 from 14000000 | 7 | Listed in `docs/figures.md`, and not traced. Five have a deep reorg |
+| 7b364fb | 100,000 from 14000000 | 7 | Listed in `docs/figures.md`, and not traced. Five have a deep reorg. Mended in 272 to 287 |
+| eb5e7c1 | 100,000 from 30000000 | 13 | With the new flights. Journals 303 and 361 |
 
 **What is left of d4abeb5's.** None of these five was traced to its end, or fixed.
 
