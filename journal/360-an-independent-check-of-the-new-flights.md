@@ -105,3 +105,16 @@ the manual says that a queued payment is in the outbox, and that a restore drops
 - The counts of round trips, the times of a failover, and the table of backlogs.
 - Wrong clocks, a phone that changes its address in mid-flight, and the bindings.
 - Top-ups ahead of need happened in the fleets, and are checked only through the balances.
+
+## The repeat on the final code
+
+All parts ran at once on 5dae2e1, in 335 s at a load of about 18. **The check failed,** on two of the findings above.
+
+| part | result |
+| --- | --- |
+| The three on the command line, the damaged logs, and the three fault scripts | Clean |
+| `slow`, `wet` | A: 98 and 22 payments waited over 30 s. The examples that `wet` lists are all on its slow links |
+| `rush`, `lost` | C: 4 and 2 expiries were too long after the chain stood still. The audit and `tallyfern-check` were clean |
+| Planted lies | 26 of 27 found. A late decision in a command-line record was missed, and we did not find out why |
+
+No money was lost or doubled, nothing was paid past its cutoff, and no close was needless.
