@@ -31,8 +31,9 @@ make that three, and it does not fit a datagram.
 The beats of 14 ms ([343](343-beats-and-idle-writes.md)) took about 75 ms of the margin. With them the lossless row misses by 31.
 
 **Costs that rose.** At saturation a payment took 3.0 ms against 0.3.0's 2.0, one run each at a load of 135. The profile is flat: zstd 6%, the
-map of unsaved changes 4%. By count, a claim now writes its channel once more, and a merchant on a 50 ms link updates twice as often. The headline
-run's 9.6 ms is not profiled. It has 25,000 idle phones' datagrams, and a busy machine. Phones' bytes doubled, by padding and copies.
+map of unsaved changes 4%. By count, a claim now writes its channel once more, and a merchant on a 50 ms link updates twice as often. We put the headline
+run's 9.6 ms down to a busy machine, wrongly: on an idle one, in turn with 0.2.0, relays took 1.8 times the CPU, and the p99 was 2,374 ms against 2,125. The steady
+runs, on which the work was tuned, show neither. Phones' bytes doubled, by padding and copies.
 
 **Not run:** anything between separate machines on the final code, and the headline at full size or with loss.
 
