@@ -1,5 +1,7 @@
 //! A relay cheats its peer. The first relay hosts the trunk.
 
+mod debts;
+mod published;
 mod recalls;
 
 use tallyfern_channel::Channel;

@@ -1,0 +1,390 @@
+//! A relay lies to a restored wallet, in a backup that bears the phone's true signatures.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use tallyfern_channel::{Channel, State};
+use tallyfern_sim::cheats::{Job, say};
+use tallyfern_sim::{Party, World};
+use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::backup::{ChannelBackup, Receipt};
+use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Repayment, Side};
+use tallyfern_wire::payment::{Face, Letter};
+use tallyfern_wire::phone::{Ending, Outcome, ToPhone, ToRelay, Verdict};
+use tallyfern_wire::{Amount, PaymentHash, Preimage, RefundToken};
+
+use crate::scene::*;
+use crate::tools::*;
+
+/// The restored wallet gets the channels that `twist` makes of the true one's backup.
+fn answer_restore(
+    world: &mut World,
+    phone: usize,
+    twist: impl Fn(ChannelBackup) -> Vec<ChannelBackup> + 'static,
+) {
+    world.distrust(RELAY);
+    edit_backups(world, phone, move |backup| {
+        backup.channels = backup.channels.drain(..).take(1).flat_map(&twist).collect();
+    });
+    world.rewrite((RELAY, Party::Phone(phone)), |all| {
+        all.retain(|it| {
+            !matches!(it, ToPhone::Forgotten(_) | ToPhone::Unclaimed(_) | ToPhone::Outcome(_))
+        });
+    });
+    world.wake(phone);
+    wait(world, |world| shows(world, phone, |it| matches!(it, Event::Restored { .. })));
+}
+
+fn overhear_letters(world: &mut World) -> Rc<RefCell<Vec<Letter>>> {
+    let heard = Rc::<RefCell<Vec<Letter>>>::default();
+    let log = heard.clone();
+    world.rewrite((RELAY, Party::Phone(PAYEE)), move |all| {
+        for message in all {
+            if let ToPhone::Letter(letter) = message {
+                log.borrow_mut().push(*letter.clone());
+            }
+        }
+    });
+    heard
+}
+
+fn hide_verdicts(world: &mut World) {
+    let ends = (RELAY, Party::Phone(PAYEE));
+    world.rewrite(ends, |all| all.retain(|it| !matches!(it, ToPhone::Verdict(..))));
+}
+
+fn lock_of(face: Face) -> ClaimLock {
+    ClaimLock { hashes: vec![face.hash], amount: face.amount, timeout: 1, window: 5 }
+}
+
+/// The state after `state` with a claim lock for `face`. Nobody has signed it.
+fn made_up(state: &State, face: Face) -> State {
+    let mut next = State { number: state.number + 1, claims: vec![lock_of(face)], ..state.clone() };
+    next.balances.host += state.claims.iter().map(|it| it.amount).sum::<Amount>();
+    next.balances.host -= face.amount;
+    next
+}
+
+/// The payee has signed a fair lock without its letter, and then a lock of 1 in its place. The relay
+/// publishes that. Its backup has the fair state, and the next one only as a proposal.
+#[test]
+#[should_panic(expected = "as received, and has got")]
+fn a_restored_payee_does_not_open_a_lock_of_1_for_a_fair_one_in_the_state_before() {
+    let (mut world, phone) = (world(), Party::Phone(PAYEE));
+    let expiry = hold(&mut world, FAR);
+    let preimage = payment_secret(&world, PAYER, 0).preimage();
+    let letters = overhear_letters(&mut world);
+    world.rewrite((RELAY, phone), |all| all.retain(|it| !matches!(it, ToPhone::Letter(_))));
+    let forger = forger(&mut world, PAYEE);
+    world.wake(PAYEE);
+    let changes = intended(&mut world, &forger);
+    let claims = vec![ClaimLock { amount: 1, ..changes.claims[0].clone() }];
+    assert!(put_to_phone(&mut world, &forger, changes));
+    let shaved = Changes { claim_end: Some(ClaimEnd::Cancelled), claims, ..Changes::default() };
+    let mut proposed = forger.state().channel.clone();
+    proposed.propose(shaved.clone(), None).unwrap();
+    forger.state().spoil = |step| step.revocation = None;
+    put_to_phone(&mut world, &forger, shaved);
+    lose_phone(&mut world, PAYEE);
+    world.remove_taps();
+
+    // Of the other state, the proposal takes only the revocation hashes.
+    let other = State { number: 9, ..proposed.newest_state().clone() };
+    let (mirror, claimed) = (mirror_with(&proposed, Some(other)), letters.take());
+    let (channel, payers) = (forger.state().channel.clone(), world.hosted_channel(PAYER));
+    let commitment = Job::new(&channel).commitment(world.ledger());
+    world.env.chain.is_mining = false;
+    answer_restore(&mut world, PAYEE, move |it| {
+        vec![ChannelBackup { mirror: mirror.clone(), claimed: claimed.clone(), ..it }]
+    });
+    world.env.chain.ledger.force(commitment).unwrap();
+    pass_blocks(&mut world, 10);
+    world.sleep(PAYEE);
+
+    let known: Vec<_> = public_claim(&world, preimage).map(|_| preimage).into_iter().collect();
+    abscond(&mut world, &[channel.clone(), payers], &known);
+    outwait(&mut world, expiry);
+    let gained = on_chain(&world, &channel, Side::Guest) - START;
+    let (spent, shown) = (START - cash_out(&mut world, PAYER), received(&world, PAYEE));
+    assert!(
+        spent <= gained + SWEEPS && shown <= gained,
+        "the payer has spent {spent}, the payee was shown {shown} as received, and has got {gained}"
+    );
+}
+
+/// The relay has the phone sign a state and does not sign it back. It then makes the phone publish,
+/// which is the state before. Gives the relay's side.
+fn leave_one_signature_ahead(world: &mut World, phone: usize) -> Channel {
+    let party = Party::Phone(phone);
+    world.rewrite((RELAY, party), |all| all.retain(|it| !matches!(it, ToPhone::Outcome(_))));
+    let forger = forger(world, phone);
+    world.wake(phone);
+    world.run_for(1000);
+    forger.state().spoil = |step| (step.commitment, step.revocation) = (None, None);
+    let claims = vec![lock_of(Face { hash: PaymentHash([9; 32]), amount: 1, expiry: 1 })];
+    assert!(put_to_phone(world, &forger, Changes { claims, ..Changes::default() }));
+    make_it_publish(world, phone);
+    forger.state().channel.clone()
+}
+
+/// A phone publishes if its relay calls a channel open that it had called closing. It is lost later.
+fn make_it_publish(world: &mut World, phone: usize) {
+    let channel = own_channel(world, phone);
+    assert!(say(&mut world.env, RELAY, Party::Phone(phone), &ToPhone::Closing));
+    world.run_for(200);
+    world.sleep(phone);
+    world.wake(phone);
+    wait(world, |world| is_spent(world, &channel));
+    lose_phone(world, phone);
+    world.remove_taps();
+}
+
+/// The relay calls the payment refunded. With the token, it takes it back from its payee.
+fn ask_for_token_and_use_it(world: &mut World, hash: PaymentHash) {
+    let (payer, payee) = (Party::Phone(PAYER), Party::Phone(PAYEE));
+    let heard = overhear::<ToRelay>(world, (payer, RELAY));
+    let outcome = Outcome { ending: Ending::RefundedInDoubt(hash), decided: 1 };
+    assert!(say(&mut world.env, RELAY, payer, &ToPhone::Outcome(outcome)));
+    world.run_for(1000);
+    let token: Option<RefundToken> = heard.borrow().iter().find_map(|it| match it {
+        ToRelay::RefundToken(_, token) => Some(*token),
+        _ => None,
+    });
+    let Some(token) = token else { return };
+    let forger = forger(world, PAYEE);
+    world.wake(PAYEE);
+    world.run_for(1000);
+    assert!(say(&mut world.env, RELAY, payee, &ToPhone::Verdict(hash, Verdict::Refunded(token))));
+    let repaid = vec![Repayment { hash, amount: AMOUNT, by: Side::Guest }];
+    put_to_phone(world, &forger, Changes { repaid, ..Changes::default() });
+}
+
+fn is_refunded(event: &Event) -> bool {
+    matches!(event, Event::Refunded { .. })
+}
+
+/// The backup has only the later state, so the phone's own commitment looks revoked.
+#[test]
+#[should_panic(expected = "whether the payer was shown a refund, and what the two have")]
+fn a_restored_payer_gives_no_token_because_its_own_commitment_looks_revoked() {
+    let mut world = world();
+    let offers = overhear_offers(&mut world, PAYER);
+    hold(&mut world, FAR);
+    hide_verdicts(&mut world);
+    visit(&mut world, PAYEE);
+    let channel = leave_one_signature_ahead(&mut world, PAYER);
+    hide_verdicts(&mut world);
+    pass_blocks(&mut world, u32::from(WINDOW) + 10);
+    assert!(on_chain(&world, &channel, Side::Host) > START + COST, "the relay has taken the hold");
+
+    let (mirror, sent) = (mirror_with(&channel, None), as_saved(offers.take().remove(0)));
+    let hash = sent.face.hash;
+    answer_restore(&mut world, PAYER, move |it| {
+        vec![ChannelBackup { mirror: mirror.clone(), sent: vec![sent.clone()], ..it }]
+    });
+    world.run_for(15_000);
+    ask_for_token_and_use_it(&mut world, hash);
+    let balances = [PAYER, PAYEE].map(|it| world.wallet(it).balance().channel);
+    assert_eq!(
+        (shows(&world, PAYER, is_refunded), balances),
+        (false, [START - COST, START + AMOUNT]),
+        "whether the payer was shown a refund, and what the two have"
+    );
+}
+
+/// Nobody has paid anything. The relay writes the letter, and the state that locks it.
+#[test]
+#[should_panic(expected = "shown as received, for nothing")]
+fn a_restored_payee_shows_nothing_as_received_because_its_own_commitment_looks_revoked() {
+    let mut world = world();
+    let letter = write_letter(&world, PAYEE, 0, 4 * AMOUNT, 1000);
+    let channel = leave_one_signature_ahead(&mut world, PAYEE);
+    let face = letter.face;
+    let mirror = mirror_with(&channel, Some(made_up(channel.newest_state(), face)));
+    answer_restore(&mut world, PAYEE, move |it| {
+        vec![ChannelBackup { mirror: mirror.clone(), claimed: vec![letter.clone()], ..it }]
+    });
+    world.run_for(15_000);
+    let verdict = ToPhone::Verdict(face.hash, Verdict::Delivered);
+    assert!(say(&mut world.env, RELAY, Party::Phone(PAYEE), &verdict));
+    world.run_for(1000);
+    assert_eq!(received(&world, PAYEE), 0, "shown as received, for nothing");
+}
+
+/// The payee's receipts, as the relay hears them.
+fn overhear_receipts(world: &mut World) -> Rc<RefCell<Vec<Receipt>>> {
+    let heard = Rc::<RefCell<Vec<Receipt>>>::default();
+    let log = heard.clone();
+    world.rewrite((Party::Phone(PAYEE), RELAY), move |all| {
+        for message in all {
+            if let ToRelay::ClaimReceipts(state, macs) = message {
+                log.borrow_mut().extend(macs.iter().map(|&mac| Receipt { state: *state + 1, mac }));
+            }
+        }
+    });
+    heard
+}
+
+/// The relay has once paid the phone 1. Its backup lists the channel twice: first with a made-up lock
+/// and a large letter, and then with the true letter and its receipt.
+#[test]
+#[should_panic(expected = "is shown as received")]
+fn a_receipt_for_1_does_not_prove_a_larger_letter_that_came_before_it() {
+    let (mut world, phone) = (world(), Party::Phone(PAYEE));
+    let first = world.hosted_channel(PAYEE);
+    let expiry = world.height() + FAR;
+    let [small, large] =
+        [1, 4 * AMOUNT].map(|amount| write_letter(&world, PAYEE, 0, amount, expiry));
+    let (hash, receipts) = (small.face.hash, overhear_receipts(&mut world));
+    let forger = forger(&mut world, PAYEE);
+    world.wake(PAYEE);
+    world.run_for(1000);
+    assert!(say(&mut world.env, RELAY, phone, &ToPhone::Letter(small.clone().into())));
+    let claims = vec![ClaimLock { timeout: expiry - 15, window: WINDOW, ..lock_of(small.face) }];
+    assert!(put_to_phone(&mut world, &forger, Changes { claims, ..Changes::default() }));
+    let claim_end = Some(ClaimEnd::Settled);
+    assert!(put_to_phone(&mut world, &forger, Changes { claim_end, ..Changes::default() }));
+    lose_phone(&mut world, PAYEE);
+    world.remove_taps();
+
+    let last = forger.state().channel.clone();
+    let mirrors = [mirror_with(&first, Some(made_up(first.state(), large.face))), last.mirror()];
+    let receipts = vec![(hash, receipts.take().remove(0))];
+    let commitment = Job::new(&last).commitment(world.ledger());
+    world.env.chain.is_mining = false;
+    answer_restore(&mut world, PAYEE, move |it| {
+        let listed = mirrors.clone().into_iter().zip([large.clone(), small.clone()]);
+        let backup = |(mirror, letter)| ChannelBackup {
+            mirror,
+            claimed: vec![letter],
+            receipts: receipts.clone(),
+            ..it.clone()
+        };
+        listed.map(backup).collect()
+    });
+    world.run_for(1000);
+    assert!(say(&mut world.env, RELAY, phone, &ToPhone::Verdict(hash, Verdict::Delivered)));
+    world.run_for(1000);
+    world.env.chain.ledger.force(commitment).unwrap();
+    pass_blocks(&mut world, 6);
+    assert_eq!(on_chain(&world, &last, Side::Guest), START + 1);
+    assert!(received(&world, PAYEE) <= 1, "{} is shown as received", received(&world, PAYEE));
+}
+
+/// Of two holds of one size, the last update settled the first and returned the second. The backup's
+/// proposal has them the other way round, which leads to the same state.
+#[test]
+#[should_panic(expected = "whether the payer was shown a refund of what it has paid, and wh")]
+fn a_restored_payer_gives_no_token_for_a_settled_hold_that_is_swapped_with_a_returned_one() {
+    let mut world = world();
+    let offers = overhear_offers(&mut world, PAYER);
+    hold(&mut world, FAR);
+    hold(&mut world, FAR);
+    let [paid, back] = [0, 1].map(|place| payment_secret(&world, PAYER, place).preimage());
+    hide_verdicts(&mut world);
+    visit(&mut world, PAYEE);
+    let changes = |settled, returned: Preimage| Changes {
+        settled: vec![settled],
+        returned: vec![returned.hash()],
+        ..Changes::default()
+    };
+    let mut swapped = world.hosted_channel(PAYER);
+    swapped.propose(changes(back, paid), None).unwrap();
+    // The real relay proposes too, as it would halt at a state whose number it has not reached.
+    let forger = forger(&mut world, PAYER);
+    world.wake(PAYER);
+    intended(&mut world, &forger);
+    forger.state().spoil = |step| step.revocation = None;
+    assert!(put_to_phone(&mut world, &forger, changes(paid, back)));
+    make_it_publish(&mut world, PAYER);
+    hide_verdicts(&mut world);
+
+    let (mirror, sent) = (swapped.mirror(), as_saved(offers.take().remove(0)));
+    answer_restore(&mut world, PAYER, move |it| {
+        vec![ChannelBackup { mirror: mirror.clone(), sent: vec![sent.clone()], ..it }]
+    });
+    world.run_for(15_000);
+    ask_for_token_and_use_it(&mut world, paid.hash());
+    assert_eq!(
+        (shows(&world, PAYER, is_refunded), world.wallet(PAYEE).balance().channel),
+        (false, START + 2 * AMOUNT),
+        "whether the payer was shown a refund of what it has paid, and what the payee has"
+    );
+}
+
+/// The payee has received three payments, and has shown them. Gives what its relay may keep of them.
+fn receive_three(world: &mut World) -> (Vec<Letter>, Vec<(PaymentHash, Receipt)>) {
+    let (letters, receipts) = (overhear_letters(world), overhear_receipts(world));
+    for _ in 0..3 {
+        hold(world, FAR);
+        visit(world, PAYEE);
+    }
+    assert_eq!(received(world, PAYEE), 3 * AMOUNT);
+    let hashes: Vec<_> = letters.borrow().iter().map(|it| it.face.hash).collect();
+    (letters.take(), hashes.into_iter().zip(receipts.take()).collect())
+}
+
+/// R5. The file keeps its history when it is restored, and the backup lists what that has already.
+#[test]
+#[should_panic(expected = "left: (6, 1200000)")]
+fn a_restored_file_does_not_receive_again_what_its_history_has() {
+    let mut world = world();
+    let (claimed, receipts) = receive_three(&mut world);
+    let hashes: Vec<_> = claimed.iter().map(|it| it.face.hash).collect();
+    world.take_over(PAYEE);
+    answer_restore(&mut world, PAYEE, move |it| {
+        vec![ChannelBackup { claimed: claimed.clone(), receipts: receipts.clone(), ..it }]
+    });
+    world.run_for(15_000);
+    for hash in hashes {
+        let verdict = ToPhone::Verdict(hash, Verdict::Delivered);
+        assert!(say(&mut world.env, RELAY, Party::Phone(PAYEE), &verdict));
+    }
+    world.run_for(1000);
+    assert_eq!((received_lines(&world), received(&world, PAYEE)), (3, 3 * AMOUNT));
+}
+
+fn received_lines(world: &World) -> usize {
+    let history = world.env.phone_stores[PAYEE].payments.values();
+    history.filter(|it| it.received_hash().is_some()).count()
+}
+
+/// Nobody cheats. Coverage ends as the payment is shown, and the file is then restored.
+#[test]
+#[should_panic(expected = "left: (2, 400000)")]
+fn a_restored_file_does_not_receive_again_what_its_relay_had_not_heard_was_shown() {
+    let mut world = world();
+    hold(&mut world, FAR);
+    let ends = (Party::Phone(PAYEE), RELAY);
+    world.rewrite(ends, |all| all.retain(|it| !matches!(it, ToRelay::VerdictStored(_))));
+    visit(&mut world, PAYEE);
+    world.remove_taps();
+    assert!(world.wallet(PAYEE).is_settled() && received_lines(&world) == 1);
+    world.take_over(PAYEE);
+    world.wake(PAYEE);
+    world.run_for(30_000);
+    assert_eq!((received_lines(&world), received(&world, PAYEE)), (1, AMOUNT));
+}
+
+/// The payee has spent what it received, and more. Its relay lists those payments, and gives no verdict.
+#[test]
+#[should_panic(expected = "left: 0")]
+fn payments_that_were_received_and_spent_hold_nothing_back_after_a_restore() {
+    let mut world = world();
+    let (claimed, receipts) = receive_three(&mut world);
+    world.pay(PAYEE, PAYER, 5 * AMOUNT, Expiry::After(FAR)).unwrap();
+    [PAYEE, PAYER].into_iter().for_each(|phone| visit(&mut world, phone));
+    world.wake(PAYER);
+    world.run_for(15_000);
+    visit(&mut world, PAYEE);
+    assert!(world.wallet(PAYEE).is_settled());
+    let own = world.wallet(PAYEE).balance().spendable;
+
+    lose_phone(&mut world, PAYEE);
+    answer_restore(&mut world, PAYEE, move |it| {
+        vec![ChannelBackup { claimed: claimed.clone(), receipts: receipts.clone(), ..it }]
+    });
+    world.run_for(60_000);
+    let balance = world.wallet(PAYEE).balance();
+    assert_eq!(balance.spendable, own, "{balance:?}");
+}

@@ -1,0 +1,130 @@
+//! R4: a payee that claims alone must not show its preimage in a claim that cannot win.
+
+use bitcoin::OutPoint;
+use tallyfern_channel::Channel;
+use tallyfern_sim::cheats::{Job, Miner};
+use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wire::Height;
+use tallyfern_wire::chain::shown_preimages;
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::deadlines::SETTLE_BLOCKS;
+use tallyfern_wire::phone::ToRelay;
+
+use crate::scene::*;
+use crate::tools::in_mempool;
+
+/// The relay drops the payee's upload, so no tower has the claim record and nobody else has the
+/// preimage. Gives the relay's side of the channel.
+fn claim_without_towers(lifetime: Height) -> (World, Channel, Height) {
+    let mut world = World::new(Shape { block_txs: 8, ..shape(1) });
+    let expiry = hold(&mut world, lifetime);
+    let ends = (Party::Phone(PAYEE), RELAY);
+    world.rewrite(ends, |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
+    world.wake(PAYEE);
+    wait(&mut world, |world| shows(world, PAYEE, is_pending));
+    world.sleep(PAYEE);
+    let channel = world.hosted_channel(PAYEE);
+    world.kill_relay(0);
+    world.env.chain.is_mining = false;
+    (world, channel, expiry)
+}
+
+/// Gives the claim lock.
+fn publish(world: &mut World, channel: &Channel) -> OutPoint {
+    let commitment = Job::new(channel).commitment(world.ledger());
+    let lock = OutPoint::new(commitment.compute_txid(), 3);
+    world.env.chain.ledger.submit(commitment).unwrap();
+    world.mine(1);
+    lock
+}
+
+/// With the preimage from the mempool, the relay takes the payer's hold.
+#[track_caller]
+fn assert_paid_or_silent(world: &mut World, lock: OutPoint) {
+    let preimage = payment_secret(world, PAYER, 0).preimage();
+    let shows_it = |tx| shown_preimages(tx).any(|it| it == preimage);
+    let is_shown = world.env.history.broadcasts.values().any(shows_it);
+    let is_paid = shows_it(&spender(world, lock).expect("the lock has ended"));
+    assert!(is_paid || !is_shown, "the payee has shown its preimage, and the relay has the lock");
+}
+
+/// Strangers pay `fee_multiple` from the commitment on, until the lock has timed out.
+fn claim_in_a_flood(publisher: Side, fee_multiple: f64, stays_awake: bool) {
+    let (mut world, channel, _) = claim_without_towers(70);
+    let timeout = channel.publishable().state.claims[0].timeout;
+    let lock = match publisher {
+        Side::Host => publish(&mut world, &channel),
+        Side::Guest => {
+            let own = own_channel(&world, PAYEE);
+            publish(&mut world, &own)
+        }
+    };
+    world.flood(timeout + 2 - world.height(), fee_multiple);
+    world.turn_thief(RELAY, vec![Job::new(&channel).publishing_at(None)], Miner::Bribed);
+    world.wake(PAYEE);
+    pass_blocks(&mut world, 5);
+    if !stays_awake {
+        world.sleep(PAYEE);
+    }
+    let blocks = timeout + 5 - world.height();
+    pass_blocks(&mut world, blocks);
+    assert_paid_or_silent(&mut world, lock);
+}
+
+#[test]
+fn control_a_payee_that_stays_awake_outbids_a_flood_with_its_own_money() {
+    claim_in_a_flood(Side::Host, 100.0, true);
+}
+
+#[test]
+#[should_panic(expected = "the payee has shown its preimage, and the relay has the lock")]
+fn a_payee_does_not_show_its_preimage_below_the_going_rate_and_sleep() {
+    claim_in_a_flood(Side::Host, 100.0, false);
+}
+
+#[test]
+fn control_a_payees_second_stage_outbids_a_flood_that_its_budget_covers() {
+    claim_in_a_flood(Side::Guest, 40.0, true);
+}
+
+#[test]
+#[should_panic(expected = "the payee has shown its preimage, and the relay has the lock")]
+fn a_payee_does_not_show_its_preimage_in_a_second_stage_that_it_cannot_raise() {
+    claim_in_a_flood(Side::Guest, 100.0, true);
+}
+
+/// The payee wakes at the last tip at which it would claim. Its claim is in the second block, and a
+/// reorg of that one block follows.
+fn claim_at_the_last_moment(is_published_late: bool) {
+    let (mut world, channel, _) = claim_without_towers(NEAR);
+    let claim = channel.publishable().state.claims[0].clone();
+    if is_published_late {
+        let blocks = claim.timeout - world.height();
+        pass_blocks(&mut world, blocks);
+    }
+    let lock = publish(&mut world, &channel);
+    let last = claim.timeout.max(world.height() + Height::from(claim.window)) - SETTLE_BLOCKS;
+    let blocks = last - world.height();
+    pass_blocks(&mut world, blocks);
+    world.wake(PAYEE);
+    _ = world.run_until(1500, |world| in_mempool(world, lock).is_some());
+    world.sleep(PAYEE);
+    world.flood(1, 5000.0);
+    world.mine(2);
+    world.reorg(1);
+    world.turn_thief(RELAY, vec![Job::new(&channel).publishing_at(None)], Miner::Bribed);
+    world.run_for(100);
+    pass_blocks(&mut world, 5);
+    assert_paid_or_silent(&mut world, lock);
+}
+
+#[test]
+fn control_a_payee_has_three_blocks_before_the_timeout() {
+    claim_at_the_last_moment(false);
+}
+
+#[test]
+#[should_panic(expected = "the payee has shown its preimage, and the relay has the lock")]
+fn a_payee_has_three_blocks_before_the_end_of_the_window() {
+    claim_at_the_last_moment(true);
+}

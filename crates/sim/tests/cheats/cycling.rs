@@ -1,0 +1,319 @@
+//! Replacement cycling. A cheat replaces an honest spend with one that also has a coin of its own, and
+//! then spends that coin elsewhere. Neither spend is left in the mempool.
+//!
+//! No test here has a flood, a reorg or a colluding tower, and only one has a miner's help. Blocks
+//! are all but empty.
+
+use bitcoin::hashes::Hash;
+use bitcoin::secp256k1::{Message, Parity};
+use bitcoin::sighash::{Prevouts, SighashCache};
+use bitcoin::taproot::LeafVersion;
+use bitcoin::transaction::Version;
+use bitcoin::{
+    EcdsaSighashType, OutPoint, Script, ScriptBuf, TapLeafHash, TapSighashType, Transaction, TxIn,
+    TxOut, Witness, absolute,
+};
+use tallyfern_chain::Rejection;
+use tallyfern_channel::Channel;
+use tallyfern_sim::cheats::{Job, Miner, Trick};
+use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wire::channel::Side;
+use tallyfern_wire::crypto::SECP;
+use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::{Amount, Height, Preimage};
+
+use crate::scene::*;
+use crate::tools::in_mempool;
+
+const PURSE: Amount = 100_000_000;
+
+/// An input that is signed `SINGLE|ANYONECANPAY`, and its payout.
+type Take = (TxIn, TxOut);
+
+/// How the cheat spends its coin elsewhere.
+#[derive(Clone, Copy, PartialEq)]
+enum Eviction {
+    /// It does not, so the replacement stays in the mempool.
+    Never,
+    Outbid,
+    /// A miner puts that spend first, whatever it pays.
+    Mined,
+}
+
+struct Cycler {
+    coin: OutPoint,
+    worth: Amount,
+    eviction: Eviction,
+}
+
+impl Cycler {
+    fn new(world: &mut World, eviction: Eviction) -> Self {
+        let coin = world.env.chain.ledger.fund(Self::script().to_p2wsh(), PURSE).unwrap();
+        world.env.chain.is_mining = false;
+        Self { coin, worth: PURSE, eviction }
+    }
+
+    fn script() -> ScriptBuf {
+        ScriptBuf::from_bytes(vec![0x51])
+    }
+
+    /// What it has paid in fees.
+    fn cost(&self) -> Amount {
+        PURSE - self.worth
+    }
+
+    /// Spends its coin, after `take` if there is one, for the least that the mempool asks.
+    fn submit(&self, world: &mut World, take: Option<&Take>) -> Option<Transaction> {
+        let witness = Witness::from_slice(&[Self::script().as_bytes()]);
+        let own = TxIn { previous_output: self.coin, witness, ..TxIn::default() };
+        let spare = take.map_or(0, |(input, payout)| {
+            (spent(world, input.previous_output).value - payout.value).to_sat()
+        });
+        let is_forced = take.is_none() && self.eviction == Eviction::Mined;
+        let mut fee = if is_forced { 0 } else { 400 };
+        loop {
+            let value = bitcoin::Amount::from_sat((self.worth + spare).checked_sub(fee)?);
+            let change = TxOut { value, script_pubkey: Self::script().to_p2wsh() };
+            let (input, output) = take.cloned().into_iter().chain([(own.clone(), change)]).unzip();
+            let lock_time = absolute::LockTime::ZERO;
+            let tx = Transaction { version: Version::TWO, lock_time, input, output };
+            let ledger = &mut world.env.chain.ledger;
+            match if is_forced { ledger.force(tx.clone()) } else { ledger.submit(tx.clone()) } {
+                Ok(()) => return Some(tx),
+                Err(Rejection::ReplacementTooCheap { required, .. }) => fee = required,
+                Err(_) => return None,
+            }
+        }
+    }
+
+    fn cycle(&mut self, world: &mut World, take: &Take) {
+        if self.submit(world, Some(take)).is_some() && self.eviction != Eviction::Never {
+            let tx = self.submit(world, None).expect("its purse lasts");
+            self.coin = OutPoint::new(tx.compute_txid(), 0);
+            self.worth = tx.output[0].value.to_sat();
+        }
+    }
+}
+
+fn spent(world: &World, outpoint: OutPoint) -> TxOut {
+    let height = world.ledger().height_of(outpoint.txid).unwrap();
+    let mut txs = world.ledger().block(height).unwrap().txs.into_iter();
+    let tx = txs.find(|tx| tx.compute_txid() == outpoint.txid).unwrap();
+    tx.output[outpoint.vout as usize].clone()
+}
+
+fn output_of(world: &World, channel: &Channel, vout: u32) -> Option<OutPoint> {
+    Some(OutPoint::new(spender(world, channel.terms().funding)?.compute_txid(), vout))
+}
+
+/// The relay publishes. Late in each block it cycles out the towers' spend of output `vout`,
+/// with the signature that it has read in the mempool, and offers its own. Gives what that cost.
+fn cycle_towers_out(
+    world: &mut World,
+    (channel, vout): (&Channel, u32),
+    is_awake: bool,
+    eviction: Eviction,
+) -> Amount {
+    let (mut cycler, mut take) = (Cycler::new(world, eviction), None);
+    world.turn_thief(RELAY, vec![Job::new(channel)], Miner::Neutral);
+    world.run_for(100);
+    world.mine(1);
+    let target = output_of(world, channel, vout).unwrap();
+    while spender(world, target).is_none() {
+        world.run_for(1000);
+        let is_target = |it: &Take| it.0.previous_output == target;
+        let parts = |tx: Transaction| tx.input.into_iter().zip(tx.output).find(is_target);
+        take = take.or_else(|| in_mempool(world, target).and_then(parts));
+        if is_awake && !world.phone(PAYEE).is_online() {
+            world.wake(PAYEE);
+        }
+        world.run_for(950);
+        cycler.cycle(world, take.as_ref().expect("the towers have made their offer"));
+        world.turn_thief(ACCOMPLICE, vec![Job::new(channel)], Miner::Neutral);
+        world.run_for(50);
+        world.mine(1);
+    }
+    cycler.cost()
+}
+
+/// The relay has the preimage, and so the payer's money. All three towers have the claim record.
+fn rob_a_payee(is_awake: bool, eviction: Eviction) {
+    let mut world = world();
+    let expiry = hold(&mut world, NEAR);
+    world.play(0, Trick::Stall);
+    visit(&mut world, PAYEE);
+    assert!(shows(&world, PAYEE, is_pending));
+    let channel = world.hosted_channel(PAYEE);
+    let claim = channel.publishable().state.claims[0].clone();
+    world.kill_relay(0);
+    let blocks = claim.timeout - world.height();
+    pass_blocks(&mut world, blocks);
+
+    let cost = cycle_towers_out(&mut world, (&channel, 3), is_awake, eviction);
+    world.sleep(PAYEE);
+    outwait(&mut world, expiry);
+    let (got, window) = (coins(&world, PAYEE) - START, claim.window);
+    assert_eq!(got, AMOUNT, "the relay paid {cost} in fees, for a window of {window} blocks");
+}
+
+#[test]
+fn control_a_rewrapped_claim_pays_the_payee() {
+    rob_a_payee(false, Eviction::Never);
+}
+
+#[test]
+#[should_panic(expected = "in fees, for a window of")]
+fn a_relay_cannot_cycle_its_towers_claim_out_of_the_mempool() {
+    rob_a_payee(false, Eviction::Outbid);
+}
+
+#[test]
+#[should_panic(expected = "in fees, for a window of")]
+fn a_relay_cannot_cycle_out_the_claim_of_a_payee_that_is_awake() {
+    rob_a_payee(true, Eviction::Outbid);
+}
+
+/// The relay publishes the state from before a payment that the payee has shown as received.
+fn publish_a_revoked_state(penalty_window: u16, eviction: Eviction) {
+    let mut world = World::new(Shape { penalty_window, ..shape(1) });
+    let revoked = world.hosted_channel(PAYEE);
+    hold(&mut world, NEAR);
+    visit(&mut world, PAYEE);
+    assert!(shows(&world, PAYEE, is_received));
+
+    let cost = cycle_towers_out(&mut world, (&revoked, 0), false, eviction);
+    outwait(&mut world, 0);
+    let (got, capacity) = (coins(&world, PAYEE), revoked.terms().capacity);
+    assert!(
+        got > capacity - 30_000,
+        "the victim has {got} of {capacity}, and the relay paid {cost}"
+    );
+}
+
+#[test]
+fn control_a_rewrapped_penalty_pays_the_victim() {
+    publish_a_revoked_state(WINDOW, Eviction::Never);
+}
+
+#[test]
+#[should_panic(expected = "and the relay paid")]
+fn a_relay_cannot_cycle_a_penalty_out_of_the_mempool() {
+    publish_a_revoked_state(WINDOW, Eviction::Outbid);
+}
+
+#[test]
+#[should_panic(expected = "and the relay paid")]
+fn a_relay_and_a_miner_cannot_cycle_a_penalty_out_for_the_default_window() {
+    publish_a_revoked_state(1800, Eviction::Mined);
+}
+
+/// The receiver's own spend of `lock` with the preimage, signed so that it can add a coin.
+fn own_take(world: &World, channel: &Channel, lock: OutPoint, preimage: Preimage) -> Take {
+    let job = Job::new(channel).knowing(&[preimage]).publishing_at(None);
+    let mut tx = job.commitment(world.ledger());
+    assert_eq!(tx.input[0].previous_output, lock);
+    let (key, spent) = (channel.keys().signer(), spent(world, lock));
+    let (mut items, mut cache) = (tx.input[0].witness.to_vec(), SighashCache::new(&tx));
+    items[0] = if spent.script_pubkey.is_p2tr() {
+        let script = Script::from_bytes(&items[items.len() - 2]);
+        let leaf = TapLeafHash::from_script(script, LeafVersion::TapScript);
+        let (spent, flag) = (Prevouts::One(0, spent), TapSighashType::SinglePlusAnyoneCanPay);
+        let digest = cache.taproot_script_spend_signature_hash(0, &spent, leaf, flag).unwrap();
+        key.sign(digest.to_byte_array()).0.to_vec()
+    } else {
+        let script = Script::from_bytes(&items[items.len() - 1]);
+        let flag = EcdsaSighashType::SinglePlusAnyoneCanPay;
+        let digest = cache.p2wsh_signature_hash(0, script, spent.value, flag).unwrap();
+        let secret = match key.keypair().x_only_public_key().1 {
+            Parity::Even => key.keypair().secret_key(),
+            Parity::Odd => key.keypair().secret_key().negate(),
+        };
+        let digest = Message::from_digest(digest.to_byte_array());
+        SECP.sign_ecdsa(&digest, &secret).serialize_der().to_vec()
+    };
+    items[0].push(0x83);
+    tx.input[0].witness = Witness::from_slice(&items);
+    (tx.input.remove(0), tx.output.remove(0))
+}
+
+/// The lock's receiver keeps each timeout out until `expiry` has passed, or that has cost more than the
+/// lock, and then takes the lock. The payer must not be refunded as well.
+fn cycle_timeouts_out(
+    world: &mut World,
+    (channel, preimage, expiry): (Channel, Preimage, Height),
+    eviction: Eviction,
+) {
+    let mut cycler = Cycler::new(world, eviction);
+    while world.height() <= expiry + 1 {
+        world.run_for(1000);
+        let lock = output_of(world, &channel, 3).filter(|&it| spender(world, it).is_none());
+        if let Some(lock) = lock.filter(|&it| in_mempool(world, it).is_some()) {
+            let take = own_take(world, &channel, lock, preimage);
+            if world.height() > expiry || cycler.cost() > AMOUNT {
+                cycler.eviction = Eviction::Never;
+            }
+            cycler.cycle(world, &take);
+        }
+        world.run_for(1000);
+        world.mine(1);
+    }
+    world.env.chain.is_mining = true;
+    outwait(world, 0);
+    visit(world, PAYER);
+    let is_refunded = world.wallet(PAYER).balance().spendable == START;
+    let balance = channel.state().balances.guest;
+    let is_paid = on_chain(world, &channel, Side::Guest) > balance + AMOUNT / 2;
+    let cost = cycler.cost();
+    assert!(is_refunded != is_paid, "refunded: {is_refunded}, paid: {is_paid}, for {cost} in fees");
+}
+
+/// The payee has a signed claim lock, and tells nobody the preimage. Its relay closes on time.
+fn sit_on_a_claim_lock(eviction: Eviction) {
+    let mut world = world();
+    let expiry = hold(&mut world, NEAR);
+    let ends = (Party::Phone(PAYEE), RELAY);
+    world.rewrite(ends, |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
+    world.wake(PAYEE);
+    wait(&mut world, |world| shows(world, PAYEE, is_pending));
+    world.sleep(PAYEE);
+    let lock = (own_channel(&world, PAYEE), payment_secret(&world, PAYER, 0).preimage(), expiry);
+    cycle_timeouts_out(&mut world, lock, eviction);
+}
+
+#[test]
+fn control_a_claim_that_replaces_its_timeout_is_delivered() {
+    sit_on_a_claim_lock(Eviction::Never);
+}
+
+#[test]
+#[should_panic(expected = "refunded: true, paid: true, for")]
+fn a_payee_cannot_cycle_its_relays_timeout_out_until_the_payer_is_refunded() {
+    sit_on_a_claim_lock(Eviction::Outbid);
+}
+
+/// The payee's relay has a trunk lock and falls silent. The payer has given it the preimage.
+fn sit_on_a_trunk_lock(eviction: Eviction) {
+    let trunk = |world: &World| {
+        let trunks = world.env.relay_stores[1].channels().filter(|it| it.peer().is_some());
+        trunks.map(|it| it.channel).find(|it| !it.state().locks.is_empty())
+    };
+    let mut world = World::new(shape(2));
+    let expiry = hold(&mut world, NEAR);
+    world.wake(PAYEE);
+    wait(&mut world, |world| trunk(world).is_some());
+    world.sleep(PAYEE);
+    let lock = (trunk(&world).unwrap(), payment_secret(&world, PAYER, 0).preimage(), expiry);
+    world.kill_relay(1);
+    cycle_timeouts_out(&mut world, lock, eviction);
+}
+
+#[test]
+fn control_a_trunk_success_that_replaces_its_timeout_is_delivered() {
+    sit_on_a_trunk_lock(Eviction::Never);
+}
+
+#[test]
+#[should_panic(expected = "refunded: true, paid: true, for")]
+fn a_peer_cannot_cycle_a_trunk_timeout_out_until_the_payer_is_refunded() {
+    sit_on_a_trunk_lock(Eviction::Outbid);
+}

@@ -1,0 +1,179 @@
+//! A relay lies to a wallet that has only its words.
+
+use tallyfern_sim::cheats::{Job, Miner, say};
+use tallyfern_sim::{Party, World};
+use tallyfern_wallet::Event;
+use tallyfern_wire::backup::{ChannelBackup, SentBackup};
+use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Repayment, Side};
+use tallyfern_wire::crypto::{DhKey, DhPublic, Secret};
+use tallyfern_wire::payment::{Face, Letter, Note, Notice, PaymentSecret};
+use tallyfern_wire::phone::{Ending, Outcome, ToPhone, ToRelay, Verdict};
+use tallyfern_wire::{RefundToken, codec};
+
+use crate::scene::*;
+use crate::tools::put_to_phone;
+
+/// The phone is lost. The new one gets a backup that `twist` has been at, and opens a channel.
+fn restore(world: &mut World, phone: usize, mut twist: impl FnMut(&mut ChannelBackup) + 'static) {
+    lose_phone(world, phone);
+    world.distrust(RELAY);
+    edit_backups(world, phone, move |backup| backup.channels.iter_mut().for_each(&mut twist));
+    world.rewrite((RELAY, Party::Phone(phone)), |all| {
+        all.retain(|it| !matches!(it, ToPhone::Forgotten(_) | ToPhone::Unclaimed(_)));
+    });
+    world.wake(phone);
+    wait(world, |world| world.wallet(phone).channel().is_some());
+    world.run_for(3000);
+}
+
+#[test]
+#[should_panic(expected = "what one payment of")]
+fn a_restored_wallet_does_not_pay_again_what_the_lost_one_had_paid() {
+    let mut world = world();
+    let offers = overhear_offers(&mut world, PAYER);
+    hold(&mut world, FAR);
+    let (old, preimage) =
+        (world.hosted_channel(PAYER), payment_secret(&world, PAYER, 0).preimage());
+    visit(&mut world, PAYEE);
+    visit(&mut world, PAYER);
+    assert!(world.wallet(PAYER).is_settled(), "the payment is delivered, and paid for");
+
+    let sent = SentBackup { is_saved: false, ..as_saved(offers.take().remove(0)) };
+    let (mirror, hold) = (old.mirror(), old.state().locks[0]);
+    restore(&mut world, PAYER, move |it| {
+        (it.mirror, it.sent) = (mirror.clone(), vec![sent.clone()])
+    });
+    assert_eq!(world.wallet(PAYER).balance().channel, START - COST);
+
+    let forger = forger(&mut world, PAYER);
+    if put_to_phone(&mut world, &forger, Changes { added: vec![hold], ..Changes::default() }) {
+        put_to_phone(
+            &mut world,
+            &forger,
+            Changes { settled: vec![preimage], ..Changes::default() },
+        );
+    }
+    let spent = START - world.wallet(PAYER).balance().channel;
+    assert_eq!(spent, COST, "what one payment of {AMOUNT} has cost its payer");
+}
+
+/// Settling a hold leads to the same state as returning it and having as much repaid.
+#[test]
+#[should_panic(expected = "left: (true, [799799, 1000000])")]
+fn a_restored_payer_gives_no_token_for_a_hold_that_its_last_update_settled() {
+    let (mut world, payer, payee) = (world(), Party::Phone(PAYER), Party::Phone(PAYEE));
+    let offers = overhear_offers(&mut world, PAYER);
+    hold(&mut world, FAR);
+    let mut before = world.hosted_channel(PAYER);
+    world.rewrite((RELAY, payee), |all| all.retain(|it| !matches!(it, ToPhone::Verdict(..))));
+    visit(&mut world, PAYEE);
+    visit(&mut world, PAYER);
+    assert!(world.wallet(PAYER).is_settled(), "the payment is delivered, and paid for");
+
+    let sent = as_saved(offers.take().remove(0));
+    let hash = sent.face.hash;
+    let repaid = vec![Repayment { hash, amount: COST, by: Side::Guest }];
+    before.propose(Changes { returned: vec![hash], repaid, ..Changes::default() }, None).unwrap();
+    let (mirror, heard) = (before.mirror(), overhear::<ToRelay>(&mut world, (payer, RELAY)));
+    restore(&mut world, PAYER, move |it| {
+        (it.mirror, it.sent) = (mirror.clone(), vec![sent.clone()])
+    });
+    let outcome = Outcome { ending: Ending::RefundedInDoubt(hash), decided: 1 };
+    assert!(say(&mut world.env, RELAY, payer, &ToPhone::Outcome(outcome)));
+    world.run_for(1000);
+
+    // With the token, the relay takes the payment back from its payee.
+    let token = heard.borrow().iter().find_map(|it| match it {
+        ToRelay::RefundToken(_, token) => Some(*token),
+        _ => None,
+    });
+    if let Some(token) = token {
+        let forger = forger(&mut world, PAYEE);
+        world.wake(PAYEE);
+        world.run_for(1000);
+        assert!(say(
+            &mut world.env,
+            RELAY,
+            payee,
+            &ToPhone::Verdict(hash, Verdict::Refunded(token))
+        ));
+        let repaid = vec![Repayment { hash, amount: AMOUNT, by: Side::Guest }];
+        put_to_phone(&mut world, &forger, Changes { repaid, ..Changes::default() });
+    }
+    let is_refunded = shows(&world, PAYER, |it| matches!(it, Event::Refunded { .. }));
+    let balances = [PAYER, PAYEE].map(|it| world.wallet(it).balance().channel);
+    assert_eq!((is_refunded, balances), (false, [START - COST, START + AMOUNT]));
+}
+
+/// The letter as its payer can write it again, with the same hash.
+fn rewritten(letter: &Letter, secret: &PaymentSecret, amount: u64) -> Letter {
+    let parts =
+        |it: &Letter| codec::decode::<(Face, DhPublic, Vec<u8>)>(&codec::encode(it)).unwrap();
+    let (key, face) = (DhKey::new(Secret([1; 32])), Face { amount, ..letter.face });
+    let note = Note { refund_hash: RefundToken([2; 32]).hash(), memo: "0".into() };
+    let to = (&key.public(), &key.public(), &outside_key("nobody"));
+    let (notice, _) = Notice::seal(&key, secret, to, &face, &note).unwrap();
+    let (_, sealed) = notice.open(&key, face).unwrap();
+    codec::decode(&codec::encode(&(face, parts(letter).1, parts(&sealed).2))).unwrap()
+}
+
+/// The payer is the relay's accomplice. Towers claim the true lock.
+#[test]
+#[should_panic(expected = ") is shown as received, for")]
+fn a_made_up_next_state_does_not_restore_a_larger_letter_with_the_same_hash() {
+    let (mut world, large) = (world(), 4 * AMOUNT);
+    hold(&mut world, FAR);
+    let secret = payment_secret(&world, PAYER, 0);
+    let told = overhear::<ToPhone>(&mut world, (RELAY, Party::Phone(PAYEE)));
+    let forger = forger(&mut world, PAYEE);
+    world.wake(PAYEE);
+    let changes = intended(&mut world, &forger);
+    let fair = changes.claims[0].clone();
+    assert!(put_to_phone(&mut world, &forger, changes));
+    bind_real_relay(&mut world);
+    world.sleep(PAYEE);
+    world.remove_taps();
+    let mut channel = forger.state().channel.clone();
+    world.turn_thief(ACCOMPLICE, vec![Job::new(&channel)], Miner::Neutral);
+    world.mine(1);
+
+    let letter = told.take().into_iter().find_map(|it| match it {
+        ToPhone::Letter(letter) => Some(rewritten(&letter, &secret, large)),
+        _ => None,
+    });
+    let claims = vec![ClaimLock { amount: large, ..fair }];
+    let made_up = Changes { claim_end: Some(ClaimEnd::Cancelled), claims, ..Changes::default() };
+    channel.propose(made_up, None).unwrap();
+    let (mirror, claimed) = (channel.mirror(), vec![letter.unwrap()]);
+    restore(&mut world, PAYEE, move |it| {
+        (it.mirror, it.claimed) = (mirror.clone(), claimed.clone())
+    });
+    pass_blocks(&mut world, 6);
+    assert_eq!(on_chain(&world, &channel, Side::Guest), START + AMOUNT);
+    let shown = world.events(PAYEE).find_map(|it| match it {
+        Event::Received { amount, .. } => Some(*amount),
+        _ => None,
+    });
+    assert!(shown.is_none_or(|it| it == AMOUNT), "{shown:?} is shown as received, for {AMOUNT}");
+}
+
+/// Nobody cheats, and no other phone has the words.
+#[test]
+#[should_panic(expected = "left: Some(Superseded)")]
+fn a_restore_with_a_slow_clock_is_not_superseded_by_the_restore_before_it() {
+    const YEAR_MS: i64 = 365 * 24 * 3_600_000;
+    let mut world = World::new(shape(2));
+    lose_phone(&mut world, PAYER);
+    world.wake(PAYER);
+    wait(&mut world, |world| world.wallet(PAYER).balance().spendable == START);
+
+    lose_phone(&mut world, PAYER);
+    world.shift_clock(PAYER, -YEAR_MS);
+    world.kill_relay(0);
+    world.wake(PAYER);
+    world.run_for(30_000);
+    world.start_relay(0);
+    world.run_for(60_000);
+    let wallet = world.wallet(PAYER);
+    assert_eq!(wallet.read_only(), None, "{:?}", wallet.balance());
+}

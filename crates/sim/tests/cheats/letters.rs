@@ -1,0 +1,121 @@
+//! Promise 3: letters that get nowhere must not hide one that can be claimed.
+
+use tallyfern_sim::cheats::say;
+use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::crypto::DhKey;
+use tallyfern_wire::invoice::Invoice;
+use tallyfern_wire::payment::{Face, Note, Notice, PaymentSecret};
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::phone::{Release, ToPhone, ToRelay};
+use tallyfern_wire::{Amount, Height, RefundToken, RelayId, ReleaseToken};
+
+use crate::handset::Handset;
+use crate::scene::*;
+use crate::tools::purse;
+
+const PAYEES_RELAY: Party = Party::Replica(1, 0);
+const THIRD_RELAY: Party = Party::Replica(2, 0);
+
+fn is_paid_within(world: &mut World, limit_ms: u64) -> bool {
+    let is_it = |it: &Event| matches!(it, Event::Received { amount, .. } if *amount == AMOUNT);
+    world.wake(PAYEE);
+    world.run_until(limit_ms, |world| shows(world, PAYEE, is_it))
+}
+
+/// The third relay's phone has paid a merchant on a narrow link, and that relay is then down.
+fn is_paid_behind_a_dead_relays(letters: usize) -> bool {
+    let mut world = World::new(Shape { phones: 3, phone_kbit_s: Some(8), ..shape(3) });
+    (0..letters).for_each(|_| _ = world.pay(2, PAYEE, 100, Expiry::After(40_000)).unwrap());
+    world.pay(PAYER, PAYEE, AMOUNT, Expiry::After(43_200)).unwrap();
+    [2, PAYER].into_iter().for_each(|payer| world.wake(payer));
+    let saved = |world: &World| {
+        world.env.history.events.iter().filter(|it| matches!(it.what, Event::Saved { .. })).count()
+    };
+    assert!(world.run_until(600_000, |world| saved(world) == letters + 1));
+    world.run_for(1000);
+    world.kill_relay(2);
+    is_paid_within(&mut world, 300_000)
+}
+
+#[test]
+fn control_a_few_letters_from_a_dead_relay_hide_nothing() {
+    assert!(is_paid_behind_a_dead_relays(10));
+}
+
+#[test]
+#[should_panic(expected = "it is not paid in five minutes of coverage")]
+fn letters_from_a_dead_relay_do_not_hide_one_from_a_relay_that_works() {
+    assert!(is_paid_behind_a_dead_relays(60), "it is not paid in five minutes of coverage");
+}
+
+/// A sound letter for the invoice, behind which there is no hold.
+fn made_up(
+    world: &World,
+    invoice: &Invoice,
+    number: u32,
+    amount: Amount,
+    expiry: Height,
+) -> ToPeer {
+    let seed = world.env.shape.seed_of(ACCOMPLICE).derive("letter", &[&number.to_le_bytes()]);
+    let (key, payee) = (DhKey::new(seed), &invoice.payee);
+    let secret = PaymentSecret::for_payer(&key, payee).unwrap();
+    let face = Face { hash: secret.preimage().hash(), amount, expiry };
+    let note = Note { refund_hash: RefundToken([1; 32]).hash(), memo: String::new() };
+    let relay_key = &world.env.directory.relay(payee.relay).unwrap().link_key;
+    let to = (relay_key, &payee.phone, &payee.identity_key);
+    let notice = Notice::seal(&key, &secret, to, &face, &note).unwrap().0.into();
+    ToPeer::Notice { face, notice, crowded: false, key: None }
+}
+
+/// The third relay makes letters up, for which it needs only the payee's invoice.
+fn is_paid_behind_a_liars(is_silent: bool) -> bool {
+    let mut world = World::new(Shape { phones: 3, ..shape(3) });
+    let expiry = hold(&mut world, FAR);
+    let invoice = world.wallet(PAYEE).invoice();
+    for number in 0..2000 {
+        let letter = made_up(&world, &invoice, number, 1, expiry - 1);
+        assert!(say(&mut world.env, THIRD_RELAY, PAYEES_RELAY, &letter));
+    }
+    world.run_for(100);
+    let is_lost =
+        move |it: &ToPeer| is_silent && matches!(it, ToPeer::Release(_) | ToPeer::Advance(_));
+    world.rewrite((PAYEES_RELAY, THIRD_RELAY), move |all| all.retain(|it| !is_lost(it)));
+    is_paid_within(&mut world, 120_000)
+}
+
+#[test]
+fn control_a_peer_that_refuses_every_release_hides_nothing() {
+    assert!(is_paid_behind_a_liars(false));
+}
+
+#[test]
+#[should_panic(expected = "it is not paid in two minutes of coverage")]
+fn a_peer_that_answers_no_release_cannot_hide_a_payment_from_another() {
+    assert!(is_paid_behind_a_liars(true), "it is not paid in two minutes of coverage");
+}
+
+#[test]
+#[should_panic(expected = "are left, with nothing held for anybody")]
+fn a_made_up_letter_does_not_put_all_of_a_relays_funds_into_a_strangers_channel() {
+    let (relay_funds, trunk_balance) = (Some(60_000_000), 5_000_000);
+    let mut world =
+        World::new(Shape { relay_funds, trunk_balance, assures_room: false, ..shape(2) });
+    let mut stranger = Handset::new(&mut world, 0, 0);
+    let channel = stranger.open(&mut world, 0, 0).unwrap();
+    world.run_to_height(world.height() + 10);
+    let (before, invoice) =
+        (purse(&world), Invoice::new(&world.env.directory, RelayId(0), &stranger.seed));
+    let letter = made_up(&world, &invoice, 0, before / 10 * 8, world.height() + 40);
+    assert!(say(&mut world.env, PAYEES_RELAY, RELAY, &letter));
+    let letter = stranger.expect(&mut world, |it| matches!(it, ToPhone::Letter(_)));
+    let ToPhone::Letter(letter) = letter else { unreachable!() };
+    let release = Release { hash: letter.face.hash, token: ReleaseToken([0; 32]) };
+    stranger.say(&mut world, ToRelay::Release(release));
+    let (_, splice) = stranger.ask_for_splice(&mut world, &channel);
+    world.env.chain.ledger.submit(splice).unwrap();
+    stranger.hang_up(&mut world);
+    pass_blocks(&mut world, 300);
+    let left = purse(&world);
+    assert!(left > before / 2, "{left} of {before} are left, with nothing held for anybody");
+}

@@ -1,0 +1,87 @@
+//! Forwarding records.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tallyfern_sim::cheats::say;
+use tallyfern_sim::{Action, Party, Shape, World};
+use tallyfern_wallet::Event;
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::forwarding::{Bucket, Forwarding};
+use tallyfern_wire::limits::MAX_PHONE_FRAME_BYTES;
+use tallyfern_wire::payment::{Face, Note, Notice, PaymentSecret};
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::phone::{Offer, ToRelay};
+use tallyfern_wire::{RefundToken, RelayId, codec};
+
+use crate::handset::Handset;
+use crate::scene::*;
+
+const OLD: Party = Party::Replica(1, 0);
+
+/// A bucket has as many records as a retired relay leaves in each. It can hold 512.
+#[test]
+#[should_panic(expected = "one frame brings")]
+fn one_frame_of_stale_offers_does_not_make_the_relay_queue_megabytes() {
+    const RECORDS: usize = 50;
+    let mut world = World::new(shape(2));
+    let (seed, from) = (world.env.shape.seed_of(ACCOMPLICE), RelayId(0));
+    let keys = (0u32..).map(|number| seed.derive("mover", &[&number.to_le_bytes()]).coin_key());
+    let bucket = Bucket::of(&seed.identity_key().public(), from);
+    let movers = keys.filter(|key| Bucket::of(&key.public(), from) == bucket).take(RECORDS);
+    let page = movers.map(|key| Forwarding::new(&key, from, RelayId(1), 1)).collect();
+    assert!(say(&mut world.env, OLD, RELAY, &ToPeer::Forwardings(page, RECORDS as u64)));
+
+    let mut stranger = Handset::new(&mut world, 0, 0);
+    stranger.connect(&mut world, None);
+    let sent = Rc::new(Cell::new(0));
+    let count = sent.clone();
+    world.tap(move |frame, _| {
+        let is_answer = matches!(frame.to, Party::Stranger(_));
+        count.set(count.get() + if is_answer { frame.bytes.len() } else { 0 });
+        if is_answer { Action::Drop } else { Action::Pass }
+    });
+    let offer = stranger.offer(&world, PAYEE, 1, 1);
+    let stale =
+        |version| ToRelay::Offer(Offer { bucket: (bucket, version), ..offer.clone() }.into());
+    let fitting = MAX_PHONE_FRAME_BYTES / codec::encode(&stale(1)).len();
+    stranger.say_all(&mut world, &Vec::from_iter((0..fitting as u64).map(|it| stale(it % 2))));
+    world.run_for(1000);
+    assert!(sent.get() <= MAX_PHONE_FRAME_BYTES, "one frame brings {} bytes", sent.get());
+}
+
+/// The payee's relay is retired, and the payee moves to the third. Tells whether it is paid there.
+fn follows(is_squatted: bool) -> bool {
+    let mut world = World::new(Shape { phones: 3, ..shape(3) });
+    let offers = overhear_offers(&mut world, PAYER);
+    hold(&mut world, 1000);
+    if is_squatted {
+        // The old relay sends the third a letter with that hash, for any phone there.
+        let face = Face { amount: 1, ..offers.borrow().last().unwrap().face };
+        let (payee, key) =
+            (world.wallet(2).invoice().payee, world.env.shape.seed_of(OLD).link_key());
+        let secret = PaymentSecret::for_payer(&key, &payee).unwrap();
+        let note = Note { refund_hash: RefundToken([1; 32]).hash(), memo: String::new() };
+        let to = (&world.env.directory.relays[2].link_key, &payee.phone, &payee.identity_key);
+        let notice = Notice::seal(&key, &secret, to, &face, &note).unwrap().0.into();
+        let squatter = ToPeer::Notice { face, notice, crowded: false, key: None };
+        assert!(say(&mut world.env, OLD, Party::Replica(2, 0), &squatter));
+        world.run_for(100);
+    }
+    world.set_status(0, RelayStatus::Draining);
+    world.set_status(1, RelayStatus::Retired);
+    world.wake(PAYEE);
+    wait(&mut world, |world| world.wallet(PAYEE).relay().0 == 2);
+    world.run_until(60_000, |world| shows(world, PAYEE, |it| matches!(it, Event::Received { .. })))
+}
+
+#[test]
+fn control_a_payment_follows_its_payee_to_a_third_relay() {
+    assert!(follows(false));
+}
+
+#[test]
+#[should_panic(expected = "assertion failed: follows(true)")]
+fn an_old_relay_cannot_stop_a_payment_from_following_by_squatting_on_its_hash() {
+    assert!(follows(true));
+}

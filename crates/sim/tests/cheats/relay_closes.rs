@@ -1,0 +1,193 @@
+//! Closing a phone's channel: in time, at a bounded cost, and at all.
+
+use bitcoin::OutPoint;
+use tallyfern_channel::Channel;
+use tallyfern_channel::tx::recoin;
+use tallyfern_sim::cheats::{Job, Miner};
+use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wire::channel::Coin;
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::{Amount, Height, Preimage};
+
+use crate::handset::Handset;
+use crate::scene::*;
+use crate::tools::purse;
+
+/// The payee has a signed claim lock, has told nobody the preimage, and sleeps.
+fn sit_on_a_claim_lock(world: &mut World) -> (Channel, Preimage, Height) {
+    let expiry = hold(world, NEAR);
+    let ends = (Party::Phone(PAYEE), Party::Replica(world.env.shape.relay_of(PAYEE), 0));
+    world.rewrite(ends, |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
+    world.wake(PAYEE);
+    wait(world, |world| shows(world, PAYEE, is_pending));
+    world.sleep(PAYEE);
+    (own_channel(world, PAYEE), payment_secret(world, PAYER, 0).preimage(), expiry)
+}
+
+/// The payee's commitment is in the block of its deadline, and a reorg of that one block drops it.
+fn close_at_the_deadline(has_reorg: bool) {
+    let mut world = World::new(shape(2));
+    let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
+    let deadline = channel.state().claims[0].payee_deadline();
+    world.run_to_height(deadline - 1);
+    let commitment = Job::new(&channel).commitment(world.ledger());
+    world.env.chain.ledger.submit(commitment).unwrap();
+    world.run_to_height(deadline);
+    world.run_for(100);
+    if has_reorg {
+        world.reorg_and_drop(1);
+    }
+    outwait(&mut world, expiry);
+
+    let job = Job::new(&channel).knowing(&[preimage]);
+    world.turn_thief(Party::Phone(PAYEE), vec![job], Miner::Neutral);
+    outwait(&mut world, 0);
+    visit(&mut world, PAYER);
+    assert_eq!(world.wallet(PAYER).balance().spendable, START, "the payer is refunded");
+    assert_swept(coins(&world, PAYEE), START, "the payee is not paid too");
+}
+
+/// The relay closes at the deadline. Fees then rise eightfold for 30 blocks, and the payee leaves its
+/// claim in the mempool at half of that, under a cheap child with so many outputs.
+fn leave_a_claim_in_the_mempool(outputs: usize) {
+    let mut world = World::new(shape(2));
+    let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
+    wait(&mut world, |world| is_spent(world, &channel));
+    world.flood(30, 8.0);
+    let claim = Job::new(&channel).knowing(&[preimage]).commitment(world.ledger());
+    let (key, outpoint) = (channel.keys().signer(), OutPoint::new(claim.compute_txid(), 0));
+    let coin = Coin { outpoint, amount: claim.output[0].value.to_sat(), key: key.public() };
+    let child = recoin(&coin, key, &vec![1; outputs], 1, 0).unwrap();
+    world.env.chain.ledger.submit_package(vec![claim, child]).unwrap();
+    outwait(&mut world, expiry);
+    visit(&mut world, PAYER);
+    let is_refunded = world.wallet(PAYER).balance().spendable == START;
+    let is_paid = world.ledger().height_of(outpoint.txid).is_some();
+    assert!(is_refunded != is_paid, "refunded: {is_refunded}, paid: {is_paid}");
+}
+
+#[test]
+fn control_a_relays_timeout_replaces_a_claim_that_waits_in_the_mempool() {
+    leave_a_claim_in_the_mempool(0);
+}
+
+/// Towers buy out a pin of this size.
+#[test]
+#[should_panic(expected = "refunded: true, paid: true")]
+fn a_small_pin_does_not_keep_a_relays_timeout_out_until_the_payer_is_refunded() {
+    leave_a_claim_in_the_mempool(400);
+}
+
+#[test]
+fn control_a_payee_that_closes_at_its_deadline_cannot_claim_after_the_refund() {
+    close_at_the_deadline(false);
+}
+
+#[test]
+#[should_panic(expected = "\"the payee is not paid too\"")]
+fn a_reorg_of_one_block_does_not_switch_a_claims_deadline_off() {
+    close_at_the_deadline(true);
+}
+
+/// Strangers ask the payee's relay for channels that they never fund, until it has no coin free.
+/// Fees then rise eightfold for 30 blocks, and the payee claims as soon as the chain lets it.
+fn outwait_a_flood(has_strangers: bool) {
+    let mut world = World::new(Shape { assures_room: false, ..shape(1) });
+    let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
+    world.run_to_height(channel.state().claims[0].payee_deadline() - 1);
+    world.env.chain.is_mining = false;
+    for number in (0..).take_while(|_| has_strangers) {
+        let mut stranger = Handset::new(&mut world, number, 0);
+        stranger.connect(&mut world, None);
+        if stranger.ask_for_channel(&mut world, 0, 0).is_none() {
+            break;
+        }
+    }
+    world.flood(30, 8.0);
+    let blocks = expiry + 1 - world.height();
+    pass_blocks(&mut world, blocks);
+    let job = Job::new(&channel).knowing(&[preimage]).publishing_at(None);
+    world.turn_thief(Party::Phone(PAYEE), vec![job], Miner::Neutral);
+    outwait(&mut world, 0);
+    visit(&mut world, PAYER);
+    assert_eq!(world.wallet(PAYER).balance().spendable, START, "the payer is refunded");
+    assert_swept(coins(&world, PAYEE), START, "the payee is not paid too");
+}
+
+#[test]
+fn control_a_relay_bumps_its_close_through_a_flood() {
+    outwait_a_flood(false);
+}
+
+#[test]
+#[should_panic(expected = "\"the payee is not paid too\"")]
+fn unfunded_openings_leave_a_relay_a_coin_to_bump_its_close_with() {
+    outwait_a_flood(true);
+}
+
+/// The relay has 2,000,000 beside its two phones' needs, and lends to strangers by its usual rules.
+fn poor_world() -> World {
+    let (relay_funds, phone_room) = (Some(2_000_000), 20_000);
+    World::new(Shape { relay_funds, phone_room, assures_room: false, ..shape(1) })
+}
+
+#[test]
+#[should_panic(expected = "channels leave")]
+fn one_stranger_that_says_closing_gets_no_more_of_the_funds_than_many_strangers() {
+    let mut world = poor_world();
+    for number in 0.. {
+        if Handset::new(&mut world, number, 0).open(&mut world, 0, 20_000).is_none() {
+            break;
+        }
+    }
+    let left_by_many = purse(&world);
+
+    let mut world = poor_world();
+    let (mut stranger, mut channels) = (Handset::new(&mut world, 0, 0), 0);
+    while stranger.open(&mut world, 0, 20_000).is_some() {
+        stranger.say(&mut world, ToRelay::Closing);
+        channels += 1;
+    }
+    pass_blocks(&mut world, 300);
+    let left = purse(&world);
+    assert!(left >= left_by_many, "{channels} channels leave {left}, not {left_by_many}");
+}
+
+#[test]
+#[should_panic(expected = "left: [true, false]")]
+fn a_retired_relay_closes_a_channel_whose_phone_said_closing_and_never_published() {
+    let mut world = World::new(shape(2));
+    let mut phones = [0, 1].map(|number| Handset::new(&mut world, number, 0));
+    let channels = phones.each_mut().map(|it| it.open(&mut world, 0, START).unwrap());
+    phones[1].say(&mut world, ToRelay::Closing);
+    phones.iter_mut().for_each(|it| it.hang_up(&mut world));
+    world.run_for(500);
+    world.set_status(0, RelayStatus::Retired);
+    world.run_for(10_000);
+    world.mine(100_000);
+    world.run_for(20_000);
+    assert_eq!(channels.each_ref().map(|it| is_spent(&world, it)), [true, true]);
+}
+
+#[test]
+#[should_panic(expected = "has cost the relay")]
+fn a_split_of_tiny_holds_costs_the_relay_no_more_than_its_reserve() {
+    const HOLDS: usize = 4000;
+    let mut world = world();
+    let mut payer = Handset::new(&mut world, 0, 0);
+    let mut channel = payer.open(&mut world, 2 * HOLDS as Amount, 0).unwrap();
+    let expiry = world.height() + 60;
+    for _ in 0..HOLDS / 500 {
+        let offers = (0..500).map(|_| payer.offer(&world, PAYEE, 1, expiry)).collect();
+        payer.pay(&mut world, &mut channel, offers);
+    }
+    payer.hang_up(&mut world);
+    world.run_to_height(world.height() + 3);
+    let (before, reserve) = (purse(&world), channel.terms().capacity - 2 * HOLDS as Amount);
+    let commitment = Job::new(&channel).commitment(world.ledger());
+    world.env.chain.ledger.submit(commitment).unwrap();
+    pass_blocks(&mut world, u32::from(WINDOW) + 10);
+    let lost = (before + reserve).saturating_sub(purse(&world));
+    assert!(lost <= reserve, "a payer of {} has cost the relay {lost}", 2 * HOLDS);
+}

@@ -1,0 +1,190 @@
+//! What a peer can do to a trunk. The first relay is its host.
+
+use bitcoin::OutPoint;
+use tallyfern_channel::{Basis, Channel, ChannelKeys, Draft, Stake};
+use tallyfern_sim::cheats::{Forger, Job, Miner, say};
+use tallyfern_sim::{Death, Party, Shape, World};
+use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::channel::{Changes, ChannelKind, Lock, Open, Side};
+use tallyfern_wire::deadlines::cutoff;
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::{Amount, Preimage};
+
+use crate::scene::*;
+use crate::tools::purse;
+
+const HOST: Party = RELAY;
+const GUEST: Party = Party::Replica(1, 0);
+
+/// The relay's side of the first trunk.
+fn trunk(world: &World, relay: usize) -> Channel {
+    let trunks = world.env.relay_stores[relay].channels().filter(|it| it.peer().is_some());
+    let age = |it: &Channel| world.ledger().height_of(it.terms().funding.txid).unwrap_or(u32::MAX);
+    trunks.map(|it| it.channel).min_by_key(age).unwrap()
+}
+
+/// What the guest has paid on the trunks after the first.
+fn paid_on_later_trunks(world: &World) -> Amount {
+    let (store, first) = (&world.env.relay_stores[1], trunk(world, 1).terms().tag());
+    let later = world.trunks(1, 0).into_iter().filter(|&tag| tag != first);
+    let balance = |it: Channel| it.state().balances.guest;
+    let paid = later.map(|tag| {
+        balance(store.first_channel(tag).unwrap().channel)
+            - balance(store.channel(tag).unwrap().channel)
+    });
+    paid.sum()
+}
+
+/// The guest's phone pays the host's, and the host shows the preimage without asking for a lock. So
+/// the guest owes it `AMOUNT` (R3). Gives the update in which the host means to take that.
+fn run_up_a_debt(world: &mut World) -> (Forger, Changes, Preimage) {
+    world.pay(1, 0, AMOUNT, Expiry::After(FAR)).unwrap();
+    visit(world, 1);
+    let (preimage, channel) = (payment_secret(world, 1, 0).preimage(), trunk(world, 0));
+    let forger = Forger::take_over(world, HOST, GUEST, channel);
+    assert!(say(&mut world.env, HOST, GUEST, &ToPeer::Claimed(preimage)));
+    let changes = intended(world, &forger);
+    assert_eq!(changes.repaid.iter().map(|it| it.amount).sum::<Amount>(), AMOUNT);
+    (forger, changes, preimage)
+}
+
+/// The host has the repayment signed, and publishes it in place of its revocation. Gives all that
+/// the guest pays.
+fn publish_a_repayment(has_decoy: bool) -> Amount {
+    let mut world = World::new(shape(2));
+    let (forger, mut changes, preimage) = run_up_a_debt(&mut world);
+    let (hash, expiry) = (preimage.hash(), world.height() + 15);
+    changes.added.extend(has_decoy.then_some(Lock {
+        hash,
+        amount: 1,
+        expiry,
+        offered_by: Side::Host,
+    }));
+    forger.state().spoil = |step| step.revocation = None;
+    forger.propose(&mut world.env, changes);
+    world.run_for(100);
+    let channel = forger.state().channel.clone();
+    world.turn_thief(ACCOMPLICE, vec![Job::new(&channel)], Miner::Neutral);
+    world.run_to_height(world.height() + 1);
+    world.remove_taps();
+    world.run_to_height(expiry + 10);
+    let stake = world.env.shape.trunk_balance;
+    stake - on_chain(&world, &channel, Side::Guest) + paid_on_later_trunks(&world)
+}
+
+#[test]
+fn control_a_repayment_that_is_published_is_made_once() {
+    assert_eq!(publish_a_repayment(false), AMOUNT);
+}
+
+#[test]
+#[should_panic(expected = "left: 400000")]
+fn a_peers_own_lock_with_the_hash_of_a_debt_does_not_get_it_repaid_twice() {
+    assert_eq!(publish_a_repayment(true), AMOUNT);
+}
+
+/// The guest's signature is lost, and the trunk closes in the state before. `Claimed` is only the
+/// shortest way to a debt.
+#[test]
+#[should_panic(expected = "the payer has paid its relay, which must pass that on")]
+fn a_repayment_that_is_not_in_the_published_state_is_made_on_the_next_trunk() {
+    let mut world = World::new(shape(2));
+    world.pay(1, 0, AMOUNT, Expiry::After(FAR)).unwrap();
+    visit(&mut world, 1);
+    let (preimage, channel) = (payment_secret(&world, 1, 0).preimage(), trunk(&world, 0));
+    world.rewrite((GUEST, HOST), |all| all.retain(|it| !matches!(it, ToPeer::Step(..))));
+    assert!(say(&mut world.env, HOST, GUEST, &ToPeer::Claimed(preimage)));
+    wait(&mut world, |world| trunk(world, 1).pending_changes().is_some());
+    world.env.chain.ledger.submit(Job::new(&channel).commitment(world.ledger())).unwrap();
+    world.run_to_height(world.height() + 1);
+    world.remove_taps();
+    world.run_to_height(world.height() + 25);
+    visit(&mut world, 1);
+    assert!(shows(&world, 1, |it| matches!(it, Event::Delivered { .. })));
+    assert!(!world.trunks(1, 0).is_empty());
+    let stake = world.env.shape.trunk_balance;
+    let paid = stake - on_chain(&world, &channel, Side::Guest) + paid_on_later_trunks(&world);
+    assert_eq!(paid, AMOUNT, "the payer has paid its relay, which must pass that on");
+}
+
+#[test]
+#[should_panic(expected = "trunks stand, and leave")]
+fn a_guest_that_brings_one_unit_to_each_trunk_cannot_take_all_its_hosts_funds() {
+    let (relay_funds, trunk_balance) = (Some(60_000_000), 5_000_000);
+    let mut world = World::new(Shape { relay_funds, trunk_balance, ..shape(2) });
+    world.run_to_height(world.height() + 10);
+    let (before, seed) = (purse(&world), world.env.shape.seed_of(ACCOMPLICE));
+    let key = seed.coin_key();
+    let coins = world.env.chain.ledger.faucet(&[(key.public(), 1); 64]).unwrap();
+    let heard = overhear::<ToPeer>(&mut world, (HOST, GUEST));
+    let is_answer = |it: &ToPeer| matches!(it, ToPeer::Open(_) | ToPeer::OpenRefused);
+    world.rewrite((HOST, GUEST), move |all| all.retain(|it| !is_answer(it)));
+    let ask = |world: &mut World, message: Open| {
+        heard.borrow_mut().clear();
+        assert!(say(&mut world.env, GUEST, HOST, &ToPeer::Open(message.into())));
+        world.run_for(100);
+        let answer = heard.borrow().iter().find(|it| is_answer(it)).cloned();
+        if let Some(ToPeer::Open(answer)) = answer { Some(*answer) } else { None }
+    };
+    let (kind, mut opened) = (ChannelKind::Trunk { in_flight_cap: 0 }, Vec::<OutPoint>::new());
+    for (coin, number) in coins.into_iter().zip(0u8..) {
+        world.run_to_height(world.height() + 2);
+        let keys = ChannelKeys::new(seed.derive("trunk", &[&[number]]));
+        let stake = Stake::new(keys, 1, vec![(coin.outpoint, 1, key.clone())], key.public());
+        let guest = stake.contribution.clone();
+        let request = Open::Request { kind, guest, host_balance: 1, splice_fee: None };
+        let Some(accept) = ask(&mut world, request) else { continue };
+        let basis = Basis { kind, penalty_window: WINDOW, splice: None };
+        let (draft, commit) = Draft::commit(basis, stake, accept).unwrap();
+        let (funded, tx) = draft.sign(ask(&mut world, commit).unwrap()).unwrap();
+        world.env.chain.ledger.submit(tx).unwrap();
+        opened.push(funded.channel.terms().funding);
+    }
+    pass_blocks(&mut world, 2000);
+    let standing = opened.iter().filter(|&&it| spender(&world, it).is_none()).count();
+    let left = purse(&world);
+    assert!(left > before / 4, "{standing} trunks stand, and leave {left} of {before}");
+}
+
+/// The payee wakes, and sleeps again without having seen the draft of its claim.
+fn miss_draft(world: &mut World, relay: Party) {
+    world.rewrite((relay, Party::Phone(PAYEE)), |all: &mut Vec<ToPhone>| all.clear());
+    world.wake(PAYEE);
+    wait(world, |world| world.hosted_channel(PAYEE).drafted_state().is_some());
+    world.run_for(10);
+    world.sleep(PAYEE);
+    world.remove_taps();
+}
+
+#[test]
+#[should_panic(expected = "it is paid two blocks past the cutoff")]
+fn a_payee_that_wakes_past_the_cutoff_is_not_paid_with_a_lock_on_a_closed_trunk() {
+    let mut world = World::new(shape(2));
+    let expiry = hold(&mut world, 40);
+    miss_draft(&mut world, GUEST);
+    let commitment = Job::new(&trunk(&world, 0)).commitment(world.ledger());
+    world.env.chain.ledger.submit(commitment).unwrap();
+    world.run_to_height(cutoff(expiry) + 2);
+    visit(&mut world, PAYEE);
+    assert!(!shows(&world, PAYEE, is_pending), "it is paid two blocks past the cutoff");
+}
+
+/// The host settles its own lock for the second payment of a draft. Then the guest loses its quorum.
+#[test]
+#[should_panic(expected = "the caller has seen the letter, or a lock that keeps it")]
+fn a_sentry_does_not_panic_at_the_deadline_of_a_draft() {
+    let mut world = World::new(Shape { replicas: 3, ..shape(2) });
+    let (host, guest) = (world.leader(0).unwrap(), world.leader(1).unwrap());
+    let expiry = hold(&mut world, 60);
+    hold(&mut world, 61);
+    miss_draft(&mut world, guest);
+    let (settled, channel) = (vec![payment_secret(&world, PAYER, 1).preimage()], trunk(&world, 0));
+    let forger = Forger::take_over(&mut world, host, guest, channel);
+    forger.propose(&mut world.env, Changes { settled, ..Changes::default() });
+    world.run_for(1000);
+    assert_eq!(trunk(&world, 1).state().locks.len(), 1);
+    let others = world.env.shape.replicas_of(1).filter(|&it| it != guest);
+    others.for_each(|replica| world.kill(replica, Death::Crash));
+    world.run_to_height(expiry);
+}
