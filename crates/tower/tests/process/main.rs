@@ -6,6 +6,8 @@ mod support;
 mod configs;
 mod crashes;
 mod disks;
+mod faults;
+mod stalls;
 
 use support::phone::{BALANCES, Channel};
 use support::sockets::{Site, until};

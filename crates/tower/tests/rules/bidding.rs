@@ -10,7 +10,8 @@ use crate::support::network::seed;
 
 const COIN: u64 = 1_000_000;
 
-fn rig_with_coins(coins_each: usize) -> Rig {
+/// Three towers with coins, and blocks of four slots.
+pub fn rig_with_coins(coins_each: usize) -> Rig {
     let mut rig = Rig::new(3);
     for tower in 0..3 {
         let key = seed("tower", tower).coin_key().public();

@@ -3,4 +3,5 @@
 
 pub mod network;
 pub mod phone;
+pub mod shapes;
 pub mod sockets;

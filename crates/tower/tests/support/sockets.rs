@@ -136,10 +136,14 @@ impl Site {
 
     /// Returns once the tower is on duty.
     pub async fn connect(&self, tower: usize) -> Link {
+        self.connect_as(0, tower).await
+    }
+
+    pub async fn connect_as(&self, relay: usize, tower: usize) -> Link {
         let (switchboard, mut events) = Switchboard::new();
         let dial = Dial {
             addresses: vec![self.configs[tower].listen.clone()],
-            own_key: Arc::new(seed("relay", 0).link_key()),
+            own_key: Arc::new(seed("relay", relay).link_key()),
             peer_key: seed("tower", tower).link_key().public(),
             hello: Vec::new(),
             // A loaded machine can stall either end for longer than a server would wait.

@@ -2,9 +2,10 @@
 
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 
+use crate::bidding::rig_with_coins;
 use crate::rig::{Rig, WINDOW};
-use crate::shapes::{Locked, rig_with_coins};
 use crate::support::phone::{CLAIM_WINDOW, CLAIMED};
+use crate::support::shapes::Locked;
 
 const COINS_EACH: usize = 3;
 /// More than a script's stack holds, so no transaction can ever show them.

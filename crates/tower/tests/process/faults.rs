@@ -2,32 +2,21 @@
 //!
 //! The ignored tests need the power-cut rig: `POWERCUT` names its folder.
 
-#[path = "support/mod.rs"]
-mod support;
-
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
 use rand::Rng;
-use support::phone::{BALANCES, Channel, Question, junk};
-use support::sockets::{Site, until};
 use tallyfern_tower::prefill;
 use tallyfern_wire::envelope::Finding::{Denied, Full, Good};
 use tallyfern_wire::envelope::Record;
 use tokio::process::Child;
 use tokio::time::{sleep, timeout};
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "the other tests run this as their tower"]
-async fn tower_process() {
-    support::sockets::become_tower_if_asked().await;
-}
-
-async fn site() -> Site {
-    Site::new(&std::env::temp_dir(), 1, 150).await
-}
+use crate::site;
+use crate::support::phone::{BALANCES, Channel, Question, junk};
+use crate::support::sockets::{Site, until};
 
 /// Publishes state 0, and gives the tower 20 s.
 async fn is_punished(site: &Site, channel: &Channel) -> bool {
@@ -48,7 +37,7 @@ fn upload_of(channel: &Channel, state: u64, bytes: usize) -> Question {
 #[tokio::test]
 #[should_panic(expected = "renamed to `salvaged-")]
 async fn a_salvage_that_found_no_room_is_made_again() {
-    let site = site().await;
+    let site = site(1).await;
     let (channel, folder) = (&site.open_channels(1).await[0], site.data_dir(0));
     let mut tower = site.start(0);
     let mut link = site.connect(0).await;
@@ -113,7 +102,7 @@ impl Power {
 #[tokio::test]
 #[ignore = "it needs the power-cut rig"]
 async fn what_is_acknowledged_after_one_failed_fsync_survives_a_reboot() {
-    let site = site().await;
+    let site = site(1).await;
     let (channel, power) = (&site.open_channels(1).await[0], Power::new(&site));
     let mut tower = power.start(&site, "");
     let mut link = site.connect(0).await;
@@ -139,7 +128,7 @@ async fn what_is_acknowledged_after_one_failed_fsync_survives_a_reboot() {
 #[tokio::test]
 #[ignore = "it needs the power-cut rig"]
 async fn a_tower_whose_fsyncs_fail_goes_on_watching() {
-    let site = site().await;
+    let site = site(1).await;
     let (channel, power) = (&site.open_channels(1).await[0], Power::new(&site));
     let mut tower = power.start(&site, "");
     let mut link = site.connect(0).await;
@@ -152,7 +141,7 @@ async fn a_tower_whose_fsyncs_fail_goes_on_watching() {
 }
 
 async fn watches_under(fault: &str, is_restarted: bool) {
-    let site = site().await;
+    let site = site(1).await;
     let (channel, power) = (&site.open_channels(1).await[0], Power::new(&site));
     let mut tower = power.start(&site, "");
     let mut link = site.connect(0).await;
@@ -183,7 +172,7 @@ async fn a_tower_that_starts_on_a_full_disk_watches() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "it needs the power-cut rig"]
 async fn every_acknowledged_record_survives_power_cuts_under_load() {
-    let site = site().await;
+    let site = site(1).await;
     let (channels, power) = (site.open_channels(2).await, Power::new(&site));
     let (channel, uploader) = (&channels[0], channels[0].uploader(0));
     let (mut acknowledged, mut next, mut random) = (Vec::new(), 0, rand::rng());

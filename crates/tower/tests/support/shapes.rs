@@ -1,4 +1,4 @@
-//! States and commitments that `support::phone` does not make.
+//! States and commitments that `phone` does not make.
 
 use bitcoin::hashes::Hash;
 use bitcoin::sighash::{Prevouts, SighashCache};
@@ -12,22 +12,8 @@ use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::envelope::{Record, RecordKind};
 use tallyfern_wire::{Height, Preimage};
 
-use crate::rig::Rig;
-use crate::support::network::seed;
-use crate::support::phone::{BALANCES, CLAIM_WINDOW, CLAIMED, Channel, secret};
-
-pub const COIN: u64 = 1_000_000;
-
-/// Three towers with coins, and blocks of four slots.
-pub fn rig_with_coins(coins_each: usize) -> Rig {
-    let mut rig = Rig::new(3);
-    for tower in 0..3 {
-        let key = seed("tower", tower).coin_key().public();
-        rig.ledger.faucet(&vec![(key, COIN); coins_each]).unwrap();
-    }
-    rig.ledger.set_block_txs(4);
-    rig
-}
+use super::network::seed;
+use super::phone::{BALANCES, CLAIM_WINDOW, CLAIMED, Channel, secret};
 
 fn keys(channel: &Channel) -> Sides<SignKey> {
     Sides::from_fn(|side| SignKey::new(seed(&format!("{side:?}"), channel.number)))

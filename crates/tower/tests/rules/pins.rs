@@ -1,12 +1,13 @@
-//! Bids that never replace what is in the mempool.
+//! Replacing what keeps a remedy out of the mempool.
 
 use bitcoin::{Amount, ScriptBuf, TxIn, TxOut, Witness};
 use tallyfern_channel::tx::BUDGET;
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 
+use crate::bidding::rig_with_coins;
 use crate::rig::{Rig, WINDOW};
-use crate::shapes::{Locked, rig_with_coins};
 use crate::support::phone::{BALANCES, CLAIM_WINDOW, CLAIMED};
+use crate::support::shapes::Locked;
 
 fn anyone() -> ScriptBuf {
     ScriptBuf::from_bytes(vec![0x51])

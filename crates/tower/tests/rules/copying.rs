@@ -1,22 +1,17 @@
 //! A record that one tower of a group has acknowledged reaches its mates and its heirs.
 
-#[path = "rules/rig.rs"]
-#[allow(dead_code)]
-mod rig;
-#[path = "support/mod.rs"]
-mod support;
-
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rig::Rig;
-use support::network::seed;
-use support::phone::{Uploader, junk_claim};
 use tallyfern_tower::{Input, MemoryStore, Store};
 use tallyfern_wire::envelope::Finding::{Full, Good};
 use tallyfern_wire::envelope::{Record, RecordKind};
 use tallyfern_wire::groups::{GroupChange, GroupStatus};
 use tallyfern_wire::stamp::RecordHash;
 use tallyfern_wire::{GroupId, Tag};
+
+use crate::rig::{BURY_BLOCKS, Rig};
+use crate::support::network::seed;
+use crate::support::phone::{Uploader, junk_claim};
 
 /// The disks of a group are full, so they are replaced one at a time, as the manual says.
 #[test]
@@ -92,7 +87,7 @@ fn a_tower_that_once_lacked_room_for_a_copy_says_so_when_it_has_caught_up() {
     assert_eq!(rig.records(1), 1);
     // The burial of one channel makes room for the other.
     rig.publish(closed.commitment(2));
-    rig.mine(rig::BURY_BLOCKS + 5);
+    rig.mine(BURY_BLOCKS + 5);
     rig.now_ms += 2 * 60 * 60 * 1000;
     rig.mine(5);
     assert_eq!([rig.records(0), rig.records(1)], [1, 1]);

@@ -13,8 +13,8 @@ use tallyfern_wire::tower::ToTower;
 use tallyfern_wire::{Tag, codec};
 use tokio::time::{sleep, timeout};
 
-use crate::shapes::reshaped;
 use crate::support::phone::{Channel, Uploader, junk};
+use crate::support::shapes::reshaped;
 use crate::support::sockets::{Link, Site};
 
 /// Thirty blocks: six times the shortest claim window. `WAIT_S` sets another.

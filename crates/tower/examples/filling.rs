@@ -1,6 +1,7 @@
-//! A tower that only grows must never stop acknowledging.
+//! Checks that a tower goes on acknowledging as it grows, and after a restart. It takes about ten
+//! minutes, and 5 GB of disk.
 
-#[path = "support/mod.rs"]
+#[path = "../tests/support/mod.rs"]
 mod support;
 
 use std::time::Duration;
@@ -13,20 +14,14 @@ use tallyfern_wire::Tag;
 use tallyfern_wire::envelope::Record;
 use tokio::time::timeout;
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "the other test runs this as its tower"]
-async fn tower_process() {
-    support::sockets::become_tower_if_asked().await;
-}
-
 fn uploader(number: usize) -> Uploader {
     Uploader::new(Tag(*seed("tag", number).0.first_chunk().unwrap()), number, number as u16 % 2, 0)
 }
 
-/// Large records only make it quick: `disk/tests/growth.rs` shows the same with usual ones.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "it takes about ten minutes, and 5 GB of disk"]
-async fn a_tower_goes_on_acknowledging_as_it_grows_and_after_a_restart() {
+/// Large records only make it quick: the tests of `tallyfern-disk` try the same with usual ones.
+#[tokio::main(worker_threads = 2)]
+async fn main() {
+    support::sockets::become_tower_if_asked().await;
     let site = Site::new(&std::env::temp_dir(), 1, 150).await;
     let uploaders = Vec::from_iter((0..500).map(uploader));
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);

@@ -1,4 +1,4 @@
-//! Seeded schedules, all of which pass. `SEEDS=0..1000` runs more.
+//! Seeded schedules of faults. `SEEDS=0..1000` runs more.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
