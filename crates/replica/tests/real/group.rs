@@ -160,8 +160,17 @@ impl Group {
         }
     }
 
-    /// A new leader must hold all that was committed, and whole batches in order. It gets the rest.
+    /// For large batches: on a busy machine, one keeps an unoptimised leader silent for too long.
     pub async fn commit_under_any_leader(&mut self, batches: Vec<Batch>) {
+        self.try_commit(batches).await.expect("a replica stopped");
+        for index in 0..self.addresses.len() {
+            self.catch_up(index).await;
+        }
+    }
+
+    /// A new leader must hold all that was committed, and whole batches in order. It gets the rest.
+    /// The error is a replica that has stopped.
+    pub async fn try_commit(&mut self, batches: Vec<Batch>) -> Result<(), usize> {
         let mut left = VecDeque::from(batches);
         left.iter().for_each(|batch| self.propose(batch.clone()));
         let commits = async {
@@ -179,14 +188,13 @@ impl Group {
                         }
                         left.iter().for_each(|batch| self.propose(batch.clone()));
                     }
-                    (_, event) => assert!(event.is_some(), "a replica stopped"),
+                    (index, None) => return Err(index),
+                    _ => {}
                 }
             }
+            Ok(())
         };
-        tokio::time::timeout(5 * PATIENCE, commits).await.expect("the batches never commit");
-        for index in 0..self.addresses.len() {
-            self.catch_up(index).await;
-        }
+        tokio::time::timeout(5 * PATIENCE, commits).await.expect("the batches never commit")
     }
 
     pub fn expect(&mut self, batch: &Batch) {

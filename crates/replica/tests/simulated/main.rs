@@ -6,6 +6,7 @@ mod bursts;
 mod cluster;
 mod damage;
 mod elections;
+mod sites;
 
 use std::hash::Hasher;
 use std::ops::Range;
@@ -17,7 +18,16 @@ use rand::seq::IndexedRandom;
 use tallyfern_replica::store::{MemoryStore, Store};
 
 fn seeds() -> Range<u64> {
-    let range = std::env::var("SEEDS").unwrap_or("0..100".into());
+    seeds_or("0..100")
+}
+
+fn assert_no_seed_fails(seeds: Range<u64>, run: fn(u64)) {
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| run(seed)).is_err();
+    assert_eq!(seeds.filter(fails).collect::<Vec<_>>(), [], "these seeds fail");
+}
+
+fn seeds_or(default: &str) -> Range<u64> {
+    let range = std::env::var("SEEDS").unwrap_or(default.into());
     let (first, end) = range.split_once("..").expect("SEEDS looks like 0..100");
     first.parse().unwrap()..end.parse().unwrap()
 }
@@ -110,8 +120,7 @@ fn survive_faults(seed: u64) -> Cluster {
 
 #[test]
 fn every_committed_batch_is_in_every_later_leaders_state() {
-    let fails = |&seed: &u64| std::panic::catch_unwind(|| survive_faults(seed)).is_err();
-    assert_eq!(seeds().filter(fails).collect::<Vec<_>>(), [], "these seeds fail");
+    assert_no_seed_fails(seeds(), |seed| drop(survive_faults(seed)));
 }
 
 #[test]

@@ -1,29 +1,13 @@
-//! More faults than `simulated` has: damage, refills and lost disks back to back, and links that stay cut.
-//!
-//! `SEEDS=0..10000 cargo test --release -p tallyfern-replica --test harsher` runs more.
+//! Damage, refills and lost disks back to back, and links that stay cut.
 
-#[path = "../simulated/cluster.rs"]
-#[allow(dead_code, reason = "`simulated` uses the rest")]
-mod cluster;
-
-use std::ops::Range;
 use std::sync::Arc;
 
-use cluster::{CALM, Cluster, Conditions};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tallyfern_replica::store::MemoryStore;
 
-fn seeds() -> Range<u64> {
-    let range = std::env::var("SEEDS").unwrap_or("0..10".into());
-    let (first, end) = range.split_once("..").expect("SEEDS looks like 0..100");
-    first.parse().unwrap()..end.parse().unwrap()
-}
-
-fn assert_no_seed_fails(run: fn(u64)) {
-    let fails = |&seed: &u64| std::panic::catch_unwind(|| run(seed)).is_err();
-    assert_eq!(seeds().filter(fails).collect::<Vec<_>>(), [], "these seeds fail");
-}
+use crate::cluster::{CALM, Cluster, Conditions};
+use crate::{assert_no_seed_fails, seeds_or};
 
 /// A cluster, and what the driver and the data folders add to it.
 struct Site {
@@ -178,7 +162,7 @@ impl Site {
 
 #[test]
 fn lost_disks_and_refills_back_to_back_lose_no_batch() {
-    assert_no_seed_fails(|seed| {
+    assert_no_seed_fails(seeds_or("0..10"), |seed| {
         let mut site = Site::new(seed);
         for _ in 0..80 {
             site.inject_fault();
@@ -196,7 +180,7 @@ fn lost_disks_and_refills_back_to_back_lose_no_batch() {
 
 #[test]
 fn two_that_hear_each_other_serve_steadily_whatever_else_stays_cut() {
-    assert_no_seed_fails(|seed| {
+    assert_no_seed_fails(seeds_or("0..10"), |seed| {
         let mut site = Site::new(seed);
         for _ in 0..6 {
             let (cluster, pair) = (&mut site.cluster, seed as usize % 3);

@@ -1,27 +1,20 @@
 //! A store of two keyspaces that writes until its power is cut.
 
-mod steps;
-
 use std::path::PathBuf;
 
-use fjall::KeyspaceCreateOptions;
-use steps::{Steps, setting};
-use tallyfern_disk::{LoggedStore, Tables};
+use tallyfern_disk::LoggedStore;
+
+use crate::steps::{Steps, setting};
+use crate::{contents, tables};
 
 #[test]
 #[ignore = "`torture.py` runs it"]
 fn worker() {
     let folder = PathBuf::from(setting("POWER_DIR")).join("store");
-    let keyspaces = ["a", "b"].map(|name| (name, KeyspaceCreateOptions::default()));
-    let tables =
-        Tables::open(&folder, 1 << 20, keyspaces.into(), |key| usize::from(key[0] == b'b'));
-    let store = LoggedStore::open(tables.unwrap(), rand::random_range(20_000..400_000)).unwrap();
+    let save_at_bytes = rand::random_range(20_000..400_000);
+    let store = LoggedStore::open(tables(&folder).unwrap(), save_at_bytes).unwrap();
     store.reread_log(None).and(store.tables().scrub().whole_pass()).unwrap();
-    let view = store.view();
-    let pairs = [b'a', b'b'].into_iter().flat_map(|first| view.range(vec![first]..vec![first + 1]));
-    let found = pairs.map(Result::unwrap).map(|(key, value)| (key.to_vec(), value.to_vec()));
-    let mut steps = Steps::resume(&found.collect(), 12_000);
-    drop(view);
+    let mut steps = Steps::resume(&contents(&store.view()), 12_000);
     std::thread::scope(|scope| {
         // As a tower's chores do.
         scope.spawn(|| {

@@ -1,0 +1,136 @@
+//! What the power-cut rig (`tools/powercut`) runs: three replicas in one process.
+
+#[path = "../../../disk/tests/store/steps.rs"]
+mod steps;
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use rand::Rng;
+use steps::{Steps, setting};
+use tallyfern_replica::{Batch, Config, Event, Replica};
+
+use crate::group::{Group, contents};
+
+/// What `0.3.0.tar.xz` holds.
+const OLD_VALUES: [(&str, usize); 4] =
+    [("term 1", 1), ("in a table", 13 << 20), ("in the journal", 3000), ("not applied", 3000)];
+
+/// They commit until their power is cut.
+#[tokio::test]
+#[ignore = "`torture.py` runs it"]
+async fn worker() {
+    let (mut group, disk) = (Group::stopped(3), PathBuf::from(setting("POWER_DIR")));
+    std::fs::remove_dir(group.path("")).unwrap();
+    // In one life of four, a replica has lost its disk. It gets a snapshot, which the cut may meet.
+    let life: u64 = setting("LIFE").parse().unwrap();
+    let whole = disk.with_extension("whole");
+    if std::fs::remove_file(&whole).is_ok() && life.is_multiple_of(4) && disk.join("0").exists() {
+        std::fs::remove_dir_all(disk.join((life / 4 % 3).to_string())).unwrap();
+        std::fs::File::open(&disk).unwrap().sync_all().unwrap();
+        for name in ["0", "1", "2"] {
+            std::fs::create_dir_all(disk.join(name)).unwrap();
+        }
+    }
+    for index in 0..3 {
+        let config = Config { data_dir: disk.join(index.to_string()), ..group.config(index) };
+        group.running.insert(index, Replica::start(config).await.unwrap());
+    }
+    let (mut steps, mut first) = (None::<Steps>, 0);
+    loop {
+        let committed = match group.next_event().await {
+            (index, Some(Event::Leading { term, state })) if steps.is_none() => {
+                let mut found = contents(&state);
+                if std::env::var("OLD").is_ok() {
+                    for (key, bytes) in OLD_VALUES {
+                        let value = Vec::from_iter(key.bytes().cycle().take(bytes));
+                        assert!(found.remove(key.as_bytes()) == Some(value), "LOST: {key}");
+                    }
+                }
+                first = steps.insert(Steps::resume(&found, 120_000)).last;
+                (group.leader, group.term) = (index, term);
+                0
+            }
+            (_, Some(Event::Committed { sequence, .. })) => {
+                println!("ack {} {life}", first + sequence);
+                let is_ready = |(replica, _): &(Replica, _)| replica.observer().standing().is_ready;
+                if group.running.values().all(is_ready) {
+                    std::fs::write(&whole, []).unwrap();
+                }
+                sequence
+            }
+            (index, other) => {
+                let error = other.is_none().then(|| group.running.remove(&index).unwrap().0.stop());
+                println!("replica {index}: {other:?}, {error:?}");
+                assert!(!matches!(error, Some(Err(tallyfern_replica::Error::Damaged(_)))));
+                std::process::exit(3);
+            }
+        };
+        while group.sequence < committed + 8 {
+            group.propose(steps.as_mut().unwrap().next());
+        }
+    }
+}
+
+/// A relay's state in the headline run.
+const KEYS: u32 = 127_000;
+
+fn number(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+}
+
+fn puts(keys: impl Iterator<Item = u32>) -> Batch {
+    let mut batch = Batch::default();
+    for key in keys {
+        let mut value = vec![0; 1000];
+        rand::rng().fill(&mut value[..]);
+        batch.put(key.wrapping_mul(0x9e37_79b9).to_be_bytes().into(), value);
+    }
+    batch
+}
+
+/// The manual: on slow disks an empty replica "catches up while the leader serves".
+#[tokio::test]
+#[ignore = "`slow-refill.sh` runs it"]
+async fn an_empty_replica_catches_up_on_slow_disks_with_no_election() {
+    let disk = PathBuf::from(std::env::var("POWER_DIR").unwrap());
+    let mut group = Group::stopped(3);
+    let config = |group: &Group, index, name: &str| Config {
+        data_dir: disk.join(format!("{name}-{index}")),
+        ..group.config(index)
+    };
+    for index in 0..3 {
+        group.running.insert(index, Replica::start(config(&group, index, "old")).await.unwrap());
+    }
+    group.elect().await;
+    for first in (0..KEYS).step_by(1000) {
+        group.commit([puts(first..first + 1000)]).await;
+    }
+    let (emptied, refills) = (group.followers().1, number("REFILL", 1) == 1);
+    if refills {
+        group.stop(emptied);
+        let replica = Replica::start(config(&group, emptied, "new")).await.unwrap();
+        group.running.insert(emptied, replica);
+    }
+    let delay = format!("-{} always sync", number("FSYNC_MS", 200));
+    std::fs::write(disk.with_extension("power").join("fault"), delay).unwrap();
+
+    // Half a megabyte of changes a second, which is a save every 15 s.
+    let (started, mut elections) = (Instant::now(), Vec::new());
+    let is_recovering =
+        |group: &Group| group.running[&emptied].0.observer().standing().is_recovering;
+    while (!refills || is_recovering(&group)) && started.elapsed().as_secs() < number("RUN_S", 240)
+    {
+        group.propose(puts((0..125).map(|_| rand::random_range(0..KEYS))));
+        let until = tokio::time::Instant::now() + Duration::from_millis(250);
+        while let Ok((index, event)) = tokio::time::timeout_at(until, group.next_event()).await {
+            if let Event::Leading { term, .. } = event.expect("no replica fails") {
+                (group.leader, group.term, group.sequence) = (index, term, 0);
+                elections.push(started.elapsed().as_secs());
+            }
+        }
+    }
+    let (is_recovering, took) = (is_recovering(&group), started.elapsed());
+    println!("after {took:.0?}: still recovering: {is_recovering}; elections at {elections:?} s");
+    assert!(!is_recovering && elections.is_empty());
+}
