@@ -2,6 +2,7 @@
 
 use tallyfern_wire::Amount;
 use tallyfern_wire::limits::MAX_AMOUNT;
+use tallyfern_wire::text::visible;
 
 use crate::terminal::money;
 
@@ -15,6 +16,7 @@ pub fn amount_or_zero(text: &str) -> Result<Amount, String> {
 
 /// Commas count only where [`money`] prints them, so that "12,50" is never read as 1250.
 pub fn at_least(least: Amount, text: &str) -> Result<Amount, String> {
+    let text = visible(text);
     let text = text.trim();
     let number = text.replace(',', "").parse().ok();
     number
@@ -51,8 +53,8 @@ mod tests {
 
     #[test]
     fn an_amount_is_read_as_printed_and_never_guessed() {
-        assert_eq!(["2500", " 2,500 "].map(amount), [Ok(2500), Ok(2500)]);
-        for doubtful in ["12,50", "2.500", "1e3", "0", "-5", "", "2100000000000001"] {
+        assert_eq!(["2500", " 2,500 ", "\u{200e}2500"].map(amount), [const { Ok(2500) }; 3]);
+        for doubtful in ["12,50", "25\n00", "2.500", "1e3", "0", "-5", "", "2100000000000001"] {
             assert!(amount(doubtful).is_err(), "{doubtful}");
         }
     }

@@ -105,8 +105,7 @@ impl FromStr for Invoice {
         if text.len() > MAX_TEXT_BYTES {
             return Err(InvoiceError::Unreadable(format!("it is over {MAX_TEXT_BYTES} bytes")));
         }
-        let is_blank = |character: char| character.is_whitespace() || character == '\u{feff}';
-        let text = text.replace(is_blank, "").to_ascii_lowercase();
+        let text = crate::text::squeezed(text);
         let data = text.strip_prefix(PREFIX).and_then(|rest| rest.strip_prefix('1'));
         let data = data.ok_or(InvoiceError::NotAnInvoice)?;
         if let Some(stray) = data.chars().find(|&c| bech32::Fe32::from_char(c).is_err()) {

@@ -21,6 +21,7 @@ pub mod phone;
 pub mod places;
 pub mod request;
 pub mod stamp;
+pub mod text;
 pub mod tower;
 
 pub use ids::*;

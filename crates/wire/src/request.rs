@@ -8,6 +8,7 @@ use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode
 use crate::Amount;
 use crate::invoice::{Invoice, InvoiceError};
 use crate::limits::{MAX_AMOUNT, MAX_MEMO_BYTES};
+use crate::text::{squeezed, visible};
 
 const SCHEME: &str = "tallyfern";
 /// Well above any request, with room for stray spaces.
@@ -29,6 +30,10 @@ pub enum RequestError {
     TooLong,
     #[error("the request's amount must be a whole number from 1 to {MAX_AMOUNT}")]
     Amount,
+    #[error(
+        "the request's amount runs on past a space or a line break; copy the request alone, on one line"
+    )]
+    BrokenAmount,
     #[error("the request's memo must be text of up to {MAX_MEMO_BYTES} bytes")]
     Memo,
     #[error("the request gives its {0} twice")]
@@ -99,7 +104,7 @@ impl fmt::Display for PaymentRequest {
 }
 
 /// Takes a URI or a bare invoice, in either letter case and with stray spaces and line breaks.
-/// Only the memo keeps its case and its inner spaces.
+/// Only the memo keeps its case and its inner spaces, and the amount may have none.
 impl FromStr for PaymentRequest {
     type Err = RequestError;
 
@@ -118,9 +123,7 @@ impl FromStr for PaymentRequest {
             let (name, value) = field.split_once('=').unwrap_or((field, ""));
             let name = squeezed(name);
             let is_repeat = match name.as_str() {
-                "amount" => {
-                    amount.replace(squeezed(value).parse().or(Err(RequestError::Amount))?).is_some()
-                }
+                "amount" => amount.replace(read_amount(value)?).is_some(),
                 "memo" => memo.replace(read_memo(value)?).is_some(),
                 // As in BIP 21, only this prefix makes an unknown field matter.
                 _ if name.starts_with("req-") => return Err(RequestError::Unknown(name)),
@@ -134,11 +137,12 @@ impl FromStr for PaymentRequest {
     }
 }
 
-/// In lower case, without spaces or the invisible marks that editors and chat apps add.
-fn squeezed(text: &str) -> String {
-    let is_blank =
-        |it: char| it.is_whitespace() || matches!(it, '\u{200b}'..='\u{200f}' | '\u{feff}');
-    text.replace(is_blank, "").to_ascii_lowercase()
+/// Digits after a gap may be the rest of the amount, or other text that was copied with it.
+fn read_amount(value: &str) -> Result<Amount, RequestError> {
+    match visible(value).trim() {
+        digits if digits.contains(char::is_whitespace) => Err(RequestError::BrokenAmount),
+        digits => digits.parse().or(Err(RequestError::Amount)),
+    }
 }
 
 /// Many URI libraries write a space as `+`.
@@ -167,7 +171,7 @@ mod tests {
         let (start, end) = text.split_at(50);
         for copied in [
             format!(
-                "\u{feff} TallyFern: {start}\r\n\u{200b}{end} ? AMOUNT = 25 00&Memo=Hot%2\n0tea\r\n"
+                "\u{feff} TallyFern: {start}\r\n\u{200b}{end} ? AMOUNT = 2500 &Memo=Hot%2\n0tea\r\n"
             ),
             format!("tallyfern://{text}/?memo=Hot+tea&shop=7&amount=2500&"),
             format!("{text}?amount=2500&memo=Hot tea"),
@@ -190,6 +194,26 @@ mod tests {
         assert_eq!(error("x".repeat(5000)), RequestError::TooLong);
         let foreign = format!("bitcoin:{}", invoice()).parse::<PaymentRequest>();
         assert_eq!(foreign, Err(InvoiceError::NotAnInvoice.into()));
+    }
+
+    #[test]
+    fn an_amount_is_never_read_across_a_gap() {
+        let read = |amount| format!("{}?amount={amount}", invoice()).parse::<PaymentRequest>();
+        for gap in ["\n", "\r\n\r\n", " ", "\t", "\u{a0}", "\u{2028}", "\u{200b}\n"] {
+            assert_eq!(read(format!("2500{gap}14")), Err(RequestError::BrokenAmount), "{gap:?}");
+            assert_eq!(read(format!("2500{gap}")), Ok(request(Some(2500), "")), "{gap:?}");
+        }
+    }
+
+    #[test]
+    fn invisible_marks_round_a_request_or_an_invoice_are_passed_over() {
+        let asked = request(Some(2500), "");
+        for (start, end) in
+            [('\u{202a}', '\u{202c}'), ('\u{2066}', '\u{2069}'), ('\u{ad}', '\u{2060}')]
+        {
+            assert_eq!(format!("{start}{asked}{end}").parse(), Ok(asked.clone()));
+            assert_eq!(format!("{start}{}{end}", invoice()).parse(), Ok(invoice()));
+        }
     }
 
     #[test]

@@ -140,7 +140,7 @@ fn read_key(file: &Path) -> anyhow::Result<Key> {
         fs::File::open(file).and_then(|it| it.take(MAX_KEY_FILE_BYTES).read_to_end(&mut bytes));
     read.with_context(|| format!("cannot read the key {}", file.display()))?;
     let text = String::from_utf8_lossy(&bytes);
-    let digits = text.replace(|it: char| it.is_whitespace() || it == '\u{feff}', "");
+    let digits = tallyfern_wire::text::squeezed(&text);
     let key = serde_json::from_value(digits.into()).map(Key::Raw);
     key.map_err(|_| anyhow!("{} is not a key, which is 64 hex digits", file.display()))
 }

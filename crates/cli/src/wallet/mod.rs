@@ -170,8 +170,17 @@ fn read_request(argument: &str) -> anyhow::Result<PaymentRequest> {
 }
 
 fn read_input(what: &str) -> anyhow::Result<String> {
-    let text = io::read_to_string(io::stdin().take(MAX_INPUT_BYTES));
-    text.with_context(|| format!("cannot read {what} from standard input"))
+    let read = || {
+        let mut bytes = Vec::new();
+        io::stdin().take(MAX_INPUT_BYTES).read_to_end(&mut bytes)?;
+        // Windows PowerShell saves text as UTF-16.
+        let Some(pairs) = bytes.strip_prefix(&[0xff, 0xfe]) else {
+            return anyhow::Ok(String::from_utf8(bytes)?);
+        };
+        let units: Vec<_> = pairs.as_chunks().0.iter().copied().map(u16::from_le_bytes).collect();
+        Ok(String::from_utf16(&units)?)
+    };
+    read().with_context(|| format!("cannot read {what} from standard input"))
 }
 
 async fn pay(mut online: Online<'_>, request: PaymentRequest, options: &Pay) -> anyhow::Result<()> {

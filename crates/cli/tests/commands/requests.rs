@@ -13,6 +13,8 @@ fn a_request_is_paid_as_asked_and_its_events_wait_for_a_script() {
     assert_eq!(uri, format!("tallyfern:{bob}?amount=2500&memo=Hot%20tea\n"));
     shell.fails(&format!("wallet pay -w alice '{uri}' 25"), 1, "asks for 2500, not 25");
     shell.fails(&format!("wallet pay -w alice {bob}"), 1, "names no amount");
+    let run_on = shell.ok("wallet invoice -w bob --amount 2,500") + "\n14\n";
+    assert!(shell.feed("wallet pay -w alice -", &run_on).unwrap_err().contains("line break"));
     shell.feed("wallet pay -w alice - --wait 90", &uri).unwrap();
     shell.sync_until("bob", |balance| balance["spendable"] == 1_002_500);
 
@@ -26,6 +28,19 @@ fn a_request_is_paid_as_asked_and_its_events_wait_for_a_script() {
     );
     shell.fails("wallet events -w bob --ack 99", 1, "no event has had the number 99");
     assert!(shell.json("wallet history -w bob --before 0").is_empty());
+}
+
+#[test]
+fn words_that_were_saved_as_utf_16_are_read() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    shell.ok("wallet new --balance 0 --wait 90");
+    let words = format!("\u{feff}{}", shell.ok("wallet words"));
+    let bytes: Vec<_> = words.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    std::fs::write(shell.path("words"), bytes).unwrap();
+    let saved = std::fs::File::open(shell.path("words")).unwrap();
+    let output = shell.command("wallet rekey").stdin(saved).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
 }
 
 #[test]

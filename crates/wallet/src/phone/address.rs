@@ -7,6 +7,7 @@ use bitcoin::address::NetworkUnchecked;
 use bitcoin::{AddressType, Network};
 use tallyfern_wire::chain::coin_script;
 use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::text::squeezed;
 
 /// The chain is simulated, so an address of a real one is never taken or shown.
 const NETWORK: Network = Network::Regtest;
@@ -45,14 +46,13 @@ impl fmt::Display for Address {
     }
 }
 
-/// Takes either letter case, and ignores spaces and line breaks.
+/// Takes either letter case, and ignores spaces, line breaks and invisible marks.
 impl FromStr for Address {
     type Err = AddressError;
 
     fn from_str(text: &str) -> Result<Self, AddressError> {
-        let text = text.replace(char::is_whitespace, "").to_ascii_lowercase();
         let read: bitcoin::Address<NetworkUnchecked> =
-            text.parse().or(Err(AddressError::Unreadable))?;
+            squeezed(text).parse().or(Err(AddressError::Unreadable))?;
         let address = read.require_network(NETWORK).or(Err(AddressError::Network))?;
         let is_taproot = address.address_type() == Some(AddressType::P2tr);
         let program = address.witness_program().filter(|_| is_taproot).ok_or(AddressError::Kind)?;
@@ -73,6 +73,7 @@ mod tests {
         let address = Address(Secret([1; 32]).coin_key().public());
         let text = address.to_string();
         assert_eq!(format!(" {}\r\n", text.to_uppercase()).parse(), Ok(address));
+        assert_eq!(format!("\u{200e}{text}\u{202c}").parse(), Ok(address));
         let (here, real) = (Hrp::parse_unchecked("bcrt"), Hrp::parse_unchecked("bc"));
         for (text, error) in [
             (text[..text.len() - 1].into(), AddressError::Unreadable),

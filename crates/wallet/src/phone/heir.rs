@@ -46,8 +46,7 @@ impl FromStr for Heir {
     type Err = CodeError;
 
     fn from_str(text: &str) -> Result<Self, CodeError> {
-        let text = text.replace(|it: char| it.is_whitespace() || it == '\u{feff}', "");
-        let text = text.to_ascii_lowercase();
+        let text = tallyfern_wire::text::squeezed(text);
         if !text.starts_with(CODE_PREFIX.as_str()) {
             return Err(CodeError::NotACode);
         }

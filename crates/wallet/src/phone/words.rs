@@ -4,6 +4,7 @@ use std::str::FromStr;
 
 use bip39::{Language, Mnemonic};
 use tallyfern_wire::crypto::{Secret, digest};
+use tallyfern_wire::text::visible;
 
 /// Twelve words.
 const ENTROPY_BYTES: usize = 16;
@@ -40,25 +41,47 @@ impl Words {
     }
 }
 
-/// Takes any letter case and spacing, commas, and the numbers of a list.
+/// Takes any letter case and spacing, commas, the bullets or numbers of a list, and each word's first
+/// four letters.
 impl FromStr for Words {
     type Err = WordsError;
 
     fn from_str(text: &str) -> Result<Self, WordsError> {
-        let text = text.to_lowercase();
-        let parts = text.split(|c: char| c.is_whitespace() || ",.;:)\u{feff}".contains(c));
-        let words: Vec<_> = parts.filter(|part| !part.chars().all(char::is_numeric)).collect();
-        if let Some(at) = words.iter().position(|word| Language::English.find_word(word).is_none())
-        {
-            let word = words[at].chars().take(SHOWN_CHARS).collect();
-            return Err(WordsError::Unknown { place: at + 1, word });
-        }
+        let text = visible(text).to_lowercase();
+        let words = in_order(&text).into_iter().zip(1..).map(|(word, place)| {
+            let unknown =
+                || WordsError::Unknown { place, word: word.chars().take(SHOWN_CHARS).collect() };
+            spelled_out(word).ok_or_else(unknown)
+        });
+        let words = words.collect::<Result<Vec<_>, _>>()?;
         match Mnemonic::parse_in_normalized(Language::English, &words.join(" ")) {
             Ok(mnemonic) => Ok(Self(mnemonic)),
             Err(bip39::Error::BadWordCount(count)) => Err(WordsError::Count(count)),
             Err(_) => Err(WordsError::Checksum),
         }
     }
+}
+
+/// By their numbers, if those count the words from 1: a card in two columns is read row by row.
+fn in_order(text: &str) -> Vec<&str> {
+    let parts = text.split(|c: char| c.is_whitespace() || ",.;:()|-*•–—".contains(c));
+    let (mut words, mut number) = (Vec::new(), None);
+    for part in parts.filter(|part| !part.is_empty()) {
+        if part.chars().all(char::is_numeric) {
+            number = part.parse::<usize>().ok();
+        } else {
+            words.push((number.take(), part));
+        }
+    }
+    let mut sorted = words.clone();
+    sorted.sort_unstable();
+    let is_counted = sorted.iter().zip(1..).all(|(word, place)| word.0 == Some(place));
+    (if is_counted { sorted } else { words }).into_iter().map(|(_, word)| word).collect()
+}
+
+/// No two words of BIP 39 begin with the same four letters.
+fn spelled_out(word: &str) -> Option<&str> {
+    Language::English.words_by_prefix_iter(word).find(|&whole| whole == word || word.len() == 4)
 }
 
 #[cfg(test)]
@@ -73,6 +96,23 @@ mod tests {
         let numbered = WORDS.split(' ').zip(1..).map(|(word, n)| format!(" {n}.{word},\r\n"));
         for text in [format!("\u{feff}{}\n", WORDS.to_uppercase()), numbered.collect()] {
             assert_eq!(text.parse::<Words>().unwrap().reveal(), WORDS);
+        }
+    }
+
+    #[test]
+    fn words_are_read_in_columns_with_bullets_with_invisible_marks_and_by_four_letters() {
+        let words: Vec<_> = WORDS.split(' ').collect();
+        let row =
+            |at: usize| format!("{}. {}   {}. {}\n", at + 1, words[at], at + 7, words[at + 6]);
+        let each = |form: fn(&str) -> String| words.iter().map(|it| form(it)).collect();
+        for text in [
+            (0..6).map(row).collect::<String>(),
+            each(|word| format!("{word:.4} ")),
+            each(|word| format!("{word}\u{200b} ")),
+            each(|word| format!("- {word}\n")),
+            each(|word| format!("1. {word}\n")),
+        ] {
+            assert_eq!(text.parse::<Words>().map(|it| it.reveal()), Ok(WORDS.into()), "{text}");
         }
     }
 

@@ -42,7 +42,7 @@ impl FromStr for Reference {
     type Err = NotAReference;
 
     fn from_str(text: &str) -> Result<Self, NotAReference> {
-        let digits: String = text.chars().filter(|&it| it != '-' && !it.is_whitespace()).collect();
+        let digits = crate::text::squeezed(text).replace('-', "");
         let bytes = hex::decode(digits).ok().filter(|bytes| matches!(bytes.len(), 8 | 32));
         bytes.and_then(|bytes| bytes.first_chunk().copied()).map(Self).ok_or(NotAReference)
     }
