@@ -119,6 +119,15 @@ fn installing_gives_a_host_its_nodes_and_takes_away_one_that_has_moved() {
     assert!(on_host("units/tallyfern-tower-0.service").exists());
     assert!(!shell.path(&hosts[0]).exists());
 
+    // Units do not name their network, so a second one under another root must leave them alone.
+    let unit = fs::read(on_host("units/tallyfern-tower-0.service")).unwrap();
+    shell.ok("deploy init hosts.txt --key b.key --data b --root /opt/tallyfern/b --first-port 0");
+    for line in ["apply", "stop --force"] {
+        let line = format!("deploy {line} {host} --data b --ssh 'sh remote.sh'");
+        shell.fails(&line, 1, "of another network");
+    }
+    assert_eq!(fs::read(on_host("units/tallyfern-tower-0.service")).unwrap(), unit);
+
     // A tower that the deployment no longer has here.
     for name in ["config/tower-0.toml", "systemd/tallyfern-tower-0.service"] {
         let other = name.replace("tower-0", "tower-7");

@@ -27,5 +27,6 @@ mod retries;
 mod rig;
 mod scenarios;
 mod scripts;
+mod steps;
 mod support;
 mod theft;

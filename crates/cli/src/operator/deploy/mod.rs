@@ -36,8 +36,8 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
         | Command::Fund { .. } => {
             say(block_on(operate(&open()?, options))?)?;
         }
-        command => {
-            let done = change(&mut open()?, command)?;
+        _ => {
+            let done = change(&mut open()?, options)?;
             say(format_args!("{done} `tallyfern deploy apply` takes the change to the hosts."))?;
         }
     }
@@ -141,15 +141,15 @@ async fn operate(deployment: &Deployment, options: &Options) -> anyhow::Result<S
     Ok("Done.".into())
 }
 
-fn change(deployment: &mut Deployment, command: &Command) -> anyhow::Result<String> {
-    Ok(match command {
+fn change(deployment: &mut Deployment, options: &Options) -> anyhow::Result<String> {
+    Ok(match &options.command {
         Command::Host { name, private } => {
             let line = format!("{name} {}", private.as_deref().unwrap_or_default());
             deployment.set_host(line.parse()?)?;
             format!("{name} is a host.")
         }
         Command::ForgetHost { name } => {
-            deployment.forget_host(name)?;
+            deployment.forget_host(name, &shell(options)?)?;
             format!("{name} is no longer a host.")
         }
         Command::AddRelay { on, key } => {

@@ -35,6 +35,8 @@ impl Deployment {
 
     /// With `key`, it signs the directory anew. The state is written only once that is safely beside it.
     pub(super) fn save(&mut self, key: Option<&SignKey>) -> anyhow::Result<()> {
+        // A mistake in the settings must stop the change before any of it is kept.
+        self.nodes().into_iter().try_for_each(|node| self.config_of(node).map(drop))?;
         if let Some(key) = key {
             replace_file(&self.signed_path(), &self.directory().signed_toml(key), PUBLIC)?;
         }
@@ -48,7 +50,11 @@ impl Deployment {
     }
 
     pub(super) fn signed_path(&self) -> PathBuf {
-        self.folder.0.join(format!("directory-{}.toml", self.directory().serial))
+        self.signed_path_of(self.directory().serial)
+    }
+
+    pub(super) fn signed_path_of(&self, serial: u32) -> PathBuf {
+        self.folder.0.join(format!("directory-{serial}.toml"))
     }
 
     /// Safe to repeat, so it also finishes a change that was cut short.
@@ -90,11 +96,15 @@ impl Deployment {
                     .try_for_each(|it| remove(it))?;
                 continue;
             }
-            let planned = config(&self.state.plan, node, SHARED_DIRECTORY.into(), str::to_owned)?;
-            replace_file(&folder.config(node), &self.with_settings(node, &planned)?, SECRET)?;
+            replace_file(&folder.config(node), &self.config_of(node)?, SECRET)?;
             replace_file(&unit_path(&folder, node), &self.unit(node), PUBLIC)?;
         }
         Ok(())
+    }
+
+    fn config_of(&self, node: Node) -> anyhow::Result<String> {
+        let planned = config(&self.state.plan, node, SHARED_DIRECTORY.into(), str::to_owned)?;
+        self.with_settings(node, &planned)
     }
 
     /// Adds the operator's optional keys, from `settings.toml`.

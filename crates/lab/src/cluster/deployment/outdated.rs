@@ -31,6 +31,9 @@ impl Deployment {
     }
 
     pub(super) fn check_against_host(&self, host: &str, shell: &Shell) -> anyhow::Result<()> {
+        if !self.state.site.is_rehearsal {
+            shell.units(host, self.state.site.root.trim_end_matches('/'))?;
+        }
         self.check_against(host, &self.installed_on(host, shell)?)
     }
 

@@ -39,11 +39,13 @@ fn locked_pid_file(folder: &Folder, node: Node) -> Option<File> {
     File::open(pid_path(folder, node)).ok().filter(|file| file.try_lock().is_err())
 }
 
+pub(super) fn is_running(folder: &Folder, node: Node) -> bool {
+    locked_pid_file(folder, node).is_some()
+}
+
 /// The last line of its log, if it has ended.
 pub(super) fn cause_of_end(folder: &Folder, node: Node) -> Option<String> {
-    locked_pid_file(folder, node)
-        .is_none()
-        .then(|| last_line(&folder.log(node)).unwrap_or_default())
+    (!is_running(folder, node)).then(|| last_line(&folder.log(node)).unwrap_or_default())
 }
 
 pub(super) fn stop(folder: &Folder, node: Node) -> anyhow::Result<()> {

@@ -45,6 +45,21 @@ impl Shell {
         self.run(host, &format!("systemctl {verb} {}", unit_name(node)), Stdio::null()).map(drop)
     }
 
+    /// The names of the host's units. They do not name their network, so another's are an error.
+    pub(super) fn units(&self, host: &str, root: &str) -> anyhow::Result<Vec<String>> {
+        let script = "grep -Hs ^ExecStart= /etc/systemd/system/tallyfern-*.service || true";
+        let printed = self.run(host, script, Stdio::null())?;
+        let unit = |(path, command): (&str, &str)| {
+            let name = path.rsplit('/').next().unwrap_or(path);
+            ensure!(
+                command.starts_with(&format!("{root}/bin/")),
+                "{host} has {name} of another network, which is not under {root}; two cannot share a host"
+            );
+            Ok(name.to_owned())
+        };
+        printed.lines().filter_map(|line| line.split_once(":ExecStart=")).map(unit).collect()
+    }
+
     /// The texts of these files. That of a missing one is empty.
     pub(super) fn read<const N: usize>(
         &self,

@@ -10,7 +10,8 @@ use tallyfern_chain::ChainClient;
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::digest;
 
-use super::{Deployment, Shell, rehearsal};
+use super::files::unit_name;
+use super::{Deployment, Machine, Shell, rehearsal};
 use crate::cluster::Stage;
 use crate::script::Node;
 
@@ -32,6 +33,19 @@ impl Deployment {
     pub async fn check_spare(&self, node: Node) -> anyhow::Result<()> {
         let (network, name) = (self.network(), &node.to_string());
         network.around(name).wait_until(Duration::ZERO, |it| it.why_needed(name)).await.map(drop)
+    }
+
+    /// The nodes that a host still has, though the plan has moved or removed them.
+    pub(super) fn leftovers_on(&self, host: &str, shell: &Shell) -> anyhow::Result<Vec<Node>> {
+        let mut nodes = self.shape().nodes();
+        nodes.retain(|&node| self.host(node) != host || self.is_removed(node));
+        if self.state.site.is_rehearsal {
+            nodes.retain(|&node| rehearsal::is_running(&self.host_folder(host), node));
+        } else {
+            let units = shell.units(host, self.state.site.root.trim_end_matches('/'))?;
+            nodes.retain(|&node| units.contains(&unit_name(node)));
+        }
+        Ok(nodes)
     }
 }
 
@@ -110,6 +124,13 @@ impl Operation<'_> {
                 (self.deployment.check_spare(node).await).with_context(|| {
                     format!("{node} cannot be spared; add --force to stop it all the same")
                 })?;
+            }
+        }
+        if nodes == self.deployment.nodes() {
+            for Machine { name, .. } in &self.deployment.state.site.machines {
+                for node in self.deployment.leftovers_on(name, &self.shell)? {
+                    self.control_on(name, "Stopping", "stop", node)?;
+                }
             }
         }
         // The chain and the towers watch to the last.
@@ -247,7 +268,10 @@ impl Operation<'_> {
     }
 
     fn control(&self, doing: &str, verb: &str, node: Node) -> anyhow::Result<()> {
-        let host = self.deployment.host(node);
+        self.control_on(self.deployment.host(node), doing, verb, node)
+    }
+
+    fn control_on(&self, host: &str, doing: &str, verb: &str, node: Node) -> anyhow::Result<()> {
         (self.tell)(format!("{doing} {node} on {host}"));
         if !self.deployment.state.site.is_rehearsal {
             return self.shell.systemctl(host, verb, node);

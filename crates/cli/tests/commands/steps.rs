@@ -1,0 +1,104 @@
+//! An operator's steps that fail, or that come with no `apply` between them.
+
+use std::net::{TcpListener, TcpStream};
+use std::{fs, io, thread};
+
+use crate::rig::{Rehearsal, Shell, assert_all_end, eventually};
+
+const QUICK: &str = "--replicas 1 --block-ms 100 --penalty-window 40";
+
+/// The columns of a node's line in `deploy list`, from its public address on.
+fn addresses(shell: &Shell, node: &str) -> Vec<String> {
+    let list = shell.ok("deploy list");
+    let line = list.lines().find(|line| line.starts_with(node)).unwrap();
+    line.split_whitespace().filter(|it| it.contains(':')).map(String::from).collect()
+}
+
+fn host_of(shell: &Shell, node: &str) -> String {
+    addresses(shell, node)[0].split(':').next().unwrap().into()
+}
+
+fn process_of(shell: &Shell, node: &str) -> i32 {
+    let host = host_of(shell, node);
+    shell.read(&format!("tallyfern-data/hosts/{host}/logs/{node}.pid")).parse().unwrap()
+}
+
+fn tunnel(from: &str, to: String) {
+    let listener = TcpListener::bind(from).unwrap();
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let Ok(far) = TcpStream::connect(&to) else { continue };
+            let (mut near_too, mut far_too) = (near.try_clone().unwrap(), far.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut near_too, &mut far_too));
+            thread::spawn(move || io::copy(&mut &far, &mut &near));
+        }
+    });
+}
+
+#[test]
+fn a_tower_does_not_move_while_a_mate_that_has_yet_to_move_answers_through_a_tunnel() {
+    let shell = Rehearsal::start(&format!("{QUICK} --relays 1"));
+    let [first, second, third] = [6, 7, 8].map(|it| shell.host(it));
+    for host in [&first, &second, &third] {
+        shell.ok(&format!("deploy host {host}"));
+    }
+    let step = |tower, host| {
+        shell.feed(&format!("deploy move-tower {tower} {host} --key signing.key"), "")
+    };
+    let old = addresses(&shell, "tower-0").pop().unwrap();
+    eventually(|| step("tower-0", &first));
+    // The same tower can be sent elsewhere, as its first new host may turn out to be dead.
+    eventually(|| step("tower-0", &third));
+    tunnel(&addresses(&shell, "tower-0").pop().unwrap(), old);
+    let said = eventually(|| match step("tower-1", &second) {
+        Err(said) if said.contains("cannot be spared") => Err(said),
+        said => Ok(said),
+    });
+    assert!(said.clone().is_err_and(|it| it.contains("tower-0 has yet to move")), "{said:?}");
+}
+
+#[test]
+fn a_host_is_not_forgotten_while_a_tower_that_has_moved_still_runs_there() {
+    let shell = Rehearsal::start(&format!("{QUICK} --relays 1"));
+    let list = shell.ok("deploy list");
+    let is_alone = |it: &&str| {
+        let host = format!(" {}:", host_of(&shell, it));
+        list.lines().filter(|line| line.contains(&host)).count() == 1
+    };
+    let tower = ["tower-0", "tower-1", "tower-2"].into_iter().find(is_alone).unwrap();
+    let (old, process) = (host_of(&shell, tower), process_of(&shell, tower));
+    shell.ok(&format!("deploy host {}", shell.host(6)));
+    let line = format!("deploy move-tower {tower} {} --key signing.key", shell.host(6));
+    eventually(|| shell.feed(&line, ""));
+    shell.fails(&format!("deploy forget-host {old}"), 1, "still runs on");
+    shell.ok("deploy apply");
+    assert_all_end(&[process]);
+    shell.ok(&format!("deploy forget-host {old}"));
+}
+
+#[test]
+fn stopping_everything_stops_a_relay_that_was_removed_since_the_last_apply() {
+    let shell = Rehearsal::start(QUICK);
+    let process = process_of(&shell, "relay-1.0");
+    for step in ["drain", "retire"] {
+        eventually(|| shell.feed(&format!("deploy {step} relay-1 --key signing.key"), ""));
+        shell.ok("deploy apply");
+    }
+    eventually(|| shell.feed("deploy remove relay-1", ""));
+    let said = shell.ok("deploy stop --force");
+    assert!(said.contains("Stopping relay-1.0"), "{said}");
+    assert_all_end(&[process]);
+}
+
+#[test]
+fn a_step_that_fails_over_the_settings_has_changed_nothing() {
+    let shell = Shell::new();
+    fs::write(shell.path("hosts.txt"), "a.example\nb.example\nc.example\n").unwrap();
+    shell.ok("deploy init hosts.txt --key signing.key");
+    let plan = shell.read("tallyfern-data/deployment.toml");
+    fs::write(shell.path("tallyfern-data/settings.toml"), "[relay]\nmax_rooom = 5\n").unwrap();
+    for step in ["add-relay", "add-group", "drain relay-0"] {
+        shell.fails(&format!("deploy {step} --key signing.key"), 1, "max_rooom");
+        assert!(shell.read("tallyfern-data/deployment.toml") == plan, "{step} has been taken");
+    }
+}
