@@ -1,11 +1,13 @@
+use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::{PaymentHash, RelayId, TowerId};
 use tempfile::TempDir;
 
 use super::*;
+use crate::payment::Book;
 use crate::phone::Phone;
 use crate::phone::tests::{KEY, Rig, keystore, turn};
-use crate::{Direction, Event};
+use crate::{Direction, Event, Outgoing, OutgoingStage};
 
 /// Made by the first release: a delivered, a received, a saved and a queued payment.
 const VERSION_1: &[u8] = include_bytes!("../../../fixtures/version-1.wallet");
@@ -250,4 +252,52 @@ fn a_writer_starts_only_once_all_that_it_reads_is_in_the_synced_file() {
     assert!(log_bytes() > 0);
     let _writer = Store::open_locked(&old.path, &KEY).unwrap();
     assert_eq!(log_bytes(), 0);
+}
+
+/// Stores a saved payment whose hash follows from its amount.
+fn saved(number: u8, id: u64, amount: u8) -> Turn {
+    let face = Face { hash: PaymentHash([amount; 32]), amount: amount.into(), expiry: 900 };
+    let sent = Outgoing {
+        id,
+        payee: None,
+        face,
+        fee: 1,
+        memo: String::new(),
+        stage: OutgoingStage::Saved,
+        line: 0,
+        sealing: None,
+        outcome: None,
+        returned_after: None,
+        safe: false,
+        back_from: None,
+    };
+    let (mut book, mut turn) = (Book::default(), Turn::default());
+    book.add(face.hash, number.into(), sent);
+    book.take_writes(|sent| Direction::Outgoing(Box::new(sent)), &mut turn.payments);
+    turn
+}
+
+/// A restored wallet pays under an id, and then a relay that was down brings the lost phone's
+/// payment with that id.
+#[test]
+fn a_payment_from_a_late_backup_does_not_overwrite_another_with_its_id() {
+    let mut rig = Rig::new();
+    for number in [2, 3] {
+        rig.phone.store.write(&saved(number, 7, number), &Booked::default(), 0).unwrap();
+    }
+    let wallet = rig.phone.store.wallet().unwrap();
+    let amounts: Vec<_> = wallet.outgoing.iter().map(|sent| sent.face.amount).collect();
+    assert_eq!(amounts, [2, 3], "the open payments of the next start");
+}
+
+#[test]
+fn an_id_stays_with_its_first_payment_which_a_restore_may_number_afresh() {
+    let mut rig = Rig::new();
+    for (number, amount) in [(2, 2), (3, 3), (3, 3), (4, 2)] {
+        rig.phone.store.write(&saved(number, 7, amount), &Booked::default(), 0).unwrap();
+    }
+    let store = &rig.phone.store;
+    let numbers: Vec<_> =
+        store.payments(None, 9).unwrap().iter().map(|it| it.payment.number).collect();
+    assert_eq!((numbers, store.order(7).unwrap().unwrap().payment.number), (vec![4, 3], 4));
 }
