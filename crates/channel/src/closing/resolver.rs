@@ -151,6 +151,8 @@ impl<'a> Resolver<'a> {
             None => {
                 self.follow_forgotten(&outline, spend.height);
                 let old = by == side && live.iter().all(|live| live.state.number > state);
+                // A backup makes any commitment look old, by leaving its state out.
+                let old = old && (!self.closing.may_be_behind || self.out.penalty_suffered > 0);
                 if old { Standing::Revoked } else { Standing::Unknown }
             }
         };

@@ -165,7 +165,6 @@ fn is_refunded(event: &Event) -> bool {
 
 /// The backup has only the later state, so the phone's own commitment looks revoked.
 #[test]
-#[should_panic(expected = "whether the payer was shown a refund, and what the two have")]
 fn a_restored_payer_gives_no_token_because_its_own_commitment_looks_revoked() {
     let mut world = world();
     let offers = overhear_offers(&mut world, PAYER);
@@ -194,7 +193,6 @@ fn a_restored_payer_gives_no_token_because_its_own_commitment_looks_revoked() {
 
 /// Nobody has paid anything. The relay writes the letter, and the state that locks it.
 #[test]
-#[should_panic(expected = "shown as received, for nothing")]
 fn a_restored_payee_shows_nothing_as_received_because_its_own_commitment_looks_revoked() {
     let mut world = world();
     let letter = write_letter(&world, PAYEE, 0, 4 * AMOUNT, 1000);
@@ -228,7 +226,6 @@ fn overhear_receipts(world: &mut World) -> Rc<RefCell<Vec<Receipt>>> {
 /// The relay has once paid the phone 1. Its backup lists the channel twice: first with a made-up lock
 /// and a large letter, and then with the true letter and its receipt.
 #[test]
-#[should_panic(expected = "is shown as received")]
 fn a_receipt_for_1_does_not_prove_a_larger_letter_that_came_before_it() {
     let (mut world, phone) = (world(), Party::Phone(PAYEE));
     let first = world.hosted_channel(PAYEE);
@@ -274,7 +271,6 @@ fn a_receipt_for_1_does_not_prove_a_larger_letter_that_came_before_it() {
 /// Of two holds of one size, the last update settled the first and returned the second. The backup's
 /// proposal has them the other way round, which leads to the same state.
 #[test]
-#[should_panic(expected = "whether the payer was shown a refund of what it has paid, and wh")]
 fn a_restored_payer_gives_no_token_for_a_settled_hold_that_is_swapped_with_a_returned_one() {
     let mut world = world();
     let offers = overhear_offers(&mut world, PAYER);
@@ -326,7 +322,6 @@ fn receive_three(world: &mut World) -> (Vec<Letter>, Vec<(PaymentHash, Receipt)>
 
 /// R5. The file keeps its history when it is restored, and the backup lists what that has already.
 #[test]
-#[should_panic(expected = "left: (6, 1200000)")]
 fn a_restored_file_does_not_receive_again_what_its_history_has() {
     let mut world = world();
     let (claimed, receipts) = receive_three(&mut world);
@@ -351,7 +346,6 @@ fn received_lines(world: &World) -> usize {
 
 /// Nobody cheats. Coverage ends as the payment is shown, and the file is then restored.
 #[test]
-#[should_panic(expected = "left: (2, 400000)")]
 fn a_restored_file_does_not_receive_again_what_its_relay_had_not_heard_was_shown() {
     let mut world = world();
     hold(&mut world, FAR);
@@ -368,7 +362,6 @@ fn a_restored_file_does_not_receive_again_what_its_relay_had_not_heard_was_shown
 
 /// The payee has spent what it received, and more. Its relay lists those payments, and gives no verdict.
 #[test]
-#[should_panic(expected = "left: 0")]
 fn payments_that_were_received_and_spent_hold_nothing_back_after_a_restore() {
     let mut world = world();
     let (claimed, receipts) = receive_three(&mut world);

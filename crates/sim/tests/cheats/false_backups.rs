@@ -59,7 +59,6 @@ fn a_restored_wallet_does_not_pay_again_what_the_lost_one_had_paid() {
 
 /// Settling a hold leads to the same state as returning it and having as much repaid.
 #[test]
-#[should_panic(expected = "left: (true, [799799, 1000000])")]
 fn a_restored_payer_gives_no_token_for_a_hold_that_its_last_update_settled() {
     let (mut world, payer, payee) = (world(), Party::Phone(PAYER), Party::Phone(PAYEE));
     let offers = overhear_offers(&mut world, PAYER);
@@ -119,7 +118,6 @@ fn rewritten(letter: &Letter, secret: &PaymentSecret, amount: u64) -> Letter {
 
 /// The payer is the relay's accomplice. Towers claim the true lock.
 #[test]
-#[should_panic(expected = ") is shown as received, for")]
 fn a_made_up_next_state_does_not_restore_a_larger_letter_with_the_same_hash() {
     let (mut world, large) = (world(), 4 * AMOUNT);
     hold(&mut world, FAR);

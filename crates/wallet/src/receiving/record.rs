@@ -25,7 +25,7 @@ pub struct Incoming {
     pub(crate) delivered: bool,
     /// The relay has shown the preimage.
     pub(crate) known_to_relay: bool,
-    /// The first state known to have the money in this phone's balance (R18).
+    /// The first state known to have the money in this phone's balance (R18), or `NO_STATE`.
     pub(crate) paid_from: Option<StateNumber>,
 }
 
@@ -39,7 +39,19 @@ pub enum IncomingStage {
     Elsewhere,
 }
 
+/// A receipt proves the amount, and names no state.
+pub(super) const NO_STATE: StateNumber = StateNumber::MAX;
+
 impl Incoming {
+    /// Whether a phone with these words is known to have claimed this very amount.
+    pub(crate) fn is_vouched(&self) -> bool {
+        self.paid_from.is_some()
+    }
+
+    pub(crate) fn paying_state(&self) -> Option<StateNumber> {
+        self.paid_from.filter(|&state| state != NO_STATE)
+    }
+
     pub(crate) fn check(&self) -> Result<(), Broken> {
         holds(self.preimage.hash() == self.face.hash, "a claimed payment has its preimage")?;
         holds(
