@@ -134,6 +134,7 @@ impl Relay {
                 self.on_channel_spend(tag, tx);
             }
         }
+        self.give_up_beaten();
         self.forget_buried();
     }
 

@@ -48,10 +48,14 @@ pub fn recoin(
     Some(spend(&[(coin, key.clone())], outputs.collect()))
 }
 
-/// `SPLICE_FEE`, unless that would be half of all that is sent: then only what the chain asks.
+/// `SPLICE_FEE`, or what the chain asks if that is more, or if `SPLICE_FEE` would be half of all
+/// that is sent.
 pub fn payout_fee(coins: usize, worth: Amount, amount: Option<Amount>) -> Amount {
     let vbytes = FRAME_VBYTES + coins as u64 * COIN_INPUT_VBYTES + OUTPUT_VBYTES;
-    if amount.is_none() && worth <= 2 * SPLICE_FEE { vbytes * USUAL_FEE_RATE } else { SPLICE_FEE }
+    if amount.is_none() && worth <= 2 * SPLICE_FEE {
+        return vbytes * USUAL_FEE_RATE;
+    }
+    SPLICE_FEE.max((vbytes + OUTPUT_VBYTES) * USUAL_FEE_RATE)
 }
 
 /// Pays `to` the `amount`, or else all, for [`payout_fee`]. The rest goes to the first coin's key.
@@ -79,4 +83,28 @@ fn spend(coins: &[(chain::Coin, SignKey)], outputs: Vec<TxOut>) -> Transaction {
         tx.input[at].witness = Witness::from_slice(&[key.sign(digest).0]);
     }
     tx
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::{OutPoint, Txid};
+    use tallyfern_wire::crypto::Secret;
+
+    use super::*;
+    use crate::tx::MAX_FUNDING_COINS;
+
+    #[test]
+    fn a_payout_of_any_number_of_coins_pays_the_least_rate() {
+        let key = SignKey::new(Secret([1; 32]));
+        for count in 1..=MAX_FUNDING_COINS as u32 {
+            let outpoint = |vout| OutPoint::new(Txid::all_zeros(), vout);
+            let coin = |vout| (chain::Coin { outpoint: outpoint(vout), amount: 5000 }, key.clone());
+            let coins: Vec<_> = (0..count).map(coin).collect();
+            let tx = payout(&coins, Some(1000), &key.public()).unwrap();
+            let paid_out: Amount = tx.output.iter().map(|it| it.value.to_sat()).sum();
+            let fee = 5000 * Amount::from(count) - paid_out;
+            assert!(fee >= tx.vsize() as Amount * USUAL_FEE_RATE, "{count} coins pay {fee}");
+            assert_eq!(fee == SPLICE_FEE, count as usize <= MAX_PAYOUT_COINS);
+        }
+    }
 }

@@ -4,9 +4,8 @@
 
 use bitcoin::{OutPoint, Txid};
 use serde::{Deserialize, Serialize};
-use tallyfern_channel::tx::payout;
+use tallyfern_channel::tx::{payout, payout_fee};
 use tallyfern_wire::chain::Coin;
-use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::{Amount, Tag};
 
@@ -46,10 +45,7 @@ impl Relay {
             match amends.txid {
                 Some(txid) if self.recent.knows(&txid) => {}
                 Some(_) => drop(self.amends.remove(&tag)),
-                // The funding is back, so the channel's close pays the phone.
-                None if self.channels.get(&tag).is_some() && self.void_since(&tag).is_none() => {
-                    self.amends.remove(&tag);
-                }
+                None if self.is_back(&tag) => drop(self.amends.remove(&tag)),
                 None => match self.offer_amends(amends) {
                     Some(txid) => self.amends.insert(tag, Amends { txid: Some(txid), ..amends }),
                     None => self.note_shortage(),
@@ -58,8 +54,19 @@ impl Relay {
         }
     }
 
+    /// Those that are not to be offered any more.
+    pub(super) fn needless_amends(&self) -> Vec<Txid> {
+        self.amends.iter().filter(|(tag, _)| self.is_back(tag)).filter_map(|it| it.1.txid).collect()
+    }
+
+    /// Whether the funding has returned, so that the channel's close pays the phone.
+    fn is_back(&self, tag: &Tag) -> bool {
+        self.channels.get(tag).is_some() && self.void_since(tag).is_none()
+    }
+
     fn offer_amends(&mut self, Amends { to, amount, .. }: Amends) -> Option<Txid> {
-        let coins = self.purse.take(|_| amount + SPLICE_FEE)?.into_iter();
+        let coins =
+            self.purse.take(|coins| amount + payout_fee(coins, amount, Some(amount)))?.into_iter();
         let coins: Vec<_> =
             coins.map(|(outpoint, amount, key)| (Coin { outpoint, amount }, key)).collect();
         let tx = payout(&coins, Some(amount), &to).expect("the coins cover it");

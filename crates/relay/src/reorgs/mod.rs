@@ -35,15 +35,16 @@ impl Relay {
 
     /// For each transaction of a block, before the channels hear of it.
     pub(crate) fn note_transaction(&mut self, tx: &Transaction, is_watched: bool) {
-        let (height, rivals) = (self.height(), self.recent.rivals_of(tx));
-        let is_own = self.purse.is_concerned(tx);
-        if !(is_watched || is_own) && rivals.is_empty() {
-            return;
+        let matters = is_watched || self.purse.is_concerned(tx) || self.recent.meets_absent(tx);
+        if matters && self.recent.confirm(tx, self.height(), &mut self.purse) {
+            self.on_return(tx, tx.compute_txid());
         }
-        let txid = tx.compute_txid();
-        rivals.into_iter().filter(|&it| it != txid).for_each(|rival| self.give_up(rival));
-        if self.recent.confirm(tx, height, &mut self.purse) {
-            self.on_return(tx, txid);
+    }
+
+    /// After each block. A rival that is not final may still give way to what it has displaced.
+    pub(crate) fn give_up_beaten(&mut self) {
+        for (txid, height) in self.recent.beaten(self.height()) {
+            self.give_up(txid, height);
         }
     }
 
@@ -75,11 +76,14 @@ impl Relay {
     /// and channels rest on its txid.
     pub(crate) fn tend_undone(&mut self) {
         if self.chain.fee_rate <= USUAL_FEE_RATE {
-            self.recent.count_miss().into_iter().for_each(|txid| self.give_up(txid));
+            let height = self.height();
+            self.recent.count_miss().into_iter().for_each(|txid| self.give_up(txid, height));
         }
         if !self.is_sentry {
             self.pay_amends();
-            self.chain.packages.extend(self.recent.undone().map(|tx| vec![tx.clone()]));
+            let needless = self.needless_amends();
+            let wanted = self.recent.undone().filter(|tx| !needless.contains(&tx.compute_txid()));
+            self.chain.packages.extend(wanted.map(|tx| vec![tx.clone()]));
         }
     }
 
@@ -89,8 +93,8 @@ impl Relay {
     }
 
     /// The transaction cannot come back, and nor can any that spends it.
-    fn give_up(&mut self, txid: Txid) {
-        let void = self.recent.give_up(txid, self.height(), &mut self.purse);
+    fn give_up(&mut self, txid: Txid, height: Height) {
+        let void = self.recent.give_up(txid, height, &mut self.purse);
         for tx in &void {
             let txid = tx.compute_txid();
             self.on_amends_void(txid);

@@ -36,7 +36,6 @@ fn control_a_channel_that_opens_after_a_late_splice_is_the_phones_only_one() {
 }
 
 #[test]
-#[should_panic(expected = "strangers, so many have two open channels")]
 fn a_late_splice_does_not_make_the_relay_forget_the_phones_open_channel() {
     assert_eq!(count_second_channels(true), 0, "of 8 strangers, so many have two open channels");
 }

@@ -85,7 +85,6 @@ fn control_a_payee_that_closes_at_its_deadline_cannot_claim_after_the_refund() {
 }
 
 #[test]
-#[should_panic(expected = "\"the payee is not paid too\"")]
 fn a_reorg_of_one_block_does_not_switch_a_claims_deadline_off() {
     close_at_the_deadline(true);
 }

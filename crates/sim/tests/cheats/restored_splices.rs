@@ -49,7 +49,6 @@ fn control_a_payer_that_closes_its_splice_at_once_pays_for_a_delivery() {
 }
 
 #[test]
-#[should_panic(expected = "on chain, of")]
 fn a_payer_that_says_it_was_restored_in_mid_splice_still_pays_for_a_delivery() {
     assert_swept(close_both_ends_of_a_splice(true), START - COST, "the payer");
 }

@@ -68,7 +68,6 @@ fn control_a_relay_times_a_claim_out_whose_preimage_was_shown_for_one_block() {
 }
 
 #[test]
-#[should_panic(expected = "refunded: true, paid: true")]
 fn a_preimage_beside_a_gift_of_one_unit_does_not_keep_a_relay_from_timing_a_claim_out() {
     show_a_preimage_for_one_block(true);
 }

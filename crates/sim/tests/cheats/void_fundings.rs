@@ -6,6 +6,7 @@ use tallyfern_channel::tx::recoin;
 use tallyfern_relay::Relay;
 use tallyfern_sim::{Shape, World};
 use tallyfern_wire::channel::{Coin, Side};
+use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::peer::Revoked;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 use tallyfern_wire::{Amount, RevocationSecret};
@@ -22,9 +23,9 @@ fn undo_funding(world: &mut World, channel: &Channel) -> Transaction {
     undone.into_iter().find(|tx| tx.compute_txid() == txid).unwrap()
 }
 
-/// The payee's funding is undone, and a rival is in the next block. A reorg of that one block may put
+/// The payee's funding is undone, and a rival is in the next blocks. A reorg of so many blocks may put
 /// the funding back. Gives what the payee gets on chain beyond what it brought.
-fn gain_in_void_channel(comes_back: bool) -> Amount {
+fn gain_in_void_channel(comes_back: bool, blocks: u32) -> Amount {
     let mut world = world();
     hold(&mut world, FAR);
     visit(&mut world, PAYEE);
@@ -32,11 +33,16 @@ fn gain_in_void_channel(comes_back: bool) -> Amount {
     let channel = own_channel(&world, PAYEE);
     let funding = undo_funding(&mut world, &channel);
     assert!(world.confirm_instead(world.respend(&funding).unwrap()));
-    world.run_to_height(world.height() + 1);
+    world.run_to_height(world.height() + blocks);
     world.run_for(100);
     if comes_back {
-        world.reorg_and_drop(1);
+        world.reorg_and_drop(blocks);
         assert!(world.confirm_instead(funding));
+        // Amends that are in a mempool cannot be called back.
+        world.mine(u32::from(blocks > 1));
+        pass_blocks(&mut world, 3);
+        // So that the channel is closed, even if it was never given up.
+        world.set_status(world.env.shape.relay_of(PAYEE), RelayStatus::Retired);
     }
     outwait(&mut world, 0);
     on_chain(&world, &channel, Side::Guest) - if comes_back { START } else { 0 }
@@ -44,13 +50,17 @@ fn gain_in_void_channel(comes_back: bool) -> Amount {
 
 #[test]
 fn control_a_payee_gets_its_gain_in_a_void_channel_once() {
-    assert_eq!(gain_in_void_channel(false), AMOUNT);
+    assert_eq!(gain_in_void_channel(false, 1), AMOUNT);
 }
 
 #[test]
-#[should_panic(expected = "left: 400000")]
 fn a_payee_gets_its_gain_once_if_its_funding_is_back_in_the_next_block() {
-    assert_eq!(gain_in_void_channel(true), AMOUNT);
+    assert_eq!(gain_in_void_channel(true, 1), AMOUNT);
+}
+
+#[test]
+fn amends_that_a_reorg_has_undone_are_not_offered_beside_the_funding() {
+    assert_eq!(gain_in_void_channel(true, 4), AMOUNT);
 }
 
 /// A free splice gives the stranger the relay's secret for state 0. A reorg undoes the funding, and the
