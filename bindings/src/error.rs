@@ -73,7 +73,7 @@ impl From<Error> for WalletError {
             Error::Pay(PayError::Funds { .. }) | Error::Funds(FundsError::Funds { .. }) => {
                 Self::TooLittleMoney
             }
-            Error::Pay(PayError::NoChannel | PayError::TooMany)
+            Error::Pay(PayError::NoChannel | PayError::TooMany | PayError::TooManySmall)
             | Error::Pay(PayError::Invoice(InvoiceError::UnknownRelay(_)))
             | Error::Funds(FundsError::NoChannel | FundsError::Busy)
             | Error::Open(_)

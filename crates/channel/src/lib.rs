@@ -4,6 +4,7 @@ mod batch;
 mod changes;
 mod channel;
 pub mod closing;
+pub mod holds;
 mod keys;
 mod memo;
 mod mirror;

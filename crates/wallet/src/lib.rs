@@ -32,6 +32,7 @@ mod reorgs;
 mod repeats;
 mod scanning;
 mod session;
+mod signing;
 mod towers;
 mod update;
 #[cfg(test)]

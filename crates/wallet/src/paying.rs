@@ -8,6 +8,7 @@ mod outcomes;
 mod record;
 mod restoring;
 
+use tallyfern_channel::holds::{SMALL_HOLD, every_split_is_paid};
 use tallyfern_wire::Amount;
 use tallyfern_wire::channel::Lock;
 use tallyfern_wire::crypto::DhKey;
@@ -59,6 +60,11 @@ pub enum PayError {
     Funds { needed: Amount, spendable: Amount },
     #[error("{MAX_HOLDS} payments are unfinished already")]
     TooMany,
+    #[error(
+        "too many payments of under {SMALL_HOLD} with their fee are unfinished: a close could not \
+         pay for more. Let some finish first"
+    )]
+    TooManySmall,
     #[error("this wallet has no open channel")]
     NoChannel,
 }
@@ -89,6 +95,7 @@ impl Wallet {
             (line.is_some(), PayError::NoChannel),
             (needed <= spendable, PayError::Funds { needed, spendable }),
             (self.outgoing.len() < MAX_HOLDS, PayError::TooMany),
+            (self.has_room_for_hold(needed, |_| true), PayError::TooManySmall),
         ];
         checks.into_iter().try_for_each(|(passed, error)| passed.then_some(()).ok_or(error))?;
         let ephemeral = self.draw();
@@ -100,6 +107,14 @@ impl Wallet {
         let queued = self.outgoing.queue(self.account.take_number(), terms, payee, sealing);
         self.emit(queued);
         Ok(())
+    }
+
+    /// Beside the open channel's payments that `counts` picks (R9).
+    fn has_room_for_hold(&self, amount: Amount, counts: impl Fn(&Outgoing) -> bool) -> bool {
+        let line = self.account.usable_home().map(|home| home.line);
+        let may_stand = |it: &&Outgoing| Some(it.line) == line && it.returned_after.is_none();
+        let others = self.outgoing.iter().filter(may_stand).filter(|it| counts(it));
+        amount >= SMALL_HOLD || every_split_is_paid(others.map(Outgoing::total).chain([amount]))
     }
 
     /// Whether a payment waits for something that this coverage can bring.

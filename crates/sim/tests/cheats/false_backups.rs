@@ -27,7 +27,6 @@ fn restore(world: &mut World, phone: usize, mut twist: impl FnMut(&mut ChannelBa
 }
 
 #[test]
-#[should_panic(expected = "what one payment of")]
 fn a_restored_wallet_does_not_pay_again_what_the_lost_one_had_paid() {
     let mut world = world();
     let offers = overhear_offers(&mut world, PAYER);

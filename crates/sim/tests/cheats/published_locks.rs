@@ -65,7 +65,6 @@ fn received(world: &World, phone: usize) -> Amount {
 /// Two honest payments are held. The fair lock has both, a lock of 1 has the small one and no time
 /// left, and another lock of 1 has the large one.
 #[test]
-#[should_panic(expected = "as received, and has got")]
 fn a_payment_in_two_published_locks_is_not_given_away_for_the_smaller() {
     let mut world = world();
     world.pay(PAYER, PAYEE, 10, Expiry::At(world.height() + FAR)).unwrap();
@@ -101,7 +100,6 @@ fn a_payment_in_two_published_locks_is_not_given_away_for_the_smaller() {
 
 /// The update that settles the payment locks its hash again, for 1, and that lock times out.
 #[test]
-#[should_panic(expected = "it has the money")]
 fn a_payment_that_is_settled_is_not_shown_as_lapsed_for_another_lock_with_its_hash() {
     let mut world = world();
     let expiry = hold(&mut world, FAR);

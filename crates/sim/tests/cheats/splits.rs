@@ -1,6 +1,6 @@
 //! R9: a phone gets its vault out with no help from its relay.
 
-use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wallet::{Event, Expiry, PayError};
 use tallyfern_wire::Amount;
 
 use crate::scene::*;
@@ -8,13 +8,23 @@ use crate::scene::*;
 const HOLDS: usize = 400;
 
 /// The payer's relay holds its payments, and is then gone. The payer closes, and waits everything out.
-fn close_alone_over_holds_of(amount: Amount) {
+/// Gives how many of the small ones its wallet took. A `large` one is for the relay to choose from.
+fn close_alone_over_holds_of(amount: Amount, large: Option<Amount>) -> usize {
     let mut world = world();
     let expiry = world.height() + 60;
-    (0..HOLDS).for_each(|_| _ = world.pay(PAYER, PAYEE, amount, Expiry::At(expiry)).unwrap());
+    // It lapses first, and is handed back.
+    let soon = world.height() + NEAR;
+    large.inspect(|&large| _ = world.pay(PAYER, PAYEE, large, Expiry::At(soon)).unwrap());
+    let orders = (0..HOLDS).map(|_| world.pay(PAYER, PAYEE, amount, Expiry::At(expiry)));
+    let refusals: Vec<_> = orders.filter_map(Result::err).collect();
+    assert!(refusals.iter().all(|it| *it == PayError::TooManySmall), "{refusals:?}");
+    let taken = HOLDS - refusals.len();
     world.wake(PAYER);
     let saved = |it: &&Event| matches!(it, Event::Saved { .. });
-    wait(&mut world, |world| world.events(PAYER).filter(saved).count() == HOLDS);
+    wait(&mut world, |world| {
+        world.events(PAYER).filter(saved).count() == taken + large.iter().len()
+    });
+    wait(&mut world, |world| own_channel(world, PAYER).state().locks.len() == taken);
     world.run_for(1000);
     world.kill_relay(0);
     let balance = own_channel(&world, PAYER).state().balances.guest;
@@ -28,15 +38,20 @@ fn close_alone_over_holds_of(amount: Amount) {
     assert!(is_spent(&world, &own_channel(&world, PAYER)));
     let coins = coins(&world, PAYER);
     assert!(coins >= balance, "ten penalty windows on, it has {coins} of a balance of {balance}");
+    taken
 }
 
 #[test]
 fn control_a_phone_gets_its_balance_from_under_400_holds_of_50() {
-    close_alone_over_holds_of(50);
+    assert_eq!(close_alone_over_holds_of(50, None), HOLDS);
 }
 
 #[test]
-#[should_panic(expected = "ten penalty windows on, it has")]
 fn a_phone_gets_its_balance_from_under_400_holds_of_10() {
-    close_alone_over_holds_of(10);
+    assert_eq!(close_alone_over_holds_of(10, None), 366);
+}
+
+#[test]
+fn a_large_hold_makes_no_room_for_small_ones_that_outlast_it() {
+    assert_eq!(close_alone_over_holds_of(10, Some(AMOUNT)), 366);
 }

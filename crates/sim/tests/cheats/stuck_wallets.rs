@@ -174,7 +174,6 @@ fn closes_after_pause(polls_first: bool) -> bool {
 
 /// R6. Nobody cheats. `Phone::run_until` and `Phone::pay` poll before they read what has come.
 #[test]
-#[should_panic(expected = "left: [false, true]")]
 fn a_wallet_that_is_polled_late_reads_the_settlement_before_it_closes() {
     assert_eq!([false, true].map(closes_after_pause), [false, false]);
 }

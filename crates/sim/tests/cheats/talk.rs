@@ -29,7 +29,6 @@ fn letter_of_1(world: &World, number: usize, expiry: Height) -> Letter {
 /// R19. The relay pads the batch with letters of its own and its last frame with idle talk, and
 /// swallows the upload. One tower reads the claim record for it.
 #[test]
-#[should_panic(expected = "towers had the record. The payer has spent")]
 fn a_padded_batch_does_not_keep_its_claim_record_from_the_towers_for_minutes() {
     let mut world = world();
     let expiry = hold(&mut world, 400);

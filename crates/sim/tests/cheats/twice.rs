@@ -25,7 +25,6 @@ fn publish_and_reopen(world: &mut World, phone: usize, channel: &Channel) {
 }
 
 #[test]
-#[should_panic(expected = "what one payment of")]
 fn a_hold_that_stands_in_a_closed_channel_is_not_signed_again_in_the_next() {
     let (mut world, phone) = (world(), Party::Phone(PAYER));
     world.distrust(RELAY);
@@ -57,7 +56,6 @@ fn a_hold_that_stands_in_a_closed_channel_is_not_signed_again_in_the_next() {
 
 /// The payer is the relay's accomplice, and gives it the refund token.
 #[test]
-#[should_panic(expected = "it has been handed back twice")]
 fn a_repayment_that_a_close_has_made_is_not_signed_again_in_the_next_channel() {
     let (mut world, phone) = (world(), Party::Phone(PAYEE));
     let hide_verdicts = |world: &mut World| {
@@ -94,11 +92,9 @@ fn a_repayment_that_a_close_has_made_is_not_signed_again_in_the_next_channel() {
     assert_eq!(world.wallet(PAYEE).balance().channel, START, "it has been handed back twice");
 }
 
-/// Nobody cheats. The payee hands a refunded payment back, loses coverage before its relay's
-/// revocation comes, and is closed by its user.
-#[test]
-#[should_panic(expected = "left: (799155, false)")]
-fn a_repayment_that_a_close_has_made_holds_nothing_back_in_the_next_channel() {
+/// Nobody cheats. The payee hands a refunded payment back, and loses coverage before its relay's
+/// revocation comes.
+fn sign_a_repayment_and_vanish() -> World {
     let (mut world, payees_relay) = (World::new(Shape::default()), Party::Replica(1, 0));
     let expiry = hold(&mut world, 40);
     world.tap(move |frame, _| {
@@ -124,7 +120,11 @@ fn a_repayment_that_a_close_has_made_holds_nothing_back_in_the_next_channel() {
     wait(&mut world, has_signed);
     world.vanish(PAYEE);
     world.run_for(5000);
-    world.close(PAYEE).unwrap();
+    world
+}
+
+#[track_caller]
+fn assert_next_channel_is_free(world: &mut World) {
     world.wake(PAYEE);
     assert!(world.run_until(300_000, |world| world.wallet(PAYEE).is_closed()));
     world.run_for(60_000);
@@ -133,4 +133,18 @@ fn a_repayment_that_a_close_has_made_holds_nothing_back_in_the_next_channel() {
     let (wallet, balance) = (world.wallet(PAYEE), world.wallet(PAYEE).balance());
     assert!(balance.channel > START - 2 * SWEEPS, "{balance:?}");
     assert_eq!((balance.spendable, wallet.is_synced()), (balance.channel, true));
+}
+
+#[test]
+fn a_repayment_that_a_close_has_made_holds_nothing_back_in_the_next_channel() {
+    let mut world = sign_a_repayment_and_vanish();
+    world.close(PAYEE).unwrap();
+    assert_next_channel_is_free(&mut world);
+}
+
+#[test]
+fn a_repayment_holds_nothing_back_after_its_file_is_restored() {
+    let mut world = sign_a_repayment_and_vanish();
+    world.take_over(PAYEE);
+    assert_next_channel_is_free(&mut world);
 }

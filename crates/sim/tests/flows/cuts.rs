@@ -93,7 +93,7 @@ fn a_sync_after_a_cut_at_any_frame_of_a_top_up_ends_only_once_it_is_paid() {
 fn a_sync_ends_only_after_the_last_page_of_letters() {
     let mut world = World::new(Shape { phones: 6, ..Shape::default() });
     for payer in [0, 2, 3, 4, 5] {
-        (0..450).for_each(|_| _ = world.pay(payer, 1, 10, LONG).unwrap());
+        (0..450).for_each(|_| _ = world.pay(payer, 1, 50, LONG).unwrap());
         visit(&mut world, payer);
     }
     sync(&mut world, 1);

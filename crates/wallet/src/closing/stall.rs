@@ -8,16 +8,28 @@ use crate::account::Custody;
 
 const STALL_BLOCKS: u64 = 5;
 
-/// The state whose short claims await their settlement, and since when.
+/// The wait for the settlement of one state's short claims.
 #[derive(Default)]
-pub(crate) struct Stall(Option<(StateNumber, u64)>);
+pub(crate) struct Stall(Option<Wait>);
+
+#[derive(Clone, Copy)]
+struct Wait {
+    state: StateNumber,
+    since_ms: u64,
+    polled_ms: u64,
+}
 
 impl Stall {
-    /// Gives since when `waiting` has been the state that waits.
-    fn watch(&mut self, waiting: Option<StateNumber>, now_ms: u64) -> Option<u64> {
-        let same = self.0.filter(|&(state, _)| Some(state) == waiting);
-        self.0 = same.or(waiting.map(|state| (state, now_ms)));
-        self.0.map(|(_, since_ms)| since_ms)
+    /// Gives since when `waiting` has been the state that waits. A wallet that is run looks in each
+    /// block. A longer gap is left out, as the settlement may lie unread.
+    fn watch(&mut self, waiting: Option<StateNumber>, now_ms: u64, block_ms: u64) -> Option<u64> {
+        let same = self.0.filter(|wait| Some(wait.state) == waiting);
+        let since_ms = same.map_or(now_ms, |Wait { since_ms, polled_ms, .. }| {
+            let gap_ms = now_ms.saturating_sub(polled_ms);
+            if gap_ms > 2 * block_ms { since_ms + gap_ms } else { since_ms }
+        });
+        self.0 = waiting.map(|state| Wait { state, since_ms, polled_ms: now_ms });
+        waiting.map(|_| since_ms)
     }
 }
 
@@ -40,8 +52,11 @@ impl Wallet {
             is_alone || state.claims.iter().any(|c| c.window < SHORT_WINDOW_BLOCKS)
         });
         let (number, now_ms) = (short.map(|state| state.number), self.now_ms);
-        let since_ms = self.covered().stall.watch(number, now_ms);
         let block_ms = self.setup.directory.block_ms;
+        let since_ms = self.covered().stall.watch(number, now_ms, block_ms);
+        if since_ms.is_some() {
+            self.is_due(now_ms + block_ms);
+        }
         let nearly = since_ms.is_some_and(|ms| self.is_due(ms + (STALL_BLOCKS - 2) * block_ms));
         if nearly && !self.covered().chain.up_to_date {
             // With the towers out of reach, nobody else would say that the relay has published.

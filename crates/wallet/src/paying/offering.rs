@@ -12,7 +12,7 @@ use super::Sealing;
 use crate::account::{Custody, Home};
 use crate::foresight::Cue;
 use crate::moving::Lookups;
-use crate::update::MAX_OWED_RECORDS;
+use crate::signing::MAX_OWED_RECORDS;
 use crate::{Expiry, Outgoing, OutgoingStage, Wallet};
 
 impl Wallet {
@@ -82,6 +82,12 @@ impl Wallet {
         let offered_in = (home.index, home.channel.newest_state().number);
         let order = self.outgoing.get(&hash).and_then(|sent| sent.payee.zip(sent.sealing));
         let (payee, Sealing { ephemeral, secret, .. }) = order.ok_or(Rejection::Lapsed)?;
+        // Only an outbox from before 0.5.0 can have too many.
+        let others = |it: &Outgoing| it.face.expiry > 0 && it.face.hash != hash;
+        let total = self.outgoing.get(&hash).map_or(0, Outgoing::total);
+        if !self.has_room_for_hold(total, others) {
+            return Err(Rejection::TooManyHolds);
+        }
         let (payee_relay, bucket) = lookups.find(&payee);
         let sent = self.outgoing.fix_expiry(&hash, height);
         let (face, fee, note) =

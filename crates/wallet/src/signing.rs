@@ -1,0 +1,72 @@
+//! Which of the relay's updates the phone signs. No update is signed without this judgement.
+
+use std::collections::BTreeSet;
+
+use tallyfern_channel::holds::{SMALL_HOLD, every_split_is_paid, split_is_paid};
+use tallyfern_channel::{State, Violation, require};
+use tallyfern_wire::channel::{Changes, ClaimEnd, Lock, Repayment, Side};
+use tallyfern_wire::envelope::MAX_ENVELOPE_RECORDS;
+
+use crate::account::{Home, Line};
+use crate::{Incoming, IncomingStage, Outgoing, Wallet};
+
+/// All that is owed must fit one envelope, beside a claim record (R4).
+pub(crate) const MAX_OWED_RECORDS: usize = MAX_ENVELOPE_RECORDS - 1;
+
+impl Wallet {
+    /// A payment gives rights in one channel and its splices, and there only once.
+    pub(crate) fn may_sign(&self, home: &Home, changes: &Changes) -> Result<(), Violation> {
+        let (line, revealed) = (home.line, home.has_revealed());
+        require(home.owed.len() < MAX_OWED_RECORDS, "updates go on while no tower answers")?;
+        // R4: once the preimages are out, only a settlement may end the locks.
+        let takes_back = revealed && changes.claim_end == Some(ClaimEnd::Cancelled);
+        require(!takes_back, "it cancels a claim that was revealed")?;
+        // Money would arrive with nothing to show for it.
+        require(
+            revealed || changes.claim_end != Some(ClaimEnd::Settled),
+            "it settles a claim that was not revealed",
+        )?;
+        require(self.locks_each_once(line, changes), "it locks a payment twice")?;
+        let is_offered = changes.added.iter().all(|hold| self.is_offered(line, hold));
+        require(is_offered, "it adds a hold that was not offered")?;
+        let is_owed = changes.repaid.is_sorted_by(|a, b| a.hash < b.hash)
+            && changes.repaid.iter().all(|repayment| self.is_owed(line, repayment));
+        require(is_owed, "it takes a repayment that is not owed")?;
+        let is_paid = keeps_split_paid(home.channel.state(), changes);
+        require(is_paid, "it leaves holds that cannot pay for their split")
+    }
+
+    /// A preimage opens every lock with its hash.
+    fn locks_each_once(&self, line: Line, changes: &Changes) -> bool {
+        let mut seen = BTreeSet::new();
+        let is_claimed = |hash| self.incoming.get(hash).is_some_and(|got| got.line == line);
+        let mut hashes = changes.claims.iter().flat_map(|claim| &claim.hashes);
+        hashes.all(|hash| seen.insert(hash) && !is_claimed(hash))
+    }
+
+    fn is_offered(&self, line: Line, hold: &Lock) -> bool {
+        let is_due =
+            |sent: &&Outgoing| sent.line == line && sent.face.expiry > 0 && self.is_unsigned(sent);
+        self.outgoing.get(&hold.hash).filter(is_due).map(Outgoing::hold) == Some(*hold)
+    }
+
+    fn is_owed(&self, line: Line, Repayment { hash, amount, by }: &Repayment) -> bool {
+        let due = self.incoming.get(hash).filter(|got| got.line == line && is_owed_back(got));
+        *by == Side::Guest && due.is_some_and(|got| got.face.amount == *amount)
+    }
+}
+
+pub(crate) fn is_owed_back(got: &Incoming) -> bool {
+    got.stage == IncomingStage::Lapsed && got.settled
+}
+
+/// Only a state from before 0.5.0 can have too many small holds. Its large ones then have to stay.
+fn keeps_split_paid(state: &State, changes: &Changes) -> bool {
+    let resolved: BTreeSet<_> = changes.resolved().collect();
+    let kept = state.locks.iter().filter(|hold| !resolved.contains(&hold.hash));
+    let next = kept.chain(&changes.added).map(|hold| hold.amount);
+    if changes.added.iter().any(|hold| hold.amount < SMALL_HOLD) {
+        return every_split_is_paid(next);
+    }
+    split_is_paid(next) || !split_is_paid(state.locks.iter().map(|hold| hold.amount))
+}
