@@ -1,18 +1,18 @@
 //! A commitment of a live state: its vault, and its split if it has holds.
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, TxOut};
 use tallyfern_wire::chain::Spend;
-use tallyfern_wire::channel::Side;
+use tallyfern_wire::channel::{Lock, Side};
 use tallyfern_wire::{Amount, Height};
 
-use super::Fate;
 use super::locks::LockOutputs;
 use super::resolver::{Allowance, Resolver, worth_taking};
+use super::{Fate, HoldChoice};
 use crate::LiveState;
 use crate::tx::Commitment;
 use crate::tx::bidding::Urgency;
 use crate::tx::commitment::{FIRST_HOLD, FIRST_LOCK, Joint, VAULT};
-use crate::tx::fees::{LOCK_SPEND_FEE, SplitFees};
+use crate::tx::fees::{BUDGET, LOCK_SPEND_FEE, SplitFees};
 use crate::tx::published::{Outline, secrets_shown};
 use crate::tx::sweep::Take;
 
@@ -25,7 +25,7 @@ pub(super) struct Current<'a> {
 }
 
 impl Resolver<'_> {
-    /// The most urgent outputs come first, since there is only one fee coin.
+    /// The most urgent outputs come first, since there may be only one fee coin.
     pub(super) fn follow_live(
         &mut self,
         outline: &Outline,
@@ -116,6 +116,15 @@ impl Resolver<'_> {
         None
     }
 
+    /// What this side has, or may come to have, behind a split.
+    fn own_in_split(&self, publisher: Side, holds: &[Lock], split: &Joint) -> Amount {
+        let value = |output: &TxOut| output.value.to_sat();
+        let held = holds.iter().zip(&split.tx.output[FIRST_HOLD as usize..]);
+        let held = held.filter(|(hold, _)| (self.closing.hold)(hold) != HoldChoice::Leave);
+        let balance = if publisher == self.closing.side { value(&split.tx.output[0]) } else { 0 };
+        balance + held.map(|(_, output)| value(output)).sum::<Amount>()
+    }
+
     /// Either side publishes the split, so that neither can hold the vault hostage (R9).
     fn follow_split(&mut self, Current { outline, height, live }: Current, split: &Joint) {
         let (publisher, holds, vault) =
@@ -126,7 +135,8 @@ impl Resolver<'_> {
                 && self.reached(self.scripts.penalty_wait().first_tip(height))
             {
                 let signatures = self.countersign(split.digest(), theirs[publisher]);
-                self.offer_prepaid(split.signed(&signatures, &[]), split.value);
+                let most = BUDGET + self.own_in_split(publisher, holds, split);
+                self.offer_split(split.signed(&signatures, &[]), split.value, most);
             }
             return;
         };

@@ -6,6 +6,7 @@ mod breach;
 mod claims;
 mod current;
 mod locks;
+mod offers;
 mod resolver;
 
 use std::collections::BTreeMap;
@@ -16,7 +17,7 @@ use tallyfern_wire::channel::{Coin, Lock, Side};
 use tallyfern_wire::crypto::{SignKey, Signature};
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RevocationSecret, StateNumber};
 
-use crate::tx::ChainView;
+use crate::tx::{BUDGET, ChainView, FeeCoin};
 use crate::{LiveState, Terms};
 
 /// What one side knows of a channel that is ending.
@@ -61,6 +62,39 @@ pub enum Waiver {
 
 type Waivers<'a> = &'a dyn Fn(&PaymentHash) -> Option<Waiver>;
 
+/// One of a resolution's packages, for a side that has coins to back it with.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Bid {
+    /// The channel's outputs that it spends. They name it from block to block.
+    pub lot: Vec<OutPoint>,
+    /// Of its last transaction.
+    pub txid: Txid,
+    /// What another party can take if it is late. It is 0 if there is no deadline.
+    pub stake: Amount,
+    /// The size of fee coin that it needs, if it cannot pay by itself.
+    pub coin_wanted: Option<Amount>,
+}
+
+/// What a side puts behind its bid for a lot.
+#[derive(Clone, Copy, Default)]
+pub struct Backing<'a> {
+    pub coin: Option<FeeCoin<'a>>,
+    /// What it costs to replace a rival that lingers in the mempool. A race pays that up to its
+    /// stake, so a pin that is left standing costs its maker more than it wins.
+    pub pin: Amount,
+}
+
+type Backer<'a> = &'a dyn Fn(&[OutPoint]) -> Backing<'a>;
+
+/// The claim or trunk locks that can be lost if a commitment is late.
+pub fn at_stake<'a>(terms: &Terms, live: impl IntoIterator<Item = &'a LiveState>) -> Amount {
+    let locked = |LiveState { state, .. }: &LiveState| match terms.kind.is_trunk() {
+        true => state.locks.iter().map(|lock| lock.amount).sum(),
+        false => state.claims.iter().map(|claim| claim.amount + BUDGET).sum(),
+    };
+    live.into_iter().map(locked).max().unwrap_or(0)
+}
+
 /// What to do at one tip, and all that has happened up to it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Resolution {
@@ -72,8 +106,8 @@ pub struct Resolution {
     pub packages: Vec<Vec<Transaction>>,
     /// To send to the other side: a signature for each lock that was given up and still stands.
     pub waivers: Vec<(PaymentHash, Signature)>,
-    /// The size of fee coin that would let a package meet the going rate, if it cannot by itself.
-    pub coin_wanted: Option<Amount>,
+    /// One for each package.
+    pub bids: Vec<Bid>,
     /// The next tip at which to resolve again, even if no spend and no knowledge is new.
     pub wake_at: Option<Height>,
     /// `None` while the funding is unspent.
@@ -160,6 +194,16 @@ impl Closing<'_> {
 
     /// For a trunk, some of whose locks may have been waived.
     pub fn resolve_with(&self, chain: ChainView, waivers: Waivers) -> Resolution {
-        resolver::Resolver::new(*self, chain, waivers).run()
+        self.resolve_backed(chain, waivers, &|_| Backing::default())
+    }
+
+    /// For a side that has a coin for each bid, and hears what the mempool refuses.
+    pub fn resolve_backed<'a>(
+        &'a self,
+        chain: ChainView<'a>,
+        waivers: Waivers<'a>,
+        backer: Backer<'a>,
+    ) -> Resolution {
+        resolver::Resolver::new(*self, chain, waivers, backer).run()
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::OutPoint;
 use tallyfern_wire::chain::{Spend, USUAL_FEE_RATE};
 use tallyfern_wire::channel::{Coin, Side, Sides};
 use tallyfern_wire::crypto::Signature;
@@ -10,14 +10,12 @@ use tallyfern_wire::deadlines::{FINALITY_BLOCKS, is_final};
 use tallyfern_wire::{Amount, Height};
 
 use super::current::Current;
-use super::{Closing, Ending, Fate, Published, Resolution, Standing, Waivers};
-use crate::tx::bidding::Urgency;
+use super::{Backer, Closing, Ending, Fate, Published, Resolution, Standing, Waivers, at_stake};
 use crate::tx::commitment::{FIRST_LOCK, OTHER_BALANCE};
 use crate::tx::fees::LOCK_SPEND_FEE;
-use crate::tx::path::output;
 use crate::tx::published::Outline;
 use crate::tx::scripts::Scripts;
-use crate::tx::sweep::{Take, TopUp, child, child_shortfall, sweep, vbytes};
+use crate::tx::sweep::{Take, vbytes};
 use crate::tx::{ChainView, Commitment};
 use crate::{LiveState, Terms};
 
@@ -34,6 +32,7 @@ pub(super) struct Resolver<'a> {
     pub closing: Closing<'a>,
     pub chain: ChainView<'a>,
     pub waivers: Waivers<'a>,
+    pub backer: Backer<'a>,
     pub scripts: Scripts<'a>,
     pub out: Resolution,
     /// What this side's coins would add up to if the chain were free.
@@ -70,11 +69,16 @@ impl Resolution {
 }
 
 impl<'a> Resolver<'a> {
-    pub fn new(closing: Closing<'a>, chain: ChainView<'a>, waivers: Waivers<'a>) -> Self {
+    pub fn new(
+        closing: Closing<'a>,
+        chain: ChainView<'a>,
+        waivers: Waivers<'a>,
+        backer: Backer<'a>,
+    ) -> Self {
         let out = Resolution::with_every_fate(closing.live, Fate::Open);
         let scripts = closing.terms.scripts();
         let counted = BTreeSet::new();
-        Self { closing, chain, waivers, scripts, out, won: 0, counted, waiting: false }
+        Self { closing, chain, waivers, backer, scripts, out, won: 0, counted, waiting: false }
     }
 
     pub fn run(mut self) -> Resolution {
@@ -105,7 +109,11 @@ impl<'a> Resolver<'a> {
         {
             let commitment = Commitment::new(terms, state, side);
             let signatures = self.countersign(commitment.digest(), theirs.commitment);
-            self.offer_prepaid(commitment.signed(signatures), terms.capacity);
+            self.offer_prepaid(
+                commitment.signed(signatures),
+                terms.capacity,
+                at_stake(terms, live),
+            );
         }
     }
 
@@ -220,7 +228,7 @@ impl<'a> Resolver<'a> {
         self.reached(due.saturating_add(self.scripts.penalty_window.into()));
     }
 
-    fn wake_at(&mut self, height: Height) {
+    pub fn wake_at(&mut self, height: Height) {
         self.wait();
         self.out.wake_at = Some(self.out.wake_at.map_or(height, |earlier| earlier.min(height)));
     }
@@ -229,41 +237,6 @@ impl<'a> Resolver<'a> {
         let mut signatures = Sides { host: theirs, guest: theirs };
         signatures[self.closing.side] = self.closing.key.sign(digest);
         signatures
-    }
-
-    /// Offers a commitment, split or second stage that spends `value`, with a child if it needs one.
-    pub fn offer_prepaid(&mut self, tx: Transaction, value: Amount) {
-        let top_up = self.top_up(child_shortfall(&tx, value, &self.chain));
-        let child = top_up.map(|top_up| child(&tx, top_up));
-        self.offer([tx].into_iter().chain(child).collect());
-    }
-
-    /// Offers one transaction that takes `takes` for this side.
-    pub fn offer_sweep(&mut self, takes: &[&Take], urgency: Urgency, allowance: Allowance) {
-        let value = takes.iter().map(|take| take.value).sum();
-        let (Allowance::Spent(prepaid) | Allowance::Returned(prepaid)) = allowance;
-        let with_change = matches!(allowance, Allowance::Returned(_));
-        let vbytes = vbytes(takes.iter().copied(), 1 + usize::from(with_change));
-        // A phone touches its own money only when the going rate has outrun the relay's budget.
-        let mut bid = urgency.bid(vbytes, if with_change { prepaid } else { value }, &self.chain);
-        let own_money = bid.shortfall.min(value - bid.fee);
-        (bid.fee, bid.shortfall) = (bid.fee + own_money, bid.shortfall - own_money);
-        let mine = self.scripts.pay_to(self.closing.side);
-        let mut outputs = vec![output(value - bid.fee.max(prepaid), mine)];
-        if with_change && bid.fee < prepaid {
-            outputs.push(output(prepaid - bid.fee, self.scripts.pay_to(Side::Host)));
-        }
-        let top_up = self.top_up(bid.shortfall);
-        self.offer(vec![sweep(takes, outputs, self.closing.key, top_up)]);
-    }
-
-    fn top_up(&mut self, shortfall: Amount) -> Option<TopUp<'a>> {
-        TopUp::ask(shortfall, &mut self.chain, &mut self.out.coin_wanted)
-    }
-
-    fn offer(&mut self, package: Vec<Transaction>) {
-        self.out.packages.push(package);
-        self.wake_at(self.chain.tip + 1);
     }
 }
 

@@ -192,7 +192,7 @@ fn a_fee_coin_gets_a_commitment_and_its_second_stage_through_a_flood() {
     ledger.mine(1);
     ledger.set_block_txs(4);
     ledger.flood(8, 100, 50.0).unwrap();
-    assert!(host.act(&mut ledger).coin_wanted.is_some());
+    assert!(host.act(&mut ledger).bids[0].coin_wanted.is_some());
     ledger.mine(1);
     assert_eq!(host.resolve(&ledger).ending, None);
     for (coin, tip) in coins.into_iter().zip([4, 12]) {

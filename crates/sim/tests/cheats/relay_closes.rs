@@ -170,7 +170,6 @@ fn a_retired_relay_closes_a_channel_whose_phone_said_closing_and_never_published
 }
 
 #[test]
-#[should_panic(expected = "has cost the relay")]
 fn a_split_of_tiny_holds_costs_the_relay_no_more_than_its_reserve() {
     const HOLDS: usize = 4000;
     let mut world = world();

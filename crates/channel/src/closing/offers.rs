@@ -1,0 +1,88 @@
+//! Paying for what a close broadcasts.
+
+use bitcoin::{OutPoint, Transaction};
+use tallyfern_wire::Amount;
+use tallyfern_wire::channel::Side;
+
+use super::Bid;
+use super::resolver::{Allowance, Resolver};
+use crate::tx::ChainView;
+use crate::tx::bidding::Urgency;
+use crate::tx::path::output;
+use crate::tx::sweep::{Take, TopUp, child, child_shortfall, sweep, vbytes};
+
+impl<'a> Resolver<'a> {
+    /// Offers a commitment or second stage that spends `value`, with a child if it needs one.
+    pub(super) fn offer_prepaid(&mut self, tx: Transaction, value: Amount, stake: Amount) {
+        let pin = self.pin(&[tx.input[0].previous_output], stake);
+        let shortfall = child_shortfall(&tx, value, &self.chain).max(pin);
+        self.offer_with_child(tx, shortfall, stake);
+    }
+
+    /// A split has no deadline, so it gets no child that costs over `most`.
+    pub(super) fn offer_split(&mut self, tx: Transaction, value: Amount, most: Amount) {
+        let shortfall = child_shortfall(&tx, value, &self.chain);
+        self.offer_with_child(tx, if shortfall <= most { shortfall } else { 0 }, 0);
+    }
+
+    fn offer_with_child(&mut self, tx: Transaction, shortfall: Amount, stake: Amount) {
+        let lot = vec![tx.input[0].previous_output];
+        let (top_up, coin_wanted) = self.top_up(&lot, shortfall);
+        let child = top_up.map(|top_up| child(&tx, top_up));
+        self.offer([tx].into_iter().chain(child).collect(), lot, stake, coin_wanted);
+    }
+
+    /// Offers one transaction that takes `takes` for this side.
+    pub(super) fn offer_sweep(&mut self, takes: &[&Take], urgency: Urgency, allowance: Allowance) {
+        let value = takes.iter().map(|take| take.value).sum();
+        let lot: Vec<_> = takes.iter().map(|take| take.outpoint).collect();
+        let (Allowance::Spent(prepaid) | Allowance::Returned(prepaid)) = allowance;
+        let with_change = matches!(allowance, Allowance::Returned(_));
+        let vbytes = vbytes(takes.iter().copied(), 1 + usize::from(with_change));
+        // A phone touches its own money only when the going rate has outrun the relay's budget.
+        let mut bid = urgency.bid(vbytes, if with_change { prepaid } else { value }, &self.chain);
+        let own_money = bid.shortfall.min(value - bid.fee);
+        (bid.fee, bid.shortfall) = (bid.fee + own_money, bid.shortfall - own_money);
+        if let Urgency::Race(_) = urgency {
+            bid.fee = bid.fee.max(self.pin(&lot, value));
+        }
+        let mine = self.scripts.pay_to(self.closing.side);
+        let mut outputs = vec![output(value - bid.fee.max(prepaid), mine)];
+        if with_change && bid.fee < prepaid {
+            outputs.push(output(prepaid - bid.fee, self.scripts.pay_to(Side::Host)));
+        }
+        let (top_up, coin_wanted) = self.top_up(&lot, bid.shortfall);
+        let stake = if let Urgency::None { .. } = urgency { 0 } else { value };
+        self.offer(vec![sweep(takes, outputs, self.closing.key, top_up)], lot, stake, coin_wanted);
+    }
+
+    /// The price of a pin that is worth buying out, or else 0.
+    fn pin(&self, lot: &[OutPoint], stake: Amount) -> Amount {
+        Some((self.backer)(lot).pin).filter(|&price| price <= stake).unwrap_or(0)
+    }
+
+    /// With the size of coin that it takes.
+    fn top_up(
+        &mut self,
+        lot: &[OutPoint],
+        shortfall: Amount,
+    ) -> (Option<TopUp<'a>>, Option<Amount>) {
+        let mut backed = ChainView { fee_coin: (self.backer)(lot).coin, ..self.chain };
+        let view = if backed.fee_coin.is_some() { &mut backed } else { &mut self.chain };
+        let mut wanted = None;
+        (TopUp::ask(shortfall, view, &mut wanted), wanted)
+    }
+
+    fn offer(
+        &mut self,
+        package: Vec<Transaction>,
+        lot: Vec<OutPoint>,
+        stake: Amount,
+        coin_wanted: Option<Amount>,
+    ) {
+        let txid = package.last().expect("no package is empty").compute_txid();
+        self.out.bids.push(Bid { lot, txid, stake, coin_wanted });
+        self.out.packages.push(package);
+        self.wake_at(self.chain.tip + 1);
+    }
+}
