@@ -34,8 +34,8 @@ struct Groups {
     successes: Vec<(Take, Window)>,
     late_successes: Vec<(Take, Window)>,
     timeouts: Vec<(Take, Window)>,
-    /// A waiver fixes the lock time, so these cannot go with timeouts.
-    returns: Vec<(Take, Window)>,
+    /// A waiver fixes the lock time and the payout, so these cannot go with timeouts.
+    returns: Vec<Take>,
 }
 
 impl Resolver<'_> {
@@ -51,7 +51,9 @@ impl Resolver<'_> {
                 }
             }
             self.offer_group(&groups.successes, outputs.allowance);
-            self.offer_group(&groups.returns, outputs.allowance);
+            if !groups.returns.is_empty() {
+                self.offer_returns(&Vec::from_iter(&groups.returns));
+            }
             for contested in [groups.late_successes, groups.timeouts] {
                 self.offer_group(&contested, outputs.allowance);
                 // A rival spend of one lock, stuck in the mempool, would keep the whole group out.
@@ -115,15 +117,17 @@ impl Resolver<'_> {
         let (take, window, group) = if lock.offered_by == side {
             if !self.reached(timeout) {
                 let Some(Waiver::Got(signature)) = waiver else { return };
-                let receiver = &scripts.keys[side.other()];
-                let waived = take(Vec::new(), Wait::default()).waived(&signature, receiver);
+                let (own, receiver) = (&scripts.keys[side], &scripts.keys[side.other()]);
+                let waived = take(Vec::new(), Wait::default()).waived(&signature, own, receiver);
                 // A payee waits for this, so it is made even if a fee coin has to help.
-                return groups.returns.extend(waived.zip(Some(Window::at_once(self.chain.tip))));
+                return groups.returns.extend(waived);
             }
             (take(Vec::new(), wait), Window::at_once(timeout), &mut groups.timeouts)
         } else if waiver == Some(Waiver::Given) {
             if self.chain.tip < timeout {
-                let signature = take(Vec::new(), Wait::default()).sign_waiver(self.closing.key);
+                let (lock_output, offerer) =
+                    (take(Vec::new(), Wait::default()), &scripts.keys[lock.offered_by]);
+                let signature = lock_output.sign_waiver(offerer, self.closing.key);
                 self.out.waivers.push((lock.hash, signature));
             }
             return self.wait_for_them(timeout);

@@ -7,7 +7,7 @@ use tallyfern_wire::channel::Side;
 use super::Bid;
 use super::resolver::{Allowance, Resolver};
 use crate::tx::ChainView;
-use crate::tx::bidding::Urgency;
+use crate::tx::bidding::{Urgency, Window};
 use crate::tx::path::output;
 use crate::tx::sweep::{Take, TopUp, child, child_shortfall, sweep, vbytes};
 
@@ -54,6 +54,21 @@ impl<'a> Resolver<'a> {
         let (top_up, coin_wanted) = self.top_up(&lot, bid.shortfall);
         let stake = if let Urgency::None { .. } = urgency { 0 } else { value };
         self.offer(vec![sweep(takes, outputs, self.closing.key, top_up)], lot, stake, coin_wanted);
+    }
+
+    /// Offers one transaction that takes waived locks back. Their payouts are fixed, so only a fee
+    /// coin can raise its fee.
+    pub(super) fn offer_returns(&mut self, takes: &[&Take]) {
+        let own = self.scripts.keys[self.closing.side];
+        let payouts: Vec<_> = takes.iter().map(|take| take.waived_payout(&own)).collect();
+        let value: Amount = takes.iter().map(|take| take.value).sum();
+        let fee = value - payouts.iter().map(|payout| payout.value.to_sat()).sum::<Amount>();
+        let lot: Vec<_> = takes.iter().map(|take| take.outpoint).collect();
+        let urgency = Urgency::Race(Window::at_once(self.chain.tip));
+        let bid = urgency.bid(vbytes(takes.iter().copied(), takes.len()), fee, &self.chain);
+        let shortfall = bid.shortfall.max(self.pin(&lot, value).saturating_sub(fee));
+        let (top_up, coin_wanted) = self.top_up(&lot, shortfall);
+        self.offer(vec![sweep(takes, payouts, self.closing.key, top_up)], lot, value, coin_wanted);
     }
 
     /// The price of a pin that is worth buying out, or else 0.

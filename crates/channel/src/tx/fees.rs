@@ -22,6 +22,8 @@ const SPLIT_VBYTES: u64 = 180;
 pub const BUDGET: Amount = 12_000 * USUAL_FEE_RATE;
 /// Added to a lock's output, so that a lock of any amount is worth taking at the usual rate.
 pub(crate) const LOCK_SPEND_FEE: Amount = 160 * USUAL_FEE_RATE;
+/// What a waived lock leaves for the fee of its return: four times the usual.
+pub(crate) const WAIVER_FEE: Amount = 680 * USUAL_FEE_RATE;
 
 /// The part of a channel's capacity that the host sets aside for chain fees. What a close does not
 /// use returns to the host.

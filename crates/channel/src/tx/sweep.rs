@@ -9,7 +9,7 @@ use tallyfern_wire::crypto::{SECP, SignKey, Signature, VerifyKey};
 
 use super::bidding::going_rate;
 use super::commitment::ANCHOR;
-use super::fees::{COIN_INPUT_VBYTES, FRAME_VBYTES, OUTPUT_VBYTES};
+use super::fees::{COIN_INPUT_VBYTES, FRAME_VBYTES, OUTPUT_VBYTES, WAIVER_FEE};
 use super::path::{Path, input, leaf_hash, output, transaction};
 use super::scripts::{Wait, anchor, even_key, pay_to};
 use super::{ChainView, FeeCoin};
@@ -23,8 +23,6 @@ enum Covers {
     Everything,
     /// `SINGLE|ANYONECANPAY`: this input and the output in the same place.
     OwnPayout,
-    /// `NONE|ANYONECANPAY`: this input, and a lock time.
-    OwnInput,
 }
 
 impl Covers {
@@ -33,9 +31,6 @@ impl Covers {
             Covers::Everything => (TapSighashType::All, EcdsaSighashType::All),
             Covers::OwnPayout => {
                 (TapSighashType::SinglePlusAnyoneCanPay, EcdsaSighashType::SinglePlusAnyoneCanPay)
-            }
-            Covers::OwnInput => {
-                (TapSighashType::NonePlusAnyoneCanPay, EcdsaSighashType::NonePlusAnyoneCanPay)
             }
         }
     }
@@ -62,21 +57,28 @@ impl Take {
         self.sign(self.payout_digest(payout), key)
     }
 
-    /// Lets a trunk lock's offerer spend it at once, to any outputs and at any fee.
-    pub fn sign_waiver(&self, receiver: &SignKey) -> Signature {
-        self.sign(self.waiver_digest(), receiver)
+    /// Lets a trunk lock's offerer spend it at once. The script takes the same signature beside the
+    /// preimage, from anybody, so it must fix the payout.
+    pub fn sign_waiver(&self, offerer: &VerifyKey, receiver: &SignKey) -> Signature {
+        self.presign(&self.waived_payout(offerer), receiver)
     }
 
     /// The offerer's spend, unless `waiver` is wrong or was made for another commitment.
-    pub fn waived(mut self, waiver: &Signature, receiver: &VerifyKey) -> Option<Self> {
-        self.verifies(self.waiver_digest(), waiver, receiver).then(|| {
-            self.path.waiver = self.encode(waiver, Covers::OwnInput);
+    pub fn waived(
+        mut self,
+        waiver: &Signature,
+        offerer: &VerifyKey,
+        receiver: &VerifyKey,
+    ) -> Option<Self> {
+        let digest = self.payout_digest(&self.waived_payout(offerer));
+        self.verifies(digest, waiver, receiver).then(|| {
+            self.path.waiver = self.encode(waiver, Covers::OwnPayout);
             self
         })
     }
 
-    fn waiver_digest(&self) -> [u8; 32] {
-        Draft::new(&[self], Vec::new(), None).digest(0, self, Covers::OwnInput)
+    pub fn waived_payout(&self, offerer: &VerifyKey) -> TxOut {
+        output(self.value.saturating_sub(WAIVER_FEE), pay_to(offerer))
     }
 
     fn payout_digest(&self, payout: &TxOut) -> [u8; 32] {

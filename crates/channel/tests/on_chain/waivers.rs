@@ -1,10 +1,14 @@
 //! A published trunk lock goes back early with its receiver's signature, and with nothing less.
 
-use bitcoin::{Transaction, Witness};
+use bitcoin::EcdsaSighashType::{NonePlusAnyoneCanPay, SinglePlusAnyoneCanPay};
+use bitcoin::secp256k1::Parity;
+use bitcoin::sighash::SighashCache;
+use bitcoin::{Script, ScriptBuf, Transaction, Witness};
 use tallyfern_chain::{Ledger, Rejection};
 use tallyfern_channel::closing::{Fate, Waiver};
 use tallyfern_wire::channel::Side::{Guest, Host};
 use tallyfern_wire::channel::{ChannelKind, Side};
+use tallyfern_wire::crypto::{SECP, Signature};
 use tallyfern_wire::deadlines::trunk_timeout;
 use tallyfern_wire::{Amount, PaymentHash};
 
@@ -98,4 +102,36 @@ fn a_lock_on_an_older_trunk_has_no_waiver() {
     assert!(host.waivers.is_empty());
     let [host, _] = finish(&mut ledger, [&host, &guest.knowing([0])]);
     assert!(matches!(host.locks[&hash(0)], Fate::Succeeded { .. }));
+}
+
+#[test]
+fn a_waiver_beside_the_preimage_pays_nobody_but_the_offerer() {
+    let (ledger, _, host, _) = waived(TRUNK, Host, 90_000);
+    let mut tx = only_offer(&host, &ledger);
+    let [_, waiver, script] = tx.input[0].witness.to_vec().try_into().unwrap();
+    tx.input[0].witness = Witness::from_slice(&[&waiver[..], &preimage(0).0, &script]);
+    assert_eq!(ledger.clone().force(tx.clone()), Ok(()));
+    let (mut smaller, mut elsewhere) = (tx.clone(), tx);
+    smaller.output[0].value /= 2;
+    elsewhere.output[0].script_pubkey = ScriptBuf::new_p2a();
+    for tx in [smaller, elsewhere] {
+        assert!(matches!(ledger.clone().force(tx), Err(Rejection::Script { .. })));
+    }
+}
+
+#[test]
+fn a_waiver_that_leaves_the_outputs_open_is_never_broadcast() {
+    let (ledger, _, mut host, guest) = waived(TRUNK, Host, 90_000);
+    let tx = only_offer(&host, &ledger);
+    let (script, value) = (Script::from_bytes(&tx.input[0].witness[2]), 90_160);
+    let (key, parity) =
+        (guest.key.keypair().secret_key(), guest.key.keypair().x_only_public_key().1);
+    let key = if parity == Parity::Even { key } else { key.negate() };
+    for (flag, offers) in [(SinglePlusAnyoneCanPay, 1), (NonePlusAnyoneCanPay, 0)] {
+        let value = bitcoin::Amount::from_sat(value);
+        let digest = SighashCache::new(&tx).p2wsh_signature_hash(0, script, value, flag).unwrap();
+        let signature = Signature(SECP.sign_ecdsa(&digest.into(), &key).serialize_compact());
+        host.waivers.insert(hash(0), Waiver::Got(signature));
+        assert_eq!(host.resolve(&ledger).packages.len(), offers);
+    }
 }

@@ -234,7 +234,7 @@ impl Tower {
 pub struct Node {
     terms: Terms,
     pub side: Side,
-    key: SignKey,
+    pub key: SignKey,
     pub live: Vec<LiveState>,
     pub publish: bool,
     pub revoked_below: StateNumber,

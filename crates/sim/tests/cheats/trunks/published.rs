@@ -86,7 +86,6 @@ fn control_a_waiver_and_a_false_preimage_spend_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "delivered, received, and what the payer took from the trunk")]
 fn a_waiver_does_not_let_whoever_knows_the_preimage_take_the_lock() {
     copy_a_waiver(true);
 }
