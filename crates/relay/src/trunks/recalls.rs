@@ -88,10 +88,7 @@ impl Relay {
     /// Only the close can check the signature, as a reorg can put the other commitment on chain.
     pub(crate) fn on_waiver(&mut self, relay: RelayId, tag: Tag, hash: PaymentHash, it: Signature) {
         let is_theirs = self.peers[relay].trunks.get(&tag).is_some() && self.takes_waivers(&tag);
-        let is_own_lock = self.channels.get(&tag).filter(|_| is_theirs).is_some_and(|record| {
-            let mut locks = record.channel.live_states().filter_map(|live| live.state.lock(&hash));
-            locks.any(|lock| lock.offered_by == record.channel.side())
-        });
+        let is_own_lock = is_theirs && self.has_own_lock(&tag, &hash);
         if is_own_lock && self.waivers.keep(tag, hash, Waiver::Got(it)) {
             self.resolve_again(tag);
         }

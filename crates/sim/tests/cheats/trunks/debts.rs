@@ -79,7 +79,6 @@ fn control_a_repayment_that_is_published_is_made_once() {
 }
 
 #[test]
-#[should_panic(expected = "left: 400000")]
 fn a_peers_own_lock_with_the_hash_of_a_debt_does_not_get_it_repaid_twice() {
     assert_eq!(publish_a_repayment(true), AMOUNT);
 }
@@ -87,7 +86,6 @@ fn a_peers_own_lock_with_the_hash_of_a_debt_does_not_get_it_repaid_twice() {
 /// The guest's signature is lost, and the trunk closes in the state before. `Claimed` is only the
 /// shortest way to a debt.
 #[test]
-#[should_panic(expected = "the payer has paid its relay, which must pass that on")]
 fn a_repayment_that_is_not_in_the_published_state_is_made_on_the_next_trunk() {
     let mut world = World::new(shape(2));
     world.pay(1, 0, AMOUNT, Expiry::After(FAR)).unwrap();
