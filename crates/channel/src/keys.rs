@@ -47,6 +47,12 @@ impl ChannelKeys {
         self.seed != NO_SEED
     }
 
+    /// Whether the signing key follows from the seed. A relay's did before 0.5.0, so that all its
+    /// attempts to open with one coin had the same secrets.
+    pub fn is_signer_from_seed(&self) -> bool {
+        Self::new(self.seed).signing_secret == self.signing_secret
+    }
+
     /// Whether `secret` is this side's for `state`, which may be any number.
     pub fn revokes(&self, state: StateNumber, secret: &RevocationSecret) -> bool {
         self.has_seed() && state <= LAST_STATE && self.revocation_secret(state) == *secret

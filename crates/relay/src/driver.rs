@@ -16,6 +16,7 @@ use tallyfern_replica::{self as replica, Replica};
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::crypto::DhKey;
+use tallyfern_wire::crypto::Secret;
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
@@ -198,7 +199,7 @@ impl Driver {
                 let (settings, now_ms) = (self.settings.clone(), self.now_ms());
                 let mut relay =
                     spawn_blocking(move || Relay::load(settings, &state, now_ms)).await??;
-                relay.take_over(self.replica.observer().standing().first_term);
+                relay.take_over(self.replica.observer().standing().first_term, Secret::random());
 
                 // Freeing the relay takes a while, and its phones should be on their way by then.
                 let _ended = self.lead(term, relay).await;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_replica::StateView;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::forwarding::{Bucket, Forwarding};
-use tallyfern_wire::payment::{Notice, SpareKey};
+use tallyfern_wire::payment::{Face, Notice, SpareKey};
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Ending, Offer};
 use tallyfern_wire::{PaymentHash, RelayId};
@@ -129,14 +129,31 @@ impl Relay {
             return None;
         }
         self.forwardings.addresses.table.edit(&hash)?.key = Some(key);
-        let payment = self.payments.redirect(&hash, to, notice);
-        let (face, errand) = (payment.face, Errand::Notice { crowded: payment.crowded });
-
+        let (errand, face) = self.send_notice(hash, to, notice);
         self.peer(from).outbox.cancel(errand, face);
         self.tell_peer(from, ToPeer::Withdrawn(hash));
-
-        self.peer(to).outbox.push(errand, face);
         Some(())
+    }
+
+    /// For a payment that is held again. If its payee has moved away and back, the attempt may have
+    /// been for a letter that was being withdrawn, and has dropped the notice of the next.
+    pub(crate) fn repeat_notice(&mut self, hash: PaymentHash) {
+        let moved = self.forwardings.addresses.table.get(&hash).filter(|it| it.key.is_some());
+        if let Some((address, payment)) = moved.zip(self.payments.get(&hash)) {
+            self.send_notice(hash, payment.payee_relay, Box::new(address.notice.clone()));
+        }
+    }
+
+    fn send_notice(
+        &mut self,
+        hash: PaymentHash,
+        to: RelayId,
+        notice: Box<Notice>,
+    ) -> (Errand, Face) {
+        let payment = self.payments.redirect(&hash, to, notice);
+        let (face, errand) = (payment.face, Errand::Notice { crowded: payment.crowded });
+        self.peer(to).outbox.push(errand, face);
+        (errand, face)
     }
 
     /// If this is lost, the letter lapses at its cutoff, and no release of it is taken.

@@ -19,10 +19,11 @@ const MAX_ATTEMPTS: usize = 32;
 const OFFER_LIFETIME_MS: u64 = 30_000;
 const NO_FUNDS: &str = "the relay has no funds free just now";
 
-/// A relay's keys in the channel whose funding spends `first_input` as the relay's first.
-/// An output can fund only one channel, so the keys serve only one.
+/// The keys that spend a relay's side of the channel whose funding spends `first_input` as the
+/// relay's first. They follow from the chain, so they outlast its records (R24). They cannot revoke.
 pub fn channel_keys(seed: &Secret, first_input: OutPoint) -> ChannelKeys {
-    ChannelKeys::new(seed.derive("channel seed", &[&codec::encode(&first_input)]))
+    let root = seed.derive("channel seed", &[&codec::encode(&first_input)]);
+    ChannelKeys::without_seed(ChannelKeys::new(root).signing_secret())
 }
 
 /// A channel that the relay has answered for and not yet signed. Dropping it costs nothing.
@@ -44,8 +45,17 @@ impl Relay {
     ) -> Option<Stake> {
         let coins = if cost(0) == 0 { Vec::new() } else { self.take_coins(cost)? };
         let first_input = old_funding.or(coins.first().map(|coin| coin.0))?;
-        let keys = channel_keys(&self.settings.seed, first_input);
-        Some(Stake::new(keys, balance, coins, self.purse.change_key()))
+        Some(Stake::new(self.draw_keys(first_input), balance, coins, self.purse.change_key()))
+    }
+
+    /// A coin can go into many attempts, and after a reorg into a second channel. So each has a
+    /// revocation seed of its own, which comes from chance: old disks would repeat a counter.
+    fn draw_keys(&mut self, first_input: OutPoint) -> ChannelKeys {
+        self.chance = self.chance.derive("next attempt", &[]);
+        let seed = &self.settings.seed;
+        let signing_secret = channel_keys(seed, first_input).signing_secret();
+        let context: [&[u8]; 2] = [&self.chance.0, &signing_secret.0];
+        ChannelKeys::with_signer(seed.derive("revocation seed", &context), signing_secret)
     }
 
     pub(crate) fn release_stake(&mut self, stake: &Stake) {
@@ -65,7 +75,7 @@ impl Relay {
         let Offered { draft, party, replaces, .. } =
             *offered.ok_or(Violation("an opening message out of turn"))?;
         self.release_stake(draft.stake());
-        // The same coins and keys give the same channel, which must not replace its record.
+        // A record must never be replaced.
         require(self.channels.get(&draft.tag()).is_none(), "a channel is opened twice")?;
         require(replaces.is_none_or(|old| self.can_splice(&old)), "the channel is closing")?;
         let (funded, answer) = draft.fund(commit)?;
@@ -176,10 +186,8 @@ impl Relay {
                 self.session(connection).wants_splice || self.open_channel(&old).is_none();
             is_needed.then_some(())?;
             self.stake(least, Some(terms.funding), cost(least)).or_else(|| {
-                let (coins, keys) = (
-                    self.take_from_reserve(cost(least))?,
-                    channel_keys(&self.settings.seed, terms.funding),
-                );
+                let coins = self.take_from_reserve(cost(least))?;
+                let keys = self.draw_keys(terms.funding);
                 Some(Stake::new(keys, least, coins, self.purse.change_key()))
             })
         });
@@ -205,11 +213,10 @@ impl Relay {
             return Ok(());
         }
         let offered = self.session(connection).offered.take();
-        // None is the phone's fault: a close may have begun, an earlier copy of it has signed, or
-        // an abandoned funding has confirmed with the same coin.
+        // Neither is the phone's fault: a close may have begun, or an abandoned funding has
+        // confirmed with the same coin.
         let is_void = |it: &Offered| {
-            self.channels.get(&it.draft.tag()).is_some()
-                || it.replaces.is_some_and(|old| !self.can_splice(&old))
+            it.replaces.is_some_and(|old| !self.can_splice(&old))
                 || it.draft.stake().coins().any(|coin| self.purse.spendable(coin).is_none())
         };
         if offered.as_deref().is_some_and(is_void) {

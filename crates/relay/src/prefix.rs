@@ -4,6 +4,7 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Prefix {
+    Doubts = b'D',
     Editions = b'E',
     Hellos = b'H',
     Waivers = b'J',

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyfern_channel::Violation;
 use tallyfern_replica::StateView;
 use tallyfern_wire::backup::Receipt;
-use tallyfern_wire::crypto::{DhKey, DhPublic, SignKey};
+use tallyfern_wire::crypto::{DhKey, DhPublic, Secret, SignKey};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, RelayId, Tag, frame};
 
@@ -24,7 +24,7 @@ use crate::mail::Mailboxes;
 use crate::members::Member;
 use crate::pace::Pace;
 use crate::paging::Paging;
-use crate::payments::{Payments, Releases};
+use crate::payments::{Doubts, Payments, Releases};
 use crate::peers::{Peer, Peers};
 use crate::reorgs::{Amends, Recent};
 use crate::rollback::Rollback;
@@ -39,9 +39,12 @@ pub struct Relay {
     pub(crate) settings: Settings,
     pub(crate) link_key: DhKey,
     pub(crate) identity_key: SignKey,
+    /// Drawn at `take_over`, and moved on by each attempt to open a channel.
+    pub(crate) chance: Secret,
     pub(crate) channels: Channels,
     /// What this relay's phones pay (R1).
     pub(crate) payments: Payments,
+    pub(crate) doubts: Doubts,
     pub(crate) releases: Releases,
     /// What they are paid.
     pub(crate) mail: Mailboxes,
@@ -96,8 +99,10 @@ impl Relay {
         Ok(Self {
             link_key: settings.seed.link_key(),
             identity_key: settings.seed.identity_key(),
+            chance: Secret([0; 32]),
             channels,
             payments,
+            doubts: Doubts::load(state)?,
             releases: Releases::default(),
             mail,
             paging: Paging::load(state)?,
@@ -289,6 +294,7 @@ impl Relay {
         self.recent.write_changes(&mut turn.batch);
         self.amends.write_changes(&mut turn.batch);
         self.waivers.write_changes(&mut turn.batch);
+        self.doubts.write_changes(&mut turn.batch);
         let next_timer_ms = self.timers.first().map(|&(at_ms, _)| at_ms);
         let is_busy = has_backlog || self.sessions.has_touched();
         turn.wake_at_ms = if is_busy { Some(self.now_ms) } else { next_timer_ms };

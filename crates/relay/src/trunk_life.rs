@@ -302,17 +302,10 @@ impl Relay {
         })?;
         let basis =
             Basis { kind, penalty_window: self.settings.directory.penalty_window, splice: None };
-        let Ok((draft, answer)) = Draft::accept(basis, stake.clone(), guest.clone()) else {
+        let Ok((draft, answer)) = Draft::accept(basis, stake.clone(), guest) else {
             self.release_stake(&stake);
             return None;
         };
-        // The same coins give the same trunk, which the relay may have signed before a cut. While
-        // they are reserved it takes others, so there is at most one try for each record.
-        if self.channels.get(&draft.tag()).is_some() {
-            let answer = self.accept_trunk(relay, kind, guest);
-            self.release_stake(&stake);
-            return answer;
-        }
         let offered =
             Offered { draft, party: Party::Relay(relay), replaces: None, until_ms: u64::MAX };
         self.peer(relay).offered = Some(Box::new(offered));

@@ -15,6 +15,7 @@ use bitcoin::OutPoint;
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::Violation;
 use tallyfern_replica::{Batch, StateView};
+use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Outcome;
 use tallyfern_wire::{ConnectionId, Height, PaymentHash, RelayId};
@@ -34,7 +35,7 @@ pub(crate) struct Rollback {
     callers: BTreeSet<ConnectionId>,
     /// By funding output: the channels that the lost records had opened.
     strays: Table<OutPoint, Stray>,
-    /// What peers have reported of the payments to their phones.
+    /// What peers have reported of the payments to their phones. A refund stands only from its height.
     outcomes: Table<PaymentHash, Outcome>,
     reading: Reading,
 }
@@ -119,8 +120,12 @@ impl Rollback {
 impl Relay {
     /// Comes right after `load`. `first_term` is the first that had a leader in this replica's
     /// process. If the relay has served since then, this is a failover, and nobody is waited for.
-    pub fn take_over(&mut self, first_term: Option<u64>) {
-        let served_in = self.rollback.standing.get(&()).and_then(|it| it.served_in);
+    /// `chance` must never have been given before, by any replica.
+    pub fn take_over(&mut self, first_term: Option<u64>, chance: Secret) {
+        self.chance = chance;
+        // Before 0.5.0 a relay could serve with no witness.
+        let confirmed = self.rollback.standing.get(&()).filter(|it| !it.is_unconfirmed);
+        let served_in = confirmed.and_then(|it| it.served_in);
         let (height, term) = (self.height(), self.rollback.term);
         if self.rollback.is_old() {
             return;

@@ -18,8 +18,6 @@ use crate::{LoadError, Node, Output, Prefix, Relay};
 const EDITION_MS: u64 = 1000;
 /// How long a start waits for the rest once a witness has answered. A peer dials again within 300 ms.
 const STRAGGLER_MS: u64 = 1000;
-/// How long it waits for the first.
-const SILENCE_MS: u64 = 3000;
 /// What one peer may say meanwhile.
 const MAX_PUT_OFF_BYTES: usize = 8 << 20;
 /// Far more trunks than two relays ever have.
@@ -47,7 +45,7 @@ struct Editions {
 
 #[derive(Default)]
 struct Wait {
-    /// From when the relay took links.
+    /// From when the first witness answered.
     since_ms: Option<u64>,
     /// With their size.
     put_off: BTreeMap<(RelayId, ConnectionId), (Vec<ToPeer>, usize)>,
@@ -169,41 +167,26 @@ impl Relay {
             self.halt(format!("{witness} has its seal on a later edition of its records"));
         }
         self.rollback.witnesses.answered.insert(witness, connection);
-        if !self.rollback.witnesses.are_awaited() {
-            self.confirm();
-        }
     }
 
-    fn confirm(&mut self) {
-        if self.rollback.is_unconfirmed() {
-            self.rollback.change(|it| it.is_unconfirmed = false);
-            // Their commitments have been held back.
-            Vec::from_iter(self.channels.unsettled())
-                .into_iter()
-                .for_each(|tag| self.resolve_again(tag));
-        }
-    }
-
-    /// Silence only delays a start. If all are silent the relay serves, but publishes nothing yet.
+    /// The relay serves nobody until a witness has answered, unless the directory lists none.
     pub(super) fn serve_if_due(&mut self) {
         let Some(wait) = &mut self.rollback.witnesses.wait else { return };
-        let since_ms = *wait.since_ms.get_or_insert(self.now_ms);
+        let since_ms = (!self.rollback.witnesses.answered.is_empty())
+            .then(|| *wait.since_ms.get_or_insert(self.now_ms));
         let (directory, answered) = (&self.settings.directory, &self.rollback.witnesses.answered);
         let peers = self.other_relays().filter(|&relay| !directory.status(relay).has_ended());
         let towers = directory.running_towers().map(|tower| Node::Tower(tower.id));
         let has_all = peers.map(Node::Relay).chain(towers).all(|it| answered.contains_key(&it));
-        let has_any = !answered.is_empty();
-        let patience_ms = if has_any { STRAGGLER_MS } else { SILENCE_MS };
-        if !has_all && !self.is_due(since_ms + patience_ms, Timer::Witnesses) {
+        if !has_all && !since_ms.is_some_and(|ms| self.is_due(ms + STRAGGLER_MS, Timer::Witnesses))
+        {
             return;
         }
         let (wait, term) = (self.rollback.witnesses.wait.take(), self.rollback.term);
-        self.rollback.change(|it| it.served_in = Some(term));
-        match has_any {
-            true => self.confirm(),
-            false => {
-                tracing::warn!("no tower or relay answers, so this relay closes no channel yet")
-            }
+        self.rollback.change(|it| (it.served_in, it.is_unconfirmed) = (Some(term), false));
+        // Their commitments have been held back.
+        for tag in Vec::from_iter(self.channels.unsettled()) {
+            self.resolve_again(tag);
         }
         for (link, (messages, _)) in wait.into_iter().flat_map(|wait| wait.put_off) {
             if self.link_to(link.0) == Some(Some(link.1))

@@ -10,7 +10,8 @@ use tallyfern_relay::{self as relay, Gate, Node, Output, Proposal, Relay, Sentry
 use tallyfern_replica::store::{MemoryStore, Store};
 use tallyfern_replica::{Event, Identity, Machine, StateView, TICK, Write};
 use tallyfern_wire::chain::USUAL_FEE_RATE;
-use tallyfern_wire::{Amount, Height, RelayId};
+use tallyfern_wire::crypto::{Secret, digest};
+use tallyfern_wire::{Amount, Height, RelayId, codec};
 
 use crate::{Actor, Dial, Env, Input, Party};
 
@@ -126,7 +127,9 @@ impl ReplicaNode {
         let now_ms = env.now_ms() - self.started_ms;
         let relay = Relay::load(relay_settings(env, self.relay), state, now_ms);
         let mut relay = relay.expect("a relay reads what it wrote");
-        relay.take_over(self.machine.standing().first_term);
+        // The world's clock never goes back, whatever the disks do.
+        let chance = Secret(digest("chance", &[&codec::encode(&(env.now_ms(), self.index))]));
+        relay.take_over(self.machine.standing().first_term, chance);
         (self.sentry, self.last_cursor) = (None, None);
         env.stop_following(self.me);
         env.follow_chain(self.me, relay.cursor());

@@ -10,17 +10,28 @@ use crate::scene::*;
 const PAYEES_RELAY: Party = Party::Replica(1, 0);
 const THIRD_RELAY: Party = Party::Replica(2, 0);
 
-/// The backup has the payment as held for the second relay, which has paid its payee since. The third
-/// relay has had no part in it, and may report it as unclaimed.
-fn abandon_in_mid_claim(third_lies: bool) {
+#[derive(Clone, Copy, PartialEq)]
+enum Backup {
+    /// It has the payment as held for the second relay, whose claim was never answered.
+    InMidClaim,
+    /// It is older than the payment, of which the second relay has kept nothing either.
+    WithNoRecord,
+}
+
+/// The second relay has paid the payee since the backup. `liar` reports the payment as unclaimed,
+/// before the second relay can show a preimage.
+fn abandon_after_a_claim(backup: Backup, liar: Option<Party>) -> World {
     let mut world = World::new(shape(3));
     let offers = overhear_offers(&mut world, PAYER);
+    world.snapshot(RELAY);
     hold(&mut world, 100);
     let face = offers.borrow().last().unwrap().face;
-    world.snapshot(RELAY);
-    world.rewrite((PAYEES_RELAY, RELAY), |all| {
-        all.retain(|it| !matches!(it, ToPeer::Claimed(_) | ToPeer::Wish(..)))
-    });
+    if backup == Backup::InMidClaim {
+        world.snapshot(RELAY);
+        world.rewrite((PAYEES_RELAY, RELAY), |all| {
+            all.retain(|it| !matches!(it, ToPeer::Claimed(_) | ToPeer::Wish(..)))
+        });
+    }
     visit(&mut world, PAYEE);
     assert_eq!(world.wallet(PAYEE).balance().channel, START + AMOUNT);
 
@@ -30,17 +41,28 @@ fn abandon_in_mid_claim(third_lies: bool) {
     world.env.relay_stores[0] = RelayStore::default();
     world.start(RELAY, Disk::Old);
     world.run_for(5000);
-    world.rewrite((THIRD_RELAY, RELAY), move |all| {
-        if third_lies && all.iter().any(|it| matches!(it, ToPeer::Witness(..))) {
-            all.push(ToPeer::Letters(vec![(face, None)], None));
-        }
-    });
+    if let Some(liar) = liar {
+        world.rewrite((liar, RELAY), move |all| {
+            if all.iter().any(|it| matches!(it, ToPeer::Witness(..))) {
+                all.push(ToPeer::Letters(vec![(face, None)], None));
+            }
+        });
+    }
     world.delay(PAYEES_RELAY, RELAY, 100);
     world.set_status(0, RelayStatus::Abandoned);
     world.run_for(5000);
     [PAYER, PAYEE].into_iter().for_each(|phone| world.wake(phone));
     world.run_to_height(world.height() + 200);
-    let is_refunded = shows(&world, PAYER, |it| matches!(it, Event::Refunded { .. }));
+    world
+}
+
+fn is_refunded(world: &World) -> bool {
+    shows(world, PAYER, |it| matches!(it, Event::Refunded { .. }))
+}
+
+fn abandon_in_mid_claim(liar: Option<Party>) {
+    let world = abandon_after_a_claim(Backup::InMidClaim, liar);
+    let is_refunded = is_refunded(&world);
     let (payer, payee) = (worth(&world, PAYER), worth(&world, PAYEE));
     assert!(
         !is_refunded && payer <= START - AMOUNT && shows(&world, PAYEE, is_received),
@@ -50,11 +72,23 @@ fn abandon_in_mid_claim(third_lies: bool) {
 
 #[test]
 fn control_an_abandoned_relay_takes_the_hold_of_a_payment_that_was_claimed() {
-    abandon_in_mid_claim(false);
+    abandon_in_mid_claim(None);
 }
 
 #[test]
-#[should_panic(expected = "refunded: true, and the payer has")]
 fn a_third_relay_cannot_have_an_abandoned_relay_refund_a_payment_that_was_claimed() {
-    abandon_in_mid_claim(true);
+    abandon_in_mid_claim(Some(THIRD_RELAY));
+}
+
+#[test]
+#[should_panic(expected = "it is both paid and refunded")]
+fn a_third_relay_cannot_have_an_abandoned_relay_refund_a_payment_that_is_in_no_record() {
+    let world = abandon_after_a_claim(Backup::WithNoRecord, Some(THIRD_RELAY));
+    assert!(shows(&world, PAYEE, is_received));
+    assert!(!is_refunded(&world), "it is both paid and refunded");
+}
+
+#[test]
+fn a_preimage_outweighs_an_earlier_report_that_a_payment_is_unclaimed() {
+    abandon_in_mid_claim(Some(PAYEES_RELAY));
 }

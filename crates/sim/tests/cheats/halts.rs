@@ -1,10 +1,15 @@
 //! R24: nobody can halt a sound relay.
 
-use tallyfern_relay::Relay;
-use tallyfern_sim::{Party, Shape, World};
+use std::collections::BTreeSet;
+
+use tallyfern_channel::ChannelKeys;
+use tallyfern_relay::{Input, Relay};
+use tallyfern_replica::{Bytes, StateView};
+use tallyfern_sim::{Death, Disk, Party, RelayStore, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::peer::Revoked;
-use tallyfern_wire::phone::{ToPhone, ToRelay};
+use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
+use tallyfern_wire::{ConnectionId, codec};
 
 use crate::handset::Handset;
 use crate::scene::*;
@@ -14,9 +19,8 @@ fn proof_of_old_disks(world: &World, replica: Party) -> Option<String> {
     Relay::load(settings, &world.replica_state(replica), 0).unwrap().status().old_disks
 }
 
-/// Two attempts to open get the same coin of the relay's, and so the same revocation secrets.
+/// Two attempts to open get the same coin of the relay's.
 #[test]
-#[should_panic(expected = "left: (Some(\"a phone has its secret for a later state of a chann")]
 fn a_stranger_cannot_halt_a_relay_with_the_secret_of_another_attempt() {
     let mut world = World::new(Shape { replicas: 3, assures_room: false, ..shape(1) });
     let mut stranger = Handset::new(&mut world, 0, 0);
@@ -43,4 +47,92 @@ fn a_stranger_cannot_halt_a_relay_with_the_secret_of_another_attempt() {
     let is_saved = |it: &Event| matches!(it, Event::Saved { .. });
     let serves = world.run_until(30_000, |world| shows(world, PAYER, is_saved));
     assert_eq!((proof_of_old_disks(&world, RELAY), serves), (None, true));
+}
+
+#[test]
+fn attempts_on_one_coin_share_no_secret_across_a_failover_or_old_disks() {
+    let mut world = World::new(Shape { replicas: 3, assures_room: false, ..shape(1) });
+    let mut stranger = Handset::new(&mut world, 0, 0);
+    world.run_until_quiet();
+    world.env.shape.replicas_of(0).for_each(|replica| world.snapshot(replica));
+    let mut attempts = Vec::new();
+    let mut attempt = |world: &mut World| {
+        stranger.connect(world, None);
+        let (channel, _) = stranger.ask_for_channel(world, 0, 0).unwrap();
+        attempts.push((channel.terms().keys.host, channel.state().revocation_hashes.host));
+    };
+    attempt(&mut world);
+    attempt(&mut world);
+    world.kill(world.leader(0).unwrap(), Death::Crash);
+    world.run_for(5000);
+    attempt(&mut world);
+    // Its only witnesses forget, so the relay goes on from the same old disks twice.
+    world.env.history.has_old_disks = true;
+    for _ in 0..2 {
+        world.kill_relay(0);
+        TOWERS.into_iter().for_each(|tower| world.kill(tower, Death::Crash));
+        TOWERS.into_iter().for_each(|tower| world.start(tower, Disk::Empty));
+        world.env.relay_stores[0] = RelayStore::default();
+        world.env.shape.replicas_of(0).for_each(|replica| world.start(replica, Disk::Old));
+        world.run_for(5000);
+        attempt(&mut world);
+    }
+    assert!(attempts.iter().all(|it| it.0 == attempts[0].0), "they have the same coin");
+    assert_eq!(BTreeSet::from_iter(attempts.iter().map(|it| it.1.0)).len(), attempts.len());
+}
+
+#[test]
+fn splices_of_one_channel_share_no_secret() {
+    let mut world = World::new(Shape { assures_room: false, ..shape(1) });
+    let mut stranger = Handset::new(&mut world, 0, 0);
+    let channel = stranger.open(&mut world, 0, 0).unwrap();
+    let [first, second] = [(); 2].map(|()| {
+        stranger.connect(&mut world, Some(&channel));
+        stranger.ask_for_splice(&mut world, &channel).0
+    });
+    assert_eq!(first.terms().keys.host, second.terms().keys.host);
+    assert_ne!(first.state().revocation_hashes.host, second.state().revocation_hashes.host);
+}
+
+/// The relay's record of an open channel gets the seed that follows from its coin, or keeps its own.
+/// Tells whether the secret for its current state then halts the relay.
+fn is_halted_by_its_secret(has_coins_seed: bool) -> bool {
+    let mut world = World::new(Shape { assures_room: false, ..shape(1) });
+    let mut stranger = Handset::new(&mut world, 0, 0);
+    stranger.connect(&mut world, None);
+    let (channel, funding) = stranger.ask_for_channel(&mut world, 0, 0).unwrap();
+    let (tag, coin) = (channel.terms().tag(), codec::encode(&funding.input[0].previous_output));
+    world.env.chain.ledger.submit(funding).unwrap();
+    pass_blocks(&mut world, 3);
+
+    let settings = world.relay_settings(0);
+    let own = world.env.hosted(tag).unwrap().1.channel.keys().clone();
+    let shared = ChannelKeys::new(settings.seed.derive("channel seed", &[&coin]));
+    assert_eq!(own.signing_secret(), shared.signing_secret());
+    let keys = if has_coins_seed { &shared } else { &own };
+    let (stored, wanted) = (codec::encode(&own), codec::encode(keys));
+    let state = world.replica_state(RELAY);
+    let pairs = state.scan(&[]).map(|pair| {
+        pair.map(|(key, value)| {
+            let mut value = value.to_vec();
+            if let Some(at) = value.windows(stored.len()).position(|it| it == stored) {
+                value[at..][..stored.len()].copy_from_slice(&wanted);
+            }
+            (key, Bytes::new(value))
+        })
+    });
+    let mut relay = Relay::load(settings, &StateView::of_pairs(pairs).unwrap(), 0).unwrap();
+
+    let (connection, peer) = (ConnectionId(1), stranger.seed.link_key().public());
+    let hello = codec::encode(&Hello { channel: Some((tag, 1)), ..Hello::default() });
+    relay.handle(0, Input::Accepted { connection, peer, hello });
+    let revoked = Revoked { tag, state: 0, secret: keys.revocation_secret(0) };
+    relay.handle(0, Input::Frame { connection, bytes: codec::encode(&ToRelay::Revoked(revoked)) });
+    relay.status().old_disks.is_some()
+}
+
+#[test]
+fn a_secret_that_an_older_relay_derived_from_a_coin_proves_nothing() {
+    assert!(is_halted_by_its_secret(false));
+    assert!(!is_halted_by_its_secret(true));
 }

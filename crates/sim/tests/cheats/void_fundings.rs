@@ -102,7 +102,6 @@ fn control_the_secret_of_a_channel_that_came_back_halts_no_relay() {
 }
 
 #[test]
-#[should_panic(expected = "left: Some(\"a phone has its secret for a later state of a channe")]
 fn the_secret_of_a_void_channel_halts_no_relay() {
     assert_eq!(show_the_secret_in_the_next_channel(true), None);
 }

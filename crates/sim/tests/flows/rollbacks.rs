@@ -1,8 +1,11 @@
 //! R24: all the disks of a relay go back in time.
 
+use bitcoin::OutPoint;
 use tallyfern_relay::Relay;
+use tallyfern_sim::cheats::Job;
 use tallyfern_sim::{Action, Death, Disk, Party, RelayStore, Shape, World};
 use tallyfern_wallet::{Direction, Event, Expiry, OutgoingStage};
+use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::peer::{Revoked, ToPeer};
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
@@ -11,7 +14,7 @@ use tallyfern_wire::{Amount, RelayId, codec};
 use crate::{AMOUNT, BALANCE, FEE, closers, hold, run_until_dropped, shown, visit};
 
 const SHORT: Expiry = Expiry::After(60);
-/// Longer than a relay waits for witnesses that are silent.
+/// Longer than a relay takes to start, with one witness silent.
 const START_MS: u64 = 5000;
 
 fn back_up(world: &mut World) {
@@ -152,9 +155,7 @@ fn a_relay_that_nobody_answers_publishes_nothing_until_one_does() {
             visit(&mut world, 0);
             assert_eq!(shown!(world, 0, Received), 1);
         }
-        let others: Vec<_> = towers(&world).chain([Party::Replica(1, 0)]).collect();
-        world.partition(&[&[Party::Replica(0, 0)], &others]);
-        roll_back(&mut world, Disk::Old);
+        start_unwitnessed(&mut world, Disk::Old);
         world.run_to_height(expiry - 16);
         assert!(stored(&world).status().is_unconfirmed);
         assert_eq!(closers(&world), []);
@@ -162,6 +163,47 @@ fn a_relay_that_nobody_answers_publishes_nothing_until_one_does() {
         world.run_for(START_MS);
         assert_eq!(closers(&world), Vec::from_iter((!is_old).then_some(Party::Replica(0, 0))));
     }
+}
+
+/// Relay 0 starts afresh, and reaches no tower and no other relay.
+fn start_unwitnessed(world: &mut World, disk: Disk) {
+    let others: Vec<_> = towers(world).chain([Party::Replica(1, 0)]).collect();
+    world.partition(&[&[Party::Replica(0, 0)], &others]);
+    roll_back(world, disk);
+}
+
+#[test]
+fn a_relay_that_nobody_answers_serves_nobody_until_one_does() {
+    for disk in [Disk::Old, Disk::Kept] {
+        let mut world = with_later_delivery(Shape::default());
+        start_unwitnessed(&mut world, disk);
+        world.pay(0, 2, AMOUNT, Expiry::After(500)).unwrap();
+        world.wake(0);
+        world.run_to_height(world.height() + 70);
+        let told = |world: &World| {
+            (shown!(world, 0, Saved), shown!(world, 0, Delivered), shown!(world, 0, Refunded))
+        };
+        assert_eq!(told(&world), (1, 0, 0));
+        world.heal();
+        world.run_for(30_000);
+        assert_eq!(told(&world), if matches!(disk, Disk::Old) { (1, 0, 0) } else { (2, 1, 0) });
+    }
+}
+
+#[test]
+fn a_relay_that_nobody_answers_punishes_a_breach() {
+    let mut world = World::new(Shape::default());
+    let revoked = world.wallet(0).channel().unwrap().clone();
+    hold(&mut world, 0, 1, SHORT);
+    start_unwitnessed(&mut world, Disk::Kept);
+    let commitment = Job::new(&revoked).commitment(world.ledger());
+    let txid = commitment.compute_txid();
+    world.env.chain.ledger.submit(commitment).unwrap();
+    world.run_to_height(world.height() + 4);
+    assert!(stored(&world).status().is_unconfirmed);
+    let is_taken =
+        |vout| matches!(world.ledger().output(OutPoint::new(txid, vout)), OutputStatus::Spent(_));
+    assert!((0..2).any(is_taken), "the vault is left to the cheat");
 }
 
 #[test]

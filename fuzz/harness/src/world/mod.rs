@@ -99,7 +99,7 @@ impl World {
     pub fn abandon(&mut self, relay: usize) {
         self.disks.abandoned = Some(relay);
         Who::all().for_each(|who| self.restart(who));
-        self.relays[relay].take_over(None);
+        self.relays[relay].take_over(None, Secret([1; 32]));
     }
 
     pub fn restore_from_words(&mut self, phone: usize) {

@@ -1,0 +1,32 @@
+//! Payments that may have been claimed though their lock is gone, and so are refunded only in doubt.
+//!
+//! A reorg can take a lock from an ended trunk after the payee's relay has paid against it. A plain
+//! refund would bring that payee no token, and leave no record to answer the claim with (R3).
+
+use tallyfern_replica::{Batch, StateView};
+use tallyfern_wire::PaymentHash;
+
+use crate::table::Table;
+use crate::{LoadError, Prefix};
+
+/// At most one for each undecided payment.
+pub(crate) struct Doubts(Table<PaymentHash, ()>);
+
+impl Doubts {
+    pub fn load(state: &StateView) -> Result<Self, LoadError> {
+        Table::load(state, Prefix::Doubts).map(Self)
+    }
+
+    pub fn write_changes(&mut self, batch: &mut Batch) {
+        self.0.write_changes(batch);
+    }
+
+    pub fn raise(&mut self, hash: PaymentHash) {
+        self.0.insert(hash, ());
+    }
+
+    /// For a payment that ends. Tells whether it was in doubt.
+    pub fn take(&mut self, hash: &PaymentHash) -> bool {
+        self.0.remove(hash).is_some()
+    }
+}
