@@ -11,7 +11,7 @@ use tallyfern_wire::crypto::VerifyKey;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufStream};
 use tokio::net::TcpStream;
 
-use crate::{Cursor, FaucetId};
+use crate::{Cursor, FaucetId, MAX_CHECK_COST};
 
 const VERSION: u8 = 1;
 
@@ -19,6 +19,8 @@ const VERSION: u8 = 1;
 pub const MAX_REQUEST_ITEMS: usize = 1000;
 /// A list is cut once it has this much. With one more transaction it still fits a frame.
 pub const BATCH_BYTES: usize = 1 << 20;
+/// A broadcast is cut once it has half of this, so that one more package still fits.
+pub const MAX_REQUEST_COST: u64 = 2 * MAX_CHECK_COST;
 
 /// One of the server's two ports.
 #[derive(Clone, Copy)]
@@ -55,6 +57,7 @@ pub enum ControlRequest {
     SetBlockMs(Option<u64>),
     SetBlockTxs(u32),
     MempoolLen,
+    ForgetReplaced,
 }
 
 /// How far a follower has read.
@@ -125,14 +128,18 @@ impl Link {
     }
 
     /// One answer for each frame, in one round trip.
-    pub async fn exchange(&mut self, frames: &[Vec<u8>]) -> Result<Vec<Vec<u8>>> {
+    pub async fn exchange(
+        &mut self,
+        frames: &[Vec<u8>],
+        mut on_bytes: impl FnMut(usize),
+    ) -> Result<Vec<Vec<u8>>> {
         for frame in frames {
             self.write(frame).await?;
         }
         self.stream.flush().await?;
         let mut answers = Vec::new();
         while answers.len() < frames.len() {
-            answers.push(self.receive().await?);
+            answers.push(self.receive_noting(&mut on_bytes).await?);
         }
         Ok(answers)
     }
@@ -144,15 +151,23 @@ impl Link {
     }
 
     pub async fn receive(&mut self) -> Result<Vec<u8>> {
+        self.receive_noting(drop).await
+    }
+
+    /// Tells `on_bytes` how many more have come, after each read.
+    pub async fn receive_noting(&mut self, mut on_bytes: impl FnMut(usize)) -> Result<Vec<u8>> {
         if !self.is_greeted {
             self.hear_greeting().await?;
         }
         let length = self.stream.read_u32().await?;
         self.check_length(length as usize)?;
         // Grows as bytes arrive, so that a length alone reserves no memory.
-        let mut frame = Vec::new();
-        if (&mut self.stream).take(length.into()).read_to_end(&mut frame).await? < length as usize {
-            return Err(ErrorKind::UnexpectedEof.into());
+        let (mut frame, mut rest) = (Vec::new(), (&mut self.stream).take(length.into()));
+        while rest.limit() > 0 {
+            match rest.read_buf(&mut frame).await? {
+                0 => return Err(ErrorKind::UnexpectedEof.into()),
+                bytes => on_bytes(bytes),
+            }
         }
         Ok(frame)
     }

@@ -43,6 +43,10 @@ pub enum Rejection {
     TooManySlots { slots: u64, block_txs: u32 },
     #[error("the mempool is full of transactions that pay as much or more")]
     MempoolFull,
+    #[error("its inputs times its bytes are {cost}, which is over the limit of {limit}")]
+    TooCostly { cost: u64, limit: u64 },
+    #[error("the mempool can replace no more until the next block")]
+    TooManyReplacements,
 }
 
 /// Why a request other than a broadcast was not carried out.

@@ -6,7 +6,7 @@ use bitcoin::Transaction;
 use serde::de::DeserializeOwned;
 use tallyfern_wire::codec;
 
-use super::{ChainError, answer_within, ask, connect};
+use super::{ChainError, answer_before, ask, connect};
 use crate::protocol::{CONTROL, ControlRequest};
 use crate::{Cursor, Rejection};
 
@@ -57,6 +57,11 @@ impl ChainControl {
         self.call(ControlRequest::SetBlockTxs(block_txs)).await
     }
 
+    /// See [`crate::Ledger::forget_replaced`]. Lasts until a restart.
+    pub async fn forget_replaced(&self) -> Result<(), ChainError> {
+        self.call(ControlRequest::ForgetReplaced).await
+    }
+
     /// Transactions that wait for a block, the faucet's and forced ones included.
     pub async fn mempool_len(&self) -> Result<usize, ChainError> {
         self.call(ControlRequest::MempoolLen).await
@@ -65,6 +70,6 @@ impl ChainControl {
     async fn call<T: DeserializeOwned>(&self, request: ControlRequest) -> Result<T, ChainError> {
         let frame = codec::encode(&request);
         let attempt = async { ask(&mut connect(&self.address, &CONTROL).await?, &frame).await };
-        answer_within(CONTROL_TIMEOUT, &self.address, attempt).await
+        answer_before(tokio::time::sleep(CONTROL_TIMEOUT), &self.address, attempt).await
     }
 }

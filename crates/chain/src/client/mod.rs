@@ -15,17 +15,22 @@ use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::{Secret, VerifyKey};
 use tallyfern_wire::deadlines::MAX_HEIGHT;
 use tallyfern_wire::{Amount, Height, codec};
-use tokio::sync::{Mutex, Semaphore, mpsc};
+use tokio::sync::{Mutex, Notify, Semaphore, mpsc};
+use tokio::time::timeout;
 
 pub use control::ChainControl;
 pub use look::Look;
 
-use crate::ledger::rules::check_package_size;
-use crate::protocol::{BATCH_BYTES, CHAIN, Link, MAX_REQUEST_ITEMS, Request, Service, invalid};
+use crate::ledger::rules::{check_cost, check_package_cost, check_package_size};
+use crate::protocol::{
+    BATCH_BYTES, CHAIN, Link, MAX_REQUEST_COST, MAX_REQUEST_ITEMS, Request, Service, invalid,
+};
 use crate::{ChainEvent, Cursor, FaucetId, MAX_FAUCET_OUTPUTS, Refusal, Rejection};
 
-/// Long enough for a broadcast to wait its turn behind every tower's during a mass breach.
+/// Long enough for a broadcast behind every tower's during a mass breach. It starts again with
+/// each `PROGRESS_BYTES` of the answers, as anyone can pad a spend that a phone must read.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+const PROGRESS_BYTES: usize = 4096;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const PHONE_CONNECT_OVERDUE: Duration = Duration::from_millis(600);
 const MAX_LINKS: usize = 8;
@@ -102,15 +107,18 @@ impl ChainClient {
         packages: Vec<Vec<Transaction>>,
     ) -> Result<Vec<Result<(), Rejection>>, ChainError> {
         // An oversized package would not fit a frame, and must not take the others down with it.
-        let mut results: Vec<_> = packages.iter().map(|txs| check_package_size(txs)).collect();
+        let check = |txs: &Vec<_>| check_package_size(txs).and_then(|()| check_package_cost(txs));
+        let mut results: Vec<_> = packages.iter().map(check).collect();
         let mut unsent = packages.into_iter().enumerate();
         loop {
-            let (mut places, mut batch, mut bytes) = (Vec::new(), Vec::new(), 0);
+            let (mut places, mut batch, mut bytes, mut cost) = (Vec::new(), Vec::new(), 0, 0);
             while batch.len() < MAX_REQUEST_ITEMS
                 && bytes < BATCH_BYTES
+                && cost <= MAX_REQUEST_COST / 2
                 && let Some((place, package)) = unsent.find(|(place, _)| results[*place].is_ok())
             {
                 bytes += package.iter().map(Transaction::total_size).sum::<usize>();
+                cost += check_cost(&package);
                 places.push(place);
                 batch.push(package);
             }
@@ -124,7 +132,7 @@ impl ChainClient {
         }
     }
 
-    /// Up to [`crate::MAX_COINS`] of the key's confirmed, unspent plain coins.
+    /// The key's confirmed, unspent plain coins: the [`crate::MAX_COINS`] largest.
     pub async fn coins(&self, key: &VerifyKey) -> Result<Vec<Coin>, ChainError> {
         self.call(&Request::Coins(*key)).await
     }
@@ -176,6 +184,14 @@ impl ChainClient {
         greeting: Greeting,
     ) -> Result<Vec<Vec<u8>>, ChainError> {
         let (pool, frames) = (&self.0, requests.iter().map(codec::encode).collect::<Vec<_>>());
+        let (progress, mut heard_bytes) = (Notify::new(), 0);
+        let mut on_bytes = |bytes| {
+            heard_bytes += bytes;
+            if heard_bytes >= PROGRESS_BYTES {
+                heard_bytes = 0;
+                progress.notify_one();
+            }
+        };
         let attempt = async {
             let _permit = pool.links.acquire().await;
             loop {
@@ -191,7 +207,7 @@ impl ChainClient {
                             .await?
                     }
                 };
-                match link.exchange(&frames).await {
+                match link.exchange(&frames, &mut on_bytes).await {
                     Ok(answers) => {
                         pool.idle.lock().await.push(link);
                         return Ok(Ok(answers));
@@ -202,7 +218,8 @@ impl ChainClient {
                 }
             }
         };
-        answer_within(REQUEST_TIMEOUT, &pool.address, attempt).await
+        let stall = async { while timeout(REQUEST_TIMEOUT, progress.notified()).await.is_ok() {} };
+        answer_before(stall, &pool.address, attempt).await
     }
 }
 
@@ -234,7 +251,7 @@ async fn connect(address: &str, service: &Service) -> io::Result<Link> {
 
 async fn connect_by(address: &str, route: Route, service: &Service) -> io::Result<Link> {
     let greeted = async { Link::greet(names::connect_by(address, route).await?, service).await };
-    tokio::time::timeout(CONNECT_TIMEOUT, greeted).await?
+    timeout(CONNECT_TIMEOUT, greeted).await?
 }
 
 async fn ask<T: DeserializeOwned>(link: &mut Link, frame: &[u8]) -> io::Result<Result<T, Refusal>> {
@@ -242,13 +259,16 @@ async fn ask<T: DeserializeOwned>(link: &mut Link, frame: &[u8]) -> io::Result<R
     codec::decode(&link.receive().await?).map_err(invalid)
 }
 
-async fn answer_within<T>(
-    limit: Duration,
+async fn answer_before<T>(
+    limit: impl Future<Output = ()>,
     address: &str,
     attempt: impl Future<Output = io::Result<Result<T, Refusal>>>,
 ) -> Result<T, ChainError> {
-    let outcome =
-        tokio::time::timeout(limit, attempt).await.unwrap_or_else(|late| Err(late.into()));
+    let outcome = tokio::select! {
+        biased;
+        outcome = attempt => outcome,
+        () = limit => Err(io::ErrorKind::TimedOut.into()),
+    };
     let unreachable = |cause| {
         let cause = names::trouble(address).map_or(cause, io::Error::other);
         ChainError::Unreachable { address: address.into(), cause }

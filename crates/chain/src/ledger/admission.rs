@@ -1,7 +1,7 @@
 //! How offered transactions get in. Script checks are a step apart, so that a server can run
-//! them on every core while the ledger does other work: `screen`, `check_scripts`, `admit`.
+//! them on every core while the ledger does other work: `screen`, `verify`, `admit`.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use tallyfern_wire::Amount;
@@ -26,8 +26,11 @@ pub(crate) enum Route {
 /// Transactions, parents first, that get in together or not at all.
 pub(crate) type Package = Result<Vec<Offer>, Rejection>;
 
-pub(crate) fn package(txs: Vec<Transaction>) -> Package {
+pub(crate) fn package(txs: Vec<Transaction>, route: Route) -> Package {
     rules::check_package(&txs)?;
+    if route == Route::Mempool {
+        rules::check_package_cost(&txs)?;
+    }
     Ok(txs.into_iter().map(Offer::new).collect())
 }
 
@@ -45,19 +48,18 @@ pub(crate) struct Screened {
 }
 
 /// A package whose scripts pass. An outpoint names its output for good, so they always will.
-pub(crate) struct Verified {
-    offers: Vec<Offer>,
-    /// Those that were new at screening. The others' witnesses are unchecked.
-    checked: Vec<Txid>,
-}
+pub(crate) struct Verified(Vec<Offer>);
 
 impl Screened {
-    pub fn check_scripts(self) -> Result<Verified, Rejection> {
+    /// `run` gets each new transaction with its script check, and gives the verdict.
+    pub fn verify(
+        self,
+        run: impl Fn(&Transaction, &dyn Fn() -> Result<(), Rejection>) -> Result<(), Rejection>,
+    ) -> Result<Verified, Rejection> {
         for Candidate { offer, spent, .. } in &self.candidates {
-            rules::check_scripts(offer, spent)?;
+            run(&offer.tx, &|| rules::check_scripts(offer, spent))?;
         }
-        let checked = self.candidates.iter().map(|candidate| candidate.offer.txid).collect();
-        Ok(Verified { offers: self.offers, checked })
+        Ok(Verified(self.offers))
     }
 }
 
@@ -78,7 +80,12 @@ impl<S: Store> Ledger<S> {
             if route == Route::Mempool {
                 self.check_policy(&candidates)?;
             }
-            Ok(Screened { offers, candidates })
+            // A known one's witness goes unchecked, so the ledger's own copy stands in for it.
+            let checked = |offer: &Offer| {
+                let new = candidates.iter().map(|it| &it.offer).find(|it| it.txid == offer.txid);
+                new.or_else(|| self.unconfirmed(offer.txid)).cloned()
+            };
+            Ok(Screened { offers: offers.iter().filter_map(checked).collect(), candidates })
         };
         packages.into_iter().map(screen).collect()
     }
@@ -94,21 +101,13 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Judges the package again, as the ledger may have changed while its scripts ran.
-    fn admit_one(&mut self, package: Verified, route: Route) -> Result<(), Rejection> {
-        if package.checked.is_empty() && route == Route::Mempool {
-            return Ok(());
-        }
-        let candidates = self.candidates(&package.offers, &mut Earlier::new())?;
-        for Candidate { offer, spent, .. } in &candidates {
-            if !package.checked.contains(&offer.txid) {
-                rules::check_scripts(offer, spent)?;
-            }
-        }
+    fn admit_one(&mut self, Verified(offers): Verified, route: Route) -> Result<(), Rejection> {
+        let candidates = self.candidates(&offers, &mut Earlier::new())?;
         match route {
             Route::Mempool => self.enter_mempool(candidates),
             Route::Forced => {
                 self.check_room_to_promise()?;
-                package.offers.into_iter().try_for_each(|offer| self.promise(offer))
+                offers.into_iter().try_for_each(|offer| self.promise(offer))
             }
         }
     }
@@ -119,8 +118,30 @@ impl<S: Store> Ledger<S> {
         if let Ok(candidate) = self.candidate(offer, &Earlier::new())
             && self.conflicts(&candidate.offer).is_empty()
         {
-            self.mempool.insert(candidate.offer, candidate.bid);
+            self.enter(candidate);
         }
+    }
+
+    /// Returns a replaced family to the mempool in place of its rivals, if it is still valid.
+    pub(super) fn take_back(&mut self, family: &[Offer]) -> bool {
+        let Ok(family) = self.candidates(family, &mut Earlier::new()) else { return false };
+        let conflicts = family.iter().flat_map(|member| self.conflicts(&member.offer)).collect();
+        let rivals = self.mempool.with_descendants(conflicts);
+        // Its members were replaced at different times, and may be rivals of each other.
+        let mut spent = HashSet::new();
+        if !inputs(&family).all(|outpoint| spent.insert(outpoint))
+            || self.check_spends_none_of(&family, &rivals).is_err()
+        {
+            return false;
+        }
+        self.mempool.evict(rivals);
+        family.into_iter().for_each(|member| self.enter(member));
+        true
+    }
+
+    fn enter(&mut self, Candidate { offer, bid, .. }: Candidate) {
+        self.replaced.remove(offer.txid);
+        self.mempool.insert(offer, bid);
     }
 
     pub(super) fn check_room_to_promise(&self) -> Result<(), Rejection> {
@@ -173,7 +194,7 @@ impl<S: Store> Ledger<S> {
         Ok(output)
     }
 
-    fn conflicts(&self, offer: &Offer) -> BTreeSet<Arrival> {
+    pub(super) fn conflicts(&self, offer: &Offer) -> BTreeSet<Arrival> {
         let inputs = offer.tx.input.iter();
         inputs.filter_map(|input| self.mempool.spender(input.previous_output)).collect()
     }
@@ -199,11 +220,25 @@ impl<S: Store> Ledger<S> {
             parents.extend(self.mempool.parents_of(offer));
             conflicts.extend(self.conflicts(offer));
         }
-        if self.mempool.with_ancestors(parents).len() + package.len() > MAX_ANCESTORS + 1 {
+        if !self.has_few_ancestors(parents, package.len()) {
             return Err(Rejection::TooManyAncestors { limit: MAX_ANCESTORS });
         }
         self.check_replacement(package, whole, &conflicts)?;
         Ok(conflicts)
+    }
+
+    pub(super) fn has_few_ancestors(&self, parents: BTreeSet<Arrival>, new_txs: usize) -> bool {
+        self.mempool.with_ancestors(parents).len() + new_txs <= MAX_ANCESTORS + 1
+    }
+
+    fn check_spends_none_of(
+        &self,
+        package: &[Candidate],
+        replaced: &BTreeSet<Arrival>,
+    ) -> Result<(), Rejection> {
+        let goes = |txid| self.mempool.arrival(txid).is_some_and(|at| replaced.contains(&at));
+        let orphan = inputs(package).find(|outpoint| goes(outpoint.txid));
+        orphan.map_or(Ok(()), |outpoint| Err(Rejection::SpendsReplaced(outpoint)))
     }
 
     /// A replacement beats each conflict's rate, and pays for all that goes and for its own size.
@@ -215,12 +250,7 @@ impl<S: Store> Ledger<S> {
     ) -> Result<(), Rejection> {
         let Some(&first) = conflicts.first() else { return Ok(()) };
         let replaced = self.mempool.with_descendants(conflicts.clone());
-        for input in package.iter().flat_map(|candidate| &candidate.offer.tx.input) {
-            let parent = self.mempool.arrival(input.previous_output.txid);
-            if parent.is_some_and(|parent| replaced.contains(&parent)) {
-                return Err(Rejection::SpendsReplaced(input.previous_output));
-            }
-        }
+        self.check_spends_none_of(package, &replaced)?;
         let bid = |&arrival: &Arrival| self.mempool.entry(arrival).own;
         let vbytes = u128::from(whole.vbytes);
         let lost_fees: u128 = replaced.iter().map(|arrival| bid(arrival).fee).sum();
@@ -232,22 +262,21 @@ impl<S: Store> Ledger<S> {
             let (fee, required) = (clamp(whole.fee), clamp(required));
             return Err(Rejection::ReplacementTooCheap { conflict, fee, required });
         }
-        Ok(())
+        // To make room by forgetting would let a cheat flush out the spend that it has replaced.
+        let bytes = replaced.iter().map(|&at| self.mempool.entry(at).offer.memory_bytes).sum();
+        let has_room = self.replaced.has_room(bytes, self.params.max_mempool_bytes);
+        if has_room { Ok(()) } else { Err(Rejection::TooManyReplacements) }
     }
 
     fn enter_mempool(&mut self, package: Vec<Candidate>) -> Result<(), Rejection> {
         let conflicts = self.check_policy(&package)?;
-        self.mempool.evict(conflicts);
         let txids: Vec<_> = package.iter().map(|candidate| candidate.offer.txid).collect();
-        for Candidate { offer, bid, .. } in package {
-            self.mempool.insert(offer, bid);
-        }
-        self.mempool.trim(self.params.max_mempool_bytes);
-        let kept: BTreeSet<_> =
-            txids.iter().filter_map(|&txid| self.mempool.arrival(txid)).collect();
-        if kept.len() < txids.len() {
-            self.mempool.evict(kept);
-            return Err(Rejection::MempoolFull);
+        let package = package.into_iter().map(|candidate| (candidate.offer, candidate.bid));
+        let max_bytes = self.params.max_mempool_bytes;
+        let replaced = self.mempool.replace(conflicts, package, max_bytes)?;
+        txids.into_iter().for_each(|txid| self.replaced.remove(txid));
+        for (offer, bid) in replaced.into_iter().filter(|_| !self.forgets_replaced) {
+            self.replaced.keep(offer, bid, max_bytes);
         }
         Ok(())
     }
@@ -257,14 +286,21 @@ impl<S: Store> Ledger<S> {
         if !self.knows(offer.txid) {
             self.mempool.evict(self.conflicts(&offer));
             // What it just evicted may have been its own ancestor.
-            let Candidate { offer, bid, .. } = self.candidate(offer.clone(), &Earlier::new())?;
-            self.mempool.insert(offer, bid);
+            self.enter(self.candidate(offer.clone(), &Earlier::new())?);
         }
-        for offer in self.mempool.take(self.mempool.arrival(offer.txid).into_iter().collect()) {
-            self.promised.push(offer);
-        }
+        self.promise_waiting(offer.txid);
         Ok(())
     }
+
+    pub(super) fn promise_waiting(&mut self, txid: Txid) {
+        for offer in self.mempool.take(self.mempool.arrival(txid).into_iter().collect()) {
+            self.promised.push(offer);
+        }
+    }
+}
+
+fn inputs(package: &[Candidate]) -> impl Iterator<Item = OutPoint> {
+    package.iter().flat_map(|it| &it.offer.tx.input).map(|input| input.previous_output)
 }
 
 fn clamp(fee: u128) -> Amount {

@@ -11,6 +11,10 @@ use super::rules::{self, Offer};
 use crate::{Refusal, Store};
 
 pub const MAX_FAUCET_OUTPUTS: usize = 10_000;
+/// The last of the money goes only to requests of this much or less, so that no one request ends
+/// the faucet.
+pub const MAX_SMALL_GRANT: Amount = 100_000_000;
+const KEPT_FOR_SMALL_GRANTS: Amount = MAX_AMOUNT / 16;
 
 /// The same id with the same grants names the same coins, so a request can be sent again.
 pub type FaucetId = [u8; 32];
@@ -36,10 +40,27 @@ impl<S: Store> Ledger<S> {
         outputs: Vec<TxOut>,
     ) -> Result<Vec<Coin>, Refusal> {
         let amounts: Vec<_> = outputs.iter().map(|out| out.value.to_sat()).collect();
-        let txid = self.mint(id, outputs)?;
+        let (asked, offer) = (rules::total(&outputs)?, minting(id, outputs));
+        let txid = offer.txid;
+        if !self.knows(txid) {
+            self.check_faucet_has(asked)?;
+            self.check_room_to_promise()?;
+            self.granted += asked;
+            self.promised.push(offer);
+        }
         self.store_promises();
         let coin = |(vout, amount)| Coin { outpoint: OutPoint::new(txid, vout), amount };
         Ok((0..).zip(amounts).map(coin).collect())
+    }
+
+    /// Nodes add coins up, and count on there being no more than [`MAX_AMOUNT`].
+    fn check_faucet_has(&self, asked: Amount) -> Result<(), Refusal> {
+        let left = MAX_AMOUNT.saturating_sub(self.granted);
+        let most = left.saturating_sub(KEPT_FOR_SMALL_GRANTS).max(left.min(MAX_SMALL_GRANT));
+        if asked > most {
+            return Err(Refusal(format!("the faucet can give only {most} now, not {asked}")));
+        }
+        Ok(())
     }
 
     /// A new output with any script, confirmed in the next block and spendable at once.
@@ -55,8 +76,7 @@ impl<S: Store> Ledger<S> {
 
     pub(super) fn mint(&mut self, id: FaucetId, output: Vec<TxOut>) -> Result<Txid, Refusal> {
         rules::total(&output)?;
-        let script_sig = ScriptBuf::builder().push_slice(id).into_script();
-        let offer = Offer::new(transaction(TxIn { script_sig, ..TxIn::default() }, output));
+        let offer = minting(id, output);
         let txid = offer.txid;
         if !self.knows(txid) {
             self.check_room_to_promise()?;
@@ -64,6 +84,11 @@ impl<S: Store> Ledger<S> {
         }
         Ok(txid)
     }
+}
+
+fn minting(id: FaucetId, output: Vec<TxOut>) -> Offer {
+    let script_sig = ScriptBuf::builder().push_slice(id).into_script();
+    Offer::new(transaction(TxIn { script_sig, ..TxIn::default() }, output))
 }
 
 /// Checking the keys is most of a grant's work, and needs no ledger.

@@ -3,6 +3,7 @@
 use std::mem::take;
 
 use super::Ledger;
+use super::records::GRANTED_KEY;
 use super::rules::Offer;
 use super::update::Update;
 use crate::{Cursor, Refusal, Store};
@@ -22,9 +23,9 @@ impl<S: Store> Ledger<S> {
 
     /// Mines from 1 to `most` blocks with one write, and says how many.
     pub(crate) fn mine_some(&mut self, most: u32) -> u32 {
+        self.select();
         let promised = take(&mut self.promised);
-        let mut offers = promised.offers;
-        offers.extend(self.mempool.take_best(self.params.block_txs.into()));
+        let offers = promised.offers;
         let idle = offers.is_empty() && self.floods.is_empty();
         let blocks = if idle { most.min(EMPTY_RUN_BLOCKS) } else { 1 };
 
@@ -34,6 +35,7 @@ impl<S: Store> Ledger<S> {
         let (tip, writes) = update.finish();
         self.store.commit(writes);
         self.tip = tip;
+        self.review_replaced();
         self.advance_floods();
         blocks
     }
@@ -84,6 +86,7 @@ impl<S: Store> Ledger<S> {
         if stored < offers.len() {
             let mut update = Update::new(&self.store, self.tip);
             update.promise(stored, &offers[stored..]);
+            update.put(GRANTED_KEY.to_vec(), &self.granted);
             self.store.commit(update.finish().1);
             self.promised.stored = offers.len();
         }

@@ -8,7 +8,9 @@ mod mempool;
 mod mining;
 mod promised;
 pub(crate) mod records;
+mod replaced;
 pub(crate) mod rules;
+mod selection;
 mod update;
 
 use std::sync::Arc;
@@ -20,13 +22,13 @@ use tallyfern_wire::{Amount, Height};
 
 pub use admission::MAX_ANCESTORS;
 use admission::Route;
-pub use faucet::{FaucetId, MAX_FAUCET_OUTPUTS};
+pub use faucet::{FaucetId, MAX_FAUCET_OUTPUTS, MAX_SMALL_GRANT};
 pub use flood::MAX_FLOOD_TXS;
 pub use mining::MAX_REORG_DEPTH;
 use records::History;
 pub use records::MAX_COINS;
 use rules::Offer;
-pub use rules::{MAX_PACKAGE_TXS, MAX_WEIGHT};
+pub use rules::{MAX_CHECK_COST, MAX_PACKAGE_TXS, MAX_WEIGHT};
 
 use crate::block::median_time;
 use crate::{Block, ChainEvent, Cursor, MemoryStore, Rejection, Store};
@@ -35,6 +37,7 @@ use crate::{Block, ChainEvent, Cursor, MemoryStore, Rejection, Store};
 pub struct Params {
     /// A block's slots.
     pub block_txs: u32,
+    /// And as much again for what the mempool has replaced.
     pub max_mempool_bytes: u64,
 }
 
@@ -50,7 +53,11 @@ pub struct Ledger<S = MemoryStore> {
     params: Params,
     tip: records::Tip,
     mempool: mempool::Mempool,
+    replaced: replaced::Replaced,
+    forgets_replaced: bool,
     promised: promised::Promised,
+    /// All that the faucet has given.
+    granted: Amount,
     floods: Vec<flood::Flood>,
 }
 
@@ -69,12 +76,14 @@ impl Default for Ledger {
 
 impl<S: Store> Ledger<S> {
     /// Carries on from `store`, with an empty mempool. It reads no history.
-    pub fn open(store: S, params: Params) -> Self {
+    pub fn open(mut store: S, params: Params) -> Self {
+        records::convert_coin_index(&mut store);
         let mut promised = promised::Promised::default();
         History(&store).promised().into_iter().for_each(|tx| promised.push(Offer::new(tx)));
         promised.stored = promised.offers.len();
-        let tip = History(&store).tip();
-        Self { store, params, tip, mempool: Default::default(), promised, floods: Vec::new() }
+        let (tip, granted) = (History(&store).tip(), History(&store).granted());
+        let (mempool, replaced, forgets_replaced, floods) = Default::default();
+        Self { store, params, tip, mempool, replaced, forgets_replaced, promised, granted, floods }
     }
 
     /// What would survive a crash.
@@ -84,6 +93,11 @@ impl<S: Store> Ledger<S> {
 
     pub fn set_block_txs(&mut self, block_txs: u32) {
         self.params.block_txs = block_txs;
+    }
+
+    /// From now on what is replaced is gone, as at a Bitcoin node.
+    pub fn forget_replaced(&mut self) {
+        self.forgets_replaced = true;
     }
 
     /// Offers one transaction to the mempool. One that is already there, or in the chain, is Ok.
@@ -103,8 +117,9 @@ impl<S: Store> Ledger<S> {
     }
 
     fn offer(&mut self, package: Vec<Transaction>, route: Route) -> Result<(), Rejection> {
-        let screened = self.screen(vec![admission::package(package)], route);
-        let verified = screened.into_iter().map(|package| package?.check_scripts()).collect();
+        let screened = self.screen(vec![admission::package(package, route)], route);
+        let verify = |package: Result<admission::Screened, _>| package?.verify(|_, check| check());
+        let verified = screened.into_iter().map(verify).collect();
         self.admit(verified, route).into_iter().collect()
     }
 
@@ -141,7 +156,7 @@ impl<S: Store> Ledger<S> {
         self.history().status(outpoint)
     }
 
-    /// Up to [`MAX_COINS`] of the key's confirmed, unspent plain coins.
+    /// The key's confirmed, unspent plain coins: the [`MAX_COINS`] largest.
     pub fn coins(&self, key: &VerifyKey) -> Vec<Coin> {
         self.history().coins(key)
     }

@@ -15,6 +15,8 @@ use crate::block::median_time;
 /// Bitcoin's consensus limit, for a transaction and here for a whole package too.
 pub const MAX_WEIGHT: u64 = Weight::MAX_BLOCK.to_wu();
 pub const MAX_PACKAGE_TXS: usize = 25;
+/// Of a package that is offered to the mempool: each transaction's inputs times its bytes.
+pub const MAX_CHECK_COST: u64 = 200_000_000;
 /// What the mempool's indexes take for one transaction, roughly.
 const ENTRY_OVERHEAD_BYTES: u64 = 700;
 
@@ -41,6 +43,18 @@ pub(crate) fn check_package_size(package: &[Transaction]) -> Result<(), Rejectio
     }
     match package.iter().map(|tx| tx.weight().to_wu()).sum() {
         weight if weight > MAX_WEIGHT => Err(Rejection::TooHeavy { weight, limit: MAX_WEIGHT }),
+        _ => Ok(()),
+    }
+}
+
+/// The library reads the whole transaction again for each input.
+pub(crate) fn check_cost(package: &[Transaction]) -> u64 {
+    package.iter().map(|tx| tx.input.len() as u64 * tx.total_size() as u64).sum()
+}
+
+pub(crate) fn check_package_cost(package: &[Transaction]) -> Result<(), Rejection> {
+    match check_cost(package) {
+        cost if cost > MAX_CHECK_COST => Err(Rejection::TooCostly { cost, limit: MAX_CHECK_COST }),
         _ => Ok(()),
     }
 }

@@ -55,7 +55,7 @@ impl<'a, R: Read> Update<'a, R> {
             for (vout, out) in (0..).zip(&tx.output) {
                 let outpoint = OutPoint::new(txid, vout);
                 self.writes.insert(output_key(outpoint), None);
-                self.writes.extend(coin_key(&out.script_pubkey, outpoint).map(|key| (key, None)));
+                self.writes.extend(coin_key(out, outpoint).map(|key| (key, None)));
             }
             self.mark_inputs(tx, None);
         }
@@ -88,13 +88,13 @@ impl<'a, R: Read> Update<'a, R> {
 
     fn put_output(&mut self, outpoint: OutPoint, output: &Output) {
         self.put(output_key(outpoint), output);
-        if let Some(key) = coin_key(&output.out.script_pubkey, outpoint) {
+        if let Some(key) = coin_key(&output.out, outpoint) {
             let coin = Coin { outpoint, amount: output.out.value.to_sat() };
             self.writes.insert(key, output.spender.is_none().then(|| codec::encode(&coin)));
         }
     }
 
-    fn put(&mut self, key: Vec<u8>, value: &impl Serialize) {
+    pub fn put(&mut self, key: Vec<u8>, value: &impl Serialize) {
         self.writes.insert(key, Some(codec::encode(value)));
     }
 }

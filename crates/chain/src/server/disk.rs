@@ -14,7 +14,7 @@ use crate::{Block, Cursor, Read, Store, Writes};
 
 const FOLDER: &str = "ledger";
 const FORMAT_KEY: &[u8] = b"v";
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const CACHE_BYTES: u64 = 64 << 20;
 /// These two bound what a restart replays.
 const MEMTABLE_BYTES: u64 = 32 << 20;
@@ -59,8 +59,9 @@ impl DiskStore {
         let view = DiskView { snapshot: database.snapshot(), records, failure: Arc::default() };
         let mut store = Self { view, database };
         match store.get(FORMAT_KEY) {
-            Some(format) => codec::decode_versioned(FORMAT_VERSION, &format)?,
-            None => store.commit([(FORMAT_KEY.into(), Some(vec![FORMAT_VERSION]))].into()),
+            Some(format) if format != [1] => codec::decode_versioned(FORMAT_VERSION, &format)?,
+            // The ledger converts the coins of version 1 when it opens.
+            _ => store.commit([(FORMAT_KEY.into(), Some(vec![FORMAT_VERSION]))].into()),
         }
         store.view.check()?;
         Ok(store)
@@ -157,7 +158,7 @@ mod tests {
 
     #[tokio::test]
     async fn another_format_or_a_damaged_record_stops_the_server() {
-        assert!(complaint_about(FORMAT_KEY, &[2]).await.contains("format version 2"));
+        assert!(complaint_about(FORMAT_KEY, &[3]).await.contains("format version 3"));
         assert!(complaint_about(b"t", &[0xff]).await.contains("storage failed: malformed"));
     }
 }

@@ -1,11 +1,11 @@
 //! The chain as a process: a ledger on disk, a miner on a timer, and two ports.
 
 mod admin;
+mod checks;
 mod config;
 mod disk;
 mod node;
 mod pages;
-mod turns;
 
 use std::convert::Infallible;
 use std::io;

@@ -1,7 +1,10 @@
 //! The chain through its public interface.
 
+mod answers;
 mod blocks;
+mod cycling;
 mod mempool;
 mod rules;
 mod server;
+mod strangers;
 mod txs;

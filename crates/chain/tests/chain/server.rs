@@ -16,22 +16,22 @@ use crate::txs::*;
 /// Only turns a hang into a failure.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-struct Chain {
-    server: Server,
-    client: ChainClient,
-    control: ChainControl,
+pub struct Chain {
+    pub server: Server,
+    pub client: ChainClient,
+    pub control: ChainControl,
     config: Config,
 }
 
 /// Blocks come only when a test mines them.
-fn config(folder: &TempDir) -> Config {
+pub fn config(folder: &TempDir) -> Config {
     let control = Some("127.0.0.1:0".into());
     let listen = format!("{}:0", tallyfern_net::own_loopback());
     Config { control, block_ms: 3_600_000, ..Config::new(listen, folder.path()) }
 }
 
 impl Chain {
-    async fn start(mut config: Config) -> Self {
+    pub async fn start(mut config: Config) -> Self {
         let server = Server::start(config.clone()).await.unwrap();
         config.listen = server.address().to_string();
         let control = ChainControl::new(server.control_address().unwrap().to_string());
@@ -39,7 +39,7 @@ impl Chain {
     }
 
     /// Keeps the address and the client.
-    async fn restart(self) -> Self {
+    pub async fn restart(self) -> Self {
         self.server.stop().await;
         Self { client: self.client, ..Self::start(self.config).await }
     }

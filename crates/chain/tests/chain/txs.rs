@@ -9,7 +9,7 @@ use bitcoin::{
     OutPoint, ScriptBuf, Sequence, TapSighashType, Transaction, TxIn, TxOut, Txid, Witness,
     absolute, transaction,
 };
-use tallyfern_chain::{Coin, Ledger, Params};
+use tallyfern_chain::{Coin, Ledger, Params, Rejection};
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::coin_script;
 use tallyfern_wire::crypto::{SECP, Secret, SignKey};
@@ -64,6 +64,41 @@ pub fn spend(coins: &[Coin], fee: Amount) -> Transaction {
 pub fn output(tx: &Transaction, vout: u32) -> Coin {
     let amount = tx.output[vout as usize].value.to_sat();
     Coin { outpoint: OutPoint::new(tx.compute_txid(), vout), amount }
+}
+
+pub fn outputs(tx: &Transaction) -> Vec<Coin> {
+    let txid = tx.compute_txid();
+    let coin = |(vout, out): (u32, &TxOut)| Coin {
+        outpoint: OutPoint::new(txid, vout),
+        amount: out.value.to_sat(),
+    };
+    (0..).zip(&tx.output).map(coin).collect()
+}
+
+pub fn fan_out(coins: &[Coin], outputs: usize, fee: Amount) -> Transaction {
+    let mut tx = spend(coins, fee);
+    tx.output = vec![pay(anyone(), tx.output[0].value.to_sat() / outputs as Amount); outputs];
+    tx
+}
+
+/// Offers `make(fee)` at the least fee that replaces its rivals.
+pub fn replace(ledger: &mut Ledger, make: impl Fn(Amount) -> Transaction) -> Transaction {
+    let mut fee = 500;
+    while let Err(Rejection::ReplacementTooCheap { required, .. }) = ledger.submit(make(fee)) {
+        fee = required;
+    }
+    make(fee)
+}
+
+/// Two parents that pay the least and take a slot for each commitment, and 1,001 descendants of
+/// both that pay more than any node bids.
+pub fn jam(commitments: &[Transaction]) -> Vec<Transaction> {
+    const RATE: Amount = 1100;
+    let half = |vout| Vec::from_iter(commitments.iter().map(|tx| output(tx, vout)));
+    let parents = [0, 1].map(|vout| spend(&half(vout), 50_000));
+    let joint = fan_out(&parents.each_ref().map(|tx| output(tx, 0)), 1000, RATE * 130_000);
+    let children = outputs(&joint).into_iter().map(|coin| spend(&[coin], RATE * 100));
+    parents.into_iter().chain([joint]).chain(children).collect()
 }
 
 pub fn child(parent: &Transaction, fee: Amount) -> Transaction {

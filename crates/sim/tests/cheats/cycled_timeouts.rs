@@ -7,26 +7,15 @@ mod txs;
 use bitcoin::hashes::Hash;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::{TapSighashType, Transaction, TxOut, Witness};
-use tallyfern_chain::{Coin, Ledger, Rejection};
+use tallyfern_chain::Coin;
 use tallyfern_sim::cheats::Job;
 use tallyfern_sim::{Party, World};
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::phone::ToRelay;
-use txs::{COIN, anyone, output, pay, spend};
+use txs::{COIN, anyone, output, pay, replace, spend};
 
 use crate::scene::*;
-
-/// Offers `make(fee)` at the least fee that replaces its rivals.
-fn replace(ledger: &mut Ledger, make: impl Fn(Amount) -> Transaction) -> Transaction {
-    let mut fee = 500;
-    loop {
-        match ledger.submit(make(fee)) {
-            Err(Rejection::ReplacementTooCheap { required, .. }) => fee = required,
-            _ => return make(fee),
-        }
-    }
-}
 
 /// The claim with one more input, which is the payee's own coin.
 fn with_coin(
@@ -56,8 +45,11 @@ fn with_coin(
     tx
 }
 
-fn claim_after_the_expiry(cycles: bool) {
+fn claim_after_the_expiry(cycles: bool, forgets: bool) {
     let mut world = World::new(shape(2));
+    if forgets {
+        world.env.chain.ledger.forget_replaced();
+    }
     let outpoint = world.env.chain.ledger.fund(anyone(), COIN).unwrap();
     let mut coin = Coin { outpoint, amount: COIN };
 
@@ -101,11 +93,16 @@ fn claim_after_the_expiry(cycles: bool) {
 
 #[test]
 fn control_a_payee_cannot_claim_after_the_expiry() {
-    claim_after_the_expiry(false);
+    claim_after_the_expiry(false, true);
+}
+
+#[test]
+fn a_payee_that_replaces_the_timeout_and_then_its_own_claim_is_not_paid_after_the_refund() {
+    claim_after_the_expiry(true, false);
 }
 
 #[test]
 #[should_panic(expected = "refunded: true, paid: true, for")]
-fn a_payee_that_replaces_the_timeout_and_then_its_own_claim_is_not_paid_after_the_refund() {
-    claim_after_the_expiry(true);
+fn on_a_ledger_that_forgets_a_payee_that_cycles_is_not_paid_after_the_refund() {
+    claim_after_the_expiry(true, true);
 }

@@ -40,6 +40,23 @@ enum Eviction {
     Mined,
 }
 
+/// What it does with a transaction that is replaced.
+#[derive(Clone, Copy, PartialEq)]
+enum Mempool {
+    Keeps,
+    /// As Bitcoin's does.
+    Forgets,
+}
+
+impl Mempool {
+    fn of(self, mut world: World) -> World {
+        if self == Self::Forgets {
+            world.env.chain.ledger.forget_replaced();
+        }
+        world
+    }
+}
+
 struct Cycler {
     coin: OutPoint,
     worth: Amount,
@@ -137,8 +154,8 @@ fn cycle_towers_out(
 }
 
 /// The relay has the preimage, and so the payer's money. All three towers have the claim record.
-fn rob_a_payee(is_awake: bool, eviction: Eviction) {
-    let mut world = world();
+fn rob_a_payee(is_awake: bool, eviction: Eviction, mempool: Mempool) {
+    let mut world = mempool.of(world());
     let expiry = hold(&mut world, NEAR);
     world.play(0, Trick::Stall);
     visit(&mut world, PAYEE);
@@ -158,24 +175,22 @@ fn rob_a_payee(is_awake: bool, eviction: Eviction) {
 
 #[test]
 fn control_a_rewrapped_claim_pays_the_payee() {
-    rob_a_payee(false, Eviction::Never);
+    rob_a_payee(false, Eviction::Never, Mempool::Keeps);
 }
 
 #[test]
-#[should_panic(expected = "in fees, for a window of")]
 fn a_relay_cannot_cycle_its_towers_claim_out_of_the_mempool() {
-    rob_a_payee(false, Eviction::Outbid);
+    rob_a_payee(false, Eviction::Outbid, Mempool::Keeps);
 }
 
 #[test]
-#[should_panic(expected = "in fees, for a window of")]
 fn a_relay_cannot_cycle_out_the_claim_of_a_payee_that_is_awake() {
-    rob_a_payee(true, Eviction::Outbid);
+    rob_a_payee(true, Eviction::Outbid, Mempool::Keeps);
 }
 
 /// The relay publishes the state from before a payment that the payee has shown as received.
-fn publish_a_revoked_state(penalty_window: u16, eviction: Eviction) {
-    let mut world = World::new(Shape { penalty_window, ..shape(1) });
+fn publish_a_revoked_state(penalty_window: u16, eviction: Eviction, mempool: Mempool) {
+    let mut world = mempool.of(World::new(Shape { penalty_window, ..shape(1) }));
     let revoked = world.hosted_channel(PAYEE);
     hold(&mut world, NEAR);
     visit(&mut world, PAYEE);
@@ -192,19 +207,17 @@ fn publish_a_revoked_state(penalty_window: u16, eviction: Eviction) {
 
 #[test]
 fn control_a_rewrapped_penalty_pays_the_victim() {
-    publish_a_revoked_state(WINDOW, Eviction::Never);
+    publish_a_revoked_state(WINDOW, Eviction::Never, Mempool::Keeps);
 }
 
 #[test]
-#[should_panic(expected = "and the relay paid")]
 fn a_relay_cannot_cycle_a_penalty_out_of_the_mempool() {
-    publish_a_revoked_state(WINDOW, Eviction::Outbid);
+    publish_a_revoked_state(WINDOW, Eviction::Outbid, Mempool::Keeps);
 }
 
 #[test]
-#[should_panic(expected = "and the relay paid")]
 fn a_relay_and_a_miner_cannot_cycle_a_penalty_out_for_the_default_window() {
-    publish_a_revoked_state(1800, Eviction::Mined);
+    publish_a_revoked_state(1800, Eviction::Mined, Mempool::Keeps);
 }
 
 /// The receiver's own spend of `lock` with the preimage, signed so that it can add a coin.
@@ -268,8 +281,8 @@ fn cycle_timeouts_out(
 }
 
 /// The payee has a signed claim lock, and tells nobody the preimage. Its relay closes on time.
-fn sit_on_a_claim_lock(eviction: Eviction) {
-    let mut world = world();
+fn sit_on_a_claim_lock(eviction: Eviction, mempool: Mempool) {
+    let mut world = mempool.of(world());
     let expiry = hold(&mut world, NEAR);
     let ends = (Party::Phone(PAYEE), RELAY);
     world.rewrite(ends, |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
@@ -282,22 +295,21 @@ fn sit_on_a_claim_lock(eviction: Eviction) {
 
 #[test]
 fn control_a_claim_that_replaces_its_timeout_is_delivered() {
-    sit_on_a_claim_lock(Eviction::Never);
+    sit_on_a_claim_lock(Eviction::Never, Mempool::Keeps);
 }
 
 #[test]
-#[should_panic(expected = "refunded: true, paid: true, for")]
 fn a_payee_cannot_cycle_its_relays_timeout_out_until_the_payer_is_refunded() {
-    sit_on_a_claim_lock(Eviction::Outbid);
+    sit_on_a_claim_lock(Eviction::Outbid, Mempool::Keeps);
 }
 
 /// The payee's relay has a trunk lock and falls silent. The payer has given it the preimage.
-fn sit_on_a_trunk_lock(eviction: Eviction) {
+fn sit_on_a_trunk_lock(eviction: Eviction, mempool: Mempool) {
     let trunk = |world: &World| {
         let trunks = world.env.relay_stores[1].channels().filter(|it| it.peer().is_some());
         trunks.map(|it| it.channel).find(|it| !it.state().locks.is_empty())
     };
-    let mut world = World::new(shape(2));
+    let mut world = mempool.of(World::new(shape(2)));
     let expiry = hold(&mut world, NEAR);
     world.wake(PAYEE);
     wait(&mut world, |world| trunk(world).is_some());
@@ -309,11 +321,51 @@ fn sit_on_a_trunk_lock(eviction: Eviction) {
 
 #[test]
 fn control_a_trunk_success_that_replaces_its_timeout_is_delivered() {
-    sit_on_a_trunk_lock(Eviction::Never);
+    sit_on_a_trunk_lock(Eviction::Never, Mempool::Keeps);
 }
 
 #[test]
-#[should_panic(expected = "refunded: true, paid: true, for")]
 fn a_peer_cannot_cycle_a_trunk_timeout_out_until_the_payer_is_refunded() {
-    sit_on_a_trunk_lock(Eviction::Outbid);
+    sit_on_a_trunk_lock(Eviction::Outbid, Mempool::Keeps);
+}
+
+/// The channel itself has no defence yet.
+mod on_a_ledger_that_forgets {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "in fees, for a window of")]
+    fn a_relay_cannot_cycle_its_towers_claim_out_of_the_mempool() {
+        rob_a_payee(false, Eviction::Outbid, Mempool::Forgets);
+    }
+
+    #[test]
+    #[should_panic(expected = "in fees, for a window of")]
+    fn a_relay_cannot_cycle_out_the_claim_of_a_payee_that_is_awake() {
+        rob_a_payee(true, Eviction::Outbid, Mempool::Forgets);
+    }
+
+    #[test]
+    #[should_panic(expected = "and the relay paid")]
+    fn a_relay_cannot_cycle_a_penalty_out_of_the_mempool() {
+        publish_a_revoked_state(WINDOW, Eviction::Outbid, Mempool::Forgets);
+    }
+
+    #[test]
+    #[should_panic(expected = "and the relay paid")]
+    fn a_relay_and_a_miner_cannot_cycle_a_penalty_out_for_the_default_window() {
+        publish_a_revoked_state(1800, Eviction::Mined, Mempool::Forgets);
+    }
+
+    #[test]
+    #[should_panic(expected = "refunded: true, paid: true, for")]
+    fn a_payee_cannot_cycle_its_relays_timeout_out_until_the_payer_is_refunded() {
+        sit_on_a_claim_lock(Eviction::Outbid, Mempool::Forgets);
+    }
+
+    #[test]
+    #[should_panic(expected = "refunded: true, paid: true, for")]
+    fn a_peer_cannot_cycle_a_trunk_timeout_out_until_the_payer_is_refunded() {
+        sit_on_a_trunk_lock(Eviction::Outbid, Mempool::Forgets);
+    }
 }

@@ -1,0 +1,72 @@
+//! Choosing a block's transactions, best rate first, from the mempool and from what it has replaced.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap};
+
+use bitcoin::Txid;
+
+use super::Ledger;
+use super::mempool::{Bid, Space};
+use super::rules::Offer;
+use crate::Store;
+
+impl<S: Store> Ledger<S> {
+    /// Moves the next block's transactions to those that are promised a place in it.
+    pub(super) fn select(&mut self) {
+        let mut space = Space::new(self.params.block_txs.into());
+        let replaced = self.replaced.iter().enumerate();
+        let mut line: BinaryHeap<_> =
+            replaced.map(|(turn, (offer, bid))| (bid.rate(), Reverse(turn), offer.txid)).collect();
+        while let Some((rate, turn, txid)) = line.pop() {
+            self.select_waiting(&mut space, rate);
+            if space.is_full() {
+                break;
+            }
+            let Some((family, whole)) = self.replaced_family(txid) else { continue };
+            if whole.rate() < rate {
+                line.push((whole.rate(), turn, txid));
+            } else if space.fits(whole) && self.take_back(&family) {
+                self.promise_waiting(txid);
+                space.fill(whole);
+            }
+        }
+        self.select_waiting(&mut space, 0);
+        self.mempool.end_block(space);
+    }
+
+    fn select_waiting(&mut self, space: &mut Space, least_rate: u128) {
+        for offer in self.mempool.take_best(space, least_rate) {
+            self.promised.push(offer);
+        }
+    }
+
+    /// With it, what it and all its unconfirmed ancestors pay and take.
+    fn replaced_family(&self, txid: Txid) -> Option<(Vec<Offer>, Bid)> {
+        let (mut family, mut whole, mut parents) = (Vec::new(), Bid::default(), BTreeSet::new());
+        for (offer, bid) in self.replaced.family(txid)? {
+            whole += *bid;
+            parents.extend(self.mempool.parents_of(offer));
+            family.push(offer.clone());
+        }
+        for ancestor in self.mempool.with_ancestors(parents) {
+            whole += self.mempool.entry(ancestor).own;
+        }
+        Some((family, whole))
+    }
+
+    /// After a block: what has no rival left returns to the mempool, unless it is no longer valid.
+    pub(super) fn review_replaced(&mut self) {
+        self.replaced.note_block();
+        for offer in Vec::from_iter(self.replaced.iter().map(|(offer, _)| offer.clone())) {
+            let mut parents = offer.tx.input.iter().map(|input| input.previous_output.txid);
+            let waits_for_parent = parents.any(|parent| self.replaced.get(parent).is_some());
+            if !waits_for_parent && self.conflicts(&offer).is_empty() {
+                self.replaced.remove(offer.txid);
+                if self.has_few_ancestors(self.mempool.parents_of(&offer), 1) {
+                    self.readmit(offer);
+                }
+            }
+        }
+        self.mempool.trim(self.params.max_mempool_bytes);
+    }
+}

@@ -1,0 +1,193 @@
+//! Ways in which a stranger keeps an honest transaction out, or an honest party blind.
+
+use std::time::Duration;
+
+use bitcoin::{ScriptBuf, Witness};
+use tallyfern_chain::*;
+use tallyfern_wire::chain::{OutputStatus, coin_script};
+use tallyfern_wire::limits::MAX_AMOUNT;
+use tallyfern_wire::{Amount, codec};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::sleep;
+
+use crate::server::{Chain, config};
+use crate::txs::*;
+
+#[tokio::test]
+async fn a_request_that_is_slow_to_refuse_does_not_hold_up_a_transaction_that_it_names() {
+    let folder = tempfile::tempdir().unwrap();
+    let Chain { server, client, control, .. } = Chain::start(config(&folder)).await;
+    let (owner, amount) = (key(1), 100 * COIN);
+    let coins = client.faucet(vec![(owner.public(), amount); 2]).await.unwrap();
+    control.mine(1).await.unwrap();
+    let honest = sign(spend(&coins[..1], 1000), &owner, amount);
+
+    // The stranger has no key and no coin. Nothing that it sends can get in.
+    let mut unsigned = honest.clone();
+    unsigned.input[0].witness = Witness::new();
+    let parent = fan_out(&coins[1..], 12_000, COIN);
+    let slow = spend(&outputs(&parent), COIN);
+    let request = codec::encode(&(2_u8, vec![vec![unsigned], vec![parent], vec![slow]]));
+    let mut stranger = TcpStream::connect(server.address()).await.unwrap();
+    let length = (request.len() as u32).to_be_bytes();
+    stranger.write_all(&[&b"TFCHAIN\x01"[..], &length, &request].concat()).await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(client.broadcast(vec![vec![honest]]).await.unwrap(), [Ok(())]);
+
+    stranger.read_u64().await.unwrap();
+    let mut answer = vec![0; stranger.read_u32().await.unwrap() as usize];
+    stranger.read_exact(&mut answer).await.unwrap();
+    let Refusal(cause) = codec::decode::<Result<(), Refusal>>(&answer).unwrap().unwrap_err();
+    assert!(cause.contains("inputs times bytes"), "{cause}");
+}
+
+#[tokio::test]
+async fn costly_packages_go_in_requests_of_their_own_and_one_past_the_limit_is_refused_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    let parent =
+        fan_out(&chain.client.faucet(vec![(key(1).public(), COIN)]).await.unwrap(), 3000, 0);
+    let spends = |inputs| vec![spend(&outputs(&parent)[..inputs], 0)];
+    let verdicts =
+        chain.client.broadcast([3000, 2000, 2000, 2000].map(spends).into()).await.unwrap();
+    assert!(matches!(verdicts[0], Err(Rejection::TooCostly { .. })));
+    assert!(verdicts[1..].iter().all(|it| matches!(it, Err(Rejection::MissingInput(_)))));
+    let direct = Ledger::default().submit_package(spends(3000));
+    assert!(matches!(direct, Err(Rejection::TooCostly { .. })));
+}
+
+/// A ledger in which a [`jam`] waits, and coins that have no part in it.
+fn jammed(block_txs: u32) -> (Ledger, [Coin; 2]) {
+    let (mut ledger, funding) = (ledger_with_slots(block_txs), Funding::new(1));
+    let mut fund = || ledger.fund(funding.script.clone(), COIN).unwrap();
+    let fundings = Vec::from_iter((0..1000).map(|_| Coin { outpoint: fund(), amount: COIN }));
+    let own = coins(&mut ledger);
+    let commitments =
+        Vec::from_iter(fundings.into_iter().map(|it| funding.commitment(it, anyone(), 1000)));
+    commitments.iter().for_each(|tx| ledger.submit(tx.clone()).unwrap());
+    ledger.mine(1);
+    jam(&commitments).into_iter().for_each(|tx| ledger.submit(tx).unwrap());
+    (ledger, own)
+}
+
+#[test]
+fn transactions_that_fit_no_block_do_not_keep_blocks_empty() {
+    let (mut ledger, [own, _]) = jammed(2000);
+    assert_eq!(ledger.fee_rate(), 2);
+    // No node of the network ever bids more.
+    let honest = spend(&[own], 1024 * 100);
+    ledger.submit(honest.clone()).unwrap();
+    assert!(mined(&mut ledger).contains(&honest.compute_txid()));
+    ledger.mine(2);
+    assert_eq!(ledger.mempool_len(), 0);
+}
+
+#[test]
+fn transactions_that_fit_only_an_empty_block_do_not_keep_others_out() {
+    let (mut ledger, [own, strangers]) = jammed(2002);
+    let (honest, ahead) = (spend(&[own], 1024 * 100), spend(&[strangers], COIN / 2));
+    let behind = child(&ahead, COIN / 4);
+    ledger.submit_package(vec![ahead, behind, honest.clone()]).unwrap();
+    assert!(mined(&mut ledger).contains(&honest.compute_txid()));
+}
+
+#[tokio::test]
+async fn the_faucet_never_makes_more_than_all_the_money_and_no_one_request_ends_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    let grant = |amount| vec![(key(1).public(), amount)];
+    assert!(chain.client.faucet(grant(MAX_AMOUNT)).await.is_err());
+    let most = MAX_AMOUNT / 16 * 15;
+    let given = chain.client.faucet_once([1; 32], grant(most)).await.unwrap();
+    chain.control.mine(1).await.unwrap();
+    chain.control.reorg(1).await.unwrap();
+
+    let chain = chain.restart().await;
+    assert_eq!(chain.client.faucet_once([1; 32], grant(most)).await.unwrap(), given);
+    let refusal = chain.client.faucet(grant(MAX_SMALL_GRANT + 1)).await.unwrap_err();
+    assert!(refusal.to_string().contains("the faucet can give only 100000000 now"), "{refusal}");
+    chain.client.faucet(grant(MAX_SMALL_GRANT)).await.unwrap();
+}
+
+#[test]
+fn coins_that_were_stored_in_order_of_txid_are_listed_and_spent() {
+    let (owner, mut ledger) = (key(1), Ledger::default());
+    let coins = ledger.faucet(&[(owner.public(), COIN), (owner.public(), 2 * COIN)]).unwrap();
+    ledger.mine(1);
+    let (mut store, mut writes) = (ledger.store().clone(), Writes::new());
+    for (key, value) in store.range(b"a".to_vec(), b"b".to_vec()) {
+        writes.insert([b"c", &key[1..33], &key[41..]].concat(), Some(value));
+        writes.insert(key, None);
+    }
+    store.commit(writes);
+
+    let mut ledger = Ledger::open(store, Params::default());
+    assert_eq!(ledger.coins(&owner.public()), coins);
+    ledger.submit(sign(spend(&coins[..1], 1000), &owner, COIN)).unwrap();
+    ledger.mine(1);
+    let ledger = Ledger::open(ledger.store().clone(), Params::default());
+    assert_eq!(ledger.coins(&owner.public()), coins[1..]);
+}
+
+#[test]
+fn dust_does_not_hide_a_keys_coins() {
+    let mut ledger = Ledger::default();
+    let victim = key(1).public();
+    let real = ledger.faucet(&[(victim, COIN); 64]).unwrap();
+    let [own] = coins(&mut ledger);
+
+    let mut dust = spend(&[own], 500_000);
+    dust.output.extend(vec![pay(coin_script(&victim).unwrap(), 0); MAX_COINS]);
+    while dust.compute_txid()[..] > real[0].outpoint.txid[..] {
+        dust.output[0].value -= bitcoin::Amount::ONE_SAT;
+    }
+    ledger.submit(dust).unwrap();
+    ledger.mine(1);
+    let listed: Amount = ledger.coins(&victim).iter().map(|coin| coin.amount).sum();
+    assert_eq!(listed, 64 * COIN);
+}
+
+/// Passes the server's bytes on at a steady 64 kbit/s.
+async fn slow_link_to(server: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((phone, _)) = listener.accept().await {
+            let (mut from_phone, mut to_phone) = phone.into_split();
+            let (mut down, mut up) = TcpStream::connect(&server).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from_phone, &mut up).await });
+            tokio::spawn(async move {
+                let mut bytes = [0; 800];
+                while let Ok(count @ 1..) = down.read(&mut bytes).await
+                    && to_phone.write_all(&bytes[..count]).await.is_ok()
+                {
+                    sleep(Duration::from_millis(100)).await;
+                }
+            });
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_padded_spend_does_not_blind_a_phone_on_a_slow_link() {
+    let folder = tempfile::tempdir().unwrap();
+    let Chain { server, client, control, .. } = Chain::start(config(&folder)).await;
+    let owner = key(1);
+    let coins = client.faucet(vec![(owner.public(), COIN); 2]).await.unwrap();
+    let padded = |coin, bytes| {
+        let mut tx = spend(&[coin], COIN / 2);
+        tx.output.push(pay(ScriptBuf::from_bytes(vec![0x6a; bytes]), 0));
+        vec![sign(tx, &owner, COIN)]
+    };
+    let verdicts = client.broadcast(vec![padded(coins[0], 1), padded(coins[1], 200_000)]).await;
+    assert_eq!(verdicts.unwrap(), [Ok(()), Ok(())]);
+    control.mine(1).await.unwrap();
+
+    let phone = ChainClient::on_phone(slow_link_to(server.address().to_string()).await);
+    phone.look(Vec::new(), &[coins[0].outpoint], &[]).await.expect("the link works");
+    // This takes 25 s to send, which is longer than the chain may be silent.
+    let look = phone.look(Vec::new(), &[coins[1].outpoint], &[]).await.unwrap();
+    assert!(matches!(look.outputs[..], [OutputStatus::Spent(_)]));
+}
