@@ -1,11 +1,16 @@
 //! A relay that has lost its latest records (R24), and leaving it once its operator has given it up.
 
 use tallyfern_channel::Channel;
+use tallyfern_wire::Height;
+use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToRelay;
 
 use crate::account::{Custody, Home, Line, Wish};
 use crate::{Event, IncomingStage, OutgoingStage, Wallet};
+
+/// After its channel's close: the longest payment, and as long again for a refund token.
+const RETIRED_WAIT_BLOCKS: Height = 2 * MAX_EXPIRY_BLOCKS;
 
 impl Wallet {
     /// The secret is the relay's own, and only shows it that it must publish nothing.
@@ -42,7 +47,7 @@ impl Wallet {
 
     /// The directory's signature starts this, and never the relay's word.
     pub(crate) fn leave_abandoned_relays(&mut self) {
-        if !self.account.homes().any(|home| self.is_abandoned(home)) {
+        if !self.account.homes().any(|home| self.is_given_up(home)) {
             return;
         }
         let is_unpublished = |home: &Home| home.is_exposed() && !home.phase.will_publish();
@@ -68,10 +73,19 @@ impl Wallet {
         self.setup.directory.status(home.ticket.relay) == RelayStatus::Abandoned
     }
 
-    /// Whether the line's relay is abandoned, and has had its chance to tell what it knows.
+    /// A retired relay is switched off in the end, and the directory does not say when.
+    fn is_given_up(&self, home: &Home) -> bool {
+        let closed = home.report().and_then(|report| report.ending).zip(self.height());
+        let is_long_ago = closed
+            .is_some_and(|(end, now)| now.low.saturating_sub(end.height) >= RETIRED_WAIT_BLOCKS);
+        self.is_abandoned(home)
+            || (is_long_ago && self.setup.directory.status(home.ticket.relay).has_ended())
+    }
+
+    /// Whether the line's relay is given up, and has had its chance to tell what it knows.
     fn has_last_word(&self, line: Line) -> bool {
         self.account.ended.iter().filter(|home| home.line == line).any(|home| {
-            self.is_abandoned(home)
+            self.is_given_up(home)
                 && self.coverage.as_ref().is_some_and(|it| !it.visits.contains(&home.ticket.relay))
                 && !(self.is_here(line) && self.session().is_some())
         })

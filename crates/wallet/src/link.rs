@@ -101,7 +101,7 @@ impl Wallet {
             return;
         }
         if self.is_visiting() {
-            let until_ms = self.connection().map(|it| it.dialled_ms() + PASSING_MS);
+            let until_ms = self.covered().link.began_ms().map(|ms| ms + PASSING_MS);
             if until_ms.is_some_and(|at_ms| self.is_due(at_ms))
                 || (self.covered().link.failures() > GIVE_UP_AFTER && self.session().is_none())
             {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use tallyfern_channel::tx::COIN_SPEND_FEE;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::crypto::{SignKey, VerifyKey};
 
@@ -38,8 +39,10 @@ impl Wallet {
     ) {
         for (index, coins) in indexes.into_iter().zip(found).filter(|(_, coins)| !coins.is_empty())
         {
+            // Anybody can pay these keys, and a coin that is not worth spending would stay for good.
             coins
                 .into_iter()
+                .filter(|coin| coin.amount > COIN_SPEND_FEE)
                 .for_each(|coin| self.keep_coin(OwnCoin { coin, channel: Some(index) }));
             if self.account.next_channel <= index {
                 self.account.edit().next_channel = index + 1;

@@ -146,7 +146,6 @@ fn a_lock_that_never_times_out_does_not_keep_a_close_from_ending() {
 
 /// Its relay knows the key that a channel pays out to, and so does whoever reads the chain.
 #[test]
-#[should_panic(expected = "bytes in each write of the account")]
 fn dust_at_the_key_of_a_closed_channel_is_not_kept_without_limit() {
     let mut world = world();
     let key = own_channel(&world, PAYEE).terms().keys.guest;

@@ -77,7 +77,6 @@ fn a_funding_that_confirms_after_it_was_given_up_is_not_taken_for_another_phones
 
 /// Nobody cheats. The relay is retired by force, and removed once it has dropped the channel.
 #[test]
-#[ignore = "mines 60 days of blocks; run with --release"]
 fn a_hold_that_came_back_on_chain_ends_though_its_retired_relay_is_gone() {
     let mut world = World::new(shape(2));
     let expiry = hold(&mut world, NEAR + 10);

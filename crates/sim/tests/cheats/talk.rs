@@ -117,7 +117,6 @@ fn moved() -> World {
 }
 
 #[test]
-#[should_panic(expected = "the tag, the state's number and the second relay's secret")]
 fn an_earlier_relay_is_told_nothing_of_the_channel_at_the_next() {
     let (mut world, phone) = (moved(), Party::Phone(PAYER));
     world.tap(move |frame, _| {
@@ -136,7 +135,6 @@ fn an_earlier_relay_is_told_nothing_of_the_channel_at_the_next() {
 
 /// The threat model gives it 10 s of each coverage.
 #[test]
-#[should_panic(expected = "it was paid after")]
 fn an_earlier_relay_that_hangs_up_just_in_time_gets_no_second_visit() {
     let (mut world, phone) = (moved(), Party::Phone(PAYER));
     world.pay(PAYEE, PAYER, AMOUNT, Expiry::After(FAR)).unwrap();

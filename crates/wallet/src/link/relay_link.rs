@@ -34,6 +34,8 @@ pub(crate) struct RelayLink {
     failures: u32,
     /// Each silence doubles the patience, so that an overloaded relay is not dialled to death.
     silences: u32,
+    /// The first dial since it started afresh.
+    began_ms: Option<u64>,
 }
 
 enum State {
@@ -59,6 +61,10 @@ impl RelayLink {
 
     pub fn session_mut(&mut self) -> Option<&mut Session> {
         self.connection_mut().map(Connection::session_mut)
+    }
+
+    pub(super) fn began_ms(&self) -> Option<u64> {
+        self.began_ms
     }
 
     pub(super) fn id(&self) -> Option<LinkId> {
@@ -118,6 +124,7 @@ impl RelayLink {
 
     pub(super) fn on_dial(&mut self, link: LinkId, now_ms: u64) {
         assert!(self.id().is_none(), "a relay has one session for each phone");
+        self.began_ms.get_or_insert(now_ms);
         self.state = State::Dialling { link, since_ms: now_ms, counted_ms: now_ms };
     }
 
@@ -145,7 +152,7 @@ impl RelayLink {
     }
 
     pub(super) fn start_afresh(&mut self) {
-        (self.state, self.failures) = (State::default(), 0);
+        (self.state, self.failures, self.began_ms) = (State::default(), 0, None);
     }
 
     pub(super) fn check(&self, wake_at_ms: Option<u64>, usual: RoundTrip) -> Result<(), Broken> {

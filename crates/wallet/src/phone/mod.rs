@@ -2,6 +2,7 @@
 
 mod address;
 mod books;
+mod clock;
 mod coins;
 mod custody;
 mod error;
@@ -24,7 +25,7 @@ mod words;
 use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use tallyfern_chain::ChainClient;
 use tallyfern_wire::RelayId;
@@ -47,6 +48,7 @@ pub use summary::{Holdings, PaymentStatus, PaymentSummary};
 pub use transfer::{Transfer, TransferStatus};
 pub use words::{Words, WordsError};
 
+use self::clock::Clock;
 use self::keystore::LockedMark;
 use self::leaving::Errands;
 use self::radio::Radio;
@@ -296,11 +298,15 @@ impl Phone {
 
     fn go_online(&mut self) -> Result<(), Error> {
         if self.radio.is_none() {
-            (self.clock, self.errands) = (Clock::now(), Errands::default());
-            self.radio = Some(Radio::new(self.chain.clone()));
-            self.wallet.handle(self.clock.unix_ms(), Input::Online);
+            self.start_coverage();
         }
         self.finish_turn()
+    }
+
+    fn start_coverage(&mut self) {
+        (self.clock, self.errands) = (Clock::now(), Errands::default());
+        self.radio = Some(Radio::new(self.chain.clone()));
+        self.wallet.handle(self.clock.unix_ms(), Input::Online);
     }
 
     async fn next_turn(&mut self) -> Result<(), Error> {
@@ -329,6 +335,11 @@ impl Phone {
     /// Save, then send (R7, R8). `withdrawal` is the id of one that the turn begins.
     fn finish_turn_of(&mut self, withdrawal: Option<u64>, extras: Extras) -> Result<(), Error> {
         self.check_disk()?;
+        // R4: after a suspension every height and answer is older than it looks, so all are dropped.
+        if self.radio.is_some() && self.clock.has_slipped() {
+            self.wallet.handle(self.clock.unix_ms(), Input::Offline);
+            self.start_coverage();
+        }
         let now_ms = self.clock.unix_ms();
         // A letter that could not be looked up must not be claimed in a later turn.
         let mut turn = (self.wallet.poll(now_ms, |hash| self.store.has_received(hash)))
@@ -351,27 +362,5 @@ impl Phone {
         self.events.extend(turn.events);
         self.wake_at = turn.wake_at_ms.and_then(|unix_ms| self.clock.instant(unix_ms));
         Ok(())
-    }
-}
-
-/// Unix time that does not jump within one stretch of coverage.
-struct Clock {
-    started: Instant,
-    started_unix_ms: u64,
-}
-
-impl Clock {
-    fn now() -> Self {
-        let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        Self { started: Instant::now(), started_unix_ms: since_epoch.as_millis() as u64 }
-    }
-
-    fn unix_ms(&self) -> u64 {
-        self.started_unix_ms + self.started.elapsed().as_millis() as u64
-    }
-
-    fn instant(&self, unix_ms: u64) -> Option<Instant> {
-        self.started
-            .checked_add(Duration::from_millis(unix_ms.saturating_sub(self.started_unix_ms)))
     }
 }

@@ -166,6 +166,18 @@ async fn a_sync_with_a_silent_relay_ends_when_its_budget_does() {
     assert!(rig.phone.radio.is_none());
 }
 
+#[tokio::test]
+async fn what_was_heard_before_a_suspension_is_dropped_with_its_coverage() {
+    let (mut rig, sleep) = (Rig::new(), Duration::from_secs(600));
+    rig.phone.go_online().unwrap();
+    rig.phone.wallet.covered().chain.up_to_date = true;
+    rig.phone.clock = Clock::behind_by(sleep);
+    let asleep_ms = rig.phone.clock.unix_ms();
+    rig.phone.finish_turn().unwrap();
+    assert!(!rig.phone.wallet.covered().chain.up_to_date);
+    assert!(rig.phone.wallet.covered().since_ms >= asleep_ms + sleep.as_millis() as u64 / 2);
+}
+
 #[test]
 fn only_a_blank_file_is_ever_replaced() {
     let rig = Rig::new();
