@@ -7,6 +7,7 @@ mod claims;
 mod current;
 mod locks;
 mod offers;
+mod opening;
 mod resolver;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,8 @@ use tallyfern_wire::channel::{Coin, Lock, Side};
 use tallyfern_wire::crypto::{SignKey, Signature};
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RevocationSecret, StateNumber};
 
+use self::opening::Opener;
+pub use self::opening::{Opening, StandingLock};
 use crate::tx::{BUDGET, ChainView, FeeCoin};
 use crate::{LiveState, Terms};
 
@@ -35,7 +38,7 @@ pub struct Closing<'a> {
     pub may_be_behind: bool,
     /// The other side's secret for a state that it has revoked.
     pub their_secret: &'a dyn Fn(StateNumber) -> Option<RevocationSecret>,
-    /// Preimages that may be shown on chain. A payee withholds those that R4 forbids.
+    /// Preimages that may be shown on chain. A payee that keeps R4 uses `resolve_as_payee` instead.
     pub preimage: &'a dyn Fn(&PaymentHash) -> Option<Preimage>,
     pub hold: &'a dyn Fn(&Lock) -> HoldChoice,
 }
@@ -116,6 +119,8 @@ pub struct Resolution {
     pub locks: BTreeMap<PaymentHash, Fate>,
     /// The payments in the claim locks of every live state.
     pub claims: BTreeMap<PaymentHash, Fate>,
+    /// The claim locks that this side could take, and has not opened.
+    pub unopened: Vec<StandingLock>,
     /// Confirmed payouts to this side's channel key, whether or not it has spent them since.
     pub coins: Vec<Coin>,
     /// By how much `coins` falls short of what this side has won, the host's reserve included.
@@ -190,6 +195,14 @@ pub enum Fate {
 impl Closing<'_> {
     pub fn resolve(&self, chain: ChainView) -> Resolution {
         self.resolve_with(chain, &|_| None)
+    }
+
+    /// `opener` decides on each claim lock as a whole, and `preimage` is not asked.
+    pub fn resolve_as_payee<'a>(&'a self, chain: ChainView<'a>, opener: Opener<'a>) -> Resolution {
+        let mut resolver =
+            resolver::Resolver::new(*self, chain, &|_| None, &|_| Backing::default());
+        resolver.opener = Some(opener);
+        resolver.run()
     }
 
     /// For a trunk, some of whose locks may have been waived.

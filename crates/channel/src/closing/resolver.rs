@@ -10,6 +10,7 @@ use tallyfern_wire::deadlines::{FINALITY_BLOCKS, is_final};
 use tallyfern_wire::{Amount, Height};
 
 use super::current::Current;
+use super::opening::Opener;
 use super::{Backer, Closing, Ending, Fate, Published, Resolution, Standing, Waivers, at_stake};
 use crate::tx::commitment::{FIRST_LOCK, OTHER_BALANCE};
 use crate::tx::fees::LOCK_SPEND_FEE;
@@ -33,6 +34,7 @@ pub(super) struct Resolver<'a> {
     pub chain: ChainView<'a>,
     pub waivers: Waivers<'a>,
     pub backer: Backer<'a>,
+    pub opener: Option<Opener<'a>>,
     pub scripts: Scripts<'a>,
     pub out: Resolution,
     /// What this side's coins would add up to if the chain were free.
@@ -78,7 +80,18 @@ impl<'a> Resolver<'a> {
         let out = Resolution::with_every_fate(closing.live, Fate::Open);
         let scripts = closing.terms.scripts();
         let counted = BTreeSet::new();
-        Self { closing, chain, waivers, backer, scripts, out, won: 0, counted, waiting: false }
+        Self {
+            closing,
+            chain,
+            waivers,
+            backer,
+            opener: None,
+            scripts,
+            out,
+            won: 0,
+            counted,
+            waiting: false,
+        }
     }
 
     pub fn run(mut self) -> Resolution {

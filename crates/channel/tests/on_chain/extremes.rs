@@ -2,6 +2,7 @@
 
 use tallyfern_chain::Ledger;
 use tallyfern_channel::State;
+use tallyfern_channel::closing::Fate;
 use tallyfern_channel::records::Remedy;
 use tallyfern_channel::tx::BUDGET;
 use tallyfern_wire::channel::Side::{Guest, Host};
@@ -204,7 +205,19 @@ fn control_a_small_second_stage_beats_twice_the_usual_rate() {
 }
 
 #[test]
-#[should_panic(expected = "it shows its preimages for")]
 fn a_full_second_stage_beats_twice_the_usual_rate_or_is_not_shown() {
     second_stage_in_a_mild_flood(MAX_CLAIM_HASHES as u32);
+}
+
+/// As a host could have it signed before 0.5.0.
+#[test]
+fn a_payment_that_one_lock_has_paid_is_not_lost_with_another() {
+    let (mut ledger, channel) = open(ChannelKind::Phone);
+    let state = channel.state(1_000_000, vec![], vec![claim(0..1, 5000), claim(0..2, 1)]);
+    ledger.submit(channel.commitment(&state, Host)).unwrap();
+    ledger.mine(1);
+    let nodes = [&channel.node(Guest, &state).knowing([0]), &channel.node(Host, &state)];
+    let [phone, _] = finish(&mut ledger, nodes);
+    assert!(matches!(phone.claims[&preimage(0).hash()], Fate::Succeeded { .. }));
+    assert!(matches!(phone.claims[&preimage(1).hash()], Fate::TimedOut { .. }));
 }

@@ -88,7 +88,6 @@ fn control_a_payees_second_stage_outbids_a_flood_that_its_budget_covers() {
 }
 
 #[test]
-#[should_panic(expected = "the payee has shown its preimage, and the relay has the lock")]
 fn a_payee_does_not_show_its_preimage_in_a_second_stage_that_it_cannot_raise() {
     claim_in_a_flood(Side::Guest, 100.0, true);
 }

@@ -139,7 +139,6 @@ fn a_claim_is_not_timed_by_an_old_answer_from_the_chain() {
 
 /// The second stage's fee is fixed, and the phone has no coin to add. No tower has its record.
 #[test]
-#[should_panic(expected = "at twice the usual rate: the payer has spent")]
 fn a_padded_lock_is_not_opened_when_its_second_stage_cannot_pay_the_going_rate() {
     let mut bait = Bait::new(MAX_CLAIM_HASHES, Side::Guest);
     let height = bait.timeout - 2 * SETTLE_BLOCKS;

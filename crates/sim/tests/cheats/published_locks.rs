@@ -126,7 +126,6 @@ fn a_payment_that_is_settled_is_not_shown_as_lapsed_for_another_lock_with_its_ha
 
 /// The lock is worth 1, and no letter opens it. Its relay never takes it back.
 #[test]
-#[should_panic(expected = "Reopening")]
 fn a_lock_that_never_times_out_does_not_keep_a_close_from_ending() {
     let mut world = world();
     let expiry = hold(&mut world, FAR);

@@ -1,0 +1,28 @@
+//! What a payee is asked before its preimages go into a claim (R4).
+
+use tallyfern_wire::channel::ClaimLock;
+use tallyfern_wire::{Amount, Height, Preimage, StateNumber};
+
+/// An unspent claim lock of the very state that rebuilds the published commitment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StandingLock {
+    pub lock: ClaimLock,
+    pub state: StateNumber,
+    /// In all the locks of that state, whose claims leave together.
+    pub batch: usize,
+    /// The last block in which the host cannot time it out.
+    pub deadline: Height,
+    /// What its claim must pay now, to confirm within the chain assumption.
+    pub deadline_fee: Amount,
+    /// The most that its claim can pay. A second stage has only the budget.
+    pub funds: Amount,
+}
+
+/// All the preimages of one lock, in order.
+pub struct Opening {
+    pub preimages: Vec<Preimage>,
+    /// No tower will raise the bid, and the phone may sleep at any moment.
+    pub is_alone: bool,
+}
+
+pub(super) type Opener<'a> = &'a dyn Fn(&StandingLock) -> Option<Opening>;
