@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::{Fault, entries, journals, log};
+use crate::{Fault, entries, journals, log, opening};
 
 pub const DAMAGED: &str = "damaged";
 /// A damaged store from which its owner has taken all that can be read.
@@ -37,8 +37,7 @@ pub fn put(data_dir: &Path, store: &Path) -> io::Result<PathBuf> {
 
 /// For a store that shares its folder with other files. It is safe to repeat if it is cut short.
 pub fn move_files(from: &Path, to: &Path) -> Result<(), Fault> {
-    let lock = File::options().create(true).append(true).open(from.join("lock"))?;
-    lock.try_lock().map_err(|_| Fault::Locked)?;
+    let _lock = opening::lock(from)?;
     let named = ["version", "keyspaces"].into_iter().chain(log::FILE_NAMES).map(|it| from.join(it));
     for path in named.filter(|it| it.exists()).chain(journals(from)?) {
         fs::rename(&path, to.join(path.file_name().expect("it has just been named")))?;

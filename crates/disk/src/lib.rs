@@ -3,6 +3,8 @@
 
 pub mod aside;
 mod batch;
+mod compactor;
+mod lists;
 mod log;
 mod opening;
 mod scrub;
@@ -15,8 +17,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 pub use batch::{Batch, Change, changes};
-use opening::check_manifests;
-pub use opening::sparing_journals;
+pub use opening::{sparing_journals, sync_path};
 pub use scrub::Scrub;
 pub use store::LoggedStore;
 pub use syncs::syncs;

@@ -4,13 +4,13 @@
 //! be served from fjall's cache. A compaction or a restart fails on any of those.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Read};
+use std::io::Read;
 use std::path::PathBuf;
 
 use fjall::{AbstractTree, Keyspace};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::{Fault, unreadable};
+use crate::{Fault, changed, unreadable};
 
 const CHUNK_BYTES: usize = 64 << 10;
 
@@ -41,7 +41,7 @@ impl Scrub {
         let mut buffer = vec![0; CHUNK_BYTES];
         for _ in 0..bytes.div_ceil(CHUNK_BYTES as u64) {
             let Some(mut reading) = self.next_reading()? else { break };
-            if reading.advance(&mut buffer).map_err(|cause| unreadable(&reading.path, cause))? {
+            if reading.advance(&mut buffer)? {
                 self.reading = Some(reading);
             }
         }
@@ -61,7 +61,7 @@ impl Scrub {
     }
 
     /// Skips the tables that fjall has finished with meanwhile.
-    fn next_reading(&mut self) -> io::Result<Option<Reading>> {
+    fn next_reading(&mut self) -> Result<Option<Reading>, Fault> {
         while self.reading.is_none()
             && let Some((keyspace, id)) = self.unread.pop()
         {
@@ -69,21 +69,31 @@ impl Scrub {
             let version = self.keyspaces[keyspace].tree.current_version();
             if let Some(table) = version.iter_tables().find(|it| it.id() == id) {
                 let (path, checksum) = (table.path.to_path_buf(), table.checksum().into_u128());
-                let file = File::open(&path)?;
-                self.reading = Some(Reading { path, file, checksum, hasher: Box::default() });
+                self.reading = Some(Reading::open(path, checksum)?);
             }
         }
         Ok(self.reading.take())
     }
 }
 
+pub(crate) fn check_file(path: PathBuf, checksum: u128) -> Result<(), Fault> {
+    let (mut reading, mut buffer) = (Reading::open(path, checksum)?, vec![0; CHUNK_BYTES]);
+    while reading.advance(&mut buffer)? {}
+    Ok(())
+}
+
 impl Reading {
+    fn open(path: PathBuf, checksum: u128) -> Result<Self, Fault> {
+        let file = File::open(&path).map_err(|cause| unreadable(&path, cause))?;
+        Ok(Self { path, file, checksum, hasher: Box::default() })
+    }
+
     /// Reads one chunk, and tells whether to go on.
-    fn advance(&mut self, buffer: &mut [u8]) -> io::Result<bool> {
-        let length = self.file.read(buffer)?;
+    fn advance(&mut self, buffer: &mut [u8]) -> Result<bool, Fault> {
+        let length = self.file.read(buffer).map_err(|cause| unreadable(&self.path, cause))?;
         self.hasher.update(&buffer[..length]);
         if length == 0 && self.hasher.digest128() != self.checksum {
-            return Err(ErrorKind::InvalidData.into());
+            return Err(changed(&self.path));
         }
         Ok(length > 0)
     }

@@ -1,10 +1,14 @@
-//! A store that lacks one of its files is damaged, or else whole.
+//! A store with a lost or changed file is damaged, or else whole.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use fjall::KeyspaceCreateOptions;
+use fjall::config::{FilterPolicy, PartitioningPolicy, PinningPolicy};
 use tallyfern_disk::{Batch, Fault, LoggedStore, Tables};
+
+use crate::{Model, NEVER, Rig, folder_in_memory};
 
 fn open(folder: &Path) -> Result<LoggedStore, Fault> {
     let keyspaces = vec![("a", KeyspaceCreateOptions::default())];
@@ -19,7 +23,6 @@ fn put(store: &LoggedStore, value: &str) {
 
 /// `0.jnl` is empty and the manual calls it unused, so a copy or a clean-up can well leave it out.
 #[test]
-#[should_panic(expected = "left: (0, \"old\")")]
 fn a_store_without_its_empty_journal_loses_no_later_write() {
     let folder = tempfile::tempdir().unwrap();
     let store = open(folder.path()).unwrap();
@@ -29,10 +32,7 @@ fn a_store_without_its_empty_journal_loses_no_later_write() {
     assert_eq!(journal.metadata().unwrap().len(), 0);
     fs::remove_file(journal).unwrap();
 
-    let store = match open(folder.path()) {
-        Err(Fault::Damaged(_)) => return,
-        opened => opened.unwrap(),
-    };
+    let store = open(folder.path()).unwrap();
     let scanned = store.view().range(b"a".to_vec()..b"z".to_vec()).count();
     put(&store, "new");
     drop(store);
@@ -44,12 +44,150 @@ fn a_store_without_its_empty_journal_loses_no_later_write() {
 
 /// fjall makes `lock`, `keyspaces` and `0.jnl`, and syncs twice, before it makes `version`.
 #[test]
-#[should_panic(expected = "called `Result::unwrap()` on an `Err` value: Damaged(\"File exist")]
 fn a_store_whose_making_was_cut_short_is_new_and_not_damaged() {
-    let folder = tempfile::tempdir().unwrap();
-    fs::create_dir(folder.path().join("keyspaces")).unwrap();
-    for name in ["lock", "0.jnl"] {
-        fs::write(folder.path().join(name), []).unwrap();
+    for version in [None, Some(&b""[..]), Some(&[0; 4])] {
+        let folder = tempfile::tempdir().unwrap();
+        fs::create_dir(folder.path().join("keyspaces")).unwrap();
+        for name in ["lock", "0.jnl"] {
+            fs::write(folder.path().join(name), []).unwrap();
+        }
+        version.inspect(|it| fs::write(folder.path().join("version"), it).unwrap());
+        put(&open(folder.path()).unwrap(), "new");
     }
-    open(folder.path()).unwrap();
+}
+
+/// Its tables have the layouts of a replica's and of a tower's: a pinned filter, and an index in parts.
+struct Sample {
+    rig: Rig,
+    /// By their paths within the store.
+    files: BTreeMap<PathBuf, Vec<u8>>,
+}
+
+impl Sample {
+    fn new() -> Self {
+        let mut rig = Rig::new();
+        let store = Self::open(&rig.path("store")).unwrap();
+        for _ in 0..2 {
+            (0..2).for_each(|_| rig.write(&store, 10, true));
+            store.save().unwrap();
+        }
+        rig.write(&store, 10, true);
+        drop(store);
+        // This start deletes the tables and lists that are no longer in use.
+        drop(Self::open(&rig.path("store")).unwrap());
+        let folder = rig.path("store");
+        let read = |it: PathBuf| (it.strip_prefix(&folder).unwrap().into(), fs::read(&it).unwrap());
+        Self { files: files(&folder).into_iter().map(read).collect(), rig }
+    }
+
+    fn open(folder: &Path) -> Result<LoggedStore, Fault> {
+        let pinned = KeyspaceCreateOptions::default()
+            .filter_block_pinning_policy(PinningPolicy::all(true))
+            .index_block_pinning_policy(PinningPolicy::all(true));
+        let parted = KeyspaceCreateOptions::default()
+            .filter_policy(FilterPolicy::disabled())
+            .index_block_partitioning_policy(PartitioningPolicy::all(true));
+        let keyspaces = vec![("a", pinned), ("b", parted)];
+        let tables = Tables::open(folder, 1 << 20, keyspaces, |key| usize::from(key[0] == b'b'));
+        LoggedStore::open(tables?, NEVER)
+    }
+
+    /// Of a copy after `spoil`. Any other error would end the process at each start.
+    fn is_damaged(&self, case: &str, spoil: impl FnOnce(&Path)) -> bool {
+        let copy = folder_in_memory();
+        for (name, bytes) in &self.files {
+            let path = copy.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, bytes).unwrap();
+        }
+        spoil(copy.path());
+        let read_all = |store: LoggedStore| {
+            let mut found = Model::new();
+            for pair in
+                [b'a', b'b'].into_iter().flat_map(|it| store.view().range(vec![it]..vec![it + 1]))
+            {
+                let (key, value) = pair?;
+                assert_eq!(store.get(&key)?.as_ref(), Some(&value), "{case}");
+                found.insert(key.to_vec(), value.to_vec());
+            }
+            assert!(found == self.rig.model, "{case} changes the contents");
+            store.tables().scrub().whole_pass()
+        };
+        match Self::open(copy.path()).and_then(read_all) {
+            Ok(()) => false,
+            Err(Fault::Damaged(_)) => true,
+            Err(other) => panic!("{case} is taken for {other:?}"),
+        }
+    }
+
+    /// The log has tests of its own.
+    fn others_than_the_log(&self) -> impl Iterator<Item = (&PathBuf, &Vec<u8>)> {
+        self.files.iter().filter(|(name, _)| name.extension().is_none_or(|it| it != "wal"))
+    }
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+/// The first keyspace is fjall's own, and parts of its tables are never read.
+fn holds_data(name: &Path) -> bool {
+    name.parent().is_some_and(|it| it.ends_with("tables")) && !name.starts_with("keyspaces/0")
+}
+
+/// Every byte of a file's last 300, where the lengths are, and a sample of the others.
+fn places(bytes: &[u8]) -> impl Iterator<Item = usize> {
+    (0..bytes.len()).filter(|at| at % 7 == 0 || at + 300 >= bytes.len())
+}
+
+#[test]
+fn a_changed_byte_anywhere_in_any_file_is_damage_or_does_no_harm() {
+    let sample = Sample::new();
+    assert!(!sample.is_damaged("nothing", |_| {}));
+    assert!(sample.files.keys().filter(|it| holds_data(it)).count() >= 2);
+    for (name, bytes) in sample.others_than_the_log() {
+        for at in places(bytes) {
+            let mut changed = bytes.clone();
+            changed[at] ^= 0xff;
+            let case = format!("byte {at} of {} in {name:?}", bytes.len());
+            let is_damaged =
+                sample.is_damaged(&case, |it| fs::write(it.join(name), changed).unwrap());
+            assert!(is_damaged || !holds_data(name), "{case} goes unnoticed");
+        }
+    }
+}
+
+#[test]
+fn a_file_of_another_length_is_damage_or_does_no_harm() {
+    let sample = Sample::new();
+    for (name, bytes) in sample.others_than_the_log() {
+        let size = bytes.len();
+        let shorter = (0..size).filter(|at| at % 61 == 0 || *at < 48 || at + 48 >= size);
+        for (length, filler) in shorter.map(|it| (it, 0)).chain([(size + 1, 1), (size + 4096, 0)]) {
+            let mut changed = bytes.clone();
+            changed.resize(length, filler);
+            let case = format!("{length} bytes for {size} in {name:?}");
+            let is_damaged =
+                sample.is_damaged(&case, |it| fs::write(it.join(name), changed).unwrap());
+            assert!(is_damaged || !holds_data(name), "{case} goes unnoticed");
+        }
+    }
+}
+
+#[test]
+fn a_lost_file_or_folder_is_damage_or_does_no_harm_and_costs_no_other_table() {
+    let sample = Sample::new();
+    let names = sample.files.keys().flat_map(|it| it.ancestors());
+    for name in BTreeSet::from_iter(names.filter(|it| *it != Path::new(""))) {
+        let is_damaged = sample.is_damaged(&format!("the loss of {name:?}"), |copy| {
+            let path = copy.join(name);
+            fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).unwrap();
+            drop(Sample::open(copy));
+            let mut others =
+                sample.files.keys().filter(|it| holds_data(it) && !it.starts_with(name));
+            assert!(others.all(|it| copy.join(it).exists()), "tables go with {name:?}");
+        });
+        assert_eq!(is_damaged, name != "lock" && name != "0.jnl", "{name:?}");
+    }
 }

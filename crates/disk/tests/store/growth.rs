@@ -1,7 +1,6 @@
 //! A store that only grows must never stop taking writes.
 //!
-//! fjall's worker makes one compaction step for each flush. A save that finds over `MAX_RUNS` runs
-//! waits for a compaction before it flushes, and nothing asks for one.
+//! `SCALE=64 cargo test --release -p tallyfern-disk --test store growth` is nearer to the true size.
 
 use std::path::Path;
 use std::sync::{Arc, mpsc};
@@ -14,6 +13,11 @@ use fjall::{AbstractTree, KeyspaceCreateOptions};
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyfern_disk::{Batch, LoggedStore, Tables};
+
+use crate::folder_in_memory;
+
+/// Only ends a test that would otherwise hang.
+const PATIENCE: Duration = Duration::from_secs(120);
 
 fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |it| it.parse().unwrap())
@@ -41,13 +45,27 @@ fn levels(store: &LoggedStore) -> Vec<(usize, u64)> {
     version.iter_levels().map(|level| (level.run_count(), level.size() / 1000)).collect()
 }
 
-/// Penalty records of 96 bytes, for channels in no order, each with its shelf's row.
 #[test]
-#[ignore = "it takes a few minutes"]
 fn a_towers_store_goes_on_taking_records_as_it_grows() {
-    let scale = setting("SCALE", 64);
+    grow(|store| {
+        while store.tables().is_compacting() {
+            thread::sleep(Duration::from_millis(1));
+        }
+        // So no write waits for a compaction.
+        assert!(levels(store)[0].0 < 36, "compactions fall behind: {:?}", levels(store));
+    });
+}
+
+#[test]
+fn writes_that_outrun_the_compactions_wait_and_go_on() {
+    grow(|store| assert!(levels(store)[0].0 <= 37, "{:?}", levels(store)));
+}
+
+/// Penalty records of 96 bytes, for channels in no order, each with its shelf's row.
+fn grow(after_write: fn(&LoggedStore)) {
+    let scale = setting("SCALE", 1024);
     let (channels, records) = (100_000 / scale, setting("RECORDS", 100_000_000) / scale);
-    let folder = tempfile::tempdir().unwrap();
+    let folder = folder_in_memory();
     let store = open(folder.path(), scale);
     let (progress, written) = mpsc::channel();
     let writer = store.clone();
@@ -66,25 +84,14 @@ fn a_towers_store_goes_on_taking_records_as_it_grows() {
                 batch.put([&b"U"[..], &[0; 40], &shelf.to_be_bytes()].concat(), vec![1; 170]);
             }
             writer.write(&batch, false).unwrap();
-            // The load is light: every compaction has all the time that it wants.
-            while writer.tables().is_compacting() {
-                thread::sleep(Duration::from_millis(1));
-            }
+            after_write(&writer);
             progress.send(done + 100).unwrap();
         }
     });
-    let (mut done, mut idle_s) = (0, 0);
+    let mut done = 0;
     while done < records {
-        match written.recv_timeout(Duration::from_secs(1)) {
-            Ok(now) => (done, idle_s) = (now, 0),
-            Err(_) if store.tables().is_compacting() => idle_s = 0,
-            Err(_) => idle_s += 1,
-        }
-        assert!(
-            idle_s < 20,
-            "no write and no compaction for 20 s, after {done} records ({} at full size): {:?}",
-            done * scale,
-            levels(&store),
-        );
+        done = written.recv_timeout(PATIENCE).unwrap_or_else(|_| {
+            panic!("it stops after what is {} records: {:?}", done * scale, levels(&store))
+        });
     }
 }

@@ -36,6 +36,11 @@ fn contents(view: &View) -> Model {
     pairs.map(Result::unwrap).map(|(key, value)| (key.to_vec(), value.to_vec())).collect()
 }
 
+/// For tests that make thousands of fsyncs.
+fn folder_in_memory() -> tempfile::TempDir {
+    tempfile::tempdir_in("/dev/shm").unwrap()
+}
+
 fn copy(from: &Path, to: &Path) {
     fs::remove_dir_all(to).ok();
     assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());

@@ -1,6 +1,8 @@
 //! A store of two keyspaces that writes until its power is cut.
 
 use std::path::PathBuf;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
 use tallyfern_disk::LoggedStore;
 
@@ -17,9 +19,10 @@ fn worker() {
     let mut steps = Steps::resume(&contents(&store.view()), 12_000);
     std::thread::scope(|scope| {
         // As a tower's chores do.
-        scope.spawn(|| {
-            loop {
-                std::thread::sleep(std::time::Duration::from_millis(rand::random_range(0..400)));
+        let ((_writing, stop), store) = (mpsc::channel::<()>(), &store);
+        let pause = || Duration::from_millis(rand::random_range(0..400));
+        scope.spawn(move || {
+            while stop.recv_timeout(pause()) == Err(RecvTimeoutError::Timeout) {
                 if store.save().is_ok() && rand::random_bool(0.3) {
                     store.tables().rewrite(b"a").ok();
                 }
@@ -28,11 +31,13 @@ fn worker() {
         loop {
             let sync = rand::random_bool(0.7);
             if let Err(fault) = store.write(&steps.next(), sync) {
-                println!("refused: {fault:?}");
-                std::process::exit(3);
+                return println!("refused: {fault:?}");
             } else if sync {
                 println!("ack {} {}", steps.last, steps.life);
             }
         }
     });
+    // A node also closes its store before it exits.
+    drop(store);
+    std::process::exit(3);
 }
