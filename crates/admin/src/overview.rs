@@ -154,7 +154,23 @@ impl RelayView {
             .then(|| format!("{} has old disks, and serves nobody: {proof}. {advice}", self.id))
     }
 
-    fn problems(&self) -> Vec<String> {
+    /// By the newest directory that a replica has.
+    pub fn listed_as(&self) -> Option<Listing> {
+        let replicas = self.replicas.iter().filter_map(Report::replica);
+        replicas.max_by_key(|it| it.directory_serial).map(|it| it.listed_as)
+    }
+
+    /// A retired or abandoned relay only waits for its channels to close.
+    pub fn should_serve(&self) -> bool {
+        !matches!(self.listed_as(), Some(Listing::Retired | Listing::Abandoned))
+    }
+
+    pub fn serves(&self) -> bool {
+        let works = |it: &LeaderStatus| it.is_fresh && it.old_disks.is_none() && !it.is_unconfirmed;
+        self.should_serve() && self.slack >= 0 && self.leader_status().is_some_and(works)
+    }
+
+    fn problems(&self, network: &Overview) -> Vec<String> {
         let Some(leader) = self.leader_status() else {
             return vec![format!("{} has no leader that answers", self.id)];
         };
@@ -162,9 +178,14 @@ impl RelayView {
             return Vec::from_iter(self.old_disks());
         }
         let is_overdue = |blocks_left| blocks_left < deadlines::MIN_EXPIRY_BLOCKS / 2;
-        let cut_off = leader.peers.iter().filter(|peer| !peer.is_linked && peer.owed > 0);
+        // What is held for a relay that has been stopped follows its payee.
+        let running =
+            leader.peers.iter().filter(|it| network.relays.iter().any(|of| of.id == it.relay));
+        let cut_off = running.filter(|peer| !peer.is_linked && peer.owed > 0);
         let cut_off =
             cut_off.map(|peer| format!("holds payments for {}, but has no link to it", peer.relay));
+        let unreached = network.groups.iter().filter(|it| it.is_cut_off_from(leader));
+        let unreached = unreached.map(|group| format!("reaches too few towers of {}", group.id));
         let checks = [
             (self.slack < 1 && self.replicas.len() > 1, "has no slack: restart no other replica"),
             (leader.liquidity.is_short && leader.remains.is_none(), "is short of funds"),
@@ -177,7 +198,11 @@ impl RelayView {
             (!leader.own_breaches.latest.is_empty(), "has published an old state"),
         ];
         let failed = checks.into_iter().filter_map(|(fails, text)| fails.then_some(text.into()));
-        failed.chain(cut_off).map(|problem: String| format!("{} {problem}", self.id)).collect()
+        failed
+            .chain(cut_off)
+            .chain(unreached)
+            .map(|problem: String| format!("{} {problem}", self.id))
+            .collect()
     }
 }
 
@@ -186,6 +211,13 @@ impl GroupView {
         let acknowledges = |tower: &&TowerStatus| tower.acknowledges();
         let sound = towers.iter().filter_map(Report::tower).filter(acknowledges).count();
         Self { id, slack: sound as i64 - towers.len().min(2) as i64, towers }
+    }
+
+    /// Whether it would have a quorum, but for the links that `leader` lacks.
+    fn is_cut_off_from(&self, leader: &LeaderStatus) -> bool {
+        let sound = self.towers.iter().filter_map(Report::tower).filter(|it| it.acknowledges());
+        let unreached = sound.filter(|it| leader.towers_unreached.contains(&it.id)).count();
+        (0..unreached as i64).contains(&self.slack)
     }
 
     fn problems(&self) -> Vec<String> {
@@ -218,7 +250,7 @@ impl Overview {
     }
 
     fn find_problems(&self) -> Vec<String> {
-        let relays = self.relays.iter().flat_map(RelayView::problems);
+        let relays = self.relays.iter().flat_map(|relay| relay.problems(self));
         let groups = self.groups.iter().flat_map(GroupView::problems);
         let serials: BTreeSet<_> =
             self.reports().filter_map(|it| it.status.as_ref()?.directory_serial()).collect();

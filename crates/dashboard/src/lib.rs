@@ -23,6 +23,8 @@ use tokio::time::{MissedTickBehavior, interval};
 use self::trend::Trend;
 
 const ROUND: Duration = Duration::from_secs(2);
+/// Longer than two rounds in which a node hangs.
+const STALE_AFTER: Duration = Duration::from_secs(12);
 const KEY_BYTES: usize = 16;
 const HEADERS: [(&str, &str); 4] = [
     (
@@ -54,7 +56,7 @@ impl Dashboard {
         // Browsers would send a cookie to every port of this host, so the key stays in the path.
         let folder = format!("/{}/", hex::encode(&Secret::random().0[..KEY_BYTES]));
         let link = format!("http://{}{folder}", listener.local_addr()?);
-        let (publish, page) = watch::channel(view::notice("Asking the nodes…", ""));
+        let (publish, page) = watch::channel(None);
         let mut tasks = JoinSet::new();
         tasks.spawn(keep_current(network, publish));
         tasks.spawn(http::serve(listener, Arc::new(Site { folder, page })));
@@ -62,28 +64,41 @@ impl Dashboard {
     }
 }
 
+/// With the time at which the nodes were asked.
+type Page = Option<(Instant, String)>;
+
 /// Readers get the last page that was made, so the nodes do the same work for any number of them.
-async fn keep_current(network: impl Fn() -> Result<Network>, publish: watch::Sender<String>) {
+async fn keep_current(network: impl Fn() -> Result<Network>, publish: watch::Sender<Page>) {
     let (mut trend, mut rounds) = (Trend::default(), interval(ROUND));
     rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         rounds.tick().await;
-        publish.send_replace(match network() {
+        let asked = Instant::now();
+        let page = match network() {
             Ok(network) => {
-                let asked = Instant::now();
                 let overview = network.overview().await;
                 trend.record(asked, &overview.relays);
                 view::page(&overview, &trend)
             }
             Err(error) => view::notice("Cannot tell which nodes to ask", &format!("{error:#}")),
-        });
+        };
+        publish.send_replace(Some((asked, page)));
     }
 }
 
 struct Site {
     /// The key, between slashes.
     folder: String,
-    page: watch::Receiver<String>,
+    page: watch::Receiver<Page>,
+}
+
+impl Site {
+    fn fresh_page(&self) -> String {
+        match &*self.page.borrow() {
+            Some((asked, page)) if asked.elapsed() < STALE_AFTER => page.clone(),
+            _ => view::notice("Asking the nodes…", ""),
+        }
+    }
 }
 
 impl http::Handler for Site {
@@ -97,7 +112,7 @@ impl http::Handler for Site {
                 StatusCode::FORBIDDEN,
                 "open the whole link that was printed when the dashboard started",
             ),
-            (true, "") => found("text/html; charset=utf-8", &self.page.borrow()),
+            (true, "") => found("text/html; charset=utf-8", &self.fresh_page()),
             (true, "live.js") => found("text/javascript", include_str!("live.js")),
             (true, _) => http::text(StatusCode::NOT_FOUND, "the dashboard is one page"),
         };

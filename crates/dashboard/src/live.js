@@ -11,6 +11,7 @@ async function refresh() {
   if (!shown || !next) {
     throw new Error(`not a dashboard: status ${answer.status}`);
   }
+  document.title = page.title;
   if (getSelection()?.type === "Range") {
     return "paused";
   }
@@ -19,11 +20,13 @@ async function refresh() {
   next.querySelectorAll(".scroll").forEach((it, at) => {
     it.scrollLeft = offsets[at] ?? 0;
   });
-  document.title = page.title;
   return "live";
 }
 
 for (;;) {
   await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
-  document.body.className = await refresh().catch(() => "lost");
+  document.body.className = await refresh().catch(() => {
+    document.title = "The dashboard does not answer";
+    return "lost";
+  });
 }

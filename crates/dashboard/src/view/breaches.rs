@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use maud::{Markup, html};
-use tallyfern_admin::{Breach, BreachOutcome, Breaches, Overview, Report, Tally};
+use tallyfern_admin::{Breach, BreachLog, BreachOutcome, Breaches, Overview, Report, Tally};
 use tallyfern_page::{Tone, grouped, table, tile};
 use tallyfern_wire::{RelayId, Tag};
 
@@ -47,9 +47,16 @@ impl Cases {
             cases.add(&leader.breaches, Cheat::PhoneOrPeer, &relay.to_string());
         }
         // A tower cannot tell whose channel it guards, but a relay knows its own.
+        let are_all_listed = cases.all().count <= cases.latest.len() as u64;
         for (relay, leader) in leaders() {
-            for own in &leader.own_breaches.latest {
-                cases.latest.entry(own.tag).and_modify(|case| case.cheat = Cheat::Relay(relay));
+            for &own in &leader.own_breaches.latest {
+                if let Some(case) = cases.latest.get_mut(&own.tag) {
+                    case.cheat = Cheat::Relay(relay);
+                } else if are_all_listed {
+                    let mut unseen = BreachLog::default();
+                    unseen.note(own);
+                    cases.add(&unseen.summary(), Cheat::Relay(relay), "none that answers");
+                }
             }
         }
         cases

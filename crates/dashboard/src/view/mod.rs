@@ -63,7 +63,7 @@ fn verdict(overview: &Overview, cases: &breaches::Cases) -> (Tone, String) {
     let is_failing = overview.chain.status.is_none()
         || cases.has_missed()
         || leaders(overview).any(|leader| !leader.own_breaches.latest.is_empty())
-        || overview.relays.iter().any(|relay| relay.slack < 0)
+        || overview.relays.iter().any(|it| it.slack < 0 || it.should_serve() && !it.serves())
         || overview.groups.iter().any(|group| group.slack < 0);
     let tone = if is_failing { Tone::Bad } else { Tone::Warning };
     (tone, count(overview.problems.len() as u64, "problem"))

@@ -24,9 +24,9 @@ const COLUMNS: [&str; 11] = [
 ];
 
 pub fn tile(overview: &Overview) -> Markup {
-    let serving = overview.relays.iter().filter(|relay| relay.slack >= 0).count();
+    let serving = overview.relays.iter().filter(|relay| relay.serves()).count();
     let online = leaders(overview).map(|it| it.phones_online).fold(0, u64::saturating_add);
-    let all = overview.relays.len();
+    let all = overview.relays.iter().filter(|relay| relay.should_serve()).count();
     let (value, detail) =
         (format!("{serving} of {all}"), format!("{} phones online", grouped(online)));
     tallyfern_page::tile("Relays serving", Tone::bad_if(serving < all), &value, &detail)
@@ -66,10 +66,16 @@ fn state(relay: &RelayView) -> (Tone, &'static str) {
     if relay.leader_status().is_some_and(|leader| leader.old_disks.is_some()) {
         return (Tone::Bad, "old disks");
     }
-    let listing = relay.replicas.iter().filter_map(Report::replica);
-    let serves = match listing.max_by_key(|it| it.directory_serial).map(|it| it.listed_as) {
+    if relay.leader_status().is_some_and(|leader| !leader.is_fresh) {
+        return (Tone::Bad, "no chain");
+    }
+    if relay.leader_status().is_some_and(|leader| leader.is_unconfirmed) {
+        return (Tone::Bad, "no witness");
+    }
+    let serves = match relay.listed_as() {
         Some(Listing::Draining) => "draining",
         Some(Listing::Retired) => "retired",
+        Some(Listing::Abandoned) => "abandoned",
         _ => "serving",
     };
     slack_state(relay.slack, relay.replicas.len(), serves)

@@ -1,6 +1,7 @@
 //! The dashboard over stand-in nodes with real admin interfaces.
 
 mod browser;
+mod health;
 mod nodes;
 
 use std::time::{Duration, Instant};
@@ -108,4 +109,5 @@ fn a_browser_follows_a_full_size_network_through_its_failures() {
     assert_eq!(browser.text("#lost"), "");
     drop(dashboard);
     sees("#lost", "What you see is old");
+    assert_eq!(browser.run("return document.title"), "The dashboard does not answer");
 }

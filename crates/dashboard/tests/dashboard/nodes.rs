@@ -75,8 +75,16 @@ impl Nodes {
     }
 
     pub fn dashboard(&self) -> Dashboard {
+        self.dashboard_with(|| ())
+    }
+
+    pub fn dashboard_with(&self, before_round: impl Fn() + Send + 'static) -> Dashboard {
         let network = self.network.clone();
-        self.runtime.block_on(Dashboard::start(0, move || Ok(network.clone()))).unwrap()
+        let ask = move || {
+            tokio::task::block_in_place(&before_round);
+            Ok(network.clone())
+        };
+        self.runtime.block_on(Dashboard::start(0, ask)).unwrap()
     }
 
     pub fn tokens(&self) -> impl Iterator<Item = String> {
@@ -94,6 +102,13 @@ impl Nodes {
 
     pub fn edit(&self, name: &str, change: impl FnOnce(&mut Role)) {
         change(self.running[name].0.0.lock().unwrap().as_mut().unwrap());
+    }
+
+    pub fn edit_leader(&self, name: &str, change: impl FnOnce(&mut LeaderStatus)) {
+        self.edit(name, |role| {
+            let Role::Relay(replica) = role else { panic!("{name} is no replica") };
+            change(replica.leader.as_mut().unwrap());
+        });
     }
 
     pub fn make_leader(&self, name: &str) {

@@ -1,0 +1,61 @@
+//! States in which users are not served must never look well.
+
+use std::sync::{Arc, Mutex};
+
+use tallyfern_admin::{Breach, BreachLog, BreachOutcome, Role};
+use tallyfern_wire::directory::RelayStatus as Listing;
+use tallyfern_wire::{Tag, TowerId};
+
+use crate::nodes::Nodes;
+use crate::{get, wait_for};
+
+/// The first page that has judged the nodes.
+fn page_of(nodes: &Nodes) -> String {
+    let dashboard = nodes.dashboard();
+    wait_for("Relays serving", || get(&dashboard.link).1)
+}
+
+#[test]
+fn a_relay_that_is_halted_retired_or_without_the_chain_is_not_counted_as_serving() {
+    let nodes = Nodes::start(5, 1);
+    nodes.edit_leader("relay-0.0", |it| it.old_disks = Some("a tower says so".into()));
+    nodes.edit_leader("relay-1.0", |it| it.is_fresh = false);
+    for at in 0..3 {
+        nodes.edit(&format!("relay-2.{at}"), |role| {
+            let Role::Relay(replica) = role else { unreachable!() };
+            replica.listed_as = Listing::Retired;
+        });
+    }
+    let page = page_of(&nodes);
+    assert!(page.contains("2 of 4") && page.contains("no chain"), "{page}");
+}
+
+#[test]
+fn a_relay_that_reaches_no_quorum_of_a_sound_group_is_a_problem() {
+    let nodes = Nodes::start(2, 1);
+    nodes.edit_leader("relay-0.0", |it| it.towers_unreached = vec![TowerId(0)]);
+    assert!(page_of(&nodes).contains("All is well"));
+    nodes.edit_leader("relay-1.0", |it| it.towers_unreached = vec![TowerId(0), TowerId(2)]);
+    assert!(page_of(&nodes).contains("relay-1 reaches too few towers of group-0"));
+}
+
+#[test]
+fn a_breach_that_no_tower_reports_is_shown_as_under_way() {
+    let (nodes, mut log) = (Nodes::start(1, 1), BreachLog::default());
+    log.note(Breach { tag: Tag([1; 16]), height: 900, penalty: 0, outcome: BreachOutcome::Open });
+    nodes.edit_leader("relay-0.0", |it| it.own_breaches = log.summary());
+    let page = page_of(&nodes);
+    assert!(page.contains("0 of 1") && page.contains("1 under way"), "{page}");
+}
+
+#[test]
+fn an_old_page_is_not_given_as_live() {
+    let (nodes, pause) = (Nodes::start(1, 1), Arc::new(Mutex::new(())));
+    let gate = pause.clone();
+    let dashboard = nodes.dashboard_with(move || drop(gate.lock()));
+    wait_for("All is well", || get(&dashboard.link).1);
+    let paused = pause.lock().unwrap();
+    wait_for("Asking the nodes", || get(&dashboard.link).1);
+    drop(paused);
+    wait_for("All is well", || get(&dashboard.link).1);
+}
