@@ -50,18 +50,32 @@ pub struct SharedPhone {
     phone: Mutex<Phone>,
     waiting_calls: watch::Sender<usize>,
     online: Mutex<()>,
-    runtime: Runtime,
+    /// Taken only by the drop.
+    runtime: Option<Runtime>,
+}
+
+/// A garbage collector can free a wallet inside another's call, where a runtime must not wait.
+impl Drop for SharedPhone {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
 }
 
 impl SharedPhone {
     pub fn new(phone: Phone) -> io::Result<Self> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let runtime = Builder::new_current_thread().enable_all().build().map(Some)?;
         let (waiting_calls, online) = Default::default();
         Ok(Self { phone: Mutex::new(phone), waiting_calls, online, runtime })
     }
 
+    fn runtime(&self) -> &Runtime {
+        self.runtime.as_ref().expect("it is not being dropped")
+    }
+
     pub fn interrupt<T>(&self, call: impl FnOnce(&mut Phone) -> T) -> T {
-        let _may_dial = self.runtime.enter();
+        let _may_dial = self.runtime().enter();
         self.waiting_calls.send_modify(|count| *count += 1);
         let mut phone = self.phone.blocking_lock();
         self.waiting_calls.send_modify(|count| *count -= 1);
@@ -76,7 +90,7 @@ impl SharedPhone {
     ) -> Result<T, WalletError> {
         let busy = |_| WalletError::Busy("another call of this wallet is online".into());
         let _alone = self.online.try_lock().map_err(busy)?;
-        self.runtime.block_on(work)
+        self.runtime().block_on(work)
     }
 
     /// The lock is fair, so a call that waits for it gets it before this loop does again.

@@ -4,7 +4,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use tallyfern_wallet::phone::{Error, Holdings, Keystore, Phone, Store};
-use tallyfern_wallet::{Expiry, Order};
+use tallyfern_wallet::{Expiry, Order, ReadOnly};
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::request::PaymentRequest;
 
@@ -85,7 +85,12 @@ impl Wallet {
     /// What others pay. It is reusable, and keeps working for good.
     #[uniffi::method(default(amount = None, memo = ""))]
     fn request(&self, amount: Option<u64>, memo: String) -> Result<Request, WalletError> {
-        Ok(PaymentRequest::new(self.reader().wallet()?.invoice(), amount, memo)?.into())
+        let wallet = self.reader().wallet()?;
+        // Until it inherits, it does not know its relay.
+        if let Some(cause @ ReadOnly::Awaiting) = wallet.read_only() {
+            return Err(Error::from(cause).into());
+        }
+        Ok(PaymentRequest::new(wallet.invoice(), amount, memo)?.into())
     }
 
     /// Up to 100 events, oldest first, waiting up to `wait_ms` for the first. Each comes again, after

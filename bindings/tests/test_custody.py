@@ -1,5 +1,6 @@
 """An app's own keystore, copies of a wallet, and a move to a new phone."""
 
+import gc
 import shutil
 import subprocess
 from collections.abc import Callable
@@ -55,6 +56,25 @@ def test_nothing_is_sent_until_the_apps_keystore_has_the_mark(
     sync_until(bob, lambda: bob.balance().spendable == 40)
 
 
+class CollectingKeystore(AppKeystore):
+    """Lets go of `garbage` in a write, as a collector may at any allocation."""
+
+    garbage: Wallet | None = None
+
+    def write(self, name: str, mark: bytes) -> None:
+        super().write(name, mark)
+        self.garbage = None
+        gc.collect()
+
+
+def test_a_wallet_can_be_freed_during_anothers_sync(tmp_path: Path, network: Network) -> None:
+    keystore = CollectingKeystore(tmp_path)
+    wallet = Wallet.create(str(tmp_path / "kept"), KEY, keystore, network)
+    keystore.garbage = Wallet.create(str(tmp_path / "forgotten"), KEY, MARKS, network)
+    assert wallet.sync(PATIENCE_MS).is_finished()
+    assert keystore.garbage is None
+
+
 def test_a_file_on_another_device_is_read_only_until_it_is_taken_over(
     make: Make, tmp_path: Path
 ) -> None:
@@ -85,6 +105,8 @@ def test_a_wallet_moves_to_a_new_phone_with_its_history(
     scanned = subprocess.check_output(["zbarimg", "-q", "--raw", "--nodbus", tmp_path / "qr.png"])
     with pytest.raises(WalletError.BadInput):
         old.hand_over(new.heir().text[:-1])
+    with pytest.raises(WalletError.ReadOnly):
+        new.request()
     old.hand_over(scanned.decode())
     assert (old.balance().status, old.estate()) == (Status.HANDING_OVER, None)
     sync_until(old, lambda: "HANDED_OVER" in kinds(old))

@@ -43,6 +43,7 @@ async fn a_handover_that_is_killed_at_every_step_leaves_one_writer_with_everythi
     let code = shell.feed("wallet heir -w new", &words).unwrap();
     assert_eq!(shell.feed("wallet heir -w new", &words).unwrap(), code);
     shell.fails(&format!("wallet pay -w new {bob} 5"), 1, "waiting for the old phone");
+    shell.fails("wallet invoice -w new", 1, "only with `inherit`");
     shell.copy_wallet("new", "twin");
 
     let hand_over = format!("wallet hand-over -w alice {} my.estate --wait 90", code.trim());
@@ -115,4 +116,20 @@ fn a_wrong_code_or_estate_is_refused_and_the_heir_learns_of_later_relays() {
     assert_eq!(shell.invoice("new"), shell.invoice("alice"));
     shell.ok(&format!("wallet pay -w new {} 5 --wait 90", shell.invoice("bob")));
     assert_eq!(shell.statuses("new"), ["saved"]);
+}
+
+#[test]
+#[should_panic(expected = "both phones are read-only")]
+fn a_wallet_is_not_handed_over_to_a_phone_of_another_network() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    fs::write(shell.path("hosts.txt"), "127.0.0.2\n127.0.0.3\n127.0.0.4\n").unwrap();
+    shell.ok("deploy init hosts.txt --rehearsal --data other --key other.key");
+    shell.ok("wallet new -w old --wait 90");
+    let heir = "wallet heir -w new --directory other/directory-0.toml";
+    let code = shell.feed(heir, &shell.ok("wallet words -w old")).unwrap();
+    shell.feed(&format!("wallet hand-over -w old {} my.estate --wait 90", code.trim()), "").ok();
+    shell.feed("wallet inherit -w new my.estate", "").ok();
+    let is_open = |name| shell.balance(name)["status"] == "open";
+    assert!(is_open("old") || is_open("new"), "both phones are read-only");
 }

@@ -78,6 +78,8 @@ pub enum Problem {
     },
     Damaged(String),
     Io(String),
+    /// The key has changed, but the words are still in the file under the old one too.
+    Unwiped(Box<Problem>),
     /// What is in memory may be ahead of the disk, so it must not act (R7).
     WriteFailedEarlier,
 }
@@ -98,6 +100,10 @@ impl fmt::Display for Problem {
             }
             Self::Damaged(cause) => write!(f, "is damaged: {cause}"),
             Self::Io(cause) => write!(f, "cannot be used: {cause}"),
+            Self::Unwiped(cause) => write!(
+                f,
+                "is now encrypted under the new key, and its next opening wipes out the old one. For now it {cause}"
+            ),
             Self::WriteFailedEarlier => write!(f, "must be opened again, as a write has failed"),
         }
     }
