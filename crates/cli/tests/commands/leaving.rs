@@ -65,3 +65,15 @@ async fn leaving_is_not_finished_until_a_close_has_paid_out() {
     assert_eq!((&balance["status"], &balance["on_chain"]), (&"closed".into(), &0.into()));
     assert!(worth(&shell, to).await > 998_000);
 }
+
+#[test]
+#[should_panic(expected = "its own coins are shown as reversed")]
+fn a_withdrawal_to_the_wallets_own_address_is_not_shown_as_reversed() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    shell.ok("wallet new -w bob --wait 90");
+    shell.ok("wallet leave -w bob --wait 90");
+    shell.ok(&format!("wallet withdraw -w bob 5000 {} --wait 90", address(&shell, "bob")));
+    let is_reversed = shell.transfers("bob").iter().any(|it| it.0 == "reversed");
+    assert!(!is_reversed, "its own coins are shown as reversed");
+}

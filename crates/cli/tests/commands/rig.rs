@@ -50,8 +50,14 @@ impl Shell {
 
     /// `line` is split as a shell would split it.
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_tallyfern"));
-        command.args(shlex::split(line).unwrap()).current_dir(self.0.path());
+        let mut command = self.command_of(env!("CARGO_BIN_EXE_tallyfern"));
+        command.args(shlex::split(line).unwrap());
+        command
+    }
+
+    pub fn command_of(&self, program: &str) -> Command {
+        let mut command = Command::new(program);
+        command.current_dir(self.0.path());
         command.env_remove("TALLYFERN_DATA").env_remove("TALLYFERN_WALLET").env_remove("RUST_LOG");
         command.env_remove("TALLYFERN_KEY_FILE").env_remove("TALLYFERN_PASSPHRASE");
         command.env("XDG_CONFIG_HOME", self.path("config"));

@@ -28,7 +28,7 @@ impl Shell {
         assert!(!self.path("out/logs").exists());
     }
 
-    fn lines(&self, ev: &str) -> Vec<Value> {
+    pub fn lines(&self, ev: &str) -> Vec<Value> {
         let history = self.read("out/history.jsonl");
         let lines = history.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
         lines.filter(|line| line["ev"] == ev).collect()

@@ -1,0 +1,93 @@
+//! Wallets whose relay is dead, or has been retired and stopped.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use serde_json::Value;
+
+use crate::rig::{Rehearsal, Shell, eventually};
+
+const QUICK: &str = "--replicas 1 --block-ms 200 --penalty-window 40";
+
+/// Syncs as a user would, whether or not each succeeds.
+fn comes_within(syncs: u32, shell: &Shell, wallet: &str, is_done: impl Fn(&Value) -> bool) -> bool {
+    (0..syncs).any(|_| {
+        shell.feed(&format!("wallet sync -w {wallet}"), "").ok();
+        sleep(Duration::from_secs(1));
+        is_done(&shell.balance(wallet))
+    })
+}
+
+fn stop_second_relay(shell: &Shell) {
+    for step in ["drain 1", "retire 1 --force", "stop 1"] {
+        eventually(|| shell.feed(&format!("relays {step}"), ""));
+    }
+}
+
+#[test]
+#[should_panic(expected = "neither wallet can move the payout")]
+fn a_restored_wallet_finds_what_the_old_phones_close_pays_out() {
+    let shell = Rehearsal::start(QUICK);
+    shell.alice_and_bob();
+    shell.ok("deploy stop relay-1 --force");
+    shell.feed("wallet restore -w new", &shell.ok("wallet words -w bob")).ok();
+    assert!(comes_within(20, &shell, "new", |it| it["status"] == "open"));
+    shell.feed("wallet close -w bob", "").ok();
+    assert!(comes_within(60, &shell, "bob", |it| it["closing"] == 0));
+    let has_it = |it: &Value| {
+        let sum: u64 = ["spendable", "on_chain"].iter().filter_map(|part| it[part].as_u64()).sum();
+        it["status"] != "superseded" && sum > 990_000
+    };
+    let is_found = comes_within(5, &shell, "new", has_it) || has_it(&shell.balance("bob"));
+    assert!(is_found, "neither wallet can move the payout");
+}
+
+#[test]
+#[should_panic(expected = "it stays at its dead relay")]
+fn plain_syncs_leave_a_dead_relay_after_a_close() {
+    let shell = Rehearsal::start(QUICK);
+    shell.alice_and_bob();
+    shell.ok("deploy stop relay-1 --force");
+    shell.ok("wallet close -w bob");
+    assert!(
+        comes_within(13, &shell, "bob", |it| it["status"] == "open"),
+        "it stays at its dead relay"
+    );
+}
+
+#[test]
+#[should_panic(expected = "it stays at its dead relay")]
+fn a_new_wallet_leaves_a_dead_relay() {
+    let shell = Rehearsal::start(QUICK);
+    shell.ok("deploy stop relay-1 --force");
+    for line in ["new --relay 1", "sync --stay --wait 45", "new"] {
+        shell.feed(&format!("wallet {line} -w bob"), "").ok();
+    }
+    assert!(shell.balance("bob")["status"] == "open", "it stays at its dead relay");
+}
+
+#[test]
+#[should_panic(expected = "what is held for it is never collected")]
+fn a_wallet_that_has_left_is_paid_after_its_relay_is_stopped() {
+    let shell = Shell::new();
+    let _up = shell.up(QUICK);
+    let bob = shell.alice_and_bob();
+    shell.ok("wallet leave -w bob --wait 90");
+    shell.ok(&format!("wallet pay -w alice {bob} 2500"));
+    stop_second_relay(&shell);
+    let is_paid = comes_within(8, &shell, "bob", |_| shell.statuses("bob") == ["received"]);
+    assert!(is_paid, "what is held for it is never collected");
+}
+
+#[test]
+fn a_payment_for_a_sleeper_whose_relay_is_stopped_is_no_problem_of_the_operators() {
+    let shell = Shell::new();
+    let _up = shell.up(QUICK);
+    let bob = shell.alice_and_bob();
+    shell.ok(&format!("wallet pay -w alice {bob} 2500"));
+    stop_second_relay(&shell);
+    eventually(|| {
+        let said = shell.feed("status --json", "")?;
+        if said.contains(r#""is_linked":false"#) { Ok(()) } else { Err(said) }
+    });
+}

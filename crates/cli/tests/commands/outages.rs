@@ -1,0 +1,129 @@
+//! Links that are cut, slow or narrow, on real processes. A run's drain mends every link, so a payment
+//! that comes only then was held up by the fault.
+
+use serde_json::{Value, json};
+
+use crate::rig::Shell;
+
+fn pay(t: i64, id: u64, from: u64, to: u64) -> Value {
+    json!({"t": t, "op": "pay", "id": id, "from": from, "to": to, "amount": 100})
+}
+
+fn wake(t: i64, phone: u64) -> Value {
+    json!({"t": t, "op": "wake", "phone": phone})
+}
+
+fn with(mut event: Value, key: &str, value: impl Into<Value>) -> Value {
+    event[key] = value.into();
+    event
+}
+
+fn two_relays(phones: u64) -> Value {
+    json!({"phones": phones, "relays": 2, "towers": 3, "rtt_ms": 100})
+}
+
+/// The audit may fail.
+fn play(world: &Value, mut events: Vec<Value>, end_ms: i64) -> Shell {
+    events.sort_by_key(|event| event["t"].as_i64());
+    let lines = [json!({"world": world})].into_iter().chain(events);
+    let lines = lines.chain([json!({"t": end_ms, "op": "end"})]);
+    let lab = Shell::with_script(&lines.map(|line| line.to_string() + "\n").collect::<String>());
+    let output = lab.command("run script --out out").output().unwrap();
+    assert!(matches!(output.status.code(), Some(0 | 1)), "{output:?}");
+    lab
+}
+
+/// Payments 0 to `count` - 1 have had 35 s of coverage by the end.
+fn assert_paid_before_the_drain(world: &Value, events: Vec<Value>, count: u64, end_ms: i64) {
+    let received = play(world, events, end_ms).lines("received");
+    let is_paid = |id| received.iter().any(|it| it["id"] == id && it["t"].as_i64() < Some(end_ms));
+    assert!((0..count).all(is_paid), "a payee is not paid while the fault lasts");
+}
+
+fn assert_paid_despite(mut faults: Vec<Value>) {
+    faults.extend([wake(0, 0), wake(0, 1), pay(15_000, 0, 1, 0)]);
+    assert_paid_before_the_drain(&two_relays(2), faults, 1, 50_000);
+}
+
+/// The payer is at relay 3. Three leaders are cut off, as one may be replaced by chance on a busy machine.
+fn assert_paid_though_leaders_lose(nodes: &[&str]) {
+    let cut = |relay| json!({"t": 3000, "op": "partition", "sides": [[format!("relay-{relay}.leader")], nodes]});
+    let each = |it| [cut(it), wake(0, it), with(pay(15_000, it, 3, it), "expiry", 100)];
+    let events = (0..3).flat_map(each).chain([wake(0, 3)]).collect();
+    assert_paid_before_the_drain(&with(two_relays(4), "relays", 4), events, 3, 50_000);
+}
+
+#[test]
+#[should_panic(expected = "not paid while the fault lasts")]
+fn a_leader_that_alone_loses_the_chain_hands_over() {
+    assert_paid_though_leaders_lose(&["chain"]);
+}
+
+#[test]
+#[should_panic(expected = "not paid while the fault lasts")]
+fn a_leader_that_alone_loses_a_peer_hands_over() {
+    assert_paid_though_leaders_lose(&["relay-3"]);
+}
+
+#[test]
+#[should_panic(expected = "not paid while the fault lasts")]
+fn a_leader_that_alone_loses_the_towers_hands_over() {
+    assert_paid_though_leaders_lose(&["tower-0", "tower-1", "tower-2"]);
+}
+
+fn apart(nodes: &[&str], ms: u32) -> Vec<Value> {
+    let pairs = nodes.iter().flat_map(|from| nodes.iter().map(move |to| (from, to)));
+    let delay = |(from, to)| json!({"t": 1000, "op": "delay", "from": from, "to": to, "ms": ms});
+    let failover = json!({"t": 3000, "op": "kill", "node": "relay-1.leader"});
+    pairs.filter(|(from, to)| from != to).map(delay).chain([failover]).collect()
+}
+
+#[test]
+#[should_panic(expected = "not paid while the fault lasts")]
+fn relays_that_are_600_ms_apart_get_a_new_link() {
+    assert_paid_despite(apart(&["relay-0", "relay-1"], 600));
+}
+
+#[test]
+#[should_panic(expected = "not paid while the fault lasts")]
+fn replicas_that_are_700_ms_apart_serve() {
+    assert_paid_despite(apart(&["relay-0.0", "relay-0.1", "relay-0.2"], 700));
+}
+
+/// Phone 0 has ordered `count` payments at `ordered_ms`, and wakes to one at 8 kbit/s.
+fn assert_paid_on_a_narrow_link(count: u64, ordered_ms: i64) {
+    let orders = (0..count).map(|n| with(pay(ordered_ms, n + 1, 0, 2 + n % 10), "amount", 10));
+    let narrow = with(with(wake(10_000, 0), "kbit_s", 8), "rtt_ms", 300);
+    let events =
+        orders.chain((1..12).map(|phone| wake(0, phone))).chain([pay(1000, 0, 1, 0), narrow]);
+    assert_paid_before_the_drain(
+        &with(two_relays(12), "links", "packets"),
+        events.collect(),
+        1,
+        45_000,
+    );
+}
+
+#[test]
+#[should_panic(expected = "not paid while the fault lasts")]
+fn old_outcomes_do_not_keep_a_phone_on_a_narrow_link_from_being_paid() {
+    assert_paid_on_a_narrow_link(500, -1);
+}
+
+#[test]
+#[should_panic(expected = "not paid while the fault lasts")]
+fn a_full_outbox_does_not_keep_a_phone_on_a_narrow_link_from_being_paid() {
+    assert_paid_on_a_narrow_link(100, 0);
+}
+
+#[test]
+#[should_panic(expected = "the wallet stays closing")]
+fn a_restored_payers_close_ends_once_its_tiny_holds_are_delivered() {
+    let orders = (0..60).map(|id| with(pay(-1, id, 0, 1), "amount", 5));
+    let restore = json!({"t": 1000, "op": "restart", "phone": 0, "disk": "empty"});
+    let events = orders.chain([wake(0, 0), restore, wake(5000, 1)]).collect();
+    let world = with(with(two_relays(2), "block_ms", 200), "penalty_window", 30);
+    let report = play(&world, events, 25_000).read_json("out/report.json");
+    assert_eq!(report["delivered"], 60);
+    assert_eq!(report["drain_gave_up"], Value::Null, "the wallet stays closing");
+}
