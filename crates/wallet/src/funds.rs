@@ -127,9 +127,20 @@ impl Wallet {
             .filter(|coins| self.account.stays && OwnCoin::sum(coins) > 2 * SPLICE_FEE)
     }
 
+    /// Whether a withdrawal is more than the channel has, and the wallet's coins would make it up.
+    pub(crate) fn withdrawal_needs_coins(&self) -> bool {
+        let Some(home) = self.account.usable_home() else { return false };
+        let needed = self.withdrawing() + self.held_back();
+        let lacking = needed.saturating_sub(home.channel.state().balances.guest);
+        matches!(self.account.wish, Some(Wish::Withdraw { .. }))
+            && self.has_coins_to_deposit()
+            && (1..=OwnCoin::sum(&self.account.coins)).contains(&lacking)
+    }
+
     pub(crate) fn ask_for_splice(&mut self) {
         let Some(home) = self.trading_session().and(self.account.usable_home()) else { return };
-        let withdraws = matches!(self.account.wish, Some(Wish::Withdraw { .. }));
+        let withdraws = matches!(self.account.wish, Some(Wish::Withdraw { .. }))
+            && !(self.withdrawal_needs_coins() && self.unspent_coins().is_none());
         let needs_new_seed = home.custody == Custody::Shared || self.named_heir().is_some();
         let deposits = self.deposit_coins().is_some() && !self.letters_go_first();
         let is_wanted = needs_new_seed || withdraws || deposits;

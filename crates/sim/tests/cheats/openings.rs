@@ -1,7 +1,7 @@
 //! A host lies about the coins that it brings to a new channel, or gives no channel.
 
 use tallyfern_channel::{Basis, ChannelKeys, Draft, Stake};
-use tallyfern_sim::cheats::say;
+use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Death, Party, World};
 use tallyfern_wallet::{Event, Expiry, FundsError};
 use tallyfern_wire::RelayId;
@@ -157,6 +157,38 @@ fn a_withdrawal_that_a_funding_overtakes_is_paid_from_the_channel() {
     wait(&mut world, |world| world.wallet(PAYER).is_settled());
     let channel = world.wallet(PAYER).balance().channel;
     assert_eq!((at_bank(&world), channel), (AMOUNT, START - AMOUNT - SPLICE_FEE));
+}
+
+/// A close pays out just after the next funding is signed. The wake after that funding meets the
+/// relay before it has heard from the chain.
+#[test]
+fn an_overtaken_withdrawal_waits_for_the_coin_that_the_funding_left_out() {
+    let mut world = World::new(shape(1));
+    let commitment = Job::new(&own_channel(&world, PAYER)).commitment(world.ledger());
+    world.close(PAYER).unwrap();
+    world.env.chain.ledger.force(commitment).unwrap();
+    pass_blocks(&mut world, u32::from(WINDOW) + 5);
+    world.env.chain.is_mining = false;
+    let heard = overhear::<ToRelay>(&mut world, (PHONE, RELAY));
+    world.delay(RELAY, PHONE, 200);
+    world.wake(PAYER);
+    wait(&mut world, |world| world.ledger().mempool_len() > 0);
+    world.mine(1);
+    wait(&mut world, |_| heard.borrow().iter().any(|it| signed_funding(it).is_some()));
+    pass_blocks(&mut world, 1);
+    assert!(world.wallet(PAYER).channel().is_none());
+    world.sleep(PAYER);
+    world.withdraw(PAYER, AMOUNT).unwrap();
+    pass_blocks(&mut world, 3);
+    world.env.chain.is_mining = true;
+    world.wake(PAYER);
+    wait(&mut world, |world| world.wallet(PAYER).channel().is_some());
+    world.sleep(PAYER);
+
+    world.delay(Party::Chain, PHONE, 1000);
+    world.wake(PAYER);
+    wait(&mut world, |world| world.wallet(PAYER).is_settled());
+    assert_eq!(at_bank(&world), AMOUNT);
 }
 
 /// What the first relay makes of each request for a channel.
