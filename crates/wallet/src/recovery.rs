@@ -54,16 +54,38 @@ impl Wallet {
     }
 
     pub(crate) fn on_later_generation(&mut self, later: Generation) -> Result<(), Violation> {
+        self.on_later_generation_at(self.dialled_relay(), later)
+    }
+
+    pub(crate) fn on_later_generation_at(
+        &mut self,
+        relay: RelayId,
+        later: Generation,
+    ) -> Result<(), Violation> {
         let is_genuine = later == Generation::new(&self.setup.seed, later.number);
         require(is_genuine && later.number > self.account.generation, "a made-up generation")?;
+        // A relay that was out during the restore knows one from what is the future by this clock.
+        let is_earlier = self.account.unasked.contains_key(&relay) && later.number > self.now_ms;
         let account = self.account.edit();
         account.generation = later.number;
         match &mut account.recovery {
             // An earlier restore had a clock that was ahead.
             Some(recovery) => recovery.has_generation = false,
+            None if is_earlier => {
+                self.begin_generation();
+                self.redial();
+            }
             None => self.on_superseded("its words have been restored on another phone"),
         }
         Ok(())
+    }
+
+    fn begin_generation(&mut self) {
+        // Two copies of one file must not count on to the same number.
+        let step = 1 + u64::from(u16::from_le_bytes(self.draw_bytes()));
+        let (now_ms, account) = (self.now_ms, self.account.edit());
+        let last = account.generation;
+        account.generation = if now_ms > last { now_ms } else { last.saturating_add(step) };
     }
 
     pub(crate) fn advance_recovery(&mut self) {
@@ -71,12 +93,8 @@ impl Wallet {
             return;
         };
         if !has_generation {
-            // Two copies of one file must not count on to the same number.
-            let step = 1 + u64::from(u16::from_le_bytes(self.draw_bytes()));
-            let (now_ms, account) = (self.now_ms, self.account.edit());
-            let last = account.generation;
-            account.generation = if now_ms > last { now_ms } else { last.saturating_add(step) };
-            account.recovery = Some(Recovery { has_generation: true, known_at });
+            self.begin_generation();
+            self.account.edit().recovery = Some(Recovery { has_generation: true, known_at });
             return self.ask_every_relay();
         }
         let patience_ms = if known_at.is_some() { STRAGGLERS_MS } else { PATIENCE_MS };

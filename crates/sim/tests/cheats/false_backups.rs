@@ -156,7 +156,6 @@ fn a_made_up_next_state_does_not_restore_a_larger_letter_with_the_same_hash() {
 
 /// Nobody cheats, and no other phone has the words.
 #[test]
-#[should_panic(expected = "left: Some(Superseded)")]
 fn a_restore_with_a_slow_clock_is_not_superseded_by_the_restore_before_it() {
     const YEAR_MS: i64 = 365 * 24 * 3_600_000;
     let mut world = World::new(shape(2));
