@@ -8,6 +8,7 @@ mod copies;
 mod cutoffs;
 mod cuts;
 mod dead_groups;
+mod expiries;
 mod handovers;
 mod histories;
 mod liquidity;

@@ -1,0 +1,96 @@
+//! What the passing of time may decide of a payment, and what it may not.
+
+use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wallet::{Direction, Expiry, IncomingStage};
+use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
+use tallyfern_wire::peer::ToPeer;
+
+use crate::common::last_expiry;
+use crate::{AMOUNT, BALANCE, FEE, hold, run_until_dropped, shown, visit};
+
+const PAYER: usize = 0;
+const PAYEE: usize = 1;
+const PAYERS: Party = Party::Replica(0, 0);
+const PAYEES: Party = Party::Replica(1, 0);
+
+fn world() -> World {
+    World::new(Shape { phones: 2, ..Shape::default() })
+}
+
+/// The payee's relay has paid, and is out until the payer's has refunded. The payer sleeps on.
+#[test]
+fn a_payment_whose_token_never_comes_is_kept_and_not_shown_as_received() {
+    let mut world = world();
+    let expiry = hold(&mut world, PAYER, PAYEE, Expiry::After(40));
+    world.wake(PAYEE);
+    run_until_dropped(&mut world, |frame| {
+        (frame.from, frame.to) == (PAYEES, PAYERS)
+            && frame.messages().iter().any(|it| matches!(it, ToPeer::Claimed(_)))
+    });
+    world.partition(&[&[PAYERS], &[PAYEES]]);
+    visit(&mut world, PAYEE);
+    world.kill_relay(1);
+    world.run_to_height(expiry + 1);
+    world.heal();
+    world.start_relay(1);
+    world.run_for(20_000);
+    for _ in 0..=MAX_EXPIRY_BLOCKS / 8000 {
+        world.mine(8000);
+        world.run_for(5000);
+    }
+    world.run_for(60_000);
+    for phone in [PAYEE, PAYER] {
+        world.wake(phone);
+        world.run_for(30_000);
+    }
+    assert_eq!((shown!(world, PAYER, Refunded), shown!(world, PAYEE, Received)), (1, 0));
+    let kept = &world.env.phone_stores[PAYEE].payments.values().next().unwrap().direction;
+    assert!(matches!(kept, Direction::Incoming(got) if got.stage == IncomingStage::Elsewhere));
+    assert_eq!(world.wallet(PAYEE).balance().spendable, BALANCE + AMOUNT);
+}
+
+/// The payer signs the hold, and closes before its relay has heard that.
+#[test]
+fn a_hold_that_only_a_published_commitment_makes_irrevocable_is_saved_and_delivered() {
+    let mut world = world();
+    visit(&mut world, PAYER);
+    world.pay(PAYER, PAYEE, AMOUNT, Expiry::After(300)).unwrap();
+    world.wake(PAYER);
+    world.cut_after(PAYER, 1);
+    world.run_for(3000);
+    world.sleep(PAYER);
+    world.kill_relay(0);
+    world.close(PAYER).unwrap();
+    world.wake(PAYER);
+    world.run_for(12_000);
+    let sending = world.wallet(PAYER).balance().sending;
+    assert_eq!((shown!(world, PAYER, Saved), sending), (0, AMOUNT + FEE));
+
+    world.start_relay(0);
+    world.wake(PAYEE);
+    world.run_for(30_000);
+    let shown = (shown!(world, PAYER, Delivered), shown!(world, PAYEE, Received));
+    assert_eq!(shown, (1, 1), "it is not paid, and its money is locked");
+    world.finish();
+}
+
+#[test]
+#[should_panic(expected = "after a stall")]
+fn a_stalled_chain_stretches_no_expiry() {
+    for (stall_ms, is_resumed) in [(3000, false), (20_000, false), (55_000, true), (110_000, false)]
+    {
+        let mut world = world();
+        world.wake(PAYER);
+        world.run_until_quiet();
+        world.env.chain.is_mining = false;
+        world.run_for(stall_ms);
+        world.env.chain.is_mining = is_resumed;
+        world.run_for(2000);
+        let height = world.height();
+        world.pay(PAYER, PAYEE, AMOUNT, Expiry::After(40)).unwrap();
+        assert!(world.run_until(3000, |world| shown!(world, PAYER, Saved) == 1));
+        let expiry = last_expiry(&world, PAYER);
+        let is_exact = (height + 39..=world.height() + 40).contains(&expiry);
+        assert!(is_exact, "{} blocks for 40, after a stall of {stall_ms} ms", expiry - height);
+    }
+}
