@@ -176,12 +176,12 @@ impl Relay {
         }
         self.switch_if_covered(connection);
         self.announce_letters(connection);
-        self.advance_letters(connection);
         self.pass_releases_on(connection);
         if let Stage::Greeting { at_ms } = self.session(connection).stage {
-            if self.is_due(at_ms, Timer::Session(connection)) && !self.is_gathering(connection) {
+            if self.is_due(at_ms, Timer::Session(connection)) {
                 self.put_early_offers_off(connection);
                 self.propose_to_phone(connection);
+                self.note_lack_of_room(connection);
                 self.invite_in_greeting(connection);
                 self.welcome(connection);
             }

@@ -90,7 +90,7 @@ impl Relay {
         let Some((request, group)) = choices.find(|&it| !self.turn_down(connection, it)) else {
             return false;
         };
-        let is_sent = self.forward(
+        self.forward(
             (connection, request),
             group,
             None,
@@ -100,11 +100,7 @@ impl Relay {
                 uploader,
                 challenge,
             },
-        );
-        if is_sent {
-            self.session(connection).presence.on_towers_asked();
-        }
-        is_sent
+        )
     }
 
     /// Tells the phone if the group is down, so that it need not wait.

@@ -12,6 +12,8 @@ mod sending;
 mod silences;
 
 use tallyfern_wire::GroupId;
+use tallyfern_wire::channel::ClaimLock;
+use tallyfern_wire::deadlines::claim_cutoff;
 use tallyfern_wire::phone::Question;
 
 use self::direct::Direct;
@@ -88,6 +90,12 @@ impl Wallet {
             || self.session().is_some_and(|session| !session.inbox.is_empty())
             || self.channel().is_some_and(|channel| !channel.state().claims.is_empty())
             || self.outgoing.iter().any(|sent| sent.stage == OutgoingStage::Queued)
+    }
+
+    /// R21: no claim is revealed in a wake that began past its cutoff.
+    pub(crate) fn woke_in_time(&self, claim: &ClaimLock) -> bool {
+        let woke_by = self.coverage.as_ref().and_then(|it| it.towers.height.woke_by());
+        woke_by.is_some_and(|height| height <= claim_cutoff(claim.timeout))
     }
 
     pub(crate) fn forget_height(&mut self) {

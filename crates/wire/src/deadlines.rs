@@ -46,6 +46,11 @@ pub fn cutoff(expiry: Height) -> Height {
     expiry.saturating_sub(CUTOFF_BLOCKS)
 }
 
+/// The first cutoff among the payments of a claim lock with this timeout.
+pub fn claim_cutoff(claim_timeout: Height) -> Height {
+    cutoff(claim_timeout.saturating_add(CLAIM_TIMEOUT_BLOCKS))
+}
+
 pub fn claim_timeout(expiry: Height) -> Height {
     expiry.saturating_sub(CLAIM_TIMEOUT_BLOCKS)
 }

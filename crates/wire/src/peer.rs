@@ -69,7 +69,7 @@ pub enum ToPeer {
     Waiver(Tag, PaymentHash, Signature),
     /// Answers a `Recall`: the sender holds no lock for the payment, and has not paid it.
     Unclaimed(PaymentHash),
-    /// A release with no token, on the sender's word that the payee is awake.
+    /// Only 0.4.0 sends it, to ask for a lock with no token. It is always refused.
     Advance(PaymentHash),
 }
 

@@ -15,8 +15,8 @@ const STORM_AT_S: u32 = 40;
 const STORM_S: u32 = 600;
 /// What one tower stores in a day, at any scale.
 const TOWER_DAY_RECORDS: u64 = 5_000_000;
-const PAID_MS: u32 = 3 * RTT_MS + 250;
-const PAID_WITH_LOSS_MS: u32 = 1750;
+const PAID_MS: u32 = 4 * RTT_MS + 250;
+const PAID_WITH_LOSS_MS: u32 = 2050;
 const PAID_P999_MS: u32 = 4750;
 /// What a failed machine may add to the run's p99.
 const FAILURE_COST_MS: f64 = 1500.0;

@@ -8,7 +8,7 @@ use crate::report::{Percentiles, Waits};
 use crate::script::{Event, Links, Phone, Weather};
 
 const RTT_MS: u32 = 300;
-const PAID_MS: u32 = 3 * RTT_MS + 250;
+const PAID_MS: u32 = 4 * RTT_MS + 250;
 /// What TCP alone took in release 0.2.0, at 3.5% loss.
 const PAID_BY_TCP_MS: u32 = 4185;
 const MERCHANTS_ON_EACH_KIND: u32 = 2;
@@ -87,9 +87,9 @@ fn figures(evidence: &Evidence, merchants: u32) -> Vec<Figure> {
     let extra = |key: &str| measured.extra.get(key)?.as_f64();
     vec![
         paid("wake-to-paid p99, ms: no loss", Clear).at_most(PAID_MS),
-        paid("  3.5% loss", Lossy).at_most(1750),
-        paid("  7% loss", Congested).at_most(2500),
-        paid("  7% loss, in fades of 200 ms", Fading).at_most(2500),
+        paid("  3.5% loss", Lossy).at_most(2050),
+        paid("  7% loss", Congested).at_most(2800),
+        paid("  7% loss, in fades of 200 ms", Fading).at_most(2800),
         paid("  UDP blocked, no loss", NoUdp).at_most(PAID_MS + RTT_MS),
         paid("  UDP blocked, 3.5% loss", LossyNoUdp).at_most(PAID_BY_TCP_MS),
         Figure::new("  merchants, no loss", merchant.map(|it| it.p99)).at_most(waking),

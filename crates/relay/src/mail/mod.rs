@@ -110,12 +110,18 @@ impl Relay {
     pub(crate) fn give_back(&mut self, hash: PaymentHash) {
         let idle =
             self.mail.get(&hash).filter(|mail| mail.claim.is_none() && mail.preimage.is_none());
-        let Some((origin, Some(upstream))) = idle.map(|mail| (mail.origin, mail.upstream)) else {
+        let Some(mail @ &Mail { origin, payee, upstream: Some(upstream), .. }) = idle else {
             return self.tidy_mail(hash);
         };
+        let (face, is_past_cutoff) = (mail.letter.face, self.height() >= mail.past_cutoff().0);
         match upstream {
             Upstream::Hold => self.on_attempt_failed(hash),
-            Upstream::Trunk(tag) if self.open_channel(&tag).is_none() => return,
+            Upstream::Trunk(tag) if self.open_channel(&tag).is_none() => {
+                if is_past_cutoff {
+                    self.withdraw_letter(payee, face);
+                }
+                return;
+            }
             Upstream::Trunk(tag) => self.wish(origin, tag, Wish::Return(hash)),
         }
         self.on_upstream_gone(hash, upstream);
@@ -228,11 +234,14 @@ impl Relay {
         let face = mail.letter.face;
         self.tidy_receipts(&hash);
         self.chain.due.remove(&mail.past_cutoff());
+        self.withdraw_letter(mail.payee, face);
+    }
 
-        if let Some(session) = self.touch(&mail.payee)
+    fn withdraw_letter(&mut self, payee: PhoneId, face: Face) {
+        if let Some(session) = self.touch(&payee)
             && session.letters.forget(face)
         {
-            session.tell(&ToPhone::LetterWithdrawn(hash));
+            session.tell(&ToPhone::LetterWithdrawn(face.hash));
         }
     }
 }

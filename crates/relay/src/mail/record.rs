@@ -46,6 +46,11 @@ impl Mail {
         self.preimage.is_none() && !self.payee_done
     }
 
+    /// Whether a new claim lock could still be made for it. A lock on chain outlasts the cutoff.
+    pub fn is_claimable(&self, height: Height) -> bool {
+        self.is_waiting() && self.claim.is_none() && height < self.past_cutoff().0
+    }
+
     /// Whether the payee has revealed, and has yet to store the verdict.
     pub fn is_pending(&self) -> bool {
         self.preimage.is_some() && !self.payee_done

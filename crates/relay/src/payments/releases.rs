@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use tallyfern_wire::deadlines::cutoff;
-use tallyfern_wire::limits::MAX_TRUNK_LOCKS;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Release;
@@ -15,9 +14,6 @@ use crate::Relay;
 
 /// Further than this from its cutoff, a release need not wait for a read of the tip.
 const NEAR_CUTOFF_BLOCKS: Height = 100;
-
-/// Only the payee has the token. So this bounds what its relay can tie up while it sleeps.
-const MAX_LOCKS_IN_ADVANCE: usize = MAX_TRUNK_LOCKS / 4;
 
 /// Nearest expiry first. Each is for a payment to that relay, so there are no more than held payments.
 type Queue = BTreeSet<(Height, PaymentHash, RelayId)>;
@@ -53,19 +49,6 @@ impl Relay {
             return self.tell_peer(relay, ToPeer::ReleaseRefused(hash));
         };
         self.admit_release(relay, face, None);
-    }
-
-    /// Every lock that stands with that relay counts, so a new leader needs no record of which
-    /// came in advance.
-    pub(crate) fn on_advance(&mut self, relay: RelayId, hash: PaymentHash) {
-        let Releases { asked, unasked, .. } = &self.releases;
-        let locks: usize = self.peers[relay].trunks.iter().map(|(_, it)| it.offered().len()).sum();
-        let waiting = || asked.iter().chain(unasked).filter(|it| it.2 == relay).count();
-        let has_credit = relay == self.settings.id || locks + waiting() < MAX_LOCKS_IN_ADVANCE;
-        match self.releasable(relay, &hash).filter(|_| has_credit) {
-            Some(face) => self.admit_release(relay, face, None),
-            None => self.tell_peer(relay, ToPeer::ReleaseRefused(hash)),
-        }
     }
 
     pub(crate) fn is_far_from_cutoff(&self, face: Face) -> bool {

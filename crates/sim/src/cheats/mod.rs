@@ -73,18 +73,6 @@ impl World {
         });
     }
 
-    /// No relay hears the phone's questions for its towers, so none asks for a lock before a release.
-    pub fn forbid_advances(&mut self, phone: usize) {
-        self.tap(move |frame, _| {
-            if frame.from != Party::Phone(phone) || frame.to.relay().is_none() {
-                return Action::Pass;
-            }
-            edit_hello(frame, |hello| hello.question = None);
-            edit(frame, |all| all.retain(|it| !matches!(it, ToRelay::Ask(_))));
-            Action::Pass
-        });
-    }
-
     /// The relay's side of a phone's channel, as it has stored it.
     pub fn hosted_channel(&self, phone: usize) -> Channel {
         let tag = self.wallet(phone).channel().expect("the phone has a channel").terms().tag();

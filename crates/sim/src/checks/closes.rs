@@ -167,7 +167,7 @@ impl World {
             let had_cause = relays.iter().any(|&it| history.had_outage(it, last_blocks.clone()))
                 || history.chain_is_harsh;
             relays.iter().all(|relay| ends.contains(relay))
-                && self.env.was_called_for(trail.order.to, sent.face)
+                && self.env.history.was_released_in_time(sent.face)
                 && *last_blocks.end() <= height
                 && had_cause
         };

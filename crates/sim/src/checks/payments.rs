@@ -230,7 +230,9 @@ impl World {
         let was_out = |relay, heights| history.chain_is_harsh || history.had_outage(relay, heights);
         match sent.stage {
             OutgoingStage::Delivered { decided } => {
-                self.env.was_in_touch(trail.order.to, sent.face)
+                history.was_released_in_time(sent.face)
+                    // A restored wallet finishes what the lost one may have revealed.
+                    && (trail.forgetful[1] || !history.was_revealed_late(sent.face))
                     && (decided <= expiry || was_out(own, cutoff..=expiry))
             }
             OutgoingStage::Refunded { decided } if decided <= cutoff => {
@@ -263,8 +265,7 @@ impl World {
             }
             OutgoingStage::Refunded { decided } => {
                 let is_in_doubt = decided >= expiry;
-                let was_called_for = self.env.was_called_for(trail.order.to, sent.face);
-                let due = if was_called_for { expiry } else { cutoff + 1 };
+                let due = if history.was_released_in_time(sent.face) { expiry } else { cutoff + 1 };
                 // R24 has kept the payee's relay from closing over a stalled claim.
                 let could_not_close = |&deadline: &Height| {
                     history.was_unconfirmed(other, deadline.max(cutoff)..=expiry)

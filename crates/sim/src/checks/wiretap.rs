@@ -12,7 +12,6 @@ use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{EarlyOffer, Ending, Hello, Outcome, ToPhone, ToRelay, Verdict};
 use tallyfern_wire::{ConnectionId, PaymentHash, StateNumber, Tag, codec};
 
-use super::calls::Calls;
 use super::envelopes::Envelopes;
 use crate::{Env, Frame, Party};
 
@@ -31,7 +30,6 @@ pub(crate) struct Wiretap {
     /// The channel that each of the relays' connections with phones is about.
     named: BTreeMap<ConnectionId, Tag>,
     pub(super) envelopes: Envelopes,
-    pub(super) calls: Calls,
     /// The generation in the hello of each of those connections.
     greeted_as: BTreeMap<ConnectionId, u64>,
     /// The generation of the wallet that opened each channel.
@@ -55,7 +53,6 @@ impl Wiretap {
 impl Env {
     pub(crate) fn check_frame(&mut self, frame: &Frame) {
         let (from, to) = (frame.from, frame.to);
-        self.note_calls(frame);
         match (from, to) {
             (Party::Phone(phone), Party::Replica(relay, _)) => {
                 for message in frame.messages() {

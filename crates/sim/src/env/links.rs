@@ -82,11 +82,6 @@ impl Env {
         }
     }
 
-    /// A party that vanishes leaves its peers' ends standing.
-    pub(crate) fn living_far_end(&self, connection: ConnectionId) -> Option<ConnectionId> {
-        self.far_end(connection).filter(|other| self.links.ends.contains_key(other))
-    }
-
     pub fn send(&mut self, connection: ConnectionId, bytes: Vec<u8>) {
         let Some(end) = self.links.ends.get_mut(&connection) else { return };
         let (from, to) = match &mut end.state {

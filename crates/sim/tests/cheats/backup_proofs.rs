@@ -10,7 +10,7 @@ use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::backup::{ChannelBackup, Receipt};
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Repayment, Side};
 use tallyfern_wire::payment::{Face, Letter};
-use tallyfern_wire::phone::{Ending, Outcome, ToPhone, ToRelay, Verdict};
+use tallyfern_wire::phone::{Ending, Outcome, Release, ToPhone, ToRelay, Verdict};
 use tallyfern_wire::{Amount, PaymentHash, Preimage, RefundToken};
 
 use crate::scene::*;
@@ -77,6 +77,12 @@ fn a_restored_payee_does_not_open_a_lock_of_1_for_a_fair_one_in_the_state_before
     world.rewrite((RELAY, phone), |all| all.retain(|it| !matches!(it, ToPhone::Letter(_))));
     let forger = forger(&mut world, PAYEE);
     world.wake(PAYEE);
+    // As a release of an earlier session would.
+    wait(&mut world, |_| !letters.borrow().is_empty());
+    world.run_for(100);
+    let token = payment_secret(&world, PAYER, 0).release_token();
+    let release = ToRelay::Release(Release { hash: preimage.hash(), token });
+    assert!(say(&mut world.env, phone, RELAY, &release));
     let changes = intended(&mut world, &forger);
     let claims = vec![ClaimLock { amount: 1, ..changes.claims[0].clone() }];
     assert!(put_to_phone(&mut world, &forger, changes));

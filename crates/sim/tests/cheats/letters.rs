@@ -78,8 +78,7 @@ fn is_paid_behind_a_liars(is_silent: bool) -> bool {
         assert!(say(&mut world.env, THIRD_RELAY, PAYEES_RELAY, &letter));
     }
     world.run_for(100);
-    let is_lost =
-        move |it: &ToPeer| is_silent && matches!(it, ToPeer::Release(_) | ToPeer::Advance(_));
+    let is_lost = move |it: &ToPeer| is_silent && matches!(it, ToPeer::Release(_));
     world.rewrite((PAYEES_RELAY, THIRD_RELAY), move |all| all.retain(|it| !is_lost(it)));
     is_paid_within(&mut world, 120_000)
 }

@@ -114,7 +114,6 @@ fn a_relay_turns_down_a_crooked_offer_and_nobody_is_paid() {
 fn a_release_with_the_wrong_token_locks_nothing() {
     let mut world = World::new(shape(2));
     hold(&mut world, NEAR);
-    world.forbid_advances(PAYEE);
     let answers = overhear(&mut world, (RELAY, PAYEES_RELAY));
     world.rewrite((Party::Phone(PAYEE), PAYEES_RELAY), |all| {
         for message in all {

@@ -233,7 +233,6 @@ pub fn as_saved(Offer { face, fee, label, .. }: Offer) -> SentBackup {
 
 /// The first relay shows the phone its letters, and has no cause to lock any.
 pub fn withhold_calls(world: &mut World, phone: usize) {
-    world.forbid_advances(phone);
     let ends = (Party::Phone(phone), RELAY);
     world.rewrite(ends, |all| all.retain(|it| !matches!(it, ToRelay::Release(_))));
 }

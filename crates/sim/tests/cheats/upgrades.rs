@@ -105,7 +105,7 @@ fn its_close_publishes_only_the_spliced_channel_unless_it_is_unchecked() {
 
 #[test]
 fn an_update_that_the_upgrade_cut_short_ends_and_the_payment_comes_after_the_splice() {
-    for frames in 2..=3 {
+    for frames in 4..=5 {
         let mut world = world();
         hold(&mut world, FAR);
         world.cut_after(PAYEE, frames);

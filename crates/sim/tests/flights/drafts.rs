@@ -1,6 +1,10 @@
 //! R27: drafts that are withdrawn, refused, void, or behind a claim that is not yet revealed.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use tallyfern_relay::Relay;
+use tallyfern_sim::cheats::say;
 use tallyfern_sim::{Death, Disk, Party, RelayStore, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::deadlines::cutoff;
@@ -22,15 +26,15 @@ fn signed(world: &World) -> (u64, bool) {
 }
 
 #[test]
-fn an_unseen_draft_gives_way_to_one_with_all_that_has_come_since() {
+fn an_unseen_draft_gives_way_to_one_with_the_same_lock() {
     let mut world = new_world(shape());
     hold(&mut world, PAYER, PAYEE, LONG);
     miss_draft(&mut world);
     hold(&mut world, PAYER, PAYEE, LONG);
     let peer = Heard::between(&mut world, (PAYEES_RELAY, PAYERS_RELAY));
     visit(&mut world, PAYEE);
-    assert_eq!((shown!(world, PAYEE, Received), signed(&world)), (2, (2, false)));
-    assert_eq!(peer.count(|it| matches!(it, ToPeer::Advance(_))), 1, "the first lock is kept");
+    assert_eq!((shown!(world, PAYEE, Received), signed(&world)), (2, (3, false)));
+    assert_eq!(peer.count(|it| matches!(it, ToPeer::Release(_))), 1, "the first lock is kept");
     finish_with_no_close(&mut world);
 }
 
@@ -164,6 +168,7 @@ fn spoil_a_letter(world: &mut World) {
 fn a_letter_that_does_not_open_costs_the_others_a_round_trip_and_spoils_no_second_draft() {
     let mut world = new_world(shape());
     (0..3).for_each(|_| _ = hold(&mut world, PAYER, PAYEE, LONG));
+    miss_draft(&mut world);
     let down = Heard::between(&mut world, DOWN);
     spoil_a_letter(&mut world);
     world.wake(PAYER);
@@ -191,6 +196,7 @@ fn a_letter_that_does_not_open_costs_the_others_a_round_trip_and_spoils_no_secon
 fn a_payment_in_a_refused_draft_is_offered_again() {
     let mut world = new_world(shape());
     hold(&mut world, PAYER, PAYEE, LONG);
+    miss_draft(&mut world);
     spoil_a_letter(&mut world);
     world.pay(PAYEE, PAYER, AMOUNT, DAY).unwrap();
     let down = Heard::between(&mut world, DOWN);
@@ -216,6 +222,23 @@ fn a_claim_that_gets_no_place_is_cancelled_though_its_settlement_was_drafted() {
     finish_with_no_close(&mut world);
 }
 
+/// A draft is on its way. Another payment is locked before its signature arrives, and the next draft leaves.
+fn pay_before_the_signature(world: &mut World, expiry: Expiry) {
+    let (down, locks) = (Heard::between(world, DOWN), trunk_locks(world));
+    let (mut is_holding, signature) = (true, Rc::<RefCell<Vec<ToRelay>>>::default());
+    let held = signature.clone();
+    world.rewrite(UP, move |all: &mut Vec<ToRelay>| {
+        is_holding &= !all.iter().any(|it| matches!(it, ToRelay::Release(_)));
+        let is_held = |it: &mut ToRelay| matches!(it, ToRelay::Step(_) | ToRelay::HashAhead(..));
+        held.borrow_mut().extend(all.extract_if(.., |it| is_holding && is_held(it)));
+    });
+    world.pay(PAYER, PAYEE, AMOUNT, expiry).unwrap();
+    wait(world, |world| trunk_locks(world) > locks);
+    world.run_for(50);
+    signature.take().iter().for_each(|it| assert!(say(&mut world.env, UP.0, UP.1, it)));
+    wait(world, |_| down.count(is_draft) == 1);
+}
+
 /// A claim with a long window may wait for its towers. A short one in the draft behind it cannot.
 #[test]
 fn towers_that_fail_in_mid_claim_close_nothing_over_a_short_payment_that_came_next() {
@@ -225,12 +248,8 @@ fn towers_that_fail_in_mid_claim_close_nothing_over_a_short_payment_that_came_ne
     world.wake(PAYEE);
     let down = Heard::between(&mut world, DOWN);
     wait(&mut world, |_| down.count(is_draft) == 1);
-    // The second letter is locked before the signature arrives.
-    world.delay(UP.0, UP.1, 250);
-    world.pay(PAYER, PAYEE, AMOUNT, SHORT).unwrap();
-    wait(&mut world, |_| down.count(is_draft) == 2);
-    assert_eq!(trunk_locks(&world), 2);
-    world.delay(UP.0, UP.1, 0);
+    pay_before_the_signature(&mut world, SHORT);
+    assert_eq!((down.count(is_draft), trunk_locks(&world)), (2, 2));
     (0..3).for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
     world.run_to_height(world.height() + 25);
     (0..3).for_each(|tower| world.start(Party::Tower(tower), Disk::Kept));
@@ -258,20 +277,25 @@ fn with_debt() -> World {
     world
 }
 
+/// The payee's next greeting has a draft, and its repayment is yet to be made.
+fn miss_draft_and_repay_nothing(world: &mut World) {
+    world.rewrite(UP, |all| all.retain(|it| !matches!(it, ToRelay::Repay(_))));
+    miss_draft(world);
+    world.remove_taps();
+}
+
 #[test]
 fn a_repayment_that_is_asked_for_again_after_a_cut_is_taken_once() {
     let mut world = with_debt();
     hold(&mut world, PAYER, PAYEE, LONG);
+    miss_draft_and_repay_nothing(&mut world);
     // The repayment rides on the second draft, as does the next payment.
     world.wake(PAYER);
     world.run_until_quiet();
     world.wake(PAYEE);
     let down = Heard::between(&mut world, DOWN);
     wait(&mut world, |_| down.count(is_draft) == 1);
-    world.delay(UP.0, UP.1, 250);
-    world.pay(PAYER, PAYEE, AMOUNT, LONG).unwrap();
-    wait(&mut world, |_| down.count(is_draft) == 2);
-    world.delay(UP.0, UP.1, 0);
+    pay_before_the_signature(&mut world, LONG);
     let draft = world.hosted_channel(PAYEE).draft_changes().unwrap().clone();
     assert_eq!((draft.repaid.len(), draft.claims.len()), (1, 1));
     world.rewrite(UP, |all| all.retain(|it| !is_signature(it)));
@@ -338,6 +362,7 @@ fn a_hold_that_a_refused_draft_would_have_settled_goes_in_the_same_session() {
     let mut world = new_world(shape());
     hold(&mut world, PAYEE, PAYER, LONG);
     hold(&mut world, PAYER, PAYEE, LONG);
+    miss_draft(&mut world);
     spoil_a_letter(&mut world);
     visit(&mut world, PAYEE);
     assert_eq!(world.wallet(PAYEE).channel().unwrap().state().locks, []);
@@ -349,6 +374,14 @@ fn a_repayment_in_a_withdrawn_draft_is_made_in_the_same_session() {
     hold(&mut world, PAYER, PAYEE, Expiry::After(60));
     let up = Heard::between(&mut world, UP);
     world.rewrite(UP, |all| all.retain(|it| !matches!(it, ToRelay::TakePlaces { .. })));
+    // The request for the repayment comes with the signature, and so is left to the second draft.
+    let mut repay = Vec::new();
+    world.rewrite(UP, move |all| {
+        repay.extend(all.extract_if(.., |it| matches!(it, ToRelay::Repay(_))));
+        if all.iter().any(is_signature) {
+            all.append(&mut repay);
+        }
+    });
     world.wake(PAYEE);
     wait(&mut world, |_| up.count(|it| matches!(it, ToRelay::CancelClaims(_))) == 1);
     assert_eq!(world.hosted_channel(PAYEE).draft_changes().unwrap().repaid.len(), 1);
@@ -361,6 +394,7 @@ fn a_repayment_in_a_withdrawn_draft_is_made_in_the_same_session() {
 fn the_unreleased_locks_of_a_refused_draft_go_back_and_into_no_proposal() {
     let mut world = new_world(shape());
     hold(&mut world, PAYER, PAYEE, LONG);
+    miss_draft(&mut world);
     world.rewrite(UP, |all| {
         all.retain(|it| !matches!(it, ToRelay::Release(_) | ToRelay::HashAhead(..)));
         all.iter_mut().filter(|it| is_signature(it)).for_each(|it| *it = ToRelay::Refuse(1));

@@ -161,19 +161,16 @@ fn a_new_session_keeps_the_locks_of_the_one_that_it_displaces() {
     let mut world = new_world(shape());
     hold(&mut world, PAYER, PAYEE, LONG);
     let peer = Heard::between(&mut world, (PAYEES_RELAY, PAYERS_RELAY));
-    // With no word from towers, the lock waits in no draft.
-    world.tap(
-        |frame, _| if matches!(frame.from, Party::Tower(_)) { Action::Drop } else { Action::Pass },
-    );
+    // The second lock waits in no draft, as the first draft has had no answer.
     world.wake(PAYEE);
-    world.run_for(400);
-    assert_eq!((trunk_locks(&world), peer.count(|it| matches!(it, ToPeer::Advance(_)))), (1, 1));
+    lose(&mut world, DOWN, is_draft);
+    hold(&mut world, PAYER, PAYEE, LONG);
+    assert_eq!((trunk_locks(&world), peer.count(|it| matches!(it, ToPeer::Release(_)))), (2, 2));
     world.vanish(PAYEE);
     world.run_for(200);
-    world.remove_taps();
     let peer = Heard::between(&mut world, (PAYEES_RELAY, PAYERS_RELAY));
     visit(&mut world, PAYEE);
-    let asks = peer.count(|it| matches!(it, ToPeer::Advance(_) | ToPeer::Release(_)));
-    assert_eq!((asks, shown!(world, PAYEE, Received)), (0, 1));
+    let asks = peer.count(|it| matches!(it, ToPeer::Release(_)));
+    assert_eq!((asks, shown!(world, PAYEE, Received)), (0, 2));
     finish_with_no_close(&mut world);
 }

@@ -1,6 +1,5 @@
-//! Hellos, offers that ride on them, locks in advance and drafts (R26, R27).
+//! Hellos, offers that ride on them, releases and drafts (R21, R26, R27).
 
-mod advances;
 mod clocks;
 #[path = "../common/mod.rs"]
 mod common;
@@ -8,6 +7,7 @@ mod cuts;
 mod drafts;
 mod hellos;
 mod offers;
+mod releases;
 mod room;
 mod scene;
 mod waits;

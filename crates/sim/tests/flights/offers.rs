@@ -71,6 +71,8 @@ fn an_offer_in_a_hello_that_comes_late_is_made_once_or_has_lapsed() {
 fn a_hold_that_lapsed_in_an_unseen_draft_is_rejected() {
     let mut world = new_world(shape());
     hold(&mut world, PAYER, PAYEE, DAY);
+    // The lock of a first draft is kept, so the next greeting has a draft.
+    miss_draft(&mut world);
     world.pay(PAYEE, PAYER, AMOUNT, LONG).unwrap();
     miss_draft(&mut world);
     assert_eq!(world.hosted_channel(PAYEE).draft_changes().unwrap().added.len(), 1);

@@ -17,9 +17,7 @@ fn a_payment_is_not_held_up_behind_one_whose_relay_sits_on_its_release() {
     world.distrust(PAYERS_RELAY);
     world.tap(|frame, _| {
         if (frame.from, frame.to) == (PAYEES_RELAY, PAYERS_RELAY) {
-            edit(frame, |all| {
-                all.retain(|it| !matches!(it, ToPeer::Advance(_) | ToPeer::Release(_)))
-            });
+            edit(frame, |all| all.retain(|it| !matches!(it, ToPeer::Release(_))));
         }
         Action::Pass
     });

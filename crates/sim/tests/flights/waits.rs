@@ -1,4 +1,4 @@
-//! How long a merchant waits, in halves of a round trip. A phone that wakes waits six, from its hello.
+//! How long a merchant waits, in halves of a round trip. A phone that wakes waits eight, from its hello.
 
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::Event;
@@ -9,7 +9,7 @@ use crate::scene::*;
 const RTT_MS: u64 = 400;
 const HALF_MS: u64 = RTT_MS / 2;
 const SERVERS_MS: u64 = 150;
-const WAKING: u64 = 6;
+const WAKING: u64 = 8;
 /// Several, so that their payments come at any moment of the merchant's round trip.
 const CUSTOMERS: [usize; 5] = [0, 2, 4, 6, 8];
 
@@ -56,14 +56,14 @@ impl Shop {
 }
 
 #[test]
-fn a_merchant_that_wakes_waits_three_round_trips() {
+fn a_merchant_that_wakes_waits_four_round_trips() {
     let mut shop = Shop::new();
     shop.sell(10, 170);
     shop.world.run_until_quiet();
     assert_eq!(shop.longest_wait(), WAKING);
 }
 
-/// A payment that just misses a draft, or finds the merchant idle, waits a round trip before its own five halves.
+/// A payment that just misses a draft, or finds the merchant idle, waits a round trip before its own seven halves.
 #[test]
 fn a_merchant_that_stays_awake_waits_at_most_half_a_round_trip_more() {
     for gap_ms in [30, 170, 530, 1130, 5000, 200_000] {
@@ -72,7 +72,11 @@ fn a_merchant_that_stays_awake_waits_at_most_half_a_round_trip_more() {
         shop.world.run_until_quiet();
         shop.sell(if gap_ms < 5000 { 40 } else { 3 }, gap_ms);
         let wait = shop.longest_wait();
-        assert!(wait <= WAKING + 1, "{wait} halves, with a payment every {gap_ms} ms");
+        // In the densest run, the last letters also wait for one of the 36 places.
+        assert!(
+            wait <= WAKING + 1 + u64::from(gap_ms == 30),
+            "{wait} halves, with a payment every {gap_ms} ms"
+        );
     }
 }
 
@@ -100,7 +104,8 @@ fn a_merchant_whose_last_signature_was_lost_waits_at_most_one_round_trip_more() 
     shop.world.vanish(PAYEE);
     shop.sell(5, 170);
     shop.world.run_for(2000);
-    assert!(shop.longest_wait() <= WAKING + 2);
+    let wait = shop.longest_wait();
+    assert!(wait <= WAKING + 2, "{wait} halves");
 }
 
 #[test]
@@ -118,10 +123,11 @@ fn a_merchant_that_slept_through_the_end_of_its_own_payment_waits_no_longer() {
 }
 
 #[test]
-fn a_long_greeting_has_its_draft_and_welcome_first_and_takes_no_longer() {
+fn a_long_greeting_with_kept_locks_has_its_draft_and_welcome_first_and_saves_a_round_trip() {
     let mut shop = Shop::new();
     shop.sell(20, 50);
     shop.world.run_until_quiet();
+    miss_draft(&mut shop.world);
     let lengths = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
     let seen = lengths.clone();
     shop.world.tap(move |frame, _| {
@@ -130,7 +136,7 @@ fn a_long_greeting_has_its_draft_and_welcome_first_and_takes_no_longer() {
         }
         tallyfern_sim::Action::Pass
     });
-    assert_eq!(shop.longest_wait(), WAKING);
+    assert_eq!(shop.longest_wait(), WAKING - 2);
     let lengths = lengths.borrow();
     let first = lengths.split_inclusive(|&(_, has_welcome)| has_welcome).next().unwrap();
     assert!(first.iter().map(|it| it.0).sum::<usize>() < 1200, "{lengths:?}");

@@ -139,9 +139,9 @@ fn a_relay_in_mid_reorg_takes_no_payment_whose_cutoff_it_has_seen_pass() {
     world.finish();
 }
 
-/// The payee falls silent in mid-claim, so no draft can follow, and its session outlives the cutoff.
+/// The payee's session outlives the cutoff.
 #[test]
-fn a_lock_that_was_taken_in_advance_and_is_in_no_draft_goes_back_at_the_cutoff() {
+fn a_letter_that_an_awake_payee_never_releases_is_refunded_at_the_cutoff() {
     for (mut world, _) in worlds(1, FAR) {
         let (phone, relay) = (Party::Phone(1), Party::Replica(world.env.shape.relay_of(1), 0));
         let told = Rc::new(Cell::new(0));

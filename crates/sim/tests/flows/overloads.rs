@@ -8,6 +8,7 @@ use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::ConnectionId;
 use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::tower::ToTower;
 
 use crate::{LONG, hold, shown};
 
@@ -21,13 +22,22 @@ fn answers_after_overload(lasts_ms: u64) -> Vec<usize> {
 
     let answered = Rc::new(RefCell::new(Vec::new()));
     let seen = answered.clone();
+    let tags = [1, 2, 3].map(|phone| world.wallet(phone).channel().unwrap().terms().tag());
+    // The greetings of one turn leave together, so only its questions to towers show the order.
     world.tap(move |frame, _| {
-        if let (Party::Replica(..), Party::Phone(phone)) = (frame.from, frame.to)
-            && !seen.borrow().contains(&phone)
-            && phone != 0
-        {
-            seen.borrow_mut().push(phone);
+        let mut phones = Vec::new();
+        match (frame.from, frame.to) {
+            (Party::Replica(..), Party::Phone(phone @ 1..)) => phones.push(phone),
+            (Party::Replica(..), Party::Tower(_)) => {
+                for message in frame.messages() {
+                    let ToTower::Ask { tag, .. } = message else { continue };
+                    phones.extend(tags.iter().position(|it| *it == tag).map(|it| it + 1));
+                }
+            }
+            _ => {}
         }
+        phones.retain(|phone| !seen.borrow().contains(phone));
+        seen.borrow_mut().extend(phones);
         Action::Pass
     });
     // Its payment waits in line, which keeps the relay taking turns and hearing of the overload.

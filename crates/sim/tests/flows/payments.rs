@@ -37,7 +37,7 @@ fn a_payment_is_taken_at_its_cutoff_and_refunded_one_block_later() {
 }
 
 #[test]
-fn paying_takes_two_round_trips_beside_the_dial_and_being_paid_three() {
+fn paying_takes_two_round_trips_beside_the_dial_and_being_paid_four() {
     const RTT_MS: u64 = 400;
     let mut world = World::new(Shape { phone_rtt_ms: RTT_MS, replicas: 3, ..Shape::default() });
     let round_trips = |world: &mut World, phone, is_done: fn(&Event) -> bool| {
@@ -54,7 +54,7 @@ fn paying_takes_two_round_trips_beside_the_dial_and_being_paid_three() {
     world.run_for(600_000);
     world.pay(0, 1, AMOUNT, Expiry::After(43_200)).unwrap();
     assert_eq!(round_trips(&mut world, 0, |event| matches!(event, Event::Saved { .. })), 1 + 2);
-    assert_eq!(round_trips(&mut world, 1, |event| matches!(event, Event::Received { .. })), 1 + 3);
+    assert_eq!(round_trips(&mut world, 1, |event| matches!(event, Event::Received { .. })), 1 + 4);
 }
 
 #[test]
@@ -150,7 +150,7 @@ fn a_merchant_back_from_a_nap_gets_three_locks_of_payments_in_five_round_trips()
         world.sleep(0);
     }
     // The first time, its link has yet to prove itself, as promise 3 needs on a narrow one.
-    assert_eq!(round_trips, [8, 5]);
+    assert_eq!(round_trips, [9, 5]);
     world.finish();
 }
 

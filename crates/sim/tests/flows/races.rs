@@ -114,7 +114,6 @@ fn a_channel_goes_on_after_a_splice_whose_deposit_was_spent_beforehand() {
 fn a_proposal_that_comes_before_the_phone_has_seen_its_funding_is_answered() {
     let mut world = World::new(Shape::default());
     hold(&mut world, 0, PHONE, LONG);
-    world.forbid_advances(PHONE);
     world.wake(PHONE);
     let releases = |it: &ToRelay| matches!(it, ToRelay::Release(_));
     run_until_dropped(&mut world, move |frame| {

@@ -78,18 +78,17 @@ fn world() -> World {
 }
 
 #[test]
-fn a_payer_is_saved_in_two_round_trips_or_in_three_if_it_is_paid_in_the_same_three() {
+fn a_payer_is_saved_in_two_round_trips_and_paid_in_four() {
     for wake in Wake::all() {
         let mut world = world();
         wake.prepare(&mut world);
         let woke_ms = world.now_ms();
         let wait_ms = longest_wait_ms(&mut world, std::iter::empty());
-        let round_trips = 2 + u64::from(wake.letters);
-        assert!(wait_ms <= round_trips * RTT_MS + SERVERS_MS, "{wake:?}: {wait_ms} ms");
+        assert!(wait_ms <= 2 * RTT_MS + SERVERS_MS, "{wake:?}: {wait_ms} ms");
         let is_late = |it: &&tallyfern_sim::Noted<Event>| {
             it.party == Party::Phone(PAYER)
                 && matches!(it.what, Event::Received { .. })
-                && it.at_ms > woke_ms + (1 + 3) * RTT_MS + SERVERS_MS
+                && it.at_ms > woke_ms + (1 + 4) * RTT_MS + SERVERS_MS
         };
         assert_eq!(world.env.history.events.iter().filter(is_late).count(), 0, "{wake:?}");
         assert_eq!(shown!(world, PAYER, Received), 2 * usize::from(wake.letters));

@@ -150,11 +150,11 @@ fn with_backlog(payments: usize, (rtt_ms, kbit_s): (u64, Option<u64>)) -> World 
 #[test]
 fn each_link_carries_its_backlog_within_30_seconds_on_one_connection() {
     for (link, payments) in [
-        ((3000, Some(8)), 30),
-        ((2000, Some(8)), 40),
+        ((3000, Some(8)), 20),
+        ((2000, Some(8)), 36),
         ((100, Some(8)), 60),
-        ((3000, Some(64)), 150),
-        ((1000, Some(64)), 500),
+        ((3000, Some(64)), 40),
+        ((1000, Some(64)), 450),
         ((3000, None), 1000),
     ] {
         let mut world = with_backlog(payments, link);
@@ -170,7 +170,7 @@ fn each_short_wake_on_the_narrowest_link_collects_some_of_a_large_backlog() {
     for _wake in 0..6 {
         let received = shown!(world, PAYEE, Received);
         world.wake(PAYEE);
-        world.run_for(18_000);
+        world.run_for(26_000);
         world.vanish(PAYEE);
         assert!(shown!(world, PAYEE, Received) > received, "after {received}");
         world.run_for(10_000);

@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 
 /// About as many letters as fit in the answer to an ordinary hello.
 const MANY_LETTERS: usize = 16;
-/// So that one session that is cut short does not make a till a quiet phone.
-const SESSIONS: u8 = 2;
+/// So that one session that is cut short does not make a till a quiet phone. The welcome that
+/// follows the letters counts as the first.
+const SESSIONS: u8 = 3;
 
 /// For how many more sessions the wallet expects many letters.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

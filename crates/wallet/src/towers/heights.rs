@@ -40,11 +40,17 @@ pub(super) struct KnownHeight {
     heard_ms: Option<u64>,
     /// It was given for the channel before a splice, so it says nothing of this one's funding.
     is_inherited: bool,
+    /// The lowest that towers have given in this wake, which began no later.
+    woke_by: Option<Height>,
 }
 
 impl KnownHeight {
     pub fn is_known(&self) -> bool {
         self.known.is_some()
+    }
+
+    pub fn woke_by(&self) -> Option<Height> {
+        self.woke_by
     }
 
     pub fn fresh(&self, now_ms: u64, block_ms: u64) -> Option<Heights> {
@@ -61,7 +67,7 @@ impl KnownHeight {
     }
 
     pub fn inherit(&mut self, old: Self) {
-        (self.known, self.is_inherited) = (old.known, true);
+        (self.known, self.woke_by, self.is_inherited) = (old.known, old.woke_by, true);
     }
 
     /// `since_ms` is the start of the coverage.
@@ -71,6 +77,7 @@ impl KnownHeight {
 
     pub fn take(&mut self, heights: Heights, asked_ms: u64) {
         self.is_inherited = false;
+        self.woke_by = self.woke_by.into_iter().chain([heights.high]).min();
         if self.known.is_none_or(|(_, known_ms)| known_ms <= asked_ms) {
             (self.known, self.heard_ms) = (Some((heights, asked_ms)), Some(asked_ms));
         }

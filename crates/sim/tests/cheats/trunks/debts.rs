@@ -147,7 +147,9 @@ fn a_guest_that_brings_one_unit_to_each_trunk_cannot_take_all_its_hosts_funds() 
 
 /// The payee wakes, and sleeps again without having seen the draft of its claim.
 fn miss_draft(world: &mut World, relay: Party) {
-    world.rewrite((relay, Party::Phone(PAYEE)), |all: &mut Vec<ToPhone>| all.clear());
+    world.rewrite((relay, Party::Phone(PAYEE)), |all| {
+        all.retain(|it| !matches!(it, ToPhone::Draft(_)))
+    });
     world.wake(PAYEE);
     wait(world, |world| world.hosted_channel(PAYEE).drafted_state().is_some());
     world.run_for(10);
@@ -156,7 +158,6 @@ fn miss_draft(world: &mut World, relay: Party) {
 }
 
 #[test]
-#[should_panic(expected = "it is paid two blocks past the cutoff")]
 fn a_payee_that_wakes_past_the_cutoff_is_not_paid_with_a_lock_on_a_closed_trunk() {
     let mut world = World::new(shape(2));
     let expiry = hold(&mut world, 40);
@@ -170,7 +171,6 @@ fn a_payee_that_wakes_past_the_cutoff_is_not_paid_with_a_lock_on_a_closed_trunk(
 
 /// The host settles its own lock for the second payment of a draft. Then the guest loses its quorum.
 #[test]
-#[should_panic(expected = "the caller has seen the letter, or a lock that keeps it")]
 fn a_sentry_does_not_panic_at_the_deadline_of_a_draft() {
     let mut world = World::new(Shape { replicas: 3, ..shape(2) });
     let (host, guest) = (world.leader(0).unwrap(), world.leader(1).unwrap());

@@ -59,22 +59,15 @@ fn a_payment_whose_lock_went_with_a_void_trunk_is_forwarded_again() {
 
 #[test]
 fn a_release_from_before_a_trunk_was_void_does_not_undo_the_claim_that_followed_it() {
-    [true, false].into_iter().for_each(repeat_a_call_across_a_void_trunk);
-}
-
-fn repeat_a_call_across_a_void_trunk(is_advance: bool) {
     let mut world = harsh_world(Shape::default());
     let trunk = first_trunk(&world).terms().funding;
     hold(&mut world, 0, 1, LONG);
     // A repeat of the release is held up until the payer's relay has done with the trunk.
     let (mut release, is_repeated) = (None, Rc::new(Cell::new(false)));
     let seen = is_repeated.clone();
-    (!is_advance).then(|| world.forbid_advances(1));
     world.tap(move |frame, _| {
         let said = said_upstream(frame);
-        let calls = |it: &&ToPeer| {
-            matches!((it, is_advance), (ToPeer::Advance(_), true) | (ToPeer::Release(_), false))
-        };
+        let calls = |it: &&ToPeer| matches!(it, ToPeer::Release(_));
         release = said.iter().find(calls).cloned().or(release.take());
         let is_leaving = said.iter().any(|it| matches!(it, ToPeer::Sync(open) if open.is_empty()));
         let Some(repeat) = release.take_if(|_| is_leaving) else { return Action::Pass };
