@@ -1,6 +1,7 @@
 //! Following the chain, and meeting the deadlines that its height brings.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Transaction, Txid};
@@ -10,6 +11,7 @@ use tallyfern_wire::chain::{USUAL_FEE_RATE, shown_preimages};
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::{Amount, Height, PaymentHash, Tag};
 
+use crate::closing::Bids;
 use crate::table::Table;
 use crate::tip::TipReads;
 use crate::{Output, Relay};
@@ -42,8 +44,11 @@ pub(crate) struct ChainState {
     pub followed: BTreeSet<(Txid, Tag)>,
 
     pub due: BTreeSet<(Height, Due)>,
-    /// Closing channels with news.
-    pub unresolved: BTreeSet<Tag>,
+    /// Closing channels with news, by what is at stake in them.
+    pub unresolved: BTreeSet<(Reverse<Amount>, Tag)>,
+    /// Closes that are up to the other side, and the height until which they are.
+    pub awaited: BTreeMap<Tag, Height>,
+    pub bids: Bids,
     pub packages: Vec<Vec<Transaction>>,
 }
 
@@ -72,6 +77,8 @@ impl ChainState {
 
             due: BTreeSet::new(),
             unresolved: BTreeSet::new(),
+            awaited: BTreeMap::new(),
+            bids: Bids::default(),
             packages: Vec::new(),
         }
     }
@@ -160,6 +167,7 @@ impl Relay {
         // A relay that still waits for its witnesses decides on time, and tells nobody yet (R24).
         let (height, is_old) = (self.height(), self.rollback.is_old());
         if self.rollback.is_serving() && self.chain.tended.replace(height) != Some(height) {
+            self.keep_fee_coins();
             self.tend_undone();
             self.other_relays().for_each(|relay| self.tend_trunks(relay));
             self.tend_coins();
@@ -172,7 +180,7 @@ impl Relay {
                 Some((_, Due::Claims(_) | Due::Payment(_) | Due::Mail(_))) if is_old => {}
                 Some((_, Due::Claims(tag))) => self.on_claim_deadline(tag),
                 Some((_, Due::Funding(tag))) => self.on_funding_due(tag),
-                Some((_, Due::Close(tag))) => drop(self.chain.unresolved.insert(tag)),
+                Some((_, Due::Close(tag))) => self.resolve_again(tag),
                 Some((_, due @ Due::Replaced(tag))) if self.has_recent_splice(&tag) => {
                     self.chain.due.insert((height + BURIED_BLOCKS / 10, due));
                 }
@@ -183,7 +191,7 @@ impl Relay {
             }
         }
         for _ in 0..CLOSES_PER_TURN {
-            let Some(tag) = self.chain.unresolved.pop_first() else { break };
+            let Some((_, tag)) = self.chain.unresolved.pop_first() else { break };
             self.resolve(tag);
         }
         is_due(&self.chain) || !self.chain.unresolved.is_empty()

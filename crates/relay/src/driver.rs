@@ -23,7 +23,9 @@ use tokio::time::Instant;
 
 use crate::admin::Desk;
 use crate::tip::READ_MS;
-use crate::{Config, Gate, Input, Node, Output, Proposal, Relay, Sentry, Settings, remains};
+use crate::{
+    Config, Gate, Input, Node, Outbid, Output, Proposal, Relay, Sentry, Settings, remains,
+};
 
 /// A busy leader takes a turn this often. Each costs two fsyncs whatever it carries, and a payee
 /// waits for about nine.
@@ -46,6 +48,8 @@ const MIN_STALL_BLOCK: Duration = Duration::from_secs(1);
 const READ_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Broadcasts past this are dropped, and offered again at the next block.
 const MAX_QUEUED_BROADCASTS: usize = 4096;
+/// Batches past this are dropped, and heard again at the next block.
+const MAX_QUEUED_REFUSALS: usize = 64;
 
 /// Serves until storage fails. It must have the process to itself: on a damaged store, it runs the
 /// same command line again.
@@ -73,7 +77,8 @@ async fn serve(config: Config) -> Result<()> {
     let chain = ChainClient::new(&settings.directory.chain);
     let (broadcasts, queued) = mpsc::channel(MAX_QUEUED_BROADCASTS);
     let (fee_rate_sender, fee_rate) = watch::channel(USUAL_FEE_RATE);
-    tokio::spawn(serve_chain(chain.clone(), queued, fee_rate_sender));
+    let (refusal_sender, refusals) = mpsc::channel(MAX_QUEUED_REFUSALS);
+    tokio::spawn(serve_chain(chain.clone(), queued, fee_rate_sender, refusal_sender));
     let mut driver = Driver {
         settings,
         link_key,
@@ -84,6 +89,7 @@ async fn serve(config: Config) -> Result<()> {
         chain,
         broadcasts,
         fee_rate,
+        refusals,
         desk,
         started: Instant::now(),
     };
@@ -112,19 +118,28 @@ async fn serve_chain(
     chain: ChainClient,
     mut queued: mpsc::Receiver<Vec<Vec<bitcoin::Transaction>>>,
     fee_rate: watch::Sender<Amount>,
+    refusals: mpsc::Sender<Input>,
 ) {
     let mut batches = Vec::new();
     while queued.recv_many(&mut batches, MAX_QUEUED_BROADCASTS).await > 0 {
         let packages: Vec<_> = batches.drain(..).flatten().collect();
-        if !packages.is_empty()
-            && let Err(error) = chain.broadcast(packages).await
-        {
-            tracing::warn!(%error, "a broadcast failed, and is made again at the next block");
+        let outbid = broadcast(&chain, packages).await;
+        if !outbid.is_empty() {
+            refusals.try_send(Input::Outbid(outbid)).ok();
         }
         if let Ok(rate) = chain.fee_rate().await {
             fee_rate.send_replace(rate);
         }
     }
+}
+
+async fn broadcast(chain: &ChainClient, packages: Vec<Vec<bitcoin::Transaction>>) -> Vec<Outbid> {
+    let txids: Vec<_> = packages.iter().map(|it| Some(it.last()?.compute_txid())).collect();
+    let answers = chain.broadcast(packages).await.unwrap_or_else(|error| {
+        tracing::warn!(%error, "a broadcast failed, and is made again at the next block");
+        Vec::new()
+    });
+    iter::zip(txids, answers).filter_map(|(txid, answer)| Outbid::of(txid?, answer)).collect()
 }
 
 /// Answers each `Cleared::read_tip`, on a link of its own so that none waits behind a broadcast.
@@ -153,6 +168,7 @@ struct Driver {
     chain: ChainClient,
     broadcasts: mpsc::Sender<Vec<Vec<bitcoin::Transaction>>>,
     fee_rate: watch::Receiver<Amount>,
+    refusals: mpsc::Receiver<Input>,
     desk: Desk,
     started: Instant,
 }
@@ -292,6 +308,7 @@ impl Driver {
                 () = beat.due_asleep(), if !is_due => continue,
                 Some(event) = blocks.recv(), if has_room => self.on_chain_event(&mut term, event),
                 Some(tip) = tips.recv(), if has_room => term.relay.handle(self.now_ms(), tip),
+                Some(input) = self.refusals.recv(), if has_room => term.relay.handle(self.now_ms(), input),
                 Some(event) = self.net_events.recv(), if has_room => events.push(event),
                 () = std::future::ready(()), if has_room && wake_at_ms.is_some_and(|ms| ms <= self.now_ms()) => {}
                 () = tokio::time::sleep_until(wake_at), if has_room && wake_at_ms.is_some() => {}

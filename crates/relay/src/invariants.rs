@@ -23,7 +23,8 @@ impl Relay {
         self.purse.check()?;
         self.liquidity.check()?;
         self.loans.check(|phone| {
-            self.channels.attempts(phone).chain(self.channels.current(&phone)).next().is_some()
+            let unsettled = self.channels.attempts(phone).chain(self.channels.closing(phone));
+            unsettled.chain(self.channels.current(&phone)).next().is_some()
         })?;
         self.check_trunks()?;
         self.mail.inspect(|_, mail| {

@@ -2,9 +2,9 @@
 
 use std::fmt;
 
-use bitcoin::Transaction;
+use bitcoin::{Transaction, Txid};
 use serde::{Deserialize, Serialize};
-use tallyfern_chain::ChainEvent;
+use tallyfern_chain::{ChainEvent, Rejection};
 use tallyfern_net::TakeoverToken;
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::crypto::DhPublic;
@@ -23,6 +23,26 @@ impl fmt::Display for Node {
             Self::Relay(relay) => relay.fmt(f),
             Self::Tower(tower) => tower.fmt(f),
         }
+    }
+}
+
+/// A package that the mempool has refused for a rival.
+#[derive(Clone, Copy, Debug)]
+pub struct Outbid {
+    /// Of the package's last transaction.
+    pub(crate) txid: Txid,
+    pub(crate) rival: Txid,
+    /// The fee that would have got it in.
+    pub(crate) price: Amount,
+}
+
+impl Outbid {
+    /// Reads the chain's answer to a package that ends in `txid`.
+    pub fn of(txid: Txid, answer: Result<(), Rejection>) -> Option<Self> {
+        let Err(Rejection::ReplacementTooCheap { conflict, required, .. }) = answer else {
+            return None;
+        };
+        Some(Self { txid, rival: conflict, price: required })
     }
 }
 
@@ -55,6 +75,7 @@ pub enum Input {
     },
     /// What gets into the next block.
     FeeRate(Amount),
+    Outbid(Vec<Outbid>),
     /// What its replica has applied by now. A few times a second, so that it can free memory.
     Applied(StateView),
     /// Inputs have been queueing. New payments then wait, so that claims and refunds need not.

@@ -5,7 +5,7 @@ mod loans;
 use tallyfern_channel::tx::reserve;
 
 use tallyfern_wire::channel::ChannelKind;
-use tallyfern_wire::{Amount, PhoneId};
+use tallyfern_wire::{Amount, PhoneId, Tag};
 
 pub(crate) use self::loans::Loans;
 use crate::Relay;
@@ -23,8 +23,14 @@ impl Relay {
         let Party::Phone { id: phone, .. } = party else { return };
         let tags = self.channels.attempts(phone).chain(self.channels.current(&phone));
         let live = tags.filter(|tag| self.funding(tag).is_none_or(|it| !it.abandoned));
-        let room = live.filter_map(|tag| self.channels.get(&tag)).map(|it| it.first_room).max();
-        self.loans.set(phone, room.map(|room| room + reserve(ChannelKind::Phone)));
+        let lent_in = |tag| self.seen_channel(&tag).first_room + reserve(ChannelKind::Phone);
+        let live = live.map(lent_in).max();
+        let loan = self.paying_out(phone).map(lent_in).chain(live).reduce(|sum, it| sum + it);
+        self.loans.set(phone, loan);
+    }
+
+    fn paying_out(&self, phone: PhoneId) -> impl Iterator<Item = Tag> {
+        self.channels.closing(phone).filter(|tag| self.is_paying_out(tag))
     }
 
     /// The most room that one phone gets with nothing to receive, once `beside` is lent too.
@@ -48,7 +54,9 @@ impl Relay {
         let room = assured.filter(|room| self.can_spare(room + cost)).unwrap_or(0);
         let room = room.max(asked.min(brought.max(MIN_TOP_UP)).min(spare));
         // A close gives the relay back what the phone's last channel took.
-        let returns = self.channels.closing(phone).next().is_some();
+        let returns = self.channels.closing(phone).next().is_some()
+            && self.paying_out(phone).count() <= 1
+            && self.paying_out(phone).all(|tag| self.is_under_way(&tag));
         let is_taken =
             assured.is_some() || returns || lent / MOST_LENT <= funds.saturating_sub(cost);
         if !is_taken {

@@ -58,7 +58,7 @@ pub use config::{Config, Settings};
 pub use driver::run;
 pub use gate::{Cleared, Gate, Proposal};
 pub use invariants::Broken;
-pub use io::{Input, Node, Output, Turn};
+pub use io::{Input, Node, Outbid, Output, Turn};
 pub use liquidity::FEE_RESERVE;
 pub use load::LoadError;
 pub use opening::channel_keys;

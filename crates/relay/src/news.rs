@@ -83,7 +83,9 @@ impl Relay {
 
     /// The phone's ended channels may have been kept only for what it has now shown.
     pub(crate) fn on_news_shown(&mut self, phone: PhoneId) {
-        self.chain.unresolved.extend(self.channels.closing(phone));
+        Vec::from_iter(self.channels.closing(phone))
+            .into_iter()
+            .for_each(|it| self.resolve_again(it));
     }
 
     /// The channel is about to be forgotten, and its phone has never come back.

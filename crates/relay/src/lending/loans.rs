@@ -27,6 +27,9 @@ impl Loans {
     }
 
     pub fn set(&mut self, phone: PhoneId, loan: Option<Amount>) {
+        if self.by_phone.get(&phone) == loan.as_ref() {
+            return;
+        }
         self.total -= self.by_phone.remove(&phone).unwrap_or(0);
         if let Some(amount) = loan {
             self.by_phone.insert(phone, amount);
@@ -34,7 +37,7 @@ impl Loans {
         }
     }
 
-    /// `has_channel` tells whether a phone has one that is open, or a funding that is not final.
+    /// `has_channel` tells whether a phone has one that is open or closing, or a funding that is not final.
     pub fn check(&self, has_channel: impl Fn(PhoneId) -> bool) -> Result<(), Broken> {
         let total: Amount = self.by_phone.iter().map(|(_, amount)| amount).sum();
         holds(self.total == total, "the loans add up")?;

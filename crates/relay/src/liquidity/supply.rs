@@ -8,7 +8,7 @@ use tallyfern_wire::{Amount, Height};
 
 use super::ahead::UsualPayment;
 use super::{BUMP_RATES, FEE_RESERVE};
-use crate::coins::Purse;
+use crate::coins::{FEE_COIN, Purse};
 use crate::invariants::{Broken, holds};
 
 /// How long the relay goes on gathering funds after it has lacked some.
@@ -63,8 +63,8 @@ impl Liquidity {
         coins
     }
 
-    /// Once a block: breaks the largest coin up when few are free. Before the first phone only
-    /// trunks take coins, and those want large ones.
+    /// Once a block: breaks the largest coin up when few are free, or too few are kept for fees.
+    /// Before the first phone only trunks take coins, and those want large ones.
     pub fn split_coin(
         &mut self,
         purse: &mut Purse,
@@ -79,10 +79,13 @@ impl Liquidity {
             return None;
         }
         let missing = self.missing_coins(purse, has_phones);
-        let coin = purse.largest_plain().filter(|_| missing > self.coin_target / 2)?;
+        let missing = if missing > self.coin_target / 2 { missing } else { 0 };
+        let coin = purse.largest_plain().filter(|_| fee_rate <= BUMP_RATES.0)?;
         let count = missing.min(MAX_PIECES).min((coin.amount / 2 / MIN_PIECE) as usize);
-        (count > 0 && fee_rate <= BUMP_RATES.0).then_some(())?;
-        let pieces = vec![coin.amount / 2 / count as Amount; count];
+        let mut pieces = vec![coin.amount / 2 / count.max(1) as Amount; count];
+        let fitting = ((coin.amount - pieces.iter().sum::<Amount>()) / FEE_COIN).saturating_sub(1);
+        pieces.extend(vec![FEE_COIN; purse.missing_fee_coins().min(fitting as usize)]);
+        (!pieces.is_empty()).then_some(())?;
         let tx = recoin(&coin, purse.key_and_script().0, &pieces, fee_rate, 0)?;
         purse.reserve(coin.outpoint);
         self.splitting = Some((coin.outpoint, height + SPLIT_BLOCKS));

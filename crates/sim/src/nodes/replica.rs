@@ -40,10 +40,16 @@ pub(crate) struct ReplicaNode {
     started_ms: u64,
 }
 
-/// What a replica has asked of the chain. Each is answered with the tip and the fee rate.
+/// What a replica has asked of the chain.
 enum Call {
     Broadcast,
     Tip { asked_ms: u64 },
+}
+
+struct Answer {
+    tip: Height,
+    fee_rate: Amount,
+    outbid: Vec<relay::Outbid>,
 }
 
 /// One spell as the leader.
@@ -196,8 +202,11 @@ impl ReplicaNode {
         }
     }
 
-    fn on_reply(&mut self, env: &mut Env, (call, answer): (Call, Option<(Height, Amount)>)) {
-        let (height, fee_rate) = answer.unzip();
+    fn on_reply(&mut self, env: &mut Env, (call, answer): (Call, Option<Answer>)) {
+        let (height, fee_rate) = answer.as_ref().map(|it| (it.tip, it.fee_rate)).unzip();
+        if let Some(answer) = answer.filter(|it| !it.outbid.is_empty() && self.term.is_some()) {
+            self.tell_relay(env, relay::Input::Outbid(answer.outbid));
+        }
         match call {
             Call::Broadcast => self.fee_rate = fee_rate.unwrap_or(self.fee_rate),
             Call::Tip { asked_ms } if self.term.is_some() => {
@@ -284,14 +293,17 @@ fn perform(env: &mut Env, me: Party, output: Output) {
         Output::Send { connection, bytes } => env.send(connection, bytes),
         Output::Close { connection } => env.close(connection),
         Output::Broadcast(packages) => env.call_chain(me, Call::Broadcast, move |env| {
-            packages.into_iter().for_each(|package| drop(env.broadcast(me, package)));
-            tip_and_fee_rate(env)
+            let broadcast = |package: Vec<bitcoin::Transaction>| {
+                relay::Outbid::of(package.last()?.compute_txid(), env.broadcast(me, package))
+            };
+            let outbid = packages.into_iter().filter_map(broadcast).collect();
+            Answer { outbid, ..tip_and_fee_rate(env) }
         }),
     }
 }
 
-fn tip_and_fee_rate(env: &mut Env) -> (Height, Amount) {
-    (env.height(), env.chain.ledger.fee_rate())
+fn tip_and_fee_rate(env: &mut Env) -> Answer {
+    Answer { tip: env.height(), fee_rate: env.chain.ledger.fee_rate(), outbid: Vec::new() }
 }
 
 impl Actor for ReplicaNode {

@@ -1,29 +1,21 @@
 //! Closing a phone's channel: in time, at a bounded cost, and at all.
 
-use bitcoin::OutPoint;
+use bitcoin::opcodes::all::OP_PUSHNUM_1;
+use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn};
 use tallyfern_channel::Channel;
 use tallyfern_channel::tx::recoin;
 use tallyfern_sim::cheats::{Job, Miner};
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wire::channel::Coin;
+use tallyfern_wire::deadlines::CONFIRM_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{Amount, Height, Preimage};
 
 use crate::handset::Handset;
 use crate::scene::*;
-use crate::tools::purse;
-
-/// The payee has a signed claim lock, has told nobody the preimage, and sleeps.
-fn sit_on_a_claim_lock(world: &mut World) -> (Channel, Preimage, Height) {
-    let expiry = hold(world, NEAR);
-    let ends = (Party::Phone(PAYEE), Party::Replica(world.env.shape.relay_of(PAYEE), 0));
-    world.rewrite(ends, |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
-    world.wake(PAYEE);
-    wait(world, |world| shows(world, PAYEE, is_pending));
-    world.sleep(PAYEE);
-    (own_channel(world, PAYEE), payment_secret(world, PAYER, 0).preimage(), expiry)
-}
+use crate::sitting_payees::sit_on_a_claim_lock;
+use crate::tools::{purse, spend};
 
 /// The payee's commitment is in the block of its deadline, and a reorg of that one block drops it.
 fn close_at_the_deadline(has_reorg: bool) {
@@ -51,10 +43,14 @@ fn close_at_the_deadline(has_reorg: bool) {
 /// The relay closes at the deadline. Fees then rise eightfold for 30 blocks, and the payee leaves its
 /// claim in the mempool at half of that, under a cheap child with so many outputs.
 fn leave_a_claim_in_the_mempool(outputs: usize) {
-    let mut world = World::new(shape(2));
+    pin_a_claim(World::new(shape(2)), outputs, |_| ());
+}
+
+fn pin_a_claim(mut world: World, outputs: usize, meanwhile: impl FnOnce(&mut World)) {
     let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
     wait(&mut world, |world| is_spent(world, &channel));
     world.flood(30, 8.0);
+    meanwhile(&mut world);
     let claim = Job::new(&channel).knowing(&[preimage]).commitment(world.ledger());
     let (key, outpoint) = (channel.keys().signer(), OutPoint::new(claim.compute_txid(), 0));
     let coin = Coin { outpoint, amount: claim.output[0].value.to_sat(), key: key.public() };
@@ -74,9 +70,33 @@ fn control_a_relays_timeout_replaces_a_claim_that_waits_in_the_mempool() {
 
 /// Towers buy out a pin of this size.
 #[test]
-#[should_panic(expected = "refunded: true, paid: true")]
 fn a_small_pin_does_not_keep_a_relays_timeout_out_until_the_payer_is_refunded() {
     leave_a_claim_in_the_mempool(400);
+}
+
+/// The pin costs more than any coin that is kept for fees.
+#[test]
+fn a_relay_buys_a_pin_out_with_a_coin_of_an_unfunded_opening() {
+    let world = World::new(Shape { assures_room: false, ..shape(1) });
+    pin_a_claim(world, 1000, |world| drop(leave_openings_unfunded(world)));
+}
+
+/// The payee's commitment waits in the mempool through a flood, under a child that is dear to replace.
+#[test]
+fn a_pin_on_a_commitment_does_not_keep_a_relay_from_closing_in_time() {
+    let mut world = world();
+    let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
+    world.run_to_height(channel.state().claims[0].payee_deadline() - 1);
+    let script = ScriptBuf::from_bytes(vec![OP_PUSHNUM_1.to_u8()]);
+    let coin = world.env.chain.ledger.fund(script.to_p2wsh(), 20_000).unwrap();
+    world.flood(30, 8.0);
+    let commitment = Job::new(&channel).commitment(world.ledger());
+    let mut child = spend(coin, &[script.as_bytes()], &outside_key("any"), 1);
+    let anchor = OutPoint::new(commitment.compute_txid(), 1);
+    child.input.push(TxIn { previous_output: anchor, ..TxIn::default() });
+    child.output = vec![child.output[0].clone(); 400];
+    world.env.chain.ledger.submit_package(vec![commitment, child]).unwrap();
+    claim_after_the_refund(&mut world, (channel, preimage, expiry));
 }
 
 #[test]
@@ -95,23 +115,60 @@ fn outwait_a_flood(has_strangers: bool) {
     let mut world = World::new(Shape { assures_room: false, ..shape(1) });
     let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
     world.run_to_height(channel.state().claims[0].payee_deadline() - 1);
-    world.env.chain.is_mining = false;
-    for number in (0..).take_while(|_| has_strangers) {
-        let mut stranger = Handset::new(&mut world, number, 0);
-        stranger.connect(&mut world, None);
-        if stranger.ask_for_channel(&mut world, 0, 0).is_none() {
-            break;
-        }
+    if has_strangers {
+        leave_openings_unfunded(&mut world);
     }
     world.flood(30, 8.0);
+    claim_after_the_refund(&mut world, (channel, preimage, expiry));
+}
+
+/// Until the first relay has no coin free. Gives the fundings, which it has signed. No block is mined.
+fn leave_openings_unfunded(world: &mut World) -> Vec<Transaction> {
+    world.env.chain.is_mining = false;
+    let ask = |number| {
+        let mut stranger = Handset::new(world, number, 0);
+        stranger.connect(world, None);
+        Some(stranger.ask_for_channel(world, 0, 0)?.1)
+    };
+    (0..).map_while(ask).collect()
+}
+
+#[track_caller]
+fn claim_after_the_refund(
+    world: &mut World,
+    (channel, preimage, expiry): (Channel, Preimage, Height),
+) {
     let blocks = expiry + 1 - world.height();
-    pass_blocks(&mut world, blocks);
+    pass_blocks(world, blocks);
     let job = Job::new(&channel).knowing(&[preimage]).publishing_at(None);
     world.turn_thief(Party::Phone(PAYEE), vec![job], Miner::Neutral);
-    outwait(&mut world, 0);
-    visit(&mut world, PAYER);
+    outwait(world, 0);
+    visit(world, PAYER);
     assert_eq!(world.wallet(PAYER).balance().spendable, START, "the payer is refunded");
-    assert_swept(coins(&world, PAYEE), START, "the payee is not paid too");
+    assert_swept(coins(world, PAYEE), START, "the payee is not paid too");
+}
+
+/// The strangers' fundings then wait in the mempool, where they are rivals of any child with their coins.
+#[test]
+fn a_new_leader_keeps_fee_coins_that_no_stranger_can_spend() {
+    let mut world = World::new(Shape { assures_room: false, ..shape(1) });
+    let claim = sit_on_a_claim_lock(&mut world);
+    let deadline = claim.0.state().claims[0].payee_deadline();
+    world.run_to_height(deadline - 1);
+    world.env.chain.is_mining = false;
+    world.kill_relay(0);
+    world.start_relay(0);
+    world.run_for(5000);
+    let fundings = leave_openings_unfunded(&mut world);
+    let pledged: Vec<_> = fundings.iter().flat_map(|it| it.input.clone()).collect();
+    assert!(!pledged.is_empty());
+    world.flood(30, 8.0);
+    fundings.into_iter().for_each(|it| world.env.chain.ledger.submit(it).unwrap());
+    pass_blocks(&mut world, 1 + CONFIRM_BLOCKS);
+    let commitment = spender(&world, claim.0.terms().funding).expect("it has confirmed in time");
+    let child = spender(&world, OutPoint::new(commitment.compute_txid(), 1)).unwrap();
+    assert!(pledged.iter().all(|it| it.previous_output != child.input[1].previous_output));
+    claim_after_the_refund(&mut world, claim);
 }
 
 #[test]
@@ -120,7 +177,6 @@ fn control_a_relay_bumps_its_close_through_a_flood() {
 }
 
 #[test]
-#[should_panic(expected = "\"the payee is not paid too\"")]
 fn unfunded_openings_leave_a_relay_a_coin_to_bump_its_close_with() {
     outwait_a_flood(true);
 }
@@ -132,7 +188,6 @@ fn poor_world() -> World {
 }
 
 #[test]
-#[should_panic(expected = "channels leave")]
 fn one_stranger_that_says_closing_gets_no_more_of_the_funds_than_many_strangers() {
     let mut world = poor_world();
     for number in 0.. {
@@ -154,7 +209,6 @@ fn one_stranger_that_says_closing_gets_no_more_of_the_funds_than_many_strangers(
 }
 
 #[test]
-#[should_panic(expected = "left: [true, false]")]
 fn a_retired_relay_closes_a_channel_whose_phone_said_closing_and_never_published() {
     let mut world = World::new(shape(2));
     let mut phones = [0, 1].map(|number| Handset::new(&mut world, number, 0));

@@ -20,7 +20,7 @@ fn open_script() -> ScriptBuf {
 }
 
 /// The payee has a signed claim lock, has told nobody the preimage, and sleeps.
-fn sit_on_a_claim_lock(world: &mut World) -> (Channel, Preimage, Height) {
+pub fn sit_on_a_claim_lock(world: &mut World) -> (Channel, Preimage, Height) {
     let expiry = hold(world, NEAR);
     let ends = (Party::Phone(PAYEE), Party::Replica(world.env.shape.relay_of(PAYEE), 0));
     world.rewrite(ends, |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
@@ -104,7 +104,6 @@ fn control_a_relay_with_many_channels_bumps_its_close_through_a_flood() {
 }
 
 #[test]
-#[should_panic(expected = "refunded: true, paid: true")]
 fn closes_that_have_confirmed_leave_a_relay_a_coin_to_bump_the_next_with() {
     close_through_a_flood(true);
 }

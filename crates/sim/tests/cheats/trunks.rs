@@ -1,6 +1,7 @@
 //! A relay cheats its peer. The first relay hosts the trunk.
 
 mod debts;
+mod pins;
 mod published;
 mod recalls;
 

@@ -1,0 +1,106 @@
+//! Putting the relay's coins behind a close, and buying out what pins it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use bitcoin::OutPoint;
+use tallyfern_channel::closing::{Backing, Bid, Resolution};
+use tallyfern_channel::tx::FeeCoin;
+use tallyfern_wire::Tag;
+use tallyfern_wire::channel::Coin;
+use tallyfern_wire::limits::MAX_CLAIM_LOCKS;
+
+use super::bids::Lot;
+use crate::channels::Channels;
+use crate::coins::{Borrower, Pledge};
+use crate::reorgs::Recent;
+use crate::{Outbid, Relay};
+
+/// A trunk's thousands of tiny locks must not each burn a coin in one block.
+const COINS_PER_CLOSE: usize = MAX_CLAIM_LOCKS;
+
+impl Relay {
+    /// Once a block, before anything else takes coins.
+    pub(crate) fn keep_fee_coins(&mut self) {
+        self.purse.keep_fee_coins(|coin| pledge(&self.channels, &self.recent, coin));
+    }
+
+    pub(crate) fn on_outbid(&mut self, outbid: Outbid) {
+        if let Some(tag) = self.chain.bids.on_outbid(outbid, self.height()) {
+            self.resolve_again(tag);
+        }
+    }
+
+    /// A close has coins only for as long as each of its plans asks for them.
+    pub(super) fn backed_plan(&mut self, tag: Tag) -> Option<Resolution> {
+        let mut held = self.chain.bids.take_coins(tag);
+        held.retain(|_, &mut coin| self.purse.take_back(coin, tag));
+        let (mut coins, mut too_dear) = (BTreeMap::new(), Vec::new());
+        let mut resolution = self.plan_with(tag, &coins, &too_dear)?;
+        let mut wants = wants_of(&resolution);
+        wants.retain(|bid| !self.borrow(tag, bid, &held, &mut coins));
+
+        // With no coin to buy a pin out, the going rate is still worth a try: the pin may be gone.
+        wants.retain(|bid| self.chain.bids.pin(tag, &bid.lot, self.height()).is_some());
+        too_dear.extend(wants.into_iter().map(|bid| bid.lot));
+        if !too_dear.is_empty() {
+            resolution = self.plan_with(tag, &coins, &too_dear)?;
+            for bid in wants_of(&resolution).iter().filter(|bid| too_dear.contains(&bid.lot)) {
+                self.borrow(tag, bid, &held, &mut coins);
+            }
+        }
+        if !coins.is_empty() {
+            resolution = self.plan_with(tag, &coins, &too_dear)?;
+        }
+        self.chain.bids.on_offered(tag, (&resolution.bids, coins), self.height());
+        Some(resolution)
+    }
+
+    /// Tells whether the bid has got a coin.
+    fn borrow(
+        &mut self,
+        tag: Tag,
+        bid: &Bid,
+        held: &BTreeMap<Lot, OutPoint>,
+        coins: &mut BTreeMap<Lot, OutPoint>,
+    ) -> bool {
+        let borrower = Borrower { tag, stake: bid.stake };
+        let pledge = |coin| pledge(&self.channels, &self.recent, coin);
+        let lend =
+            |amount| self.purse.lend(borrower, (amount, held.get(&bid.lot).copied()), pledge);
+        bid.coin_wanted.and_then(lend).map(|coin| coins.insert(bid.lot.clone(), coin)).is_some()
+    }
+
+    fn plan_with(
+        &self,
+        tag: Tag,
+        coins: &BTreeMap<Lot, OutPoint>,
+        too_dear: &[Lot],
+    ) -> Option<Resolution> {
+        let key = self.purse.key_and_script().0;
+        let backer = |lot: &[OutPoint]| {
+            let coin = coins.get(lot).and_then(|&coin| self.purse.spendable(coin));
+            let coin =
+                coin.map(|(outpoint, amount, _)| Coin { outpoint, amount, key: key.public() });
+            let pin = self.chain.bids.pin(tag, lot, self.height());
+            let pin = pin.filter(|_| too_dear.iter().all(|it| it != lot)).unwrap_or(0);
+            Backing { coin: coin.map(|coin| FeeCoin { coin, key }), pin }
+        };
+        self.plan(tag, &backer)
+    }
+}
+
+/// The bids that lack a coin and have most at stake.
+fn wants_of(resolution: &Resolution) -> Vec<Bid> {
+    let mut wants: Vec<_> = resolution.bids.iter().filter(|it| it.coin_wanted.is_some()).collect();
+    wants.sort_by_key(|bid| Reverse(bid.stake));
+    wants.into_iter().take(COINS_PER_CLOSE).cloned().collect()
+}
+
+fn pledge(channels: &Channels, recent: &Recent, coin: OutPoint) -> Pledge {
+    match channels.watchers(coin).next() {
+        _ if recent.is_awaited_by_undone(coin) => Pledge::Undone,
+        Some(_) => Pledge::Funding,
+        None => Pledge::None,
+    }
+}

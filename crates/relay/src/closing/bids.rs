@@ -1,0 +1,77 @@
+//! What a leader remembers of its closes' packages: their coins, and the rivals in their way.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{OutPoint, Txid};
+use tallyfern_channel::closing::Bid;
+use tallyfern_wire::{Amount, Height, Tag};
+
+use crate::Outbid;
+
+/// For this long a package that is no longer offered is still known as the close's own.
+const OWN_BLOCKS: Height = 8;
+
+/// The outputs of a channel that a package spends.
+pub(super) type Lot = Vec<OutPoint>;
+
+#[derive(Default)]
+pub(crate) struct Bids {
+    closes: BTreeMap<Tag, Bidding>,
+    senders: BTreeMap<Txid, Tag>,
+}
+
+#[derive(Default)]
+struct Bidding {
+    coins: BTreeMap<Lot, OutPoint>,
+    /// With the last tip at which each was offered.
+    sent: BTreeMap<Txid, (Lot, Height)>,
+    /// What it last cost to replace each lot's rivals.
+    prices: BTreeMap<Lot, Amount>,
+    /// When each output was first found to have a rival.
+    contested: BTreeMap<OutPoint, Height>,
+}
+
+impl Bids {
+    pub(super) fn take_coins(&mut self, tag: Tag) -> BTreeMap<Lot, OutPoint> {
+        self.closes.get_mut(&tag).map(|it| std::mem::take(&mut it.coins)).unwrap_or_default()
+    }
+
+    /// A rival that pays the going rate is in the next block. One that outlasts it is a pin.
+    pub(super) fn pin(&self, tag: Tag, lot: &[OutPoint], tip: Height) -> Option<Amount> {
+        let Bidding { prices, contested, .. } = self.closes.get(&tag)?;
+        let price = *prices.get(lot)?;
+        lot.iter().any(|it| contested.get(it).is_some_and(|&since| since < tip)).then_some(price)
+    }
+
+    pub(super) fn on_offered(
+        &mut self,
+        tag: Tag,
+        (bids, coins): (&[Bid], BTreeMap<Lot, OutPoint>),
+        tip: Height,
+    ) {
+        let bidding = self.closes.entry(tag).or_default();
+        bidding.coins = coins;
+        for bid in bids.iter().filter(|bid| bid.stake > 0) {
+            bidding.sent.insert(bid.txid, (bid.lot.clone(), tip));
+            self.senders.insert(bid.txid, tag);
+        }
+        let is_old = |_: &_, (_, at): &mut (_, Height)| bids.is_empty() || *at + OWN_BLOCKS < tip;
+        bidding.sent.extract_if(.., is_old).for_each(|(txid, _)| _ = self.senders.remove(&txid));
+        bidding.prices.retain(|lot, _| bids.iter().any(|bid| bid.lot == *lot));
+        if bids.is_empty() {
+            self.closes.remove(&tag);
+        }
+    }
+
+    /// Gives the close, if it should bid again at once.
+    pub(super) fn on_outbid(&mut self, outbid: Outbid, tip: Height) -> Option<Tag> {
+        let tag = *self.senders.get(&outbid.txid)?;
+        let Bidding { sent, prices, contested, .. } = self.closes.get_mut(&tag)?;
+        // A trunk's locks are offered both together and alone, which must not raise each other.
+        let (lot, _) =
+            sent.get(&outbid.txid).filter(|_| !sent.contains_key(&outbid.rival))?.clone();
+        lot.iter().for_each(|&outpoint| _ = contested.entry(outpoint).or_insert(tip));
+        let is_news = prices.insert(lot.clone(), outbid.price) != Some(outbid.price);
+        self.pin(tag, &lot, tip).filter(|_| is_news).map(|_| tag)
+    }
+}
