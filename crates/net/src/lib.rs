@@ -16,6 +16,7 @@ mod noise;
 mod outbox;
 mod pace;
 mod ports;
+mod seats;
 mod socket;
 mod standby;
 mod switchboard;

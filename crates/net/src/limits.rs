@@ -22,6 +22,8 @@ pub struct Limits {
     /// Counts a listener's connections that have these very limits, so that phones cannot crowd
     /// out servers. Dials are not counted.
     pub max_connections: usize,
+    /// Of those, for peers that cannot make themselves new keys.
+    pub max_connections_of_a_key: Option<usize>,
     /// Unsent bytes of one connection.
     pub max_queued_bytes: usize,
     /// From a dial to its answer, or from `Accepted` to the owner's first frame.
@@ -48,6 +50,7 @@ impl Limits {
         Self {
             max_frame_bytes: MAX_PHONE_FRAME_BYTES,
             max_connections: 17_000,
+            max_connections_of_a_key: None,
             max_queued_bytes: 8 * MAX_PHONE_FRAME_BYTES,
             handshake_timeout: Duration::from_secs(15),
             idle_timeout: Duration::from_secs(90),
@@ -60,6 +63,8 @@ impl Limits {
         Self {
             max_frame_bytes: MAX_SERVER_FRAME_BYTES,
             max_connections: 1024,
+            // Enough for a relay's replicas, and for links that have died unnoticed.
+            max_connections_of_a_key: Some(16),
             max_queued_bytes: 16 * MAX_SERVER_FRAME_BYTES,
             handshake_timeout: Duration::from_secs(3),
             idle_timeout: Duration::from_secs(1),

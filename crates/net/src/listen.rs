@@ -20,6 +20,7 @@ use crate::datagram::Port;
 use crate::framing::{Opening, put_payload, put_record};
 use crate::noise::{self, MAX_MESSAGE_BYTES, MESSAGE_2_OVERHEAD_BYTES};
 use crate::outbox::Ending;
+use crate::seats::{Seat, Seats};
 use crate::socket::Socket;
 use crate::timers::patiently;
 use crate::{CloseCause, Event, Limits, MAX_PENDING_HANDSHAKES, Switchboard};
@@ -74,7 +75,7 @@ pub struct Listener {
 
 /// What the connections with one set of limits share.
 struct Room {
-    seats: Arc<Semaphore>,
+    seats: Arc<Seats>,
     budget: Arc<Budget>,
 }
 
@@ -84,7 +85,7 @@ pub struct Admitted {
     pub peer: DhPublic,
     pub hello: Vec<u8>,
     pub limits: Limits,
-    pub seat: OwnedSemaphorePermit,
+    pub seat: Seat,
     pub budget: Arc<Budget>,
 }
 
@@ -179,7 +180,7 @@ impl Listener {
         stream: TcpStream,
         place: OwnedSemaphorePermit,
         port: Option<Arc<Port>>,
-    ) -> Option<(Connection, Result<Box<Session>, CloseCause>, OwnedSemaphorePermit)> {
+    ) -> Option<(Connection, Result<Box<Session>, CloseCause>, Seat)> {
         let mut socket = Socket::new(stream, self.switchboard.meter()).ok()?;
         let admitted = match self.read_opening(&mut socket).await? {
             Ok((Opening::Pipe, first)) => {
@@ -201,6 +202,7 @@ impl Listener {
             }
         };
         let connection = self.switchboard.register(limits, Some(budget));
+        seat.give_to(&connection.outbox);
         self.switchboard.report(Event::Accepted { connection: connection.id, peer, hello }).await;
         drop(place);
         let session = answer(self, &connection, socket, handshake).await;
@@ -232,10 +234,10 @@ impl Listener {
         let limits = (self.limits_for)(&peer).ok_or(Opening::NotAdmitted)?;
         let mut rooms = self.rooms.lock().expect("no holder panics");
         let Room { seats, budget } = rooms.entry(limits).or_insert_with(|| Room {
-            seats: Arc::new(Semaphore::new(limits.max_connections.min(Semaphore::MAX_PERMITS))),
+            seats: Seats::new(&limits),
             budget: Budget::new(limits.max_shared_bytes()),
         });
-        let seat = seats.clone().try_acquire_owned().map_err(|_| Opening::Busy)?;
+        let seat = seats.take(peer).ok_or(Opening::Busy)?;
         Ok(Admitted { handshake, peer, hello: hello.into(), limits, seat, budget: budget.clone() })
     }
 }

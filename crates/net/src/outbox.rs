@@ -1,5 +1,6 @@
 //! What the owner has asked of one connection: frames to send, and how to end.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::BytesMut;
@@ -36,6 +37,7 @@ struct Queue {
 pub struct Outbox {
     pub limits: Limits,
     pub budget: Option<Arc<Budget>>,
+    is_proven: AtomicBool,
     queue: Mutex<Queue>,
     writable: Notify,
     ended: Notify,
@@ -47,9 +49,18 @@ impl Outbox {
         Arc::new_cyclic(|own| {
             let share = Share::new(budget.clone(), own.clone());
             let queue = Queue { stream: BytesMut::new(), peak_bytes: 0, share, ending: None };
-            let (writable, ended, business) = Default::default();
-            Self { limits, budget, queue: Mutex::new(queue), writable, ended, business }
+            let (is_proven, writable, ended, business) = Default::default();
+            Self { limits, budget, is_proven, queue: Mutex::new(queue), writable, ended, business }
         })
+    }
+
+    /// Whether an authentic record has come over TCP, which no replay of a hello can bring.
+    pub fn is_proven(&self) -> bool {
+        self.is_proven.load(Relaxed)
+    }
+
+    pub fn note_proof(&self) {
+        self.is_proven.store(true, Relaxed);
     }
 
     fn queue(&self) -> MutexGuard<'_, Queue> {

@@ -48,8 +48,8 @@ pub(crate) fn check_package_size(package: &[Transaction]) -> Result<(), Rejectio
 }
 
 /// The library reads the whole transaction again for each input.
-pub(crate) fn check_cost(package: &[Transaction]) -> u64 {
-    package.iter().map(|tx| tx.input.len() as u64 * tx.total_size() as u64).sum()
+pub(crate) fn check_cost<'a>(txs: impl IntoIterator<Item = &'a Transaction>) -> u64 {
+    txs.into_iter().map(|tx| tx.input.len() as u64 * tx.total_size() as u64).sum()
 }
 
 pub(crate) fn check_package_cost(package: &[Transaction]) -> Result<(), Rejection> {

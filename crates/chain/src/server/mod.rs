@@ -6,6 +6,7 @@ mod config;
 mod disk;
 mod node;
 mod pages;
+mod seats;
 
 use std::convert::Infallible;
 use std::io;
@@ -24,11 +25,14 @@ use tokio::time::timeout;
 pub use config::Config;
 pub use disk::read_blocks;
 use node::{Answer, Node};
+use seats::{Seat, Seats};
 
 use crate::protocol::{CHAIN, CONTROL, Link, Service, invalid};
 
 /// On each port.
 const MAX_CONNECTIONS: usize = 4096;
+/// A port's unanswered requests and unread answers may fill this many frames.
+const FULL_FRAMES: usize = 32;
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// For the next request to arrive, and for an answer to be read.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -110,17 +114,19 @@ async fn accept<R, F>(
     F: Future<Output = Result<Answer>> + Send + 'static,
 {
     let mut connections = JoinSet::new();
+    let seats = Seats::new(MAX_CONNECTIONS, FULL_FRAMES.saturating_mul(service.max_frame_bytes));
     loop {
         let accepted = listener.accept().await;
         while connections.try_join_next().is_some() {}
         match accepted {
-            Ok((_, peer)) if connections.len() >= MAX_CONNECTIONS => {
-                tracing::warn!(%peer, limit = MAX_CONNECTIONS, "too many connections");
-            }
             Ok((stream, peer)) => {
-                let node = node.clone();
+                let (node, seat) = (node.clone(), seats.take());
                 connections.spawn(async move {
-                    let Err(error) = converse(stream, service, node, handle).await;
+                    let error = tokio::select! {
+                        biased;
+                        () = seat.evicted() => io::Error::other("others needed its room"),
+                        Err(error) = converse(stream, service, &seat, node, handle) => error,
+                    };
                     tracing::debug!(%peer, %error, "connection ended");
                 });
             }
@@ -135,16 +141,22 @@ async fn accept<R, F>(
 async fn converse<R: DeserializeOwned, F: Future<Output = Result<Answer>>>(
     stream: TcpStream,
     service: &Service,
+    seat: &Seat,
     node: Arc<Node>,
     handle: fn(Arc<Node>, R) -> F,
 ) -> io::Result<Infallible> {
     let mut link = timeout(GREETING_TIMEOUT, Link::greet(stream, service)).await??;
     loop {
-        let request = codec::decode(&timeout(IDLE_TIMEOUT, link.receive()).await??);
+        let frame = link.receive_noting(|bytes| seat.hold_more(bytes));
+        let request = codec::decode(&timeout(IDLE_TIMEOUT, frame).await??);
+        seat.note_request();
         let answer = handle(node.clone(), request.map_err(invalid)?).await.map_err(|failure| {
             node.failures.try_send(failure).ok();
             io::Error::other("the server has failed")
         })?;
+        // Followers share a page with each other, and with the cache.
+        seat.hold_more(answer.len() / (Arc::strong_count(&answer) - 1).max(1));
         timeout(IDLE_TIMEOUT, link.send(&answer)).await??;
+        seat.release();
     }
 }

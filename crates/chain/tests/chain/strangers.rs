@@ -57,6 +57,24 @@ async fn costly_packages_go_in_requests_of_their_own_and_one_past_the_limit_is_r
     assert!(matches!(direct, Err(Rejection::TooCostly { .. })));
 }
 
+#[tokio::test]
+async fn unfinished_requests_share_a_budget() {
+    let folder = tempfile::tempdir().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    let unfinished = [&b"TFCHAIN\x01\0\x80\0\0"[..], &vec![0; (8 << 20) - 1]].concat();
+    let mut held = Vec::new();
+    for _ in 0..33 {
+        let mut stranger = TcpStream::connect(chain.server.address()).await.unwrap();
+        let _ = stranger.write_all(&unfinished).await;
+        held.push(stranger);
+    }
+    // Sooner than silence would end it.
+    let mut heard = Vec::new();
+    let ended = tokio::time::timeout(Duration::from_secs(45), held[0].read_to_end(&mut heard));
+    assert!(ended.await.is_ok(), "264 MiB of unfinished requests are all kept");
+    chain.client.tip().await.unwrap();
+}
+
 /// A ledger in which a [`jam`] waits, and coins that have no part in it.
 fn jammed(block_txs: u32) -> (Ledger, [Coin; 2]) {
     let (mut ledger, funding) = (ledger_with_slots(block_txs), Funding::new(1));

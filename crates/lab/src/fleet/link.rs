@@ -26,6 +26,8 @@ pub(super) const JOIN_TIMEOUT: Duration = Duration::from_secs(600);
 /// A survey lists every payee, and a busy machine may be silent for a while.
 pub(super) const LIMITS: Limits = Limits {
     max_frame_bytes: 1 << 30,
+    // All the fleet's processes have one key.
+    max_connections_of_a_key: None,
     max_queued_bytes: 1 << 31,
     idle_timeout: Duration::from_secs(120),
     keep_alive: Some(Duration::from_secs(1)),

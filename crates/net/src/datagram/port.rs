@@ -17,6 +17,7 @@ use crate::connection::Connection;
 use crate::framing::Opening;
 use crate::listen::{Admitted, Listener};
 use crate::outbox::Ending;
+use crate::seats::Seat;
 use crate::socket::{DatagramSocket, Socket};
 use crate::standby::{self, Sign, Tokens};
 use crate::timers::patiently;
@@ -176,7 +177,7 @@ impl Port {
     async fn greet(
         self: Arc<Self>,
         caller: Caller,
-    ) -> Option<(Connection, Result<Box<Carrier>, CloseCause>, OwnedSemaphorePermit)> {
+    ) -> Option<(Connection, Result<Box<Carrier>, CloseCause>, Seat)> {
         let Caller { id, message, round_trip, began, inbox, place, unproven } = caller;
         if !self.switchboard().accepts_soon().await {
             return None;
@@ -192,6 +193,7 @@ impl Port {
             };
         let Admitted { handshake, peer, hello, limits, seat, budget } = admitted;
         let connection = self.switchboard().register(limits, Some(budget));
+        seat.give_to(&connection.outbox);
         self.switchboard().report(Event::Accepted { connection: connection.id, peer, hello }).await;
         drop(place);
         let first = patiently(limits.handshake_timeout, connection.outbox.take(WINDOW_BYTES)).await;

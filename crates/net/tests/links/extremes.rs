@@ -16,11 +16,10 @@ use tallyfern_net::datagram::{
 use tallyfern_net::{Event, Limits, Switchboard, own_loopback};
 use tallyfern_wire::codec;
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::limits::PROTOCOL_VERSION;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpStream, UdpSocket};
 
-const PREAMBLE: [u8; 3] = [b'T', b'F', PROTOCOL_VERSION];
+use crate::raw::{PREAMBLE, record};
 
 fn seeds(usual: u64) -> std::ops::Range<u64> {
     0..std::env::var("SEEDS").map_or(usual, |it| it.parse().unwrap())
@@ -136,10 +135,6 @@ fn no_packet_makes_a_courier_panic_spin_or_amplify() {
         }
     }
     println!("{taken} packets taken, {sent} sent");
-}
-
-fn record(message: &[u8]) -> Vec<u8> {
-    [&(message.len() as u16).to_be_bytes(), message].concat()
 }
 
 /// Gives how many packets it sent and got.

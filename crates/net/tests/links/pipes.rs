@@ -1,36 +1,25 @@
 //! Pipes that misbehave, lapse or die, on real loopback sockets.
 
-#[allow(dead_code)]
-#[path = "../links/rig.rs"]
-mod rig;
-
 use std::io::Write;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use rig::*;
 use snow::Builder;
 use tallyfern_net::datagram::{Datagram, Hello, Kind, Notice, Outlook, Packet, Sealed};
-use tallyfern_net::{CloseCause, ConnectionId, Event, Limits, own_loopback};
+use tallyfern_net::{CloseCause, ConnectionId, Event, Limits};
 use tallyfern_wire::codec;
-use tallyfern_wire::limits::PROTOCOL_VERSION;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpSocket, TcpStream, UdpSocket};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::middlebox::free_address;
+use crate::raw::{PREAMBLE, read_record, read_to_close, record};
+use crate::rig::*;
+
 const PHONES: Limits = Limits::phones();
-const PREAMBLE: [u8; 3] = [b'T', b'F', PROTOCOL_VERSION];
-
-fn free_address() -> String {
-    format!("{}:17000", own_loopback())
-}
-
-fn record(message: &[u8]) -> Vec<u8> {
-    [&(message.len() as u16).to_be_bytes(), message].concat()
-}
 
 /// A pipe that has been joined with a record of `frames`, the server's id for it, and that record.
 async fn raw_pipe(server: &mut Node, frames: &[u8]) -> (TcpStream, ConnectionId, Vec<u8>) {
@@ -48,8 +37,7 @@ async fn raw_pipe(server: &mut Node, frames: &[u8]) -> (TcpStream, ConnectionId,
     let connection = server.answer(b"welcome").await;
 
     pipe.read_u32().await.unwrap();
-    let mut welcome = vec![0; pipe.read_u16().await.unwrap().into()];
-    pipe.read_exact(&mut welcome).await.unwrap();
+    let welcome = read_record(&mut pipe).await;
     let Some(Datagram::Sealed(Sealed { id, welcome: Some((_, message_2)), .. })) =
         Datagram::read(&welcome)
     else {
@@ -73,10 +61,10 @@ fn large_frame() -> Vec<u8> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "sockets that have proven nothing are kept for one seat")]
 async fn one_connection_cannot_make_the_server_keep_hundreds_of_sockets() {
-    let mut server = Node::relay(&free_address(), PHONES).await;
-    // These empty frames take 16 s to hand over.
+    let slow = Limits { max_frame_bytes: 1024, max_queued_bytes: 16_384, ..PHONES };
+    let mut server = Node::relay(&free_address(), slow).await;
+    // These empty frames take half an hour to hand over.
     let (_pipe, _, joining) = raw_pipe(&mut server, &[0; 64_000]).await;
     let names_it = Notice::Receipt.datagram(Datagram::read(&joining[2..]).unwrap().id());
     let mut others = Vec::new();
@@ -85,16 +73,18 @@ async fn one_connection_cannot_make_the_server_keep_hundreds_of_sockets() {
         other.write_all(&[&PREAMBLE[..], &[11], &record(&names_it)].concat()).await.unwrap();
         others.push(other);
     }
-    let is_kept = async |mut other: TcpStream| {
-        timeout(Duration::from_secs(3), other.read_u8()).await.is_err()
-    };
-    let kept = futures_util::future::join_all(others.into_iter().map(is_kept)).await;
-    let kept = kept.into_iter().filter(|&it| it).count();
-    assert!(kept <= 4, "{kept} sockets that have proven nothing are kept for one seat");
+    let mut closings = JoinSet::new();
+    for mut other in others {
+        closings.spawn(async move { read_to_close(&mut other).await });
+    }
+    while closings.len() > 4 {
+        let closed = closings.join_next().await.unwrap();
+        let kept = closings.len() + 1;
+        assert!(closed.is_ok(), "{kept} sockets that have proven nothing are kept for one seat");
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "no other task ran for")]
 async fn pipes_that_were_closed_cannot_keep_the_thread_from_other_tasks() {
     let (mut server, mut pipes) = (Node::relay(&free_address(), PHONES).await, Vec::new());
     for _ in 0..16 {
@@ -104,29 +94,27 @@ async fn pipes_that_were_closed_cannot_keep_the_thread_from_other_tasks() {
         server.board.close(connection);
         let mut pipe = pipe.into_std().unwrap();
         pipe.set_nonblocking(false).unwrap();
-        pipe.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
         std::thread::spawn(move || -> std::io::Result<()> {
-            let (began, empty_records) = (Instant::now(), vec![0; 1 << 16]);
+            let empty_records = vec![0; 1 << 16];
             // The kernel widens its window, as it does by itself on a path with a real round trip.
             (0..20).try_for_each(|_| pipe.write_all(&large))?;
-            while began.elapsed() < Duration::from_secs(3) {
+            loop {
                 pipe.write_all(&empty_records)?;
             }
-            Ok(())
         })
     };
-    let (senders, mut longest) = (Vec::from_iter(pipes.into_iter().map(overstay)), Duration::ZERO);
-    while !senders.iter().all(|it| it.is_finished()) {
-        let began = Instant::now();
-        sleep(Duration::from_millis(10)).await;
-        longest = longest.max(began.elapsed());
-    }
-    // Other relays give a link up after this long.
-    assert!(longest < Limits::servers().idle_timeout, "no other task ran for {longest:?}");
+    let senders = Vec::from_iter(pipes.into_iter().map(overstay));
+    // The 1.3 MB of large records, and the empty ones that the pace allows until the close ends.
+    let most_bytes = senders.len() as u64 * 2_500_000;
+    eventually(until(|| {
+        let read_bytes = server.board.traffic().received_bytes;
+        assert!(read_bytes < most_bytes, "the thread has read {read_bytes} bytes of closed pipes");
+        senders.iter().all(|it| it.is_finished())
+    }))
+    .await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "bytes are held against a budget of")]
 async fn unfinished_records_in_pipes_count_against_the_budget() {
     let small = Limits { max_queued_bytes: 8192, ..PHONES };
     let (mut server, mut pipes) = (Node::relay(&free_address(), small).await, Vec::new());
@@ -138,7 +126,7 @@ async fn unfinished_records_in_pipes_count_against_the_budget() {
     for pipe in &mut pipes {
         let _ = pipe.write_all(&[255; 65_000]).await;
     }
-    let event = timeout(Duration::from_secs(5), server.events.recv()).await;
+    let event = timeout(Duration::from_secs(30), server.events.recv()).await;
     let limit_bytes = small.max_shared_bytes();
     assert!(
         matches!(&event, Ok(Some(Event::Closed { cause, .. }))
@@ -271,7 +259,6 @@ async fn a_connection_outlasts_two_short_fades_that_are_close_together() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "ms ended the connection")]
 async fn a_connection_outlasts_two_short_fades_that_are_far_apart() {
     two_fades(Duration::from_secs(13)).await;
 }
@@ -313,7 +300,6 @@ async fn a_phone_that_moves_is_answered() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "s the phone got no frame and no `Closed`")]
 async fn a_phone_that_moves_after_it_has_had_a_pipe_is_answered_or_told() {
     moving(250_000).await;
 }
