@@ -25,6 +25,8 @@ pub enum ToMate {
     List,
     /// Each shelf's records from a state on.
     Fetch(Vec<(ShelfName, StateNumber)>),
+    /// `List`, from the first shelf again. An older mate closes the link, to the same effect.
+    ListAgain,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

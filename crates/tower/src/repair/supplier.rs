@@ -56,6 +56,10 @@ impl Supplier {
     ) -> Result<FromMate> {
         match request {
             ToMate::List => self.list(archive, now_ms),
+            ToMate::ListAgain => {
+                self.sweep = Sweep::After(None);
+                self.list(archive, now_ms)
+            }
             ToMate::Fetch(wants) => copy(archive, wants),
         }
     }

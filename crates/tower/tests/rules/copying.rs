@@ -11,11 +11,10 @@ use tallyfern_wire::{GroupId, Tag};
 
 use crate::rig::{BURY_BLOCKS, Rig};
 use crate::support::network::seed;
-use crate::support::phone::{Uploader, junk_claim};
+use crate::support::phone::{Uploader, junk, junk_claim};
 
 /// The disks of a group are full, so they are replaced one at a time, as the manual says.
 #[test]
-#[should_panic(expected = "the refilled tower never copied state")]
 fn a_tower_that_says_it_has_refilled_has_the_records_of_its_full_mates() {
     let mut rig = Rig::new(3);
     let channel = rig.open_channel();
@@ -73,9 +72,7 @@ fn a_breach_is_punished_after_a_retirement_and_a_refill() {
     assert!(rig.is_avenged(&channel));
 }
 
-/// The manual: a mate lists "everything again each hour", for a tower that had no room.
 #[test]
-#[should_panic(expected = "].tower.as_ref().unwrap().status")]
 fn a_tower_that_once_lacked_room_for_a_copy_says_so_when_it_has_caught_up() {
     let mut rig = Rig::new(2);
     rig.kill(1);
@@ -92,6 +89,21 @@ fn a_tower_that_once_lacked_room_for_a_copy_says_so_when_it_has_caught_up() {
     rig.mine(5);
     assert_eq!([rig.records(0), rig.records(1)], [1, 1]);
     assert!(rig.nodes[1].tower.as_ref().unwrap().status(0).is_refilled);
+}
+
+/// Its own shelf becomes the heavier before it has reached back to the mate's first records.
+#[test]
+fn a_refill_reaches_back_to_a_full_mates_oldest_record() {
+    let mut rig = Rig::new(2);
+    let channel = rig.open_channel();
+    rig.kill(0);
+    rig.cover(&channel, &[channel.penalty(0), junk(998), junk(999)]);
+    rig.kill(1);
+    rig.start(0);
+    rig.cover(&channel, &[junk(1000), junk(1001)]);
+    rig.quotas.disk_bytes = 0;
+    rig.start(1);
+    assert_eq!([rig.records(0), rig.records(1)], [5, 3]);
 }
 
 fn retire(group: u16) -> GroupChange {
