@@ -3,6 +3,7 @@
 use bitcoin::{OutPoint, ScriptBuf, Transaction};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::envelope::RecordKind;
+use tallyfern_wire::limits::MAX_CLAIM_LOCKS;
 use tallyfern_wire::{Amount, Height};
 
 use super::{claim, penalty};
@@ -72,6 +73,14 @@ pub struct Plan {
     pub missed: bool,
 }
 
+/// One transaction that a remedy needs at this tip, at a fee that is yet to be chosen.
+pub struct Task<'a>(Spending<'a>);
+
+enum Spending<'a> {
+    Stage(&'a Stage),
+    Parts { parts: Vec<&'a Presigned>, urgency: Urgency, change: &'a ScriptBuf },
+}
+
 impl Remedy {
     /// `None` if the record is not for this signed commitment, or would not work.
     pub fn new(
@@ -80,7 +89,8 @@ impl Remedy {
         record: &[u8],
         penalty_window: u16,
     ) -> Option<Self> {
-        let outline = Outline::read_signed(commitment, penalty_window)?;
+        let outline = Outline::read_signed(commitment, penalty_window)
+            .filter(|outline| outline.claim_count() <= MAX_CLAIM_LOCKS)?;
         let (work, change) = match kind {
             RecordKind::Penalty => {
                 let parts = penalty::open(&outline, record)?;
@@ -113,6 +123,14 @@ impl Remedy {
 
     /// `published` is the height of the commitment.
     pub fn plan(&self, published: Height, mut chain: ChainView) -> Plan {
+        let (mut plan, tasks) = self.tasks(published, &chain);
+        tasks.iter().for_each(|task| task.offer(&mut chain, &mut plan));
+        plan
+    }
+
+    /// The plan without its offers, for a caller that gives each a fee rate and a coin of its own.
+    pub fn tasks(&self, published: Height, chain: &ChainView) -> (Plan, Vec<Task<'_>>) {
+        let mut tasks = Vec::new();
         let (mut plan, mut open, mut last_spend) = (Plan::default(), Vec::new(), published);
         let mut outputs: Vec<_> =
             self.work.parts.iter().rev().map(|part| (part, published)).collect();
@@ -139,40 +157,53 @@ impl Remedy {
                 plan.missed |= secrets_shown(&spend.tx, stage.outpoint()).is_empty();
             } else {
                 windows.push(stage.wait.window(published));
-                let shortfall = child_shortfall(&stage.tx, stage.value, &chain);
-                let top_up = TopUp::ask(shortfall, &mut chain, &mut plan.coin_wanted);
-                plan.offers.push(stage.tx.clone());
-                plan.offers.extend(top_up.map(|top_up| child(&stage.tx, top_up)));
+                tasks.push(Task(Spending::Stage(stage)));
             }
         }
         plan.finished = windows.is_empty().then_some(last_spend);
         plan.deadline = windows.iter().map(|window| window.deadline).min();
+        let task = |parts, urgency| Task(Spending::Parts { parts, urgency, change: &self.change });
         if self.kind == RecordKind::Penalty {
             for (parts, window) in together_or_apart(open, chain.tip) {
-                self.offer(&parts, Urgency::Patient(window), &mut chain, &mut plan);
+                tasks.push(task(parts, Urgency::Patient(window)));
             }
         } else {
             // Apart, so that a large lock cannot use up the budget of an urgent one.
             open.sort_by_key(|(_, window)| window.deadline);
             for (part, window) in open {
-                self.offer(&[part], Urgency::Race(window), &mut chain, &mut plan);
+                tasks.push(task(vec![part], Urgency::Race(window)));
             }
         }
-        plan
+        (plan, tasks)
+    }
+}
+
+impl Task<'_> {
+    /// The first output that it takes. No other task of that tip takes it.
+    pub fn outpoint(&self) -> OutPoint {
+        match &self.0 {
+            Spending::Stage(stage) => stage.outpoint(),
+            Spending::Parts { parts, .. } => parts[0].take.outpoint,
+        }
     }
 
-    fn offer(
-        &self,
-        parts: &[&Presigned],
-        urgency: Urgency,
-        chain: &mut ChainView,
-        plan: &mut Plan,
-    ) {
-        let budget = parts.iter().map(|part| part.budget()).sum();
-        let vbytes = vbytes(parts.iter().map(|part| &part.take), parts.len() + 1);
-        let bid = urgency.bid(vbytes, budget, chain);
-        let top_up = TopUp::ask(bid.shortfall, chain, &mut plan.coin_wanted);
-        let change = (bid.fee < budget).then(|| output(budget - bid.fee, self.change.clone()));
-        plan.offers.push(join(parts, change, top_up));
+    /// Adds its offers to `plan`. If it uses the view's coin, that is in the last of them.
+    pub fn offer(&self, chain: &mut ChainView, plan: &mut Plan) {
+        match self.0 {
+            Spending::Stage(stage) => {
+                let shortfall = child_shortfall(&stage.tx, stage.value, chain);
+                let top_up = TopUp::ask(shortfall, chain, &mut plan.coin_wanted);
+                plan.offers.push(stage.tx.clone());
+                plan.offers.extend(top_up.map(|top_up| child(&stage.tx, top_up)));
+            }
+            Spending::Parts { ref parts, urgency, change } => {
+                let budget = parts.iter().map(|part| part.budget()).sum();
+                let vbytes = vbytes(parts.iter().map(|part| &part.take), parts.len() + 1);
+                let bid = urgency.bid(vbytes, budget, chain);
+                let top_up = TopUp::ask(bid.shortfall, chain, &mut plan.coin_wanted);
+                let change = (bid.fee < budget).then(|| output(budget - bid.fee, change.clone()));
+                plan.offers.push(join(parts, change, top_up));
+            }
+        }
     }
 }

@@ -37,9 +37,9 @@ impl Pace {
         if reported <= self.rate {
             self.rate = reported;
         } else if tip >= self.patient_until && !self.on_course {
-            // Towers bid powers of two. A rate just above one may be a mate's bid, so that power
-            // is tried first.
-            let power = (reported - 1 - reported / 9).min(Amount::MAX / 2).next_power_of_two();
+            // Towers bid powers of two, and pay up to a fifth more when they add a coin. A rate
+            // just above one may be a mate's bid, so that power is tried first.
+            let power = (reported - 1 - reported / 5).min(Amount::MAX / 2).next_power_of_two();
             self.rate = if power > self.rate { power.min(reported) } else { reported };
             self.patient_until = tip.saturating_add(CONFIRM_BLOCKS);
         }

@@ -11,7 +11,8 @@ use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::{Amount, Height, Tag};
 
 use super::Watch;
-use super::case::Offered;
+use super::bid::Offered;
+use super::case::{Case, Refusals};
 
 const CASES_PER_ROUND: usize = 256;
 const MAX_ROUNDS: usize = 4;
@@ -51,7 +52,8 @@ pub struct Survey {
 pub(super) enum Stage {
     /// A case whose remedy has changed since then has other outpoints.
     Surveying(Vec<(Tag, Vec<OutPoint>)>),
-    Offering(Vec<(Tag, Offered)>),
+    /// Each with the output that names its bid.
+    Offering(Vec<(Tag, OutPoint, Offered)>),
     /// What a reorg has undone. Only blocks tell what comes of it.
     OfferingAgain,
 }
@@ -59,7 +61,7 @@ pub(super) enum Stage {
 impl Watch {
     pub(super) fn start_round(&mut self, tip: Height) -> bool {
         // While cases are still being opened, a fuller round is worth a few milliseconds' wait.
-        let filling = !self.unexamined.is_empty() && !self.rounds.is_empty();
+        let filling = self.unexamined.has_first_looks() && !self.rounds.is_empty();
         let enough = if filling { CASES_PER_ROUND } else { 1 };
         if self.rounds.len() >= MAX_ROUNDS || self.due.len() < enough {
             return false;
@@ -100,7 +102,7 @@ impl Watch {
 
     fn offer(&mut self, watched: Vec<(Tag, Vec<OutPoint>)>, survey: Survey, tip: Height) {
         if let Some(coins) = survey.coins {
-            self.purse.list(coins, self.cases.values().filter_map(|case| case.coin));
+            self.purse.list(coins, self.cases.values().flat_map(Case::coins));
         }
         let (mut statuses, mut offers, mut txs) = (survey.statuses.into_iter(), vec![], vec![]);
         for (tag, outpoints) in watched {
@@ -112,7 +114,9 @@ impl Watch {
                 outpoints.iter().zip(&mut statuses).filter_map(spend).collect();
             let case = self.cases.get_mut(&tag).filter(|case| case.remedy.watch() == outpoints);
             let Some(case) = case else { continue };
-            let plan = case.plan(&spends, tip, survey.fee_rate, &mut self.pace, &mut self.purse);
+            let rank = case.rank(&tag, &self.purse);
+            let (plan, bids) =
+                case.plan(&spends, tip, survey.fee_rate, &mut self.pace, &mut self.purse);
             // A spend in a block that the tower has not read could be undone without a word.
             if let Some(last_spend) = plan.finished.filter(|&height| height <= tip) {
                 if last_spend == tip && case.is_penalty() {
@@ -127,11 +131,13 @@ impl Watch {
                 self.cases.remove(&tag);
                 self.rest(tag, last_spend, tip);
             }
-            for tx in &plan.offers {
-                let (outpoint, vbytes) = (tx.input[0].previous_output, tx.vsize() as u64);
-                offers.push((tag, Offered { outpoint, vbytes }));
+            for (outpoint, bid) in bids {
+                self.coinless.extend(bid.is_coinless.then_some((rank, tag)));
+                for (offered, tx) in bid.txs {
+                    offers.push((tag, outpoint, offered));
+                    txs.push(tx);
+                }
             }
-            txs.extend(plan.offers);
         }
         if !txs.is_empty() {
             self.request(Stage::Offering(offers), ChainRequest::Broadcast(txs));
@@ -140,21 +146,23 @@ impl Watch {
 
     fn note_results(
         &mut self,
-        offers: &[(Tag, Offered)],
+        offers: &[(Tag, OutPoint, Offered)],
         results: &[Result<(), Rejection>],
         tip: Height,
     ) {
-        let mut refusals = BTreeMap::new();
-        for (&(tag, offer), result) in offers.iter().zip(results) {
-            let refusal = refusals.entry(tag).or_insert(None);
+        let mut refusals = BTreeMap::<_, Refusals>::new();
+        for (&(tag, outpoint, offer), result) in offers.iter().zip(results) {
+            let refused = refusals.entry(tag).or_default().entry(outpoint).or_default();
             if let Err(rejection) = result {
                 tracing::debug!(%tag, %rejection, "an offer was not taken");
-                refusal.get_or_insert((offer, rejection));
+                refused.push((offer, rejection));
             }
         }
-        for (tag, refusal) in refusals {
-            if let Some(case) = self.cases.get_mut(&tag) {
-                case.note_refusal(refusal, tip);
+        for (tag, refused) in refusals {
+            let Some(case) = self.cases.get_mut(&tag) else { continue };
+            for coin in case.hear(&refused, tip) {
+                self.purse.take_back(coin);
+                self.due.extend(self.coinless.pop_first());
             }
         }
     }

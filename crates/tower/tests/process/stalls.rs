@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
-use bitcoin::{Amount, ScriptBuf, Transaction, TxOut};
+use bitcoin::{Amount, Transaction};
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::envelope::Finding::{Full, Good};
 use tallyfern_wire::envelope::Record;
@@ -14,7 +14,7 @@ use tallyfern_wire::{Tag, codec};
 use tokio::time::{sleep, timeout};
 
 use crate::support::phone::{Channel, Uploader, junk};
-use crate::support::shapes::reshaped;
+use crate::support::shapes::{ballast, reshaped};
 use crate::support::sockets::{Link, Site};
 
 /// Thirty blocks: six times the shortest claim window. `WAIT_S` sets another.
@@ -52,10 +52,6 @@ async fn time_to_penalty(
 
 fn empty(state: u64) -> Record {
     Record { bytes: Vec::new(), ..junk(state) }
-}
-
-fn ballast() -> TxOut {
-    TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::from(vec![0x6a]) }
 }
 
 /// The relay has filled the shelf of a channel with itself. It sends one frame of further records.

@@ -1,5 +1,6 @@
 //! A relay's sham channels against the towers' own coins.
 
+use tallyfern_chain::Rejection;
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 
 use crate::bidding::rig_with_coins;
@@ -13,10 +14,22 @@ const TOO_MANY_PAYMENTS: usize = 1010;
 
 /// The relay has closed channels with itself, each over one claim lock of so many payments.
 fn rig_after_shams(payments: usize) -> Rig {
+    rig_after_shams_refused(payments, COINS_EACH, None)
+}
+
+/// With `refusal`, the chain says that to every spend of the shams' locks.
+fn rig_after_shams_refused(payments: usize, shams: usize, refusal: Option<Rejection>) -> Rig {
     let mut rig = rig_with_coins(COINS_EACH);
-    for _ in 0..COINS_EACH {
+    let mut parents = Vec::new();
+    for _ in 0..shams {
         let sham = rig.open_channel();
         let state = Locked::new(&sham, 1, payments);
+        parents.push(state.commitment().compute_txid());
+        let (parents, refusal) = (parents.clone(), refusal.clone());
+        rig.veto = Box::new(move |tx| {
+            let is_shams = parents.contains(&tx.input[0].previous_output.txid);
+            refusal.clone().filter(|_| is_shams).map_or(Ok(()), Err)
+        });
         rig.cover(&sham, &[state.claim()]);
         rig.publish(state.commitment());
     }
@@ -51,19 +64,16 @@ fn control_after_ordinary_closes_the_coins_serve_a_claim_and_a_penalty() {
 }
 
 #[test]
-#[should_panic(expected = "the relay can take the lock")]
 fn claims_that_can_never_confirm_do_not_keep_the_coins_from_a_true_claim() {
     assert!(takes_a_full_claim(rig_after_shams(TOO_MANY_PAYMENTS)), "the relay can take the lock");
 }
 
 #[test]
-#[should_panic(expected = "the window has passed")]
 fn claims_that_can_never_confirm_do_not_keep_the_coins_from_a_penalty() {
     assert!(punishes_in_a_dear_flood(rig_after_shams(TOO_MANY_PAYMENTS)), "the window has passed");
 }
 
 #[test]
-#[should_panic(expected = "at each block, and ahead of every penalty")]
 fn a_claim_that_can_never_confirm_is_not_offered_for_ever() {
     let mut rig = rig_after_shams(TOO_MANY_PAYMENTS);
     rig.mine(u32::from(WINDOW));
@@ -71,4 +81,25 @@ fn a_claim_that_can_never_confirm_is_not_offered_for_ever() {
     rig.mine(1);
     let bytes: usize = rig.offers.iter().map(|(tx, _)| tx.total_size()).sum();
     assert_eq!(bytes, 0, "at each block, and ahead of every penalty");
+}
+
+#[test]
+fn a_coin_whose_offer_is_refused_for_any_reason_serves_another_case_in_that_block() {
+    for refusal in [Rejection::AmountOutOfRange, Rejection::TooManyAncestors { limit: 1 }] {
+        let rig =
+            || rig_after_shams_refused(MAX_CLAIM_HASHES, 2 * COINS_EACH, Some(refusal.clone()));
+        assert!(takes_a_full_claim(rig()), "{refusal}");
+        assert!(punishes_in_a_dear_flood(rig()), "{refusal}");
+    }
+}
+
+#[test]
+fn a_claim_that_the_chain_calls_invalid_is_offered_after_the_penalties() {
+    let mut rig = rig_after_shams_refused(1, 1, Some(Rejection::AmountOutOfRange));
+    [1, 2].into_iter().for_each(|tower| rig.kill(tower));
+    let channel = rig.open_channel();
+    rig.cover(&channel, &[channel.penalty(0)]);
+    rig.offers.clear();
+    rig.publish(channel.commitment(0));
+    assert_eq!(Vec::from_iter(rig.offers.iter().map(|(_, result)| result.is_ok())), [true, false]);
 }

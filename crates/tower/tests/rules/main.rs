@@ -10,6 +10,7 @@ mod burial;
 mod coins;
 mod copying;
 mod doors;
+mod lookups;
 mod pins;
 mod places;
 mod quotas;

@@ -57,25 +57,21 @@ fn control_a_large_pin_is_bought_out() {
 }
 
 #[test]
-#[should_panic(expected = "the window has passed")]
 fn a_small_pin_on_a_penalty_is_bought_out() {
     assert!(is_punished_under_a_pin(30.0, 13_000), "the window has passed");
 }
 
 #[test]
-#[should_panic(expected = "the relay can take the lock")]
 fn a_small_pin_on_a_claim_is_bought_out() {
     assert_eq!(claimed_under_pins((1, 1), 20.0, 13_000), 1, "the relay can take the lock");
 }
 
 #[test]
-#[should_panic(expected = "left: 0")]
 fn a_small_pin_on_a_full_claim_is_bought_out_at_twice_the_usual_fee() {
     assert_eq!(claimed_under_pins((1, MAX_CLAIM_HASHES), 2.0, 40_000), 1);
 }
 
 #[test]
-#[should_panic(expected = "left: 2")]
 fn large_pins_on_four_claim_locks_are_all_bought_out() {
     assert_eq!(claimed_under_pins((4, 1), 20.0, 50_000), 4);
 }
@@ -97,7 +93,21 @@ fn control_a_vault_is_taken_with_fewer_locks_and_in_a_dearer_flood() {
 }
 
 #[test]
-#[should_panic(expected = "the window has passed, with no pin")]
 fn the_towers_own_joint_penalty_does_not_keep_out_its_parts() {
     assert!(is_vault_taken_in_a_flood(110.0, 3), "the window has passed, with no pin");
+}
+
+#[test]
+fn pins_of_every_size_are_bought_out_in_floods_of_every_price() {
+    for (flood, fee) in
+        [(25.0, 12_000), (50.0, 20_000), (60.0, 25_000), (100.0, 40_000), (200.0, 80_000)]
+    {
+        assert!(is_punished_under_a_pin(flood, fee), "{fee} at {flood}");
+    }
+    for fee in [12_000, 16_000, 25_000] {
+        assert_eq!(claimed_under_pins((4, 1), 20.0, fee), 4, "{fee}");
+    }
+    for locks in 2..=4 {
+        assert!([70.0, 100.0, 127.0].into_iter().all(|it| is_vault_taken_in_a_flood(it, locks)));
+    }
 }

@@ -24,6 +24,7 @@ pub const BURY_BLOCKS: Height = 200;
 pub const RELAY: ConnectionId = ConnectionId(0);
 
 type Lie = Box<dyn Fn(&mut FromMate)>;
+type Veto = Box<dyn Fn(&Transaction) -> Result<(), Rejection>>;
 
 pub struct Node {
     pub store: MemoryStore,
@@ -45,6 +46,8 @@ pub struct Rig {
     pub now_ms: u64,
     /// Every transaction that a tower has offered.
     pub offers: Vec<(Transaction, Result<(), Rejection>)>,
+    /// Stands for a rule of the chain that the ledger lacks.
+    pub veto: Veto,
     pub closed: Vec<ConnectionId>,
     pub bytes_between_towers: usize,
     /// Changes what tower 0 answers its mates.
@@ -77,6 +80,7 @@ impl Rig {
             regroup: |_| {},
             now_ms: 0,
             offers: Vec::new(),
+            veto: Box::new(|_| Ok(())),
             closed: Vec::new(),
             bytes_between_towers: 0,
             liar: None,
@@ -246,7 +250,8 @@ impl Rig {
                 coins: coins_of.map(|key| self.ledger.coins(&key)),
             }),
             ChainRequest::Broadcast(txs) => {
-                let results: Vec<_> = txs.iter().map(|tx| self.ledger.submit(tx.clone())).collect();
+                let submit = |tx| (self.veto)(tx).and_then(|()| self.ledger.submit(tx.clone()));
+                let results: Vec<_> = txs.iter().map(submit).collect();
                 self.offers.extend(txs.into_iter().zip(results.clone()));
                 ChainAnswer::Broadcast(results)
             }

@@ -3,7 +3,9 @@
 use bitcoin::hashes::Hash;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::taproot::LeafVersion;
-use bitcoin::{Amount, Script, TapLeafHash, TapSighashType, Transaction, TxOut, Witness};
+use bitcoin::{
+    Amount, Script, ScriptBuf, TapLeafHash, TapSighashType, Transaction, TxOut, Witness,
+};
 use tallyfern_channel::records::{claim_record, penalty_record};
 use tallyfern_channel::tx::Commitment;
 use tallyfern_channel::{LiveState, State};
@@ -95,4 +97,9 @@ pub fn reshaped(channel: &Channel, change: impl FnOnce(&mut Transaction)) -> Tra
     (items[0], items[1]) = (keys.guest.sign(digest).0.into(), keys.host.sign(digest).0.into());
     tx.input[0].witness = Witness::from_slice(&items);
     tx
+}
+
+/// An output that only takes room.
+pub fn ballast() -> TxOut {
+    TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::from(vec![0x6a]) }
 }

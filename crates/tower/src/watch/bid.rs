@@ -1,0 +1,114 @@
+//! The contest for one output: the rival that is in the way, and the coin that the tower has put in.
+
+use bitcoin::{OutPoint, Transaction};
+use tallyfern_chain::Rejection;
+use tallyfern_channel::records::{Plan, Task};
+use tallyfern_channel::tx::ChainView;
+use tallyfern_wire::chain::Coin;
+use tallyfern_wire::deadlines::CONFIRM_BLOCKS;
+use tallyfern_wire::{Amount, Height};
+
+use super::purse::Purse;
+
+/// What a mate's coin and its change add to an offer.
+const COIN_VBYTES: u64 = 101;
+/// With this few blocks left, or a quarter of the window, any rival that lingers is outbid.
+const LAST_BLOCKS: Height = 8;
+
+#[derive(Default)]
+pub(super) struct Bid {
+    /// Kept until the output is spent, since a transaction with it may still be in the mempool.
+    coin: Option<Coin>,
+    /// In an offer that the chain has yet to answer.
+    new_coin: Option<Coin>,
+    /// The tip at which a coin last came back. Until the next, others get their turn with it.
+    refused_at: Option<Height>,
+    rival: Option<Rival>,
+}
+
+/// Another spend in the mempool, which the last offers were too cheap to replace.
+#[derive(Clone, Copy)]
+struct Rival {
+    offer: Offered,
+    since: Height,
+    fee_to_replace: Amount,
+}
+
+/// What is remembered of a transaction while the chain considers it.
+#[derive(Clone, Copy)]
+pub(super) struct Offered {
+    /// Its first input.
+    outpoint: OutPoint,
+    vbytes: u64,
+    coin: Option<Coin>,
+}
+
+/// A bid's transactions at one tip.
+pub(super) struct Offers {
+    pub txs: Vec<(Offered, Transaction)>,
+    /// It would have used a coin, if the purse had had one.
+    pub is_coinless: bool,
+}
+
+impl Bid {
+    pub fn coins(&self) -> impl Iterator<Item = Coin> {
+        self.coin.into_iter().chain(self.new_coin)
+    }
+
+    pub fn offer(&mut self, task: &Task, chain: ChainView, purse: &mut Purse) -> Offers {
+        // With no answer, it may have been taken.
+        self.coin = self.new_coin.take().or(self.coin);
+        let mut plan = Plan::default();
+        task.offer(&mut { chain }, &mut plan);
+        let wanted = plan.coin_wanted.filter(|_| self.refused_at != Some(chain.tip));
+        let coin = wanted.and_then(|amount| purse.lend(self.coin, amount));
+        if let Some(coin) = coin {
+            self.new_coin = Some(coin).filter(|&coin| self.coin != Some(coin));
+            plan.offers.clear();
+            task.offer(&mut ChainView { fee_coin: Some(purse.fee_coin(coin)), ..chain }, &mut plan);
+        }
+        let remember = |tx: Transaction| {
+            let spends =
+                |coin: &Coin| tx.input.iter().any(|it| it.previous_output == coin.outpoint);
+            let (outpoint, vbytes) = (tx.input[0].previous_output, tx.vsize() as u64);
+            (Offered { outpoint, vbytes, coin: coin.filter(spends) }, tx)
+        };
+        let txs = plan.offers.into_iter().map(remember).collect();
+        Offers { txs, is_coinless: wanted.is_some() && coin.is_none() }
+    }
+
+    /// Gives back a coin that the chain did not take.
+    pub fn hear(&mut self, refused: &[(Offered, &Rejection)], tip: Height) -> Option<Coin> {
+        self.rival = match refused.first() {
+            Some(&(offer, &Rejection::ReplacementTooCheap { required, .. })) => {
+                let earlier = self.rival.filter(|rival| rival.offer.outpoint == offer.outpoint);
+                let since = earlier.map_or(tip, |rival| rival.since);
+                Some(Rival { offer, since, fee_to_replace: required })
+            }
+            _ => None,
+        };
+        let is_refused = |coin: &mut Coin| refused.iter().any(|(it, _)| it.coin == Some(*coin));
+        self.new_coin.take_if(is_refused).inspect(|_| self.refused_at = Some(tip))
+    }
+
+    /// A tower bids under twice the going rate, and a higher bid would confirm at once. So a rival
+    /// that is dearer than that to replace, and yet lingers, is not a tower's: it is a large
+    /// transaction at a low rate, made to keep the remedy out. A cheaper one keeps it out as well,
+    /// so late in the window even a mate's, or this tower's own, is outbid.
+    pub fn rate_to_unpin(
+        &self,
+        (published, deadline): (Height, Height),
+        tip: Height,
+        going_rate: Amount,
+    ) -> Option<Amount> {
+        let Rival { offer, since, fee_to_replace } = self.rival?;
+        let left = deadline.saturating_sub(tip);
+        // At the very end, the bid that replaces it needs those blocks itself.
+        let patience = if left <= CONFIRM_BLOCKS { 1 } else { CONFIRM_BLOCKS };
+        let lingers = tip >= since.saturating_add(patience);
+        let is_dear = fee_to_replace / (offer.vbytes + COIN_VBYTES) / 2 > going_rate;
+        let is_late = left <= (deadline.saturating_sub(published) / 4).max(LAST_BLOCKS);
+        let rate = fee_to_replace.div_ceil(offer.vbytes).max(going_rate);
+        (lingers && (is_dear || is_late)).then_some(rate)
+    }
+}
