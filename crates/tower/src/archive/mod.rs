@@ -98,6 +98,8 @@ pub(crate) struct Archive<S> {
     places: Places,
     /// Shelves that have gained records since the owner last took this list.
     pub grown: Vec<ShelfName>,
+    /// Earlier stores, until all that can be read of them is in this one.
+    pub damaged: Vec<Arc<Self>>,
 }
 
 impl<S: Store> Archive<S> {
@@ -126,6 +128,7 @@ impl<S: Store> Archive<S> {
             spent: Cache::new(CACHED_CHANNELS),
             places: Places::default(),
             grown: Vec::new(),
+            damaged: Vec::new(),
         };
         archive.load_places()?;
         Ok(archive)

@@ -2,6 +2,7 @@
 
 mod admin;
 mod chain;
+mod lobby;
 mod salvage;
 mod shift;
 mod upkeep;
@@ -11,16 +12,21 @@ use std::path::{Path, PathBuf};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use shift::{Ending, Shift};
 use tallyfern_net::{Dial, Event, Limits, Switchboard, event_loop};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::store::DiskStore;
 use crate::tower::Role;
-use crate::{Config, Settings, StoreError, Tower};
+use crate::{Config, Input, Settings, StoreError, Tower};
+
+/// Between tries to open a store that was open before.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// Serves until an error that it cannot get over. It is safe to kill at any moment.
 pub async fn run(config: Config) -> Result<()> {
@@ -51,7 +57,8 @@ struct Post {
 impl Server {
     pub async fn start(config: Config) -> Result<Self> {
         let settings = config.settings()?;
-        let opened = open(&settings, &config.data_dir, false).await?;
+        let opened =
+            open(&settings, &config.data_dir, false).await?.context(unusable(&config.data_dir))?;
         let (id, records) = (settings.id, opened.0.stats().records);
         let (clerk, questions) = admin::Clerk::new(&settings);
         let ((stop, stopped), (ending, ended)) = (oneshot::channel(), oneshot::channel());
@@ -104,24 +111,37 @@ async fn listen(board: &Switchboard, address: &str, settings: &Settings) -> Resu
 
 impl Post {
     async fn serve(mut self, mut opened: (Tower<DiskStore>, DiskStore)) -> Result<()> {
-        loop {
+        'serving: loop {
             self.dial_mates(&mut opened.0);
-            let damaged = match Shift::work(&mut self, opened).await {
-                Ok(Ending::Stopped) => {
-                    self.switchboard.shut_down().await;
-                    return Ok(());
-                }
-                Ok(Ending::Reopen) => false,
-                Err(error @ StoreError::Damaged(_)) => {
-                    tracing::error!(%error, "starting a new store");
-                    true
-                }
-                Err(error) => return Err(error).context(unusable(&self.data_dir)),
+            let mut failure = match Shift::work(&mut self, opened).await {
+                Ok(Ending::Stopped) => break,
+                Ok(Ending::Reopen) => None,
+                Err(error) => Some(error),
             };
+            let damage = failure.take_if(|error| error.is_damage());
+            let mut is_damaged =
+                damage.inspect(|error| tracing::error!(%error, "starting a new store")).is_some();
             // Askers send again on a new link, and mates list everything again.
             self.switchboard.close_all();
-            opened = open(&self.settings, &self.data_dir, damaged).await?;
+            opened = loop {
+                match failure {
+                    Some(StoreError::Io(error)) => {
+                        tracing::error!(%error, "not watching until the store opens again");
+                        if timeout(RETRY_PAUSE, &mut self.stopped).await.is_ok() {
+                            break 'serving;
+                        }
+                    }
+                    Some(error) => return Err(error).context(unusable(&self.data_dir)),
+                    None => {}
+                }
+                match open(&self.settings, &self.data_dir, std::mem::take(&mut is_damaged)).await? {
+                    Ok(opened) => break opened,
+                    Err(error) => failure = Some(error),
+                }
+            };
         }
+        self.switchboard.shut_down().await;
+        Ok(())
     }
 
     fn dial_mates(&self, tower: &mut Tower<DiskStore>) {
@@ -143,16 +163,24 @@ pub(crate) fn store_folder(data_dir: &Path) -> PathBuf {
     data_dir.join("store")
 }
 
-/// A damaged store is set aside, never deleted, and a new one takes its place.
+/// A damaged store is set aside, never deleted, and a new one takes its place. One that can only
+/// be read is still watched from.
 async fn open(
     settings: &Settings,
     data_dir: &Path,
     known_damaged: bool,
-) -> Result<(Tower<DiskStore>, DiskStore)> {
+) -> Result<Result<(Tower<DiskStore>, DiskStore), StoreError>> {
     let (settings, folder) = (settings.clone(), data_dir.to_owned());
     let opening = spawn_blocking(move || {
         let attempt = || {
-            let store = DiskStore::open(&store_folder(&folder))?;
+            let store = match DiskStore::open(&store_folder(&folder)) {
+                Err(error @ StoreError::Io(_)) => {
+                    let Ok(opened) = open_to_read(&settings, &folder) else { return Err(error) };
+                    tracing::error!(%error, "the disk refuses writes: refusing uploads, still watching");
+                    return Ok(opened);
+                }
+                store => store?,
+            };
             Ok((Tower::open(settings.clone(), store.clone())?, store))
         };
         if !known_damaged {
@@ -166,7 +194,14 @@ async fn open(
         salvage::set_aside(&folder)?;
         attempt()
     });
-    opening.await?.context(unusable(data_dir))
+    Ok(opening.await?)
+}
+
+fn open_to_read(settings: &Settings, data_dir: &Path) -> Result<(Tower<DiskStore>, DiskStore)> {
+    let store = DiskStore::open_unchecked(&store_folder(data_dir))?;
+    let mut tower = Tower::open(settings.clone(), store.clone())?;
+    tower.handle(0, Input::WriteFailed)?;
+    Ok((tower, store))
 }
 
 fn unusable(data_dir: &Path) -> String {

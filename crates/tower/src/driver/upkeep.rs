@@ -1,23 +1,35 @@
-//! Chores around the store: the stats file, free space, checksums and dead space.
+//! Chores around the store: the stats file, free space, checksums, dead space, and whether a
+//! disk that has failed works again.
 
-use std::path::PathBuf;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use tallyfern_disk::Scrub;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::shift::Reports;
 use crate::store::{DiskStore, Result};
-use crate::{Input, Stats};
+use crate::{Input, Stats, StoreError};
 
 /// Room for a compaction, so that the tower refuses records before the disk refuses a write.
 const RESERVED_BYTES: u64 = 512 << 20;
 /// At two chores a second, a year's records are read in about three days.
 const SCRUB_BYTES: u64 = 512 << 10;
+/// More than a save and its compaction have open at once.
+const SAVE_DESCRIPTORS: usize = 8;
 /// A compaction frees nothing if the deletions have yet to reach the store. So it is tried again,
 /// ever more rarely while the live bytes stay the same.
 const FIRST_RETRY: Duration = Duration::from_secs(2);
+
+/// What the shift tells the chores, twice a second.
+#[derive(Clone, Copy)]
+pub(super) struct Pulse {
+    pub stats: Stats,
+    pub wants_reopening: bool,
+}
 
 struct Chores {
     store: DiskStore,
@@ -27,12 +39,14 @@ struct Chores {
     scrub: Scrub,
 }
 
-/// Does the chores at each new value of `stats`, until its sender is dropped.
+/// Does the chores at each pulse, until its sender is dropped. It tells `mended` when a store that
+/// has failed is worth giving up for a reopening.
 pub(super) async fn run(
     store: DiskStore,
     data_dir: PathBuf,
     place_in_group: usize,
-    mut stats: watch::Receiver<Stats>,
+    mut pulses: watch::Receiver<Pulse>,
+    mended: mpsc::Sender<()>,
     reports: Reports,
 ) {
     let mut chores = Chores {
@@ -44,17 +58,35 @@ pub(super) async fn run(
     };
     let (mut compaction, mut compacted_at_bytes, mut was_low) = (JoinSet::new(), None, false);
     let (mut busy_at, mut retry_after) = (Instant::now(), FIRST_RETRY);
-    while stats.changed().await.is_ok() {
-        let latest = *stats.borrow_and_update();
-        let turn = spawn_blocking(move || (chores.turn(latest), chores));
-        let Ok((free_bytes, returned)) = turn.await else { break };
+    while pulses.changed().await.is_ok() {
+        let Pulse { stats: latest, wants_reopening } = *pulses.borrow_and_update();
+        // Nothing watches during a reopening, which would wait for a compaction to end.
+        let may_reopen = wants_reopening && !was_low && compaction.is_empty();
+        let turn = spawn_blocking(move || {
+            (chores.turn(latest), may_reopen && probe(&chores.data_dir).is_ok(), chores)
+        });
+        let Ok((free_bytes, is_mended, returned)) = turn.await else { break };
         chores = returned;
-        let spare_bytes = free_bytes.as_ref().map_or(0, |free| free.saturating_sub(RESERVED_BYTES));
+        let spare_bytes = match free_bytes {
+            Ok(free_bytes) => free_bytes.saturating_sub(RESERVED_BYTES),
+            Err(error @ StoreError::Damaged(_)) => {
+                reports.send(Err(error)).await.ok();
+                break;
+            }
+            Err(error) => {
+                tracing::debug!(%error, "the chores skip a turn");
+                continue;
+            }
+        };
         let low = spare_bytes == 0;
-        if free_bytes.is_ok() && std::mem::replace(&mut was_low, low) != low {
+        if std::mem::replace(&mut was_low, low) != low {
             tracing::warn!(refusing_records = low, "the disk's room for writes has changed");
         }
-        reports.send(free_bytes.map(|_| Input::DiskSpace { low })).await.ok();
+        reports.send(Ok(Input::DiskSpace { low })).await.ok();
+        if is_mended && !low {
+            mended.send(()).await.ok();
+            break;
+        }
 
         match compaction.try_join_next() {
             Some(Ok(Err(error))) => tracing::warn!(%error, "could not reclaim dead space"),
@@ -79,9 +111,24 @@ pub(super) async fn run(
     compaction.join_all().await;
 }
 
+/// A store that is open can still be read, which one that failed to open again could not.
+fn probe(data_dir: &Path) -> io::Result<()> {
+    let path = data_dir.join("probe");
+    let mut file = File::create(&path)?;
+    let synced = file.write_all(&[0; 4096]).and_then(|()| file.sync_all());
+    fs::remove_file(path).and(synced)?;
+    File::open(data_dir)?.sync_all()
+}
+
 impl Chores {
     /// Returns the disk's free bytes.
     fn turn(&mut self, stats: Stats) -> Result<u64> {
+        // A save that finds no descriptors fails the store, so none begins unless some are free.
+        drop(
+            (0..SAVE_DESCRIPTORS)
+                .map(|_| File::open(&self.data_dir))
+                .collect::<io::Result<Vec<_>>>()?,
+        );
         let is_quiet = self.written_stats.is_some_and(|last| last.bytes == stats.bytes);
         if is_quiet
             && !self.store.is_compacting()
@@ -91,13 +138,18 @@ impl Chores {
             self.released_at_table_bytes = self.store.table_bytes();
         }
         if self.written_stats != Some(stats) {
-            // A disk that takes no small file has no room, whatever it says.
-            if stats.write(&self.data_dir).is_err() {
-                return Ok(0);
+            match stats.write(&self.data_dir).map_err(StoreError::from) {
+                Ok(()) => self.written_stats = Some(stats),
+                Err(error) if error.is_shortage() => return Err(error),
+                // A disk that takes no small file has no room, whatever it says.
+                Err(_) => return Ok(0),
             }
-            self.written_stats = Some(stats);
         }
-        self.scrub.step(SCRUB_BYTES)?;
+        match self.scrub.step(SCRUB_BYTES).map_err(StoreError::from) {
+            Err(error @ StoreError::Damaged(_)) => return Err(error),
+            Err(error) => tracing::warn!(%error, "could not reread a table"),
+            Ok(()) => {}
+        }
         Ok(fs4::available_space(&self.data_dir)?)
     }
 }

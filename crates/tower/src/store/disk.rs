@@ -44,7 +44,7 @@ impl DiskStore {
         Ok(store)
     }
 
-    /// For reading what is left of a damaged store.
+    /// For reading a store that cannot be written, or what is left of a damaged one.
     pub fn open_unchecked(folder: &Path) -> Result<Self> {
         Ok(Self(LoggedStore::open_damaged(open_tables(folder)?).into()))
     }

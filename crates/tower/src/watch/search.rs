@@ -25,7 +25,12 @@ pub(super) fn find_cases<S: Store>(
 ) -> Result<Vec<Option<Case>>> {
     let find = |closing: &Closing| {
         let Some(commitment) = &closing.commitment else { return Ok(None) };
-        let records = records_for(archive, &closing.tag, commitment)?;
+        let mut records = records_for(archive, &closing.tag, commitment)?;
+        for damaged in &archive.damaged {
+            records.extend(records_for(damaged, &closing.tag, commitment).unwrap_or_default());
+        }
+        // Penalties first: one takes the claim locks too, and shows no preimages.
+        records.sort_by_key(|record| record.kind);
         Ok(records.iter().find_map(|record| open(closing, record, penalty_window)))
     };
     let find_all = |lot: &[Closing]| Vec::from_iter(lot.iter().map(find));
@@ -45,7 +50,6 @@ pub(super) fn open(closing: &Closing, record: &Record, penalty_window: u16) -> O
 }
 
 /// The phone's own (R14), and all that have no stamp.
-/// Penalties first: one takes the claim locks too, and shows no preimages.
 fn records_for<S: Store>(
     archive: &Archive<S>,
     tag: &Tag,
@@ -60,6 +64,5 @@ fn records_for<S: Store>(
         records.extend(archive.record(&shelf, RecordKind::Penalty, state)?);
         records.extend(archive.record(&shelf, CLAIMS, state)?);
     }
-    records.sort_by_key(|record| record.kind);
     Ok(records)
 }

@@ -1,31 +1,27 @@
 //! A tower on a disk that fails, or loses its power.
-//!
-//! The ignored tests need the power-cut rig: `POWERCUT` names its folder.
 
 use std::fs;
-use std::path::PathBuf;
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
 use rand::Rng;
 use tallyfern_tower::prefill;
+use tallyfern_wire::Tag;
 use tallyfern_wire::envelope::Finding::{Denied, Full, Good};
 use tallyfern_wire::envelope::Record;
+use tokio::net::TcpStream;
 use tokio::process::Child;
 use tokio::time::{sleep, timeout};
 
-use crate::site;
-use crate::support::phone::{BALANCES, Channel, Question, junk};
-use crate::support::sockets::{Site, until};
+use crate::support::phone::{Channel, Question, Uploader, junk};
+use crate::support::sockets::{Link, Site, until};
+use crate::{expect_penalty, site};
 
-/// Publishes state 0, and gives the tower 20 s.
-async fn is_punished(site: &Site, channel: &Channel) -> bool {
+async fn expect_punishment(site: &Site, channel: &Channel) {
     site.publish(vec![channel.commitment(0)]).await;
-    let offered = until("it offers", async || site.control.mempool_len().await.unwrap() > 0);
-    timeout(Duration::from_secs(20), offered).await.ok();
-    site.control.mine(1).await.unwrap();
-    let coins = site.chain.coins(&channel.phone_key()).await.unwrap();
-    coins.iter().map(|coin| coin.amount).sum::<u64>() > BALANCES
+    expect_penalty(site, channel).await;
 }
 
 fn upload_of(channel: &Channel, state: u64, bytes: usize) -> Question {
@@ -33,38 +29,92 @@ fn upload_of(channel: &Channel, state: u64, bytes: usize) -> Question {
     channel.uploader(0).upload(&[Record { bytes, ..junk(state) }])
 }
 
-/// The damaged store still takes its room, so this is when a disk is likeliest to be full.
-#[tokio::test]
-#[should_panic(expected = "renamed to `salvaged-")]
-async fn a_salvage_that_found_no_room_is_made_again() {
-    let site = site(1).await;
-    let (channel, folder) = (&site.open_channels(1).await[0], site.data_dir(0));
-    let mut tower = site.start(0);
+const FILLERS: u64 = 200;
+
+/// Leaves a folder as a tower does that has set a store aside. All of that store can be read. States
+/// are salvaged in order, and each channel's penalty record comes after the fillers.
+async fn set_a_store_aside(site: &Site, channels: &[Channel]) {
+    let (mut tower, folder) = (site.start(0), site.data_dir(0));
     let mut link = site.connect(0).await;
-    // States are salvaged in order, and the breached one is to come late.
-    let fillers = Vec::from_iter((0..200).map(|state| upload_of(channel, state, 40_000)));
-    link.upload(&fillers).await;
-    link.upload(&[channel.uploader(0).upload(&[channel.penalty(200)])]).await;
+    for channel in channels {
+        let fillers = (0..FILLERS).map(|state| upload_of(channel, state, 40_000));
+        link.upload(&Vec::from_iter(fillers)).await;
+        link.upload(&[channel.uploader(0).upload(&[channel.penalty(FILLERS)])]).await;
+    }
     tower.kill().await.unwrap();
-
-    // As a tower leaves its folder when it has set a store aside. All of that one can be read.
     fs::rename(folder.join("store"), folder.join("damaged-1")).unwrap();
+    fs::remove_file(folder.join("stats.json")).ok();
     prefill(&folder, 0, 0).unwrap();
-    let mut tower = site.start_after("trap '' XFSZ && ulimit -f 1000", 0);
-    let salvaged = until("it has salvaged", async || folder.join("salvaged-1").exists());
-    let is_given_up = timeout(Duration::from_secs(20), salvaged).await.is_ok();
+}
+
+/// `tower` has too little room for the salvage.
+async fn expect_no_loss(mut site: Site, channels: &[Channel], mut tower: Child) {
+    let folder = site.data_dir(0);
+    until("it has begun", async || site.stats(0).records > 0).await;
+    site.publish(vec![channels[0].commitment(FILLERS)]).await;
+    expect_penalty(&site, &channels[0]).await;
+    assert!(folder.join("damaged-1").exists(), "renamed to `salvaged-1` while full");
     tower.kill().await.unwrap();
 
-    // There is room again.
+    site.configs[0].max_disk_mib = None;
+    let mut tower = site.start(0);
+    until("it has salvaged", async || folder.join("salvaged-1").exists()).await;
+    tower.kill().await.unwrap();
     fs::remove_file(folder.join("stats.json")).unwrap();
     let _tower = site.start(0);
-    site.connect(0).await;
-    sleep(Duration::from_secs(10)).await;
-    let records = site.stats(0).records;
-    site.publish(vec![channel.commitment(200)]).await;
-    sleep(Duration::from_secs(5)).await;
-    let offers = site.control.mempool_len().await.unwrap();
-    assert_eq!((records, offers), (201, 1), "renamed to `salvaged-1` while full: {is_given_up}");
+    until("it is back", async || site.stats(0).records > 0).await;
+    assert_eq!(site.stats(0).records, 2 * (FILLERS + 1));
+    site.publish(vec![channels[1].commitment(FILLERS)]).await;
+    expect_penalty(&site, &channels[1]).await;
+}
+
+/// The damaged store still takes its room, so this is when a disk is likeliest to be full.
+#[tokio::test]
+async fn a_salvage_that_found_no_room_is_made_again() {
+    let site = site(1).await;
+    let channels = site.open_channels(2).await;
+    set_a_store_aside(&site, &channels).await;
+    let tower = site.start_after("trap '' XFSZ && ulimit -f 1000", 0);
+    expect_no_loss(site, &channels, tower).await;
+}
+
+#[tokio::test]
+async fn a_salvage_that_a_quota_cut_short_is_made_again() {
+    let mut site = site(1).await;
+    let channels = site.open_channels(2).await;
+    set_a_store_aside(&site, &channels).await;
+    site.configs[0].max_disk_mib = NonZeroU32::new(2);
+    let tower = site.start(0);
+    expect_no_loss(site, &channels, tower).await;
+}
+
+/// Its own connections use them up, and it has tables to reread and new figures to write.
+#[tokio::test]
+async fn a_tower_that_is_out_of_descriptors_goes_on_acknowledging() {
+    const LIMIT: usize = 100;
+    let site = site(1).await;
+    let channel = &site.open_channels(1).await[0];
+    prefill(&site.data_dir(0), 5000, 0).unwrap();
+    let mut tower = site.start_after(&format!("ulimit -n {LIMIT}"), 0);
+    let mut link = site.connect(0).await;
+    link.upload(&[channel.uploader(0).upload(&[channel.penalty(0)])]).await;
+    let (mut crowd, open) = (Vec::new(), format!("/proc/{}/fd", tower.id().unwrap()));
+    let is_out = || fs::read_dir(&open).unwrap().count() >= LIMIT;
+    until("the first save is over", async || site.stats(0).records == 5001).await;
+    // Some chores' time.
+    for state in 1..=10 {
+        until("it has no descriptor left", async || {
+            crowd.push(TcpStream::connect(&site.configs[0].listen).await.unwrap());
+            is_out()
+        })
+        .await;
+        sleep(Duration::from_millis(300)).await;
+        link.upload(&[upload_of(channel, state, 96)]).await;
+    }
+    drop(crowd);
+    until("the chores go on", async || site.stats(0).records == 5011).await;
+    assert!(tower.try_wait().unwrap().is_none());
+    expect_punishment(&site, channel).await;
 }
 
 struct Power {
@@ -74,7 +124,7 @@ struct Power {
 
 impl Power {
     fn new(site: &Site) -> Self {
-        let rig = PathBuf::from(std::env::var("POWERCUT").expect("POWERCUT is the rig's folder"));
+        let rig = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tools/powercut");
         let power = Self { rig, disk: site.data_dir(0) };
         let mut build = Command::new("cc");
         build.args(["-O1", "-shared", "-fPIC", "-o"]).arg(power.disk.with_extension("so"));
@@ -92,6 +142,10 @@ impl Power {
         fs::write(self.disk.with_extension("power").join("fault"), fault).unwrap();
     }
 
+    fn mend(&self) {
+        fs::remove_file(self.disk.with_extension("power").join("fault")).unwrap();
+    }
+
     fn cut(&self) {
         let cut = Command::new("python3").arg(self.rig.join("cut.py")).arg(&self.disk).output();
         assert!(cut.as_ref().unwrap().status.success(), "{cut:?}");
@@ -100,7 +154,6 @@ impl Power {
 
 /// On Linux the pages of a failed fsync stay in the cache, count as clean, and are never written.
 #[tokio::test]
-#[ignore = "it needs the power-cut rig"]
 async fn what_is_acknowledged_after_one_failed_fsync_survives_a_reboot() {
     let site = site(1).await;
     let (channel, power) = (&site.open_channels(1).await[0], Power::new(&site));
@@ -121,23 +174,61 @@ async fn what_is_acknowledged_after_one_failed_fsync_survives_a_reboot() {
 
     let _tower = site.start(0);
     site.connect(0).await;
-    assert!(is_punished(&site, channel).await, "the acknowledged record is gone");
+    expect_punishment(&site, channel).await;
 }
 
-/// The manual: "Answers `Full`, watches from memory, and reopens the store once there is room".
+/// It has acknowledged each channel's first state, and then refused an upload.
+async fn failed_tower(site: &Site, channels: &[Channel], fault: &str) -> (Power, Child, Link) {
+    let power = Power::new(site);
+    let tower = power.start(site, "");
+    let mut link = site.connect(0).await;
+    link.upload(&Vec::from_iter(channels.iter().map(|it| it.uploader(0).upload(&[it.penalty(0)]))))
+        .await;
+    power.plant(fault);
+    assert_eq!(link.exchange(&[channels[0].uploader(0).upload(&[junk(1)])]).await, [Full]);
+    (power, tower, link)
+}
+
 #[tokio::test]
-#[ignore = "it needs the power-cut rig"]
 async fn a_tower_whose_fsyncs_fail_goes_on_watching() {
     let site = site(1).await;
-    let (channel, power) = (&site.open_channels(1).await[0], Power::new(&site));
+    let channels = site.open_channels(1).await;
+    let (power, mut tower, mut link) = failed_tower(&site, &channels, "5 always sync").await;
+    // Past the minute after which it would reopen its store.
+    let ending = timeout(Duration::from_secs(63), tower.wait()).await;
+    assert!(ending.is_err(), "the tower ended by itself: {ending:?}");
+    expect_punishment(&site, &channels[0]).await;
+    power.mend();
+    while link.receive().await.is_some() {}
+    let other = Uploader::new(Tag([1; 16]), 1, 0, 0);
+    site.connect(0).await.upload(&[other.upload(&[junk(0)])]).await;
+}
+
+async fn watches_after_a_start_under(fault: &str) {
+    let site = site(1).await;
+    let channels = site.open_channels(1).await;
+    let (power, mut tower, _link) = failed_tower(&site, &channels, fault).await;
+    tower.kill().await.unwrap();
     let mut tower = power.start(&site, "");
-    let mut link = site.connect(0).await;
-    link.upload(&[channel.uploader(0).upload(&[channel.penalty(0)])]).await;
-    power.plant("5 always sync");
-    assert_eq!(link.exchange(&[upload_of(channel, 1, 96)]).await, [Full]);
-    let ending = timeout(Duration::from_secs(70), tower.wait()).await;
-    let _again = ending.is_ok().then(|| power.start(&site, ""));
-    assert!(is_punished(&site, channel).await, "the tower ended by itself: {ending:?}");
+    let mut link = tokio::select! {
+        link = site.connect(0) => link,
+        _ = tower.wait() => panic!("the tower cannot open its tables"),
+    };
+    // The refused record reads back, but is not durable.
+    assert_eq!(link.exchange(&[channels[0].uploader(0).upload(&[junk(1)])]).await, [Full]);
+    expect_punishment(&site, &channels[0]).await;
+}
+
+#[tokio::test]
+async fn a_tower_that_starts_while_its_log_cannot_be_synced_watches_and_acknowledges_nothing() {
+    watches_after_a_start_under("5 always sync .wal").await;
+}
+
+/// fjall syncs as it opens, and has no way only to read.
+#[tokio::test]
+#[should_panic(expected = "the tower cannot open its tables")]
+async fn a_tower_that_starts_while_every_fsync_fails_watches() {
+    watches_after_a_start_under("5 always sync").await;
 }
 
 async fn watches_under(fault: &str, is_restarted: bool) {
@@ -154,23 +245,21 @@ async fn watches_under(fault: &str, is_restarted: bool) {
         tower.kill().await.unwrap();
         tower = power.start(&site, "");
     }
-    assert!(is_punished(&site, channel).await, "the tower's end: {:?}", tower.try_wait());
+    expect_punishment(&site, channel).await;
+    assert!(tower.try_wait().unwrap().is_none());
 }
 
 #[tokio::test]
-#[ignore = "it needs the power-cut rig"]
 async fn a_tower_whose_disk_hangs_goes_on_watching() {
     watches_under("0 always sync", false).await;
 }
 
 #[tokio::test]
-#[ignore = "it needs the power-cut rig"]
 async fn a_tower_that_starts_on_a_full_disk_watches() {
     watches_under("28 always write", true).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "it needs the power-cut rig"]
 async fn every_acknowledged_record_survives_power_cuts_under_load() {
     let site = site(1).await;
     let (channels, power) = (site.open_channels(2).await, Power::new(&site));
@@ -197,7 +286,7 @@ async fn every_acknowledged_record_survives_power_cuts_under_load() {
                     let findings = link.exchange(&Vec::from_iter(lot.iter().map(rival))).await;
                     assert!(findings.iter().all(|&finding| finding == Denied));
                 }
-                assert!(is_punished(&site, &channels[1]).await);
+                expect_punishment(&site, &channels[1]).await;
                 return true;
             }
             loop {

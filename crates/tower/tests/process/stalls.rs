@@ -1,62 +1,30 @@
 //! A relay's uploads that keep a tower from watching. These towers are processes.
 
 use std::num::NonZeroU32;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use bitcoin::{Amount, Transaction};
+use bitcoin::Amount;
 use tallyfern_wire::crypto::DhPublic;
-use tallyfern_wire::envelope::Finding::{Full, Good};
+use tallyfern_wire::envelope::Finding::{Full, Good, Spent};
 use tallyfern_wire::envelope::Record;
 use tallyfern_wire::limits::MAX_FRAME_MESSAGES;
 use tallyfern_wire::stamp::{Parcel, RecordHash};
 use tallyfern_wire::tower::ToTower;
-use tallyfern_wire::{Tag, codec};
-use tokio::time::{sleep, timeout};
+use tallyfern_wire::{Height, Tag, codec};
 
 use crate::support::phone::{Channel, Uploader, junk};
 use crate::support::shapes::{ballast, reshaped};
-use crate::support::sockets::{Link, Site};
-
-/// Thirty blocks: six times the shortest claim window. `WAIT_S` sets another.
-fn patience() -> Duration {
-    Duration::from_secs(std::env::var("WAIT_S").map_or(60, |it| it.parse().unwrap()))
-}
-
-/// Publishes the breach, mines a block every 2 s, and says how soon a penalty was offered.
-async fn time_to_penalty(
-    site: &Site,
-    victim: &Channel,
-    mut others: Vec<Transaction>,
-) -> Option<Duration> {
-    others.push(victim.commitment(0));
-    site.publish(others).await;
-    let started = Instant::now();
-    let offered = async {
-        loop {
-            for _ in 0..40 {
-                if site.control.mempool_len().await.unwrap() > 0 {
-                    return;
-                }
-                sleep(Duration::from_millis(50)).await;
-            }
-            site.control.mine(1).await.unwrap();
-            if site.chain.coins(&victim.phone_key()).await.unwrap().iter().any(|it| it.amount > 0) {
-                return;
-            }
-        }
-    };
-    let took = timeout(patience(), offered).await.ok().map(|()| started.elapsed());
-    println!("a penalty after {took:?}");
-    took
-}
+use crate::support::sockets::{Link, until};
+use crate::{expect_penalty, site};
 
 fn empty(state: u64) -> Record {
     Record { bytes: Vec::new(), ..junk(state) }
 }
 
 /// The relay has filled the shelf of a channel with itself. It sends one frame of further records.
-async fn penalty_after_one_frame(is_sham_closed: bool) -> Option<Duration> {
-    let mut site = Site::new(&std::env::temp_dir(), 1, 150).await;
+async fn penalty_after_one_frame(is_sham_closed: bool) {
+    let mut site = site(1).await;
     // The usual 1,024 only take longer to fill.
     site.configs[0].max_ticket_mib = NonZeroU32::new(1);
     let channels = site.open_channels(2).await;
@@ -80,35 +48,44 @@ async fn penalty_after_one_frame(is_sham_closed: bool) -> Option<Duration> {
     }
     let records = Vec::from_iter(states.take(64).map(empty));
     let message = codec::encode(&sham.uploader(0).upload(&records).message);
-    sleep(Duration::from_secs(1)).await;
+    let (ask, finding) = ([sham.uploader(0).ask()], if is_sham_closed { Spent } else { Good });
+    until("it has read the block", async || link.exchange(&ask).await == [finding]).await;
     link.send_frames([message.repeat(MAX_FRAME_MESSAGES)]);
-    sleep(Duration::from_secs(1)).await;
-    time_to_penalty(&site, victim, Vec::new()).await
+    link.receive().await.expect("the tower has begun that frame");
+    site.publish(vec![victim.commitment(0)]).await;
+    expect_penalty(&site, victim).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn control_a_frame_of_refused_records_for_an_open_channel_holds_up_no_penalty() {
-    assert!(penalty_after_one_frame(false).await.is_some());
+    penalty_after_one_frame(false).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the tower is still in that frame")]
 async fn a_frame_of_refused_records_for_a_closed_channel_holds_up_no_penalty() {
-    assert!(penalty_after_one_frame(true).await.is_some(), "the tower is still in that frame");
+    penalty_after_one_frame(true).await;
 }
 
 const OTHERS_CHANNELS: usize = 2000;
 const FRAMES_IN_FLIGHT: usize = 4;
 
-/// Each frame adds an empty record to a shelf of the relay's own under each tag. The rest of it is
-/// questions with no proper key, so that the tower is never idle.
-async fn keep_uploading(mut link: Link, shelves: Vec<(Uploader, Parcel)>) {
+/// They have no proper key, so the tower can remember nothing of them.
+fn dear_questions(count: usize) -> Vec<u8> {
     let mut question = Uploader::new(Tag([0; 16]), 0, 0, 0).ask().message;
     if let ToTower::Ask { uploader, .. } = &mut question {
         *uploader = DhPublic([0; 32]);
     }
-    let questions = codec::encode(&question).repeat(MAX_FRAME_MESSAGES - shelves.len());
-    let (mut unanswered, mut sent_bytes, started) = (0, 0, Instant::now());
+    codec::encode(&question).repeat(count)
+}
+
+/// Each frame adds an empty record to a shelf of the relay's own under each tag. The rest of it is
+/// questions, so that the tower is never idle. It counts the answers that are from `height` on.
+async fn keep_uploading(
+    mut link: Link,
+    shelves: Vec<(Uploader, Parcel)>,
+    (height, answered): (Height, Arc<AtomicUsize>),
+) {
+    let (questions, mut unanswered) = (dear_questions(MAX_FRAME_MESSAGES - shelves.len()), 0);
     for state in 1.. {
         let upload = |(uploader, first): &(Uploader, Parcel)| {
             // Only a shelf's first stamp is checked.
@@ -117,21 +94,22 @@ async fn keep_uploading(mut link: Link, shelves: Vec<(Uploader, Parcel)>) {
             codec::encode(&uploader.seal(&parcel).message)
         };
         let frame = Vec::from_iter(shelves.iter().flat_map(upload).chain(questions.clone()));
-        sent_bytes += frame.len();
         link.send_frames([frame]);
         unanswered += MAX_FRAME_MESSAGES;
         while unanswered >= FRAMES_IN_FLIGHT * MAX_FRAME_MESSAGES {
-            unanswered -= link.receive().await.expect("the link stays up").len();
-        }
-        if state.is_multiple_of(100) {
-            println!("{:.1} MB/s", sent_bytes as f64 / 1e6 / started.elapsed().as_secs_f64());
+            let answers = link.receive().await.expect("the link stays up");
+            unanswered -= answers.len();
+            answered.fetch_add(
+                answers.iter().filter(|it| it.attestation.height >= height).count(),
+                Relaxed,
+            );
         }
     }
 }
 
 /// The relay writes itself tickets for the tags of other channels, which anybody reads off the chain.
-async fn penalty_during_uploads(are_closed: bool) -> Option<Duration> {
-    let site = Site::new(&std::env::temp_dir(), 1, 150).await;
+async fn penalty_during_uploads(are_closed: bool) {
+    let site = site(1).await;
     let channels = site.open_channels(1 + OTHERS_CHANNELS).await;
     let (victim, others) = channels.split_first().unwrap();
     if are_closed {
@@ -148,55 +126,69 @@ async fn penalty_during_uploads(are_closed: bool) -> Option<Duration> {
     let mut link = site.connect(0).await;
     link.exchange(&firsts).await;
     link.upload(&[victim.uploader(0).upload(&[victim.penalty(0)])]).await;
-    let uploads = tokio::spawn(keep_uploading(link, shelves));
-    sleep(Duration::from_secs(3)).await;
-    let took = time_to_penalty(&site, victim, Vec::new()).await;
+    let answered = Arc::new(AtomicUsize::new(0));
+    let uploads = tokio::spawn(keep_uploading(link, shelves, (0, answered.clone())));
+    until("a frame is answered", async || answered.load(Relaxed) >= MAX_FRAME_MESSAGES).await;
+    site.publish(vec![victim.commitment(0)]).await;
+    expect_penalty(&site, victim).await;
     // The tower is up and at the tip all along.
     let ask = [victim.uploader(0).ask()];
     assert!(!uploads.is_finished() && site.connect(0).await.exchange(&ask).await != [Good]);
     uploads.abort();
-    took
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
 async fn control_junk_for_open_channels_holds_up_no_penalty() {
-    assert!(penalty_during_uploads(false).await.is_some());
+    penalty_during_uploads(false).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
-#[should_panic(expected = "the breach was never looked up")]
 async fn junk_for_closed_channels_holds_up_no_penalty() {
-    assert!(penalty_during_uploads(true).await.is_some(), "the breach was never looked up");
+    penalty_during_uploads(true).await;
 }
 
-const DECOYS: usize = 20_000;
-/// Of five blocks.
-const SHORTEST_WINDOW: Duration = Duration::from_secs(10);
+const DECOYS: usize = 4000;
 
-/// The breach comes behind a mass of closes that have more outputs, as a claim would.
-async fn penalty_behind_decoys(is_link_busy: bool) -> Option<Duration> {
-    let site = Site::new(&std::env::temp_dir(), 1, 150).await;
+/// The breach comes behind a mass of closes that have more outputs, as a claim would. A lookup costs
+/// about what a question does, and with one step for each frame there would be 21 to a lookup.
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn one_relays_questions_do_not_hold_a_mass_of_closes_up_past_the_shortest_window() {
+    let site = site(1).await;
     let channels = site.open_channels(1 + DECOYS).await;
     let (victim, shams) = channels.split_first().unwrap();
     let decoys = shams.iter().map(|it| reshaped(it, |tx| tx.output.extend(vec![ballast(); 9])));
-    let decoys = Vec::from_iter(decoys);
+    let closes = Vec::from_iter(decoys.chain([victim.commitment(0)]));
     let _tower = site.start(0);
     let mut link = site.connect(0).await;
     link.upload(&[victim.uploader(0).upload(&[victim.penalty(0)])]).await;
-    let questions = is_link_busy.then(|| tokio::spawn(keep_uploading(link, Vec::new())));
-    let took = time_to_penalty(&site, victim, decoys).await;
-    questions.inspect(|it| it.abort());
-    took
+    let (height, answered) =
+        (site.chain.tip().await.unwrap().height + 1, Arc::new(AtomicUsize::new(0)));
+    let questions = tokio::spawn(keep_uploading(link, Vec::new(), (height, answered.clone())));
+    site.publish(closes).await;
+    until("a penalty is offered", async || site.control.mempool_len().await.unwrap() > 0).await;
+    let answered = answered.load(Relaxed);
+    assert!(!questions.is_finished() && answered < 10 * DECOYS, "{answered} questions came first");
+    questions.abort();
+    expect_penalty(&site, victim).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
-#[ignore = "it needs a release build"]
-async fn control_an_idle_tower_gets_through_a_mass_of_closes_within_the_shortest_window() {
-    assert!(penalty_behind_decoys(false).await.is_some_and(|took| took < SHORTEST_WINDOW));
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
-#[ignore = "it needs a release build"]
-async fn one_relays_questions_do_not_hold_a_mass_of_closes_up_past_the_shortest_window() {
-    assert!(penalty_behind_decoys(true).await.is_some_and(|took| took < SHORTEST_WINDOW));
+async fn one_relays_question_does_not_wait_behind_anothers_frames() {
+    const FRAMES: usize = 100;
+    let site = site(1).await;
+    let _tower = site.start(0);
+    let (mut busy, mut other) = (site.connect_as(0, 0).await, site.connect_as(1, 0).await);
+    busy.send_frames(vec![dear_questions(MAX_FRAME_MESSAGES); FRAMES]);
+    let (mut answered, ask) = (0, [Uploader::new(Tag([1; 16]), 1, 1, 0).ask()]);
+    // By then the rest has arrived.
+    while answered < 3 * MAX_FRAME_MESSAGES {
+        answered += busy.receive().await.unwrap().len();
+    }
+    let count = async {
+        loop {
+            answered += busy.receive().await.unwrap().len();
+            assert!(answered < FRAMES / 2 * MAX_FRAME_MESSAGES, "the other still waits");
+        }
+    };
+    tokio::select! { biased; _ = other.exchange(&ask) => {}, () = count => {} }
 }

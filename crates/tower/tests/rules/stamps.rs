@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tallyfern_tower::{Copies, FromMate, Input, MemoryStore, Page, Quotas, ShelfName, Writer};
+use tallyfern_tower::{Copies, FromMate, MemoryStore, Page, Quotas, ShelfName, Writer};
 use tallyfern_wire::envelope::Finding::{Denied, Good};
 use tallyfern_wire::envelope::Record;
 use tallyfern_wire::stamp::{Claim, RecordHash, Run};
@@ -24,7 +24,7 @@ fn plant(rig: &mut Rig, channel: &Channel, record: Record) {
 fn store_unstamped(rig: &mut Rig, tower: usize, phone: &Uploader, items: Vec<Record>) {
     let name = ShelfName { tag: phone.ticket.tag, writer: Writer::Uploader(phone.ticket.uploader) };
     let copies = Copies::Unstamped(RelayId(0), Page { items, resume: None });
-    rig.tell(tower, Input::Salvaged(name, copies));
+    rig.nodes[tower].tower.as_mut().unwrap().salvage(&name, &copies).unwrap();
     rig.settle();
 }
 

@@ -1,0 +1,150 @@
+//! Frames that wait for the tower. Whoever has had the least of its time goes next.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tallyfern_net::ConnectionId;
+use tallyfern_wire::frame::{self, Frames};
+use tallyfern_wire::tower::ToTower;
+
+use crate::tower::Role;
+
+/// A relay's frame that is larger is served in parts. Few of an honest relay's are.
+const WHOLE_FRAME_BYTES: usize = 16 << 10;
+/// Past this, the party with the most waiting loses it all, and sends it again on new links.
+const ROOM_BYTES: usize = 64 << 20;
+const FRAME_OVERHEAD_BYTES: usize = 64;
+
+/// All phones are one party, as anybody can be any number of them.
+#[derive(Default)]
+pub(super) struct Lobby {
+    parties: BTreeMap<ConnectionId, Role>,
+    lines: BTreeMap<Role, Line>,
+    bytes: usize,
+    /// What the party that was last served had used. One that comes back has saved up no more.
+    level: Duration,
+}
+
+#[derive(Default)]
+struct Line {
+    frames: VecDeque<Waiting>,
+    bytes: usize,
+    used: Duration,
+}
+
+struct Waiting {
+    from: ConnectionId,
+    frame: Vec<u8>,
+    is_part: bool,
+}
+
+impl Waiting {
+    fn bytes(&self) -> usize {
+        FRAME_OVERHEAD_BYTES + self.frame.len()
+    }
+}
+
+impl Lobby {
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
+    pub fn open(&mut self, connection: ConnectionId, party: Role) {
+        self.parties.insert(connection, party);
+    }
+
+    /// What it has sent is dropped too. Nobody could be told the answers.
+    pub fn close(&mut self, connection: ConnectionId) {
+        self.parties.remove(&connection);
+    }
+
+    /// Returns the connections that have lost frames, which must be closed.
+    pub fn push(&mut self, from: ConnectionId, frame: Vec<u8>) -> BTreeSet<ConnectionId> {
+        let Some(&party) = self.parties.get(&from) else { return BTreeSet::new() };
+        let (line, waiting) =
+            (self.lines.entry(party).or_default(), Waiting { from, frame, is_part: false });
+        line.used = line.used.max(self.level);
+        line.bytes += waiting.bytes();
+        self.bytes += waiting.bytes();
+        line.frames.push_back(waiting);
+        if self.bytes <= ROOM_BYTES {
+            return BTreeSet::new();
+        }
+        let longest = self.lines.values_mut().max_by_key(|line| line.bytes).expect("just added to");
+        self.bytes -= std::mem::take(&mut longest.bytes);
+        std::mem::take(&mut longest.frames).into_iter().map(|waiting| waiting.from).collect()
+    }
+
+    /// Follow it with [`Self::charge`].
+    pub fn pop(&mut self) -> Option<(Role, ConnectionId, Vec<u8>)> {
+        loop {
+            let waiting = self.lines.iter_mut().filter(|(_, line)| !line.frames.is_empty());
+            let (&party, line) = waiting.min_by_key(|(_, line)| line.used)?;
+            let mut next = line.frames.pop_front()?;
+            self.level = line.used;
+            line.bytes -= next.bytes();
+            self.bytes -= next.bytes();
+            if !self.parties.contains_key(&next.from) {
+                continue;
+            }
+            let is_large = !next.is_part && next.frame.len() > WHOLE_FRAME_BYTES;
+            if is_large && matches!(party, Role::Relay(_)) {
+                let mut parts = split(next.frame).into_iter();
+                next.frame = parts.next().unwrap_or_default();
+                for frame in parts.rev() {
+                    let part = Waiting { from: next.from, frame, is_part: true };
+                    line.bytes += part.bytes();
+                    self.bytes += part.bytes();
+                    line.frames.push_front(part);
+                }
+            }
+            return Some((party, next.from, next.frame));
+        }
+    }
+
+    pub fn charge(&mut self, party: Role, time: Duration) {
+        self.lines.entry(party).or_default().used += time;
+    }
+}
+
+/// Nonsense stays whole, for the tower to refuse.
+fn split(frame: Vec<u8>) -> Vec<Vec<u8>> {
+    let Ok(messages) = frame::messages::<ToTower>(&frame) else { return vec![frame] };
+    let mut parts = Frames::small();
+    messages.iter().for_each(|message| parts.push(message));
+    parts.take().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_wire::RelayId;
+
+    use super::*;
+
+    fn lobby_of_two_relays() -> Lobby {
+        let mut lobby = Lobby::default();
+        (0..2).for_each(|it| lobby.open(ConnectionId(it.into()), Role::Relay(RelayId(it))));
+        lobby
+    }
+
+    #[test]
+    fn a_relay_whose_frames_take_ten_times_as_long_has_a_tenth_as_many_served() {
+        let (mut lobby, mut served) = (lobby_of_two_relays(), [0; 2]);
+        (0..400).for_each(|it| assert!(lobby.push(ConnectionId(it % 2), vec![1]).is_empty()));
+        for _ in 0..110 {
+            let (party, ConnectionId(from), _) = lobby.pop().unwrap();
+            lobby.charge(party, Duration::from_millis(if from == 0 { 10 } else { 1 }));
+            served[from as usize] += 1;
+        }
+        assert_eq!(served, [10, 100]);
+    }
+
+    #[test]
+    fn the_relay_that_has_filled_the_room_loses_its_link_and_not_the_next_to_come() {
+        let mut lobby = lobby_of_two_relays();
+        assert!(lobby.push(ConnectionId(0), vec![0; ROOM_BYTES - FRAME_OVERHEAD_BYTES]).is_empty());
+        assert_eq!(lobby.push(ConnectionId(1), vec![1]), [ConnectionId(0)].into());
+        assert!(matches!(lobby.pop(), Some((_, ConnectionId(1), _))));
+        assert!(lobby.pop().is_none() && lobby.is_empty());
+    }
+}
