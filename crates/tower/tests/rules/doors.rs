@@ -37,7 +37,6 @@ fn control_a_phone_uploads_directly_beside_78_strangers() {
 }
 
 #[test]
-#[should_panic(expected = "its link was closed")]
 fn strangers_questions_do_not_shut_out_a_phones_direct_upload() {
     assert_eq!(direct_upload_after(79), Some(Good), "R19: its link was closed");
 }
@@ -63,7 +62,19 @@ fn control_a_ticket_with_one_stamp_key_leaves_the_relay_its_quota() {
 }
 
 #[test]
-#[should_panic(expected = "left: Full")]
 fn one_ticket_cannot_fill_a_relays_quota() {
     assert_eq!(upload_after_one_ticket_with(120), Good);
+}
+
+/// A relay gives a ticket with each new channel, funded or not.
+#[test]
+#[should_panic(expected = "left: Full")]
+fn many_tickets_cannot_fill_a_relays_quota() {
+    let mut rig = Rig::with_quotas(1, QUOTAS);
+    for number in 0..120 {
+        let phone = Uploader::new(Tag([number; 16]), 100 + usize::from(number), 0, 0);
+        (0..).find(|&state| rig.ask(0, &phone.upload(&[junk(state)])) != Good);
+    }
+    let channel = rig.open_channel();
+    assert_eq!(rig.upload(0, &channel, &[channel.penalty(0)]), Good);
 }
