@@ -69,7 +69,9 @@ impl Scrub {
             let version = self.keyspaces[keyspace].tree.current_version();
             if let Some(table) = version.iter_tables().find(|it| it.id() == id) {
                 let (path, checksum) = (table.path.to_path_buf(), table.checksum().into_u128());
-                self.reading = Some(Reading::open(path, checksum)?);
+                // After a want of descriptors, the next step tries it again.
+                let opened = Reading::open(path, checksum);
+                self.reading = Some(opened.inspect_err(|_| self.unread.push((keyspace, id)))?);
             }
         }
         Ok(self.reading.take())

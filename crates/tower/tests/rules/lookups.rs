@@ -31,7 +31,7 @@ fn one_step_finds_a_breach_behind_more_second_looks_than_a_step_takes() {
     let closed = Vec::from_iter((0..200).map(|_| rig.open_channel()));
     let victim = rig.open_channel();
     rig.cover(&victim, &[victim.penalty(0)]);
-    closed.iter().for_each(|it| _ = rig.ledger.force(it.commitment(0)).unwrap());
+    closed.iter().for_each(|it| rig.ledger.force(it.commitment(0)).unwrap());
     rig.mine(1);
     rig.ledger.force(victim.commitment(0)).unwrap();
     rig.ledger.mine(1);
