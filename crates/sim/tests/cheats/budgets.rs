@@ -175,9 +175,8 @@ fn assert_guarded_after_junk(stamp_seed: fn(u8) -> u8) {
     );
 }
 
-/// The quota of a ticket is counted for each shelf, and a new stamp key makes a new shelf.
+/// The quota of a ticket is counted for each shelf, so a new stamp key must not make a new one.
 #[test]
-#[should_panic(expected = "and no tower takes another phone's record")]
 fn one_ticket_cannot_fill_its_relays_quota() {
     assert_guarded_after_junk(|seed| seed);
 }
