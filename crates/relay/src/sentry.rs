@@ -10,17 +10,19 @@ use crate::table::{Table, read_record};
 use crate::{Input, LoadError, Output, Prefix, Relay, Settings};
 
 /// A relay's logic on a replica's own copy of the records, which may be old. It writes nothing and
-/// broadcasts only penalties, which are right however old the copy is.
+/// broadcasts only penalties, which are right however old the copy is. They are also right if it is too
+/// new, so it has all of the replica's log: the last revocations may not have been applied.
 pub struct Sentry(Relay);
 
 impl Sentry {
-    /// The last block that the relay has committed to this replica.
+    /// The last block that the relay has written to this replica.
     pub fn committed_cursor(state: &StateView) -> Result<Cursor, LoadError> {
-        let table: Table<(), Cursor> = Table::load(state, Prefix::Cursor)?;
+        let table: Table<(), Cursor> = Table::load(&state.with_unapplied()?, Prefix::Cursor)?;
         Ok(table.get(&()).copied().unwrap_or_else(Cursor::genesis))
     }
 
     pub fn load(settings: Settings, state: &StateView) -> Result<Self, LoadError> {
+        let state = state.with_unapplied()?;
         // A penalty needs no record of a payment, but the preimage of a lock on a trunk is of use.
         let is_active = |(_, value): &(Bytes, Bytes)| {
             !read_record::<Mail>(value).is_ok_and(|mail| mail.is_resting())

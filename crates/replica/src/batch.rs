@@ -1,5 +1,7 @@
 //! The limits of a batch, and how it becomes log entries.
 
+use bytes::Bytes;
+
 use crate::Batch;
 
 pub const MAX_KEY_BYTES: usize = 1024;
@@ -7,8 +9,8 @@ pub const MAX_VALUE_BYTES: usize = 32 << 20;
 
 /// These begin the parts of a batch that takes several log entries. A batch cannot begin so: that
 /// would be the length of a key far too long.
-pub(crate) const PART: [u8; 3] = [0xff, 0xff, 0];
-pub(crate) const LAST_PART: [u8; 3] = [0xff, 0xff, 1];
+const PART: [u8; 3] = [0xff, 0xff, 0];
+const LAST_PART: [u8; 3] = [0xff, 0xff, 1];
 
 /// Log entries of about `entry_bytes` at most. More batches may be appended to the last.
 pub(crate) fn into_entries(batch: Batch, entry_bytes: usize) -> Vec<Vec<u8>> {
@@ -20,4 +22,27 @@ pub(crate) fn into_entries(batch: Batch, entry_bytes: usize) -> Vec<Vec<u8>> {
     let entry =
         |(number, part)| [if number < count { &PART[..] } else { &LAST_PART }, part].concat();
     (1..).zip(encoded.chunks(entry_bytes)).map(entry).collect()
+}
+
+/// Makes batches of log entries again.
+#[derive(Default)]
+pub(crate) struct Parts {
+    term: u64,
+    joined: Vec<u8>,
+}
+
+impl Parts {
+    /// A batch in parts comes with its last, or never if its leader fell before that.
+    pub fn join(&mut self, term: u64, entry: Bytes) -> Option<Bytes> {
+        let earlier = std::mem::take(self);
+        let mut joined = if earlier.term == term { earlier.joined } else { Vec::new() };
+        if let Some(part) = entry.strip_prefix(&PART) {
+            joined.extend_from_slice(part);
+            *self = Self { term, joined };
+            return None;
+        }
+        let Some(part) = entry.strip_prefix(&LAST_PART) else { return Some(entry) };
+        joined.extend_from_slice(part);
+        Some(joined.into())
+    }
 }

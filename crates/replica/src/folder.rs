@@ -1,7 +1,8 @@
 //! Giving up a damaged store, so that the replica starts empty and copies the others' state.
 
 use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::Path;
 
 use tallyfern_disk::aside;
 
@@ -11,6 +12,8 @@ use crate::{Config, Error};
 const CONDEMNED: &str = "condemned";
 /// An empty file. It outlasts restarts until the new store holds all that the old one may have.
 const REFILLING: &str = "refilling";
+/// A file that the operator makes when two stores are lost. It counts until the replica has recovered.
+pub(crate) const GO_ON: &str = "go-on";
 /// A disk that spoils one store after another must not be filled with them.
 const MAX_SET_ASIDE: usize = 3;
 
@@ -33,7 +36,8 @@ impl Config {
 pub(crate) fn set_aside_if_condemned(data_dir: &Path) -> Result<(), Error> {
     let condemned = data_dir.join(CONDEMNED);
     if condemned.is_dir() {
-        File::create(refill_mark(data_dir))?;
+        File::create(data_dir.join(REFILLING))?;
+        remove_if_there(&data_dir.join(GO_ON))?;
         File::open(data_dir)?.sync_all()?;
         aside::move_files(data_dir, &condemned).map_err(|it| Error::in_folder(it, data_dir))?;
         let folder = aside::put(data_dir, &condemned)?;
@@ -42,6 +46,19 @@ pub(crate) fn set_aside_if_condemned(data_dir: &Path) -> Result<(), Error> {
     Ok(())
 }
 
-pub(crate) fn refill_mark(data_dir: &Path) -> PathBuf {
-    data_dir.join(REFILLING)
+pub(crate) fn is_refilling(data_dir: &Path) -> bool {
+    data_dir.join(REFILLING).exists()
+}
+
+pub(crate) fn is_to_go_on(data_dir: &Path) -> bool {
+    data_dir.join(GO_ON).exists()
+}
+
+/// For a replica that has recovered.
+pub(crate) fn remove_marks(data_dir: &Path) -> io::Result<()> {
+    [GO_ON, REFILLING].iter().try_for_each(|name| remove_if_there(&data_dir.join(name)))
+}
+
+fn remove_if_there(file: &Path) -> io::Result<()> {
+    if file.exists() { fs::remove_file(file) } else { Ok(()) }
 }

@@ -11,6 +11,8 @@ use crate::{Batch, Error};
 const FORMAT_VERSION: u8 = 2;
 
 const HEADER_KEY: &[u8] = b"h";
+/// Present while `Header::is_emptied` is true.
+const EMPTIED_KEY: &[u8] = b"e";
 const LOG: u8 = b'l';
 const STATE: u8 = b's';
 pub(crate) const PREFIX_BYTES: usize = 9;
@@ -60,6 +62,9 @@ pub(crate) struct Header {
     pub newest_copy: u64,
     /// Copies below this one, except the live one, have been deleted.
     pub swept_below: u64,
+    /// It began empty in a group that had a log, and has not recovered since.
+    #[serde(skip)]
+    pub is_emptied: bool,
 }
 
 impl Header {
@@ -81,11 +86,19 @@ impl Header {
         } else if header.identity != identity {
             Err(Error::Foreign(format!("the replica with index {index} in a group of {size}")))
         } else {
-            Ok(header)
+            Ok(Self { is_emptied: view.get(EMPTIED_KEY)?.is_some(), ..header })
         }
     }
 
-    pub fn write(&self, batch: &mut Batch) {
+    /// Its disk may have been lost, with promises that it knows nothing of.
+    pub fn is_blank(&self) -> bool {
+        self.is_emptied || (self.term, self.vote, self.last.index) == (0, 0, 0)
+    }
+
+    pub fn write(&self, stored: &Self, batch: &mut Batch) {
+        if self.is_emptied != stored.is_emptied {
+            batch.push((EMPTIED_KEY, self.is_emptied.then_some(&[])));
+        }
         batch.push((HEADER_KEY, Some(&codec::encode_versioned(FORMAT_VERSION, self))));
     }
 }
@@ -93,6 +106,11 @@ impl Header {
 /// Holds the entry's term, then its batch.
 pub(crate) fn log_key(index: u64) -> Vec<u8> {
     [&[LOG][..], &index.to_be_bytes()].concat()
+}
+
+pub(crate) fn split_entry(value: &[u8]) -> Result<(u64, &[u8]), Error> {
+    let (term, data) = value.split_first_chunk().ok_or_else(|| Error::damaged("a short entry"))?;
+    Ok((u64::from_be_bytes(*term), data))
 }
 
 pub(crate) fn state_key(copy: u64, key: &[u8]) -> Vec<u8> {

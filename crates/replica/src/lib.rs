@@ -5,6 +5,7 @@ mod driver;
 mod error;
 mod folder;
 mod layout;
+mod logged;
 mod machine;
 mod state;
 pub mod store;

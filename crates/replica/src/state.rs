@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use crate::layout::{Header, PREFIX_BYTES, state_key};
+use crate::logged::Logged;
 use crate::store::{Bytes, MemoryStore, Store, View};
 use crate::{Batch, Error, MAX_KEY_BYTES};
 
@@ -16,6 +17,12 @@ impl StateView {
     /// What the replica that owns `store` has applied. It need not be running.
     pub fn of(store: &dyn Store) -> Self {
         Self(store.view().into(), Arc::default())
+    }
+
+    /// With the rest of the replica's log applied too. That may never commit, so act only on what
+    /// proves itself.
+    pub fn with_unapplied(&self) -> Result<Self, Error> {
+        Ok(Self(Arc::new(Logged::read(self.0.clone(), self.header()?)?), self.1.clone()))
     }
 
     /// The term of the leader that last changed it.

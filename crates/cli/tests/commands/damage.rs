@@ -119,7 +119,12 @@ fn an_only_replica_reports_its_damage_and_keeps_its_store() {
     shell.sync_until("alice", |it| it["spendable"] == 1_000_000);
 }
 
-/// Stops both followers of relay 0 while `lose` runs. Once back, they must serve without the leader.
+fn start_in_vain(shell: &Rehearsal, nodes: &[String; 2]) {
+    shell.feed(&format!("deploy start {} --wait 3", nodes.join(" ")), "").unwrap_err();
+}
+
+/// Stops both followers of relay 0, which `lose` starts again. They must wait for their operator,
+/// and then serve without the leader.
 fn lose_two_stores(lose: impl FnOnce(&Rehearsal, &[String; 2])) {
     let shell = Rehearsal::start("--block-ms 200");
     let bob = shell.alice_and_bob();
@@ -128,8 +133,11 @@ fn lose_two_stores(lose: impl FnOnce(&Rehearsal, &[String; 2])) {
     let nodes = [1, 2].map(|place| format!("relay-0.{}", (leader + place) % 3));
     shell.ok(&format!("deploy stop {} --force", nodes.join(" ")));
     lose(&shell, &nodes);
-    shell.ok(&format!("deploy start {}", nodes.join(" ")));
+    shell.fails("wallet sync -w alice --wait 3", 1, "did not finish");
+    let marker = data_dir(&shell, &nodes[0]).join("go-on");
+    fs::write(&marker, []).unwrap();
     wait_for_status(&shell, &["All is well"]);
+    assert!(!marker.exists());
     shell.ok(&format!("deploy stop relay-0.{leader}"));
     shell.ok(&format!("wallet pay -w alice {bob} 7 --wait 90"));
     shell.sync_until("bob", |it| it["spendable"] == 1_002_507);
@@ -138,21 +146,18 @@ fn lose_two_stores(lose: impl FnOnce(&Rehearsal, &[String; 2])) {
 #[test]
 fn with_two_stores_damaged_the_relay_waits_until_its_operator_goes_on_from_the_third() {
     lose_two_stores(|shell, nodes| {
-        let both = nodes.join(" ");
         nodes.iter().for_each(|node| flip(&data_dir(shell, node).join(LOG), 100));
-        shell.feed(&format!("deploy start {both} --wait 3"), "").unwrap_err();
+        start_in_vain(shell, nodes);
         for node in nodes {
             wait_for_status(shell, &[&format!("{node} has set a damaged store aside")]);
         }
-        shell.fails("wallet sync -w alice --wait 3", 1, "did not finish");
-        shell.ok(&format!("deploy stop {both} --force"));
-        nodes.iter().for_each(|it| fs::remove_file(data_dir(shell, it).join("refilling")).unwrap());
     });
 }
 
 #[test]
-fn with_two_stores_emptied_the_relay_goes_on_from_the_third() {
+fn with_two_stores_emptied_the_relay_waits_until_its_operator_goes_on_from_the_third() {
     lose_two_stores(|shell, nodes| {
         nodes.iter().for_each(|node| fs::remove_dir_all(data_dir(shell, node)).unwrap());
+        start_in_vain(shell, nodes);
     });
 }

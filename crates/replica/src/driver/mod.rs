@@ -189,8 +189,8 @@ async fn run(
 ) -> Result<(), Error> {
     let run = rand::random();
     let mut machine = Machine::new(identity(&config), store, run, Tuning::default())?;
-    let mut refill_mark = Some(folder::refill_mark(&config.data_dir)).filter(|it| it.exists());
-    if refill_mark.is_some() {
+    let mut may_have_marks = machine.is_recovering();
+    if folder::is_refilling(&config.data_dir) {
         machine.begin_refill();
     }
     standing.send_replace(machine.standing());
@@ -215,9 +215,14 @@ async fn run(
                 if let Ok(cause) = disk.damage.try_recv() {
                     note_damage(&mut machine, &mut damage, cause);
                 }
-                if let Some(mark) = refill_mark.take_if(|_| !machine.is_recovering()) {
-                    // If it stays, the next start is only more careful.
-                    let _ = std::fs::remove_file(mark);
+                if machine.is_recovering() {
+                    if folder::is_to_go_on(&config.data_dir) {
+                        machine.go_on_from_third();
+                    }
+                } else if std::mem::take(&mut may_have_marks) {
+                    // If they stay, `refilling` only makes the next start more careful, and `go-on`
+                    // goes with the store.
+                    let _ = folder::remove_marks(&config.data_dir);
                 }
                 standing.send_replace(machine.standing());
                 links.dial_missing();

@@ -73,7 +73,7 @@ impl Machine {
         self.others().for_each(|peer| self.send(peer, Body::Query));
     }
 
-    /// `None` for a peer that has sent a query, and so has troubles of its own by now.
+    /// `None` for a peer that has sent a query or lost its link, and so may have troubles of its own.
     pub(super) fn hear_of_health(&mut self, peer: usize, status: Option<Status>) {
         if let Some(Damage { answers, .. }) = &mut self.damage {
             // One that has said that it is damaged keeps asking.

@@ -78,6 +78,7 @@ impl Machine {
     /// The link to `peer` has closed. This only saves time: silence has the same effect.
     pub fn link_closed(&mut self, peer: usize) {
         self.abort_transfer(peer);
+        self.hear_of_health(peer, None);
         self.watch.on_link_closed(peer);
         self.node.report_unreachable(raft_id(peer));
         if self.node.raft.leader_id == raft_id(peer) {

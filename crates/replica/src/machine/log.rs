@@ -8,8 +8,8 @@ use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use tallyfern_disk::changes;
 
-use crate::batch::{LAST_PART, PART};
-use crate::layout::{Header, Identity, Position, log_key, state_key};
+use crate::batch::Parts;
+use crate::layout::{Header, Identity, Position, log_key, split_entry, state_key};
 use crate::store::Store;
 use crate::{Batch, Error, StateView};
 
@@ -46,8 +46,8 @@ pub(super) struct Log {
     applied: (Position, Gathered),
     slots: VecDeque<Slot>,
     total_bytes: usize,
-    /// The committed parts of a batch whose last part is still to come, and their term.
-    parts: (u64, Vec<u8>),
+    /// The committed parts of a batch whose last part is still to come.
+    parts: Parts,
     /// The copy of the state that a snapshot is being received into.
     incoming_copy: Option<u64>,
     /// Set while writes to a retired copy may still be missing from the store.
@@ -117,6 +117,11 @@ impl Log {
         (self.header.term, self.header.vote) = (term, vote);
     }
 
+    /// Tells whether that is a change.
+    pub fn set_emptied(&mut self, is_emptied: bool) -> bool {
+        std::mem::replace(&mut self.header.is_emptied, is_emptied) != is_emptied
+    }
+
     /// Replaces this entry and all later ones.
     pub fn append(&mut self, Entry { term, index, data, .. }: Entry) {
         self.truncate_from(index);
@@ -134,23 +139,9 @@ impl Log {
         }
     }
 
-    /// A batch in parts is applied with its last, or never if its leader fell before that.
     pub fn apply(&mut self, entry: &Entry) {
-        let (term, parts) = std::mem::take(&mut self.parts);
-        let mut parts = if term == entry.term { parts } else { Vec::new() };
-        if let Some(part) = entry.data.strip_prefix(&PART) {
-            parts.extend_from_slice(part);
-            self.parts = (entry.term, parts);
-            return;
-        }
+        let Some(batch) = self.parts.join(entry.term, entry.data.clone()) else { return };
         self.applied.0 = Position { term: entry.term, index: entry.index };
-        let batch = match entry.data.strip_prefix(&LAST_PART) {
-            Some(part) => {
-                parts.extend_from_slice(part);
-                parts.into()
-            }
-            None => entry.data.clone(),
-        };
         self.applied.1.bytes += batch.len();
         self.applied.1.batches.push(batch);
     }
@@ -195,7 +186,7 @@ impl Log {
     pub fn take_write(&mut self) -> Batch {
         self.retired_a_copy = false;
         self.writing = self.header.clone();
-        self.header.write(&mut self.unwritten);
+        self.header.write(&self.stored, &mut self.unwritten);
         std::mem::take(&mut self.unwritten)
     }
 
@@ -282,11 +273,6 @@ impl Log {
         }
         Ok(())
     }
-}
-
-fn split_entry(value: &[u8]) -> Result<(u64, &[u8]), Error> {
-    let (term, data) = value.split_first_chunk().ok_or_else(|| Error::damaged("a short entry"))?;
-    Ok((u64::from_be_bytes(*term), data))
 }
 
 fn missing_entry(index: u64) -> Error {

@@ -40,12 +40,18 @@ pub(super) enum Health {
     Sound,
     /// It has found damage in its store, and waits until it can be spared.
     Damaged,
-    /// It is recovering, on a store that has a log.
+    /// It is recovering, on a store with which it has taken part before.
     Restarted,
-    /// It is recovering, and started with no log: it is new, or has been replaced.
+    /// It is recovering, and its store began empty: it is new, or has been replaced.
     Blank,
     /// It is recovering, and has given up a damaged store.
     Refilling,
+}
+
+impl Health {
+    pub fn has_lost_store(self) -> bool {
+        matches!(self, Self::Blank | Self::Refilling)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

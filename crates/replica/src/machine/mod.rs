@@ -131,7 +131,7 @@ impl Machine {
         identity.check()?;
         let Identity { index, size, .. } = identity;
         let log = Log::open(store, identity)?;
-        let recovery = (size > 1).then(|| Recovery::new(log.stored().last));
+        let recovery = (size > 1).then(|| Recovery::new(log.stored()));
         let config = raft::Config {
             id: raft_id(index),
             applied: log.applied().index,
@@ -200,12 +200,14 @@ impl Machine {
             tracing::warn!(peer, "dropped a malformed message from a replica");
             return Ok(());
         };
-        if from_run != self.peers[peer].run {
+        let is_known_run = from_run == self.peers[peer].run;
+        if !is_known_run {
             self.meet_run(peer, from_run)?;
         }
         match body {
             Body::Status(status) if to_run == self.run => {
-                self.hear_of_health(peer, Some(status));
+                // It may be a late word of a run that has ended.
+                self.hear_of_health(peer, is_known_run.then_some(status));
                 self.receive_status(peer, status);
             }
             Body::Status(_) => {}

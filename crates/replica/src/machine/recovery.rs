@@ -7,13 +7,17 @@ use raft::eraftpb::{Message, MessageType};
 
 use super::message::{Body, Health, Status};
 use super::{ELECTION_TICKS, Machine};
-use crate::layout::Position;
+use crate::folder::GO_ON;
+use crate::layout::{Header, Position};
 
 const QUERY_EVERY_TICKS: u64 = 2;
 const WARN_EVERY_TICKS: u64 = 200;
 
 pub(super) struct Recovery {
     health: Health,
+    /// Its operator takes the loss of what the one store that is left may lack.
+    goes_on_from_third: bool,
+    is_one_of_two_lost: bool,
     /// The latest answer of each replica.
     answers: [Option<Status>; 3],
     /// Known once both others have answered.
@@ -29,16 +33,27 @@ struct Goal {
 }
 
 impl Recovery {
-    pub fn new(last: Position) -> Self {
-        let health = if last.index == 0 { Health::Blank } else { Health::Restarted };
-        Self { health, answers: Default::default(), goal: None }
+    pub fn new(stored: &Header) -> Self {
+        let health = if stored.is_blank() { Health::Blank } else { Health::Restarted };
+        Self {
+            health,
+            goes_on_from_third: false,
+            is_one_of_two_lost: false,
+            answers: Default::default(),
+            goal: None,
+        }
     }
 
-    /// Of two lost disks, each may have been the only witness of the other's promises. Two blank
-    /// ones must believe each other all the same, or no group could begin.
-    fn believes(&self, other: Health) -> bool {
-        use Health::{Blank, Refilling};
-        !matches!((self.health, other), (Refilling, Refilling | Blank) | (Blank, Refilling))
+    /// Of two lost disks, each may have been the only witness of the other's promises.
+    fn believes(&self, other: &Status) -> bool {
+        !self.health.has_lost_store() || !other.health.has_lost_store() || self.goes_on_from_third
+    }
+
+    /// Blank replicas must believe each other then, or no group could begin. It goes by their logs,
+    /// as one stops being blank before the others.
+    fn is_new_group(&self, own_last: Position, others: [Status; 2]) -> bool {
+        let is_new = |health, last: Position| health != Health::Refilling && last.index == 0;
+        is_new(self.health, own_last) && others.iter().all(|it| is_new(it.health, it.last))
     }
 
     /// Until then it takes no part in Raft: it could follow a leader that it helped depose.
@@ -72,6 +87,13 @@ impl Machine {
         }
     }
 
+    /// With two stores lost, it copies the third, which may lack the last commits.
+    pub fn go_on_from_third(&mut self) {
+        if let Some(recovery) = &mut self.recovery {
+            recovery.goes_on_from_third = true;
+        }
+    }
+
     pub(super) fn health(&self) -> Health {
         let recovered = if self.damage.is_some() { Health::Damaged } else { Health::Sound };
         self.recovery.as_ref().map_or(recovered, |it| it.health)
@@ -81,10 +103,16 @@ impl Machine {
         let Some(recovery) = &self.recovery else { return };
         // With no leader it asks again, as the log that it waits for may have been overwritten.
         let stuck = !recovery.has_heard_both() || self.node.raft.election_elapsed > ELECTION_TICKS;
-        if stuck && self.ticks.is_multiple_of(WARN_EVERY_TICKS) {
+        let warns = stuck && self.ticks.is_multiple_of(WARN_EVERY_TICKS);
+        if warns && recovery.is_one_of_two_lost {
             tracing::warn!(
-                "this replica cannot rejoin until both others are up and reachable, and at most one \
-                 store is lost; if one is gone for good, start an empty one under its index"
+                "two replicas have lost their stores, and the third may lack the last commits; to go \
+                 on from it all the same, make a file `{GO_ON}` in this replica's data folder"
+            );
+        } else if warns {
+            tracing::warn!(
+                "this replica cannot rejoin until both others are up and reachable; if one is gone \
+                 for good, start an empty one under its index"
             );
         }
         if stuck && self.ticks.is_multiple_of(QUERY_EVERY_TICKS) {
@@ -99,16 +127,29 @@ impl Machine {
     }
 
     pub(super) fn receive_status(&mut self, peer: usize, status: Status) {
-        let Some(recovery) = self.recovery.as_mut().filter(|it| it.believes(status.health)) else {
-            return;
-        };
-        recovery.answers[peer] = Some(status);
-        let mut answers = recovery.answers.iter().flatten();
+        let Some(recovery) = &mut self.recovery else { return };
+        // What it said before it lost its store still holds.
+        if recovery.believes(&status)
+            || recovery.answers[peer].is_none_or(|it| !recovery.believes(&it))
+        {
+            recovery.answers[peer] = Some(status);
+        }
+        let mut answers = recovery.answers.into_iter().flatten();
         let (Some(one), Some(other)) = (answers.next(), answers.next()) else { return };
+        let is_new_group = recovery.is_new_group(self.node.store().stored().last, [one, other]);
+        recovery.is_one_of_two_lost =
+            !is_new_group && ![one, other].iter().all(|it| recovery.believes(it));
+        if recovery.is_one_of_two_lost {
+            return;
+        }
         let last = one.last.max(other.last);
         if let Some(goal) = &mut recovery.goal {
             goal.last = last;
             return;
+        }
+        // So that a restart with half of the log does not make it a witness.
+        if recovery.health.has_lost_store() && !is_new_group {
+            self.node.mut_store().set_emptied(true);
         }
         let raft = &mut self.node.raft;
         let term = raft.term.max(one.term).max(other.term);
@@ -123,12 +164,19 @@ impl Machine {
         let Some(Recovery { goal: Some(goal), .. }) = self.recovery else { return };
         let stored = self.node.store().stored();
         let has_voted = stored.vote != raft::INVALID_ID;
-        if stored.last >= goal.last && (stored.term, has_voted) >= (goal.term, true) {
-            tracing::info!(term = stored.term, entry = stored.last.index, "replica recovered");
-            self.recovery = None;
-            if self.node.raft.leader_id == raft::INVALID_ID {
-                self.hasten_election();
+        if stored.last < goal.last || (stored.term, has_voted) < (goal.term, true) {
+            return;
+        }
+        if stored.is_emptied {
+            if self.node.mut_store().set_emptied(false) {
+                self.next_sync.get_or_insert_default();
             }
+            return;
+        }
+        tracing::info!(term = stored.term, entry = stored.last.index, "replica recovered");
+        self.recovery = None;
+        if self.node.raft.leader_id == raft::INVALID_ID {
+            self.hasten_election();
         }
     }
 }

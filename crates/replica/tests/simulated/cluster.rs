@@ -45,7 +45,7 @@ struct Leader {
 
 pub struct Process {
     pub machine: Machine,
-    next_tick_ms: u64,
+    pub next_tick_ms: u64,
     pub paused_until_ms: u64,
     write: Option<(u64, Write)>,
     leader: Option<Leader>,

@@ -17,8 +17,6 @@ struct Site {
     amnesiac: Option<usize>,
     damaged: [bool; 3],
     refilling: [bool; 3],
-    /// Until when an echo can still say that the amnesiac is sound. Real links repeat no frame.
-    echoes_until_ms: u64,
 }
 
 impl Site {
@@ -27,8 +25,8 @@ impl Site {
         assert!(cluster.reaches(3000, |it| it.commits > 20));
         cluster.run_for(500);
         let backups = std::array::from_fn(|_| vec![MemoryStore::default()]);
-        let (amnesiac, damaged, refilling, echoes_until_ms) = Default::default();
-        Self { cluster, backups, amnesiac, damaged, refilling, echoes_until_ms }
+        let (amnesiac, damaged, refilling) = Default::default();
+        Self { cluster, backups, amnesiac, damaged, refilling }
     }
 
     fn start(&mut self, index: usize) {
@@ -45,9 +43,6 @@ impl Site {
         self.cluster.crash(index);
         if self.cluster.random.random_bool(0.5) {
             self.cluster.close_links(index);
-        }
-        if self.amnesiac == Some(index) {
-            self.echoes_until_ms = self.cluster.now_ms + 4000;
         }
         // Damage is met again later, if at all.
         self.damaged[index] = false;
@@ -123,7 +118,7 @@ impl Site {
                     load: *[0.005, 0.05, 0.2].choose(random).unwrap(),
                 }
             }
-            13 | 14 if self.damaged == [false; 3] && cluster.now_ms > self.echoes_until_ms => {
+            13 | 14 if self.damaged == [false; 3] => {
                 let gives_way = cluster.random.random_bool(0.5);
                 if let Some(process) = &mut cluster.processes[index] {
                     self.damaged[index] = true;
