@@ -71,7 +71,6 @@ fn a_padded_batch_does_not_keep_its_claim_record_from_the_towers_for_minutes() {
 
 /// R26. The second relay has never had this phone, and is only asked for a backup.
 #[test]
-#[should_panic(expected = "every hello is refused as stale")]
 fn a_stranger_relay_cannot_use_up_the_numbers_of_a_restored_wallets_hellos() {
     let (mut world, stranger) = (World::new(shape(2)), Party::Replica(1, 0));
     lose_phone(&mut world, PAYER);
