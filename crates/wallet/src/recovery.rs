@@ -247,8 +247,10 @@ impl Wallet {
         let receipts = Receipts::new(&backup.receipts);
         backup.sent.iter().for_each(|sent| self.restore_sent(&home, &receipts, sent));
         self.restore_claimed(&home, &receipts, &backup.claimed);
-        // The file may have followed the close to its end without these payments.
-        if self.has_payments(home.line) {
+        // The file may have followed the close to its end without these payments, or this state.
+        if self.has_payments(home.line)
+            || self.account.line(home.line).is_some_and(Home::is_stranded)
+        {
             self.account.edit_line(home.line).phase.follow_again();
         }
         let account = self.account.edit();

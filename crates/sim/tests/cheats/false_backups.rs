@@ -115,17 +115,27 @@ fn rewritten(letter: &Letter, secret: &PaymentSecret, amount: u64) -> Letter {
     codec::decode(&codec::encode(&(face, parts(letter).1, parts(&sealed).2))).unwrap()
 }
 
-/// The payer is the relay's accomplice. Towers claim the true lock.
 #[test]
 fn a_made_up_next_state_does_not_restore_a_larger_letter_with_the_same_hash() {
-    let (mut world, large) = (world(), 4 * AMOUNT);
-    hold(&mut world, FAR);
+    restore_with_rewritten_letter(1, 4 * AMOUNT);
+}
+
+#[test]
+fn a_letter_is_not_restored_as_worth_the_whole_lock_that_it_shared() {
+    restore_with_rewritten_letter(2, 2 * AMOUNT);
+}
+
+/// The payer is the relay's accomplice. Towers claim the true lock, of `count` payments.
+fn restore_with_rewritten_letter(count: u64, large: u64) {
+    let mut world = world();
+    (0..count).for_each(|_| _ = hold(&mut world, FAR));
     let secret = payment_secret(&world, PAYER, 0);
     let told = overhear::<ToPhone>(&mut world, (RELAY, Party::Phone(PAYEE)));
     let forger = forger(&mut world, PAYEE);
     world.wake(PAYEE);
     let changes = intended(&mut world, &forger);
-    let fair = changes.claims[0].clone();
+    let (fair, hash) = (changes.claims[0].clone(), secret.preimage().hash());
+    assert_eq!(fair.amount, count * AMOUNT);
     assert!(put_to_phone(&mut world, &forger, changes));
     bind_real_relay(&mut world);
     world.sleep(PAYEE);
@@ -135,10 +145,12 @@ fn a_made_up_next_state_does_not_restore_a_larger_letter_with_the_same_hash() {
     world.mine(1);
 
     let letter = told.take().into_iter().find_map(|it| match it {
-        ToPhone::Letter(letter) => Some(rewritten(&letter, &secret, large)),
+        ToPhone::Letter(letter) if letter.face.hash == hash => {
+            Some(rewritten(&letter, &secret, large))
+        }
         _ => None,
     });
-    let claims = vec![ClaimLock { amount: large, ..fair }];
+    let claims = vec![ClaimLock { hashes: vec![hash], amount: large, ..fair }];
     let made_up = Changes { claim_end: Some(ClaimEnd::Cancelled), claims, ..Changes::default() };
     channel.propose(made_up, None).unwrap();
     let (mirror, claimed) = (channel.mirror(), vec![letter.unwrap()]);
@@ -146,7 +158,7 @@ fn a_made_up_next_state_does_not_restore_a_larger_letter_with_the_same_hash() {
         (it.mirror, it.claimed) = (mirror.clone(), claimed.clone())
     });
     pass_blocks(&mut world, 6);
-    assert_eq!(on_chain(&world, &channel, Side::Guest), START + AMOUNT);
+    assert_eq!(on_chain(&world, &channel, Side::Guest), START + count * AMOUNT);
     let shown = world.events(PAYEE).find_map(|it| match it {
         Event::Received { amount, .. } => Some(*amount),
         _ => None,
@@ -172,4 +184,38 @@ fn a_restore_with_a_slow_clock_is_not_superseded_by_the_restore_before_it() {
     world.run_for(60_000);
     let wallet = world.wallet(PAYER);
     assert_eq!(wallet.read_only(), None, "{:?}", wallet.balance());
+}
+
+/// The lost phone had published, and had yet to sweep its vault. Only the relay knows that state's
+/// revocation hash, and its backup has an earlier state.
+fn restore_with_vault_left_out() -> World {
+    let mut world = world();
+    let mirror = world.hosted_channel(PAYEE).mirror();
+    hold(&mut world, FAR);
+    visit(&mut world, PAYEE);
+    let channel = own_channel(&world, PAYEE);
+    world.close(PAYEE).unwrap();
+    world.env.chain.ledger.force(Job::new(&channel).commitment(world.ledger())).unwrap();
+    restore(&mut world, PAYEE, move |it| it.mirror = mirror.clone());
+    pass_blocks(&mut world, 3 * u32::from(WINDOW));
+    world
+}
+
+#[test]
+fn a_vault_that_a_backup_leaves_out_is_shown_as_stuck_and_a_true_backup_frees_it() {
+    let mut world = restore_with_vault_left_out();
+    assert_eq!(world.wallet(PAYEE).balance().stuck, START, "by the backup's state");
+    world.remove_taps();
+    world.sleep(PAYEE);
+    world.take_over(PAYEE);
+    world.wake(PAYEE);
+    wait(&mut world, |world| worth(world, PAYEE) == START + AMOUNT);
+    assert_eq!(world.wallet(PAYEE).balance().stuck, 0);
+}
+
+#[test]
+#[should_panic(expected = "the vault is stranded")]
+fn a_restored_wallet_sweeps_the_vault_that_a_backup_leaves_out() {
+    let world = restore_with_vault_left_out();
+    assert_eq!(worth(&world, PAYEE), START + AMOUNT, "the vault is stranded");
 }

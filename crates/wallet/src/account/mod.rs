@@ -7,6 +7,7 @@ use std::ops::Deref;
 
 use bitcoin::{Transaction, Txid};
 use serde::{Deserialize, Serialize};
+use tallyfern_channel::closing::{Published, Standing};
 use tallyfern_channel::tx::Commitment;
 use tallyfern_channel::{Channel, State, Unheard, records};
 use tallyfern_wire::chain::Coin;
@@ -253,6 +254,17 @@ impl Home {
     pub fn is_stuck(&self) -> bool {
         (self.is_restored() || self.is_old)
             && self.report().is_some_and(|report| report.ending.is_none())
+    }
+
+    /// The lost phone has published a state that no backup has shown, so its vault cannot be swept.
+    pub fn is_stranded(&self) -> bool {
+        let is_unknown = |it: Published| it.by == Side::Guest && it.standing == Standing::Unknown;
+        self.is_restored()
+            && self.report().is_some_and(|report| {
+                report.ending.and_then(|it| it.commitment).is_some_and(is_unknown)
+                    && report.coins.is_empty()
+                    && report.penalty_suffered == 0
+            })
     }
 
     /// Adds what another backup of this restored channel knows.
