@@ -155,12 +155,13 @@ impl Wallet {
         }
         self.read_chain_if_unheard();
         self.recheck_silences();
+        let is_urgent = is_upload || self.offer_awaits_height();
         let (is_wanted, towers) = (self.wants_height(), self.towers());
         towers.routing.set_owing(is_upload, now_ms);
         if towers.requests.awaits(errand) {
             return;
         }
-        let wanted_ms = if is_upload { 0 } else { towers.height.next_question_ms(is_wanted) };
+        let wanted_ms = if is_urgent { 0 } else { towers.height.next_question_ms(is_wanted) };
         let due_ms = towers.routing.not_before_ms(errand.claim.is_some()).max(wanted_ms);
         let owed_since_ms = towers.routing.owed_since_ms();
         let patience_ms = self.relays_share_ms(errand).min(OWED_PATIENCE_MS);

@@ -75,7 +75,6 @@ fn a_hold_that_only_a_published_commitment_makes_irrevocable_is_saved_and_delive
 }
 
 #[test]
-#[should_panic(expected = "after a stall")]
 fn a_stalled_chain_stretches_no_expiry() {
     for (stall_ms, is_resumed) in [(3000, false), (20_000, false), (55_000, true), (110_000, false)]
     {

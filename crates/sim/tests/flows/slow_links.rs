@@ -277,7 +277,8 @@ fn a_lock_that_comes_too_late_for_a_slow_payee_costs_it_no_channel() {
         world.tap(
             move |it, _| if is_late(it.from, it.to) { Action::Delay(200) } else { Action::Pass },
         );
-        world.pay(PAYEE, PAYER, AMOUNT, LONG).unwrap();
+        // With a fixed expiry it is offered at once, and asks no tower first.
+        world.pay(PAYEE, PAYER, AMOUNT, Expiry::At(world.height() + 200)).unwrap();
         world.run_for(4000);
         world.mine(payee_deadline(claim_timeout(expiry), 5) - blocks_left - world.height());
         world.run_for(40_000);

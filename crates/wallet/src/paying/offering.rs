@@ -13,6 +13,7 @@ use crate::account::{Custody, Home};
 use crate::foresight::Cue;
 use crate::moving::Lookups;
 use crate::signing::MAX_OWED_RECORDS;
+use crate::towers::Reckoning;
 use crate::{Expiry, Outgoing, OutgoingStage, Wallet};
 
 impl Wallet {
@@ -24,16 +25,9 @@ impl Wallet {
         // New payments wait while towers are out, so that claims and refunds never have to.
         let Some(reckoning) = self.reckoned_height() else { return };
         for hash in self.offerable(home, session.offers.standing()) {
-            let expiry = self.outgoing.get(&hash).and_then(|sent| Some(sent.sealing?.expiry));
-            let is_exact = |expiry| match expiry {
-                Expiry::After(life) => reckoning.serves_for(life),
-                Expiry::At(_) => true,
-            };
-            if self.height().is_none() && !expiry.is_none_or(is_exact) {
-                return;
-            }
+            let Some(height) = self.start_of_life(&hash, reckoning) else { return };
             let lookups = std::mem::take(&mut self.talk().lookups);
-            let offer = self.make_offer(hash, reckoning.heights.low, &lookups);
+            let offer = self.make_offer(hash, height, &lookups);
             self.talk().lookups = lookups;
             match offer {
                 Ok(offer) => {
@@ -44,6 +38,22 @@ impl Wallet {
                 Err(reason) => self.reject(&hash, reason),
             }
         }
+    }
+
+    fn start_of_life(&self, hash: &PaymentHash, reckoning: Reckoning) -> Option<Height> {
+        match self.outgoing.get(hash).and_then(|sent| Some(sent.sealing?.expiry)) {
+            Some(Expiry::After(life)) => reckoning.start_of(life),
+            _ => Some(reckoning.heights.low),
+        }
+    }
+
+    /// Whether the clock has counted too many blocks for a payment that is ready to be offered.
+    pub(crate) fn offer_awaits_height(&self) -> bool {
+        let ready = self.trading_session().zip(self.account.usable_home());
+        ready.zip(self.reckoned_height()).is_some_and(|((session, home), reckoning)| {
+            let offerable = self.offerable(home, session.offers.standing());
+            offerable.iter().any(|hash| self.start_of_life(hash, reckoning).is_none())
+        })
     }
 
     /// The queued payments that the balance covers, beside those `offered` already.

@@ -112,7 +112,8 @@ impl Wallet {
 
     fn on_quorum(&mut self, sent: Sent, towers: &[TowerId], heights: Option<Heights>) {
         let errand = sent.errand;
-        heights.inspect(|&heights| self.towers().height.take(heights, sent.at_ms));
+        let now_ms = self.now_ms;
+        heights.inspect(|&heights| self.towers().height.take(heights, sent.at_ms, now_ms));
         self.towers().routing.on_quorum(sent.route, errand.is_upload());
         if let Some((first, last)) = errand.penalties {
             let home = self.account.edit_home();

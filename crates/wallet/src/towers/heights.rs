@@ -5,6 +5,8 @@ use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 
 /// Between answers the phone counts blocks by its clock. Towers enforce the deadline themselves.
 const LIFETIME_MS: u64 = 60_000;
+/// An answer that took longer was held up, and would shorten a payment's life by as much.
+const NEWS_MS: u64 = 15_000;
 /// A phone with no use for the height asks only to hear of a close.
 const IDLE_QUESTION_MS: u64 = 600_000;
 /// A phone that has had no word from its towers for this long after it was due reads the chain.
@@ -23,12 +25,17 @@ pub(crate) struct Reckoning {
     pub heights: Heights,
     /// How many of its blocks only the clock has counted.
     counted: Height,
+    /// The answer came less than a block ago, so another question would bring no better one.
+    is_news: bool,
 }
 
 impl Reckoning {
-    /// Whether a payment of this life would be out by 1% at most, had the chain stood still.
-    pub fn serves_for(self, life: Height) -> bool {
-        self.counted <= life / 100 && life.saturating_add(self.counted) <= MAX_EXPIRY_BLOCKS
+    /// The height to count a payment's life from, or `None` if towers must be asked first. Had the
+    /// chain stood still, the life would be 1% longer at most.
+    pub fn start_of(self, life: Height) -> Option<Height> {
+        let trusted = (life / 100).min(MAX_EXPIRY_BLOCKS.saturating_sub(life));
+        let untrusted = self.counted.saturating_sub(trusted);
+        (untrusted == 0 || self.is_news).then(|| self.heights.low - untrusted)
     }
 }
 
@@ -36,6 +43,8 @@ impl Reckoning {
 pub(super) struct KnownHeight {
     /// With the time of the request, as the relay may have sat on the answers (R19).
     known: Option<(Heights, u64)>,
+    /// When that answer came.
+    came_ms: u64,
     /// When towers last gave a height, or the phone turned to the chain for want of one.
     heard_ms: Option<u64>,
     /// It was given for the channel before a splice, so it says nothing of this one's funding.
@@ -75,11 +84,12 @@ impl KnownHeight {
         self.heard_ms.map_or(since_ms, |ms| ms + IDLE_QUESTION_MS) + UNHEARD_MS
     }
 
-    pub fn take(&mut self, heights: Heights, asked_ms: u64) {
+    pub fn take(&mut self, heights: Heights, asked_ms: u64, now_ms: u64) {
         self.is_inherited = false;
         self.woke_by = self.woke_by.into_iter().chain([heights.high]).min();
         if self.known.is_none_or(|(_, known_ms)| known_ms <= asked_ms) {
             (self.known, self.heard_ms) = (Some((heights, asked_ms)), Some(asked_ms));
+            self.came_ms = now_ms;
         }
     }
 
@@ -97,6 +107,7 @@ impl KnownHeight {
         let age_ms = Some(now_ms.saturating_sub(asked_ms)).filter(|&ms| ms < limit_ms)?;
         let counted = (age_ms / block_ms.max(1)) as Height;
         let (low, high) = (low.saturating_add(counted), high.saturating_add(counted));
-        Some(Reckoning { heights: Heights { low, high }, counted })
+        let is_news = now_ms.saturating_sub(self.came_ms) < block_ms && age_ms < NEWS_MS;
+        Some(Reckoning { heights: Heights { low, high }, counted, is_news })
     }
 }
