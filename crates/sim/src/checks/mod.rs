@@ -100,10 +100,8 @@ impl World {
         if !history.cheats.is_empty() {
             return;
         }
-        // Another copy may have used the channel, or spent the coins.
-        let is_news_to_copy = |text: &str| {
-            text.contains("is now read-only") || text.contains("nothing was withdrawn")
-        };
+        // Another copy may have used the channel.
+        let is_news_to_copy = |text: &str| text.contains("is now read-only");
         let troubles = history.events.iter().filter_map(|it| match &it.what {
             Event::Trouble(text) if is_news_to_copy(text) && self.has_lost_a_store(it.party) => {
                 None

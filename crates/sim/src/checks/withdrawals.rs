@@ -10,6 +10,7 @@ use tallyfern_wire::channel::SPLICE_FEE;
 use crate::{Env, Noted, Party, World};
 
 const WARNING: &str = "the withdrawal is cancelled, as a reorg has left money in a channel";
+const SHORTAGE: &str = "nothing was withdrawn";
 
 impl Env {
     /// Notes such a warning if its cause is on chain as it is shown.
@@ -22,10 +23,14 @@ impl Env {
         let free: Amount =
             wallet.coins().filter(|it| is_unspent(it.outpoint)).map(|it| it.amount).sum();
         let mut closes = wallet.closes().filter(|_| !wallet.is_closed());
-        if text.starts_with(WARNING)
+        let is_undone = text.starts_with(WARNING)
             && free < amount + SPLICE_FEE
-            && closes.any(|(channel, _)| self.stands_after_reorg(channel))
-        {
+            && closes.any(|(channel, _)| self.stands_after_reorg(channel));
+        // Another copy may have spent the coins.
+        let is_short = text.starts_with(SHORTAGE)
+            && self.history.lost_payments.contains_key(&phone)
+            && free + wallet.balance().spendable < amount + SPLICE_FEE;
+        if is_undone || is_short {
             self.history.cancellations.push(self.noted(Party::Phone(phone), amount));
         }
     }
@@ -54,7 +59,7 @@ impl World {
             paid.iter().filter(|coin| coin.amount == amount).count() <= others.count()
         };
         let mut noted = self.env.history.cancellations.iter();
-        text.starts_with(WARNING)
+        (text.starts_with(WARNING) || text.starts_with(SHORTAGE))
             && noted.any(|it| {
                 (it.party, it.at_ms) == (warning.party, warning.at_ms) && is_unpaid(it.what)
             })

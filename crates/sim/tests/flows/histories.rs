@@ -82,6 +82,21 @@ fn a_signed_withdrawal_is_cancelled_when_its_deposit_stays_away() {
 }
 
 #[test]
+#[should_panic(expected = "a cancelled withdrawal has been paid")]
+fn a_cancelled_withdrawal_is_not_paid_when_its_deposit_returns_at_last() {
+    let (mut world, deposit) = withdrawing_from_undone_deposit();
+    world.run_to_height(world.height() + BURIED_BLOCKS);
+    let is_cancelled = lines(&world).iter().any(|line| line.0 == Cancelled);
+    let spends = |tx: &&Transaction| tx.input[0].previous_output.txid == deposit.compute_txid();
+    let signed: Vec<_> = world.env.history.broadcasts.values().filter(spends).cloned().collect();
+    assert!(world.confirm_instead(deposit));
+    signed.into_iter().for_each(|tx| _ = world.confirm_instead(tx));
+    world.mine(1);
+    let is_paid = !world.ledger().coins(&world.bank_key(PHONE)).is_empty();
+    assert!(!(is_cancelled && is_paid), "a cancelled withdrawal has been paid");
+}
+
+#[test]
 fn a_withdrawal_of_money_that_is_received_and_not_yet_settled_is_counted_once() {
     let mut world = World::without_channels(Shape::default());
     world.open(0);

@@ -76,3 +76,18 @@ fn an_undone_claim_outbids_the_timeout_of_a_relay_that_is_back_first() {
     assert!(world.ledger().height_of(claim).is_some());
     world.finish();
 }
+
+/// The towers have lost the chain too, so nobody who saw the claim is there to offer it again.
+#[test]
+#[should_panic(expected = "a payment is shown as received, and its claim is gone")]
+fn a_claim_with_no_verdict_is_not_shown_as_received_while_a_reorg_can_drop_it() {
+    let (mut world, [_, claim]) = claimed_unseen(1, &[0, 1, 2].map(Party::Tower));
+    let undone = undo(&mut world, claim);
+    world.heal();
+    pass_blocks(&mut world, 20);
+    let is_lost = |it: &bitcoin::Transaction| world.ledger().height_of(it.compute_txid()).is_some();
+    assert!(
+        shown!(world, PAYEE, Received) == 0 || !world.rivals_of(&undone).iter().any(is_lost),
+        "a payment is shown as received, and its claim is gone"
+    );
+}
