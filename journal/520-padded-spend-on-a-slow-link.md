@@ -8,4 +8,4 @@ The client gave a whole exchange 20 s, however steadily it flowed. At 64 kbit/s 
 
 **Test.** `a_padded_spend_does_not_blind_a_phone_on_a_slow_link`.
 
-**Left.** The phone still reads the whole spend, once for each outpoint that it asks about: 4 MB takes over 8 minutes on that link.
+**Left.** The phone still reads the whole spend: 4 MB takes over 8 minutes on that link.

@@ -1,5 +1,7 @@
 //! Facts about the chain, as protocol logic takes them.
 
+use std::sync::Arc;
+
 use bitcoin::key::TweakedPublicKey;
 use bitcoin::opcodes::all::{OP_CHECKSIG, OP_CHECKSIGVERIFY, OP_PUSHBYTES_32};
 use bitcoin::{OutPoint, Script, ScriptBuf, Transaction, TxIn};
@@ -15,7 +17,8 @@ pub const USUAL_FEE_RATE: Amount = 1;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spend {
     pub height: Height,
-    pub tx: Transaction,
+    /// Shared, as one padded transaction may spend many outputs that a node watches.
+    pub tx: Arc<Transaction>,
 }
 
 impl Spend {

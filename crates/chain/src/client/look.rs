@@ -5,7 +5,7 @@ use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::{Amount, Height};
 
-use super::{ChainClient, ChainError, Greeting, check_height, check_statuses};
+use super::{ChainClient, ChainError, Greeting, check_height};
 use crate::ledger::rules::check_package_size;
 use crate::protocol::{MAX_REQUEST_ITEMS, Request};
 use crate::{Cursor, Rejection};
@@ -55,10 +55,9 @@ impl ChainClient {
             results = self.read(&next())?;
         }
         let (tip, fee_rate) = (self.read::<Cursor>(&next())?.height, self.read(&next())?);
-        let mut outputs = first_outpoints.map_or(Ok(Vec::new()), |_| self.read(&next()))?;
+        let first = first_outpoints.map_or(Ok(Vec::new()), |_| self.read(&next()))?;
         check_height(tip)?;
-        check_statuses(&outputs)?;
-        outputs.extend(self.outputs(outpoints.get(outputs.len()..).unwrap_or_default()).await?);
+        let outputs = self.complete_outputs(outpoints, first).await?;
         let mut coins = answers.map(|frame| self.read(&frame)).collect::<Result<Vec<_>, _>>()?;
         for key in other_keys {
             coins.push(self.coins(key).await?);

@@ -3,15 +3,16 @@
 mod control;
 mod follow;
 mod look;
+mod outputs;
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::Transaction;
 use serde::de::DeserializeOwned;
 use tallyfern_net::names::{self, Route};
-use tallyfern_wire::chain::{Coin, OutputStatus};
+use tallyfern_wire::chain::Coin;
 use tallyfern_wire::crypto::{Secret, VerifyKey};
 use tallyfern_wire::deadlines::MAX_HEIGHT;
 use tallyfern_wire::{Amount, Height, codec};
@@ -81,23 +82,6 @@ impl ChainClient {
         let tip: Cursor = self.call(&Request::Tip).await?;
         check_height(tip.height)?;
         Ok(tip)
-    }
-
-    /// One status for each outpoint. A long list takes several requests, and a block may come
-    /// between two of them.
-    pub async fn outputs(&self, outpoints: &[OutPoint]) -> Result<Vec<OutputStatus>, ChainError> {
-        let mut statuses = Vec::with_capacity(outpoints.len());
-        while statuses.len() < outpoints.len() {
-            let asked = outpoints[statuses.len()..].iter().take(MAX_REQUEST_ITEMS);
-            let request = Request::Outputs(asked.copied().collect());
-            let answered: Vec<OutputStatus> = self.call(&request).await?;
-            if answered.is_empty() {
-                return Err(Refusal("it answers for no output".into()).into());
-            }
-            statuses.extend(answered);
-        }
-        check_statuses(&statuses)?;
-        Ok(statuses)
     }
 
     /// Offers any number of packages, in order, and gives one result for each. A package lists
@@ -230,14 +214,6 @@ enum Greeting {
     First,
     /// With the requests, for a link on which a round trip may take seconds.
     Rides,
-}
-
-fn check_statuses(statuses: &[OutputStatus]) -> Result<(), Refusal> {
-    statuses.iter().try_for_each(|status| match status {
-        OutputStatus::Unknown => Ok(()),
-        OutputStatus::Unspent { height, .. } => check_height(*height),
-        OutputStatus::Spent(spend) => check_height(spend.height),
-    })
 }
 
 /// Nodes add delays to heights with no check, so none may come in that leaves no room for them.

@@ -1,5 +1,6 @@
 //! Ways in which a stranger keeps an honest transaction out, or an honest party blind.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::{ScriptBuf, Witness};
@@ -164,6 +165,23 @@ fn dust_does_not_hide_a_keys_coins() {
     ledger.mine(1);
     let listed: Amount = ledger.coins(&victim).iter().map(|coin| coin.amount).sum();
     assert_eq!(listed, 64 * COIN);
+}
+
+#[tokio::test]
+async fn a_spend_of_many_outputs_is_kept_once() {
+    let folder = tempfile::tempdir().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    let coins = chain.client.faucet(vec![(key(1).public(), COIN)]).await.unwrap();
+    let parent = sign(fan_out(&coins, 1200, 0), &key(1), COIN);
+    let sweep = spend(&outputs(&parent), 0);
+    let watched = Vec::from_iter(sweep.input.iter().map(|input| input.previous_output));
+    chain.control.force(vec![parent, sweep.clone()]).await.unwrap();
+    chain.control.mine(1).await.unwrap();
+
+    let statuses = chain.client.look(Vec::new(), &watched, &[]).await.unwrap().outputs;
+    let OutputStatus::Spent(first) = &statuses[0] else { panic!("it is spent") };
+    assert!(*first.tx == sweep);
+    assert_eq!(Arc::strong_count(&first.tx), watched.len());
 }
 
 /// Passes the server's bytes on at a steady 64 kbit/s.

@@ -165,7 +165,7 @@ pub fn coins(world: &World, phone: usize) -> Amount {
 
 pub fn spender(world: &World, outpoint: OutPoint) -> Option<Transaction> {
     match world.ledger().output(outpoint) {
-        OutputStatus::Spent(spend) => Some(spend.tx),
+        OutputStatus::Spent(spend) => Some((*spend.tx).clone()),
         _ => None,
     }
 }

@@ -86,7 +86,7 @@ pub fn commitment(dice: &mut Dice) -> Option<()> {
     for _ in 0..3 {
         let view = ChainView { spends: &spends, tip, fee_rate: dice.amount(), fee_coin: None };
         let offer = remedy.plan(10, view).offers.pop()?;
-        let spend = Spend { height: tip, tx: spoiled_transaction(&offer, dice)? };
+        let spend = Spend { height: tip, tx: spoiled_transaction(&offer, dice)?.into() };
         spends.extend(spend.inputs().map(|outpoint| (outpoint, spend.clone())));
         tip += dice.of([0, 1, 5, 50, 1_000_000]);
     }
@@ -102,7 +102,7 @@ pub fn close(dice: &mut Dice) -> Option<()> {
     for _ in 0..4 {
         let spend = Spend {
             height: tip,
-            tx: if dice.one_in(2) { spoiled_transaction(&tx, dice)? } else { tx },
+            tx: if dice.one_in(2) { spoiled_transaction(&tx, dice)? } else { tx }.into(),
         };
         spends.extend(spend.inputs().map(|outpoint| (outpoint, spend.clone())));
         tip += dice.of([0, 1, 5, 50, 1_000_000]);

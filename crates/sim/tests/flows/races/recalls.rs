@@ -48,7 +48,7 @@ fn stranded(relays: u16, amount: Amount) -> (World, OutPoint) {
 
 fn spender(world: &World, outpoint: OutPoint) -> Option<Transaction> {
     match world.ledger().output(outpoint) {
-        OutputStatus::Spent(spend) => Some(spend.tx),
+        OutputStatus::Spent(spend) => Some((*spend.tx).clone()),
         _ => None,
     }
 }
