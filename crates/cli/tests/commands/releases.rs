@@ -6,15 +6,18 @@ use std::net::SocketAddrV4;
 use std::path::Path;
 use std::process::Command;
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::absolute::LockTime;
+use bitcoin::hashes::Hash;
+use bitcoin::sighash::{Prevouts, SighashCache};
+use bitcoin::{Amount, OutPoint, TapSighashType, Transaction, TxIn, TxOut};
 use serde_json::Value;
 use tallyfern_lab::cluster::Cluster;
-use tallyfern_lab::thief::Loot;
+use tallyfern_lab::thief::{Loot, Theft};
 use tallyfern_net::Reservations;
 use tallyfern_wallet::phone::{FolderKeystore, Keystore, Store};
-use tallyfern_wire::chain::is_commitment;
+use tallyfern_wire::chain::{coin_script, is_commitment};
 use tallyfern_wire::channel::Side;
-use tallyfern_wire::crypto::{Secret, sha256};
+use tallyfern_wire::crypto::{Secret, SignKey, sha256};
 use tallyfern_wire::{RelayId, codec};
 
 use crate::rig::{MARKS, Shell, eventually};
@@ -328,6 +331,51 @@ async fn payees_of_a_release_that_sleep_past_their_deadline_are_paid_on_chain() 
         assert!(shell.first_tx(deadline + 400, is_commitment).await.is_some());
         network.assert_payees_are_paid(5000);
     }
+}
+
+/// Spends the commitment's anchor at the least rate, and so costs about 20,000 to replace.
+async fn pin_for(shell: &Shell, commitment: &Transaction) -> Transaction {
+    let key = SignKey::new(Secret::random());
+    let coin = shell.chain().faucet(vec![(key.public(), 20_000)]).await.unwrap().remove(0);
+    let script_pubkey = coin_script(&key.public()).unwrap();
+    let paid =
+        |amount| TxOut { value: Amount::from_sat(amount), script_pubkey: script_pubkey.clone() };
+    let inputs = [coin.outpoint, OutPoint::new(commitment.compute_txid(), 1)];
+    let input = inputs.map(|previous_output| TxIn { previous_output, ..TxIn::default() }).into();
+    let mut pin =
+        Transaction { input, output: vec![paid(1); 400], lock_time: LockTime::ZERO, ..*commitment };
+    let spent = [paid(coin.amount), commitment.output[1].clone()];
+    let digest = SighashCache::new(&pin)
+        .taproot_key_spend_signature_hash(0, &Prevouts::All(&spent), TapSighashType::Default)
+        .unwrap();
+    pin.input[0].witness.push(key.sign(digest.to_byte_array()).0);
+    pin
+}
+
+#[tokio::test]
+async fn a_relay_buys_out_the_pins_of_payees_that_sit_on_their_claims_through_a_flood() {
+    let network = Network::unpack(
+        &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases/cut/0.4.0.tar.xz"),
+    );
+    let (shell, _up) = (&network.shell, network.shell.up(""));
+    let (chain, control) = (shell.chain(), shell.control());
+    let (mut packages, mut deadline) = (Vec::new(), u32::MAX);
+    for channel in network.wallets("payee-").iter().map(|name| shell.channel(name)) {
+        let claims = channel.live_states().flat_map(|live| &live.state.claims);
+        deadline = claims.map(|claim| claim.payee_deadline()).fold(deadline, u32::min);
+        let (key, live) = (channel.keys().signer().clone(), channel.publishable().clone());
+        let commitment = Theft::new(channel.terms().clone(), Side::Guest, key, live).commitment();
+        packages.push(vec![commitment.clone(), pin_for(shell, &commitment).await]);
+    }
+    control.set_block_ms(None).await.unwrap();
+    control.mine(deadline - 50 - chain.tip().await.unwrap().height).await.unwrap();
+    control.set_block_txs(10).await.unwrap();
+    control.flood(20, 500, 8.0).await.unwrap();
+    chain.broadcast(packages.clone()).await.unwrap().into_iter().for_each(Result::unwrap);
+    control.set_block_ms(Some(200)).await.unwrap();
+
+    let close = shell.first_tx(deadline + 200, is_commitment).await.expect("the pins stand");
+    assert!(packages.iter().all(|it| it[0] != close), "the flood keeps the payees' own out");
 }
 
 #[tokio::test]
