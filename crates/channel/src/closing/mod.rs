@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::channel::{Coin, Lock, Side};
+use tallyfern_wire::channel::{ClaimLock, Coin, Lock, Side};
 use tallyfern_wire::crypto::{SignKey, Signature};
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RevocationSecret, StateNumber};
 
@@ -89,13 +89,22 @@ pub struct Backing<'a> {
 
 type Backer<'a> = &'a dyn Fn(&[OutPoint]) -> Backing<'a>;
 
-/// The claim or trunk locks that can be lost if a commitment is late.
+/// The claim or trunk locks that one side or the other can lose if a commitment is late.
 pub fn at_stake<'a>(terms: &Terms, live: impl IntoIterator<Item = &'a LiveState>) -> Amount {
-    let locked = |LiveState { state, .. }: &LiveState| match terms.kind.is_trunk() {
-        true => state.locks.iter().map(|lock| lock.amount).sum(),
-        false => state.claims.iter().map(|claim| claim.amount + BUDGET).sum(),
+    locked(terms, live, |_| true, |_| true)
+}
+
+fn locked<'a>(
+    terms: &Terms,
+    live: impl IntoIterator<Item = &'a LiveState>,
+    lock_counts: impl Fn(&&Lock) -> bool,
+    claim_counts: impl Fn(&&ClaimLock) -> bool,
+) -> Amount {
+    let sum = |LiveState { state, .. }: &LiveState| match terms.kind.is_trunk() {
+        true => state.locks.iter().filter(&lock_counts).map(|it| it.amount).sum(),
+        false => state.claims.iter().filter(&claim_counts).map(|it| it.amount + BUDGET).sum(),
     };
-    live.into_iter().map(locked).max().unwrap_or(0)
+    live.into_iter().map(sum).max().unwrap_or(0)
 }
 
 /// What to do at one tip, and all that has happened up to it.
@@ -193,6 +202,18 @@ pub enum Fate {
 }
 
 impl Closing<'_> {
+    /// Only what this side would take. The other could else make it pay for a pin with locks that
+    /// cost nothing.
+    fn own_stake(&self) -> Amount {
+        let is_known = |hash: &PaymentHash| (self.preimage)(hash).is_some();
+        locked(
+            self.terms,
+            self.live,
+            |lock| lock.offered_by == self.side || is_known(&lock.hash),
+            |claim| claim.hashes.iter().all(is_known) == (self.side == Side::Guest),
+        )
+    }
+
     pub fn resolve(&self, chain: ChainView) -> Resolution {
         self.resolve_with(chain, &|_| None)
     }

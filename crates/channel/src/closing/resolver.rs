@@ -11,7 +11,7 @@ use tallyfern_wire::{Amount, Height};
 
 use super::current::Current;
 use super::opening::Opener;
-use super::{Backer, Closing, Ending, Fate, Published, Resolution, Standing, Waivers, at_stake};
+use super::{Backer, Closing, Ending, Fate, Published, Resolution, Standing, Waivers};
 use crate::tx::commitment::{FIRST_LOCK, OTHER_BALANCE};
 use crate::tx::fees::LOCK_SPEND_FEE;
 use crate::tx::published::Outline;
@@ -125,7 +125,7 @@ impl<'a> Resolver<'a> {
             self.offer_prepaid(
                 commitment.signed(signatures),
                 terms.capacity,
-                at_stake(terms, live),
+                self.closing.own_stake(),
             );
         }
     }

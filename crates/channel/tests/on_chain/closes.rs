@@ -265,3 +265,16 @@ fn a_claim_lock_that_lacks_its_second_stage_is_followed_to_its_timeout() {
     let [_, ended] = finish(&mut ledger, [&channel.node(Host, &state), &payee]);
     assert!(matches!(ended.claims[&preimage(0).hash()], Fate::TimedOut { .. }));
 }
+
+#[test]
+fn a_commitment_is_worth_only_the_locks_that_its_publisher_would_take() {
+    let (ledger, trunk) = open(TRUNK);
+    let locks = vec![lock(1, 1000, 30, Host), lock(2, 20_000, 30, Guest), lock(3, 400, 30, Guest)];
+    let host = trunk.node(Host, &trunk.state(4_000_000, locks, vec![])).knowing([3]).publishing();
+    assert_eq!(host.resolve(&ledger).bids[0].stake, 1400);
+
+    let (ledger, channel) = open(Phone);
+    let state = channel.state(0, vec![], vec![claim(0..1, 5000), claim(1..2, 90_000)]);
+    let host = channel.node(Host, &state).knowing([1]).publishing();
+    assert_eq!(host.resolve(&ledger).bids[0].stake, 5000 + tallyfern_channel::tx::BUDGET);
+}
