@@ -14,3 +14,6 @@ The suspicion about their fee was right: 700 is under the least rate for more th
 Tests: `a_payee_gets_its_gain_once_if_its_funding_is_back_in_the_next_block`, `amends_that_a_reorg_has_undone_are_not_offered_beside_the_funding`,
 `a_payout_of_any_number_of_coins_pays_the_least_rate`. The first relied on the relay closing the channel, which now stays open, so it retires the
 relay to get its close. Amends come one block later.
+
+It was suspected that a restored wallet misses amends that come later. With them delayed by 1 to 100 blocks, the simulator's drain ended between
+their block and the wallet's next look at the chain, and one more wake found the coin. The wallet is unchanged.
