@@ -2,12 +2,16 @@
 
 #[path = "../support/mod.rs"]
 mod support;
+#[allow(dead_code, reason = "a part of it is used")]
+#[path = "../../../chain/tests/chain/txs.rs"]
+mod txs;
 
 mod configs;
 mod crashes;
 mod disks;
 mod faults;
 mod stalls;
+mod strangers;
 
 use support::phone::{BALANCES, Channel};
 use support::sockets::{Site, until};

@@ -1,18 +1,10 @@
-//! Breaches that a running tower, which has acknowledged the record, does not punish (promise 4).
+//! What a cheater does at the chain must not keep a tower from punishing a breach (promise 4).
 //! Most run first without the trick, to show that the trick is the cause.
-
-mod support;
-#[allow(dead_code, reason = "a part of it is used")]
-#[path = "../../chain/tests/chain/txs.rs"]
-mod txs;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness};
-use support::network::seed;
-use support::phone::Channel;
-use support::sockets::{Site, until};
 use tallyfern_chain::{ChainClient, Coin, MAX_COINS, Rejection};
 use tallyfern_channel::records::Remedy;
 use tallyfern_channel::tx::ChainView;
@@ -20,15 +12,13 @@ use tallyfern_wire::chain::{OutputStatus, Spend, coin_script};
 use tallyfern_wire::{Amount, Height};
 use tokio::process::Child;
 use tokio::time::sleep;
-use txs::*;
+
+use crate::support::network::seed;
+use crate::support::phone::Channel;
+use crate::support::sockets::{Site, until};
+use crate::txs::*;
 
 const WINDOW: u16 = 40;
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "the other tests run this as their tower"]
-async fn tower_process() {
-    support::sockets::become_tower_if_asked().await;
-}
 
 /// A channel, and a running tower that has acknowledged the penalty for its state 0.
 async fn watched_channel() -> (Site, Channel, Child) {
