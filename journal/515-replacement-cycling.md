@@ -16,6 +16,8 @@ Three simpler designs were dropped on paper:
 
 So nothing that was replaced since the last block is forgotten. When that fills the bound, replacements are refused until the next block.
 
+The first version forgot what a full mempool dropped. A cheat could crowd a spend out, and then have the crowd vanish behind a double spend. That now counts as replaced too.
+
 Both suspicions about admission were true. A replacement that a full mempool refused had evicted its rival, and whatever else was
 trimmed for it; all is now put back. A transaction that was known at screening could have its scripts run under the ledger's lock;
 the ledger's own copy now stands in for it, and admission runs no script. That second one was shown only by reading.
@@ -23,5 +25,5 @@ the ledger's own copy now stands in for it, and admission runs no script. That s
 **Tests.** `cycling::` in the chain's and the simulator's tests, `cycled_timeouts::`, and the tower's
 `…replaces_the_penalty_and_then_its_own_copy`. Each theft is also an expected failure on a ledger that forgets.
 
-**Costs.** Up to twice the mempool's memory. Whoever replaces 300 MiB within a block, for 25 million or more in fees, stops others' replacements
+**Costs.** Up to twice the mempool's memory. Whoever replaces 300 MiB within a block, whose fees need never be paid, stops others' replacements
 until the next. It is no rule of Bitcoin's, so the channel is still open to this on a real chain.

@@ -262,10 +262,7 @@ impl<S: Store> Ledger<S> {
             let (fee, required) = (clamp(whole.fee), clamp(required));
             return Err(Rejection::ReplacementTooCheap { conflict, fee, required });
         }
-        // To make room by forgetting would let a cheat flush out the spend that it has replaced.
-        let bytes = replaced.iter().map(|&at| self.mempool.entry(at).offer.memory_bytes).sum();
-        let has_room = self.replaced.has_room(bytes, self.params.max_mempool_bytes);
-        if has_room { Ok(()) } else { Err(Rejection::TooManyReplacements) }
+        Ok(())
     }
 
     fn enter_mempool(&mut self, package: Vec<Candidate>) -> Result<(), Rejection> {
@@ -273,7 +270,9 @@ impl<S: Store> Ledger<S> {
         let txids: Vec<_> = package.iter().map(|candidate| candidate.offer.txid).collect();
         let package = package.into_iter().map(|candidate| (candidate.offer, candidate.bid));
         let max_bytes = self.params.max_mempool_bytes;
-        let replaced = self.mempool.replace(conflicts, package, max_bytes)?;
+        // To make room by forgetting would let a cheat flush out the spend that it has replaced.
+        let room = self.replaced.room(max_bytes);
+        let replaced = self.mempool.replace(conflicts, package, max_bytes, room)?;
         txids.into_iter().for_each(|txid| self.replaced.remove(txid));
         for (offer, bid) in replaced.into_iter().filter(|_| !self.forgets_replaced) {
             self.replaced.keep(offer, bid, max_bytes);

@@ -1,5 +1,5 @@
-//! What the mempool has replaced. It still competes for blocks, or a cheat could replace a spend,
-//! then replace the replacement, and leave neither.
+//! What the mempool has replaced, or dropped for a better offer. It still competes for blocks, or a
+//! cheat could replace a spend, then replace the replacement, and leave neither.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -29,11 +29,11 @@ impl Replaced {
         self.turns.get(&txid).map(|turn| &self.kept[turn])
     }
 
-    pub fn has_room(&self, bytes: u64, max_bytes: u64) -> bool {
-        self.recent_bytes + bytes <= max_bytes
+    pub fn room(&self, max_bytes: u64) -> u64 {
+        max_bytes.saturating_sub(self.recent_bytes)
     }
 
-    /// Makes room at the cost of the oldest, which are not recent if [`Self::has_room`] said yes.
+    /// Makes room at the cost of the oldest, which are not recent if it is within [`Self::room`].
     pub fn keep(&mut self, offer: Offer, bid: Bid, max_bytes: u64) {
         self.remove(offer.txid);
         self.memory_bytes += offer.memory_bytes;

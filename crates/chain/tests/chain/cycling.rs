@@ -114,6 +114,20 @@ fn no_number_of_replacements_flushes_a_spend_out() {
 }
 
 #[test]
+fn a_spend_is_not_crowded_out_by_transactions_that_then_vanish() {
+    let mut ledger = Ledger::new(Params { max_mempool_bytes: 20_000, ..Params::default() });
+    let [target, own] = coins(&mut ledger);
+    let (honest, mut crowd) = (spend(&[target], 200), spend(&[own], 1000));
+    ledger.submit(honest.clone()).unwrap();
+    while ledger.submit(crowd.clone()).is_ok() {
+        crowd = child(&crowd, 1000);
+    }
+    assert!(!ledger.in_mempool(honest.compute_txid()));
+    ledger.force(spend(&[own], 0)).unwrap();
+    assert!(is_mined(&mut ledger, &honest));
+}
+
+#[test]
 fn a_replacement_for_which_there_is_no_room_changes_nothing() {
     let mut ledger = Ledger::new(Params { max_mempool_bytes: 3500, ..Params::default() });
     let [a, b, c] = coins(&mut ledger);

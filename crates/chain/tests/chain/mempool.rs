@@ -140,7 +140,9 @@ fn a_full_mempool_drops_the_cheapest_but_not_a_parent_that_is_paid_for() {
     ledger.submit(spend(&[b], 300)).unwrap();
     assert_eq!(ledger.submit(spend(&[c], 300)), Err(Rejection::MempoolFull));
     assert_eq!(ledger.submit(better.clone()), Ok(()));
-    assert_eq!(mined(&mut ledger), txids([&parent, &child(&parent, 5000), &better]));
+    let dropped = spend(&[b], 300);
+    assert_eq!((ledger.mempool_len(), ledger.in_mempool(dropped.compute_txid())), (3, false));
+    assert_eq!(mined(&mut ledger), txids([&parent, &child(&parent, 5000), &better, &dropped]));
 }
 
 #[test]
