@@ -21,6 +21,8 @@ pub(crate) use self::early::{LastHeight, OfferedEarly};
 pub(crate) use self::offers::Offers;
 pub(crate) use self::open::OutgoingPayments;
 use self::open::Terms;
+#[cfg(test)]
+pub(crate) use self::record::Origin;
 use self::record::Sealing;
 pub use self::record::{Expiry, Outgoing, OutgoingStage};
 use crate::account::{Custody, Home, Wish};

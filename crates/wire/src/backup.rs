@@ -10,9 +10,10 @@ use crate::payment::{Face, Letter};
 use crate::tower::Ticket;
 use crate::{Amount, PaymentHash, StateNumber};
 
-/// The channel's index and state, and then a sealed id and the longest memo.
+pub const PAYEE_MARK_BYTES: usize = 8;
+/// The channel's index and state, and then a sealed id, the longest memo and the payee's mark.
 pub const MAX_LABEL_BYTES: usize =
-    29 + crate::limits::MAX_MEMO_BYTES + crate::crypto::SEAL_OVERHEAD_BYTES;
+    29 + crate::limits::MAX_MEMO_BYTES + PAYEE_MARK_BYTES + crate::crypto::SEAL_OVERHEAD_BYTES;
 /// For one payment: its channel's, and those of attempts to splice that.
 pub const MAX_RECEIPTS: usize = 4;
 pub const MAX_BACKUP_BYTES: usize = 4 << 20;

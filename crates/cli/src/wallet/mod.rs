@@ -221,7 +221,11 @@ async fn pay(mut online: Online<'_>, request: PaymentRequest, options: &Pay) -> 
         Some(OutgoingStage::Refunded { .. }) => bail!(
             "the payment was refunded, as its payee could not take it; pay again with a new id"
         ),
-        _ => {}
+        Some(OutgoingStage::Saved | OutgoingStage::Delivered { .. }) => {}
+        Some(OutgoingStage::Elsewhere) | None => bail!(
+            "this wallet cannot tell whether the payment was made: ask the payee, and if it was \
+             not, pay with a new --id"
+        ),
     }
     Ok(())
 }

@@ -117,3 +117,27 @@ async fn with_its_relay_gone_a_restore_is_kept_and_a_copy_can_close_as_a_last_re
     shell.sync_until("alice", |it| worth(&shell, "alice", it) == 1_000_000);
     shell.sync_until("bob2", |it| worth(&shell, "bob2", it) == 1_000_000);
 }
+
+#[test]
+fn after_a_restore_an_id_still_names_one_payee() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let bob = shell.alice_and_bob();
+    shell.ok("wallet new -w carol --balance 0 --wait 90");
+    shell.ok(&format!("wallet pay -w alice {bob} 2500 --id 1 --wait 90"));
+    shell.feed("wallet restore -w alice2 --wait 90", &shell.ok("wallet words -w alice")).unwrap();
+    let pay = |invoice: &str| format!("wallet pay -w alice2 {invoice} 2500 --id 1");
+    shell.fails(&pay(&shell.invoice("carol")), 1, "with another invoice");
+    assert!(shell.ok(&pay(&bob)).contains("is saved"));
+}
+
+#[test]
+fn the_repeat_of_a_payment_that_a_restore_has_dropped_from_the_outbox_fails() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let pay = format!("wallet pay -w alice {} 2500 --id 7", shell.alice_and_bob());
+    shell.ok(&format!("{pay} --offline"));
+    std::fs::remove_dir_all(shell.path("state")).unwrap();
+    shell.feed("wallet restore -w alice --wait 90", &shell.ok("wallet words -w alice")).unwrap();
+    shell.fails(&pay, 1, "cannot tell whether the payment was made");
+}

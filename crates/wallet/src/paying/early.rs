@@ -83,7 +83,7 @@ impl Wallet {
     /// The height to count the expiry from, and the same if the relay is to check it.
     fn early_terms(&self, hash: &PaymentHash) -> Option<(Height, Option<Height>)> {
         let sent = self.outgoing.get(hash)?;
-        let Expiry::After(life) = sent.sealing?.expiry else { return Some((0, None)) };
+        let Expiry::After(life) = sent.sealing()?.expiry else { return Some((0, None)) };
         // The relay may have proposed an earlier offer, so its terms stand until a greeting.
         let height = if sent.face.expiry > 0 {
             sent.face.expiry.checked_sub(life)?

@@ -9,6 +9,8 @@ use tallyfern_wire::phone::{Offer, Rejection, ToRelay};
 use tallyfern_wire::{Amount, Height, PaymentHash, StateNumber, codec};
 
 use super::Sealing;
+use super::record::PayeeMark;
+use super::restoring::MARKED;
 use crate::account::{Custody, Home};
 use crate::foresight::Cue;
 use crate::moving::Lookups;
@@ -41,7 +43,7 @@ impl Wallet {
     }
 
     fn start_of_life(&self, hash: &PaymentHash, reckoning: Reckoning) -> Option<Height> {
-        match self.outgoing.get(hash).and_then(|sent| Some(sent.sealing?.expiry)) {
+        match self.outgoing.get(hash).and_then(|sent| Some(sent.sealing()?.expiry)) {
             Some(Expiry::After(life)) => reckoning.start_of(life),
             _ => Some(reckoning.heights.low),
         }
@@ -90,7 +92,7 @@ impl Wallet {
         let refund_hash = self.refund_token(&hash).hash();
         let home = self.account.usable_home().expect("it trades");
         let offered_in = (home.index, home.channel.newest_state().number);
-        let order = self.outgoing.get(&hash).and_then(|sent| sent.payee.zip(sent.sealing));
+        let order = self.outgoing.get(&hash).and_then(|sent| sent.payee.zip(sent.sealing()));
         let (payee, Sealing { ephemeral, secret, .. }) = order.ok_or(Rejection::Lapsed)?;
         // Only an outbox from before 0.5.0 can have too many.
         let others = |it: &Outgoing| it.face.expiry > 0 && it.face.hash != hash;
@@ -102,8 +104,8 @@ impl Wallet {
         let sent = self.outgoing.fix_expiry(&hash, height);
         let (face, fee, note) =
             (sent.face, sent.fee, Note { refund_hash, memo: sent.memo.clone() });
-        let words = codec::encode(&(sent.id, &sent.memo));
-        let sealed = self.label_key(&face, fee, offered_in).seal([0; 12], &[], words);
+        let words = codec::encode(&(sent.id, &sent.memo, PayeeMark::of(&payee)));
+        let sealed = self.label_key(MARKED, &face, fee, offered_in).seal([0; 12], &[], words);
         let label = codec::encode(&(offered_in, sealed));
         let notice = self.setup.directory.relay(payee_relay).and_then(|relay| {
             Notice::seal(

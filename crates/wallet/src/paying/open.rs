@@ -9,7 +9,7 @@ use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::{Ending, Outcome, Rejection};
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, StateNumber, deadlines};
 
-use super::record::{Expiry, Outgoing, OutgoingStage, Sealing};
+use super::record::{Expiry, Origin, Outgoing, OutgoingStage, Sealing};
 use crate::account::Line;
 use crate::invariants::{Broken, holds};
 use crate::payment::Book;
@@ -38,7 +38,7 @@ impl Terms {
             memo,
             stage: OutgoingStage::Queued,
             line,
-            sealing: None,
+            origin: Origin::UnmarkedLabel,
             outcome: None,
             returned_after: None,
             safe: false,
@@ -89,7 +89,8 @@ impl OutgoingPayments {
         sealing: Sealing,
     ) -> Event {
         let Terms { id, face, fee, .. } = terms;
-        let sent = Outgoing { payee: Some(payee), sealing: Some(sealing), ..terms.queued() };
+        let sent =
+            Outgoing { payee: Some(payee), origin: Origin::Order(sealing), ..terms.queued() };
         self.0.add(face.hash, number, sent);
         Event::Queued { id, amount: face.amount, fee }
     }
@@ -97,7 +98,7 @@ impl OutgoingPayments {
     /// For an offer that is made at `height`.
     pub(super) fn fix_expiry(&mut self, hash: &PaymentHash, height: Height) -> &Outgoing {
         let sent = self.selected(hash);
-        sent.face.expiry = match sent.sealing.expect("only an order is offered").expiry {
+        sent.face.expiry = match sent.sealing().expect("only an order is offered").expiry {
             Expiry::After(blocks) => height.saturating_add(blocks),
             Expiry::At(expiry) => expiry.max(1),
         };
@@ -199,8 +200,14 @@ impl OutgoingPayments {
     }
 
     /// Takes in one that only a backup knows.
-    pub(super) fn recover(&mut self, number: u64, terms: Terms, back_from: Option<StateNumber>) {
-        self.0.add(terms.face.hash, number, Outgoing { back_from, ..terms.queued() });
+    pub(super) fn recover(
+        &mut self,
+        number: u64,
+        terms: Terms,
+        origin: Origin,
+        back_from: Option<StateNumber>,
+    ) {
+        self.0.add(terms.face.hash, number, Outgoing { origin, back_from, ..terms.queued() });
     }
 
     /// A backup has one that the file knew, perhaps in a channel that a later copy has spliced.

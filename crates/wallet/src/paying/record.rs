@@ -1,8 +1,9 @@
 //! The stored record of a payment that this wallet makes.
 
 use serde::{Deserialize, Serialize};
+use tallyfern_wire::backup::PAYEE_MARK_BYTES;
 use tallyfern_wire::channel::{Lock, Side};
-use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::crypto::{Secret, digest};
 use tallyfern_wire::invoice::Payee;
 use tallyfern_wire::payment::{Face, PaymentSecret};
 use tallyfern_wire::phone::{Ending, Outcome, Rejection};
@@ -29,7 +30,7 @@ pub struct Outgoing {
     pub memo: String,
     pub stage: OutgoingStage,
     pub(crate) line: Line,
-    pub(crate) sealing: Option<Sealing>,
+    pub(crate) origin: Origin,
     /// The relay's word, which is not yet shown if the money is not yet safe.
     pub(crate) outcome: Option<Outcome>,
     /// The last state with the hold, once an update has given the hold back.
@@ -39,6 +40,26 @@ pub struct Outgoing {
     /// The first state known to have given the hold back. In a restored channel, a `safe` payment
     /// without it has only left the channel, perhaps as paid (R18).
     pub(crate) back_from: Option<StateNumber>,
+}
+
+/// The first two are stored as the two cases of an `Option` once were.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    /// A backup whose label does not mark the payee, as up to 0.4.0.
+    UnmarkedLabel,
+    Order(Sealing),
+    Label(PayeeMark),
+}
+
+/// Tells a payee from others, at whichever relay it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PayeeMark([u8; PAYEE_MARK_BYTES]);
+
+impl PayeeMark {
+    pub fn of(payee: &Payee) -> Self {
+        let whole = digest("payee mark", &[&payee.payment_key.0]);
+        Self(*whole.first_chunk().expect("a digest is longer"))
+    }
 }
 
 /// What it takes to offer a payment.
@@ -69,6 +90,18 @@ impl Outgoing {
     /// What the payment takes from the balance.
     pub fn total(&self) -> Amount {
         self.face.amount + self.fee
+    }
+
+    /// `None` if the wallet cannot tell.
+    pub(crate) fn is_to(&self, payee: &Payee) -> Option<bool> {
+        match self.origin {
+            Origin::Label(mark) => Some(mark == PayeeMark::of(payee)),
+            _ => self.payee.map(|it| it.payment_key == payee.payment_key),
+        }
+    }
+
+    pub(crate) fn sealing(&self) -> Option<Sealing> {
+        if let Origin::Order(sealing) = self.origin { Some(sealing) } else { None }
     }
 
     pub(crate) fn hold(&self) -> Lock {
@@ -105,7 +138,7 @@ impl Outgoing {
         );
         holds(!was_saved || self.face.expiry > 0, "only a payment that was offered is saved")?;
         holds(
-            self.payee.is_some() == self.sealing.is_some(),
+            self.payee.is_some() == self.sealing().is_some(),
             "an order has all that its offer takes",
         )
     }

@@ -6,9 +6,14 @@ use tallyfern_wire::payment::Face;
 use tallyfern_wire::{Amount, StateNumber, codec};
 
 use super::Terms;
+use super::record::Origin;
 use crate::Wallet;
 use crate::account::Home;
 use crate::receipts::{Kind, Receipts};
+
+/// The kinds of label have different keys, as one payment may be offered with each.
+pub(super) const MARKED: &str = "marked label key";
+const UNMARKED: &str = "label key";
 
 impl Wallet {
     /// A hold that the backup's states lack needs a receipt for its return. Otherwise the relay could
@@ -19,9 +24,7 @@ impl Wallet {
         receipts: &Receipts,
         SentBackup { face, fee, label, is_saved }: &SentBackup,
     ) {
-        let Ok((offered_in, sealed)) = codec::decode::<(_, Vec<u8>)>(label) else { return };
-        let opened = self.label_key(face, *fee, offered_in).open([0; 12], &[], &sealed);
-        let Some((id, memo)) = opened.and_then(|plain| codec::decode(&plain).ok()) else { return };
+        let Some((id, memo, origin)) = self.open_label(face, *fee, label) else { return };
         let back_from =
             self.vouched_from((Kind::ReturnedHold, home.ticket.tag), receipts, face.hash);
         if back_from.is_none() && home.states().all(|state| state.lock(&face.hash).is_none()) {
@@ -35,7 +38,7 @@ impl Wallet {
             None if self.has_shown(home, &face.hash) => {}
             None => {
                 let terms = Terms { id, face: *face, fee: *fee, memo, line };
-                self.outgoing.recover(self.account.take_number(), terms, back_from);
+                self.outgoing.recover(self.account.take_number(), terms, origin, back_from);
             }
         }
         if *is_saved && home.channel.state().lock(&face.hash).is_some() {
@@ -43,13 +46,25 @@ impl Wallet {
         }
     }
 
+    fn open_label(&self, face: &Face, fee: Amount, label: &[u8]) -> Option<(u64, String, Origin)> {
+        let (offered_in, sealed) = codec::decode::<(_, Vec<u8>)>(label).ok()?;
+        let open = |kind| self.label_key(kind, face, fee, offered_in).open([0; 12], &[], &sealed);
+        if let Some(plain) = open(MARKED) {
+            let (id, memo, mark) = codec::decode(&plain).ok()?;
+            return Some((id, memo, Origin::Label(mark)));
+        }
+        let (id, memo) = codec::decode(&open(UNMARKED)?).ok()?;
+        Some((id, memo, Origin::UnmarkedLabel))
+    }
+
     /// It seals the same words each time.
     pub(super) fn label_key(
         &self,
+        kind: &str,
         face: &Face,
         fee: Amount,
         offered_in: (u32, StateNumber),
     ) -> Secret {
-        self.setup.seed.derive("label key", &[&codec::encode(&(face, fee, offered_in))])
+        self.setup.seed.derive(kind, &[&codec::encode(&(face, fee, offered_in))])
     }
 }

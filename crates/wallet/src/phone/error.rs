@@ -19,6 +19,11 @@ pub enum Error {
     UnknownRelay(RelayId),
     #[error("id {0} already names a payment with another invoice, amount or memo")]
     IdTaken(u64),
+    #[error(
+        "id {0} already names a payment with this amount and memo, whose payee the restore could \
+         not bring back. Nothing more was paid; the history shows how that payment stands"
+    )]
+    IdUnchecked(u64),
     #[error("id {0} already names a withdrawal with another amount or address")]
     WithdrawalIdTaken(u64),
     #[error("no event has had the number {0} yet")]

@@ -200,11 +200,12 @@ impl Phone {
     pub fn pay(&mut self, order: Order) -> Result<Outgoing, Error> {
         let id = order.id;
         if let Some(sent) = self.sent(id)? {
-            // A payee's invoice changes with its relay, and a restore does not bring it back.
-            let same =
-                sent.payee.is_none_or(|it| it.payment_key == order.invoice.payee.payment_key)
-                    && (sent.face.amount, &sent.memo) == (order.amount, &order.memo);
-            return if same { Ok(sent) } else { Err(Error::IdTaken(id)) };
+            let has_same_terms = (sent.face.amount, &sent.memo) == (order.amount, &order.memo);
+            return match sent.is_to(&order.invoice.payee) {
+                Some(true) if has_same_terms => Ok(sent),
+                None if has_same_terms => Err(Error::IdUnchecked(id)),
+                _ => Err(Error::IdTaken(id)),
+            };
         }
         self.wallet.pay(order)?;
         self.finish_turn()?;

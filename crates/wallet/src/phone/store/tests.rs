@@ -265,7 +265,7 @@ fn saved(number: u8, id: u64, amount: u8) -> Turn {
         memo: String::new(),
         stage: OutgoingStage::Saved,
         line: 0,
-        sealing: None,
+        origin: crate::paying::Origin::UnmarkedLabel,
         outcome: None,
         returned_after: None,
         safe: false,
