@@ -163,8 +163,8 @@ pub(crate) fn store_folder(data_dir: &Path) -> PathBuf {
     data_dir.join("store")
 }
 
-/// A damaged store is set aside, never deleted, and a new one takes its place. One that can only
-/// be read is still watched from.
+/// A damaged store is set aside, never deleted, once the disk can take a new one. Until the disk
+/// takes writes, the tower watches from what can be read.
 async fn open(
     settings: &Settings,
     data_dir: &Path,
@@ -174,11 +174,7 @@ async fn open(
     let opening = spawn_blocking(move || {
         let attempt = || {
             let store = match DiskStore::open(&store_folder(&folder)) {
-                Err(error @ StoreError::Io(_)) => {
-                    let Ok(opened) = open_to_read(&settings, &folder) else { return Err(error) };
-                    tracing::error!(%error, "the disk refuses writes: refusing uploads, still watching");
-                    return Ok(opened);
-                }
+                Err(error @ StoreError::Io(_)) => return open_to_read(&settings, &folder, error),
                 store => store?,
             };
             Ok((Tower::open(settings.clone(), store.clone())?, store))
@@ -191,15 +187,27 @@ async fn open(
                 outcome => return outcome,
             }
         }
+        if let Err(error) = upkeep::probe(&folder) {
+            // Each read that meets the damage leads here again.
+            thread::sleep(RETRY_PAUSE);
+            return open_to_read(&settings, &folder, error.into());
+        }
         salvage::set_aside(&folder)?;
         attempt()
     });
     Ok(opening.await?)
 }
 
-fn open_to_read(settings: &Settings, data_dir: &Path) -> Result<(Tower<DiskStore>, DiskStore)> {
-    let store = DiskStore::open_unchecked(&store_folder(data_dir))?;
-    let mut tower = Tower::open(settings.clone(), store.clone())?;
+/// If it fails, the error is the disk's `refusal` to write.
+fn open_to_read(
+    settings: &Settings,
+    data_dir: &Path,
+    refusal: StoreError,
+) -> Result<(Tower<DiskStore>, DiskStore), StoreError> {
+    let opened = DiskStore::open_unchecked(&store_folder(data_dir))
+        .and_then(|store| Ok((Tower::open(settings.clone(), store.clone())?, store)));
+    let Ok((mut tower, store)) = opened else { return Err(refusal) };
+    tracing::error!(%refusal, "the disk refuses writes: refusing uploads, still watching");
     tower.handle(0, Input::WriteFailed)?;
     Ok((tower, store))
 }

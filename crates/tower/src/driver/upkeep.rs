@@ -58,20 +58,32 @@ pub(super) async fn run(
     };
     let (mut compaction, mut compacted_at_bytes, mut was_low) = (JoinSet::new(), None, false);
     let (mut busy_at, mut retry_after) = (Instant::now(), FIRST_RETRY);
+    let mut damage = None;
     while pulses.changed().await.is_ok() {
+        match compaction.try_join_next() {
+            Some(Ok(Err(error))) => tracing::warn!(%error, "could not reclaim dead space"),
+            // It may have ended in the middle of a release, which then took its tables for done.
+            Some(_) => chores.released_at_table_bytes = u64::MAX,
+            None => {}
+        }
         let Pulse { stats: latest, wants_reopening } = *pulses.borrow_and_update();
-        // Nothing watches during a reopening, which would wait for a compaction to end.
-        let may_reopen = wants_reopening && !was_low && compaction.is_empty();
+        // Nothing watches while a store is replaced, which would wait for a compaction to end.
+        let wants_reopening = wants_reopening && !was_low;
+        let may_reopen = (wants_reopening || damage.is_some()) && compaction.is_empty();
         let turn = spawn_blocking(move || {
             (chores.turn(latest), may_reopen && probe(&chores.data_dir).is_ok(), chores)
         });
         let Ok((free_bytes, is_mended, returned)) = turn.await else { break };
         chores = returned;
+        if let Some(error) = damage.take_if(|_| is_mended) {
+            reports.send(Err(error)).await.ok();
+            break;
+        }
         let spare_bytes = match free_bytes {
             Ok(free_bytes) => free_bytes.saturating_sub(RESERVED_BYTES),
             Err(error @ StoreError::Damaged(_)) => {
-                reports.send(Err(error)).await.ok();
-                break;
+                damage = Some(error);
+                continue;
             }
             Err(error) => {
                 tracing::debug!(%error, "the chores skip a turn");
@@ -88,19 +100,17 @@ pub(super) async fn run(
             break;
         }
 
-        match compaction.try_join_next() {
-            Some(Ok(Err(error))) => tracing::warn!(%error, "could not reclaim dead space"),
-            // It may have ended in the middle of a release, which then took its tables for done.
-            Some(_) => chores.released_at_table_bytes = u64::MAX,
-            None => {}
-        }
         // It writes the live records anew before it frees the old tables.
         let fits = latest.bytes < spare_bytes + RESERVED_BYTES / 2;
         let is_new = compacted_at_bytes != Some(latest.bytes);
         let is_due = is_new || busy_at.elapsed() >= retry_after;
         if !compaction.is_empty() {
             busy_at = Instant::now();
-        } else if fits && is_due && chores.store.is_wasteful(latest.bytes, place_in_group) {
+        } else if fits
+            && is_due
+            && damage.is_none()
+            && chores.store.is_wasteful(latest.bytes, place_in_group)
+        {
             retry_after = if is_new { FIRST_RETRY } else { retry_after.saturating_mul(4) };
             busy_at = Instant::now();
             let store = chores.store.clone();
@@ -111,8 +121,8 @@ pub(super) async fn run(
     compaction.join_all().await;
 }
 
-/// A store that is open can still be read, which one that failed to open again could not.
-fn probe(data_dir: &Path) -> io::Result<()> {
+/// Whether the disk takes writes. If not, a store that can be read is better than none.
+pub(super) fn probe(data_dir: &Path) -> io::Result<()> {
     let path = data_dir.join("probe");
     let mut file = File::create(&path)?;
     let synced = file.write_all(&[0; 4096]).and_then(|()| file.sync_all());

@@ -11,10 +11,10 @@ use tallyfern_tower::prefill;
 use tallyfern_wire::Tag;
 use tallyfern_wire::envelope::Finding::{Denied, Full, Good};
 use tallyfern_wire::envelope::Record;
-use tokio::net::TcpStream;
 use tokio::process::Child;
 use tokio::time::{sleep, timeout};
 
+use crate::disks::{flip_bit, tables};
 use crate::support::phone::{Channel, Question, Uploader, junk};
 use crate::support::sockets::{Link, Site, until};
 use crate::{expect_penalty, site};
@@ -88,30 +88,36 @@ async fn a_salvage_that_a_quota_cut_short_is_made_again() {
     expect_no_loss(site, &channels, tower).await;
 }
 
-/// Its own connections use them up, and it has tables to reread and new figures to write.
+/// It has tables to reread and new figures to write.
 #[tokio::test]
 async fn a_tower_that_is_out_of_descriptors_goes_on_acknowledging() {
-    const LIMIT: usize = 100;
     let site = site(1).await;
     let channel = &site.open_channels(1).await[0];
     prefill(&site.data_dir(0), 5000, 0).unwrap();
-    let mut tower = site.start_after(&format!("ulimit -n {LIMIT}"), 0);
+    let mut tower = site.start(0);
     let mut link = site.connect(0).await;
     link.upload(&[channel.uploader(0).upload(&[channel.penalty(0)])]).await;
-    let (mut crowd, open) = (Vec::new(), format!("/proc/{}/fd", tower.id().unwrap()));
-    let is_out = || fs::read_dir(&open).unwrap().count() >= LIMIT;
-    until("the first save is over", async || site.stats(0).records == 5001).await;
-    // Some chores' time.
+    // A save that has begun does need some.
+    let saved = || tables(&site.data_dir(0));
+    let mut earlier = Vec::new();
+    until("the chores have saved all", async || {
+        sleep(Duration::from_secs(2)).await;
+        std::mem::replace(&mut earlier, saved()) == saved() && site.stats(0).records == 5001
+    })
+    .await;
+    let pid = tower.id().unwrap().to_string();
+    let limit = |soft| {
+        let status =
+            Command::new("prlimit").args(["--pid", &pid, &format!("--nofile={soft}:")]).status();
+        assert!(status.unwrap().success());
+    };
+    limit(3);
     for state in 1..=10 {
-        until("it has no descriptor left", async || {
-            crowd.push(TcpStream::connect(&site.configs[0].listen).await.unwrap());
-            is_out()
-        })
-        .await;
         sleep(Duration::from_millis(300)).await;
         link.upload(&[upload_of(channel, state, 96)]).await;
     }
-    drop(crowd);
+    assert_eq!(site.stats(0).records, 5001);
+    limit(1024);
     until("the chores go on", async || site.stats(0).records == 5011).await;
     assert!(tower.try_wait().unwrap().is_none());
     expect_punishment(&site, channel).await;
@@ -229,6 +235,24 @@ async fn a_tower_that_starts_while_its_log_cannot_be_synced_watches_and_acknowle
 #[should_panic(expected = "the tower cannot open its tables")]
 async fn a_tower_that_starts_while_every_fsync_fails_watches() {
     watches_after_a_start_under("5 always sync").await;
+}
+
+/// No new store could take its place.
+#[tokio::test]
+async fn a_damaged_store_is_watched_from_until_the_disk_takes_writes() {
+    let site = site(1).await;
+    let (channels, folder) = (site.open_channels(2).await, site.data_dir(0));
+    prefill(&folder, 5000, 0).unwrap();
+    let largest = tables(&folder).into_iter().max_by_key(|it| it.metadata().unwrap().len());
+    let (power, _tower, _link) = failed_tower(&site, &channels, "5 always sync").await;
+    flip_bit(&largest.unwrap(), |bytes| bytes.len() / 2);
+    // Some chores' time.
+    sleep(Duration::from_secs(3)).await;
+    expect_punishment(&site, &channels[0]).await;
+    assert!(!folder.join("damaged-1").exists());
+    power.mend();
+    until("it has salvaged", async || folder.join("salvaged-1").exists()).await;
+    expect_punishment(&site, &channels[1]).await;
 }
 
 async fn watches_under(fault: &str, is_restarted: bool) {

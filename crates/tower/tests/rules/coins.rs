@@ -33,6 +33,10 @@ fn rig_after_shams_refused(payments: usize, shams: usize, refusal: Option<Reject
         rig.cover(&sham, &[state.claim()]);
         rig.publish(state.commitment());
     }
+    if refusal.is_some() {
+        // It has each sham ask for a coin.
+        rig.ledger.flood(8, 5, 100.0).unwrap();
+    }
     rig.mine(20);
     rig
 }
@@ -86,8 +90,7 @@ fn a_claim_that_can_never_confirm_is_not_offered_for_ever() {
 #[test]
 fn a_coin_whose_offer_is_refused_for_any_reason_serves_another_case_in_that_block() {
     for refusal in [Rejection::AmountOutOfRange, Rejection::TooManyAncestors { limit: 1 }] {
-        let rig =
-            || rig_after_shams_refused(MAX_CLAIM_HASHES, 2 * COINS_EACH, Some(refusal.clone()));
+        let rig = || rig_after_shams_refused(1, 2 * COINS_EACH, Some(refusal.clone()));
         assert!(takes_a_full_claim(rig()), "{refusal}");
         assert!(punishes_in_a_dear_flood(rig()), "{refusal}");
     }
