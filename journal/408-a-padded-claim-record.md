@@ -10,7 +10,7 @@ A relay padded a batch with 1,500 letters of 1, made the link seem narrow, and s
 
 **Test.** `a_padded_batch_does_not_keep_its_claim_record_from_the_towers_for_minutes`.
 
-**Not built.** A limit on the batch by the link's width. The phone measures only what comes from its relay, which can make the link seem
+**Not built.** The batch is limited by its deadline (404), and not by the link's width. The phone measures only what comes from its relay, which can make the link seem
 wide by holding back the start of a flight. So on a link that really is narrow, a padded record still takes as long as its bytes do.
 
 **Cost.** A large honest batch on a narrow link may go directly too.

@@ -6,6 +6,11 @@ use tallyfern_wire::deadlines::{claim_timeout, claim_window};
 use tallyfern_wire::limits::{MAX_CLAIM_HASHES, MAX_CLAIM_LOCKS};
 use tallyfern_wire::payment::Face;
 
+use crate::rescue::Rescue;
+
+/// The payee judges the batch later, and by its towers' height.
+const JUDGING_BLOCKS: Height = 3;
+
 /// Takes payments in order of expiry, then of hash.
 pub struct ClaimBatch {
     height: Height,
@@ -24,14 +29,16 @@ impl ClaimBatch {
     }
 
     pub fn has_place(&self, expiry: Height) -> bool {
-        self.joins_last(expiry) || self.locks.len() < MAX_CLAIM_LOCKS
+        let batch = 1 + self.locks.iter().map(|lock| lock.hashes.len()).sum::<usize>();
+        let has_time = |lock: &ClaimLock| self.rescue().has_time(lock, batch);
+        let has_lock = || self.locks.len() < MAX_CLAIM_LOCKS && has_time(&self.new_lock(expiry));
+        self.locks.iter().all(has_time) && (self.joins_last(expiry) || has_lock())
     }
 
     /// For a payment that has a place.
     pub fn add(&mut self, Face { hash, amount, expiry }: Face) {
         if !self.joins_last(expiry) {
-            let (timeout, window) = (claim_timeout(expiry), self.window(expiry));
-            self.locks.push(ClaimLock { hashes: Vec::new(), amount: 0, timeout, window });
+            self.locks.push(self.new_lock(expiry));
         }
         let lock = self.locks.last_mut().expect("one was just made");
         lock.hashes.push(hash);
@@ -42,11 +49,22 @@ impl ClaimBatch {
         self.locks
     }
 
+    fn new_lock(&self, expiry: Height) -> ClaimLock {
+        let (timeout, window) = (claim_timeout(expiry), self.window(expiry));
+        ClaimLock { hashes: Vec::new(), amount: 0, timeout, window }
+    }
+
+    fn rescue(&self) -> Rescue {
+        Rescue { height: self.height + JUDGING_BLOCKS, penalty_window: self.penalty_window }
+    }
+
     /// The payee asks for half of a payment's own window. The rest allows for its height.
     fn joins_last(&self, expiry: Height) -> bool {
         let own = u32::from(self.window(expiry));
         self.locks.last().is_some_and(|last| {
-            last.hashes.len() < MAX_CLAIM_HASHES && u32::from(last.window) * 3 >= own * 2
+            last.hashes.len() < MAX_CLAIM_HASHES
+                && self.rescue().can_pay(last, last.hashes.len() + 1)
+                && u32::from(last.window) * 3 >= own * 2
         })
     }
 }

@@ -10,6 +10,7 @@ mod memo;
 mod mirror;
 mod open;
 pub mod records;
+pub mod rescue;
 mod shachain;
 mod signing;
 mod state;

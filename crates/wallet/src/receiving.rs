@@ -7,6 +7,7 @@ mod letters;
 mod open;
 mod record;
 mod restoring;
+mod revealing;
 mod verdicts;
 
 pub(crate) use self::answers::ClaimAnswers;

@@ -12,6 +12,8 @@ pub struct StandingLock {
     pub batch: usize,
     /// The last block in which the host cannot time it out.
     pub deadline: Height,
+    /// What its claim must pay for the next block, as things stand.
+    pub going_fee: Amount,
     /// What its claim must pay now, to confirm within the chain assumption.
     pub deadline_fee: Amount,
     /// The most that its claim can pay. A second stage has only the budget.

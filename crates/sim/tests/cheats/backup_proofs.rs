@@ -68,7 +68,6 @@ fn made_up(state: &State, face: Face) -> State {
 /// The payee has signed a fair lock without its letter, and then a lock of 1 in its place. The relay
 /// publishes that. Its backup has the fair state, and the next one only as a proposal.
 #[test]
-#[should_panic(expected = "as received, and has got")]
 fn a_restored_payee_does_not_open_a_lock_of_1_for_a_fair_one_in_the_state_before() {
     let (mut world, phone) = (world(), Party::Phone(PAYEE));
     let expiry = hold(&mut world, FAR);

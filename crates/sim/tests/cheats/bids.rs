@@ -77,7 +77,6 @@ fn control_a_payee_that_stays_awake_outbids_a_flood_with_its_own_money() {
 }
 
 #[test]
-#[should_panic(expected = "the payee has shown its preimage, and the relay has the lock")]
 fn a_payee_does_not_show_its_preimage_below_the_going_rate_and_sleep() {
     claim_in_a_flood(Side::Host, 100.0, false);
 }
@@ -123,7 +122,6 @@ fn control_a_payee_has_three_blocks_before_the_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "the payee has shown its preimage, and the relay has the lock")]
 fn a_payee_has_three_blocks_before_the_end_of_the_window() {
     claim_at_the_last_moment(true);
 }

@@ -16,6 +16,10 @@ use crate::tools::*;
 const PHONE: Party = Party::Phone(PAYEE);
 /// A claim has each hash in its script, and each preimage in its witness.
 const CLAIM_BYTES_PER_HASH: usize = 70;
+/// The chain's share, and a fade of 20 s.
+const MARGIN: Height = SETTLE_BLOCKS + 10;
+/// Half the window that the honest payment would get alone is a little longer than a fade.
+const ENOUGH: Height = MARGIN + 4;
 
 /// A published lock that pays an honest payment in full, and that the payee has not opened.
 struct Bait {
@@ -30,6 +34,10 @@ struct Bait {
 impl Bait {
     /// The relay fills the lock up to `hashes` with letters of 1, and shows none. The payee is awake.
     fn new(hashes: usize, publisher: Side) -> Self {
+        Self::timing_out(hashes, publisher, 20)
+    }
+
+    fn timing_out(hashes: usize, publisher: Side, after: Height) -> Self {
         let mut world = world();
         let expiry = hold(&mut world, FAR);
         let preimage = payment_secret(&world, PAYER, 0).preimage();
@@ -43,7 +51,7 @@ impl Bait {
         });
         let padding = (1..hashes).map(|it| write_letter(&world, PAYEE, it, 1, expiry));
         let letters: Vec<_> = padding.chain(honest).collect();
-        let timeout = world.height() + 20;
+        let timeout = world.height() + after;
         let claims = vec![ClaimLock {
             hashes: letters.iter().map(|it| it.face.hash).collect(),
             amount: letters.iter().map(|it| it.face.amount).sum(),
@@ -77,7 +85,7 @@ impl Bait {
     /// Tells whether the payee takes the letters up.
     fn hand_over_letters(&mut self, blocks_left: Height) -> bool {
         let (world, height) = (&mut self.world, self.timeout - blocks_left);
-        wait(world, |world| world.height() == height);
+        assert!(world.run_until(300_000, |world| world.height() == height));
         for letter in &self.letters {
             let answer = ToPhone::LockedLetter(letter.face.hash, Some(letter.clone().into()));
             assert!(say(&mut world.env, RELAY, PHONE, &answer));
@@ -89,7 +97,7 @@ impl Bait {
     #[track_caller]
     fn assert_not_robbed(self, case: &str) {
         let Self { mut world, channel, preimage, timeout, expiry, .. } = self;
-        _ = world.run_until(40_000, |world| {
+        _ = world.run_until(200_000, |world| {
             world.height() >= timeout && public_claim(world, preimage).is_some()
         });
         let claim = public_claim(&world, preimage).map(|tx| (tx.total_size(), world.height()));
@@ -112,7 +120,6 @@ impl Bait {
 
 /// The simulator's chain calls take no bandwidth, so the claim's is added by hand.
 #[test]
-#[should_panic(expected = "and the claim's bytes and the tip were Some")]
 fn a_padded_lock_is_not_opened_when_its_claim_cannot_be_sent_in_time() {
     const KBIT_S: usize = 32;
     let mut bait = Bait::new(MAX_CLAIM_HASHES, Side::Host);
@@ -126,7 +133,6 @@ fn a_padded_lock_is_not_opened_when_its_claim_cannot_be_sent_in_time() {
 
 /// The answer waits in a fade, or between two calls of `Phone::run_until`.
 #[test]
-#[should_panic(expected = "and the claim's bytes and the tip were Some")]
 fn a_claim_is_not_timed_by_an_old_answer_from_the_chain() {
     let mut bait = Bait::new(1, Side::Host);
     if bait.hand_over_letters(SETTLE_BLOCKS) {
@@ -150,10 +156,97 @@ fn a_padded_lock_is_not_opened_when_its_second_stage_cannot_pay_the_going_rate()
 
 /// The same steps, with nothing in the claim's way.
 #[test]
-fn a_small_lock_is_opened_and_claimed_with_three_blocks_left() {
+fn a_small_lock_is_opened_and_claimed_with_time_for_a_fade() {
     for publisher in [Side::Host, Side::Guest] {
-        let mut bait = Bait::new(1, publisher);
-        assert!(bait.hand_over_letters(SETTLE_BLOCKS));
+        let mut bait = Bait::timing_out(1, publisher, 40);
+        assert!(bait.hand_over_letters(ENOUGH));
+        let preimage = bait.preimage;
+        assert!(bait.world.run_until(3000, |world| public_claim(world, preimage).is_some()));
         bait.assert_not_robbed("in time");
     }
+}
+
+/// The claim leaves in time, and is 18 s on its way.
+#[test]
+fn a_claim_outlasts_a_fade_after_it_is_sent_or_is_not_made() {
+    for blocks_left in [SETTLE_BLOCKS, 8, MARGIN, ENOUGH] {
+        let mut bait = Bait::timing_out(1, Side::Host, 40);
+        if bait.hand_over_letters(blocks_left) {
+            bait.world.delay(PHONE, Party::Chain, 18_000);
+        }
+        bait.assert_not_robbed(&format!("with {blocks_left} blocks left"));
+    }
+}
+
+#[test]
+fn a_lock_is_not_claimed_with_under_half_of_its_payments_own_window() {
+    let mut bait = Bait::timing_out(1, Side::Host, 40);
+    bait.hand_over_letters(MARGIN + 1);
+    let preimage = bait.preimage;
+    assert!(!bait.world.run_until(10_000, |world| public_claim(world, preimage).is_some()));
+}
+
+/// It would not have begun at this rate.
+#[test]
+fn a_claim_that_is_out_is_raised_whatever_it_costs() {
+    let mut bait = Bait::timing_out(1, Side::Host, 40);
+    assert!(bait.hand_over_letters(ENOUGH));
+    let Bait { mut world, preimage, timeout, .. } = bait;
+    world.env.chain.is_mining = false;
+    wait(&mut world, |world| public_claim(world, preimage).is_some());
+    world.run_for(500);
+    world.flood(2 * ENOUGH, 100.0);
+    let blocks = timeout - world.height();
+    pass_blocks(&mut world, blocks);
+    let claim = public_claim(&world, preimage).expect("it is not forgotten");
+    assert!(world.ledger().height_of(claim.compute_txid()).is_some());
+}
+
+/// The lock is opened with time for a fade, and the answer that would time its claim waits longer.
+#[test]
+fn an_old_answer_does_not_use_up_the_time_for_a_fade() {
+    let mut bait = Bait::timing_out(1, Side::Host, 40);
+    assert!(bait.hand_over_letters(ENOUGH));
+    bait.world.set_paused(PHONE, true);
+    bait.world.run_for(40_000);
+    bait.world.set_paused(PHONE, false);
+    bait.assert_not_robbed("after 40 s");
+}
+
+/// There is time for a fade, and not for 7 s of sending besides. Or there is, and the budget does
+/// not cover the deadline fee.
+#[test]
+fn a_padded_lock_is_not_opened_for_its_bytes_or_its_fee() {
+    for (hashes, blocks_left) in [(100, MARGIN + 1), (200, MARGIN + 12)] {
+        let mut bait = Bait::timing_out(hashes, Side::Host, 60);
+        assert!(!bait.hand_over_letters(blocks_left), "{hashes} hashes");
+    }
+    assert!(Bait::timing_out(100, Side::Host, 60).hand_over_letters(MARGIN + 5));
+}
+
+/// Tells whether the payee reveals for a lock of `hashes` that times out `after` so many blocks.
+fn reveals_padded(hashes: usize, after: Height) -> bool {
+    let mut world = world();
+    let expiry = hold(&mut world, after + 15);
+    let forger = forger(&mut world, PAYEE);
+    world.wake(PAYEE);
+    let mut changes = intended(&mut world, &forger);
+    for number in 1..hashes {
+        let letter = write_letter(&world, PAYEE, number, 1, expiry);
+        changes.claims[0].hashes.push(letter.face.hash);
+        changes.claims[0].amount += 1;
+        assert!(say(&mut world.env, RELAY, PHONE, &ToPhone::Letter(letter.into())));
+    }
+    assert!(put_to_phone(&mut world, &forger, changes));
+    world.run_until(3000, |world| shows(world, PAYEE, is_pending))
+}
+
+/// R19. Towers may refuse its record, and one of them read it.
+#[test]
+fn a_payee_reveals_no_batch_that_it_could_not_claim_alone() {
+    assert!(reveals_padded(100, 18));
+    assert!(!reveals_padded(145, 16), "its bytes");
+    assert!(reveals_padded(150, 36));
+    assert!(!reveals_padded(200, 36), "its fee");
+    assert!(reveals_padded(MAX_CLAIM_HASHES, 100));
 }

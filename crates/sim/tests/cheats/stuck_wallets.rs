@@ -7,7 +7,7 @@ use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Death, Party, Shape, World};
 use tallyfern_wallet::Event;
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Coin, Open};
-use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, MAX_EXPIRY_BLOCKS, MAX_HEIGHT};
+use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, MAX_HEIGHT};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 use tallyfern_wire::tower::Ticket;
@@ -89,15 +89,15 @@ fn a_hold_that_came_back_on_chain_ends_though_its_retired_relay_is_gone() {
     world.run_for(60_000);
     assert!(world.wallet(PAYER).is_closed() && worth(&world, PAYER) == START, "its money is back");
 
-    pass_61_days(&mut world, PAYER);
+    pass_days(&mut world, PAYER, 61);
     let balance = world.wallet(PAYER).balance();
     assert_eq!(balance.sending, 0, "{balance:?}");
 }
 
 /// The phone sleeps through them, and is then awake for a minute.
-fn pass_61_days(world: &mut World, phone: usize) {
+fn pass_days(world: &mut World, phone: usize, days: Height) {
     world.sleep(phone);
-    world.mine(2 * MAX_EXPIRY_BLOCKS + DEFAULT_EXPIRY_BLOCKS);
+    world.mine(days * DEFAULT_EXPIRY_BLOCKS);
     world.run_for(10_000);
     world.wake(phone);
     world.run_for(60_000);
@@ -120,14 +120,13 @@ fn pay_1(world: &mut World, expiry: Height) -> Channel {
 
 /// The quick form of the test below.
 #[test]
-#[should_panic(expected = "it is pending for")]
 fn a_letter_that_outlives_every_payment_is_not_claimed() {
     let mut world = world();
     pay_1(&mut world, MAX_HEIGHT);
     assert_eq!(world.wallet(PAYER).balance().pending, 0, "it is pending for 25 years");
 }
 
-/// The relay then closes, and is gone. Tells whether the phone can sync at another, 61 days later.
+/// The relay then closes, and is gone. Tells whether the phone can sync at another, 31 days later.
 fn syncs_after_unjudged_payment(expiry: Height) -> bool {
     let mut world = World::new(shape(2));
     let channel = pay_1(&mut world, expiry);
@@ -139,15 +138,18 @@ fn syncs_after_unjudged_payment(expiry: Height) -> bool {
     assert!(world.run_until(200_000, |world| {
         world.wallet(PAYER).relay() == RelayId(1) && world.wallet(PAYER).balance().spendable > 0
     }));
-    pass_61_days(&mut world, PAYER);
+    pass_days(&mut world, PAYER, 31);
     world.run_until(60_000, |world| world.wallet(PAYER).is_synced())
+}
+
+#[test]
+fn control_a_payment_of_1_with_a_usual_expiry_does_not_stay_pending_for_good() {
+    assert!(syncs_after_unjudged_payment(2 * FAR));
 }
 
 /// R5's 30 days count from the expiry, which the letter's writer chooses.
 #[test]
-#[ignore = "mines 60 days of blocks; run with --release"]
 fn a_payment_of_1_that_never_expires_does_not_stay_pending_for_good() {
-    assert!(syncs_after_unjudged_payment(2 * FAR), "with a usual expiry");
     assert!(syncs_after_unjudged_payment(MAX_HEIGHT), "no sync can finish, at any relay");
 }
 

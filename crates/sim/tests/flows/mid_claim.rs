@@ -168,7 +168,8 @@ fn several_unopened_locks_are_paid_within_30_seconds_at_a_round_trip_of_two() {
     [0, PAYEE, 0].into_iter().for_each(|phone| crate::visit(&mut world, phone));
     assert_eq!(shown!(world, PAYEE, Received), PAYMENTS);
     (0..PAYMENTS).for_each(|_| _ = world.pay(0, PAYEE, 100, LONG).unwrap());
-    let expiry = hold(&mut world, 0, PAYEE, NEAR);
+    // A nearer one would leave no time to claim so many alone, and would get a batch to itself.
+    let expiry = hold(&mut world, 0, PAYEE, Expiry::After(65));
     world.wake(PAYEE);
     let is_signed = |it: &World| it.hosted_channel(PAYEE).publishable().state.claims.len() > 2;
     assert!(world.run_until(5000, is_signed));

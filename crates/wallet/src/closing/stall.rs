@@ -1,12 +1,13 @@
 //! Closing over revealed claims that the relay does not settle.
 
+use tallyfern_channel::rescue;
 use tallyfern_wire::StateNumber;
 use tallyfern_wire::places::SHORT_WINDOW_BLOCKS;
 
 use crate::Wallet;
 use crate::account::Custody;
 
-const STALL_BLOCKS: u64 = 5;
+const STALL_BLOCKS: u64 = rescue::STALL_BLOCKS as u64;
 
 /// The wait for the settlement of one state's short claims.
 #[derive(Default)]

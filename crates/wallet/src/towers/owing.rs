@@ -82,13 +82,13 @@ impl Wallet {
     }
 
     pub(crate) fn claimed_preimages(&self) -> Vec<Preimage> {
-        let hashes = self.home().channel.state().claimed_hashes();
-        hashes.filter_map(|hash| self.incoming.get(hash)).map(|got| got.preimage).collect()
+        let locks = self.home().channel.state().claims.iter();
+        locks.filter_map(|lock| self.preimages_of(self.home(), lock)).flatten().collect()
     }
 
     /// A wallet of 0.2.0 may have dropped a payment whose lock still stands.
     fn has_preimages(&self) -> bool {
-        self.home().channel.state().claimed_hashes().all(|hash| self.incoming.get(hash).is_some())
+        self.claimed_preimages().len() == self.home().channel.state().claimed_hashes().count()
     }
 
     fn is_claim_late(&self) -> bool {
