@@ -9,6 +9,7 @@ use fjall::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot};
 use tallyfern_wire::codec;
 
+use super::journal;
 use crate::ledger::records::History;
 use crate::{Block, Cursor, Read, Store, Writes};
 
@@ -40,8 +41,13 @@ impl DiskStore {
     }
 
     fn open_folder(folder: &Path) -> anyhow::Result<Self> {
-        let builder = Database::builder(folder).cache_size(CACHE_BYTES);
-        let database = match builder.max_journaling_size(JOURNAL_BYTES).open() {
+        let open = || {
+            Database::builder(folder)
+                .cache_size(CACHE_BYTES)
+                .max_journaling_size(JOURNAL_BYTES)
+                .open()
+        };
+        let database = match journal::open_dropping_torn_write(folder, open) {
             Err(fjall::Error::Locked) => bail!("another process is using it"),
             Err(fjall::Error::Io(error)) => bail!(error),
             opened => opened?,

@@ -4,6 +4,7 @@ mod admin;
 mod checks;
 mod config;
 mod disk;
+mod journal;
 mod node;
 mod pages;
 mod seats;

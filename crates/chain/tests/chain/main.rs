@@ -4,6 +4,7 @@ mod answers;
 mod blocks;
 mod cycling;
 mod mempool;
+mod power;
 mod rules;
 mod server;
 mod strangers;

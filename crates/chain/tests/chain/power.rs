@@ -1,23 +1,19 @@
 //! The chain's disk after a power cut.
 
-#[path = "chain/txs.rs"]
-#[allow(dead_code)]
-mod txs;
-
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 
 use bitcoin::ScriptBuf;
-use tallyfern_chain::{ChainClient, ChainControl, Config, Server};
-use txs::*;
+use tallyfern_chain::{ChainClient, ChainControl, Config, Server, read_blocks};
+
+use crate::txs::*;
 
 const PAGE: usize = 4096;
 
 /// Until an fsync returns, a disk may have any of its pages and lack any other. The block has
 /// transactions of 9 kB, as a large sweep is, so that a page can lie within one.
 #[tokio::test]
-#[should_panic(expected = "torn writes: [")]
 async fn the_chain_starts_whichever_page_its_last_write_lacks() {
     let folder = tempfile::tempdir().unwrap();
     let config = |name: &str| Config {
@@ -51,16 +47,30 @@ async fn the_chain_starts_whichever_page_its_last_write_lacks() {
     let pages = before.chunks(PAGE).zip(after.chunks(PAGE)).enumerate();
     let written = Vec::from_iter(pages.filter(|(_, (old, new))| old != new));
     let mut refusals = Vec::new();
+    let change_copy = |name: &str, bytes: &[u8], at: usize| {
+        let paths = ["whole", name].map(|it| folder.path().join(it));
+        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+        let file = fs::File::options().write(true).open(journal(name)).unwrap();
+        file.write_all_at(bytes, at as u64).unwrap();
+    };
     for &(page, (old, _)) in &written {
         let name = format!("torn-{page}");
-        let paths = ["whole", &name].map(|it| folder.path().join(it));
-        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
-        let file = fs::File::options().write(true).open(journal(&name)).unwrap();
-        file.write_all_at(old, (page * PAGE) as u64).unwrap();
+        change_copy(&name, old, page * PAGE);
         match Server::start(config(&name)).await {
-            Ok(server) => server.stop().await,
+            Ok(server) => {
+                server.stop().await;
+                let blocks = read_blocks(&folder.path().join(name)).unwrap();
+                assert_eq!(blocks.map(Result::unwrap).count(), 1, "only the torn block is lost");
+            }
             Err(error) => refusals.push(error.root_cause().to_string()),
         }
     }
     assert!(refusals.is_empty(), "of {} torn writes: {refusals:#?}", written.len());
+
+    // A changed byte is no tear: that block was acknowledged.
+    let at = written[written.len() - 2].0 * PAGE;
+    change_copy("changed", &[!after[at]], at);
+    let found = fs::read(journal("changed")).unwrap();
+    assert!(Server::start(config("changed")).await.is_err());
+    assert!(fs::read(journal("changed")).unwrap() == found);
 }
