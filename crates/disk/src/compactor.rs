@@ -11,6 +11,7 @@ use std::time::Duration;
 use fjall::{AbstractTree, Database, Keyspace};
 
 use crate::Fault;
+use crate::versions::Versions;
 
 /// Each run in the first level slows reads, so writers must not outrun the compactions.
 const MAX_RUNS: usize = 36;
@@ -24,6 +25,7 @@ pub(crate) struct Compactor {
 struct Shared {
     database: Database,
     keyspaces: Vec<Keyspace>,
+    versions: Arc<Versions>,
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -37,9 +39,13 @@ struct State {
 }
 
 impl Compactor {
-    pub fn start(database: Database, keyspaces: Vec<Keyspace>) -> io::Result<Self> {
+    pub fn start(
+        database: Database,
+        keyspaces: Vec<Keyspace>,
+        versions: Arc<Versions>,
+    ) -> io::Result<Self> {
         let (state, changed) = Default::default();
-        let shared = Arc::new(Shared { database, keyspaces, state, changed });
+        let shared = Arc::new(Shared { database, keyspaces, versions, state, changed });
         let own = shared.clone();
         let thread = thread::Builder::new().name("compact".into()).spawn(move || own.run())?;
         Ok(Self { shared, thread: Some(thread) })
@@ -107,7 +113,10 @@ impl Shared {
 
     /// One step in each keyspace. Tells whether there may be more.
     fn round(&self) -> Result<bool, Fault> {
-        self.keyspaces.iter().try_fold(false, |any, keyspace| Ok(self.step(keyspace)? || any))
+        let any =
+            self.keyspaces.iter().try_fold(false, |any, keyspace| Ok(self.step(keyspace)? || any));
+        self.versions.renew();
+        any
     }
 
     fn step(&self, keyspace: &Keyspace) -> Result<bool, Fault> {

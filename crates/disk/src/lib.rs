@@ -11,6 +11,7 @@ mod scrub;
 mod store;
 mod syncs;
 mod tables;
+mod versions;
 mod view;
 
 use std::io::{self, ErrorKind};

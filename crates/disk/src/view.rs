@@ -9,6 +9,7 @@ use std::sync::Arc;
 use fjall::{Readable, Slice};
 
 use crate::tables::Tables;
+use crate::versions::Version;
 use crate::{Change, Fault};
 
 /// About what the map needs for an entry, beside its bytes.
@@ -71,6 +72,7 @@ pub type Pairs = Box<dyn Iterator<Item = Result<(Slice, Slice), Fault>>>;
 pub struct View {
     pub(crate) unsaved: Unsaved,
     pub(crate) tables: Arc<Tables>,
+    pub(crate) version: Version,
     pub(crate) snapshot: fjall::Snapshot,
 }
 
@@ -80,10 +82,10 @@ impl View {
         self.unsaved.get(key).map_or_else(stored, Ok)
     }
 
-    /// In order. Both ends must be in one keyspace.
+    /// In order. Both ends must be in one keyspace. Unlike `get`, it never waits for an fsync.
     pub fn range(&self, keys: Range<Vec<u8>>) -> Pairs {
-        let stored = self.snapshot.range(self.tables.keyspace_of(&keys.start), keys.clone());
-        let stored: Pairs = Box::new(stored.map(|pair| Ok(pair.into_inner()?)));
+        let keyspace = self.tables.index_of(&keys.start);
+        let stored = self.version.range(keyspace, keys.clone(), self.snapshot.seqno());
         let layers = self.unsaved.saving.iter().chain([&self.unsaved.recent]);
         layers.fold(stored, |under, layer| {
             Box::new(overlay(layer.clone().into_range(keys.clone()), under))

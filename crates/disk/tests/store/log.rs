@@ -1,7 +1,10 @@
 //! The log after power cuts and damage.
 
 use std::fs;
+use std::sync::mpsc;
+use std::time::Duration;
 
+use fjall::AbstractTree;
 use rand::RngCore;
 use tallyfern_disk::{Batch, Fault, LoggedStore};
 
@@ -207,4 +210,16 @@ fn a_later_releases_log_is_refused_by_its_version() {
     let mut rig = Rig::new();
     rig.used().tables().keyspace_of(b"b").insert(b"\xff", [2]).unwrap();
     assert!(matches!(rig.open(NEVER), Err(Fault::Version { found: 2, supported: 1 })));
+}
+
+/// A save or a compaction holds that lock through its fsyncs.
+#[test]
+fn a_scan_does_not_wait_for_a_new_list_of_tables() {
+    let mut rig = Rig::new();
+    let (store, (sender, scanned)) = (rig.used(), mpsc::channel());
+    std::thread::scope(|scope| {
+        let _held = store.tables().keyspace_of(b"a").tree.get_version_history_lock();
+        scope.spawn(|| sender.send(contents(&store.view())));
+        assert!(scanned.recv_timeout(Duration::from_secs(60)).expect("it waits") == rig.model);
+    });
 }

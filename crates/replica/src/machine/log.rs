@@ -205,7 +205,9 @@ impl Log {
     }
 
     fn read_data(&self, index: u64) -> Result<bytes::Bytes, Error> {
-        let value = self.store.view().get(&log_key(index))?.ok_or_else(|| missing_entry(index))?;
+        // Not `get`, which can wait for a save's fsyncs, and keep a leader silent.
+        let found = self.store.view().range(log_key(index), log_key(index + 1)).next();
+        let (_, value) = found.ok_or_else(|| missing_entry(index))??;
         Ok(split_entry(&value)?.1.to_vec().into())
     }
 
