@@ -56,7 +56,7 @@ impl Status {
                 ),
                 (
                     relay.leader.as_ref().is_some_and(|leader| leader.is_unconfirmed),
-                    "has reached no tower or relay to ask whether its disks are old",
+                    "serves nobody until a tower or relay says whether its disks are old",
                 ),
             ],
         };

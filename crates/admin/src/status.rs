@@ -148,7 +148,7 @@ pub struct LeaderStatus {
     /// How it knows that all its disks are old. It then serves nobody.
     #[serde(default)]
     pub old_disks: Option<String>,
-    /// Since all its replicas started, no tower or relay has answered whether they are. It closes no channel.
+    /// Since all its replicas started, no tower or relay has answered whether they are. It serves nobody.
     #[serde(default)]
     pub is_unconfirmed: bool,
 }

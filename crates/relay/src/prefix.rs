@@ -10,6 +10,7 @@ pub enum Prefix {
     Waivers = b'J',
     KeptEditions = b'K',
     ReportedOutcomes = b'O',
+    UnclaimedLetters = b'R',
     Standing = b'S',
     RecentTransactions = b'U',
     Amends = b'V',

@@ -1,10 +1,10 @@
 //! A relay that has lost its latest records (R24), and leaving it once its operator has given it up.
 
 use tallyfern_channel::Channel;
-use tallyfern_wire::Height;
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::phone::{Ending, Outcome, ToRelay};
+use tallyfern_wire::{Height, PaymentHash, RelayId};
 
 use crate::account::{Custody, Home, Line, Wish};
 use crate::{Event, IncomingStage, OutgoingStage, Wallet};
@@ -43,6 +43,16 @@ impl Wallet {
         sent.into_iter().for_each(|hash| self.say(&ToRelay::AskOutcome(hash)));
         got.into_iter().for_each(|hash| self.say(&ToRelay::AskVerdict(hash)));
         self.say(&ToRelay::Ping);
+    }
+
+    /// Any relay can say that it never paid. That is a refund only from the payee's own.
+    pub(crate) fn on_report(&mut self, by: RelayId, hash: PaymentHash, expiry: Height) {
+        let is_payees = self.outgoing.get(&hash).is_some_and(|sent| {
+            sent.payee.is_some_and(|payee| payee.relay == by) && sent.face.expiry == expiry
+        });
+        if is_payees {
+            self.on_outcome(Outcome { ending: Ending::Refunded(hash), decided: expiry });
+        }
     }
 
     /// The directory's signature starts this, and never the relay's word.

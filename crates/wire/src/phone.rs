@@ -240,6 +240,9 @@ pub enum ToPhone {
     Draft(Box<Step>),
     /// The relay has had no link to a quorum of this request's group for a while.
     Unreached(u32),
+    /// From an abandoned relay with no record of the payment: this relay had its letter, with this
+    /// expiry, unclaimed. Only the payer knows whether that is its payee's relay (R24).
+    ReportedUnclaimed(RelayId, PaymentHash, Height),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -45,11 +45,13 @@ impl Relay {
         {
             self.halt("a phone has its secret for a later state of a channel".into());
         }
-        let answers = messages.into_iter().filter_map(|message| match message {
-            ToRelay::AskOutcome(hash) => self.true_outcome(&hash).map(ToPhone::Outcome),
-            ToRelay::AskVerdict(hash) => Some(ToPhone::Verdict(hash, self.true_verdict(&hash)?)),
-            ToRelay::Ping => Some(ToPhone::Pong),
-            _ => None,
+        let answers = messages.into_iter().flat_map(|message| match message {
+            ToRelay::AskOutcome(hash) => self.news_of(hash),
+            ToRelay::AskVerdict(hash) => {
+                Vec::from_iter(self.true_verdict(&hash).map(|it| ToPhone::Verdict(hash, it)))
+            }
+            ToRelay::Ping => vec![ToPhone::Pong],
+            _ => Vec::new(),
         });
         // Until then the right disks may turn up, and the payments go on.
         let answers = if self.is_abandoned() { answers.collect() } else { Vec::new() };

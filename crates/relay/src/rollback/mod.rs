@@ -37,6 +37,8 @@ pub(crate) struct Rollback {
     strays: Table<OutPoint, Stray>,
     /// What peers have reported of the payments to their phones. A refund stands only from its height.
     outcomes: Table<PaymentHash, Outcome>,
+    /// Who has reported a payment that is in no record as unclaimed, and with what expiry.
+    unclaimed: Table<(PaymentHash, RelayId), (RelayId, Height)>,
     reading: Reading,
 }
 
@@ -67,6 +69,7 @@ impl Rollback {
             callers: BTreeSet::new(),
             strays: Table::load(state, Prefix::Strays)?,
             outcomes: Table::load(state, Prefix::ReportedOutcomes)?,
+            unclaimed: Table::load(state, Prefix::UnclaimedLetters)?,
             reading: Reading::default(),
         })
     }
@@ -82,6 +85,7 @@ impl Rollback {
         self.witnesses.write_changes(batch);
         self.strays.write_changes(batch);
         self.outcomes.write_changes(batch);
+        self.unclaimed.write_changes(batch);
     }
 
     /// How the relay knows that its disks are old, if it does.

@@ -81,7 +81,6 @@ fn a_third_relay_cannot_have_an_abandoned_relay_refund_a_payment_that_was_claime
 }
 
 #[test]
-#[should_panic(expected = "it is both paid and refunded")]
 fn a_third_relay_cannot_have_an_abandoned_relay_refund_a_payment_that_is_in_no_record() {
     let world = abandon_after_a_claim(Backup::WithNoRecord, Some(THIRD_RELAY));
     assert!(shows(&world, PAYEE, is_received));
