@@ -22,6 +22,8 @@ const HANDOVER_BLOCKS: Height = 3;
 const MIN_AGE_BLOCKS: Height = 5;
 /// Trunks with one peer that are open or opening.
 const MAX_TRUNKS: usize = 32;
+/// Those of them to which the guest has brought less than the host's reserve, unless the host wants more.
+const MAX_THIN_TRUNKS: usize = 8;
 /// With more open trunks than this, a drained one is retired even if funds are plentiful.
 const USUAL_TRUNKS: usize = 3;
 const MIN_BALANCE: Amount = 100_000;
@@ -169,13 +171,28 @@ impl Relay {
         }
     }
 
+    fn unclosed_trunks(&self, relay: RelayId) -> impl Iterator<Item = &ChannelRecord> {
+        let records = self.peers[relay].trunks.tags().filter_map(|tag| self.channels.get(tag));
+        records.filter(|it| it.is_alive())
+    }
+
+    /// Each trunk ties up the host's reserve, whatever the guest brings.
+    fn has_place_for(&mut self, relay: RelayId, guest_balance: Amount) -> bool {
+        let brought =
+            |it: &ChannelRecord| it.channel.terms().capacity - TRUNK_RESERVE - it.first_room;
+        let thin = self.unclosed_trunks(relay).filter(|it| brought(it) < TRUNK_RESERVE).count();
+        self.peers[relay].trunks.tags().len() < 8 * MAX_TRUNKS
+            && self.unclosed_trunks(relay).count() < MAX_TRUNKS
+            && (guest_balance >= TRUNK_RESERVE
+                || thin < MAX_THIN_TRUNKS
+                || self.wanted_trunk(relay).is_some())
+    }
+
     fn is_opening_trunk(&self, relay: RelayId) -> bool {
         let peer = &self.peers[relay];
-        let unclosed =
-            peer.trunks.tags().filter(|tag| self.channels.get(tag).is_some_and(|it| it.is_alive()));
         peer.applying.is_some()
             || peer.offered.is_some()
-            || unclosed.count() >= MAX_TRUNKS
+            || self.unclosed_trunks(relay).count() >= MAX_TRUNKS
             || self.lasting_trunks(relay).any(|(tag, ..)| self.funding(&tag).is_some())
     }
 
@@ -289,9 +306,8 @@ impl Relay {
         guest: Contribution,
     ) -> Option<ToPeer> {
         let ChannelKind::Trunk { in_flight_cap } = kind else { return None };
-        (self.peer(relay).trunks.tags().len() < 8 * MAX_TRUNKS
-            && !self.purse.has_any(&guest.coins))
-        .then_some(())?;
+        (self.has_place_for(relay, guest.balance) && !self.purse.has_any(&guest.coins))
+            .then_some(())?;
         if let Some(cap) = self.larger_cap(relay, in_flight_cap) {
             self.tell_peer(relay, ToPeer::OpenRefused);
             return Some(ToPeer::WantTrunk(cap));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
 use tallyfern_channel::{Channel, Violation, require};
-use tallyfern_wire::channel::{Changes, Side};
+use tallyfern_wire::channel::{Changes, Lock, Side};
 use tallyfern_wire::limits::{MAX_BATCH, MAX_TRUNK_LOCKS};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::Wish;
@@ -15,6 +15,7 @@ use crate::invariants::{Broken, holds};
 
 /// An add and a removal for every lock, and the repayments.
 const MAX_WISHES: usize = 4 * MAX_TRUNK_LOCKS + 2 * MAX_BATCH;
+const MAX_UNAWAITED_LOCKS: usize = 64;
 const MAX_CAP_HALVINGS: u32 = 12;
 /// The first refusals may only mean that the peer's coins are taken for a block.
 const FORGIVEN_REFUSALS: u32 = 2;
@@ -175,10 +176,18 @@ impl Trunk {
         self.propose_at_ms.filter(|_| self.in_use)
     }
 
-    pub fn take_wishes(&mut self) -> Changes {
-        self.propose_at_ms = None;
-        let mut changes = Changes::default();
-        for wish in std::mem::take(&mut self.wishes).into_values() {
+    /// The host pays for each lock of a published state. So of the guest's locks that no payee
+    /// waits for, and that will only go back, an update takes a few and the rest wait.
+    pub fn take_wishes(&mut self, is_awaited: impl Fn(&Lock) -> bool) -> Changes {
+        let (mut changes, mut unawaited) = (Changes::default(), 0);
+        let goes_now = |&(_, wisher): &(PaymentHash, Side), wish: &mut Wish| match wish {
+            Wish::Add(lock) if wisher == Side::Guest && !is_awaited(lock) => {
+                unawaited += 1;
+                unawaited <= MAX_UNAWAITED_LOCKS
+            }
+            _ => true,
+        };
+        for (_, wish) in self.wishes.extract_if(.., goes_now) {
             match wish {
                 Wish::Add(lock) => changes.added.push(lock),
                 Wish::Settle(preimage) => changes.settled.push(preimage),
@@ -186,6 +195,7 @@ impl Trunk {
                 Wish::Repay(repayment) => changes.repaid.push(repayment),
             }
         }
+        self.propose_at_ms.take_if(|_| self.wishes.is_empty());
         changes
     }
 

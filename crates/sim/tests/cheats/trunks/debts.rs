@@ -107,7 +107,6 @@ fn a_repayment_that_is_not_in_the_published_state_is_made_on_the_next_trunk() {
 }
 
 #[test]
-#[should_panic(expected = "trunks stand, and leave")]
 fn a_guest_that_brings_one_unit_to_each_trunk_cannot_take_all_its_hosts_funds() {
     let (relay_funds, trunk_balance) = (Some(60_000_000), 5_000_000);
     let mut world = World::new(Shape { relay_funds, trunk_balance, ..shape(2) });

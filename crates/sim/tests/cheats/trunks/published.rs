@@ -10,9 +10,10 @@ use tallyfern_wire::channel::{Lock, Side};
 use tallyfern_wire::crypto::digest;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::MAX_TRUNK_LOCKS;
+use tallyfern_wire::payment::{Face, Note, Notice, PaymentSecret};
 use tallyfern_wire::peer::{ToPeer, Wish};
 use tallyfern_wire::phone::ToPhone;
-use tallyfern_wire::{Amount, Height, PaymentHash, codec};
+use tallyfern_wire::{Amount, Height, PaymentHash, RefundToken, codec};
 
 use crate::scene::*;
 use crate::tools::spend;
@@ -90,15 +91,37 @@ fn a_waiver_does_not_let_whoever_knows_the_preimage_take_the_lock() {
     copy_a_waiver(true);
 }
 
+/// The phone is the guest's accomplice, and so declines none.
+fn post_letters(world: &mut World, faces: impl Iterator<Item = Face>) {
+    world.wake(PAYER);
+    world.run_for(500);
+    world.rewrite((HOST, Party::Phone(PAYER)), |all: &mut Vec<ToPhone>| all.clear());
+    let (payee, key) =
+        (world.wallet(PAYER).invoice().payee, world.env.shape.seed_of(GUEST).link_key());
+    let secret = PaymentSecret::for_payer(&key, &payee).unwrap();
+    let note = Note { refund_hash: RefundToken([1; 32]).hash(), memo: String::new() };
+    let to = (&world.env.directory.relays[0].link_key, &payee.phone, &payee.identity_key);
+    let notices = faces.flat_map(|face| {
+        let notice = Notice::seal(&key, &secret, to, &face, &note).unwrap().0.into();
+        codec::encode(&ToPeer::Notice { face, notice, crowded: false, key: None })
+    });
+    let (notices, link) = (notices.collect(), world.env.connection(GUEST, HOST).unwrap());
+    world.env.inject(link, notices);
+    world.run_for(100);
+}
+
 /// The guest wishes for locks of 1 with no payment behind them, and publishes the host's proposal. Gives
-/// what the host has lost.
-fn close_over_made_up_locks(count: usize) -> Amount {
+/// what the host has lost. It may first make up their letters too, for a phone of the host that is awake.
+fn close_over_made_up_locks(count: usize, has_letters: bool) -> Amount {
     let mut world = World::new(shape(2));
     let mut channel = trunk(&world, 1);
     let (tag, expiry) = (channel.terms().tag(), world.height() + 30);
     let stake = channel.state().balances.host + reserve(channel.terms().kind);
-    let wishes = (0..count).flat_map(|number| {
-        let hash = PaymentHash(digest("made up", &[&number.to_le_bytes()]));
+    let hashes = (0..count).map(|number| PaymentHash(digest("made up", &[&number.to_le_bytes()])));
+    if has_letters {
+        post_letters(&mut world, hashes.clone().map(|hash| Face { hash, amount: 1, expiry }));
+    }
+    let wishes = hashes.flat_map(|hash| {
         let lock = Lock { hash, amount: 1, expiry, offered_by: Side::Guest };
         codec::encode(&ToPeer::Wish(tag, Wish::Add(lock)))
     });
@@ -120,12 +143,18 @@ fn close_over_made_up_locks(count: usize) -> Amount {
 
 #[test]
 fn control_a_guests_close_over_one_lock_costs_its_host_little() {
-    assert!(close_over_made_up_locks(1) < SWEEPS);
+    assert!(close_over_made_up_locks(1, false) < SWEEPS);
 }
 
 #[test]
-#[should_panic(expected = "in all have cost the host")]
 fn a_guest_cannot_spend_its_hosts_reserve_on_made_up_locks() {
-    let lost = close_over_made_up_locks(MAX_TRUNK_LOCKS);
+    let lost = close_over_made_up_locks(MAX_TRUNK_LOCKS, false);
     assert!(lost < 50_000, "locks of {MAX_TRUNK_LOCKS} in all have cost the host {lost}");
+}
+
+#[test]
+#[should_panic(expected = "locks with letters have cost the host")]
+fn a_guest_cannot_spend_its_hosts_reserve_on_locks_for_made_up_letters() {
+    let lost = close_over_made_up_locks(400, true);
+    assert!(lost < 50_000, "locks with letters have cost the host {lost}");
 }
