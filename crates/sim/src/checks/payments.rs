@@ -190,7 +190,9 @@ impl World {
         let (received, delivered) =
             (trail.count(IncomingStage::Received), usize::from(trail.is_delivered()));
         // A deep reorg can undo a claim that the payee took for final. Its relay then pays.
-        let agrees = received == delivered || (self.env.history.chain_is_harsh && received == 1);
+        let was_undone = |it: &Channel| self.had_undone_close(it, Height::MAX) || self.is_void(it);
+        let agrees =
+            received == delivered || (received == 1 && self.payees_channels(trail).any(was_undone));
         // R18: after a penalty or a restore, only the relay's word says that a claim came to nothing.
         let history = &self.env.history;
         let is_unprovable = |it: &Channel| {

@@ -4,15 +4,16 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use tallyfern_channel::Channel;
-use tallyfern_sim::cheats::Job;
+use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Action, Frame, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::Height;
 use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::peer::{ToPeer, Wish};
+use tallyfern_wire::phone::ToRelay;
 
 use super::{harsh_world, is_on_chain, pass_blocks, replace};
-use crate::{LONG, hold, run_until_dropped, shown};
+use crate::{AMOUNT, BALANCE, LONG, hold, run_until_dropped, shown, visit};
 
 #[test]
 fn payments_go_on_over_a_new_trunk_when_the_old_one_is_replaced() {
@@ -145,4 +146,88 @@ fn a_claim_that_finds_no_tip_is_delivered_once_the_chain_answers() {
 fn a_claim_that_finds_no_tip_until_the_cutoff_lapses_for_the_refund_token() {
     let world = claimed_without_a_tip(|cutoff| cutoff + 2);
     assert_eq!((shown!(world, 1, Refunded), shown!(world, 0, Lapsed)), (2, 1));
+}
+
+/// The relays stay apart past the cutoff. The payer's gets a new leader before that, and its payer
+/// hears of the refund.
+fn refunded_while_apart() -> World {
+    let (mut world, cutoff) = paid_on_a_lock_that_a_reorg_took_away();
+    assert_eq!(world.wallet(0).balance().channel, BALANCE + AMOUNT);
+    world.kill_relay(1);
+    world.start_relay(1);
+    world.run_to_height(cutoff + 2);
+    world.sleep(0);
+    visit(&mut world, 1);
+    assert_eq!(shown!(world, 1, Refunded), 2);
+    world
+}
+
+#[track_caller]
+fn assert_handed_back_once(world: &mut World) {
+    world.wake(0);
+    pass_blocks(world, 150);
+    assert_eq!((shown!(world, 0, Received), shown!(world, 0, Lapsed)), (0, 1));
+    let balance = world.wallet(0).balance();
+    assert_eq!(balance.spendable, balance.channel);
+    assert!((BALANCE - AMOUNT / 2..=BALANCE).contains(&balance.channel), "{balance:?}");
+    world.finish();
+}
+
+#[test]
+fn a_claim_on_a_lost_lock_that_comes_after_the_refund_lapses() {
+    let mut world = refunded_while_apart();
+    world.heal();
+    assert_handed_back_once(&mut world);
+}
+
+#[test]
+fn it_lapses_though_its_payer_is_restored_between_the_token_and_the_verdict() {
+    let mut world = refunded_while_apart();
+    world.restore_from_seed(1);
+    world.wake(1);
+    pass_blocks(&mut world, 10);
+    world.heal();
+    assert_handed_back_once(&mut world);
+}
+
+#[test]
+fn it_is_handed_back_once_though_its_payee_closes_as_it_signs_that() {
+    let mut world = refunded_while_apart();
+    world.heal();
+    world.run_for(5000);
+    world.wake(0);
+    run_until_dropped(&mut world, |frame| {
+        let signs = |it: &ToRelay| matches!(it, ToRelay::Step(_));
+        frame.from == Party::Phone(0) && frame.messages().iter().any(signs)
+    });
+    let changes = world.wallet(0).channel().unwrap().pending_changes().unwrap();
+    assert_eq!(changes.repaid.len(), 1);
+    world.close(0).unwrap();
+    assert_handed_back_once(&mut world);
+}
+
+#[test]
+fn a_payment_whose_lock_went_with_a_void_trunk_is_refunded_only_in_doubt() {
+    let mut world = harsh_world(Shape::default());
+    let trunk = first_trunk(&world).terms().funding;
+    let expiry = hold(&mut world, 0, 1, Expiry::After(100));
+    world.delay(world.leader(0).unwrap(), world.leader(1).unwrap(), 100);
+    world.wake(1);
+    assert!(world.run_until(5000, |world| first_trunk(world).pending_changes().is_some()));
+    world.sleep(1);
+    let is_return = |it: &ToPeer| matches!(it, ToPeer::Wish(_, Wish::Return(_)));
+    run_until_dropped(&mut world, move |frame| said_upstream(frame).iter().any(is_return));
+    replace(&mut world, trunk.txid);
+    pass_blocks(&mut world, 4);
+    let hash = *world.env.history.routes.keys().next().unwrap();
+    assert!(say(
+        &mut world.env,
+        Party::Replica(1, 0),
+        Party::Replica(0, 0),
+        &ToPeer::Unclaimed(hash)
+    ));
+    world.run_to_height(cutoff(expiry) + 2);
+    visit(&mut world, 0);
+    assert!(world.env.history.doubts.contains(&hash));
+    world.finish();
 }
