@@ -55,6 +55,8 @@ impl Appetite {
 #[derive(Default)]
 pub(crate) struct Showing {
     line: BTreeSet<Turn>,
+    /// Taken out of the line while they cannot be paid.
+    passed_over: BTreeSet<Turn>,
     /// With its release token, once the phone has sent that.
     shown: BTreeMap<PaymentHash, Option<ReleaseToken>>,
     crowded: BTreeSet<PaymentHash>,
@@ -96,7 +98,7 @@ impl Showing {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.line.is_empty() && self.shown.is_empty()
+        self.line.is_empty() && self.passed_over.is_empty() && self.shown.is_empty()
     }
 
     pub fn queue(&mut self, turn: Turn) {
@@ -127,10 +129,39 @@ impl Showing {
         self.line.range((true, expiry, FIRST_HASH)..).next()
     }
 
+    /// The first in line of the ordinary letters, the crowded ones and those that were set aside.
+    fn heads(&self) -> [Option<&Turn>; 3] {
+        let front = self.line.first().filter(|turn| !turn.0);
+        [front, self.first_from(0).filter(|turn| turn.1 != SET_ASIDE), self.first_from(SET_ASIDE)]
+    }
+
+    /// How many places letters that cannot be paid keep, so that they go as soon as they can.
+    pub fn places_for_stuck(&self) -> usize {
+        self.places().min(self.crowded_places()) / 2
+    }
+
+    /// Leaves none of them at a head of the line.
+    pub fn pass_over(&mut self, is_stuck: impl Fn(&PaymentHash) -> bool) {
+        let first =
+            |it: &Self| it.heads().into_iter().flatten().find(|it| is_stuck(&it.2)).copied();
+        while let Some(turn) = first(self) {
+            self.line.remove(&turn);
+            self.passed_over.insert(turn);
+        }
+    }
+
+    pub fn give_way(&mut self, turn: Turn) {
+        self.withdraw(&turn.2);
+        self.passed_over.insert(turn);
+    }
+
+    pub fn line_up_again(&mut self) {
+        self.line.append(&mut self.passed_over);
+    }
+
     /// The letter to send now, if one waits and has a place.
     pub fn show_next(&mut self) -> Option<PaymentHash> {
-        let (front, aside) = (self.line.first().filter(|turn| !turn.0), self.first_from(SET_ASIDE));
-        let crowded = self.first_from(0).filter(|turn| turn.1 != SET_ASIDE);
+        let [front, crowded, aside] = self.heads();
         let sure = SURE_PLACES.min(self.places() / 4);
         let by_right = [
             aside.filter(|_| self.retried.len() < sure),
@@ -138,10 +169,12 @@ impl Showing {
             front,
             crowded.filter(|_| self.crowded.len() < self.crowded_places()),
             aside.filter(|_| self.retried.len() < CROWDED_PLACES),
+            self.passed_over.first().filter(|_| self.shown.len() < self.places_for_stuck()),
         ];
         let turn @ (is_crowded, expiry, hash) =
             *by_right.into_iter().flatten().next().filter(|_| !self.is_full())?;
         self.line.remove(&turn);
+        self.passed_over.remove(&turn);
         self.shown.insert(hash, None);
         let kind = if expiry == SET_ASIDE { &mut self.retried } else { &mut self.crowded };
         kind.extend(is_crowded.then_some(hash));
@@ -150,7 +183,12 @@ impl Showing {
     }
 
     pub fn in_line(&self) -> impl Iterator<Item = &PaymentHash> {
-        self.line.iter().map(|(.., hash)| hash)
+        self.line.iter().chain(&self.passed_over).map(|(.., hash)| hash)
+    }
+
+    /// Whether a letter that might be paid waits for a place.
+    pub fn hides_any(&self) -> bool {
+        !self.line.is_empty()
     }
 
     /// Whether a letter that has not been tried waits for a place.
@@ -179,6 +217,7 @@ impl Showing {
     pub fn forget(&mut self, Face { hash, expiry, .. }: Face) -> bool {
         for turn in [(false, expiry, hash), (true, expiry, hash), (true, SET_ASIDE, hash)] {
             self.line.remove(&turn);
+            self.passed_over.remove(&turn);
         }
         self.withdraw(&hash)
     }

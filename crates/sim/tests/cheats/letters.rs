@@ -44,9 +44,69 @@ fn control_a_few_letters_from_a_dead_relay_hide_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "it is not paid in five minutes of coverage")]
 fn letters_from_a_dead_relay_do_not_hide_one_from_a_relay_that_works() {
     assert!(is_paid_behind_a_dead_relays(60), "it is not paid in five minutes of coverage");
+}
+
+/// The third relay's phone has these many payments held for the payee, and the payer a later one.
+fn with_letters_in_front(shape: Shape, letters: usize, amount: Amount) -> World {
+    let mut world = World::new(Shape { phones: 3, ..shape });
+    (0..letters).for_each(|_| _ = world.pay(2, PAYEE, amount, Expiry::After(40_000)).unwrap());
+    visit(&mut world, 2);
+    hold(&mut world, 43_200);
+    world
+}
+
+fn count_received(world: &World) -> usize {
+    world.events(PAYEE).filter(|it| is_received(it)).count()
+}
+
+#[test]
+fn letters_from_a_relay_that_is_dead_or_cut_off_give_way_and_are_paid_once_it_is_back() {
+    // With 64 held, a payer's letters are crowded.
+    let cases = [(40, None), (600, None), (600, Some(8))];
+    for ((letters, kbit_s), is_dead) in cases.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut world = with_letters_in_front(shape(3), letters, 100);
+        match is_dead {
+            true => world.kill_relay(2),
+            false => world.partition(&[&[THIRD_RELAY], &[PAYEES_RELAY]]),
+        }
+        world.env.shape.phone_kbit_s = kbit_s;
+        assert!(is_paid_within(&mut world, 30_000), "{letters}, {kbit_s:?}, {is_dead}");
+        world.env.shape.phone_kbit_s = None;
+        if is_dead {
+            world.start_relay(2)
+        } else {
+            world.heal()
+        }
+        assert!(world.run_until(60_000, |world| count_received(world) == letters + 1));
+    }
+}
+
+#[test]
+fn letters_that_have_all_the_places_when_their_relay_dies_give_way_to_a_crowded_payers() {
+    let mut world = World::new(Shape { phones: 3, ..shape(3) });
+    (0..700).for_each(|_| _ = world.pay(2, PAYEE, 100, Expiry::After(40_000)).unwrap());
+    visit(&mut world, 2);
+    world.set_paused(THIRD_RELAY, true);
+    world.wake(PAYEE);
+    world.run_for(1500);
+    world.kill_relay(2);
+    (0..300).for_each(|_| _ = world.pay(PAYER, PAYEE, 100, Expiry::After(43_200)).unwrap());
+    world.wake(PAYER);
+    assert!(world.run_until(30_000, |world| count_received(world) == 300));
+}
+
+#[test]
+fn letters_that_get_no_room_hide_neither_one_that_fits_nor_one_that_gets_a_top_up() {
+    const LARGE: Amount = 90_000_000;
+    for phone_room in [AMOUNT, 0] {
+        let (relay_funds, phone_balance) = (Some(5_000_000), 50 * LARGE);
+        let shape = Shape { relay_funds, phone_balance, phone_room, ..shape(1) };
+        let mut world = with_letters_in_front(shape, 40, LARGE);
+        assert!(is_paid_within(&mut world, 30_000), "with room for {phone_room}");
+        assert_eq!(count_received(&world), 1);
+    }
 }
 
 /// A sound letter for the invoice, behind which there is no hold.
@@ -69,7 +129,7 @@ fn made_up(
 }
 
 /// The third relay makes letters up, for which it needs only the payee's invoice.
-fn is_paid_behind_a_liars(is_silent: bool) -> bool {
+fn behind_a_liars(is_silent: bool) -> World {
     let mut world = World::new(Shape { phones: 3, ..shape(3) });
     let expiry = hold(&mut world, FAR);
     let invoice = world.wallet(PAYEE).invoice();
@@ -80,7 +140,27 @@ fn is_paid_behind_a_liars(is_silent: bool) -> bool {
     world.run_for(100);
     let is_lost = move |it: &ToPeer| is_silent && matches!(it, ToPeer::Release(_));
     world.rewrite((PAYEES_RELAY, THIRD_RELAY), move |all| all.retain(|it| !is_lost(it)));
-    is_paid_within(&mut world, 120_000)
+    world
+}
+
+fn is_paid_behind_a_liars(is_silent: bool) -> bool {
+    is_paid_within(&mut behind_a_liars(is_silent), 120_000)
+}
+
+fn assert_paid_on_a_narrow_link(mut world: World) {
+    world.env.shape.phone_kbit_s = Some(8);
+    assert!(is_paid_within(&mut world, 30_000), "it is not paid in 30 s");
+}
+
+#[test]
+fn a_silent_peers_letters_are_not_all_sent_over_a_narrow_link_ahead_of_a_payment() {
+    assert_paid_on_a_narrow_link(behind_a_liars(true));
+}
+
+#[test]
+#[should_panic(expected = "it is not paid in 30 s")]
+fn a_refusing_peers_letters_are_not_all_sent_over_a_narrow_link_ahead_of_a_payment() {
+    assert_paid_on_a_narrow_link(behind_a_liars(false));
 }
 
 #[test]
@@ -89,7 +169,6 @@ fn control_a_peer_that_refuses_every_release_hides_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "it is not paid in two minutes of coverage")]
 fn a_peer_that_answers_no_release_cannot_hide_a_payment_from_another() {
     assert!(is_paid_behind_a_liars(true), "it is not paid in two minutes of coverage");
 }
