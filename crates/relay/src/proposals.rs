@@ -3,7 +3,7 @@
 mod drafts;
 mod early;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_channel::{Completed, State, Violation, require};
 use tallyfern_wire::backup::MAX_LABEL_BYTES;
@@ -20,6 +20,8 @@ use crate::splicing::Splice;
 use crate::{Relay, pace};
 
 const MAX_LOOKS: usize = 2 * MAX_HOLDS;
+/// As many as a wallet keeps in one session.
+const MAX_SHOWN_RECORDS: usize = 65_536;
 /// About what the first answer to a datagram holds, beside signatures and heights.
 const GREETING_HASHES: usize = 40;
 /// With this many phones awake, a delivered hold waits for an update that it can ride on.
@@ -33,9 +35,11 @@ const ROOM_TO_WAITING: Amount = 8;
 #[derive(Default)]
 pub(crate) struct Agenda {
     offers: Vec<Offer>,
-    /// Offers that named an old version of their bucket, and the last such version.
+    /// Offers that named an old version of their bucket.
     looks: usize,
-    last_look: Option<(Bucket, u64)>,
+    /// The version of each bucket that they were shown, and the records in all of those.
+    shown_buckets: BTreeMap<Bucket, u64>,
+    shown_records: usize,
     /// Payments with an outcome, whose holds may still stand.
     pub ended: BTreeSet<PaymentHash>,
     /// When they stop waiting.
@@ -71,14 +75,16 @@ impl Relay {
         offer: Offer,
     ) -> Result<(), Violation> {
         let (bucket, version) = offer.bucket;
-        if version == self.forwardings.version(bucket) {
-            return self.session(connection).agenda.add_offer(offer);
+        let current = self.forwardings.version(bucket);
+        let agenda = &mut self.sessions[&connection].agenda;
+        if version == current {
+            return agenda.add_offer(offer);
         }
-        self.session(connection).agenda.looks += 1;
-        require(self.session(connection).agenda.looks <= MAX_LOOKS, "too many lookups")?;
-        if self.session(connection).agenda.last_look.replace((bucket, version))
-            != Some((bucket, version))
-        {
+        agenda.looks += 1;
+        require(agenda.looks <= MAX_LOOKS, "too many lookups")?;
+        if agenda.shown_buckets.insert(bucket, current) != Some(current) {
+            agenda.shown_records += self.forwardings.bucket(bucket).count();
+            require(agenda.shown_records <= MAX_SHOWN_RECORDS, "too many records are looked up")?;
             self.show_bucket(connection, bucket);
         }
         self.session(connection).tell(&ToPhone::LookAgain(offer.face.hash));

@@ -67,6 +67,7 @@ impl Relay {
             None => notice.open(&self.link_key, face)?,
         };
         self.members.get(&payee)?;
+        self.could_fit(&payee, face).then_some(())?;
         let mail = Mail::new(payee, origin, letter, crowded);
         let past_cutoff = mail.past_cutoff();
         self.mail.post(mail).then_some(())?;
@@ -76,6 +77,14 @@ impl Relay {
             None => self.summon(&payee),
         }
         Some(())
+    }
+
+    /// No top-up gives more than `max_room`, though a payee's own payments can. Funds do not count,
+    /// or strangers could have others' payments refunded.
+    fn could_fit(&self, payee: &PhoneId, Face { amount, .. }: Face) -> bool {
+        let record = || self.channels.current(payee).and_then(|tag| self.channels.get(&tag));
+        amount <= self.settings.max_room
+            || record().is_some_and(|it| amount <= it.channel.newest_state().balances.host)
     }
 
     /// An irrevocable lock has arrived. Tells whether the relay keeps it for a claim.

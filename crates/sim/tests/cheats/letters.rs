@@ -109,6 +109,30 @@ fn letters_that_get_no_room_hide_neither_one_that_fits_nor_one_that_gets_a_top_u
     }
 }
 
+#[test]
+fn a_payment_that_can_never_fit_is_refunded_at_once() {
+    const MAX_ROOM: Amount = 10_000_000_000;
+    let mut world = World::new(Shape {
+        phone_balance: 4 * MAX_ROOM,
+        relay_funds: Some(100 * MAX_ROOM),
+        ..shape(1)
+    });
+    let pay = |world: &mut World, (from, to), amount| {
+        world.pay(from, to, amount, Expiry::After(43_200)).unwrap();
+        world.wake(from);
+        world.wake(to);
+        world.run_for(20_000);
+        let refunds = world.events(from).filter(|it| matches!(it, Event::Refunded { .. })).count();
+        (count_received(world), refunds)
+    };
+    assert_eq!(pay(&mut world, (PAYER, PAYEE), MAX_ROOM + 1), (0, 1));
+    assert!(world.wallet(PAYEE).is_synced());
+    assert_eq!(pay(&mut world, (PAYER, PAYEE), MAX_ROOM), (1, 1));
+    // What the payee has spent is room too.
+    (0..2).for_each(|_| _ = pay(&mut world, (PAYEE, PAYER), MAX_ROOM));
+    assert_eq!(pay(&mut world, (PAYER, PAYEE), MAX_ROOM + 1), (2, 1));
+}
+
 /// A sound letter for the invoice, behind which there is no hold.
 fn made_up(
     world: &World,

@@ -21,7 +21,6 @@ const OLD: Party = Party::Replica(1, 0);
 
 /// A bucket has as many records as a retired relay leaves in each. It can hold 512.
 #[test]
-#[should_panic(expected = "one frame brings")]
 fn one_frame_of_stale_offers_does_not_make_the_relay_queue_megabytes() {
     const RECORDS: usize = 50;
     let mut world = World::new(shape(2));
