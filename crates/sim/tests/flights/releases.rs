@@ -1,6 +1,6 @@
 //! R21: only its payee releases a payment, and none is claimed in a wake that began past its cutoff.
 
-use tallyfern_sim::cheats::say;
+use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Action, Death, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::deadlines::cutoff;
@@ -64,6 +64,35 @@ fn a_hello_far_from_the_cutoff_does_not_get_a_payee_paid_past_it() {
     world.start_relay(1);
     world.run_for(1500);
     assert_eq!(revealed_and_refunded(&mut world), (0, 2));
+}
+
+/// A relay of 0.4.0 stored the same for a lock that it took in advance: in a draft, or in none.
+#[test]
+fn stored_locks_that_the_payee_never_saw_pay_only_if_it_wakes_by_the_cutoff() {
+    for (is_late, has_closed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = new_world(shape());
+        hold(&mut world, PAYER, PAYEE, LONG);
+        world.wake(PAYEE);
+        lose(&mut world, DOWN, is_draft);
+        let expiry = hold(&mut world, PAYER, PAYEE, LONG);
+        assert_eq!(trunk_locks(&world), 2);
+        world.kill_relay(1);
+        world.vanish(PAYEE);
+        if has_closed {
+            let mut trunks = world.env.relay_stores[0].channels().filter(|it| it.peer().is_some());
+            let trunk = trunks.find(|it| !it.channel.state().locks.is_empty()).unwrap().channel;
+            drop(trunks);
+            let commitment = Job::new(&trunk).commitment(world.ledger());
+            world.env.chain.ledger.submit(commitment).unwrap();
+        }
+        world.run_to_height(if is_late { cutoff(expiry) + 1 } else { world.height() + 10 });
+        world.start_relay(1);
+        world.wake(PAYEE);
+        world.run_to_height(expiry + 1);
+        visit(&mut world, PAYER);
+        let seen = (shown!(world, PAYEE, Pending), shown!(world, PAYER, Refunded));
+        assert_eq!(seen, if is_late { (0, 2) } else { (2, 0) }, "{is_late}, {has_closed}");
+    }
 }
 
 #[test]
