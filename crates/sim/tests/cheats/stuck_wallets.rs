@@ -58,7 +58,6 @@ fn fund_with_later_coin(world: &mut World) -> [Transaction; 2] {
 
 /// R8. The phone's one coin is too small to cancel a funding with, so it only gives that up.
 #[test]
-#[should_panic(expected = "no other phone has its words")]
 fn a_funding_that_confirms_after_it_was_given_up_is_not_taken_for_another_phones() {
     let mut world = World::new(Shape { phone_balance: 100, ..shape(2) });
     world.distrust(RELAY);
