@@ -15,6 +15,8 @@ pub(crate) struct Supplier {
     sweep: Sweep,
     is_for_heir: bool,
     grown: BTreeSet<ShelfName>,
+    /// What is left of an earlier `grown`. It goes first, so that no shelves can hide the others.
+    overdue: BTreeSet<ShelfName>,
 }
 
 /// A pass over all shelves.
@@ -25,7 +27,12 @@ enum Sweep {
 
 impl Supplier {
     pub fn for_mate() -> Self {
-        Self { sweep: Sweep::After(None), is_for_heir: false, grown: BTreeSet::new() }
+        Self {
+            sweep: Sweep::After(None),
+            is_for_heir: false,
+            grown: BTreeSet::new(),
+            overdue: BTreeSet::new(),
+        }
     }
 
     pub fn for_heir() -> Self {
@@ -64,6 +71,13 @@ impl Supplier {
         }
     }
 
+    fn next_grown(&mut self) -> Option<ShelfName> {
+        if self.overdue.is_empty() {
+            std::mem::swap(&mut self.overdue, &mut self.grown);
+        }
+        self.overdue.pop_first().inspect(|name| _ = self.grown.remove(name))
+    }
+
     fn list<S: Store>(&mut self, archive: &mut Archive<S>, now_ms: u64) -> Result<FromMate> {
         // An heir would fetch everything again.
         if !self.is_for_heir
@@ -74,7 +88,7 @@ impl Supplier {
         let mut shelves = Vec::new();
         // Half at most, so that steady uploads cannot keep a sweep from ending.
         while shelves.len() < MAX_SHELVES / 2
-            && let Some(name) = self.grown.pop_first()
+            && let Some(name) = self.next_grown()
         {
             shelves.extend(archive.shelf(&name)?.map(|shelf| (name, shelf.summary)));
         }
@@ -110,4 +124,34 @@ fn copy<S: Store>(
         }
     }
     Ok(FromMate::Copies(copies))
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_wire::crypto::VerifyKey;
+    use tallyfern_wire::{RelayId, Tag};
+
+    use super::*;
+    use crate::{MemoryStore, Quotas, Writer};
+
+    #[test]
+    fn shelves_that_keep_growing_do_not_hide_anothers_growth() {
+        let mut archive = Archive::open(MemoryStore::default(), Quotas::UNLIMITED).unwrap();
+        let mut supplier = Supplier::for_mate();
+        supplier.list(&mut archive, 0).unwrap();
+        let name =
+            |tag| ShelfName { tag: Tag([tag; 16]), writer: Writer::Stamp(VerifyKey([0; 32])) };
+        for name in (0..=255).map(name) {
+            archive.save_shelf(&name, None, Some(&archive.blank_shelf(&name, RelayId(0))));
+        }
+        supplier.note_growth(name(255));
+        let is_listed = (0..2).any(|_| {
+            (0..200).for_each(|tag| supplier.note_growth(name(tag)));
+            let Ok(FromMate::Listing { shelves, .. }) = supplier.list(&mut archive, 0) else {
+                panic!()
+            };
+            shelves.iter().any(|(listed, _)| *listed == name(255))
+        });
+        assert!(is_listed);
+    }
 }
