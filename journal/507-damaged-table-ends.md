@@ -13,7 +13,7 @@ tables may be torn, and are skipped. If fjall still fails with an error of the s
 sector counts as damage too. Reading them whole at every start would keep a large tower from watching for too long.
 
 Tests: `a_changed_byte_anywhere_in_any_file_is_damage_or_does_no_harm` and `a_file_of_another_length_…`, on both layouts of table.
-No test has an unreadable sector.
+On real nodes, `a_follower_whose_table_has_a_changed_or_lost_end_refills` and its like for a tower. No test has an unreadable sector.
 
 It costs two small reads a table at a start, and ties `lists.rs` to the layout of fjall 3's files. A tower cannot salvage
 a store that does not open, so it depends on its mates then.

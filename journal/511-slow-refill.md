@@ -15,3 +15,4 @@ in one run. It depends on timing, so CI does not run it.
 
 It costs a direct use of lsm-tree's `create_internal_range`. A read of one key still takes the lock, as lsm-tree has no public
 way to make one on a given version. So a disk that hangs just then still blocks those, in a tower or a relay's logic.
+`a_read_of_one_key_does_not_wait_for_a_new_list_of_tables` is marked as failing.

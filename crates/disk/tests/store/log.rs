@@ -8,7 +8,7 @@ use fjall::AbstractTree;
 use rand::RngCore;
 use tallyfern_disk::{Batch, Fault, LoggedStore};
 
-use crate::{NEVER, Rig, contents, copy, tables};
+use crate::{Model, NEVER, Rig, contents, copy, tables};
 
 const SECTOR: usize = 512;
 const BLOCK: usize = 4096;
@@ -213,13 +213,29 @@ fn a_later_releases_log_is_refused_by_its_version() {
 }
 
 /// A save or a compaction holds that lock through its fsyncs.
+fn read_during_a_new_list(patience_s: u64, read: fn(&LoggedStore, &Model) -> bool) {
+    let mut rig = Rig::new();
+    let (store, (sender, has_read)) = (rig.used(), mpsc::channel());
+    store.save().unwrap();
+    let outcome = std::thread::scope(|scope| {
+        let _held = store.tables().keyspace_of(b"a").tree.get_version_history_lock();
+        scope.spawn(|| sender.send(read(&store, &rig.model)));
+        has_read.recv_timeout(Duration::from_secs(patience_s))
+    });
+    assert!(outcome.expect("it waits for the lock"));
+}
+
 #[test]
 fn a_scan_does_not_wait_for_a_new_list_of_tables() {
-    let mut rig = Rig::new();
-    let (store, (sender, scanned)) = (rig.used(), mpsc::channel());
-    std::thread::scope(|scope| {
-        let _held = store.tables().keyspace_of(b"a").tree.get_version_history_lock();
-        scope.spawn(|| sender.send(contents(&store.view())));
-        assert!(scanned.recv_timeout(Duration::from_secs(60)).expect("it waits") == rig.model);
+    read_during_a_new_list(60, |store, model| contents(&store.view()) == *model);
+}
+
+/// If the disk hangs then, a tower stops watching.
+#[test]
+#[should_panic(expected = "it waits for the lock")]
+fn a_read_of_one_key_does_not_wait_for_a_new_list_of_tables() {
+    read_during_a_new_list(3, |store, model| {
+        let (key, value) = model.first_key_value().unwrap();
+        store.get(key).unwrap().is_some_and(|found| *found == **value)
     });
 }
