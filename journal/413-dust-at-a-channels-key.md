@@ -6,8 +6,11 @@ Bug: wallet-1 11
 
 **Cause.** The look for payouts kept every coin, and one that is not worth its fee is never spent.
 
-**Fix.** It keeps only coins that are worth spending.
+**Fix.** Past 64 coins, it keeps only those that are worth spending.
 
 **Test.** `dust_at_the_key_of_a_closed_channel_is_not_kept_without_limit`.
 
 **Not built.** A cap on the rest. They cost their sender 59 each and are gifts, and a cap could hide a restored wallet's real payouts.
+
+Dropping all dust lost a restored wallet a tiny payout of its own, in seed 42100003. Dust is now kept while the wallet has under 64 coins.
+Test: `a_restored_wallet_finds_a_payout_that_is_too_small_to_spend`.

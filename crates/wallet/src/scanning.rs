@@ -15,6 +15,8 @@ const PAGE_KEYS: u32 = 64;
 const SPARE_KEYS: u32 = 32;
 /// The first this many are looked at, and as many up to each named index. Only a lie leaves a gap.
 const END_KEYS: u32 = 8192;
+/// A close can pay dust too, so a wallet with fewer coins than this still counts it.
+const DUST_PLACES: usize = 64;
 
 impl Wallet {
     pub(crate) fn start_scan(&mut self) {
@@ -40,10 +42,11 @@ impl Wallet {
         for (index, coins) in indexes.into_iter().zip(found).filter(|(_, coins)| !coins.is_empty())
         {
             // Anybody can pay these keys, and a coin that is not worth spending would stay for good.
-            coins
-                .into_iter()
-                .filter(|coin| coin.amount > COIN_SPEND_FEE)
-                .for_each(|coin| self.keep_coin(OwnCoin { coin, channel: Some(index) }));
+            for coin in coins {
+                if coin.amount > COIN_SPEND_FEE || self.account.coins.len() < DUST_PLACES {
+                    self.keep_coin(OwnCoin { coin, channel: Some(index) });
+                }
+            }
             if self.account.next_channel <= index {
                 self.account.edit().next_channel = index + 1;
             }

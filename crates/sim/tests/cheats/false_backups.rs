@@ -219,3 +219,13 @@ fn a_restored_wallet_sweeps_the_vault_that_a_backup_leaves_out() {
     let world = restore_with_vault_left_out();
     assert_eq!(worth(&world, PAYEE), START + AMOUNT, "the vault is stranded");
 }
+
+#[test]
+fn a_restored_wallet_finds_a_payout_that_is_too_small_to_spend() {
+    let mut world = world();
+    let key = own_channel(&world, PAYEE).terms().keys.guest;
+    world.env.chain.ledger.faucet(&[(key, 7)]).unwrap();
+    world.mine(2);
+    restore(&mut world, PAYEE, |_| {});
+    assert_eq!(worth(&world, PAYEE), START + 7);
+}
