@@ -51,7 +51,7 @@ impl Status {
                 (relay.is_recovering, "is recovering, for which both other replicas must be up"),
                 (!relay.is_recovering && !relay.is_ready, "knows no leader, or its disk hangs"),
                 (
-                    relay.leader.as_ref().is_some_and(|leader| !leader.is_fresh),
+                    relay.awaits_chain || relay.leader.as_ref().is_some_and(|it| !it.is_fresh),
                     "does not have the chain's tip",
                 ),
                 (

@@ -106,6 +106,9 @@ pub struct RelayStatus {
     pub is_refilling: bool,
     /// It has recovered, knows a leader, and its disk responds.
     pub is_ready: bool,
+    /// It leads, and serves nobody until it has had the chain's tip.
+    #[serde(default)]
+    pub awaits_chain: bool,
     /// Only from the replica that serves.
     pub leader: Option<Box<LeaderStatus>>,
 }

@@ -11,6 +11,7 @@ mod fee_rates;
 mod full_disks;
 mod funds;
 mod handover;
+mod health;
 mod history;
 mod installing;
 mod keys;

@@ -48,17 +48,17 @@ fn swap_disks(shell: &Shell, keep_as: &str, put_back: &str) -> Result<String, St
     shell.feed("deploy start relay-0", "")
 }
 
-/// What each replica of relay 0 serves at `path`.
-fn pages(shell: &Shell, path: &str) -> String {
+/// What each replica of relay 0 that is up serves at `path`.
+pub fn pages(shell: &Shell, path: &str) -> String {
     let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
     let client: ureq::Agent = config.build().into();
     let page = |disk: &PathBuf| {
-        let Access { address, token } = read_toml(&disk.join(Access::FILE)).unwrap();
+        let Access { address, token } = read_toml(&disk.join(Access::FILE)).ok()?;
         let request = client.get(format!("http://{address}{path}"));
         let request = request.header("Authorization", format!("Bearer {}", hex::encode(token.0)));
-        request.call().unwrap().body_mut().read_to_string().unwrap()
+        request.call().ok()?.body_mut().read_to_string().ok()
     };
-    disks(shell).iter().map(page).collect()
+    disks(shell).iter().filter_map(page).collect()
 }
 
 #[tokio::test]

@@ -130,6 +130,7 @@ fn replica(id: RelayId, at: usize) -> Role {
         term: 1,
         is_damaged: false,
         is_refilling: false,
+        awaits_chain: false,
         is_recovering: false,
         is_ready: true,
         leader: (at == 0).then(|| leader(id)),

@@ -178,6 +178,7 @@ impl Source for Clerk {
             is_damaged: standing.is_damaged,
             is_refilling: standing.is_refilling,
             is_ready: standing.is_ready,
+            awaits_chain: standing.in_step > 0 && leader.is_none(),
             leader: leader
                 .map(|it| LeaderStatus { replicas_in_step: standing.in_step, ..it }.into()),
         }))

@@ -148,6 +148,7 @@ fn roles() -> [Role; 3] {
         is_damaged: false,
         is_refilling: false,
         is_ready: true,
+        awaits_chain: false,
         leader: Some(Box::new(leader)),
     };
     [Role::Chain(chain), Role::Tower(tower), Role::Relay(relay)]
