@@ -9,3 +9,5 @@ of a core it is silent for over 400 ms, and the followers rightly elect another.
 
 The tests are about damage, so their large commits now go to whichever replica leads, and check that each new leader holds all
 that was committed. That large batches cause no election is checked in simulated time, in `bursts.rs`.
+
+`each_new_leader_holds_all_that_was_committed` failed in the same way on its batch of 5 MB, in 2 of 3 copies that shared two cores, and got the same change.

@@ -34,7 +34,7 @@ async fn each_new_leader_holds_all_that_was_committed() {
     let mut group = Group::started(3).await;
     for round in 0..3 {
         group.commit((0..200).map(|key| put(key * round, 100 + key))).await;
-        group.commit([put("large", 5 << 20), Batch::default()]).await;
+        group.commit_under_any_leader(vec![put("large", 5 << 20), Batch::default()]).await;
         let old_leader = group.leader;
         group.stop(old_leader);
         group.elect().await;
