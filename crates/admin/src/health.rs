@@ -48,7 +48,10 @@ impl Status {
                     relay.is_refilling,
                     "has set a damaged store aside, and needs both others' to refill",
                 ),
-                (relay.is_recovering, "is recovering, for which both other replicas must be up"),
+                (
+                    relay.is_recovering,
+                    "is recovering, for which both other replicas must be up, and at most one store lost",
+                ),
                 (!relay.is_recovering && !relay.is_ready, "knows no leader, or its disk hangs"),
                 (
                     relay.awaits_chain || relay.leader.as_ref().is_some_and(|it| !it.is_fresh),
