@@ -79,9 +79,10 @@ pub struct Bid {
 }
 
 /// What a side puts behind its bid for a lot.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Backing<'a> {
-    pub coin: Option<FeeCoin<'a>>,
+    /// Only a child spends more than the first.
+    pub coins: Vec<FeeCoin<'a>>,
     /// What it costs to replace a rival that lingers in the mempool. A race pays that up to its
     /// stake, so a pin that is left standing costs its maker more than it wins.
     pub pin: Amount,

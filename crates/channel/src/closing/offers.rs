@@ -8,6 +8,7 @@ use super::Bid;
 use super::resolver::{Allowance, Resolver};
 use crate::tx::ChainView;
 use crate::tx::bidding::{Urgency, Window};
+use crate::tx::coins::pooled_child;
 use crate::tx::path::output;
 use crate::tx::sweep::{Take, TopUp, child, child_shortfall, sweep, vbytes};
 
@@ -28,7 +29,8 @@ impl<'a> Resolver<'a> {
     fn offer_with_child(&mut self, tx: Transaction, shortfall: Amount, stake: Amount) {
         let lot = vec![tx.input[0].previous_output];
         let (top_up, coin_wanted) = self.top_up(&lot, shortfall);
-        let child = top_up.map(|top_up| child(&tx, top_up));
+        let pooled = || pooled_child(&tx, &(self.backer)(&lot).coins, coin_wanted?, &self.chain);
+        let child = top_up.map(|top_up| child(&tx, top_up)).or_else(pooled);
         self.offer([tx].into_iter().chain(child).collect(), lot, stake, coin_wanted);
     }
 
@@ -82,7 +84,8 @@ impl<'a> Resolver<'a> {
         lot: &[OutPoint],
         shortfall: Amount,
     ) -> (Option<TopUp<'a>>, Option<Amount>) {
-        let mut backed = ChainView { fee_coin: (self.backer)(lot).coin, ..self.chain };
+        let mut backed =
+            ChainView { fee_coin: (self.backer)(lot).coins.first().copied(), ..self.chain };
         let view = if backed.fee_coin.is_some() { &mut backed } else { &mut self.chain };
         let mut wanted = None;
         (TopUp::ask(shortfall, view, &mut wanted), wanted)

@@ -2,15 +2,18 @@
 
 use bitcoin::hashes::Hash;
 use bitcoin::sighash::{Prevouts, SighashCache};
-use bitcoin::{TapSighashType, Transaction, TxOut, Witness};
+use bitcoin::{OutPoint, TapSighashType, Transaction, TxOut, Witness};
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::{self, USUAL_FEE_RATE};
 use tallyfern_wire::channel::{Coin, SPLICE_FEE};
 use tallyfern_wire::crypto::{SignKey, VerifyKey};
 
+use super::bidding::going_rate;
+use super::commitment::ANCHOR;
 use super::fees::{COIN_INPUT_VBYTES, FRAME_VBYTES, OUTPUT_VBYTES};
 use super::path::{input, output, transaction};
-use super::scripts::pay_to;
+use super::scripts::{anchor, pay_to};
+use super::{ChainView, FeeCoin};
 
 /// What one more coin adds to a transaction's fee.
 pub const COIN_SPEND_FEE: Amount = COIN_INPUT_VBYTES * USUAL_FEE_RATE;
@@ -45,7 +48,26 @@ pub fn recoin(
         .try_fold(coin.amount.checked_sub(fee)?, |rest, piece| rest.checked_sub(*piece))?;
     let outputs = pieces.iter().chain([&rest]).map(|&amount| output(amount, pay_to(&coin.key)));
     let coin = chain::Coin { outpoint: coin.outpoint, amount: coin.amount };
-    Some(spend(&[(coin, key.clone())], outputs.collect()))
+    Some(spend(&[(coin, key.clone())], None, outputs.collect()))
+}
+
+/// A child on `parent`'s anchor, when no one coin has the `fee` that it would pay with one. `None`
+/// if they do not have it between them.
+pub(crate) fn pooled_child(
+    parent: &Transaction,
+    coins: &[FeeCoin],
+    fee: Amount,
+    chain: &ChainView,
+) -> Option<Transaction> {
+    let (first, more) = coins.split_first()?;
+    let rest = coins.iter().map(|it| it.coin.amount).sum::<Amount>().checked_sub(fee)?;
+    let rest = rest.saturating_sub(more.len() as u64 * COIN_INPUT_VBYTES * going_rate(chain));
+    let own = |&FeeCoin { coin: Coin { outpoint, amount, .. }, key }: &FeeCoin| {
+        (chain::Coin { outpoint, amount }, key.clone())
+    };
+    let anchored = OutPoint::new(parent.compute_txid(), ANCHOR);
+    let change = vec![output(rest, pay_to(&first.coin.key))];
+    Some(spend(&Vec::from_iter(coins.iter().map(own)), Some(anchored), change))
 }
 
 /// `SPLICE_FEE`, or what the chain asks if that is more, or if `SPLICE_FEE` would be half of all
@@ -70,14 +92,18 @@ pub fn payout(
     let amount = amount.unwrap_or(free);
     let rest = free.checked_sub(amount)?;
     let change = (rest > 0).then(|| output(rest, pay_to(&coins[0].1.public())));
-    Some(spend(coins, [output(amount, pay_to(to))].into_iter().chain(change).collect()))
+    Some(spend(coins, None, [output(amount, pay_to(to))].into_iter().chain(change).collect()))
 }
 
-fn spend(coins: &[(chain::Coin, SignKey)], outputs: Vec<TxOut>) -> Transaction {
-    let inputs = coins.iter().map(|(coin, _)| input(coin.outpoint, 0));
-    let spent: Vec<_> =
-        coins.iter().map(|(it, key)| output(it.amount, pay_to(&key.public()))).collect();
-    let mut tx = transaction(0, inputs.collect(), outputs);
+fn spend(
+    coins: &[(chain::Coin, SignKey)],
+    anchored: Option<OutPoint>,
+    outputs: Vec<TxOut>,
+) -> Transaction {
+    let inputs = coins.iter().map(|(coin, _)| coin.outpoint).chain(anchored);
+    let spent = coins.iter().map(|(it, key)| output(it.amount, pay_to(&key.public())));
+    let spent: Vec<_> = spent.chain(anchored.map(|_| anchor())).collect();
+    let mut tx = transaction(0, inputs.map(|outpoint| input(outpoint, 0)).collect(), outputs);
     for (at, (_, key)) in coins.iter().enumerate() {
         let digest = coin_digest(&mut SighashCache::new(&tx), at, &spent);
         tx.input[at].witness = Witness::from_slice(&[key.sign(digest).0]);
@@ -87,7 +113,7 @@ fn spend(coins: &[(chain::Coin, SignKey)], outputs: Vec<TxOut>) -> Transaction {
 
 #[cfg(test)]
 mod tests {
-    use bitcoin::{OutPoint, Txid};
+    use bitcoin::Txid;
     use tallyfern_wire::crypto::Secret;
 
     use super::*;

@@ -1,7 +1,7 @@
 //! The Bitcoin transactions of a channel. `docs/transactions.md` draws them.
 
 pub(crate) mod bidding;
-mod coins;
+pub(crate) mod coins;
 pub(crate) mod commitment;
 mod farewell;
 pub(crate) mod fees;

@@ -1,16 +1,15 @@
 //! Putting the relay's coins behind a close, and buying out what pins it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
 use tallyfern_channel::closing::{Backing, Bid, Resolution};
-use tallyfern_channel::tx::FeeCoin;
-use tallyfern_wire::Tag;
+use tallyfern_channel::tx::{COIN_SPEND_FEE, FeeCoin};
 use tallyfern_wire::channel::Coin;
 use tallyfern_wire::limits::MAX_CLAIM_LOCKS;
+use tallyfern_wire::{Amount, Tag};
 
-use super::bids::Lot;
+use super::bids::{Loans, Lot};
 use crate::channels::Channels;
 use crate::coins::{Borrower, Pledge};
 use crate::reorgs::Recent;
@@ -34,8 +33,8 @@ impl Relay {
     /// A close has coins only for as long as each of its plans asks for them.
     pub(super) fn backed_plan(&mut self, tag: Tag) -> Option<Resolution> {
         let mut held = self.chain.bids.take_coins(tag);
-        held.retain(|_, &mut coin| self.purse.take_back(coin, tag));
-        let (mut coins, mut too_dear) = (BTreeMap::new(), Vec::new());
+        held.values_mut().for_each(|coins| coins.retain(|&coin| self.purse.take_back(coin, tag)));
+        let (mut coins, mut too_dear) = (Loans::new(), Vec::new());
         let mut resolution = self.plan_with(tag, &coins, &too_dear)?;
         let mut wants = wants_of(&resolution);
         wants.retain(|bid| !self.borrow(tag, bid, &held, &mut coins));
@@ -57,34 +56,33 @@ impl Relay {
     }
 
     /// Tells whether the bid has got a coin.
-    fn borrow(
-        &mut self,
-        tag: Tag,
-        bid: &Bid,
-        held: &BTreeMap<Lot, OutPoint>,
-        coins: &mut BTreeMap<Lot, OutPoint>,
-    ) -> bool {
-        let borrower = Borrower { tag, stake: bid.stake };
+    fn borrow(&mut self, tag: Tag, bid: &Bid, held: &Loans, coins: &mut Loans) -> bool {
+        let Some(amount) = bid.coin_wanted else { return false };
+        let (borrower, held) = (Borrower { tag, stake: bid.stake }, held.get(&bid.lot));
+        let tip = self.height();
         let pledge = |coin| pledge(&self.channels, &self.recent, coin);
-        let lend =
-            |amount| self.purse.lend(borrower, (amount, held.get(&bid.lot).copied()), pledge);
-        bid.coin_wanted.and_then(lend).map(|coin| coins.insert(bid.lot.clone(), coin)).is_some()
+        let one =
+            self.purse.lend(borrower, (amount, held.and_then(|it| it.first().copied())), pledge);
+        let lent = one.map(|coin| vec![coin]).or_else(|| {
+            self.chain.bids.pin(tag, &bid.lot, tip).filter(|&pin| pin <= bid.stake)?;
+            let for_each = COIN_SPEND_FEE.saturating_mul(self.chain.fee_rate);
+            let cost = |coins| amount.saturating_add(for_each.saturating_mul(coins as Amount));
+            self.purse.lend_several(borrower, cost, pledge)
+        });
+        lent.map(|lent| coins.insert(bid.lot.clone(), lent)).is_some()
     }
 
-    fn plan_with(
-        &self,
-        tag: Tag,
-        coins: &BTreeMap<Lot, OutPoint>,
-        too_dear: &[Lot],
-    ) -> Option<Resolution> {
+    fn plan_with(&self, tag: Tag, coins: &Loans, too_dear: &[Lot]) -> Option<Resolution> {
         let key = self.purse.key_and_script().0;
         let backer = |lot: &[OutPoint]| {
-            let coin = coins.get(lot).and_then(|&coin| self.purse.spendable(coin));
-            let coin =
-                coin.map(|(outpoint, amount, _)| Coin { outpoint, amount, key: key.public() });
+            let lent = coins.get(lot).into_iter().flatten();
+            let coins =
+                lent.filter_map(|&coin| self.purse.spendable(coin)).map(|(outpoint, amount, _)| {
+                    FeeCoin { coin: Coin { outpoint, amount, key: key.public() }, key }
+                });
             let pin = self.chain.bids.pin(tag, lot, self.height());
             let pin = pin.filter(|_| too_dear.iter().all(|it| it != lot)).unwrap_or(0);
-            Backing { coin: coin.map(|coin| FeeCoin { coin, key }), pin }
+            Backing { coins: coins.collect(), pin }
         };
         self.plan(tag, &backer)
     }

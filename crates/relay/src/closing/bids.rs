@@ -13,6 +13,8 @@ const OWN_BLOCKS: Height = 8;
 
 /// The outputs of a channel that a package spends.
 pub(super) type Lot = Vec<OutPoint>;
+/// The fee coins behind each.
+pub(super) type Loans = BTreeMap<Lot, Vec<OutPoint>>;
 
 #[derive(Default)]
 pub(crate) struct Bids {
@@ -22,7 +24,7 @@ pub(crate) struct Bids {
 
 #[derive(Default)]
 struct Bidding {
-    coins: BTreeMap<Lot, OutPoint>,
+    coins: Loans,
     /// With the last tip at which each was offered.
     sent: BTreeMap<Txid, (Lot, Height)>,
     /// What it last cost to replace each lot's rivals.
@@ -32,7 +34,7 @@ struct Bidding {
 }
 
 impl Bids {
-    pub(super) fn take_coins(&mut self, tag: Tag) -> BTreeMap<Lot, OutPoint> {
+    pub(super) fn take_coins(&mut self, tag: Tag) -> Loans {
         self.closes.get_mut(&tag).map(|it| std::mem::take(&mut it.coins)).unwrap_or_default()
     }
 
@@ -43,12 +45,7 @@ impl Bids {
         lot.iter().any(|it| contested.get(it).is_some_and(|&since| since < tip)).then_some(price)
     }
 
-    pub(super) fn on_offered(
-        &mut self,
-        tag: Tag,
-        (bids, coins): (&[Bid], BTreeMap<Lot, OutPoint>),
-        tip: Height,
-    ) {
+    pub(super) fn on_offered(&mut self, tag: Tag, (bids, coins): (&[Bid], Loans), tip: Height) {
         let bidding = self.closes.entry(tag).or_default();
         bidding.coins = coins;
         for bid in bids.iter().filter(|bid| bid.stake > 0) {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::OutPoint;
 use tallyfern_wire::{Amount, Tag};
 
-use super::Purse;
+use super::{Purse, fewest};
 use crate::FEE_RESERVE;
 use crate::blocks::first_outpoint;
 
@@ -108,11 +108,28 @@ impl Purse {
             0 => free().next(),
             stake => self.commandeer(amount, stake, will_do),
         })?;
+        self.begin_loan(outpoint, borrower);
+        Some(outpoint)
+    }
+
+    /// The fewest of the largest coins that no close has, if they cover their `cost`.
+    pub fn lend_several(
+        &mut self,
+        borrower: Borrower,
+        cost: impl Fn(usize) -> Amount,
+        pledge: impl Fn(OutPoint) -> Pledge,
+    ) -> Option<Vec<OutPoint>> {
+        let largest = self.fees.unlent.iter().rev().filter(|it| pledge(it.1) != Pledge::Undone);
+        let chosen = fewest(largest, cost)?;
+        chosen.iter().for_each(|&outpoint| self.begin_loan(outpoint, borrower));
+        Some(chosen)
+    }
+
+    fn begin_loan(&mut self, outpoint: OutPoint, borrower: Borrower) {
         self.fees.end_loan(outpoint);
         self.fees.lent.insert(outpoint, borrower);
         self.fees.lent_by_stake.insert((borrower.stake, outpoint));
         self.file(outpoint);
-        Some(outpoint)
     }
 
     /// A kept coin, or else a funding's, or else that of the close with least at stake.

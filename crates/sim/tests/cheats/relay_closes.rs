@@ -43,10 +43,14 @@ fn close_at_the_deadline(has_reorg: bool) {
 /// The relay closes at the deadline. Fees then rise eightfold for 30 blocks, and the payee leaves its
 /// claim in the mempool at half of that, under a cheap child with so many outputs.
 fn leave_a_claim_in_the_mempool(outputs: usize) {
-    pin_a_claim(World::new(shape(2)), outputs, |_| ());
+    pin_a_claim(World::new(shape(2)), (outputs, 1), |_| ());
 }
 
-fn pin_a_claim(mut world: World, outputs: usize, meanwhile: impl FnOnce(&mut World)) {
+fn pin_a_claim(
+    mut world: World,
+    (outputs, rate): (usize, Amount),
+    meanwhile: impl FnOnce(&mut World),
+) {
     let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
     wait(&mut world, |world| is_spent(world, &channel));
     world.flood(30, 8.0);
@@ -54,7 +58,7 @@ fn pin_a_claim(mut world: World, outputs: usize, meanwhile: impl FnOnce(&mut Wor
     let claim = Job::new(&channel).knowing(&[preimage]).commitment(world.ledger());
     let (key, outpoint) = (channel.keys().signer(), OutPoint::new(claim.compute_txid(), 0));
     let coin = Coin { outpoint, amount: claim.output[0].value.to_sat(), key: key.public() };
-    let child = recoin(&coin, key, &vec![1; outputs], 1, 0).unwrap();
+    let child = recoin(&coin, key, &vec![1; outputs], rate, 0).unwrap();
     world.env.chain.ledger.submit_package(vec![claim, child]).unwrap();
     outwait(&mut world, expiry);
     visit(&mut world, PAYER);
@@ -78,7 +82,17 @@ fn a_small_pin_does_not_keep_a_relays_timeout_out_until_the_payer_is_refunded() 
 #[test]
 fn a_relay_buys_a_pin_out_with_a_coin_of_an_unfunded_opening() {
     let world = World::new(Shape { assures_room: false, ..shape(1) });
-    pin_a_claim(world, 1000, |world| drop(leave_openings_unfunded(world)));
+    pin_a_claim(world, (1000, 1), |world| drop(leave_openings_unfunded(world)));
+}
+
+/// The pin costs 172,000.
+#[test]
+fn a_relay_buys_a_pin_out_that_is_dearer_than_any_of_its_coins() {
+    let world = World::new(Shape { relay_funds: Some(0), phone_room: 210_000, ..shape(1) });
+    pin_a_claim(world, (1000, 4), |world| {
+        let coins = world.ledger().coins(&world.env.shape.seed_of(RELAY).coin_key().public());
+        assert!(coins.iter().all(|coin| coin.amount < 172_000), "{coins:?}");
+    });
 }
 
 /// The payee's commitment waits in the mempool through a flood, under a child that is dear to replace.

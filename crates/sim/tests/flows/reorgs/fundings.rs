@@ -255,6 +255,15 @@ fn a_relay_hears_a_phone_that_has_seen_its_channel_void_first() {
 
 #[test]
 fn a_relay_takes_a_delivered_hold_in_a_void_channel_that_comes_back_while_the_payer_sleeps() {
+    bring_a_void_channel_back(false);
+}
+
+#[test]
+fn a_relay_takes_a_delivered_hold_in_a_void_channel_that_comes_back_after_the_payers_visit() {
+    bring_a_void_channel_back(true);
+}
+
+fn bring_a_void_channel_back(payer_visits: bool) {
     let mut world = harsh_world(Shape::default());
     hold(&mut world, 0, 1, LONG);
     visit(&mut world, 1);
@@ -262,6 +271,9 @@ fn a_relay_takes_a_delivered_hold_in_a_void_channel_that_comes_back_while_the_pa
     let (first, fork) = (confirmed(&world, void.txid), world.height());
     replace(&mut world, void.txid);
     pass_blocks(&mut world, 4);
+    if payer_visits {
+        visit(&mut world, 0);
+    }
     let undone = world.reorg_and_drop(world.height() - fork);
     assert!(world.confirm_instead(first));
     undone.into_iter().for_each(|tx| _ = world.confirm_instead(tx));
