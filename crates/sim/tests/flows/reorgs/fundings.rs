@@ -272,7 +272,10 @@ fn bring_a_void_channel_back(payer_visits: bool) {
     replace(&mut world, void.txid);
     pass_blocks(&mut world, 4);
     if payer_visits {
-        visit(&mut world, 0);
+        world.wake(0);
+        assert!(world.run_until(60_000, |world| shown!(world, 0, Delivered) == 1));
+        pass_blocks(&mut world, 5);
+        world.sleep(0);
     }
     let undone = world.reorg_and_drop(world.height() - fork);
     assert!(world.confirm_instead(first));
@@ -282,4 +285,7 @@ fn bring_a_void_channel_back(payer_visits: bool) {
     visit(&mut world, 0);
     assert_eq!(shown!(world, 0, Delivered), 1);
     world.finish();
+    let txs = (1..=world.height()).flat_map(|height| world.ledger().block(height).unwrap().txs);
+    let takes_hold = |tx| tallyfern_wire::chain::shown_preimages(&tx).next().is_some();
+    assert!(txs.into_iter().any(takes_hold), "the relay has not taken the hold");
 }
