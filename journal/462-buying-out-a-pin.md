@@ -13,7 +13,8 @@ are not rivals, or a trunk's locks would outbid their own group.
 Tests: `a_small_pin_does_not_keep_a_relays_timeout_out_until_the_payer_is_refunded`, `a_relay_buys_a_pin_out_with_a_coin_of_an_unfunded_opening`,
 `a_pin_on_a_commitment_does_not_keep_a_relay_from_closing_in_time`, `a_relay_buys_a_pin_on_a_trunk_lock_out_before_the_expiry`.
 
-In a flood a cheat can so make a relay burn up to a lock's value, and gains nothing. A child has one coin, so it buys out no more than the largest.
+In a flood a cheat can so make a relay burn up to a lock's value, and gains nothing. A child pools up to 32 coins:
+with one, a pin between the largest coin and the lock still won (`a_relay_buys_a_pin_out_that_is_dearer_than_any_of_its_coins`).
 
 The first version took all of a commitment's locks for its stake. A peer could have raised that with locks of its own, and so drained the relay for
 nothing. Only the locks that the relay would take count (`a_commitment_is_worth_only_the_locks_that_its_publisher_would_take`).
