@@ -18,5 +18,6 @@ hide behind the others for good. Half stay because a relay that is only slow wou
 
 **Cost.** While a payer's relay takes over 2 s to answer a release, a payee with a backlog is shown at most 225 of its letters at once.
 
-**Left.** Letters that a relay *refuses* are still tried one by one, so on a narrow link 2,000 of them delay a payment by minutes
-(`a_refusing_peers_letters_are_not_all_sent_over_a_narrow_link_ahead_of_a_payment`).
+**Refused letters** had two gaps of the same kind. On a narrow link, all 2,000 of a refusing relay were tried before another relay's one: a freed place
+now goes first to a relay that has refused nothing. And a letter that was refused once stayed behind those that always are: the letters
+that were set aside now take turns, half of the places every 4 s. That costs an awake payee data for as long as it has more refused letters than places.

@@ -1,6 +1,7 @@
 //! Which of an awake payee's letters it is shown, and how many at once.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use tallyfern_wire::limits::{MAX_ANNOUNCED_LETTERS, MAX_CLAIM_HASHES, MAX_CLAIMED_PAYMENTS};
 use tallyfern_wire::payment::Face;
@@ -33,6 +34,8 @@ const SHARED_LETTERS: usize = 2000;
 const SURE_PLACES: usize = 50;
 /// In place of an expiry, for a letter that has given its place to another.
 const SET_ASIDE: Height = Height::MAX;
+/// This often, refused letters change places with those that were set aside.
+const ROTATION_MS: u64 = 4000;
 const FIRST_HASH: PaymentHash = PaymentHash([0; 32]);
 
 /// The places that a phone has earned.
@@ -62,6 +65,12 @@ pub(crate) struct Showing {
     crowded: BTreeSet<PaymentHash>,
     /// Shown again after being set aside.
     retried: BTreeSet<PaymentHash>,
+    /// Those that were set aside are shown in turn, from this hash on.
+    last_retried: Option<PaymentHash>,
+    /// When the last rotation began, and how many more places it may free.
+    rotation: (u64, usize),
+    /// In the line, and to be shown before the rest.
+    favoured: Option<Turn>,
     /// `None` until it is known.
     pub round_trip_ms: Option<u64>,
     /// How many more crowded letters go in small batches.
@@ -132,7 +141,25 @@ impl Showing {
     /// The first in line of the ordinary letters, the crowded ones and those that were set aside.
     fn heads(&self) -> [Option<&Turn>; 3] {
         let front = self.line.first().filter(|turn| !turn.0);
-        [front, self.first_from(0).filter(|turn| turn.1 != SET_ASIDE), self.first_from(SET_ASIDE)]
+        let crowded = self.first_from(0).filter(|turn| turn.1 != SET_ASIDE);
+        let later = |hash| self.line.range((Excluded((true, SET_ASIDE, hash)), Unbounded)).next();
+        [front, crowded, self.last_retried.and_then(later).or(self.first_from(SET_ASIDE))]
+    }
+
+    /// A narrow link would take minutes over a long line. Tells whether it had such a letter.
+    pub fn favour(&mut self, is_likely: impl Fn(&PaymentHash) -> bool) -> bool {
+        let is_narrow = self.places() < USUAL_PLACES;
+        self.favoured =
+            self.line.iter().take_while(|_| is_narrow).find(|it| is_likely(&it.2)).copied();
+        self.favoured.is_some()
+    }
+
+    /// Whether a refused letter may now give its place to one that was set aside before it.
+    pub fn may_rotate(&mut self, now_ms: u64) -> bool {
+        if self.rotation.0 + ROTATION_MS <= now_ms {
+            self.rotation = (now_ms, self.places() / 2);
+        }
+        self.rotation.1 > 0
     }
 
     /// How many places letters that cannot be paid keep, so that they go as soon as they can.
@@ -161,9 +188,11 @@ impl Showing {
 
     /// The letter to send now, if one waits and has a place.
     pub fn show_next(&mut self) -> Option<PaymentHash> {
+        let favoured = self.favoured.take();
         let [front, crowded, aside] = self.heads();
         let sure = SURE_PLACES.min(self.places() / 4);
         let by_right = [
+            favoured.as_ref(),
             aside.filter(|_| self.retried.len() < sure),
             crowded.filter(|_| self.crowded.len() < sure),
             front,
@@ -176,6 +205,7 @@ impl Showing {
         self.line.remove(&turn);
         self.passed_over.remove(&turn);
         self.shown.insert(hash, None);
+        self.last_retried = (expiry == SET_ASIDE).then_some(hash).or(self.last_retried);
         let kind = if expiry == SET_ASIDE { &mut self.retried } else { &mut self.crowded };
         kind.extend(is_crowded.then_some(hash));
         self.shared_letters = self.shared_letters.saturating_sub(is_crowded.into());
@@ -198,10 +228,13 @@ impl Showing {
 
     /// Whether one that waits could have this letter's place.
     pub fn is_in_the_way(&self, hash: &PaymentHash) -> bool {
-        self.is_full() || self.crowded.contains(hash)
+        self.is_full()
+            || self.crowded.contains(hash)
+            || (self.retried.contains(hash) && !self.hides_untried())
     }
 
     pub fn set_aside(&mut self, hash: PaymentHash) {
+        self.rotation.1 = self.rotation.1.saturating_sub((!self.hides_untried()).into());
         self.withdraw(&hash);
         self.line.insert((true, SET_ASIDE, hash));
     }

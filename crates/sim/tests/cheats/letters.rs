@@ -182,9 +182,30 @@ fn a_silent_peers_letters_are_not_all_sent_over_a_narrow_link_ahead_of_a_payment
 }
 
 #[test]
-#[should_panic(expected = "it is not paid in 30 s")]
 fn a_refusing_peers_letters_are_not_all_sent_over_a_narrow_link_ahead_of_a_payment() {
     assert_paid_on_a_narrow_link(behind_a_liars(false));
+}
+
+#[test]
+fn a_letter_that_was_refused_once_does_not_stay_behind_those_that_always_are() {
+    let mut world = behind_a_liars(false);
+    world.rewrite((PAYEES_RELAY, RELAY), |all| {
+        for message in all {
+            if let ToPeer::Release(release) = message {
+                release.token = ReleaseToken([0; 32]);
+            }
+        }
+    });
+    // More keep coming, so that the payment's letter has to give its place up.
+    let (invoice, expiry) = (world.wallet(PAYEE).invoice(), world.height() + 2 * FAR);
+    assert!(!is_paid_within(&mut world, 3000));
+    for number in 2000..4000 {
+        let letter = made_up(&world, &invoice, number, 1, expiry);
+        assert!(say(&mut world.env, THIRD_RELAY, PAYEES_RELAY, &letter));
+    }
+    world.run_for(3000);
+    world.remove_taps();
+    assert!(is_paid_within(&mut world, 30_000));
 }
 
 #[test]
