@@ -16,5 +16,6 @@ broadcast, and its receiver sends a new one at each block.
 
 **Cost.** A return always pays 680, and needs a fee coin above four times the usual rate.
 
-**Left.** A payer that shows its own preimage on chain still has the payment called delivered (R3). It pays in full, and the payee is not paid.
+**Left.** A payer that shows its own preimage on chain still has the payment called delivered (R3). It pays in full, and the payee is not paid:
+`a_payer_that_shows_its_own_preimage_cannot_have_an_unpaid_payment_called_delivered` is an expected failure.
 Reading such a spend as a return would not help, as any transaction can show a preimage. An old waiver that is already in a mempool cannot be recalled.

@@ -4,13 +4,13 @@
 //! refund would bring that payee no token, and leave no record to answer the claim with (R3).
 
 use tallyfern_replica::{Batch, StateView};
-use tallyfern_wire::PaymentHash;
+use tallyfern_wire::{PaymentHash, RelayId};
 
 use crate::table::Table;
 use crate::{LoadError, Prefix};
 
-/// At most one for each undecided payment.
-pub(crate) struct Doubts(Table<PaymentHash, ()>);
+/// At most one for each undecided payment: the last relay that lost a lock for it.
+pub(crate) struct Doubts(Table<PaymentHash, RelayId>);
 
 impl Doubts {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
@@ -21,12 +21,12 @@ impl Doubts {
         self.0.write_changes(batch);
     }
 
-    pub fn raise(&mut self, hash: PaymentHash) {
-        self.0.insert(hash, ());
+    pub fn raise(&mut self, hash: PaymentHash, relay: RelayId) {
+        self.0.insert(hash, relay);
     }
 
-    /// For a payment that ends. Tells whether it was in doubt.
-    pub fn take(&mut self, hash: &PaymentHash) -> bool {
-        self.0.remove(hash).is_some()
+    /// For a payment that ends.
+    pub fn take(&mut self, hash: &PaymentHash) -> Option<RelayId> {
+        self.0.remove(hash)
     }
 }

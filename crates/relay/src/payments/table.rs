@@ -241,6 +241,11 @@ impl Payments {
         })
     }
 
+    /// For a payment that has been refunded in doubt.
+    pub fn send_token_to(&mut self, hash: &PaymentHash, relay: RelayId) {
+        self.change(hash, |it| it.payee_relay = relay);
+    }
+
     /// No lock pays the payee's relay, so that must be repaid unless the payment is refunded (R3).
     pub fn owe_peer(&mut self, hash: &PaymentHash) {
         self.change(hash, |it| it.owes_peer = it.outcome().is_none() || it.preimage().is_some());

@@ -1,6 +1,6 @@
 //! Trunk locks on chain. The first relay hosts the trunk.
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::{OutPoint, ScriptBuf, Transaction, TxOut, Witness};
 use tallyfern_channel::Channel;
 use tallyfern_channel::tx::reserve;
 use tallyfern_sim::cheats::Job;
@@ -55,15 +55,20 @@ fn in_mempool(world: &World, outpoint: OutPoint) -> Option<Transaction> {
     waiting.map(|it| it.1).find(|tx| tx.input[0].previous_output == outpoint).cloned()
 }
 
-/// The payee moves, and both relays do what R25 says. The payer reads the waiver in the mempool, and
-/// spends the lock to itself with that and an item of 32 bytes. It has no key of the trunk.
-fn copy_a_waiver(shows_preimage: bool) {
+/// The payee moves, and both relays do what R25 says. The lock's return is in the mempool.
+fn recall_lock() -> (World, OutPoint, Height) {
     let mut world = World::new(shape(2));
     let (lock, expiry) = publish_lock(&mut world);
     world.set_status(1, RelayStatus::Retired);
     world.wake(PAYEE);
     wait(&mut world, |world| in_mempool(world, lock).is_some());
+    (world, lock, expiry)
+}
 
+/// The payer reads the waiver in the mempool, and
+/// spends the lock to itself with that and an item of 32 bytes. It has no key of the trunk.
+fn copy_a_waiver(shows_preimage: bool) {
+    let (mut world, lock, expiry) = recall_lock();
     let witness = in_mempool(&world, lock).unwrap().input.remove(0).witness;
     let (waiver, script, own) = (&witness[1], &witness[2], outside_key("the payer's"));
     let item = if shows_preimage { payment_secret(&world, PAYER, 0).preimage().0 } else { [0; 32] };
@@ -89,6 +94,27 @@ fn control_a_waiver_and_a_false_preimage_spend_nothing() {
 #[test]
 fn a_waiver_does_not_let_whoever_knows_the_preimage_take_the_lock() {
     copy_a_waiver(true);
+}
+
+/// It gains nothing, as the lock still pays its relay.
+#[test]
+#[should_panic(expected = "it is delivered, and its payee is not paid")]
+fn a_payer_that_shows_its_own_preimage_cannot_have_an_unpaid_payment_called_delivered() {
+    let (mut world, lock, expiry) = recall_lock();
+    let (mut tx, preimage) =
+        (in_mempool(&world, lock).unwrap(), payment_secret(&world, PAYER, 0).preimage());
+    let [_, waiver, script] = tx.input[0].witness.to_vec().try_into().unwrap();
+    tx.input[0].witness = Witness::from_slice(&[&waiver[..], &preimage.0, &script]);
+    tx.output.push(TxOut { value: bitcoin::Amount::ZERO, script_pubkey: ScriptBuf::new_p2a() });
+    assert!(world.confirm_instead(tx));
+    world.run_for(30_000);
+    outwait(&mut world, expiry);
+    visit(&mut world, PAYER);
+    let is_delivered = shows(&world, PAYER, |it| matches!(it, Event::Delivered { .. }));
+    assert!(
+        !is_delivered || shows(&world, PAYEE, is_received),
+        "it is delivered, and its payee is not paid"
+    );
 }
 
 /// The phone is the guest's accomplice, and so declines none.

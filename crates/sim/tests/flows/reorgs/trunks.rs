@@ -9,6 +9,7 @@ use tallyfern_sim::{Action, Frame, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::Height;
 use tallyfern_wire::deadlines::cutoff;
+use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::peer::{ToPeer, Wish};
 use tallyfern_wire::phone::ToRelay;
 
@@ -204,6 +205,22 @@ fn it_is_handed_back_once_though_its_payee_closes_as_it_signs_that() {
     assert_eq!(changes.repaid.len(), 1);
     world.close(0).unwrap();
     assert_handed_back_once(&mut world);
+}
+
+#[test]
+fn a_claim_on_a_lost_lock_has_one_outcome_though_its_payee_moves() {
+    let (mut world, cutoff) = paid_on_a_lock_that_a_reorg_took_away();
+    world.set_status(0, RelayStatus::Draining);
+    world.close(0).unwrap();
+    world.wake(0);
+    assert!(world.run_until(60_000, |world| world.wallet(0).relay().0 == 1));
+    world.run_to_height(cutoff + 2);
+    visit(&mut world, 1);
+    world.heal();
+    world.wake(0);
+    pass_blocks(&mut world, 150);
+    let shown = [shown!(world, 1, Delivered), shown!(world, 0, Received), shown!(world, 0, Lapsed)];
+    assert!(matches!(shown, [1, 1, 0] | [0, 0, 1]), "delivered, received, lapsed: {shown:?}");
 }
 
 #[test]
