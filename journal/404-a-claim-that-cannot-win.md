@@ -29,4 +29,5 @@ then pad a batch, fill its quota at the towers, and have one tower read a record
 
 **Cost.** A batch near its cutoff has 26 to about 80 payments, so a large backlog there takes more round trips. A lock that is declined times out, and its payments are refunded unless their cutoff is still to come.
 
-**Left.** A claim that has left behind the gate with a window of 5 has no time for a fade.
+**Left.** A claim that has left behind the gate with a window of 5 has no time for a fade:
+`a_claim_with_the_shortest_window_outlasts_a_fade_or_is_not_made` is an expected failure.

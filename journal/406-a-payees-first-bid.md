@@ -13,4 +13,5 @@ second stage's fee is fixed. In the relay's it bid only the budget until half th
 `a_full_second_stage_beats_twice_the_usual_rate_or_is_not_shown`, `a_payee_does_not_show_its_preimage_below_the_going_rate_and_sleep`.
 
 **Cost.** A second stage that cannot pay is not made, so its payments are refunded. To pay them needs a new kind of channel.
-A rate that rises after the first bid can still beat a payee that sleeps, or a second stage.
+A rate that rises after the first bid can still beat a payee that sleeps, or a second stage:
+`a_second_stage_outbids_a_flood_that_begins_once_it_is_shown` is an expected failure.

@@ -4,6 +4,7 @@ use bitcoin::OutPoint;
 use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::{Job, Miner};
 use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wallet::Event;
 use tallyfern_wire::Height;
 use tallyfern_wire::chain::shown_preimages;
 use tallyfern_wire::channel::Side;
@@ -124,4 +125,39 @@ fn control_a_payee_has_three_blocks_before_the_timeout() {
 #[test]
 fn a_payee_has_three_blocks_before_the_end_of_the_window() {
     claim_at_the_last_moment(true);
+}
+
+/// The shortest window has no block to spare, and to decline would lose to a colluding tower.
+#[test]
+#[should_panic(expected = "the payee has shown its preimage, and the relay has the lock")]
+fn a_claim_with_the_shortest_window_outlasts_a_fade_or_is_not_made() {
+    let (mut world, channel, _) = claim_without_towers(NEAR);
+    let blocks = channel.publishable().state.claims[0].timeout - world.height();
+    pass_blocks(&mut world, blocks);
+    let lock = publish(&mut world, &channel);
+    world.wake(PAYEE);
+    wait(&mut world, |world| shows(world, PAYEE, |it| *it == Event::Closing));
+    // A question is on its way, and the next one carries the claim.
+    world.delay(Party::Phone(PAYEE), Party::Chain, 12_000);
+    world.turn_thief(RELAY, vec![Job::new(&channel).publishing_at(None)], Miner::Bribed);
+    world.env.chain.is_mining = true;
+    world.run_for(20_000);
+    assert_paid_or_silent(&mut world, lock);
+}
+
+/// The fee of a second stage is fixed, and the phone has no coin to add.
+#[test]
+#[should_panic(expected = "the payee has shown its preimage, and the relay has the lock")]
+fn a_second_stage_outbids_a_flood_that_begins_once_it_is_shown() {
+    let (mut world, channel, _) = claim_without_towers(70);
+    let (own, timeout) =
+        (own_channel(&world, PAYEE), channel.publishable().state.claims[0].timeout);
+    let lock = publish(&mut world, &own);
+    world.wake(PAYEE);
+    wait(&mut world, |world| in_mempool(world, lock).is_some());
+    let blocks = timeout + 5 - world.height();
+    world.flood(blocks, 100.0);
+    world.turn_thief(RELAY, vec![Job::new(&channel).publishing_at(None)], Miner::Bribed);
+    pass_blocks(&mut world, blocks);
+    assert_paid_or_silent(&mut world, lock);
 }
