@@ -101,7 +101,7 @@ impl Villain {
                     world.network.send(route.back(), codec::encode(&verdict));
                     true
                 }),
-                Ok(ToPeer::Release(Release { hash, .. }) | ToPeer::Advance(hash)) => {
+                Ok(ToPeer::Release(Release { hash, .. })) => {
                     self.forward(world, route.back(), hash)
                 }
                 _ => false,
