@@ -170,7 +170,6 @@ impl Relay {
             ToPeer::NoticeTaken(hash) => self.on_notice_answer(relay, hash, true),
             ToPeer::NoticeRefused(hash) => self.on_notice_answer(relay, hash, false),
             ToPeer::Release(release) => self.on_release(relay, release),
-            ToPeer::Advance(hash) => self.tell_peer(relay, ToPeer::ReleaseRefused(hash)),
             ToPeer::ReleaseRefused(hash) => self.retry_release(hash),
             ToPeer::Claimed(preimage) => self.on_claimed(relay, preimage),
             ToPeer::Verdict(hash, verdict) => self.on_verdict(relay, hash, verdict),

@@ -69,8 +69,6 @@ pub enum ToPeer {
     Waiver(Tag, PaymentHash, Signature),
     /// Answers a `Recall`: the sender holds no lock for the payment, and has not paid it.
     Unclaimed(PaymentHash),
-    /// Only 0.4.0 sends it, to ask for a lock with no token. It is always refused.
-    Advance(PaymentHash),
 }
 
 /// A relay's word to one tower or peer that its records have got this far. Only it can check the seal.

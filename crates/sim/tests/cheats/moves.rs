@@ -218,12 +218,12 @@ fn an_old_relay_gets_no_lock_for_a_payment_that_has_followed_its_payee_even_with
     let secret = payment_secret(&world, PAYER, 1);
     let hash = secret.preimage().hash();
     let release = ToPeer::Release(Release { hash, token: secret.release_token() });
-    for theft in [release, ToPeer::Advance(hash), ToPeer::Claimed(secret.preimage())] {
+    for theft in [release, ToPeer::Claimed(secret.preimage())] {
         assert!(say(&mut world.env, OTHER, RELAY, &theft));
     }
     world.run_for(1000);
     let refused = ToPeer::ReleaseRefused(hash);
-    assert!(told.borrow().ends_with(&[refused.clone(), refused, ToPeer::AwaitToken(hash)]));
+    assert!(told.borrow().ends_with(&[refused, ToPeer::AwaitToken(hash)]));
     world.sleep(PAYEE);
     world.remove_taps();
     assert_paid_after_move(&mut world);

@@ -3,9 +3,10 @@
 use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Action, Death, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::ReleaseToken;
 use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::peer::ToPeer;
-use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::phone::{Release, ToPhone};
 
 use crate::scene::*;
 
@@ -43,7 +44,8 @@ fn a_peer_gets_no_lock_with_no_token() {
     let saved = |it: &Event| if let Event::Saved { hash, .. } = it { Some(*hash) } else { None };
     let hash = world.events(PAYER).find_map(saved).unwrap();
     let answers = Heard::between(&mut world, (PEERS.1, PEERS.0));
-    assert!(say(&mut world.env, PEERS.0, PEERS.1, &ToPeer::Advance(hash)));
+    let guess = Release { hash, token: ReleaseToken([0; 32]) };
+    assert!(say(&mut world.env, PEERS.0, PEERS.1, &ToPeer::Release(guess)));
     world.run_for(1000);
     assert_eq!(answers.count(|it| *it == ToPeer::ReleaseRefused(hash)), 1);
     assert_eq!(answers.count(|it| matches!(it, ToPeer::Step(..))), 0);
