@@ -1,0 +1,129 @@
+"""A client of the simulated chain (docs/chain.md), so that no verdict on money rests on a
+wallet's word.
+"""
+
+import hashlib
+import io
+import random
+import socket
+import struct
+from typing import Any
+
+BECH32 = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
+FIELD = 2**256 - 2**32 - 977
+
+
+def varint(n: int) -> bytes:
+    return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + varint(n >> 7)
+
+
+class Reader(io.BytesIO):
+    def varint(self) -> int:
+        byte = self.read(1)[0]
+        return byte if byte < 128 else byte - 128 + (self.varint() << 7)
+
+    def blob(self) -> bytes:
+        return self.read(self.varint())
+
+    def integer(self, size: int) -> int:
+        return int.from_bytes(self.read(size), "little")
+
+    def compact(self) -> int:
+        first = self.integer(1)
+        return first if first < 253 else self.integer(2 ** (first - 252))
+
+
+def ask(address: str, request: bytes, magic: bytes = b"TFCHAIN") -> Reader:
+    host, port = address.rsplit(":", 1)
+    with (
+        socket.create_connection((host, int(port)), timeout=2 if request == b"\0" else 20) as link,
+        link.makefile("rb") as stream,
+    ):
+        link.sendall(magic + b"\1" + struct.pack(">I", len(request)) + request)
+        head = stream.read(12)
+        answer = Reader(stream.read(int.from_bytes(head[8:], "big")))
+    if len(head) < 12 or answer.read(1) != b"\0":
+        raise OSError("the chain gave no answer, or refused")
+    return answer
+
+
+def tip(address: str) -> int:
+    return ask(address, b"\0").varint()
+
+
+def coins(address: str, taproot: str) -> list[int]:
+    """The amounts of the unspent coins at a Taproot address."""
+    bits = "".join(f"{BECH32.index(char):05b}" for char in taproot[len("bcrt1p") : -6])
+    answer = ask(address, b"\3" + int(bits[:256], 2).to_bytes(32, "big"))
+    return [(answer.blob(), answer.varint(), answer.varint())[2] for _ in range(answer.varint())]
+
+
+def reorg(control: str, depth: int) -> None:
+    ask(control, b"\3" + varint(depth), b"TFMINER")
+
+
+def set_block_ms(control: str, ms: int) -> None:
+    ask(control, b"\4\1" + varint(ms), b"TFMINER")
+
+
+def strangers_address(rng: random.Random) -> str:
+    """A valid address whose key nobody has."""
+    while pow(((x := rng.randrange(FIELD)) ** 3 + 7) % FIELD, (FIELD - 1) // 2, FIELD) != 1:
+        pass
+    data = [1] + [x << 4 >> shift & 31 for shift in range(255, -1, -5)]
+    state = 1
+    for value in (
+        [ord(c) >> 5 for c in "bcrt"] + [0] + [ord(c) & 31 for c in "bcrt"] + data + [0] * 6
+    ):
+        top, state = state >> 25, (state & 0x1FFFFFF) << 5 ^ value
+        for bit, generator in enumerate(
+            (0x3B6A57B2, 0x26508E6D, 0x1EA119FA, 0x3D4233DD, 0x2A1462B3)
+        ):
+            state ^= generator * (top >> bit & 1)
+    return "bcrt1" + "".join(
+        BECH32[d]
+        for d in data + [(state ^ 0x2BC830A3) >> shift & 31 for shift in range(25, -1, -5)]
+    )
+
+
+def parse(raw: bytes, height: int) -> dict[str, Any]:
+    tx = Reader(raw)
+    start = 6 if raw[4] == 0 else 4
+    tx.seek(start)
+    inputs, sequences = [], []
+    for _ in range(tx.compact()):
+        inputs.append(f"{tx.read(32)[::-1].hex()}:{tx.integer(4)}")
+        tx.read(tx.compact())
+        sequences.append(tx.integer(4))
+    outputs = [(tx.integer(8), tx.read(tx.compact()))[0] for _ in range(tx.compact())]
+    txid = (
+        hashlib.sha256(hashlib.sha256(raw[:4] + raw[start : tx.tell()] + raw[-4:]).digest())
+        .digest()[::-1]
+        .hex()
+    )
+    is_commitment = raw[-1] == 0x20 and any(sequence >> 24 == 0x80 for sequence in sequences)
+    return {
+        "txid": txid,
+        "height": height,
+        "inputs": inputs,
+        "outputs": outputs,
+        "is_commitment": is_commitment,
+    }
+
+
+def transactions(address: str) -> list[dict[str, Any]]:
+    """Every transaction of a chain that stands still."""
+    found, height, last, partial = [], 0, bytes(32), b"\0"
+    while True:
+        page = ask(address, b"\6" + varint(height) + b"\x20" + last + partial)
+        if page.varint() != 1:
+            raise OSError("the chain was rewound while it was read")
+        for _ in range(page.varint()):
+            block, first, count = page.blob(), page.varint(), page.varint()
+            found += [parse(page.blob(), height + 1) for _ in range(count)]
+            if page.varint():
+                height, last, partial = height + 1, block, b"\0"
+            else:
+                partial = b"\1\x20" + block + varint(first + count)
+        if page.varint():
+            return found

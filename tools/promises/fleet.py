@@ -1,0 +1,68 @@
+"""Plays a script with `tallyfern run`, and collects its record."""
+
+import json
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+import chain
+from cluster import Rig, own_subnet
+from scripts import SCRIPTS
+
+REPROS = {path.stem: path for path in sorted(Path(__file__).parent.glob("repro/*.jsonl"))}
+
+
+def read_lines(path: Path) -> list[dict[str, Any]]:
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def read_chain(rig: Rig, folder: Path) -> list[dict[str, Any]]:
+    address, config = f"{own_subnet()}.1:21000", rig.dir / "reader.toml"
+    config.write_text(f'listen = "{address}"\ndata_dir = "{folder}"\nblock_ms = 600000\n')
+    server = rig.spawn("chain", "--config", config, stderr=subprocess.DEVNULL)
+    try:
+        for _ in range(300):
+            try:
+                return chain.transactions(address)
+            except ConnectionRefusedError:
+                time.sleep(0.1)
+        raise RuntimeError("the run's chain does not start")
+    finally:
+        server.kill()
+        server.wait()
+
+
+def play(rig: Rig, name: str) -> dict[str, Any]:
+    script, out = (
+        SCRIPTS[name](rig.seed) if name in SCRIPTS else read_lines(REPROS[name]),
+        rig.dir / "run",
+    )
+    (rig.dir / "script.jsonl").write_text("".join(json.dumps(line) + "\n" for line in script))
+    with open(rig.dir / "run.log", "w") as log:
+        code = rig.spawn(
+            "run", rig.dir / "script.jsonl", "--out", out, stdout=log, stderr=log
+        ).wait(1200)
+    if code not in (0, 1):
+        raise RuntimeError(
+            f"`tallyfern run` gave no verdict: {(rig.dir / 'run.log').read_text()[-400:]}"
+        )
+    report = json.loads((out / "report.json").read_text())
+    lags = [(report.get(key) or {}).get("p99") for key in ("script_lag_ms", "link_lag_ms")]
+    audit = {kind: found["count"] for kind, found in report.get("violations_by_kind", {}).items()}
+    notes = [
+        f"p99 lag of the script {lags[0]} ms, of the links {lags[1]} ms; the audit says "
+        f"{audit or 'clean'}"
+    ]
+    if report.get("drain_gave_up"):
+        notes.append(f"the drain gave up: {report['drain_gave_up']}")
+    if (second := rig.binary.with_name("tallyfern-check")).exists():
+        code = subprocess.run([second, "record", out], capture_output=True).returncode
+        notes[0] += f"; tallyfern-check exits with {code}"
+    return {
+        "script": script,
+        "history": read_lines(out / "history.jsonl"),
+        "chain": read_chain(rig, out / "chain"),
+        "crashes": report.get("crashes") or 0,
+        "notes": notes,
+    }

@@ -1,0 +1,623 @@
+"""Judges a fleet's record: its script, its history (docs/scripts.md), and the chain's
+transactions.
+"""
+
+import collections
+import math
+from typing import Any
+
+from verdict import Verdict
+
+Line = dict[str, Any]
+Span = tuple[float, float, str]
+LIMIT_MS, RECOVERY_MS, MARGIN = 30_000, 10_000, 30
+DEFAULTS = {
+    "relays": 4,
+    "towers": 6,
+    "block_ms": 2000,
+    "block_txs": 2000,
+    "penalty_window": 1800,
+    "phone_balance": 1_000_000,
+    "phone_inbound": 1_000_000,
+    "rtt_ms": 0,
+}
+REVEAL_ROUND_TRIPS = 3  # A hello, a release and a signature: docs/protocol.md, "Receiving".
+BACKLOGS = [
+    (100, 8, 60),
+    (1000, 64, 500),
+    (3000, 8, 30),
+    (3000, 64, 150),
+    (3000, math.inf, 1000),
+]  # docs/promises.md: ms, kbit/s, payments.
+
+
+class FleetJudge:
+    def __init__(self, record: dict[str, Any], verdict: Verdict) -> None:
+        self.verdict, self.chain, self.crashes = verdict, record["chain"], record["crashes"]
+        self.world, script = DEFAULTS | record["script"][0]["world"], record["script"][1:]
+        self.history = sorted(record["history"], key=lambda e: e["t"])
+        self.pays = {e["id"]: e for e in script if e["op"] == "pay"}
+        self.told: dict[int, dict[str, list[Line]]] = collections.defaultdict(
+            lambda: collections.defaultdict(list)
+        )
+        self.of_phone: dict[tuple[Any, str], list[Line]] = collections.defaultdict(
+            list
+        )  # By op, or by ev.
+        self.of_kind: dict[str, list[Line]] = collections.defaultdict(list)
+        for e in script:
+            self.of_phone[e.get("phone", e.get("to")), e["op"]].append(e)
+        for e in self.history:
+            self.of_kind[e["ev"]].append(e)
+            self.of_phone[e.get("phone"), e["ev"]].append(e)
+            if "id" in e:
+                self.told[e["id"]][e["ev"]].append(e)
+        self.drain = self.of_kind["drain"][0]["t"]
+        self.late: dict[tuple[int, float, str], list[tuple[float, str]]] = collections.defaultdict(
+            list
+        )  # By payee, wake and excuse.
+        self.early_refunds = 0
+        self.wakes = self.find_wakes()
+        self.dead, self.outages = self.find_outages()
+
+    def find_wakes(self) -> dict[int, list[Line]]:
+        wakes: dict[int, list[Line]] = collections.defaultdict(list)
+        for e in self.history:
+            if e["ev"] == "online":
+                asked = [
+                    op for op in self.of_phone[e["phone"], "wake"] if op["t"] <= e["t"] < self.drain
+                ]
+                link = {"rtt_ms": self.world["rtt_ms"]} | asked[-1] if asked else {"rtt_ms": 0}
+                wakes[e["phone"]].append(
+                    link | {"start": e["t"], "height": e["height"], "end": math.inf}
+                )
+            elif e["ev"] == "offline" and wakes[e["phone"]]:
+                wakes[e["phone"]][-1]["end"] = min(e["t"], wakes[e["phone"]][-1]["end"])
+        return wakes
+
+    def find_outages(self) -> tuple[dict[str, list[Span]], dict[str, list[Span]]]:
+        """When each node was dead; and when each service was out, which one dead replica or
+        tower is not.
+        """
+        down: set[str] = set()
+        sides: list[list[str]] = []
+        dead: dict[str, list[Span]] = collections.defaultdict(list)
+        outages: dict[str, list[Span]] = collections.defaultdict(list)
+        faults = [e for e in self.of_kind["fault"] if e["t"] < self.drain]
+        for fault, until in zip(faults, [e["t"] for e in faults[1:]] + [self.drain], strict=True):
+            if fault["op"] in ("kill", "pause"):
+                down |= set(fault["nodes"])
+            elif fault["op"] in ("start", "resume"):
+                down -= set(fault["nodes"])
+            elif fault["op"] in ("partition", "heal"):
+                sides = fault.get("sides", [])
+            for node in down:
+                dead[node].append((fault["t"], until, ""))
+            cut_off = down | set(
+                min(sides, key=lambda side: ("chain" in side, len(side)), default=[])
+            )
+            if "chain" in down:
+                outages["chain"].append((fault["t"], until, "the chain was down"))
+            if any(
+                sum(f"tower-{n}" in down for n in range(first, first + 3)) > 1
+                for first in range(0, self.world["towers"], 3)
+            ):
+                outages["towers"].append((fault["t"], until, "towers were down"))
+            for relay in (f"relay-{n}" for n in range(self.world["relays"])):
+                if sum(node.startswith(f"{relay}.") for node in cut_off) > 1:
+                    outages[relay].append((fault["t"], until, "a whole relay was down or cut off"))
+        return dead, outages
+
+    def relays_of(self, phone: int) -> set[str]:
+        return {
+            f"relay-{n}"
+            for n in [phone % self.world["relays"]]
+            + [e["relay"] for e in self.of_phone[phone, "opened"]]
+        }
+
+    def out(
+        self, services: set[str], start: float = -math.inf, end: float = math.inf
+    ) -> list[Span]:
+        spans = [
+            (a, b + RECOVERY_MS, why)
+            for service in sorted(services)
+            for a, b, why in self.outages[service]
+        ]
+        return [span for span in spans if span[0] < end and span[1] > start]
+
+    def asked_closes(self, phone: int) -> list[Line]:
+        lost = [op for op in self.of_phone[phone, "restart"] if op.get("disk") == "empty"]
+        return lost + self.of_phone[phone, "close"] + self.of_phone[phone, "cheat"]
+
+    def closing(self, phone: int, why: str) -> list[Span]:
+        starts = [op["t"] for op in self.asked_closes(phone) if op["op"] != "cheat"]
+        starts += [e["t"] - 2 * self.world["block_ms"] for e in self.of_phone[phone, "published"]]
+        opened = [e["t"] for e in self.of_phone[phone, "opened"]]
+        return [(t, next((later for later in opened if later > t), math.inf), why) for t in starts]
+
+    def time_of(self, height: int) -> float:
+        """A time by which the chain had this height.
+
+        Until the drain, blocks come no faster than their pace.
+        """
+        seen = next(e for e in self.history if e["height"] >= height)
+        return float(
+            seen["t"]
+            - (seen["height"] - height) * self.world["block_ms"] * (seen["t"] <= self.drain)
+        )
+
+    def story(self, pay: Line) -> str:
+        told = self.told[pay["id"]]
+        words = [
+            f"{ev} at {e['t'] / 1000:.1f} s"
+            + (f" (block {e['decided']})" if "decided" in e else "")
+            for ev in told
+            for e in told[ev]
+        ]
+        terms = "".join(f", cutoff {e['cutoff']}, expiry {e['expiry']}" for e in told["saved"][:1])
+        return f"payment {pay['id']}, phone {pay['from']} to {pay['to']}{terms}: {', '.join(words)}"
+
+    def judge(self) -> None:
+        for unknown in self.told.keys() - self.pays.keys():
+            self.verdict.broke("P1", "nobody ordered it", f"payment {unknown}")
+        for pay in self.pays.values():
+            told, story = self.told[pay["id"]], self.story(pay)
+            self.check_outcome(pay, told, story)
+            if told["saved"]:
+                self.check_expiry(pay, told["saved"][0], story)
+                self.check_refund(pay, told, story)
+                self.check_wait(pay, told, story)
+                self.check_cutoff(pay, told, story)
+        for (_, _, excuse), waits in self.late.items():
+            self.verdict.check(
+                "P3",
+                False,
+                "a wake was not paid within 30 s",
+                f"{len(waits)} late; the last {max(waits)[1]}",
+                excuse,
+            )
+        self.verdict.check("P24", not self.crashes, "a node died by itself", str(self.crashes))
+        self.check_closes()
+        self.check_money()
+        counts = ", ".join(
+            f"{len(self.of_kind[ev])} {ev}"
+            for ev in ("delivered", "refunded", "rejected", "published", "penalized", "fault")
+        )
+        self.verdict.notes.append(
+            f"{self.world['phones']} phones, {len(self.pays)} payments; {counts}; "
+            f"{self.early_refunds} refunded early, at a close"
+        )
+
+    def check_outcome(self, pay: Line, told: dict[str, list[Line]], story: str) -> None:
+        v, ends = self.verdict, told["delivered"] + told["refunded"] + told["rejected"]
+        payer_restored = any(op["op"] == "restart" for op in self.asked_closes(pay["from"]))
+        payer_breach = any(e["revoked"] for e in self.of_phone[pay["from"], "published"])
+        if told["elsewhere"] and not ends:
+            v.check(
+                "P1",
+                False,
+                "no outcome but elsewhere",
+                story,
+                "a restored payer's channel was breached"
+                if payer_restored and payer_breach
+                else "",
+            )
+        elif v.check("P1", len(ends) == 1, "two outcomes" if ends else "no outcome", story):
+            if told["delivered"] and not told["received"]:
+                is_lost = any(op["op"] != "close" for op in self.asked_closes(pay["to"]))
+                is_breached = any(e["revoked"] for e in self.of_phone[pay["to"], "published"])
+                v.broke(
+                    "P1",
+                    "delivered but not received",
+                    story,
+                    "the payee was restored or cheated, and its channel breached"
+                    if is_lost and is_breached
+                    else "",
+                )
+            elif len(told["received"]) > len(told["delivered"]):
+                v.broke(
+                    "P1",
+                    "received twice" if told["delivered"] else "received but not delivered",
+                    story,
+                )
+        if any((e["phone"], e["amount"]) != (pay["to"], pay["amount"]) for e in told["received"]):
+            v.broke("P1", "wrong payee or amount", story)
+        if told["saved"]:
+            v.check(
+                "P2",
+                not told["rejected"] and (ends or told["elsewhere"]),
+                "saved and then lost",
+                story,
+            )
+            if any(op["t"] > told["saved"][0]["t"] for op in self.of_phone[pay["to"], "replay"]):
+                v.check(
+                    "P6",
+                    len(told["received"]) <= 1 and (ends or told["elsewhere"]),
+                    "paid twice or stranded after a replay",
+                    story,
+                )
+        elif told["rejected"] and "expiry" in pay:
+            self.check_unsaved(pay, told["rejected"][0], story)
+
+    def check_unsaved(self, pay: Line, rejected: Line, story: str) -> None:
+        """A payment that was never saved can still have had its money in a channel that closed."""
+        for close in self.of_phone[pay["from"], "published"]:
+            overdue = rejected["height"] - close["height"] - pay["expiry"]
+            if pay["t"] < close["t"] and overdue > 2:
+                stayed = [
+                    w
+                    for w in self.wakes[pay["from"]]
+                    if w["start"] < rejected["t"] - 1000
+                    and w["end"] > rejected["t"] - overdue * self.world["block_ms"]
+                ]
+                if any(
+                    w["start"] >= self.drain or w["end"] - w["start"] > LIMIT_MS for w in stayed
+                ):
+                    self.verdict.broke(
+                        "P1",
+                        "never saved, and undecided past its expiry",
+                        f"{story}, {overdue} blocks late",
+                        "the payer's channel closed in mid-update",
+                    )
+                    return
+
+    def check_expiry(self, pay: Line, saved: Line, story: str) -> None:
+        self.verdict.check(
+            "P3",
+            saved["expiry"] - saved["cutoff"] == MARGIN,
+            "the cutoff is not 30 blocks before the expiry",
+            story,
+        )
+        if "expires_at" in pay:
+            self.verdict.check(
+                "P10", saved["expiry"] == pay["expires_at"], "expiry too long", story
+            )
+        elif pay["t"] >= 0:
+            life = pay.get("expiry", 43_200)
+            slack = life // 100 + 1  # The history's height can be one block old.
+            extra = saved["expiry"] - saved["height"] - life
+            self.verdict.check(
+                "P10",
+                extra <= slack,
+                "expiry too long",
+                f"{story}; asked for {life} blocks, got {life + extra}",
+            )
+            earliest = max(
+                (w["height"] for w in self.wakes[pay["from"]] if w["start"] <= pay["t"]), default=0
+            )
+            if saved["expiry"] < earliest + life - slack:
+                self.verdict.broke(
+                    "P10",
+                    "expiry too short",
+                    f"{story}; asked for {life} blocks at block {earliest} or later",
+                )
+
+    def check_refund(self, pay: Line, told: dict[str, list[Line]], story: str) -> None:
+        v, saved, ends = self.verdict, told["saved"][0], told["delivered"] + told["refunded"]
+        if not ends:
+            return
+        end, payer = ends[0], pay["from"]
+        closes = [
+            span
+            for span in self.closing(payer, "the payer's channel had closed")
+            if span[1] > pay["t"] and span[0] < end["t"]
+        ]
+        expiry_t = (
+            self.time_of(saved["expiry"] + 1) if end["height"] > saved["expiry"] else math.inf
+        )
+        if end["decided"] > saved["expiry"]:
+            is_out = self.out(self.relays_of(payer), expiry_t - self.world["block_ms"], expiry_t)
+            v.broke(
+                "P1",
+                "decided after the expiry",
+                story,
+                "the payer's relay was out at the expiry"
+                if is_out
+                else "the payer's channel had closed"
+                if closes
+                else "",
+            )
+        if told["refunded"] and end["decided"] < saved["cutoff"]:
+            is_closing = closes or any(span[0] < end["t"] for span in self.closing(pay["to"], ""))
+            self.early_refunds += v.check(
+                "P3", is_closing, "refunded before the cutoff", story
+            )  # The brief allows an early refund.
+        for wake in self.wakes[
+            payer
+        ]:  # A wake in the drain lasts until the wallet has nothing more to do.
+            since = max(wake["start"], expiry_t)
+            is_long = min(wake["end"], end["t"]) - since > LIMIT_MS or (
+                self.drain < expiry_t < wake["start"] and wake["end"] < end["t"]
+            )
+            if told["refunded"] and is_long:
+                causes = closes + self.out(self.relays_of(payer), since, since + LIMIT_MS)
+                v.broke(
+                    "P1",
+                    "stuck past the expiry",
+                    f"{story}; the payer was online at block "
+                    f"{max(wake['height'], saved['expiry'] + 1)}, and was shown it at "
+                    f"{end['height']}",
+                    causes[0][2] if causes else "",
+                )
+                break
+        for received in told["received"][:1]:
+            for wake in self.wakes[payer]:
+                since = max(wake["start"], received["t"])
+                if min(wake["end"], self.drain) - since > LIMIT_MS and end["t"] > wake["start"]:
+                    causes = closes + self.out(
+                        self.relays_of(payer) | self.relays_of(pay["to"]) | {"chain"},
+                        since,
+                        since + LIMIT_MS,
+                    )
+                    v.check(
+                        "P11",
+                        end["t"] - since <= LIMIT_MS,
+                        "the payer did not hear",
+                        story,
+                        causes[0][2] if causes else "",
+                    )
+                    break
+
+    def link_limit(self, pay: Line, wake: Line) -> str:
+        """The row of docs/promises.md that covers this wake's link, if any."""
+        held = [p for p in self.of_phone[pay["to"], "pay"] if p["t"] < wake["start"] + LIMIT_MS]
+        top_up = sum(p["amount"] for p in held) > self.world["phone_inbound"]
+        is_slow, kbit = wake["rtt_ms"] >= 1000, wake.get("kbit_s", math.inf)
+        replicas = [f"{relay}.{n}" for relay in self.relays_of(pay["to"]) for n in range(3)]
+        if is_slow and wake.get("loss_percent"):
+            return "a slow link that also loses packets" + (", with a top-up" if top_up else "")
+        if (
+            is_slow
+            and top_up
+            and any(
+                wake["start"] < a < wake["start"] + LIMIT_MS
+                for node in replicas
+                for a, _, _ in self.dead[node]
+            )
+        ):
+            return "a top-up on a slow link, with a change of leader"
+        carried = max(
+            payments for ms, width, payments in BACKLOGS if wake["rtt_ms"] <= ms and kbit >= width
+        )
+        return "a backlog too large for the link" if len(held) > carried else ""
+
+    def check_wait(self, pay: Line, told: dict[str, list[Line]], story: str) -> None:
+        saved, payee = told["saved"][0], pay["to"]
+        paid = told["received"][0]["t"] if told["received"] else math.inf
+        if told["delivered"] and not told["received"]:
+            return
+        for wake in self.wakes[payee]:
+            start, end = max(wake["start"], saved["t"]), min(wake["end"], self.drain)
+            height = wake["height"] if wake["start"] > saved["t"] else saved["height"]
+            left_ms = (saved["cutoff"] - height - 1) * self.world["block_ms"]
+            if start >= min(end, paid) or (
+                told["refunded"] and told["refunded"][0]["decided"] <= height
+            ):
+                continue
+            if paid <= min(end, start + LIMIT_MS):
+                self.verdict.checks["P3"] += 1
+            if min(end, paid) - start <= LIMIT_MS:
+                continue
+            causes = self.closing(payee, "the payee's channel was closing")
+            causes += [
+                (a, math.inf, why)
+                for a, b, why in self.closing(pay["from"], "the payer's channel was closing")
+                if b > pay["t"]
+            ]
+            causes += self.out(
+                self.relays_of(payee) | self.relays_of(pay["from"]) | {"chain", "towers"}
+            )
+            causes += [
+                (op["t"], op["t"] + 1, "the wallet restarted")
+                for op in self.of_phone[payee, "restart"]
+            ]
+            causes += [(start, math.inf, limit) for limit in [self.link_limit(pay, wake)] if limit]
+            met = [why for a, b, why in causes if a < start + LIMIT_MS and b > start]
+            if left_ms < LIMIT_MS and not told["received"]:
+                if met or left_ms < 4 * wake["rtt_ms"] + 2 * self.world["block_ms"]:
+                    continue  # The brief's own excuse: it went past its cutoff, within the 30 s.
+                met = ["the cutoff came within 30 s of the wake"]
+            for later in (
+                b for _, b, _ in causes if start < b < min(end, paid, start + left_ms) - LIMIT_MS
+            ):
+                if not any(a < later + LIMIT_MS and b > later for a, b, _ in causes):
+                    met = []  # It then had 30 s with no excuse.
+            link = {
+                key: wake[key]
+                for key in ("rtt_ms", "loss_percent", "kbit_s", "udp", "fade_ms", "mtu")
+                if wake.get(key) not in (None, 0) or wake.get(key) is False
+            }
+            waited = f"{(min(end, paid) - start) / 1000:.1f} s" + (
+                "" if paid <= end else " in vain"
+            )
+            self.late[payee, wake["start"], met[0] if met else ""].append(
+                (
+                    min(end, paid) - start,
+                    f"waited {waited} from {start / 1000:.1f} s on {link}; {story}",
+                )
+            )
+            return
+
+    def round_trips(self, pay: Line, wakes: list[Line]) -> float:
+        """How many whole ones a payee had with its relay for this payment, with the hello."""
+        outages = [span for relay in self.relays_of(pay["to"]) for span in self.outages[relay]]
+        count = 0.0
+        for wake in wakes:
+            start, end = max(wake["start"], pay["t"] - wake["rtt_ms"]), min(wake["end"], self.drain)
+            lost = sum(max(0, min(end, b) - max(start, a)) for a, b, _ in outages)
+            count += max(0, end - start - lost) // max(wake["rtt_ms"], 1)
+        return count
+
+    def check_cutoff(self, pay: Line, told: dict[str, list[Line]], story: str) -> None:
+        """A claim must be revealed in a wake that began by its cutoff. It may finish later.
+
+        A history has no reveals. So a later finish needs earlier wakes that had time for one.
+        """
+        saved = told["saved"][0]
+        wakes = [w for w in self.wakes[pay["to"]] if w["end"] > pay["t"]]
+        early = [w for w in wakes if w["height"] <= saved["cutoff"]]
+        later = [w for w in wakes if w["height"] > saved["cutoff"]]
+        decided = told["delivered"][0]["decided"] if told["delivered"] else math.inf
+        if (
+            told["received"]
+            and early
+            and (
+                decided <= saved["cutoff"]
+                or not later
+                or decided < later[0]["height"]
+                or told["received"][0]["t"] < later[0]["start"]
+            )
+        ):
+            return
+        if told["received"] and self.round_trips(pay, early) >= REVEAL_ROUND_TRIPS:
+            return
+        spans = ", ".join(
+            f"{w['start'] / 1000:.1f} to {w['end'] / 1000:.1f} s (block {w['height']}, "
+            f"{w['rtt_ms']} ms away)"
+            for w in early[-1:] + later[:1]
+        )
+        self.verdict.check(
+            "P3",
+            not told["received"],
+            "paid past the cutoff",
+            f"{story}; the payee was online {spans}",
+        )
+
+    def check_closes(self) -> None:
+        v, window = self.verdict, self.world["penalty_window"]
+        base = self.of_kind["start"][0]["base_height"]
+        txs = {tx["txid"]: tx for tx in self.chain}
+        spender = {outpoint: tx for tx in self.chain for outpoint in tx["inputs"]}
+        published = {e["txid"]: e for e in self.of_kind["published"]}  # After a reorg, the last.
+        for txid in published.keys() ^ {tx["txid"] for tx in self.chain if tx["is_commitment"]}:
+            v.broke("P8", "the history and the chain differ on a close", txid)
+        thieves = {
+            node for e in self.of_kind["fault"] if e["op"] == "breach" for node in e["nodes"]
+        }
+        breaches = [e for e in published.values() if e["revoked"] and e["txid"] in txs]
+        unasked: dict[int, bool] = {}  # Whether each was of a payee in mid-claim.
+        for e in breaches:
+            phone, commitment = e.get("phone"), txs[e["txid"]]
+            is_staged = (
+                self.of_phone[phone, "cheat"]
+                if e["by"] == "phone"
+                else phone is not None and thieves & self.relays_of(phone)
+            )
+            v.check("P8", is_staged, "an honest side published a revoked state", str(e))
+            towers = {
+                f"tower-{ack['tower']}"
+                for ack in self.of_phone[phone, "tower_ack"]
+                if ack["state"] == e["state"]
+            }
+            during = [e["t"] + block * self.world["block_ms"] for block in range(window)]
+            ran = any(
+                not any(a <= t <= b for a, b, _ in self.dead[tower])
+                for tower in towers
+                for t in during
+            )
+            if e["by"] == "relay" and not ran:
+                continue  # The brief's own excuse.
+            vault = f"{e['txid']}:{commitment['outputs'].index(max(commitment['outputs']))}"
+            penalties = [
+                txs[p["txid"]] for p in self.of_phone[phone, "penalized"] if p["txid"] in txs
+            ]
+            delays = [
+                tx["height"] - commitment["height"]
+                for tx in penalties
+                if any(i.startswith(e["txid"]) for i in tx["inputs"])
+            ]
+            story = (
+                f"phone {phone}, state {e['state']}, block {commitment['height'] - base}: "
+                f"penalties after {delays} blocks"
+            )
+            is_punished = v.check("P4", delays and min(delays) < window, "unpunished", story)
+            if len(breaches) > self.world["block_txs"]:
+                v.check(
+                    "P7", is_punished and vault in spender, "unpunished in a mass breach", story
+                )
+        for e in (e for e in published.values() if not e["revoked"]):
+            phone = e.get("phone")
+            if phone is None:
+                v.check("P8", any(self.outages.values()), "a close with no cause", str(e))
+            elif not any(op["t"] <= e["t"] for op in self.asked_closes(phone)):
+                terms = [
+                    s
+                    for pay in self.of_phone[phone, "pay"]
+                    for s in self.told[pay["id"]]["saved"]
+                    if pay["t"] < e["t"]
+                ]
+                reach = (
+                    17 if e["by"] == "relay" else 135
+                )  # The payee's deadline has come; or its claim window is short.
+                is_due = any(
+                    e["height"] >= s["expiry"] - reach - max(5, (s["expiry"] - s["height"]) // 4)
+                    for s in terms
+                )
+                was_awake = any(w["start"] < e["t"] for w in self.wakes[phone])
+                unasked[phone] = v.check(
+                    "P8", is_due and was_awake, "a close with no cause", str(e)
+                )
+        for relay in (
+            relay for relay in range(self.world["relays"]) if self.outages[f"relay-{relay}"]
+        ):
+            closed = [
+                has_cause
+                for phone, has_cause in unasked.items()
+                if phone % self.world["relays"] == relay
+            ]
+            v.check(
+                "P8",
+                len(closed) <= 0.05 * self.world["phones"] / self.world["relays"],
+                "mass closes",
+                f"relay-{relay} was out, and {len(closed)} of its channels closed: over 5%",
+                "each was of a payee in mid-claim" if all(closed) else "",
+            )
+        v.notes.append(f"{len(breaches)} breaches, and {len(unasked)} closes in mid-claim")
+        balances = {e["phone"]: e for e in self.of_kind["balance"]}
+        for phone in {e["phone"] for e in published.values() if "phone" in e}:
+            v.check(
+                "P13",
+                balances.get(phone, {}).get("funding"),
+                "no channel after a close",
+                f"phone {phone}: {balances.get(phone)}",
+            )
+        for e in balances.values():
+
+            def worth(outpoint: str) -> int:
+                txid, index = outpoint.split(":")
+                return (
+                    txs[txid]["outputs"][int(index)]
+                    if txid in txs and outpoint not in spender
+                    else -1
+                )
+
+            is_backed = (worth(e["funding"]) if e.get("funding") else 0) >= e["channel"] and sum(
+                map(worth, e.get("coins", []))
+            ) == e["onchain"]
+            v.check("P9", is_backed, "the chain does not back a balance", str(e))
+
+    def check_money(self) -> None:
+        due: dict[int, int] = collections.defaultdict(lambda: self.world["phone_balance"])
+        for pay in self.pays.values():
+            told = self.told[pay["id"]]
+            if told["received"] or told["delivered"]:
+                due[pay["to"]] += pay["amount"] * bool(told["received"])
+                due[pay["from"]] -= (
+                    pay["amount"] + sum(e["fee"] for e in told["saved"][:1])
+                ) * bool(told["delivered"])
+        balances = {e["phone"]: e for e in self.of_kind["balance"]}
+        for phone in due.keys() | balances.keys():
+            e = balances.get(phone, {"channel": 0, "onchain": 0, "chain_fees": 0, "penalty": 0})
+            has, closes = (
+                e["channel"] + e["onchain"] + e["chain_fees"],
+                self.of_phone[phone, "published"],
+            )
+            is_fair = has - e["penalty"] == due[phone] and (
+                e["penalty"] >= 0 or self.of_phone[phone, "cheat"]
+            )
+            is_cheap = e["chain_fees"] <= 15_000 * len(closes) and (closes or not e["penalty"])
+            self.verdict.check(
+                "P9",
+                is_fair and is_cheap,
+                "wrong balance",
+                f"phone {phone} is due {due[phone]}: {e}",
+            )

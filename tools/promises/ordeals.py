@@ -1,0 +1,101 @@
+"""Faults of one kind each, which strike while users of the command line trade."""
+
+import random
+import signal
+import time
+from collections.abc import Callable
+
+import chain
+from cluster import Cluster, Node, send
+
+LENGTH_S = 90
+DISK_FULL = "28 always write"
+
+
+def upgrade(cluster: Cluster) -> None:
+    """The changelog's steps, except that each node and each wallet's command is killed."""
+    rig, nodes = cluster.rig, list(cluster.nodes.values())
+    time.sleep(LENGTH_S / 2)
+    with cluster.fault("upgrade", nodes, is_outage=True):
+        send(nodes, signal.SIGKILL)
+        rig.binary = rig.new_binary
+        time.sleep(1)
+        for strike in cluster.commands.copy():
+            strike("kill")
+        for node in nodes:
+            node.start()
+    time.sleep(LENGTH_S / 2)
+
+
+def reorg_deeply(cluster: Cluster) -> None:
+    """Openings, splices, closes and trunks' fundings are all undone."""
+    for depth in cluster.rig.rng("reorgs").sample([12, 25], 2) + [50, 90]:
+        time.sleep(LENGTH_S / 5)
+        with cluster.fault("reorg", [cluster.nodes["chain"]], is_outage=False) as fault:
+            depth = min(depth, cluster.height - 1)
+            chain.reorg(cluster.control, depth)
+            fault["detail"] = f"{depth} blocks"
+    time.sleep(LENGTH_S / 5)
+
+
+def in_each(
+    cluster: Cluster, services: list[str], strike: Callable[[Cluster, str, random.Random], None]
+) -> None:
+    rig, end = cluster.rig, cluster.rig.now() + LENGTH_S
+
+    def repeat(service: str) -> None:
+        rng = rig.rng(service)
+        while rig.now() < end:
+            time.sleep(rng.uniform(3, 8))
+            strike(cluster, service, rng)
+
+    for thread in [rig.thread(repeat, service) for service in services]:
+        thread.join()
+
+
+def leader_or_any(nodes: list[Node], rng: random.Random) -> Node:
+    return rng.choice(nodes + [next((node for node in nodes if node.leads()), nodes[0])] * 2)
+
+
+def fill_disk(cluster: Cluster, service: str, rng: random.Random) -> None:
+    """A tower must run on. A replica stops, and is started again each second, as by systemd."""
+    node = leader_or_any(cluster.service(service), rng)
+    with cluster.fault("full disk", [node], is_outage=False):
+        node.disk_fault.write_text(DISK_FULL)
+        for left in reversed(range(rng.randint(4, 12))):
+            if not left:
+                node.disk_fault.unlink()
+            time.sleep(1 if left else 3)
+            if service != "tower" and node.process.poll() is not None:
+                node.start()
+
+
+def cut_power(cluster: Cluster, service: str, rng: random.Random) -> None:
+    """Of one node, or of all of a service at once."""
+    nodes = cluster.service(service)
+    if service == "chain":
+        time.sleep(30)
+    victims = nodes if rng.random() < 0.3 else [leader_or_any(nodes, rng)]
+    with cluster.fault("power cut", victims, is_outage=victims == nodes):
+        send(victims, signal.SIGKILL)
+        for node in victims:
+            node.lose_unsynced(rng.randrange(2**32))
+        for node in victims:
+            node.start()
+
+
+def fill_disks(cluster: Cluster) -> None:
+    in_each(cluster, ["tower", "relay-0", "relay-1"], fill_disk)
+
+
+def cut_powers(cluster: Cluster) -> None:
+    in_each(cluster, ["chain", "tower", "relay-0", "relay-1"], cut_power)
+
+
+ORDEALS = {
+    "upgrade": upgrade,
+    "deep-reorgs": reorg_deeply,
+    "full-disks": fill_disks,
+    "power-cuts": cut_powers,
+}
+NEED_SHIM = ("full-disks", "power-cuts")

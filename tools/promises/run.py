@@ -1,0 +1,190 @@
+#!/usr/bin/env python3
+"""Checks a Tallyfern build against its promises, on real processes. See README.md.
+
+Exit code: 0 if all held; 1 if a promise was broken, even where the docs excuse it;
+2 if there is no verdict.
+"""
+
+import argparse
+import gzip
+import json
+import os
+import resource
+import shutil
+import signal
+import sys
+import tempfile
+import threading
+import time
+import traceback
+from pathlib import Path
+from typing import Any
+
+import fleet
+import probes
+import selftest
+import wallets
+from cluster import Rig
+from judge_fleet import FleetJudge
+from judge_wallets import WalletsJudge
+from ordeals import ORDEALS
+from verdict import Verdict
+
+WAVES = [
+    ["day", "cutoff", "probes", "leaving"],
+    ["wallets", "operator", "slow", "breach"],
+    list(ORDEALS),
+    ["leader-chain", "leader-peer", "leader-towers", "letters", "reveals", "thief", "requests"],
+]
+DEFAULT_PARTS = [part for wave in WAVES for part in wave]
+EXTRA_PARTS = ["outage", *fleet.REPROS]
+PARTS = DEFAULT_PARTS + EXTRA_PARTS
+PLAYERS = dict.fromkeys(["probes", "leaving", "requests"], probes.play)
+PLAYERS |= dict.fromkeys(["wallets", "operator", *ORDEALS], wallets.play)
+
+
+def judge(part: str, record: dict[str, Any]) -> Verdict:
+    verdict = Verdict(part=part, notes=list(record.get("notes", [])))
+    if "observations" in record:
+        for observation in record["observations"]:
+            verdict.check(*observation)
+    else:
+        (WalletsJudge if "calls" in record else FleetJudge)(record, verdict).judge()
+    return verdict
+
+
+def play(rig: Rig, part: str, out: Path, failures: list[str]) -> None:
+    try:
+        record = PLAYERS.get(part, fleet.play)(rig, part)
+        record.setdefault("notes", []).append(
+            f"took {rig.now():.0f} s; the machine's load was {os.getloadavg()[0]:.0f}"
+        )
+        with gzip.open(out / f"{part}.json.gz", "wt", compresslevel=1) as file:
+            json.dump(record, file)
+    except Exception:
+        rig.errors.append(traceback.format_exc())
+    finally:
+        rig.close()
+    failures += [f"{part}: {error}" for error in rig.errors[:2]]
+    print(f"{part} has ended after {rig.now():.0f} s", file=sys.stderr, flush=True)
+
+
+def play_all(args: argparse.Namespace, out: Path, failures: list[str]) -> None:
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    for number in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, signal.default_int_handler)
+    for wave in WAVES + [EXTRA_PARTS]:
+        rigs = {
+            part: Rig(
+                args.binary, args.seed, out / part, args.old_binary if part == "upgrade" else None
+            )
+            for part in wave
+            if part in args.parts
+        }
+        threads = [
+            threading.Thread(target=play, args=(rig, part, out, failures), daemon=True)
+            for part, rig in rigs.items()
+        ]
+        try:
+            for thread in threads:
+                thread.start()
+                time.sleep(5)
+            for thread in threads:
+                thread.join()
+        finally:
+            for rig in rigs.values():
+                rig.close()
+                if not args.keep and not rig.errors:
+                    shutil.rmtree(rig.dir, ignore_errors=True)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    source = parser.add_mutually_exclusive_group(required=True)
+    source.add_argument(
+        "--binary",
+        type=lambda path: Path(path).resolve(strict=True),
+        help="a release build of tallyfern",
+    )
+    source.add_argument(
+        "--judge",
+        type=Path,
+        metavar="DIR",
+        help="play nothing, and judge the records of an earlier run",
+    )
+    parser.add_argument(
+        "--old-binary",
+        type=lambda path: Path(path).resolve(strict=True),
+        help="an earlier release, for the part `upgrade`",
+    )
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument(
+        "--parts",
+        nargs="+",
+        choices=PARTS,
+        default=DEFAULT_PARTS,
+        help=f"default: {' '.join(DEFAULT_PARTS)}",
+    )
+    parser.add_argument(
+        "--out", type=Path, help="a new folder for the records; default: a temporary one"
+    )
+    parser.add_argument("--keep", action="store_true", help="keep the nodes' logs and disks too")
+    parser.add_argument(
+        "--examples", type=int, default=2, help="of each finding; findings.json has all"
+    )
+    args = parser.parse_args()
+    if args.binary and not args.old_binary and "upgrade" in args.parts:
+        if args.parts is not DEFAULT_PARTS:
+            parser.error("the part `upgrade` needs --old-binary")
+        args.parts = [part for part in args.parts if part != "upgrade"]
+    out = (args.judge or args.out or Path(tempfile.mkdtemp(prefix="tallyfern-promises-"))).resolve()
+    failures: list[str] = []
+    if args.binary:
+        if args.out and args.out.exists():
+            parser.error(f"{args.out} exists")
+        play_all(args, out, failures)
+    total, planted, found = Verdict(), set(), set()
+    paths = {part: out / f"{part}.json.gz" for part in (PARTS if args.judge else args.parts)}
+    for part, path in ((part, path) for part, path in paths.items() if path.exists()):
+        try:
+            text = gzip.decompress(path.read_bytes())
+            verdict = judge(part, json.loads(text))
+            total.add(verdict)
+            for lie, is_found in selftest.plant_all(part, text, verdict, judge):
+                planted.add(lie)
+                found |= {lie} if is_found else set()
+                failures += [] if is_found else [f"self-test: a planted lie was missed: {lie}"]
+        except Exception:
+            failures.append(f"{part}: {traceback.format_exc()}")
+    if not total.checks:
+        failures.append("nothing was checked")
+    findings = [
+        dict(zip(("promise", "kind", "docs_excuse"), key, strict=True), examples=examples)
+        for key, examples in sorted(total.findings.items())
+    ]
+    (out / "findings.json").write_text(
+        json.dumps({"checks": total.checks, "findings": findings}, indent=1)
+    )
+    plain = sum(len(examples) for key, examples in total.findings.items() if not key[2])
+    print(
+        total.report(args.examples),
+        "",
+        *total.notes,
+        *(f"NO VERDICT {failure}" for failure in failures),
+        sep="\n",
+    )
+    print(f"self-test: {len(found)} of {len(planted)} planted lies found")
+    print(
+        f"{plain} cases with no excuse, {sum(map(len, total.findings.values())) - plain} that "
+        f"only the docs excuse. Records: {args.judge or args.out or out}"
+    )
+    return 1 if total.findings else 2 if failures else 0
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(main())
+    except KeyboardInterrupt:
+        sys.exit(2)

@@ -1,0 +1,397 @@
+"""Churn scripts for `tallyfern run` (docs/scripts.md). The seed fixes every draw."""
+
+import itertools
+import random
+from collections.abc import Callable
+from typing import Any
+
+Line = dict[str, Any]
+ODD_LINKS: list[Line] = [{}, {"udp": False}, {"mtu": 1280}, {"fade_ms": 200}]
+
+
+class Script:
+    def __init__(self, name: str, seed: int, **world: object) -> None:
+        self.rng = random.Random(f"{name}/{seed}")
+        self.world: Line = {
+            "relays": 4,
+            "towers": 6,
+            "block_ms": 2000,
+            "penalty_window": 60,
+            "seed": seed,
+            "phone_balance": 1_000_000,
+            "phone_inbound": 1_000_000,
+            "rtt_ms": 300,
+        } | world
+        self.events: list[Line] = []
+        self.ids = itertools.count(1)
+
+    def at(self, s: float, op: str, **keys: object) -> None:
+        self.events.append({"t": round(s * 1000), "op": op, **keys})
+
+    def pay(self, s: float, payer: int, payee: int, amount: int, **keys: object) -> None:
+        self.at(s, "pay", id=next(self.ids), to=payee, amount=amount, **{"from": payer}, **keys)
+
+    def stay(
+        self, s: float, length: float, phone: int, silent: bool = False, **link: object
+    ) -> None:
+        self.at(s, "wake", phone=phone, **link)
+        self.at(s + length, "sleep", phone=phone, silent=silent)
+
+    def down(self, s: float, length: float, node: str, disk: str = "kept") -> None:
+        self.at(s, "kill", node=node)
+        self.at(s + length, "start", node=node, disk=disk)
+
+    def pause(self, s: float, length: float, node: str) -> None:
+        self.at(s, "pause", node=node)
+        self.at(s + length, "resume", node=node)
+
+    def cut(self, s: float, length: float, *sides: list[str]) -> None:
+        self.at(s, "partition", sides=list(sides))
+        self.at(s + length, "heal")
+
+    def phones_at(self, relay: int) -> list[int]:
+        return list(range(relay, self.world["phones"], self.world["relays"]))
+
+    def end(self, s: float) -> list[Line]:
+        events = sorted((e for e in self.events if e["t"] < s * 1000), key=lambda e: e["t"])
+        return [{"world": self.world}, *events, {"t": round(s * 1000), "op": "end"}]
+
+
+def day(seed: int) -> list[Line]:
+    """3,000 phones with uneven traffic on lossy links, a storm, and every kind of fault.
+
+    No service is out for over 12 s at a time, so that it is always possible to pay within 30 s.
+    """
+    s, phones, merchants, length = (
+        Script("day", seed, phones=3000, phone_inbound=300_000),
+        3000,
+        8,
+        170,
+    )
+    rng, stays = s.rng, []
+    for phone in range(phones):
+        t = rng.uniform(0, 2 if phone < merchants else 140)
+        while t < length - 2:
+            stay = (
+                rng.uniform(35, 70)
+                if phone < merchants
+                else rng.choice([0.6, 1.2, 3, 6, 10, 33, 36])
+            )
+            link: Line = {
+                "rtt_ms": rng.choice([60, 150, 300, 300, 600]),
+                "loss_percent": rng.choice([0, 0, 0, 3.5, 7]),
+            }
+            link |= rng.choices(ODD_LINKS, [85, 5, 5, 5])[0]
+            if phone >= merchants and rng.random() < 0.06:
+                link["cut_after"] = rng.randint(1, 12)
+            s.stay(t, stay, phone, silent=rng.random() < 0.2, **link)
+            stays.append((t, stay, phone))
+            if rng.random() < 0.05:
+                s.at(t + rng.uniform(0.5, stay + 3), "replay", phone=phone)
+            if phone >= merchants and rng.random() < 0.02:
+                s.at(t + rng.uniform(0.1, min(stay, 1.5)), "restart", phone=phone)
+            in_storm = t + stay < 95 and rng.random() < 0.3
+            t = (
+                t + stay + rng.uniform(1, 4)
+                if phone < merchants
+                else rng.uniform(96, 104)
+                if in_storm
+                else t + stay + rng.uniform(60, 140)
+            )
+    weights = list(itertools.accumulate(1 / (rank + 3) for rank in range(phones)))
+
+    def payee_of(payer: int) -> int:
+        payee = (
+            rng.choices(range(phones), cum_weights=weights)[0]
+            if rng.random() < 0.6
+            else rng.randrange(phones)
+        )
+        return payee if payee != payer else (payee + 1) % phones
+
+    def amount() -> int:
+        return (
+            rng.randint(310_000, 400_000)
+            if rng.random() < 0.003
+            else min(int(rng.lognormvariate(6, 1.2)) + 1, 20_000)
+        )
+
+    for _ in range(2500):
+        payer = rng.randrange(phones)
+        near = (
+            {"expires_at": 30 + rng.randint(45, 55)} if rng.random() < 0.25 else {}
+        )  # Cutoffs in the storm.
+        s.pay(-0.001, payer, payee_of(payer), amount(), **near)
+    for t, stay, payer in stays:
+        for _ in range(rng.choice([0, 1, 1, 2, 3, 8])):
+            life = {"expiry": rng.randint(36, 70)} if rng.random() < 0.06 else {}
+            s.pay(
+                max(t + rng.uniform(-1, min(stay, 8)), 0), payer, payee_of(payer), amount(), **life
+            )
+    for t, stay, phone in rng.sample(
+        [stay for stay in stays if stay[2] >= 600 and stay[0] < 130], 45
+    ):
+        op, keys = rng.choice(
+            [
+                ("restart", {"disk": "empty"}),
+                ("restart", {"disk": "empty"}),
+                ("close", {}),
+                ("cheat", {}),
+            ]
+        )
+        s.at(t + rng.uniform(0.2, stay), op, phone=phone, **keys)
+
+    a, b, c, d = (f"relay-{relay}" for relay in rng.sample(range(4), 4))
+    for node in (f"{a}.1", f"{b}.2", "tower-1"):
+        s.at(3, "snapshot", node=node)
+    s.down(8, 5, f"{a}.leader")
+    s.pause(10, 6, f"{b}.leader")
+    s.down(12, 8, "tower-4", "empty")
+    s.cut(18, 7, [f"{c}.0"], [f"{c}.1", f"{c}.2", "chain"])
+    s.down(24, 4, f"{a}.1", "old")
+    s.down(27, 3, f"{d}.0", "empty")
+    s.down(30, 5, "tower-1", "old")
+    s.at(33, "reorg", depth=2)
+    s.down(38, 12, b)
+    s.pause(44, 8, "tower-2")
+    s.down(58, 3, f"{b}.2", "old")
+    s.down(60, 4, f"{c}.leader")
+    s.pause(70, 8, "chain")
+    s.down(99, 6, f"{d}.leader")
+    s.at(108, "breach", relay=int(a[-1]), channels=60)
+    for tower in range(6):
+        s.down(118, 6, f"tower-{tower}")
+    s.at(128, "reorg", depth=rng.choice([1, 3]))
+    s.cut(132, 6, [c], [a, b, d])
+    s.down(152, 4, "chain")
+    return s.end(length)
+
+
+def slow(seed: int) -> list[Line]:
+    """Payees on slow, narrow and lossy links, with top-ups.
+
+    Only relay 1 has a fault: its leader dies.
+    """
+    s = Script("slow", seed, phones=900, relays=3, towers=3, phone_inbound=50_000)
+    rng, payers, calm, shaken = (
+        s.rng,
+        itertools.cycle(s.phones_at(0)),
+        iter(s.phones_at(2)),
+        iter(s.phones_at(1)),
+    )
+
+    def payee(phone: int, t: float, amounts: list[int], **link: object) -> None:
+        for amount in amounts:
+            s.pay(-0.001, next(payers), phone, amount)
+        s.stay(t, 85, phone, False, **link)
+
+    for rtt, loss in itertools.product((1000, 2000, 3000), (0, 3.5, 10)):
+        for kbit, _ in itertools.product((8, 64), range(10)):
+            amounts = [rng.randint(1, 3000) for _ in range(rng.randint(1, 5))]
+            payee(
+                next(calm), rng.uniform(0, 20), amounts, rtt_ms=rtt, loss_percent=loss, kbit_s=kbit
+            )
+        for _ in range(10):
+            payee(
+                next(calm),
+                rng.uniform(0, 20),
+                [rng.randint(120_000, 200_000)],
+                rtt_ms=rtt,
+                loss_percent=loss,
+            )
+    for rtt, kbit, backlog in (
+        (100, 8, 60),
+        (2000, 8, 30),
+        (3000, 8, 30),
+        (1000, 64, 500),
+        (3000, 64, 150),
+    ):
+        payee(
+            next(calm), rng.uniform(0, 20), [10] * backlog, rtt_ms=rtt, kbit_s=kbit
+        )  # The table in docs/promises.md.
+    for rtt, n in itertools.product((300, 1000, 2000, 3000), range(20)):
+        payee(next(shaken), 5 + n * 1.2, [rng.randint(120_000, 200_000)], rtt_ms=rtt)
+    s.down(30, 5, "relay-1.leader")
+    return s.end(108)
+
+
+def cutoff(seed: int) -> list[Line]:
+    """Races at the cutoff, short wakes before it, closes in mid-update, and a stalled chain."""
+    s = Script("cutoff", seed, phones=800, towers=3, links="frames")
+    rng, pools = s.rng, [iter(s.phones_at(relay)) for relay in range(4)]
+    payers = itertools.cycle(list(itertools.islice(pools[0], 40)))
+    # Payees wake before the cutoff (block 8, at 16 s), for just long enough to send a hello, or a
+    # release. They are back after it. Relay 1 is down in between, and relay 2 stays up. Half the
+    # locks come over a slow trunk.
+    far_payers = itertools.cycle(list(itertools.islice(pools[3], 10)))
+    for relay, (wake, stay), n in itertools.product((1, 2), ((7, 0.7), (5.7, 1.7)), range(30)):
+        phone = next(pools[relay])
+        s.pay(
+            -0.001,
+            next(far_payers if n % 2 else payers),
+            phone,
+            rng.randint(1, 5000),
+            expires_at=38,
+        )
+        s.stay(wake + n * 0.02, stay, phone, silent=n % 4 < 2, rtt_ms=1000)
+        s.stay(rng.uniform(20, 25), 35, phone, rtt_ms=100)
+    for relay, (since, ms) in itertools.product((1, 2), ((3, 100), (12, 0))):
+        s.at(since, "delay", to=f"relay-{relay}", ms=ms, **{"from": "relay-3"})
+    s.down(8.05, 11, "relay-1")
+    # Payees wake all around the cutoff (block 18, at 36 s), while the payers' relay cannot read the
+    # chain.
+    for _ in range(150):
+        phone = next(pools[3])
+        s.pay(-0.001, next(payers), phone, rng.randint(1, 5000), expires_at=48)
+        t = rng.uniform(28, 46)
+        s.stay(t, 33, phone, rtt_ms=rng.choice([50, 300]))
+        s.at(t + rng.uniform(1, 12), "replay", phone=phone)
+    s.cut(35, 8, ["relay-0"], ["chain"])
+    # A payer is cut off at each frame of paying. It then closes or is restored, and stays awake
+    # past the expiry.
+    for frames, op in itertools.product(range(1, 11), ("close", "restart")):
+        phone = next(pools[2])
+        s.pay(1, phone, next(pools[3]), 40_000, expiry=34)
+        s.stay(2, 3, phone, cut_after=frames)
+        s.at(6, op, phone=phone, **({"disk": "empty"} if op == "restart" else {}))
+        s.stay(7, 143, phone)
+    # The chain stands still for 30 s. Payers that are awake, or wake, pay during it and after it.
+    s.pause(105, 30, "chain")
+    for n in range(80):
+        phone, t = next(pools[n % 2]), rng.uniform(106, 146)
+        wake = 98 if n % 4 < 3 else t
+        s.stay(wake, 149 - wake, phone)
+        s.pay(t, phone, 799, 100, expiry=rng.choice([45, 60, 100, 300, 1000]))
+    return s.end(150)
+
+
+def breach(seed: int) -> list[Line]:
+    """Ten blocks' worth of breaches at once, on sleeping phones, while one tower of each group
+    runs.
+    """
+    s = Script(
+        "breach",
+        seed,
+        phones=800,
+        relays=2,
+        block_ms=1000,
+        block_txs=40,
+        penalty_window=30,
+        links="frames",
+    )
+    rng = s.rng
+    for victim, payer in zip(s.phones_at(0), s.phones_at(1), strict=True):
+        t = rng.uniform(0, 14)
+        s.stay(t, 7, victim)
+        s.stay(t, 7, payer)
+        s.pay(t + 0.5, payer, victim, rng.randint(1000, 90_000))
+        s.pay(t + 3, payer, victim, rng.randint(1000, 90_000))
+    survivors = (rng.randrange(3), 3 + rng.randrange(3))
+    s.at(5, "snapshot", node=f"tower-{survivors[0]}")
+    s.down(22, 1, f"tower-{survivors[0]}", "old")
+    s.down(22, 1, f"tower-{survivors[1]}", "empty")
+    for tower in set(range(6)) - set(survivors):
+        s.down(35, 38, f"tower-{tower}")
+    s.at(37, "breach", relay=0, channels=400)
+    return s.end(75)
+
+
+def reveals(seed: int) -> list[Line]:
+    """Payees lose coverage just before or after they reveal, ahead of the cutoff (16 s).
+
+    They are back after it. Relay 1 is down in between, and relay 2 stays up.
+    """
+    s = Script("reveals", seed, phones=270, relays=3, towers=3, links="frames")
+    payers, pools = (
+        itertools.cycle(s.phones_at(0)),
+        {relay: iter(s.phones_at(relay)) for relay in (1, 2)},
+    )
+    for relay, stay, n in itertools.product(pools, (2.7, 3.3, 3.8), range(24)):
+        phone = next(pools[relay])
+        s.pay(-0.001, next(payers), phone, s.rng.randint(1, 5000), expires_at=38)
+        s.stay(7.4 - stay + n * 0.02, stay, phone, silent=n % 2 == 0, rtt_ms=1000)
+        s.stay(s.rng.uniform(20, 25), 35, phone, rtt_ms=100)
+    s.down(8.05, 11, "relay-1")
+    return s.end(62)
+
+
+def leader_loses(name: str, seed: int, others: list[str]) -> list[Line]:
+    """Only relay 0's leader loses a link, for 50 s. Its followers keep theirs."""
+    s = Script(name, seed, phones=60, relays=2, towers=3, block_ms=1000, links="frames")
+    for phone in range(50):  # The last ten sleep, so that their payments are refunded in the cut.
+        t = s.rng.uniform(0, 2)
+        s.stay(t, 55 - t, phone)
+        s.pay(t + 0.5, phone, s.rng.randrange(50, 60), s.rng.randint(1, 5000), expiry=40)
+        for expiry in (100, 43_200):
+            payee = (phone + s.rng.randrange(1, 50)) % 50
+            s.pay(s.rng.uniform(6, 22), phone, payee, s.rng.randint(1, 5000), expiry=expiry)
+    s.cut(5, 50, ["relay-0.leader"], others)
+    return s.end(57)
+
+
+def letters(seed: int) -> list[Line]:
+    """Shops have letters from a relay that is dead or cut off, and among them sound ones.
+
+    The cutoff comes within 30 s of the wake, so the brief excuses those that cannot be paid.
+    """
+    s = Script("letters", seed, phones=400, towers=3, links="frames")
+    for shop, relay in ((1, 0), (5, 3)):
+        for payer in s.phones_at(relay) + s.rng.sample(s.phones_at(2), 10):
+            s.pay(-0.001, payer, shop, s.rng.randint(1, 3000), expires_at=48)
+        s.stay(10.5, 40, shop)
+    s.down(2, 42, "relay-0")
+    s.cut(2, 42, ["relay-3"], ["relay-1"])
+    return s.end(52)
+
+
+def thief(seed: int) -> list[Line]:
+    """A relay's thief strikes in mid-traffic, through a flooded mempool. A reorg then undoes it."""
+    s = Script("thief", seed, phones=300, relays=2, block_ms=1000, block_txs=60, links="frames")
+    rng = s.rng
+    for victim, other in zip(s.phones_at(0), s.phones_at(1), strict=True):
+        t = rng.uniform(0, 10)
+        s.stay(t, rng.choice([9, 20 - t + rng.uniform(0, 2)]), victim, silent=rng.random() < 0.5)
+        s.stay(t, 25, other)
+        s.pay(t + 0.5, victim, other, rng.randint(1000, 9000))
+        for since in (t + 2, t + 5, rng.uniform(18.5, 20)):
+            s.pay(since, other, victim, rng.randint(1000, 90_000))
+    s.at(20, "breach", relay=0, channels=100, spread=True)
+    s.at(23, "flood", txs=60, blocks=15, fee=3)
+    s.at(45, "reorg", depth=rng.randint(10, 26))
+    return s.end(75)
+
+
+def outage(seed: int) -> list[Line]:
+    """A whole relay is dead from mid-traffic until past the expiries.
+
+    No design could keep P1 and P3 here.
+    """
+    s = Script("outage", seed, phones=600, relays=3, towers=3, block_ms=1000, links="frames")
+    for phone in range(600):
+        t = s.rng.uniform(0, 14)
+        s.stay(t, 110 - t, phone)
+        s.pay(
+            t + 0.5,
+            phone,
+            (phone + s.rng.randrange(1, 600)) % 600,
+            s.rng.randint(1, 5000),
+            expiry=s.rng.choice([50, 60, 43_200]),
+        )
+    s.down(12, 65, "relay-1")
+    return s.end(112)
+
+
+SCRIPTS: dict[str, Callable[[int], list[Line]]] = {
+    "day": day,
+    "slow": slow,
+    "cutoff": cutoff,
+    "breach": breach,
+    "outage": outage,
+    "reveals": reveals,
+    "letters": letters,
+    "thief": thief,
+    "leader-chain": lambda seed: leader_loses("leader-chain", seed, ["chain"]),
+    "leader-peer": lambda seed: leader_loses("leader-peer", seed, ["relay-1.leader"]),
+    "leader-towers": lambda seed: leader_loses(
+        "leader-towers", seed, ["tower-0", "tower-1", "tower-2"]
+    ),
+}

@@ -1,0 +1,403 @@
+"""Shows that the judges can fail.
+
+Each lie is planted in a fresh copy of a real record, and must add a finding of its kind with no
+excuse.
+"""
+
+import json
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+from verdict import Verdict
+
+Line = dict[str, Any]
+Record = dict[str, Any]
+Lie = tuple[
+    str, str, str, Callable[[Record], object]
+]  # The part, the promise, the finding, and how to plant it.
+
+
+def pick(lines: Iterable[Line], **wanted: object) -> Line:
+    return next(
+        line for line in lines if all(line.get(key) == value for key, value in wanted.items())
+    )
+
+
+def event(r: Record, ev: str, **wanted: object) -> Line:
+    return pick(r["history"], ev=ev, **wanted)
+
+
+def add(r: Record, line: Line, **changes: object) -> None:
+    r["history"].append(line | changes)
+
+
+def bump(line: Line, key: str, by: int) -> None:
+    line[key] += by
+
+
+def deliver_a_refund(r: Record) -> None:
+    """To a payee that first woke after the cutoff."""
+    woke = {e["phone"]: e for e in reversed(r["history"]) if e["ev"] == "online"}
+    pay = next(p for p in r["script"] if p.get("expires_at") == 48 and woke[p["to"]]["height"] > 19)
+    event(r, "refunded", id=pay["id"])["ev"] = "delivered"
+    add(
+        r,
+        woke[pay["to"]],
+        ev="received",
+        id=pay["id"],
+        amount=pay["amount"],
+        t=woke[pay["to"]]["t"] + 500,
+    )
+
+
+def repeat_after_replay(r: Record) -> None:
+    replayed = {op["phone"] for op in r["script"] if op.get("op") == "replay"}
+    add(r, next(e for e in r["history"] if e["ev"] == "received" and e["phone"] in replayed))
+
+
+def pay_late(r: Record) -> None:
+    wake = pick(r["script"], op="wake", rtt_ms=1000, loss_percent=0, kbit_s=64)
+    event(r, "received", phone=wake["phone"])["t"] = wake["t"] + 30_500
+
+
+def hear_late(r: Record) -> None:
+    pay = pick(r["script"], op="pay")
+    r["history"] += [{"t": 0, "height": 0, "ev": "online", "phone": pay["from"]}]
+
+
+def refund_late(r: Record) -> None:
+    refund = event(r, "refunded", id=1)
+    add(r, refund, ev="online", phone=pick(r["script"], id=1)["from"], t=0, height=0)
+    r["history"][-1].pop("id")
+    refund["t"] += 1000
+
+
+def move_penalties(r: Record, blocks: int) -> None:
+    txids = {e["txid"] for e in r["history"] if e["ev"] == "penalized"}
+    for tx in (tx for tx in r["chain"] if tx["txid"] in txids):
+        tx["height"] += blocks
+
+
+def drop_penalties(r: Record) -> None:
+    txids = {e["txid"] for e in r["history"] if e["ev"] == "penalized"}
+    r["chain"] = [tx for tx in r["chain"] if tx["txid"] not in txids]
+
+
+def close_channels(r: Record, count: int) -> None:
+    for n in range(count):
+        add(
+            r,
+            event(r, "published"),
+            phone=721 + 4 * n,
+            by="relay",
+            revoked=False,
+            txid=f"planted{n}",
+        )
+
+
+def deliver_unrevealed(r: Record) -> None:
+    """To a payee that had signed its draft, and lost coverage before it could reveal."""
+    pay = pick(r["script"], op="pay")
+    back = [e for e in r["history"] if e["ev"] == "online" and e["phone"] == pay["to"]][1]
+    event(r, "refunded", id=pay["id"]).update(ev="delivered", decided=back["height"])
+    add(r, back, ev="received", id=pay["id"], amount=pay["amount"], t=back["t"] + 500)
+
+
+def user(r: Record, habit: str) -> Line:
+    return pick(r["users"], habit=habit)
+
+
+def events(r: Record, habit: str) -> list[Line]:
+    found: list[Line] = user(r, habit)["events"][user(r, habit)["file"]]
+    return found
+
+
+def told(r: Record) -> Iterator[Line]:
+    yield from (line for call in r["calls"] for line in call["lines"])
+    yield from (
+        line
+        for u in r["users"]
+        for part in ("events", "history")
+        for lines in u[part].values()
+        for line in lines
+    )
+
+
+def forget_receipt(r: Record) -> None:
+    paid = pick(events(r, "merchant"), kind="received")["hash"]
+    for line in told(r):
+        if line.get("hash") == paid and "received" in (line["kind"], line.get("status")):
+            line.update(kind="pending", status="pending")
+
+
+def decide_late(r: Record) -> None:
+    for line in (line for line in told(r) if "decided" in line):
+        line["decided"] += 50_000
+
+
+def pay_twice(r: Record) -> None:
+    """Two orders with ids of their own become one."""
+    name = user(r, "trader")["name"]
+    delivered = {e["id"] for e in events(r, "trader") if e["kind"] == "delivered"}
+    one, other = [o for o in r["orders"] if o["payer"] == name and o["id"] in delivered][:2]
+    pick(user(r, "trader")["history"][user(r, "trader")["file"]], memo=other["memo"])["memo"] = one[
+        "memo"
+    ]
+
+
+def add_syncs(r: Record, length: float) -> None:
+    """Syncs that get nothing, throughout the run."""
+    for name in (u["name"] for u in r["users"] if u["habit"] == "sleeper"):
+        r["calls"] += [
+            pick(r["calls"], user=name)
+            | {"args": ["sync"], "harm": "", "code": 0, "lines": [], "start": t, "end": t + length}
+            for t in range(20, 120, 5)
+        ]
+
+
+def stall_syncs(r: Record) -> None:
+    add_syncs(r, 31)
+    r["faults"] = []
+    for line in (line for line in told(r) if line["kind"] == "received" and "t" in line):
+        line["t"] += 200
+
+
+def leave_open(r: Record, status: str) -> None:
+    snapshot = [s for s in r["snapshots"] if s["user"] == user(r, "trader")["name"] and s["sync"]][
+        -1
+    ]
+    snapshot["sync"]["height"] += 50_000
+    snapshot["open"].append(
+        {"status": status, "memo": "planted", "id": pick(events(r, "trader"), kind="saved")["id"]}
+    )
+    r["faults"] = []
+
+
+def banker(r: Record) -> Line:
+    return pick(
+        u
+        for u in r["users"]
+        if u["habit"] == "banker"
+        and any(
+            w["id"] and w["amount"] in u["bank_coins"]
+            for w in r["withdrawals"]
+            if w["user"] == u["name"]
+        )
+    )
+
+
+LIES: list[Lie] = [
+    ("breach", "P1", "two outcomes", lambda r: add(r, event(r, "delivered"), ev="refunded")),
+    ("breach", "P1", "no outcome", lambda r: r["history"].remove(event(r, "delivered"))),
+    ("breach", "P1", "received twice", lambda r: add(r, event(r, "received"))),
+    (
+        "breach",
+        "P1",
+        "delivered but not received",
+        lambda r: r["history"].remove(event(r, "received")),
+    ),
+    (
+        "breach",
+        "P1",
+        "received but not delivered",
+        lambda r: event(r, "delivered").update(ev="refunded"),
+    ),
+    ("breach", "P1", "wrong payee or amount", lambda r: bump(event(r, "received"), "amount", 1)),
+    ("breach", "P1", "nobody ordered it", lambda r: add(r, event(r, "received"), id=-1)),
+    (
+        "breach",
+        "P1",
+        "decided after the expiry",
+        lambda r: event(r, "delivered", id=1).update(decided=event(r, "saved", id=1)["expiry"] + 1),
+    ),
+    ("cutoff", "P1", "stuck past the expiry", refund_late),
+    ("breach", "P2", "saved and then lost", lambda r: event(r, "delivered").update(ev="rejected")),
+    ("slow", "P3", "a wake was not paid within 30 s", pay_late),
+    ("cutoff", "P3", "paid past the cutoff", deliver_a_refund),
+    (
+        "cutoff",
+        "P3",
+        "refunded before the cutoff",
+        lambda r: event(r, "refunded", id=1).update(decided=1),
+    ),
+    (
+        "breach",
+        "P3",
+        "the cutoff is not 30 blocks before the expiry",
+        lambda r: bump(event(r, "saved"), "cutoff", -1),
+    ),
+    ("breach", "P4", "unpunished", lambda r: move_penalties(r, 29)),
+    ("cutoff", "P6", "paid twice or stranded after a replay", repeat_after_replay),
+    ("breach", "P7", "unpunished in a mass breach", drop_penalties),
+    ("cutoff", "P8", "a close with no cause", lambda r: close_channels(r, 1)),
+    ("cutoff", "P8", "mass closes", lambda r: close_channels(r, 15)),
+    (
+        "breach",
+        "P8",
+        "the history and the chain differ on a close",
+        lambda r: r["history"].remove(event(r, "published")),
+    ),
+    (
+        "cutoff",
+        "P8",
+        "an honest side published a revoked state",
+        lambda r: event(r, "published").update(revoked=True),
+    ),
+    ("breach", "P9", "wrong balance", lambda r: bump(event(r, "balance"), "channel", -1)),
+    (
+        "breach",
+        "P9",
+        "the chain does not back a balance",
+        lambda r: bump(event(r, "balance"), "onchain", 1),
+    ),
+    ("breach", "P10", "expiry too long", lambda r: bump(event(r, "saved"), "expiry", 900)),
+    ("breach", "P10", "expiry too short", lambda r: bump(event(r, "saved"), "expiry", -900)),
+    ("slow", "P11", "the payer did not hear", hear_late),
+    (
+        "breach",
+        "P13",
+        "no channel after a close",
+        lambda r: event(r, "balance", phone=event(r, "published")["phone"]).pop("funding"),
+    ),
+    (
+        "wallets",
+        "P1",
+        "two outcomes",
+        lambda r: events(r, "trader").append(
+            pick(events(r, "trader"), kind="delivered") | {"kind": "refunded"}
+        ),
+    ),
+    (
+        "wallets",
+        "P1",
+        "received twice",
+        lambda r: events(r, "merchant").append(pick(events(r, "merchant"), kind="received")),
+    ),
+    ("wallets", "P1", "delivered but not received", forget_receipt),
+    (
+        "wallets",
+        "P1",
+        "wrong payee or amount",
+        lambda r: bump(pick(events(r, "merchant"), kind="received"), "amount", 1),
+    ),
+    (
+        "wallets",
+        "P1",
+        "nobody ordered it",
+        lambda r: events(r, "merchant").append({"kind": "received", "hash": "00"}),
+    ),
+    ("wallets", "P1", "decided after the expiry", decide_late),
+    ("wallets", "P1", "stuck past the expiry", lambda r: leave_open(r, "saved")),
+    (
+        "wallets",
+        "P2",
+        "saved and then lost",
+        lambda r: events(r, "trader").append(
+            pick(events(r, "trader"), kind="saved") | {"kind": "rejected"}
+        ),
+    ),
+    ("wallets", "P3", "a wake was not paid within 30 s", stall_syncs),
+    (
+        "wallets",
+        "P3",
+        "paid past the cutoff",
+        lambda r: [call.update(height=100_000) for call in r["calls"]],
+    ),
+    ("wallets", "P9", "wrong balance", lambda r: user(r, "trader")["exit_coins"].append(1)),
+    (
+        "wallets",
+        "P10",
+        "expiry too long",
+        lambda r: [order.update(life=order["life"] // 2) for order in r["orders"]],
+    ),
+    (
+        "wallets",
+        "P12",
+        "shown as queued after a sync that succeeded",
+        lambda r: leave_open(r, "queued"),
+    ),
+    (
+        "wallets",
+        "P14",
+        "a wrong exit code or output",
+        lambda r: pick(r["calls"], harm="").update(code=101),
+    ),
+    ("wallets", "P15", "an order was paid twice", pay_twice),
+    (
+        "wallets",
+        "P15",
+        "a withdrawal was paid twice",
+        lambda r: banker(r)["bank_coins"].extend(list(banker(r)["bank_coins"])),
+    ),
+    (
+        "wallets",
+        "P16",
+        "the history does not add up",
+        lambda r: bump(r["snapshots"][0], "total", 1),
+    ),
+    ("wallets", "P17", "an event is missing", lambda r: events(r, "merchant").clear()),
+    ("wallets", "P18", "a sync succeeded and left a payment", lambda r: add_syncs(r, 0.1)),
+    (
+        "wallets",
+        "P19",
+        "a read-only wallet paid",
+        lambda r: [order.update(forbidden="a copy") for order in r["orders"][:20]],
+    ),
+    (
+        "wallets",
+        "P20",
+        "a restore lost money",
+        lambda r: [u["exit_coins"].clear() for u in r["users"]],
+    ),
+    (
+        "wallets",
+        "P21",
+        "a handover failed or lost history",
+        lambda r: pick(r["moves"], kind="handover", code=0)["before"].append("lost"),
+    ),
+    (
+        "wallets",
+        "P22",
+        "the chain and the wallet differ on a withdrawal",
+        lambda r: banker(r)["bank_coins"].pop(),
+    ),
+    (
+        "wallets",
+        "P22",
+        "a withdrawal was cancelled with no cause",
+        lambda r: events(r, "leaver").append(
+            {"kind": "trouble", "message": "the withdrawal is cancelled, as the chain lacks coins"}
+        ),
+    ),
+    ("wallets", "P24", "a node did not mend", lambda r: r["faults"][0].update(trouble="planted")),
+    ("reveals", "P3", "paid past the cutoff", deliver_unrevealed),
+    (
+        "upgrade",
+        "P29",
+        "a wallet reads differently after an upgrade",
+        lambda r: r["upgrades"][0]["new"].pop(),
+    ),
+    (
+        "operator",
+        "P25",
+        "a payment was stopped",
+        lambda r: [call["lines"].append({"kind": "waiting"}) for call in r["calls"]],
+    ),
+    ("operator", "P26", "an operator's step failed", lambda r: r["steps"][1].update(code=1)),
+]
+
+
+def plant_all(
+    part: str, text: bytes, honest: Verdict, judge: Callable[[str, Record], Verdict]
+) -> Iterator[tuple[str, bool]]:
+    for _, promise, kind, plant in (lie for lie in LIES if lie[0] == part):
+        record = json.loads(text)
+        try:
+            plant(record)
+        except StopIteration:
+            yield f"{part}, {promise}, {kind} (the record has no place for it)", False
+        else:
+            yield (
+                f"{part}, {promise}, {kind}",
+                judge(part, record).unexcused(promise, kind) > honest.unexcused(promise, kind),
+            )

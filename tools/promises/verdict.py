@@ -1,0 +1,89 @@
+"""The promises of promises.md, and what a run has shown about each."""
+
+import collections
+from dataclasses import dataclass, field
+
+PROMISES = {
+    "P1": "one outcome: delivered once, or refunded by the expiry",
+    "P2": "what a relay has acknowledged survives",
+    "P3": "paid within 30 s; refused past the cutoff",
+    "P4": "a breach is penalized within the window",
+    "P5": "relays and towers learn no secret",
+    "P6": "late or repeated releases neither pay twice nor strand",
+    "P7": "a breach larger than a block is penalized whole",
+    "P8": "no mass closes; every close has a cause",
+    "P9": "nobody steals: balances follow from payments",
+    "P10": "the expiry is as asked",
+    "P11": "an awake payer hears within 30 s",
+    "P12": "a payment's status tells the truth",
+    "P13": "after a close, a new channel opens",
+    "P14": "exit codes and JSON",
+    "P15": "commands are safe to repeat",
+    "P16": "the history adds up",
+    "P17": "events miss nothing",
+    "P18": "a sync that succeeds has collected all",
+    "P19": "one writer",
+    "P20": "a restore brings the money back",
+    "P21": "a handover keeps everything, with no close",
+    "P22": "withdraw and leave do what they say",
+    "P23": "wallet files are encrypted",
+    "P24": "nodes mend an old, empty or damaged disk",
+    "P25": "a rolling restart stops no payment",
+    "P26": "groups and relays are added and retired under load",
+    "P27": "a relay whose disks are all old halts",
+    "P28": "newer or altered formats are refused",
+    "P29": "older releases' data opens whole",
+    "P30": "limits on input",
+    "P31": "failover times, round trips, the bindings and the dashboard",
+}
+
+
+@dataclass
+class Verdict:
+    checks: collections.Counter[str] = field(default_factory=collections.Counter)
+    # By promise, kind, and the limit in the documents that excuses it, if any.
+    findings: dict[tuple[str, str, str], list[str]] = field(default_factory=dict)
+    notes: list[str] = field(default_factory=list)
+    part: str = ""
+
+    def broke(self, promise: str, kind: str, example: str, excuse: str = "") -> None:
+        self.findings.setdefault((promise, kind, excuse), []).append(f"{self.part}: {example}")
+
+    def check(self, promise: str, holds: object, kind: str, example: str, excuse: str = "") -> bool:
+        self.checks[promise] += 1
+        if not holds:
+            self.broke(promise, kind, example, excuse)
+        return bool(holds)
+
+    def add(self, other: "Verdict") -> None:
+        self.checks += other.checks
+        self.notes += [f"{other.part}: {note}" for note in other.notes]
+        for key, examples in other.findings.items():
+            self.findings.setdefault(key, []).extend(examples)
+
+    def unexcused(self, promise: str, kind: str) -> int:
+        return len(self.findings.get((promise, kind, ""), []))
+
+    def report(self, shown: int) -> str:
+        lines = []
+        for promise, title in PROMISES.items():
+            found = sorted(
+                (key[2], key[1], examples)
+                for key, examples in self.findings.items()
+                if key[0] == promise
+            )
+            plain = sum(len(examples) for excuse, _, examples in found if not excuse)
+            excused = sum(len(examples) for excuse, _, examples in found if excuse)
+            state = "BROKEN" if found else "held" if self.checks[promise] else "not exercised"
+            counts = f"{self.checks[promise]} checks" if self.checks[promise] else ""
+            counts += (
+                f"; {plain} with no excuse, {excused} that only the docs excuse" if found else ""
+            )
+            lines.append(f"{promise:<4}{state:<15}{title}" + (f" ({counts})" if counts else ""))
+            for excuse, kind, examples in found:
+                lines.append(
+                    f"      {len(examples)} x {kind}: "
+                    + (f"only the docs excuse it: {excuse}" if excuse else "NO EXCUSE")
+                )
+                lines += [f"          {example[:420]}" for example in examples[:shown]]
+        return "\n".join(lines)
