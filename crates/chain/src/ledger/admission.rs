@@ -76,11 +76,14 @@ impl<S: Store> Ledger<S> {
         let mut earlier = Earlier::new();
         let screen = |package: Package| {
             let offers = package?;
-            let candidates = self.candidates(&offers, &mut earlier)?;
+            let mut candidates = self.candidates(&offers, &mut earlier)?;
             if route == Route::Mempool {
                 self.check_policy(&candidates)?;
             }
-            // A known one's witness goes unchecked, so the ledger's own copy stands in for it.
+            for lighter in offers.iter().filter(|offer| self.mempool.has_heavier(offer)) {
+                candidates.push(self.candidate(lighter.clone(), &earlier)?);
+            }
+            // Any other known one's witness goes unchecked, so the ledger's own copy stands in for it.
             let checked = |offer: &Offer| {
                 let new = candidates.iter().map(|it| &it.offer).find(|it| it.txid == offer.txid);
                 new.or_else(|| self.unconfirmed(offer.txid)).cloned()
@@ -102,6 +105,7 @@ impl<S: Store> Ledger<S> {
 
     /// Judges the package again, as the ledger may have changed while its scripts ran.
     fn admit_one(&mut self, Verified(offers): Verified, route: Route) -> Result<(), Rejection> {
+        offers.iter().for_each(|offer| self.mempool.lighten(offer));
         let candidates = self.candidates(&offers, &mut Earlier::new())?;
         match route {
             Route::Mempool => self.enter_mempool(candidates),
@@ -160,6 +164,9 @@ impl<S: Store> Ledger<S> {
     ) -> Result<Vec<Candidate>, Rejection> {
         let mut candidates = Vec::new();
         for offer in offers.iter().filter(|offer| !self.knows(offer.txid)) {
+            // Or a padded twin would take the place of what was replaced.
+            let kept = self.replaced.get(offer.txid).map(|(kept, _)| kept);
+            let offer = kept.filter(|kept| kept.vbytes < offer.vbytes).unwrap_or(offer);
             candidates.push(self.candidate(offer.clone(), earlier)?);
             earlier.insert(offer.txid, offer.clone());
         }
@@ -251,11 +258,13 @@ impl<S: Store> Ledger<S> {
         let Some(&first) = conflicts.first() else { return Ok(()) };
         let replaced = self.mempool.with_descendants(conflicts.clone());
         self.check_spends_none_of(package, &replaced)?;
-        let bid = |&arrival: &Arrival| self.mempool.entry(arrival).own;
+        let bid = |&arrival: &Arrival| self.mempool.entry(arrival).bid_to_beat();
         let vbytes = u128::from(whole.vbytes);
-        let lost_fees: u128 = replaced.iter().map(|arrival| bid(arrival).fee).sum();
-        let to_beat =
-            conflicts.iter().map(bid).map(|old| old.fee * vbytes / u128::from(old.vbytes) + 1);
+        let lost_fees: u128 = replaced.iter().filter_map(bid).map(|old| old.fee).sum();
+        let to_beat = conflicts
+            .iter()
+            .filter_map(bid)
+            .map(|old| old.fee * vbytes / u128::from(old.vbytes) + 1);
         let required = to_beat.fold(lost_fees + vbytes * u128::from(USUAL_FEE_RATE), u128::max);
         if whole.fee < required {
             let conflict = self.mempool.entry(first).offer.txid;

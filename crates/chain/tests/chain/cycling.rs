@@ -1,6 +1,6 @@
 //! A cheat replaces an honest spend, and then its own replacement.
 
-use bitcoin::Transaction;
+use bitcoin::{ScriptBuf, Transaction, Witness};
 use tallyfern_chain::{Coin, Ledger, Params, Rejection};
 use tallyfern_wire::Amount;
 
@@ -54,6 +54,53 @@ fn a_child_on_an_anchor_lifts_its_parent_though_it_was_cycled_out() {
     ledger.submit_package(vec![parent.clone(), bump]).unwrap();
     cycle(&mut ledger, output(&parent, 1), own);
     assert!(is_mined(&mut ledger, &parent));
+}
+
+/// In a flood: a parent, its child, and that child with bytes in the witness of the anchor, which
+/// anyone can put there. They change no txid.
+fn bump_and_its_padded_twin(ledger: &mut Ledger) -> [Transaction; 3] {
+    let [funding, fee_coin] = coins(ledger);
+    ledger.flood(10, 5, 20.0).unwrap();
+    let mut parent = anchored(funding, 200);
+    parent.output[1].script_pubkey = ScriptBuf::new_p2a();
+    let mut bump = spend(&[output(&parent, 1), fee_coin], 10_000);
+    bump.input[0].witness.clear();
+    let mut padded = bump.clone();
+    padded.input[0].witness = Witness::from_slice(&[[0; 30_000]]);
+    [parent, bump, padded]
+}
+
+#[test]
+fn a_padded_twin_does_not_take_the_place_of_a_child_that_was_cycled_out() {
+    let mut ledger = ledger_with_slots(4);
+    let [own] = coins(&mut ledger);
+    let [parent, bump, padded] = bump_and_its_padded_twin(&mut ledger);
+    ledger.submit_package(vec![parent.clone(), bump]).unwrap();
+    replace(&mut ledger, |fee| {
+        let mut rival = spend(&[output(&parent, 1), own], fee);
+        rival.input[0].witness.clear();
+        rival
+    });
+    replace(&mut ledger, |fee| spend(&[own], fee));
+    ledger.submit(padded).unwrap();
+    assert!(is_mined(&mut ledger, &parent));
+}
+
+#[test]
+fn a_padded_twin_that_came_first_gives_way_to_a_valid_witness_that_is_lighter() {
+    let mut ledger = ledger_with_slots(4);
+    let [parent, bump, padded] = bump_and_its_padded_twin(&mut ledger);
+    ledger.submit_package(vec![parent.clone(), padded.clone()]).unwrap();
+    let grandchild = child(&bump, 200);
+    ledger.submit(grandchild.clone()).unwrap();
+    let mut unsigned = bump.clone();
+    unsigned.input[1].witness.clear();
+    assert!(matches!(ledger.submit(unsigned), Err(Rejection::Script { .. })));
+    ledger.submit_package(vec![parent.clone(), bump.clone()]).unwrap();
+    ledger.submit(padded).unwrap();
+    let height = ledger.mine(1).height;
+    assert!(ledger.block(height).unwrap().txs.contains(&bump));
+    assert!(ledger.in_mempool(grandchild.compute_txid()));
 }
 
 #[test]

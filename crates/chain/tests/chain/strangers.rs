@@ -1,6 +1,7 @@
 //! Ways in which a stranger keeps an honest transaction out, or an honest party blind.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bitcoin::{ScriptBuf, Witness};
@@ -78,14 +79,8 @@ async fn unfinished_requests_share_a_budget() {
 
 /// A ledger in which a [`jam`] waits, and coins that have no part in it.
 fn jammed(block_txs: u32) -> (Ledger, [Coin; 2]) {
-    let (mut ledger, funding) = (ledger_with_slots(block_txs), Funding::new(1));
-    let mut fund = || ledger.fund(funding.script.clone(), COIN).unwrap();
-    let fundings = Vec::from_iter((0..1000).map(|_| Coin { outpoint: fund(), amount: COIN }));
-    let own = coins(&mut ledger);
-    let commitments =
-        Vec::from_iter(fundings.into_iter().map(|it| funding.commitment(it, anyone(), 1000)));
-    commitments.iter().for_each(|tx| ledger.submit(tx.clone()).unwrap());
-    ledger.mine(1);
+    let mut ledger = ledger_with_slots(block_txs);
+    let (own, commitments) = (coins(&mut ledger), commitments(&mut ledger, 1000));
     jam(&commitments).into_iter().for_each(|tx| ledger.submit(tx).unwrap());
     (ledger, own)
 }
@@ -130,18 +125,75 @@ async fn the_faucet_never_makes_more_than_all_the_money_and_no_one_request_ends_
 }
 
 #[test]
-fn coins_that_were_stored_in_order_of_txid_are_listed_and_spent() {
-    let (owner, mut ledger) = (key(1), Ledger::default());
-    let coins = ledger.faucet(&[(owner.public(), COIN), (owner.public(), 2 * COIN)]).unwrap();
-    ledger.mine(1);
+#[should_panic(expected = "a stranger has denied a relay its funds")]
+fn a_stranger_cannot_deny_a_new_relay_the_faucet() {
+    let mut ledger = Ledger::default();
+    ledger.faucet(&[(key(1).public(), MAX_AMOUNT / 16 * 15)]).ok();
+    let given = ledger.faucet(&[(key(2).public(), 1000 * COIN)]);
+    assert!(given.is_ok(), "a stranger has denied a relay its funds");
+}
+
+fn in_format_1(ledger: &Ledger) -> MemoryStore {
     let (mut store, mut writes) = (ledger.store().clone(), Writes::new());
     for (key, value) in store.range(b"a".to_vec(), b"b".to_vec()) {
         writes.insert([b"c", &key[1..33], &key[41..]].concat(), Some(value));
         writes.insert(key, None);
     }
     store.commit(writes);
+    store
+}
 
-    let mut ledger = Ledger::open(store, Params::default());
+/// Keeps only its first writes.
+struct Killed {
+    disk: MemoryStore,
+    writes_left: u32,
+}
+
+impl Read for Killed {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.disk.get(key)
+    }
+
+    fn range(&self, from: Vec<u8>, to: Vec<u8>) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
+        self.disk.range(from, to)
+    }
+
+    fn report_damage(&self, cause: &dyn std::fmt::Display) {
+        self.disk.report_damage(cause);
+    }
+}
+
+impl Store for Killed {
+    fn commit(&mut self, writes: Writes) {
+        if let Some(left) = self.writes_left.checked_sub(1) {
+            self.writes_left = left;
+            self.disk.commit(writes);
+        }
+    }
+}
+
+#[test]
+fn a_conversion_of_the_coins_that_is_killed_after_any_write_is_finished_by_the_next_start() {
+    let mut ledger = Ledger::default();
+    for seed in 1..=11 {
+        ledger.faucet(&vec![(key(seed).public(), seed.into()); MAX_FAUCET_OUTPUTS]).unwrap();
+    }
+    ledger.mine(1);
+    let all = |store: &MemoryStore| Vec::from_iter(store.range(vec![], vec![0xff]));
+    for writes_left in 0..=3 {
+        let killed = Killed { disk: in_format_1(&ledger), writes_left };
+        let disk = Ledger::open(killed, Params::default()).store().disk.clone();
+        assert_eq!(all(&disk) == all(ledger.store()), writes_left == 3);
+        assert!(all(Ledger::open(disk, Params::default()).store()) == all(ledger.store()));
+    }
+}
+
+#[test]
+fn coins_that_were_stored_in_order_of_txid_are_listed_and_spent() {
+    let (owner, mut ledger) = (key(1), Ledger::default());
+    let coins = ledger.faucet(&[(owner.public(), COIN), (owner.public(), 2 * COIN)]).unwrap();
+    ledger.mine(1);
+    let mut ledger = Ledger::open(in_format_1(&ledger), Params::default());
     assert_eq!(ledger.coins(&owner.public()), coins);
     ledger.submit(sign(spend(&coins[..1], 1000), &owner, COIN)).unwrap();
     ledger.mine(1);
@@ -184,8 +236,10 @@ async fn a_spend_of_many_outputs_is_kept_once() {
     assert_eq!(Arc::strong_count(&first.tx), watched.len());
 }
 
-/// Passes the server's bytes on at a steady 64 kbit/s.
-async fn slow_link_to(server: String) -> String {
+/// Passes the server's bytes on at a steady 64 kbit/s, and counts them.
+async fn slow_link_to(server: String) -> (String, Arc<AtomicUsize>) {
+    let passed = Arc::new(AtomicUsize::new(0));
+    let counter = passed.clone();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
@@ -193,23 +247,23 @@ async fn slow_link_to(server: String) -> String {
             let (mut from_phone, mut to_phone) = phone.into_split();
             let (mut down, mut up) = TcpStream::connect(&server).await.unwrap().into_split();
             tokio::spawn(async move { tokio::io::copy(&mut from_phone, &mut up).await });
+            let counter = counter.clone();
             tokio::spawn(async move {
                 let mut bytes = [0; 800];
                 while let Ok(count @ 1..) = down.read(&mut bytes).await
                     && to_phone.write_all(&bytes[..count]).await.is_ok()
                 {
+                    counter.fetch_add(count, Ordering::Relaxed);
                     sleep(Duration::from_millis(100)).await;
                 }
             });
         }
     });
-    address
+    (address, passed)
 }
 
-#[tokio::test]
-async fn a_padded_spend_does_not_blind_a_phone_on_a_slow_link() {
-    let folder = tempfile::tempdir().unwrap();
-    let Chain { server, client, control, .. } = Chain::start(config(&folder)).await;
+/// Two coins that are spent, the second by a transaction of 200 kB.
+async fn plain_and_padded_spends(Chain { client, control, .. }: &Chain) -> Vec<Coin> {
     let owner = key(1);
     let coins = client.faucet(vec![(owner.public(), COIN); 2]).await.unwrap();
     let padded = |coin, bytes| {
@@ -220,8 +274,27 @@ async fn a_padded_spend_does_not_blind_a_phone_on_a_slow_link() {
     let verdicts = client.broadcast(vec![padded(coins[0], 1), padded(coins[1], 200_000)]).await;
     assert_eq!(verdicts.unwrap(), [Ok(()), Ok(())]);
     control.mine(1).await.unwrap();
+    coins
+}
 
-    let phone = ChainClient::on_phone(slow_link_to(server.address().to_string()).await);
+/// Its tip comes only with the whole answer, and 4 MB take 8 minutes at 64 kbit/s.
+#[tokio::test]
+#[should_panic(expected = "a phone must read all the padding")]
+async fn a_phone_learns_of_a_spend_without_reading_its_padding() {
+    let folder = tempfile::tempdir().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    let coins = plain_and_padded_spends(&chain).await;
+    let (address, passed) = slow_link_to(chain.server.address().to_string()).await;
+    ChainClient::on_phone(address).look(Vec::new(), &[coins[1].outpoint], &[]).await.unwrap();
+    assert!(passed.load(Ordering::Relaxed) < 100_000, "a phone must read all the padding");
+}
+
+#[tokio::test]
+async fn a_padded_spend_does_not_blind_a_phone_on_a_slow_link() {
+    let folder = tempfile::tempdir().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    let coins = plain_and_padded_spends(&chain).await;
+    let phone = ChainClient::on_phone(slow_link_to(chain.server.address().to_string()).await.0);
     phone.look(Vec::new(), &[coins[0].outpoint], &[]).await.expect("the link works");
     // This takes 25 s to send, which is longer than the chain may be silent.
     let look = phone.look(Vec::new(), &[coins[1].outpoint], &[]).await.unwrap();

@@ -159,6 +159,20 @@ impl Funding {
     }
 }
 
+/// Confirmed, each with two outputs that anyone can spend.
+pub fn commitments(ledger: &mut Ledger, count: usize) -> Vec<Transaction> {
+    let funding = Funding::new(1);
+    let mut make = || {
+        let outpoint = ledger.fund(funding.script.clone(), COIN).unwrap();
+        let commitment = funding.commitment(Coin { outpoint, amount: COIN }, anyone(), 1000);
+        ledger.submit(commitment.clone()).unwrap();
+        commitment
+    };
+    let commitments = Vec::from_iter((0..count).map(|_| make()));
+    ledger.mine(1);
+    commitments
+}
+
 pub fn txids<'a>(txs: impl IntoIterator<Item = &'a Transaction>) -> Vec<Txid> {
     txs.into_iter().map(Transaction::compute_txid).collect()
 }

@@ -1,8 +1,8 @@
 //! Replacement cycling. A cheat replaces an honest spend with one that also has a coin of its own, and
 //! then spends that coin elsewhere. Neither spend is left in the mempool.
 //!
-//! No test here has a flood, a reorg or a colluding tower, and only one has a miner's help. Blocks
-//! are all but empty.
+//! No test here has a reorg or a colluding tower. One has a flood, and one a miner's help. In the rest,
+//! blocks are all but empty.
 
 use bitcoin::hashes::Hash;
 use bitcoin::secp256k1::{Message, Parity};
@@ -79,21 +79,26 @@ impl Cycler {
         PURSE - self.worth
     }
 
-    /// Spends its coin, after `take` if there is one, for the least that the mempool asks.
-    fn submit(&self, world: &mut World, take: Option<&Take>) -> Option<Transaction> {
+    /// Spends its coin, after `take` if there is one.
+    fn spend(&self, world: &World, take: Option<&Take>, fee: Amount) -> Option<Transaction> {
         let witness = Witness::from_slice(&[Self::script().as_bytes()]);
         let own = TxIn { previous_output: self.coin, witness, ..TxIn::default() };
         let spare = take.map_or(0, |(input, payout)| {
             (spent(world, input.previous_output).value - payout.value).to_sat()
         });
+        let value = bitcoin::Amount::from_sat((self.worth + spare).checked_sub(fee)?);
+        let change = TxOut { value, script_pubkey: Self::script().to_p2wsh() };
+        let (input, output) = take.cloned().into_iter().chain([(own.clone(), change)]).unzip();
+        let lock_time = absolute::LockTime::ZERO;
+        Some(Transaction { version: Version::TWO, lock_time, input, output })
+    }
+
+    /// For the least that the mempool asks.
+    fn submit(&self, world: &mut World, take: Option<&Take>) -> Option<Transaction> {
         let is_forced = take.is_none() && self.eviction == Eviction::Mined;
         let mut fee = if is_forced { 0 } else { 400 };
         loop {
-            let value = bitcoin::Amount::from_sat((self.worth + spare).checked_sub(fee)?);
-            let change = TxOut { value, script_pubkey: Self::script().to_p2wsh() };
-            let (input, output) = take.cloned().into_iter().chain([(own.clone(), change)]).unzip();
-            let lock_time = absolute::LockTime::ZERO;
-            let tx = Transaction { version: Version::TWO, lock_time, input, output };
+            let tx = self.spend(world, take, fee)?;
             let ledger = &mut world.env.chain.ledger;
             match if is_forced { ledger.force(tx.clone()) } else { ledger.submit(tx.clone()) } {
                 Ok(()) => return Some(tx),
@@ -270,27 +275,67 @@ fn cycle_timeouts_out(
         world.run_for(1000);
         world.mine(1);
     }
+    assert_not_refunded_and_paid(world, &channel, cycler.cost());
+}
+
+fn assert_not_refunded_and_paid(world: &mut World, channel: &Channel, cost: Amount) {
     world.env.chain.is_mining = true;
     outwait(world, 0);
     visit(world, PAYER);
     let is_refunded = world.wallet(PAYER).balance().spendable == START;
     let balance = channel.state().balances.guest;
-    let is_paid = on_chain(world, &channel, Side::Guest) > balance + AMOUNT / 2;
-    let cost = cycler.cost();
+    let is_paid = on_chain(world, channel, Side::Guest) > balance + AMOUNT / 2;
     assert!(is_refunded != is_paid, "refunded: {is_refunded}, paid: {is_paid}, for {cost} in fees");
 }
 
 /// The payee has a signed claim lock, and tells nobody the preimage. Its relay closes on time.
-fn sit_on_a_claim_lock(eviction: Eviction, mempool: Mempool) {
-    let mut world = mempool.of(world());
-    let expiry = hold(&mut world, NEAR);
+fn silent_claim_lock(world: &mut World) -> (Channel, Preimage, Height) {
+    let expiry = hold(world, NEAR);
     let ends = (Party::Phone(PAYEE), RELAY);
     world.rewrite(ends, |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
     world.wake(PAYEE);
-    wait(&mut world, |world| shows(world, PAYEE, is_pending));
+    wait(world, |world| shows(world, PAYEE, is_pending));
     world.sleep(PAYEE);
-    let lock = (own_channel(&world, PAYEE), payment_secret(&world, PAYER, 0).preimage(), expiry);
+    (own_channel(world, PAYEE), payment_secret(world, PAYER, 0).preimage(), expiry)
+}
+
+fn sit_on_a_claim_lock(eviction: Eviction, mempool: Mempool) {
+    let mut world = mempool.of(world());
+    let lock = silent_claim_lock(&mut world);
     cycle_timeouts_out(&mut world, lock, eviction);
+}
+
+/// In a flood, the payee replaces its own claim by a pin that offers more than the lock is worth, and
+/// has a cheap parent. When the flood ends, the claim has the better rate, so the pin is never paid for.
+#[test]
+#[should_panic(expected = "refunded: true, paid: true, for")]
+fn a_payee_gains_nothing_by_a_pin_that_its_own_replaced_claim_undoes() {
+    let (claim_fee, ballast_fee, ballast_bytes) = (20_000, 5000, 4000);
+    let mut world = world();
+    let (channel, preimage, expiry) = silent_claim_lock(&mut world);
+    let [claims, ballasts] = [(); 2].map(|()| Cycler::new(&mut world, Eviction::Never));
+    while output_of(&world, &channel, 3).is_none() {
+        world.run_for(2000);
+        world.mine(1);
+    }
+    let take = own_take(&world, &channel, output_of(&world, &channel, 3).unwrap(), preimage);
+    world.flood(expiry + 2 - world.height(), 150.0);
+    let claim = claims.spend(&world, Some(&take), claim_fee).unwrap();
+    let mut ballast = ballasts.spend(&world, None, ballast_fee).unwrap();
+    let script_pubkey = ScriptBuf::from_bytes(vec![0x6a; ballast_bytes]);
+    ballast.output.push(TxOut { value: bitcoin::Amount::ZERO, script_pubkey });
+    let coin = OutPoint::new(ballast.compute_txid(), 0);
+    let pins = Cycler { coin, worth: PURSE - ballast_fee, ..ballasts };
+    let pin = pins.spend(&world, Some(&take), AMOUNT + AMOUNT / 4).unwrap();
+    for tx in [claim, ballast, pin.clone()] {
+        world.env.chain.ledger.submit(tx).unwrap();
+    }
+    while world.height() <= expiry + 3 {
+        world.run_for(2000);
+        world.mine(1);
+    }
+    assert_eq!(world.ledger().height_of(pin.compute_txid()), None);
+    assert_not_refunded_and_paid(&mut world, &channel, claim_fee + ballast_fee);
 }
 
 #[test]
