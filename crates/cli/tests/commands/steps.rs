@@ -3,6 +3,9 @@
 use std::net::{TcpListener, TcpStream};
 use std::{fs, io, thread};
 
+use tallyfern_net::own_loopback;
+
+use crate::installing::REMOTE_SHELL;
 use crate::rig::{Rehearsal, Shell, assert_all_end, eventually};
 
 const QUICK: &str = "--replicas 1 --block-ms 100 --penalty-window 40";
@@ -101,4 +104,41 @@ fn a_step_that_fails_over_the_settings_has_changed_nothing() {
         shell.fails(&format!("deploy {step} --key signing.key"), 1, "max_rooom");
         assert!(shell.read("tallyfern-data/deployment.toml") == plan, "{step} has been taken");
     }
+}
+
+/// A deployment on three hosts, and the name of a spare one. None has been given anything.
+fn with_a_spare_host() -> (Shell, String) {
+    let (shell, [hosts @ .., spare]) = (Shell::new(), [(); 4].map(|()| own_loopback().to_string()));
+    fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
+    fs::write(shell.path("remote.sh"), REMOTE_SHELL).unwrap();
+    shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
+    shell.ok(&format!("deploy host {spare}"));
+    (shell, spare)
+}
+
+#[test]
+fn a_dead_host_with_no_nodes_does_not_keep_the_others_from_being_stopped() {
+    let (shell, spare) = with_a_spare_host();
+    let script = format!("[ \"$1\" != {spare} ] || exit 255\n{REMOTE_SHELL}");
+    fs::write(shell.path("remote.sh"), script).unwrap();
+    let said = shell.ok("deploy stop --force --ssh 'sh remote.sh'");
+    assert!(said.contains(&format!("Skipped {spare}")), "{said}");
+    assert!(shell.read("done.log").contains("stop tallyfern-chain.service"));
+}
+
+#[test]
+fn another_networks_host_that_was_added_by_mistake_is_left_alone_and_can_be_forgotten() {
+    let (shell, spare) = with_a_spare_host();
+    fs::write(shell.path("hosts.txt"), format!("{spare}\n{}\n{}", own_loopback(), own_loopback()))
+        .unwrap();
+    shell.ok("deploy init hosts.txt --key b.key --data b --first-port 0");
+    shell.fails(
+        &format!("deploy apply {spare} --data b --ssh 'sh remote.sh'"),
+        1,
+        "exit status: 9",
+    );
+    shell.ok("deploy stop --force --ssh 'sh remote.sh'");
+    let done = shell.read("done.log");
+    assert!(!done.contains(&format!("{spare} stop")), "{done}");
+    shell.ok(&format!("deploy forget-host {spare} --ssh 'sh remote.sh'"));
 }

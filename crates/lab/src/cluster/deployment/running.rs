@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tallyfern_admin::{Overview, RelayView, Report};
-use tallyfern_chain::ChainClient;
+use tallyfern_chain::{ChainClient, ChainError};
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::digest;
 
@@ -36,7 +36,9 @@ impl Deployment {
     }
 
     /// The nodes that a host still has, though the plan has moved or removed them.
+    /// Another network's host is an error, as its units have the same names.
     pub(super) fn leftovers_on(&self, host: &str, shell: &Shell) -> anyhow::Result<Vec<Node>> {
+        self.check_against_host(host, shell)?;
         let mut nodes = self.shape().nodes();
         nodes.retain(|&node| self.host(node) != host || self.is_removed(node));
         if self.state.site.is_rehearsal {
@@ -128,7 +130,10 @@ impl Operation<'_> {
         }
         if nodes == self.deployment.nodes() {
             for Machine { name, .. } in &self.deployment.state.site.machines {
-                for node in self.deployment.leftovers_on(name, &self.shell)? {
+                // A dead host that the plan no longer needs must not keep the others running.
+                let leftovers = self.deployment.leftovers_on(name, &self.shell);
+                let skip = |error| (self.tell)(format!("Skipped {name}: {error:#}"));
+                for node in leftovers.map_err(skip).unwrap_or_default() {
                     self.control_on(name, "Stopping", "stop", node)?;
                 }
             }
@@ -187,8 +192,10 @@ impl Operation<'_> {
         }
         let coins = self.deployment.state.plan.first_coins(node);
         let (chain, key) = (self.chain(), coins[0].0);
-        let given = chain.faucet_once(digest("first coins", &[&key.0]), coins).await;
-        given.map(drop).context("the chain does not answer; start it first")
+        match chain.faucet_once(digest("first coins", &[&key.0]), coins).await {
+            Err(ChainError::Refused(cause)) => anyhow::bail!("{node} got no coins: {cause}"),
+            given => given.map(drop).context("the chain does not answer; start it first"),
+        }
     }
 
     async fn wait_until_sound(&self, nodes: &[Node]) -> anyhow::Result<()> {
