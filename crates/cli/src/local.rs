@@ -4,8 +4,11 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
+use tallyfern_chain::ChainError;
 use tallyfern_lab::cluster::{Cluster, Shape, Stage};
 use tallyfern_wire::{Amount, Height, RelayId};
+
+use crate::terminal::warn;
 
 /// Opening a channel ties up one of its relay's coins for a block.
 const HOSTING_COINS: usize = 256;
@@ -36,7 +39,13 @@ pub async fn fund(cluster: &Cluster) -> anyhow::Result<()> {
     let height = cluster.chain().tip().await?.height;
     for relay in cluster.shape().relay_ids().filter(|&it| cluster.stage(it) == Stage::Serving) {
         let missing = missing_coins(cluster, relay).await?;
-        cluster.fund_hosting(&format!("at {height}"), relay, missing, HOSTING_ROOM).await?;
+        match cluster.fund_hosting(&format!("at {height}"), relay, missing, HOSTING_ROOM).await {
+            // Anyone can run the faucet low, and the relay has its own funds.
+            Err(error) if matches!(error.downcast_ref(), Some(ChainError::Refused(_))) => {
+                warn(format_args!("warning: {relay} was not topped up: {error:#}"));
+            }
+            given => given?,
+        }
     }
     let granted_by = cluster.chain().tip().await?.height;
     wait_until_above(cluster, granted_by).await.map(drop)

@@ -1,9 +1,13 @@
 //! Money on its way between channels and the chain.
 
+use rustix::process::Signal;
+use tallyfern_chain::MAX_SMALL_GRANT;
 use tallyfern_channel::tx::recoin;
 use tallyfern_wallet::phone::Address;
 use tallyfern_wire::chain;
 use tallyfern_wire::channel::{Coin, SPLICE_FEE};
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::limits::MAX_AMOUNT;
 
 use crate::rig::{SMALL_CLUSTER, Shell};
 
@@ -77,4 +81,25 @@ async fn a_wallet_whose_funding_a_reorg_replaces_gets_all_its_money_into_a_new_c
     });
     shell.ok(&format!("wallet pay -w bob {} 1000000", shell.invoice("alice")));
     shell.sync_until("alice", |it| it["spendable"].as_u64() > Some(1_990_000));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_starts_again_after_someone_has_taken_most_of_the_faucet() {
+    let shell = Shell::new();
+    let up = shell.up(SMALL_CLUSTER);
+    std::thread::scope(|scope| {
+        for name in 0..12 {
+            let shell = &shell;
+            scope.spawn(move || shell.ok(&format!("wallet new -w w{name} --relay 0 --wait 90")));
+        }
+    });
+    let (stranger, mut amount) = (Secret([7; 32]).coin_key().public(), MAX_AMOUNT);
+    while amount > MAX_SMALL_GRANT {
+        if shell.chain().faucet(vec![(stranger, amount)]).await.is_err() {
+            amount /= 2;
+        }
+    }
+    up.stop(Signal::TERM);
+    let _up = shell.up("");
+    shell.ok("wallet new -w late --relay 0 --wait 90");
 }
