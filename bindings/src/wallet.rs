@@ -90,6 +90,9 @@ impl Wallet {
         if let Some(cause @ ReadOnly::Awaiting) = wallet.read_only() {
             return Err(Error::from(cause).into());
         }
+        if !wallet.knows_its_relay() {
+            return Err(WalletError::NotReady("the restore has yet to reach the relays".into()));
+        }
         Ok(PaymentRequest::new(wallet.invoice(), amount, memo)?.into())
     }
 

@@ -2,7 +2,7 @@
 
 use tallyfern_wire::Amount;
 use tallyfern_wire::limits::MAX_AMOUNT;
-use tallyfern_wire::text::visible;
+use tallyfern_wire::text::numeral;
 
 use crate::terminal::money;
 
@@ -16,8 +16,7 @@ pub fn amount_or_zero(text: &str) -> Result<Amount, String> {
 
 /// Commas count only where [`money`] prints them, so that "12,50" is never read as 1250.
 pub fn at_least(least: Amount, text: &str) -> Result<Amount, String> {
-    let text = visible(text);
-    let text = text.trim();
+    let text = numeral(text);
     let number = text.replace(',', "").parse().ok();
     number
         .filter(|&number| !text.contains(',') || money(number) == text)
@@ -54,7 +53,9 @@ mod tests {
     #[test]
     fn an_amount_is_read_as_printed_and_never_guessed() {
         assert_eq!(["2500", " 2,500 ", "\u{200e}2500"].map(amount), [const { Ok(2500) }; 3]);
-        for doubtful in ["12,50", "25\n00", "2.500", "1e3", "0", "-5", "", "2100000000000001"] {
+        for doubtful in
+            ["12,50", "25\n00", "\u{202e}9001", "2.500", "1e3", "0", "-5", "", "2100000000000001"]
+        {
             assert!(amount(doubtful).is_err(), "{doubtful}");
         }
     }

@@ -8,7 +8,7 @@ use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode
 use crate::Amount;
 use crate::invoice::{Invoice, InvoiceError};
 use crate::limits::{MAX_AMOUNT, MAX_MEMO_BYTES};
-use crate::text::{squeezed, visible};
+use crate::text::{numeral, squeezed};
 
 const SCHEME: &str = "tallyfern";
 /// Well above any request, with room for stray spaces.
@@ -139,7 +139,7 @@ impl FromStr for PaymentRequest {
 
 /// Digits after a gap may be the rest of the amount, or other text that was copied with it.
 fn read_amount(value: &str) -> Result<Amount, RequestError> {
-    match visible(value).trim() {
+    match numeral(value) {
         digits if digits.contains(char::is_whitespace) => Err(RequestError::BrokenAmount),
         digits => digits.parse().or(Err(RequestError::Amount)),
     }
@@ -202,6 +202,14 @@ mod tests {
         for gap in ["\n", "\r\n\r\n", " ", "\t", "\u{a0}", "\u{2028}", "\u{200b}\n"] {
             assert_eq!(read(format!("2500{gap}14")), Err(RequestError::BrokenAmount), "{gap:?}");
             assert_eq!(read(format!("2500{gap}")), Ok(request(Some(2500), "")), "{gap:?}");
+        }
+    }
+
+    #[test]
+    fn an_amount_that_may_be_shown_in_another_order_is_refused() {
+        for amount in ["\u{202e}9001", "\u{202e}9001\u{202c}", "\u{200f}90\u{200f}01"] {
+            let read = format!("{}?amount={amount}", invoice()).parse::<PaymentRequest>();
+            assert_eq!(read, Err(RequestError::Amount), "{amount:?}");
         }
     }
 

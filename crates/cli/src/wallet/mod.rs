@@ -173,12 +173,10 @@ fn read_input(what: &str) -> anyhow::Result<String> {
     let read = || {
         let mut bytes = Vec::new();
         io::stdin().take(MAX_INPUT_BYTES).read_to_end(&mut bytes)?;
-        // Windows PowerShell saves text as UTF-16.
-        let Some(pairs) = bytes.strip_prefix(&[0xff, 0xfe]) else {
-            return anyhow::Ok(String::from_utf8(bytes)?);
-        };
-        let units: Vec<_> = pairs.as_chunks().0.iter().copied().map(u16::from_le_bytes).collect();
-        Ok(String::from_utf16(&units)?)
+        // It follows a byte order mark, as Windows PowerShell saves text as UTF-16.
+        let (text, encoding, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
+        anyhow::ensure!(!is_malformed, "it is not valid {}", encoding.name());
+        Ok(text.into_owned())
     };
     read().with_context(|| format!("cannot read {what} from standard input"))
 }

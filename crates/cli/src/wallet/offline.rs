@@ -27,8 +27,9 @@ pub fn address(store: &Store, printer: &Printer) -> anyhow::Result<()> {
 pub fn invoice(store: &Store, options: &Request, printer: &Printer) -> anyhow::Result<()> {
     let wallet = store.wallet()?;
     ensure!(
-        wallet.status() != Status::Awaiting,
-        "this wallet learns its relay, and so its invoice, only with `inherit`"
+        wallet.knows_its_relay(),
+        "this wallet learns its relay, and so its invoice, only with `inherit`, or once its \
+         restore has reached the relays"
     );
     if !matches!(wallet.status(), Status::Open | Status::Closed) {
         warn("warning: this wallet has no open channel, so it cannot collect what is paid to it");

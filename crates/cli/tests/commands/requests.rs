@@ -2,6 +2,8 @@
 
 use serde_json::{Value, json};
 
+use rustix::process::Signal;
+
 use crate::rig::{SMALL_CLUSTER, Shell};
 
 #[test]
@@ -41,6 +43,19 @@ fn words_that_were_saved_as_utf_16_are_read() {
     let saved = std::fs::File::open(shell.path("words")).unwrap();
     let output = shell.command("wallet rekey").stdin(saved).output().unwrap();
     assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn a_wallet_whose_restore_has_reached_no_relay_gives_no_invoice() {
+    let shell = Shell::new();
+    let up = shell.up(SMALL_CLUSTER);
+    shell.ok("wallet new -w old --relay 1 --wait 90");
+    up.stop(Signal::TERM);
+    shell.feed("wallet restore -w new --wait 1", &shell.ok("wallet words -w old")).unwrap_err();
+    shell.fails("wallet invoice -w new", 1, "once its restore has reached the relays");
+    let _up = shell.up("");
+    shell.sync_until("new", |it| it["status"] == "open");
+    assert_eq!(shell.invoice("new"), shell.invoice("old"));
 }
 
 #[test]

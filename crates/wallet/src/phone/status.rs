@@ -62,6 +62,11 @@ pub enum Obstacle {
 }
 
 impl Wallet {
+    /// Until then its invoice may name the wrong relay, and what is paid to that is refunded.
+    pub fn knows_its_relay(&self) -> bool {
+        self.account.recovery.is_none() && self.read_only() != Some(ReadOnly::Awaiting)
+    }
+
     pub fn obstacle(&self) -> Option<Obstacle> {
         let Some(session) = self.trading_session() else {
             let is_held = self.has_unshown_letters() || !self.session()?.inbox.is_empty();

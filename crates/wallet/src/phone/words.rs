@@ -6,6 +6,8 @@ use bip39::{Language, Mnemonic};
 use tallyfern_wire::crypto::{Secret, digest};
 use tallyfern_wire::text::visible;
 
+/// No two words of BIP 39 begin with the same four letters.
+const PREFIX_LETTERS: usize = 4;
 /// Twelve words.
 const ENTROPY_BYTES: usize = 16;
 const SHOWN_CHARS: usize = 20;
@@ -48,10 +50,13 @@ impl FromStr for Words {
 
     fn from_str(text: &str) -> Result<Self, WordsError> {
         let text = visible(text).to_lowercase();
-        let words = in_order(&text).into_iter().zip(1..).map(|(word, place)| {
+        let words = in_order(&text);
+        // Among whole words, one that is cut short is a slip, which the checksum may miss.
+        let are_cut = words.iter().all(|word| word.len() <= PREFIX_LETTERS);
+        let words = words.into_iter().zip(1..).map(|(word, place)| {
             let unknown =
                 || WordsError::Unknown { place, word: word.chars().take(SHOWN_CHARS).collect() };
-            spelled_out(word).ok_or_else(unknown)
+            spelled_out(word).filter(|&whole| are_cut || whole == word).ok_or_else(unknown)
         });
         let words = words.collect::<Result<Vec<_>, _>>()?;
         match Mnemonic::parse_in_normalized(Language::English, &words.join(" ")) {
@@ -79,9 +84,10 @@ fn in_order(text: &str) -> Vec<&str> {
     (if is_counted { sorted } else { words }).into_iter().map(|(_, word)| word).collect()
 }
 
-/// No two words of BIP 39 begin with the same four letters.
 fn spelled_out(word: &str) -> Option<&str> {
-    Language::English.words_by_prefix_iter(word).find(|&whole| whole == word || word.len() == 4)
+    Language::English
+        .words_by_prefix_iter(word)
+        .find(|&whole| whole == word || word.len() == PREFIX_LETTERS)
 }
 
 #[cfg(test)]
@@ -120,6 +126,8 @@ mod tests {
     fn a_mistake_in_the_words_is_named() {
         let error = |from, to| WORDS.replace(from, to).parse::<Words>().err().unwrap();
         assert_eq!(error("wave", "wav3"), WordsError::Unknown { place: 5, word: "wav3".into() });
+        // Among whole words, it is a slip for "bird" as likely as the start of "birth".
+        assert_eq!(error("wave", "birt"), WordsError::Unknown { place: 5, word: "birt".into() });
         assert_eq!(error("wave", ""), WordsError::Count(11));
         assert_eq!(error("yellow", "year"), WordsError::Checksum);
     }
