@@ -12,11 +12,21 @@ fn blockful(ledger: &mut Ledger, with: &[Coin], fee: u64) -> Transaction {
 }
 
 /// `honest` is offered before each of five blocks, in which the cheat has one small transaction.
-fn assert_mined(ledger: &mut Ledger, honest: &Transaction, mut own: Coin) {
+fn assert_mined(ledger: &mut Ledger, honest: &Transaction, own: Coin) {
+    assert_mined_despite(ledger, honest, own, |_| ());
+}
+
+fn assert_mined_despite(
+    ledger: &mut Ledger,
+    honest: &Transaction,
+    mut own: Coin,
+    first: impl Fn(&mut Ledger),
+) {
     for _ in 0..5 {
         let small = spend(&[own], 5000);
         own = output(&small, 0);
-        ledger.submit(small).ok();
+        ledger.submit(small).unwrap();
+        first(ledger);
         ledger.submit(honest.clone()).ok();
         ledger.mine(1);
     }
@@ -56,7 +66,6 @@ fn a_spend_of_many_commitments_is_mined_though_a_cheaper_rival_has_replaced_it()
 }
 
 #[test]
-#[should_panic(expected = "it stays out of all but empty blocks")]
 fn a_mempool_that_is_full_of_what_no_block_takes_has_room_for_a_spend() {
     let mut ledger = Ledger::new(Params { max_mempool_bytes: 4 << 20, ..Params::default() });
     let [target, own] = coins(&mut ledger);
@@ -67,4 +76,19 @@ fn a_mempool_that_is_full_of_what_no_block_takes_has_room_for_a_spend() {
         ledger.submit(tx).ok();
     }
     assert_mined(&mut ledger, &spend(&[target], 1000), own);
+}
+
+/// The cheat must be done before the honest offer, in every block.
+#[test]
+#[should_panic(expected = "it stays out of all but empty blocks")]
+fn a_cheat_that_uses_up_each_blocks_replacements_pins_nothing() {
+    let mut ledger = Ledger::new(Params { max_mempool_bytes: 4 << 20, ..Params::default() });
+    let [target, own] = coins(&mut ledger);
+    let gate = blockful(&mut ledger, &[], 100_000);
+    ledger.submit(gate.clone()).unwrap();
+    let pins = [1000, 1001].map(|fee| spend(&[target, output(&gate, 0)], fee));
+    let swap = |ledger: &mut Ledger| {
+        pins.iter().cycle().try_for_each(|pin| ledger.submit(pin.clone())).unwrap_err();
+    };
+    assert_mined_despite(&mut ledger, &spend(&[target], 2000), own, swap);
 }
