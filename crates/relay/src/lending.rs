@@ -16,6 +16,8 @@ use crate::liquidity::{EXTRA_PART, MIN_TOP_UP};
 const ROOM_COVER: Amount = 2;
 /// No new phone is taken once what is lent is this many times the funds.
 const MOST_LENT: Amount = 8;
+/// The same for a phone whose channel has just been closed, as strangers can be such phones too.
+const MOST_LENT_AGAIN: Amount = 2 * MOST_LENT;
 
 impl Relay {
     /// Call it whenever the phone's channel or its fundings change.
@@ -57,8 +59,8 @@ impl Relay {
         let returns = self.channels.closing(phone).next().is_some()
             && self.paying_out(phone).count() <= 1
             && self.paying_out(phone).all(|tag| self.is_under_way(&tag));
-        let is_taken =
-            assured.is_some() || returns || lent / MOST_LENT <= funds.saturating_sub(cost);
+        let most_lent = if returns { MOST_LENT_AGAIN } else { MOST_LENT };
+        let is_taken = assured.is_some() || lent / most_lent <= funds.saturating_sub(cost);
         if !is_taken {
             self.note_shortage();
         }

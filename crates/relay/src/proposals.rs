@@ -5,12 +5,13 @@ mod early;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tallyfern_channel::holds::{SMALL_HOLD, every_split_is_paid};
 use tallyfern_channel::{Completed, State, Violation, require};
 use tallyfern_wire::backup::MAX_LABEL_BYTES;
 use tallyfern_wire::channel::{Changes, ClaimEnd, Presigned, Repayment, Side, Step};
 use tallyfern_wire::forwarding::Bucket;
 use tallyfern_wire::limits::{MAX_BATCH, MAX_HOLDS};
-use tallyfern_wire::phone::{Offer, ToPhone, Verdict};
+use tallyfern_wire::phone::{Offer, Rejection, ToPhone, Verdict};
 use tallyfern_wire::{Amount, ConnectionId, PaymentHash, RevocationHash, StateNumber, Tag, codec};
 
 use crate::cores::Counterparty;
@@ -282,7 +283,11 @@ impl Relay {
                 self.session(connection).tell(&ToPhone::LookAgain(hash));
                 continue;
             }
-            match self.admit(phone, tag, offer, funds) {
+            let admitted = match self.keeps_split_paid(tag, changes, &offer) {
+                true => self.admit(phone, tag, offer, funds),
+                false => Err(Rejection::TooManyHolds),
+            };
+            match admitted {
                 Ok(hold) => {
                     funds -= hold.amount;
                     changes.added.push(hold);
@@ -290,6 +295,14 @@ impl Relay {
                 Err(reason) => self.session(connection).tell(&ToPhone::Rejected(hash, reason)),
             }
         }
+    }
+
+    /// R9: a split that no mempool takes would keep the channel from ever ending.
+    fn keeps_split_paid(&self, tag: Tag, changes: &Changes, offer: &Offer) -> bool {
+        let amount = offer.face.amount.saturating_add(offer.fee);
+        let standing = self.open_channel(&tag).into_iter().flat_map(|it| &it.newest_state().locks);
+        let holds = standing.chain(&changes.added).map(|hold| hold.amount);
+        amount >= SMALL_HOLD || every_split_is_paid(holds.chain([amount]))
     }
 
     pub(crate) fn on_phone_step(

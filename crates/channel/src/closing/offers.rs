@@ -46,7 +46,7 @@ impl<'a> Resolver<'a> {
         let own_money = bid.shortfall.min(value - bid.fee);
         (bid.fee, bid.shortfall) = (bid.fee + own_money, bid.shortfall - own_money);
         if let Urgency::Race(_) = urgency {
-            bid.fee = bid.fee.max(self.pin(&lot, value));
+            bid.fee = bid.fee.max(self.pin(&lot, self.pinned_value(takes)));
         }
         let mine = self.scripts.pay_to(self.closing.side);
         let mut outputs = vec![output(value - bid.fee.max(prepaid), mine)];
@@ -68,7 +68,8 @@ impl<'a> Resolver<'a> {
         let lot: Vec<_> = takes.iter().map(|take| take.outpoint).collect();
         let urgency = Urgency::Race(Window::at_once(self.chain.tip));
         let bid = urgency.bid(vbytes(takes.iter().copied(), takes.len()), fee, &self.chain);
-        let shortfall = bid.shortfall.max(self.pin(&lot, value).saturating_sub(fee));
+        let pin = self.pin(&lot, self.pinned_value(takes));
+        let shortfall = bid.shortfall.max(pin.saturating_sub(fee));
         let (top_up, coin_wanted) = self.top_up(&lot, shortfall);
         self.offer(vec![sweep(takes, payouts, self.closing.key, top_up)], lot, value, coin_wanted);
     }
@@ -76,6 +77,12 @@ impl<'a> Resolver<'a> {
     /// The price of a pin that is worth buying out, or else 0.
     fn pin(&self, lot: &[OutPoint], stake: Amount) -> Amount {
         Some((self.backer)(lot).pin).filter(|&price| price <= stake).unwrap_or(0)
+    }
+
+    /// Of those that are pinned when they go alone. The others need no buy-out, and must not pay for one.
+    fn pinned_value(&self, takes: &[&Take]) -> Amount {
+        let pinned = takes.iter().filter(|take| (self.backer)(&[take.outpoint]).pin > 0);
+        pinned.map(|take| take.value).sum()
     }
 
     /// With the size of coin that it takes.

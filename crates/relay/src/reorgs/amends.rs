@@ -46,7 +46,7 @@ impl Relay {
                 Some(txid) if self.recent.knows(&txid) => {}
                 Some(_) => drop(self.amends.remove(&tag)),
                 None if self.is_back(&tag) => drop(self.amends.remove(&tag)),
-                None => match self.offer_amends(amends) {
+                None => match self.offer_amends(tag, amends) {
                     Some(txid) => self.amends.insert(tag, Amends { txid: Some(txid), ..amends }),
                     None => self.note_shortage(),
                 },
@@ -64,9 +64,11 @@ impl Relay {
         self.channels.get(tag).is_some() && self.void_since(tag).is_none()
     }
 
-    fn offer_amends(&mut self, Amends { to, amount, .. }: Amends) -> Option<Txid> {
-        let coins =
-            self.purse.take(|coins| amount + payout_fee(coins, amount, Some(amount)))?.into_iter();
+    /// They spend a coin of the funding, if the relay still has one, so that only one of the two confirms.
+    fn offer_amends(&mut self, tag: Tag, Amends { to, amount, .. }: Amends) -> Option<Txid> {
+        let pledged = self.funding_txid(&tag).map_or(Vec::new(), |it| self.recent.inputs_of(&it));
+        let cost = |coins| amount + payout_fee(coins, amount, Some(amount));
+        let coins = self.purse.take_with_one_of(&pledged, cost)?.into_iter();
         let coins: Vec<_> =
             coins.map(|(outpoint, amount, key)| (Coin { outpoint, amount }, key)).collect();
         let tx = payout(&coins, Some(amount), &to).expect("the coins cover it");

@@ -3,9 +3,12 @@
 use bitcoin::opcodes::all::OP_PUSHNUM_1;
 use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn};
 use tallyfern_channel::Channel;
+use tallyfern_channel::holds::SMALL_HOLD;
 use tallyfern_channel::tx::recoin;
+use tallyfern_relay::FEE_RESERVE;
 use tallyfern_sim::cheats::{Job, Miner};
 use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wallet::Expiry;
 use tallyfern_wire::channel::Coin;
 use tallyfern_wire::deadlines::CONFIRM_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
@@ -101,16 +104,63 @@ fn a_pin_on_a_commitment_does_not_keep_a_relay_from_closing_in_time() {
     let mut world = world();
     let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
     world.run_to_height(channel.state().claims[0].payee_deadline() - 1);
-    let script = ScriptBuf::from_bytes(vec![OP_PUSHNUM_1.to_u8()]);
-    let coin = world.env.chain.ledger.fund(script.to_p2wsh(), 20_000).unwrap();
-    world.flood(30, 8.0);
-    let commitment = Job::new(&channel).commitment(world.ledger());
-    let mut child = spend(coin, &[script.as_bytes()], &outside_key("any"), 1);
-    let anchor = OutPoint::new(commitment.compute_txid(), 1);
-    child.input.push(TxIn { previous_output: anchor, ..TxIn::default() });
-    child.output = vec![child.output[0].clone(); 400];
-    world.env.chain.ledger.submit_package(vec![commitment, child]).unwrap();
+    pin_commitments(&mut world, &[&channel], (400, 20_000));
     claim_after_the_refund(&mut world, (channel, preimage, expiry));
+}
+
+/// A flood begins. The phones' commitments wait under one child, with so many outputs and about this fee.
+fn pin_commitments(world: &mut World, channels: &[&Channel], (outputs, fee): (usize, Amount)) {
+    let script = ScriptBuf::from_bytes(vec![OP_PUSHNUM_1.to_u8()]);
+    let coin = world.env.chain.ledger.fund(script.to_p2wsh(), fee).unwrap();
+    world.flood(30, 8.0);
+    let mut package: Vec<_> =
+        channels.iter().map(|it| Job::new(it).commitment(world.ledger())).collect();
+    let mut child = spend(coin, &[script.as_bytes()], &outside_key("any"), 1);
+    let anchors = package.iter().map(|it| OutPoint::new(it.compute_txid(), 1));
+    child.input.extend(anchors.map(|it| TxIn { previous_output: it, ..TxIn::default() }));
+    child.output = vec![child.output[0].clone(); outputs];
+    package.push(child);
+    world.env.chain.ledger.submit_package(package).unwrap();
+}
+
+/// Two payees sit on a claim lock each, and share a pin of this price.
+fn share_a_pin(price: Amount) {
+    let mut world = World::new(Shape { phones: 3, ..shape(1) });
+    let expiry = world.height() + NEAR;
+    let payees = [PAYEE, 2];
+    payees.iter().for_each(|&it| _ = world.pay(PAYER, it, AMOUNT, Expiry::At(expiry)).unwrap());
+    visit(&mut world, PAYER);
+    for payee in payees {
+        let ends = (Party::Phone(payee), RELAY);
+        world.rewrite(ends, |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
+        world.wake(payee);
+        wait(&mut world, |world| shows(world, payee, is_pending));
+        world.sleep(payee);
+    }
+    let channels = payees.map(|payee| own_channel(&world, payee));
+    let preimages = [0, 1].map(|place| payment_secret(&world, PAYER, place).preimage());
+    world.run_to_height(channels[0].state().claims[0].payee_deadline() - 1);
+    pin_commitments(&mut world, &channels.each_ref(), (1500, price));
+    let blocks = expiry + 1 - world.height();
+    pass_blocks(&mut world, blocks);
+    let jobs = channels.iter().map(|it| Job::new(it).knowing(&preimages).publishing_at(None));
+    world.turn_thief(ACCOMPLICE, jobs.collect(), Miner::Neutral);
+    outwait(&mut world, 0);
+    visit(&mut world, PAYER);
+    assert_eq!(world.wallet(PAYER).balance().spendable, START, "the payer is refunded");
+    let taken: Amount = payees.iter().map(|&it| coins(&world, it).saturating_sub(START)).sum();
+    assert_eq!(taken, 0, "the payees are paid too, for a pin of {price}");
+}
+
+#[test]
+fn control_a_relay_buys_out_a_shared_pin_that_is_cheaper_than_either_lock() {
+    share_a_pin(AMOUNT / 2);
+}
+
+#[test]
+#[should_panic(expected = "the payees are paid too")]
+fn a_relay_buys_out_a_shared_pin_that_is_dearer_than_either_lock() {
+    share_a_pin(AMOUNT * 5 / 4);
 }
 
 #[test]
@@ -222,6 +272,32 @@ fn one_stranger_that_says_closing_gets_no_more_of_the_funds_than_many_strangers(
     assert!(left >= left_by_many, "{channels} channels leave {left}, not {left_by_many}");
 }
 
+/// Strangers take the relay's share and close, others take it again, and the first come back.
+#[test]
+fn strangers_that_have_closed_a_channel_do_not_take_the_rest_of_the_funds() {
+    let mut world = poor_world();
+    let crowd_in = |world: &mut World, first: usize| {
+        let open = |number| {
+            let mut stranger = Handset::new(world, number, 0);
+            let channel = stranger.open(world, 0, 20_000)?;
+            Some((stranger, channel))
+        };
+        (first..).map_while(open).collect::<Vec<_>>()
+    };
+    let mut first = crowd_in(&mut world, 0);
+    for (_, channel) in &first {
+        let commitment = Job::new(channel).commitment(world.ledger());
+        world.env.chain.ledger.submit(commitment).unwrap();
+    }
+    pass_blocks(&mut world, 3);
+    crowd_in(&mut world, 1000);
+    let before = purse(&world) - FEE_RESERVE;
+    first.iter_mut().for_each(|(stranger, _)| _ = stranger.open(&mut world, 0, 20_000));
+    pass_blocks(&mut world, 3);
+    let left = purse(&world) - FEE_RESERVE;
+    assert!(left >= before / 3, "{left} of {before} are left");
+}
+
 #[test]
 fn a_retired_relay_closes_a_channel_whose_phone_said_closing_and_never_published() {
     let mut world = World::new(shape(2));
@@ -237,23 +313,27 @@ fn a_retired_relay_closes_a_channel_whose_phone_said_closing_and_never_published
     assert_eq!(channels.each_ref().map(|it| is_spent(&world, it)), [true, true]);
 }
 
+/// The holds only just pay for their outputs, and fees rise eightfold when the split is due.
 #[test]
 fn a_split_of_tiny_holds_costs_the_relay_no_more_than_its_reserve() {
     const HOLDS: usize = 4000;
+    const BROUGHT: Amount = SMALL_HOLD * HOLDS as Amount;
     let mut world = world();
     let mut payer = Handset::new(&mut world, 0, 0);
-    let mut channel = payer.open(&mut world, 2 * HOLDS as Amount, 0).unwrap();
+    let mut channel = payer.open(&mut world, BROUGHT, 0).unwrap();
     let expiry = world.height() + 60;
     for _ in 0..HOLDS / 500 {
-        let offers = (0..500).map(|_| payer.offer(&world, PAYEE, 1, expiry)).collect();
+        let offers = (0..500).map(|_| payer.offer(&world, PAYEE, SMALL_HOLD - 1, expiry)).collect();
         payer.pay(&mut world, &mut channel, offers);
     }
     payer.hang_up(&mut world);
     world.run_to_height(world.height() + 3);
-    let (before, reserve) = (purse(&world), channel.terms().capacity - 2 * HOLDS as Amount);
+    let (before, reserve) = (purse(&world), channel.terms().capacity - BROUGHT);
     let commitment = Job::new(&channel).commitment(world.ledger());
     world.env.chain.ledger.submit(commitment).unwrap();
-    pass_blocks(&mut world, u32::from(WINDOW) + 10);
+    pass_blocks(&mut world, u32::from(WINDOW) - 5);
+    world.flood(10, 8.0);
+    pass_blocks(&mut world, 15);
     let lost = (before + reserve).saturating_sub(purse(&world));
-    assert!(lost <= reserve, "a payer of {} has cost the relay {lost}", 2 * HOLDS);
+    assert!(lost <= reserve, "a payer of {BROUGHT} has cost the relay {lost}");
 }

@@ -1,8 +1,12 @@
 //! R9: a phone gets its vault out with no help from its relay.
 
+use bitcoin::OutPoint;
+use tallyfern_sim::cheats::Job;
 use tallyfern_wallet::{Event, Expiry, PayError};
 use tallyfern_wire::Amount;
+use tallyfern_wire::phone::{Rejection, ToPhone};
 
+use crate::handset::Handset;
 use crate::scene::*;
 
 const HOLDS: usize = 400;
@@ -54,4 +58,38 @@ fn a_phone_gets_its_balance_from_under_400_holds_of_10() {
 #[test]
 fn a_large_hold_makes_no_room_for_small_ones_that_outlast_it() {
     assert_eq!(close_alone_over_holds_of(10, Some(AMOUNT)), 366);
+}
+
+#[test]
+fn a_relay_admits_no_holds_whose_split_cannot_pay() {
+    let mut world = world();
+    let mut payer = Handset::new(&mut world, 0, 0);
+    let mut channel = payer.open(&mut world, START, 0).unwrap();
+    let expiry = world.height() + 60;
+    for count in [250, 500] {
+        let offers = (0..count).map(|_| payer.offer(&world, PAYEE, 1, expiry)).collect();
+        payer.pay(&mut world, &mut channel, offers);
+    }
+    let commitment = Job::new(&channel).commitment(world.ledger());
+    let vault = OutPoint::new(commitment.compute_txid(), 0);
+    world.env.chain.ledger.submit(commitment).unwrap();
+    pass_blocks(&mut world, u32::from(WINDOW) + 10);
+    assert!(spender(&world, vault).is_some(), "the split stays off the chain");
+    payer.expect(&mut world, |it| matches!(it, ToPhone::Rejected(_, Rejection::TooManyHolds)));
+}
+
+#[test]
+fn a_relay_admits_every_small_payment_that_a_wallet_takes() {
+    const PAYMENTS: usize = 3 * HOLDS;
+    let (mut world, mut taken) = (world(), 0);
+    [PAYER, PAYEE].into_iter().for_each(|phone| world.wake(phone));
+    while taken < PAYMENTS {
+        match world.pay(PAYER, PAYEE, 10, Expiry::After(1000)) {
+            Ok(_) => taken += 1,
+            Err(_) => world.run_for(5),
+        }
+        assert!(world.height() < 500, "only {taken} are taken");
+    }
+    let is_delivered = |it: &&Event| matches!(it, Event::Delivered { .. });
+    wait(&mut world, |world| world.events(PAYER).filter(is_delivered).count() == PAYMENTS);
 }

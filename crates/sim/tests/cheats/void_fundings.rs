@@ -1,18 +1,23 @@
 //! R22: a funding that a deep reorg has made void.
 
-use bitcoin::Transaction;
+use bitcoin::opcodes::all::OP_PUSHNUM_1;
+use bitcoin::{ScriptBuf, Transaction};
 use tallyfern_channel::Channel;
 use tallyfern_channel::tx::recoin;
 use tallyfern_relay::Relay;
 use tallyfern_sim::{Shape, World};
+use tallyfern_wallet::{Expiry, Order};
 use tallyfern_wire::channel::{Coin, Side};
+use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::peer::Revoked;
-use tallyfern_wire::phone::{ToPhone, ToRelay};
-use tallyfern_wire::{Amount, RevocationSecret};
+use tallyfern_wire::phone::{Release, ToPhone, ToRelay};
+use tallyfern_wire::{Amount, RelayId, RevocationSecret};
 
 use crate::handset::Handset;
 use crate::scene::*;
+use crate::tools::spend;
 
 /// Gives the funding, which no mempool has.
 fn undo_funding(world: &mut World, channel: &Channel) -> Transaction {
@@ -61,6 +66,100 @@ fn a_payee_gets_its_gain_once_if_its_funding_is_back_in_the_next_block() {
 #[test]
 fn amends_that_a_reorg_has_undone_are_not_offered_beside_the_funding() {
     assert_eq!(gain_in_void_channel(true, 4), AMOUNT);
+}
+
+/// A phone whose coin comes from a transaction that only it has. Gives that too.
+fn open_with_a_young_coin(world: &mut World, amount: Amount) -> (Handset, Channel, Transaction) {
+    let mut phone = Handset::new(world, 0, 0);
+    let script = ScriptBuf::from_bytes(vec![OP_PUSHNUM_1.to_u8()]);
+    let coin = world.env.chain.ledger.fund(script.to_p2wsh(), amount + 1000).unwrap();
+    world.run_to_height(world.height() + 10);
+    let parent = spend(coin, &[script.as_bytes()], &phone.seed.coin_key().public(), amount);
+    world.env.chain.ledger.submit(parent.clone()).unwrap();
+    world.run_to_height(world.height() + 1);
+    phone.connect(world, None);
+    let (channel, funding) = phone.ask_for_channel(world, amount, START).unwrap();
+    world.env.chain.ledger.submit(funding).unwrap();
+    world.run_to_height(world.height() + 2);
+    (phone, channel, parent)
+}
+
+/// A reorg undoes the funding and its `parent`. Gives the funding, once the relay has given it up.
+fn keep_back(world: &mut World, channel: &Channel, parent: &Transaction) -> Transaction {
+    let funding = undo_funding(world, channel);
+    let depth = world.height() + 1 - world.ledger().height_of(parent.compute_txid()).unwrap();
+    world.reorg_and_drop(depth);
+    pass_blocks(world, BURIED_BLOCKS + 10);
+    funding
+}
+
+/// Tells whether the funding is still valid.
+fn bring_back(world: &mut World, parent: Transaction, funding: Transaction) -> bool {
+    assert!(world.confirm_instead(parent));
+    let is_back = world.confirm_instead(funding);
+    outwait(world, 0);
+    is_back
+}
+
+#[test]
+fn a_payee_that_keeps_its_funding_back_until_it_has_amends_is_not_paid_twice() {
+    const BROUGHT: Amount = 1000;
+    let mut world = world();
+    // It fits the amends better than the coin that goes into the funding.
+    let relay = world.env.shape.seed_of(RELAY).coin_key().public();
+    world.env.chain.ledger.faucet(&[(relay, AMOUNT + 10_000)]).unwrap();
+    let (phone, mut channel, parent) = open_with_a_young_coin(&mut world, BROUGHT);
+    let invoice = Invoice::new(&world.env.directory, RelayId(0), &phone.seed);
+    let (memo, expiry) = (String::new(), Expiry::After(FAR));
+    let order = Order { id: 1, invoice, amount: AMOUNT, memo, expiry };
+    world.with_wallet(PAYER, |wallet| wallet.pay(order)).unwrap();
+    visit(&mut world, PAYER);
+    let secret = payment_secret(&world, PAYER, 0);
+    let (preimage, token) = (secret.preimage(), secret.release_token());
+    phone.say(&mut world, ToRelay::Release(Release { hash: preimage.hash(), token }));
+    phone.update(&mut world, &mut channel);
+    phone.say(&mut world, ToRelay::Reveal(vec![preimage]));
+    phone.update(&mut world, &mut channel);
+    assert_eq!(channel.state().balances.guest, BROUGHT + AMOUNT);
+
+    let funding = keep_back(&mut world, &channel, &parent);
+    assert_eq!(on_chain(&world, &channel, Side::Guest), AMOUNT, "it has its amends");
+    let is_back = bring_back(&mut world, parent, funding);
+    let gain = on_chain(&world, &channel, Side::Guest) - if is_back { BROUGHT } else { 0 };
+    assert_eq!(gain, AMOUNT, "it is paid once");
+}
+
+/// The payer stores its delivery, and brings the funding back so many blocks after it was given up.
+fn bring_a_delivered_hold_back(blocks: u32) {
+    let mut world = world();
+    let (mut payer, mut channel, parent) = open_with_a_young_coin(&mut world, START);
+    let offer = payer.offer(&world, PAYEE, AMOUNT, world.height() + FAR);
+    let hash = offer.face.hash;
+    payer.pay(&mut world, &mut channel, vec![offer]);
+    payer.hang_up(&mut world);
+    visit(&mut world, PAYEE);
+    assert!(shows(&world, PAYEE, is_received));
+
+    let funding = keep_back(&mut world, &channel, &parent);
+    payer.connect(&mut world, Some(&channel));
+    payer.say(&mut world, ToRelay::OutcomeStored(hash));
+    world.run_for(100);
+    payer.hang_up(&mut world);
+    pass_blocks(&mut world, blocks);
+    assert!(bring_back(&mut world, parent, funding));
+    let taken = on_chain(&world, &channel, Side::Host);
+    assert!(taken > START + AMOUNT, "the relay has not taken the hold: it has {taken}");
+}
+
+#[test]
+fn control_a_relay_takes_a_delivered_hold_of_a_funding_that_is_back_within_100_blocks() {
+    bring_a_delivered_hold_back(10);
+}
+
+#[test]
+#[should_panic(expected = "the relay has not taken the hold")]
+fn a_relay_takes_a_delivered_hold_of_a_funding_that_is_back_after_over_100_blocks() {
+    bring_a_delivered_hold_back(BURIED_BLOCKS + 10);
 }
 
 /// A free splice gives the stranger the relay's secret for state 0. A reorg undoes the funding, and the
