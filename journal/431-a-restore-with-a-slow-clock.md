@@ -9,4 +9,6 @@ would let a restore undo a later one with no wrong clock at all.
 
 Cost: the higher generation closes a channel that the wallet has opened meanwhile. A phone with a slow clock cannot tell a later restore at such a relay from an earlier one, and takes over from it.
 
+That cost was worse than the bug, and journal 561 replaces this fix.
+
 Test: `a_restore_with_a_slow_clock_is_not_superseded_by_the_restore_before_it`.

@@ -6,9 +6,10 @@
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::{Channel, Violation, require};
 use tallyfern_wire::backup::{Backup, ChannelBackup, Generation, MAX_BACKUP_CHANNELS};
+use tallyfern_wire::deadlines::MAX_HEIGHT;
 use tallyfern_wire::forwarding::MAX_PAST_RELAYS;
 use tallyfern_wire::phone::Rejection;
-use tallyfern_wire::{PaymentHash, RelayId, codec};
+use tallyfern_wire::{Height, PaymentHash, RelayId, codec};
 
 use crate::account::{Custody, Home, Line};
 use crate::canvass::RETIRED_TRIES;
@@ -23,10 +24,12 @@ const MAX_SAID_INDEX: u32 = 1 << 30;
 const BORROWED_LINES: Line = 1 << 31;
 /// Once one relay has known the phone, the silent ones are waited for only this long.
 const STRAGGLERS_MS: u64 = 3000;
+/// Puts generations above those of 0.4.0, which were the clock's milliseconds.
+const CLOCK_ERA_BLOCKS: Height = 1024;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Recovery {
-    /// A generation needs the time, which comes with the first coverage.
+    /// A generation needs the chain's height, which comes with the first coverage.
     has_generation: bool,
     /// The last relay that knew the phone.
     known_at: Option<RelayId>,
@@ -44,6 +47,7 @@ impl Wallet {
     pub(crate) fn begin_recovery(&mut self) {
         let known_at = self.account.ended.last().map(|_| self.account.relay);
         self.account.edit().recovery = Some(Recovery { has_generation: false, known_at });
+        self.coverage.iter_mut().for_each(|coverage| coverage.chain.forget_tip());
         self.fall_silent();
     }
 
@@ -54,38 +58,32 @@ impl Wallet {
     }
 
     pub(crate) fn on_later_generation(&mut self, later: Generation) -> Result<(), Violation> {
-        self.on_later_generation_at(self.dialled_relay(), later)
-    }
-
-    pub(crate) fn on_later_generation_at(
-        &mut self,
-        relay: RelayId,
-        later: Generation,
-    ) -> Result<(), Violation> {
         let is_genuine = later == Generation::new(&self.setup.seed, later.number);
         require(is_genuine && later.number > self.account.generation, "a made-up generation")?;
-        // A relay that was out during the restore knows one from what is the future by this clock.
-        let is_earlier = self.account.unasked.contains_key(&relay) && later.number > self.now_ms;
         let account = self.account.edit();
         account.generation = later.number;
         match &mut account.recovery {
-            // An earlier restore had a clock that was ahead.
+            // An earlier restore had a number that was ahead.
             Some(recovery) => recovery.has_generation = false,
-            None if is_earlier => {
-                self.begin_generation();
-                self.redial();
-            }
             None => self.on_superseded("its words have been restored on another phone"),
         }
         Ok(())
     }
 
-    fn begin_generation(&mut self) {
+    /// A relay that is out cannot correct the number, and a phone's clock may be years wrong. So the
+    /// chain orders restores, and the clock only those of one block.
+    fn begin_generation(&mut self, tip: Height) {
+        let blocks = u64::from(tip.min(MAX_HEIGHT) + CLOCK_ERA_BLOCKS);
+        let number = (blocks << 32) | u64::from(self.now_ms as u32);
         // Two copies of one file must not count on to the same number.
         let step = 1 + u64::from(u16::from_le_bytes(self.draw_bytes()));
-        let (now_ms, account) = (self.now_ms, self.account.edit());
+        let account = self.account.edit();
         let last = account.generation;
-        account.generation = if now_ms > last { now_ms } else { last.saturating_add(step) };
+        account.generation = if number > last { number } else { last.saturating_add(step) };
+    }
+
+    pub(crate) fn awaits_generation(&self) -> bool {
+        self.account.recovery.as_ref().is_some_and(|it| !it.has_generation)
     }
 
     pub(crate) fn advance_recovery(&mut self) {
@@ -93,7 +91,8 @@ impl Wallet {
             return;
         };
         if !has_generation {
-            self.begin_generation();
+            let Some(tip) = self.covered_tip() else { return };
+            self.begin_generation(tip);
             self.account.edit().recovery = Some(Recovery { has_generation: true, known_at });
             return self.ask_every_relay();
         }
