@@ -8,7 +8,6 @@ had not yet seen on chain in that wake, and counted that as none. The simulator 
 The withdrawal now waits while unchecked coins would make it up. The check now passes the message only if the chain and the channel then had too little, as when another copy has spent the coins. Seed 30072428 no longer takes that path, so the test scripts it. Its first two versions
 passed without the fix, as the coin was paid out before the funding was final.
 
-Not fixed: a withdrawal of a deposit that a reorg keeps out for over 100 blocks can confirm after `cancelled` (journal 260).
-`a_cancelled_withdrawal_is_not_paid_when_its_deposit_returns_at_last` is an expected failure.
+The other half, a withdrawal that confirms after `cancelled`, is in journal 565.
 
 Test: `an_overtaken_withdrawal_waits_for_the_coin_that_the_funding_left_out`.

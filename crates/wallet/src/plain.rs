@@ -48,6 +48,10 @@ impl Payout {
     fn needs(&self, coins: &[OwnCoin]) -> Amount {
         self.amount.unwrap_or(1).saturating_add(self.fee(coins))
     }
+
+    fn is_covered_by(&self, coins: &[OwnCoin]) -> bool {
+        OwnCoin::sum(coins) >= self.needs(coins)
+    }
 }
 
 impl Wallet {
@@ -200,9 +204,15 @@ impl Wallet {
             if !statuses.is_some_and(|all| all.iter().all(is_settled)) {
                 return;
             }
-            let chosen = self.coins_for(wish, |own| facts.is_unspent(&own.coin));
-            if OwnCoin::sum(&chosen) < wish.needs(&chosen) {
-                return self.drop_payout(wish);
+            // Leaving is never cancelled, and cannot pay too much.
+            let may_spend = |own: &OwnCoin| wish.amount.is_none() || !self.may_vanish(own, facts);
+            let chosen = self.coins_for(wish, |own| facts.is_unspent(&own.coin) && may_spend(own));
+            if !wish.is_covered_by(&chosen) {
+                let in_time = |own: &OwnCoin| facts.is_unspent(&own.coin) || !may_spend(own);
+                if !wish.is_covered_by(&self.coins_for(wish, in_time)) {
+                    self.drop_payout(wish);
+                }
+                return;
             }
             wish.coins = chosen.len() as u8;
             let account = self.account.edit();

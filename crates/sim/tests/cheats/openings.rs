@@ -3,9 +3,11 @@
 use tallyfern_channel::{Basis, ChannelKeys, Draft, Stake};
 use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Death, Party, World};
+use tallyfern_wallet::phone::TransferStatus;
 use tallyfern_wallet::{Event, Expiry, FundsError};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::channel::{Open, SPLICE_FEE};
+use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 use tallyfern_wire::tower::Ticket;
@@ -132,7 +134,10 @@ fn a_splice_that_never_confirms_ends_in_a_close_and_a_channel_with_another_relay
 
 #[test]
 fn a_withdrawal_from_coins_is_paid_once_however_often_the_wallet_restarts() {
-    let mut world = stuck(1);
+    let mut world = World::without_channels(shape(1));
+    world.mine(BURIED_BLOCKS);
+    world.open(PAYER);
+    fund_with_no_coin(&mut world);
     let funds = FundsError::Funds { needed: START + SPLICE_FEE, spendable: START };
     assert_eq!(world.withdraw(PAYER, START), Err(funds));
     world.withdraw(PAYER, AMOUNT).unwrap();
@@ -159,10 +164,8 @@ fn a_withdrawal_that_a_funding_overtakes_is_paid_from_the_channel() {
     assert_eq!((at_bank(&world), channel), (AMOUNT, START - AMOUNT - SPLICE_FEE));
 }
 
-/// A close pays out just after the next funding is signed. The wake after that funding meets the
-/// relay before it has heard from the chain.
-#[test]
-fn an_overtaken_withdrawal_waits_for_the_coin_that_the_funding_left_out() {
+/// A close pays out just after the next funding is signed. The chain stands still.
+fn paid_out_beside_a_funding() -> World {
     let mut world = World::new(shape(1));
     let commitment = Job::new(&own_channel(&world, PAYER)).commitment(world.ledger());
     world.close(PAYER).unwrap();
@@ -175,6 +178,32 @@ fn an_overtaken_withdrawal_waits_for_the_coin_that_the_funding_left_out() {
     wait(&mut world, |world| world.ledger().mempool_len() > 0);
     world.mine(1);
     wait(&mut world, |_| heard.borrow().iter().any(|it| signed_funding(it).is_some()));
+    world
+}
+
+/// The two spend different coins, and full blocks keep only the withdrawal out.
+#[test]
+fn a_signed_withdrawal_is_not_cancelled_by_the_close_of_a_channel_that_has_opened_beside_it() {
+    let mut world = paid_out_beside_a_funding();
+    world.run_for(500);
+    pass_blocks(&mut world, 1);
+    assert!(world.wallet(PAYER).channel().is_none());
+    world.withdraw(PAYER, AMOUNT).unwrap();
+    wait(&mut world, |world| world.ledger().mempool_len() > 0);
+    world.flood(12, 50.0);
+    pass_blocks(&mut world, 2);
+    world.close(PAYER).unwrap();
+    assert_eq!(at_bank(&world), 0);
+    pass_blocks(&mut world, 20);
+    let lines = world.env.phone_stores[PAYER].transfers.values();
+    let line = lines.filter(|it| it.amount == -AMOUNT.cast_signed()).map(|it| it.status);
+    assert_eq!((line.collect(), at_bank(&world)), (vec![TransferStatus::Withdrawn], AMOUNT));
+}
+
+/// The wake after the funding meets the relay before it has heard from the chain.
+#[test]
+fn an_overtaken_withdrawal_waits_for_the_coin_that_the_funding_left_out() {
+    let mut world = paid_out_beside_a_funding();
     pass_blocks(&mut world, 1);
     assert!(world.wallet(PAYER).channel().is_none());
     world.sleep(PAYER);

@@ -39,7 +39,7 @@ fn a_deposit_that_a_reorg_moves_into_the_block_of_its_splice_is_only_deposited()
     assert_eq!(lines(&world), [deposits[0], deposits[1], (ChainFee, 0)]);
 }
 
-/// The wallet has no channel yet. Gives the undone deposit, from which it has signed a withdrawal.
+/// The wallet has no channel yet. Gives the undone deposit, from which it was to withdraw.
 fn withdrawing_from_undone_deposit() -> (World, Transaction) {
     let mut world = World::without_channels(Shape::default());
     world.env.chain.is_mining = false;
@@ -66,6 +66,8 @@ fn a_signed_withdrawal_waits_for_its_undone_deposit_and_is_then_made() {
     let (mut world, deposit) = withdrawing_from_undone_deposit();
     assert_eq!(lines(&world).last().unwrap().0, Withdrawing);
     assert!(world.confirm_instead(deposit));
+    world.run_to_height(world.height() + BURIED_BLOCKS);
+    assert!(world.ledger().coins(&world.bank_key(PHONE)).is_empty());
     world.run_to_height(world.height() + 5);
     assert_eq!(world.ledger().coins(&world.bank_key(PHONE)).len(), 1);
     let amount = AMOUNT.cast_signed();
@@ -82,7 +84,6 @@ fn a_signed_withdrawal_is_cancelled_when_its_deposit_stays_away() {
 }
 
 #[test]
-#[should_panic(expected = "a cancelled withdrawal has been paid")]
 fn a_cancelled_withdrawal_is_not_paid_when_its_deposit_returns_at_last() {
     let (mut world, deposit) = withdrawing_from_undone_deposit();
     world.run_to_height(world.height() + BURIED_BLOCKS);

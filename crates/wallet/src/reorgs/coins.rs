@@ -26,6 +26,17 @@ impl Wallet {
         self.account.unburied.coins.iter().any(|it| it.own.coin.outpoint == outpoint)
     }
 
+    /// Whether a reorg could take the coin away, or has, with a transaction that the wallet lacks.
+    /// A spend of it could then be neither made nor called off, as its sender may bring it back.
+    pub(crate) fn may_vanish(&self, own: &OwnCoin, facts: &Facts) -> bool {
+        let outpoint = own.coin.outpoint;
+        let is_shallow = match facts.status(&outpoint) {
+            Some(OutputStatus::Unspent { height, .. }) => facts.tip < height + BURIED_BLOCKS,
+            _ => self.is_young(outpoint),
+        };
+        is_shallow && !self.account.unburied.recent.knows(outpoint.txid)
+    }
+
     /// The young ones, spent or not.
     pub(super) fn coins_on_chain(&self) -> impl Iterator<Item = OwnCoin> {
         self.account.unburied.coins.iter().filter(|it| !it.is_missing).map(|it| it.own)
@@ -98,12 +109,16 @@ impl Wallet {
         }
     }
 
-    /// Whether a signed payout spends it, and it comes from a transaction that the wallet lacks.
+    /// Whether a payout spends it or waits for it, and it comes from a transaction that the wallet lacks.
     fn is_deposit_paid_out(&self, own: OwnCoin) -> bool {
         let Some(Wish::PayOut(wish)) = self.account.wish else { return false };
+        let waits = wish.coins == 0 && wish.amount.is_some();
         own.channel.is_none()
             && !self.account.unburied.recent.knows(own.coin.outpoint.txid)
-            && self.coins().take(wish.coins.into()).any(|it| it == own.coin)
+            && self
+                .coins()
+                .take(if waits { usize::MAX } else { wish.coins.into() })
+                .any(|it| it == own.coin)
     }
 
     fn is_own_rival(&self, spend: &Spend, tip: Height) -> bool {
