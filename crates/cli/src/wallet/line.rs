@@ -275,7 +275,8 @@ impl fmt::Display for Line {
             Self::Elsewhere { hash, .. } => write!(
                 f,
                 "This wallet cannot tell how the payment with reference {} ended. Another copy was \
-                 told, or its relay has lost the record.",
+                 told, its relay has lost the record, or no verdict came in 30 days. A payee keeps \
+                 what it has collected.",
                 hash.reference()
             ),
             Self::Closing => write!(f, "The channel is closing, and takes no more payments."),
@@ -300,7 +301,7 @@ fn write_balance(holdings: &Holdings, f: &mut fmt::Formatter<'_>) -> fmt::Result
         (holdings.pending, "pending"),
         (holdings.withdrawing, "being withdrawn"),
         (holdings.closing.saturating_sub(holdings.stuck), "waiting for the close"),
-        (holdings.stuck, "stuck until the old channel's relay closes it"),
+        (holdings.stuck, "stuck until the old channel's relay closes it or gives its true state"),
         (holdings.on_chain, "on chain"),
     ];
     for (amount, meaning) in others.into_iter().filter(|(amount, _)| *amount > 0) {

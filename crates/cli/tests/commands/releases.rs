@@ -40,9 +40,12 @@ fn early_releases() -> impl Iterator<Item = Network> {
 }
 
 fn releases_before_waivers() -> impl Iterator<Item = Network> {
+    ["27862d2", "0.2.0", "0.3.0"].into_iter().map(release)
+}
+
+fn release(name: &str) -> Network {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases");
-    let archives = ["27862d2", "0.2.0", "0.3.0"].map(|name| folder.join(format!("{name}.tar.xz")));
-    archives.into_iter().map(|archive| Network::unpack(&archive))
+    Network::unpack(&folder.join(format!("{name}.tar.xz")))
 }
 
 /// Each has a payer who has paid 50,000 to every `payee-*`, and a shop that every `payer-*` pays 500.
@@ -229,6 +232,23 @@ async fn what_a_release_left_unfinished_is_finished_and_nothing_is_lost() {
             assert!(transfers.iter().all(|it| it.0 != "corrected"), "{name}: {transfers:?}");
         }
     }
+}
+
+/// Its label does not mark the payee.
+#[test]
+fn a_payment_that_a_release_left_held_is_restored_and_its_repeat_is_refused() {
+    let network = release("0.4.0");
+    let shell = &network.shell;
+    let _up = shell.up("");
+    shell.feed("wallet restore -w found --wait 90", &shell.ok("wallet words -w payer")).unwrap();
+    let invoice = shell.read("invoices/splicer");
+    let pay = |amount| format!("wallet pay -w found {} {amount} --id 5", invoice.trim());
+    shell.fails(&pay(600), 1, "whose payee the restore could not bring back");
+    shell.fails(&pay(601), 1, "with another invoice, amount or memo");
+    assert_eq!(shell.statuses("found"), ["saved", "delivered"]);
+    shell.sync_until("payee", |it| it["spendable"] == 1_002_500 + 7000 + 900);
+    shell.sync_until("found", |it| it["sending"] == 0);
+    assert_eq!(shell.statuses("found"), ["delivered"; 2]);
 }
 
 #[tokio::test]

@@ -151,6 +151,8 @@ impl Phone {
     pub(crate) fn turn(&mut self, env: &mut Env) {
         let store = &env.phone_stores[self.number];
         let (me, now_ms) = (self.me(), self.epoch_ms + env.now_ms());
+        self.wallet
+            .decline_ended_orders(|sent| store.payments.values().any(|it| it.is_end_of(sent)));
         let Ok(mut turn) =
             self.wallet.poll(now_ms, |hash| Ok::<_, Infallible>(has_received(store, hash)));
         let payments: Vec<_> = turn.payments.iter().map(|it| it.encode()).collect();

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use tallyfern_channel::{Channel, State};
 use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Party, World};
+use tallyfern_wallet::phone::TransferStatus;
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::backup::{ChannelBackup, Receipt};
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Repayment, Side};
@@ -214,6 +215,57 @@ fn a_restored_payee_shows_nothing_as_received_because_its_own_commitment_looks_r
     assert_eq!(received(&world, PAYEE), 0, "shown as received, for nothing");
 }
 
+/// The phone's old image has published `old`, and the relay has taken the penalty. It is lost later.
+fn forfeit(world: &mut World, phone: usize, old: &Channel) {
+    lose_phone(world, phone);
+    world.env.chain.ledger.force(Job::new(old).commitment(world.ledger())).unwrap();
+    pass_blocks(world, 5);
+}
+
+/// The payee has cheated nobody.
+#[test]
+fn a_restored_payer_that_has_forfeited_its_channel_gives_no_token_for_a_paid_hold() {
+    let mut world = world();
+    let (old, offers) = (own_channel(&world, PAYER), overhear_offers(&mut world, PAYER));
+    hold(&mut world, FAR);
+    let (mirror, sent) = (world.hosted_channel(PAYER).mirror(), as_saved(offers.take().remove(0)));
+    let hash = sent.face.hash;
+    hide_verdicts(&mut world);
+    [PAYEE, PAYER].into_iter().for_each(|phone| visit(&mut world, phone));
+    forfeit(&mut world, PAYER, &old);
+    answer_restore(&mut world, PAYER, move |it| {
+        vec![ChannelBackup { mirror: mirror.clone(), sent: vec![sent.clone()], ..it }]
+    });
+    world.run_for(15_000);
+    ask_for_token_and_use_it(&mut world, hash);
+    assert_eq!(
+        (shows(&world, PAYER, is_refunded), world.wallet(PAYEE).balance().channel),
+        (false, START + AMOUNT),
+        "whether the payer was shown a refund of what it has paid, and what the payee has"
+    );
+}
+
+#[test]
+fn a_restored_payee_that_has_forfeited_its_channel_receives_no_made_up_letter() {
+    let mut world = world();
+    let old = own_channel(&world, PAYEE);
+    hold(&mut world, FAR);
+    visit(&mut world, PAYEE);
+    let (channel, before) = (world.hosted_channel(PAYEE), received(&world, PAYEE));
+    let letter = write_letter(&world, PAYEE, 0, 2 * AMOUNT, 1000);
+    let face = letter.face;
+    let mirror = mirror_with(&channel, Some(made_up(channel.state(), face)));
+    forfeit(&mut world, PAYEE, &old);
+    answer_restore(&mut world, PAYEE, move |it| {
+        vec![ChannelBackup { mirror: mirror.clone(), claimed: vec![letter.clone()], ..it }]
+    });
+    world.run_for(15_000);
+    let verdict = ToPhone::Verdict(face.hash, Verdict::Delivered);
+    assert!(say(&mut world.env, RELAY, Party::Phone(PAYEE), &verdict));
+    world.run_for(1000);
+    assert_eq!(received(&world, PAYEE), before, "shown as received, for nothing");
+}
+
 /// The payee's receipts, as the relay hears them.
 fn overhear_receipts(world: &mut World) -> Rc<RefCell<Vec<Receipt>>> {
     let heard = Rc::<RefCell<Vec<Receipt>>>::default();
@@ -385,4 +437,24 @@ fn payments_that_were_received_and_spent_hold_nothing_back_after_a_restore() {
     world.run_for(60_000);
     let balance = world.wallet(PAYEE).balance();
     assert_eq!(balance.spendable, own, "{balance:?}");
+}
+
+/// The backup is true, and the verdict is late.
+#[test]
+fn a_restored_payment_that_awaits_its_verdict_is_counted_once() {
+    let mut world = world();
+    hide_verdicts(&mut world);
+    hold(&mut world, FAR);
+    visit(&mut world, PAYEE);
+    lose_phone(&mut world, PAYEE);
+    world.wake(PAYEE);
+    world.run_for(30_000);
+    let holdings = world.wallet(PAYEE).holdings();
+    assert_eq!(holdings.total(), START + AMOUNT, "{holdings:?}");
+    world.remove_taps();
+    world.sleep(PAYEE);
+    visit(&mut world, PAYEE);
+    assert_eq!(received(&world, PAYEE), AMOUNT);
+    let mut transfers = world.env.phone_stores[PAYEE].transfers.values();
+    assert!(transfers.all(|it| it.status != TransferStatus::Corrected));
 }

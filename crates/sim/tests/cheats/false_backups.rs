@@ -1,8 +1,8 @@
 //! A relay lies to a wallet that has only its words.
 
 use tallyfern_sim::cheats::{Job, Miner, say};
-use tallyfern_sim::{Party, World};
-use tallyfern_wallet::Event;
+use tallyfern_sim::{Party, PhoneStore, World};
+use tallyfern_wallet::{Direction, Event, OutgoingStage, ReadOnly};
 use tallyfern_wire::backup::{ChannelBackup, SentBackup};
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Repayment, Side};
 use tallyfern_wire::crypto::{DhKey, DhPublic, Secret};
@@ -12,6 +12,8 @@ use tallyfern_wire::{RefundToken, codec};
 
 use crate::scene::*;
 use crate::tools::put_to_phone;
+
+const YEAR_MS: i64 = 365 * 24 * 3_600_000;
 
 /// The phone is lost. The new one gets a backup that `twist` has been at, and opens a channel.
 fn restore(world: &mut World, phone: usize, mut twist: impl FnMut(&mut ChannelBackup) + 'static) {
@@ -169,7 +171,6 @@ fn restore_with_rewritten_letter(count: u64, large: u64) {
 /// Nobody cheats, and no other phone has the words.
 #[test]
 fn a_restore_with_a_slow_clock_is_not_superseded_by_the_restore_before_it() {
-    const YEAR_MS: i64 = 365 * 24 * 3_600_000;
     let mut world = World::new(shape(2));
     lose_phone(&mut world, PAYER);
     world.wake(PAYER);
@@ -184,6 +185,58 @@ fn a_restore_with_a_slow_clock_is_not_superseded_by_the_restore_before_it() {
     world.run_for(60_000);
     let wallet = world.wallet(PAYER);
     assert_eq!(wallet.read_only(), None, "{:?}", wallet.balance());
+}
+
+/// The first restore is given up, as its relay is out. The phone is switched on again after the second.
+#[test]
+fn a_phone_with_a_slow_clock_does_not_take_over_from_a_later_restore() {
+    let mut world = World::new(shape(2));
+    lose_phone(&mut world, PAYER);
+    world.shift_clock(PAYER, -YEAR_MS);
+    world.kill_relay(0);
+    world.wake(PAYER);
+    world.run_for(30_000);
+    world.sleep(PAYER);
+    world.start_relay(0);
+
+    let later = world.start_twin(PAYER, PhoneStore::new(world.env.directory.clone()));
+    world.wake(later);
+    wait(&mut world, |world| world.wallet(later).balance().spendable == START);
+    world.sleep(later);
+    world.delay(Party::Replica(1, 0), Party::Phone(PAYER), 500);
+    for phone in [PAYER, later] {
+        world.wake(phone);
+        world.run_for(30_000);
+    }
+    let read_only = [PAYER, later].map(|it| world.wallet(it).read_only());
+    assert_eq!(read_only, [Some(ReadOnly::Superseded), None]);
+    assert_eq!(world.wallet(later).balance().spendable, START);
+}
+
+/// The relay's backup has the payment, and a state from before it was delivered.
+#[test]
+fn a_restored_file_does_not_reopen_a_payment_that_it_has_finished() {
+    let mut world = world();
+    let offers = overhear_offers(&mut world, PAYER);
+    hold(&mut world, FAR);
+    let (mirror, sent) = (world.hosted_channel(PAYER).mirror(), as_saved(offers.take().remove(0)));
+    [PAYEE, PAYER].into_iter().for_each(|phone| visit(&mut world, phone));
+    world.take_over(PAYER);
+    world.distrust(RELAY);
+    edit_backups(&mut world, PAYER, move |backup| {
+        (backup.channels[0].mirror, backup.channels[0].sent) = (mirror.clone(), vec![sent.clone()]);
+    });
+    world.wake(PAYER);
+    world.run_for(30_000);
+    let history = world.env.phone_stores[PAYER].payments.values().map(|it| &it.direction);
+    let stages = history.filter_map(|it| match it {
+        Direction::Outgoing(sent) => Some(sent.stage),
+        Direction::Incoming(_) => None,
+    });
+    let stages: Vec<_> = stages.collect();
+    assert!(matches!(stages[..], [OutgoingStage::Delivered { .. }]), "{stages:?}");
+    assert_eq!(world.events(PAYER).filter(|it| matches!(it, Event::Saved { .. })).count(), 1);
+    assert_eq!(world.wallet(PAYER).holdings().total(), START - COST);
 }
 
 /// The lost phone had published, and had yet to sweep its vault. Only the relay knows that state's

@@ -207,7 +207,18 @@ impl OutgoingPayments {
         origin: Origin,
         back_from: Option<StateNumber>,
     ) {
-        self.0.add(terms.face.hash, number, Outgoing { origin, back_from, ..terms.queued() });
+        let hash = terms.face.hash;
+        self.0.add(hash, number, Outgoing { origin, back_from, ..terms.queued() });
+        self.0.note_restored(&hash);
+    }
+
+    pub fn take_restored(&mut self) -> Vec<Outgoing> {
+        self.0.take_restored()
+    }
+
+    /// For one that has not been stored yet.
+    pub fn discard(&mut self, hash: &PaymentHash) {
+        self.0.discard(hash, |sent| sent.face.hash == *hash);
     }
 
     /// A backup has one that the file knew, perhaps in a channel that a later copy has spliced.

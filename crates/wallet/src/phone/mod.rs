@@ -342,6 +342,11 @@ impl Phone {
             self.start_coverage();
         }
         let now_ms = self.clock.unix_ms();
+        // A damaged row must not stop a restore.
+        let stored = |id| self.store.order(id).ok().flatten();
+        self.wallet.decline_ended_orders(|sent| {
+            stored(sent.id).is_some_and(|it| it.payment.is_end_of(sent))
+        });
         // A letter that could not be looked up must not be claimed in a later turn.
         let mut turn = (self.wallet.poll(now_ms, |hash| self.store.has_received(hash)))
             .inspect_err(|_| self.write_failed = true)?;
