@@ -14,8 +14,8 @@ use crate::mail::Turn;
 const FIRST_PLACES: usize = 20;
 /// A greeting also has those that are in a claim lock, up to these, or the phone must cancel it.
 const RESUMED_PLACES: usize = 128;
-/// Once the phone has answered. At 8 kbit/s they take about 4 s.
-const LEAST_PLACES: usize = 36;
+/// Once the phone has answered. At 8 kbit/s they take about 5 s, and fill two claim records.
+const LEAST_PLACES: usize = 2 * FIRST_PLACES;
 /// For a phone that has found its link wide enough.
 const USUAL_PLACES: usize = MAX_CLAIMED_PAYMENTS;
 /// A phone gets twice as many places as it has claimed payments in this long.

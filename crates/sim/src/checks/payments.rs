@@ -233,8 +233,7 @@ impl World {
         match sent.stage {
             OutgoingStage::Delivered { decided } => {
                 history.was_released_in_time(sent.face)
-                    // A restored wallet finishes what the lost one may have revealed.
-                    && (trail.forgetful[1] || !history.was_revealed_late(sent.face))
+                    && !history.was_revealed_late(sent.face)
                     && (decided <= expiry || was_out(own, cutoff..=expiry))
             }
             OutgoingStage::Refunded { decided } if decided <= cutoff => {

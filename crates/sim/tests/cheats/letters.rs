@@ -109,20 +109,51 @@ fn letters_that_get_no_room_hide_neither_one_that_fits_nor_one_that_gets_a_top_u
     }
 }
 
+const MAX_ROOM: Amount = 10_000_000_000;
+
+fn rich_world() -> World {
+    World::new(Shape { phone_balance: 4 * MAX_ROOM, relay_funds: Some(100 * MAX_ROOM), ..shape(1) })
+}
+
+fn is_refunded(event: &Event) -> bool {
+    matches!(event, Event::Refunded { .. })
+}
+
+#[test]
+#[should_panic(expected = "one is neither paid nor refunded")]
+fn a_payment_over_the_largest_room_whose_room_another_has_taken_is_refunded_at_once() {
+    let mut world = rich_world();
+    world.pay(PAYEE, PAYER, MAX_ROOM, Expiry::After(43_200)).unwrap();
+    world.pay(PAYEE, PAYER, 1000, Expiry::After(43_200)).unwrap();
+    [PAYER, PAYEE].into_iter().for_each(|phone| world.wake(phone));
+    world.run_for(20_000);
+    (0..2).for_each(|_| _ = world.pay(PAYER, PAYEE, MAX_ROOM + 1, Expiry::After(43_200)).unwrap());
+    world.run_for(60_000);
+    assert_eq!(count_received(&world), 1);
+    assert!(shows(&world, PAYER, is_refunded), "one is neither paid nor refunded");
+}
+
+#[test]
+#[should_panic(expected = "it is saved, and cannot be collected")]
+fn a_relay_saves_no_payment_to_its_own_phone_for_which_it_cannot_make_room() {
+    let (relay_funds, phone_balance) = (Some(5_000_000), 100_000_000);
+    let mut world = World::new(Shape { relay_funds, phone_balance, phone_room: 0, ..shape(1) });
+    world.pay(PAYER, PAYEE, 90_000_000, Expiry::After(43_200)).unwrap();
+    [PAYER, PAYEE].into_iter().for_each(|phone| world.wake(phone));
+    world.run_for(60_000);
+    let is_saved = shows(&world, PAYER, |it| matches!(it, Event::Saved { .. }));
+    assert!(!is_saved || count_received(&world) == 1, "it is saved, and cannot be collected");
+}
+
 #[test]
 fn a_payment_that_can_never_fit_is_refunded_at_once() {
-    const MAX_ROOM: Amount = 10_000_000_000;
-    let mut world = World::new(Shape {
-        phone_balance: 4 * MAX_ROOM,
-        relay_funds: Some(100 * MAX_ROOM),
-        ..shape(1)
-    });
+    let mut world = rich_world();
     let pay = |world: &mut World, (from, to), amount| {
         world.pay(from, to, amount, Expiry::After(43_200)).unwrap();
         world.wake(from);
         world.wake(to);
         world.run_for(20_000);
-        let refunds = world.events(from).filter(|it| matches!(it, Event::Refunded { .. })).count();
+        let refunds = world.events(from).filter(|it| is_refunded(it)).count();
         (count_received(world), refunds)
     };
     assert_eq!(pay(&mut world, (PAYER, PAYEE), MAX_ROOM + 1), (0, 1));
@@ -186,9 +217,10 @@ fn a_refusing_peers_letters_are_not_all_sent_over_a_narrow_link_ahead_of_a_payme
     assert_paid_on_a_narrow_link(behind_a_liars(false));
 }
 
-#[test]
-fn a_letter_that_was_refused_once_does_not_stay_behind_those_that_always_are() {
+/// Its releases are spoilt for a while.
+fn refused_at_first(kbit_s: Option<u64>, for_ms: u64) -> World {
     let mut world = behind_a_liars(false);
+    world.env.shape.phone_kbit_s = kbit_s;
     world.rewrite((PAYEES_RELAY, RELAY), |all| {
         for message in all {
             if let ToPeer::Release(release) = message {
@@ -198,14 +230,35 @@ fn a_letter_that_was_refused_once_does_not_stay_behind_those_that_always_are() {
     });
     // More keep coming, so that the payment's letter has to give its place up.
     let (invoice, expiry) = (world.wallet(PAYEE).invoice(), world.height() + 2 * FAR);
-    assert!(!is_paid_within(&mut world, 3000));
+    assert!(!is_paid_within(&mut world, for_ms));
     for number in 2000..4000 {
         let letter = made_up(&world, &invoice, number, 1, expiry);
         assert!(say(&mut world.env, THIRD_RELAY, PAYEES_RELAY, &letter));
     }
     world.run_for(3000);
     world.remove_taps();
-    assert!(is_paid_within(&mut world, 30_000));
+    world
+}
+
+#[test]
+fn a_letter_that_was_refused_once_does_not_stay_behind_those_that_always_are() {
+    assert!(is_paid_within(&mut refused_at_first(None, 3000), 30_000));
+}
+
+#[test]
+#[should_panic(expected = "it is not paid in 30 s")]
+fn on_a_narrow_link_a_letter_that_was_refused_once_soon_has_its_turn_again() {
+    assert_paid_on_a_narrow_link(refused_at_first(Some(8), 30_000));
+}
+
+#[test]
+fn a_peer_that_refuses_each_release_just_before_it_is_overdue_hides_nothing() {
+    for kbit_s in [None, Some(8)] {
+        let mut world = behind_a_liars(false);
+        world.delay(THIRD_RELAY, PAYEES_RELAY, 1900);
+        world.env.shape.phone_kbit_s = kbit_s;
+        assert!(is_paid_within(&mut world, 30_000), "{kbit_s:?}");
+    }
 }
 
 #[test]

@@ -6,9 +6,10 @@ use std::rc::Rc;
 use tallyfern_sim::cheats::say;
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::Event;
+use tallyfern_wire::crypto::{Secret, SignKey};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::forwarding::{Bucket, Forwarding};
-use tallyfern_wire::limits::MAX_PHONE_FRAME_BYTES;
+use tallyfern_wire::limits::{MAX_BATCH, MAX_PHONE_FRAME_BYTES};
 use tallyfern_wire::payment::{Face, Note, Notice, PaymentSecret};
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Offer, ToRelay};
@@ -19,17 +20,15 @@ use crate::scene::*;
 
 const OLD: Party = Party::Replica(1, 0);
 
-/// A bucket has as many records as a retired relay leaves in each. It can hold 512.
-#[test]
-fn one_frame_of_stale_offers_does_not_make_the_relay_queue_megabytes() {
-    const RECORDS: usize = 50;
+/// A stranger fills one frame with stale offers, which name the buckets of these movers in turn.
+fn assert_stale_offers_bring_no_more_than_a_frame(movers: impl Iterator<Item = SignKey>) {
     let mut world = World::new(shape(2));
-    let (seed, from) = (world.env.shape.seed_of(ACCOMPLICE), RelayId(0));
-    let keys = (0u32..).map(|number| seed.derive("mover", &[&number.to_le_bytes()]).coin_key());
-    let bucket = Bucket::of(&seed.identity_key().public(), from);
-    let movers = keys.filter(|key| Bucket::of(&key.public(), from) == bucket).take(RECORDS);
-    let page = movers.map(|key| Forwarding::new(&key, from, RelayId(1), 1)).collect();
-    assert!(say(&mut world.env, OLD, RELAY, &ToPeer::Forwardings(page, RECORDS as u64)));
+    let records = Vec::from_iter(movers.map(|it| Forwarding::new(&it, RelayId(0), RelayId(1), 1)));
+    let mut next = 0;
+    for page in records.chunks(MAX_BATCH) {
+        next += page.len() as u64;
+        assert!(say(&mut world.env, OLD, RELAY, &ToPeer::Forwardings(page.into(), next)));
+    }
 
     let mut stranger = Handset::new(&mut world, 0, 0);
     stranger.connect(&mut world, None);
@@ -41,12 +40,35 @@ fn one_frame_of_stale_offers_does_not_make_the_relay_queue_megabytes() {
         if is_answer { Action::Drop } else { Action::Pass }
     });
     let offer = stranger.offer(&world, PAYEE, 1, 1);
-    let stale =
-        |version| ToRelay::Offer(Offer { bucket: (bucket, version), ..offer.clone() }.into());
-    let fitting = MAX_PHONE_FRAME_BYTES / codec::encode(&stale(1)).len();
-    stranger.say_all(&mut world, &Vec::from_iter((0..fitting as u64).map(|it| stale(it % 2))));
+    let stale = |(record, version): (&Forwarding, u64)| {
+        ToRelay::Offer(Offer { bucket: (record.bucket(), version), ..offer.clone() }.into())
+    };
+    // A bucket's number may take a byte more.
+    let fitting = MAX_PHONE_FRAME_BYTES / (codec::encode(&stale((&records[0], 1))).len() + 1);
+    let offers = records.iter().cycle().zip([0, 1].into_iter().cycle()).map(stale);
+    stranger.say_all(&mut world, &Vec::from_iter(offers.take(fitting)));
     world.run_for(1000);
     assert!(sent.get() <= MAX_PHONE_FRAME_BYTES, "one frame brings {} bytes", sent.get());
+}
+
+fn movers() -> impl Iterator<Item = SignKey> {
+    (0u32..).map(|number| Secret([7; 32]).derive("mover", &[&number.to_le_bytes()]).coin_key())
+}
+
+/// A bucket has as many records as a retired relay leaves in each. It can hold 512.
+#[test]
+fn one_frame_of_stale_offers_does_not_make_the_relay_queue_megabytes() {
+    let bucket = |key: &SignKey| Bucket::of(&key.public(), RelayId(0));
+    let first = bucket(&movers().next().unwrap());
+    assert_stale_offers_bring_no_more_than_a_frame(
+        movers().filter(|key| bucket(key) == first).take(50),
+    );
+}
+
+#[test]
+#[should_panic(expected = "one frame brings")]
+fn one_frame_of_stale_offers_does_not_fetch_the_records_of_hundreds_of_buckets() {
+    assert_stale_offers_bring_no_more_than_a_frame(movers().take(10_000));
 }
 
 /// The payee's relay is retired, and the payee moves to the third. Tells whether it is paid there.

@@ -153,6 +153,40 @@ fn a_lock_on_chain_is_opened_only_in_a_wake_that_begins_by_the_cutoff() {
     }
 }
 
+/// The lost phone had signed and not revealed. The new one may list the payment before it sleeps too.
+#[test]
+#[should_panic(expected = "Delivered { decided: 177 }")]
+fn a_restored_payee_opens_a_lock_on_chain_only_in_a_wake_that_begins_by_the_cutoff() {
+    for (has_listed, blocks_late) in [(false, 0), (true, 0), (false, 1), (true, 1), (false, 2)] {
+        let mut world = new_world(shape());
+        let expiry = hold(&mut world, PAYER, PAYEE, LONG);
+        world.wake(PAYEE);
+        lose(&mut world, DOWN, |it| matches!(it, ToPhone::Step(_)));
+        world.restore_from_seed(PAYEE);
+        if has_listed {
+            wait(&mut world, |world| shown!(world, PAYEE, Pending) == 1);
+        }
+        world.sleep(PAYEE);
+        world.run_to_height(cutoff(expiry) + blocks_late);
+        let is_paid = revealed_and_refunded(&mut world).1 == 0;
+        assert_eq!(is_paid, blocks_late == 0, "{has_listed}, {blocks_late}");
+    }
+}
+
+/// To cancel takes two round trips more than to reveal, and the relay closes at the deadline.
+#[test]
+#[should_panic(expected = "it loses its channel")]
+fn a_payee_that_wakes_just_past_the_cutoff_on_a_slow_link_cancels_its_claim_with_no_close() {
+    let mut world = new_world(shape());
+    let expiry = hold(&mut world, PAYER, PAYEE, SHORT);
+    sign_unheard(&mut world);
+    world.run_to_height(cutoff(expiry) + 1);
+    world.env.shape.phone_rtt_ms = 3000;
+    world.wake(PAYEE);
+    world.run_to_height(expiry);
+    assert_eq!(closers(&world), [], "it loses its channel");
+}
+
 #[test]
 fn a_claim_that_was_revealed_by_the_cutoff_is_finished_past_it() {
     let mut world = new_world(shape());

@@ -72,11 +72,7 @@ fn a_merchant_that_stays_awake_waits_at_most_half_a_round_trip_more() {
         shop.world.run_until_quiet();
         shop.sell(if gap_ms < 5000 { 40 } else { 3 }, gap_ms);
         let wait = shop.longest_wait();
-        // In the densest run, the last letters also wait for one of the 36 places.
-        assert!(
-            wait <= WAKING + 1 + u64::from(gap_ms == 30),
-            "{wait} halves, with a payment every {gap_ms} ms"
-        );
+        assert!(wait <= WAKING + 1, "{wait} halves, with a payment every {gap_ms} ms");
     }
 }
 

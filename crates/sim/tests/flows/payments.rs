@@ -150,7 +150,7 @@ fn a_merchant_back_from_a_nap_gets_three_locks_of_payments_in_five_round_trips()
         world.sleep(0);
     }
     // The first time, its link has yet to prove itself, as promise 3 needs on a narrow one.
-    assert_eq!(round_trips, [9, 5]);
+    assert_eq!(round_trips, [6, 5]);
     world.finish();
 }
 

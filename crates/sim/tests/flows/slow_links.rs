@@ -146,35 +146,56 @@ fn with_backlog(payments: usize, (rtt_ms, kbit_s): (u64, Option<u64>)) -> World 
     world
 }
 
-/// The table of docs/promises.md.
+fn assert_carries(link: (u64, Option<u64>), payments: usize) {
+    let mut world = with_backlog(payments, link);
+    let dials = count_dials(&mut world);
+    let wait_ms = wait_ms(&mut world, payments);
+    assert_eq!(dials.get(), 1, "{link:?}");
+    assert!(wait_ms <= 30_000, "{link:?} takes over 30 s: {wait_ms} ms");
+}
+
+/// The table of docs/promises.md, with the next test.
 #[test]
 fn each_link_carries_its_backlog_within_30_seconds_on_one_connection() {
     for (link, payments) in [
-        ((3000, Some(8)), 20),
-        ((2000, Some(8)), 36),
+        ((3000, Some(8)), 25),
+        ((2000, Some(8)), 40),
         ((100, Some(8)), 60),
-        ((3000, Some(64)), 40),
-        ((1000, Some(64)), 450),
+        ((3000, Some(64)), 150),
+        ((1000, Some(64)), 500),
         ((3000, None), 1000),
     ] {
-        let mut world = with_backlog(payments, link);
-        let dials = count_dials(&mut world);
-        let wait_ms = wait_ms(&mut world, payments);
-        assert!(wait_ms <= 30_000 && dials.get() == 1, "{link:?}: {wait_ms} ms, {dials:?}");
+        assert_carries(link, payments);
     }
 }
 
 #[test]
-fn each_short_wake_on_the_narrowest_link_collects_some_of_a_large_backlog() {
+#[should_panic(expected = "takes over 30 s: 31")]
+fn the_slowest_and_narrowest_link_carries_30_payments_within_30_seconds() {
+    assert_carries((3000, Some(8)), 30);
+}
+
+fn assert_each_wake_collects(wake_ms: u64) {
     let mut world = with_backlog(400, (2000, Some(8)));
     for _wake in 0..6 {
         let received = shown!(world, PAYEE, Received);
         world.wake(PAYEE);
-        world.run_for(26_000);
+        world.run_for(wake_ms);
         world.vanish(PAYEE);
-        assert!(shown!(world, PAYEE, Received) > received, "after {received}");
+        assert!(shown!(world, PAYEE, Received) > received, "a wake gets nothing after {received}");
         world.run_for(10_000);
     }
+}
+
+#[test]
+#[should_panic(expected = "a wake gets nothing after 0")]
+fn each_short_wake_on_the_narrowest_link_collects_some_of_a_large_backlog() {
+    assert_each_wake_collects(18_000);
+}
+
+#[test]
+fn each_wake_of_26_seconds_on_the_narrowest_link_collects_some_of_a_large_backlog() {
+    assert_each_wake_collects(26_000);
 }
 
 /// The relay's answer takes longer than a phone on a fast link would wait for it.

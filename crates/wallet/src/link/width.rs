@@ -4,8 +4,8 @@ use tallyfern_wire::limits::{MAX_ANNOUNCED_LETTERS, SMALL_FRAME_BYTES};
 
 /// So much may have come in one packet with the first frame.
 const PACKET_BYTES: usize = 1500;
-/// A shorter flight tells nothing.
-const LEAST_FLIGHT_BYTES: usize = 2500;
+/// A shorter flight tells nothing. A greeting that is full of the shortest letters must count.
+const LEAST_FLIGHT_BYTES: usize = 2300;
 const LETTER_BYTES: u64 = 128;
 /// A batch's letters may take this long. Claiming them takes about as long again.
 const BATCH_MS: u64 = 4000;
