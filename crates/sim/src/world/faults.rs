@@ -2,6 +2,10 @@
 
 use std::sync::Arc;
 
+use tallyfern_relay::Prefix;
+use tallyfern_replica::Batch;
+use tallyfern_replica::store::Store;
+
 use super::World;
 use crate::nodes::{ReplicaNode, TowerNode};
 use crate::{Actor, Input, Party};
@@ -127,6 +131,20 @@ impl World {
         } else if let Some(disks) = self.tower_disks.get_mut(&party) {
             disks.snapshot = disks.current.backup();
         }
+    }
+
+    /// Takes a table from a stopped replica's disk, as if a release without it had written that.
+    pub fn drop_table(&mut self, replica: Party, table: Prefix) {
+        let (state, store) = (self.replica_state(replica), &self.replica_disks[&replica].current);
+        let rows: Vec<_> =
+            state.scan(&[table as u8]).map(|row| row.expect("it is in memory").0).collect();
+        let mut batch = Batch::default();
+        for (key, _) in store.view().range(Vec::new(), vec![u8::MAX]).flatten() {
+            if rows.iter().any(|row| key.ends_with(row)) {
+                batch.delete(key.to_vec());
+            }
+        }
+        store.write(&batch, true).expect("it is in memory");
     }
 
     /// A paused party's inputs wait for it.

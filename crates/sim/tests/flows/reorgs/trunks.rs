@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use tallyfern_channel::Channel;
+use tallyfern_relay::Prefix;
 use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Action, Frame, Party, Shape, World};
 use tallyfern_wallet::Expiry;
@@ -152,9 +153,15 @@ fn a_claim_that_finds_no_tip_until_the_cutoff_lapses_for_the_refund_token() {
 /// The relays stay apart past the cutoff. The payer's gets a new leader before that, and its payer
 /// hears of the refund.
 fn refunded_while_apart() -> World {
+    refunded_after(|_| {})
+}
+
+/// `change` comes while the payer's relay is stopped.
+fn refunded_after(change: impl Fn(&mut World)) -> World {
     let (mut world, cutoff) = paid_on_a_lock_that_a_reorg_took_away();
     assert_eq!(world.wallet(0).balance().channel, BALANCE + AMOUNT);
     world.kill_relay(1);
+    change(&mut world);
     world.start_relay(1);
     world.run_to_height(cutoff + 2);
     world.sleep(0);
@@ -179,6 +186,17 @@ fn a_claim_on_a_lost_lock_that_comes_after_the_refund_lapses() {
     let mut world = refunded_while_apart();
     world.heal();
     assert_handed_back_once(&mut world);
+}
+
+/// 0.4.0 kept no note of the lost lock.
+#[test]
+#[should_panic(expected = "a refunded payment is received")]
+fn it_lapses_though_an_older_release_lost_the_lock() {
+    let mut world = refunded_after(|world| world.drop_table(Party::Replica(1, 0), Prefix::Doubts));
+    world.heal();
+    world.wake(0);
+    pass_blocks(&mut world, 10);
+    assert_eq!(shown!(world, 0, Received), 0, "a refunded payment is received");
 }
 
 #[test]
@@ -207,10 +225,10 @@ fn it_is_handed_back_once_though_its_payee_closes_as_it_signs_that() {
     assert_handed_back_once(&mut world);
 }
 
-#[test]
-fn a_claim_on_a_lost_lock_has_one_outcome_though_its_payee_moves() {
+/// The payee's relay has this status, and is still apart from the payer's at the refund.
+fn move_after_a_claim_on_a_lost_lock(status: RelayStatus) {
     let (mut world, cutoff) = paid_on_a_lock_that_a_reorg_took_away();
-    world.set_status(0, RelayStatus::Draining);
+    world.set_status(0, status);
     world.close(0).unwrap();
     world.wake(0);
     assert!(world.run_until(60_000, |world| world.wallet(0).relay().0 == 1));
@@ -221,6 +239,16 @@ fn a_claim_on_a_lost_lock_has_one_outcome_though_its_payee_moves() {
     pass_blocks(&mut world, 150);
     let shown = [shown!(world, 1, Delivered), shown!(world, 0, Received), shown!(world, 0, Lapsed)];
     assert!(matches!(shown, [1, 1, 0] | [0, 0, 1]), "delivered, received, lapsed: {shown:?}");
+}
+
+#[test]
+fn a_claim_on_a_lost_lock_has_one_outcome_though_its_payee_moves() {
+    move_after_a_claim_on_a_lost_lock(RelayStatus::Draining);
+}
+
+#[test]
+fn it_has_one_outcome_though_the_relay_that_it_leaves_is_retired() {
+    move_after_a_claim_on_a_lost_lock(RelayStatus::Retired);
 }
 
 #[test]
