@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use tallyfern_channel::ChannelKeys;
+use tallyfern_channel::tx::recoin;
 use tallyfern_relay::{Input, Relay};
 use tallyfern_replica::{Bytes, StateView};
 use tallyfern_sim::{Death, Disk, Party, RelayStore, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::channel::Coin;
 use tallyfern_wire::peer::Revoked;
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
 use tallyfern_wire::{ConnectionId, codec};
@@ -94,29 +96,66 @@ fn splices_of_one_channel_share_no_secret() {
     assert_ne!(first.state().revocation_hashes.host, second.state().revocation_hashes.host);
 }
 
-/// The relay's record of an open channel gets the seed that follows from its coin, or keeps its own.
-/// Tells whether the secret for its current state then halts the relay.
-fn is_halted_by_its_secret(has_coins_seed: bool) -> bool {
+#[derive(Clone, Copy, PartialEq)]
+enum Target {
+    OpenChannel,
+    DroppedAttempt,
+    /// A deep reorg has undone an earlier channel with the same coin.
+    ChannelAfterAVoidOne,
+    /// The same, and the relay has dropped that one's record, as it does after 60 days.
+    ChannelAfterABuriedOne,
+}
+
+fn open_a_channel_that_goes_void(world: &mut World) {
+    let (mut stranger, opened_at) = (Handset::new(world, 0, 0), world.height());
+    let txid = stranger.open(world, 1000, 0).unwrap().terms().funding.txid;
+    world.env.history.chain_is_harsh = true;
+    let undone = world.reorg_and_drop(world.height() - opened_at);
+    let inputs = &undone.iter().find(|tx| tx.compute_txid() == txid).unwrap().input;
+    let (outpoint, key) = (inputs.last().unwrap().previous_output, stranger.seed.coin_key());
+    let own = Coin { outpoint, amount: 1000, key: key.public() };
+    assert!(world.confirm_instead(recoin(&own, &key, &[], 1, 0).unwrap()));
+    pass_blocks(world, 3);
+}
+
+/// The relay's records get the seed that follows from their coin, as up to 0.4.0, or keep their own.
+/// Tells whether the secret for the target's current state then halts the relay.
+fn is_halted_by_its_secret(target: Target, has_coins_seed: bool) -> bool {
     let mut world = World::new(Shape { assures_room: false, ..shape(1) });
-    let mut stranger = Handset::new(&mut world, 0, 0);
+    if matches!(target, Target::ChannelAfterAVoidOne | Target::ChannelAfterABuriedOne) {
+        open_a_channel_that_goes_void(&mut world);
+    }
+    let mut stranger = Handset::new(&mut world, 1, 0);
     stranger.connect(&mut world, None);
     let (channel, funding) = stranger.ask_for_channel(&mut world, 0, 0).unwrap();
     let (tag, coin) = (channel.terms().tag(), codec::encode(&funding.input[0].previous_output));
-    world.env.chain.ledger.submit(funding).unwrap();
-    pass_blocks(&mut world, 3);
+    if target == Target::DroppedAttempt {
+        stranger.open(&mut world, 0, 0).unwrap();
+    } else {
+        world.env.chain.ledger.submit(funding).unwrap();
+        pass_blocks(&mut world, 3);
+    }
 
     let settings = world.relay_settings(0);
     let own = world.env.hosted(tag).unwrap().1.channel.keys().clone();
     let shared = ChannelKeys::new(settings.seed.derive("channel seed", &[&coin]));
     assert_eq!(own.signing_secret(), shared.signing_secret());
     let keys = if has_coins_seed { &shared } else { &own };
-    let (stored, wanted) = (codec::encode(&own), codec::encode(keys));
+    let all_keys = world.env.relay_stores[0].kept_channels().map(|it| it.channel.keys().clone());
+    let on_the_coin = all_keys.filter(|it| it.signing_secret() == own.signing_secret());
+    let on_the_coin: Vec<_> = on_the_coin.map(|it| codec::encode(&it)).collect();
+    assert_eq!(on_the_coin.len(), if target == Target::OpenChannel { 1 } else { 2 });
+    // A record with other keys is as good as none.
+    let is_kept =
+        |it: &&Vec<u8>| target != Target::ChannelAfterABuriedOne || **it == codec::encode(&own);
     let state = world.replica_state(RELAY);
     let pairs = state.scan(&[]).map(|pair| {
         pair.map(|(key, value)| {
             let mut value = value.to_vec();
-            if let Some(at) = value.windows(stored.len()).position(|it| it == stored) {
-                value[at..][..stored.len()].copy_from_slice(&wanted);
+            for stored in on_the_coin.iter().filter(|_| has_coins_seed).filter(is_kept) {
+                if let Some(at) = value.windows(stored.len()).position(|it| it == stored) {
+                    value[at..][..stored.len()].copy_from_slice(&codec::encode(&shared));
+                }
             }
             (key, Bytes::new(value))
         })
@@ -132,7 +171,24 @@ fn is_halted_by_its_secret(has_coins_seed: bool) -> bool {
 }
 
 #[test]
-fn a_secret_that_an_older_relay_derived_from_a_coin_proves_nothing() {
-    assert!(is_halted_by_its_secret(false));
-    assert!(!is_halted_by_its_secret(true));
+fn a_secret_that_another_channel_of_an_older_relay_may_have_shown_proves_nothing() {
+    for target in [Target::DroppedAttempt, Target::ChannelAfterAVoidOne] {
+        assert!(is_halted_by_its_secret(target, false));
+        assert!(!is_halted_by_its_secret(target, true));
+    }
+}
+
+#[test]
+fn the_secret_of_a_channel_from_an_older_relay_still_shows_old_disks_up() {
+    assert!(is_halted_by_its_secret(Target::OpenChannel, false));
+    assert!(is_halted_by_its_secret(Target::OpenChannel, true));
+}
+
+#[test]
+#[should_panic(expected = "a sound relay is halted")]
+fn a_secret_of_an_older_relays_void_channel_proves_nothing_once_that_is_forgotten() {
+    assert!(
+        !is_halted_by_its_secret(Target::ChannelAfterABuriedOne, true),
+        "a sound relay is halted"
+    );
 }
