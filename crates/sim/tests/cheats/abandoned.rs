@@ -1,10 +1,12 @@
 //! R24: what an abandoned relay says of its payments.
 
-use tallyfern_sim::{Disk, Party, RelayStore, World};
-use tallyfern_wallet::Event;
+use tallyfern_sim::{Action, Disk, Party, RelayStore, World};
+use tallyfern_wallet::{Event, Expiry, Order};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::phone::ToPhone;
 
+use crate::returns::move_payee;
 use crate::scene::*;
 
 const PAYEES_RELAY: Party = Party::Replica(1, 0);
@@ -35,12 +37,7 @@ fn abandon_after_a_claim(backup: Backup, liar: Option<Party>) -> World {
     visit(&mut world, PAYEE);
     assert_eq!(world.wallet(PAYEE).balance().channel, START + AMOUNT);
 
-    world.env.history.has_old_disks = true;
-    world.kill_relay(0);
-    world.remove_taps();
-    world.env.relay_stores[0] = RelayStore::default();
-    world.start(RELAY, Disk::Old);
-    world.run_for(5000);
+    roll_back(&mut world);
     if let Some(liar) = liar {
         world.rewrite((liar, RELAY), move |all| {
             if all.iter().any(|it| matches!(it, ToPeer::Witness(..))) {
@@ -49,11 +46,24 @@ fn abandon_after_a_claim(backup: Backup, liar: Option<Party>) -> World {
         });
     }
     world.delay(PAYEES_RELAY, RELAY, 100);
+    abandon(&mut world, &[PAYER, PAYEE]);
+    world
+}
+
+fn roll_back(world: &mut World) {
+    world.env.history.has_old_disks = true;
+    world.kill_relay(0);
+    world.remove_taps();
+    world.env.relay_stores[0] = RelayStore::default();
+    world.start(RELAY, Disk::Old);
+    world.run_for(5000);
+}
+
+fn abandon(world: &mut World, awake: &[usize]) {
     world.set_status(0, RelayStatus::Abandoned);
     world.run_for(5000);
-    [PAYER, PAYEE].into_iter().for_each(|phone| world.wake(phone));
+    awake.iter().for_each(|&phone| world.wake(phone));
     world.run_to_height(world.height() + 200);
-    world
 }
 
 fn is_refunded(world: &World) -> bool {
@@ -90,4 +100,53 @@ fn a_third_relay_cannot_have_an_abandoned_relay_refund_a_payment_that_is_in_no_r
 #[test]
 fn a_preimage_outweighs_an_earlier_report_that_a_payment_is_unclaimed() {
     abandon_in_mid_claim(Some(PAYEES_RELAY));
+}
+
+/// No relay has the preimage any more. The abandoned relay bears the loss.
+#[test]
+#[should_panic(expected = "it is both paid and refunded")]
+fn a_payees_relay_cannot_deny_a_claim_to_an_abandoned_relay() {
+    let world = abandon_after_a_claim(Backup::WithNoRecord, Some(PAYEES_RELAY));
+    assert!(shows(&world, PAYEE, is_received));
+    assert!(!is_refunded(&world), "it is both paid and refunded");
+}
+
+#[test]
+#[should_panic(expected = "the true report is not believed")]
+fn an_unclaimed_payment_in_no_record_is_refunded_though_its_invoice_names_an_earlier_relay() {
+    let mut world = World::new(shape(3));
+    let invoice = world.wallet(PAYEE).invoice();
+    move_payee(&mut world, 2);
+    world.set_status(0, RelayStatus::Serving);
+    world.run_for(5000);
+    world.snapshot(RELAY);
+    let expiry = Expiry::After(100);
+    let order = Order { id: 1, invoice, amount: AMOUNT, memo: String::new(), expiry };
+    world.with_wallet(PAYER, |wallet| wallet.pay(order)).unwrap();
+    visit(&mut world, PAYER);
+    assert!(shows(&world, PAYER, |it| matches!(it, Event::Saved { .. })));
+    roll_back(&mut world);
+    abandon(&mut world, &[PAYER]);
+    assert!(is_refunded(&world), "the true report is not believed");
+}
+
+/// A wallet of 0.4.0 can read no frame that has a report.
+#[test]
+fn an_older_wallet_hears_its_outcomes_beside_a_report() {
+    let mut world = World::new(shape(2));
+    let expiry = hold(&mut world, 100);
+    world.snapshot(RELAY);
+    let lifetime = expiry - world.height();
+    hold(&mut world, lifetime);
+    roll_back(&mut world);
+    world.tap(|frame, _| {
+        let is_report = |it: &ToPhone| matches!(it, ToPhone::ReportedUnclaimed(..));
+        if frame.to == Party::Phone(PAYER) && frame.messages().iter().any(is_report) {
+            frame.bytes.push(0x7f);
+        }
+        Action::Pass
+    });
+    abandon(&mut world, &[PAYER]);
+    assert!(is_refunded(&world), "the recorded payment has no outcome");
+    assert!(world.wallet(PAYER).is_settled(), "the other one never ends");
 }

@@ -12,7 +12,7 @@ const FIRST: Party = Party::Replica(1, 0);
 const SECOND: Party = Party::Replica(2, 0);
 
 /// Only `to` takes new phones.
-fn move_payee(world: &mut World, to: u16) {
+pub fn move_payee(world: &mut World, to: u16) {
     (0..3).for_each(|relay| world.set_status(relay, if relay == to { Serving } else { Draining }));
     world.wake(PAYEE);
     let has_moved = |world: &World| {
