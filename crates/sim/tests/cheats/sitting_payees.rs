@@ -15,7 +15,7 @@ use crate::scene::*;
 use crate::tools::spend;
 
 /// Takes any one item.
-fn open_script() -> ScriptBuf {
+pub fn open_script() -> ScriptBuf {
     Builder::new().push_opcode(OP_DROP).push_opcode(OP_PUSHNUM_1).into_script()
 }
 

@@ -1,11 +1,15 @@
 //! R24: all the disks of a relay go back in time.
 
+use std::sync::Arc;
+
 use bitcoin::OutPoint;
-use tallyfern_relay::Relay;
+use tallyfern_chain::ChainEvent;
+use tallyfern_relay::{Input, Relay};
 use tallyfern_sim::cheats::Job;
 use tallyfern_sim::{Action, Death, Disk, Party, RelayStore, Shape, World};
 use tallyfern_wallet::{Direction, Event, Expiry, OutgoingStage};
 use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::peer::{Revoked, ToPeer};
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
@@ -188,6 +192,39 @@ fn a_relay_that_nobody_answers_serves_nobody_until_one_does() {
         world.run_for(30_000);
         assert_eq!(told(&world), if matches!(disk, Disk::Old) { (1, 0, 0) } else { (2, 1, 0) });
     }
+}
+
+/// It goes on from its old disks until the payee wakes, and bears the loss.
+#[test]
+#[should_panic(expected = "a delivered payment is refunded")]
+fn a_witness_with_an_empty_disk_does_not_vouch_for_old_ones() {
+    let mut world = with_later_delivery(Shape { relays: 1, ..Shape::default() });
+    wipe_towers(&mut world);
+    roll_back(&mut world, Disk::Old);
+    world.run_to_height(world.height() + 70);
+    visit(&mut world, 0);
+    assert_eq!(shown!(world, 0, Refunded), 0, "a delivered payment is refunded");
+}
+
+#[test]
+fn a_relay_serves_at_once_only_if_the_directory_lists_no_witness() {
+    let mut world = World::new(Shape::default());
+    world.run_until_quiet();
+    let serves = |has_towers: bool, peer: RelayStatus| {
+        let mut settings = world.relay_settings(0);
+        let directory = Arc::make_mut(&mut settings.directory);
+        directory.relays[1].status = peer;
+        directory.towers.retain(|_| has_towers);
+        let state = world.replica_state(Party::Replica(0, 0));
+        let mut relay = Relay::load(settings, &state, 0).unwrap();
+        relay.take_over(None, Secret([1; 32]));
+        let height = relay.cursor().height;
+        relay.handle(0, Input::Chain(ChainEvent::AtTip { height }));
+        relay.poll(0);
+        !relay.status().is_unconfirmed
+    };
+    assert!(serves(false, RelayStatus::Retired) && serves(false, RelayStatus::Abandoned));
+    assert!(!serves(true, RelayStatus::Retired) && !serves(false, RelayStatus::Draining));
 }
 
 #[test]

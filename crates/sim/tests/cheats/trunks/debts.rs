@@ -106,8 +106,9 @@ fn a_repayment_that_is_not_in_the_published_state_is_made_on_the_next_trunk() {
     assert_eq!(paid, AMOUNT, "the payer has paid its relay, which must pass that on");
 }
 
-#[test]
-fn a_guest_that_brings_one_unit_to_each_trunk_cannot_take_all_its_hosts_funds() {
+/// The guest opens all the trunks that it can, and never uses them. Gives how many stand 2,000 blocks
+/// on, and the host's funds before and after.
+fn open_trunks_of_one_unit() -> (usize, Amount, Amount) {
     let (relay_funds, trunk_balance) = (Some(60_000_000), 5_000_000);
     let mut world = World::new(Shape { relay_funds, trunk_balance, ..shape(2) });
     world.run_to_height(world.height() + 10);
@@ -140,8 +141,20 @@ fn a_guest_that_brings_one_unit_to_each_trunk_cannot_take_all_its_hosts_funds() 
     }
     pass_blocks(&mut world, 2000);
     let standing = opened.iter().filter(|&&it| spender(&world, it).is_none()).count();
-    let left = purse(&world);
+    (standing, before, purse(&world))
+}
+
+#[test]
+fn a_guest_that_brings_one_unit_to_each_trunk_cannot_take_all_its_hosts_funds() {
+    let (standing, before, left) = open_trunks_of_one_unit();
     assert!(left > before / 4, "{standing} trunks stand, and leave {left} of {before}");
+}
+
+#[test]
+#[should_panic(expected = "unused trunks still tie up")]
+fn a_host_gets_its_reserves_back_from_trunks_that_are_never_used() {
+    let (standing, before, left) = open_trunks_of_one_unit();
+    assert_eq!(standing, 0, "unused trunks still tie up {}", before - left);
 }
 
 /// The payee wakes, and sleeps again without having seen the draft of its claim.

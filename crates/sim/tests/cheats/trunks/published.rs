@@ -16,6 +16,7 @@ use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::{Amount, Height, PaymentHash, RefundToken, codec};
 
 use crate::scene::*;
+use crate::sitting_payees::open_script;
 use crate::tools::spend;
 
 const HOST: Party = RELAY;
@@ -107,6 +108,26 @@ fn a_payer_that_shows_its_own_preimage_cannot_have_an_unpaid_payment_called_deli
     tx.input[0].witness = Witness::from_slice(&[&waiver[..], &preimage.0, &script]);
     tx.output.push(TxOut { value: bitcoin::Amount::ZERO, script_pubkey: ScriptBuf::new_p2a() });
     assert!(world.confirm_instead(tx));
+    assert_paid_if_delivered(world, expiry);
+}
+
+/// It needs no waiver, as a spend of any coin can show a preimage.
+#[test]
+#[should_panic(expected = "it is delivered, and its payee is not paid")]
+fn a_payer_that_shows_its_preimage_before_the_recall_cannot_have_it_called_delivered() {
+    let (mut world, script) = (World::new(shape(2)), open_script());
+    let coin = world.env.chain.ledger.fund(script.to_p2wsh(), 1000).unwrap();
+    let (_, expiry) = publish_lock(&mut world);
+    let (preimage, own) = (payment_secret(&world, PAYER, 0).preimage(), outside_key("the payer's"));
+    let shown = spend(coin, &[&preimage.0, script.as_bytes()], &own, 700);
+    world.env.chain.ledger.submit(shown).unwrap();
+    pass_blocks(&mut world, 3);
+    world.set_status(1, RelayStatus::Retired);
+    world.wake(PAYEE);
+    assert_paid_if_delivered(world, expiry);
+}
+
+fn assert_paid_if_delivered(mut world: World, expiry: Height) {
     world.run_for(30_000);
     outwait(&mut world, expiry);
     visit(&mut world, PAYER);
