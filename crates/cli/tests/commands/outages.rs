@@ -127,3 +127,18 @@ fn a_restored_payers_close_ends_once_its_tiny_holds_are_delivered() {
     assert_eq!(report["delivered"], 60);
     assert_eq!(report["drain_gave_up"], Value::Null, "the wallet stays closing");
 }
+
+#[test]
+fn control_a_payee_is_paid_though_leaders_lose_what_they_can_spare() {
+    assert_paid_though_leaders_lose(&["tower-0"]);
+}
+
+#[test]
+fn control_relays_that_are_100_ms_apart_get_a_new_link() {
+    assert_paid_despite(apart(&["relay-0", "relay-1"], 100));
+}
+
+#[test]
+fn control_a_phone_on_a_narrow_link_is_paid() {
+    assert_paid_on_a_narrow_link(1, 0);
+}
