@@ -47,9 +47,10 @@ impl Wallet {
 
     /// Any relay can say that it never paid. That is a refund only from the payee's own.
     pub(crate) fn on_report(&mut self, by: RelayId, hash: PaymentHash, expiry: Height) {
-        let is_payees = self.outgoing.get(&hash).is_some_and(|sent| {
-            sent.payee.is_some_and(|payee| payee.relay == by) && sent.face.expiry == expiry
-        });
+        let is_payees = self
+            .outgoing
+            .get(&hash)
+            .is_some_and(|sent| sent.payees_relay() == Some(by) && sent.face.expiry == expiry);
         if is_payees {
             self.on_outcome(Outcome { ending: Ending::Refunded(hash), decided: expiry });
         }

@@ -112,7 +112,6 @@ fn a_payees_relay_cannot_deny_a_claim_to_an_abandoned_relay() {
 }
 
 #[test]
-#[should_panic(expected = "the true report is not believed")]
 fn an_unclaimed_payment_in_no_record_is_refunded_though_its_invoice_names_an_earlier_relay() {
     let mut world = World::new(shape(3));
     let invoice = world.wallet(PAYEE).invoice();

@@ -101,6 +101,7 @@ impl Wallet {
             return Err(Rejection::TooManyHolds);
         }
         let (payee_relay, bucket) = lookups.find(&payee);
+        self.outgoing.note_payees_relay(&hash, payee_relay);
         let sent = self.outgoing.fix_expiry(&hash, height);
         let (face, fee, note) =
             (sent.face, sent.fee, Note { refund_hash, memo: sent.memo.clone() });

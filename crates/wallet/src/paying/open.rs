@@ -7,7 +7,7 @@ use std::ops::Deref;
 use tallyfern_wire::invoice::Payee;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::{Ending, Outcome, Rejection};
-use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, StateNumber, deadlines};
+use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RelayId, StateNumber, deadlines};
 
 use super::record::{Expiry, Origin, Outgoing, OutgoingStage, Sealing};
 use crate::account::Line;
@@ -103,6 +103,15 @@ impl OutgoingPayments {
             Expiry::At(expiry) => expiry.max(1),
         };
         sent
+    }
+
+    /// An offer in a hello goes by the invoice alone, so that undoes nothing.
+    pub(super) fn note_payees_relay(&mut self, hash: &PaymentHash, relay: RelayId) {
+        let sent = self.selected(hash);
+        let has_moved = sent.payee.is_some_and(|payee| payee.relay != relay);
+        if let Some(sealing) = sent.sealing().filter(|_| has_moved) {
+            sent.origin = Origin::Redirected(sealing, relay);
+        }
     }
 
     #[must_use]

@@ -7,7 +7,7 @@ use tallyfern_wire::crypto::{Secret, digest};
 use tallyfern_wire::invoice::Payee;
 use tallyfern_wire::payment::{Face, PaymentSecret};
 use tallyfern_wire::phone::{Ending, Outcome, Rejection};
-use tallyfern_wire::{Amount, Height, StateNumber};
+use tallyfern_wire::{Amount, Height, RelayId, StateNumber};
 
 use crate::account::Line;
 use crate::invariants::{Broken, holds};
@@ -49,6 +49,8 @@ pub(crate) enum Origin {
     UnmarkedLabel,
     Order(Sealing),
     Label(PayeeMark),
+    /// An order that was offered for this relay, as its payee had left the invoice's.
+    Redirected(Sealing, RelayId),
 }
 
 /// Tells a payee from others, at whichever relay it is.
@@ -101,7 +103,18 @@ impl Outgoing {
     }
 
     pub(crate) fn sealing(&self) -> Option<Sealing> {
-        if let Origin::Order(sealing) = self.origin { Some(sealing) } else { None }
+        match self.origin {
+            Origin::Order(sealing) | Origin::Redirected(sealing, _) => Some(sealing),
+            Origin::UnmarkedLabel | Origin::Label(_) => None,
+        }
+    }
+
+    /// Where its notice went first.
+    pub(crate) fn payees_relay(&self) -> Option<RelayId> {
+        match self.origin {
+            Origin::Redirected(_, relay) => Some(relay),
+            _ => self.payee.map(|payee| payee.relay),
+        }
     }
 
     pub(crate) fn hold(&self) -> Lock {
