@@ -14,6 +14,7 @@ use tallyfern_wire::tower::Ticket;
 
 use crate::scene::*;
 use crate::splices::signed_funding;
+use crate::tools::in_mempool;
 
 const PHONE: Party = Party::Phone(PAYER);
 const GUEST: Party = Party::Replica(1, 0);
@@ -43,7 +44,10 @@ fn a_guest_signs_no_trunk_whose_host_names_the_guests_own_coins() {
 
 /// The first relay signs the payer's next channel with a coin that is not on the chain.
 fn fund_with_no_coin(world: &mut World) {
-    let lost = bitcoin::OutPoint { vout: 9, ..Default::default() };
+    fund_with(world, bitcoin::OutPoint { vout: 9, ..Default::default() });
+}
+
+fn fund_with(world: &mut World, lost: bitcoin::OutPoint) {
     let old = world.wallet(PAYER).channel().map(|_| world.hosted_channel(PAYER));
     let seed = world.env.shape.seed_of(RELAY);
     let keys = ChannelKeys::new(seed);
@@ -115,6 +119,35 @@ fn a_funding_that_never_confirms_is_cancelled_only_once_and_its_coins_can_be_wit
     world.leave(PAYER).unwrap();
     wait(&mut world, |world| world.wallet(PAYER).is_settled());
     assert_eq!(at_bank(&world), START - fees - SPLICE_FEE);
+}
+
+/// What a cancellation has replaced can still be mined.
+#[test]
+fn a_funding_that_beats_its_cancellation_costs_the_wallet_only_fees() {
+    let mut world = World::without_channels(shape(2));
+    let grant = [(world.env.shape.seed_of(RELAY).coin_key().public(), START)];
+    let late = world.ledger().clone().faucet_once([1; 32], &grant).unwrap()[0].outpoint;
+    world.open(PAYER);
+    fund_with(&mut world, late);
+    let find = |world: &World| {
+        let mut offered = world.env.history.broadcasts.values();
+        offered.find(|tx| tx.input.iter().any(|it| it.previous_output == late)).cloned()
+    };
+    wait(&mut world, |world| find(world).is_some());
+    let funding = find(&world).unwrap();
+    let own = funding.input.iter().map(|it| it.previous_output).find(|&it| it != late).unwrap();
+    wait(&mut world, |world| in_mempool(world, own).is_some());
+    world.env.chain.ledger.faucet_once([1; 32], &grant).unwrap();
+    world.env.chain.ledger.force(funding.clone()).unwrap();
+    pass_blocks(&mut world, 40);
+    assert_eq!(spender(&world, own), Some(funding));
+    assert_eq!(worth(&world, PAYER), START);
+
+    // Its relay serves nobody there.
+    world.close(PAYER).unwrap();
+    pass_blocks(&mut world, 40 + u32::from(WINDOW));
+    assert_opens_elsewhere(&mut world);
+    assert!(world.wallet(PAYER).chain_fees() < 2 * SWEEPS);
 }
 
 #[test]
