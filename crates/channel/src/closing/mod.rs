@@ -84,7 +84,7 @@ pub struct Backing<'a> {
     /// Only a child spends more than the first.
     pub coins: Vec<FeeCoin<'a>>,
     /// What it costs to replace a rival that lingers in the mempool. A race pays that up to its
-    /// stake, so a pin that is left standing costs its maker more than it wins.
+    /// stake, as a dearer pin costs more to buy out than to lose to.
     pub pin: Amount,
 }
 

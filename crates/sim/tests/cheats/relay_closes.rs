@@ -58,16 +58,26 @@ fn pin_a_claim(
     wait(&mut world, |world| is_spent(world, &channel));
     world.flood(30, 8.0);
     meanwhile(&mut world);
-    let claim = Job::new(&channel).knowing(&[preimage]).commitment(world.ledger());
-    let (key, outpoint) = (channel.keys().signer(), OutPoint::new(claim.compute_txid(), 0));
-    let coin = Coin { outpoint, amount: claim.output[0].value.to_sat(), key: key.public() };
-    let child = recoin(&coin, key, &vec![1; outputs], rate, 0).unwrap();
-    world.env.chain.ledger.submit_package(vec![claim, child]).unwrap();
+    let outpoint = submit_a_pinned_claim(&mut world, (&channel, preimage), (outputs, rate));
     outwait(&mut world, expiry);
     visit(&mut world, PAYER);
     let is_refunded = world.wallet(PAYER).balance().spendable == START;
     let is_paid = world.ledger().height_of(outpoint.txid).is_some();
     assert!(is_refunded != is_paid, "refunded: {is_refunded}, paid: {is_paid}");
+}
+
+/// Gives the claim's output.
+fn submit_a_pinned_claim(
+    world: &mut World,
+    (channel, preimage): (&Channel, Preimage),
+    (outputs, rate): (usize, Amount),
+) -> OutPoint {
+    let claim = Job::new(channel).knowing(&[preimage]).commitment(world.ledger());
+    let (key, outpoint) = (channel.keys().signer(), OutPoint::new(claim.compute_txid(), 0));
+    let coin = Coin { outpoint, amount: claim.output[0].value.to_sat(), key: key.public() };
+    let child = recoin(&coin, key, &vec![1; outputs], rate, 0).unwrap();
+    world.env.chain.ledger.submit_package(vec![claim, child]).unwrap();
+    outpoint
 }
 
 #[test]
@@ -121,6 +131,21 @@ fn pin_commitments(world: &mut World, channels: &[&Channel], (outputs, fee): (us
     child.output = vec![child.output[0].clone(); outputs];
     package.push(child);
     world.env.chain.ledger.submit_package(package).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "two pins have cost")]
+fn pins_on_a_commitment_and_then_on_its_lock_cost_no_more_than_the_lock() {
+    let mut world = World::new(Shape { relay_funds: Some(60 * START), ..shape(1) });
+    let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
+    world.run_to_height(channel.state().claims[0].payee_deadline() - 1);
+    let before = purse(&world) + channel.terms().capacity - START;
+    pin_commitments(&mut world, &[&channel], (1000, 172_000));
+    wait(&mut world, |world| is_spent(world, &channel));
+    submit_a_pinned_claim(&mut world, (&channel, preimage), (1000, 4));
+    outwait(&mut world, expiry);
+    let lost = before - purse(&world);
+    assert!(lost <= AMOUNT + 20_000, "two pins have cost {lost}");
 }
 
 /// Two payees sit on a claim lock each, and share a pin of this price.
@@ -318,7 +343,7 @@ fn a_retired_relay_closes_a_channel_whose_phone_said_closing_and_never_published
 fn a_split_of_tiny_holds_costs_the_relay_no_more_than_its_reserve() {
     const HOLDS: usize = 4000;
     const BROUGHT: Amount = SMALL_HOLD * HOLDS as Amount;
-    let mut world = world();
+    let mut world = World::new(Shape { relay_funds: Some(60 * START), ..shape(1) });
     let mut payer = Handset::new(&mut world, 0, 0);
     let mut channel = payer.open(&mut world, BROUGHT, 0).unwrap();
     let expiry = world.height() + 60;

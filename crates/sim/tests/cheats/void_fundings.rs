@@ -31,6 +31,11 @@ fn undo_funding(world: &mut World, channel: &Channel) -> Transaction {
 /// The payee's funding is undone, and a rival is in the next blocks. A reorg of so many blocks may put
 /// the funding back. Gives what the payee gets on chain beyond what it brought.
 fn gain_in_void_channel(comes_back: bool, blocks: u32) -> Amount {
+    gain_after_a_reorg(comes_back, blocks, blocks > 1)
+}
+
+/// Unless the funding is back `at_once`, the relay sees a tip without it.
+fn gain_after_a_reorg(comes_back: bool, blocks: u32, at_once: bool) -> Amount {
     let mut world = world();
     hold(&mut world, FAR);
     visit(&mut world, PAYEE);
@@ -43,8 +48,7 @@ fn gain_in_void_channel(comes_back: bool, blocks: u32) -> Amount {
     if comes_back {
         world.reorg_and_drop(blocks);
         assert!(world.confirm_instead(funding));
-        // Amends that are in a mempool cannot be called back.
-        world.mine(u32::from(blocks > 1));
+        world.mine(at_once.into());
         pass_blocks(&mut world, 3);
         // So that the channel is closed, even if it was never given up.
         world.set_status(world.env.shape.relay_of(PAYEE), RelayStatus::Retired);
@@ -66,6 +70,13 @@ fn a_payee_gets_its_gain_once_if_its_funding_is_back_in_the_next_block() {
 #[test]
 fn amends_that_a_reorg_has_undone_are_not_offered_beside_the_funding() {
     assert_eq!(gain_in_void_channel(true, 4), AMOUNT);
+}
+
+/// The rival had the relay's only coin of the funding, so the amends are no rival of that.
+#[test]
+#[should_panic(expected = "left: 400000")]
+fn amends_that_are_offered_again_before_the_funding_is_back_are_not_paid_beside_it() {
+    assert_eq!(gain_after_a_reorg(true, 4, false), AMOUNT);
 }
 
 /// A phone whose coin comes from a transaction that only it has. Gives that too.
