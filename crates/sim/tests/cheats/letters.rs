@@ -271,27 +271,49 @@ fn a_peer_that_answers_no_release_cannot_hide_a_payment_from_another() {
     assert!(is_paid_behind_a_liars(true), "it is not paid in two minutes of coverage");
 }
 
-#[test]
-#[should_panic(expected = "are left, with nothing held for anybody")]
-fn a_made_up_letter_does_not_put_all_of_a_relays_funds_into_a_strangers_channel() {
+/// So many strangers each get a made-up letter for this many tenths of the relay's funds, and take the
+/// top-up. With `restarts`, each meets a new leader.
+fn top_strangers_up(strangers: u32, tenths: Amount, restarts: bool) {
     let (relay_funds, trunk_balance) = (Some(60_000_000), 5_000_000);
     let mut world =
         World::new(Shape { relay_funds, trunk_balance, assures_room: false, ..shape(2) });
-    let mut stranger = Handset::new(&mut world, 0, 0);
-    let channel = stranger.open(&mut world, 0, 0).unwrap();
+    let open = |number| {
+        let mut stranger = Handset::new(&mut world, number as usize, 0);
+        let channel = stranger.open(&mut world, 0, 0).unwrap();
+        (number, stranger, channel)
+    };
+    let strangers: Vec<_> = (0..strangers).map(open).collect();
     world.run_to_height(world.height() + 10);
-    let (before, invoice) =
-        (purse(&world), Invoice::new(&world.env.directory, RelayId(0), &stranger.seed));
-    let letter = made_up(&world, &invoice, 0, before / 10 * 8, world.height() + 40);
-    assert!(say(&mut world.env, PAYEES_RELAY, RELAY, &letter));
-    let letter = stranger.expect(&mut world, |it| matches!(it, ToPhone::Letter(_)));
-    let ToPhone::Letter(letter) = letter else { unreachable!() };
-    let release = Release { hash: letter.face.hash, token: ReleaseToken([0; 32]) };
-    stranger.say(&mut world, ToRelay::Release(release));
-    let (_, splice) = stranger.ask_for_splice(&mut world, &channel);
-    world.env.chain.ledger.submit(splice).unwrap();
-    stranger.hang_up(&mut world);
+    let before = purse(&world);
+    for (number, mut stranger, channel) in strangers {
+        if restarts {
+            world.kill_relay(0);
+            world.start_relay(0);
+            world.run_for(10_000);
+            stranger.connect(&mut world, Some(&channel));
+        }
+        let invoice = Invoice::new(&world.env.directory, RelayId(0), &stranger.seed);
+        let letter = made_up(&world, &invoice, number, before / 10 * tenths, world.height() + 40);
+        assert!(say(&mut world.env, PAYEES_RELAY, RELAY, &letter));
+        let letter = stranger.expect(&mut world, |it| matches!(it, ToPhone::Letter(_)));
+        let ToPhone::Letter(letter) = letter else { unreachable!() };
+        let release = Release { hash: letter.face.hash, token: ReleaseToken([0; 32]) };
+        stranger.say(&mut world, ToRelay::Release(release));
+        let (_, splice) = stranger.ask_for_splice(&mut world, &channel);
+        world.env.chain.ledger.submit(splice).unwrap();
+        stranger.hang_up(&mut world);
+    }
     pass_blocks(&mut world, 300);
     let left = purse(&world);
     assert!(left > before / 2, "{left} of {before} are left, with nothing held for anybody");
+}
+
+#[test]
+fn a_made_up_letter_does_not_put_all_of_a_relays_funds_into_a_strangers_channel() {
+    top_strangers_up(1, 8, false);
+}
+
+#[test]
+fn made_up_letters_for_many_strangers_share_one_bound_across_a_restart() {
+    top_strangers_up(10, 1, true);
 }
