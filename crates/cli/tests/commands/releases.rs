@@ -10,6 +10,7 @@ use bitcoin::absolute::LockTime;
 use bitcoin::hashes::Hash;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::{Amount, OutPoint, TapSighashType, Transaction, TxIn, TxOut};
+use rustix::process::Signal;
 use serde_json::Value;
 use tallyfern_lab::cluster::Cluster;
 use tallyfern_lab::thief::{Loot, Theft};
@@ -18,6 +19,7 @@ use tallyfern_wallet::phone::{FolderKeystore, Keystore, Store};
 use tallyfern_wire::chain::{coin_script, is_commitment};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::{Secret, SignKey, sha256};
+use tallyfern_wire::deadlines::claim_cutoff;
 use tallyfern_wire::{RelayId, codec};
 
 use crate::rig::{MARKS, Shell, eventually};
@@ -351,6 +353,47 @@ async fn payees_of_a_release_that_sleep_past_their_deadline_are_paid_on_chain() 
         assert!(shell.first_tx(deadline + 400, is_commitment).await.is_some());
         network.assert_payees_are_paid(5000);
     }
+}
+
+/// Each `payee-*` has 50,000 coming, which it has neither released nor revealed. Their relay has
+/// four locks: in a draft that was signed, in one that was not, or in none.
+fn with_locks_in_advance() -> Network {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases/advances");
+    let network = Network::unpack(&folder.join("0.4.0.tar.xz"));
+    network.each("payee-", |name| assert!(network.shell.payments(name).is_empty(), "{name}"));
+    network
+}
+
+#[tokio::test]
+async fn locks_that_a_release_took_in_advance_pay_payees_that_wake_by_the_cutoff() {
+    let network = with_locks_in_advance();
+    let (shell, _up) = (&network.shell, network.shell.up(""));
+    shell.control().set_block_ms(None).await.unwrap();
+    network.assert_payees_are_paid(0);
+    assert_eq!(shell.force_closes().await, 0);
+}
+
+#[tokio::test]
+async fn locks_that_a_release_took_in_advance_pay_nobody_past_the_cutoff() {
+    let network = with_locks_in_advance();
+    let shell = &network.shell;
+    let channels = Vec::from_iter(network.wallets("payee-").iter().map(|it| shell.channel(it)));
+    let signed = channels.iter().flat_map(|channel| &channel.newest_state().claims);
+    // The last payment is among those that were signed for.
+    let cutoff = signed.map(|claim| claim_cutoff(claim.timeout)).max().unwrap();
+    let mut chain = shell.start_with_progress("chain --config tallyfern-data/config/chain.toml");
+    chain.read_until("listening");
+    shell.control().set_block_ms(None).await.unwrap();
+    shell.control().mine(cutoff + 1 - shell.chain().tip().await.unwrap().height).await.unwrap();
+    chain.stop(Signal::TERM);
+
+    let _up = shell.up("");
+    // A slow start may reach the locks' deadline, and a closing channel's sync does not end.
+    network.each("payee-", |name| drop(shell.feed(&format!("wallet sync -w {name}"), "")));
+    shell.control().set_block_ms(Some(200)).await.unwrap();
+    shell.sync_until("payer", |it| it["spendable"] == 1_000_000);
+    assert!(shell.statuses("payer").iter().all(|it| it == "refunded"));
+    network.each("payee-", |name| assert!(shell.payments(name).is_empty(), "{name}"));
 }
 
 /// Spends the commitment's anchor at the least rate, and so costs about 20,000 to replace.
