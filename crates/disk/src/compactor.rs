@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use fjall::{AbstractTree, Database, Keyspace};
 
-use crate::Fault;
 use crate::versions::Versions;
+use crate::{Fault, lists};
 
 /// Each run in the first level slows reads, so writers must not outrun the compactions.
 const MAX_RUNS: usize = 36;
@@ -124,6 +124,7 @@ impl Shared {
         let is_alone = || self.database.active_compactions() == 0;
         let (before, was_alone) = (version(), is_alone());
         if was_alone {
+            lists::check_in_step(keyspace)?;
             let oldest_seen = self.database.supervisor.snapshot_tracker.get_seqno_safe_to_gc();
             let strategy = keyspace.config.compaction_strategy.clone();
             keyspace.tree.compact(strategy, oldest_seen).map_err(fjall::Error::from)?;

@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use fjall::{AbstractTree, Keyspace};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Fault, changed, entries, scrub, unreadable};
@@ -40,15 +41,30 @@ pub(crate) fn has_tables(keyspace: &Path) -> io::Result<bool> {
 
 /// Other files among the tables are left over from a crash, and may be torn.
 pub(crate) fn listed_tables(keyspace: &Path) -> Result<Vec<Listed>, Fault> {
-    let current = keyspace.join("current");
-    if !current.exists() {
+    if !keyspace.join("current").exists() {
         // Its making may have been cut short, but then it has no tables.
         return if has_tables(keyspace)? { Err(changed(keyspace)) } else { Ok(Vec::new()) };
     }
+    let (number, checksum) = list_in_force(keyspace)?;
+    let list = keyspace.join(format!("v{number}"));
+    read_list(&list, &checksum, &keyspace.join("tables")).map_err(|cause| unreadable(&list, cause))
+}
+
+/// Call it before any change of the tables. After an error fjall may not know that its last list
+/// came into force, and would write the next one over it.
+pub(crate) fn check_in_step(keyspace: &Keyspace) -> Result<(), Fault> {
+    let between_changes = keyspace.tree.get_version_history_lock();
+    let (in_force, _) = list_in_force(keyspace.path())?;
+    drop(between_changes);
+    if in_force <= keyspace.tree.current_version().id() { Ok(()) } else { Err(Fault::Poisoned) }
+}
+
+/// Its number and its checksum.
+fn list_in_force(keyspace: &Path) -> Result<(u64, Vec<u8>), Fault> {
+    let current = keyspace.join("current");
     let bytes = fs::read(&current).map_err(|cause| unreadable(&current, cause))?;
     let (number, checksum) = bytes.split_first_chunk().ok_or_else(|| changed(&current))?;
-    let list = keyspace.join(format!("v{}", u64::from_le_bytes(*number)));
-    read_list(&list, checksum, &keyspace.join("tables")).map_err(|cause| unreadable(&list, cause))
+    Ok((u64::from_le_bytes(*number), checksum.into()))
 }
 
 fn read_list(list: &Path, checksum: &[u8], tables: &Path) -> io::Result<Vec<Listed>> {

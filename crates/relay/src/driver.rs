@@ -263,7 +263,7 @@ impl Driver {
                     let cursor = Sentry::committed_cursor(&state)?;
                     if last_cursor.replace(cursor) != Some(cursor) {
                         sentry = None;
-                    } else if sentry.is_none() {
+                    } else if sentry.as_ref().map_or(Ok(true), |(it, _)| it.is_outdated(&state))? {
                         tracing::warn!(cursor.height, "no block is being committed, so this replica watches for breaches itself");
                         sentry = Some((Sentry::load(self.settings.clone(), &state)?, self.chain.follow(Some(cursor))));
                     }

@@ -12,7 +12,12 @@ use crate::{Input, LoadError, Output, Prefix, Relay, Settings};
 /// A relay's logic on a replica's own copy of the records, which may be old. It writes nothing and
 /// broadcasts only penalties, which are right however old the copy is. They are also right if it is too
 /// new, so it has all of the replica's log: the last revocations may not have been applied.
-pub struct Sentry(Relay);
+pub struct Sentry {
+    relay: Relay,
+    log_end: (u64, u64),
+    first_block: Cursor,
+    has_reached_later_tip: bool,
+}
 
 impl Sentry {
     /// The last block that the relay has written to this replica.
@@ -34,16 +39,25 @@ impl Sentry {
         let copy = StateView::of_pairs(whole.into_iter().flatten().chain(mail))?;
         let mut relay = Relay::load(settings, &copy, 0)?;
         relay.is_sentry = true;
-        Ok(Self(relay))
+        let (log_end, first_block) = (state.log_end()?, relay.cursor());
+        Ok(Self { relay, log_end, first_block, has_reached_later_tip: false })
+    }
+
+    /// Whether to load it again: the relay goes on committing revocations while it sees no blocks.
+    /// That can wait for as long as the sentry sees none either.
+    pub fn is_outdated(&self, state: &StateView) -> Result<bool, LoadError> {
+        Ok(self.has_reached_later_tip && state.log_end()? != self.log_end)
     }
 
     /// Takes the chain from `committed_cursor` on, and gives the packages to broadcast.
     pub fn watch(&mut self, event: ChainEvent, fee_rate: Amount) -> Vec<Vec<Transaction>> {
-        self.0.handle(0, Input::FeeRate(fee_rate));
-        self.0.handle(0, Input::Chain(event));
+        self.has_reached_later_tip |=
+            matches!(event, ChainEvent::AtTip { .. }) && self.relay.cursor() != self.first_block;
+        self.relay.handle(0, Input::FeeRate(fee_rate));
+        self.relay.handle(0, Input::Chain(event));
         let mut packages = Vec::new();
         loop {
-            let turn = self.0.poll(0);
+            let turn = self.relay.poll(0);
             for output in turn.after_commit {
                 if let Output::Broadcast(more) = output {
                     packages.extend(more);

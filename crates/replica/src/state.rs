@@ -30,6 +30,11 @@ impl StateView {
         Ok(self.header()?.applied.term)
     }
 
+    /// The term and index of the last entry in the replica's log.
+    pub fn log_end(&self) -> Result<(u64, u64), Error> {
+        self.header().map(|header| (header.last.term, header.last.index))
+    }
+
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Error> {
         if key.len() > MAX_KEY_BYTES {
             return Ok(None);

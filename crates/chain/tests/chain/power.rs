@@ -74,3 +74,14 @@ async fn the_chain_starts_whichever_page_its_last_write_lacks() {
     assert!(Server::start(config("changed")).await.is_err());
     assert!(fs::read(journal("changed")).unwrap() == found);
 }
+
+/// fjall makes this file first, and cannot make it twice.
+#[tokio::test]
+#[should_panic(expected = "its half-made store is in the way")]
+async fn the_chain_starts_after_a_kill_in_its_first_start() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::create_dir_all(folder.path().join("ledger/keyspaces")).unwrap();
+    fs::write(folder.path().join("ledger/0.jnl"), []).unwrap();
+    let started = Server::start(Config::new("127.0.0.1:0", folder.path())).await;
+    started.expect("its half-made store is in the way").stop().await;
+}

@@ -1,10 +1,12 @@
-//! A store of two keyspaces that writes until its power is cut.
+//! A store of two keyspaces under the power-cut rig.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
+use std::{env, fs, thread};
 
-use tallyfern_disk::LoggedStore;
+use tallyfern_disk::{Batch, LoggedStore};
 
 use crate::steps::{Steps, setting};
 use crate::{contents, tables};
@@ -17,7 +19,7 @@ fn worker() {
     let store = LoggedStore::open(tables(&folder).unwrap(), save_at_bytes).unwrap();
     store.reread_log(None).and(store.tables().scrub().whole_pass()).unwrap();
     let mut steps = Steps::resume(&contents(&store.view()), 12_000);
-    std::thread::scope(|scope| {
+    thread::scope(|scope| {
         // As a tower's chores do.
         let ((_writing, stop), store) = (mpsc::channel::<()>(), &store);
         let pause = || Duration::from_millis(rand::random_range(0..400));
@@ -31,13 +33,84 @@ fn worker() {
         loop {
             let sync = rand::random_bool(0.7);
             if let Err(fault) = store.write(&steps.next(), sync) {
-                return println!("refused: {fault:?}");
+                println!("refused: {fault:?}");
+                // With the store open, as a kill just then would leave it.
+                std::process::exit(3);
             } else if sync {
                 println!("ack {} {}", steps.last, steps.life);
             }
         }
     });
-    // A node also closes its store before it exits.
-    drop(store);
-    std::process::exit(3);
+}
+
+/// Runs the current test again under the rig's shim, where it calls `test` with its folder.
+fn under_the_shim(test: impl FnOnce(&Path)) {
+    if let Some(folder) = env::var_os("POWER_DIR") {
+        test(folder.as_ref());
+        std::process::exit(0);
+    }
+    let run = |command: &mut Command| {
+        let output = command.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
+    let rig = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tools/powercut");
+    let work = tempfile::tempdir().unwrap();
+    let (shim, folder) = (work.path().join("shim.so"), work.path().join("disk"));
+    run(Command::new("cc").args(["-shared", "-fPIC", "-o"]).arg(&shim).arg(rig.join("shim.c")));
+    run(Command::new("python3").arg(rig.join("cut.py")).arg(&folder));
+    let mut again = Command::new(env::current_exe().unwrap());
+    again.args(["--exact", thread::current().name().unwrap(), "--nocapture"]);
+    run(again.env("LD_PRELOAD", shim).env("POWER_DIR", folder));
+}
+
+/// A list of tables comes into force with an error, and no later one can be written.
+const FAILED_LIST: &str = "5 once sync current\n28 always write keyspaces /v";
+
+fn opens_after(faults: &str, meet_them: impl FnOnce(&LoggedStore, &Path)) {
+    under_the_shim(|disk| {
+        let (folder, fault) = (disk.join("store"), disk.with_extension("power").join("fault"));
+        let store = LoggedStore::open(tables(&folder).unwrap(), 1 << 20).unwrap();
+        assert!(write_and_save(&store));
+        while store.tables().is_compacting() {
+            thread::yield_now();
+        }
+        fs::write(&fault, faults).unwrap();
+        meet_them(&store, &fault);
+        drop(store);
+        fs::remove_file(fault).unwrap();
+        // Not a panic, which a test that expects one would take for success.
+        if let Err(fault) = tables(&folder) {
+            println!("the store does not open: {fault:?}");
+            std::process::exit(1);
+        }
+    });
+}
+
+fn write_and_save(store: &LoggedStore) -> bool {
+    let mut batch = Batch::default();
+    // So large that a rewrite writes some of it before it locks the list.
+    batch.push((b"a", Some(&Vec::from_iter(rand::random_iter().take(500_000)))));
+    store.write(&batch, true).and_then(|()| store.save()).is_ok()
+}
+
+#[test]
+fn a_save_after_a_failed_rewrite_leaves_the_list_of_tables_whole() {
+    opens_after(FAILED_LIST, |store, _| {
+        assert!(store.tables().rewrite(b"a").is_err() && !write_and_save(store));
+    });
+}
+
+/// fjall takes the list's number when a compaction ends, and has no hook there.
+#[test]
+#[should_panic(expected = "the store does not open")]
+fn a_rewrite_under_way_when_a_save_fails_leaves_the_list_of_tables_whole() {
+    opens_after(&format!("-5000 once write tables\n{FAILED_LIST}"), |store, fault| {
+        thread::scope(|scope| {
+            scope.spawn(|| store.tables().rewrite(b"a"));
+            while !fs::read_to_string(fault).is_ok_and(|it| it == FAILED_LIST) {
+                thread::yield_now();
+            }
+            assert!(!write_and_save(store));
+        });
+    });
 }

@@ -96,6 +96,23 @@ fn a_replica_that_lagged_does_not_lead_two_emptied_ones_however_often_they_resta
     }
 }
 
+/// An old disk cannot tell that it is old, so it passes for a witness.
+#[test]
+#[should_panic(expected = "a committed batch is missing")]
+fn a_replica_that_lagged_does_not_lead_an_emptied_one_and_one_with_an_old_disk() {
+    let (mut cluster, leader) = serving(0);
+    let (lagging, second) = ((leader + 1) % 3, (leader + 2) % 3);
+    let old = cluster.stores[second].backup();
+    cluster.isolate(lagging);
+    cluster.run_for(500);
+    cluster.crash(second);
+    empty(&mut cluster, leader);
+    cluster.stores[second] = Arc::new(old);
+    cluster.start(second);
+    cluster.cut = Default::default();
+    cluster.run_for(5000);
+}
+
 #[test]
 fn an_emptied_replica_that_restarts_before_it_has_caught_up_is_no_witness_for_another() {
     let mut cases = 0;

@@ -169,8 +169,9 @@ impl ReplicaNode {
         if self.last_cursor.replace(cursor) != Some(cursor) {
             self.sentry = None;
             env.stop_following(self.me);
-        } else if self.sentry.is_none() {
+        } else if self.sentry.as_ref().is_none_or(|it| it.is_outdated(&state).expect(SOUND)) {
             self.sentry = Some(Sentry::load(relay_settings(env, self.relay), &state).expect(SOUND));
+            env.stop_following(self.me);
             env.follow_chain(self.me, cursor);
         }
     }

@@ -35,6 +35,9 @@ pub(crate) struct DiskStore(Arc<LoggedStore>);
 impl DiskStore {
     pub fn open(folder: &Path) -> Result<Self> {
         let store = Self(LoggedStore::open(open_tables(folder)?, UNSAVED_BYTES)?.into());
+        if !store.0.takes_writes() {
+            return Err(io::Error::from(io::ErrorKind::StorageFull).into());
+        }
         let stamp = store.bulk().get([STAMP_PREFIX])?.and_then(|it| it.first_chunk().copied());
         let stamp = stamp.map(u64::from_be_bytes);
         let keys = store.index().prefix([STAMP_PREFIX]).take(2).map(|entry| entry.key());

@@ -1,6 +1,8 @@
 //! The contest for one output: the rival that is in the way, and the coin that the tower has put in.
 
-use bitcoin::{OutPoint, Transaction};
+use std::collections::BTreeSet;
+
+use bitcoin::{OutPoint, Transaction, Txid};
 use tallyfern_chain::Rejection;
 use tallyfern_channel::records::{Plan, Task};
 use tallyfern_channel::tx::ChainView;
@@ -17,8 +19,10 @@ const LAST_BLOCKS: Height = 8;
 
 #[derive(Default)]
 pub(super) struct Bid {
-    /// Kept until the output is spent, since a transaction with it may still be in the mempool.
+    /// Kept for as long as a transaction with it may be in the mempool.
     coin: Option<Coin>,
+    /// The offers that had a coin and may have been taken.
+    with_coins: BTreeSet<Txid>,
     /// In an offer that the chain has yet to answer.
     new_coin: Option<Coin>,
     /// The tip at which a coin last came back. Until the next, others get their turn with it.
@@ -40,7 +44,9 @@ pub(super) struct Offered {
     /// Its first input.
     outpoint: OutPoint,
     vbytes: u64,
-    coin: Option<Coin>,
+    coin: Option<(Coin, Txid)>,
+    /// It has a coin, and no earlier offer that may have been taken is the same.
+    is_new: bool,
 }
 
 /// A bid's transactions at one tip.
@@ -71,24 +77,34 @@ impl Bid {
             let spends =
                 |coin: &Coin| tx.input.iter().any(|it| it.previous_output == coin.outpoint);
             let (outpoint, vbytes) = (tx.input[0].previous_output, tx.vsize() as u64);
-            (Offered { outpoint, vbytes, coin: coin.filter(spends) }, tx)
+            let coin = coin.filter(spends).map(|coin| (coin, tx.compute_txid()));
+            let is_new = coin.is_some_and(|(_, txid)| self.with_coins.insert(txid));
+            (Offered { outpoint, vbytes, coin, is_new }, tx)
         };
         let txs = plan.offers.into_iter().map(remember).collect();
         Offers { txs, is_coinless: wanted.is_some() && coin.is_none() }
     }
 
-    /// Gives back a coin that the chain did not take.
-    pub fn hear(&mut self, refused: &[(Offered, &Rejection)], tip: Height) -> Option<Coin> {
+    /// Gives back a coin that the chain did not take, and one whose offer a rival has replaced.
+    pub fn hear(&mut self, refused: &[(Offered, &Rejection)], tip: Height) -> Vec<Coin> {
+        for (_, txid) in refused.iter().filter(|(it, _)| it.is_new).filter_map(|(it, _)| it.coin) {
+            self.with_coins.remove(&txid);
+        }
+        let mut replaced = None;
         self.rival = match refused.first() {
-            Some(&(offer, &Rejection::ReplacementTooCheap { required, .. })) => {
+            Some(&(offer, &Rejection::ReplacementTooCheap { conflict, required, .. })) => {
+                replaced = self.coin.take_if(|_| !self.with_coins.contains(&conflict));
                 let earlier = self.rival.filter(|rival| rival.offer.outpoint == offer.outpoint);
                 let since = earlier.map_or(tip, |rival| rival.since);
                 Some(Rival { offer, since, fee_to_replace: required })
             }
             _ => None,
         };
-        let is_refused = |coin: &mut Coin| refused.iter().any(|(it, _)| it.coin == Some(*coin));
-        self.new_coin.take_if(is_refused).inspect(|_| self.refused_at = Some(tip))
+        let is_refused = |coin: &mut Coin| {
+            refused.iter().filter_map(|(it, _)| it.coin).any(|(it, _)| it == *coin)
+        };
+        let freed = self.new_coin.take_if(is_refused).into_iter().chain(replaced);
+        freed.inspect(|_| self.refused_at = Some(tip)).collect()
     }
 
     /// A tower bids under twice the going rate, and a higher bid would confirm at once. So a rival

@@ -130,6 +130,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the claim is forgotten")]
+    fn anothers_large_transactions_do_not_push_a_claim_out() {
+        let mut undone = Undone::default();
+        undone.connect(&block(1, vec![claim(0, 0)]));
+        undone.connect(&block(2, (1..=64).map(|it| claim(it, MAX_BYTES / 64)).collect()));
+        undone.rewind(0);
+        assert!(offers(&mut undone).contains(&claim(0, 0)), "the claim is forgotten");
+    }
+
+    #[test]
     fn the_oldest_go_when_there_are_too_many() {
         let mut undone = Undone::default();
         (1..=3).for_each(|it| undone.connect(&block(it, vec![claim(it, MAX_BYTES / 3)])));

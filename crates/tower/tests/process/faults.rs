@@ -7,6 +7,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use rand::Rng;
+use tallyfern_disk::aside;
 use tallyfern_tower::prefill;
 use tallyfern_wire::Tag;
 use tallyfern_wire::envelope::Finding::{Denied, Full, Good};
@@ -88,6 +89,31 @@ async fn a_salvage_that_a_quota_cut_short_is_made_again() {
     expect_no_loss(site, &channels, tower).await;
 }
 
+async fn until_the_chores_have_saved(site: &Site, records: u64) {
+    let (saved, mut earlier) = (|| tables(&site.data_dir(0)), Vec::new());
+    until("the chores have saved all", async || {
+        sleep(Duration::from_secs(2)).await;
+        std::mem::replace(&mut earlier, saved()) == saved() && site.stats(0).records == records
+    })
+    .await;
+}
+
+fn limit_descriptors(tower: &Child, soft: usize) {
+    let (pid, limit) = (tower.id().unwrap().to_string(), format!("--nofile={soft}:"));
+    assert!(Command::new("prlimit").args(["--pid", &pid, &limit]).status().unwrap().success());
+}
+
+/// Uploads enough for four saves, or until one is refused.
+async fn is_refused_in_a_save(link: &mut Link, channel: &Channel) -> bool {
+    for lot in 1..=100 {
+        let uploads = Vec::from_iter((0..20).map(|it| upload_of(channel, lot * 20 + it, 50_000)));
+        if link.exchange(&uploads).await.contains(&Full) {
+            return true;
+        }
+    }
+    false
+}
+
 /// It has tables to reread and new figures to write.
 #[tokio::test]
 async fn a_tower_that_is_out_of_descriptors_goes_on_acknowledging() {
@@ -98,29 +124,29 @@ async fn a_tower_that_is_out_of_descriptors_goes_on_acknowledging() {
     let mut link = site.connect(0).await;
     link.upload(&[channel.uploader(0).upload(&[channel.penalty(0)])]).await;
     // A save that has begun does need some.
-    let saved = || tables(&site.data_dir(0));
-    let mut earlier = Vec::new();
-    until("the chores have saved all", async || {
-        sleep(Duration::from_secs(2)).await;
-        std::mem::replace(&mut earlier, saved()) == saved() && site.stats(0).records == 5001
-    })
-    .await;
-    let pid = tower.id().unwrap().to_string();
-    let limit = |soft| {
-        let status =
-            Command::new("prlimit").args(["--pid", &pid, &format!("--nofile={soft}:")]).status();
-        assert!(status.unwrap().success());
-    };
-    limit(3);
+    until_the_chores_have_saved(&site, 5001).await;
+    limit_descriptors(&tower, 3);
     for state in 1..=10 {
         sleep(Duration::from_millis(300)).await;
         link.upload(&[upload_of(channel, state, 96)]).await;
     }
     assert_eq!(site.stats(0).records, 5001);
-    limit(1024);
+    limit_descriptors(&tower, 1024);
     until("the chores go on", async || site.stats(0).records == 5011).await;
     assert!(tower.try_wait().unwrap().is_none());
     expect_punishment(&site, channel).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the save has failed the store")]
+async fn a_tower_that_is_out_of_descriptors_goes_on_acknowledging_past_a_save() {
+    let site = site(1).await;
+    let channel = &site.open_channels(1).await[0];
+    let tower = site.start(0);
+    let mut link = site.connect(0).await;
+    link.upload(&[channel.uploader(0).upload(&[channel.penalty(0)])]).await;
+    limit_descriptors(&tower, 3);
+    assert!(!is_refused_in_a_save(&mut link, channel).await, "the save has failed the store");
 }
 
 struct Power {
@@ -181,6 +207,41 @@ async fn what_is_acknowledged_after_one_failed_fsync_survives_a_reboot() {
     let _tower = site.start(0);
     site.connect(0).await;
     expect_punishment(&site, channel).await;
+}
+
+/// The list is in force when that fsync fails, and a second try would write it again in place.
+#[tokio::test]
+async fn a_failed_save_leaves_the_list_of_tables_whole() {
+    let site = site(1).await;
+    let (channel, power) = (&site.open_channels(1).await[0], Power::new(&site));
+    let mut tower = power.start(&site, "");
+    let mut link = site.connect(0).await;
+    link.upload(&[channel.uploader(0).upload(&[channel.penalty(0)])]).await;
+    until_the_chores_have_saved(&site, 1).await;
+    power.plant("5 once sync current\n28 always write keyspaces /v");
+    assert!(is_refused_in_a_save(&mut link, channel).await);
+    // Time for a second try.
+    sleep(Duration::from_secs(3)).await;
+    tower.kill().await.unwrap();
+
+    let _tower = site.start(0);
+    site.connect(0).await;
+    assert_eq!(aside::count(&site.data_dir(0)), 0, "its store is damaged");
+    expect_punishment(&site, channel).await;
+}
+
+/// A copy-on-write disk with no room refuses to write the record again.
+#[tokio::test]
+async fn a_tower_that_starts_on_a_full_disk_does_not_vouch_for_a_record_whose_fsync_failed() {
+    let site = site(1).await;
+    let channels = site.open_channels(1).await;
+    let (power, mut tower, _link) = failed_tower(&site, &channels, "5 always sync .wal").await;
+    tower.kill().await.unwrap();
+    power.plant("28 always write .wal");
+    let _tower = power.start(&site, "");
+    let repeat = [channels[0].uploader(0).upload(&[junk(1)])];
+    assert_eq!(site.connect(0).await.exchange(&repeat).await, [Full]);
+    expect_punishment(&site, &channels[0]).await;
 }
 
 /// It has acknowledged each channel's first state, and then refused an upload.
@@ -253,6 +314,21 @@ async fn a_damaged_store_is_watched_from_until_the_disk_takes_writes() {
     power.mend();
     until("it has salvaged", async || folder.join("salvaged-1").exists()).await;
     expect_punishment(&site, &channels[1]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "no new store can be made")]
+async fn a_tower_whose_disk_fills_just_after_it_has_set_its_store_aside_watches() {
+    let site = site(1).await;
+    let (channels, folder) = (site.open_channels(1).await, site.data_dir(0));
+    let (power, mut tower, _link) = failed_tower(&site, &channels, "28 always write").await;
+    tower.kill().await.unwrap();
+    fs::rename(folder.join("store"), folder.join("damaged-1")).unwrap();
+    let mut tower = power.start(&site, "");
+    tokio::select! {
+        _ = site.connect(0) => expect_punishment(&site, &channels[0]).await,
+        _ = tower.wait() => panic!("no new store can be made"),
+    }
 }
 
 async fn watches_under(fault: &str, is_restarted: bool) {

@@ -147,7 +147,7 @@ async fn junk_for_closed_channels_holds_up_no_penalty() {
     penalty_during_uploads(true).await;
 }
 
-const DECOYS: usize = 4000;
+const DECOYS: usize = 20_000;
 
 /// The breach comes behind a mass of closes that have more outputs, as a claim would. A lookup costs
 /// about what a question does, and with one step for each frame there would be 21 to a lookup.

@@ -4,6 +4,7 @@ use tallyfern_chain::Rejection;
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 
 use crate::bidding::rig_with_coins;
+use crate::pins::pin;
 use crate::rig::{Rig, WINDOW};
 use crate::support::phone::{CLAIM_WINDOW, CLAIMED};
 use crate::support::shapes::Locked;
@@ -105,4 +106,51 @@ fn a_claim_that_the_chain_calls_invalid_is_offered_after_the_penalties() {
     rig.offers.clear();
     rig.publish(channel.commitment(0));
     assert_eq!(Vec::from_iter(rig.offers.iter().map(|(_, result)| result.is_ok())), [true, false]);
+}
+
+/// The relay closes so many channels with itself in the same block, each over a full, valid lock.
+fn takes_a_full_claim_behind_valid_shams(shams: usize, coins_each: usize) -> bool {
+    let mut rig = rig_with_coins(coins_each);
+    rig.ledger.set_block_txs(64);
+    let channels = Vec::from_iter((0..=shams).map(|_| rig.open_channel()));
+    let states = Vec::from_iter(channels.iter().map(|it| Locked::new(it, 1, MAX_CLAIM_HASHES)));
+    channels.iter().zip(&states).for_each(|(channel, state)| rig.cover(channel, &[state.claim()]));
+    rig.ledger.flood(128, CLAIM_WINDOW.into(), 2.0).unwrap();
+    states[1..].iter().for_each(|sham| rig.ledger.force(sham.commitment()).unwrap());
+    rig.publish(states[0].commitment());
+    rig.mine(u32::from(CLAIM_WINDOW) - 1);
+    rig.phone_money(&channels[0]) == CLAIMED
+}
+
+#[test]
+fn control_with_a_coin_for_each_sham_a_true_claim_is_taken() {
+    assert!(takes_a_full_claim_behind_valid_shams(48, 49));
+}
+
+#[test]
+#[should_panic(expected = "the relay can take the lock")]
+fn valid_shams_do_not_take_the_coins_from_a_true_claim() {
+    assert!(takes_a_full_claim_behind_valid_shams(48, 1), "the relay can take the lock");
+}
+
+/// The relay pins a sham's offer that has a coin in it, for more than the tower will pay.
+#[test]
+fn a_pinned_sham_does_not_keep_the_coin_from_a_true_claim() {
+    let mut rig = rig_with_coins(1);
+    [1, 2].into_iter().for_each(|tower| rig.kill(tower));
+    let sham = rig.open_channel();
+    let state = Locked::new(&sham, 1, 1);
+    rig.cover(&sham, &[state.claim()]);
+    let channel = rig.open_channel();
+    let own = Locked::new(&channel, 1, 1);
+    rig.cover(&channel, &[own.claim()]);
+    rig.publish(state.commitment());
+    rig.ledger.flood(8, 20, 100.0).unwrap();
+    rig.mine(1);
+    assert_eq!(rig.offers.last().unwrap().0.input.len(), 2);
+    pin(&mut rig, 0, 500_000, 160.0);
+    rig.ledger.flood(8, 20, 200.0).unwrap();
+    rig.publish(own.commitment());
+    rig.mine(u32::from(CLAIM_WINDOW) - 1);
+    assert_eq!(rig.phone_money(&channel), CLAIMED, "the relay can take the lock");
 }

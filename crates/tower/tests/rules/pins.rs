@@ -14,7 +14,7 @@ fn anyone() -> ScriptBuf {
 }
 
 /// The relay rewraps one of the towers' offers, so that it pays `fee` at a rate of about `rate`.
-fn pin(rig: &mut Rig, offer: usize, fee: u64, rate: f64) {
+pub fn pin(rig: &mut Rig, offer: usize, fee: u64, rate: f64) {
     let previous_output = rig.ledger.fund(anyone().to_p2wsh(), fee - BUDGET).unwrap();
     let mut pin = rig.offers[offer].0.clone();
     let witness = Witness::from_slice(&[anyone().as_bytes()]);
