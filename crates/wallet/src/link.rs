@@ -179,6 +179,7 @@ impl Wallet {
     pub(crate) fn on_relay_frame(&mut self, bytes: &[u8]) {
         let (now_ms, usual) = (self.now_ms, self.account.round_trip);
         self.covered().link.on_frame(bytes, now_ms, usual);
+        self.covered().stall.hear_relay();
         self.adopt_early_offers();
         let messages = frame::messages(bytes).map_err(|error| error.to_string());
         let outcome = messages.and_then(|all| all.into_iter().try_for_each(|it| self.hear(it)));

@@ -10,6 +10,8 @@ pub struct StandingLock {
     pub state: StateNumber,
     /// In all the locks of that state, whose claims leave together.
     pub batch: usize,
+    /// The block that has the commitment.
+    pub published: Height,
     /// The last block in which the host cannot time it out.
     pub deadline: Height,
     /// What its claim must pay for the next block, as things stand.

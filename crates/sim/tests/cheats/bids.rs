@@ -127,12 +127,10 @@ fn a_payee_has_three_blocks_before_the_end_of_the_window() {
     claim_at_the_last_moment(true);
 }
 
-/// The shortest window has no block to spare, and to decline would lose to a colluding tower.
-#[test]
-#[should_panic(expected = "the payee has shown its preimage, and the relay has the lock")]
-fn a_claim_with_the_shortest_window_outlasts_a_fade_or_is_not_made() {
+/// The relay publishes `early` blocks before the timeout. The payee wakes, and its claim is 12 s late.
+fn claim_into_a_fade(early: Height) {
     let (mut world, channel, _) = claim_without_towers(NEAR);
-    let blocks = channel.publishable().state.claims[0].timeout - world.height();
+    let blocks = channel.publishable().state.claims[0].timeout - early - world.height();
     pass_blocks(&mut world, blocks);
     let lock = publish(&mut world, &channel);
     world.wake(PAYEE);
@@ -143,6 +141,18 @@ fn a_claim_with_the_shortest_window_outlasts_a_fade_or_is_not_made() {
     world.env.chain.is_mining = true;
     world.run_for(20_000);
     assert_paid_or_silent(&mut world, lock);
+}
+
+#[test]
+fn a_claim_with_the_shortest_window_outlasts_a_fade_or_is_not_made() {
+    claim_into_a_fade(0);
+}
+
+/// To decline would lose to a relay whose tower has read the record.
+#[test]
+#[should_panic(expected = "the payee has shown its preimage, and the relay has the lock")]
+fn a_claim_just_before_its_timeout_outlasts_a_fade_or_is_not_made() {
+    claim_into_a_fade(4);
 }
 
 /// The fee of a second stage is fixed, and the phone has no coin to add.

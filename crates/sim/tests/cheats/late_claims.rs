@@ -1,13 +1,17 @@
 //! A relay chooses when a phone opens a published lock, and how large the claim is (R4).
 
+use std::ops::Range;
+
 use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::{Job, say};
-use tallyfern_sim::{Party, World};
+use tallyfern_sim::{Party, Shape, World};
+use tallyfern_tower::Quotas;
 use tallyfern_wire::channel::{Changes, ClaimLock, Side};
 use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 use tallyfern_wire::payment::Letter;
-use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
+use tallyfern_wire::places::SHORT_WINDOW_BLOCKS;
 use tallyfern_wire::{Height, Preimage};
 
 use crate::scene::*;
@@ -181,25 +185,49 @@ fn a_claim_outlasts_a_fade_after_it_is_sent_or_is_not_made() {
 #[test]
 fn a_lock_is_not_claimed_with_under_half_of_its_payments_own_window() {
     let mut bait = Bait::timing_out(1, Side::Host, 40);
-    bait.hand_over_letters(MARGIN + 1);
+    assert!(!bait.hand_over_letters(MARGIN + 1), "it is pending, and can only lapse");
     let preimage = bait.preimage;
     assert!(!bait.world.run_until(10_000, |world| public_claim(world, preimage).is_some()));
 }
 
-/// It would not have begun at this rate.
-#[test]
-fn a_claim_that_is_out_is_raised_whatever_it_costs() {
+/// A flood begins once the chain has the claim. The payee would not have begun at that rate.
+fn assert_raised(blocks_left: Height, hears_answer: bool) {
     let mut bait = Bait::timing_out(1, Side::Host, 40);
-    assert!(bait.hand_over_letters(ENOUGH));
+    assert!(bait.hand_over_letters(blocks_left));
     let Bait { mut world, preimage, timeout, .. } = bait;
     world.env.chain.is_mining = false;
     wait(&mut world, |world| public_claim(world, preimage).is_some());
-    world.run_for(500);
-    world.flood(2 * ENOUGH, 100.0);
+    if hears_answer {
+        world.run_for(500);
+    } else {
+        world.sleep(PAYEE);
+    }
+    world.flood(2 * blocks_left, 100.0);
+    if !hears_answer {
+        world.mine(5);
+        world.wake(PAYEE);
+    }
     let blocks = timeout - world.height();
     pass_blocks(&mut world, blocks);
     let claim = public_claim(&world, preimage).expect("it is not forgotten");
-    assert!(world.ledger().height_of(claim.compute_txid()).is_some());
+    assert!(world.ledger().height_of(claim.compute_txid()).is_some(), "it was never raised");
+}
+
+#[test]
+fn a_claim_that_is_out_is_raised_whatever_it_costs() {
+    assert_raised(ENOUGH, true);
+}
+
+#[test]
+fn a_claim_whose_answer_was_lost_is_raised_while_it_has_time_for_a_fade() {
+    assert_raised(ENOUGH + 10, false);
+}
+
+/// The payee cannot tell it from a claim that never left.
+#[test]
+#[should_panic(expected = "it was never raised")]
+fn a_claim_whose_answer_was_lost_is_raised_however_late() {
+    assert_raised(ENOUGH, false);
 }
 
 /// The lock is opened with time for a fade, and the answer that would time its claim waits longer.
@@ -224,21 +252,31 @@ fn a_padded_lock_is_not_opened_for_its_bytes_or_its_fee() {
     assert!(Bait::timing_out(100, Side::Host, 60).hand_over_letters(MARGIN + 5));
 }
 
-/// Tells whether the payee reveals for a lock of `hashes` that times out `after` so many blocks.
-fn reveals_padded(hashes: usize, after: Height) -> bool {
-    let mut world = world();
-    let expiry = hold(&mut world, after + 15);
-    let forger = forger(&mut world, PAYEE);
+/// Gives the relay's channel if the payee reveals for `locks` of so many hashes, which time out
+/// `after` so many blocks, with at least that `window`. The first has the honest payment.
+fn draw_padded(world: &mut World, locks: &[usize], after: Height, window: u16) -> Option<Channel> {
+    let expiry = hold(world, after + 15);
+    let forger = forger(world, PAYEE);
     world.wake(PAYEE);
-    let mut changes = intended(&mut world, &forger);
-    for number in 1..hashes {
-        let letter = write_letter(&world, PAYEE, number, 1, expiry);
-        changes.claims[0].hashes.push(letter.face.hash);
-        changes.claims[0].amount += 1;
-        assert!(say(&mut world.env, RELAY, PHONE, &ToPhone::Letter(letter.into())));
+    let mut changes = intended(world, &forger);
+    changes.claims[0].window = changes.claims[0].window.max(window);
+    let empty = ClaimLock { hashes: Vec::new(), amount: 0, ..changes.claims[0] };
+    changes.claims.resize(locks.len(), empty);
+    for (at, (lock, &hashes)) in changes.claims.iter_mut().zip(locks).enumerate() {
+        for number in lock.hashes.len()..hashes {
+            let letter = write_letter(world, PAYEE, at * MAX_CLAIM_HASHES + number, 1, expiry);
+            lock.hashes.push(letter.face.hash);
+            lock.amount += 1;
+            assert!(say(&mut world.env, RELAY, PHONE, &ToPhone::Letter(letter.into())));
+        }
     }
-    assert!(put_to_phone(&mut world, &forger, changes));
-    world.run_until(3000, |world| shows(world, PAYEE, is_pending))
+    assert!(put_to_phone(world, &forger, changes));
+    let has_revealed = world.run_until(3000, |world| shows(world, PAYEE, is_pending));
+    has_revealed.then(|| forger.state().channel.clone())
+}
+
+fn reveals_padded(hashes: usize, after: Height) -> bool {
+    draw_padded(&mut world(), &[hashes], after, 0).is_some()
 }
 
 /// R19. Towers may refuse its record, and one of them read it.
@@ -249,4 +287,34 @@ fn a_payee_reveals_no_batch_that_it_could_not_claim_alone() {
     assert!(reveals_padded(150, 36));
     assert!(!reveals_padded(200, 36), "its fee");
     assert!(reveals_padded(MAX_CLAIM_HASHES, 100));
+}
+
+/// R19. The relay's quota is full, and one tower reads the record for it. It swallows the upload, so
+/// the payee learns of the refusal late. The payee stays awake. Gives the timeouts that rob it.
+fn robberies(penalty_window: u16, locks: &[usize], timeouts: Range<Height>) -> Vec<Height> {
+    let mut reveals = 0;
+    let is_robbed = |&after: &Height| {
+        let tower_quotas = Quotas { relay_bytes: 6000, ..Quotas::UNLIMITED };
+        let mut world = World::new(Shape { tower_quotas, penalty_window, towers: 6, ..shape(1) });
+        world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
+        let Some(channel) = draw_padded(&mut world, locks, after, SHORT_WINDOW_BLOCKS) else {
+            return false;
+        };
+        reveals += 1;
+        world.run_to_height(channel.state().claims[0].timeout + 40);
+        public_claim(&world, payment_secret(&world, PAYER, 0).preimage()).is_none()
+    };
+    let robberies = timeouts.clone().filter(is_robbed).collect();
+    assert!((1..timeouts.len()).contains(&reveals), "they span the first that is revealed for");
+    robberies
+}
+
+#[test]
+fn a_payee_that_stays_awake_claims_the_largest_batch_that_it_would_reveal() {
+    assert_eq!(robberies(1800, &[150; 4], 38..50), [0; 0]);
+}
+
+#[test]
+fn a_payee_that_stays_awake_claims_the_dearest_lock_that_it_would_reveal() {
+    assert_eq!(robberies(128, &[MAX_CLAIM_HASHES], 132..144), [0; 0]);
 }

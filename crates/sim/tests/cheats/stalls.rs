@@ -113,8 +113,10 @@ fn mass_stall(payees: usize, blocks: u32, rush: Rush) -> usize {
     world.play(0, Trick::Stall);
     (0..payees).for_each(|payee| world.wake(payee));
     world.run_for(1500);
+    // A relay greets at most 5,000 phones a second. Nobody closes within 10 s of its reveal.
+    world.run_for(payees as u64 * 3 / 10);
     let shown = world.env.history.events.iter().filter(|it| is_pending(&it.what));
-    assert_eq!(shown.count(), payees);
+    assert_eq!((shown.count(), world.env.history.commitments.len()), (payees, 0));
 
     world.env.chain.ledger.set_block_txs(payees as u32 / blocks);
     let jobs = (0..payees).map(|payee| Job::new(&world.hosted_channel(payee)));

@@ -3,9 +3,9 @@
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::tx::recoin;
 use tallyfern_channel::{Basis, Channel, ChannelKeys, Draft, Stake};
-use tallyfern_sim::cheats::{Job, say};
+use tallyfern_sim::cheats::{Job, Trick, say};
 use tallyfern_sim::{Death, Party, Shape, World};
-use tallyfern_wallet::Event;
+use tallyfern_wallet::{Direction, Event};
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Coin, Open};
 use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, MAX_HEIGHT};
 use tallyfern_wire::directory::RelayStatus;
@@ -125,8 +125,8 @@ fn a_letter_that_outlives_every_payment_is_not_claimed() {
     assert_eq!(world.wallet(PAYER).balance().pending, 0, "it is pending for 25 years");
 }
 
-/// The relay then closes, and is gone. Tells whether the phone can sync at another, 31 days later.
-fn syncs_after_unjudged_payment(expiry: Height) -> bool {
+/// The relay then closes, and is gone. The phone moves to another.
+fn move_after_unjudged_payment(expiry: Height) -> World {
     let mut world = World::new(shape(2));
     let channel = pay_1(&mut world, expiry);
     abscond(&mut world, &[channel], &[]);
@@ -137,6 +137,12 @@ fn syncs_after_unjudged_payment(expiry: Height) -> bool {
     assert!(world.run_until(200_000, |world| {
         world.wallet(PAYER).relay() == RelayId(1) && world.wallet(PAYER).balance().spendable > 0
     }));
+    world
+}
+
+/// Tells whether the phone can sync there, 31 days later.
+fn syncs_after_unjudged_payment(expiry: Height) -> bool {
+    let mut world = move_after_unjudged_payment(expiry);
     pass_days(&mut world, PAYER, 31);
     world.run_until(60_000, |world| world.wallet(PAYER).is_synced())
 }
@@ -176,4 +182,36 @@ fn closes_after_pause(polls_first: bool) -> bool {
 #[test]
 fn a_wallet_that_is_polled_late_reads_the_settlement_before_it_closes() {
     assert_eq!([false, true].map(closes_after_pause), [false, false]);
+}
+
+/// The relay stalls, and sends so much that each of the payee's turns takes 5 s.
+#[test]
+fn a_relay_that_keeps_a_payee_busy_does_not_keep_it_from_closing() {
+    let (mut world, payee) = (world(), Party::Phone(PAYEE));
+    hold(&mut world, 100);
+    world.play(0, Trick::Stall);
+    world.wake(PAYEE);
+    wait(&mut world, |world| shows(world, PAYEE, is_pending));
+    for _ in 0..4 {
+        world.set_paused(payee, true);
+        assert!(say(&mut world.env, RELAY, payee, &ToPhone::MoreLetters(false)));
+        world.run_for(5000);
+        world.set_paused(payee, false);
+        world.run_for(10);
+    }
+    assert!(shows(&world, PAYEE, |it| *it == Event::Closing));
+}
+
+#[test]
+fn a_letter_that_never_expires_and_that_0_4_0_has_claimed_does_not_stay_pending() {
+    let mut world = move_after_unjudged_payment(2 * FAR);
+    world.sleep(PAYER);
+    assert_eq!(world.wallet(PAYER).balance().pending, 1);
+    for payment in world.env.phone_stores[PAYER].payments.values_mut() {
+        let Direction::Incoming(got) = &mut payment.direction else { unreachable!() };
+        got.face.expiry = MAX_HEIGHT;
+    }
+    world.restart_phone(PAYER);
+    visit(&mut world, PAYER);
+    assert_eq!(world.wallet(PAYER).balance().pending, 0, "it is pending for 25 years");
 }

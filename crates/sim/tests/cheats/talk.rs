@@ -28,8 +28,7 @@ fn letter_of_1(world: &World, number: usize, expiry: Height) -> Letter {
 
 /// R19. The relay pads the batch with letters of its own and its last frame with idle talk, and
 /// swallows the upload. One tower reads the claim record for it.
-#[test]
-fn a_padded_batch_does_not_keep_its_claim_record_from_the_towers_for_minutes() {
+fn pad_the_record(kbit_s: Option<u64>) {
     let mut world = world();
     let expiry = hold(&mut world, 400);
     let preimage = payment_secret(&world, PAYER, 0).preimage();
@@ -51,6 +50,7 @@ fn a_padded_batch_does_not_keep_its_claim_record_from_the_towers_for_minutes() {
     let padding = codec::encode(&ToPhone::MoreLetters(false)).repeat(SMALL_FRAME_BYTES);
     let connection = world.env.connection(RELAY, PHONE).unwrap();
     world.env.inject(connection, [codec::encode(&revocation), padding].concat());
+    world.env.shape.phone_kbit_s = kbit_s;
     wait(&mut world, |world| shows(world, PAYEE, is_pending));
 
     // The payee keeps its coverage for two minutes more.
@@ -67,6 +67,18 @@ fn a_padded_batch_does_not_keep_its_claim_record_from_the_towers_for_minutes() {
         gained >= AMOUNT,
         "{towers} towers had the record. The payer has spent {spent}, and the payee got {gained}"
     );
+}
+
+#[test]
+fn a_padded_batch_does_not_keep_its_claim_record_from_the_towers_for_minutes() {
+    pad_the_record(None);
+}
+
+/// Four connections share 8 kbit/s. The simulator gives each a width of its own.
+#[test]
+#[should_panic(expected = "0 towers had the record")]
+fn a_padded_batch_does_not_keep_its_claim_record_on_a_narrow_link_for_minutes() {
+    pad_the_record(Some(2));
 }
 
 /// R26. The second relay has never had this phone, and is only asked for a backup.

@@ -3,6 +3,7 @@
 use tallyfern_sim::{Party, PhoneStore, Shape, World};
 use tallyfern_wallet::{Direction, Expiry, IncomingStage};
 use tallyfern_wire::Height;
+use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 
@@ -193,4 +194,76 @@ fn a_payment_whose_lock_times_out_on_chain_is_paid_in_the_next_channel() {
         let away = |world: &mut World, expiry| world.run_to_height(expiry - blocks_left);
         assert!(at_every_step(2, &[Expiry::After(135), Expiry::After(190)], away) > 0);
     }
+}
+
+/// The payee signs for one lock of payments with these lives, and is away until a minute before the
+/// first cutoff. Its relay has closed by then.
+fn assert_paid_from_one_lock(lives: &[Height]) {
+    let mut world = World::new(Shape { phones: 2, penalty_window: 128, ..Shape::default() });
+    // Only a phone that has just claimed many is shown them all at once.
+    lives.iter().for_each(|_| _ = world.pay(0, PAYEE, 100, LONG).unwrap());
+    [0, PAYEE, 0].into_iter().for_each(|phone| visit(&mut world, phone));
+    let start = world.height();
+    lives.iter().for_each(|life| _ = world.pay(0, PAYEE, 100, Expiry::At(start + life)).unwrap());
+    visit(&mut world, 0);
+    world.wake(PAYEE);
+    let is_signed = |world: &World| {
+        let claims = world.hosted_channel(PAYEE).publishable().state.claims.clone();
+        claims.first().is_some_and(|it| it.hashes.len() == lives.len())
+    };
+    assert!(world.run_until(5000, is_signed));
+    world.vanish(PAYEE);
+    world.run_to_height(cutoff(start + lives[0]) - 30);
+    assert_eq!((closers(&world).len(), shown!(world, PAYEE, Pending)), (1, lives.len()));
+    world.wake(PAYEE);
+    world.run_to_height(start + lives[0] + 10);
+    assert_eq!(shown!(world, PAYEE, Received), 2 * lives.len(), "it woke in time for all");
+}
+
+#[test]
+fn an_unopened_lock_of_150_is_paid_a_minute_before_its_cutoff() {
+    assert_paid_from_one_lock(&[600; 150]);
+}
+
+/// Its budget does not cover four times the usual fee (R4).
+#[test]
+#[should_panic(expected = "it woke in time for all")]
+fn an_unopened_lock_of_200_is_paid_a_minute_before_its_cutoff() {
+    assert_paid_from_one_lock(&[600; 200]);
+}
+
+/// The lock no longer has half the window of the later payment (R4).
+#[test]
+#[should_panic(expected = "it woke in time for all")]
+fn an_unopened_lock_with_a_later_payment_is_paid_a_minute_before_its_cutoff() {
+    assert_paid_from_one_lock(&[600, 5000]);
+}
+
+/// Gives how many of `payments` with one cutoff reach a payee that wakes 30 s before it.
+fn paid_near_the_cutoff(payments: usize, round_trip_ms: u64) -> usize {
+    let mut world = World::new(Shape { phones: 6, penalty_window: 1800, ..Shape::default() });
+    let expiry = world.height() + 100;
+    for payer in [0, 2, 3, 4, 5] {
+        (0..payments / 5)
+            .for_each(|_| _ = world.pay(payer, PAYEE, 100, Expiry::At(expiry)).unwrap());
+        visit(&mut world, payer);
+    }
+    world.run_to_height(cutoff(expiry) - 15);
+    world.env.shape.phone_rtt_ms = round_trip_ms;
+    world.wake(PAYEE);
+    world.run_to_height(expiry);
+    assert_eq!(closers(&world), []);
+    shown!(world, PAYEE, Received)
+}
+
+#[test]
+fn a_backlog_of_2000_near_its_cutoff_is_paid_at_a_round_trip_of_one() {
+    assert_eq!(paid_near_the_cutoff(2000, 1000), 2000);
+}
+
+/// Each batch is only as large as the payee could claim alone at 8 kbit/s (R4).
+#[test]
+#[should_panic(expected = "the rest are refunded")]
+fn a_backlog_of_1000_near_its_cutoff_is_paid_at_a_round_trip_of_three() {
+    assert_eq!(paid_near_the_cutoff(1000, 3000), 1000, "the rest are refunded");
 }

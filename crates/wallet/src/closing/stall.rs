@@ -18,18 +18,26 @@ struct Wait {
     state: StateNumber,
     since_ms: u64,
     polled_ms: u64,
+    /// The relay has been heard since that poll.
+    is_heard: bool,
 }
 
 impl Stall {
+    pub fn hear_relay(&mut self) {
+        self.0.iter_mut().for_each(|wait| wait.is_heard = true);
+    }
+
     /// Gives since when `waiting` has been the state that waits. A wallet that is run looks in each
-    /// block. A longer gap is left out, as the settlement may lie unread.
+    /// block. A longer gap is left out, as the settlement may lie unread. But a relay can bring
+    /// gaps about by its talk, so one that ends with that counts for two blocks.
     fn watch(&mut self, waiting: Option<StateNumber>, now_ms: u64, block_ms: u64) -> Option<u64> {
         let same = self.0.filter(|wait| Some(wait.state) == waiting);
-        let since_ms = same.map_or(now_ms, |Wait { since_ms, polled_ms, .. }| {
+        let since_ms = same.map_or(now_ms, |Wait { since_ms, polled_ms, is_heard, .. }| {
             let gap_ms = now_ms.saturating_sub(polled_ms);
-            if gap_ms > 2 * block_ms { since_ms + gap_ms } else { since_ms }
+            let counted_ms = if is_heard { 2 * block_ms } else { 0 };
+            if gap_ms > 2 * block_ms { since_ms + gap_ms - counted_ms } else { since_ms }
         });
-        self.0 = waiting.map(|state| Wait { state, since_ms, polled_ms: now_ms });
+        self.0 = waiting.map(|state| Wait { state, since_ms, polled_ms: now_ms, is_heard: false });
         waiting.map(|_| since_ms)
     }
 }

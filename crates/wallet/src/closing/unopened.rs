@@ -8,12 +8,12 @@ use tallyfern_wire::channel::ClaimLock;
 
 use crate::account::Line;
 use crate::invariants::{Broken, holds};
-use crate::receiving::{OpenLetter, pays_in_full};
+use crate::receiving::{Leeway, OpenLetter, pays_in_full};
 
 /// What one coverage knows of such locks.
 #[derive(Default)]
 pub(crate) struct Unopened {
-    locks: BTreeMap<Line, Vec<ClaimLock>>,
+    locks: BTreeMap<Line, Vec<(ClaimLock, Leeway)>>,
     /// The payments of those locks that their relay has not yet answered for.
     wanted: BTreeMap<PaymentHash, Line>,
     /// Each is asked for once, so a lock that does not pay in full holds nothing up.
@@ -25,8 +25,8 @@ pub(crate) struct Unopened {
 
 impl Unopened {
     /// They replace what was known of `line`.
-    pub(super) fn find(&mut self, line: Line, locks: Vec<ClaimLock>) {
-        let hashes = locks.iter().flat_map(|lock| &lock.hashes);
+    pub(super) fn find(&mut self, line: Line, locks: Vec<(ClaimLock, Leeway)>) {
+        let hashes = locks.iter().flat_map(|(lock, _)| &lock.hashes);
         let unanswered = hashes.filter(|&&it| !self.answered.contains(&(line, it)));
         self.wanted.retain(|_, it| *it != line);
         self.wanted.extend(unanswered.map(|&it| (it, line)));
@@ -68,9 +68,12 @@ impl Unopened {
         if self.lacks_letters(line) {
             return Vec::new();
         }
-        let mut fair = self.locks.remove(&line).unwrap_or_default();
-        fair.retain(|lock| pays_in_full(slice::from_ref(lock), &self.letters));
-        fair
+        let is_fair = |(lock, leeway): &(ClaimLock, Leeway)| {
+            pays_in_full(slice::from_ref(lock), &self.letters)
+                && lock.hashes.iter().all(|hash| leeway.serves(self.letters[hash].face))
+        };
+        let locks = self.locks.remove(&line).unwrap_or_default();
+        locks.into_iter().filter(is_fair).map(|(lock, _)| lock).collect()
     }
 
     pub(super) fn claim(&mut self, hash: &PaymentHash) -> OpenLetter {
@@ -81,7 +84,10 @@ impl Unopened {
         self.wanted.iter().try_for_each(|(hash, line)| {
             holds(!self.answered.contains(&(*line, *hash)), "no locked letter is wanted twice")?;
             let mut locks = self.locks.get(line).into_iter().flatten();
-            holds(locks.any(|it| it.hashes.contains(hash)), "a letter is wanted only for a lock")
+            holds(
+                locks.any(|(it, _)| it.hashes.contains(hash)),
+                "a letter is wanted only for a lock",
+            )
         })
     }
 }

@@ -7,13 +7,31 @@ use tallyfern_channel::tx::BUDGET;
 use tallyfern_wire::chain::shown_preimages;
 use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::deadlines::{self, SETTLE_BLOCKS};
+use tallyfern_wire::payment::Face;
 use tallyfern_wire::{Amount, Height, Preimage};
 
 use super::claims::is_mortal;
 use super::open::Progress;
+use crate::Wallet;
 use crate::account::{Claims, Home};
 use crate::reading::Facts;
-use crate::{Incoming, Wallet};
+
+/// The blocks that a claim has to spare at `tip`.
+#[derive(Clone, Copy)]
+pub(crate) struct Leeway {
+    tip: Height,
+    blocks: Height,
+    penalty_window: u16,
+}
+
+impl Leeway {
+    /// It takes half the window that the payment would get alone.
+    pub fn serves(self, face: Face) -> bool {
+        let timeout = deadlines::claim_timeout(face.expiry);
+        let window = deadlines::claim_window(timeout, self.tip, self.penalty_window);
+        is_mortal(face, self.tip) && Height::from(window / 2) <= self.blocks
+    }
+}
 
 impl Wallet {
     /// The only reader of preimages, for towers, the relay and the chain. `None` unless the lock pays
@@ -55,36 +73,63 @@ impl Wallet {
         } else if has_left {
             self.can_rescue(standing, facts)
         } else {
-            let fade = payments().map(|got| self.half_window(got, facts.tip)).max();
-            payments().all(|got| is_mortal(got.face, facts.tip))
-                && self.can_open(standing, facts, fade.unwrap_or(0))
+            // The claim may be out, and its answer lost. So the lock pays if the rate has risen.
+            let leeway = self.leeway(standing, facts, standing.funds);
+            leeway.is_some_and(|it| payments().all(|got| it.serves(got.face)))
         };
         may_go.then_some(Opening { preimages, is_alone: !self.has_leisure(standing, facts) })
     }
 
     /// For preimages that only the phone and the payers have. To decline then loses nothing, so the
-    /// claim must outlast a whole fade, or `at_least` blocks, and cost the payee no fee.
-    pub(crate) fn can_open(
+    /// claim must outlast a whole fade, and cost at most `funds`.
+    pub(crate) fn leeway(
         &self,
         standing: &StandingLock,
         facts: &Facts,
-        at_least: Height,
-    ) -> bool {
-        self.fee_for(standing, facts) <= BUDGET
-            && self.is_in_time(standing, facts, FADE_BLOCKS.max(at_least))
+        funds: Amount,
+    ) -> Option<Leeway> {
+        let blocks = self.spare_blocks(standing, facts)?;
+        let (tip, penalty_window) = (facts.tip, self.setup.directory.penalty_window);
+        (blocks >= FADE_BLOCKS && self.fee_for(standing, facts) <= funds).then_some(Leeway {
+            tip,
+            blocks,
+            penalty_window,
+        })
     }
 
     /// For preimages that have left behind the towers' gate. One tower may have read them, so silence
     /// can lose too (R19).
     fn can_rescue(&self, standing: &StandingLock, facts: &Facts) -> bool {
-        self.fee_for(standing, facts) <= standing.funds
-            && self.is_in_time(standing, facts, rescue::fade_blocks(&standing.lock))
+        let (woke, lock) = (self.woke_at(facts), &standing.lock);
+        let (fee, fade) = if woke >= lock.timeout {
+            // A relay with the preimages could have had the lock by now, so silence gives it nothing.
+            (self.fee_for(standing, facts), FADE_BLOCKS)
+        } else if woke <= standing.published {
+            // The reveal has counted the margins. A relay must not switch this off by using them up.
+            (standing.going_fee, 0)
+        } else {
+            (self.fee_for(standing, facts), rescue::fade_blocks(lock))
+        };
+        fee <= standing.funds && self.spare_blocks(standing, facts).is_some_and(|it| it >= fade)
     }
 
-    fn is_in_time(&self, standing: &StandingLock, facts: &Facts, fade: Height) -> bool {
-        let age = facts.age_ms / self.setup.directory.block_ms.max(1);
-        let needed = rescue::sending_blocks(standing.batch) + fade + SETTLE_BLOCKS;
-        u64::from(facts.tip) + age + u64::from(needed) <= standing.deadline.into()
+    /// The tip when this coverage began, by the phone's clock.
+    fn woke_at(&self, facts: &Facts) -> Height {
+        let awake_ms =
+            self.coverage.as_ref().map_or(0, |it| self.now_ms.saturating_sub(it.since_ms));
+        facts.tip.saturating_sub(self.blocks_in(awake_ms))
+    }
+
+    /// How long a claim that leaves now may be held up. `None` if it is late as it is.
+    fn spare_blocks(&self, standing: &StandingLock, facts: &Facts) -> Option<Height> {
+        let needed = self
+            .blocks_in(facts.age_ms)
+            .saturating_add(rescue::sending_blocks(standing.batch) + SETTLE_BLOCKS);
+        standing.deadline.checked_sub(facts.tip)?.checked_sub(needed)
+    }
+
+    fn blocks_in(&self, ms: u64) -> Height {
+        (ms / self.setup.directory.block_ms.max(1)).try_into().unwrap_or(Height::MAX)
     }
 
     /// The budget of a full lock covers only the usual rate.
@@ -96,11 +141,6 @@ impl Wallet {
 
     fn fee_for(&self, standing: &StandingLock, facts: &Facts) -> Amount {
         if self.has_leisure(standing, facts) { standing.going_fee } else { standing.deadline_fee }
-    }
-
-    fn half_window(&self, got: &Incoming, tip: Height) -> Height {
-        let timeout = deadlines::claim_timeout(got.face.expiry);
-        (deadlines::claim_window(timeout, tip, self.setup.directory.penalty_window) / 2).into()
     }
 
     /// The chain has had these, so their claims go on however late. Until it has answered, they may
