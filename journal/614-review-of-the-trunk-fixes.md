@@ -28,3 +28,5 @@ true claims that this relay has missed. The payer's relay cannot tell the two ap
 
 **Changed tests.** The simulator's check of received payments is stricter than before. The other changes only reshape helpers, or take marks off. No limit, timing or seed was eased.
 The docs had narrowed what proves old disks in place of a fix, which journal 611 undoes.
+
+**Fixes taken out.** The tests of debts, repeated notices, reports, doubts and unawaited locks all failed without theirs. Waivers, seeds and thin trunks were not checked so.
