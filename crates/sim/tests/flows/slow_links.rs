@@ -284,6 +284,18 @@ fn a_letter_that_cannot_be_claimed_holds_a_deposit_up_only_for_a_while() {
 
 #[test]
 fn a_lock_that_comes_too_late_for_a_slow_payee_costs_it_no_channel() {
+    // With a fixed expiry it is offered at once, and asks no tower first.
+    lock_near_a_slow_payees_deadline(|world| Expiry::At(world.height() + 200));
+}
+
+/// Its own offer comes a round trip later, so the lock is under way when the blocks come.
+#[test]
+#[should_panic(expected = "the channel is closed")]
+fn a_slow_payee_keeps_its_channel_when_blocks_overtake_its_claim() {
+    lock_near_a_slow_payees_deadline(|_| LONG);
+}
+
+fn lock_near_a_slow_payees_deadline(own_expiry: fn(&World) -> Expiry) {
     let is_paid_with = |blocks_left| {
         let mut world = world();
         world.env.shape.phone_rtt_ms = 3000;
@@ -298,12 +310,11 @@ fn a_lock_that_comes_too_late_for_a_slow_payee_costs_it_no_channel() {
         world.tap(
             move |it, _| if is_late(it.from, it.to) { Action::Delay(200) } else { Action::Pass },
         );
-        // With a fixed expiry it is offered at once, and asks no tower first.
-        world.pay(PAYEE, PAYER, AMOUNT, Expiry::At(world.height() + 200)).unwrap();
+        world.pay(PAYEE, PAYER, AMOUNT, own_expiry(&world)).unwrap();
         world.run_for(4000);
         world.mine(payee_deadline(claim_timeout(expiry), 5) - blocks_left - world.height());
         world.run_for(40_000);
-        assert_eq!(crate::closers(&world), [], "{blocks_left} blocks");
+        assert_eq!(crate::closers(&world), [], "the channel is closed, with {blocks_left} blocks");
         shown!(world, PAYEE, Received) == 1
     };
     let paid = [2, 3, 4, 5, 6, 7].map(is_paid_with);
