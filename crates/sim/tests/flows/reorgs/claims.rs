@@ -4,11 +4,16 @@ use bitcoin::{OutPoint, Txid};
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::deadlines::BURIED_BLOCKS;
 
 use super::{funding, harsh_world, pass_blocks, undo};
-use crate::{closers, hold, shown};
+use crate::{AMOUNT, BALANCE, closers, hold, shown, visit};
 
 const PAYEE: usize = 1;
+
+fn is_paid_on_chain(world: &World) -> bool {
+    world.wallet(PAYEE).close_report().is_some_and(|it| it.on_chain() >= BALANCE + AMOUNT)
+}
 
 /// The payee vanishes before it reveals, and claims on chain once its relay has closed. By then that
 /// relay and `also_blind` have lost the chain. Gives the commitment and the claim, past the timeout.
@@ -26,7 +31,7 @@ fn claimed_unseen(relays: u16, also_blind: &[Party]) -> (World, [Txid; 2]) {
     let sighted = (0..relays - 1).map(|relay| Party::Replica(relay, 0)).chain([Party::Chain]);
     world.partition(&[&blind, &sighted.collect::<Vec<_>>()]);
     world.wake(PAYEE);
-    assert!(world.run_until(20_000, |world| shown!(world, PAYEE, Received) == 1));
+    assert!(world.run_until(20_000, is_paid_on_chain));
     world.sleep(PAYEE);
     world.run_to_height(expiry - 12);
     let spender = |outpoint| match world.ledger().output(outpoint) {
@@ -38,13 +43,19 @@ fn claimed_unseen(relays: u16, also_blind: &[Party]) -> (World, [Txid; 2]) {
     (world, [commitment, claim])
 }
 
+fn assert_received(mut world: World) {
+    world.wake(PAYEE);
+    assert!(world.run_until(20_000, |world| shown!(world, PAYEE, Received) == 1));
+    world.finish();
+}
+
 fn assert_returns(mut world: World, undone: Txid, claim: Txid) {
     undo(&mut world, undone);
     pass_blocks(&mut world, 2);
     assert!(world.ledger().height_of(claim).is_some());
     world.heal();
     pass_blocks(&mut world, 6);
-    world.finish();
+    assert_received(world);
 }
 
 #[test]
@@ -74,12 +85,11 @@ fn an_undone_claim_outbids_the_timeout_of_a_relay_that_is_back_first() {
     world.env.chain.is_mining = true;
     pass_blocks(&mut world, 2);
     assert!(world.ledger().height_of(claim).is_some());
-    world.finish();
+    assert_received(world);
 }
 
 /// The towers have lost the chain too, so nobody who saw the claim is there to offer it again.
 #[test]
-#[should_panic(expected = "a payment is shown as received, and its claim is gone")]
 fn a_claim_with_no_verdict_is_not_shown_as_received_while_a_reorg_can_drop_it() {
     let (mut world, [_, claim]) = claimed_unseen(1, &[0, 1, 2].map(Party::Tower));
     let undone = undo(&mut world, claim);
@@ -90,4 +100,39 @@ fn a_claim_with_no_verdict_is_not_shown_as_received_while_a_reorg_can_drop_it() 
         shown!(world, PAYEE, Received) == 0 || !world.rivals_of(&undone).iter().any(is_lost),
         "a payment is shown as received, and its claim is gone"
     );
+    world.kill_relay(0);
+    world.wake(PAYEE);
+    world.run_for(20_000);
+    let holdings = world.wallet(PAYEE).holdings();
+    assert_eq!((shown!(world, PAYEE, Lapsed), holdings.total()), (1, BALANCE), "{holdings:?}");
+}
+
+#[test]
+fn a_claim_with_no_verdict_is_received_once_it_is_buried_across_sleeps_and_restarts() {
+    let (mut world, [_, claim]) = claimed_unseen(1, &[]);
+    world.kill_relay(0);
+    world.env.chain.is_mining = false;
+    let buried = world.ledger().height_of(claim).unwrap() + BURIED_BLOCKS;
+    for (height, received) in [(buried - 1, 0), (buried, 1), (buried + 1, 1)] {
+        world.mine(height - world.height());
+        world.restart_phone(PAYEE);
+        visit(&mut world, PAYEE);
+        assert_eq!(shown!(world, PAYEE, Received), received, "{height} of {buried}");
+        assert_eq!(world.wallet(PAYEE).holdings().total(), BALANCE + AMOUNT);
+    }
+    assert!(world.wallet(PAYEE).is_closed());
+}
+
+#[test]
+fn a_claim_with_no_verdict_is_received_once_by_a_restore_before_it_is_buried() {
+    for keeps_file in [false, true] {
+        let (mut world, _) = claimed_unseen(1, &[]);
+        if keeps_file {
+            world.take_over(PAYEE)
+        } else {
+            world.restore_from_seed(PAYEE)
+        }
+        world.heal();
+        assert_received(world);
+    }
 }
