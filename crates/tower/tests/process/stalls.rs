@@ -3,6 +3,7 @@
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use bitcoin::Amount;
 use tallyfern_wire::crypto::DhPublic;
@@ -12,11 +13,20 @@ use tallyfern_wire::limits::MAX_FRAME_MESSAGES;
 use tallyfern_wire::stamp::{Parcel, RecordHash};
 use tallyfern_wire::tower::ToTower;
 use tallyfern_wire::{Height, Tag, codec};
+use tokio::time::timeout;
 
 use crate::support::phone::{Channel, Uploader, junk};
 use crate::support::shapes::{ballast, reshaped};
-use crate::support::sockets::{Link, until};
+use crate::support::sockets::{Link, Site, until};
 use crate::{expect_penalty, site};
+
+/// Thirty blocks. It takes under a second, and a stalled tower five minutes.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+async fn expect_penalty_unstalled(site: &Site, victim: &Channel) {
+    site.publish(vec![victim.commitment(0)]).await;
+    timeout(PATIENCE, expect_penalty(site, victim)).await.expect("the watch is stalled");
+}
 
 fn empty(state: u64) -> Record {
     Record { bytes: Vec::new(), ..junk(state) }
@@ -52,8 +62,7 @@ async fn penalty_after_one_frame(is_sham_closed: bool) {
     until("it has read the block", async || link.exchange(&ask).await == [finding]).await;
     link.send_frames([message.repeat(MAX_FRAME_MESSAGES)]);
     link.receive().await.expect("the tower has begun that frame");
-    site.publish(vec![victim.commitment(0)]).await;
-    expect_penalty(&site, victim).await;
+    expect_penalty_unstalled(&site, victim).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -129,8 +138,7 @@ async fn penalty_during_uploads(are_closed: bool) {
     let answered = Arc::new(AtomicUsize::new(0));
     let uploads = tokio::spawn(keep_uploading(link, shelves, (0, answered.clone())));
     until("a frame is answered", async || answered.load(Relaxed) >= MAX_FRAME_MESSAGES).await;
-    site.publish(vec![victim.commitment(0)]).await;
-    expect_penalty(&site, victim).await;
+    expect_penalty_unstalled(&site, victim).await;
     // The tower is up and at the tip all along.
     let ask = [victim.uploader(0).ask()];
     assert!(!uploads.is_finished() && site.connect(0).await.exchange(&ask).await != [Good]);
