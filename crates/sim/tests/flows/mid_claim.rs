@@ -263,7 +263,6 @@ fn a_backlog_of_2000_near_its_cutoff_is_paid_at_a_round_trip_of_one() {
 
 /// Each batch is only as large as the payee could claim alone at 8 kbit/s (R4).
 #[test]
-#[should_panic(expected = "the rest are refunded")]
 fn a_backlog_of_1000_near_its_cutoff_is_paid_at_a_round_trip_of_three() {
     assert_eq!(paid_near_the_cutoff(1000, 3000), 1000, "the rest are refunded");
 }
