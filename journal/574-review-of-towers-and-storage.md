@@ -3,7 +3,7 @@
 Of 485 to 512.
 
 ## What broke
-570 to 573. Three had been seen in the code and left; 570 needed less than was thought. Six more open faults now have tests that are marked as failing.
+570 to 573. Three had been seen in the code and left; 570 needed less than was thought. Eight open faults now have tests that are marked as failing.
 
 ## What held
 - Nothing honest is refused. The limits of 4 locks and 500 hashes have never changed. A channel's tag and its stamp key come from the same keys and funding, so a restore or a
