@@ -26,6 +26,7 @@ until grep -q Ready. up.log; do sleep 0.3; done
 # Killed at such a call, as in cut.sh: before it stores its signature, sends it, or stores the answer.
 cuts="pwrite64-10 pwrite64-23 fsync-4 fsync-5 pwrite64-28"
 making=()
+# shellcheck disable=SC2086 # One word for each cut.
 for home in payer:0 payee-undrafted:1 $(printf 'payee-%s:1 ' $cuts); do
     wallet new "${home%:*}" --relay "${home#*:}" >/dev/null &
     making+=($!)
