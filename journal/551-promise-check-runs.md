@@ -33,4 +33,4 @@ Two are no fault of these commits, and the rules stay as they are:
 ## Trials of single parts, on cc71ff8 with seed 1
 
 The three `leader-*` failed as above. `requests`, `letters` and `thief` held, and so did `reveals` under the new rule. `upgrade`, `deep-reorgs`, `full-disks`
-and `power-cuts` showed only closed payers' waits. Each row of the lowered table of backlogs but the wide one came in time in three wakes of three, with no other load.
+and `power-cuts` showed only closed payers' waits. Smaller backlogs (450 at 1 s, and 20 and 40 at 3 s) came in time in three wakes of three, with no other load.
