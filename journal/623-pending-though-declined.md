@@ -11,3 +11,5 @@ A published lock had time for a fade, and not half of a note's window. Its payme
 **Test.** `a_lock_is_not_claimed_with_under_half_of_its_payments_own_window` now also demands that nothing is shown.
 
 **Cost.** None.
+
+**Left.** The claim is judged a round trip after the opening. A lock that loses its last spare block in between is still shown, and lapses.

@@ -70,3 +70,38 @@ fn keeps_split_paid(state: &State, changes: &Changes) -> bool {
     }
     split_is_paid(next) || !split_is_paid(state.locks.iter().map(|hold| hold.amount))
 }
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_wire::channel::Sides;
+    use tallyfern_wire::{Amount, PaymentHash, RevocationHash};
+
+    use super::*;
+
+    fn hold(number: u16, amount: Amount) -> Lock {
+        let mut hash = PaymentHash([0; 32]);
+        hash.0[..2].copy_from_slice(&number.to_be_bytes());
+        Lock { hash, amount, expiry: 900, offered_by: Side::Guest }
+    }
+
+    /// Only 0.4.0 has signed such a state.
+    #[test]
+    fn a_large_hold_that_pays_for_the_split_of_400_small_ones_goes_only_with_them() {
+        let locks = (0..400).map(|it| hold(it, 11)).chain([hold(400, 200_000)]).collect();
+        let hash = RevocationHash([0; 32]);
+        let state = State {
+            number: 1,
+            balances: Sides { host: 0, guest: 0 },
+            locks,
+            claims: Vec::new(),
+            revocation_hashes: Sides { host: hash, guest: hash },
+        };
+        let returning = |first: usize| Changes {
+            returned: state.locks[first..].iter().map(|it| it.hash).collect(),
+            ..Changes::default()
+        };
+        let adding = |amount| Changes { added: vec![hold(401, amount)], ..Changes::default() };
+        let updates = [returning(400), returning(300), adding(11), adding(SMALL_HOLD)];
+        assert_eq!(updates.map(|it| keeps_split_paid(&state, &it)), [false, true, false, true]);
+    }
+}

@@ -42,8 +42,12 @@ impl Bait {
     }
 
     fn timing_out(hashes: usize, publisher: Side, after: Height) -> Self {
+        Self::of_payment(FAR, hashes, publisher, after)
+    }
+
+    fn of_payment(lifetime: Height, hashes: usize, publisher: Side, after: Height) -> Self {
         let mut world = world();
-        let expiry = hold(&mut world, FAR);
+        let expiry = hold(&mut world, lifetime);
         let preimage = payment_secret(&world, PAYER, 0).preimage();
         let told = overhear(&mut world, (RELAY, PHONE));
         let forger = forger(&mut world, PAYEE);
@@ -188,6 +192,17 @@ fn a_lock_is_not_claimed_with_under_half_of_its_payments_own_window() {
     assert!(!bait.hand_over_letters(MARGIN + 1), "it is pending, and can only lapse");
     let preimage = bait.preimage;
     assert!(!bait.world.run_until(10_000, |world| public_claim(world, preimage).is_some()));
+}
+
+/// Half its own window is only two blocks.
+#[test]
+fn a_short_payments_lock_is_claimed_only_with_time_for_a_fade() {
+    let is_claimed = |blocks_left| {
+        let mut bait = Bait::of_payment(60, 1, Side::Host, 40);
+        bait.hand_over_letters(blocks_left);
+        bait.world.run_until(3000, |world| public_claim(world, bait.preimage).is_some())
+    };
+    assert_eq!([MARGIN - 1, MARGIN + 1].map(is_claimed), [false, true]);
 }
 
 /// A flood begins once the chain has the claim. The payee would not have begun at that rate.
