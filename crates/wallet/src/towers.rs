@@ -11,10 +11,10 @@ mod route;
 mod sending;
 mod silences;
 
-use tallyfern_wire::GroupId;
 use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::deadlines::claim_cutoff;
 use tallyfern_wire::phone::Question;
+use tallyfern_wire::{GroupId, Height};
 
 use self::direct::Direct;
 use self::heights::KnownHeight;
@@ -96,6 +96,11 @@ impl Wallet {
     pub(crate) fn woke_in_time(&self, claim: &ClaimLock) -> bool {
         let woke_by = self.coverage.as_ref().and_then(|it| it.towers.height.woke_by());
         woke_by.is_some_and(|height| height <= claim_cutoff(claim.timeout))
+    }
+
+    /// Towers give a closed channel no height.
+    pub(crate) fn note_awake_at(&mut self, tip: Height) {
+        self.towers().height.note_awake_at(tip);
     }
 
     pub(crate) fn forget_height(&mut self) {
@@ -210,6 +215,7 @@ impl Wallet {
     pub(crate) fn forget_towers(&mut self) {
         let mut fresh = Towers { requests: self.towers().requests.emptied(), ..Towers::default() };
         fresh.height.hear_otherwise(self.now_ms);
+        self.towers().height.woke_by().inspect(|&height| fresh.height.note_awake_at(height));
         let links = std::mem::replace(self.towers(), fresh).direct.into_links();
         links.for_each(|link| self.output(Output::Close { link }));
     }

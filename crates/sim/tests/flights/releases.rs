@@ -155,7 +155,6 @@ fn a_lock_on_chain_is_opened_only_in_a_wake_that_begins_by_the_cutoff() {
 
 /// The lost phone had signed and not revealed. The new one may list the payment before it sleeps too.
 #[test]
-#[should_panic(expected = "Delivered { decided: 177 }")]
 fn a_restored_payee_opens_a_lock_on_chain_only_in_a_wake_that_begins_by_the_cutoff() {
     for (has_listed, blocks_late) in [(false, 0), (true, 0), (false, 1), (true, 1), (false, 2)] {
         let mut world = new_world(shape());

@@ -88,7 +88,9 @@ impl Wallet {
         facts: &Facts,
         funds: Amount,
     ) -> Option<Leeway> {
-        let blocks = self.spare_blocks(standing, facts)?;
+        let lock = &standing.lock;
+        let is_due = facts.tip <= deadlines::claim_cutoff(lock.timeout) || self.woke_in_time(lock);
+        let blocks = self.spare_blocks(standing, facts).filter(|_| is_due)?;
         let (tip, penalty_window) = (facts.tip, self.setup.directory.penalty_window);
         (blocks >= FADE_BLOCKS && self.fee_for(standing, facts) <= funds).then_some(Leeway {
             tip,

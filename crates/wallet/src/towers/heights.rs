@@ -49,7 +49,7 @@ pub(super) struct KnownHeight {
     heard_ms: Option<u64>,
     /// It was given for the channel before a splice, so it says nothing of this one's funding.
     is_inherited: bool,
-    /// The lowest that towers have given in this wake, which began no later.
+    /// The lowest that towers or the chain have given in this wake, which began no later.
     woke_by: Option<Height>,
 }
 
@@ -60,6 +60,10 @@ impl KnownHeight {
 
     pub fn woke_by(&self) -> Option<Height> {
         self.woke_by
+    }
+
+    pub fn note_awake_at(&mut self, height: Height) {
+        self.woke_by = self.woke_by.into_iter().chain([height]).min();
     }
 
     pub fn fresh(&self, now_ms: u64, block_ms: u64) -> Option<Heights> {
@@ -86,7 +90,7 @@ impl KnownHeight {
 
     pub fn take(&mut self, heights: Heights, asked_ms: u64, now_ms: u64) {
         self.is_inherited = false;
-        self.woke_by = self.woke_by.into_iter().chain([heights.high]).min();
+        self.note_awake_at(heights.high);
         if self.known.is_none_or(|(_, known_ms)| known_ms <= asked_ms) {
             (self.known, self.heard_ms) = (Some((heights, asked_ms)), Some(asked_ms));
             self.came_ms = now_ms;
