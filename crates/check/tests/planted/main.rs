@@ -263,3 +263,20 @@ fn a_seed_gives_one_script_with_every_kind_of_fault() {
         assert!(script.iter().any(|line| line["op"] == op), "{op}");
     }
 }
+
+/// The audit takes it for a cut link.
+#[test]
+#[should_panic(expected = "left: [NotPaidIn30s]")]
+fn a_long_delay_excuses_a_wait_as_it_does_in_the_audit() {
+    let kinds = found(|it| {
+        it.line("received")["t"] = 47_000.into();
+        let pairs = (0..3).flat_map(|from| (0..3).map(move |to| (from, to)));
+        for ((from, to), (t, ms)) in pairs.flat_map(|it| [(it, (4000, 20_000)), (it, (20_000, 0))])
+        {
+            let nodes = [format!("relay-0.{from}"), format!("relay-1.{to}")];
+            it.history
+                .push(json!({"t": t, "ev": "fault", "op": "delay", "nodes": nodes, "ms": ms}));
+        }
+    });
+    assert_eq!(kinds, []);
+}

@@ -71,3 +71,13 @@ fn the_most_detailed_log_shows_no_secret() {
         assert!(!log.contains(secret));
     }
 }
+
+#[test]
+#[should_panic(expected = "holds its seed in the clear")]
+fn configs_hold_no_seed_in_the_clear() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let config = shell.read("tallyfern-data/config/tower-0.toml");
+    let is_seed = |line: &str| line.starts_with("seed = \"");
+    assert!(!config.lines().any(is_seed), "a tower's config holds its seed in the clear");
+}

@@ -77,3 +77,51 @@ fn a_withdrawal_to_the_wallets_own_address_is_not_shown_as_reversed() {
     let is_reversed = shell.transfers("bob").iter().any(|it| it.0 == "reversed");
     assert!(!is_reversed, "its own coins are shown as reversed");
 }
+
+/// The old channel's penalty window lasts for the whole test.
+const LONG_WINDOW: &str = "--replicas 1 --block-ms 200 --penalty-window 5000";
+
+/// Bob's words are restored as `new`, which leaves. Gives Bob's invoice, and what `leave` said.
+fn restore_and_leave(shell: &Shell) -> (String, Result<String, String>) {
+    let (bob, to) = (shell.alice_and_bob(), address(shell, "alice"));
+    shell.feed("wallet restore -w new --wait 90", &shell.ok("wallet words -w bob")).unwrap();
+    shell.sync_until("new", |it| it["spendable"] != 0);
+    (bob, shell.feed(&format!("wallet leave -w new {to} --wait 90"), ""))
+}
+
+fn assert_collects(shell: &Shell, wallet: &str, invoice: &str) {
+    shell.ok(&format!("wallet pay -w alice {invoice} 2500 --wait 90"));
+    shell.feed(&format!("wallet sync -w {wallet} --stay --wait 30"), "").ok();
+    assert!(shell.statuses(wallet) == ["received"], "it is not paid within the penalty window");
+}
+
+#[test]
+#[should_panic(expected = "has yet to pay out")]
+fn leaving_after_a_restore_succeeds_once_all_is_sent() {
+    let shell = Shell::new();
+    let _up = shell.up(LONG_WINDOW);
+    let (_, left) = restore_and_leave(&shell);
+    let balance = shell.balance("new");
+    assert!(["spendable", "closing", "on_chain"].iter().all(|it| balance[it] == 0), "{balance}");
+    left.unwrap();
+}
+
+#[test]
+#[should_panic(expected = "it is not paid within the penalty window")]
+fn a_wallet_that_has_left_is_paid_after_a_restore() {
+    let shell = Shell::new();
+    let _up = shell.up(LONG_WINDOW);
+    let (bob, _) = restore_and_leave(&shell);
+    assert_collects(&shell, "new", &bob);
+}
+
+#[test]
+#[should_panic(expected = "it is not paid within the penalty window")]
+fn a_wallet_that_has_left_is_paid_after_a_close() {
+    let shell = Shell::new();
+    let _up = shell.up(LONG_WINDOW);
+    let (bob, to) = (shell.alice_and_bob(), address(&shell, "alice"));
+    shell.ok("wallet close -w bob --wait 90");
+    shell.fails(&format!("wallet leave -w bob {to} --wait 90"), 1, "has yet to pay out");
+    assert_collects(&shell, "bob", &bob);
+}

@@ -142,3 +142,13 @@ fn control_relays_that_are_100_ms_apart_get_a_new_link() {
 fn control_a_phone_on_a_narrow_link_is_paid() {
     assert_paid_on_a_narrow_link(1, 0);
 }
+
+/// Ten payees, as the losses are drawn by chance.
+#[test]
+#[should_panic(expected = "not paid while the fault lasts")]
+fn a_slow_link_that_loses_packets_is_topped_up_and_paid_in_time() {
+    let slow = |phone| with(with(wake(5000, phone), "rtt_ms", 3000), "loss_percent", 10);
+    let events = (0..10).flat_map(|id| [pay(1000, id, 0, id + 1), slow(id + 1)]);
+    let world = with(with(two_relays(11), "links", "packets"), "phone_inbound", 0);
+    assert_paid_before_the_drain(&world, events.chain([wake(0, 0)]).collect(), 10, 40_000);
+}

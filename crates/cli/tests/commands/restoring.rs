@@ -141,3 +141,19 @@ fn the_repeat_of_a_payment_that_a_restore_has_dropped_from_the_outbox_fails() {
     shell.feed("wallet restore -w alice --wait 90", &shell.ok("wallet words -w alice")).unwrap();
     shell.fails(&pay, 1, "cannot tell whether the payment was made");
 }
+
+#[test]
+#[should_panic(expected = "it is paid twice")]
+fn an_id_that_was_paid_before_a_restore_is_not_paid_again() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let bob = shell.alice_and_bob();
+    let pay = |wallet: &str| format!("wallet pay -w {wallet} {bob} 2500 --id 1 --wait 90");
+    shell.ok(&pay("alice"));
+    shell.sync_until("bob", |it| it["spendable"] == 1_002_500);
+    shell.sync_until("alice", |it| it["sending"] == 0);
+    shell.feed("wallet restore -w alice2 --wait 90", &shell.ok("wallet words -w alice")).unwrap();
+    shell.sync_until("alice2", |it| it["spendable"] != 0);
+    shell.feed(&pay("alice2"), "").ok();
+    assert!(shell.balance("alice2")["sending"] == 0, "it is paid twice");
+}

@@ -108,3 +108,15 @@ fn a_close_whose_success_was_never_reported_is_not_made_again() {
     let closes = shell.transfers("bob").into_iter().filter(|it| it.0.starts_with("clos")).count();
     assert!(closes == 1, "the next channel is closed too");
 }
+
+#[test]
+#[should_panic(expected = "it succeeds, and pays nothing")]
+fn a_renamed_wallet_does_not_take_a_new_order_for_a_repeat() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let bob = shell.alice_and_bob();
+    shell.ok(&format!("wallet pay -w alice {bob} 100 --wait 90"));
+    std::fs::rename(shell.wallet_file("alice"), shell.wallet_file("alicia")).unwrap();
+    let is_done = shell.feed(&format!("wallet pay -w alicia {bob} 100 --wait 90"), "").is_ok();
+    assert!(!is_done || shell.payments("alicia").len() == 2, "it succeeds, and pays nothing");
+}

@@ -458,3 +458,42 @@ fn a_restored_payment_that_awaits_its_verdict_is_counted_once() {
     let mut transfers = world.env.phone_stores[PAYEE].transfers.values();
     assert!(transfers.all(|it| it.status != TransferStatus::Corrected));
 }
+
+/// The relay withholds its verdict, and has the payment back for the token, which its payer gives it.
+#[test]
+#[should_panic(expected = "it is shown as received")]
+fn a_payment_that_was_handed_back_is_not_received_after_a_restore() {
+    let (mut world, phone) = (world(), Party::Phone(PAYEE));
+    let (letters, receipts) = (overhear_letters(&mut world), overhear_receipts(&mut world));
+    hold(&mut world, FAR);
+    hide_verdicts(&mut world);
+    visit(&mut world, PAYEE);
+    world.remove_taps();
+    let (claimed, receipt) = (letters.take(), receipts.take()[0]);
+    let (hash, payers_seed) = (claimed[0].face.hash, world.env.shape.seed_of(Party::Phone(PAYER)));
+    let token = RefundToken(payers_seed.derive("refund token", &[&hash.0]).0);
+    hide_verdicts(&mut world);
+    let forger = forger(&mut world, PAYEE);
+    world.wake(PAYEE);
+    world.run_for(1000);
+    assert!(say(&mut world.env, RELAY, phone, &ToPhone::Verdict(hash, Verdict::Refunded(token))));
+    let repaid = vec![Repayment { hash, amount: AMOUNT, by: Side::Guest }];
+    assert!(put_to_phone(&mut world, &forger, Changes { repaid, ..Changes::default() }));
+    assert_eq!((world.wallet(PAYEE).balance().channel, received(&world, PAYEE)), (START, 0));
+
+    lose_phone(&mut world, PAYEE);
+    world.remove_taps();
+    let channel = forger.state().channel.clone();
+    let (mirror, commitment) =
+        (mirror_with(&channel, None), Job::new(&channel).commitment(world.ledger()));
+    world.env.chain.is_mining = false;
+    answer_restore(&mut world, PAYEE, move |it| {
+        let (mirror, claimed, receipts) = (mirror.clone(), claimed.clone(), vec![(hash, receipt)]);
+        vec![ChannelBackup { mirror, claimed, receipts, ..it }]
+    });
+    world.env.chain.ledger.force(commitment).unwrap();
+    pass_blocks(&mut world, 10);
+    say(&mut world.env, RELAY, phone, &ToPhone::Verdict(hash, Verdict::Delivered));
+    pass_blocks(&mut world, 5);
+    assert!(received(&world, PAYEE) == 0, "it is shown as received");
+}

@@ -89,10 +89,14 @@ fn follows(is_squatted: bool) -> bool {
         assert!(say(&mut world.env, OLD, Party::Replica(2, 0), &squatter));
         world.run_for(100);
     }
+    is_paid_after_a_move(&mut world)
+}
+
+fn is_paid_after_a_move(world: &mut World) -> bool {
     world.set_status(0, RelayStatus::Draining);
     world.set_status(1, RelayStatus::Retired);
     world.wake(PAYEE);
-    wait(&mut world, |world| world.wallet(PAYEE).relay().0 == 2);
+    wait(world, |world| world.wallet(PAYEE).relay().0 == 2);
     world.run_until(60_000, |world| shows(world, PAYEE, |it| matches!(it, Event::Received { .. })))
 }
 
@@ -105,4 +109,31 @@ fn control_a_payment_follows_its_payee_to_a_third_relay() {
 #[should_panic(expected = "assertion failed: follows(true)")]
 fn an_old_relay_cannot_stop_a_payment_from_following_by_squatting_on_its_hash() {
     assert!(follows(true));
+}
+
+/// The payee's relay makes up so many records for its bucket. Tells whether it is paid.
+fn follows_behind(others: usize) -> bool {
+    let mut world = World::new(Shape { phones: 3, ..shape(3) });
+    let bucket = |key| Bucket::of(&key, RelayId(1));
+    let own = bucket(world.wallet(PAYEE).invoice().payee.identity_key);
+    let keys = movers().filter(|key| bucket(key.public()) == own).take(others);
+    let records = Vec::from_iter(keys.map(|it| Forwarding::new(&it, RelayId(1), RelayId(1), 1)));
+    let mut next = 0;
+    for page in records.chunks(MAX_BATCH) {
+        next += page.len() as u64;
+        assert!(say(&mut world.env, OLD, RELAY, &ToPeer::Forwardings(page.into(), next)));
+    }
+    hold(&mut world, 1000);
+    is_paid_after_a_move(&mut world)
+}
+
+#[test]
+fn control_a_payment_follows_its_payee_behind_a_few_of_its_bucket() {
+    assert!(follows_behind(5));
+}
+
+#[test]
+#[should_panic(expected = "the payment does not follow")]
+fn a_payment_follows_its_payee_though_its_bucket_is_full() {
+    assert!(follows_behind(512), "the payment does not follow");
 }

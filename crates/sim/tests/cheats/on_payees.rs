@@ -234,8 +234,7 @@ fn a_colluding_tower_cannot_rob_a_payee_that_keeps_its_coverage() {
     assert_outcome(&mut world, &forger, expiry, true, "awake");
 }
 
-#[test]
-fn known_limit_a_colluding_tower_can_rob_one_batch_of_a_payee_that_loses_coverage() {
+fn robbed_with_a_colluding_tower() -> World {
     let (mut world, forger, expiry) = with_one_colluding_tower();
     world.vanish(PAYEE);
     let preimages = read_claim_record(&world, &forger);
@@ -243,8 +242,22 @@ fn known_limit_a_colluding_tower_can_rob_one_batch_of_a_payee_that_loses_coverag
     let channels = [forger.state().channel.clone(), world.hosted_channel(PAYER)];
     abscond(&mut world, &channels, &preimages);
     outwait(&mut world, expiry);
+    world
+}
+
+#[test]
+fn known_limit_a_colluding_tower_can_rob_one_batch_of_a_payee_that_loses_coverage() {
+    let mut world = robbed_with_a_colluding_tower();
     assert_eq!((cash_out(&mut world, PAYEE), cash_out(&mut world, PAYER)), (START, START - COST));
     assert!(!shows(&world, PAYEE, is_received));
+}
+
+#[test]
+#[should_panic(expected = "the payer has spent 200201, and the payee has got 0")]
+fn a_colluding_tower_cannot_rob_a_payee_that_loses_coverage() {
+    let mut world = robbed_with_a_colluding_tower();
+    let (got, spent) = (cash_out(&mut world, PAYEE) - START, START - cash_out(&mut world, PAYER));
+    assert!(spent <= got + SWEEPS, "the payer has spent {spent}, and the payee has got {got}");
 }
 
 #[test]

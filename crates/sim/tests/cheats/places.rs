@@ -233,3 +233,31 @@ fn a_busy_payee_is_not_held_up_by_a_silent_tower() {
         assert!(world.run_until(300, |world| count(world, 0, is_received) == paid), "{paid}");
     }
 }
+
+/// A long window needs no place. The relay stalls every claim, and publishes all after their timeout.
+fn assert_long_stalls_are_paid(payees: usize) {
+    let mut world = crowd(payees, 3, 1);
+    world.play(0, Trick::Stall);
+    hold_for(&mut world, 0..payees, FAR);
+    (0..payees).for_each(|payee| world.wake(payee));
+    world.run_for(3000);
+    (0..payees).for_each(|payee| world.sleep(payee));
+    assert!((0..payees).all(|payee| shows(&world, payee, is_pending)));
+    let late = Some(world.height() + FAR);
+    let jobs = (0..payees).map(|payee| Job::new(&world.hosted_channel(payee)).publishing_at(late));
+    world.turn_thief(RELAY, jobs.collect(), Miner::Bribed);
+    pass_blocks(&mut world, FAR + 2 * Height::from(WINDOW));
+    let robbed = (0..payees).filter(|&payee| coins(&world, payee) == START).count();
+    assert!(robbed == 0, "the relay has kept {robbed} payments");
+}
+
+#[test]
+fn control_stalled_claims_that_fit_their_window_are_all_paid() {
+    assert_long_stalls_are_paid(20);
+}
+
+#[test]
+#[should_panic(expected = "the relay has kept")]
+fn stalled_claims_that_overfill_their_window_are_all_paid() {
+    assert_long_stalls_are_paid(50);
+}

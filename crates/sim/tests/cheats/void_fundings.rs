@@ -215,3 +215,19 @@ fn control_the_secret_of_a_channel_that_came_back_halts_no_relay() {
 fn the_secret_of_a_void_channel_halts_no_relay() {
     assert_eq!(show_the_secret_in_the_next_channel(true), None);
 }
+
+#[test]
+#[should_panic(expected = "it has lost what it had received")]
+fn a_payee_keeps_its_gain_in_a_void_channel_whose_relay_is_gone() {
+    let mut world = world();
+    hold(&mut world, FAR);
+    visit(&mut world, PAYEE);
+    assert!(shows(&world, PAYEE, is_received));
+    world.kill_relay(0);
+    let channel = own_channel(&world, PAYEE);
+    let funding = undo_funding(&mut world, &channel);
+    assert!(world.confirm_instead(world.respend(&funding).unwrap()));
+    world.wake(PAYEE);
+    outwait(&mut world, 0);
+    assert!(on_chain(&world, &channel, Side::Guest) == AMOUNT, "it has lost what it had received");
+}

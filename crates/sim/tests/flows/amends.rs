@@ -71,8 +71,7 @@ fn with_claim_in_void_splice() -> (World, Height) {
     (world, reorged_at)
 }
 
-#[test]
-fn a_payee_waits_for_amends_that_come_after_the_old_channel_has_paid_out() {
+fn pay_amends_late(blocks: Height) {
     let (mut world, reorged_at) = with_claim_in_void_splice();
     world.partition(&[&[Party::Replica(0, 0)], &[Party::Chain]]);
     let undone = world.reorg_and_drop(world.height() - reorged_at);
@@ -81,12 +80,24 @@ fn a_payee_waits_for_amends_that_come_after_the_old_channel_has_paid_out() {
     }
     world.run_to_height(world.height() + 3);
     world.wake(0);
-    world.run_to_height(world.height() + 10);
+    world.run_to_height(world.height() + blocks);
     assert_eq!(shown!(world, 0, Received), 0);
     world.heal();
-    assert!(world.run_until(20_000, |world| shown!(world, 0, Received) == 1));
+    let is_received = world.run_until(20_000, |world| shown!(world, 0, Received) == 1);
+    assert!(is_received, "it is not shown as received");
     world.remove_taps();
     world.finish();
+}
+
+#[test]
+fn a_payee_waits_for_amends_that_come_after_the_old_channel_has_paid_out() {
+    pay_amends_late(10);
+}
+
+#[test]
+#[should_panic(expected = "it is not shown as received")]
+fn amends_that_come_after_130_blocks_are_received() {
+    pay_amends_late(140);
 }
 
 #[test]

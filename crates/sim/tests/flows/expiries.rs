@@ -93,3 +93,30 @@ fn a_stalled_chain_stretches_no_expiry() {
         assert!(is_exact, "{} blocks for 40, after a stall of {stall_ms} ms", expiry - height);
     }
 }
+
+/// The payer stays awake through `mishap`, and its payee never wakes.
+fn assert_refunded_by_the_expiry(mishap: fn(&mut World)) {
+    let mut world = world();
+    let expiry = hold(&mut world, PAYER, PAYEE, Expiry::After(80));
+    world.wake(PAYER);
+    mishap(&mut world);
+    world.run_to_height(expiry + 1);
+    assert!(world.wallet(PAYER).balance().sending == 0, "its money is held past the expiry");
+}
+
+#[test]
+fn control_a_refund_comes_by_its_expiry() {
+    assert_refunded_by_the_expiry(|_| ());
+}
+
+#[test]
+#[should_panic(expected = "held past the expiry")]
+fn a_refund_in_a_closed_channel_comes_by_its_expiry() {
+    assert_refunded_by_the_expiry(|world| world.close(PAYER).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "held past the expiry")]
+fn a_refund_comes_by_its_expiry_though_the_payers_relay_is_down() {
+    assert_refunded_by_the_expiry(|world| world.kill_relay(0));
+}

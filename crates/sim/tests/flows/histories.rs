@@ -162,3 +162,22 @@ fn a_withdrawal_whose_coins_a_reorg_puts_back_into_a_channel_says_where_they_are
     world.mine(1);
     assert_eq!(violations(&world), 2, "it was paid after all");
 }
+
+/// The second reorg comes as the close pays out.
+#[test]
+#[should_panic(expected = "(Closed, 999855), (Corrected, -999855)")]
+fn a_close_among_reorgs_is_listed_as_no_gain() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.env.history.chain_is_harsh = true;
+    world.run_to_height(world.height() + 10);
+    world.wake(PHONE);
+    world.close(PHONE).unwrap();
+    for blocks in [2, 26] {
+        world.run_to_height(world.height() + blocks);
+        world.run_for(1500);
+        world.reorg(8);
+    }
+    world.run_to_height(world.height() + 60);
+    let is_true = |it: &(_, i64)| it.0 == Deposited || it.1.abs() < AMOUNT.cast_signed();
+    assert!(lines(&world).iter().all(is_true), "{:?}", lines(&world));
+}

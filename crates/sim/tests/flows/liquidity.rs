@@ -1,3 +1,4 @@
+use tallyfern_channel::tx::payout;
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::{Expiry, Opening};
 use tallyfern_wire::Amount;
@@ -177,4 +178,32 @@ fn a_relay_lends_no_room_ahead_beyond_its_share_or_while_blocks_are_full() {
         waits_ms(&mut world, 4);
         assert_eq!(shown!(world, 1, Spliced), 0, "flooded: {is_flooded}");
     }
+}
+
+/// The relay has no coin left, and the channel no room that could pay a part of the fee.
+fn assert_deposits(coins: u64) {
+    let shape =
+        Shape { phones: 1, relays: 1, phone_room: 0, relay_funds: Some(0), ..Shape::default() };
+    let mut world = World::new(shape);
+    let purse = world.env.shape.seed_of(Party::Replica(0, 0)).coin_key();
+    for coin in world.ledger().coins(&purse.public()) {
+        let away = payout(&[(coin, purse.clone())], None, &world.bank_key(0)).unwrap();
+        assert!(world.confirm_instead(away));
+    }
+    world.run_to_height(world.height() + 5);
+    (0..coins).for_each(|_| world.deposit(0, 100_000).unwrap());
+    world.wake(0);
+    let is_in = |world: &World| world.wallet(0).balance().spendable > BALANCE;
+    assert!(world.run_until(120_000, is_in), "the deposit waits");
+}
+
+#[test]
+fn control_a_deposit_of_one_coin_needs_none_of_the_relays() {
+    assert_deposits(1);
+}
+
+#[test]
+#[should_panic(expected = "the deposit waits")]
+fn a_deposit_of_two_coins_needs_none_of_the_relays() {
+    assert_deposits(2);
 }

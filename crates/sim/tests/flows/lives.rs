@@ -297,8 +297,8 @@ fn a_withdrawal_of_coins_that_another_phone_has_spent_is_dropped_and_not_spliced
     world.finish();
 }
 
-#[test]
-fn a_restore_asks_a_relay_that_its_first_directory_did_not_have() {
+/// Phone 0 has moved to the added relay, which the restored wallet does not know.
+fn restored_with_an_old_directory(before: fn(&mut World)) -> (World, RelayId) {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     let old_directory = world.env.directory.clone();
     let added = RelayId(world.add_relay());
@@ -307,10 +307,16 @@ fn a_restore_asks_a_relay_that_its_first_directory_did_not_have() {
     (0..added.0).for_each(|relay| world.set_status(relay, RelayStatus::Serving));
     world.run_for(10_000);
     assert_eq!(world.wallet(0).relay(), added);
-    hold(&mut world, 0, 1, LONG);
+    before(&mut world);
     world.restore_from_seed(0);
     world.env.phone_stores[0].directory = old_directory;
     world.restart_phone(0);
+    (world, added)
+}
+
+#[test]
+fn a_restore_asks_a_relay_that_its_first_directory_did_not_have() {
+    let (mut world, added) = restored_with_an_old_directory(|it| _ = hold(it, 0, 1, LONG));
     stay_awake(&mut world, 0, 10_000);
     assert_eq!(world.wallet(0).relay(), added);
     assert!(world.wallet(0).balance().sending > AMOUNT);
@@ -337,4 +343,21 @@ fn a_user_repeats_a_restore_that_a_crash_lost_behind_an_earlier_one() {
     world.run_for(5000);
     assert_eq!(world.wallet(0).read_only(), None);
     world.finish();
+}
+
+#[test]
+#[should_panic(expected = "the channel is never found")]
+fn a_restore_with_an_old_directory_asks_the_relays_that_a_later_one_adds() {
+    let (mut world, added) = restored_with_an_old_directory(|_| ());
+    // As from relays that have yet to be given the later directory.
+    for relay in 0..added.0 {
+        world.rewrite((Party::Replica(relay, 0), Party::Phone(0)), |all| {
+            all.retain(|it| !matches!(it, ToPhone::Directory(_)))
+        });
+    }
+    stay_awake(&mut world, 0, 60_000);
+    world.remove_taps();
+    (0..2).for_each(|_| stay_awake(&mut world, 0, 60_000));
+    assert_eq!(world.env.phone_stores[0].directory.serial, world.env.directory.serial);
+    assert!(world.wallet(0).balance().spendable > BALANCE / 2, "the channel is never found");
 }

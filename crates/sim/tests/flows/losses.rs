@@ -435,3 +435,29 @@ fn a_hold_that_a_backup_lists_in_the_channel_before_a_closed_splice_is_shown_ref
         assert_eq!(shown!(world, 0, Refunded), 1, "{pause_ms} ms");
     }
 }
+
+/// Phone 1 has only its words, and its relay never returns. It stays awake for three penalty windows.
+fn restored_without_its_relay() -> World {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.kill_relay(1);
+    world.restore_from_seed(1);
+    world.wake(1);
+    world.run_to_height(world.height() + 3 * u32::from(world.env.shape.penalty_window));
+    assert_eq!(world.wallet(1).relay(), RelayId(0));
+    world
+}
+
+#[test]
+#[should_panic(expected = "its balance stays with the relay")]
+fn the_words_alone_get_the_balance_back_from_a_relay_that_is_gone() {
+    let balance = restored_without_its_relay().wallet(1).balance();
+    assert!(balance.spendable + balance.on_chain > 0, "its balance stays with the relay");
+}
+
+#[test]
+#[should_panic(expected = "it says that all is well")]
+fn a_restore_that_its_relay_has_not_answered_does_not_look_finished() {
+    let world = restored_without_its_relay();
+    let wallet = world.wallet(1);
+    assert!(wallet.balance().stuck > 0 || !wallet.is_synced(), "it says that all is well");
+}

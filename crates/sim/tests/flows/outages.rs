@@ -287,3 +287,18 @@ fn a_payment_whose_lock_was_never_proposed_on_a_closed_trunk_takes_the_next_trun
     world.mine(blocks);
     assert!(world.run_until(30_000, |world| shown!(world, 1, Received) == 2));
 }
+
+#[test]
+#[should_panic(expected = "the relay serves nobody")]
+fn two_sound_replicas_serve_after_one_of_them_has_restarted() {
+    let mut world = World::new(Shape { phones: 2, replicas: 3, ..Shape::default() });
+    hold(&mut world, 0, 1, LONG);
+    world.kill(Party::Replica(1, 2), Death::PowerCut);
+    world.run_for(20_000);
+    world.kill(Party::Replica(1, 1), Death::Crash);
+    world.start(Party::Replica(1, 1), Disk::Kept);
+    world.run_for(10_000);
+    world.wake(1);
+    let is_paid = world.run_until(30_000, |world| shown!(world, 1, Received) == 1);
+    assert!(is_paid, "the relay serves nobody");
+}

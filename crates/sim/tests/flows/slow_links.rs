@@ -320,3 +320,33 @@ fn lock_near_a_slow_payees_deadline(own_expiry: fn(&World) -> Expiry) {
     let paid = [2, 3, 4, 5, 6, 7].map(is_paid_with);
     assert!(!paid[0] && paid[5], "{paid:?}");
 }
+
+/// The payee wakes at a round trip of 3 s, and its relay's leader dies `after_ms` later.
+fn woken_into_a_failover(phone_room: u64, after_ms: u64) -> World {
+    let mut world = World::new(Shape { phones: 2, replicas: 3, phone_room, ..Shape::default() });
+    hold(&mut world, PAYER, PAYEE, LONG);
+    world.env.shape.phone_rtt_ms = 3000;
+    world.wake(PAYEE);
+    world.run_for(after_ms);
+    world.kill(world.leader(1).unwrap(), Death::Crash);
+    world.run_for(30_000 - after_ms);
+    world
+}
+
+#[test]
+#[should_panic(expected = "it is not paid in 30 s")]
+fn a_slow_payee_is_topped_up_in_time_though_its_relay_changes_leader() {
+    for after_ms in (3000..24_000).step_by(3000) {
+        let world = woken_into_a_failover(0, after_ms);
+        assert!(shown!(world, PAYEE, Received) == 1, "it is not paid in 30 s: {after_ms} ms");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the channel is closed")]
+fn a_slow_payee_keeps_its_channel_when_its_relay_changes_leader() {
+    for after_ms in (6000..18_000).step_by(1000) {
+        let world = woken_into_a_failover(AMOUNT, after_ms);
+        assert_eq!(crate::closers(&world), [], "the channel is closed: {after_ms} ms");
+    }
+}

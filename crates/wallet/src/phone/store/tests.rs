@@ -301,3 +301,21 @@ fn an_id_stays_with_its_first_payment_which_a_restore_may_number_afresh() {
         store.payments(None, 9).unwrap().iter().map(|it| it.payment.number).collect();
     assert_eq!((numbers, store.order(7).unwrap().unwrap().payment.number), (vec![4, 3], 4));
 }
+
+#[test]
+#[should_panic(expected = "a used id is taken for a new one")]
+fn a_damaged_index_does_not_hide_an_orders_id() {
+    let old = OldFile::new();
+    assert!(Store::open(&old.path, &KEY).unwrap().order(2).unwrap().is_some());
+    let connection = Connection::open(&old.path).unwrap();
+    let query = "SELECT (rootpage - 1) * page_size FROM sqlite_schema, pragma_page_size
+        WHERE name = 'sqlite_autoindex_payments_1'";
+    let page: usize = connection.query_row(query, [], |row| row.get(0)).unwrap();
+    connection.close().unwrap();
+    let mut bytes = fs::read(&old.path).unwrap();
+    // The low byte of the page's count of entries.
+    bytes[page + 4] = 1;
+    fs::write(&old.path, bytes).unwrap();
+    let last = Store::open(&old.path, &KEY).and_then(|store| store.order(2));
+    assert!(!matches!(last, Ok(None)), "a used id is taken for a new one");
+}
