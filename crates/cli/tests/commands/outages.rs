@@ -152,3 +152,22 @@ fn a_slow_link_that_loses_packets_is_topped_up_and_paid_in_time() {
     let world = with(with(two_relays(11), "links", "packets"), "phone_inbound", 0);
     assert_paid_before_the_drain(&world, events.chain([wake(0, 0)]).collect(), 10, 40_000);
 }
+
+/// With no UDP, a greeting with ten letters needs full segments.
+fn assert_paid_over_tcp(mtu: u32) {
+    let narrow = with(with(wake(5000, 1), "udp", false), "mtu", mtu);
+    let events = (0..10).map(|id| pay(1000, id, 0, 1)).chain([wake(0, 0), narrow]);
+    let world = with(two_relays(2), "links", "packets");
+    assert_paid_before_the_drain(&world, events.collect(), 10, 40_000);
+}
+
+#[test]
+#[should_panic(expected = "not paid while the fault lasts")]
+fn a_phone_with_only_tcp_is_paid_on_a_path_with_a_small_mtu() {
+    assert_paid_over_tcp(1000);
+}
+
+#[test]
+fn control_a_phone_with_only_tcp_is_paid() {
+    assert_paid_over_tcp(1280);
+}

@@ -497,3 +497,17 @@ fn a_payment_that_was_handed_back_is_not_received_after_a_restore() {
     pass_blocks(&mut world, 5);
     assert!(received(&world, PAYEE) == 0, "it is shown as received");
 }
+
+#[test]
+#[should_panic(expected = "old payments keep it from being synced")]
+fn old_payments_that_a_backup_lists_do_not_stay_pending() {
+    let mut world = world();
+    let (claimed, receipts) = receive_three(&mut world);
+    lose_phone(&mut world, PAYEE);
+    answer_restore(&mut world, PAYEE, move |it| {
+        vec![ChannelBackup { claimed: claimed.clone(), receipts: receipts.clone(), ..it }]
+    });
+    let is_synced = world.run_until(200_000, |world| world.wallet(PAYEE).is_synced());
+    assert!(world.wallet(PAYEE).balance().spendable > START);
+    assert!(is_synced, "old payments keep it from being synced");
+}

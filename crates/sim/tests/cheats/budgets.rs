@@ -253,3 +253,29 @@ fn control_a_claims_budget_outbids_the_first_offer_of_a_penalty() {
     );
     assert!(fee / vbytes < claims_best_rate);
 }
+
+#[test]
+#[should_panic(expected = "closes have cost the relay")]
+fn a_phone_with_no_money_cannot_drain_its_relay_by_closing() {
+    let mut world = World::new(Shape { phones: 1, phone_balance: 1, phone_room: 0, ..shape(1) });
+    world.wake(0);
+    let fee = |world: &World, tx: &Transaction| {
+        let value = |at: OutPoint| {
+            let block = world.ledger().block(world.ledger().height_of(at.txid)?)?;
+            let parent = block.txs.iter().find(|it| it.compute_txid() == at.txid)?;
+            Some(parent.output[at.vout as usize].value.to_sat())
+        };
+        let brought: Option<Amount> = tx.input.iter().map(|it| value(it.previous_output)).sum();
+        brought.map_or(0, |sum| sum - tx.output.iter().map(|it| it.value.to_sat()).sum::<Amount>())
+    };
+    let (start, opened) = (world.height(), |it: &&Event| **it == Event::Opened);
+    for closes in 1..=20 {
+        world.close(0).unwrap();
+        if !world.run_until(60_000, |world| world.events(0).filter(opened).count() > closes) {
+            break;
+        }
+    }
+    let txs = (start + 1..=world.height()).flat_map(|it| world.ledger().block(it).unwrap().txs);
+    let loss = txs.map(|tx| fee(&world, &tx)).sum::<Amount>() - world.wallet(0).chain_fees();
+    assert!(loss < FAIR_COST, "its closes have cost the relay {loss}");
+}

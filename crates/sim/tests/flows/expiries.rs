@@ -1,7 +1,9 @@
 //! What the passing of time may decide of a payment, and what it may not.
 
+use tallyfern_sim::cheats::{Job, Miner};
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::{Direction, Expiry, IncomingStage};
+use tallyfern_wire::Height;
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::peer::ToPeer;
 
@@ -17,9 +19,8 @@ fn world() -> World {
     World::new(Shape { phones: 2, ..Shape::default() })
 }
 
-/// The payee's relay has paid, and is out until the payer's has refunded. The payer sleeps on.
-#[test]
-fn a_payment_whose_token_never_comes_is_kept_and_not_shown_as_received() {
+/// The payee's relay has paid, and dies before the payer's has heard. Gives the expiry.
+fn paid_unheard() -> (World, Height) {
     let mut world = world();
     let expiry = hold(&mut world, PAYER, PAYEE, Expiry::After(40));
     world.wake(PAYEE);
@@ -30,6 +31,26 @@ fn a_payment_whose_token_never_comes_is_kept_and_not_shown_as_received() {
     world.partition(&[&[PAYERS], &[PAYEES]]);
     visit(&mut world, PAYEE);
     world.kill_relay(1);
+    (world, expiry)
+}
+
+#[test]
+#[should_panic(expected = "it is both refunded and kept")]
+fn a_payee_that_closes_on_its_dead_relay_does_not_keep_a_refunded_payment() {
+    let (mut world, expiry) = paid_unheard();
+    world.close(PAYEE).unwrap();
+    world.wake(PAYEE);
+    world.run_to_height(expiry + 1);
+    visit(&mut world, PAYER);
+    world.drain();
+    assert_eq!((shown!(world, PAYER, Refunded), shown!(world, PAYEE, Lapsed)), (1, 1));
+    assert!(world.wallet(PAYEE).balance().spendable <= BALANCE, "it is both refunded and kept");
+}
+
+/// The payee's relay is out until the payer's has refunded. The payer sleeps on.
+#[test]
+fn a_payment_whose_token_never_comes_is_kept_and_not_shown_as_received() {
+    let (mut world, expiry) = paid_unheard();
     world.run_to_height(expiry + 1);
     world.heal();
     world.start_relay(1);
@@ -50,10 +71,8 @@ fn a_payment_whose_token_never_comes_is_kept_and_not_shown_as_received() {
 }
 
 /// The payer signs the hold, and closes before its relay has heard that.
-#[test]
-fn a_hold_that_only_a_published_commitment_makes_irrevocable_is_saved_and_delivered() {
-    let mut world = world();
-    visit(&mut world, PAYER);
+fn deliver_from_a_published_commitment(world: &mut World) {
+    visit(world, PAYER);
     world.pay(PAYER, PAYEE, AMOUNT, Expiry::After(300)).unwrap();
     world.wake(PAYER);
     world.cut_after(PAYER, 1);
@@ -71,7 +90,32 @@ fn a_hold_that_only_a_published_commitment_makes_irrevocable_is_saved_and_delive
     world.run_for(30_000);
     let shown = (shown!(world, PAYER, Delivered), shown!(world, PAYEE, Received));
     assert_eq!(shown, (1, 1), "it is not paid, and its money is locked");
+}
+
+#[test]
+fn a_hold_that_only_a_published_commitment_makes_irrevocable_is_saved_and_delivered() {
+    let mut world = world();
+    deliver_from_a_published_commitment(&mut world);
     world.finish();
+}
+
+/// The relay has never heard the state before the hold revoked.
+#[test]
+#[should_panic(expected = "the payer has all its money")]
+fn a_deep_reorg_does_not_let_a_payer_publish_the_state_before_a_delivered_hold() {
+    let mut world = world();
+    let before = world.wallet(PAYER).channel().unwrap().clone();
+    let (fork, commitment) = (world.height(), Job::new(&before).commitment(world.ledger()));
+    deliver_from_a_published_commitment(&mut world);
+    world.sleep(PAYER);
+    world.env.history.chain_is_harsh = true;
+    world.reorg_and_drop(world.height() - fork);
+    assert!(world.confirm_instead(commitment));
+    world.turn_thief(Party::Phone(PAYER), vec![Job::new(&before)], Miner::Neutral);
+    world.run_to_height(world.height() + 60);
+    let coins = world.ledger().coins(&before.terms().keys.guest);
+    let kept: u64 = coins.iter().map(|coin| coin.amount).sum();
+    assert!(kept <= BALANCE - AMOUNT, "the payer has all its money: {kept}");
 }
 
 #[test]
