@@ -31,3 +31,5 @@ None failed without the fade's floor, or the split rule at signing, so each has 
 
 **The two `twenty_thousand` tests** failed before the stall began, and do so in 0.4.0 too: only about 5,000 payees had revealed after
 1.5 s, as a relay paces its greetings. They now wait 6 s more, and also demand that nobody has closed by then.
+With that, the 20,000 stalled claims in one block are all paid. The 20,000 payees that close at once have no result: that test stops before it counts,
+at a second `close` that answers `NoChannel`. Probably the closes are now spread, and the first are final before their payees sleep. A run takes 20 minutes on a busy machine.
