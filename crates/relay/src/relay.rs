@@ -176,7 +176,7 @@ impl Relay {
             Input::Chain(event) => self.on_chain_event(event),
             Input::Tip { asked_ms, height } => self.on_tip(asked_ms, height),
             Input::FeeRate(rate) => self.chain.fee_rate = rate,
-            Input::Outbid(all) => all.into_iter().for_each(|outbid| self.on_outbid(outbid)),
+            Input::Outbid(all) => self.on_outbid(all),
             Input::Applied(state) => self.page_out(&state),
             Input::Overloaded => self.pace.on_overload(now_ms),
         }

@@ -86,6 +86,8 @@ pub struct Backing<'a> {
     /// What it costs to replace a rival that lingers in the mempool. A race pays that up to its
     /// stake, as a dearer pin costs more to buy out than to lose to.
     pub pin: Amount,
+    /// What it may pay instead, if the pin holds back other lots too.
+    pub granted: Amount,
 }
 
 type Backer<'a> = &'a dyn Fn(&[OutPoint]) -> Backing<'a>;

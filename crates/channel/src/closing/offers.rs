@@ -4,8 +4,8 @@ use bitcoin::{OutPoint, Transaction};
 use tallyfern_wire::Amount;
 use tallyfern_wire::channel::Side;
 
-use super::Bid;
 use super::resolver::{Allowance, Resolver};
+use super::{Backing, Bid};
 use crate::tx::ChainView;
 use crate::tx::bidding::{Urgency, Window};
 use crate::tx::coins::pooled_child;
@@ -46,7 +46,9 @@ impl<'a> Resolver<'a> {
         let own_money = bid.shortfall.min(value - bid.fee);
         (bid.fee, bid.shortfall) = (bid.fee + own_money, bid.shortfall - own_money);
         if let Urgency::Race(_) = urgency {
-            bid.fee = bid.fee.max(self.pin(&lot, self.pinned_value(takes)));
+            let pin = self.pin(&lot, self.pinned_value(takes));
+            bid.fee = bid.fee.max(pin.min(value));
+            bid.shortfall = bid.shortfall.max(pin.saturating_sub(value));
         }
         let mine = self.scripts.pay_to(self.closing.side);
         let mut outputs = vec![output(value - bid.fee.max(prepaid), mine)];
@@ -76,7 +78,8 @@ impl<'a> Resolver<'a> {
 
     /// The price of a pin that is worth buying out, or else 0.
     fn pin(&self, lot: &[OutPoint], stake: Amount) -> Amount {
-        Some((self.backer)(lot).pin).filter(|&price| price <= stake).unwrap_or(0)
+        let Backing { pin, granted, .. } = (self.backer)(lot);
+        if pin <= stake.max(granted) { pin } else { 0 }
     }
 
     /// Of those that are pinned when they go alone. The others need no buy-out, and must not pay for one.

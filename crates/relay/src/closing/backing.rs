@@ -24,8 +24,8 @@ impl Relay {
         self.purse.keep_fee_coins(|coin| pledge(&self.channels, &self.recent, coin));
     }
 
-    pub(crate) fn on_outbid(&mut self, outbid: Outbid) {
-        if let Some(tag) = self.chain.bids.on_outbid(outbid, self.height()) {
+    pub(crate) fn on_outbid(&mut self, all: Vec<Outbid>) {
+        for tag in self.chain.bids.on_refusals(all, self.height()) {
             self.resolve_again(tag);
         }
     }
@@ -64,7 +64,8 @@ impl Relay {
         let one =
             self.purse.lend(borrower, (amount, held.and_then(|it| it.first().copied())), pledge);
         let lent = one.map(|coin| vec![coin]).or_else(|| {
-            self.chain.bids.pin(tag, &bid.lot, tip).filter(|&pin| pin <= bid.stake)?;
+            let most = self.chain.bids.granted(tag, &bid.lot).max(bid.stake);
+            self.chain.bids.pin(tag, &bid.lot, tip).filter(|&pin| pin <= most)?;
             let for_each = COIN_SPEND_FEE.saturating_mul(self.chain.fee_rate);
             let cost = |coins| amount.saturating_add(for_each.saturating_mul(coins as Amount));
             self.purse.lend_several(borrower, cost, pledge)
@@ -82,7 +83,7 @@ impl Relay {
                 });
             let pin = self.chain.bids.pin(tag, lot, self.height());
             let pin = pin.filter(|_| too_dear.iter().all(|it| it != lot)).unwrap_or(0);
-            Backing { coins: coins.collect(), pin }
+            Backing { coins: coins.collect(), pin, granted: self.chain.bids.granted(tag, lot) }
         };
         self.plan(tag, &backer)
     }

@@ -6,6 +6,7 @@ use bitcoin::{OutPoint, Txid};
 use tallyfern_channel::closing::Bid;
 use tallyfern_wire::{Amount, Height, Tag};
 
+use super::shared_pins::SharedPins;
 use crate::Outbid;
 
 /// For this long a package that is no longer offered is still known as the close's own.
@@ -20,6 +21,7 @@ pub(super) type Loans = BTreeMap<Lot, Vec<OutPoint>>;
 pub(crate) struct Bids {
     closes: BTreeMap<Tag, Bidding>,
     senders: BTreeMap<Txid, Tag>,
+    shared: SharedPins,
 }
 
 #[derive(Default)]
@@ -45,7 +47,13 @@ impl Bids {
         lot.iter().any(|it| contested.get(it).is_some_and(|&since| since < tip)).then_some(price)
     }
 
+    /// What a lot may pay for a pin that holds back others too.
+    pub(super) fn granted(&self, tag: Tag, lot: &[OutPoint]) -> Amount {
+        self.shared.granted(tag, lot)
+    }
+
     pub(super) fn on_offered(&mut self, tag: Tag, (bids, coins): (&[Bid], Loans), tip: Height) {
+        self.shared.on_offered(tag, bids);
         let bidding = self.closes.entry(tag).or_default();
         bidding.coins = coins;
         for bid in bids.iter().filter(|bid| bid.stake > 0) {
@@ -60,8 +68,14 @@ impl Bids {
         }
     }
 
-    /// Gives the close, if it should bid again at once.
-    pub(super) fn on_outbid(&mut self, outbid: Outbid, tip: Height) -> Option<Tag> {
+    /// Gives the closes that should bid again at once.
+    pub(super) fn on_refusals(&mut self, all: Vec<Outbid>, tip: Height) -> Vec<Tag> {
+        let mut tags: Vec<_> = all.into_iter().filter_map(|it| self.on_outbid(it, tip)).collect();
+        tags.extend(self.shared.grant(tip));
+        tags
+    }
+
+    fn on_outbid(&mut self, outbid: Outbid, tip: Height) -> Option<Tag> {
         let tag = *self.senders.get(&outbid.txid)?;
         let Bidding { sent, prices, contested, .. } = self.closes.get_mut(&tag)?;
         // A trunk's locks are offered both together and alone, which must not raise each other.
@@ -69,6 +83,8 @@ impl Bids {
             sent.get(&outbid.txid).filter(|_| !sent.contains_key(&outbid.rival))?.clone();
         lot.iter().for_each(|&outpoint| _ = contested.entry(outpoint).or_insert(tip));
         let is_news = prices.insert(lot.clone(), outbid.price) != Some(outbid.price);
-        self.pin(tag, &lot, tip).filter(|_| is_news).map(|_| tag)
+        let price = self.pin(tag, &lot, tip)?;
+        let may_be_freed = self.shared.on_pinned(tag, &lot, price, tip);
+        (is_news || may_be_freed).then_some(tag)
     }
 }

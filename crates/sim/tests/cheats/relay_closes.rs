@@ -1,14 +1,17 @@
 //! Closing a phone's channel: in time, at a bounded cost, and at all.
+//!
+//! Pins are tested on a chain that mines only from its mempool, where they must be bought out.
 
 use bitcoin::opcodes::all::OP_PUSHNUM_1;
 use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn};
 use tallyfern_channel::Channel;
 use tallyfern_channel::holds::SMALL_HOLD;
-use tallyfern_channel::tx::recoin;
+use tallyfern_channel::tx::{BUDGET, payout, recoin};
 use tallyfern_relay::FEE_RESERVE;
 use tallyfern_sim::cheats::{Job, Miner};
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::Expiry;
+use tallyfern_wire::chain;
 use tallyfern_wire::channel::Coin;
 use tallyfern_wire::deadlines::CONFIRM_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
@@ -72,6 +75,7 @@ fn submit_a_pinned_claim(
     (channel, preimage): (&Channel, Preimage),
     (outputs, rate): (usize, Amount),
 ) -> OutPoint {
+    world.env.chain.ledger.forget_replaced();
     let claim = Job::new(channel).knowing(&[preimage]).commitment(world.ledger());
     let (key, outpoint) = (channel.keys().signer(), OutPoint::new(claim.compute_txid(), 0));
     let coin = Coin { outpoint, amount: claim.output[0].value.to_sat(), key: key.public() };
@@ -120,6 +124,7 @@ fn a_pin_on_a_commitment_does_not_keep_a_relay_from_closing_in_time() {
 
 /// A flood begins. The phones' commitments wait under one child, with so many outputs and about this fee.
 fn pin_commitments(world: &mut World, channels: &[&Channel], (outputs, fee): (usize, Amount)) {
+    world.env.chain.ledger.forget_replaced();
     let script = ScriptBuf::from_bytes(vec![OP_PUSHNUM_1.to_u8()]);
     let coin = world.env.chain.ledger.fund(script.to_p2wsh(), fee).unwrap();
     world.flood(30, 8.0);
@@ -148,24 +153,30 @@ fn pins_on_a_commitment_and_then_on_its_lock_cost_no_more_than_the_lock() {
     assert!(lost <= AMOUNT + 20_000, "two pins have cost {lost}");
 }
 
-/// Two payees sit on a claim lock each, and share a pin of this price.
-fn share_a_pin(price: Amount) {
-    let mut world = World::new(Shape { phones: 3, ..shape(1) });
+/// So many payees sit on a claim lock each. The next block is their deadline.
+fn sit_together(count: usize) -> (World, Vec<Channel>, Vec<Preimage>, Height) {
+    let mut world = World::new(Shape { phones: 1 + count, ..shape(1) });
     let expiry = world.height() + NEAR;
-    let payees = [PAYEE, 2];
-    payees.iter().for_each(|&it| _ = world.pay(PAYER, it, AMOUNT, Expiry::At(expiry)).unwrap());
+    (1..=count).for_each(|it| _ = world.pay(PAYER, it, AMOUNT, Expiry::At(expiry)).unwrap());
     visit(&mut world, PAYER);
-    for payee in payees {
+    for payee in 1..=count {
         let ends = (Party::Phone(payee), RELAY);
         world.rewrite(ends, |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
         world.wake(payee);
         wait(&mut world, |world| shows(world, payee, is_pending));
         world.sleep(payee);
     }
-    let channels = payees.map(|payee| own_channel(&world, payee));
-    let preimages = [0, 1].map(|place| payment_secret(&world, PAYER, place).preimage());
+    let channels: Vec<_> = (1..=count).map(|payee| own_channel(&world, payee)).collect();
+    let preimages = (0..count as u64).map(|at| payment_secret(&world, PAYER, at).preimage());
+    let preimages = preimages.collect();
     world.run_to_height(channels[0].state().claims[0].payee_deadline() - 1);
-    pin_commitments(&mut world, &channels.each_ref(), (1500, price));
+    (world, channels, preimages, expiry)
+}
+
+/// Two payees sit on a claim lock each, and share a pin of this price.
+fn share_a_pin(price: Amount) {
+    let (mut world, channels, preimages, expiry) = sit_together(2);
+    pin_commitments(&mut world, &Vec::from_iter(&channels), (1500, price));
     let blocks = expiry + 1 - world.height();
     pass_blocks(&mut world, blocks);
     let jobs = channels.iter().map(|it| Job::new(it).knowing(&preimages).publishing_at(None));
@@ -173,8 +184,82 @@ fn share_a_pin(price: Amount) {
     outwait(&mut world, 0);
     visit(&mut world, PAYER);
     assert_eq!(world.wallet(PAYER).balance().spendable, START, "the payer is refunded");
-    let taken: Amount = payees.iter().map(|&it| coins(&world, it).saturating_sub(START)).sum();
+    let taken: Amount = [PAYEE, 2].iter().map(|&it| coins(&world, it).saturating_sub(START)).sum();
     assert_eq!(taken, 0, "the payees are paid too, for a pin of {price}");
+}
+
+/// The payees' claims are pinned in a flood, in groups of so many under one child of this fee each.
+/// Gives how many claims confirm after the refund, and what the relay has lost beside those.
+fn pin_claims(groups: &[(usize, Amount)]) -> (usize, Amount) {
+    let (mut world, channels, preimages, expiry) = sit_together(groups.iter().map(|it| it.0).sum());
+    let before =
+        purse(&world) + channels.iter().map(|it| it.terms().capacity - START).sum::<Amount>();
+    let own = world.env.shape.seed_of(ACCOMPLICE).coin_key();
+    groups
+        .iter()
+        .for_each(|_| _ = world.env.chain.ledger.faucet(&[(own.public(), START)]).unwrap());
+    wait(&mut world, |world| channels.iter().all(|it| is_spent(world, it)));
+    world.env.chain.ledger.forget_replaced();
+    world.flood(30, 16.0);
+    let (mut rest, mut claims) = (channels.iter(), Vec::new());
+    for (&(count, fee), coin) in groups.iter().zip(world.ledger().coins(&own.public())) {
+        let (mut package, mut inputs) = (Vec::new(), vec![(coin, own.clone())]);
+        for channel in rest.by_ref().take(count) {
+            let claim = Job::new(channel).knowing(&preimages).commitment(world.ledger());
+            inputs.push((first_coin(&claim), channel.keys().signer().clone()));
+            claims.push(claim.compute_txid());
+            package.push(claim);
+        }
+        let merger = payout(&inputs, None, &own.public()).unwrap();
+        let chain::Coin { outpoint, amount } = first_coin(&merger);
+        let merged = Coin { outpoint, amount, key: own.public() };
+        package.extend([merger, recoin(&merged, &own, &[1; 2000], 0, fee).unwrap()]);
+        package.into_iter().for_each(|tx| world.env.chain.ledger.submit(tx).unwrap());
+    }
+    outwait(&mut world, expiry);
+    visit(&mut world, PAYER);
+    assert_eq!(world.wallet(PAYER).balance().spendable, START, "the payer is refunded");
+    let paid = claims.iter().filter(|&&txid| world.ledger().height_of(txid).is_some()).count();
+    (paid, before - purse(&world) - paid as Amount * AMOUNT)
+}
+
+fn first_coin(tx: &Transaction) -> chain::Coin {
+    chain::Coin {
+        outpoint: OutPoint::new(tx.compute_txid(), 0),
+        amount: tx.output[0].value.to_sat(),
+    }
+}
+
+#[test]
+fn a_relay_buys_each_shared_pin_on_claims_out_once() {
+    for groups in [&[(2, 250_000)][..], &[(4, 700_000)], &[(2, 250_000), (2, 250_000)]] {
+        let (paid, burnt) = pin_claims(groups);
+        let most: Amount = groups.iter().map(|&(count, fee)| fee + count as Amount * BUDGET).sum();
+        assert!(paid == 0 && burnt < most, "{groups:?}: {paid} paid, {burnt} burnt");
+    }
+}
+
+/// Each pin is cheaper than the four locks together, and holds back only one.
+#[test]
+fn pins_that_only_seem_shared_burn_no_more_than_their_locks() {
+    for price in [250_000, 700_000] {
+        let (_, burnt) = pin_claims(&[(1, price); 4]);
+        assert!(burnt <= 4 * (AMOUNT + BUDGET), "{burnt} burnt on pins of {price}");
+    }
+}
+
+#[test]
+fn a_relay_leaves_a_shared_pin_that_is_dearer_than_all_its_locks() {
+    let (paid, burnt) = pin_claims(&[(2, 450_000)]);
+    assert!(paid == 2 && burnt < 40_000, "{paid} paid, {burnt} burnt");
+}
+
+/// The first pin is bought out, and so costs nothing. It uses up what the second would have taken.
+#[test]
+#[should_panic(expected = "2 are paid and refunded")]
+fn a_decoy_does_not_use_up_the_stakes_behind_a_shared_pin() {
+    let (paid, _) = pin_claims(&[(1, 320_000), (2, 340_000)]);
+    assert!(paid == 0, "{paid} are paid and refunded");
 }
 
 #[test]
@@ -183,7 +268,6 @@ fn control_a_relay_buys_out_a_shared_pin_that_is_cheaper_than_either_lock() {
 }
 
 #[test]
-#[should_panic(expected = "the payees are paid too")]
 fn a_relay_buys_out_a_shared_pin_that_is_dearer_than_either_lock() {
     share_a_pin(AMOUNT * 5 / 4);
 }

@@ -16,6 +16,7 @@ use crate::sitting_payees::sit_on_a_claim_lock;
 /// The success has a cheap child with so many outputs. Gives what the host has paid for its timeout.
 fn pin_a_trunk_lock(outputs: usize) -> Amount {
     let mut world = World::new(shape(2));
+    world.env.chain.ledger.forget_replaced();
     let (_, preimage, expiry) = sit_on_a_claim_lock(&mut world);
     let channel = trunk(&world, 1);
     assert_eq!(channel.state().locks[0].offered_by, Side::Host);
@@ -50,6 +51,7 @@ fn a_relay_buys_a_pin_on_a_trunk_lock_out_before_the_expiry() {
 /// and has descendants that cost about 43,000 times `rate`. Gives what the host's timeouts have paid.
 fn pin_among_two_locks(second: Amount, both: bool, rate: Amount) -> Amount {
     let mut world = World::new(shape(2));
+    world.env.chain.ledger.forget_replaced();
     world.pay(PAYER, PAYEE, second, Expiry::At(world.height() + NEAR)).unwrap();
     let (_, _, expiry) = sit_on_a_claim_lock(&mut world);
     let channel = trunk(&world, 1);
