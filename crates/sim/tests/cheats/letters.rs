@@ -2,7 +2,7 @@
 
 use tallyfern_sim::cheats::say;
 use tallyfern_sim::{Party, Shape, World};
-use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wallet::{Event, Expiry, Order};
 use tallyfern_wire::crypto::DhKey;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::payment::{Face, Note, Notice, PaymentSecret};
@@ -316,4 +316,78 @@ fn a_made_up_letter_does_not_put_all_of_a_relays_funds_into_a_strangers_channel(
 #[test]
 fn made_up_letters_for_many_strangers_share_one_bound_across_a_restart() {
     top_strangers_up(10, 1, true);
+}
+
+/// Payees have no room, and each relay has 10,000,000.
+fn world_of_merchants(phones: usize) -> World {
+    let (relay_funds, trunk_balance) = (Some(10_000_000), 5_000_000);
+    let shape = Shape { phones, relay_funds, trunk_balance, phone_room: 0, ..shape(2) };
+    World::new(Shape { phone_balance: 100_000_000, ..shape })
+}
+
+/// The largest payment between the relays, and more than a new phone is lent.
+const TAKINGS: Amount = 250_000;
+
+#[track_caller]
+fn assert_paid_in_time(world: &mut World, payer: usize, merchants: &[usize], parts: Amount) {
+    let expiry = Expiry::After(43_200);
+    for &merchant in merchants {
+        (0..parts).for_each(|_| _ = world.pay(payer, merchant, TAKINGS / parts, expiry).unwrap());
+    }
+    visit(world, payer);
+    let rejection = world.events(payer).find(|it| matches!(it, Event::Rejected { .. }));
+    assert!(rejection.is_none(), "{rejection:?}");
+    merchants.iter().for_each(|&it| world.wake(it));
+    let count = |world: &World, it| world.events(it).filter(|it| is_received(it)).count() as Amount;
+    let are_paid = |world: &World| merchants.iter().all(|&it| count(world, it) == parts);
+    assert!(world.run_until(30_000, are_paid), "not all are paid in 30 s");
+}
+
+#[test]
+fn merchants_that_need_more_room_together_than_a_quarter_of_the_funds_are_paid_in_time() {
+    let merchants = Vec::from_iter((1..20).step_by(2));
+    assert_paid_in_time(&mut world_of_merchants(20), PAYER, &merchants, 10);
+}
+
+/// They take 40 s, with or without the bound on top-ups.
+#[test]
+#[should_panic(expected = "not all are paid in 30 s")]
+fn ten_merchants_that_each_need_room_for_the_largest_payment_are_paid_in_time() {
+    let merchants = Vec::from_iter((1..20).step_by(2));
+    assert_paid_in_time(&mut world_of_merchants(20), PAYER, &merchants, 1);
+}
+
+/// A phone of the second relay pays so many strangers at the first, one after another. Each asks for
+/// its top-up and never signs, so nothing is lent, and the payment is refunded.
+fn pay_a_merchant_after_strangers(strangers: usize) {
+    let mut world = world_of_merchants(2);
+    for number in 0..strangers {
+        let mut stranger = Handset::new(&mut world, number, 0);
+        let channel = stranger.open(&mut world, 0, 0).unwrap();
+        let invoice = Invoice::new(&world.env.directory, RelayId(0), &stranger.seed);
+        let (id, expiry) = (1000 + number as u64, Expiry::After(NEAR));
+        let order = Order { id, invoice, amount: TAKINGS, memo: String::new(), expiry };
+        world.with_wallet(PAYEE, |wallet| wallet.pay(order)).unwrap();
+        visit(&mut world, PAYEE);
+        let letter = stranger.expect(&mut world, |it| matches!(it, ToPhone::Letter(_)));
+        let ToPhone::Letter(letter) = letter else { unreachable!() };
+        let release = Release { hash: letter.face.hash, token: ReleaseToken([0; 32]) };
+        stranger.say(&mut world, ToRelay::Release(release));
+        stranger.ask_for_splice(&mut world, &channel);
+        stranger.hang_up(&mut world);
+        pass_blocks(&mut world, NEAR + 5);
+    }
+    assert!(purse(&world) > 10 * TAKINGS, "the relay has the funds");
+    assert_paid_in_time(&mut world, PAYEE, &[PAYER], 1);
+}
+
+#[test]
+fn control_a_few_unsigned_top_ups_do_not_keep_a_merchant_from_its_room() {
+    pay_a_merchant_after_strangers(2);
+}
+
+#[test]
+#[should_panic(expected = "not all are paid in 30 s")]
+fn unsigned_top_ups_for_refunded_payments_do_not_keep_a_merchant_from_its_room() {
+    pay_a_merchant_after_strangers(40);
 }
