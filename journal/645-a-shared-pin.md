@@ -11,7 +11,7 @@ A stake goes into such buy-outs only once. Otherwise N locks with a pin each cou
 
 Tests, on a ledger that mines only from its mempool: `a_relay_buys_out_a_shared_pin_that_is_dearer_than_either_lock`, `a_relay_buys_each_shared_pin_on_claims_out_once`,
 `pins_that_only_seem_shared_burn_no_more_than_their_locks`, `a_relay_leaves_a_shared_pin_that_is_dearer_than_all_its_locks`. The second first allowed a flat 40,000 for ordinary
-fees. Four closes in a flood took 41,673, and it now allows one budget for each lock.
+fees. Four closes in a flood took 41,673, and it now allows one budget for each lock. The third at first passed even if stakes were spent again and again; it needed a price between its two.
 
 It costs nothing stored. A takeover forgets what was spent. A lock whose stake has gone into another's buy-out still buys its own pin out, so a cheat can burn it once more.
 

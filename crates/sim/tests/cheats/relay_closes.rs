@@ -242,7 +242,7 @@ fn a_relay_buys_each_shared_pin_on_claims_out_once() {
 /// Each pin is cheaper than the four locks together, and holds back only one.
 #[test]
 fn pins_that_only_seem_shared_burn_no_more_than_their_locks() {
-    for price in [250_000, 700_000] {
+    for price in [250_000, 380_000, 700_000] {
         let (_, burnt) = pin_claims(&[(1, price); 4]);
         assert!(burnt <= 4 * (AMOUNT + BUDGET), "{burnt} burnt on pins of {price}");
     }
