@@ -280,3 +280,22 @@ fn a_long_delay_excuses_a_wait_as_it_does_in_the_audit() {
     });
     assert_eq!(kinds, []);
 }
+
+/// Outputs that are worth less than their sweep stay on chain, and the wallet counts them as fees.
+#[test]
+#[should_panic(expected = "left: [WrongBalance]")]
+fn a_close_with_thousands_of_tiny_holds_is_no_wrong_balance() {
+    let kinds = found(|it| {
+        let fundings = it.chain[0].1.compute_txid();
+        let mut outputs = vec![(3, 1); 2000];
+        outputs.extend([(3, 997_498), (4, 1_100_502)]);
+        let close = tx(OutPoint::new(fundings, 0), &[], &outputs);
+        let coin = OutPoint::new(close.compute_txid(), 2000);
+        it.script.push(json!({"t": 100_000, "op": "close", "phone": 0}));
+        it.history.push(json!({"t": 105_000, "ev": "opened", "phone": 0, "relay": 0}));
+        it.chain.push((101, close));
+        *it.balance(0) = json!({"t": 200_000, "ev": "balance", "phone": 0, "channel": 0,
+            "onchain": 997_498, "chain_fees": 2000, "penalty": 0, "coins": [coin]});
+    });
+    assert_eq!(kinds, []);
+}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bitcoin::TxOut;
 use tallyfern_chain::MAX_FAUCET_OUTPUTS;
 use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::Job;
@@ -164,4 +165,29 @@ fn dust_at_the_key_of_a_closed_channel_is_not_kept_without_limit() {
     let (coins, bytes) =
         (world.wallet(PAYEE).coins().count(), world.env.phone_stores[PAYEE].account.len());
     assert!(coins <= 1024, "{coins} coins, and {bytes} bytes in each write of the account");
+}
+
+/// Anybody can add outputs to a tower's penalty.
+#[test]
+#[should_panic(expected = "coins are kept")]
+fn dust_in_the_spend_of_a_watched_output_is_not_kept_without_limit() {
+    let mut world = world();
+    let revoked = world.hosted_channel(PAYEE);
+    hold(&mut world, FAR);
+    visit(&mut world, PAYEE);
+    world.env.chain.is_mining = false;
+    abscond(&mut world, std::slice::from_ref(&revoked), &[]);
+    world.mine(1);
+    world.run_for(100);
+    let mut preview = world.ledger().clone();
+    let height = preview.mine(1).height;
+    let mut penalty = preview.block(height).unwrap().txs.remove(0);
+    let dust = TxOut { value: bitcoin::Amount::ONE_SAT, ..penalty.output[0].clone() };
+    penalty.output.truncate(1);
+    penalty.output.extend(vec![dust; 3000]);
+    world.env.chain.ledger.force(penalty).unwrap();
+    world.wake(PAYEE);
+    pass_blocks(&mut world, 10);
+    let coins = world.wallet(PAYEE).coins().count();
+    assert!(coins <= 1024, "{coins} coins are kept");
 }
