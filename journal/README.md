@@ -1,0 +1,82 @@
+# The journal
+
+Each file records a decision or a bug, with what was tried. Those from 400 on are the fixes of 0.5.0, and are indexed here. An id such as
+*relay-1 3* is a review of 0.4.0 and a number in it. *Kn* is one of that release's known faults, and *Pn* a promise of `tools/promises`.
+
+## Still open
+
+The README's [known issues](../README.md#known-issues) describe each, worst first. A test is a filter for `cargo test --workspace`.
+
+| id | state | journal | tests |
+| --- | --- | --- | --- |
+| K8, wallet-1 5 | Open; partly | 408 | `a_colluding_tower_cannot_rob_a_payee_that_loses`, `its_claim_record_on_a_narrow_link` |
+| wallet-2 1; transactions 3, 4 | Partly | 404, 406, 620 to 626 | `a_second_stage_outbids_a_flood`, `a_claim_just_before_its_timeout`, `is_raised_however_late`, `an_unopened_lock_of_200`, `an_unopened_lock_with_a_later` |
+| towers 5 | Partly | 489, 573 | `valid_shams_do_not_take` |
+| transactions 1, 2; chain 1, 5; relay-1 7; K23, K34 | Partly | 462, 515, 580, 590 to 592 | `ledger_that_forgets`, `a_cheat_that_uses_up`, `a_payee_gains_nothing_by_a_pin`, `a_shared_pin_that_is_dearer`, `pins_on_a_commitment_and_then`, `known_limit_a_huge_pin` |
+| K9 | Open | | `stalled_claims_that_overfill` |
+| K16, wallet-2 3 | Open; partly | 421, 562 | `the_words_alone_get`, `a_restored_wallet_sweeps_the_vault` |
+| relay-2 2 | Partly | 470 | `a_payer_that_shows_its` |
+| K32 | No fix | | `a_payee_keeps_its_gain_in_a_void_channel`, `anothers_large_transactions` |
+| K15, K26 | Open; partly | 506 | `an_id_that_was_paid_before_a_restore`, `a_damaged_index` |
+| K36 | No fix | | `an_image_of_a_whole_phone` |
+| transactions 6 | Open | | `secures_both_balances_with_holds` |
+| K3 | Open | | `a_payee_does_not_keep_the_budgets`, `does_not_burn_its_relays_reserve`, `cannot_drain_its_relay_by_closing` |
+| relay-2 6, relay-1 10 | Partly | 477, 478 | `on_locks_for_made_up_letters`, `a_host_gets_its_reserves_back` |
+| K2, K31 | Partly; no fix | 426, 475, 610 | `does_not_keep_a_refunded_payment`, `it_lapses_though_an_older_release` |
+| K20, K35, relay-2 8 | Partly; no fix | 474, 476, 508, 612, 613 | `a_replica_that_lagged_does_not_lead_an_emptied`, `a_witness_with_an_empty_disk`, `a_payees_relay_cannot_deny` |
+| K21, relay-2 9 | Partly | 458, 459, 464, 581 | `amends_that_are_offered_again`, `back_after_over_100_blocks` |
+| K4 | Partly | 427 | `the_state_before_a_delivered_hold` |
+| relay-2 5, in data of 0.4.0 | Partly | 471, 611 | `a_secret_of_an_older_relays_void` |
+| outages 3 | Open | | `a_leader_that_alone_loses` |
+| K11 | Open | | `two_sound_replicas_serve` |
+| K10, towers 8 | Partly | 492 | `many_tickets_cannot_fill` |
+| chain 6, 7 | Partly | 520, 528 | `many_large_spends`, `a_phone_learns_of_a_spend` |
+| storage 2, 6, 9, and its suspicions | Partly | 493, 495, 512, 570 | `a_tower_that_starts_while_every_fsync`, `a_tower_whose_disk_fills_just_after`, `a_read_of_one_key`, `a_rewrite_under_way`, `a_store_with_one_cut_table`, `the_chain_starts_after_a_kill` |
+| transport 1, 2 | Partly | 497, 519, 521, 593 | `goes_on_acknowledging_past_a_save`, `a_stranger_cannot_deny_a_new_relay` |
+| K27 | Open | | `configs_hold_no_seed` |
+| relay-1 12 | Partly | 444 | `one_frame_of_stale_offers_does_not_fetch` |
+| commands 1 to 4; P3 and P22 after `leave` | Open | | `a_restored_wallet_finds_what_the_old`, `plain_syncs_leave_a_dead_relay`, `a_new_wallet_leaves_a_dead_relay`, `a_wallet_that_has_left_is_paid`, `leaving_after_a_restore` |
+| K12, K29 | Open; no fix | | `a_refund_in_a_closed_channel`, `a_refund_comes_by_its_expiry_though` |
+| K17 | Open | | `a_restore_with_an_old_directory` |
+| K13, commands 7 | Open; partly | 443 | `a_relay_saves_no_payment_to_its_own`, `a_deposit_of_two_coins`, `a_payment_over_the_largest_room_whose` |
+| commands 8, 14, 16; P16 | Open | | `a_close_whose_success_was_never`, `a_wallet_is_not_handed_over_to_a_phone_of`, `a_withdrawal_to_the_wallets_own`, `a_close_among_reorgs` |
+| K24, commands 12 | Partly; open | 532, 542 | `the_profile_that_apps`, `the_words_and_the_balance_can_be_read` |
+| wallet-1 11 | Partly | 413 | `dust_in_the_spend` |
+| relay-2 1 and relay-1 11, in data of 0.4.0 | Partly | 403, 460, 583 | None |
+| K6 | Open | | None |
+| outages 2 | Open | | `old_outcomes_do_not_keep`, `a_full_outbox_does_not_keep` |
+| K7, and the cost of K1's fix | Open | 440, 600 | `a_slow_link_that_loses_packets`, `a_slow_payee_is_topped_up_in_time`, `a_slow_payee_keeps_its_channel_when`, `the_slowest_and_narrowest_link`, `each_short_wake_on_the_narrowest`, `a_payee_that_wakes_just_past_the_cutoff` |
+| K14, relay-1 15, K33 | Open; no fix | | `though_its_bucket_is_full`, `an_old_relay_cannot_stop`, `a_payment_at_its_cutoff_waits` |
+| relay-1 4, outages 1 | Partly | 442 | `on_a_narrow_link_a_letter_that_was_refused` |
+| K25 | Open | | `on_a_path_with_a_small_mtu` |
+| K28 | Open | | `a_payment_that_was_handed_back` |
+| K18, K30 | Partly; no fix | 566 | `amends_that_come_after_130_blocks`, `a_victim_that_is_restored_long_after` |
+| K19 | Partly | 429, 565 | None |
+| wallet-2 6, wallet-1 8 | Partly | 422, 425, 563 | `old_payments_that_a_backup_lists` |
+| K22 | Open | | None |
+| Two of the manual's false statements, as bugs | Open | 650 | `a_renamed_wallet`, `a_restore_that_its_relay_has_not_answered` |
+| outages 4 | Open | 650 | `relays_that_are_600_ms`, `replicas_that_are_700_ms`, `a_restored_payers_close_ends`, `a_restore_while_the_relay_is_out`, `a_long_delay_excuses`, `a_close_with_thousands_of_tiny` |
+| dashboard 2, and its smaller faults | Partly; open | 538 | None |
+
+Every other id below is fixed. K37 to K41 are no bugs.
+
+## By id
+
+| source | each id, and its files |
+| --- | --- |
+| wallet-1 | 1: [400](400-one-hash-in-two-locks.md); 2: [401](401-a-hold-signed-in-the-next-channel.md); 3: [402](402-a-repayment-that-outlived-its-channel.md); 4: [420](420-a-state-proves-no-changes.md); 5: [408](408-a-padded-claim-record.md); 6: [423](423-a-larger-letter-with-the-same-hash.md); 7: [430](430-stale-answers-to-a-restore.md); 8: [422](422-two-payments-with-one-id.md); 9: [410](410-a-lock-that-never-times-out.md); 10: [431](431-a-restore-with-a-slow-clock.md), [561](561-the-chain-orders-restores.md); 11: [413](413-dust-at-a-channels-key.md); 12: [414](414-an-earlier-relay-told-a-secret.md); 13: [415](415-a-second-visit.md) |
+| wallet-2 | 1: [404](404-a-claim-that-cannot-win.md), [620](620-margins-asked-for-twice.md), [621](621-a-fade-at-the-shortest-window.md), [623](623-pending-though-declined.md); 2: [405](405-a-lock-of-1-after-a-restore.md); 3: [421](421-a-commitment-that-looks-revoked.md), [562](562-a-forfeit-proves-no-payment.md); 4: [420](420-a-state-proves-no-changes.md); 5: [423](423-a-larger-letter-with-the-same-hash.md); 6: [425](425-old-receipts-froze-money.md), [563](563-counted-twice-after-a-restore.md); 7: [424](424-received-twice-after-a-restore.md), [564](564-a-finished-payment-reopened.md); 8: [416](416-a-letter-that-never-expires.md), [625](625-a-claimed-letter-that-never-expires.md); 9: [432](432-a-funding-that-was-given-up.md); 10: [409](409-a-late-poll.md), [622](622-a-payee-kept-too-busy-to-close.md); 11: [412](412-a-retired-relay-that-is-gone.md) |
+| relay-1 | 1: [471](471-a-seed-for-each-attempt.md), [611](611-older-channels-show-old-disks.md); 2: [472](472-debts-on-a-closed-trunk.md); 3: [455](455-holds-of-a-splice-that-beats-a-close.md); 4: [442](442-letters-that-cannot-be-paid.md); 5: [456](456-a-claims-deadline-after-a-reorg.md); 6: [461](461-coins-for-closes-with-a-deadline.md); 7: [462](462-buying-out-a-pin.md), [580](580-a-pin-beside-other-locks.md), [645](645-a-shared-pin.md); 8: [463](463-a-close-that-nobody-publishes.md), [582](582-strangers-that-come-back.md); 9: [584](584-made-up-letters-and-top-ups.md); 10: [477](477-thin-trunks.md); 11: [460](460-a-split-of-tiny-holds.md), [583](583-holds-whose-split-cannot-pay.md); 12: [444](444-stale-offers-and-buckets.md); 13: [441](441-a-sentry-and-a-draft.md); 14: [440](440-no-locks-in-advance.md) |
+| relay-2 | 1: [403](403-holds-that-cannot-pay-their-split.md); 2: [470](470-waiver-pays-the-offerer.md); 3: [457](457-a-preimage-beside-a-gift.md); 4: [461](461-coins-for-closes-with-a-deadline.md); 5: [471](471-a-seed-for-each-attempt.md), [611](611-older-channels-show-old-disks.md); 6: [478](478-locks-that-nobody-awaits.md); 7: [473](473-a-payee-that-moves-back.md); 8: [474](474-reports-to-an-abandoned-relay.md), [612](612-reports-and-older-wallets.md), [613](613-reports-for-a-payee-that-had-moved.md); 9: [458](458-amends-beside-the-funding.md); 10: [459](459-a-late-splice-and-a-second-channel.md) |
+| transactions | 1: [515](515-replacement-cycling.md), [590](590-padded-twins.md); 2: [515](515-replacement-cycling.md), [590](590-padded-twins.md); 3: [406](406-a-payees-first-bid.md), [624](624-a-claim-whose-answer-was-lost.md), [626](626-a-flood-after-a-second-stage.md); 4: [406](406-a-payees-first-bid.md), [626](626-a-flood-after-a-second-stage.md); 5: [407](407-three-blocks-that-were-two.md) |
+| towers | 1: [485](485-a-frame-that-stopped-a-tower.md); 2: [486](486-junk-ahead-of-breaches.md); 3: [487](487-questions-slowed-the-watch.md); 4: [488](488-small-pins.md); 5: [489](489-shams-kept-the-coins.md), [573](573-a-pinned-sham.md); 6: [490](490-four-pinned-locks.md); 7: [491](491-strangers-shut-the-direct-path.md); 8: [492](492-one-ticket-many-shelves.md); 9: [509](509-sentry-reads-the-log.md), [572](572-a-stale-sentry.md) |
+| storage | 1: [504](504-compactions-fall-behind.md); 2: [493](493-a-salvage-with-no-room.md); 3: [494](494-a-refill-from-full-mates.md); 4: [511](511-slow-refill.md); 5: [502](502-failed-fsync.md), [571](571-vouched-on-a-full-disk.md); 6: [495](495-a-tower-whose-fsyncs-fail.md); 7: [503](503-lost-journal.md); 8: [505](505-killed-save.md); 9: [512](512-torn-block.md); 10: [506](506-unfinished-store.md); 11: [496](496-a-lack-of-room-was-never-forgotten.md); 12: [500](500-failed-save.md) |
+| transport | 1: [497](497-a-tower-out-of-descriptors.md), [521](521-waiting-pipes.md); 2: [519](519-faucet-overflow.md), [593](593-the-faucet-runs-low.md); 3: [522](522-closed-pipes.md); 4: [526](526-server-seats.md); 5: [527](527-chain-port.md); 6: [523](523-unfinished-records.md); 7: [524](524-second-fade.md); 8: [525](525-moved-phone.md) |
+| chain | 1: [515](515-replacement-cycling.md), [590](590-padded-twins.md); 2: [516](516-slow-request.md); 3: [533](533-a-group-moved-at-once.md); 4: [517](517-dust.md); 5: [518](518-misfits.md), [591](591-rivals-that-no-block-takes.md); 6: [528](528-padded-spend-of-many-outputs.md); 7: [520](520-padded-spend-on-a-slow-link.md); 8: [534](534-a-second-network-on-a-host.md); 9: [535](535-a-forgotten-host.md), [594](594-stopping-past-a-spare-host.md) |
+| commands | 5: [543](543-pay-succeeded-for-nothing.md); 6: [530](530-an-amount-across-lines.md); 7: [443](443-a-payment-that-can-never-fit.md); 9: [542](542-a-wallet-freed-in-a-sync.md); 10: [536](536-a-failed-step-was-taken.md); 11: [541](541-a-failed-rekey.md); 13: [540](540-an-heirs-invoice.md), [595](595-amounts-words-and-invoices-again.md); 15: [539](539-a-stopped-relay-was-a-problem.md); 17: [532](532-words-as-kept.md), [595](595-amounts-words-and-invoices-again.md); 18: [531](531-invisible-marks.md), [595](595-amounts-words-and-invoices-again.md); 19: [537](537-stop-left-a-removed-relay.md), [594](594-stopping-past-a-spare-host.md) |
+| outages | 1: [442](442-letters-that-cannot-be-paid.md) |
+| dashboard | 1 to 5: [538](538-false-health.md) |
+| K | K1: [440](440-no-locks-in-advance.md), [600](600-backlogs-on-slow-links.md), [601](601-a-restored-payee-past-the-cutoff.md); K2: [426](426-received-on-a-timer.md), [475](475-lost-locks-are-refunded-in-doubt.md), [610](610-token-for-a-retired-relay.md); K4: [427](427-a-hold-that-a-close-saves.md); K5: [428](428-expiries-in-a-stall.md); K18: [566](566-received-before-it-was-buried.md); K19: [429](429-a-withdrawal-and-unchecked-coins.md), [565](565-cancelled-and-then-paid.md); K20: [476](476-no-service-without-a-witness.md), [508](508-two-emptied-replicas.md); K21: [459](459-a-late-splice-and-a-second-channel.md), [464](464-a-void-channels-deliveries.md), [581](581-amends-and-a-funding-kept-back.md); K24: [532](532-words-as-kept.md); K26: [506](506-unfinished-store.md) |
+| P | P24: [507](507-damaged-table-ends.md) |
+| others | a clock that stopped: [411](411-a-clock-that-stopped.md); flaky disk tests: [498](498-flaky-disk-tests.md); low tags hid the others: [499](499-low-tags-hid-the-others.md); needless elections in tests: [501](501-needless-elections-in-tests.md); sound from an ended run: [510](510-sound-from-an-ended-run.md); promise check: [550](550-promise-check.md); promise check runs: [551](551-promise-check-runs.md); a list written over: [570](570-a-list-written-over.md); a pin that is never paid for: [592](592-a-pin-that-is-never-paid-for.md); tests for the open bugs: [650](650-tests-for-the-open-bugs.md) |
+| reviews | review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md) |
