@@ -20,6 +20,22 @@ impl Relay {
         }
     }
 
+    /// A phone may see its channel end before the relay does, and would take silence for the last word.
+    pub(crate) fn ask_visitor_back(&mut self, connection: ConnectionId) {
+        let session = &self.sessions[&connection];
+        if session.tag.is_some() {
+            return;
+        }
+        let (phone, is_heeded) = (session.phone, self.is_newest_copy(connection));
+        let stays = |it: &&Payment| it.is_unshown() && (it.outcome().is_none() || !is_heeded);
+        let sent = self.payments.of(phone).filter(stays).map(|it| it.face.hash);
+        let stays =
+            |it: &&Mail| (it.claim.is_some() && it.is_waiting()) || (it.is_pending() && !is_heeded);
+        let got = self.mail.of(phone).filter(stays).map(|it| it.letter.face.hash);
+        let unfinished = sent.chain(got).next();
+        unfinished.inspect(|&hash| self.session(connection).tell(&ToPhone::LookAgain(hash)));
+    }
+
     pub(crate) fn on_claim_receipts(
         &mut self,
         phone: PhoneId,

@@ -191,7 +191,8 @@ pub enum ToPhone {
     /// The records of a bucket come before its `Bucket`.
     Forwarding(Box<Forwarding>),
     Bucket(Bucket, u64),
-    /// The offer must be made again, as when its bucket has a later version.
+    /// The offer must be made again, as when its bucket has a later version. To a phone that names
+    /// no channel: the relay will have more to say of this payment.
     LookAgain(PaymentHash),
     /// The relay has the phone's forwarding records, and is passing them on.
     MoveStored,

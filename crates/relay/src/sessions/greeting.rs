@@ -35,6 +35,7 @@ impl Relay {
                 news.into_iter().partition(|it| matches!(it, ToPhone::Step(_) | ToPhone::Saved(_)));
             standing.iter().for_each(|message| self.session(connection).tell(message));
             self.tell_endings(connection);
+            self.ask_visitor_back(connection);
             steps.iter().for_each(|message| self.session(connection).tell(message));
             self.show_mailbox(connection);
             self.session(connection).agenda.presigned = hello.presigned;

@@ -8,6 +8,7 @@ mod copies;
 mod cutoffs;
 mod cuts;
 mod dead_groups;
+mod departures;
 mod expiries;
 mod handovers;
 mod histories;

@@ -1,0 +1,116 @@
+//! A relay that its phones have left keeps nothing of them, and so can be stopped.
+
+use tallyfern_sim::{Action, Party, Shape, World};
+use tallyfern_wire::RelayId;
+use tallyfern_wire::channel::Open;
+use tallyfern_wire::deadlines::BURIED_BLOCKS;
+use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
+
+use crate::{AMOUNT, LONG, hold, run_until_dropped, shown, visit};
+
+const PHONE: Party = Party::Phone(1);
+const OLD_RELAY: Party = Party::Replica(1, 0);
+
+fn bury_all(world: &mut World) {
+    for _ in 0..2 {
+        world.run_to_height(world.height() + 40);
+        world.mine(BURIED_BLOCKS);
+    }
+    world.run_for(1000);
+}
+
+fn assert_no_channel_is_kept(world: &mut World) {
+    bury_all(world);
+    let id = world.env.shape.seed_of(PHONE).link_key().public();
+    let kept = world.env.relay_stores[1].kept_channels().filter(|it| it.is_with(id));
+    assert_eq!(kept.count(), 0, "the old relay keeps a channel");
+}
+
+/// The phone closes and moves, and its old relay reads none of that on the chain until afterwards.
+fn move_unseen(world: &mut World, passes: fn(&ToRelay) -> bool) {
+    world.sleep(1);
+    world.set_status(1, RelayStatus::Draining);
+    world.run_for(2000);
+    world.partition(&[&[OLD_RELAY], &[Party::Chain]]);
+    world.rewrite((PHONE, OLD_RELAY), move |all| all.retain(passes));
+    world.close(1).unwrap();
+    world.wake(1);
+    assert!(world.run_until(30_000, |world| world.wallet(1).relay() == RelayId(0)));
+    world.remove_taps();
+    assert!(world.run_until(300_000, |world| world.wallet(1).is_closed()));
+    world.run_for(10_000);
+    world.sleep(1);
+    world.heal();
+    world.run_for(10_000);
+    world.wake(1);
+    world.run_for(10_000);
+    world.sleep(1);
+    assert_no_channel_is_kept(world);
+}
+
+#[test]
+fn a_payee_comes_back_for_a_claim_that_its_old_relay_saw_late() {
+    let mut world = World::new(Shape::default());
+    hold(&mut world, 0, 1, LONG);
+    let keeps_secret = |it: &ToRelay| !matches!(it, ToRelay::Upload(_) | ToRelay::Reveal(_));
+    world.rewrite((PHONE, OLD_RELAY), move |all| all.retain(keeps_secret));
+    world.wake(1);
+    assert!(world.run_until(5000, |world| shown!(world, 1, Pending) == 1));
+    world.run_for(500);
+    move_unseen(&mut world, keeps_secret);
+    assert_eq!(shown!(world, 1, Received), 1);
+}
+
+#[test]
+fn a_payer_comes_back_for_an_offer_that_it_never_signed() {
+    let mut world = World::new(Shape::default());
+    world.tap(
+        |it, _| if it.to == PHONE && it.from == OLD_RELAY { Action::Drop } else { Action::Pass },
+    );
+    world.pay(1, 0, AMOUNT, LONG).unwrap();
+    world.wake(1);
+    world.run_for(500);
+    world.remove_taps();
+    move_unseen(&mut world, |_| false);
+    assert_eq!(shown!(world, 1, Saved), 0);
+}
+
+#[test]
+fn a_payer_comes_back_if_its_old_relay_took_it_for_an_old_copy() {
+    let mut world = World::new(Shape::default());
+    hold(&mut world, 1, 0, LONG);
+    visit(&mut world, 0);
+    move_unseen(&mut world, |_| false);
+    assert_eq!(shown!(world, 1, Delivered), 1);
+}
+
+#[test]
+fn a_retired_relay_voids_a_funding_that_only_it_has_signed() {
+    let mut world = World::without_channels(Shape::default());
+    world.run_to_height(world.height() + 10);
+    world.open(1);
+    let is_fund =
+        |it: &ToPhone| matches!(it, ToPhone::Open(open) if matches!(**open, Open::Fund { .. }));
+    run_until_dropped(&mut world, move |it| it.to == PHONE && it.messages().iter().any(is_fund));
+    world.sleep(1);
+    world.set_status(1, RelayStatus::Retired);
+    assert_no_channel_is_kept(&mut world);
+}
+
+#[test]
+fn a_retired_relay_voids_a_trunk_that_only_it_has_signed() {
+    let mut world = World::new(Shape::default());
+    let added = Party::Replica(world.add_relay(), 0);
+    let is_fund =
+        |it: &ToPeer| matches!(it, ToPeer::Open(open) if matches!(**open, Open::Fund { .. }));
+    run_until_dropped(&mut world, move |it| {
+        (it.from, it.to) == (OLD_RELAY, added) && it.messages().iter().any(is_fund)
+    });
+    world.set_status(1, RelayStatus::Retired);
+    // Or it would spend its own coin of that funding in the next.
+    world.kill_relay(2);
+    bury_all(&mut world);
+    assert!(world.env.relay_stores[1].kept_channels().all(|it| it.peer() != Some(2)));
+}
