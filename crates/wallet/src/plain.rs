@@ -209,7 +209,9 @@ impl Wallet {
             let chosen = self.coins_for(wish, |own| facts.is_unspent(&own.coin) && may_spend(own));
             if !wish.is_covered_by(&chosen) {
                 let in_time = |own: &OwnCoin| facts.is_unspent(&own.coin) || !may_spend(own);
-                if !wish.is_covered_by(&self.coins_for(wish, in_time)) {
+                if !wish.is_covered_by(&self.coins_for(wish, in_time))
+                    && !self.expects_coins_back(facts.tip)
+                {
                     self.drop_payout(wish);
                 }
                 return;

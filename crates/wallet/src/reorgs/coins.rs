@@ -7,6 +7,7 @@ use tallyfern_wire::chain::{OutputStatus, Spend};
 use tallyfern_wire::deadlines::{BURIED_BLOCKS, is_final};
 
 use super::recent::LOOKOUT_BLOCKS;
+use super::{PATIENCE_BLOCKS, Unburied};
 use crate::Wallet;
 use crate::account::{OwnCoin, Payout, Wish};
 use crate::reading::Facts;
@@ -46,6 +47,16 @@ impl Wallet {
         self.account.unburied.coins.iter().any(|it| it.is_missing)
     }
 
+    /// Whether a close's coin has only just gone, with a transaction that its relay will offer again.
+    /// A restored wallet counts such a coin before it is final.
+    pub(crate) fn expects_coins_back(&self, tip: Height) -> bool {
+        let Unburied { coins, recent, .. } = &self.account.unburied;
+        let mut missing = coins.iter().filter(|it| it.is_missing && it.own.channel.is_some());
+        missing.any(|it| {
+            !recent.knows(it.own.coin.outpoint.txid) && tip < it.noted_at + PATIENCE_BLOCKS
+        })
+    }
+
     /// A deposit that has yet to confirm is not missing.
     pub(super) fn note_young_coins(&mut self, facts: &Facts) {
         let is_young = |own: &OwnCoin| match facts.status(&own.coin.outpoint) {
@@ -54,7 +65,10 @@ impl Wallet {
             Some(OutputStatus::Unknown) | None => own.channel.is_some(),
         };
         let brought = self.account.opening.iter().flat_map(|opening| &opening.coins);
-        let brought = brought.filter(|coin| facts.final_spend(&coin.outpoint).is_some());
+        let brought = brought.filter(|coin| {
+            facts.final_spend(&coin.outpoint).is_some()
+                || self.account.unburied.recent.is_absent(coin.outpoint.txid)
+        });
         let all = self.account.coins.iter().copied().filter(is_young);
         let all = all.chain(brought.map(|&coin| OwnCoin { coin, channel: None }));
         for own in all.filter(|own| !self.is_young(own.coin.outpoint)).collect::<Vec<_>>() {
@@ -63,6 +77,18 @@ impl Wallet {
                 noted_at: facts.tip,
                 is_missing: false,
             });
+        }
+    }
+
+    /// A first opening goes on with the coin that cancelled its last funding, which a reorg may bring
+    /// back instead. The wallet then opens with whatever it has, as after any close.
+    pub(super) fn drop_void_opening(&mut self, facts: &Facts) {
+        let recent = &self.account.unburied.recent;
+        let mut brought = self.account.opening.iter().flat_map(|opening| &opening.coins);
+        if brought.any(|coin| recent.void_since(coin.outpoint.txid).is_some()) {
+            self.note_young_coins(facts);
+            self.drop_opening();
+            self.account.edit().stays = true;
         }
     }
 

@@ -110,6 +110,7 @@ impl Wallet {
         if self.account.unburied.has_absent() && before != self.account.unburied.recent {
             self.covered().chain.up_to_date = false;
         }
+        self.drop_void_opening(facts);
         self.recheck_coins(facts);
         let own: Vec<_> =
             self.account.unburied.coins.iter().map(|it| it.own.coin.outpoint).collect();

@@ -1,10 +1,11 @@
 //! Reorgs that undo fundings, coins and payouts.
 
 use bitcoin::OutPoint;
+use tallyfern_channel::tx::recoin;
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::Expiry;
-use tallyfern_wire::chain::OutputStatus;
-use tallyfern_wire::channel::SPLICE_FEE;
+use tallyfern_wire::chain::{OutputStatus, USUAL_FEE_RATE};
+use tallyfern_wire::channel::{Coin, SPLICE_FEE};
 use tallyfern_wire::directory::RelayStatus;
 
 use super::{
@@ -288,4 +289,57 @@ fn bring_a_void_channel_back(payer_visits: bool) {
     let txs = (1..=world.height()).flat_map(|height| world.ledger().block(height).unwrap().txs);
     let takes_hold = |tx| tallyfern_wire::chain::shown_preimages(&tx).next().is_some();
     assert!(txs.into_iter().any(takes_hold), "the relay has not taken the hold");
+}
+
+#[test]
+fn a_first_opening_goes_on_after_a_reorg_has_undone_the_cancellation_of_its_funding() {
+    let mut world = World::without_channels(Shape::default());
+    world.env.history.chain_is_harsh = true;
+    pass_blocks(&mut world, 10);
+    world.env.chain.is_mining = false;
+    let key = world.env.shape.seed_of(Party::Phone(0)).coin_key();
+    let own = world.ledger().coins(&key.public())[0];
+    world.open(0);
+    world.run_for(2000);
+    world.sleep(0);
+    world.mine(1);
+    let OutputStatus::Spent(spend) = world.ledger().output(own.outpoint) else { panic!() };
+    let first = undo(&mut world, spend.tx.compute_txid());
+    // What a wallet sends when its funding is stuck.
+    let coin = Coin { outpoint: own.outpoint, amount: own.amount, key: key.public() };
+    let cancellation = recoin(&coin, &key, &[], USUAL_FEE_RATE, 0).unwrap();
+    assert!(world.confirm_instead(cancellation.clone()));
+    world.mine(3);
+    world.wake(0);
+    world.run_for(3000);
+    world.sleep(0);
+    assert_eq!(shown!(world, 0, Moved), 1);
+
+    undo(&mut world, cancellation.compute_txid());
+    assert!(world.confirm_instead(first));
+    world.env.chain.is_mining = true;
+    wait_for_balance(&mut world, 0, BALANCE - 2000);
+    world.finish();
+}
+
+#[test]
+fn a_withdrawal_outlasts_a_reorg_of_one_block_under_a_coin_that_a_restore_has_found() {
+    let mut world = World::new(Shape::default());
+    world.env.chain.is_mining = false;
+    for blocks in [1, 0] {
+        world.restore_from_seed(0);
+        world.wake(0);
+        world.run_for(2000);
+        world.sleep(0);
+        world.mine(blocks);
+    }
+    world.reorg(1);
+    world.withdraw(0, AMOUNT).unwrap();
+    world.wake(0);
+    world.run_for(2000);
+    world.env.chain.is_mining = true;
+    pass_blocks(&mut world, 10);
+    assert_eq!(shown!(world, 0, Trouble), 0, "the withdrawal is cancelled");
+    assert_eq!(world.ledger().coins(&world.bank_key(0)).len(), 1);
+    world.finish();
 }
