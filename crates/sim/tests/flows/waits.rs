@@ -55,8 +55,7 @@ fn a_restored_file_claims_a_lock_in_its_own_commitment() {
 }
 
 /// A vault with nothing in it is never taken.
-#[test]
-fn a_claim_that_the_phones_own_revoked_state_leaves_out_is_paid_in_the_next_channel() {
+fn wake_payee_with_an_empty_vault() -> World {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     // Its next channel opens with nothing of its own.
     world.close(PAYEE).unwrap();
@@ -65,11 +64,29 @@ fn a_claim_that_the_phones_own_revoked_state_leaves_out_is_paid_in_the_next_chan
     world.sleep(PAYEE);
     hold(&mut world, 0, PAYEE, LONG);
     world.wake(PAYEE);
+    world
+}
+
+#[test]
+fn a_claim_that_the_phones_own_revoked_state_leaves_out_is_paid_in_the_next_channel() {
+    let mut world = wake_payee_with_an_empty_vault();
     run_until_dropped(&mut world, is_reveal);
     world.sleep(PAYEE);
     assert!(world.steal(PAYEE, Side::Guest));
     world.run_to_height(world.height() + 2);
     assert_paid_in_time(world);
+}
+
+#[test]
+#[should_panic(expected = "[promise 1]")]
+fn a_payee_that_is_restored_after_its_own_breach_shows_a_delivered_claim_as_received() {
+    let mut world = wake_payee_with_an_empty_vault();
+    assert!(world.run_until(PROMISED_MS, |world| shown!(world, PAYEE, Pending) == 1));
+    world.sleep(PAYEE);
+    world.run_for(200);
+    assert!(world.steal(PAYEE, Side::Guest));
+    world.restore_from_seed(PAYEE);
+    world.finish();
 }
 
 #[test]
