@@ -19,6 +19,8 @@ pub struct Noted<T> {
     pub at_ms: u64,
     pub height: Height,
     pub party: Party,
+    /// The same, unless a phone's second handset did it.
+    pub handset: Party,
     pub what: T,
 }
 

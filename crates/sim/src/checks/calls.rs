@@ -20,7 +20,7 @@ impl History {
     pub(super) fn was_revealed_late(&self, face: Face) -> bool {
         let is_it = |it: &Event| matches!(it, Event::Pending { hash, .. } if *hash == face.hash);
         let first = self.events.iter().find(|it| is_it(&it.what));
-        first.and_then(|it| self.woke_at(it.party, it.at_ms)) > Some(cutoff(face.expiry))
+        first.and_then(|it| self.woke_at(it.handset, it.at_ms)) > Some(cutoff(face.expiry))
     }
 
     /// The tip at the start of the handset's last wake before that moment.

@@ -101,7 +101,7 @@ impl World {
         let (history, tag) = (&self.env.history, channel.terms().tag());
         let is_short = |claim: &ClaimLock| claim.window < SHORT_WINDOW_BLOCKS;
         let is_closing = |it: &&Noted<Event>| {
-            (it.party, &it.what) == (close.party, &Event::Closing) && it.at_ms <= close.at_ms
+            (it.handset, &it.what) == (close.handset, &Event::Closing) && it.at_ms <= close.at_ms
         };
         let at_ms = history.events.iter().rfind(is_closing).map_or(close.at_ms, |it| it.at_ms);
         let was_stalled =
@@ -120,7 +120,7 @@ impl World {
             || (was_stalled
                 && history
                     .closing_claims
-                    .get(&(close.party, tag))
+                    .get(&(close.handset, tag))
                     .is_some_and(|it| it.iter().any(is_short)))
     }
 

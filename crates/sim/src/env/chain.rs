@@ -157,14 +157,14 @@ impl Env {
 
     /// Offers a package to the mempool at once, in `by`'s name.
     pub fn broadcast(&mut self, by: Party, package: Vec<Transaction>) -> Result<(), Rejection> {
-        let by = self.shape.owner(by);
+        let (handset, by) = (by, self.shape.owner(by));
         // To offer again what has been in a block is no decision to publish.
         let is_new = |tx: &&Transaction| !self.history.undone.contains_key(&tx.compute_txid());
         let new: Vec<_> = package.iter().filter(is_new).cloned().collect();
         self.history.broadcasts.extend(new.iter().map(|tx| (tx.compute_txid(), tx.clone())));
         for tx in new.iter().filter(|tx| is_commitment(tx)) {
             if !self.history.commitments.iter().any(|seen| seen.party == by && seen.what == *tx) {
-                self.history.commitments.push(self.noted(by, tx.clone()));
+                self.history.commitments.push(self.noted(handset, tx.clone()));
             }
         }
         self.check_broadcast(by, &new);

@@ -301,7 +301,8 @@ impl Env {
     }
 
     pub(crate) fn noted<T>(&self, party: Party, what: T) -> Noted<T> {
-        Noted { at_ms: self.now_ms, height: self.height(), party: self.shape.owner(party), what }
+        let (handset, party) = (party, self.shape.owner(party));
+        Noted { at_ms: self.now_ms, height: self.height(), party, handset, what }
     }
 
     pub(crate) fn find(&mut self, party: Party, check: &'static str, detail: Arguments) {

@@ -140,6 +140,8 @@ impl World {
     fn add_handset(&mut self, phone: usize) -> usize {
         let twin = self.env.shape.twin_of(phone);
         while self.phones.len() <= twin {
+            // So that its first wake is on record too.
+            self.env.history.sleeps.push((self.phones.len(), self.now_ms(), u64::MAX));
             self.env.phone_stores.push(PhoneStore::new(self.env.directory.clone()));
             self.phones.push(Phone::new(&mut self.env, self.phones.len()));
         }

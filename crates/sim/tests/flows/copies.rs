@@ -4,6 +4,7 @@ use tallyfern_sim::{Party, PhoneStore, Shape, World};
 use tallyfern_wallet::{CloseError, Event, Expiry, Opening, PayError, ReadOnly, Wallet};
 use tallyfern_wire::backup::Generation;
 use tallyfern_wire::channel::{Open, Side};
+use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
 use tallyfern_wire::{RelayId, codec};
@@ -405,5 +406,44 @@ fn a_file_that_is_restored_in_mid_splice_shows_the_refund_that_no_tower_had_cove
     world.take_over(0);
     towers.iter().for_each(|&tower| world.set_paused(tower, false));
     assert!(world.run_until(30_000, |world| shown!(world, 0, Refunded) == 1));
+    world.finish();
+}
+
+/// A second handset has restored the words of phone 1, and is awake with a channel of its own.
+fn world_with_a_restored_twin() -> (World, usize) {
+    let mut world = World::new(Shape::default());
+    let twin = world.start_twin(1, PhoneStore::new(world.env.directory.clone()));
+    world.wake(twin);
+    assert!(world.run_until(60_000, |world| world.wallet(twin).channel().is_some()));
+    world.run_until_quiet();
+    (world, twin)
+}
+
+#[test]
+fn a_second_handset_is_paid_by_its_own_wake_and_not_by_the_first_ones() {
+    let (mut world, twin) = world_with_a_restored_twin();
+    world.rewrite((Party::Phone(twin), Party::Replica(1, 0)), |all| {
+        all.retain(|it| !matches!(it, ToRelay::TakePlaces { .. }))
+    });
+    let expiry = world.height() + 31;
+    world.pay(0, 1, AMOUNT, Expiry::At(expiry)).unwrap();
+    world.wake(0);
+    world.run_to_height(cutoff(expiry) + 1);
+    world.wake(1);
+    world.remove_taps();
+    assert!(world.run_until(10_000, |world| shown!(world, 1, Received) == 1));
+    world.finish();
+}
+
+#[test]
+fn a_second_handset_may_close_over_a_stalled_claim() {
+    let (mut world, twin) = world_with_a_restored_twin();
+    world.sleep(twin);
+    hold(&mut world, 0, 1, Expiry::After(50));
+    world.wake(twin);
+    assert!(world.run_until(10_000, |world| shown!(world, 1, Pending) == 1));
+    world.kill_relay(1);
+    assert!(world.run_until(60_000, |world| closers(world).contains(&Party::Phone(1))));
+    assert!(world.check().iter().all(|it| it.check != "unexpected close"));
     world.finish();
 }
