@@ -10,6 +10,8 @@ Each now has a test that asserts the right result, and is expected to fail with 
 | --- | --- |
 | P16 | A reorg just after a close, and another as it pays out, list it as `closed +999,855` and `corrected -999,855`. It needs no kill. |
 | K4, its rest | After a deep reorg a payer publishes the state before its delivered hold, and keeps all its money. |
+| K19, its rest | A cancelled withdrawal from a close's payout confirms when the deposit behind it returns. |
+| K5, the other way | With the towers' answers 10 s late, a life of 40 blocks is 35. |
 | K9 | Of 50 stalled claims with a window of 32, in blocks of one transaction, one relay keeps 19. |
 | K28 | A payment that was handed back is shown as received after a restore. |
 | K26 | One changed byte in the wallet's index hides an order's id. |

@@ -1,7 +1,7 @@
 //! What the passing of time may decide of a payment, and what it may not.
 
 use tallyfern_sim::cheats::{Job, Miner};
-use tallyfern_sim::{Party, Shape, World};
+use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::{Direction, Expiry, IncomingStage};
 use tallyfern_wire::Height;
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
@@ -163,4 +163,21 @@ fn a_refund_in_a_closed_channel_comes_by_its_expiry() {
 #[should_panic(expected = "held past the expiry")]
 fn a_refund_comes_by_its_expiry_though_the_payers_relay_is_down() {
     assert_refunded_by_the_expiry(|world| world.kill_relay(0));
+}
+
+#[test]
+#[should_panic(expected = "blocks for 40")]
+fn a_height_that_is_held_up_shortens_no_expiry() {
+    let mut world = world();
+    world.tap(|frame, _| match frame.from {
+        Party::Tower(_) => Action::Delay(10_000),
+        _ => Action::Pass,
+    });
+    world.mine(20);
+    world.run_for(130_000);
+    world.pay(PAYER, PAYEE, AMOUNT, Expiry::After(40)).unwrap();
+    world.wake(PAYER);
+    assert!(world.run_until(60_000, |world| shown!(world, PAYER, Saved) == 1));
+    let life = last_expiry(&world, PAYER) - world.height();
+    assert!(life >= 39, "{life} blocks for 40");
 }

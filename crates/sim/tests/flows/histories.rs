@@ -9,6 +9,7 @@ use tallyfern_wallet::phone::TransferStatus::{
 use tallyfern_wallet::{Event, Opening};
 use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
+use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToPhone;
 
 use crate::{AMOUNT, BALANCE, LONG, shown, visit};
@@ -39,9 +40,9 @@ fn a_deposit_that_a_reorg_moves_into_the_block_of_its_splice_is_only_deposited()
     assert_eq!(lines(&world), [deposits[0], deposits[1], (ChainFee, 0)]);
 }
 
-/// The wallet has no channel yet. Gives the undone deposit, from which it was to withdraw.
-fn withdrawing_from_undone_deposit() -> (World, Transaction) {
-    let mut world = World::without_channels(Shape::default());
+/// The chain stands still, and the phone has yet to wake.
+fn opening_with_a_young_deposit(shape: Shape) -> (World, Transaction) {
+    let mut world = World::without_channels(shape);
     world.env.chain.is_mining = false;
     let sender = world.env.shape.seed_of(Party::Phone(0)).coin_key();
     let (coin, to) = (world.ledger().coins(&sender.public())[0], world.wallet(PHONE).address());
@@ -52,6 +53,12 @@ fn withdrawing_from_undone_deposit() -> (World, Transaction) {
     coins.retain(|it| it.outpoint.txid == deposit.compute_txid());
     let opening = Opening { coins, balance: 2 * AMOUNT, room: 0 };
     world.with_wallet(PHONE, |wallet| wallet.open(opening)).unwrap();
+    (world, deposit)
+}
+
+/// The wallet has no channel yet. Gives the undone deposit, from which it was to withdraw.
+fn withdrawing_from_undone_deposit() -> (World, Transaction) {
+    let (mut world, deposit) = opening_with_a_young_deposit(Shape::default());
     world.withdraw(PHONE, AMOUNT).unwrap();
     world.wake(PHONE);
     world.run_for(3000);
@@ -180,4 +187,31 @@ fn a_close_among_reorgs_is_listed_as_no_gain() {
     world.run_to_height(world.height() + 60);
     let is_true = |it: &(_, i64)| it.0 == Deposited || it.1.abs() < AMOUNT.cast_signed();
     assert!(lines(&world).iter().all(is_true), "{:?}", lines(&world));
+}
+
+/// The deposit has been through a channel, whose payout the wallet takes for its own.
+#[test]
+#[should_panic(expected = "a cancelled withdrawal has been paid")]
+fn a_cancelled_withdrawal_from_a_payout_is_not_paid_when_its_deposit_returns() {
+    let (mut world, deposit) =
+        opening_with_a_young_deposit(Shape { relays: 1, ..Shape::default() });
+    let fork = world.ledger().height_of(deposit.compute_txid()).unwrap() - 1;
+    world.env.chain.is_mining = true;
+    world.wake(PHONE);
+    assert!(world.run_until(30_000, |world| shown!(world, PHONE, Opened) == 1));
+    world.set_status(0, RelayStatus::Retired);
+    assert!(world.run_until(60_000, |world| world.wallet(PHONE).balance().on_chain > AMOUNT));
+    world.env.chain.is_mining = false;
+    world.withdraw(PHONE, AMOUNT).unwrap();
+    world.run_for(3000);
+    world.mine(1);
+    world.env.history.chain_is_harsh = true;
+    let undone = world.reorg_and_drop(world.height() - fork);
+    world.env.chain.is_mining = true;
+    world.run_to_height(world.height() + BURIED_BLOCKS + 20);
+    let is_cancelled = lines(&world).iter().any(|line| line.0 == Cancelled);
+    undone.into_iter().for_each(|tx| _ = world.confirm_instead(tx));
+    world.mine(1);
+    let is_paid = !world.ledger().coins(&world.bank_key(PHONE)).is_empty();
+    assert!(!(is_cancelled && is_paid), "a cancelled withdrawal has been paid");
 }
