@@ -12,7 +12,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K8, wallet-1 5 | Open; partly | 408 | `a_colluding_tower_cannot_rob_a_payee_that_loses`, `its_claim_record_on_a_narrow_link` |
 | wallet-2 1; transactions 3, 4 | Partly | 404, 406, 620 to 626 | `a_second_stage_outbids_a_flood`, `a_claim_just_before_its_timeout`, `is_raised_however_late`, `an_unopened_lock_of_200`, `an_unopened_lock_with_a_later` |
 | towers 5 | Partly | 489, 573 | `valid_shams_do_not_take` |
-| transactions 1, 2; chain 1, 5; relay-1 7; K23, K34 | Partly | 462, 515, 580, 590 to 592 | `ledger_that_forgets`, `a_cheat_that_uses_up`, `a_payee_gains_nothing_by_a_pin`, `a_shared_pin_that_is_dearer`, `pins_on_a_commitment_and_then`, `known_limit_a_huge_pin` |
+| transactions 1, 2; chain 1, 5; relay-1 7; K23, K34 | Partly | 462, 515, 580, 590 to 592, 645 | `ledger_that_forgets`, `a_cheat_that_uses_up`, `a_payee_gains_nothing_by_a_pin`, `a_decoy_does_not_use_up`, `pins_on_a_commitment_and_then`, `known_limit_a_huge_pin` |
 | K9 | Open | | `stalled_claims_that_overfill` |
 | K16, wallet-2 3 | Open; partly | 421, 562 | `the_words_alone_get`, `a_restored_wallet_sweeps_the_vault` |
 | relay-2 2 | Partly | 470 | `a_payer_that_shows_its` |
@@ -51,7 +51,8 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K25 | Open | | `on_a_path_with_a_small_mtu` |
 | K28 | Open | | `a_payment_that_was_handed_back` |
 | K18, K30 | Partly; no fix | 566 | `amends_that_come_after_130_blocks`, `a_victim_that_is_restored_long_after` |
-| K19 | Partly | 429, 565 | None |
+| K19, K5 | Partly | 428, 429, 565 | `a_cancelled_withdrawal_from_a_payout`, `a_height_that_is_held_up` |
+| relay-1 9 | Partly | 584, 646 | `unsigned_top_ups_for_refunded`, `ten_merchants_that_each_need` |
 | wallet-2 6, wallet-1 8 | Partly | 422, 425, 563 | `old_payments_that_a_backup_lists` |
 | K22 | Open | | None |
 | Two of the manual's false statements, as bugs | Open | 650 | `a_renamed_wallet`, `a_restore_that_its_relay_has_not_answered` |
@@ -59,6 +60,18 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | dashboard 2, and its smaller faults | Partly; open | 538 | None |
 
 Every other id below is fixed. K37 to K41 are no bugs.
+
+These suspicions of the reviews were neither proved nor dismissed:
+
+| source | suspicion |
+| --- | --- |
+| relay-1 | A void draft's released letter waits for the next session. An old `cancelled` cancels a claim in the next channel. A peer fills a mailbox, as it sets `crowded`. |
+| relay-2 | A silent peer keeps a trunk opening's coins reserved. A payer pushes its payee's receipts out. |
+| wallet-1 | With a slow clock, a new forwarding record loses to an older. A stranger's trickled backup keeps each `sync` unfinished. |
+| transactions | A deep reorg confirms a splice that had lost, and is never revoked. One large hold pays the split's fee for thousands of small ones. |
+| towers | Thousands of shams exhaust memory. Sham closes with an empty vault have towers pay their fees. With a window of 5, a pin is bought out only in the last block. |
+| storage | A tower does not watch while a reopening waits for a rewrite. |
+| transport | `Gone` is taken from any address. An `Enlist` draws four times its size. Under `up`, stores are readable by all. A gift of 21 million coins stops a wallet's `deposit`. |
 
 ## By id
 
@@ -76,7 +89,7 @@ Every other id below is fixed. K37 to K41 are no bugs.
 | commands | 5: [543](543-pay-succeeded-for-nothing.md); 6: [530](530-an-amount-across-lines.md); 7: [443](443-a-payment-that-can-never-fit.md); 9: [542](542-a-wallet-freed-in-a-sync.md); 10: [536](536-a-failed-step-was-taken.md); 11: [541](541-a-failed-rekey.md); 13: [540](540-an-heirs-invoice.md), [595](595-amounts-words-and-invoices-again.md); 15: [539](539-a-stopped-relay-was-a-problem.md); 17: [532](532-words-as-kept.md), [595](595-amounts-words-and-invoices-again.md); 18: [531](531-invisible-marks.md), [595](595-amounts-words-and-invoices-again.md); 19: [537](537-stop-left-a-removed-relay.md), [594](594-stopping-past-a-spare-host.md) |
 | outages | 1: [442](442-letters-that-cannot-be-paid.md) |
 | dashboard | 1 to 5: [538](538-false-health.md) |
-| K | K1: [440](440-no-locks-in-advance.md), [600](600-backlogs-on-slow-links.md), [601](601-a-restored-payee-past-the-cutoff.md); K2: [426](426-received-on-a-timer.md), [475](475-lost-locks-are-refunded-in-doubt.md), [610](610-token-for-a-retired-relay.md); K4: [427](427-a-hold-that-a-close-saves.md); K5: [428](428-expiries-in-a-stall.md); K18: [566](566-received-before-it-was-buried.md); K19: [429](429-a-withdrawal-and-unchecked-coins.md), [565](565-cancelled-and-then-paid.md); K20: [476](476-no-service-without-a-witness.md), [508](508-two-emptied-replicas.md); K21: [459](459-a-late-splice-and-a-second-channel.md), [464](464-a-void-channels-deliveries.md), [581](581-amends-and-a-funding-kept-back.md); K24: [532](532-words-as-kept.md); K26: [506](506-unfinished-store.md) |
+| K | K1: [440](440-no-locks-in-advance.md), [600](600-backlogs-on-slow-links.md), [601](601-a-restored-payee-past-the-cutoff.md); K2: [426](426-received-on-a-timer.md), [475](475-lost-locks-are-refunded-in-doubt.md), [610](610-token-for-a-retired-relay.md); K4: [427](427-a-hold-that-a-close-saves.md); K5: [428](428-expiries-in-a-stall.md); K18: [566](566-received-before-it-was-buried.md); K19: [429](429-a-withdrawal-and-unchecked-coins.md), [565](565-cancelled-and-then-paid.md); K20: [476](476-no-service-without-a-witness.md), [508](508-two-emptied-replicas.md); K21: [459](459-a-late-splice-and-a-second-channel.md), [464](464-a-void-channels-deliveries.md), [581](581-amends-and-a-funding-kept-back.md); K22: [630](630-a-relay-that-cannot-be-removed.md); K24: [532](532-words-as-kept.md); K26: [506](506-unfinished-store.md) |
 | P | P24: [507](507-damaged-table-ends.md) |
-| others | a clock that stopped: [411](411-a-clock-that-stopped.md); flaky disk tests: [498](498-flaky-disk-tests.md); low tags hid the others: [499](499-low-tags-hid-the-others.md); needless elections in tests: [501](501-needless-elections-in-tests.md); sound from an ended run: [510](510-sound-from-an-ended-run.md); promise check: [550](550-promise-check.md); promise check runs: [551](551-promise-check-runs.md); a list written over: [570](570-a-list-written-over.md); a pin that is never paid for: [592](592-a-pin-that-is-never-paid-for.md); tests for the open bugs: [650](650-tests-for-the-open-bugs.md) |
+| others | a clock that stopped: [411](411-a-clock-that-stopped.md); flaky disk tests: [498](498-flaky-disk-tests.md); low tags hid the others: [499](499-low-tags-hid-the-others.md); needless elections in tests: [501](501-needless-elections-in-tests.md); sound from an ended run: [510](510-sound-from-an-ended-run.md); promise check: [550](550-promise-check.md); promise check runs: [551](551-promise-check-runs.md); a list written over: [570](570-a-list-written-over.md); a pin that is never paid for: [592](592-a-pin-that-is-never-paid-for.md); a first opening on a coin that is gone: [631](631-a-first-opening-on-a-coin-that-is-gone.md); a withdrawal over a reorg of one block: [632](632-a-withdrawal-over-a-reorg-of-one-block.md); checks that judged the wrong handset: [633](633-checks-that-judged-the-wrong-handset.md); tests for the open bugs: [650](650-tests-for-the-open-bugs.md) |
 | reviews | review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md) |
