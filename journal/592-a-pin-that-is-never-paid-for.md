@@ -1,6 +1,6 @@
 # A pin that is never paid for
 
-Bug: new, from the fix for replacement cycling. Open.
+Bug: new, from the fix for replacement cycling. Fixed in 640.
 
 A relay leaves a pin that costs more than the lock, as the payee would have to pay that. Now it need not. In a flood it offers its claim, and replaces
 it by a pin with a cheap parent. When the flood ends, the replaced claim has the better rate, and is mined. The payer has been refunded by then: the

@@ -4,7 +4,8 @@ use bitcoin::{OutPoint, Txid};
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::{Amount, Height};
 
-/// Why a transaction, and with it its package, was not taken.
+/// Why a transaction, and with it its package, was not taken. One that lost only to other offers may
+/// still be in the next block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {
     #[error("the transaction has no inputs or no outputs")]

@@ -77,8 +77,11 @@ impl<S: Store> Ledger<S> {
         let screen = |package: Package| {
             let offers = package?;
             let mut candidates = self.candidates(&offers, &mut earlier)?;
-            if route == Route::Mempool {
-                self.check_policy(&candidates)?;
+            if route == Route::Mempool
+                && let Err(rejection) = self.check_policy(&candidates)
+                && !self.may_compete(&candidates, &rejection)
+            {
+                return Err(rejection);
             }
             for lighter in offers.iter().filter(|offer| self.mempool.has_heavier(offer)) {
                 candidates.push(self.candidate(lighter.clone(), &earlier)?);
@@ -108,12 +111,26 @@ impl<S: Store> Ledger<S> {
         offers.iter().for_each(|offer| self.mempool.lighten(offer));
         let candidates = self.candidates(&offers, &mut Earlier::new())?;
         match route {
-            Route::Mempool => self.enter_mempool(candidates),
+            Route::Mempool => self.enter_mempool(&candidates).inspect_err(|rejection| {
+                if self.may_compete(&candidates, rejection) {
+                    candidates.into_iter().for_each(|it| self.refused.add(it.offer, it.bid));
+                }
+            }),
             Route::Forced => {
                 self.check_room_to_promise()?;
                 offers.into_iter().try_for_each(|offer| self.promise(offer))
             }
         }
+    }
+
+    /// Whether a refused package still competes for the next block. The offers in its way may never
+    /// be paid for, so their price proves nothing.
+    fn may_compete(&self, package: &[Candidate], rejection: &Rejection) -> bool {
+        use Rejection::{MempoolFull, ReplacementTooCheap, TooManyReplacements};
+        let bytes: u64 = package.iter().map(|it| it.offer.memory_bytes).sum();
+        matches!(rejection, ReplacementTooCheap { .. } | MempoolFull | TooManyReplacements)
+            && !self.forgets_replaced
+            && bytes <= self.refused.room(self.params.max_mempool_bytes)
     }
 
     /// Into the mempool, with no fee asked, for a transaction that conflicts with nothing there
@@ -274,15 +291,14 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
-    fn enter_mempool(&mut self, package: Vec<Candidate>) -> Result<(), Rejection> {
-        let conflicts = self.check_policy(&package)?;
-        let txids: Vec<_> = package.iter().map(|candidate| candidate.offer.txid).collect();
-        let package = package.into_iter().map(|candidate| (candidate.offer, candidate.bid));
+    fn enter_mempool(&mut self, package: &[Candidate]) -> Result<(), Rejection> {
+        let conflicts = self.check_policy(package)?;
+        let offers = package.iter().map(|candidate| (candidate.offer.clone(), candidate.bid));
         let max_bytes = self.params.max_mempool_bytes;
         // To make room by forgetting would let a cheat flush out the spend that it has replaced.
         let room = self.replaced.room(max_bytes);
-        let replaced = self.mempool.replace(conflicts, package, max_bytes, room)?;
-        txids.into_iter().for_each(|txid| self.replaced.remove(txid));
+        let replaced = self.mempool.replace(conflicts, offers, max_bytes, room)?;
+        package.iter().for_each(|candidate| self.replaced.remove(candidate.offer.txid));
         for (offer, bid) in replaced.into_iter().filter(|_| !self.forgets_replaced) {
             self.replaced.keep(offer, bid, max_bytes);
         }

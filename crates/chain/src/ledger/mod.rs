@@ -37,7 +37,7 @@ use crate::{Block, ChainEvent, Cursor, MemoryStore, Rejection, Store};
 pub struct Params {
     /// A block's slots.
     pub block_txs: u32,
-    /// And as much again for what the mempool has replaced.
+    /// And as much again for what the mempool has replaced, and for what it has refused.
     pub max_mempool_bytes: u64,
 }
 
@@ -54,6 +54,8 @@ pub struct Ledger<S = MemoryStore> {
     tip: records::Tip,
     mempool: mempool::Mempool,
     replaced: replaced::Replaced,
+    /// Valid offers that lost only to others since the last block. They compete for the next.
+    refused: replaced::Replaced,
     forgets_replaced: bool,
     promised: promised::Promised,
     /// All that the faucet has given.
@@ -82,8 +84,19 @@ impl<S: Store> Ledger<S> {
         History(&store).promised().into_iter().for_each(|tx| promised.push(Offer::new(tx)));
         promised.stored = promised.offers.len();
         let (tip, granted) = (History(&store).tip(), History(&store).granted());
-        let (mempool, replaced, forgets_replaced, floods) = Default::default();
-        Self { store, params, tip, mempool, replaced, forgets_replaced, promised, granted, floods }
+        let (mempool, replaced, refused, forgets_replaced, floods) = Default::default();
+        Self {
+            store,
+            params,
+            tip,
+            mempool,
+            replaced,
+            refused,
+            forgets_replaced,
+            promised,
+            granted,
+            floods,
+        }
     }
 
     /// What would survive a crash.
@@ -95,7 +108,7 @@ impl<S: Store> Ledger<S> {
         self.params.block_txs = block_txs;
     }
 
-    /// From now on what is replaced is gone, as at a Bitcoin node.
+    /// From now on what is replaced or refused is gone, as at a Bitcoin node.
     pub fn forget_replaced(&mut self) {
         self.forgets_replaced = true;
     }

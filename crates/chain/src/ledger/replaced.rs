@@ -48,6 +48,13 @@ impl Replaced {
         }
     }
 
+    /// Forgets nothing for it. Of two witnesses for one txid, the lighter stays.
+    pub fn add(&mut self, offer: Offer, bid: Bid) {
+        if self.get(offer.txid).is_none_or(|(kept, _)| offer.vbytes < kept.vbytes) {
+            self.keep(offer, bid, u64::MAX);
+        }
+    }
+
     pub fn remove(&mut self, txid: Txid) {
         if let Some((offer, _)) = self.turns.remove(&txid).and_then(|at| self.kept.remove(&at)) {
             self.memory_bytes -= offer.memory_bytes;

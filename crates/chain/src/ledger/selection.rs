@@ -1,4 +1,5 @@
-//! Choosing a block's transactions, best rate first, from the mempool and from what it has replaced.
+//! Choosing a block's transactions, best rate first, from the mempool and from what it has
+//! replaced or refused.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
@@ -14,6 +15,7 @@ impl<S: Store> Ledger<S> {
     /// Moves the next block's transactions to those that are promised a place in it.
     pub(super) fn select(&mut self) {
         let mut space = Space::new(self.params.block_txs.into());
+        let refused = self.line_up_refused();
         let replaced = self.replaced.iter().enumerate();
         let mut line: BinaryHeap<_> =
             replaced.map(|(turn, (offer, bid))| (bid.rate(), Reverse(turn), offer.txid)).collect();
@@ -32,6 +34,21 @@ impl<S: Store> Ledger<S> {
         }
         self.select_waiting(&mut space, 0);
         self.mempool.end_block(space);
+        refused.into_iter().for_each(|txid| self.replaced.remove(txid));
+    }
+
+    /// Puts what was refused among what was replaced. Gives those that were not there already.
+    fn line_up_refused(&mut self) -> Vec<Txid> {
+        let mut added = Vec::new();
+        for (offer, bid) in std::mem::take(&mut self.refused).iter() {
+            // It may have got in since, or a padded twin may.
+            self.mempool.lighten(offer);
+            if !self.knows(offer.txid) {
+                added.extend(self.replaced.get(offer.txid).is_none().then_some(offer.txid));
+                self.replaced.add(offer.clone(), *bid);
+            }
+        }
+        added
     }
 
     fn select_waiting(&mut self, space: &mut Space, least_rate: u128) {

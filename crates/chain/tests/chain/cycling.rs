@@ -177,6 +177,8 @@ fn a_spend_is_not_crowded_out_by_transactions_that_then_vanish() {
 #[test]
 fn a_replacement_for_which_there_is_no_room_changes_nothing() {
     let mut ledger = Ledger::new(Params { max_mempool_bytes: 3500, ..Params::default() });
+    // Or the refused offer would win the next block by its rate.
+    ledger.forget_replaced();
     let [a, b, c] = coins(&mut ledger);
     let waiting = [spend(&[c], 90_000), spend(&[a], 200), spend(&[b], 200)];
     waiting.iter().for_each(|tx| ledger.submit(tx.clone()).unwrap());

@@ -138,11 +138,13 @@ fn a_full_mempool_drops_the_cheapest_but_not_a_parent_that_is_paid_for() {
     let (parent, better) = (spend(&[a], 0), spend(&[d], 400));
     ledger.submit_package(vec![parent.clone(), child(&parent, 5000)]).unwrap();
     ledger.submit(spend(&[b], 300)).unwrap();
-    assert_eq!(ledger.submit(spend(&[c], 300)), Err(Rejection::MempoolFull));
+    let refused = spend(&[c], 300);
+    assert_eq!(ledger.submit(refused.clone()), Err(Rejection::MempoolFull));
     assert_eq!(ledger.submit(better.clone()), Ok(()));
     let dropped = spend(&[b], 300);
     assert_eq!((ledger.mempool_len(), ledger.in_mempool(dropped.compute_txid())), (3, false));
-    assert_eq!(mined(&mut ledger), txids([&parent, &child(&parent, 5000), &better, &dropped]));
+    let block = txids([&parent, &child(&parent, 5000), &better, &dropped, &refused]);
+    assert_eq!(mined(&mut ledger), block);
 }
 
 #[test]

@@ -1,7 +1,7 @@
-//! With no flood, a cheat keeps a spend out by offers that no block takes, and so whose fees it never pays.
+//! A cheat keeps a spend out by offers that no block takes, and so whose fees it never pays.
 
 use bitcoin::Transaction;
-use tallyfern_chain::{Coin, Ledger, Params};
+use tallyfern_chain::{Coin, Ledger, Params, Rejection};
 
 use crate::txs::*;
 
@@ -78,17 +78,99 @@ fn a_mempool_that_is_full_of_what_no_block_takes_has_room_for_a_spend() {
     assert_mined(&mut ledger, &spend(&[target], 1000), own);
 }
 
-/// The cheat must be done before the honest offer, in every block.
-#[test]
-#[should_panic(expected = "it stays out of all but empty blocks")]
-fn a_cheat_that_uses_up_each_blocks_replacements_pins_nothing() {
+/// The cheat is done before the honest offer, in every block.
+fn use_up_replacements(and_refusals: bool) {
     let mut ledger = Ledger::new(Params { max_mempool_bytes: 4 << 20, ..Params::default() });
     let [target, own] = coins(&mut ledger);
     let gate = blockful(&mut ledger, &[], 100_000);
     ledger.submit(gate.clone()).unwrap();
-    let pins = [1000, 1001].map(|fee| spend(&[target, output(&gate, 0)], fee));
+    let pin = |fee| spend(&[target, output(&gate, 0)], fee);
+    let pins = [1000, 1001].map(pin);
     let swap = |ledger: &mut Ledger| {
         pins.iter().cycle().try_for_each(|pin| ledger.submit(pin.clone())).unwrap_err();
+        if and_refusals {
+            (2000..8000).for_each(|fee| _ = ledger.submit(pin(fee)));
+        }
     };
-    assert_mined_despite(&mut ledger, &spend(&[target], 2000), own, swap);
+    // Larger than a pin, so that it fits in no gap that they leave.
+    let honest = if and_refusals { fan_out(&[target], 4, 2000) } else { spend(&[target], 2000) };
+    assert_mined_despite(&mut ledger, &honest, own, swap);
+}
+
+#[test]
+fn a_cheat_that_uses_up_each_blocks_replacements_pins_nothing() {
+    use_up_replacements(false);
+}
+
+#[test]
+#[should_panic(expected = "it stays out of all but empty blocks")]
+fn a_cheat_that_uses_up_each_blocks_replacements_and_refusals_pins_nothing() {
+    use_up_replacements(true);
+}
+
+/// A flood at 20, and a spend of the coin that offers much, and has a cheap parent.
+fn pinned_in_a_flood() -> (Ledger, Coin) {
+    let mut ledger = ledger_with_slots(4);
+    let [target, own] = coins(&mut ledger);
+    ledger.flood(10, 3, 20.0).unwrap();
+    let ballast = fan_out(&[own], 1000, 50_000);
+    let pin = spend(&[target, output(&ballast, 0)], 100_000);
+    ledger.submit_package(vec![ballast, pin]).unwrap();
+    (ledger, target)
+}
+
+fn is_too_cheap(verdict: Result<(), Rejection>) -> bool {
+    matches!(verdict, Err(Rejection::ReplacementTooCheap { .. }))
+}
+
+#[test]
+fn a_package_that_a_pin_refuses_is_in_the_next_block_at_the_going_rate() {
+    let (mut ledger, target) = pinned_in_a_flood();
+    let parent = spend(&[target], 0);
+    let package = vec![parent.clone(), child(&parent, 5000)];
+    assert!(is_too_cheap(ledger.submit_package(package.clone())));
+    assert_eq!(mined(&mut ledger)[..2], txids(&package));
+}
+
+#[test]
+fn a_refused_offer_competes_for_one_block_only() {
+    let (mut ledger, target) = pinned_in_a_flood();
+    // Its rate is under the flood's, and over the pin's.
+    let slow = spend(&[target], 1000);
+    assert!(is_too_cheap(ledger.submit(slow.clone())));
+    ledger.mine(5);
+    assert_eq!(ledger.height_of(slow.compute_txid()), None);
+}
+
+#[test]
+fn a_refused_offer_competes_only_if_its_scripts_pass() {
+    let (mut ledger, target) = pinned_in_a_flood();
+    let mut forged = spend(&[target], 5000);
+    forged.input[0].witness.clear();
+    assert!(matches!(ledger.submit(forged.clone()), Err(Rejection::Script { .. })));
+    assert!(!mined(&mut ledger).contains(&forged.compute_txid()));
+}
+
+#[test]
+fn a_spend_that_came_after_its_rival_is_mined_when_that_vanishes() {
+    let mut ledger = Ledger::default();
+    let [target, own] = coins(&mut ledger);
+    let honest = spend(&[target], 200);
+    ledger.submit(spend(&[target, own], 1000)).unwrap();
+    assert!(is_too_cheap(ledger.submit(honest.clone())));
+    replace(&mut ledger, |fee| spend(&[own], fee));
+    assert!(mined(&mut ledger).contains(&honest.compute_txid()));
+}
+
+#[test]
+fn a_spend_that_a_full_mempool_refuses_is_mined_when_the_crowd_vanishes() {
+    let mut ledger = Ledger::new(Params { max_mempool_bytes: 20_000, ..Params::default() });
+    let [target, own] = coins(&mut ledger);
+    let (honest, mut crowd) = (spend(&[target], 200), spend(&[own], 1000));
+    while ledger.submit(crowd.clone()).is_ok() {
+        crowd = child(&crowd, 1000);
+    }
+    assert_eq!(ledger.submit(honest.clone()), Err(Rejection::MempoolFull));
+    ledger.force(spend(&[own], 0)).unwrap();
+    assert!(mined(&mut ledger).contains(&honest.compute_txid()));
 }

@@ -433,6 +433,7 @@ async fn a_relay_buys_out_the_pins_of_payees_that_sit_on_their_claims_through_a_
     control.set_block_ms(None).await.unwrap();
     control.mine(deadline - 50 - chain.tip().await.unwrap().height).await.unwrap();
     control.set_block_txs(10).await.unwrap();
+    control.forget_replaced().await.unwrap();
     control.flood(20, 500, 8.0).await.unwrap();
     chain.broadcast(packages.clone()).await.unwrap().into_iter().for_each(Result::unwrap);
     control.set_block_ms(Some(200)).await.unwrap();

@@ -1,8 +1,8 @@
 //! Replacement cycling. A cheat replaces an honest spend with one that also has a coin of its own, and
 //! then spends that coin elsewhere. Neither spend is left in the mempool.
 //!
-//! No test here has a reorg or a colluding tower. One has a flood, and one a miner's help. In the rest,
-//! blocks are all but empty.
+//! No test here has a reorg or a colluding tower. Those of pins have a flood, and some a miner's help.
+//! In the rest, blocks are all but empty.
 
 use bitcoin::hashes::Hash;
 use bitcoin::secp256k1::{Message, Parity};
@@ -30,6 +30,9 @@ const PURSE: Amount = 100_000_000;
 /// An input that is signed `SINGLE|ANYONECANPAY`, and its payout.
 type Take = (TxIn, TxOut);
 
+/// The receiver's channel, its preimage, and the payment's expiry.
+type Lock = (Channel, Preimage, Height);
+
 /// How the cheat spends its coin elsewhere.
 #[derive(Clone, Copy, PartialEq)]
 enum Eviction {
@@ -40,7 +43,7 @@ enum Eviction {
     Mined,
 }
 
-/// What it does with a transaction that is replaced.
+/// What it does with a transaction that is replaced or refused.
 #[derive(Clone, Copy, PartialEq)]
 enum Mempool {
     Keeps,
@@ -256,11 +259,7 @@ fn own_take(world: &World, channel: &Channel, lock: OutPoint, preimage: Preimage
 
 /// The lock's receiver keeps each timeout out until `expiry` has passed, or that has cost more than the
 /// lock, and then takes the lock. The payer must not be refunded as well.
-fn cycle_timeouts_out(
-    world: &mut World,
-    (channel, preimage, expiry): (Channel, Preimage, Height),
-    eviction: Eviction,
-) {
+fn cycle_timeouts_out(world: &mut World, (channel, preimage, expiry): Lock, eviction: Eviction) {
     let mut cycler = Cycler::new(world, eviction);
     while world.height() <= expiry + 1 {
         world.run_for(1000);
@@ -289,7 +288,7 @@ fn assert_not_refunded_and_paid(world: &mut World, channel: &Channel, cost: Amou
 }
 
 /// The payee has a signed claim lock, and tells nobody the preimage. Its relay closes on time.
-fn silent_claim_lock(world: &mut World) -> (Channel, Preimage, Height) {
+fn silent_claim_lock(world: &mut World) -> Lock {
     let expiry = hold(world, NEAR);
     let ends = (Party::Phone(PAYEE), RELAY);
     world.rewrite(ends, |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
@@ -305,37 +304,73 @@ fn sit_on_a_claim_lock(eviction: Eviction, mempool: Mempool) {
     cycle_timeouts_out(&mut world, lock, eviction);
 }
 
-/// In a flood, the payee replaces its own claim by a pin that offers more than the lock is worth, and
-/// has a cheap parent. When the flood ends, the claim has the better rate, so the pin is never paid for.
-#[test]
-#[should_panic(expected = "refunded: true, paid: true, for")]
-fn a_payee_gains_nothing_by_a_pin_that_its_own_replaced_claim_undoes() {
+/// How a pin goes without being paid for.
+#[derive(Clone, Copy, PartialEq)]
+enum Undoing {
+    /// It has replaced the cheat's own claim, which has the better rate.
+    ReplacedClaim,
+    /// A miner spends its parent's coin elsewhere, and mines the claim.
+    DoubleSpend,
+}
+
+/// In a flood, the lock's receiver sets a pin that offers more than the lock is worth, and has a cheap
+/// parent. It undoes the pin after the expiry.
+fn pin_and_undo(world: &mut World, (channel, preimage, expiry): Lock, undoing: Undoing) {
     let (claim_fee, ballast_fee, ballast_bytes) = (20_000, 5000, 4000);
-    let mut world = world();
-    let (channel, preimage, expiry) = silent_claim_lock(&mut world);
-    let [claims, ballasts] = [(); 2].map(|()| Cycler::new(&mut world, Eviction::Never));
-    while output_of(&world, &channel, 3).is_none() {
+    let [claims, ballasts] = [(); 2].map(|()| Cycler::new(world, Eviction::Never));
+    while output_of(world, &channel, 3).is_none() {
         world.run_for(2000);
         world.mine(1);
     }
-    let take = own_take(&world, &channel, output_of(&world, &channel, 3).unwrap(), preimage);
+    let take = own_take(world, &channel, output_of(world, &channel, 3).unwrap(), preimage);
     world.flood(expiry + 2 - world.height(), 150.0);
-    let claim = claims.spend(&world, Some(&take), claim_fee).unwrap();
-    let mut ballast = ballasts.spend(&world, None, ballast_fee).unwrap();
+    let claim = claims.spend(world, Some(&take), claim_fee).unwrap();
+    let mut ballast = ballasts.spend(world, None, ballast_fee).unwrap();
+    let elsewhere = ballasts.spend(world, None, 0).unwrap();
     let script_pubkey = ScriptBuf::from_bytes(vec![0x6a; ballast_bytes]);
     ballast.output.push(TxOut { value: bitcoin::Amount::ZERO, script_pubkey });
     let coin = OutPoint::new(ballast.compute_txid(), 0);
     let pins = Cycler { coin, worth: PURSE - ballast_fee, ..ballasts };
-    let pin = pins.spend(&world, Some(&take), AMOUNT + AMOUNT / 4).unwrap();
-    for tx in [claim, ballast, pin.clone()] {
+    let pin = pins.spend(world, Some(&take), AMOUNT + AMOUNT / 4).unwrap();
+    let early_claim = (undoing == Undoing::ReplacedClaim).then(|| claim.clone());
+    for tx in early_claim.into_iter().chain([ballast, pin.clone()]) {
         world.env.chain.ledger.submit(tx).unwrap();
     }
     while world.height() <= expiry + 3 {
         world.run_for(2000);
+        if undoing == Undoing::DoubleSpend && world.height() == expiry + 1 {
+            world.env.chain.ledger.force(elsewhere.clone()).unwrap();
+            world.env.chain.ledger.force(claim.clone()).ok();
+        }
         world.mine(1);
     }
     assert_eq!(world.ledger().height_of(pin.compute_txid()), None);
-    assert_not_refunded_and_paid(&mut world, &channel, claim_fee + ballast_fee);
+    assert_not_refunded_and_paid(world, &channel, claim_fee + ballast_fee);
+}
+
+fn pin_a_claim_lock(undoing: Undoing, mempool: Mempool) {
+    let mut world = mempool.of(world());
+    let lock = silent_claim_lock(&mut world);
+    pin_and_undo(&mut world, lock, undoing);
+}
+
+#[test]
+fn a_payee_gains_nothing_by_a_pin_that_its_own_replaced_claim_undoes() {
+    pin_a_claim_lock(Undoing::ReplacedClaim, Mempool::Keeps);
+}
+
+#[test]
+fn a_payee_gains_nothing_by_a_pin_that_a_miner_undoes() {
+    pin_a_claim_lock(Undoing::DoubleSpend, Mempool::Keeps);
+}
+
+#[test]
+fn a_peer_gains_nothing_by_a_pin_on_a_trunk_lock_that_it_undoes() {
+    for undoing in [Undoing::ReplacedClaim, Undoing::DoubleSpend] {
+        let mut world = World::new(shape(2));
+        let lock = silent_trunk_lock(&mut world);
+        pin_and_undo(&mut world, lock, undoing);
+    }
 }
 
 #[test]
@@ -349,18 +384,23 @@ fn a_payee_cannot_cycle_its_relays_timeout_out_until_the_payer_is_refunded() {
 }
 
 /// The payee's relay has a trunk lock and falls silent. The payer has given it the preimage.
-fn sit_on_a_trunk_lock(eviction: Eviction, mempool: Mempool) {
+fn silent_trunk_lock(world: &mut World) -> Lock {
     let trunk = |world: &World| {
         let trunks = world.env.relay_stores[1].channels().filter(|it| it.peer().is_some());
         trunks.map(|it| it.channel).find(|it| !it.state().locks.is_empty())
     };
-    let mut world = mempool.of(World::new(shape(2)));
-    let expiry = hold(&mut world, NEAR);
+    let expiry = hold(world, NEAR);
     world.wake(PAYEE);
-    wait(&mut world, |world| trunk(world).is_some());
+    wait(world, |world| trunk(world).is_some());
     world.sleep(PAYEE);
-    let lock = (trunk(&world).unwrap(), payment_secret(&world, PAYER, 0).preimage(), expiry);
+    let lock = (trunk(world).unwrap(), payment_secret(world, PAYER, 0).preimage(), expiry);
     world.kill_relay(1);
+    lock
+}
+
+fn sit_on_a_trunk_lock(eviction: Eviction, mempool: Mempool) {
+    let mut world = mempool.of(World::new(shape(2)));
+    let lock = silent_trunk_lock(&mut world);
     cycle_timeouts_out(&mut world, lock, eviction);
 }
 
@@ -412,5 +452,11 @@ mod on_a_ledger_that_forgets {
     #[should_panic(expected = "refunded: true, paid: true, for")]
     fn a_peer_cannot_cycle_a_trunk_timeout_out_until_the_payer_is_refunded() {
         sit_on_a_trunk_lock(Eviction::Outbid, Mempool::Forgets);
+    }
+
+    #[test]
+    #[should_panic(expected = "refunded: true, paid: true, for")]
+    fn a_payee_gains_nothing_by_a_pin_that_a_miner_undoes() {
+        pin_a_claim_lock(Undoing::DoubleSpend, Mempool::Forgets);
     }
 }

@@ -208,8 +208,7 @@ fn a_rewrapped_penalty_gains_the_cheater_only_the_budget() {
 }
 
 /// Tells whether the victim is paid, under a pin of `outputs` and a flood of `flood_blocks`.
-fn survives_pin(outputs: usize, flood_blocks: Height) -> bool {
-    let mut world = world();
+fn survives_pin(mut world: World, outputs: usize, flood_blocks: Height) -> bool {
     let revoked = world.hosted_channel(PAYEE);
     receive(&mut world);
     let penalty = breach(&mut world, &revoked);
@@ -222,15 +221,30 @@ fn survives_pin(outputs: usize, flood_blocks: Height) -> bool {
     coins(&world, PAYEE) > revoked.terms().capacity - 30_000
 }
 
+/// Only there does a pin stand, and need buying out.
+fn world_that_forgets() -> World {
+    let mut world = world();
+    world.env.chain.ledger.forget_replaced();
+    world
+}
+
 #[test]
 fn towers_buy_out_a_pin_and_one_too_dear_pays_the_victim_when_the_flood_ends() {
     let window = Height::from(WINDOW);
     for (outputs, flood_blocks) in [(400, 2 * window), (20_000, 0), (20_000, 12)] {
-        assert!(survives_pin(outputs, flood_blocks), "{outputs} {flood_blocks}");
+        assert!(
+            survives_pin(world_that_forgets(), outputs, flood_blocks),
+            "{outputs} {flood_blocks}"
+        );
     }
 }
 
 #[test]
-fn known_limit_a_huge_pin_and_a_flood_for_the_whole_window_keep_a_penalty_out() {
-    assert!(!survives_pin(20_000, 2 * Height::from(WINDOW)));
+fn a_huge_pin_and_a_flood_for_the_whole_window_keep_no_penalty_out() {
+    assert!(survives_pin(world(), 20_000, 2 * Height::from(WINDOW)));
+}
+
+#[test]
+fn known_limit_a_huge_pin_and_a_flood_keep_a_penalty_out_of_a_ledger_that_forgets() {
+    assert!(!survives_pin(world_that_forgets(), 20_000, 2 * Height::from(WINDOW)));
 }

@@ -59,6 +59,7 @@ fn past_the_budget_towers_add_their_own_coins_and_do_not_outbid_each_other() {
 #[test]
 fn a_penalty_that_is_pinned_under_a_large_cheap_copy_is_bought_free() {
     let mut rig = rig_with_coins(1);
+    rig.ledger.forget_replaced();
     let anyone = ScriptBuf::from_bytes(vec![0x51]);
     let fee_source = rig.ledger.fund(anyone.to_p2wsh(), 50_000).unwrap();
     let channel = rig.open_channel();

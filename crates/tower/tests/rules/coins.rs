@@ -4,7 +4,7 @@ use tallyfern_chain::Rejection;
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 
 use crate::bidding::rig_with_coins;
-use crate::pins::pin;
+use crate::pins::{pin, rig_that_forgets};
 use crate::rig::{Rig, WINDOW};
 use crate::support::phone::{CLAIM_WINDOW, CLAIMED};
 use crate::support::shapes::Locked;
@@ -136,7 +136,10 @@ fn valid_shams_do_not_take_the_coins_from_a_true_claim() {
 /// The relay pins a sham's offer that has a coin in it, for more than the tower will pay.
 #[test]
 fn a_pinned_sham_does_not_keep_the_coin_from_a_true_claim() {
-    let mut rig = rig_with_coins(1);
+    [rig_with_coins(1), rig_that_forgets(1)].into_iter().for_each(claim_beside_a_pinned_sham);
+}
+
+fn claim_beside_a_pinned_sham(mut rig: Rig) {
     [1, 2].into_iter().for_each(|tower| rig.kill(tower));
     let sham = rig.open_channel();
     let state = Locked::new(&sham, 1, 1);

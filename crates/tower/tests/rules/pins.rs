@@ -25,8 +25,18 @@ pub fn pin(rig: &mut Rig, offer: usize, fee: u64, rate: f64) {
     rig.ledger.submit(pin).unwrap();
 }
 
+/// Only there does a pin stand, and need buying out.
+pub fn rig_that_forgets(coins_each: usize) -> Rig {
+    let mut rig = rig_with_coins(coins_each);
+    rig.ledger.forget_replaced();
+    rig
+}
+
 fn is_punished_under_a_pin(flood: f64, fee: u64) -> bool {
-    let mut rig = rig_with_coins(4);
+    is_punished_at(rig_that_forgets(4), flood, fee)
+}
+
+fn is_punished_at(mut rig: Rig, flood: f64, fee: u64) -> bool {
     let channel = rig.open_channel();
     rig.cover(&channel, &[channel.penalty(0)]);
     rig.ledger.flood(8, 200, flood).unwrap();
@@ -36,9 +46,12 @@ fn is_punished_under_a_pin(flood: f64, fee: u64) -> bool {
     rig.is_avenged(&channel)
 }
 
+fn claimed_under_pins(shape: (usize, usize), flood: f64, fee: u64) -> u64 {
+    claimed_at(rig_that_forgets(4), shape, flood, fee)
+}
+
 /// How many of the locks the payee gets. The flood lasts for their window alone.
-fn claimed_under_pins((locks, payments): (usize, usize), flood: f64, fee: u64) -> u64 {
-    let mut rig = rig_with_coins(4);
+fn claimed_at(mut rig: Rig, (locks, payments): (usize, usize), flood: f64, fee: u64) -> u64 {
     let channel = rig.open_channel();
     let state = Locked::new(&channel, locks, payments);
     rig.cover(&channel, &[state.claim()]);
@@ -54,6 +67,14 @@ fn control_a_large_pin_is_bought_out() {
     assert!(is_punished_under_a_pin(30.0, 50_000));
     assert_eq!(claimed_under_pins((1, 1), 20.0, 50_000), 1);
     assert_eq!(claimed_under_pins((1, MAX_CLAIM_HASHES), 2.0, 100_000), 1);
+}
+
+#[test]
+fn a_pin_that_is_too_dear_to_buy_out_stops_nothing_where_refused_offers_compete() {
+    for fee in [13_000, 2_000_000] {
+        assert!(is_punished_at(rig_with_coins(4), 30.0, fee), "{fee}");
+        assert_eq!(claimed_at(rig_with_coins(4), (4, 1), 20.0, fee), 4, "{fee}");
+    }
 }
 
 #[test]
@@ -77,7 +98,7 @@ fn large_pins_on_four_claim_locks_are_all_bought_out() {
 }
 
 fn is_vault_taken_in_a_flood(flood: f64, claim_locks: usize) -> bool {
-    let mut rig = rig_with_coins(8);
+    let mut rig = rig_that_forgets(8);
     let channel = rig.open_channel();
     let state = Locked::new(&channel, claim_locks, 1);
     rig.cover(&channel, &[state.penalty()]);
