@@ -84,12 +84,14 @@ async fn one_connection_cannot_make_the_server_keep_hundreds_of_sockets() {
     }
 }
 
-#[tokio::test]
-async fn pipes_that_were_closed_cannot_keep_the_thread_from_other_tasks() {
-    let (mut server, mut pipes) = (Node::relay(&free_address(), PHONES).await, Vec::new());
-    for _ in 0..16 {
-        pipes.push(raw_pipe(&mut server, &large_frame()).await);
+/// The pipes are hung up on, and send on until they are cut off. Gives the bytes that the server has
+/// read in all, and the most that it has read between two turns of this task.
+async fn overstay(limits: Limits, count: usize, frames: &[u8]) -> (u64, u64) {
+    let (mut server, mut pipes) = (Node::relay(&free_address(), limits).await, Vec::new());
+    for _ in 0..count {
+        pipes.push(raw_pipe(&mut server, frames).await);
     }
+    let (mut read_bytes, mut most_at_once) = (server.board.traffic().received_bytes, 0);
     let overstay = |(pipe, connection, large): (TcpStream, _, Vec<u8>)| {
         server.board.close(connection);
         let mut pipe = pipe.into_std().unwrap();
@@ -104,14 +106,33 @@ async fn pipes_that_were_closed_cannot_keep_the_thread_from_other_tasks() {
         })
     };
     let senders = Vec::from_iter(pipes.into_iter().map(overstay));
-    // The 1.3 MB of large records, and the empty ones that the pace allows until the close ends.
-    let most_bytes = senders.len() as u64 * 2_500_000;
-    eventually(until(|| {
-        let read_bytes = server.board.traffic().received_bytes;
-        assert!(read_bytes < most_bytes, "the thread has read {read_bytes} bytes of closed pipes");
-        senders.iter().all(|it| it.is_finished())
-    }))
+    eventually(async {
+        while !senders.iter().all(|it| it.is_finished()) {
+            tokio::task::yield_now().await;
+            let before = std::mem::replace(&mut read_bytes, server.board.traffic().received_bytes);
+            most_at_once = most_at_once.max(read_bytes - before);
+        }
+    })
     .await;
+    (read_bytes, most_at_once)
+}
+
+#[tokio::test]
+async fn pipes_that_were_closed_cannot_keep_the_thread_from_other_tasks() {
+    const READ_BYTES: u64 = 1 << 16;
+    // At this pace the close ends before one read's records do, however fast the machine is.
+    let slow = Limits { max_frame_bytes: 1024, max_queued_bytes: 16_384, ..PHONES };
+    let (read_bytes, _) = overstay(slow, 1, &[0; 4]).await;
+    assert!(read_bytes < 2 * READ_BYTES, "{read_bytes} bytes of a closed pipe were not paced");
+
+    // At this one it never sleeps, so it must yield, and look at its deadline.
+    let fast = Limits { max_queued_bytes: 1 << 40, ..PHONES };
+    let (_, at_once) = overstay(fast, 1, &[0; 4]).await;
+    assert!(at_once < 2 * READ_BYTES, "the thread has read {at_once} bytes without yielding");
+
+    // The 1.3 MB of large records, and the empty ones that the pace allows until the close ends.
+    let (read_bytes, _) = overstay(PHONES, 16, &large_frame()).await;
+    assert!(read_bytes < 16 * 2_500_000, "the thread has read {read_bytes} bytes of closed pipes");
 }
 
 #[tokio::test]
