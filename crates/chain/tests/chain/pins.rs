@@ -174,3 +174,33 @@ fn a_spend_that_a_full_mempool_refuses_is_mined_when_the_crowd_vanishes() {
     ledger.force(spend(&[own], 0)).unwrap();
     assert!(mined(&mut ledger).contains(&honest.compute_txid()));
 }
+
+/// A blockful of offers at 50 raises the quote. All descend from one that has replaced a small spend
+/// with a better rate than their family's.
+fn feign_a_flood(mut ledger: Ledger) {
+    let [own] = coins(&mut ledger);
+    let amount = 100 * COIN;
+    let purse = Coin { outpoint: ledger.fund(anyone(), amount).unwrap(), amount };
+    ledger.mine(1);
+    let ballast = fan_out(&[own], 1000, 50_000);
+    let root = fan_out(&[purse, output(&ballast, 0)], 2000, 10 * COIN);
+    let crowd = outputs(&root).into_iter().map(|coin| spend(&[coin], 4800));
+    for tx in [spend(&[purse], 9600), ballast, root].into_iter().chain(crowd) {
+        ledger.submit(tx).unwrap();
+    }
+    let (quote, txs) = (ledger.fee_rate(), mined(&mut ledger).len());
+    assert!(quote == 1 || txs == 2000, "the quote was {quote} for a block of {txs}");
+}
+
+#[test]
+fn control_a_flood_that_raises_the_quote_is_paid_for_on_a_ledger_that_forgets() {
+    let mut ledger = Ledger::default();
+    ledger.forget_replaced();
+    feign_a_flood(ledger);
+}
+
+#[test]
+#[should_panic(expected = "for a block of 2")]
+fn a_flood_that_raises_the_quote_is_paid_for() {
+    feign_a_flood(Ledger::default());
+}
