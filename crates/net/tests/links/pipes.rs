@@ -85,13 +85,14 @@ async fn one_connection_cannot_make_the_server_keep_hundreds_of_sockets() {
 }
 
 /// The pipes are hung up on, and send on until they are cut off. Gives the bytes that the server has
-/// read in all, and the most that it has read between two turns of this task.
+/// read in all, and the most of empty records that it has read between two turns of this task.
 async fn overstay(limits: Limits, count: usize, frames: &[u8]) -> (u64, u64) {
     let (mut server, mut pipes) = (Node::relay(&free_address(), limits).await, Vec::new());
     for _ in 0..count {
         pipes.push(raw_pipe(&mut server, frames).await);
     }
     let (mut read_bytes, mut most_at_once) = (server.board.traffic().received_bytes, 0);
+    let empty_from = read_bytes + pipes.iter().map(|it| 20 * it.2.len() as u64).sum::<u64>();
     let overstay = |(pipe, connection, large): (TcpStream, _, Vec<u8>)| {
         server.board.close(connection);
         let mut pipe = pipe.into_std().unwrap();
@@ -110,7 +111,7 @@ async fn overstay(limits: Limits, count: usize, frames: &[u8]) -> (u64, u64) {
         while !senders.iter().all(|it| it.is_finished()) {
             tokio::task::yield_now().await;
             let before = std::mem::replace(&mut read_bytes, server.board.traffic().received_bytes);
-            most_at_once = most_at_once.max(read_bytes - before);
+            most_at_once = most_at_once.max(read_bytes.saturating_sub(before.max(empty_from)));
         }
     })
     .await;
@@ -127,7 +128,7 @@ async fn pipes_that_were_closed_cannot_keep_the_thread_from_other_tasks() {
 
     // At this one it never sleeps, so it must yield, and look at its deadline.
     let fast = Limits { max_queued_bytes: 1 << 40, ..PHONES };
-    let (_, at_once) = overstay(fast, 1, &[0; 4]).await;
+    let (_, at_once) = overstay(fast, 1, &large_frame()).await;
     assert!(at_once < 2 * READ_BYTES, "the thread has read {at_once} bytes without yielding");
 
     // The 1.3 MB of large records, and the empty ones that the pace allows until the close ends.
