@@ -350,3 +350,17 @@ async fn a_look_that_is_empty_or_too_large_for_one_flight_is_answered_whole() {
     assert_eq!((look.coins.len(), look.coins[300].len()), (301, 3));
     assert_eq!(chain.control.mempool_len().await.unwrap(), 3);
 }
+
+#[tokio::test]
+async fn an_offer_that_a_pin_refuses_is_in_the_next_block() {
+    let folder = TempDir::new().unwrap();
+    let (chain, owner) = (Chain::start(config(&folder)).await, key(1));
+    let coin = chain.client.faucet(vec![(owner.public(), COIN)]).await.unwrap()[0];
+    let offers = [fan_out(&[coin], 1000, 100_000), spend(&[coin], 1000)];
+    let [pin, honest] = offers.map(|tx| sign(tx, &owner, COIN));
+    let verdicts = chain.broadcast(&[pin, honest.clone()]).await;
+    assert!(matches!(verdicts[..], [Ok(()), Err(Rejection::ReplacementTooCheap { .. })]));
+    chain.control.mine(1).await.unwrap();
+    let status = chain.client.outputs(&[coin.outpoint]).await.unwrap().remove(0);
+    assert!(matches!(status, OutputStatus::Spent(Spend { tx, .. }) if *tx == honest));
+}
