@@ -22,4 +22,8 @@ It costs nothing stored. A takeover forgets what was spent. A lock whose stake h
   was not built: the relay would burn the first pin and then lose the lock to a cheap second, which is more, and pays the cheat. A child on the relay's own output of the
   rival would need no buy-out, but the relay cannot rebuild a revoked commitment, and so cannot sign for it.
 
-Only a pin that does not matter ends it, as where a refused offer competes for the block.
+Towers have the same hole there. They bid up to 1,024 times the usual fee for each penalty, whatever else the pin holds back
+(`on_a_ledger_that_forgets_towers_buy_out_a_pin_that_two_penalties_share`). No fix was tried.
+
+Only a pin that does not matter ends it, and [640](640-refused-offers-compete.md) does that on this chain: `where_refused_offers_compete_no_pin_wins_or_is_paid_for`,
+`a_pin_that_two_penalties_share_keeps_neither_out`.

@@ -8,7 +8,7 @@ no room, though the relay has 4,297,373 free (`unsigned_top_ups_for_refunded_pay
 splices was not tried: their owners could confirm them all later. The relay would have to spend their coins first. Before the bound, the same strangers could take the funds themselves, by signing.
 
 **Not that bound's fault, and open.** Ten merchants that wake at once, each needing room for the largest payment that their trunk carries, take 40 s
-(`ten_merchants_that_each_need_room_for_the_largest_payment_are_paid_in_time`). It fails with the bound taken out too. The cause was not found.
+(`ten_merchants_that_each_need_room_for_the_largest_payment_are_paid_in_time`). It fails with the bound taken out too. The room comes in time. The payer's relay then refuses the releases until it has a trunk that fits them, and that was not traced to its end.
 
 **Held.** The same merchants, with the same takings in ten payments each, are paid in time, though together they need over a quarter of the funds
 (`merchants_that_need_more_room_together_than_a_quarter_of_the_funds_are_paid_in_time`).

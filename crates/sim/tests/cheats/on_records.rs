@@ -239,6 +239,40 @@ fn towers_buy_out_a_pin_and_one_too_dear_pays_the_victim_when_the_flood_ends() {
     }
 }
 
+/// The relay breaches both its channels, and one copy of both penalties costs more than either vault and
+/// less than the two. Tells whether both victims are paid.
+fn survive_a_shared_pin(mut world: World) -> bool {
+    let revoked = [PAYER, PAYEE].map(|phone| world.hosted_channel(phone));
+    receive(&mut world);
+    visit(&mut world, PAYER);
+    world.env.chain.is_mining = false;
+    abscond(&mut world, &revoked, &[]);
+    world.mine(1);
+    world.run_for(100);
+    let mut preview = world.ledger().clone();
+    let height = preview.mine(1).height;
+    let [mut both, second] = <[_; 2]>::try_from(preview.block(height).unwrap().txs).unwrap();
+    // Each signature fixes the output in its input's place.
+    both.input.extend(second.input);
+    both.output.insert(1, second.output[0].clone());
+    pin(&mut world, both, 2200, 13);
+    world.env.chain.ledger.set_block_txs(4);
+    world.env.chain.ledger.flood(4, 2 * Height::from(WINDOW), 20.0).unwrap();
+    outwait(&mut world, 0);
+    [PAYER, PAYEE].iter().all(|&it| coins(&world, it) > revoked[it].terms().capacity - 30_000)
+}
+
+#[test]
+fn a_pin_that_two_penalties_share_keeps_neither_out() {
+    assert!(survive_a_shared_pin(world()));
+}
+
+#[test]
+#[should_panic(expected = "a thief keeps a vault")]
+fn on_a_ledger_that_forgets_towers_buy_out_a_pin_that_two_penalties_share() {
+    assert!(survive_a_shared_pin(world_that_forgets()), "a thief keeps a vault");
+}
+
 #[test]
 fn a_huge_pin_and_a_flood_for_the_whole_window_keep_no_penalty_out() {
     assert!(survives_pin(world(), 20_000, 2 * Height::from(WINDOW)));

@@ -1,6 +1,6 @@
 //! Closing a phone's channel: in time, at a bounded cost, and at all.
 //!
-//! Pins are tested on a chain that mines only from its mempool, where they must be bought out.
+//! A pin must be bought out only on a ledger that forgets what it refuses.
 
 use bitcoin::opcodes::all::OP_PUSHNUM_1;
 use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn};
@@ -60,6 +60,7 @@ fn pin_a_claim(
     let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
     wait(&mut world, |world| is_spent(world, &channel));
     world.flood(30, 8.0);
+    world.env.chain.ledger.forget_replaced();
     meanwhile(&mut world);
     let outpoint = submit_a_pinned_claim(&mut world, (&channel, preimage), (outputs, rate));
     outwait(&mut world, expiry);
@@ -75,7 +76,6 @@ fn submit_a_pinned_claim(
     (channel, preimage): (&Channel, Preimage),
     (outputs, rate): (usize, Amount),
 ) -> OutPoint {
-    world.env.chain.ledger.forget_replaced();
     let claim = Job::new(channel).knowing(&[preimage]).commitment(world.ledger());
     let (key, outpoint) = (channel.keys().signer(), OutPoint::new(claim.compute_txid(), 0));
     let coin = Coin { outpoint, amount: claim.output[0].value.to_sat(), key: key.public() };
@@ -118,13 +118,13 @@ fn a_pin_on_a_commitment_does_not_keep_a_relay_from_closing_in_time() {
     let mut world = world();
     let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
     world.run_to_height(channel.state().claims[0].payee_deadline() - 1);
+    world.env.chain.ledger.forget_replaced();
     pin_commitments(&mut world, &[&channel], (400, 20_000));
     claim_after_the_refund(&mut world, (channel, preimage, expiry));
 }
 
 /// A flood begins. The phones' commitments wait under one child, with so many outputs and about this fee.
 fn pin_commitments(world: &mut World, channels: &[&Channel], (outputs, fee): (usize, Amount)) {
-    world.env.chain.ledger.forget_replaced();
     let script = ScriptBuf::from_bytes(vec![OP_PUSHNUM_1.to_u8()]);
     let coin = world.env.chain.ledger.fund(script.to_p2wsh(), fee).unwrap();
     world.flood(30, 8.0);
@@ -141,21 +141,42 @@ fn pin_commitments(world: &mut World, channels: &[&Channel], (outputs, fee): (us
 #[test]
 #[should_panic(expected = "two pins have cost")]
 fn pins_on_a_commitment_and_then_on_its_lock_cost_no_more_than_the_lock() {
+    let lost = pin_twice(true);
+    assert!(lost <= AMOUNT + 20_000, "two pins have cost {lost}");
+}
+
+#[test]
+fn where_refused_offers_compete_no_pin_wins_or_is_paid_for() {
+    assert!(pin_twice(false) < 20_000);
+    share_a_pin(AMOUNT * 5 / 4, false);
+    for groups in [&[(2, 450_000)][..], &DECOYED] {
+        let (paid, burnt) = pin_claims(groups, false);
+        assert!(paid == 0 && burnt < 40_000, "{groups:?}: {paid} paid, {burnt} burnt");
+    }
+}
+
+/// First the commitment, and then its lock. Gives what the relay has lost.
+fn pin_twice(forgets: bool) -> Amount {
     let mut world = World::new(Shape { relay_funds: Some(60 * START), ..shape(1) });
     let (channel, preimage, expiry) = sit_on_a_claim_lock(&mut world);
     world.run_to_height(channel.state().claims[0].payee_deadline() - 1);
     let before = purse(&world) + channel.terms().capacity - START;
+    if forgets {
+        world.env.chain.ledger.forget_replaced();
+    }
     pin_commitments(&mut world, &[&channel], (1000, 172_000));
     wait(&mut world, |world| is_spent(world, &channel));
     submit_a_pinned_claim(&mut world, (&channel, preimage), (1000, 4));
     outwait(&mut world, expiry);
-    let lost = before - purse(&world);
-    assert!(lost <= AMOUNT + 20_000, "two pins have cost {lost}");
+    before - purse(&world)
 }
 
 /// So many payees sit on a claim lock each. The next block is their deadline.
-fn sit_together(count: usize) -> (World, Vec<Channel>, Vec<Preimage>, Height) {
+fn sit_together(count: usize, forgets: bool) -> (World, Vec<Channel>, Vec<Preimage>, Height) {
     let mut world = World::new(Shape { phones: 1 + count, ..shape(1) });
+    if forgets {
+        world.env.chain.ledger.forget_replaced();
+    }
     let expiry = world.height() + NEAR;
     (1..=count).for_each(|it| _ = world.pay(PAYER, it, AMOUNT, Expiry::At(expiry)).unwrap());
     visit(&mut world, PAYER);
@@ -174,8 +195,8 @@ fn sit_together(count: usize) -> (World, Vec<Channel>, Vec<Preimage>, Height) {
 }
 
 /// Two payees sit on a claim lock each, and share a pin of this price.
-fn share_a_pin(price: Amount) {
-    let (mut world, channels, preimages, expiry) = sit_together(2);
+fn share_a_pin(price: Amount, forgets: bool) {
+    let (mut world, channels, preimages, expiry) = sit_together(2, forgets);
     pin_commitments(&mut world, &Vec::from_iter(&channels), (1500, price));
     let blocks = expiry + 1 - world.height();
     pass_blocks(&mut world, blocks);
@@ -190,8 +211,9 @@ fn share_a_pin(price: Amount) {
 
 /// The payees' claims are pinned in a flood, in groups of so many under one child of this fee each.
 /// Gives how many claims confirm after the refund, and what the relay has lost beside those.
-fn pin_claims(groups: &[(usize, Amount)]) -> (usize, Amount) {
-    let (mut world, channels, preimages, expiry) = sit_together(groups.iter().map(|it| it.0).sum());
+fn pin_claims(groups: &[(usize, Amount)], forgets: bool) -> (usize, Amount) {
+    let (mut world, channels, preimages, expiry) =
+        sit_together(groups.iter().map(|it| it.0).sum(), forgets);
     let before =
         purse(&world) + channels.iter().map(|it| it.terms().capacity - START).sum::<Amount>();
     let own = world.env.shape.seed_of(ACCOMPLICE).coin_key();
@@ -199,7 +221,6 @@ fn pin_claims(groups: &[(usize, Amount)]) -> (usize, Amount) {
         .iter()
         .for_each(|_| _ = world.env.chain.ledger.faucet(&[(own.public(), START)]).unwrap());
     wait(&mut world, |world| channels.iter().all(|it| is_spent(world, it)));
-    world.env.chain.ledger.forget_replaced();
     world.flood(30, 16.0);
     let (mut rest, mut claims) = (channels.iter(), Vec::new());
     for (&(count, fee), coin) in groups.iter().zip(world.ledger().coins(&own.public())) {
@@ -233,7 +254,7 @@ fn first_coin(tx: &Transaction) -> chain::Coin {
 #[test]
 fn a_relay_buys_each_shared_pin_on_claims_out_once() {
     for groups in [&[(2, 250_000)][..], &[(4, 700_000)], &[(2, 250_000), (2, 250_000)]] {
-        let (paid, burnt) = pin_claims(groups);
+        let (paid, burnt) = pin_claims(groups, true);
         let most: Amount = groups.iter().map(|&(count, fee)| fee + count as Amount * BUDGET).sum();
         assert!(paid == 0 && burnt < most, "{groups:?}: {paid} paid, {burnt} burnt");
     }
@@ -243,33 +264,35 @@ fn a_relay_buys_each_shared_pin_on_claims_out_once() {
 #[test]
 fn pins_that_only_seem_shared_burn_no_more_than_their_locks() {
     for price in [250_000, 380_000, 700_000] {
-        let (_, burnt) = pin_claims(&[(1, price); 4]);
+        let (_, burnt) = pin_claims(&[(1, price); 4], true);
         assert!(burnt <= 4 * (AMOUNT + BUDGET), "{burnt} burnt on pins of {price}");
     }
 }
 
 #[test]
 fn a_relay_leaves_a_shared_pin_that_is_dearer_than_all_its_locks() {
-    let (paid, burnt) = pin_claims(&[(2, 450_000)]);
+    let (paid, burnt) = pin_claims(&[(2, 450_000)], true);
     assert!(paid == 2 && burnt < 40_000, "{paid} paid, {burnt} burnt");
 }
 
 /// The first pin is bought out, and so costs nothing. It uses up what the second would have taken.
+const DECOYED: [(usize, Amount); 2] = [(1, 320_000), (2, 340_000)];
+
 #[test]
 #[should_panic(expected = "2 are paid and refunded")]
 fn a_decoy_does_not_use_up_the_stakes_behind_a_shared_pin() {
-    let (paid, _) = pin_claims(&[(1, 320_000), (2, 340_000)]);
+    let (paid, _) = pin_claims(&DECOYED, true);
     assert!(paid == 0, "{paid} are paid and refunded");
 }
 
 #[test]
 fn control_a_relay_buys_out_a_shared_pin_that_is_cheaper_than_either_lock() {
-    share_a_pin(AMOUNT / 2);
+    share_a_pin(AMOUNT / 2, true);
 }
 
 #[test]
 fn a_relay_buys_out_a_shared_pin_that_is_dearer_than_either_lock() {
-    share_a_pin(AMOUNT * 5 / 4);
+    share_a_pin(AMOUNT * 5 / 4, true);
 }
 
 #[test]
