@@ -59,3 +59,11 @@ fn an_old_page_is_not_given_as_live() {
     drop(paused);
     wait_for("All is well", || get(&dashboard.link).1);
 }
+
+#[test]
+#[should_panic(expected = "it is shown as 1000 B")]
+fn an_amount_that_rounds_up_to_the_next_unit_is_shown_in_that() {
+    let nodes = Nodes::start(1, 1);
+    nodes.edit_leader("relay-0.0", |it| it.liquidity.coins = 999_999_999_000);
+    assert!(!page_of(&nodes).contains("1000\u{a0}B"), "it is shown as 1000 B");
+}
