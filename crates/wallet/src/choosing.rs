@@ -15,6 +15,10 @@ use crate::{Event, Wallet};
 /// For a relay to sign a funding, or to close a restored wallet's channel: five round trips on the
 /// slowest link, and as long again.
 pub(crate) const PATIENCE_MS: u64 = 20_000;
+/// A relay that has neither answered nor refused by then is compared with the chain.
+const DOUBT_MS: u64 = 1000;
+/// The network may have been gone for most of a longer gap between two answers of the chain.
+const MAX_GAP_MS: u64 = 4000;
 /// A relay that had no channel to give may have one soon.
 const SHORT_PAUSE_MS: u64 = 60_000;
 /// Each stuck funding costs the phone a transaction.
@@ -29,6 +33,9 @@ const SESSION_REFUSALS: u32 = 8;
 pub(crate) struct Search {
     /// When the current relay could first have been asked.
     since_ms: Option<u64>,
+    /// While the relay is silent: up to when that has been counted.
+    counted_ms: Option<u64>,
+    has_met_silence: bool,
     /// Relays that are not asked, and until when.
     shunned: BTreeMap<RelayId, u64>,
     refusals: u32,
@@ -115,19 +122,22 @@ impl Wallet {
     pub(crate) fn choose_relay(&mut self) {
         let account = &self.account;
         if account.home.is_none() && account.next.is_some() {
-            return;
+            return self.watch_silence(false);
         }
         let is_first = account.home.is_none() && account.opening.is_some();
         let (relay, now_ms) = (account.relay, self.now_ms);
         let is_stuck = self.lacks_channel() && self.is_stuck_at(relay);
         let is_wanted =
             (is_first || is_stuck || self.reopening_coins().is_some()) && account.wish.is_none();
-        // Before a first channel, only an answer shows that the phone has a network at all.
         let can_ask = is_wanted && !self.is_visiting();
-        let starts = (!is_first || self.session().is_some()).then_some(now_ms);
+        self.watch_silence(can_ask);
+        // Only an answer shows that the phone has a network at all.
+        let is_heard = self.session().is_some() || (!is_first && self.covered_tip().is_some());
+        let starts = is_heard.then_some(now_ms);
         let since_ms = &mut self.covered().search.since_ms;
         *since_ms = since_ms.or(starts).filter(|_| can_ask);
-        let is_late = since_ms.map(|ms| ms + PATIENCE_MS).is_some_and(|ms| self.is_due(ms));
+        let is_late = since_ms.map(|ms| ms + PATIENCE_MS).is_some_and(|ms| self.is_due(ms))
+            || (can_ask && self.account.unanswered_ms >= PATIENCE_MS);
         let is_shunned = self.shunned_until_ms(relay) > now_ms;
         if !is_wanted || !(is_late || is_shunned || self.serving_relays().all(|it| it != relay)) {
             return;
@@ -138,8 +148,44 @@ impl Wallet {
         }
     }
 
+    fn watch_silence(&mut self, can_ask: bool) {
+        let is_answered = self.session().is_some() && !self.is_visiting();
+        if is_answered && self.account.unanswered_ms > 0 {
+            self.account.edit().unanswered_ms = 0;
+        }
+        let is_silent = can_ask && !is_answered && !self.other_relays().is_empty();
+        let (now_ms, search) = (self.now_ms, &mut self.covered().search);
+        search.counted_ms = search.counted_ms.or(Some(now_ms)).filter(|_| is_silent);
+        search.has_met_silence |= is_silent;
+    }
+
+    /// Whether the chain's answers are needed to tell a dead relay from a dead network.
+    pub(crate) fn doubts_relay(&mut self) -> bool {
+        let at_ms = self.covered().since_ms + DOUBT_MS + 2 * self.round_trip_ms();
+        self.covered().search.counted_ms.is_some()
+            && (self.covered().link.failures() > 0 || self.is_due(at_ms))
+    }
+
+    /// The chain has just answered. A wake may be far shorter than the patience, so the sum is stored.
+    pub(crate) fn count_silence(&mut self) {
+        let now_ms = self.now_ms;
+        let Some(counted_ms) = &mut self.covered().search.counted_ms else { return };
+        let gap_ms = now_ms.saturating_sub(std::mem::replace(counted_ms, now_ms));
+        if self.session().is_none() {
+            self.account.edit().unanswered_ms += gap_ms.min(MAX_GAP_MS);
+        }
+    }
+
+    /// Whether staying online takes the wallet from its silent relay to another.
+    pub fn is_outwaiting_relay(&self) -> bool {
+        self.coverage.as_ref().is_some_and(|it| it.search.has_met_silence)
+            && self.covered_tip().is_some()
+            && self.account.home.is_none()
+    }
+
     fn move_to(&mut self, relay: RelayId) {
         let account = self.account.edit();
+        account.unanswered_ms = 0;
         let old = account.relay;
         // Relays that were only tried must not push out those that printed invoices name.
         if account.ended.last().is_some_and(|home| home.ticket.relay == old) {
@@ -155,7 +201,8 @@ impl Wallet {
         if account.generation > 0 {
             self.ask_later(relay);
         }
-        self.covered().search.since_ms = None;
+        let search = &mut self.covered().search;
+        (search.since_ms, search.counted_ms) = (None, None);
         self.emit(Event::Moved { from: old, to: relay });
         self.plan_visits();
         self.redial();

@@ -84,10 +84,12 @@ impl Online<'_> {
         };
         let is_over = |phone: &Phone| {
             let is_lasting = |outage: &Outage| outage.duration() > NO_COVERAGE_AFTER;
+            let moves_on = needs == Needs::RelayAndChain && phone.wallet().is_outwaiting_relay();
+            let awaited = if moves_on { Needs::Chain } else { needs };
             is_done(phone)
                 || is_halted(phone, needs)
                 || refusal.get().is_some()
-                || outage(phone, needs).is_some_and(is_lasting)
+                || outage(phone, awaited).is_some_and(is_lasting)
         };
         self.phone.run_until(self.deadline - Instant::now(), on_event, is_over).await?;
         if let Some(reason) = refusal.get() {

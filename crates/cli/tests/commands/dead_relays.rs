@@ -43,7 +43,6 @@ fn a_restored_wallet_finds_what_the_old_phones_close_pays_out() {
 }
 
 #[test]
-#[should_panic(expected = "it stays at its dead relay")]
 fn plain_syncs_leave_a_dead_relay_after_a_close() {
     let shell = Rehearsal::start(QUICK);
     shell.alice_and_bob();
@@ -56,7 +55,6 @@ fn plain_syncs_leave_a_dead_relay_after_a_close() {
 }
 
 #[test]
-#[should_panic(expected = "it stays at its dead relay")]
 fn a_new_wallet_leaves_a_dead_relay() {
     let shell = Rehearsal::start(QUICK);
     shell.ok("deploy stop relay-1 --force");
@@ -64,6 +62,36 @@ fn a_new_wallet_leaves_a_dead_relay() {
         shell.feed(&format!("wallet {line} -w bob"), "").ok();
     }
     assert!(shell.balance("bob")["status"] == "open", "it stays at its dead relay");
+}
+
+#[test]
+fn short_wakes_add_up_to_leaving_a_dead_relay() {
+    let shell = Rehearsal::start(QUICK);
+    shell.ok("deploy stop relay-1 --force");
+    let is_open = (0..30).any(|_| {
+        shell.feed("wallet new -w bob --relay 1 --wait 3", "").is_ok() || {
+            shell.feed("wallet sync -w bob --wait 3", "").ok();
+            shell.balance("bob")["status"] == "open"
+        }
+    });
+    assert!(is_open, "it stays at its dead relay");
+}
+
+#[test]
+fn one_new_is_enough_at_a_dead_relay() {
+    let shell = Rehearsal::start(QUICK);
+    shell.ok("deploy stop relay-1 --force");
+    shell.ok("wallet new -w bob --relay 1 --wait 90");
+}
+
+#[test]
+fn a_wallet_that_reaches_nobody_keeps_its_relay() {
+    let shell = Rehearsal::start(QUICK);
+    shell.ok("deploy stop --force");
+    let new = "wallet new -w bob --relay 1 --balance 0";
+    shell.fails(new, 1, "The wallet is kept");
+    shell.fails("wallet sync -w bob --stay --wait 25", 1, "did not finish");
+    shell.fails(new, 1, "The wallet is kept");
 }
 
 #[test]

@@ -19,6 +19,8 @@ use crate::custody::Role;
 const ADDED_SINCE_VERSION_1: [u8; 3] = [0; 3];
 /// Those that version 4 added at the end, a zero for each.
 const ADDED_SINCE_VERSION_3: [u8; 5] = [0; 5];
+/// The one that version 5 added at the end.
+const ADDED_SINCE_VERSION_4: [u8; 1] = [0];
 
 #[derive(Deserialize)]
 struct Account {
@@ -113,7 +115,11 @@ pub(super) fn decode_version_2(fields: &[u8]) -> Result<super::Account, DecodeEr
 }
 
 pub(super) fn decode_version_3(fields: &[u8]) -> Result<super::Account, DecodeError> {
-    codec::decode(&[fields, &ADDED_SINCE_VERSION_3].concat())
+    decode_version_4(&[fields, &ADDED_SINCE_VERSION_3].concat())
+}
+
+pub(super) fn decode_version_4(fields: &[u8]) -> Result<super::Account, DecodeError> {
+    codec::decode(&[fields, &ADDED_SINCE_VERSION_4].concat())
 }
 
 impl From<Next> for crate::opening::Next {

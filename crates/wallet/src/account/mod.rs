@@ -31,7 +31,7 @@ use crate::reorgs::Unburied;
 use crate::towers::Silences;
 use crate::{CloseReport, Opening};
 
-const ACCOUNT_VERSION: u8 = 4;
+const ACCOUNT_VERSION: u8 = 5;
 const MAX_UNCOVERED_STATES: usize = 2 * MAX_ENVELOPE_RECORDS;
 
 #[derive(Serialize, Deserialize)]
@@ -79,6 +79,8 @@ pub(crate) struct Account {
     pub last_height: Option<LastHeight>,
     pub silences: Silences,
     pub bustle: Bustle,
+    /// For how long, over all wakes, the chain has answered and the relay that is to give a channel has not.
+    pub unanswered_ms: u64,
 }
 
 impl Account {
@@ -114,6 +116,7 @@ impl Account {
             last_height: None,
             silences: Silences::default(),
             bustle: Bustle::default(),
+            unanswered_ms: 0,
         }
     }
 }
@@ -339,6 +342,7 @@ impl StoredAccount {
             [1, fields @ ..] => earlier::decode_version_1(fields)?,
             [2, fields @ ..] => earlier::decode_version_2(fields)?,
             [3, fields @ ..] => earlier::decode_version_3(fields)?,
+            [4, fields @ ..] => earlier::decode_version_4(fields)?,
             _ => codec::decode_versioned(ACCOUNT_VERSION, bytes)?,
         };
         Ok(Self { account, changed: false, is_disowned: false })
