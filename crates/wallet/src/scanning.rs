@@ -24,6 +24,21 @@ impl Wallet {
         (account.scans, account.scanned) = (true, 0);
     }
 
+    /// An earlier phone can close its channel at any time, and a silent relay does not tell of it.
+    pub(crate) fn scan_again(&mut self) {
+        let account = &self.account;
+        if account.generation > 0 && account.recovery.is_none() && !account.scans {
+            self.start_scan();
+        }
+    }
+
+    /// A new channel waits for a scan, so with short wakes it must not meet a fresh one in each.
+    pub(crate) fn scan_for_silent_relays(&mut self) {
+        if !self.account.unasked.is_empty() && !self.lacks_channel() && self.read_only().is_none() {
+            self.scan_again();
+        }
+    }
+
     /// The channel indexes to look at next.
     pub(crate) fn page_to_scan(&self) -> Range<u32> {
         let first = self.account.scanned;

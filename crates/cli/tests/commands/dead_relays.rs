@@ -24,16 +24,30 @@ fn stop_second_relay(shell: &Shell) {
     }
 }
 
-#[test]
-#[should_panic(expected = "neither wallet can move the payout")]
-fn a_restored_wallet_finds_what_the_old_phones_close_pays_out() {
-    let shell = Rehearsal::start(QUICK);
+/// Bob's relay dies, his words are restored as `new`, and his old phone closes.
+fn close_after_a_restore(shell: &Shell) {
     shell.alice_and_bob();
     shell.ok("deploy stop relay-1 --force");
     shell.feed("wallet restore -w new", &shell.ok("wallet words -w bob")).ok();
-    assert!(comes_within(20, &shell, "new", |it| it["status"] == "open"));
+    assert!(comes_within(20, shell, "new", |it| it["status"] == "open"));
     shell.feed("wallet close -w bob", "").ok();
-    assert!(comes_within(60, &shell, "bob", |it| it["closing"] == 0));
+    assert!(comes_within(60, shell, "bob", |it| it["closing"] == 0));
+}
+
+#[test]
+fn a_deposit_takes_in_what_the_old_phones_close_pays_out() {
+    let shell = Rehearsal::start(QUICK);
+    close_after_a_restore(&shell);
+    shell.ok("wallet deposit -w new --wait 90");
+    assert!(shell.balance("new")["spendable"].as_u64().unwrap() > 990_000);
+    let lines = shell.transfers("new");
+    assert!(lines.iter().all(|it| it.0 != "reversed" && it.0 != "corrected"), "{lines:?}");
+}
+
+#[test]
+fn a_restored_wallet_finds_what_the_old_phones_close_pays_out() {
+    let shell = Rehearsal::start(QUICK);
+    close_after_a_restore(&shell);
     let has_it = |it: &Value| {
         let sum: u64 = ["spendable", "on_chain"].iter().filter_map(|part| it[part].as_u64()).sum();
         it["status"] != "superseded" && sum > 990_000

@@ -75,12 +75,22 @@ impl Phone {
     }
 
     /// Adds the largest confirmed coins at the wallet's address to its own. Under coverage they go
-    /// into the channel, if there is one and they are worth the fee.
+    /// into the channel, if there is one and they are worth the fee. A restored wallet also looks
+    /// for what an earlier phone's closes have paid out.
     pub async fn find_coins(&mut self) -> Result<(), Error> {
         self.wallet.check_writer()?;
         let coins = self.chain.coins(&self.wallet.address().0).await?;
         self.wallet.keep_found_coins(coins);
-        self.finish_turn()
+        self.wallet.scan_again();
+        self.finish_turn()?;
+        while self.wallet.account.scans {
+            let page = self.wallet.page_to_scan();
+            let keys = self.wallet.payout_keys(page.clone());
+            let found = self.chain.look(Vec::new(), &[], &keys).await?.coins;
+            self.wallet.on_scan(page, found);
+            self.finish_turn()?;
+        }
+        Ok(())
     }
 
     /// Asks for a channel for a wallet that has none, as after [`Self::leave`], with all its coins.
