@@ -105,7 +105,7 @@ pub async fn leave(mut online: Online<'_>, to: Option<Address>) -> anyhow::Resul
     online.refuse_read_only()?;
     online.finish().await;
     over.map_err(unfinished("leaving"))?;
-    if online.phone.is_leaving() {
+    if online.phone.is_leaving() && online.phone.awaits_payout() {
         return Err(unfinished("leaving")("a closed channel has yet to pay out".into()));
     }
     let rest = online.phone.wallet().holdings().on_chain;

@@ -96,7 +96,6 @@ fn assert_collects(shell: &Shell, wallet: &str, invoice: &str) {
 }
 
 #[test]
-#[should_panic(expected = "has yet to pay out")]
 fn leaving_after_a_restore_succeeds_once_all_is_sent() {
     let shell = Shell::new();
     let _up = shell.up(LONG_WINDOW);
@@ -107,7 +106,6 @@ fn leaving_after_a_restore_succeeds_once_all_is_sent() {
 }
 
 #[test]
-#[should_panic(expected = "it is not paid within the penalty window")]
 fn a_wallet_that_has_left_is_paid_after_a_restore() {
     let shell = Shell::new();
     let _up = shell.up(LONG_WINDOW);
@@ -116,7 +114,6 @@ fn a_wallet_that_has_left_is_paid_after_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "it is not paid within the penalty window")]
 fn a_wallet_that_has_left_is_paid_after_a_close() {
     let shell = Shell::new();
     let _up = shell.up(LONG_WINDOW);
@@ -124,4 +121,21 @@ fn a_wallet_that_has_left_is_paid_after_a_close() {
     shell.ok("wallet close -w bob --wait 90");
     shell.fails(&format!("wallet leave -w bob {to} --wait 90"), 1, "has yet to pay out");
     assert_collects(&shell, "bob", &bob);
+}
+
+#[tokio::test]
+async fn a_payment_does_not_call_off_a_leave_that_waits_for_a_close() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 900"));
+    let (bob, to) = (shell.alice_and_bob(), address(&shell, "alice"));
+    shell.ok("wallet close -w bob --wait 90");
+    shell.fails(&format!("wallet leave -w bob {to} --wait 90"), 1, "has yet to pay out");
+    shell.ok(&format!("wallet pay -w alice {bob} 25000 --wait 90"));
+    shell.ok("wallet sync -w bob --wait 90");
+    assert_eq!(shell.statuses("bob"), ["received"]);
+
+    shell.control().mine(900).await.unwrap();
+    shell.sync_until("bob", |it| it["closing"] == 0 && it["status"] == "closed");
+    assert!(worth(&shell, to).await > 1_023_000);
+    assert!(shell.transfers("bob").iter().all(|it| it.0 != "corrected" && it.0 != "reversed"));
 }

@@ -95,9 +95,13 @@ impl Phone {
 
     /// Asks for a channel for a wallet that has none, as after [`Self::leave`], with all its coins.
     pub fn open_with_coins(&mut self) -> Result<(), Error> {
+        self.open_channel(self.opening_with_coins())
+    }
+
+    pub(super) fn opening_with_coins(&self) -> Opening {
         let at_address = self.wallet.account.coins.iter().filter(|own| own.channel.is_none());
         let own: Vec<_> = at_address.copied().take(MAX_FUNDING_COINS).collect();
         let coins = own.iter().map(|own| own.coin).collect();
-        self.open_channel(Opening { coins, balance: OwnCoin::sum(&own), room: FIRST_ROOM })
+        Opening { coins, balance: OwnCoin::sum(&own), room: FIRST_ROOM }
     }
 }

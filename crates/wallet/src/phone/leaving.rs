@@ -3,9 +3,10 @@
 use bitcoin::OutPoint;
 use tallyfern_wire::Amount;
 
-use super::{Address, Error, Phone, Status};
+use super::{Address, Error, Holdings, Phone, Status};
 use crate::FundsError;
-use crate::account::Wish;
+use crate::account::{Home, Wish};
+use crate::choosing::was_cheated;
 
 /// What has been done for a wallet with no channel in this coverage.
 #[derive(Default)]
@@ -42,6 +43,16 @@ impl Phone {
         self.exit.is_some() && self.wallet.read_only().is_none()
     }
 
+    /// Whether a close may yet pay this wallet. One that has paid all can stay open for the relay's part.
+    pub fn awaits_payout(&self) -> bool {
+        let Holdings { closing, sending, pending, .. } = self.wallet.holdings();
+        let is_open_ended = |home: &Home| {
+            home.phase.is_unconfirmed() || (home.phase.is_closing() && was_cheated(home))
+        };
+        self.wallet.is_closing()
+            && (closing + sending + pending > 0 || self.wallet.account.homes().any(is_open_ended))
+    }
+
     /// Whether a wallet with no channel has sent all that [`Self::leave`] can send now.
     pub fn has_sent_all(&self) -> bool {
         self.wallet.status() == Status::Closed
@@ -71,17 +82,21 @@ impl Phone {
     fn next_errand(&self) -> Option<Errand> {
         let (wallet, errands, status) = (&self.wallet, &self.errands, self.wallet.status());
         let coins = || wallet.coins().map(|coin| coin.outpoint).collect();
+        let must_collect = wallet.has_unshown_letters() && !errands.has_reopened;
         match (status, self.exit) {
             _ if wallet.account.wish.is_some() || wallet.read_only().is_some() => None,
             (Status::Closed, _) | (Status::NoChannel, Some(_)) if !errands.has_looked => {
                 Some(Errand::Look)
             }
-            (Status::Closed, None) if wallet.has_unshown_letters() && !errands.has_reopened => {
-                Some(Errand::Reopen)
-            }
+            (Status::Closed, None) if must_collect => Some(Errand::Reopen),
+            // It has come back for a payment, and leaves again with that.
+            (Status::Opening | Status::Open, _) if !wallet.is_up_to_date() => None,
             (_, None) | (Status::Closing | Status::Restoring, _) => None,
             (_, Some(to)) if errands.tried != Some(coins()) => Some(Errand::Send(to, coins())),
             (Status::Closed | Status::NoChannel, _) if !wallet.is_closing() => Some(Errand::Finish),
+            (Status::Closed, _) if must_collect && wallet.account.next.is_none() => {
+                Some(Errand::Reopen)
+            }
             _ => None,
         }
     }
@@ -106,7 +121,8 @@ impl Phone {
             Some(Errand::Finish) => self.set_exit(None)?,
             Some(Errand::Reopen) => {
                 self.errands.has_reopened = true;
-                self.open_with_coins()?;
+                self.wallet.open(self.opening_with_coins())?;
+                self.set_exit(self.exit.filter(|_| self.awaits_payout()))?;
             }
         }
         self.finish_turn().map(|()| true)
