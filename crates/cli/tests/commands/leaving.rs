@@ -67,7 +67,6 @@ async fn leaving_is_not_finished_until_a_close_has_paid_out() {
 }
 
 #[test]
-#[should_panic(expected = "its own coins are shown as reversed")]
 fn a_withdrawal_to_the_wallets_own_address_is_not_shown_as_reversed() {
     let shell = Shell::new();
     let _up = shell.up(SMALL_CLUSTER);

@@ -346,7 +346,11 @@ impl Page<'_> {
         }
         let fresh = self.explain_closes(now, payments);
         let arrived = now.at_address.saturating_sub(self.books.seen.at_address).cast_signed();
-        self.add(None, TransferStatus::Deposited, self.unexplained().clamp(0, arrived), 0);
+        // A withdrawal to the wallet's own address arrives as the coins that paid for it go.
+        let own = Some(self.wallet.address().0);
+        let is_back = |it: &&Transfer| it.status == TransferStatus::Withdrawn && it.to == own;
+        let back: i64 = self.written.values().filter(is_back).map(|it| it.amount.abs()).sum();
+        self.add(None, TransferStatus::Deposited, self.unexplained().clamp(0, arrived + back), 0);
 
         let (rest, seen) = (self.unexplained(), &self.books.seen);
         let is_left_to_others = payments.iter().any(|it| it.status() == PaymentStatus::Elsewhere);
