@@ -139,6 +139,18 @@ pub async fn close(mut online: Online<'_>, unchecked: bool) -> anyhow::Result<()
     if !unchecked && was_stuck && online.phone.wallet().channel().is_none() {
         bail!("only its relay can close a channel from before a restore, and each sync asks it to");
     }
+    let is_writer = online.phone.wallet().read_only().is_none();
+    if let Some(id) = online.phone.unreported_close()?.filter(|_| is_writer && !unchecked) {
+        online.printer.report.set(Some(online.phone.report(id)?));
+        warn(
+            "The close that was ordered before is made. To close a newer channel, run `close` again.",
+        );
+        online.finish().await;
+        return Ok(());
+    }
+    if let Some(intent) = online.phone.close_intent() {
+        online.order_id(None, &intent)?;
+    }
     if unchecked { online.phone.close_channel_unchecked() } else { online.phone.close_channel() }?;
     let has_ended = |phone: &Phone| !phone.wallet().is_publishing();
     if let Err(cause) = online.until(Needs::Chain, has_ended).await? {

@@ -97,7 +97,6 @@ fn a_payment_or_a_deposit_with_no_id_is_new_only_after_its_success_has_been_repo
 }
 
 #[test]
-#[should_panic(expected = "the next channel is closed too")]
 fn a_close_whose_success_was_never_reported_is_not_made_again() {
     let shell = Shell::new();
     let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
@@ -105,8 +104,10 @@ fn a_close_whose_success_was_never_reported_is_not_made_again() {
     unheard(&shell, "wallet close -w bob --wait 90");
     shell.sync_until("bob", |it| it["spendable"] != 0 && it["closing"] == 0);
     shell.ok("wallet close -w bob --wait 90");
-    let closes = shell.transfers("bob").into_iter().filter(|it| it.0.starts_with("clos")).count();
-    assert!(closes == 1, "the next channel is closed too");
+    let closes = || shell.transfers("bob").iter().filter(|it| it.0.starts_with("clos")).count();
+    assert!(closes() == 1, "the next channel is closed too");
+    shell.ok("wallet close -w bob --wait 90");
+    assert_eq!(closes(), 2, "once that is reported, a close is a new order");
 }
 
 #[test]

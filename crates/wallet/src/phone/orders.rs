@@ -8,6 +8,7 @@ use tallyfern_wire::{Amount, codec};
 use super::store::Extras;
 use super::{Address, Error, Phone, Problem, Report, Transfer, TransferStatus};
 use crate::OutgoingStage;
+use crate::account::Line;
 
 /// Twelve digits: far from the ids that people choose, and exact in any JSON reader.
 const OWN_IDS: std::ops::Range<u64> = 100_000_000_000..1_000_000_000_000;
@@ -21,6 +22,7 @@ enum Kind {
     Pay { payee: DhPublic, amount: Amount, memo: String },
     Withdraw { amount: Amount, to: VerifyKey },
     Faucet { amount: Amount },
+    Close { line: Line },
 }
 
 impl Intent {
@@ -62,6 +64,18 @@ impl Phone {
                 return self.store.keep_unreported(intent, id).map(|()| id);
             }
         }
+    }
+
+    /// The order to close the present channel, if this wallet has one that it can use.
+    pub fn close_intent(&self) -> Option<Intent> {
+        let home = self.wallet.account.home.as_ref().filter(|_| self.wallet.read_only().is_none());
+        home.map(|home| Intent(Kind::Close { line: home.line }))
+    }
+
+    /// The id of the order that closed the last channel, if its success was never reported.
+    pub fn unreported_close(&self) -> Result<Option<u64>, Error> {
+        let last = self.wallet.account.ended.last().filter(|it| !it.is_restored());
+        last.map_or(Ok(None), |it| self.store.unreported(&Intent(Kind::Close { line: it.line })))
     }
 
     /// As [`super::Store::mark_reported`], for a process that reports by how it exits.
