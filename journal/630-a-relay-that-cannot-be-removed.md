@@ -3,7 +3,7 @@
 Bug: K22, and an unsigned funding at a retired relay
 
 `a_deployed_relay_is_replaced_while_its_phones_pay` failed about once in 100 runs: "0 channels, 0 trunks, 1 unfinished close".
-The first guess was K22. It was wrong. The test was repeated with a build that printed what `remains` counts, and one run of 119
+The first guess was K22. It was wrong. The test was repeated with a build that printed what `remains` counts, and one run of 125
 failed. The record was a trunk's funding that relay-1 had signed as host, and whose guest never answered. `deploy apply` restarts
 relays, which can cut such an opening.
 
