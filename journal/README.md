@@ -35,11 +35,13 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | transport 1, 2 | Partly | 497, 519, 521, 593 | `goes_on_acknowledging_past_a_save`, `a_stranger_cannot_deny_a_new_relay` |
 | K27 | Open | | `configs_hold_no_seed` |
 | relay-1 12 | Partly | 444 | `one_frame_of_stale_offers_does_not_fetch` |
-| commands 1 to 4; P3 and P22 after `leave` | Open | | `a_restored_wallet_finds_what_the_old`, `plain_syncs_leave_a_dead_relay`, `a_new_wallet_leaves_a_dead_relay`, `a_wallet_that_has_left_is_paid`, `leaving_after_a_restore` |
+| commands 1 to 3; P3 and P22 after `leave` | Fixed | 670 to 672 | |
+| commands 4 | Open | 672 | `a_wallet_that_has_left_is_paid_after_its_relay` |
 | K12, K29 | Open; no fix | | `a_refund_in_a_closed_channel`, `a_refund_comes_by_its_expiry_though` |
 | K17 | Open | | `a_restore_with_an_old_directory` |
 | K13, commands 7 | Open; partly | 443 | `a_relay_saves_no_payment_to_its_own`, `a_deposit_of_two_coins`, `a_payment_over_the_largest_room_whose` |
-| commands 8, 14, 16; P16 | Open | | `a_close_whose_success_was_never`, `a_wallet_is_not_handed_over_to_a_phone_of`, `a_withdrawal_to_the_wallets_own`, `a_close_among_reorgs` |
+| commands 8, 16 | Fixed | 673, 674 | |
+| commands 14; P16 | Open | | `a_wallet_is_not_handed_over_to_a_phone_of`, `a_close_among_reorgs` |
 | K24, commands 12 | Partly; open | 532, 542 | `the_profile_that_apps`, `the_words_and_the_balance_can_be_read` |
 | wallet-1 11 | Partly | 413 | `dust_in_the_spend` |
 | relay-2 1 and relay-1 11, in data of 0.4.0 | Partly | 403, 460, 583 | None |
