@@ -35,12 +35,10 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | transport 1, 2 | Partly | 497, 519, 521, 593 | `goes_on_acknowledging_past_a_save`, `a_stranger_cannot_deny_a_new_relay` |
 | K27 | Open | | `configs_hold_no_seed` |
 | relay-1 12 | Partly | 444 | `one_frame_of_stale_offers_does_not_fetch` |
-| commands 1 to 3; P3 and P22 after `leave` | Fixed | 670 to 672 | |
 | commands 4 | Open | 672 | `a_wallet_that_has_left_is_paid_after_its_relay` |
 | K12, K29 | Open; no fix | | `a_refund_in_a_closed_channel`, `a_refund_comes_by_its_expiry_though` |
 | K17 | Open | | `a_restore_with_an_old_directory` |
 | K13, commands 7 | Open; partly | 443 | `a_relay_saves_no_payment_to_its_own`, `a_deposit_of_two_coins`, `a_payment_over_the_largest_room_whose` |
-| commands 8, 16 | Fixed | 673, 674 | |
 | commands 14; P16 | Open | | `a_wallet_is_not_handed_over_to_a_phone_of`, `a_close_among_reorgs` |
 | K24, commands 12 | Partly; open | 532, 542 | `the_profile_that_apps`, `the_words_and_the_balance_can_be_read` |
 | wallet-1 11 | Partly | 413 | `dust_in_the_spend` |
@@ -88,10 +86,10 @@ These suspicions of the reviews were neither proved nor dismissed:
 | storage | 1: [504](504-compactions-fall-behind.md); 2: [493](493-a-salvage-with-no-room.md); 3: [494](494-a-refill-from-full-mates.md); 4: [511](511-slow-refill.md); 5: [502](502-failed-fsync.md), [571](571-vouched-on-a-full-disk.md); 6: [495](495-a-tower-whose-fsyncs-fail.md); 7: [503](503-lost-journal.md); 8: [505](505-killed-save.md); 9: [512](512-torn-block.md); 10: [506](506-unfinished-store.md); 11: [496](496-a-lack-of-room-was-never-forgotten.md); 12: [500](500-failed-save.md) |
 | transport | 1: [497](497-a-tower-out-of-descriptors.md), [521](521-waiting-pipes.md); 2: [519](519-faucet-overflow.md), [593](593-the-faucet-runs-low.md); 3: [522](522-closed-pipes.md); 4: [526](526-server-seats.md); 5: [527](527-chain-port.md); 6: [523](523-unfinished-records.md); 7: [524](524-second-fade.md); 8: [525](525-moved-phone.md) |
 | chain | 1: [515](515-replacement-cycling.md), [590](590-padded-twins.md); 2: [516](516-slow-request.md); 3: [533](533-a-group-moved-at-once.md); 4: [517](517-dust.md); 5: [518](518-misfits.md), [591](591-rivals-that-no-block-takes.md); 6: [528](528-padded-spend-of-many-outputs.md); 7: [520](520-padded-spend-on-a-slow-link.md); 8: [534](534-a-second-network-on-a-host.md); 9: [535](535-a-forgotten-host.md), [594](594-stopping-past-a-spare-host.md) |
-| commands | 5: [543](543-pay-succeeded-for-nothing.md); 6: [530](530-an-amount-across-lines.md); 7: [443](443-a-payment-that-can-never-fit.md); 9: [542](542-a-wallet-freed-in-a-sync.md); 10: [536](536-a-failed-step-was-taken.md); 11: [541](541-a-failed-rekey.md); 13: [540](540-an-heirs-invoice.md), [595](595-amounts-words-and-invoices-again.md); 15: [539](539-a-stopped-relay-was-a-problem.md); 17: [532](532-words-as-kept.md), [595](595-amounts-words-and-invoices-again.md); 18: [531](531-invisible-marks.md), [595](595-amounts-words-and-invoices-again.md); 19: [537](537-stop-left-a-removed-relay.md), [594](594-stopping-past-a-spare-host.md) |
+| commands | 1: [671](671-a-payout-after-the-restore.md); 2, 3: [670](670-patience-that-adds-up.md); 4: [672](672-paid-while-a-close-runs-out.md); 5: [543](543-pay-succeeded-for-nothing.md); 6: [530](530-an-amount-across-lines.md); 7: [443](443-a-payment-that-can-never-fit.md); 8: [674](674-a-close-given-twice.md); 9: [542](542-a-wallet-freed-in-a-sync.md); 10: [536](536-a-failed-step-was-taken.md); 11: [541](541-a-failed-rekey.md); 13: [540](540-an-heirs-invoice.md), [595](595-amounts-words-and-invoices-again.md); 15: [539](539-a-stopped-relay-was-a-problem.md); 16: [673](673-a-withdrawal-to-oneself.md); 17: [532](532-words-as-kept.md), [595](595-amounts-words-and-invoices-again.md); 18: [531](531-invisible-marks.md), [595](595-amounts-words-and-invoices-again.md); 19: [537](537-stop-left-a-removed-relay.md), [594](594-stopping-past-a-spare-host.md) |
 | outages | 1: [442](442-letters-that-cannot-be-paid.md) |
 | dashboard | 1 to 5: [538](538-false-health.md) |
 | K | K1: [440](440-no-locks-in-advance.md), [600](600-backlogs-on-slow-links.md), [601](601-a-restored-payee-past-the-cutoff.md); K2: [426](426-received-on-a-timer.md), [475](475-lost-locks-are-refunded-in-doubt.md), [610](610-token-for-a-retired-relay.md); K4: [427](427-a-hold-that-a-close-saves.md); K5: [428](428-expiries-in-a-stall.md); K18: [566](566-received-before-it-was-buried.md); K19: [429](429-a-withdrawal-and-unchecked-coins.md), [565](565-cancelled-and-then-paid.md); K20: [476](476-no-service-without-a-witness.md), [508](508-two-emptied-replicas.md); K21: [459](459-a-late-splice-and-a-second-channel.md), [464](464-a-void-channels-deliveries.md), [581](581-amends-and-a-funding-kept-back.md); K22: [630](630-a-relay-that-cannot-be-removed.md); K24: [532](532-words-as-kept.md); K26: [506](506-unfinished-store.md) |
-| P | P24: [507](507-damaged-table-ends.md) |
+| P | P3, P22: [672](672-paid-while-a-close-runs-out.md); P24: [507](507-damaged-table-ends.md) |
 | others | a clock that stopped: [411](411-a-clock-that-stopped.md); flaky disk tests: [498](498-flaky-disk-tests.md); low tags hid the others: [499](499-low-tags-hid-the-others.md); needless elections in tests: [501](501-needless-elections-in-tests.md); sound from an ended run: [510](510-sound-from-an-ended-run.md); promise check: [550](550-promise-check.md); promise check runs: [551](551-promise-check-runs.md); a list written over: [570](570-a-list-written-over.md); a pin that is never paid for: [592](592-a-pin-that-is-never-paid-for.md); a first opening on a coin that is gone: [631](631-a-first-opening-on-a-coin-that-is-gone.md); a withdrawal over a reorg of one block: [632](632-a-withdrawal-over-a-reorg-of-one-block.md); checks that judged the wrong handset: [633](633-checks-that-judged-the-wrong-handset.md); tests for the open bugs: [650](650-tests-for-the-open-bugs.md) |
 | reviews | review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md) |
