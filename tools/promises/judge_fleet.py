@@ -3,6 +3,7 @@ transactions.
 """
 
 import collections
+import itertools
 import math
 from typing import Any
 
@@ -83,7 +84,8 @@ class FleetJudge:
         dead: dict[str, list[Span]] = collections.defaultdict(list)
         outages: dict[str, list[Span]] = collections.defaultdict(list)
         faults = [e for e in self.of_kind["fault"] if e["t"] < self.drain]
-        for fault, until in zip(faults, [e["t"] for e in faults[1:]] + [self.drain], strict=True):
+        for fault, after in itertools.pairwise([*faults, {"t": self.drain}]):
+            until = after["t"]
             if fault["op"] in ("kill", "pause"):
                 down |= set(fault["nodes"])
             elif fault["op"] in ("start", "resume"):
@@ -380,6 +382,10 @@ class FleetJudge:
         )
         return "a backlog too large for the link" if len(held) > carried else ""
 
+    def claim_ms(self, wake: Line) -> float:
+        """Ample time for a claim."""
+        return float(4 * wake["rtt_ms"] + 2 * self.world["block_ms"])
+
     def check_wait(self, pay: Line, told: dict[str, list[Line]], story: str) -> None:
         saved, payee = told["saved"][0], pay["to"]
         paid = told["received"][0]["t"] if told["received"] else math.inf
@@ -413,7 +419,7 @@ class FleetJudge:
             causes += [(start, math.inf, limit) for limit in [self.link_limit(pay, wake)] if limit]
             met = [why for a, b, why in causes if a < start + LIMIT_MS and b > start]
             if left_ms < LIMIT_MS and not told["received"]:
-                if met or left_ms < 4 * wake["rtt_ms"] + 2 * self.world["block_ms"]:
+                if met or left_ms < self.claim_ms(wake):
                     continue  # The brief's own excuse: it went past its cutoff, within the 30 s.
                 met = ["the cutoff came within 30 s of the wake"]
             for later in (
@@ -437,20 +443,39 @@ class FleetJudge:
             )
             return
 
-    def round_trips(self, pay: Line, wakes: list[Line]) -> float:
-        """How many whole ones a payee had with its relay for this payment, with the hello."""
+    def could_reveal(self, pay: Line, saved: Line, early: list[Line]) -> bool:
+        """Whether the payee had a reveal's whole round trips with its relay, by the cutoff."""
         outages = [span for relay in self.relays_of(pay["to"]) for span in self.outages[relay]]
+        covered = (w["start"] for w in self.wakes[pay["from"]] if w["end"] > pay["t"])
+        locked = max(pay["t"], next(covered, saved["t"])) if pay["t"] >= 0 else -math.inf
+        closed = min(  # Until the drain, blocks come no faster than their pace.
+            (
+                e["t"] - (e["height"] - saved["cutoff"] - 1) * self.world["block_ms"]
+                for e in self.history
+                if e["height"] > saved["cutoff"] and e["t"] <= self.drain
+            ),
+            default=self.drain,
+        )
         count = 0.0
-        for wake in wakes:
-            start, end = max(wake["start"], pay["t"] - wake["rtt_ms"]), min(wake["end"], self.drain)
+        for wake in early:  # To a phone that is awake, a letter takes half a round trip.
+            start, end = max(wake["start"], locked - wake["rtt_ms"] / 2), min(wake["end"], closed)
             lost = sum(max(0, min(end, b) - max(start, a)) for a, b, _ in outages)
             count += max(0, end - start - lost) // max(wake["rtt_ms"], 1)
-        return count
+        return count >= REVEAL_ROUND_TRIPS
+
+    def could_finish(self, pay: Line, saved: Line, wake: Line) -> bool:
+        """Whether this wake had time for a whole claim, with nothing in its way."""
+        start = max(wake["start"], saved["t"])
+        end = start + self.claim_ms(wake)
+        services = self.relays_of(pay["to"]) | self.relays_of(pay["from"]) | {"chain", "towers"}
+        is_poor = wake.get("loss_percent") or wake.get("kbit_s")
+        return end < wake["end"] and not is_poor and not self.out(services, start, end)
 
     def check_cutoff(self, pay: Line, told: dict[str, list[Line]], story: str) -> None:
-        """A claim must be revealed in a wake that began by its cutoff. It may finish later.
+        """A payment may be delivered after its cutoff only within a wake that began by then.
 
-        A history has no reveals. So a later finish needs earlier wakes that had time for one.
+        A claim that was revealed by the cutoff may finish later. A history has no reveals, so that
+        takes time for one, and something that kept each earlier wake from finishing the claim.
         """
         saved = told["saved"][0]
         wakes = [w for w in self.wakes[pay["to"]] if w["end"] > pay["t"]]
@@ -468,7 +493,12 @@ class FleetJudge:
             )
         ):
             return
-        if told["received"] and self.round_trips(pay, early) >= REVEAL_ROUND_TRIPS:
+        if (
+            told["received"]
+            and early
+            and self.could_reveal(pay, saved, early)
+            and not any(self.could_finish(pay, saved, wake) for wake in early)
+        ):
             return
         spans = ", ".join(
             f"{w['start'] / 1000:.1f} to {w['end'] / 1000:.1f} s (block {w['height']}, "

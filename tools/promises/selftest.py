@@ -95,12 +95,21 @@ def close_channels(r: Record, count: int) -> None:
         )
 
 
-def deliver_unrevealed(r: Record) -> None:
+def deliver_unrevealed(r: Record, payment: int = 1) -> None:
     """To a payee that had signed its draft, and lost coverage before it could reveal."""
-    pay = pick(r["script"], op="pay")
+    pay = pick(r["script"], id=payment)
     back = [e for e in r["history"] if e["ev"] == "online" and e["phone"] == pay["to"]][1]
     event(r, "refunded", id=pay["id"]).update(ev="delivered", decided=back["height"])
     add(r, back, ev="received", id=pay["id"], amount=pay["amount"], t=back["t"] + 500)
+
+
+def deliver_after_wake(r: Record, start: int, end: int) -> None:
+    """To such a payee of the relay that stays up. Its cutoff's block ends at about 18 s."""
+    phone = 2
+    deliver_unrevealed(r, pick(r["script"], op="pay", to=phone)["id"])
+    pick(r["script"], op="wake", phone=phone)["t"] = start
+    event(r, "online", phone=phone).update(t=start, height=start // 2000)
+    event(r, "offline", phone=phone).update(t=end, height=end // 2000)
 
 
 def user(r: Record, habit: str) -> Line:
@@ -371,6 +380,8 @@ LIES: list[Lie] = [
     ),
     ("wallets", "P24", "a node did not mend", lambda r: r["faults"][0].update(trouble="planted")),
     ("reveals", "P3", "paid past the cutoff", deliver_unrevealed),
+    ("reveals", "P3", "paid past the cutoff", lambda r: deliver_after_wake(r, 16_500, 19_900)),
+    ("reveals", "P3", "paid past the cutoff", lambda r: deliver_after_wake(r, 0, 12_000)),
     (
         "upgrade",
         "P29",
@@ -390,14 +401,14 @@ LIES: list[Lie] = [
 def plant_all(
     part: str, text: bytes, honest: Verdict, judge: Callable[[str, Record], Verdict]
 ) -> Iterator[tuple[str, bool]]:
-    for _, promise, kind, plant in (lie for lie in LIES if lie[0] == part):
-        record = json.loads(text)
+    for n, (_, promise, kind, plant) in enumerate(lie for lie in LIES if lie[0] == part):
+        record, name = json.loads(text), f"{part} {n}, {promise}, {kind}"
         try:
             plant(record)
         except StopIteration:
-            yield f"{part}, {promise}, {kind} (the record has no place for it)", False
+            yield f"{name} (the record has no place for it)", False
         else:
             yield (
-                f"{part}, {promise}, {kind}",
+                name,
                 judge(part, record).unexcused(promise, kind) > honest.unexcused(promise, kind),
             )
