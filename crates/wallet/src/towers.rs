@@ -178,7 +178,8 @@ impl Wallet {
             return;
         }
         // They may all have been retired, and the relay is not going to say so.
-        if errand.claim.is_none() && is_overdue && self.has_called_all_in_vain() {
+        let is_claiming = errand.claim.is_some() || !self.home().channel.state().claims.is_empty();
+        if !is_claiming && is_overdue && self.has_called_all_in_vain() {
             self.visit_for_directory();
         }
         if is_overdue {

@@ -163,3 +163,19 @@ fn a_question_that_fails_at_the_relay_after_a_release_keeps_no_claim_back() {
     hold(&mut world, PAYER, PAYEE, DAY);
     assert!(world.run_until(30_000, |world| shown!(world, PAYEE, Received) == 1));
 }
+
+#[test]
+fn a_payee_that_reaches_no_tower_does_not_leave_its_relay_in_mid_claim() {
+    let mut world = World::new(Shape::default());
+    let (phone, towers) = (Party::Phone(PAYEE), [0, 1, 2].map(Party::Tower));
+    hold(&mut world, PAYER, PAYEE, Expiry::After(100));
+    world.partition(&[&[phone], &towers]);
+    world.rewrite((phone, Party::Replica(1, 0)), |all| {
+        all.retain(|it| !matches!(it, ToRelay::Upload(_) | ToRelay::TakePlaces { .. }))
+    });
+    world.wake(PAYEE);
+    let is_away = |world: &World| world.env.connection(phone, Party::Replica(0, 0)).is_some();
+    assert!(world.run_until(120_000, is_away), "it asks nobody for a directory");
+    let claims = &world.wallet(PAYEE).channel().unwrap().state().claims;
+    assert!(claims.is_empty(), "it has left in mid-claim");
+}
