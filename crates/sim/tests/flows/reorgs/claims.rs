@@ -2,9 +2,10 @@
 
 use bitcoin::{OutPoint, Txid};
 use tallyfern_sim::{Party, Shape, World};
-use tallyfern_wallet::Expiry;
+use tallyfern_wallet::{Expiry, Wallet};
+use tallyfern_wire::RelayId;
 use tallyfern_wire::chain::OutputStatus;
-use tallyfern_wire::deadlines::BURIED_BLOCKS;
+use tallyfern_wire::deadlines::{BURIED_BLOCKS, MAX_EXPIRY_BLOCKS};
 
 use super::{funding, harsh_world, pass_blocks, undo};
 use crate::{AMOUNT, BALANCE, closers, hold, shown, visit};
@@ -135,4 +136,28 @@ fn a_claim_with_no_verdict_is_received_once_by_a_restore_before_it_is_buried() {
         world.heal();
         assert_received(world);
     }
+}
+
+/// Its relay is gone, and it has a channel with another. Towers answer before the chain does.
+#[test]
+fn a_claim_with_no_verdict_is_received_though_its_payee_sleeps_for_30_days() {
+    let (mut world, _) = claimed_unseen(2, &[]);
+    world.kill_relay(1);
+    world.heal();
+    world.close(PAYEE).unwrap();
+    world.wake(PAYEE);
+    let has_moved = |wallet: &Wallet| wallet.relay() == RelayId(0) && wallet.channel().is_some();
+    assert!(world.run_until(150_000, |world| has_moved(world.wallet(PAYEE))));
+    assert!(world.wallet(PAYEE).balance().pending > 0);
+    world.sleep(PAYEE);
+    // Or towers would take as long to catch up.
+    world.env.weather.disk_ms = 0;
+    world.mine(MAX_EXPIRY_BLOCKS + BURIED_BLOCKS);
+    world.run_for(10_000);
+    world.partition(&[&[Party::Chain], &[Party::Phone(PAYEE)]]);
+    world.wake(PAYEE);
+    world.run_for(15_000);
+    world.heal();
+    world.run_for(20_000);
+    assert_eq!(shown!(world, PAYEE, Received), 1);
 }
