@@ -208,10 +208,7 @@ impl Wallet {
             let may_spend = |own: &OwnCoin| wish.amount.is_none() || !self.may_vanish(own, facts);
             let chosen = self.coins_for(wish, |own| facts.is_unspent(&own.coin) && may_spend(own));
             if !wish.is_covered_by(&chosen) {
-                let in_time = |own: &OwnCoin| facts.is_unspent(&own.coin) || !may_spend(own);
-                if !wish.is_covered_by(&self.coins_for(wish, in_time))
-                    && !self.expects_coins_back(facts.tip)
-                {
+                if !self.awaits_deep_coins(facts) && !self.expects_coins_back(facts.tip) {
                     self.drop_payout(wish);
                 }
                 return;
@@ -224,6 +221,15 @@ impl Wallet {
         }
         let package = self.payout_tx(wish).map(|tx| vec![tx]);
         self.covered().chain.packages.extend(package);
+    }
+
+    /// Whether a withdrawal that is not signed has enough, once its coins can no longer vanish.
+    fn awaits_deep_coins(&self, facts: &Facts) -> bool {
+        let Some(Wish::PayOut(wish)) = self.account.wish else { return false };
+        let in_time = |own: &OwnCoin| facts.is_unspent(&own.coin) || self.may_vanish(own, facts);
+        wish.amount.is_some()
+            && wish.coins == 0
+            && wish.is_covered_by(&self.coins_for(wish, in_time))
     }
 
     fn drop_payout(&mut self, wish: Payout) {
@@ -271,6 +277,8 @@ impl Wallet {
             recoin(&coin, &key, &[], USUAL_FEE_RATE, 0)
         });
         match cancel {
+            // Its fee could leave the withdrawal short, and its change would pass for a safe coin.
+            Some(_) if self.awaits_deep_coins(facts) => {}
             Some(tx) => self.covered().chain.packages.push(vec![tx]),
             None => {
                 let account = self.account.edit();

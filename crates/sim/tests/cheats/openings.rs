@@ -182,6 +182,30 @@ fn a_withdrawal_from_coins_is_paid_once_however_often_the_wallet_restarts() {
     assert_eq!(world.wallet(PAYER).chain_fees(), SPLICE_FEE);
 }
 
+/// To call the funding off while the withdrawal waits would cost a fee, and leave too little.
+#[test]
+fn a_withdrawal_of_all_of_a_new_deposit_is_paid_though_its_funding_is_stuck() {
+    let mut world = stuck(1);
+    world.withdraw(PAYER, START - SPLICE_FEE).unwrap();
+    world.run_to_height(world.height() + BURIED_BLOCKS + 10);
+    assert_eq!(at_bank(&world), START - SPLICE_FEE, "{:?}", world.events(PAYER).last());
+    assert_eq!(world.wallet(PAYER).chain_fees(), SPLICE_FEE);
+}
+
+#[test]
+fn a_withdrawal_from_a_new_deposit_waits_across_restarts_and_is_paid_once() {
+    let mut world = stuck(1);
+    world.withdraw(PAYER, AMOUNT).unwrap();
+    while world.height() < BURIED_BLOCKS + 20 {
+        assert!(at_bank(&world) == 0 || world.height() > BURIED_BLOCKS, "it was paid early");
+        world.restart_phone(PAYER);
+        world.wake(PAYER);
+        pass_blocks(&mut world, 20);
+    }
+    assert_eq!((at_bank(&world), worth(&world, PAYER)), (AMOUNT, START - AMOUNT));
+    assert_eq!(world.wallet(PAYER).chain_fees(), SPLICE_FEE);
+}
+
 #[test]
 fn a_withdrawal_that_a_funding_overtakes_is_paid_from_the_channel() {
     let mut world = World::without_channels(shape(1));
