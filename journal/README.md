@@ -12,7 +12,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K8, wallet-1 5 | Open; partly | 408 | `a_colluding_tower_cannot_rob_a_payee_that_loses`, `its_claim_record_on_a_narrow_link` |
 | wallet-2 1; transactions 3, 4 | Partly | 404, 406, 620 to 626 | `a_second_stage_outbids_a_flood`, `a_claim_just_before_its_timeout`, `is_raised_however_late`, `an_unopened_lock_of_200`, `an_unopened_lock_with_a_later` |
 | towers 5 | Partly | 489, 573 | `valid_shams_do_not_take` |
-| transactions 1, 2; chain 1, 5; relay-1 7; K23, K34 | Partly | 462, 515, 580, 590 to 592, 645 | `ledger_that_forgets`, `a_cheat_that_uses_up`, `a_payee_gains_nothing_by_a_pin`, `a_decoy_does_not_use_up`, `pins_on_a_commitment_and_then`, `known_limit_a_huge_pin` |
+| transactions 1, 2; chain 1, 5; relay-1 7; K23, K34 | Partly | 462, 515, 580, 590 to 592, 640, 642, 645 | `ledger_that_forgets`, `replacements_and_refusals_pins_nothing`, `a_flood_that_raises_the_quote`, `a_decoy_does_not_use_up`, `pins_on_a_commitment_and_then` |
 | K9 | Open | | `stalled_claims_that_overfill` |
 | K16, wallet-2 3 | Open; partly | 421, 562 | `the_words_alone_get`, `a_restored_wallet_sweeps_the_vault` |
 | relay-2 2 | Partly | 470 | `a_payer_that_shows_its` |
@@ -35,7 +35,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | transport 1, 2 | Partly | 497, 519, 521, 593 | `goes_on_acknowledging_past_a_save`, `a_stranger_cannot_deny_a_new_relay` |
 | K27 | Open | | `configs_hold_no_seed` |
 | relay-1 12 | Partly | 444 | `one_frame_of_stale_offers_does_not_fetch` |
-| commands 4 | Open | 672 | `a_wallet_that_has_left_is_paid_after_its_relay` |
+| commands 4, and the rest of 2 and 3 | Open; partly | 670, 672 | `is_paid_after_its_relay_is_stopped` |
 | K12, K29 | Open; no fix | | `a_refund_in_a_closed_channel`, `a_refund_comes_by_its_expiry_though` |
 | K17 | Open | | `a_restore_with_an_old_directory` |
 | K13, commands 7 | Open; partly | 443 | `a_relay_saves_no_payment_to_its_own`, `a_deposit_of_two_coins`, `a_payment_over_the_largest_room_whose` |
@@ -45,19 +45,19 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | relay-2 1 and relay-1 11, in data of 0.4.0 | Partly | 403, 460, 583 | None |
 | K6 | Open | | None |
 | outages 2 | Open | | `old_outcomes_do_not_keep`, `a_full_outbox_does_not_keep` |
-| K7, and the cost of K1's fix | Open | 440, 600 | `a_slow_link_that_loses_packets`, `a_slow_payee_is_topped_up_in_time`, `a_slow_payee_keeps_its_channel_when`, `the_slowest_and_narrowest_link`, `each_short_wake_on_the_narrowest`, `a_payee_that_wakes_just_past_the_cutoff` |
+| K7, and the cost of K1's fix | Open | 440, 551, 600 | `a_slow_link_that_loses_packets`, `a_slow_payee_is_topped_up_in_time`, `a_slow_payee_keeps_its_channel_when`, `the_slowest_and_narrowest_link`, `each_short_wake_on_the_narrowest`, `a_payee_that_wakes_just_past_the_cutoff` |
 | K14, relay-1 15, K33 | Open; no fix | | `though_its_bucket_is_full`, `an_old_relay_cannot_stop`, `a_payment_at_its_cutoff_waits` |
 | relay-1 4, outages 1 | Partly | 442 | `on_a_narrow_link_a_letter_that_was_refused` |
 | K25 | Open | | `on_a_path_with_a_small_mtu` |
 | K28 | Open | | `a_payment_that_was_handed_back` |
-| K18, K30 | Partly; no fix | 566 | `amends_that_come_after_130_blocks`, `a_victim_that_is_restored_long_after` |
+| K18, K30 | Partly; no fix | 566 | `amends_that_come_after_130_blocks`, `restored_after_its_own_breach`, `a_victim_that_is_restored_long_after` |
 | K19, K5 | Partly | 428, 429, 565 | `a_cancelled_withdrawal_from_a_payout`, `a_height_that_is_held_up` |
 | relay-1 9 | Partly | 584, 646 | `unsigned_top_ups_for_refunded`, `ten_merchants_that_each_need` |
 | wallet-2 6, wallet-1 8 | Partly | 422, 425, 563 | `old_payments_that_a_backup_lists` |
-| K22 | Open | | None |
+| K22 | Partly: a phone that never wakes | 630 | None |
 | Two of the manual's false statements, as bugs | Open | 650 | `a_renamed_wallet`, `a_restore_that_its_relay_has_not_answered` |
 | outages 4 | Open | 650 | `relays_that_are_600_ms`, `replicas_that_are_700_ms`, `a_restored_payers_close_ends`, `a_restore_while_the_relay_is_out`, `a_long_delay_excuses`, `a_close_with_thousands_of_tiny` |
-| dashboard 2, and its smaller faults | Partly; open | 538 | None |
+| dashboard 2, and its smaller faults | Partly; open | 538 | `an_amount_that_rounds_up` |
 
 Every other id below is fixed. K37 to K41 are no bugs.
 
@@ -84,12 +84,12 @@ These suspicions of the reviews were neither proved nor dismissed:
 | transactions | 1: [515](515-replacement-cycling.md), [590](590-padded-twins.md); 2: [515](515-replacement-cycling.md), [590](590-padded-twins.md); 3: [406](406-a-payees-first-bid.md), [624](624-a-claim-whose-answer-was-lost.md), [626](626-a-flood-after-a-second-stage.md); 4: [406](406-a-payees-first-bid.md), [626](626-a-flood-after-a-second-stage.md); 5: [407](407-three-blocks-that-were-two.md) |
 | towers | 1: [485](485-a-frame-that-stopped-a-tower.md); 2: [486](486-junk-ahead-of-breaches.md); 3: [487](487-questions-slowed-the-watch.md); 4: [488](488-small-pins.md); 5: [489](489-shams-kept-the-coins.md), [573](573-a-pinned-sham.md); 6: [490](490-four-pinned-locks.md); 7: [491](491-strangers-shut-the-direct-path.md); 8: [492](492-one-ticket-many-shelves.md); 9: [509](509-sentry-reads-the-log.md), [572](572-a-stale-sentry.md) |
 | storage | 1: [504](504-compactions-fall-behind.md); 2: [493](493-a-salvage-with-no-room.md); 3: [494](494-a-refill-from-full-mates.md); 4: [511](511-slow-refill.md); 5: [502](502-failed-fsync.md), [571](571-vouched-on-a-full-disk.md); 6: [495](495-a-tower-whose-fsyncs-fail.md); 7: [503](503-lost-journal.md); 8: [505](505-killed-save.md); 9: [512](512-torn-block.md); 10: [506](506-unfinished-store.md); 11: [496](496-a-lack-of-room-was-never-forgotten.md); 12: [500](500-failed-save.md) |
-| transport | 1: [497](497-a-tower-out-of-descriptors.md), [521](521-waiting-pipes.md); 2: [519](519-faucet-overflow.md), [593](593-the-faucet-runs-low.md); 3: [522](522-closed-pipes.md); 4: [526](526-server-seats.md); 5: [527](527-chain-port.md); 6: [523](523-unfinished-records.md); 7: [524](524-second-fade.md); 8: [525](525-moved-phone.md) |
+| transport | 1: [497](497-a-tower-out-of-descriptors.md), [521](521-waiting-pipes.md); 2: [519](519-faucet-overflow.md), [593](593-the-faucet-runs-low.md); 3: [522](522-closed-pipes.md), [641](641-closed-pipes-test.md); 4: [526](526-server-seats.md); 5: [527](527-chain-port.md); 6: [523](523-unfinished-records.md); 7: [524](524-second-fade.md); 8: [525](525-moved-phone.md) |
 | chain | 1: [515](515-replacement-cycling.md), [590](590-padded-twins.md); 2: [516](516-slow-request.md); 3: [533](533-a-group-moved-at-once.md); 4: [517](517-dust.md); 5: [518](518-misfits.md), [591](591-rivals-that-no-block-takes.md); 6: [528](528-padded-spend-of-many-outputs.md); 7: [520](520-padded-spend-on-a-slow-link.md); 8: [534](534-a-second-network-on-a-host.md); 9: [535](535-a-forgotten-host.md), [594](594-stopping-past-a-spare-host.md) |
-| commands | 1: [671](671-a-payout-after-the-restore.md); 2, 3: [670](670-patience-that-adds-up.md); 4: [672](672-paid-while-a-close-runs-out.md); 5: [543](543-pay-succeeded-for-nothing.md); 6: [530](530-an-amount-across-lines.md); 7: [443](443-a-payment-that-can-never-fit.md); 8: [674](674-a-close-given-twice.md); 9: [542](542-a-wallet-freed-in-a-sync.md); 10: [536](536-a-failed-step-was-taken.md); 11: [541](541-a-failed-rekey.md); 13: [540](540-an-heirs-invoice.md), [595](595-amounts-words-and-invoices-again.md); 15: [539](539-a-stopped-relay-was-a-problem.md); 16: [673](673-a-withdrawal-to-oneself.md); 17: [532](532-words-as-kept.md), [595](595-amounts-words-and-invoices-again.md); 18: [531](531-invisible-marks.md), [595](595-amounts-words-and-invoices-again.md); 19: [537](537-stop-left-a-removed-relay.md), [594](594-stopping-past-a-spare-host.md) |
+| commands | 1: [671](671-a-payout-after-the-restore.md); 2: [670](670-patience-that-adds-up.md); 3: [670](670-patience-that-adds-up.md); 5: [543](543-pay-succeeded-for-nothing.md); 6: [530](530-an-amount-across-lines.md); 7: [443](443-a-payment-that-can-never-fit.md); 8: [674](674-a-close-given-twice.md); 9: [542](542-a-wallet-freed-in-a-sync.md); 10: [536](536-a-failed-step-was-taken.md); 11: [541](541-a-failed-rekey.md); 13: [540](540-an-heirs-invoice.md), [595](595-amounts-words-and-invoices-again.md); 15: [539](539-a-stopped-relay-was-a-problem.md); 16: [673](673-a-withdrawal-to-oneself.md); 17: [532](532-words-as-kept.md), [595](595-amounts-words-and-invoices-again.md); 18: [531](531-invisible-marks.md), [595](595-amounts-words-and-invoices-again.md); 19: [537](537-stop-left-a-removed-relay.md), [594](594-stopping-past-a-spare-host.md) |
 | outages | 1: [442](442-letters-that-cannot-be-paid.md) |
 | dashboard | 1 to 5: [538](538-false-health.md) |
-| K | K1: [440](440-no-locks-in-advance.md), [600](600-backlogs-on-slow-links.md), [601](601-a-restored-payee-past-the-cutoff.md); K2: [426](426-received-on-a-timer.md), [475](475-lost-locks-are-refunded-in-doubt.md), [610](610-token-for-a-retired-relay.md); K4: [427](427-a-hold-that-a-close-saves.md); K5: [428](428-expiries-in-a-stall.md); K18: [566](566-received-before-it-was-buried.md); K19: [429](429-a-withdrawal-and-unchecked-coins.md), [565](565-cancelled-and-then-paid.md); K20: [476](476-no-service-without-a-witness.md), [508](508-two-emptied-replicas.md); K21: [459](459-a-late-splice-and-a-second-channel.md), [464](464-a-void-channels-deliveries.md), [581](581-amends-and-a-funding-kept-back.md); K22: [630](630-a-relay-that-cannot-be-removed.md); K24: [532](532-words-as-kept.md); K26: [506](506-unfinished-store.md) |
-| P | P3, P22: [672](672-paid-while-a-close-runs-out.md); P24: [507](507-damaged-table-ends.md) |
-| others | a clock that stopped: [411](411-a-clock-that-stopped.md); flaky disk tests: [498](498-flaky-disk-tests.md); low tags hid the others: [499](499-low-tags-hid-the-others.md); needless elections in tests: [501](501-needless-elections-in-tests.md); sound from an ended run: [510](510-sound-from-an-ended-run.md); promise check: [550](550-promise-check.md); promise check runs: [551](551-promise-check-runs.md); a list written over: [570](570-a-list-written-over.md); a pin that is never paid for: [592](592-a-pin-that-is-never-paid-for.md); a first opening on a coin that is gone: [631](631-a-first-opening-on-a-coin-that-is-gone.md); a withdrawal over a reorg of one block: [632](632-a-withdrawal-over-a-reorg-of-one-block.md); checks that judged the wrong handset: [633](633-checks-that-judged-the-wrong-handset.md); tests for the open bugs: [650](650-tests-for-the-open-bugs.md) |
-| reviews | review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md) |
+| K | K1: [440](440-no-locks-in-advance.md), [600](600-backlogs-on-slow-links.md), [601](601-a-restored-payee-past-the-cutoff.md); K2: [426](426-received-on-a-timer.md), [475](475-lost-locks-are-refunded-in-doubt.md), [610](610-token-for-a-retired-relay.md); K4: [427](427-a-hold-that-a-close-saves.md); K5: [428](428-expiries-in-a-stall.md); K18: [566](566-received-before-it-was-buried.md), [661](661-a-buried-claim-and-a-long-sleep.md); K19: [429](429-a-withdrawal-and-unchecked-coins.md), [565](565-cancelled-and-then-paid.md), [662](662-a-withdrawal-and-a-stuck-funding.md); K20: [476](476-no-service-without-a-witness.md), [508](508-two-emptied-replicas.md); K21: [459](459-a-late-splice-and-a-second-channel.md), [464](464-a-void-channels-deliveries.md), [581](581-amends-and-a-funding-kept-back.md); K22: [630](630-a-relay-that-cannot-be-removed.md); K24: [532](532-words-as-kept.md); K26: [506](506-unfinished-store.md) |
+| P | P3: [672](672-paid-while-a-close-runs-out.md); P22: [672](672-paid-while-a-close-runs-out.md); P24: [507](507-damaged-table-ends.md) |
+| others | a clock that stopped: [411](411-a-clock-that-stopped.md); flaky disk tests: [498](498-flaky-disk-tests.md); low tags hid the others: [499](499-low-tags-hid-the-others.md); needless elections in tests: [501](501-needless-elections-in-tests.md); sound from an ended run: [510](510-sound-from-an-ended-run.md); promise check: [550](550-promise-check.md); promise check runs: [551](551-promise-check-runs.md); a list written over: [570](570-a-list-written-over.md); a pin that is never paid for: [592](592-a-pin-that-is-never-paid-for.md); a first opening on a coin that is gone: [631](631-a-first-opening-on-a-coin-that-is-gone.md); a withdrawal over a reorg of one block: [632](632-a-withdrawal-over-a-reorg-of-one-block.md); checks that judged the wrong handset: [633](633-checks-that-judged-the-wrong-handset.md); sweeps after the fixes: [634](634-sweeps-after-the-fixes.md); a visit in mid claim: [635](635-a-visit-in-mid-claim.md); refused offers compete: [640](640-refused-offers-compete.md); feigned flood: [642](642-feigned-flood.md); tests for the open bugs: [650](650-tests-for-the-open-bugs.md) |
+| reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md) |
