@@ -204,3 +204,16 @@ fn control_a_flood_that_raises_the_quote_is_paid_for_on_a_ledger_that_forgets() 
 fn a_flood_that_raises_the_quote_is_paid_for() {
     feign_a_flood(Ledger::default());
 }
+
+/// The child pays for both, and loses to a better spend of its other input.
+#[test]
+#[should_panic(expected = "it was mined for nothing")]
+fn a_refused_parent_is_not_mined_without_the_child_that_pays_for_it() {
+    let mut ledger = Ledger::default();
+    let [own, contested] = coins(&mut ledger);
+    ledger.submit(spend(&[contested], 5000)).unwrap();
+    let parent = spend(&[own], 0);
+    let package = vec![parent.clone(), spend(&[output(&parent, 0), contested], 1000)];
+    assert!(is_too_cheap(ledger.submit_package(package)));
+    assert!(!mined(&mut ledger).contains(&parent.compute_txid()), "it was mined for nothing");
+}

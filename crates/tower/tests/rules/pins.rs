@@ -1,6 +1,8 @@
 //! Replacing what keeps a remedy out of the mempool.
 
-use bitcoin::{Amount, ScriptBuf, TxIn, TxOut, Witness};
+use bitcoin::{
+    Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction,
+};
 use tallyfern_channel::tx::BUDGET;
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 
@@ -131,4 +133,97 @@ fn pins_of_every_size_are_bought_out_in_floods_of_every_price() {
     for locks in 2..=4 {
         assert!([70.0, 100.0, 127.0].into_iter().all(|it| is_vault_taken_in_a_flood(it, locks)));
     }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Flood {
+    /// It waits in the mempool while the towers bid.
+    Quoted,
+    /// A transaction that is never mined spends its coins first.
+    Refused,
+    /// It is offered after the towers' bids.
+    Late,
+}
+
+/// Exactly fills each block, at about 200 times the usual fee.
+fn flood_by_hand(rig: &mut Rig, blocks: u16, flood: Flood) {
+    const AMOUNT: u64 = 100_000;
+    let spend = |coins: &[OutPoint], fee: u64| {
+        let witness = || Witness::from_slice(&[anyone().as_bytes()]);
+        let input =
+            |&previous_output| TxIn { previous_output, witness: witness(), ..TxIn::default() };
+        let value = Amount::from_sat(AMOUNT * coins.len() as u64 - fee);
+        Transaction {
+            version: transaction::Version::TWO,
+            lock_time: absolute::LockTime::ZERO,
+            input: coins.iter().map(input).collect(),
+            output: vec![TxOut { value, script_pubkey: anyone().to_p2wsh() }],
+        }
+    };
+    for _ in 0..blocks {
+        let coins = [(); 4].map(|()| rig.ledger.fund(anyone().to_p2wsh(), AMOUNT).unwrap());
+        match flood {
+            Flood::Quoted => {}
+            Flood::Refused => rig.ledger.submit(spend(&coins, 20_000)).unwrap(),
+            Flood::Late => rig.follow(),
+        }
+        for coin in coins {
+            assert_eq!(rig.ledger.submit(spend(&[coin], 19_000)).is_err(), flood == Flood::Refused);
+        }
+        rig.follow();
+        rig.ledger.mine(1);
+    }
+}
+
+fn assert_claimed_in_a_flood(mut rig: Rig, flood: Flood) {
+    let channel = rig.open_channel();
+    let state = Locked::new(&channel, 1, 1);
+    rig.cover(&channel, &[state.claim()]);
+    rig.publish(state.commitment());
+    flood_by_hand(&mut rig, CLAIM_WINDOW - 1, flood);
+    assert_eq!(rig.phone_money(&channel) / CLAIMED, 1, "the relay can take the lock");
+}
+
+fn assert_punished_in_a_flood(mut rig: Rig, flood: Flood) {
+    let channel = rig.open_channel();
+    rig.cover(&channel, &[channel.penalty(0)]);
+    rig.publish(channel.commitment(0));
+    flood_by_hand(&mut rig, WINDOW - 1, flood);
+    assert!(rig.is_avenged(&channel), "the window has passed");
+}
+
+#[test]
+fn control_a_flood_that_the_quote_counts_is_outbid() {
+    assert_claimed_in_a_flood(rig_with_coins(4), Flood::Quoted);
+    assert_punished_in_a_flood(rig_with_coins(4), Flood::Quoted);
+}
+
+#[test]
+fn control_a_flood_of_refused_offers_stops_nothing_on_a_ledger_that_forgets() {
+    assert_claimed_in_a_flood(rig_that_forgets(4), Flood::Refused);
+    assert_punished_in_a_flood(rig_that_forgets(4), Flood::Refused);
+}
+
+#[test]
+#[should_panic(expected = "the relay can take the lock")]
+fn a_flood_of_refused_offers_keeps_no_claim_out() {
+    assert_claimed_in_a_flood(rig_with_coins(4), Flood::Refused);
+}
+
+#[test]
+#[should_panic(expected = "the window has passed")]
+fn a_flood_of_refused_offers_keeps_no_penalty_out() {
+    assert_punished_in_a_flood(rig_with_coins(4), Flood::Refused);
+}
+
+#[test]
+#[should_panic(expected = "the relay can take the lock")]
+fn a_flood_that_comes_after_the_bids_keeps_no_claim_out() {
+    assert_claimed_in_a_flood(rig_that_forgets(4), Flood::Late);
+}
+
+#[test]
+#[should_panic(expected = "the window has passed")]
+fn a_flood_that_comes_after_the_bids_keeps_no_penalty_out() {
+    assert_punished_in_a_flood(rig_that_forgets(4), Flood::Late);
 }
