@@ -28,8 +28,10 @@ pub async fn deposit(mut online: Online<'_>, faucet: Option<Amount>) -> anyhow::
         warn("No coins are waiting. Send some to this address, and run `deposit` again.");
         return Ok(());
     }
-    if matches!(online.phone.wallet().status(), Status::NoChannel | Status::Closed) {
-        online.phone.open_with_coins()?;
+    match online.phone.wallet().status() {
+        Status::NoChannel | Status::Closed => online.phone.open_with_coins()?,
+        Status::Opening | Status::Open => online.phone.call_off_leave()?,
+        _ => {}
     }
     let synced = online.until(Needs::RelayAndChain, Phone::is_up_to_date).await?;
     online.refuse_read_only()?;

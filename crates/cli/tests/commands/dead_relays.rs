@@ -99,6 +99,19 @@ fn one_new_is_enough_at_a_dead_relay() {
 }
 
 #[test]
+fn short_outages_with_an_answer_between_them_move_no_wallet() {
+    let shell = Rehearsal::start(QUICK);
+    for order in ["wallet new -w bob --relay 1", "wallet deposit -w bob"] {
+        shell.ok("deploy stop relay-1 --force");
+        assert!(shell.feed(&format!("{order} --wait 13"), "").is_err(), "it has moved");
+        shell.ok("deploy start relay-1");
+        let lines = shell.json(&format!("{order} --wait 90"));
+        assert!(lines.iter().all(|it| it["kind"] != "moved"), "it has moved");
+        shell.ok("wallet leave -w bob --wait 90");
+    }
+}
+
+#[test]
 fn a_wallet_that_reaches_nobody_keeps_its_relay() {
     let shell = Rehearsal::start(QUICK);
     shell.ok("deploy stop --force");

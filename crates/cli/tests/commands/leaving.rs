@@ -138,3 +138,35 @@ async fn a_payment_does_not_call_off_a_leave_that_waits_for_a_close() {
     assert!(worth(&shell, to).await > 1_023_000);
     assert!(shell.transfers("bob").iter().all(|it| it.0 != "corrected" && it.0 != "reversed"));
 }
+
+#[tokio::test]
+async fn a_leave_that_has_succeeded_sends_no_later_coins_on() {
+    let shell = Shell::new();
+    let _up = shell.up(LONG_WINDOW);
+    restore_and_leave(&shell).1.unwrap();
+    let own = address(&shell, "new");
+    shell.chain().faucet(vec![(own.key(), 50_000)]).await.unwrap();
+    shell.control().mine(101).await.unwrap();
+    let balance = shell.json("wallet sync -w new --wait 90").pop().unwrap();
+    assert!(balance["on_chain"] == 50_000, "they have gone to the old address: {balance}");
+}
+
+#[tokio::test]
+async fn a_deposit_calls_off_a_leave_that_has_come_back_for_a_payment() {
+    let shell = Shell::new();
+    let _up = shell.up(LONG_WINDOW);
+    let (bob, to) = (shell.alice_and_bob(), address(&shell, "alice"));
+    shell.ok("wallet close -w bob --wait 90");
+    shell.fails(&format!("wallet leave -w bob {to} --wait 90"), 1, "has yet to pay out");
+    shell.ok(&format!("wallet pay -w alice {bob} 2500 --wait 90"));
+    shell.control().set_block_ms(None).await.unwrap();
+    eventually(|| {
+        shell.feed("wallet sync -w bob --wait 3", "").ok();
+        let balance = shell.balance("bob");
+        if balance["status"] == "opening" { Ok(()) } else { Err(balance.to_string()) }
+    });
+    shell.control().set_block_ms(Some(200)).await.unwrap();
+    shell.ok("wallet deposit -w bob --faucet 50000 --wait 90");
+    assert!(worth(&shell, to).await == 0, "the deposit has gone to the old address");
+    assert_eq!(shell.balance("bob")["status"], "open");
+}

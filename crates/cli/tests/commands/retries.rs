@@ -111,6 +111,34 @@ fn a_close_whose_success_was_never_reported_is_not_made_again() {
 }
 
 #[test]
+fn a_close_is_no_repeat_once_the_next_channel_has_been_paid_from() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
+    let bob = shell.alice_and_bob();
+    unheard(&shell, "wallet close -w alice --wait 90");
+    shell.sync_until("alice", |it| it["spendable"] != 0 && it["closing"] == 0);
+    shell.ok(&format!("wallet pay -w alice {bob} 100 --wait 90"));
+    shell.ok("wallet close -w alice --wait 90");
+    let closes = shell.transfers("alice").iter().filter(|it| it.0.starts_with("clos")).count();
+    assert!(closes == 2, "it succeeds, and closes nothing");
+}
+
+#[test]
+#[should_panic(expected = "it succeeds, and closes nothing")]
+fn a_close_is_no_repeat_once_the_next_channel_has_been_paid() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
+    let bob = shell.alice_and_bob();
+    unheard(&shell, "wallet close -w bob --wait 90");
+    shell.sync_until("bob", |it| it["spendable"] != 0 && it["closing"] == 0);
+    shell.ok(&format!("wallet pay -w alice {bob} 100 --wait 90"));
+    shell.ok("wallet sync -w bob --wait 90");
+    let is_done = shell.feed("wallet close -w bob --wait 90", "").is_ok();
+    let closes = shell.transfers("bob").iter().filter(|it| it.0.starts_with("clos")).count();
+    assert!(!is_done || closes == 2, "it succeeds, and closes nothing");
+}
+
+#[test]
 #[should_panic(expected = "it succeeds, and pays nothing")]
 fn a_renamed_wallet_does_not_take_a_new_order_for_a_repeat() {
     let shell = Shell::new();

@@ -38,6 +38,12 @@ impl Phone {
         self.finish_turn()
     }
 
+    /// Keeps a channel that was opened only to collect a payment for [`Self::leave`].
+    pub fn call_off_leave(&mut self) -> Result<(), Error> {
+        self.wallet.check_writer()?;
+        self.set_exit(None)
+    }
+
     /// Whether [`Self::leave`] has more to send, now or once a close has paid out.
     pub fn is_leaving(&self) -> bool {
         self.exit.is_some() && self.wallet.read_only().is_none()
@@ -93,7 +99,9 @@ impl Phone {
             (Status::Opening | Status::Open, _) if !wallet.is_up_to_date() => None,
             (_, None) | (Status::Closing | Status::Restoring, _) => None,
             (_, Some(to)) if errands.tried != Some(coins()) => Some(Errand::Send(to, coins())),
-            (Status::Closed | Status::NoChannel, _) if !wallet.is_closing() => Some(Errand::Finish),
+            (Status::Closed | Status::NoChannel, _) if !self.awaits_payout() => {
+                Some(Errand::Finish)
+            }
             (Status::Closed, _) if must_collect && wallet.account.next.is_none() => {
                 Some(Errand::Reopen)
             }
@@ -122,7 +130,6 @@ impl Phone {
             Some(Errand::Reopen) => {
                 self.errands.has_reopened = true;
                 self.wallet.open(self.opening_with_coins())?;
-                self.set_exit(self.exit.filter(|_| self.awaits_payout()))?;
             }
         }
         self.finish_turn().map(|()| true)

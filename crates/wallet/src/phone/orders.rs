@@ -78,6 +78,12 @@ impl Phone {
         last.map_or(Ok(None), |it| self.store.unreported(&Intent(Kind::Close { line: it.line })))
     }
 
+    /// Whoever gives an order to the next channel has seen that the last one is closed.
+    pub fn forget_past_close(&self) -> Result<(), Error> {
+        let past = self.unreported_close()?.filter(|_| self.close_intent().is_some());
+        past.map_or(Ok(()), |id| self.store.mark_reported(id))
+    }
+
     /// As [`super::Store::mark_reported`], for a process that reports by how it exits.
     pub fn report(&self, id: u64) -> Result<Report, Error> {
         self.store.report(id)
