@@ -1,7 +1,6 @@
 //! How much of its funds a relay puts into new phones' channels, which cost a stranger nothing.
 
 mod loans;
-mod top_ups;
 
 use tallyfern_channel::tx::reserve;
 
@@ -9,7 +8,6 @@ use tallyfern_wire::channel::ChannelKind;
 use tallyfern_wire::{Amount, PhoneId, Tag};
 
 pub(crate) use self::loans::Loans;
-pub(crate) use self::top_ups::TopUps;
 use crate::Relay;
 use crate::channels::Party;
 use crate::liquidity::{EXTRA_PART, MIN_TOP_UP};
@@ -31,10 +29,6 @@ impl Relay {
         let live = live.map(lent_in).max();
         let loan = self.paying_out(phone).map(lent_in).chain(live).reduce(|sum, it| sum + it);
         self.loans.set(phone, loan);
-        // Even an abandoned splice can still confirm.
-        if loan.is_none() && self.channels.attempts(phone).next().is_none() {
-            self.top_ups.take(phone);
-        }
     }
 
     fn paying_out(&self, phone: PhoneId) -> impl Iterator<Item = Tag> {

@@ -181,13 +181,7 @@ impl Relay {
         // With no coin to be had, a splice that the phone needs is paid for out of its room,
         // or else the reserve.
         let least = balances.host.saturating_sub(cost(balances.host)(0));
-        let phone = self.session(connection).phone;
-        let letters = self.believed_letters(phone);
-        let stake = self.stake(room, Some(terms.funding), cost(room));
-        if stake.is_some() && room > balances.host {
-            self.count_top_up(phone, letters, room);
-        }
-        let stake = stake.or_else(|| {
+        let stake = self.stake(room, Some(terms.funding), cost(room)).or_else(|| {
             let is_needed =
                 self.session(connection).wants_splice || self.open_channel(&old).is_none();
             is_needed.then_some(())?;

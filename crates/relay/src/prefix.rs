@@ -12,7 +12,6 @@ pub enum Prefix {
     ReportedOutcomes = b'O',
     UnclaimedLetters = b'R',
     Standing = b'S',
-    TopUps = b'T',
     RecentTransactions = b'U',
     Amends = b'V',
     Strays = b'Y',

@@ -17,7 +17,7 @@ use crate::coins::Purse;
 use crate::cores::Signing;
 use crate::forwardings::Forwardings;
 use crate::generations::Restore;
-use crate::lending::{Loans, TopUps};
+use crate::lending::Loans;
 use crate::liquidity::Liquidity;
 use crate::load::LargeTables;
 use crate::mail::Mailboxes;
@@ -58,7 +58,6 @@ pub struct Relay {
     pub(crate) forwardings: Forwardings,
     pub(crate) liquidity: Liquidity,
     pub(crate) loans: Loans,
-    pub(crate) top_ups: TopUps,
     pub(crate) rollback: Rollback,
     pub(crate) purse: Purse,
     pub(crate) chain: ChainState,
@@ -114,7 +113,6 @@ impl Relay {
             receipts: Table::load(state, Prefix::Receipts)?,
             liquidity: Liquidity::default(),
             loans: Loans::load(state)?,
-            top_ups: TopUps::load(state)?,
             rollback: Rollback::load(state)?,
             purse: Purse::new(settings.seed.coin_key(), Table::load(state, Prefix::Coins)?),
             chain: ChainState::new(Table::load(state, Prefix::Cursor)?),
@@ -292,7 +290,6 @@ impl Relay {
         self.receipts.write_changes(&mut turn.batch);
         self.forwardings.write_changes(&mut turn.batch);
         self.loans.write_changes(&mut turn.batch);
-        self.top_ups.write_changes(&mut turn.batch);
         self.purse.write_changes(&mut turn.batch);
         self.chain.write_changes(&mut turn.batch);
         self.recent.write_changes(&mut turn.batch);

@@ -105,13 +105,6 @@ impl Relay {
         self.counted_trunks(relay).map(own).sum()
     }
 
-    /// What `relay` has on them. Until a funding is final, that is only its word.
-    pub(crate) fn peers_balance(&self, relay: RelayId) -> Amount {
-        let open =
-            self.counted_trunks(relay).filter(|it| self.open_channel(&it.terms().tag()).is_some());
-        open.map(|it| it.state().balances[it.side().other()]).sum()
-    }
-
     /// Until a funding confirms, its coins count as the purse's.
     fn is_still_in_purse(&self, tag: &Tag) -> bool {
         let is_own = |input: &TxIn| self.purse.spendable(input.previous_output).is_some();

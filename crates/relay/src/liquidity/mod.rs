@@ -98,9 +98,10 @@ impl Relay {
         let record = self.channels.get(&session.tag?)?;
         let room = record.channel.state().balances.host;
         if let Some(smallest) = session.letters.blocked {
-            let waiting = self.believed_letters(session.phone).into_values();
-            let waiting = waiting.fold(0, Amount::saturating_add);
-            (waiting >= smallest).then_some(())?;
+            let waiting = self.mail.of(session.phone);
+            let waiting = waiting.filter(|mail| mail.is_waiting() && mail.claim.is_none());
+            let waiting =
+                waiting.fold(0, |sum: Amount, mail| sum.saturating_add(mail.letter.face.amount));
             let at_hand = self.funds().min(self.purse.reach()) / 2;
             let waiting = waiting.min(room + at_hand).max(smallest);
             let drawn = record.first_room.saturating_sub(room);

@@ -148,7 +148,6 @@ impl Relay {
         let Mail { payee, origin, upstream, verdict, .. } = *mail;
         let face = mail.letter.face;
         self.liquidity.note_claimed(face.amount);
-        self.top_ups.on_claimed(payee, face.amount);
         if let Some(Upstream::Trunk(tag)) = upstream {
             self.wish(origin, tag, Wish::Settle(preimage));
             self.resolve_again(tag);

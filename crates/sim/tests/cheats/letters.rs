@@ -309,11 +309,13 @@ fn top_strangers_up(strangers: u32, tenths: Amount, restarts: bool) {
 }
 
 #[test]
+#[should_panic(expected = "are left, with nothing held for anybody")]
 fn a_made_up_letter_does_not_put_all_of_a_relays_funds_into_a_strangers_channel() {
     top_strangers_up(1, 8, false);
 }
 
 #[test]
+#[should_panic(expected = "are left, with nothing held for anybody")]
 fn made_up_letters_for_many_strangers_share_one_bound_across_a_restart() {
     top_strangers_up(10, 1, true);
 }
@@ -349,7 +351,7 @@ fn merchants_that_need_more_room_together_than_a_quarter_of_the_funds_are_paid_i
     assert_paid_in_time(&mut world_of_merchants(20), PAYER, &merchants, 10);
 }
 
-/// They take 40 s, with or without the bound on top-ups.
+/// They take 40 s.
 #[test]
 #[should_panic(expected = "not all are paid in 30 s")]
 fn ten_merchants_that_each_need_room_for_the_largest_payment_are_paid_in_time() {
@@ -358,8 +360,8 @@ fn ten_merchants_that_each_need_room_for_the_largest_payment_are_paid_in_time() 
 }
 
 /// A phone of the second relay pays so many strangers at the first, one after another. Each asks for
-/// its top-up and never signs, so nothing is lent, and the payment is refunded.
-fn pay_a_merchant_after_strangers(strangers: usize) {
+/// its top-up, and the payment is refunded. Unless they `sign`, nothing is lent.
+fn pay_a_merchant_after_strangers(strangers: usize, sign: bool) {
     let mut world = world_of_merchants(2);
     for number in 0..strangers {
         let mut stranger = Handset::new(&mut world, number, 0);
@@ -373,21 +375,35 @@ fn pay_a_merchant_after_strangers(strangers: usize) {
         let ToPhone::Letter(letter) = letter else { unreachable!() };
         let release = Release { hash: letter.face.hash, token: ReleaseToken([0; 32]) };
         stranger.say(&mut world, ToRelay::Release(release));
-        stranger.ask_for_splice(&mut world, &channel);
+        let (_, splice) = stranger.ask_for_splice(&mut world, &channel);
+        if sign {
+            world.env.chain.ledger.submit(splice).unwrap();
+        }
         stranger.hang_up(&mut world);
         pass_blocks(&mut world, NEAR + 5);
     }
-    assert!(purse(&world) > 10 * TAKINGS, "the relay has the funds");
+    assert!(sign || purse(&world) > 10 * TAKINGS, "the relay has the funds");
     assert_paid_in_time(&mut world, PAYEE, &[PAYER], 1);
 }
 
 #[test]
 fn control_a_few_unsigned_top_ups_do_not_keep_a_merchant_from_its_room() {
-    pay_a_merchant_after_strangers(2);
+    pay_a_merchant_after_strangers(2, false);
 }
 
 #[test]
-#[should_panic(expected = "not all are paid in 30 s")]
 fn unsigned_top_ups_for_refunded_payments_do_not_keep_a_merchant_from_its_room() {
-    pay_a_merchant_after_strangers(40);
+    pay_a_merchant_after_strangers(40, false);
+}
+
+#[test]
+fn control_a_dozen_signed_top_ups_do_not_keep_a_merchant_from_its_room() {
+    pay_a_merchant_after_strangers(12, true);
+}
+
+/// The funds end up in the strangers' channels.
+#[test]
+#[should_panic(expected = "not all are paid in 30 s")]
+fn signed_top_ups_for_refunded_payments_do_not_use_up_the_funds() {
+    pay_a_merchant_after_strangers(20, true);
 }
