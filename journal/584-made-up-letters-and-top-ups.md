@@ -1,6 +1,6 @@
 # Made-up letters and top-ups
 
-Bug: relay-1 9
+Bug: relay-1 9. This fix was [undone](647-the-bound-on-top-ups-is-undone.md).
 
 A peer sent a letter with no hold behind it, and its stranger took a top-up of 47 of the relay's 58 million and slept. A top-up's need had no bound.
 
