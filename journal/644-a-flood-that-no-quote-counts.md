@@ -12,3 +12,7 @@ There are two ways to hide it:
 - Have it refused, behind one transaction that spends its coins and is never mined. That needs no timing, and is new with [640](640-refused-offers-compete.md): `a_flood_of_refused_offers_keeps_no_…`.
 
 The first guess was that 640 had caused the theft. The first way shows that undoing 640 would not end it. Relays and wallets bid by the same quote, and were not tested.
+
+**Tried, and left out.** The quote is at least the last block's lowest rate, if that block was full and left something waiting. With that, all four tests pass, and so do the
+chain's, the channel's on-chain tests, the tower's rules and the cheats. It changes every node's fees after every full block, and no seeds or processes were run on it.
+On paper it is one block behind, so a cheat that raises its rate in each block still wins a short window, at a higher price.
