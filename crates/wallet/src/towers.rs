@@ -20,7 +20,7 @@ use self::direct::Direct;
 use self::heights::KnownHeight;
 pub(crate) use self::heights::{Heights, Reckoning};
 use self::keys::Keys;
-use self::owing::{OWED_PATIENCE_MS, Refusals};
+use self::owing::Refusals;
 use self::places::Places;
 pub(crate) use self::places::Placing;
 use self::requests::{Requests, Wait};
@@ -169,7 +169,7 @@ impl Wallet {
         let wanted_ms = if is_urgent { 0 } else { towers.height.next_question_ms(is_wanted) };
         let due_ms = towers.routing.not_before_ms(errand.claim.is_some()).max(wanted_ms);
         let owed_since_ms = towers.routing.owed_since_ms();
-        let patience_ms = self.relays_share_ms(errand).min(OWED_PATIENCE_MS);
+        let patience_ms = self.relays_share_ms(errand).min(self.owed_patience_ms());
         let is_overdue = owed_since_ms.is_some_and(|ms| self.is_due(ms + patience_ms));
         let has_relay = self.session().is_some_and(|session| session.is_named()) && !is_overdue;
         // With the relay out of reach, owed records still go to the towers directly.

@@ -116,6 +116,33 @@ fn a_full_outbox_does_not_keep_a_phone_on_a_narrow_link_from_being_paid() {
     assert_paid_on_a_narrow_link(100, 0);
 }
 
+fn assert_backlog_is_paid_at_8_kbit_s(count: u64, faults: Vec<Value>, end_ms: i64) {
+    let orders = (0..count).map(|id| with(pay(-1, id, 0, 1), "amount", 10));
+    let events = orders.chain(faults).chain([with(wake(0, 1), "kbit_s", 8)]).collect();
+    let world = with(with(two_relays(2), "links", "packets"), "penalty_window", 60);
+    assert_paid_before_the_drain(&world, events, count, end_ms);
+}
+
+#[test]
+fn a_backlog_on_a_narrow_link_is_paid_to_its_end() {
+    assert_backlog_is_paid_at_8_kbit_s(60, Vec::new(), 50_000);
+}
+
+/// With no limit, its fourth batch has 33 payments, and a claim record of 4 kB.
+#[test]
+fn a_narrow_link_is_given_no_batch_whose_record_it_cannot_carry() {
+    assert_backlog_is_paid_at_8_kbit_s(80, Vec::new(), 60_000);
+}
+
+/// The towers are cut off once they have given the height, and before the first claim.
+#[test]
+#[should_panic(expected = "not paid while the fault lasts")]
+fn records_that_go_directly_do_not_jam_a_narrow_link() {
+    let sides = json!([["relay-1"], ["tower-0", "tower-1", "tower-2"]]);
+    let cut = json!({"t": 6000, "op": "partition", "sides": sides});
+    assert_backlog_is_paid_at_8_kbit_s(20, vec![cut], 50_000);
+}
+
 #[test]
 #[should_panic(expected = "the wallet stays closing")]
 fn a_restored_payers_close_ends_once_its_tiny_holds_are_delivered() {

@@ -140,6 +140,11 @@ impl Requests {
         self.open.values().any(|it| it.is_awaited() && it.sent.errand.covers(errand))
     }
 
+    pub fn awaits_relayed_upload(&self) -> bool {
+        let mut awaited = self.open.values().filter(|it| it.is_awaited());
+        awaited.any(|it| it.sent.errand.is_upload() && !it.sent.route.is_direct())
+    }
+
     /// Whether this state's claim record is on its way, but not through this session's relay.
     pub fn has_only_direct(&self, state: StateNumber) -> bool {
         let mut claims = self.open.values().filter(|it| it.sent.errand.claim == Some(state));
