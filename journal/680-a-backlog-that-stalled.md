@@ -29,3 +29,6 @@ The first is a race that the old code lost in most runs, not all. The simulator 
 **Cost.** A relay that makes the link seem slow can keep records from the towers for up to 4 s more.
 
 **Wrong guesses.** It stalled with 36 places too, with the old width estimate, and with no cap on the wait for a record's size (408).
+
+**Review.** The change was read independently, and not attacked by a test. A relay gains the 4 s once for each owed record, and never past half
+the time to a claim's deadline.
