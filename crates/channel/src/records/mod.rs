@@ -3,6 +3,7 @@
 //! A record has no MAC: a tower that can decrypt it checks its signatures against the commitment.
 
 mod claim;
+pub(crate) mod ladder;
 mod penalty;
 mod remedy;
 mod stamping;

@@ -8,7 +8,7 @@ use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::{SignKey, Signature};
 use tallyfern_wire::{Amount, RevocationSecret};
 
-use super::remedy::Part;
+use super::remedy::{Part, Work};
 use super::{apply_cipher, cipher_key, field};
 use crate::tx::commitment::{claim_index, second_stage};
 use crate::tx::path::output;
@@ -53,7 +53,7 @@ pub fn penalty_record(
 }
 
 /// The commitment decides the length, so a shortened copy of a record is junk too.
-pub(super) fn open(outline: &Outline, record: &[u8]) -> Option<Vec<Part>> {
+pub(super) fn open(outline: &Outline, record: &[u8]) -> Option<Work> {
     if record.len() != penalty_record_bytes(outline.claim_count()) {
         return None;
     }
@@ -78,7 +78,7 @@ pub(super) fn open(outline: &Outline, record: &[u8]) -> Option<Vec<Part>> {
         let staged = Box::new(part(staged, record, None)?);
         parts.push(part(claim, record, Some(staged))?);
     }
-    Some(parts)
+    Some(Work { parts, wholes: Vec::new() })
 }
 
 /// A revocable output, and what its signature secures for the victim.

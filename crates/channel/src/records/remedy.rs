@@ -6,13 +6,15 @@ use tallyfern_wire::envelope::RecordKind;
 use tallyfern_wire::limits::MAX_CLAIM_LOCKS;
 use tallyfern_wire::{Amount, Height};
 
+use super::ladder::Ladder;
 use super::{claim, penalty};
 use crate::tx::ChainView;
-use crate::tx::bidding::{Urgency, together_or_apart};
+use crate::tx::bidding::{Urgency, Window, together_or_apart};
+use crate::tx::fees::LOCK_SPEND_FEE;
 use crate::tx::path::output;
 use crate::tx::published::{Outline, secrets_shown};
 use crate::tx::scripts::Wait;
-use crate::tx::sweep::{Presigned, TopUp, child, child_shortfall, join, vbytes};
+use crate::tx::sweep::{Presigned, TopUp, child, join, vbytes};
 
 /// All that a tower needs to get a victim its money from one published commitment.
 ///
@@ -28,34 +30,55 @@ pub struct Remedy {
 
 #[derive(Clone, Default)]
 pub(super) struct Work {
-    pub parts: Vec<Part>,
-    pub stages: Vec<Stage>,
-}
-
-/// The signed second stage of a claim lock in the phone's own commitment.
-#[derive(Clone)]
-pub(super) struct Stage {
-    pub tx: Transaction,
-    /// Of the lock.
-    pub value: Amount,
-    /// Until the host can take the lock.
-    pub wait: Wait,
-}
-
-impl Stage {
-    fn outpoint(&self) -> OutPoint {
-        self.tx.input[0].previous_output
-    }
+    /// From a record of a release before 0.6.0: anybody can add inputs to these.
+    pub parts: Vec<Part<Presigned>>,
+    pub wholes: Vec<Part<Ladder>>,
 }
 
 /// One output to take.
 #[derive(Clone)]
-pub(super) struct Part {
-    pub spend: Presigned,
-    /// Until the publisher can take it.
+pub(super) struct Part<S> {
+    pub spend: S,
+    /// Until the other side can take it.
     pub wait: Wait,
     /// Takes over from a claim lock's penalty if the cheater moves that lock first.
-    pub second_stage: Option<Box<Part>>,
+    pub second_stage: Option<Box<Self>>,
+}
+
+/// A record's means to spend one output.
+trait Means {
+    fn outpoint(&self) -> OutPoint;
+    fn value(&self) -> Amount;
+    /// The first that it shows. So does any other spend for the same side.
+    fn secret(&self) -> Option<[u8; 32]>;
+}
+
+impl Means for Presigned {
+    fn outpoint(&self) -> OutPoint {
+        self.take.outpoint
+    }
+
+    fn value(&self) -> Amount {
+        self.take.value
+    }
+
+    fn secret(&self) -> Option<[u8; 32]> {
+        self.take.secrets.first().copied()
+    }
+}
+
+impl Means for Ladder {
+    fn outpoint(&self) -> OutPoint {
+        self.outpoint()
+    }
+
+    fn value(&self) -> Amount {
+        self.value()
+    }
+
+    fn secret(&self) -> Option<[u8; 32]> {
+        secrets_shown(self.top(), self.outpoint()).first().copied()
+    }
 }
 
 /// What a remedy asks for at one tip.
@@ -77,7 +100,7 @@ pub struct Plan {
 pub struct Task<'a>(Spending<'a>);
 
 enum Spending<'a> {
-    Stage(&'a Stage),
+    Whole { ladder: &'a Ladder, urgency: Urgency },
     Parts { parts: Vec<&'a Presigned>, urgency: Urgency, change: &'a ScriptBuf },
 }
 
@@ -92,10 +115,7 @@ impl Remedy {
         let outline = Outline::read_signed(commitment, penalty_window)
             .filter(|outline| outline.claim_count() <= MAX_CLAIM_LOCKS)?;
         let (work, change) = match kind {
-            RecordKind::Penalty => {
-                let parts = penalty::open(&outline, record)?;
-                (Work { parts, stages: Vec::new() }, outline.pay_to_other())
-            }
+            RecordKind::Penalty => (penalty::open(&outline, record)?, outline.pay_to_other()),
             // Publishing a current state is no offence, so the host gets its budget back.
             RecordKind::Claim { .. } => {
                 (claim::open(&outline, record)?, outline.scripts.pay_to(Side::Host))
@@ -110,15 +130,14 @@ impl Remedy {
 
     /// What it takes, before fees.
     pub fn value(&self) -> Amount {
-        self.work.parts.iter().map(|part| part.spend.take.value).fold(0, Amount::saturating_add)
+        let parts = self.work.parts.iter().map(|part| part.spend.value());
+        let wholes = self.work.wholes.iter().map(|part| part.spend.value());
+        parts.chain(wholes).fold(0, Amount::saturating_add)
     }
 
     /// The outputs whose spends `plan` needs. They never change, and some may never exist.
     pub fn watch(&self) -> Vec<OutPoint> {
-        let Work { parts, stages } = &self.work;
-        let staged = parts.iter().filter_map(|part| part.second_stage.as_deref());
-        let taken = parts.iter().chain(staged).map(|part| part.spend.take.outpoint);
-        taken.chain(stages.iter().map(Stage::outpoint)).collect()
+        outpoints(&self.work.parts).chain(outpoints(&self.work.wholes)).collect()
     }
 
     /// `published` is the height of the commitment.
@@ -130,40 +149,20 @@ impl Remedy {
 
     /// The plan without its offers, for a caller that gives each a fee rate and a coin of its own.
     pub fn tasks(&self, published: Height, chain: &ChainView) -> (Plan, Vec<Task<'_>>) {
-        let mut tasks = Vec::new();
-        let (mut plan, mut open, mut last_spend) = (Plan::default(), Vec::new(), published);
-        let mut outputs: Vec<_> =
-            self.work.parts.iter().rev().map(|part| (part, published)).collect();
-        while let Some((part, confirmed)) = outputs.pop() {
-            let take = &part.spend.take;
-            let Some(spend) = chain.spends.spend(&take.outpoint) else {
-                open.push((&part.spend, part.wait.window(confirmed)));
-                continue;
-            };
-            last_spend = last_spend.max(spend.height);
-            if secrets_shown(&spend.tx, take.outpoint).first() == take.secrets.first() {
-                continue;
-            }
-            let (stage, txid) = (part.second_stage.as_deref(), spend.tx.compute_txid());
-            match stage.filter(|stage| stage.spend.take.outpoint.txid == txid) {
-                Some(stage) => outputs.push((stage, spend.height)),
-                None => plan.missed = true,
-            }
-        }
-        let mut windows: Vec<_> = open.iter().map(|&(_, window)| window).collect();
-        for stage in &self.work.stages {
-            if let Some(spend) = chain.spends.spend(&stage.outpoint()) {
-                last_spend = last_spend.max(spend.height);
-                plan.missed |= secrets_shown(&spend.tx, stage.outpoint()).is_empty();
-            } else {
-                windows.push(stage.wait.window(published));
-                tasks.push(Task(Spending::Stage(stage)));
-            }
-        }
-        plan.finished = windows.is_empty().then_some(last_spend);
-        plan.deadline = windows.iter().map(|window| window.deadline).min();
+        let mut plan = Plan { finished: Some(published), ..Plan::default() };
+        let mut open = follow(&self.work.parts, published, chain, &mut plan);
+        let mut wholes = follow(&self.work.wholes, published, chain, &mut plan);
+        let windows = open.iter().map(|it| it.1).chain(wholes.iter().map(|it| it.1));
+        plan.deadline = windows.map(|window| window.deadline).min();
+        plan.finished = plan.finished.filter(|_| plan.deadline.is_none());
+
+        let is_penalty = self.kind == RecordKind::Penalty;
+        let urgency = if is_penalty { Urgency::Patient } else { Urgency::Race };
+        wholes.sort_by_key(|(_, window)| window.deadline);
+        let whole = |(ladder, window)| Task(Spending::Whole { ladder, urgency: urgency(window) });
+        let mut tasks = Vec::from_iter(wholes.into_iter().map(whole));
         let task = |parts, urgency| Task(Spending::Parts { parts, urgency, change: &self.change });
-        if self.kind == RecordKind::Penalty {
+        if is_penalty {
             for (parts, window) in together_or_apart(open, chain.tip) {
                 tasks.push(task(parts, Urgency::Patient(window)));
             }
@@ -178,11 +177,47 @@ impl Remedy {
     }
 }
 
+fn outpoints<S: Means>(parts: &[Part<S>]) -> impl Iterator<Item = OutPoint> {
+    let staged = parts.iter().filter_map(|part| part.second_stage.as_deref());
+    parts.iter().chain(staged).map(|part| part.spend.outpoint())
+}
+
+/// Gives what is left to take, and notes in `plan` what has become of the rest.
+fn follow<'a, S: Means>(
+    parts: &'a [Part<S>],
+    published: Height,
+    chain: &ChainView,
+    plan: &mut Plan,
+) -> Vec<(&'a S, Window)> {
+    let mut outputs = Vec::from_iter(parts.iter().rev().map(|part| (part, published)));
+    let mut open = Vec::new();
+    while let Some((part, confirmed)) = outputs.pop() {
+        let outpoint = part.spend.outpoint();
+        let Some(spend) = chain.spends.spend(&outpoint) else {
+            // Only a sham has a smaller output, and its fee would be the tower's to pay.
+            if part.spend.value() >= LOCK_SPEND_FEE {
+                open.push((&part.spend, part.wait.window(confirmed)));
+            }
+            continue;
+        };
+        plan.finished = plan.finished.max(Some(spend.height));
+        if secrets_shown(&spend.tx, outpoint).first() == part.spend.secret().as_ref() {
+            continue;
+        }
+        let (stage, txid) = (part.second_stage.as_deref(), spend.tx.compute_txid());
+        match stage.filter(|stage| stage.spend.outpoint().txid == txid) {
+            Some(stage) => outputs.push((stage, spend.height)),
+            None => plan.missed = true,
+        }
+    }
+    open
+}
+
 impl Task<'_> {
     /// The first output that it takes. No other task of that tip takes it.
     pub fn outpoint(&self) -> OutPoint {
         match &self.0 {
-            Spending::Stage(stage) => stage.outpoint(),
+            Spending::Whole { ladder, .. } => ladder.outpoint(),
             Spending::Parts { parts, .. } => parts[0].take.outpoint,
         }
     }
@@ -190,11 +225,11 @@ impl Task<'_> {
     /// Adds its offers to `plan`. If it uses the view's coin, that is in the last of them.
     pub fn offer(&self, chain: &mut ChainView, plan: &mut Plan) {
         match self.0 {
-            Spending::Stage(stage) => {
-                let shortfall = child_shortfall(&stage.tx, stage.value, chain);
+            Spending::Whole { ladder, urgency } => {
+                let (rung, shortfall) = ladder.offer(urgency, chain);
                 let top_up = TopUp::ask(shortfall, chain, &mut plan.coin_wanted);
-                plan.offers.push(stage.tx.clone());
-                plan.offers.extend(top_up.map(|top_up| child(&stage.tx, top_up)));
+                plan.offers.push(rung.clone());
+                plan.offers.extend(top_up.map(|top_up| child(rung, top_up)));
             }
             Spending::Parts { ref parts, urgency, change } => {
                 let budget = parts.iter().map(|part| part.budget()).sum();

@@ -9,6 +9,8 @@ use super::scripts::Wait;
 
 /// No report of the going rate makes a node pay more.
 const MAX_FEE_RATE: Amount = 1024 * USUAL_FEE_RATE;
+/// Where patient bids start.
+pub(crate) const PATIENT_FEE_RATE: Amount = 2 * USUAL_FEE_RATE;
 /// Where the bids of a race start.
 const RACE_FEE_RATE: Amount = 4 * USUAL_FEE_RATE;
 /// As far as the passing of time alone raises a bid.
@@ -58,7 +60,7 @@ impl Urgency {
                 let fee = (rate * vbytes).min(funds / 8).max(USUAL_FEE_RATE * vbytes);
                 return Bid { fee: fee.min(funds), shortfall: 0 };
             }
-            Urgency::Patient(window) => (window, 2 * USUAL_FEE_RATE, PATIENCE_BLOCKS),
+            Urgency::Patient(window) => (window, PATIENT_FEE_RATE, PATIENCE_BLOCKS),
             Urgency::Race(window) | Urgency::Alone(window) => (window, RACE_FEE_RATE, 0),
         };
         let length = window.deadline.saturating_sub(window.from).max(1);

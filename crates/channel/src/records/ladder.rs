@@ -1,0 +1,62 @@
+//! Spends of one output that are signed whole, at rising fees.
+
+use bitcoin::{OutPoint, Transaction};
+use tallyfern_wire::Amount;
+
+use crate::tx::ChainView;
+use crate::tx::bidding::{PATIENT_FEE_RATE, Urgency};
+use crate::tx::sweep::child_shortfall;
+
+/// Nobody can add an input to a rung, so only a dearer rung replaces it.
+///
+/// Only the top rung has an anchor. A cheat that has every rung could otherwise hold a cheap one in
+/// the mempool with a large child, or bring it back with a dear child that it then withdraws.
+#[derive(Clone)]
+pub(crate) struct Ladder {
+    /// Of the output.
+    value: Amount,
+    rungs: Vec<Transaction>,
+}
+
+impl Ladder {
+    /// `rungs` are signed, have one input, and come cheapest first.
+    ///
+    /// # Panics
+    /// If there is none.
+    pub fn new(value: Amount, rungs: Vec<Transaction>) -> Self {
+        assert!(!rungs.is_empty(), "a ladder has a top rung");
+        Self { value, rungs }
+    }
+
+    pub fn value(&self) -> Amount {
+        self.value
+    }
+
+    pub fn outpoint(&self) -> OutPoint {
+        self.top().input[0].previous_output
+    }
+
+    pub fn top(&self) -> &Transaction {
+        self.rungs.last().expect("checked when made")
+    }
+
+    /// The cheapest rung that meets the bid, or else the top, and what a child must add to it.
+    pub fn offer(&self, urgency: Urgency, chain: &ChainView) -> (&Transaction, Amount) {
+        let (rate, top) = (urgency.bid(1, Amount::MAX, chain).fee, self.top());
+        let is_patient = matches!(urgency, Urgency::Patient(_));
+        // A patient bid starts on the first rung, however little that pays.
+        let meets = |rung: &&Transaction| {
+            is_patient && rate <= PATIENT_FEE_RATE || self.fee(rung) >= rate * rung.vsize() as u64
+        };
+        if let Some(rung) = self.rungs[..self.rungs.len() - 1].iter().find(meets) {
+            return (rung, 0);
+        }
+        let waits =
+            is_patient && urgency.bid(top.vsize() as u64, self.fee(top), chain).shortfall == 0;
+        (top, if waits { 0 } else { child_shortfall(top, self.value, chain) })
+    }
+
+    fn fee(&self, rung: &Transaction) -> Amount {
+        self.value.saturating_sub(rung.output.iter().map(|output| output.value.to_sat()).sum())
+    }
+}
