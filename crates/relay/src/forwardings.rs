@@ -20,6 +20,10 @@ use crate::{LoadError, Prefix, Relay};
 /// Bounds on what one relay can make the others store, and on what a lookup can bring a phone.
 const MAX_LOG_RECORDS: u64 = 1_000_000;
 const MAX_BUCKET_RECORDS: usize = 512;
+/// A full bucket still takes this many for each relay, so that one's junk blocks no move to another.
+const ASSURED_RECORDS: usize = 16;
+/// A record that moves on frees its place, so those need a bound too. It has room for 96 relays.
+const MAX_ASSURED_RECORDS: usize = 3 * MAX_BUCKET_RECORDS;
 /// How often a phone that stays here can renew its records under one leader. It does at a restore.
 const MAX_RENEWALS: usize = 16 * MAX_PAST_RELAYS;
 
@@ -82,11 +86,22 @@ impl Forwardings {
         self.read(record.to) < MAX_LOG_RECORDS
     }
 
+    fn bucket_takes(&self, record: &Forwarding) -> bool {
+        let bucket = || self.bucket(record.bucket());
+        match bucket().count().checked_sub(MAX_BUCKET_RECORDS) {
+            None => true,
+            Some(beyond) => {
+                beyond < MAX_ASSURED_RECORDS
+                    && bucket().filter(|it| it.to == record.to).count() < ASSURED_RECORDS
+            }
+        }
+    }
+
     /// Tells whether the record was news.
     fn keep(&mut self, record: Forwarding) -> bool {
         let is_news = match self.of(record.identity, record.from) {
             Some(known) => known.rank() < record.rank(),
-            None => record.moves > 0 && self.bucket(record.bucket()).count() < MAX_BUCKET_RECORDS,
+            None => record.moves > 0 && self.bucket_takes(&record),
         };
         if is_news {
             self.all.insert((record.bucket(), record.identity), record);

@@ -2,15 +2,15 @@
 
 mod drafts;
 mod early;
+mod lookups;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tallyfern_channel::holds::{SMALL_HOLD, every_split_is_paid};
 use tallyfern_channel::{Completed, State, Violation, require};
 use tallyfern_wire::backup::MAX_LABEL_BYTES;
 use tallyfern_wire::channel::{Changes, ClaimEnd, Presigned, Repayment, Side, Step};
-use tallyfern_wire::forwarding::Bucket;
-use tallyfern_wire::limits::{MAX_BATCH, MAX_HOLDS};
+use tallyfern_wire::limits::MAX_BATCH;
 use tallyfern_wire::phone::{Offer, Rejection, ToPhone, Verdict};
 use tallyfern_wire::{Amount, ConnectionId, PaymentHash, RevocationHash, StateNumber, Tag, codec};
 
@@ -20,9 +20,6 @@ use crate::sessions::Stage;
 use crate::splicing::Splice;
 use crate::{Relay, pace};
 
-const MAX_LOOKS: usize = 2 * MAX_HOLDS;
-/// As many as a wallet keeps in one session.
-const MAX_SHOWN_RECORDS: usize = 65_536;
 /// About what the first answer to a datagram holds, beside signatures and heights.
 const GREETING_HASHES: usize = 40;
 /// With this many phones awake, a delivered hold waits for an update that it can ride on.
@@ -36,11 +33,7 @@ const ROOM_TO_WAITING: Amount = 8;
 #[derive(Default)]
 pub(crate) struct Agenda {
     offers: Vec<Offer>,
-    /// Offers that named an old version of their bucket.
-    looks: usize,
-    /// The version of each bucket that they were shown, and the records in all of those.
-    shown_buckets: BTreeMap<Bucket, u64>,
-    shown_records: usize,
+    lookups: lookups::Lookups,
     /// Payments with an outcome, whose holds may still stand.
     pub ended: BTreeSet<PaymentHash>,
     /// When they stop waiting.
@@ -76,20 +69,10 @@ impl Relay {
         offer: Offer,
     ) -> Result<(), Violation> {
         let (bucket, version) = offer.bucket;
-        let current = self.forwardings.version(bucket);
-        let agenda = &mut self.sessions[&connection].agenda;
-        if version == current {
-            return agenda.add_offer(offer);
+        match version == self.forwardings.version(bucket) {
+            true => self.session(connection).agenda.add_offer(offer),
+            false => self.look_up(connection, bucket, offer.face.hash),
         }
-        agenda.looks += 1;
-        require(agenda.looks <= MAX_LOOKS, "too many lookups")?;
-        if agenda.shown_buckets.insert(bucket, current) != Some(current) {
-            agenda.shown_records += self.forwardings.bucket(bucket).count();
-            require(agenda.shown_records <= MAX_SHOWN_RECORDS, "too many records are looked up")?;
-            self.show_bucket(connection, bucket);
-        }
-        self.session(connection).tell(&ToPhone::LookAgain(offer.face.hash));
-        Ok(())
     }
 
     pub(crate) fn on_repay(&mut self, connection: ConnectionId, hash: PaymentHash) {

@@ -171,7 +171,7 @@ impl Relay {
             Some(hello) => self.begin_greeting(connection, *hello),
             None => self.resume_draft(connection),
         };
-        if let Err(violation) = outcome {
+        if let Err(violation) = outcome.and_then(|()| self.answer_lookups(connection)) {
             return self.expel(connection, violation);
         }
         self.switch_if_covered(connection);

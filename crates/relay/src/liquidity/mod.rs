@@ -8,6 +8,7 @@ use tallyfern_channel::tx::recoin;
 use tallyfern_wire::channel::Coin;
 use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
+use tallyfern_wire::phone::Offer;
 use tallyfern_wire::{Amount, ConnectionId, Height};
 
 pub(crate) use self::supply::Liquidity;
@@ -79,12 +80,33 @@ impl Relay {
         self.other_relays().map(|relay| self.spare_on_trunks(relay)).sum()
     }
 
+    /// The funds, and what the trunks would give back.
+    fn outside_phones(&self) -> Amount {
+        self.funds() + self.other_relays().map(|relay| self.own_on_trunks(relay)).sum::<Amount>()
+    }
+
+    /// For a payment to one of the relay's own phones. Other letters do not count, or strangers could
+    /// have it rejected.
+    pub(crate) fn can_make_room(&mut self, offer: &Offer) -> bool {
+        let face = offer.face;
+        let room = || {
+            let (payee, _) = offer.notice.open(&self.link_key, face)?;
+            let record = self.channels.get(&self.channels.current(&payee)?)?;
+            Some(record.channel.newest_state().balances.host)
+        };
+        let fits = self.can_spare(face.amount)
+            || face.amount <= self.outside_phones() + room().unwrap_or(0);
+        if !fits {
+            self.note_shortage();
+        }
+        fits
+    }
+
     /// The relay's best estimate of whether it could forward `amount` beside all that it holds.
     /// A spent trunk gives its cap back (R11), so caps count.
     pub(crate) fn can_carry(&mut self, amount: Amount) -> bool {
         let held: Amount = self.other_relays().map(|relay| self.payments.held_for(relay)).sum();
-        let on_trunks: Amount = self.other_relays().map(|relay| self.own_on_trunks(relay)).sum();
-        let owned = (on_trunks + self.funds()).saturating_sub(TRUNK_RESERVE);
+        let owned = self.outside_phones().saturating_sub(TRUNK_RESERVE);
         let capacity = (owned - owned / SLACK_PART).max(self.spare_on_all_trunks());
         if held + amount > capacity / 2 {
             self.note_shortage();

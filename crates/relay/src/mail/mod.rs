@@ -83,8 +83,13 @@ impl Relay {
     /// or strangers could have others' payments refunded.
     fn could_fit(&self, payee: &PhoneId, Face { amount, .. }: Face) -> bool {
         let record = || self.channels.current(payee).and_then(|tag| self.channels.get(&tag));
+        let with_rivals = || {
+            let waiting = self.mail.of(*payee).filter(|it| it.is_claimable(self.height()));
+            let amounts = waiting.map(|it| it.letter.face.amount);
+            amounts.filter(|&it| it > self.settings.max_room).fold(amount, u64::saturating_add)
+        };
         amount <= self.settings.max_room
-            || record().is_some_and(|it| amount <= it.channel.newest_state().balances.host)
+            || record().is_some_and(|it| with_rivals() <= it.channel.newest_state().balances.host)
     }
 
     /// An irrevocable lock has arrived. Tells whether the relay keeps it for a claim.

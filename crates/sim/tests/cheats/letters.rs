@@ -101,9 +101,15 @@ fn letters_that_have_all_the_places_when_their_relay_dies_give_way_to_a_crowded_
 fn letters_that_get_no_room_hide_neither_one_that_fits_nor_one_that_gets_a_top_up() {
     const LARGE: Amount = 90_000_000;
     for phone_room in [AMOUNT, 0] {
-        let (relay_funds, phone_balance) = (Some(5_000_000), 50 * LARGE);
-        let shape = Shape { relay_funds, phone_balance, phone_room, ..shape(1) };
-        let mut world = with_letters_in_front(shape, 40, LARGE);
+        // A relay saves no such payment, so they come from a peer.
+        let (relay_funds, trunk_balance) = (Some(20_000_000), 5_000_000);
+        let mut world = World::new(Shape { relay_funds, trunk_balance, phone_room, ..shape(2) });
+        let (invoice, expiry) = (world.wallet(PAYEE).invoice(), world.height() + 40_000);
+        for number in 0..40 {
+            let letter = made_up(&world, &invoice, number, LARGE, expiry);
+            assert!(say(&mut world.env, RELAY, PAYEES_RELAY, &letter));
+        }
+        hold(&mut world, 43_200);
         assert!(is_paid_within(&mut world, 30_000), "with room for {phone_room}");
         assert_eq!(count_received(&world), 1);
     }
@@ -120,7 +126,6 @@ fn is_refunded(event: &Event) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "one is neither paid nor refunded")]
 fn a_payment_over_the_largest_room_whose_room_another_has_taken_is_refunded_at_once() {
     let mut world = rich_world();
     world.pay(PAYEE, PAYER, MAX_ROOM, Expiry::After(43_200)).unwrap();
@@ -134,7 +139,6 @@ fn a_payment_over_the_largest_room_whose_room_another_has_taken_is_refunded_at_o
 }
 
 #[test]
-#[should_panic(expected = "it is saved, and cannot be collected")]
 fn a_relay_saves_no_payment_to_its_own_phone_for_which_it_cannot_make_room() {
     let (relay_funds, phone_balance) = (Some(5_000_000), 100_000_000);
     let mut world = World::new(Shape { relay_funds, phone_balance, phone_room: 0, ..shape(1) });

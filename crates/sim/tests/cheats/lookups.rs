@@ -21,7 +21,8 @@ use crate::scene::*;
 const OLD: Party = Party::Replica(1, 0);
 
 /// A stranger fills one frame with stale offers, which name the buckets of these movers in turn.
-fn assert_stale_offers_bring_no_more_than_a_frame(movers: impl Iterator<Item = SignKey>) {
+/// Gives the bytes that it gets in the first second, and in a minute.
+fn answers_to_stale_offers(movers: impl Iterator<Item = SignKey>) -> (usize, usize) {
     let mut world = World::new(shape(2));
     let records = Vec::from_iter(movers.map(|it| Forwarding::new(&it, RelayId(0), RelayId(1), 1)));
     let mut next = 0;
@@ -48,7 +49,20 @@ fn assert_stale_offers_bring_no_more_than_a_frame(movers: impl Iterator<Item = S
     let offers = records.iter().cycle().zip([0, 1].into_iter().cycle()).map(stale);
     stranger.say_all(&mut world, &Vec::from_iter(offers.take(fitting)));
     world.run_for(1000);
-    assert!(sent.get() <= MAX_PHONE_FRAME_BYTES, "one frame brings {} bytes", sent.get());
+    let at_once = sent.get();
+    world.run_for(59_000);
+    (at_once, sent.get())
+}
+
+fn assert_stale_offers_bring_no_more_than_a_frame(movers: impl Iterator<Item = SignKey>) {
+    let (at_once, _) = answers_to_stale_offers(movers);
+    assert!(at_once <= MAX_PHONE_FRAME_BYTES, "one frame brings {at_once} bytes");
+}
+
+#[test]
+fn stale_offers_that_have_to_wait_are_answered_without_another_word() {
+    let (at_once, in_all) = answers_to_stale_offers(movers().take(10_000));
+    assert!(in_all > 3 * at_once, "{at_once}, and then {in_all}");
 }
 
 fn movers() -> impl Iterator<Item = SignKey> {
@@ -66,7 +80,6 @@ fn one_frame_of_stale_offers_does_not_make_the_relay_queue_megabytes() {
 }
 
 #[test]
-#[should_panic(expected = "one frame brings")]
 fn one_frame_of_stale_offers_does_not_fetch_the_records_of_hundreds_of_buckets() {
     assert_stale_offers_bring_no_more_than_a_frame(movers().take(10_000));
 }
@@ -133,7 +146,6 @@ fn control_a_payment_follows_its_payee_behind_a_few_of_its_bucket() {
 }
 
 #[test]
-#[should_panic(expected = "the payment does not follow")]
 fn a_payment_follows_its_payee_though_its_bucket_is_full() {
     assert!(follows_behind(512), "the payment does not follow");
 }

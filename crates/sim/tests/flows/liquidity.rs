@@ -203,7 +203,6 @@ fn control_a_deposit_of_one_coin_needs_none_of_the_relays() {
 }
 
 #[test]
-#[should_panic(expected = "the deposit waits")]
 fn a_deposit_of_two_coins_needs_none_of_the_relays() {
     assert_deposits(2);
 }

@@ -32,6 +32,8 @@ pub(crate) struct Application {
     not_before_ms: u64,
     has_asked_for_splice: bool,
     is_invited: bool,
+    /// A splice of this channel.
+    was_refused: bool,
     /// The relay proposed before the phone had seen the funding, and repeats that only in a greeting.
     has_missed_step: bool,
     /// The relay's, which revokes the spliced channel.
@@ -88,7 +90,14 @@ impl Application {
 
     /// Likewise, and the next request must wait.
     pub(super) fn on_refusal(&mut self, now_ms: u64) -> Option<Box<Applying>> {
-        self.applying.take().inspect(|_| self.not_before_ms = now_ms + REFUSAL_PAUSE_MS)
+        self.applying.take().inspect(|applying| {
+            self.not_before_ms = now_ms + REFUSAL_PAUSE_MS;
+            self.was_refused = applying.fee.is_some();
+        })
+    }
+
+    pub(super) fn was_refused(&self) -> bool {
+        self.was_refused
     }
 
     pub fn miss_step(&mut self) {
@@ -113,5 +122,6 @@ impl Application {
 
     pub fn switch_channel(&mut self) {
         (self.has_asked_for_splice, self.is_invited, self.last_secret) = (false, false, None);
+        self.was_refused = false;
     }
 }
