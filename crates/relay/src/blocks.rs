@@ -108,6 +108,9 @@ impl Relay {
     }
 
     pub(crate) fn on_chain_event(&mut self, event: ChainEvent) {
+        if self.chain.is_catching_up && matches!(event, ChainEvent::Connected(_)) {
+            self.chain.tip.on_backlog(self.now_ms);
+        }
         self.chain.is_catching_up = !matches!(event, ChainEvent::AtTip { .. });
         match event {
             ChainEvent::Connected(block) => self.on_block(&block),

@@ -1,5 +1,6 @@
 //! Runs the relay's logic on sockets, the chain and the replicated log, for as long as it leads.
 
+mod lookout;
 mod refill;
 
 use std::collections::HashMap;
@@ -15,8 +16,7 @@ use tallyfern_net::{self as net, Dial, Limits, LinkId, Switchboard};
 use tallyfern_replica::{self as replica, Replica};
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::USUAL_FEE_RATE;
-use tallyfern_wire::crypto::DhKey;
-use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::crypto::{DhKey, DhPublic, Secret};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
@@ -24,7 +24,8 @@ use tokio::time::Instant;
 use crate::admin::Desk;
 use crate::tip::READ_MS;
 use crate::{
-    Config, Gate, Input, Node, Outbid, Output, Proposal, Relay, Sentry, Settings, remains,
+    Config, Gate, Input, LOOK_MS, Lookout, Needs, Node, Outbid, Output, Proposal, Relay, Sentry,
+    Settings, remains,
 };
 
 /// A busy leader takes a turn this often. Each costs two fsyncs whatever it carries, and a payee
@@ -79,6 +80,10 @@ async fn serve(config: Config) -> Result<()> {
     let (fee_rate_sender, fee_rate) = watch::channel(USUAL_FEE_RATE);
     let (refusal_sender, refusals) = mpsc::channel(MAX_QUEUED_REFUSALS);
     tokio::spawn(serve_chain(chain.clone(), queued, fee_rate_sender, refusal_sender));
+    let (leading, seen) = watch::channel(None);
+    let watcher = Lookout::new(&settings, config.replica, config.raft_addresses.len());
+    let chain_address = settings.directory.chain.clone();
+    tokio::spawn(lookout::run(watcher, replica.liaison(), seen, link_key.clone(), chain_address));
     let mut driver = Driver {
         settings,
         link_key,
@@ -91,6 +96,7 @@ async fn serve(config: Config) -> Result<()> {
         fee_rate,
         refusals,
         desk,
+        leading,
         started: Instant::now(),
     };
     while let Err(error) = driver.follow_and_lead().await {
@@ -111,6 +117,20 @@ fn dialled_addresses(config: &Config, Settings { directory, .. }: &Settings) -> 
     let relays = directory.relays.iter().flat_map(|relay| &relay.addresses);
     let towers = directory.towers.iter().map(|tower| &tower.address);
     relays.chain(towers).chain([&directory.chain]).chain(&config.raft_addresses).cloned().collect()
+}
+
+fn dial_to(
+    node: Node,
+    addresses: Vec<String>,
+    own_key: Arc<DhKey>,
+    peer_key: DhPublic,
+    hello: Vec<u8>,
+) -> Dial {
+    let limits = match node {
+        Node::Relay(_) => Limits::servers(),
+        Node::Tower(_) => Limits::towers(),
+    };
+    Dial { addresses, own_key, peer_key, hello, limits }
 }
 
 /// Broadcasts, and reads the fee rate after each batch. An empty batch only reads.
@@ -170,6 +190,8 @@ struct Driver {
     fee_rate: watch::Receiver<Amount>,
     refusals: mpsc::Receiver<Input>,
     desk: Desk,
+    /// The term and what the relay lacks, for the lookout.
+    leading: watch::Sender<Option<(u64, Needs)>>,
     started: Instant,
 }
 
@@ -219,6 +241,7 @@ impl Driver {
 
                 // Freeing the relay takes a while, and its phones should be on their way by then.
                 let _ended = self.lead(term, relay).await;
+                self.leading.send_replace(None);
                 self.switchboard.set_accepting(false);
                 self.switchboard.close_all();
                 tokio::task::yield_now().await;
@@ -288,6 +311,8 @@ impl Driver {
         self.desk.begin_term();
         let (mut wake_at_ms, mut behind_since) = (None, None);
         let (mut beat, mut events) = (Beat::new(BEAT), Vec::new());
+        let mut looks = tokio::time::interval(Duration::from_millis(LOOK_MS));
+        looks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             let wake_at = self.started + Duration::from_millis(wake_at_ms.unwrap_or(0));
             let is_due = beat.is_due();
@@ -303,6 +328,12 @@ impl Driver {
                 }
                 Some(question) = self.desk.questions.recv() => {
                     self.desk.answer(question, &term.relay, *term.remains.borrow(), term.gate.last_proposal());
+                    continue;
+                }
+                _ = looks.tick() => {
+                    // While it reads no input, it cannot tell what it lacks.
+                    let reads = term.gate.uncommitted() < MAX_UNCOMMITTED_TURNS;
+                    self.leading.send_replace(reads.then(|| (number, term.relay.lacks(self.now_ms()))));
                     continue;
                 }
                 () = beat.due_asleep(), if !is_due => continue,
@@ -371,12 +402,7 @@ impl Driver {
         term.relay.handle(self.now_ms(), Input::Chain(event));
         if term.links.is_none() && term.relay.is_ready() {
             let dial = |(node, addresses, peer_key)| {
-                let own_key = self.link_key.clone();
-                let limits = match node {
-                    Node::Relay(_) => Limits::servers(),
-                    Node::Tower(_) => Limits::towers(),
-                };
-                let dial = Dial { addresses, own_key, peer_key, hello: Vec::new(), limits };
+                let dial = dial_to(node, addresses, self.link_key.clone(), peer_key, Vec::new());
                 (self.switchboard.keep_dialling(dial), node)
             };
             term.links = Some(term.relay.nodes_to_dial().into_iter().map(dial).collect());

@@ -9,6 +9,7 @@ use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{ConnectionId, RelayId};
 
+use crate::lookout::PROBE_HELLO;
 use crate::opening::Offered;
 use crate::outbox::{Errand, Outbox};
 use crate::trunk_life::Applying;
@@ -86,7 +87,17 @@ impl Relay {
     }
 
     /// The handshake could be a replay, so the link counts only from the dialler's first frame.
-    pub(crate) fn on_peer_accepted(&mut self, connection: ConnectionId, relay: RelayId) {
+    pub(crate) fn on_peer_accepted(
+        &mut self,
+        connection: ConnectionId,
+        relay: RelayId,
+        hello: &[u8],
+    ) {
+        if hello == PROBE_HELLO {
+            // As late as a link would be answered.
+            let answer = Output::Send { connection, bytes: Vec::new() };
+            return self.turn.after_commit.extend([answer, Output::Close { connection }]);
+        }
         if relay >= self.settings.id {
             return self.turn.at_once.push(Output::Close { connection });
         }

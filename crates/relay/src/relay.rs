@@ -154,7 +154,7 @@ impl Relay {
         match input {
             Input::Accepted { connection, peer, hello } => {
                 match self.settings.directory.relay_with_key(&peer) {
-                    Some(relay) => self.on_peer_accepted(connection, relay),
+                    Some(relay) => self.on_peer_accepted(connection, relay, &hello),
                     None => self.on_caller(connection, peer, hello),
                 }
             }

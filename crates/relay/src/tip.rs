@@ -21,11 +21,22 @@ pub(crate) struct TipReads {
     /// The relay has every block that existed at this time.
     whole_at_ms: Option<u64>,
     highest_read: Height,
+    /// When it last read a block of a backlog.
+    caught_up_ms: Option<u64>,
 }
 
 impl TipReads {
     pub fn want(&mut self) {
         self.is_wanted = true;
+    }
+
+    pub fn on_backlog(&mut self, now_ms: u64) {
+        self.caught_up_ms = Some(now_ms);
+    }
+
+    /// Its height is fresh, or on the way there. No other leader would be there sooner.
+    pub fn hears_chain(&self, now_ms: u64) -> bool {
+        self.whole_at_ms.max(self.caught_up_ms).is_some_and(|at_ms| now_ms <= at_ms + FRESH_MS)
     }
 
     pub fn on_chain_lost(&mut self) {

@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use tallyfern_wire::crypto::Secret;
 
 pub use batch::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
-pub use driver::{LINK_LIMITS, Observer, Replica};
+pub use driver::{LINK_LIMITS, Liaison, Observer, Replica};
 pub use error::Error;
 pub use layout::Identity;
 pub use machine::{Machine, Output, Standing, TICK, Tuning, Write};

@@ -54,19 +54,16 @@ fn assert_paid_though_leaders_lose(nodes: &[&str]) {
 }
 
 #[test]
-#[should_panic(expected = "not paid while the fault lasts")]
 fn a_leader_that_alone_loses_the_chain_hands_over() {
     assert_paid_though_leaders_lose(&["chain"]);
 }
 
 #[test]
-#[should_panic(expected = "not paid while the fault lasts")]
 fn a_leader_that_alone_loses_a_peer_hands_over() {
     assert_paid_though_leaders_lose(&["relay-3"]);
 }
 
 #[test]
-#[should_panic(expected = "not paid while the fault lasts")]
 fn a_leader_that_alone_loses_the_towers_hands_over() {
     assert_paid_though_leaders_lose(&["tower-0", "tower-1", "tower-2"]);
 }
@@ -79,13 +76,11 @@ fn apart(nodes: &[&str], ms: u32) -> Vec<Value> {
 }
 
 #[test]
-#[should_panic(expected = "not paid while the fault lasts")]
 fn relays_that_are_600_ms_apart_get_a_new_link() {
     assert_paid_despite(apart(&["relay-0", "relay-1"], 600));
 }
 
 #[test]
-#[should_panic(expected = "not paid while the fault lasts")]
 fn replicas_that_are_700_ms_apart_serve() {
     assert_paid_despite(apart(&["relay-0.0", "relay-0.1", "relay-0.2"], 700));
 }

@@ -21,7 +21,8 @@ pub const LINK_LIMITS: Limits = Limits {
     max_connections: 32,
     max_connections_of_a_key: Some(8),
     max_queued_bytes: (MAX_MESSAGES_IN_FLIGHT + 2) * MAX_VALUE_BYTES,
-    handshake_timeout: Duration::from_secs(2),
+    // Two round trips.
+    handshake_timeout: Duration::from_secs(4),
     idle_timeout: Duration::from_secs(3),
     keep_alive: Some(Duration::from_secs(1)),
 };
@@ -50,7 +51,7 @@ pub(super) struct Links {
 
 /// Names the version of the messages too, so that releases which differ in it never connect.
 fn link_key(config: &Config, index: usize) -> DhKey {
-    DhKey::new(config.key.derive("replica link key, version 2", &[&[index as u8]]))
+    DhKey::new(config.key.derive("replica link key, version 3", &[&[index as u8]]))
 }
 
 impl Links {

@@ -3,6 +3,7 @@
 //! It has a thread of its own, so that a busy owner cannot delay heartbeats. That thread also writes:
 //! the machine is one of the event loop's tasks, which go on beside a slow fsync.
 
+mod liaison;
 mod links;
 mod rereading;
 
@@ -13,7 +14,7 @@ use std::time::Duration;
 use tallyfern_disk::sparing_journals;
 use tallyfern_net::event_loop::{self, Beat};
 use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedReceiver, UnboundedSender};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{broadcast, oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
 use tracing::Instrument;
 
@@ -23,6 +24,8 @@ use crate::{
     Batch, Config, Error, Event, Identity, Machine, Output, Standing, StateView, TICK, Tuning,
     Write, folder,
 };
+pub use liaison::Liaison;
+use liaison::Note;
 pub use links::LINK_LIMITS;
 use links::Links;
 
@@ -40,12 +43,15 @@ const SYNC_WITHIN: Duration = Duration::from_secs(1);
 enum Command {
     Propose { term: u64, sequence: u64, batch: Batch },
     GiveWay(String),
+    Tell { peer: usize, note: Vec<u8> },
+    HandOver { term: u64, heir: usize },
     Stop,
 }
 
 /// One replica of a group. Dropping it stops it, and waits for the write under way.
 pub struct Replica {
     commands: UnboundedSender<Command>,
+    notes: broadcast::Sender<Note>,
     observer: Observer,
     thread: Option<JoinHandle<Result<(), Error>>>,
 }
@@ -87,6 +93,8 @@ impl Replica {
     ) -> Result<(Self, Receiver<Event>), Error> {
         let (commands, inbox) = mpsc::unbounded_channel();
         let (events, receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
+        let notes = broadcast::Sender::new(MAX_QUEUED_EVENTS);
+        let to_owner = (events, notes.clone());
         let (started, has_started) = oneshot::channel();
         let (stands, standing) = watch::channel(Standing::default());
         let (own_store, span) = (store.clone(), tracing::Span::current());
@@ -94,7 +102,7 @@ impl Replica {
             let _in_span = span.enter();
             let (damage, found) = oneshot::channel();
             let (disk, writer) = Disk::new(own_store.clone(), found);
-            let machine = run(config, (own_store.clone(), disk), started, inbox, events, stands);
+            let machine = run(config, (own_store.clone(), disk), started, inbox, to_owner, stands);
             let result = thread::scope(|scope| {
                 let ((_running, stop), store) = (std::sync::mpsc::channel(), &*own_store);
                 let reader = thread::Builder::new().name("reread".into());
@@ -113,7 +121,7 @@ impl Replica {
             result.inspect_err(|error| tracing::error!("replica stopped: {error}"))
         })?;
         let replica =
-            Self { commands, observer: Observer { store, standing }, thread: Some(thread) };
+            Self { commands, notes, observer: Observer { store, standing }, thread: Some(thread) };
         match has_started.await {
             Ok(()) => Ok((replica, receiver)),
             Err(_) => Err(replica.stop().expect_err("only an error ends a start")),
@@ -135,6 +143,10 @@ impl Replica {
     /// What this replica has applied, on any role. It trails `Committed` by a tick or a heartbeat.
     pub fn applied(&self) -> StateView {
         self.observer.applied()
+    }
+
+    pub fn liaison(&self) -> Liaison {
+        Liaison::new(self.commands.clone(), self.notes.subscribe())
     }
 
     pub fn observer(&self) -> Observer {
@@ -184,7 +196,7 @@ async fn run(
     (store, mut disk): (Arc<dyn Store>, Disk),
     started: oneshot::Sender<()>,
     mut commands: UnboundedReceiver<Command>,
-    events: Sender<Event>,
+    (events, notes): (Sender<Event>, broadcast::Sender<Note>),
     standing: watch::Sender<Standing>,
 ) -> Result<(), Error> {
     let run = rand::random();
@@ -237,6 +249,7 @@ async fn run(
         for arrival in new_arrivals.drain(..) {
             links.handle(arrival, &mut machine)?;
         }
+        std::iter::from_fn(|| machine.next_note()).for_each(|note| drop(notes.send(note)));
         if let Some(cause) = damage.take_if(|_| machine.may_give_up_store()) {
             return Err(Error::Damaged(cause));
         }
@@ -249,6 +262,8 @@ async fn run(
                     note_damage(&mut machine, &mut damage, cause);
                     machine.give_way();
                 }
+                Command::Tell { peer, note } => machine.tell(peer, note),
+                Command::HandOver { term, heir } => machine.hand_over(term, heir),
                 Command::Stop => return Ok(()),
             }
         }

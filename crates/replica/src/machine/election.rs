@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use raft::StateRole;
 
+use super::distance::Distance;
 use super::{Machine, raft_id};
 
 /// How often `Machine::tick` is called.
@@ -26,7 +27,9 @@ impl Machine {
         let is_syncing = self.last_sync().is_some();
         let write_ticks = self.write_started_tick.map_or(0, |started| self.ticks - started);
         let defers = self.defers_to_sound_replicas();
-        if !is_syncing {
+        let stretch = self.peers.iter().map(|it| it.distance.stretch(self.ticks)).fold(1, u64::max);
+        let counts = self.ticks.is_multiple_of(stretch);
+        if !is_syncing && counts {
             self.watch.tick();
         }
         let is_its_turn = self.leave_lost_leader();
@@ -44,14 +47,16 @@ impl Machine {
                 if write_ticks > 0 {
                     raft.ping();
                 }
+                // Its heartbeats keep their pace.
+                raft.election_elapsed = raft.election_elapsed.saturating_sub(usize::from(!counts));
                 raft.tick();
             }
             // Time spent on its own disk is not the silence of others.
-            _ if is_syncing => {}
+            _ if is_syncing || !counts => {}
             _ if self.recovery.is_some() => raft.election_elapsed += 1,
             StateRole::Follower if defers => raft.election_elapsed += 1,
             // Each vote takes an fsync, so slow disks need a longer wait than the usual one.
-            StateRole::Candidate if !self.ticks.is_multiple_of(self.patience) => {}
+            StateRole::Candidate if !self.ticks.is_multiple_of(self.patience * stretch) => {}
             StateRole::Candidate => {
                 if raft.tick() {
                     self.patience = (2 * self.patience).min(MAX_PATIENCE);
@@ -78,6 +83,7 @@ impl Machine {
     /// The link to `peer` has closed. This only saves time: silence has the same effect.
     pub fn link_closed(&mut self, peer: usize) {
         self.abort_transfer(peer);
+        self.peers[peer].distance = Distance::default();
         self.hear_of_health(peer, None);
         self.watch.on_link_closed(peer);
         self.node.report_unreachable(raft_id(peer));

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::distance::Stamp;
 use crate::layout::Position;
 
 /// A *run* is one life of a replica's process, named by a random number. What a replica said in
@@ -10,6 +11,7 @@ use crate::layout::Position;
 pub(super) struct Envelope {
     pub from_run: u64,
     pub to_run: u64,
+    pub stamp: Stamp,
     pub body: Body,
 }
 
@@ -26,6 +28,8 @@ pub(super) enum Body {
     Status(Status),
     Chunk(Chunk),
     ChunkStored(ChunkId),
+    /// From one owner to another.
+    Note(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

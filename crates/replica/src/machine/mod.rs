@@ -1,6 +1,7 @@
 //! One replica's logic. It reads its store, but writes, sends and times nothing itself.
 
 mod damage;
+mod distance;
 mod election;
 mod leading;
 mod log;
@@ -8,6 +9,7 @@ mod message;
 mod recovery;
 mod spare;
 mod standing;
+mod succession;
 mod transfer;
 mod watch;
 
@@ -20,6 +22,7 @@ use raft::{Progress, RawNode, StateRole};
 use tallyfern_wire::codec;
 
 use damage::Damage;
+use distance::Distance;
 pub use election::TICK;
 use election::{ELECTION_TICKS, HEARTBEAT_TICKS, timeout_ticks};
 use leading::Leadership;
@@ -82,6 +85,8 @@ struct Sync {
 struct Peer {
     run: u64,
     transfer: Option<transfer::Outgoing>,
+    distance: Distance,
+    note: Option<Vec<u8>>,
 }
 
 /// Give it any number of inputs, then call `poll` and take its events. After an error, drop it.
@@ -194,7 +199,7 @@ impl Machine {
     /// `frame` must be known to come from `peer`: Raft's decoder is not safe on hostile input.
     pub fn receive(&mut self, peer: usize, frame: &[u8]) -> Result<(), Error> {
         let is_peer = self.others().any(|other| other == peer);
-        let Some(Envelope { from_run, to_run, body }) =
+        let Some(Envelope { from_run, to_run, stamp, body }) =
             codec::decode(frame).ok().filter(|_| is_peer)
         else {
             tracing::warn!(peer, "dropped a malformed message from a replica");
@@ -203,6 +208,9 @@ impl Machine {
         let is_known_run = from_run == self.peers[peer].run;
         if !is_known_run {
             self.meet_run(peer, from_run)?;
+        }
+        if to_run == self.run {
+            self.peers[peer].distance.hear(stamp, self.ticks);
         }
         match body {
             Body::Status(status) if to_run == self.run => {
@@ -222,6 +230,7 @@ impl Machine {
             }
             Body::Chunk(chunk) => self.receive_chunk(peer, chunk)?,
             Body::ChunkStored(id) => self.chunk_stored(peer, id)?,
+            Body::Note(note) => self.receive_note(peer, note),
         }
         Ok(())
     }
@@ -390,6 +399,8 @@ impl Machine {
     }
 
     fn frame(&self, peer: usize, body: Body) -> Frame {
-        (peer, codec::encode(&Envelope { from_run: self.run, to_run: self.peers[peer].run, body }))
+        let Peer { run: to_run, ref distance, .. } = self.peers[peer];
+        let stamp = distance.stamp(self.ticks);
+        (peer, codec::encode(&Envelope { from_run: self.run, to_run, stamp, body }))
     }
 }

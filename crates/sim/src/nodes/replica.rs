@@ -6,12 +6,15 @@ use std::sync::Arc;
 use rand::Rng;
 use tallyfern_chain::{ChainEvent, Cursor};
 use tallyfern_net::{Event as LinkEvent, LinkId};
-use tallyfern_relay::{self as relay, Gate, Node, Output, Proposal, Relay, Sentry, Settings};
+use tallyfern_relay::{
+    self as relay, Errand, Gate, LOOK_MS, Lookout, Node, Output, Proposal, Relay, Sentry, Settings,
+    Target,
+};
 use tallyfern_replica::store::{MemoryStore, Store};
 use tallyfern_replica::{Event, Identity, Machine, StateView, TICK, Write};
 use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::crypto::{Secret, digest};
-use tallyfern_wire::{Amount, Height, RelayId, codec};
+use tallyfern_wire::{Amount, ConnectionId, Height, RelayId, codec};
 
 use crate::{Actor, Dial, Env, Input, Party};
 
@@ -19,6 +22,7 @@ const TICK_TIMER: u64 = 0;
 const WRITE_TIMER: u64 = 1;
 const TURN_TIMER: u64 = 2;
 const LOOK_TIMER: u64 = 3;
+const LOOKOUT_TIMER: u64 = 4;
 /// A follower stands sentry when no block has been committed for this many blocks' time.
 const STALL_BLOCKS: u64 = 5;
 /// The relay's invariants are checked after one proposal in this many.
@@ -34,6 +38,9 @@ pub(crate) struct ReplicaNode {
     write: Option<Write>,
     term: Option<Term>,
     sentry: Option<Sentry>,
+    lookout: Lookout,
+    /// The lookout's dials.
+    probes: BTreeMap<ConnectionId, Node>,
     /// What was committed at the last look.
     last_cursor: Option<Cursor>,
     fee_rate: Amount,
@@ -43,6 +50,7 @@ pub(crate) struct ReplicaNode {
 /// What a replica has asked of the chain.
 enum Call {
     Broadcast,
+    Probe,
     Tip { asked_ms: u64 },
 }
 
@@ -95,6 +103,8 @@ impl ReplicaNode {
             write: None,
             term: None,
             sentry: None,
+            lookout: Lookout::new(&relay_settings(env, relay), index, env.shape.replicas),
+            probes: BTreeMap::new(),
             last_cursor: None,
             fee_rate: USUAL_FEE_RATE,
             started_ms: env.now_ms(),
@@ -102,6 +112,10 @@ impl ReplicaNode {
     }
 
     fn run_machine(&mut self, env: &mut Env) {
+        while let Some((from, note)) = self.machine.next_note() {
+            let errands = self.lookout.hear(env.now_ms() - self.started_ms, from, &note);
+            self.run_errands(env, errands);
+        }
         let output = self.machine.poll().expect(SOUND);
         for (peer, frame) in output.frames {
             env.send_raft(self.me, peer, Some(frame));
@@ -120,6 +134,9 @@ impl ReplicaNode {
                     env.stop_following(self.me);
                     env.set_accepting(self.me, false);
                     env.drop_connections(self.me, false);
+                    for node in std::mem::take(&mut self.probes).into_values() {
+                        self.on_probed(env, Target::Server(node), false);
+                    }
                 }
             }
         }
@@ -176,6 +193,35 @@ impl ReplicaNode {
         }
     }
 
+    fn look_out(&mut self, env: &mut Env) {
+        env.set_timer(self.me, env.now_ms() + LOOK_MS, LOOKOUT_TIMER);
+        let now_ms = env.now_ms() - self.started_ms;
+        let leading = self.term.as_ref().map(|term| (term.number, term.relay.lacks(now_ms)));
+        let errands = self.lookout.look(now_ms, leading);
+        self.run_errands(env, errands);
+    }
+
+    fn on_probed(&mut self, env: &mut Env, target: Target, is_reached: bool) {
+        let errands = self.lookout.on_probed(target, is_reached);
+        self.run_errands(env, errands);
+    }
+
+    /// What they give the machine leaves with its next tick.
+    fn run_errands(&mut self, env: &mut Env, errands: Vec<Errand>) {
+        for errand in errands {
+            match errand {
+                Errand::Tell { replica, note } => self.machine.tell(replica, note),
+                Errand::HandOver { term, heir } => self.machine.hand_over(term, heir),
+                Errand::Read => env.call_chain(self.me, Call::Probe, tip_and_fee_rate),
+                Errand::Dial { node, addresses, hello, .. } => {
+                    let own_key = env.directory.relays[usize::from(self.relay)].link_key;
+                    let connection = env.dial(self.me, Dial::new(&addresses, own_key, hello));
+                    self.probes.insert(connection, node);
+                }
+            }
+        }
+    }
+
     fn on_chain_event(&mut self, env: &mut Env, event: ChainEvent) {
         if let Some(sentry) = &mut self.sentry {
             return perform(env, self.me, Output::Broadcast(sentry.watch(event, self.fee_rate)));
@@ -214,10 +260,18 @@ impl ReplicaNode {
                 self.tell_relay(env, relay::Input::Tip { asked_ms, height })
             }
             Call::Tip { .. } => {}
+            Call::Probe => self.on_probed(env, Target::Chain, height.is_some()),
         }
     }
 
     fn on_link_event(&mut self, env: &mut Env, event: LinkEvent) {
+        if let LinkEvent::Frame { connection, .. } | LinkEvent::Closed { connection, .. } = event
+            && let Some(node) = self.probes.remove(&connection)
+        {
+            env.close(connection);
+            let is_reached = matches!(event, LinkEvent::Frame { .. });
+            return self.on_probed(env, Target::Server(node), is_reached);
+        }
         let Some(links) = self.term.as_ref().and_then(|term| term.links.as_ref()) else { return };
         let input = match event {
             LinkEvent::Accepted { connection, peer, hello } => {
@@ -312,9 +366,11 @@ impl Actor for ReplicaNode {
         match input {
             Input::Start => {
                 self.look_for_stall(env);
+                self.look_out(env);
                 return self.handle(env, me, Input::Timer(TICK_TIMER));
             }
             Input::Timer(LOOK_TIMER) => return self.look_for_stall(env),
+            Input::Timer(LOOKOUT_TIMER) => return self.look_out(env),
             Input::Timer(TICK_TIMER) => {
                 env.set_timer(me, env.now_ms() + TICK.as_millis() as u64, TICK_TIMER);
                 self.machine.tick();

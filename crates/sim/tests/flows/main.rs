@@ -5,6 +5,7 @@ mod breaches;
 #[path = "../common/mod.rs"]
 mod common;
 mod copies;
+mod cut_leaders;
 mod cutoffs;
 mod cuts;
 mod dead_groups;

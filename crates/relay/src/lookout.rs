@@ -1,0 +1,326 @@
+//! A leader that lacks a link hands over to a replica that has it.
+//!
+//! The leader asks its followers, and they try the link. So what is dead, or lost to all three, moves
+//! nothing. A liar can answer only the followers, so each replica gives way to it ever more rarely.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::crypto::DhPublic;
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::{GroupId, RelayId, codec};
+
+use crate::{Node, Relay, Settings};
+
+/// How often [`Lookout::look`] is called.
+pub const LOOK_MS: u64 = 500;
+/// The hello of a relay that only asks whether it is answered.
+pub(crate) const PROBE_HELLO: &[u8] = &[1];
+/// A peer's failover, and a new leader's dials, are over by then.
+const ASK_AFTER_MS: u64 = 2000;
+const ASK_EVERY_MS: u64 = 2000;
+/// A link that has come back for all may reach the leader this much later, as a dial must time out.
+const CONFIRM_MS: u64 = 5000;
+/// Between one replica's hand-overs for the chain, which does not lie.
+const CHAIN_PAUSE_MS: u64 = 30_000;
+/// Between those for one peer or group. It doubles each time.
+const FIRST_PAUSE_MS: u64 = 10 * 60_000;
+const MAX_PAUSE_MS: u64 = 24 * 60 * 60_000;
+
+/// What a leader must reach, the most vital first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Need {
+    Chain,
+    /// A quorum of it.
+    Group(GroupId),
+    Relay(RelayId),
+}
+
+pub type Needs = BTreeSet<Need>;
+
+/// What a follower tries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Target {
+    Chain,
+    Server(Node),
+}
+
+/// Each `Read` and `Dial` is answered with one [`Lookout::on_probed`].
+#[derive(Debug, PartialEq, Eq)]
+pub enum Errand {
+    /// To the lookout of another replica.
+    Tell {
+        replica: usize,
+        note: Vec<u8>,
+    },
+    /// The chain's tip.
+    Read,
+    /// With the relay's link key. Hang up at the first frame.
+    Dial {
+        node: Node,
+        addresses: Vec<String>,
+        peer_key: DhPublic,
+        hello: Vec<u8>,
+    },
+    HandOver {
+        term: u64,
+        heir: usize,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+enum Note {
+    Ask {
+        question: Question,
+        wanted: Needs,
+    },
+    /// All that the follower lacks, unless it lacks all that was wanted.
+    Answer {
+        question: Question,
+        lacks: Option<Needs>,
+    },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Question {
+    term: u64,
+    asked_ms: u64,
+}
+
+/// One for each replica's process, in either role.
+pub struct Lookout {
+    own: RelayId,
+    directory: Arc<Directory>,
+    others: Vec<usize>,
+    lead: Option<Lead>,
+    round: Option<Round>,
+    pauses: BTreeMap<Need, Pause>,
+}
+
+#[derive(Default)]
+struct Lead {
+    term: u64,
+    /// Each with when it was first seen.
+    lacks: BTreeMap<Need, u64>,
+    asks_at_ms: u64,
+    /// Since when a follower has been the better leader, and has had this.
+    hopes: BTreeMap<(usize, Need), u64>,
+}
+
+/// A follower's probes for one question: first what is wanted, and then, if that is of use, the rest.
+struct Round {
+    asker: usize,
+    question: Question,
+    wanted: Needs,
+    /// `None` while it is awaited.
+    reached: BTreeMap<Target, Option<bool>>,
+}
+
+#[derive(Clone, Copy)]
+struct Pause {
+    /// A hand-over that has failed in this term may be tried again.
+    term: u64,
+    until_ms: u64,
+    length_ms: u64,
+}
+
+impl Lookout {
+    pub fn new(settings: &Settings, index: usize, replicas: usize) -> Self {
+        Self {
+            own: settings.id,
+            directory: settings.directory.clone(),
+            others: (0..replicas).filter(|&other| other != index).collect(),
+            lead: None,
+            round: None,
+            pauses: BTreeMap::new(),
+        }
+    }
+
+    /// On a leader, `leading` is its term and its [`Relay::lacks`].
+    pub fn look(&mut self, now_ms: u64, leading: Option<(u64, Needs)>) -> Vec<Errand> {
+        let last = self.lead.take();
+        let Some((term, lacks)) = leading else { return Vec::new() };
+        let last = last.filter(|it| it.term == term);
+        let lead = self.lead.insert(last.unwrap_or(Lead { term, ..Lead::default() }));
+        let since = |need| (need, lead.lacks.get(&need).copied().unwrap_or(now_ms));
+        lead.lacks = lacks.iter().copied().map(since).collect();
+        lead.hopes.retain(|(_, need), _| lacks.contains(need));
+        let wanted = lead.wanted(&self.pauses, now_ms);
+        if wanted.is_empty() || now_ms < lead.asks_at_ms {
+            return Vec::new();
+        }
+        lead.asks_at_ms = now_ms + ASK_EVERY_MS;
+        let ask = Note::Ask { question: Question { term, asked_ms: now_ms }, wanted };
+        self.others.iter().map(|&replica| ask.to(replica)).collect()
+    }
+
+    pub fn hear(&mut self, now_ms: u64, replica: usize, note: &[u8]) -> Vec<Errand> {
+        match codec::decode(note) {
+            Ok(Note::Ask { question, wanted }) if self.round.is_none() => {
+                let reached = BTreeMap::new();
+                self.round = Some(Round { asker: replica, question, wanted, reached });
+                self.go_on()
+            }
+            Ok(Note::Answer { question, lacks }) => {
+                Vec::from_iter(self.weigh(now_ms, replica, question, lacks))
+            }
+            Ok(Note::Ask { .. }) | Err(_) => Vec::new(),
+        }
+    }
+
+    pub fn on_probed(&mut self, target: Target, is_reached: bool) -> Vec<Errand> {
+        let Some(round) = &mut self.round else { return Vec::new() };
+        round.reached.insert(target, Some(is_reached));
+        self.go_on()
+    }
+
+    fn go_on(&mut self) -> Vec<Errand> {
+        let is_in = |round: &mut Round| round.reached.values().all(Option::is_some);
+        let Some(mut round) = self.round.take_if(is_in) else { return Vec::new() };
+        let has = |target| round.reached.get(&target) == Some(&Some(true));
+        let lacks = lacking(&self.directory, self.own, has);
+        let is_of_use = !round.wanted.is_subset(&lacks);
+        let untried: Vec<_> = (needs(&self.directory, self.own))
+            .filter(|need| is_of_use || round.wanted.contains(need))
+            .flat_map(|need| need.targets(&self.directory))
+            .filter(|target| !round.reached.contains_key(target))
+            .collect();
+        if untried.is_empty() {
+            let lacks = is_of_use.then_some(lacks);
+            return vec![Note::Answer { question: round.question, lacks }.to(round.asker)];
+        }
+        round.reached.extend(untried.iter().map(|&target| (target, None)));
+        self.round = Some(round);
+        untried.into_iter().map(|target| self.probe(target)).collect()
+    }
+
+    fn probe(&self, target: Target) -> Errand {
+        const LISTED: &str = "targets are from the directory";
+        let Target::Server(node) = target else { return Errand::Read };
+        let (addresses, peer_key, hello) = match node {
+            Node::Relay(id) => {
+                let relay = self.directory.relay(id).expect(LISTED);
+                (relay.addresses.clone(), relay.link_key, PROBE_HELLO.to_vec())
+            }
+            Node::Tower(id) => {
+                let tower = self.directory.tower(id).expect(LISTED);
+                (vec![tower.address.clone()], tower.link_key, Vec::new())
+            }
+        };
+        Errand::Dial { node, addresses, peer_key, hello }
+    }
+
+    fn weigh(
+        &mut self,
+        now_ms: u64,
+        heir: usize,
+        Question { term, asked_ms }: Question,
+        lacks: Option<Needs>,
+    ) -> Option<Errand> {
+        let lead = self.lead.as_mut().filter(|it| it.term == term)?;
+        // Only a strict gain, so that no lasting fault sends the lead round in a circle.
+        let lacks = lacks.filter(|theirs| harm(theirs.iter()) < harm(lead.lacks.keys()));
+        let gains = lacks.map_or_else(Needs::new, |it| &lead.wanted(&self.pauses, now_ms) - &it);
+        lead.hopes.retain(|(replica, need), _| *replica != heir || gains.contains(need));
+        let need = gains.into_iter().find(|&need| {
+            *lead.hopes.entry((heir, need)).or_insert(now_ms) + CONFIRM_MS <= asked_ms
+        })?;
+        // If this one fails to take over, the other is next.
+        lead.hopes.retain(|(replica, _), _| *replica != heir);
+        let pause = Pause::after(self.pauses.get(&need).copied(), need, term, now_ms);
+        self.pauses.insert(need, pause);
+        tracing::warn!("this leader does not reach {need}, and hands over to replica {heir}");
+        Some(Errand::HandOver { term, heir })
+    }
+}
+
+impl Lead {
+    fn wanted(&self, pauses: &BTreeMap<Need, Pause>, now_ms: u64) -> Needs {
+        let is_over = |pause: &Pause| pause.term == self.term || pause.until_ms <= now_ms;
+        let lasting = self.lacks.iter().filter(|(_, since_ms)| *since_ms + ASK_AFTER_MS <= now_ms);
+        lasting.map(|(need, _)| *need).filter(|need| pauses.get(need).is_none_or(is_over)).collect()
+    }
+}
+
+impl Pause {
+    fn after(last: Option<Self>, need: Need, term: u64, now_ms: u64) -> Self {
+        let length_ms = match last.filter(|it| now_ms < it.until_ms + MAX_PAUSE_MS) {
+            _ if need == Need::Chain => CHAIN_PAUSE_MS,
+            Some(last) if last.term == term => last.length_ms,
+            Some(last) => MAX_PAUSE_MS.min(2 * last.length_ms),
+            None => FIRST_PAUSE_MS,
+        };
+        Self { term, until_ms: now_ms + length_ms, length_ms }
+    }
+}
+
+impl Note {
+    fn to(&self, replica: usize) -> Errand {
+        Errand::Tell { replica, note: codec::encode(self) }
+    }
+}
+
+impl Need {
+    fn targets(self, directory: &Directory) -> Vec<Target> {
+        match self {
+            Self::Chain => vec![Target::Chain],
+            Self::Group(group) => {
+                directory.group(group).map(|it| Target::Server(Node::Tower(it.id))).collect()
+            }
+            Self::Relay(relay) => vec![Target::Server(Node::Relay(relay))],
+        }
+    }
+}
+
+impl fmt::Display for Need {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Chain => f.write_str("the chain"),
+            Self::Group(group) => group.fmt(f),
+            Self::Relay(relay) => relay.fmt(f),
+        }
+    }
+}
+
+fn needs(directory: &Directory, own: RelayId) -> impl Iterator<Item = Need> {
+    let groups: Needs = directory.running_towers().map(|it| Need::Group(it.group)).collect();
+    let relays = directory.relays.iter().map(|it| it.id).filter(move |&id| id != own);
+    [Need::Chain].into_iter().chain(groups).chain(relays.map(Need::Relay))
+}
+
+fn lacking(directory: &Directory, own: RelayId, has: impl Fn(Target) -> bool) -> Needs {
+    let is_lacking = |need: &Need| {
+        let enough = if let Need::Group(group) = need { directory.quorum(*group) } else { 1 };
+        need.targets(directory).into_iter().filter(|&target| has(target)).count() < enough
+    };
+    needs(directory, own).filter(is_lacking).collect()
+}
+
+/// How many of each kind, the most vital first.
+fn harm<'a>(lacks: impl Iterator<Item = &'a Need>) -> [usize; 3] {
+    let mut counts = [0; 3];
+    for need in lacks {
+        match need {
+            Need::Chain => counts[0] += 1,
+            Need::Group(_) => counts[1] += 1,
+            Need::Relay(_) => counts[2] += 1,
+        }
+    }
+    counts
+}
+
+impl Relay {
+    /// What it does not reach now.
+    pub fn lacks(&self, now_ms: u64) -> Needs {
+        let has = |target| match target {
+            Target::Chain => self.chain.tip.hears_chain(now_ms),
+            // It dials none until it has read the chain, however long that takes.
+            Target::Server(_) if !self.is_ready() => true,
+            Target::Server(Node::Tower(tower)) => self.towers.is_linked(tower),
+            Target::Server(Node::Relay(relay)) => self.link_to(relay).is_some(),
+        };
+        lacking(&self.settings.directory, self.settings.id, has)
+    }
+}

@@ -1,0 +1,54 @@
+//! How far away another replica is. An election takes round trips, so its clock must allow for them.
+
+use serde::{Deserialize, Serialize};
+
+/// The usual timeouts are enough up to this round trip.
+const NEAR_TICKS: u64 = 10;
+/// Past that, a round trip counts as this many ticks: a replica's turn to stand then comes a trip
+/// after that of the one before it.
+const ROUND_TRIP_COUNTS_AS: u64 = 4;
+const MAX_STRETCH: u64 = 10;
+/// Longer than a stretched timeout. Followers hear each other only in elections.
+const REMEMBERED_TICKS: u64 = 200;
+
+/// Rides on every message.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Stamp {
+    sent_tick: u64,
+    /// The receiver's last `sent_tick`, plus the time since that arrived.
+    echo: Option<u64>,
+}
+
+/// To one run of one peer.
+#[derive(Default)]
+pub(super) struct Distance {
+    /// Its last `sent_tick`, and when that arrived.
+    heard: Option<(u64, u64)>,
+    /// The last two round trips. One alone may have waited out a stall.
+    round_trips: [u64; 2],
+}
+
+impl Distance {
+    pub fn stamp(&self, now: u64) -> Stamp {
+        let echo = self.heard.map(|(sent, arrived)| sent.saturating_add(now - arrived));
+        Stamp { sent_tick: now, echo }
+    }
+
+    pub fn hear(&mut self, Stamp { sent_tick, echo }: Stamp, now: u64) {
+        self.heard = Some((sent_tick, now));
+        if let Some(echo) = echo {
+            self.round_trips = [self.round_trips[1], now.saturating_sub(echo)];
+        }
+    }
+
+    /// The election's clock counts one tick in this many.
+    pub fn stretch(&self, now: u64) -> u64 {
+        let is_recent = self.heard.is_some_and(|(_, arrived)| now - arrived < REMEMBERED_TICKS);
+        match self.round_trips[0].min(self.round_trips[1]) {
+            ticks if is_recent && ticks > NEAR_TICKS => {
+                ticks.div_ceil(ROUND_TRIP_COUNTS_AS).min(MAX_STRETCH)
+            }
+            _ => 1,
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! A leader that lacks a link hands over if, and only if, that is of use.
+
+use tallyfern_sim::{Action, Death, Party, Shape, World};
+use tallyfern_wallet::Expiry;
+
+use crate::{AMOUNT, closers, shown};
+
+const TOWERS: [Party; 3] = [Party::Tower(0), Party::Tower(1), Party::Tower(2)];
+
+fn world() -> World {
+    World::new(Shape { replicas: 3, ..Shape::default() })
+}
+
+fn replicas(relay: u16) -> Vec<Party> {
+    (0..3).map(|index| Party::Replica(relay, index)).collect()
+}
+
+/// The leaders that `relay` has in that time, after its present one.
+fn new_leaders(world: &mut World, relay: u16, ms: u64) -> Vec<Party> {
+    let mut leaders = vec![world.leader(relay).unwrap()];
+    for _ in 0..ms / 100 {
+        world.run_for(100);
+        leaders.extend(world.leader(relay));
+        leaders.dedup();
+    }
+    leaders.split_off(1)
+}
+
+/// Phone 1 pays phone 0, so near its cutoff that the claim needs a place at the towers.
+fn assert_paid_while_cut(mut world: World, cut: &[Party], lost: &[Party]) {
+    let relay = cut[0].relay().unwrap();
+    world.partition(&[cut, lost]);
+    (0..2).for_each(|phone| world.wake(phone));
+    world.pay(1, 0, AMOUNT, Expiry::After(100)).unwrap();
+    assert_eq!(new_leaders(&mut world, relay, 25_000).len(), 1);
+    assert_eq!(shown!(world, 0, Received), 1);
+    assert_eq!(new_leaders(&mut world, relay, 30_000), []);
+    assert_eq!(closers(&world), []);
+    world.heal();
+    world.finish();
+}
+
+#[test]
+fn a_leader_hands_over_once_for_each_kind_of_link() {
+    for (relay, lost) in
+        [(0, vec![Party::Chain]), (0, TOWERS[1..].to_vec()), (0, replicas(1)), (1, replicas(0))]
+    {
+        let world = world();
+        let leader = world.leader(relay).unwrap();
+        assert_paid_while_cut(world, &[leader], &lost);
+    }
+}
+
+#[test]
+fn the_lead_goes_straight_to_the_one_replica_that_has_the_link() {
+    for spared in 0..2 {
+        let world = world();
+        let mut cut = replicas(0);
+        cut.sort_by_key(|&it| Some(it) == world.leader(0));
+        cut.remove(spared);
+        assert_paid_while_cut(world, &cut, &[Party::Chain]);
+    }
+}
+
+#[test]
+fn a_link_that_all_three_lack_moves_no_leader_nor_does_its_return() {
+    for lost in [vec![Party::Chain], TOWERS.to_vec(), replicas(1)] {
+        let mut world = world();
+        for cut_ms in [2500, 7300, 12_100, 40_000] {
+            world.partition(&[&replicas(0), &lost]);
+            assert_eq!(new_leaders(&mut world, 0, cut_ms), []);
+            world.heal();
+            assert_eq!(new_leaders(&mut world, 0, 10_000), []);
+        }
+        world.finish();
+    }
+}
+
+#[test]
+fn a_dead_peer_and_dead_towers_move_no_leader_and_do_not_stop_a_hand_over() {
+    let mut world = world();
+    world.kill_relay(1);
+    TOWERS.into_iter().for_each(|tower| world.kill(tower, Death::PowerCut));
+    assert_eq!(new_leaders(&mut world, 0, 60_000), []);
+    world.partition(&[&[world.leader(0).unwrap()], &[Party::Chain]]);
+    assert_eq!(new_leaders(&mut world, 0, 25_000).len(), 1);
+}
+
+#[test]
+fn a_leader_does_not_give_up_the_chain_for_a_peer() {
+    let mut world = world();
+    let leader = world.leader(0).unwrap();
+    let mut followers = replicas(0);
+    followers.retain(|&it| it != leader);
+    world.partition(&[&followers, &[Party::Chain]]);
+    world.tap(move |frame, _| match (frame.from, frame.to) {
+        (from, Party::Replica(1, _)) if from == leader => Action::Cut,
+        _ => Action::Pass,
+    });
+    world.env.close(world.env.connection(world.leader(1).unwrap(), leader).unwrap());
+    assert_eq!(new_leaders(&mut world, 0, 60_000), []);
+    world.heal();
+    assert_eq!(new_leaders(&mut world, 0, 20_000).len(), 1);
+}
+
+/// They turn away whoever leads, and answer the followers.
+#[test]
+fn liars_move_each_replica_once_and_then_ever_more_rarely() {
+    for liars in [replicas(1), TOWERS.to_vec()] {
+        let mut world = world();
+        let leader = world.leader(0).unwrap();
+        let links: Vec<_> = liars.iter().flat_map(|&it| world.env.connection(it, leader)).collect();
+        links.into_iter().for_each(|link| world.env.close(link));
+        world.tap(move |frame, env| {
+            let ends = [frame.from, frame.to];
+            let shuns = ends.iter().any(|it| liars.contains(it))
+                && ends.iter().any(|&it| env.leader(0) == Some(it));
+            if shuns { Action::Cut } else { Action::Pass }
+        });
+        let first = new_leaders(&mut world, 0, 9 * 60_000).len();
+        let second = new_leaders(&mut world, 0, 20 * 60_000).len();
+        assert!((2..=3).contains(&first) && (2..=3).contains(&second), "{first} and {second}");
+    }
+}
+
+#[test]
+fn replicas_that_are_far_apart_elect_a_leader_and_keep_it() {
+    for delay_ms in [200, 300, 450, 700, 900] {
+        let mut world = world();
+        let pairs =
+            replicas(0).into_iter().flat_map(|it| replicas(0).into_iter().map(move |to| (it, to)));
+        pairs.for_each(|(from, to)| world.delay(from, to, delay_ms));
+        world.run_for(20_000);
+        let old = world.leader(0).expect("it has a leader");
+        world.kill(old, Death::PowerCut);
+        assert!(world.run_until(20_000, |it| it.leader(0).is_some()), "{delay_ms} ms");
+        assert_eq!(new_leaders(&mut world, 0, 30_000), [], "{delay_ms} ms");
+    }
+}
