@@ -9,6 +9,7 @@ use tallyfern_wire::limits::{
 };
 use tallyfern_wire::{Amount, PaymentHash, RevocationHash};
 
+use crate::tx::lock_cost;
 use crate::{State, Terms, Violation};
 
 impl State {
@@ -108,10 +109,11 @@ impl State {
         };
         require(self.claims.is_empty(), "a trunk carries no claim locks")?;
         [Side::Host, Side::Guest].into_iter().try_for_each(|side| {
-            let in_flight: Amount = offered(side).map(|lock| lock.amount).sum();
+            let in_flight: Amount = offered(side).map(|lock| lock.amount + lock_cost(kind)).sum();
             require(in_flight <= in_flight_cap / 2, "a trunk has too much in flight")?;
             require(offered(side).count() <= MAX_TRUNK_LOCKS, "a trunk has too many locks")?;
-            // R11: trunk locks have no revocation path, so the vault alone must outweigh them.
+            // R11: trunk locks have no revocation path, so the vault alone must outweigh them
+            // and their costs.
             require(self.balances[side] > in_flight_cap, "a trunk balance falls to the cap")
         })
     }

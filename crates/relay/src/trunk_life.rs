@@ -1,7 +1,7 @@
 //! Opening trunks ahead of need, beside the old ones, and retiring those whose funds lie idle.
 
 use bitcoin::TxIn;
-use tallyfern_channel::tx::{Farewell, MAX_FUNDING_COINS, host_cost, reserve};
+use tallyfern_channel::tx::{Farewell, MAX_FUNDING_COINS, host_cost, lock_cost, reserve};
 use tallyfern_channel::{Basis, Channel, Draft, Stake, Violation, require};
 use tallyfern_wire::channel::{ChannelKind, Contribution, Open, Side, Sides};
 use tallyfern_wire::crypto::Signature;
@@ -28,12 +28,16 @@ const MAX_THIN_TRUNKS: usize = 8;
 const USUAL_TRUNKS: usize = 3;
 const MIN_BALANCE: Amount = 100_000;
 
-/// Each direction has half of a cap, and a large payment must fit beside the small ones.
-pub(crate) const CAP_TO_PAYMENT: Amount = 3;
 /// A cap is this part of a trunk's balance. A smaller one ties less up, and lets less through at once.
 const CAP_PART: Amount = 5;
 const SHORT_CAP_PART: Amount = 7;
-pub(crate) const TRUNK_RESERVE: Amount = reserve(ChannelKind::Trunk { in_flight_cap: 0 });
+const ANY_TRUNK: ChannelKind = ChannelKind::Trunk { in_flight_cap: 0 };
+pub(crate) const TRUNK_RESERVE: Amount = reserve(ANY_TRUNK);
+
+/// Each direction has half of a cap, and a large payment must fit beside the small ones.
+pub(crate) fn cap_for(payment: Amount) -> Amount {
+    if payment == 0 { 0 } else { (3 * payment).max(2 * (payment + lock_cost(ANY_TRUNK))) }
+}
 
 /// The guest's part in opening a trunk.
 pub(crate) enum Applying {
@@ -69,16 +73,16 @@ impl Relay {
         })
     }
 
-    /// Those of them beside which this relay needs no other. One whose locks cannot be waived is
-    /// used only until it has a successor.
+    /// Those of them beside which this relay needs no other. One of an outdated kind is used
+    /// only until it has a successor.
     fn serving_trunks(&self, relay: RelayId) -> impl Iterator<Item = Tag> {
         let unmet = self.peers[relay].trunks.unmet();
         self.lasting_trunks(relay).filter_map(move |(tag, trunk, channel)| {
             let cap = in_flight_cap(channel);
             let serves = Trunk::spare(channel, channel.side()) >= cap / 2
-                && cap >= CAP_TO_PAYMENT * unmet
+                && cap >= cap_for(unmet)
                 && !trunk.is_jammed(channel)
-                && channel.terms().kind.has_waivers();
+                && !channel.terms().kind.is_outdated_trunk();
             serves.then_some(tag)
         })
     }
@@ -100,7 +104,8 @@ impl Relay {
     /// What it would have back from them.
     pub(crate) fn own_on_trunks(&self, relay: RelayId) -> Amount {
         let own = |it: &Channel| {
-            it.state().balances[it.side()] + if it.side() == Side::Host { TRUNK_RESERVE } else { 0 }
+            let reserve = if it.side() == Side::Host { reserve(it.terms().kind) } else { 0 };
+            it.state().balances[it.side()] + reserve
         };
         self.counted_trunks(relay).map(own).sum()
     }
@@ -136,18 +141,16 @@ impl Relay {
         }
         let funds = self.funds().saturating_sub(TRUNK_RESERVE);
         let even_share = funds / (4 * self.other_relays().count() as Amount);
-        let wanted = even_share.max(need.saturating_sub(spare) * 2).max(2 * CAP_TO_PAYMENT * unmet);
+        let wanted = even_share.max(need.saturating_sub(spare) * 2).max(2 * cap_for(unmet));
         let balance = wanted.min(self.settings.trunk_balance).min(funds / 4 * 3);
         if balance < wanted.min(self.settings.trunk_balance) {
             self.note_shortage();
         }
-        let host_extra =
-            host_cost(ChannelKind::Trunk { in_flight_cap: 0 }, 0, 2 * MAX_FUNDING_COINS);
+        let host_extra = host_cost(ANY_TRUNK, 0, 2 * MAX_FUNDING_COINS);
         let balance = balance.min(self.purse.reach().saturating_sub(host_extra));
         let part = if self.is_short() { SHORT_CAP_PART } else { CAP_PART };
-        let cap = ((balance / part) >> halvings)
-            .max(CAP_TO_PAYMENT * unmet)
-            .min(self.settings.in_flight_cap());
+        let cap =
+            ((balance / part) >> halvings).max(cap_for(unmet)).min(self.settings.in_flight_cap());
         let least =
             MIN_BALANCE.min(self.settings.trunk_balance).max(if is_served { spare / 2 } else { 0 });
         let is_worth = balance >= least && balance > cap + unmet;
@@ -178,8 +181,10 @@ impl Relay {
 
     /// Each trunk ties up the host's reserve, whatever the guest brings.
     fn has_place_for(&mut self, relay: RelayId, guest_balance: Amount) -> bool {
-        let brought =
-            |it: &ChannelRecord| it.channel.terms().capacity - TRUNK_RESERVE - it.first_room;
+        let brought = |it: &ChannelRecord| {
+            let terms = it.channel.terms();
+            terms.capacity - reserve(terms.kind) - it.first_room
+        };
         let thin = self.unclosed_trunks(relay).filter(|it| brought(it) < TRUNK_RESERVE).count();
         self.peers[relay].trunks.tags().len() < 8 * MAX_TRUNKS
             && self.unclosed_trunks(relay).count() < MAX_TRUNKS
@@ -221,8 +226,7 @@ impl Relay {
     /// has been refused often takes what it is offered.
     fn larger_cap(&mut self, relay: RelayId, asked: Amount) -> Option<Amount> {
         let (_, cap) = self.wanted_trunk(relay)?;
-        let is_too_small =
-            asked < (cap / 2).max(CAP_TO_PAYMENT * self.peer(relay).trunks.unmet()).min(cap);
+        let is_too_small = asked < (cap / 2).max(cap_for(self.peer(relay).trunks.unmet())).min(cap);
         (is_too_small && self.peer(relay).trunks.cap_halvings() == 0).then_some(cap)
     }
 
@@ -361,12 +365,12 @@ impl Relay {
                 .is_some_and(|it| it.is_open() && self.height() >= it.signed_at + MIN_AGE_BLOCKS);
             let is_surplus = self.is_short() && spare[side] >= cap.max(2 * held).max(MIN_BALANCE);
             let is_too_small = self.is_short()
-                && cap < CAP_TO_PAYMENT * peer.trunks.unmet()
+                && cap < cap_for(peer.trunks.unmet())
                 && !self.is_opening_trunk(relay);
             let is_drained = is_crowded && spare[side.other()] < cap / 2 && spare[side] >= 2 * held;
             // Its cap and its reserve are wanted for the next.
             let is_spent = self.is_short() && spare[side] < (cap / 2).min(held);
-            let is_outdated = !channel.terms().kind.has_waivers()
+            let is_outdated = channel.terms().kind.is_outdated_trunk()
                 && self.serving_trunks(relay).any(|it| self.open_channel(&it).is_some());
             is_settled
                 && !is_handing_over

@@ -187,7 +187,13 @@ pub enum ChannelKind {
         in_flight_cap: Amount,
     },
     Phone,
-    /// `in_flight_cap` bounds the locked value of both directions together; each may use half.
+    /// A trunk from before 0.6.0. Its host pays for all locks, and a waiver is a signature for the
+    /// preimage's branch too. It lasts until it is retired.
+    HostPaidTrunk {
+        in_flight_cap: Amount,
+    },
+    /// `in_flight_cap` bounds the locks of both directions together, with what they cost on chain.
+    /// Each direction may use half.
     Trunk {
         in_flight_cap: Amount,
     },
@@ -201,16 +207,21 @@ impl ChannelKind {
     /// `None` for a phone's channel.
     pub fn in_flight_cap(self) -> Option<Amount> {
         match self {
-            Self::Trunk { in_flight_cap } | Self::UnwaivableTrunk { in_flight_cap } => {
-                Some(in_flight_cap)
-            }
+            Self::Trunk { in_flight_cap }
+            | Self::HostPaidTrunk { in_flight_cap }
+            | Self::UnwaivableTrunk { in_flight_cap } => Some(in_flight_cap),
             Self::Phone | Self::UnsealedPhone => None,
         }
     }
 
     /// Whether a lock's receiver can give it back once it is on chain.
     pub fn has_waivers(self) -> bool {
-        matches!(self, Self::Trunk { .. })
+        matches!(self, Self::Trunk { .. } | Self::HostPaidTrunk { .. })
+    }
+
+    /// Whether it is a trunk of a kind that is no longer opened.
+    pub fn is_outdated_trunk(self) -> bool {
+        matches!(self, Self::HostPaidTrunk { .. } | Self::UnwaivableTrunk { .. })
     }
 }
 

@@ -13,7 +13,7 @@ use super::current::Current;
 use super::opening::Opener;
 use super::{Backer, Closing, Ending, Fate, Published, Resolution, Standing, Waivers};
 use crate::tx::commitment::{FIRST_LOCK, OTHER_BALANCE};
-use crate::tx::fees::LOCK_SPEND_FEE;
+use crate::tx::fees::{LOCK_SPEND_FEE, lock_costs};
 use crate::tx::published::Outline;
 use crate::tx::scripts::Scripts;
 use crate::tx::sweep::{Take, vbytes};
@@ -139,10 +139,9 @@ impl<'a> Resolver<'a> {
         let (by, state) = (outline.publisher, outline.number);
         let values = spend.tx.output.iter().map(|output| output.value.to_sat());
         let paid_out = values.fold(0, Amount::saturating_add);
-        self.wins(Side::Host, terms.capacity.saturating_sub(paid_out));
+        let mut fees = terms.capacity.saturating_sub(paid_out);
         if self.is_trunk() {
-            let locks = spend.tx.output.len() as u64 - u64::from(FIRST_LOCK);
-            self.wins(Side::Host, locks * LOCK_SPEND_FEE);
+            fees += (spend.tx.output.len() as u64 - u64::from(FIRST_LOCK)) * LOCK_SPEND_FEE;
         }
         self.wins(by.other(), outline.value(OTHER_BALANCE));
 
@@ -154,6 +153,11 @@ impl<'a> Resolver<'a> {
         let known = known
             .filter(|(_, commitment)| commitment.txid() == outline.txid)
             .max_by_key(|(live, _)| (live.their_commitment.is_some(), live.their_splits.is_some()));
+        // A commitment does not show whose its locks are, so those of a forgotten one count as the host's.
+        let guests =
+            known.as_ref().map_or(0, |(it, _)| lock_costs(terms.kind, &it.state, Side::Guest));
+        self.wins(Side::Guest, guests);
+        self.wins(Side::Host, fees.saturating_sub(guests));
         if let Some((secret, vault)) = penalty {
             self.punish(&outline, spend.height, &secret, vault);
             if let Some((live, commitment)) = known {

@@ -8,7 +8,7 @@ use tallyfern_wire::crypto::{Signature, VerifyKey, digest};
 use tallyfern_wire::{Amount, RevocationHash, StateNumber, codec};
 
 use super::fees::{
-    BUDGET, HOST_SECOND_STAGE_FEE, LOCK_SPEND_FEE, SplitFees, commitment_fee, reserve,
+    BUDGET, HOST_SECOND_STAGE_FEE, LOCK_SPEND_FEE, SplitFees, commitment_fee, lock_costs, reserve,
 };
 use super::funding::{channel_digest, funding_path};
 use super::path::{Path, input, joint_digest, output, transaction};
@@ -87,9 +87,9 @@ impl Shared {
                 ChannelKind::Phone | ChannelKind::UnsealedPhone => {
                     split_fees.hold_value(lock.amount, locked)
                 }
-                ChannelKind::Trunk { .. } | ChannelKind::UnwaivableTrunk { .. } => {
-                    lock.amount + LOCK_SPEND_FEE
-                }
+                ChannelKind::Trunk { .. }
+                | ChannelKind::HostPaidTrunk { .. }
+                | ChannelKind::UnwaivableTrunk { .. } => lock.amount + LOCK_SPEND_FEE,
             };
             output(value, scripts.lock(terms.kind, lock).to_p2wsh())
         });
@@ -151,9 +151,9 @@ impl Commitment {
         let (scripts, revocation) = (terms.scripts(), &state.revocation_hashes[publisher]);
         let (holds, trunk_locks) = match terms.kind {
             ChannelKind::Phone | ChannelKind::UnsealedPhone => (shared.locks, Vec::new()),
-            ChannelKind::Trunk { .. } | ChannelKind::UnwaivableTrunk { .. } => {
-                (Vec::new(), shared.locks)
-            }
+            ChannelKind::Trunk { .. }
+            | ChannelKind::HostPaidTrunk { .. }
+            | ChannelKind::UnwaivableTrunk { .. } => (Vec::new(), shared.locks),
         };
         let for_split =
             if holds.is_empty() { 0 } else { SplitFees::new(terms.kind, holds.len()).from_reserve };
@@ -163,7 +163,14 @@ impl Commitment {
         let fee = commitment_fee(trunk_lock_count + 2 * state.claims.len() as u64 + seals);
         let spent = fee + for_split + for_claims + trunk_lock_count * LOCK_SPEND_FEE;
         let mut balances = state.balances;
-        balances.host += reserve(terms.kind).saturating_sub(spent);
+        let mut for_fees = reserve(terms.kind);
+        for side in [Side::Host, Side::Guest] {
+            // R11 leaves each side more than this.
+            let costs = lock_costs(terms.kind, state, side).min(balances[side]);
+            balances[side] -= costs;
+            for_fees += costs;
+        }
+        balances.host += for_fees.saturating_sub(spent);
 
         let (vault_value, vault) = match holds.is_empty() {
             true => (balances[publisher], scripts.revocable(publisher, revocation)),

@@ -3,8 +3,10 @@
 
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::USUAL_FEE_RATE;
-use tallyfern_wire::channel::ChannelKind;
+use tallyfern_wire::channel::{ChannelKind, Side};
 use tallyfern_wire::limits::{MAX_CLAIM_LOCKS, MAX_TRUNK_LOCKS};
+
+use crate::State;
 
 /// What pre-signed transactions with a deadline pay without a child.
 pub(crate) const PREPAID_FEE_RATE: Amount = 2 * USUAL_FEE_RATE;
@@ -34,10 +36,28 @@ pub const fn reserve(kind: ChannelKind) -> Amount {
             let claims = MAX_CLAIM_LOCKS as u64;
             commitment_fee(2 * claims) + (1 + claims) * BUDGET
         }
-        ChannelKind::Trunk { .. } | ChannelKind::UnwaivableTrunk { .. } => {
+        ChannelKind::Trunk { .. } => commitment_fee(0) + BUDGET,
+        ChannelKind::HostPaidTrunk { .. } | ChannelKind::UnwaivableTrunk { .. } => {
             let locks = 2 * MAX_TRUNK_LOCKS as u64;
             commitment_fee(locks) + locks * LOCK_SPEND_FEE + BUDGET
         }
+    }
+}
+
+/// What a lock's offerer pays for its output and its spend, if it is published. Where that is 0,
+/// the reserve pays.
+pub const fn lock_cost(kind: ChannelKind) -> Amount {
+    match kind {
+        ChannelKind::Trunk { .. } => OUTPUT_VBYTES * PREPAID_FEE_RATE + LOCK_SPEND_FEE,
+        _ => 0,
+    }
+}
+
+/// What `side` pays for its locks in a published commitment of `state`.
+pub(crate) fn lock_costs(kind: ChannelKind, state: &State, side: Side) -> Amount {
+    match lock_cost(kind) {
+        0 => 0,
+        cost => cost * state.locks.iter().filter(|lock| lock.offered_by == side).count() as Amount,
     }
 }
 

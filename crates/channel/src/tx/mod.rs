@@ -15,7 +15,7 @@ mod view;
 pub use coins::{COIN_SPEND_FEE, MAX_PAYOUT_COINS, payout, payout_fee, recoin};
 pub use commitment::Commitment;
 pub use farewell::Farewell;
-pub use fees::{BUDGET, reserve};
+pub use fees::{BUDGET, lock_cost, reserve};
 pub(crate) use funding::channel_digest;
 pub use funding::{Funding, FundingError, MAX_FUNDING_COINS, Spliced, host_cost, splice_cost};
 pub use view::{ChainView, FeeCoin, Spends};

@@ -4,8 +4,8 @@
 //! a curve operation. Outputs with a 2-of-2 path or hundreds of hashes are Taproot.
 
 use bitcoin::opcodes::all::*;
-use bitcoin::script::Builder;
-use bitcoin::{ScriptBuf, TapNodeHash, TxOut};
+use bitcoin::script::{Builder, Instruction};
+use bitcoin::{Script, ScriptBuf, TapNodeHash, TxOut};
 use tallyfern_wire::channel::{ChannelKind, ClaimLock, Lock, Side, Sides};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::deadlines::{hold_timeout, trunk_timeout};
@@ -82,7 +82,9 @@ impl<'a> Scripts<'a> {
                 until: hold_timeout(lock.expiry, self.penalty_window),
                 blocks: self.penalty_window,
             },
-            ChannelKind::Trunk { .. } | ChannelKind::UnwaivableTrunk { .. } => {
+            ChannelKind::Trunk { .. }
+            | ChannelKind::HostPaidTrunk { .. }
+            | ChannelKind::UnwaivableTrunk { .. } => {
                 Wait { until: trunk_timeout(lock.expiry), blocks: 0 }
             }
         }
@@ -92,9 +94,12 @@ impl<'a> Scripts<'a> {
     pub fn lock(&self, kind: ChannelKind, lock: &Lock) -> ScriptBuf {
         let (hash, taker, wait) =
             (&lock.hash.0, lock.offered_by.other(), self.lock_wait(kind, lock));
-        match kind.has_waivers() {
-            true => self.secret_waiver_or_wait(hash, taker, wait),
-            false => self.secret_or_wait(hash, taker, wait),
+        match kind {
+            ChannelKind::Trunk { .. } => self.secret_waiver_or_wait(hash, taker, wait),
+            ChannelKind::HostPaidTrunk { .. } => {
+                self.secret_broad_waiver_or_wait(hash, taker, wait)
+            }
+            _ => self.secret_or_wait(hash, taker, wait),
         }
     }
 
@@ -143,13 +148,35 @@ impl<'a> Scripts<'a> {
             .into_script()
     }
 
-    /// The same, but the other side need not wait if the top item is `taker`'s signature. That key
-    /// is pushed once for both branches, so that the smallest lock still pays for its own spend.
+    /// The same, but the other side need not wait if the top item is `taker`'s waiver. That signs
+    /// only what follows the separator, so it is no signature for the preimage's branch.
     fn secret_waiver_or_wait(&self, hash: &[u8; 32], taker: Side, wait: Wait) -> ScriptBuf {
-        let key_below = Builder::from(Vec::with_capacity(128))
-            .push_slice(even_key(&self.keys[taker]))
-            .push_opcode(OP_SWAP);
-        let unless_waived = if_secret(key_below, hash)
+        let unless_waived = if_secret(self.key_below(taker), hash)
+            .push_opcode(OP_CHECKSIG)
+            .push_opcode(OP_ELSE)
+            .push_opcode(OP_ROT)
+            .push_slice(even_key(&self.keys[taker.other()]))
+            .push_opcode(OP_CHECKSIGVERIFY)
+            .push_opcode(OP_SWAP)
+            .push_opcode(OP_CODESEPARATOR)
+            .push_opcode(OP_CHECKSIG)
+            .push_opcode(OP_NOTIF);
+        wait_for(unless_waived, wait)
+            .push_opcode(OP_ENDIF)
+            .push_int(1)
+            .push_opcode(OP_ENDIF)
+            .into_script()
+    }
+
+    /// One push for both branches, so that the smallest lock still pays for its own spend.
+    fn key_below(&self, side: Side) -> Builder {
+        let builder = Builder::from(Vec::with_capacity(136));
+        builder.push_slice(even_key(&self.keys[side])).push_opcode(OP_SWAP)
+    }
+
+    /// An older trunk's lock, whose waiver signs the whole script.
+    fn secret_broad_waiver_or_wait(&self, hash: &[u8; 32], taker: Side, wait: Wait) -> ScriptBuf {
+        let unless_waived = if_secret(self.key_below(taker), hash)
             .push_opcode(OP_ELSE)
             .push_opcode(OP_SWAP)
             .push_opcode(OP_CHECKSIG)
@@ -161,6 +188,13 @@ impl<'a> Scripts<'a> {
             .push_opcode(OP_CHECKSIG)
             .into_script()
     }
+}
+
+/// The part of a trunk lock's script that its waiver signs.
+pub(crate) fn waiver_code(lock: &Script) -> &Script {
+    let separator = Instruction::Op(OP_CODESEPARATOR);
+    let found = lock.instruction_indices().flatten().find(|(_, it)| *it == separator);
+    found.map_or(lock, |(at, _)| &lock[at + 1..])
 }
 
 /// Opens a branch for a top item of 32 bytes, and takes that as the preimage of `hash`.

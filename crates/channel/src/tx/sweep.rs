@@ -11,7 +11,7 @@ use super::bidding::going_rate;
 use super::commitment::ANCHOR;
 use super::fees::{COIN_INPUT_VBYTES, FRAME_VBYTES, OUTPUT_VBYTES, WAIVER_FEE};
 use super::path::{Path, input, leaf_hash, output, transaction};
-use super::scripts::{Wait, anchor, even_key, pay_to};
+use super::scripts::{Wait, anchor, even_key, pay_to, waiver_code};
 use super::{ChainView, FeeCoin};
 
 const BARE_INPUT_VBYTES: u64 = 41;
@@ -57,10 +57,10 @@ impl Take {
         self.sign(self.payout_digest(payout), key)
     }
 
-    /// Lets a trunk lock's offerer spend it at once. The script takes the same signature beside the
-    /// preimage, from anybody, so it must fix the payout.
+    /// Lets a trunk lock's offerer spend it at once. An older trunk's script takes the same
+    /// signature beside the preimage, from anybody, so it must fix the payout.
     pub fn sign_waiver(&self, offerer: &VerifyKey, receiver: &SignKey) -> Signature {
-        self.presign(&self.waived_payout(offerer), receiver)
+        self.sign(self.waiver_digest(offerer), receiver)
     }
 
     /// The offerer's spend, unless `waiver` is wrong or was made for another commitment.
@@ -70,8 +70,7 @@ impl Take {
         offerer: &VerifyKey,
         receiver: &VerifyKey,
     ) -> Option<Self> {
-        let digest = self.payout_digest(&self.waived_payout(offerer));
-        self.verifies(digest, waiver, receiver).then(|| {
+        self.verifies(self.waiver_digest(offerer), waiver, receiver).then(|| {
             self.path.waiver = self.encode(waiver, Covers::OwnPayout);
             self
         })
@@ -79,6 +78,12 @@ impl Take {
 
     pub fn waived_payout(&self, offerer: &VerifyKey) -> TxOut {
         output(self.value.saturating_sub(WAIVER_FEE), pay_to(offerer))
+    }
+
+    fn waiver_digest(&self, offerer: &VerifyKey) -> [u8; 32] {
+        let mut signed = self.clone();
+        signed.path.script = waiver_code(&self.path.script).to_owned();
+        signed.payout_digest(&self.waived_payout(offerer))
     }
 
     fn payout_digest(&self, payout: &TxOut) -> [u8; 32] {

@@ -63,14 +63,38 @@ fn a_state_that_is_still_kept_is_punished_once_its_secret_is_known() {
 
 #[test]
 fn a_trunk_cheater_keeps_at_most_the_old_locks() {
-    for cheater in SIDES {
-        let (mut ledger, channel) = open(TRUNK);
+    // A victim cannot see whose the locks were, so it books the guest's 246 to the host.
+    for (kind, cheater, misbooked) in [
+        (HOST_PAID_TRUNK, Host, 0),
+        (HOST_PAID_TRUNK, Guest, 0),
+        (TRUNK, Host, -246),
+        (TRUNK, Guest, 246),
+    ] {
+        let (mut ledger, channel) = open(kind);
         let locks = vec![lock(1, 400_000, 30, Host), lock(2, 500_000, 30, Guest)];
         let state = channel.state(4_000_000, locks, vec![]);
         let thief = channel.node(cheater, &state).knowing([1, 2]).publishing();
         let [victim, thief] = finish(&mut ledger, [&channel.victim(cheater.other()), &thief]);
         assert!((890_000..=900_000).contains(&received(&thief)));
-        assert_eq!(won(&victim) + won(&thief), channel.terms.capacity);
+        let capacity = channel.terms.capacity.strict_add_signed(misbooked);
+        assert_eq!(won(&victim) + won(&thief), capacity);
+    }
+}
+
+/// R11. Both directions are full of locks of 1, and the cheater's balance is the least that it may be.
+#[test]
+fn a_trunk_cheater_costs_its_victim_no_more_than_the_balance_that_it_must_keep() {
+    let in_flight_cap = 2 * 100 * 247;
+    for cheater in SIDES {
+        let (mut ledger, channel) =
+            open(tallyfern_wire::channel::ChannelKind::Trunk { in_flight_cap });
+        let locks = (0..200).map(|it| lock(it, 1, 30, SIDES[it as usize % 2])).collect();
+        let least = in_flight_cap + 1;
+        let guest = if cheater == Guest { least } else { BALANCES - 200 - least };
+        let thief = channel.node(cheater, &channel.state(guest, locks, vec![]));
+        let thief = thief.knowing(0..200).publishing();
+        let [victim, _] = finish(&mut ledger, [&channel.victim(cheater.other()), &thief]);
+        assert!(received(&victim) > BALANCES - least + channel.reserve() - 1000);
     }
 }
 

@@ -110,11 +110,30 @@ fn a_pair_is_the_two_commitments_built_apart() {
 }
 
 #[test]
+fn each_side_of_a_trunk_pays_for_its_own_locks() {
+    let (ledger, channel) = open(TRUNK);
+    for (offerer, publisher) in SIDES.into_iter().flat_map(|it| [(it, it), (it, it.other())]) {
+        let locks = (0..2048).map(|it| lock(it, 1, 90, offerer)).collect();
+        let full = channel.state(4_000_000, locks, vec![]);
+        let empty = tallyfern_channel::State { locks: vec![], ..full.clone() };
+        let [full, empty] = [full, empty].map(|state| channel.commitment(&state, publisher));
+        let cost = |side: Side| {
+            let at = if side == publisher { 0 } else { 2 };
+            (empty.output[at].value - full.output[at].value).to_sat()
+        };
+        assert_eq!((cost(offerer), cost(offerer.other())), (2048 * 246, 0));
+        let paid_out: u64 = full.output.iter().map(|output| output.value.to_sat()).sum();
+        assert!(channel.terms.capacity - paid_out >= 2 * full.vsize() as u64);
+        assert_eq!(ledger.clone().submit(full), Ok(()));
+    }
+}
+
+#[test]
 fn the_reserve_pays_for_the_fullest_commitments_when_both_balances_are_zero() {
     let trunk_locks = (0..4096).map(|it| lock(it, 1, 90, SIDES[it as usize % 2])).collect();
     let claims = (0..4).map(|it| claim(it * 125..(it + 1) * 125, 1)).collect();
     let holds = (0..8192).map(|it| hold(it, 1)).collect();
-    for (kind, locks, claims) in [(TRUNK, trunk_locks, vec![]), (Phone, holds, claims)] {
+    for (kind, locks, claims) in [(HOST_PAID_TRUNK, trunk_locks, vec![]), (Phone, holds, claims)] {
         let (ledger, channel) = open(kind);
         let mut state = channel.state(0, locks, claims);
         state.locks[0].amount += std::mem::take(&mut state.balances.host);

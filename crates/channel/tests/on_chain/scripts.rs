@@ -172,7 +172,7 @@ fn every_path_of_a_phone_channel_has_its_guards() {
 
 #[test]
 fn every_path_of_a_trunk_has_its_guards() {
-    [TRUNK, OLD_TRUNK].into_iter().for_each(check_trunk_guards);
+    [TRUNK, HOST_PAID_TRUNK, OLD_TRUNK].into_iter().for_each(check_trunk_guards);
 }
 
 fn check_trunk_guards(kind: ChannelKind) {

@@ -1,14 +1,15 @@
 //! A published trunk lock goes back early with its receiver's signature, and with nothing less.
 
-use bitcoin::EcdsaSighashType::{NonePlusAnyoneCanPay, SinglePlusAnyoneCanPay};
+use bitcoin::EcdsaSighashType::{self, All, NonePlusAnyoneCanPay, SinglePlusAnyoneCanPay};
 use bitcoin::secp256k1::Parity;
+use bitcoin::secp256k1::ecdsa::Signature as Ecdsa;
 use bitcoin::sighash::SighashCache;
 use bitcoin::{Script, ScriptBuf, Transaction, Witness};
 use tallyfern_chain::{Ledger, Rejection};
 use tallyfern_channel::closing::{Fate, Waiver};
 use tallyfern_wire::channel::Side::{Guest, Host};
 use tallyfern_wire::channel::{ChannelKind, Side};
-use tallyfern_wire::crypto::{SECP, Signature};
+use tallyfern_wire::crypto::{SECP, SignKey, Signature};
 use tallyfern_wire::deadlines::trunk_timeout;
 use tallyfern_wire::{Amount, PaymentHash};
 
@@ -41,8 +42,9 @@ fn only_offer(node: &Node, ledger: &Ledger) -> Transaction {
 
 #[test]
 fn a_waived_lock_of_any_size_goes_back_at_once_and_its_neighbour_waits() {
-    for (publisher, amount) in SIDES.into_iter().flat_map(|it| [(it, 1), (it, 90_000)]) {
-        let (mut ledger, channel, mut host, guest) = waived(TRUNK, publisher, amount);
+    let cases = SIDES.into_iter().flat_map(|it| [(it, 1), (it, 90_000)]);
+    for (kind, (publisher, amount)) in cases.flat_map(|it| [(TRUNK, it), (HOST_PAID_TRUNK, it)]) {
+        let (mut ledger, channel, mut host, guest) = waived(kind, publisher, amount);
         host.fee_coin = fee_coin(&mut ledger);
         ledger.mine(1);
         let height = ledger.height() + 1;
@@ -105,8 +107,32 @@ fn a_lock_on_an_older_trunk_has_no_waiver() {
 }
 
 #[test]
-fn a_waiver_beside_the_preimage_pays_nobody_but_the_offerer() {
+fn a_waiver_is_no_signature_for_the_preimage() {
     let (ledger, _, host, _) = waived(TRUNK, Host, 90_000);
+    let mut tx = only_offer(&host, &ledger);
+    let [offerers, waiver, script] = tx.input[0].witness.to_vec().try_into().unwrap();
+    for signature in [offerers, waiver] {
+        tx.input[0].witness = Witness::from_slice(&[&signature[..], &preimage(0).0, &script]);
+        assert!(matches!(ledger.clone().force(tx.clone()), Err(Rejection::Script { .. })));
+    }
+}
+
+/// Its offerer could else copy it from the mempool, and have the lock back beside the payment.
+#[test]
+fn a_success_is_no_waiver() {
+    let (ledger, _, host, mut guest) = waived(TRUNK, Host, 90_000);
+    guest.waivers.clear();
+    let mut tx = only_offer(&guest.knowing([0]), &ledger);
+    let [receivers, _, script] = tx.input[0].witness.to_vec().try_into().unwrap();
+    let own = sign(&tx, Script::from_bytes(&script), All, &host.key);
+    let own = [&Ecdsa::from_compact(&own.0).unwrap().serialize_der()[..], &[All as u8]].concat();
+    tx.input[0].witness = Witness::from_slice(&[&own, &receivers, &script]);
+    assert!(matches!(ledger.clone().force(tx), Err(Rejection::Script { .. })));
+}
+
+#[test]
+fn a_waiver_beside_the_preimage_pays_nobody_but_the_offerer() {
+    let (ledger, _, host, _) = waived(HOST_PAID_TRUNK, Host, 90_000);
     let mut tx = only_offer(&host, &ledger);
     let [_, waiver, script] = tx.input[0].witness.to_vec().try_into().unwrap();
     tx.input[0].witness = Witness::from_slice(&[&waiver[..], &preimage(0).0, &script]);
@@ -119,19 +145,22 @@ fn a_waiver_beside_the_preimage_pays_nobody_but_the_offerer() {
     }
 }
 
+/// For the first input, which spends a lock of 90,000.
+fn sign(tx: &Transaction, code: &Script, flag: EcdsaSighashType, key: &SignKey) -> Signature {
+    let (secret, parity) = (key.keypair().secret_key(), key.keypair().x_only_public_key().1);
+    let secret = if parity == Parity::Even { secret } else { secret.negate() };
+    let value = bitcoin::Amount::from_sat(90_160);
+    let digest = SighashCache::new(tx).p2wsh_signature_hash(0, code, value, flag).unwrap();
+    Signature(SECP.sign_ecdsa(&digest.into(), &secret).serialize_compact())
+}
+
 #[test]
 fn a_waiver_that_leaves_the_outputs_open_is_never_broadcast() {
-    let (ledger, _, mut host, guest) = waived(TRUNK, Host, 90_000);
+    let (ledger, _, mut host, guest) = waived(HOST_PAID_TRUNK, Host, 90_000);
     let tx = only_offer(&host, &ledger);
-    let (script, value) = (Script::from_bytes(&tx.input[0].witness[2]), 90_160);
-    let (key, parity) =
-        (guest.key.keypair().secret_key(), guest.key.keypair().x_only_public_key().1);
-    let key = if parity == Parity::Even { key } else { key.negate() };
+    let script = Script::from_bytes(&tx.input[0].witness[2]);
     for (flag, offers) in [(SinglePlusAnyoneCanPay, 1), (NonePlusAnyoneCanPay, 0)] {
-        let value = bitcoin::Amount::from_sat(value);
-        let digest = SighashCache::new(&tx).p2wsh_signature_hash(0, script, value, flag).unwrap();
-        let signature = Signature(SECP.sign_ecdsa(&digest.into(), &key).serialize_compact());
-        host.waivers.insert(hash(0), Waiver::Got(signature));
+        host.waivers.insert(hash(0), Waiver::Got(sign(&tx, script, flag, &guest.key)));
         assert_eq!(host.resolve(&ledger).packages.len(), offers);
     }
 }

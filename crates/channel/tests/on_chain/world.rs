@@ -19,6 +19,7 @@ use tallyfern_wire::{Amount, Height, Preimage, RevocationSecret, StateNumber};
 pub const WINDOW: u16 = 20;
 pub const BALANCES: Amount = 10_000_000;
 pub const TRUNK: ChannelKind = ChannelKind::Trunk { in_flight_cap: 1_000_000 };
+pub const HOST_PAID_TRUNK: ChannelKind = ChannelKind::HostPaidTrunk { in_flight_cap: 1_000_000 };
 pub const OLD_TRUNK: ChannelKind = ChannelKind::UnwaivableTrunk { in_flight_cap: 1_000_000 };
 pub const SIDES: [Side; 2] = [Side::Host, Side::Guest];
 pub const CLAIM: RecordKind = RecordKind::Claim { deadline: 0 };

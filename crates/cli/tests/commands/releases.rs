@@ -41,8 +41,8 @@ fn early_releases() -> impl Iterator<Item = Network> {
     releases().filter(|network| network.is_early)
 }
 
-fn releases_before_waivers() -> impl Iterator<Item = Network> {
-    ["27862d2", "0.2.0", "0.3.0"].into_iter().map(release)
+fn releases_with_older_trunks() -> impl Iterator<Item = Network> {
+    ["27862d2", "0.2.0", "0.3.0", "0.5.0"].into_iter().map(release)
 }
 
 fn release(name: &str) -> Network {
@@ -254,8 +254,8 @@ fn a_payment_that_a_release_left_held_is_restored_and_its_repeat_is_refused() {
 }
 
 #[tokio::test]
-async fn a_trunk_whose_locks_cannot_be_waived_is_replaced_and_closed_as_friends() {
-    for network in releases_before_waivers() {
+async fn a_trunk_of_an_older_kind_is_replaced_and_closed_as_friends() {
+    for network in releases_with_older_trunks() {
         let shell = &network.shell;
         let _up = shell.up("");
         let deadline = shell.chain().tip().await.unwrap().height + 100;

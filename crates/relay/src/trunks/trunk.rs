@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
+use tallyfern_channel::tx::lock_cost;
 use tallyfern_channel::{Channel, Violation, require};
 use tallyfern_wire::channel::{Changes, Lock, Side};
 use tallyfern_wire::limits::{MAX_BATCH, MAX_TRUNK_LOCKS};
@@ -176,7 +177,7 @@ impl Trunk {
         self.propose_at_ms.filter(|_| self.in_use)
     }
 
-    /// The host pays for each lock of a published state. So of the guest's locks that no payee
+    /// An older trunk's host pays for each published lock. So of the guest's locks that no payee
     /// waits for, and that will only go back, an update takes a few and the rest wait.
     pub fn take_wishes(&mut self, is_awaited: impl Fn(&Lock) -> bool) -> Changes {
         let (mut changes, mut unawaited) = (Changes::default(), 0);
@@ -218,7 +219,13 @@ impl Trunk {
 
     /// Locks can stand for hours if their payees vanish, so a half-full trunk gets a neighbour.
     pub fn is_jammed(&self, channel: &Channel) -> bool {
-        self.offered.len() > MAX_TRUNK_LOCKS / 2 || self.offered_amount > in_flight_cap(channel) / 4
+        self.offered.len() > MAX_TRUNK_LOCKS / 2
+            || self.in_flight(channel) > in_flight_cap(channel) / 4
+    }
+
+    /// What counts against this relay's half of the cap.
+    fn in_flight(&self, channel: &Channel) -> Amount {
+        self.offered_amount + self.offered.len() as Amount * lock_cost(channel.terms().kind)
     }
 
     /// What `side` can still send, beyond the balance that R11 makes it keep.
@@ -228,8 +235,11 @@ impl Trunk {
     }
 
     pub fn has_room(&self, channel: &Channel, amount: Amount) -> bool {
-        let limit = Self::spare(channel, channel.side()).min(in_flight_cap(channel) / 2);
-        self.in_use && self.offered.len() < MAX_TRUNK_LOCKS && self.offered_amount + amount <= limit
+        let in_flight = self.in_flight(channel) + amount + lock_cost(channel.terms().kind);
+        self.in_use
+            && self.offered.len() < MAX_TRUNK_LOCKS
+            && self.offered_amount + amount <= Self::spare(channel, channel.side())
+            && in_flight <= in_flight_cap(channel) / 2
     }
 
     pub fn check(&self) -> Result<(), Broken> {

@@ -333,8 +333,10 @@ impl Env {
                 );
             }
             ChannelKind::Trunk { in_flight_cap }
+            | ChannelKind::HostPaidTrunk { in_flight_cap }
             | ChannelKind::UnwaivableTrunk { in_flight_cap } => {
-                let in_flight: u64 = live.state.locks.iter().map(|lock| lock.amount).sum();
+                let cost = tallyfern_channel::tx::lock_cost(channel.terms().kind);
+                let in_flight: u64 = live.state.locks.iter().map(|lock| lock.amount + cost).sum();
                 let lowest = live.state.balances[Side::Host].min(live.state.balances[Side::Guest]);
                 self.require(
                     me,

@@ -108,8 +108,9 @@ fn a_guest_cannot_run_its_balance_down_until_a_breach_would_cost_it_nothing() {
     let mut world = World::new(shape(2));
     let (tag, cap) = (trunk(&world, 1).terms().tag(), STAKE / 5);
     let repayment = Repayment { hash: OWN.hash(), amount: STAKE - cap, by: Side::Guest };
+    // With its cost on chain it is 1 over the guest's half of the cap.
     let too_large =
-        Lock { hash: OWN.hash(), amount: cap / 2 + 1, expiry: 100, offered_by: Side::Guest };
+        Lock { hash: OWN.hash(), amount: cap / 2 - 245, expiry: 100, offered_by: Side::Guest };
     for wish in [Wish::Repay(repayment), Wish::Add(too_large)] {
         assert!(say(&mut world.env, GUEST, HOST, &ToPeer::Wish(tag, wish)));
         world.run_for(1000);

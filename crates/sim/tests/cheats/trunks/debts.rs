@@ -145,6 +145,30 @@ fn open_trunks_of_one_unit() -> (usize, Amount, Amount) {
 }
 
 #[test]
+fn a_host_opens_no_trunk_of_an_older_kind() {
+    let in_flight_cap = 20_000_000;
+    for (kind, is_opened) in [
+        (ChannelKind::Trunk { in_flight_cap }, true),
+        (ChannelKind::HostPaidTrunk { in_flight_cap }, false),
+        (ChannelKind::UnwaivableTrunk { in_flight_cap }, false),
+    ] {
+        let mut world = World::new(shape(2));
+        world.run_to_height(world.height() + 10);
+        let (seed, balance) = (world.env.shape.seed_of(ACCOMPLICE), 2 * in_flight_cap);
+        let key = seed.coin_key();
+        let coin = world.env.chain.ledger.faucet(&[(key.public(), balance)]).unwrap()[0];
+        let keys = ChannelKeys::new(seed.derive("trunk", &[]));
+        let coins = vec![(coin.outpoint, balance, key.clone())];
+        let guest = Stake::new(keys, balance, coins, key.public()).contribution;
+        let request = Open::Request { kind, guest, host_balance: 1, splice_fee: None };
+        let heard = overhear::<ToPeer>(&mut world, (HOST, GUEST));
+        assert!(say(&mut world.env, GUEST, HOST, &ToPeer::Open(request.into())));
+        world.run_for(100);
+        assert_eq!(heard.borrow().iter().any(|it| matches!(it, ToPeer::Open(_))), is_opened);
+    }
+}
+
+#[test]
 fn a_guest_that_brings_one_unit_to_each_trunk_cannot_take_all_its_hosts_funds() {
     let (standing, before, left) = open_trunks_of_one_unit();
     assert!(left > before / 4, "{standing} trunks stand, and leave {left} of {before}");

@@ -97,17 +97,15 @@ fn a_waiver_does_not_let_whoever_knows_the_preimage_take_the_lock() {
     copy_a_waiver(true);
 }
 
-/// It gains nothing, as the lock still pays its relay.
 #[test]
-#[should_panic(expected = "it is delivered, and its payee is not paid")]
 fn a_payer_that_shows_its_own_preimage_cannot_have_an_unpaid_payment_called_delivered() {
-    let (mut world, lock, expiry) = recall_lock();
+    let (world, lock, expiry) = recall_lock();
     let (mut tx, preimage) =
         (in_mempool(&world, lock).unwrap(), payment_secret(&world, PAYER, 0).preimage());
     let [_, waiver, script] = tx.input[0].witness.to_vec().try_into().unwrap();
     tx.input[0].witness = Witness::from_slice(&[&waiver[..], &preimage.0, &script]);
     tx.output.push(TxOut { value: bitcoin::Amount::ZERO, script_pubkey: ScriptBuf::new_p2a() });
-    assert!(world.confirm_instead(tx));
+    assert!(world.ledger().clone().force(tx).is_err());
     assert_paid_if_delivered(world, expiry);
 }
 
@@ -200,7 +198,6 @@ fn a_guest_cannot_spend_its_hosts_reserve_on_made_up_locks() {
 }
 
 #[test]
-#[should_panic(expected = "locks with letters have cost the host")]
 fn a_guest_cannot_spend_its_hosts_reserve_on_locks_for_made_up_letters() {
     let lost = close_over_made_up_locks(400, true);
     assert!(lost < 50_000, "locks with letters have cost the host {lost}");
