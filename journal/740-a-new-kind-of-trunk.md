@@ -7,6 +7,7 @@ added its preimage, and had a payment called delivered that its payee never got.
 
 **Fix.** A new last `ChannelKind`. The waiver is checked behind an `OP_CODESEPARATOR`, so it signs only the script's tail. Each side's balance pays
 246 for each of its published locks, and the host's reserve falls from 1,020,040 to 12,424. Older trunks are replaced as before, and none is opened.
+The freed funds also get `ten_merchants_that_each_need_room` paid in time.
 
 **What the sketch missed.** Charging the offerer is not enough. A guest could keep a revoked state with 2,048 locks, pay its balance down to the cap,
 and publish: its vault would be 503,808 short. So a lock's cost counts against the cap (R11).

@@ -355,9 +355,7 @@ fn merchants_that_need_more_room_together_than_a_quarter_of_the_funds_are_paid_i
     assert_paid_in_time(&mut world_of_merchants(20), PAYER, &merchants, 10);
 }
 
-/// They take 40 s.
 #[test]
-#[should_panic(expected = "not all are paid in 30 s")]
 fn ten_merchants_that_each_need_room_for_the_largest_payment_are_paid_in_time() {
     let merchants = Vec::from_iter((1..20).step_by(2));
     assert_paid_in_time(&mut world_of_merchants(20), PAYER, &merchants, 1);
