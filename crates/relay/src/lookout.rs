@@ -28,6 +28,9 @@ const CHAIN_PAUSE_MS: u64 = 30_000;
 /// Between those for one peer or group. It doubles each time.
 const FIRST_PAUSE_MS: u64 = 10 * 60_000;
 const MAX_PAUSE_MS: u64 = 24 * 60 * 60_000;
+/// A leader that was elected, which is no liar's doing, need not wait for its pause. But on slow disks
+/// a hand-over can end in an election, so this has a limit too.
+const MAX_EARLY: u8 = 3;
 
 /// What a leader must reach, the most vital first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,20 +76,14 @@ pub enum Errand {
 #[derive(Serialize, Deserialize)]
 enum Note {
     Ask {
-        question: Question,
+        term: u64,
         wanted: Needs,
     },
     /// All that the follower lacks, unless it lacks all that was wanted.
     Answer {
-        question: Question,
+        term: u64,
         lacks: Option<Needs>,
     },
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Question {
-    term: u64,
-    asked_ms: u64,
 }
 
 /// One for each replica's process, in either role.
@@ -96,23 +93,26 @@ pub struct Lookout {
     others: Vec<usize>,
     lead: Option<Lead>,
     round: Option<Round>,
+    /// The last term in which it has told a leader that it could help.
+    offered_in: Option<u64>,
     pauses: BTreeMap<Need, Pause>,
 }
 
 #[derive(Default)]
 struct Lead {
     term: u64,
+    was_handed_over: bool,
     /// Each with when it was first seen.
     lacks: BTreeMap<Need, u64>,
     asks_at_ms: u64,
     /// Since when a follower has been the better leader, and has had this.
-    hopes: BTreeMap<(usize, Need), u64>,
+    hopes: BTreeMap<(Need, usize), u64>,
 }
 
 /// A follower's probes for one question: first what is wanted, and then, if that is of use, the rest.
 struct Round {
     asker: usize,
-    question: Question,
+    term: u64,
     wanted: Needs,
     /// `None` while it is awaited.
     reached: BTreeMap<Target, Option<bool>>,
@@ -124,6 +124,8 @@ struct Pause {
     term: u64,
     until_ms: u64,
     length_ms: u64,
+    /// How many hand-overs in a row have cut a pause short.
+    early: u8,
 }
 
 impl Lookout {
@@ -134,6 +136,7 @@ impl Lookout {
             others: (0..replicas).filter(|&other| other != index).collect(),
             lead: None,
             round: None,
+            offered_in: None,
             pauses: BTreeMap::new(),
         }
     }
@@ -143,28 +146,37 @@ impl Lookout {
         let last = self.lead.take();
         let Some((term, lacks)) = leading else { return Vec::new() };
         let last = last.filter(|it| it.term == term);
-        let lead = self.lead.insert(last.unwrap_or(Lead { term, ..Lead::default() }));
+        let was_handed_over = self.offered_in.is_some_and(|it| it + 1 == term);
+        let lead =
+            self.lead.insert(last.unwrap_or(Lead { term, was_handed_over, ..Lead::default() }));
         let since = |need| (need, lead.lacks.get(&need).copied().unwrap_or(now_ms));
         lead.lacks = lacks.iter().copied().map(since).collect();
-        lead.hopes.retain(|(_, need), _| lacks.contains(need));
+        lead.hopes.retain(|(need, _), _| lacks.contains(need));
         let wanted = lead.wanted(&self.pauses, now_ms);
         if wanted.is_empty() || now_ms < lead.asks_at_ms {
             return Vec::new();
         }
         lead.asks_at_ms = now_ms + ASK_EVERY_MS;
-        let ask = Note::Ask { question: Question { term, asked_ms: now_ms }, wanted };
+        if let Some((need, heir)) = lead.take_heir(now_ms) {
+            let pause = Pause::after(self.pauses.get(&need).copied(), need, term, now_ms);
+            self.pauses.insert(need, pause);
+            tracing::warn!("this leader does not reach {need}, and hands over to replica {heir}");
+            return vec![Errand::HandOver { term, heir }];
+        }
+        let ask = Note::Ask { term, wanted };
         self.others.iter().map(|&replica| ask.to(replica)).collect()
     }
 
     pub fn hear(&mut self, now_ms: u64, replica: usize, note: &[u8]) -> Vec<Errand> {
         match codec::decode(note) {
-            Ok(Note::Ask { question, wanted }) if self.round.is_none() => {
+            Ok(Note::Ask { term, wanted }) if self.round.is_none() => {
                 let reached = BTreeMap::new();
-                self.round = Some(Round { asker: replica, question, wanted, reached });
+                self.round = Some(Round { asker: replica, term, wanted, reached });
                 self.go_on()
             }
-            Ok(Note::Answer { question, lacks }) => {
-                Vec::from_iter(self.weigh(now_ms, replica, question, lacks))
+            Ok(Note::Answer { term, lacks }) => {
+                self.weigh(now_ms, replica, term, lacks);
+                Vec::new()
             }
             Ok(Note::Ask { .. }) | Err(_) => Vec::new(),
         }
@@ -188,8 +200,9 @@ impl Lookout {
             .filter(|target| !round.reached.contains_key(target))
             .collect();
         if untried.is_empty() {
+            self.offered_in = self.offered_in.max(is_of_use.then_some(round.term));
             let lacks = is_of_use.then_some(lacks);
-            return vec![Note::Answer { question: round.question, lacks }.to(round.asker)];
+            return vec![Note::Answer { term: round.term, lacks }.to(round.asker)];
         }
         round.reached.extend(untried.iter().map(|&target| (target, None)));
         self.round = Some(round);
@@ -212,35 +225,34 @@ impl Lookout {
         Errand::Dial { node, addresses, peer_key, hello }
     }
 
-    fn weigh(
-        &mut self,
-        now_ms: u64,
-        heir: usize,
-        Question { term, asked_ms }: Question,
-        lacks: Option<Needs>,
-    ) -> Option<Errand> {
-        let lead = self.lead.as_mut().filter(|it| it.term == term)?;
+    fn weigh(&mut self, now_ms: u64, follower: usize, term: u64, lacks: Option<Needs>) {
+        let Some(lead) = self.lead.as_mut().filter(|it| it.term == term) else { return };
         // Only a strict gain, so that no lasting fault sends the lead round in a circle.
         let lacks = lacks.filter(|theirs| harm(theirs.iter()) < harm(lead.lacks.keys()));
         let gains = lacks.map_or_else(Needs::new, |it| &lead.wanted(&self.pauses, now_ms) - &it);
-        lead.hopes.retain(|(replica, need), _| *replica != heir || gains.contains(need));
-        let need = gains.into_iter().find(|&need| {
-            *lead.hopes.entry((heir, need)).or_insert(now_ms) + CONFIRM_MS <= asked_ms
-        })?;
-        // If this one fails to take over, the other is next.
-        lead.hopes.retain(|(replica, _), _| *replica != heir);
-        let pause = Pause::after(self.pauses.get(&need).copied(), need, term, now_ms);
-        self.pauses.insert(need, pause);
-        tracing::warn!("this leader does not reach {need}, and hands over to replica {heir}");
-        Some(Errand::HandOver { term, heir })
+        lead.hopes.retain(|(need, replica), _| *replica != follower || gains.contains(need));
+        for need in gains {
+            lead.hopes.entry((need, follower)).or_insert(now_ms);
+        }
     }
 }
 
 impl Lead {
     fn wanted(&self, pauses: &BTreeMap<Need, Pause>, now_ms: u64) -> Needs {
-        let is_over = |pause: &Pause| pause.term == self.term || pause.until_ms <= now_ms;
+        let may_go_early = |it: &Pause| !self.was_handed_over && it.early < MAX_EARLY;
+        let is_over =
+            |it: &Pause| may_go_early(it) || it.term == self.term || it.until_ms <= now_ms;
         let lasting = self.lacks.iter().filter(|(_, since_ms)| *since_ms + ASK_AFTER_MS <= now_ms);
         lasting.map(|(need, _)| *need).filter(|need| pauses.get(need).is_none_or(is_over)).collect()
+    }
+
+    /// The oldest hope for the most vital need. If that follower fails to take over, the other is next.
+    fn take_heir(&mut self, now_ms: u64) -> Option<(Need, usize)> {
+        let confirmed = self.hopes.iter().filter(|(_, since_ms)| *since_ms + CONFIRM_MS <= now_ms);
+        let (&(need, heir), _) =
+            confirmed.min_by_key(|((need, _), since_ms)| (*need, **since_ms))?;
+        self.hopes.retain(|(_, replica), _| *replica != heir);
+        Some((need, heir))
     }
 }
 
@@ -252,7 +264,9 @@ impl Pause {
             Some(last) => MAX_PAUSE_MS.min(2 * last.length_ms),
             None => FIRST_PAUSE_MS,
         };
-        Self { term, until_ms: now_ms + length_ms, length_ms }
+        let cut_short = last.filter(|it| now_ms < it.until_ms);
+        let early = cut_short.map_or(0, |it| it.early + u8::from(it.term != term));
+        Self { term, until_ms: now_ms + length_ms, length_ms, early }
     }
 }
 

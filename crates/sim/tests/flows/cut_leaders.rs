@@ -17,7 +17,12 @@ fn replicas(relay: u16) -> Vec<Party> {
 
 /// The leaders that `relay` has in that time, after its present one.
 fn new_leaders(world: &mut World, relay: u16, ms: u64) -> Vec<Party> {
-    let mut leaders = vec![world.leader(relay).unwrap()];
+    let present = world.leader(relay).unwrap();
+    new_leaders_after(world, relay, present, ms)
+}
+
+fn new_leaders_after(world: &mut World, relay: u16, last: Party, ms: u64) -> Vec<Party> {
+    let mut leaders = vec![last];
     for _ in 0..ms / 100 {
         world.run_for(100);
         leaders.extend(world.leader(relay));
@@ -136,4 +141,39 @@ fn replicas_that_are_far_apart_elect_a_leader_and_keep_it() {
         assert!(world.run_until(20_000, |it| it.leader(0).is_some()), "{delay_ms} ms");
         assert_eq!(new_leaders(&mut world, 0, 30_000), [], "{delay_ms} ms");
     }
+}
+
+/// Each cut is real, but a liar could stage the same.
+#[test]
+#[should_panic(expected = "the leader stays")]
+fn a_second_loss_within_the_pause_is_handed_over_too() {
+    let mut world = world();
+    for _ in 0..4 {
+        world.partition(&[&[world.leader(0).unwrap()], &replicas(1)]);
+        assert_eq!(new_leaders(&mut world, 0, 25_000).len(), 1, "the leader stays");
+        world.heal();
+        world.run_for(10_000);
+    }
+}
+
+#[test]
+fn a_replica_that_is_elected_again_in_a_lasting_cut_hands_over_again() {
+    let mut world = world();
+    let first = world.leader(0).unwrap();
+    world.partition(&[&[first], &replicas(1)]);
+    let heir = new_leaders(&mut world, 0, 20_000)[0];
+    world.kill(heir, Death::Crash);
+    let leaders = new_leaders_after(&mut world, 0, heir, 20_000);
+    assert!(leaders.len() == 2 && leaders[0] == first, "{leaders:?}");
+}
+
+/// Each of a follower's two rounds of dials then has one that times out.
+#[test]
+fn silent_servers_do_not_make_a_hand_over_late() {
+    let mut world = World::new(Shape { replicas: 3, relays: 3, ..Shape::default() });
+    let silent = [replicas(2), vec![TOWERS[0]]].concat();
+    silent.into_iter().for_each(|it| world.set_paused(it, true));
+    world.run_for(20_000);
+    world.partition(&[&[world.leader(0).unwrap()], &replicas(1)]);
+    assert_eq!(new_leaders(&mut world, 0, 18_000).len(), 1);
 }
