@@ -28,7 +28,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K21, relay-2 9 | Partly | 458, 459, 464, 581 | `amends_that_are_offered_again`, `back_after_over_100_blocks` |
 | K4 | Partly | 427 | `the_state_before_a_delivered_hold` |
 | relay-2 5, in data of 0.4.0 | Partly | 471, 611 | `a_secret_of_an_older_relays_void` |
-| outages 3 | Open | | `a_leader_that_alone_loses` |
+| outages 3 | Partly: a second loss within the pause | 780 | `a_second_loss_within_the_pause` |
 | K11 | Open | | `two_sound_replicas_serve` |
 | K10, towers 8 | Partly | 492 | `many_tickets_cannot_fill` |
 | chain 6, 7 | Partly | 520, 528 | `many_large_spends`, `a_phone_learns_of_a_spend` |
@@ -59,7 +59,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | wallet-2 6, wallet-1 8 | Partly | 422, 425, 563 | `old_payments_that_a_backup_lists` |
 | K22 | Partly: a phone that never wakes | 630 | None |
 | Two of the manual's false statements, as bugs | Open | 650 | `a_renamed_wallet`, `a_restore_that_its_relay_has_not_answered` |
-| outages 4 | Open | 650 | `relays_that_are_600_ms`, `replicas_that_are_700_ms`, `a_restored_payers_close_ends`, `a_restore_while_the_relay_is_out`, `a_long_delay_excuses`, `a_close_with_thousands_of_tiny` |
+| outages 4 | Partly | 650, 781 | `a_restored_payers_close_ends`, `a_restore_while_the_relay_is_out`, `a_long_delay_excuses`, `a_close_with_thousands_of_tiny` |
 | dashboard 2, and its smaller faults | Partly; open | 538 | `an_amount_that_rounds_up` |
 
 Every other id below is fixed. K37 to K41 are no bugs.
