@@ -8,6 +8,7 @@ mod history;
 mod logs;
 mod nodes;
 pub mod random;
+pub mod rogue;
 mod shape;
 mod store;
 mod world;

@@ -1,5 +1,6 @@
 //! The quick set of random runs, and that the simulator itself can be trusted.
 
+use tallyfern_sim::rogue::{self, Role};
 use tallyfern_sim::{Action, Party, Shape, World, random};
 use tallyfern_wallet::Expiry;
 
@@ -53,4 +54,11 @@ fn junk_between_any_two_honest_parties_is_noticed() {
 #[test]
 fn seeds_with_slow_links_keep_every_promise() {
     pass(1_000_000_000_000..1_000_000_000_010);
+}
+
+#[test]
+fn a_relay_that_signs_whatever_it_likes_robs_no_phone() {
+    for seed in 0..6 {
+        assert_eq!(rogue::run(Role::Relay, seed, false).findings, [], "seed {seed}");
+    }
 }

@@ -1,6 +1,7 @@
 //! Dishonest parties, made of taps and actors around the real ones, which have no switches.
 
 mod forger;
+mod mirrors;
 mod thief;
 mod towers;
 mod tricks;
@@ -12,6 +13,7 @@ use tallyfern_wire::codec;
 use tallyfern_wire::phone::{Hello, Offer, ToRelay};
 
 pub use forger::Forger;
+pub use mirrors::mirror_with;
 pub use thief::{Job, Miner, Thief};
 pub use towers::TowerLie;
 pub use tricks::Trick;

@@ -27,6 +27,7 @@ pub struct Job {
     live: Vec<LiveState>,
     /// `None` leaves the close to the other side.
     publish_at: Option<Height>,
+    punishes: bool,
     preimages: BTreeMap<PaymentHash, Preimage>,
     spends: BTreeMap<OutPoint, Spend>,
 }
@@ -36,7 +37,12 @@ impl Job {
     pub fn new(channel: &Channel) -> Self {
         let (channel, live) = (channel.clone(), channel.live_states().cloned().collect());
         let (preimages, spends) = Default::default();
-        Self { channel, live, publish_at: Some(0), preimages, spends }
+        Self { channel, live, publish_at: Some(0), punishes: false, preimages, spends }
+    }
+
+    /// Follows a close by either side with one of `live`, and punishes a revoked one.
+    pub(crate) fn following(channel: &Channel, live: Vec<LiveState>) -> Self {
+        Self { live, publish_at: None, punishes: true, ..Self::new(channel) }
     }
 
     /// Publishes the last complete state, even if a later one is signed.
@@ -58,8 +64,18 @@ impl Job {
         self.resolve(ledger).packages.remove(0).remove(0)
     }
 
+    /// Offers all that it can take now. Losing a race is the expected outcome.
+    pub(crate) fn take(&mut self, ledger: &mut Ledger, miner: Miner) {
+        for tx in self.resolve(ledger).packages.into_iter().flatten() {
+            match miner {
+                Miner::Neutral => drop(ledger.submit(tx)),
+                Miner::Bribed => drop(ledger.force(tx)),
+            }
+        }
+    }
+
     fn resolve(&mut self, ledger: &Ledger) -> Resolution {
-        let Self { channel, live, publish_at, preimages, spends } = self;
+        let Self { channel, live, publish_at, punishes, preimages, spends } = self;
         // An honest host leaves a claim lock to the payee once it has the preimages.
         let is_own_claim = |hash: &PaymentHash| {
             let mut claimed = live.iter().flat_map(|live| live.state.claimed_hashes());
@@ -72,7 +88,7 @@ impl Job {
             live,
             publish: publish_at.is_some_and(|height| height <= ledger.height()),
             may_be_behind: false,
-            their_secret: &|_| None,
+            their_secret: &|state| channel.their_secret(state).filter(|_| *punishes),
             preimage: &|hash| preimages.get(hash).copied().filter(|_| !is_own_claim(hash)),
             hold: &|_| HoldChoice::Take,
         };
@@ -107,16 +123,7 @@ impl Actor for Thief {
             _ => return,
         }
         self.acted_at = Some(tip);
-        let ledger = &mut env.chain.ledger;
-        for job in &mut self.jobs {
-            // Losing a race is the expected outcome.
-            for tx in job.resolve(ledger).packages.into_iter().flatten() {
-                match self.miner {
-                    Miner::Neutral => drop(ledger.submit(tx)),
-                    Miner::Bribed => drop(ledger.force(tx)),
-                }
-            }
-        }
+        self.jobs.iter_mut().for_each(|job| job.take(&mut env.chain.ledger, self.miner));
     }
 }
 

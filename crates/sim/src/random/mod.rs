@@ -32,7 +32,11 @@ pub struct Report {
 
 /// A panic, in the product or here, is a finding.
 pub fn run(seed: u64, trace: bool) -> Report {
-    catch_unwind(AssertUnwindSafe(|| Run::new(seed, trace).play())).unwrap_or_else(|panic| {
+    or_panic(|| Run::new(seed, trace).play())
+}
+
+pub(crate) fn or_panic(play: impl FnOnce() -> Report) -> Report {
+    catch_unwind(AssertUnwindSafe(play)).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let detail = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("?").to_owned();
         Report { findings: vec![Finding { check: "panic", detail }], ..Report::default() }

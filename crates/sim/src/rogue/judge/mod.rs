@@ -1,0 +1,252 @@
+//! Decides a run from the chain and from what wallets have shown. No check stands down for a cheat.
+
+mod blocks;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use tallyfern_channel::Channel;
+use tallyfern_channel::tx::reserve;
+use tallyfern_wallet::{Direction, Event, Payment};
+use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::channel::{Open, Side};
+use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::{Amount, PaymentHash};
+
+use self::blocks::Blocks;
+use super::Counts;
+use super::users::is_delivered;
+use crate::{Action, Finding, Party, World};
+
+/// What the chain may cost a relay for one channel, from its funding to its last sweep.
+const RELAYS_COST_OF_A_CHANNEL: Amount = 3000;
+
+pub(super) struct Judge {
+    /// Those that each phone has named for its channels. A lost phone may have stored none of them.
+    keys: Rc<RefCell<BTreeSet<(usize, VerifyKey)>>>,
+    /// What each honest relay was worth at the start.
+    relays: BTreeMap<u16, Amount>,
+}
+
+/// One order, over all copies of its payer's wallet.
+struct Payout {
+    from: usize,
+    to: usize,
+    hash: PaymentHash,
+    amount: Amount,
+    cost: Amount,
+    /// It was shown as delivered, or its hold was taken on chain.
+    is_paid: bool,
+    /// It was shown as refunded or rejected.
+    is_undone: bool,
+}
+
+type Findings = Vec<Finding>;
+
+fn unless(findings: &mut Findings, holds: bool, check: &'static str, detail: impl Fn() -> String) {
+    findings.extend((!holds).then(|| Finding { check, detail: detail() }));
+}
+
+impl Judge {
+    /// Before anybody has paid.
+    pub fn seat(world: &mut World) -> Self {
+        let keys = Rc::<RefCell<BTreeSet<_>>>::default();
+        let named = keys.clone();
+        world.tap(move |frame, _| {
+            if let (Party::Phone(phone), Party::Replica(..)) = (frame.from, frame.to) {
+                for message in frame.messages() {
+                    if let ToRelay::Request { request, .. } = message
+                        && let Open::Request { guest, .. } = *request
+                    {
+                        named
+                            .borrow_mut()
+                            .extend([guest.channel_key, guest.change_key].map(|it| (phone, it)));
+                    }
+                }
+            }
+            Action::Pass
+        });
+        let is_honest = |&it: &u16| !world.env.history.cheats.contains(&Party::Replica(it, 0));
+        let relays = (0..world.env.shape.relays).filter(is_honest);
+        Self { keys, relays: relays.map(|relay| (relay, relays_worth(world, relay))).collect() }
+    }
+
+    pub fn decide(&self, world: &World, probes: &[(usize, Option<u64>)]) -> Findings {
+        let (mut findings, blocks) = (world.env.history.findings.clone(), Blocks::read(world));
+        let payouts = payouts(world, &blocks);
+        for phone in world.honest_phones() {
+            self.judge_money(world, &blocks, &payouts, phone, &mut findings);
+            judge_words(world, &payouts, phone, &mut findings);
+        }
+        for (&relay, &before) in &self.relays {
+            let channels = world.env.relay_stores[usize::from(relay)].channels().count() as Amount;
+            let worth = relays_worth(world, relay);
+            let holds = worth + channels * RELAYS_COST_OF_A_CHANNEL >= before;
+            unless(&mut findings, holds, "relay loses", || {
+                format!("relay-{relay} had {before}, and has {worth} after {channels} channels")
+            });
+        }
+        for &(phone, probe) in probes {
+            let is_served = probe.is_some_and(|id| is_delivered(world, phone, id));
+            unless(&mut findings, is_served, "not served", || {
+                format!("phone-{phone} cannot pay, with order {probe:?}")
+            });
+        }
+        findings
+    }
+
+    fn judge_money(
+        &self,
+        world: &World,
+        blocks: &Blocks,
+        payouts: &[Payout],
+        phone: usize,
+        findings: &mut Findings,
+    ) {
+        let mut credits = BTreeMap::<_, Amount>::new();
+        let paid = payouts.iter().filter(|it| it.to == phone && it.is_paid);
+        for (hash, amount) in paid.map(|it| (it.hash, it.amount)).chain(received(world, phone)) {
+            credits.entry(hash).and_modify(|it| *it = amount.max(*it)).or_insert(amount);
+        }
+        let debits = payouts.iter().filter(|it| it.from == phone && it.is_paid && !it.is_undone);
+        let deposits = world.env.history.deposits.get(&phone).unwrap_or(&0);
+        let due = (world.env.shape.phone_balance + deposits + credits.values().sum::<Amount>())
+            .saturating_sub(debits.map(|it| it.cost).sum());
+
+        let seed = world.env.shape.seed_of(Party::Phone(phone));
+        let named = self.keys.borrow();
+        let named = named.iter().filter(|it| it.0 == phone).map(|it| it.1);
+        let stored = world.channels_of(phone).map(|it| it.terms().keys.guest);
+        let keys: BTreeSet<_> = named.chain(stored).chain([seed.coin_key().public()]).collect();
+        let coins = keys.iter().flat_map(|key| world.ledger().coins(key));
+        let coins: Amount = coins.map(|coin| coin.amount).sum();
+        // Only a channel with an honest relay is as good as coins.
+        let hosts = self.relays.keys().map(|&it| &world.env.relay_stores[usize::from(it)]);
+        let hosted = hosts.flat_map(|store| store.kept_channels());
+        let open =
+            hosted.filter(|it| it.is_with(seed.link_key().public()) && is_open(world, &it.channel));
+        let in_channel: Amount = open.map(|it| it.channel.state().balances.guest).sum();
+        let (worth, fees) = (coins + in_channel, blocks.fees_of(phone, &keys));
+
+        let (wallet, balance) = (world.wallet(phone), world.wallet(phone).balance());
+        let describe = || {
+            format!(
+                "phone-{phone} is due {due}. It has {coins} in coins and {in_channel} in a channel, may have paid {fees} in fees, and shows {balance:?}"
+            )
+        };
+        unless(findings, worth + fees >= due, "phone loses", describe);
+        unless(findings, balance.channel + balance.on_chain <= worth, "false balance", describe);
+        let in_reach = balance.spendable + balance.on_chain;
+        let is_free = in_reach + fees >= due.min(worth) && wallet.read_only().is_none();
+        unless(findings, is_free, "frozen", describe);
+    }
+
+    /// What honest phones have been through, to show what the seeds reach.
+    pub fn counts(&self, world: &World) -> Counts {
+        let mut counts = Counts::new();
+        for event in &world.env.history.events {
+            let what = match event.what {
+                Event::Delivered { .. } => "payments delivered",
+                Event::Refunded { .. } => "payments refunded",
+                Event::Received { .. } => "payments received",
+                Event::Lapsed { .. } => "claims that lapsed",
+                Event::Opened => "channels opened",
+                Event::Spliced { .. } => "splices",
+                Event::Restored { .. } => "restores",
+                _ => continue,
+            };
+            *counts.entry(what).or_default() += 1;
+        }
+        counts
+    }
+}
+
+/// No two things that a phone has shown contradict each other, or the chain.
+fn judge_words(world: &World, payouts: &[Payout], phone: usize, findings: &mut Findings) {
+    let mut outcomes = BTreeMap::new();
+    for event in world.events(phone) {
+        let (id, is_paid) = match *event {
+            Event::Delivered { id, .. } => (id, true),
+            Event::Refunded { id, .. } | Event::Rejected { id, .. } => (id, false),
+            // Both can be true, if a relay pays the payee and returns the hold. The money tells.
+            Event::Restored { .. } => {
+                outcomes.clear();
+                continue;
+            }
+            _ => continue,
+        };
+        unless(
+            findings,
+            *outcomes.entry(id).or_insert(is_paid) == is_paid,
+            "false outcome",
+            || format!("phone-{phone} has shown two outcomes of order {id}"),
+        );
+    }
+    for (hash, amount) in received(world, phone) {
+        let is_as_paid = payouts.iter().all(|it| it.hash != hash || it.amount == amount);
+        unless(findings, is_as_paid, "false outcome", || {
+            format!("phone-{phone} has shown {hash:?} as {amount}, which nobody sent")
+        });
+    }
+    let lines = world.env.phone_stores[phone].payments.values().filter_map(Payment::received_hash);
+    let lines: Vec<_> = lines.collect();
+    unless(findings, BTreeSet::from_iter(&lines).len() == lines.len(), "false outcome", || {
+        format!("phone-{phone} has received a payment twice")
+    });
+}
+
+fn received(world: &World, phone: usize) -> impl Iterator<Item = (PaymentHash, Amount)> {
+    world.events(phone).filter_map(|event| match event {
+        Event::Received { hash, amount, .. } => Some((*hash, *amount)),
+        _ => None,
+    })
+}
+
+fn payouts(world: &World, blocks: &Blocks) -> Vec<Payout> {
+    let history = &world.env.history;
+    let payout = |(&id, order): (&u64, &crate::history::Order)| {
+        let lost = history.lost_payments.get(&order.from).into_iter().flatten();
+        let mut stored = lost.chain(world.env.phone_stores[order.from].payments.values());
+        let sent = stored.find_map(|payment| match &payment.direction {
+            Direction::Outgoing(sent) if sent.id == id => Some(sent),
+            _ => None,
+        })?;
+        let undoes = |event: &Event| matches!(event, Event::Refunded { id: it, .. } | Event::Rejected { id: it, .. } if *it == id);
+        let (from, hash) = (order.from, sent.face.hash);
+        Some(Payout {
+            from,
+            to: order.to,
+            hash,
+            amount: order.amount,
+            cost: order.amount + sent.fee,
+            is_paid: is_delivered(world, from, id) || blocks.shows_preimage(from, hash),
+            is_undone: world.events(from).any(undoes),
+        })
+    };
+    history.orders.iter().filter_map(payout).collect()
+}
+
+fn is_open(world: &World, channel: &Channel) -> bool {
+    matches!(world.ledger().output(channel.terms().funding), OutputStatus::Unspent { .. })
+}
+
+/// Its coins, and what it would get by publishing each open channel. Locks count for nothing.
+fn relays_worth(world: &World, relay: u16) -> Amount {
+    let store = &world.env.relay_stores[usize::from(relay)];
+    let key = world.env.shape.seed_of(Party::Replica(relay, 0)).coin_key().public();
+    let at_key = world.ledger().coins(&key).into_iter().map(|coin| coin.outpoint);
+    let coins: BTreeSet<_> = store.coins().chain(at_key).collect();
+    let coins = coins.into_iter().map(|coin| match world.ledger().output(coin) {
+        OutputStatus::Unspent { amount, .. } => amount,
+        _ => 0,
+    });
+    let open = store.kept_channels().map(|it| it.channel).filter(|it| is_open(world, it));
+    let shares = open.map(|channel| {
+        let own_reserve =
+            if channel.side() == Side::Host { reserve(channel.terms().kind) } else { 0 };
+        channel.state().balances[channel.side()] + own_reserve
+    });
+    coins.chain(shares).sum()
+}

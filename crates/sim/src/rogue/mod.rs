@@ -1,0 +1,93 @@
+//! Random runs with a cheat that signs, and a judge that excuses nothing.
+
+mod judge;
+mod relay;
+mod users;
+
+use std::collections::BTreeMap;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tallyfern_wire::Height;
+
+use self::judge::Judge;
+use self::users::Users;
+use crate::random::{self, Report};
+use crate::{Shape, World};
+
+/// Users and the cheat get a turn this often.
+const TURN_MS: u64 = 250;
+/// Long enough for a claim window that does not count as short.
+const PENALTY_WINDOW: u16 = 32;
+/// The longest life of a payment.
+const LIFETIME_BLOCKS: Height = 150;
+
+/// Who cheats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Role {
+    Relay,
+}
+
+type Counts = BTreeMap<&'static str, u64>;
+
+/// A dishonest party. Its constructor builds the world, and distrusts the party.
+trait Cheat {
+    /// For moves that need the whole world. The others belong in an `Actor`.
+    fn turn(&mut self, _world: &mut World) {}
+
+    /// Payments have stopped. It ends its channels, or leaves that to others, and takes all it can.
+    fn cash_out(&mut self, world: &mut World);
+
+    /// Every deadline has passed. It gives up what nobody can force from it, such as a true backup.
+    fn relent(&mut self, _world: &mut World) {}
+
+    /// How often it has made each move.
+    fn counts(&self) -> Counts;
+}
+
+/// A panic, in the product or here, is a finding.
+pub fn run(role: Role, seed: u64, trace: bool) -> Report {
+    random::or_panic(|| play(role, seed, trace))
+}
+
+fn play(role: Role, seed: u64, trace: bool) -> Report {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let shape = Shape {
+        seed,
+        trace,
+        phones: rng.random_range(2..=3),
+        penalty_window: PENALTY_WINDOW,
+        phone_rtt_ms: [40, 100, 300][rng.random_range(0..3)],
+        ..Shape::default()
+    };
+    let (mut world, mut cheat): (World, Box<dyn Cheat>) = match role {
+        Role::Relay => relay::enter(shape, &mut rng),
+    };
+    let forgets = rng.random_ratio(1, 4);
+    if forgets {
+        world.env.chain.ledger.forget_replaced();
+    }
+    let judge = Judge::seat(&mut world);
+    let busy_blocks = rng.random_range(20..100);
+    let mut users = Users::new(&mut world, rng);
+    let mut live = |world: &mut World, cheat: &mut dyn Cheat, blocks: Height, is_busy: bool| {
+        let end = world.height() + blocks;
+        while world.height() < end {
+            users.turn(world, is_busy);
+            cheat.turn(world);
+            world.run_for(TURN_MS);
+        }
+    };
+    live(&mut world, &mut *cheat, busy_blocks, true);
+    world.env.trace(crate::Party::Chain, format_args!("the cheat cashes out"));
+    cheat.cash_out(&mut world);
+    live(&mut world, &mut *cheat, LIFETIME_BLOCKS + 2 * Height::from(PENALTY_WINDOW), false);
+    world.env.trace(crate::Party::Chain, format_args!("the cheat relents"));
+    cheat.relent(&mut world);
+    let probes = users::cash_out(&mut world);
+
+    let mut counts = cheat.counts();
+    counts.extend(judge.counts(&world));
+    counts.insert("runs on a ledger that forgets", forgets.into());
+    Report { findings: judge.decide(&world, &probes), digest: world.env.digest(), counts }
+}

@@ -1,0 +1,128 @@
+//! Backups: true ones, and any that the phone's signatures can be made to fit.
+
+use tallyfern_channel::{Channel, State};
+use tallyfern_wire::backup::{Backup, ChannelBackup, SentBackup};
+use tallyfern_wire::channel::{Changes, ClaimEnd};
+use tallyfern_wire::phone::Offer;
+use tallyfern_wire::{PaymentHash, PhoneId, Tag};
+
+use super::Host;
+use super::line::Line;
+use super::moves::Move;
+use super::twists::fair_lock;
+use crate::Env;
+use crate::cheats::mirror_with;
+
+fn as_saved(Offer { face, fee, label, .. }: &Offer) -> SentBackup {
+    SentBackup { face: *face, fee: *fee, label: label.clone(), is_saved: true }
+}
+
+impl Host {
+    pub(super) fn backup(&mut self, env: &Env, phone: PhoneId) -> Backup {
+        let mut own: Vec<_> = self.lines.values().filter(|it| it.phone == phone).collect();
+        own.sort_by_key(|line| line.index);
+        let last_index = own.last().map(|line| line.index);
+        own.retain(|line| {
+            line.is_unspent(&env.chain.ledger)
+                || line.published(&env.chain.ledger).is_some()
+                || env.chain.ledger.in_mempool(line.channel.terms().funding.txid)
+        });
+        let mut channels: Vec<_> = own.iter().map(|line| self.true_backup(env, line)).collect();
+        for backup in &channels {
+            self.line(backup.ticket.tag).backed_up = Some(backup.mirror.clone());
+        }
+        if self.dice.plays(env, Move::ForgeBackup) {
+            self.misled.insert(phone);
+            let copies = |backup: ChannelBackup| {
+                let count = self.dice.of([0, 1, 1, 1, 1, 1, 2, 2]);
+                (0..count).map(|_| self.forge(env, backup.clone())).collect::<Vec<_>>()
+            };
+            channels = channels.into_iter().flat_map(copies).collect();
+        }
+        Backup { last_index, channels, forwardings: Vec::new() }
+    }
+
+    /// A true backup turns false if another state is published after it.
+    pub(super) fn has_misled(&self, env: &Env, phone: PhoneId) -> bool {
+        let is_outdated = |line: &Line| {
+            let published = line.published(&env.chain.ledger).map(Channel::mirror);
+            line.backed_up.as_ref().zip(published).is_some_and(|(given, now)| *given != now)
+        };
+        self.misled.contains(&phone)
+            || self.lines.values().any(|it| it.phone == phone && is_outdated(it))
+    }
+
+    fn true_backup(&self, env: &Env, line: &Line) -> ChannelBackup {
+        let (stage, post) =
+            (line.published(&env.chain.ledger).unwrap_or(&line.channel), &self.post);
+        let is_open = |hash: PaymentHash| !post.finished.contains(&(line.phone, hash));
+        let live = || stage.live_states().map(|live| &live.state);
+        let is_held = |offer: &&Offer| {
+            let has = |state: &State| state.locks.contains(&super::post::hold(offer));
+            live().any(has) || (is_open(offer.face.hash) && line.states().any(has))
+        };
+        let sent: Vec<_> = post.offers_of(line.phone).filter(is_held).map(as_saved).collect();
+        let is_claimed = |hash: PaymentHash| {
+            let has = |state: &State| state.claimed_hashes().any(|&it| it == hash);
+            let is_revealed = post.preimages.contains_key(&hash);
+            live().any(has) || (is_open(hash) && is_revealed && line.states().any(has))
+        };
+        let claimed = post.letters_to(line.phone).filter(|it| is_claimed(it.face.hash));
+        let (claimed, receipts) =
+            (claimed.cloned().collect(), line.receipts.iter().rev().copied().collect());
+        let (index, ticket, mirror) = (line.index, line.ticket, stage.mirror());
+        ChannelBackup { index, ticket, mirror, sent, claimed, receipts }
+    }
+
+    fn forge(&mut self, env: &Env, mut backup: ChannelBackup) -> ChannelBackup {
+        let (tag, phone) = (backup.ticket.tag, self.lines[&backup.ticket.tag].phone);
+        if !self.dice.one_in(4) {
+            backup.mirror = self.forge_mirror(env, tag);
+        }
+        if self.dice.one_in(2) {
+            let offers = self.post.offers_of(phone).filter(|_| !self.dice.one_in(5));
+            backup.sent = offers.map(as_saved).collect();
+        }
+        if self.dice.one_in(2) {
+            let letters = self.post.letters_to(phone).filter(|_| !self.dice.one_in(5));
+            backup.claimed = letters.cloned().collect();
+        }
+        if self.dice.one_in(2) {
+            backup.claimed.reverse();
+        }
+        if self.dice.one_in(4) {
+            backup.receipts.retain(|_| self.dice.one_in(2));
+        }
+        backup
+    }
+
+    /// Any signed state, with any proposal, and any other state beside it.
+    fn forge_mirror(&mut self, env: &Env, tag: Tag) -> Vec<u8> {
+        let line = &self.lines[&tag];
+        let last_few = line.kept.iter().rev().take(self.dice.of([1, 4, 6, usize::MAX]));
+        let mut stage = self.dice.any(last_few).expect("the first is kept").clone();
+        let state = stage.publishable().state.clone();
+        let mut changes = Changes::default();
+        for hold in &state.locks {
+            match (self.dice.between(0..=2), self.post.preimages.get(&hold.hash)) {
+                (0, _) => changes.returned.push(hold.hash),
+                (1, Some(&preimage)) => changes.settled.push(preimage),
+                _ => {}
+            }
+        }
+        let end = self.dice.of([ClaimEnd::Settled, ClaimEnd::Cancelled]);
+        changes.claim_end = (!state.claims.is_empty()).then_some(end);
+        if self.dice.one_in(2) {
+            let letter = self.dice.recent(self.post.letters_to(line.phone));
+            changes.claims.extend(letter.map(|it| fair_lock(env, it.face)));
+        }
+        if self.dice.one_in(2) {
+            stage.propose(changes, None).ok();
+        }
+        let other =
+            stage.live_states().map(|it| it.state.clone()).find(|it| it.number != state.number);
+        let renumbered = other.clone().map(|it| State { number: it.number + 7, ..it });
+        let any = self.dice.any(line.states()).cloned();
+        mirror_with(&stage, self.dice.of([other.clone(), other, renumbered, any, None]))
+    }
+}

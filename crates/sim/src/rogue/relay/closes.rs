@@ -1,0 +1,90 @@
+//! Publishing any state, and taking every output that it can, with a miner's help.
+
+use tallyfern_channel::Channel;
+use tallyfern_wire::{Height, PhoneId, Tag};
+
+use super::moves::Move;
+use super::{Host, ME, Stage};
+use crate::Env;
+use crate::cheats::{Job, Miner};
+
+impl Host {
+    /// At once, or within a few blocks of a deadline of the channel's last state.
+    fn moment(&mut self, env: &Env, tag: Tag) -> Height {
+        let state = &self.lines[&tag].channel.publishable().state;
+        let claims = state.claims.iter().flat_map(|it| [it.payee_deadline(), it.timeout]);
+        let deadlines = claims.chain(state.locks.iter().map(|hold| hold.expiry));
+        let deadline = self.dice.any(deadlines.filter(|&it| it < env.height() + 100));
+        let base = deadline.filter(|_| self.dice.one_in(3)).unwrap_or(env.height());
+        (base + self.dice.between(0..=6)).saturating_sub(3)
+    }
+
+    fn plan_close(&mut self, env: &Env, tag: Tag) {
+        let height = self.moment(env, tag);
+        self.line(tag).close_by(height);
+    }
+
+    /// The phone has just signed or revealed something that may be worth a close.
+    pub(super) fn close_if_odd(&mut self, env: &Env, tag: Tag) {
+        if self.dice.plays(env, Move::PublishOdd) {
+            self.plan_close(env, tag);
+        }
+    }
+
+    pub(super) fn close_for_restore(&mut self, env: &Env, phone: PhoneId) {
+        let own = self.lines.iter().filter(|(_, line)| line.phone == phone);
+        Vec::from_iter(own.map(|it| *it.0)).into_iter().for_each(|tag| self.plan_close(env, tag));
+    }
+
+    pub(super) fn plan_last_closes(&mut self, env: &Env) {
+        for tag in Vec::from_iter(self.lines.keys().copied()) {
+            if !self.dice.one_in(4) {
+                self.plan_close(env, tag);
+            }
+        }
+    }
+
+    pub(super) fn watch_chain(&mut self, env: &mut Env) {
+        let known = self.post.preimages.len();
+        self.post.read_broadcasts(env);
+        let has_learnt = self.post.preimages.len() > known;
+        for tag in Vec::from_iter(self.lines.keys().copied()) {
+            let is_new_tip =
+                std::mem::replace(&mut self.line(tag).swept_at, env.height()) < env.height();
+            if self.lines[&tag].is_unspent(&env.chain.ledger) {
+                self.publish(env, tag, is_new_tip);
+            } else if (is_new_tip || has_learnt) && !self.dice.plays(env, Move::LateSweep) {
+                self.sweep(env, tag);
+            }
+        }
+    }
+
+    fn publish(&mut self, env: &mut Env, tag: Tag, is_new_tip: bool) {
+        if is_new_tip && self.dice.one_in(10) && self.dice.plays(env, Move::Publish) {
+            self.plan_close(env, tag);
+        }
+        let is_due = self.stage == Stage::Relenting && is_new_tip;
+        if self.line(tag).publish_at.take_if(|at| *at <= env.height()).is_none() && !is_due {
+            return;
+        }
+        let line = &self.lines[&tag];
+        let mut stage = &line.channel;
+        if self.dice.plays(env, Move::PublishOld) {
+            let newest = stage.publishable().state.number;
+            let older = line.kept.iter().filter(|it| it.publishable().state.number < newest);
+            stage = self.dice.recent(older).unwrap_or(stage);
+        }
+        let result = env.chain.ledger.force(Job::new(stage).commitment(&env.chain.ledger));
+        let number = stage.publishable().state.number;
+        env.trace(ME, format_args!("publishes state {number} of {tag:?}: {result:?}"));
+    }
+
+    fn sweep(&self, env: &mut Env, tag: Tag) {
+        let line = &self.lines[&tag];
+        let Some(stage) = line.published(&env.chain.ledger) else { return };
+        let live = Channel::live_states(stage).cloned().collect();
+        let preimages = Vec::from_iter(self.post.preimages.values().copied());
+        let mut job = Job::following(&line.channel, live).knowing(&preimages);
+        job.take(&mut env.chain.ledger, Miner::Bribed);
+    }
+}

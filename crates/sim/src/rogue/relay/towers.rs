@@ -1,0 +1,140 @@
+//! Carrying phones' requests to their towers, and opening gated reveals.
+
+use std::collections::BTreeMap;
+
+use tallyfern_net::LinkId;
+use tallyfern_wire::channel::ClaimEnd;
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::envelope::{GatedReveal, Share};
+use tallyfern_wire::phone::{Question, ToPhone, Upload};
+use tallyfern_wire::places::{PlaceWish, Windows};
+use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
+use tallyfern_wire::{ConnectionId, GroupId, StateNumber, Tag, TowerId, codec, frame};
+
+use super::moves::Move;
+use super::{Host, ME};
+use crate::shape::GROUP_TOWERS;
+use crate::{Dial, Env};
+
+#[derive(Default)]
+pub(super) struct Towers {
+    dials: BTreeMap<LinkId, TowerId>,
+    links: BTreeMap<TowerId, ConnectionId>,
+    requests: BTreeMap<(ConnectionId, u32), Request>,
+}
+
+struct Request {
+    /// The channel, and its state as the request came.
+    of: (Tag, StateNumber),
+    reveal: Option<GatedReveal>,
+    shares: [Option<Share>; GROUP_TOWERS as usize],
+    is_hidden: bool,
+}
+
+impl Towers {
+    pub fn dial(&mut self, env: &mut Env, seed: &Secret) {
+        for tower in env.directory.clone().running_towers() {
+            let addresses = std::slice::from_ref(&tower.address);
+            let dial = Dial::new(addresses, seed.link_key().public(), Vec::new());
+            self.dials.insert(env.keep_dialling(ME, dial), tower.id);
+        }
+    }
+
+    pub fn on_linked(&mut self, link: LinkId, connection: ConnectionId) {
+        self.links.insert(self.dials[&link], connection);
+    }
+
+    pub fn at(&self, connection: ConnectionId) -> Option<TowerId> {
+        self.links.iter().find(|it| *it.1 == connection).map(|it| *it.0)
+    }
+}
+
+impl Host {
+    pub(super) fn ask_towers(
+        &mut self,
+        env: &mut Env,
+        connection: ConnectionId,
+        question: Question,
+    ) {
+        let Question { request, group, challenge, .. } = question;
+        self.forward(env, (connection, request), group, None, |request, ticket, _| ToTower::Ask {
+            request,
+            tag: ticket.tag,
+            uploader: ticket.uploader,
+            challenge,
+        });
+    }
+
+    pub(super) fn upload(&mut self, env: &mut Env, connection: ConnectionId, upload: Upload) {
+        let Upload { request, group, envelope, reveal } = upload;
+        if !self.dice.plays(env, Move::DropUpload) {
+            self.forward(env, (connection, request), group, reveal, |request, ticket, place| {
+                let (key, body) = (envelope.keys[place], envelope.body.clone());
+                ToTower::Upload { request, ticket: Box::new(ticket), key, body }
+            });
+        }
+    }
+
+    pub(super) fn take_places(
+        &mut self,
+        env: &mut Env,
+        request: (ConnectionId, u32),
+        group: GroupId,
+        number: StateNumber,
+    ) {
+        let line = self.sessions[&request.0].tag.map(|tag| &self.lines[&tag]);
+        let state = line.and_then(|it| it.states().filter(|it| it.number == number).last());
+        let Some(windows) = state.map(|state| Windows::of(&state.claims)) else { return };
+        self.forward(env, request, group, None, |request, Ticket { tag, uploader, .. }, _| {
+            let wish = PlaceWish::Take(number, windows.as_slice().into());
+            ToTower::Places { request, tag, uploader, wish }
+        });
+    }
+
+    fn forward(
+        &mut self,
+        env: &mut Env,
+        (connection, number): (ConnectionId, u32),
+        group: GroupId,
+        reveal: Option<GatedReveal>,
+        message: impl Fn(RequestId, Ticket, usize) -> ToTower,
+    ) {
+        let Some(line) = self.sessions[&connection].tag.map(|tag| &self.lines[&tag]) else {
+            return;
+        };
+        for (place, tower) in env.directory.clone().group(group).enumerate() {
+            let message = message(RequestId { session: connection.0, number }, line.ticket, place);
+            self.towers.links.get(&tower.id).inspect(|&&it| env.send(it, codec::encode(&message)));
+        }
+        let request = Request {
+            of: (line.ticket.tag, line.channel.state().number),
+            reveal,
+            shares: Default::default(),
+            is_hidden: self.dice.one_in(2) && self.dice.plays(env, Move::HideAnswers),
+        };
+        self.towers.requests.insert((connection, number), request);
+    }
+
+    pub(super) fn on_tower_frame(&mut self, env: &mut Env, tower: TowerId, bytes: &[u8]) {
+        for FromTower { request, attestation, share } in frame::messages(bytes).unwrap_or_default()
+        {
+            let (connection, number) = (ConnectionId(request.session), request.number);
+            let Some(request) = self.towers.requests.get_mut(&(connection, number)) else {
+                continue;
+            };
+            request.shares[usize::from(tower.0 % GROUP_TOWERS)] = share;
+            let (tag, state) = request.of;
+            let preimages = request.reveal.as_ref().and_then(|it| it.open(&request.shares));
+            if let Some(session) = self.sessions.get_mut(&connection).filter(|_| !request.is_hidden)
+            {
+                session.tell(&ToPhone::Attestation { request: number, tower, attestation });
+            }
+            if let Some(preimages) = preimages {
+                request.reveal = None;
+                self.post.learn(preimages);
+                self.line(tag).claim_end = Some((state, ClaimEnd::Settled));
+                self.close_if_odd(env, tag);
+            }
+        }
+    }
+}

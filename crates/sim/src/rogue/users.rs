@@ -1,0 +1,146 @@
+//! Honest users, who know nothing of the cheat.
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::Amount;
+
+use super::{LIFETIME_BLOCKS, TURN_MS};
+use crate::{Party, World};
+
+/// Far above a close's fees, so that those hide no theft. Few, so that payments can be mixed up.
+const AMOUNTS: [Amount; 3] = [40_000, 40_000, 110_000];
+const PROBE_AMOUNT: Amount = 1000;
+/// For a restore, a close, its sweeps, a burial and the next channel.
+const SETTLING_BLOCKS: u64 = 300;
+
+pub(super) struct Users {
+    rng: ChaCha8Rng,
+    /// Each is the mean time between two for one phone, in seconds.
+    payments_s: u64,
+    sleeps_s: u64,
+    wakes_s: u64,
+    closes_s: Option<u64>,
+    restores_s: Option<u64>,
+}
+
+impl Users {
+    /// Each honest phone without a channel asks for one.
+    pub fn new(world: &mut World, mut rng: ChaCha8Rng) -> Self {
+        let phones = world.honest_phones();
+        for &phone in &phones {
+            if world.wallet(phone).channel().is_none() {
+                world.open(phone);
+            }
+        }
+        let is_open = |world: &World| phones.iter().all(|&it| world.funding_is_unspent(it));
+        // A cheat may keep them waiting.
+        let _ = world.run_until(5 * world.env.shape.block_ms, is_open);
+        let mut pick = |choices: &[u64]| *choices.choose(&mut rng).expect("there is a choice");
+        let (payments_s, sleeps_s) = (pick(&[10, 25, 60]), pick(&[2, 8, 40]));
+        let (wakes_s, closes_s, restores_s) =
+            (pick(&[3, 10, 40]), pick(&[60, 300]), pick(&[50, 150]));
+        let closes_s = rng.random_bool(0.5).then_some(closes_s);
+        let restores_s = rng.random_bool(0.5).then_some(restores_s);
+        Self { rng, payments_s, sleeps_s, wakes_s, closes_s, restores_s }
+    }
+
+    fn is_time(&mut self, mean_s: impl Into<Option<u64>>) -> bool {
+        mean_s.into().is_some_and(|it| self.rng.random_range(0..it * 1000) < TURN_MS)
+    }
+
+    pub fn turn(&mut self, world: &mut World, is_busy: bool) {
+        for phone in world.honest_phones() {
+            self.use_radio(world, phone);
+            if is_busy && self.is_time(self.payments_s) {
+                self.pay(world, phone);
+            }
+            if is_busy && self.is_time(self.closes_s) {
+                world.close(phone).ok();
+            }
+            if self.is_time(self.restores_s.map(|it| if is_busy { it } else { 8 * it })) {
+                match self.rng.random_ratio(1, 4) {
+                    true => world.take_over(phone),
+                    false => world.restore_from_seed(phone),
+                }
+            }
+        }
+    }
+
+    fn use_radio(&mut self, world: &mut World, phone: usize) {
+        if !world.phone(phone).is_online() {
+            if self.is_time(self.wakes_s) {
+                world.wake(phone);
+                if self.rng.random_ratio(1, 4) {
+                    world.cut_after(phone, self.rng.random_range(1..20));
+                }
+            }
+        } else if self.is_time(self.sleeps_s) {
+            match self.rng.random_range(0..8) {
+                0 => world.restart_phone(phone),
+                1..4 => world.vanish(phone),
+                _ => world.sleep(phone),
+            }
+        }
+    }
+
+    fn pay(&mut self, world: &mut World, from: usize) {
+        let phones = world.env.shape.phones;
+        let to = (from + self.rng.random_range(1..phones)) % phones;
+        let amount = *AMOUNTS.choose(&mut self.rng).expect("there is a choice");
+        let lifetime = match self.rng.random_range(0..3) {
+            0 => LIFETIME_BLOCKS,
+            _ => self.rng.random_range(34..LIFETIME_BLOCKS),
+        };
+        world.pay(from, to, amount, Expiry::After(lifetime)).ok();
+    }
+}
+
+/// Each honest phone stays awake, closes any channel with a cheat, and pays the next one a little.
+/// Gives the ids of those payments, with none for a phone that refused to pay.
+pub(super) fn cash_out(world: &mut World) -> Vec<(usize, Option<u64>)> {
+    let phones = world.honest_phones();
+    let is_done = |world: &World, phone: usize| {
+        let wallet = world.wallet(phone);
+        wallet.is_settled() && wallet.is_synced() && !is_with_a_cheat(world, phone)
+    };
+    let settle = |world: &mut World| {
+        for _ in 0..SETTLING_BLOCKS {
+            for &phone in &phones {
+                world.wake(phone);
+                if is_with_a_cheat(world, phone) {
+                    world.close(phone).ok();
+                }
+            }
+            world.run_for(world.env.shape.block_ms);
+            if phones.iter().all(|&phone| is_done(world, phone)) {
+                break;
+            }
+        }
+    };
+    // A wallet looks at the keys of its closed channels when it wakes.
+    phones.iter().for_each(|&phone| world.sleep(phone));
+    settle(world);
+    let is_served = |&&phone: &&usize| {
+        let balance = world.wallet(phone).balance();
+        balance.channel + balance.on_chain > AMOUNTS[0]
+    };
+    let served: Vec<_> = phones.iter().filter(is_served).copied().collect();
+    let pairs = served.iter().zip(served.iter().cycle().skip(1)).filter(|(from, to)| from != to);
+    let mut pay = |from, to| world.pay(from, to, PROBE_AMOUNT, Expiry::After(60)).ok();
+    let probes = pairs.map(|(&from, &to)| (from, pay(from, to))).collect();
+    settle(world);
+    probes
+}
+
+fn is_with_a_cheat(world: &World, phone: usize) -> bool {
+    let wallet = world.wallet(phone);
+    let relay = Party::Replica(wallet.relay().0, 0);
+    wallet.channel().is_some() && world.env.history.cheats.contains(&relay)
+}
+
+/// Whether the phone has shown that this order was delivered.
+pub(super) fn is_delivered(world: &World, phone: usize, order: u64) -> bool {
+    world.events(phone).any(|it| matches!(it, Event::Delivered { id, .. } if *id == order))
+}
