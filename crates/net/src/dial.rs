@@ -100,7 +100,13 @@ pub async fn keep_dialling(switchboard: Switchboard, link: LinkId, dial: Dial) {
             }
             Err(cause) if last_cause.as_ref() == Some(&cause) => {}
             Err(cause) => {
-                if is_outage(&cause) {
+                if cause == CloseCause::HandshakeTimeout {
+                    let half = dial.limits.handshake_timeout / 2;
+                    tracing::warn!(
+                        addresses = ?dial.addresses,
+                        "no link: the server is silent, or a round trip to it takes over {half:?}"
+                    );
+                } else if is_outage(&cause) {
                     tracing::debug!(addresses = ?dial.addresses, %cause, "link is down");
                 } else {
                     tracing::warn!(addresses = ?dial.addresses, %cause, "link is refused");

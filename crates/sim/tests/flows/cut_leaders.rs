@@ -177,3 +177,17 @@ fn silent_servers_do_not_make_a_hand_over_late() {
     world.partition(&[&[world.leader(0).unwrap()], &replicas(1)]);
     assert_eq!(new_leaders(&mut world, 0, 18_000).len(), 1);
 }
+
+/// Every replica then lacks one peer, and none can tell which of the two is honest.
+#[test]
+#[should_panic(expected = "the leader stays")]
+fn a_peer_that_shuns_the_followers_does_not_stop_a_hand_over() {
+    let mut world = World::new(Shape { replicas: 3, relays: 3, ..Shape::default() });
+    let leader = world.leader(0).unwrap();
+    world.partition(&[&[leader], &replicas(1)]);
+    world.tap(move |frame, _| match (frame.from, frame.to) {
+        (from @ Party::Replica(0, _), Party::Replica(2, _)) if from != leader => Action::Cut,
+        _ => Action::Pass,
+    });
+    assert_eq!(new_leaders(&mut world, 0, 25_000).len(), 1, "the leader stays");
+}
