@@ -111,6 +111,16 @@ tests:
         eval_time: 62m
         exp_samples: []
 
+  - name: a relay that strangers drain
+    interval: 10s
+    input_series:
+      - {series: 'tallyfern_past_loss_bound{relay="r"}', values: 0 1x5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20s
+        exp_samples:
+          - {labels: '{alertname="LossBoundReached"}', value: 1}
+
   - name: low funds
     interval: 10s
     input_series:

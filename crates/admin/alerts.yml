@@ -104,6 +104,13 @@ groups:
           summary: "{{ $labels.relay }} is short of funds, and may refuse payments and channels."
           action: Send it money.
 
+      - alert: LossBoundReached
+        expr: tallyfern_past_loss_bound == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Closes and splices have cost {{ $labels.relay }} too much today, and it takes no new phones."
+          action: If its phones are honest, raise max_daily_loss. Otherwise wait, as each loss counts for a day.
+
       - alert: RelayFeeFundsLow
         expr: tallyfern_own_funds < 2 * tallyfern_fee_reserve
         for: 1m

@@ -117,6 +117,13 @@ impl Page<'_> {
             ("own_funds", "All that it has outside channels.", liquidity.coins),
             ("fee_reserve", "The part of that which is for fees.", liquidity.fee_reserve),
             ("short_of_funds", "1 if it has just lacked funds.", liquidity.is_short.into()),
+            ("daily_loss", "What phones' closes and splices cost in a day.", liquidity.daily_loss),
+            ("loss_bound", "The most that they may.", liquidity.loss_bound),
+            (
+                "past_loss_bound",
+                "1 if it takes no new phones.",
+                liquidity.is_past_loss_bound.into(),
+            ),
             ("own_breaches", "Its own old states on chain.", own.count()),
         ])?;
         let by_peer =

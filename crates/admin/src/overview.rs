@@ -189,6 +189,10 @@ impl RelayView {
         let checks = [
             (self.slack < 1 && self.replicas.len() > 1, "has no slack: restart no other replica"),
             (leader.liquidity.is_short && leader.remains.is_none(), "is short of funds"),
+            (
+                leader.liquidity.is_past_loss_bound,
+                "has lost too much today, and takes no new phones",
+            ),
             (leader.liquidity.coins / 2 < leader.liquidity.fee_reserve, "has little left for fees"),
             (
                 leader.lock_blocks_left.is_some_and(is_overdue),

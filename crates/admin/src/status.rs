@@ -212,6 +212,14 @@ pub struct Liquidity {
     pub owed: Amount,
     /// It has lacked funds in the last few blocks.
     pub is_short: bool,
+    /// What its phones' closes and splices have cost it in the last day.
+    #[serde(default)]
+    pub daily_loss: Amount,
+    #[serde(default)]
+    pub loss_bound: Amount,
+    /// It takes no new phones.
+    #[serde(default)]
+    pub is_past_loss_bound: bool,
 }
 
 /// Another relay.

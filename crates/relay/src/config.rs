@@ -36,6 +36,7 @@ pub struct Config {
     pub trunk_balance: Option<Amount>,
     pub max_room: Option<Amount>,
     pub assured_room: Option<Amount>,
+    pub max_daily_loss: Option<Amount>,
     #[serde(default, skip_serializing_if = "admin::Config::is_default")]
     pub admin: admin::Config,
 }
@@ -53,6 +54,8 @@ pub struct Settings {
     pub max_room: Amount,
     /// For a network with no strangers: every new phone is taken, and gets this much if it asks.
     pub assured_room: Option<Amount>,
+    /// What phones' closes and splices may cost in a day. `None` is a part of the funds.
+    pub max_daily_loss: Option<Amount>,
     /// How many payments stay in memory once they are stored. As much mail does, and half as many
     /// channels.
     pub resident_records: usize,
@@ -69,6 +72,7 @@ impl Settings {
             trunk_balance: DEFAULT_TRUNK_BALANCE,
             max_room: DEFAULT_MAX_ROOM,
             assured_room: None,
+            max_daily_loss: None,
             resident_records: RESIDENT_RECORDS,
         }
     }
@@ -99,8 +103,15 @@ impl Config {
         let max_room = self.max_room.unwrap_or(DEFAULT_MAX_ROOM);
         ensure!(max_room <= MAX_AMOUNT / 2, "max_room must be at most {}", MAX_AMOUNT / 2);
         let defaults = Settings::new(id, self.seed, directory);
-        let assured_room = self.assured_room;
-        Ok(Settings { signed_directory, trunk_balance, max_room, assured_room, ..defaults })
+        let (assured_room, max_daily_loss) = (self.assured_room, self.max_daily_loss);
+        Ok(Settings {
+            signed_directory,
+            trunk_balance,
+            max_room,
+            assured_room,
+            max_daily_loss,
+            ..defaults
+        })
     }
 
     pub(crate) fn replica_config(&self) -> tallyfern_replica::Config {

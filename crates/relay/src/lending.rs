@@ -1,6 +1,9 @@
 //! How much of its funds a relay puts into new phones' channels, which cost a stranger nothing.
 
 mod loans;
+mod losses;
+mod meter;
+mod top_ups;
 
 use tallyfern_channel::tx::reserve;
 
@@ -28,6 +31,9 @@ impl Relay {
         let lent_in = |tag| self.seen_channel(&tag).first_room + reserve(ChannelKind::Phone);
         let live = live.map(lent_in).max();
         let loan = self.paying_out(phone).map(lent_in).chain(live).reduce(|sum, it| sum + it);
+        if loan.is_none() {
+            self.loans.top_ups.remove(&phone);
+        }
         self.loans.set(phone, loan);
     }
 
@@ -38,6 +44,9 @@ impl Relay {
     /// The most room that one phone gets with nothing to receive, once `beside` is lent too.
     pub(crate) fn lendable(&self, beside: Amount) -> Amount {
         let (lent, funds) = (self.loans.total() + beside, self.funds());
+        if self.is_past_loss_bound() {
+            return 0;
+        }
         (funds / ROOM_COVER).saturating_sub(lent).min(funds / EXTRA_PART)
     }
 

@@ -146,6 +146,7 @@ impl Relay {
         } else if self.own_status() != RelayStatus::Serving {
             return Err("the relay is being retired".into());
         }
+        self.check_opening(phone)?;
         let (kind, guest_coins) = (ChannelKind::Phone, guest.coins.len().min(MAX_FUNDING_COINS));
         let cost = host_cost(kind, 0, guest_coins + 1);
         let room = self.opening_room(phone, (room, guest.balance), cost).ok_or(NO_FUNDS)?;
@@ -175,6 +176,11 @@ impl Relay {
             ));
         }
         let guest_coins = guest.coins.len().min(MAX_FUNDING_COINS);
+        if (is_free || guest_coins > 1)
+            && !self.pays_for_splice(self.sessions[&connection].phone, &old)
+        {
+            return Err("the relay pays for no more of this phone's splices today".into());
+        }
         let cost = |room| move |coins| splice_cost(balances.host + fee, room, coins + guest_coins);
         let room = self.wanted_room(connection).or_else(|| self.room_ahead(connection));
         let room = room.unwrap_or(balances.host);

@@ -150,6 +150,9 @@ fn leader(id: RelayId) -> Box<LeaderStatus> {
         channels: 50_000 + spread,
         held: EXPIRY_BANDS.into_iter().zip([30, 900, 7000, 120_000, 400]).map(band).collect(),
         liquidity: Liquidity {
+            daily_loss: 0,
+            loss_bound: 100_000,
+            is_past_loss_bound: false,
             coins: 40_000_000_000 + spread * 900_000_000,
             trunk_spare: 780_000_000,
             owed: 100_000_000 + spread * 11_000_000,

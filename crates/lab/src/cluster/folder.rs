@@ -178,6 +178,7 @@ pub(super) fn config(
                 trunk_balance: None,
                 max_room: shape.max_room,
                 assured_room: shape.assured_room,
+                max_daily_loss: None,
                 admin,
             })?
         }

@@ -3,6 +3,8 @@
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::{Amount, PhoneId};
 
+use super::losses::Losses;
+use super::top_ups::TopUp;
 use crate::invariants::{Broken, holds};
 use crate::table::Table;
 use crate::{LoadError, Prefix};
@@ -10,16 +12,27 @@ use crate::{LoadError, Prefix};
 pub(crate) struct Loans {
     by_phone: Table<PhoneId, Amount>,
     total: Amount,
+    /// What lending has cost.
+    pub losses: Losses,
+    pub top_ups: Table<PhoneId, TopUp>,
 }
 
 impl Loans {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
         let by_phone = Table::load(state, Prefix::Loans)?;
-        Ok(Self { total: by_phone.iter().map(|(_, amount)| amount).sum(), by_phone })
+        let (losses, top_ups) = (Losses::load(state)?, Table::load(state, Prefix::TopUps)?);
+        Ok(Self {
+            total: by_phone.iter().map(|(_, amount)| amount).sum(),
+            by_phone,
+            losses,
+            top_ups,
+        })
     }
 
     pub fn write_changes(&mut self, batch: &mut Batch) {
         self.by_phone.write_changes(batch);
+        self.losses.write_changes(batch);
+        self.top_ups.write_changes(batch);
     }
 
     pub fn total(&self) -> Amount {

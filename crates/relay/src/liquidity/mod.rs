@@ -19,7 +19,7 @@ use crate::trunk_life::TRUNK_RESERVE;
 pub const FEE_RESERVE: Amount = 300_000;
 
 /// The least that is worth a splice's fee to take back.
-const MIN_TAKE_BACK: Amount = 50_000;
+pub(crate) const MIN_TAKE_BACK: Amount = 50_000;
 /// A splice costs about as much as this much idle room is worth, so none gives less.
 pub(crate) const MIN_TOP_UP: Amount = 20_000;
 /// The most room that a top-up gives beyond need, as a part of the relay's funds.
@@ -117,7 +117,8 @@ impl Relay {
     /// The room that the phone's channel should have, if that is worth a splice.
     pub(crate) fn wanted_room(&self, connection: ConnectionId) -> Option<Amount> {
         let session = &self.sessions[&connection];
-        let record = self.channels.get(&session.tag?)?;
+        let tag = session.tag.filter(|tag| self.pays_for_splice(session.phone, tag))?;
+        let record = self.channels.get(&tag)?;
         let room = record.channel.state().balances.host;
         if let Some(smallest) = session.letters.blocked {
             let waiting = self.mail.of(session.phone);
@@ -162,6 +163,7 @@ impl Relay {
 
     pub(crate) fn tend_coins(&mut self) {
         if !self.is_sentry {
+            self.take_unused_room_back();
             let (chain, has_phones) =
                 ((self.height(), self.chain.fee_rate), self.members.len() > 0);
             let tx = self.liquidity.split_coin(&mut self.purse, chain, has_phones);

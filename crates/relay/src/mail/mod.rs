@@ -153,6 +153,7 @@ impl Relay {
         let Mail { payee, origin, upstream, verdict, .. } = *mail;
         let face = mail.letter.face;
         self.liquidity.note_claimed(face.amount);
+        self.use_top_up(payee, face.amount);
         if let Some(Upstream::Trunk(tag)) = upstream {
             self.wish(origin, tag, Wish::Settle(preimage));
             self.resolve_again(tag);

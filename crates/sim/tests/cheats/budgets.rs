@@ -255,7 +255,6 @@ fn control_a_claims_budget_outbids_the_first_offer_of_a_penalty() {
 }
 
 #[test]
-#[should_panic(expected = "closes have cost the relay")]
 fn a_phone_with_no_money_cannot_drain_its_relay_by_closing() {
     let mut world = World::new(Shape { phones: 1, phone_balance: 1, phone_room: 0, ..shape(1) });
     world.wake(0);

@@ -121,11 +121,20 @@ impl Handset {
 
     /// The same for a splice that changes nothing.
     pub fn ask_for_splice(&mut self, world: &mut World, old: &Channel) -> (Channel, Transaction) {
+        self.try_splice(world, old).expect("the relay has funds for a splice")
+    }
+
+    /// `None` if the relay refuses.
+    pub fn try_splice(
+        &mut self,
+        world: &mut World,
+        old: &Channel,
+    ) -> Option<(Channel, Transaction)> {
         self.say(world, ToRelay::WantSplice);
         self.expect(world, |it| *it == ToPhone::Invitation);
         let (keys, change) = (ChannelKeys::new(self.fresh()), self.seed.coin_key().public());
         let stake = Stake::new(keys, old.state().balances.guest, Vec::new(), change);
-        self.negotiate(world, stake, 0, Some(old)).expect("the relay has funds for a splice")
+        self.negotiate(world, stake, 0, Some(old))
     }
 
     fn negotiate(

@@ -1,0 +1,98 @@
+//! Room that letters have brought and no payment has used. A letter can be made up or refunded, and
+//! only a close gets room back from a phone that sleeps.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
+use tallyfern_wire::{Amount, Height, PhoneId, Tag};
+
+use crate::Relay;
+use crate::liquidity::MIN_TAKE_BACK;
+
+/// Room that is given up on may be this part of the funds.
+const STALE_PART: Amount = 4;
+/// A splice confirms and is used well within this.
+const FRESH_BLOCKS: Height = 30;
+/// A payee whose letters still wait has two more of its hourly wakes to claim them.
+const PATIENCE_BLOCKS: Height = DEFAULT_EXPIRY_BLOCKS / 12;
+const CLOSES_PER_BLOCK: usize = 16;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct TopUp {
+    /// The room before it.
+    had: Amount,
+    /// What waited for it, less what has been claimed since.
+    unclaimed: Amount,
+    since: Height,
+}
+
+impl Relay {
+    /// For a splice that the relay has signed. Its phone can confirm it at any later time.
+    pub(crate) fn note_top_up(&mut self, phone: PhoneId, old: Tag, new: Tag) {
+        let had = self.seen_channel(&old).channel.state().balances.host;
+        let (room, waiting) = (self.seen_channel(&new).first_room, self.waiting_for(phone));
+        let unclaimed = waiting.min(room);
+        if room > had && waiting > had && unclaimed >= MIN_TAKE_BACK {
+            let fresh = TopUp { had, unclaimed, since: self.height() };
+            let earlier = self.loans.top_ups.get(&phone).copied().unwrap_or(fresh);
+            let (had, unclaimed) = (had.min(earlier.had), unclaimed.max(earlier.unclaimed));
+            self.loans.top_ups.insert(phone, TopUp { had, unclaimed, since: earlier.since });
+        }
+    }
+
+    pub(crate) fn use_top_up(&mut self, phone: PhoneId, claimed: Amount) {
+        let Some(top_up) = self.loans.top_ups.edit(&phone) else { return };
+        top_up.unclaimed = top_up.unclaimed.saturating_sub(claimed);
+        if top_up.unclaimed < MIN_TAKE_BACK {
+            self.loans.top_ups.remove(&phone);
+        }
+    }
+
+    fn waiting_for(&self, phone: PhoneId) -> Amount {
+        let waiting = self.mail.of(phone).filter(|mail| mail.is_waiting());
+        waiting.map(|mail| mail.letter.face.amount).fold(0, Amount::saturating_add)
+    }
+
+    /// Once a block. The largest go first, and only as many as bring the rest within their share.
+    pub(crate) fn take_unused_room_back(&mut self) {
+        let (share, height) = (self.funds() / STALE_PART, self.height());
+        let old = || self.loans.top_ups.iter().filter(|(_, it)| height >= it.since + FRESH_BLOCKS);
+        if old().map(|(_, it)| it.most_room()).fold(0, Amount::saturating_add) <= share {
+            return;
+        }
+        let stale = old().filter_map(|(&phone, top_up)| {
+            let is_stale = height >= top_up.since + PATIENCE_BLOCKS
+                || self.waiting_for(phone) < top_up.unclaimed / 2;
+            let tag = self.channels.current(&phone).filter(|_| is_stale)?;
+            let room = self
+                .channels
+                .peek(&tag, |it| it.first_room.min(it.channel.state().balances.host))?;
+            Some((Reverse(room.saturating_sub(top_up.had).min(top_up.most_room())), tag))
+        });
+        let mut stale = Vec::from_iter(stale.filter(|(room, _)| room.0 >= MIN_TAKE_BACK));
+        stale.sort_unstable();
+        let mut total: Amount = stale.iter().map(|(room, _)| room.0).sum();
+        // What earlier closes are about to bring back counts as funds.
+        let mut funds = self.funds() + self.room_on_its_way_back();
+        for (Reverse(room), tag) in stale.into_iter().take(CLOSES_PER_BLOCK) {
+            if total <= funds / STALE_PART {
+                break;
+            }
+            self.force_close(tag, "its top-up was never used, and the funds are needed");
+            (total, funds) = (total - room, funds + room);
+        }
+    }
+
+    fn room_on_its_way_back(&self) -> Amount {
+        let closing = self.loans.top_ups.iter().flat_map(|(&phone, _)| self.paying_out(phone));
+        closing.map(|tag| self.seen_channel(&tag).channel.state().balances.host).sum()
+    }
+}
+
+impl TopUp {
+    /// A top-up gives about as much again as what waits.
+    fn most_room(&self) -> Amount {
+        2 * self.unclaimed
+    }
+}

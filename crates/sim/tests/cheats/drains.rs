@@ -1,0 +1,185 @@
+//! The loss meter: closes and splices cost a stranger nothing, so the relay bounds what they cost it.
+
+use std::ops::Range;
+
+use tallyfern_sim::cheats::Job;
+use tallyfern_sim::{Shape, World};
+use tallyfern_wallet::{Event, Expiry};
+use tallyfern_wire::Amount;
+use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
+use tallyfern_wire::phone::ToRelay;
+
+use crate::handset::Handset;
+use crate::scene::*;
+use crate::tools::purse;
+
+/// The default, for a relay with few funds.
+const BOUND: Amount = 100_000;
+/// More than an opening and its close cost.
+const ONE_MORE: Amount = 1500;
+
+fn metered(shape: Shape) -> World {
+    let (relay_funds, trunk_balance) = (Some(2_000_000), 100_000);
+    World::new(Shape { relay_funds, trunk_balance, phone_room: 0, assures_room: false, ..shape })
+}
+
+/// Strangers, each with a new key, open and close until one is refused. Gives how many got a channel.
+fn churn_at(world: &mut World, relay: u16, strangers: Range<usize>) -> usize {
+    let is_taken = |&number: &usize| {
+        let mut stranger = Handset::new(world, number, relay);
+        let Some(channel) = stranger.open(world, 0, 0) else { return false };
+        let commitment = Job::new(&channel).commitment(world.ledger());
+        world.env.chain.ledger.submit(commitment).unwrap();
+        stranger.hang_up(world);
+        pass_blocks(world, 4);
+        true
+    };
+    strangers.take_while(is_taken).count()
+}
+
+fn pass_the_bound(world: &mut World) {
+    assert!(churn_at(world, 0, 0..400) < 400, "it takes every stranger");
+}
+
+/// How many closes leave the meter a few short of its bound.
+fn nearly_all() -> usize {
+    churn_at(&mut metered(shape(1)), 0, 0..400) - 3
+}
+
+fn pass_a_day(world: &mut World) {
+    world.mine(DEFAULT_EXPIRY_BLOCKS + DEFAULT_EXPIRY_BLOCKS / 24);
+    world.run_for(20_000);
+}
+
+fn fail_over(world: &mut World) {
+    world.kill_relay(0);
+    world.start_relay(0);
+    world.run_for(10_000);
+}
+
+fn count(world: &World, phone: usize, event: fn(&Event) -> bool) -> usize {
+    world.events(phone).filter(|it| event(it)).count()
+}
+
+fn is_opened(event: &Event) -> bool {
+    *event == Event::Opened
+}
+
+#[test]
+fn strangers_closes_cost_no_more_than_the_bound_across_new_leaders_and_for_each_day() {
+    let mut world = metered(shape(1));
+    for day in 0..2 {
+        pass_blocks(&mut world, 10);
+        let before = purse(&world);
+        for leader in 0..8 {
+            let first = 1000 * day + 40 * leader;
+            churn_at(&mut world, 0, first..first + 40);
+            fail_over(&mut world);
+        }
+        let loss = before - purse(&world);
+        assert!((BOUND - ONE_MORE..BOUND * 11 / 10).contains(&loss), "{loss} on day {day}");
+        pass_a_day(&mut world);
+    }
+}
+
+#[test]
+fn closes_that_strangers_only_announce_count_once_the_relay_has_published() {
+    let mut world = metered(shape(1));
+    churn_at(&mut world, 0, 0..nearly_all());
+    for number in 500..508 {
+        let mut stranger = Handset::new(&mut world, number, 0);
+        stranger.open(&mut world, 0, 0).unwrap();
+        stranger.say(&mut world, ToRelay::Closing);
+    }
+    pass_blocks(&mut world, 2);
+    world.mine(DEFAULT_EXPIRY_BLOCKS / 24);
+    pass_blocks(&mut world, 20);
+    assert_eq!(churn_at(&mut world, 0, 600..601), 0);
+}
+
+#[test]
+fn a_funding_that_was_only_signed_earns_no_place_past_the_bound() {
+    let mut world = metered(shape(1));
+    let mut stranger = Handset::new(&mut world, 500, 0);
+    stranger.connect(&mut world, None);
+    stranger.ask_for_channel(&mut world, 0, 0).unwrap();
+    pass_a_day(&mut world);
+    pass_the_bound(&mut world);
+    assert!(stranger.open(&mut world, 0, 0).is_none());
+}
+
+#[test]
+fn past_the_bound_a_phone_whose_channel_lasted_a_day_closes_and_gets_another() {
+    let mut world = metered(shape(1));
+    pass_a_day(&mut world);
+    pass_the_bound(&mut world);
+    let opened = count(&world, PAYER, is_opened);
+    world.wake(PAYER);
+    world.close(PAYER).unwrap();
+    wait(&mut world, |world| count(world, PAYER, is_opened) > opened);
+}
+
+#[test]
+fn past_the_bound_a_new_payee_is_still_topped_up_in_time() {
+    let mut world = metered(shape(1));
+    pass_the_bound(&mut world);
+    world.pay(PAYER, PAYEE, AMOUNT, Expiry::After(43_200)).unwrap();
+    visit(&mut world, PAYER);
+    world.wake(PAYEE);
+    assert!(world.run_until(30_000, |world| shows(world, PAYEE, is_received)));
+}
+
+#[test]
+fn a_strangers_free_splices_end_soon_after_the_bound() {
+    let mut world = metered(shape(1));
+    let mut stranger = Handset::new(&mut world, 500, 0);
+    let mut channel = stranger.open(&mut world, 0, 0).unwrap();
+    let mut splices = 0;
+    loop {
+        stranger.connect(&mut world, Some(&channel));
+        let Some((next, splice)) = stranger.try_splice(&mut world, &channel) else { break };
+        world.env.chain.ledger.submit(splice).unwrap();
+        pass_blocks(&mut world, 3);
+        (channel, splices) = (next, splices + 1);
+        assert!(splices <= 200, "it is never refused");
+    }
+    assert!(splices > 100, "{splices}");
+}
+
+#[test]
+fn the_victims_of_a_mass_breach_all_move_in_though_strangers_have_used_up_most_of_the_bound() {
+    let crowded = || metered(Shape { phones: 20, ..shape(2) });
+    let (mut world, closes) = (crowded(), churn_at(&mut crowded(), 1, 0..600));
+    assert!(closes < 600);
+    churn_at(&mut world, 1, 0..closes - 2);
+    let victims = Vec::from_iter((0..20).step_by(2));
+    let revoked = Vec::from_iter(victims.iter().map(|&it| world.hosted_channel(it)));
+    for &victim in &victims {
+        world.pay(victim, victim + 1, 100, Expiry::After(43_200)).unwrap();
+        visit(&mut world, victim);
+    }
+    world.kill_relay(0);
+    abscond(&mut world, &revoked, &[]);
+    pass_blocks(&mut world, 5);
+    victims.iter().for_each(|&it| world.wake(it));
+    let has_moved = |world: &World, it: usize| {
+        world.wallet(it).relay().0 == 1 && world.wallet(it).channel().is_some()
+    };
+    assert!(world.run_until(200_000, |world| victims.iter().all(|&it| has_moved(world, it))));
+    pass_blocks(&mut world, 5);
+    assert!(Handset::new(&mut world, 900, 1).open(&mut world, 0, 0).is_some());
+}
+
+#[test]
+fn with_no_setting_every_phone_of_a_relay_can_close_on_its_first_day_and_come_back() {
+    let (phones, relay_funds) = (150, Some(10_000_000));
+    let shape = Shape { phones, relay_funds, phone_room: 0, assures_room: false, ..shape(1) };
+    let mut world = World::new(shape);
+    for phone in 0..phones {
+        let opened = count(&world, phone, is_opened);
+        world.wake(phone);
+        world.close(phone).unwrap();
+        wait(&mut world, |world| count(world, phone, is_opened) > opened);
+        world.sleep(phone);
+    }
+}
