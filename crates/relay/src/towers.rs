@@ -1,5 +1,7 @@
 //! Carrying phones' questions and envelopes to their towers, and opening gated reveals.
 
+mod allowances;
+
 use std::collections::BTreeMap;
 
 use tallyfern_channel::{Violation, require};
@@ -11,6 +13,7 @@ use tallyfern_wire::places::{self, PlaceWish, Windows};
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
 use tallyfern_wire::{ConnectionId, GroupId, StateNumber, Tag, TowerId};
 
+use self::allowances::Allowances;
 use crate::Relay;
 use crate::channels::Party;
 use crate::relay::Timer;
@@ -20,6 +23,8 @@ const MAX_REQUESTS: usize = 8;
 const REQUEST_LIFETIME_MS: u64 = 3000;
 /// A new leader has its links by then. Sending all its phones to the towers directly would swamp them.
 const DOWN_AFTER_MS: u64 = 1000;
+/// What a tower may store for an envelope beyond its body.
+const SHELVING_BYTES: u64 = 256;
 
 pub(crate) struct Towers {
     /// By tower id.
@@ -28,6 +33,7 @@ pub(crate) struct Towers {
     lost_ms: Vec<u64>,
     /// They outlive the phone's session, so that a phone that has revealed may sleep at once.
     requests: BTreeMap<(ConnectionId, u32), Request>,
+    pub allowances: Allowances,
 }
 
 struct Request {
@@ -45,7 +51,12 @@ struct Request {
 impl Towers {
     pub fn new(count: usize, now_ms: u64) -> Self {
         let links = (0..count).map(|_| None).collect();
-        Self { links, lost_ms: vec![now_ms; count], requests: BTreeMap::new() }
+        Self {
+            links,
+            lost_ms: vec![now_ms; count],
+            requests: BTreeMap::new(),
+            allowances: Allowances::default(),
+        }
     }
 
     pub fn on_linked(&mut self, tower: TowerId, connection: ConnectionId) {
@@ -123,6 +134,10 @@ impl Relay {
         }
         let has_keys = envelope.keys.len() == self.settings.directory.group(group).count();
         require(has_keys && envelope.body.len() <= MAX_ENVELOPE_BYTES, "an envelope does not fit")?;
+        if !self.may_carry(connection, envelope.body.len()) {
+            self.session(connection).tell(&ToPhone::Unreached(request));
+            return Ok(());
+        }
         self.forward((connection, request), group, reveal, |request, ticket, place| {
             ToTower::Upload {
                 request,
@@ -132,6 +147,15 @@ impl Relay {
             }
         });
         Ok(())
+    }
+
+    /// A channel has no records before it is funded.
+    fn may_carry(&mut self, connection: ConnectionId, bytes: usize) -> bool {
+        let Some(tag) = self.sessions[&connection].tag else { return true };
+        self.channels.get(&tag).is_none_or(|record| {
+            record.funding().is_none_or(|funding| funding.is_in_a_block())
+                && self.towers.allowances.take(tag, &record.channel, bytes as u64 + SHELVING_BYTES)
+        })
     }
 
     /// The windows are the channel's own, so a phone can take no more places than it has locks (R20).

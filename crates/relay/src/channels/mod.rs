@@ -49,6 +49,7 @@ impl Relay {
     pub(crate) fn delete_channel(&mut self, tag: Tag) {
         let party = self.channels.remove(tag).party;
         self.loans.losses.forget_close(&tag);
+        self.towers.allowances.forget(&tag);
         self.count_loan(party);
         if let Party::Relay(relay) = party {
             self.peer(relay).trunks.remove(&tag);

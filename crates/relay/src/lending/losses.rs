@@ -23,6 +23,8 @@ pub(crate) struct Losses {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Account {
     pub tenure: Tenure,
+    /// What its channel cost to open.
+    pub opening_fees: Amount,
     /// Channels that it has closed without having used them.
     pub idle_closes: DailyCount,
     /// Splices at the relay's cost, while that was past its bound.

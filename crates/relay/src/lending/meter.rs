@@ -65,19 +65,22 @@ impl Relay {
             || !self.is_past_loss_bound()
     }
 
-    /// For a funding that is final. An opening counts only if its channel does not last.
+    /// For a funding that is final, or closed before. An opening counts only if its channel does not last.
     pub(crate) fn count_funding(&mut self, tag: Tag) {
         let Some((phone, funding)) = self.phone_of(&tag).zip(self.funding(&tag)) else { return };
         let height = self.height();
+        let coins = funding.inputs().len().saturating_sub(1);
         let Some(old) = funding.replaces else {
-            return self.edit_account(phone, |it| it.tenure = Tenure::Since(height));
+            return self.edit_account(phone, |account| {
+                account.tenure = Tenure::Since(height);
+                account.opening_fees += opening_fee(coins + 1);
+            });
         };
         let Some(old) = self.channels.get(&old).filter(|it| !is_outdated(&it.channel)) else {
             return;
         };
         let balance = |channel: &Channel| channel.state().balances.guest;
         let is_free = balance(&old.channel) == balance(&self.seen_channel(&tag).channel);
-        let coins = funding.inputs().len().saturating_sub(1);
         let loss = splice_cost(0, 0, coins).saturating_sub(if is_free { 0 } else { SPLICE_FEE });
         if loss > 0 {
             if self.is_past_loss_bound() {
@@ -101,12 +104,12 @@ impl Relay {
             tenure @ (Tenure::Since(_) | Tenure::Older) if tenure.is_established(height)
         );
         if !has_lasted {
-            let kind = ChannelKind::Phone;
-            self.loans.losses.add(height, host_cost(kind, 0, 1) - reserve(kind));
+            self.loans.losses.add(height, self.account(phone).opening_fees);
         }
         let is_unused = self.seen_channel(&tag).channel.state().number == 0;
         let has_another = self.channels.current(&phone).is_some();
         self.edit_account(phone, |account| {
+            account.opening_fees = 0;
             if !has_another {
                 account.tenure = if has_lasted { Tenure::Earned } else { Tenure::None };
             }
@@ -117,6 +120,10 @@ impl Relay {
             }
         });
     }
+}
+
+fn opening_fee(coins: usize) -> Amount {
+    host_cost(ChannelKind::Phone, 0, coins) - reserve(ChannelKind::Phone)
 }
 
 /// Its splice to today's kind is the relay's own wish.

@@ -1,13 +1,17 @@
-//! The loss meter: closes and splices cost a stranger nothing, so the relay bounds what they cost it.
+//! Channels, closes and splices cost a stranger nothing, so the relay bounds what they cost it.
 
 use std::ops::Range;
 
 use tallyfern_sim::cheats::Job;
 use tallyfern_sim::{Shape, World};
+use tallyfern_tower::Quotas;
 use tallyfern_wallet::{Event, Expiry};
-use tallyfern_wire::Amount;
+use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
-use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::envelope::{Envelope, PairKey, Record, RecordKind};
+use tallyfern_wire::phone::{ToPhone, ToRelay, Upload};
+use tallyfern_wire::stamp::{Parcel, RecordHash};
+use tallyfern_wire::{Amount, GroupId};
 
 use crate::handset::Handset;
 use crate::scene::*;
@@ -182,4 +186,55 @@ fn with_no_setting_every_phone_of_a_relay_can_close_on_its_first_day_and_come_ba
         wait(&mut world, |world| count(world, phone, is_opened) > opened);
         world.sleep(phone);
     }
+}
+
+/// Each stranger sends 1.5 MB of junk through the relay, whose quota at a tower is 1 MB.
+fn assert_guarded_after_junk(strangers: usize, is_funded: bool) {
+    let tower_quotas = Quotas { relay_bytes: 1_000_000, ..Quotas::UNLIMITED };
+    let mut world = World::new(Shape { tower_quotas, ..shape(1) });
+    for number in 0..strangers {
+        let mut stranger = Handset::new(&mut world, number, 0);
+        if is_funded {
+            stranger.open(&mut world, 0, 0).unwrap();
+        } else {
+            stranger.connect(&mut world, None);
+            stranger.ask_for_channel(&mut world, 0, 0).unwrap();
+        }
+        let ticket = stranger.expect(&mut world, |it| matches!(it, ToPhone::Ticket(_)));
+        let ToPhone::Ticket(ticket) = ticket else { unreachable!() };
+        let pair = |key| PairKey::new(&stranger.seed.link_key(), key, &ticket.tag).unwrap();
+        let keys = Vec::from_iter(world.env.directory.towers.iter().map(|it| pair(&it.link_key)));
+        // Ever smaller, so that they leave no gap.
+        let counts = [60; 250].into_iter().chain([10; 10]).chain([1; 10]);
+        for (request, count) in (0..).zip(counts) {
+            let junk = |state| Record { state, kind: RecordKind::Penalty, bytes: vec![1; 96] };
+            let records = (100 * u64::from(request)..).take(count).map(junk).collect();
+            let stamp_key = stranger.seed.identity_key();
+            let parcel = Parcel::stamp(&stamp_key, &ticket, RecordHash::START, records, None);
+            let (envelope, _) = Envelope::seal(Secret([request as u8; 32]), &parcel, &keys);
+            let upload = Upload { request, group: GroupId(0), envelope, reveal: None };
+            stranger.say(&mut world, ToRelay::Upload(upload.into()));
+            world.run_for(50);
+        }
+    }
+    hold(&mut world, FAR);
+    world.wake(PAYER);
+    world.run_for(20_000);
+    assert!(shows(&world, PAYER, |it| matches!(it, Event::TowerAck { .. })), "the quota is full");
+}
+
+#[test]
+fn a_relay_carries_no_records_for_channels_that_were_never_funded() {
+    assert_guarded_after_junk(6, false);
+}
+
+#[test]
+fn a_relay_carries_little_more_for_a_channel_than_its_states_need() {
+    assert_guarded_after_junk(2, true);
+}
+
+#[test]
+#[should_panic(expected = "the quota is full")]
+fn many_funded_channels_cannot_fill_a_relays_quota() {
+    assert_guarded_after_junk(6, true);
 }

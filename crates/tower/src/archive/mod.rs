@@ -147,6 +147,10 @@ impl<S: Store> Archive<S> {
         self.staged.is_ready_to_write().then(|| self.staged.is_large())
     }
 
+    pub fn relay_quota(&self) -> u64 {
+        self.quotas.relay_bytes
+    }
+
     pub fn finish_batch(&mut self) {
         self.staged.finish_writing();
     }

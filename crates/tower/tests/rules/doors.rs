@@ -66,14 +66,21 @@ fn one_ticket_cannot_fill_a_relays_quota() {
     assert_eq!(upload_after_one_ticket_with(120), Good);
 }
 
-/// A relay gives a ticket with each new channel, funded or not.
+/// A relay gives a ticket with each new channel, funded or not. It carries nothing for these, so they
+/// come directly, with twice its quota.
 #[test]
-#[should_panic(expected = "left: Full")]
 fn many_tickets_cannot_fill_a_relays_quota() {
-    let mut rig = Rig::with_quotas(1, QUOTAS);
-    for number in 0..120 {
+    let mut rig =
+        Rig::with_quotas(1, Quotas { ticket_bytes: 30_000, relay_bytes: 2 << 20, ..QUOTAS });
+    let mut links = 0..;
+    let mut is_taken = |rig: &mut Rig, phone: &Uploader, first: u64| {
+        let upload = phone.upload(&Vec::from_iter((first..first + 20).map(junk)));
+        send_directly(rig, links.next().unwrap(), std::slice::from_ref(&upload));
+        rig.answer(0, &upload).expect("the tower answers") == Good
+    };
+    for number in 0..140 {
         let phone = Uploader::new(Tag([number; 16]), 100 + usize::from(number), 0, 0);
-        (0..).find(|&state| rig.ask(0, &phone.upload(&[junk(state)])) != Good);
+        (0..).step_by(20).find(|&state| !is_taken(&mut rig, &phone, state));
     }
     let channel = rig.open_channel();
     assert_eq!(rig.upload(0, &channel, &[channel.penalty(0)]), Good);

@@ -1,0 +1,46 @@
+//! How much of a channel's envelopes the relay carries. It cannot read them, and they use its quota.
+
+use std::collections::BTreeMap;
+
+use tallyfern_channel::Channel;
+use tallyfern_wire::envelope::MAX_ENVELOPE_BYTES;
+use tallyfern_wire::{StateNumber, Tag};
+
+/// For what was owed before this leader's term.
+const FIRST_BYTES: u64 = 2 * MAX_ENVELOPE_BYTES as u64;
+/// A record may be sent again, and to a second group.
+const COPIES: u64 = 4;
+/// These are at least what a state's penalty record and claim record take, with their envelopes.
+const STATE_BYTES: u64 = 1024;
+const CLAIM_BYTES: u64 = 2048;
+const CLAIMED_PAYMENT_BYTES: u64 = 128;
+
+#[derive(Default)]
+pub(crate) struct Allowances(BTreeMap<Tag, Allowance>);
+
+struct Allowance {
+    bytes: u64,
+    /// The last state that has added to it.
+    state: StateNumber,
+}
+
+impl Allowances {
+    /// Tells whether the channel had so much left.
+    pub fn take(&mut self, tag: Tag, channel: &Channel, bytes: u64) -> bool {
+        let state = channel.state().number.saturating_sub(1);
+        let left = self.0.entry(tag).or_insert(Allowance { bytes: FIRST_BYTES, state });
+        for state in channel.live_states().map(|live| &live.state) {
+            if state.number > left.state {
+                let payments = state.claimed_hashes().count() as u64;
+                let claim = payments.min(1) * CLAIM_BYTES + payments * CLAIMED_PAYMENT_BYTES;
+                left.bytes += COPIES * ((state.number - left.state) * STATE_BYTES + claim);
+                left.state = state.number;
+            }
+        }
+        left.bytes.checked_sub(bytes).map(|rest| left.bytes = rest).is_some()
+    }
+
+    pub fn forget(&mut self, tag: &Tag) {
+        self.0.remove(tag);
+    }
+}
