@@ -278,6 +278,16 @@ fn a_peer_that_answers_no_release_cannot_hide_a_payment_from_another() {
 /// So many strangers each get a made-up letter for this many tenths of the relay's funds, and take the
 /// top-up. With `restarts`, each meets a new leader.
 fn top_strangers_up(strangers: u32, tenths: Amount, restarts: bool) {
+    top_strangers_up_for(strangers, tenths, restarts, (40, 0));
+}
+
+/// The letters last for `lifetime`, and so many more blocks `pass` before the funds are counted.
+fn top_strangers_up_for(
+    strangers: u32,
+    tenths: Amount,
+    restarts: bool,
+    (lifetime, pass): (Height, Height),
+) {
     let (relay_funds, trunk_balance) = (Some(60_000_000), 5_000_000);
     let mut world =
         World::new(Shape { relay_funds, trunk_balance, assures_room: false, ..shape(2) });
@@ -297,7 +307,8 @@ fn top_strangers_up(strangers: u32, tenths: Amount, restarts: bool) {
             stranger.connect(&mut world, Some(&channel));
         }
         let invoice = Invoice::new(&world.env.directory, RelayId(0), &stranger.seed);
-        let letter = made_up(&world, &invoice, number, before / 10 * tenths, world.height() + 40);
+        let letter =
+            made_up(&world, &invoice, number, before / 10 * tenths, world.height() + lifetime);
         assert!(say(&mut world.env, PAYEES_RELAY, RELAY, &letter));
         let letter = stranger.expect(&mut world, |it| matches!(it, ToPhone::Letter(_)));
         let ToPhone::Letter(letter) = letter else { unreachable!() };
@@ -307,21 +318,77 @@ fn top_strangers_up(strangers: u32, tenths: Amount, restarts: bool) {
         world.env.chain.ledger.submit(splice).unwrap();
         stranger.hang_up(&mut world);
     }
+    if pass > 0 {
+        pass_blocks(&mut world, 3);
+        world.mine(pass);
+    }
     pass_blocks(&mut world, 300);
     let left = purse(&world);
     assert!(left > before / 2, "{left} of {before} are left, with nothing held for anybody");
 }
 
 #[test]
-#[should_panic(expected = "are left, with nothing held for anybody")]
 fn a_made_up_letter_does_not_put_all_of_a_relays_funds_into_a_strangers_channel() {
     top_strangers_up(1, 8, false);
 }
 
 #[test]
-#[should_panic(expected = "are left, with nothing held for anybody")]
 fn made_up_letters_for_many_strangers_share_one_bound_across_a_restart() {
     top_strangers_up(10, 1, true);
+}
+
+#[test]
+fn a_made_up_letter_that_lasts_for_weeks_keeps_the_funds_for_two_hours() {
+    top_strangers_up_for(1, 8, false, (1_000_000, 3600));
+}
+
+#[test]
+#[should_panic(expected = "are left, with nothing held for anybody")]
+fn a_made_up_letter_that_lasts_does_not_keep_the_funds_for_ten_minutes() {
+    top_strangers_up_for(1, 8, false, (1_000_000, 0));
+}
+
+/// A payee takes a top-up of most of its relay's funds, and sleeps before it can claim.
+fn topped_up_and_asleep() -> World {
+    let (relay_funds, phone_balance) = (Some(5_000_000), 100_000_000);
+    let mut world = World::new(Shape { relay_funds, phone_balance, phone_room: 0, ..shape(1) });
+    world.pay(PAYER, PAYEE, 3_000_000, Expiry::After(43_200)).unwrap();
+    visit(&mut world, PAYER);
+    let channel = own_channel(&world, PAYEE);
+    world.wake(PAYEE);
+    wait(&mut world, |world| is_spent(world, &channel));
+    world.sleep(PAYEE);
+    pass_blocks(&mut world, 3);
+    assert_eq!(count_received(&world), 0);
+    world
+}
+
+fn is_closed(event: &Event) -> bool {
+    matches!(event, Event::Closed { .. })
+}
+
+#[test]
+fn a_payee_that_sleeps_an_hour_in_a_large_top_up_is_paid_and_keeps_its_channel_for_good() {
+    let mut world = topped_up_and_asleep();
+    for _ in 0..3 {
+        world.mine(1800);
+        pass_blocks(&mut world, 10);
+        world.wake(PAYEE);
+        world.run_for(30_000);
+        world.sleep(PAYEE);
+        assert!(count_received(&world) == 1 && !shows(&world, PAYEE, is_closed));
+    }
+}
+
+#[test]
+fn a_payee_whose_unused_top_up_was_taken_back_is_still_paid_in_time() {
+    let mut world = topped_up_and_asleep();
+    let before = purse(&world);
+    world.mine(3600);
+    pass_blocks(&mut world, 50);
+    assert!(purse(&world) > before + 3_000_000);
+    world.wake(PAYEE);
+    assert!(world.run_until(30_000, |world| count_received(world) == 1));
 }
 
 /// Payees have no room, and each relay has 10,000,000.
@@ -403,9 +470,7 @@ fn control_a_dozen_signed_top_ups_do_not_keep_a_merchant_from_its_room() {
     pay_a_merchant_after_strangers(12, true);
 }
 
-/// The funds end up in the strangers' channels.
 #[test]
-#[should_panic(expected = "not all are paid in 30 s")]
 fn signed_top_ups_for_refunded_payments_do_not_use_up_the_funds() {
     pay_a_merchant_after_strangers(20, true);
 }
