@@ -188,7 +188,8 @@ fn with_no_setting_every_phone_of_a_relay_can_close_on_its_first_day_and_come_ba
     }
 }
 
-/// Each stranger sends 1.5 MB of junk through the relay, whose quota at a tower is 1 MB.
+/// Each stranger sends 1.5 MB of junk through the relay, whose quota at a tower is 1 MB. The last
+/// sends single records, which leave no gap.
 fn assert_guarded_after_junk(strangers: usize, is_funded: bool) {
     let tower_quotas = Quotas { relay_bytes: 1_000_000, ..Quotas::UNLIMITED };
     let mut world = World::new(Shape { tower_quotas, ..shape(1) });
@@ -204,8 +205,7 @@ fn assert_guarded_after_junk(strangers: usize, is_funded: bool) {
         let ToPhone::Ticket(ticket) = ticket else { unreachable!() };
         let pair = |key| PairKey::new(&stranger.seed.link_key(), key, &ticket.tag).unwrap();
         let keys = Vec::from_iter(world.env.directory.towers.iter().map(|it| pair(&it.link_key)));
-        // Ever smaller, so that they leave no gap.
-        let counts = [60; 250].into_iter().chain([10; 10]).chain([1; 10]);
+        let counts = [if number + 1 < strangers { 60 } else { 1 }; 250];
         for (request, count) in (0..).zip(counts) {
             let junk = |state| Record { state, kind: RecordKind::Penalty, bytes: vec![1; 96] };
             let records = (100 * u64::from(request)..).take(count).map(junk).collect();
