@@ -364,7 +364,7 @@ fn topped_up_and_asleep() -> World {
 }
 
 fn is_closed(event: &Event) -> bool {
-    matches!(event, Event::Closed { .. })
+    *event == Event::Closed
 }
 
 #[test]
