@@ -2,12 +2,13 @@
 
 use std::future::pending;
 use std::io;
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tallyfern_wallet::phone::{Error, Phone};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, MutexGuard, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::error::WalletError;
@@ -38,7 +39,7 @@ impl Cancellation {
 pub enum SyncOutcome {
     /// Nothing more can be done now.
     Finished,
-    /// The budget ran out. `cause` names what held the wallet up.
+    /// The budget ran out, or a restore's relay is silent. `cause` names what held the wallet up.
     Unfinished {
         cause: String,
     },
@@ -52,6 +53,31 @@ pub struct SharedPhone {
     online: Mutex<()>,
     /// Taken only by the drop.
     runtime: Option<Runtime>,
+}
+
+/// A panic becomes the app's exception, and may have left the phone in the middle of a step.
+struct Lent<'a>(MutexGuard<'a, Phone>);
+
+impl Drop for Lent<'_> {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.0.halt();
+        }
+    }
+}
+
+impl Deref for Lent<'_> {
+    type Target = Phone;
+
+    fn deref(&self) -> &Phone {
+        &self.0
+    }
+}
+
+impl DerefMut for Lent<'_> {
+    fn deref_mut(&mut self) -> &mut Phone {
+        &mut self.0
+    }
 }
 
 /// A garbage collector can free a wallet inside another's call, where a runtime must not wait.
@@ -77,7 +103,7 @@ impl SharedPhone {
     pub fn interrupt<T>(&self, call: impl FnOnce(&mut Phone) -> T) -> T {
         let _may_dial = self.runtime().enter();
         self.waiting_calls.send_modify(|count| *count += 1);
-        let mut phone = self.phone.blocking_lock();
+        let mut phone = Lent(self.phone.blocking_lock());
         self.waiting_calls.send_modify(|count| *count -= 1);
         let outcome = call(&mut phone);
         drop(phone.take_events());
@@ -98,13 +124,15 @@ impl SharedPhone {
         &self,
         is_done: impl Fn(&Phone) -> bool,
         on_event: impl Fn(),
-    ) -> Result<(), Error> {
+    ) -> Result<SyncOutcome, Error> {
         let mut waiting_calls = self.waiting_calls.subscribe();
         loop {
-            let mut phone = self.phone.lock().await;
+            let mut phone = Lent(self.phone.lock().await);
             tokio::select! {
                 biased;
-                done = phone.run_until(Duration::MAX, |_| on_event(), &is_done) => return done.map(drop),
+                done = phone.run_until(Duration::MAX, |_| on_event(), &is_done) => {
+                    return done.map(|_| outcome_when_up_to_date(&phone));
+                }
                 _ = waiting_calls.wait_for(|count| *count > 0) => {}
             }
             drop(phone);
@@ -113,9 +141,14 @@ impl SharedPhone {
     }
 }
 
+fn outcome_when_up_to_date(phone: &Phone) -> SyncOutcome {
+    let cause = phone.wallet().lasting_obstacle().map(|obstacle| obstacle.to_string());
+    cause.map_or(SyncOutcome::Finished, |cause| SyncOutcome::Unfinished { cause })
+}
+
 fn outcome_so_far(phone: &Phone) -> SyncOutcome {
     if phone.is_up_to_date() {
-        return SyncOutcome::Finished;
+        return outcome_when_up_to_date(phone);
     }
     let outage = phone.relay_outage().or(phone.chain_outage()).map(|outage| outage.cause.clone());
     let cause = outage
@@ -153,11 +186,11 @@ impl Wallet {
                 biased;
                 () = cancelled(cancellation) => Ok(Some(SyncOutcome::Cancelled)),
                 worked = timeout(budget - goodbye, work) => match worked {
-                    Ok(done) => done.map(|()| Some(SyncOutcome::Finished)),
+                    Ok(outcome) => outcome.map(Some),
                     Err(_) => Ok(None),
                 },
             };
-            let mut phone = self.phone.phone.lock().await;
+            let mut phone = Lent(self.phone.phone.lock().await);
             let outcome = ending.map(|ending| ending.unwrap_or_else(|| outcome_so_far(&phone)));
             let _ = timeout(goodbye, phone.go_offline()).await;
             Ok(outcome?)
@@ -172,7 +205,7 @@ impl Wallet {
         let deadline = Instant::now() + Duration::from_millis(budget_ms.into());
         self.phone.go_online(async {
             let work = async {
-                let mut phone = self.phone.phone.lock().await;
+                let mut phone = Lent(self.phone.phone.lock().await);
                 match faucet {
                     Some(amount) => phone.ask_faucet(amount).await,
                     None => phone.find_coins().await,

@@ -123,7 +123,17 @@ impl Command {
     }
 }
 
+/// A half-dead node must not keep serving. The build unwinds, for the sake of apps.
+fn abort_at_panics() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
 fn main() -> ExitCode {
+    abort_at_panics();
     let command = Cli::parse().command;
     let error_code = command.error_code();
     command.run().unwrap_or_else(|error| {

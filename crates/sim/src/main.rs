@@ -34,7 +34,7 @@ struct Options {
 fn main() -> ExitCode {
     let options = Options::parse();
     let (started, next) = (Instant::now(), AtomicU64::new(0));
-    // A release build aborts at a panic, so the seed must be told first.
+    // Seeds run side by side, and a panic does not say whose it is.
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         eprintln!("seed {} panics", SEED.get());

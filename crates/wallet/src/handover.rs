@@ -19,7 +19,9 @@ const ESTATE_VERSION: u8 = 1;
 pub struct Heir {
     hashes: [RevocationHash; 2],
     /// Shows that both phones have the same words.
-    mac: [u8; 16],
+    mac: [u8; 12],
+    /// And the same network. Before 0.6.0 these bytes were the end of `mac`.
+    network: [u8; 4],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,6 +30,8 @@ pub enum HandoverError {
     ReadOnly(#[from] ReadOnly),
     #[error("the new phone was set up with other words than this wallet's")]
     OtherWords,
+    #[error("the new phone was set up for another network, or runs a release before 0.6.0")]
+    OtherNetwork,
     #[error("this wallet is being handed over to another phone already")]
     OtherHeir,
     #[error("this wallet is still being restored")]
@@ -48,9 +52,19 @@ struct Estate {
 }
 
 impl Heir {
-    fn new(words: &Secret, hashes: [RevocationHash; 2]) -> Self {
-        let mac = words.derive("heir", &[&codec::encode(&hashes)]);
-        Self { hashes, mac: *mac.0.first_chunk().expect("a secret is longer") }
+    fn new(setup: &Setup, hashes: [RevocationHash; 2]) -> Self {
+        let mac = setup.seed.derive("heir", &[&codec::encode(&hashes)]);
+        let network = mac.derive("heir's network", &[&codec::encode(&setup.directory.authority)]);
+        Self {
+            hashes,
+            mac: *mac.0.first_chunk().expect("a secret is longer"),
+            network: *network.0.first_chunk().expect("a secret is longer"),
+        }
+    }
+
+    /// A phone's code changes if it is upgraded to 0.6.0 in mid-handover.
+    pub(crate) fn is_same_phone(&self, other: &Self) -> bool {
+        self.hashes == other.hashes
     }
 
     pub(crate) fn hashes(&self) -> [RevocationHash; 2] {
@@ -73,7 +87,7 @@ impl Wallet {
     /// For the old phone's [`Self::hand_over`], while this wallet waits.
     pub fn heir(&self) -> Option<Heir> {
         let seed = self.awaited_seed().ok()?;
-        Some(Heir::new(&self.setup.seed, first_revocation_hashes(seed)))
+        Some(Heir::new(&self.setup, first_revocation_hashes(seed)))
     }
 
     fn awaited_seed(&self) -> Result<Secret, HandoverError> {
@@ -90,11 +104,16 @@ impl Wallet {
         let is_signed =
             self.account.next.as_ref().is_some_and(|it| it.home.custody == Custody::Heir)
                 || self.session().is_some_and(|it| it.application.is_under_way());
+        let fitting = Heir::new(&self.setup, heir.hashes);
         match self.account.role {
-            _ if heir != Heir::new(&self.setup.seed, heir.hashes) => Err(HandoverError::OtherWords),
-            Role::HandedOver(named) if named == heir => Ok(()),
+            _ if heir.mac != fitting.mac => Err(HandoverError::OtherWords),
+            Role::HandedOver(named) if named.is_same_phone(&heir) => Ok(()),
             _ if self.read_only().is_some() => Ok(self.check_writer()?),
-            Role::Giving(named) if named != heir && is_signed => Err(HandoverError::OtherHeir),
+            Role::Giving(named) if named == heir => Ok(()),
+            _ if heir != fitting => Err(HandoverError::OtherNetwork),
+            Role::Giving(named) if !named.is_same_phone(&heir) && is_signed => {
+                Err(HandoverError::OtherHeir)
+            }
             _ if self.account.recovery.is_some() => Err(HandoverError::Restoring),
             _ => {
                 self.account.edit().role = Role::Giving(heir);
@@ -141,7 +160,7 @@ impl Wallet {
         };
         let (nonce, sealed): (Nonce, Vec<u8>) =
             codec::decode_versioned(ESTATE_VERSION, estate).map_err(unreadable)?;
-        let key = Heir::new(&words, first_revocation_hashes(seed)).key(&words);
+        let key = Heir::new(&self.setup, first_revocation_hashes(seed)).key(&words);
         let plain = key.open(nonce, &[], &sealed).ok_or(HandoverError::Foreign)?;
         let Estate { account, open_payments, extra } = codec::decode(&plain).map_err(unreadable)?;
         let payments = open_payments.iter().map(|bytes| Payment::decode(bytes));

@@ -88,7 +88,7 @@ impl Wallet {
             require(newer.has_groups_of(known), "a directory has other tower groups")?;
             let is_regrouped = newer.group_changes != known.group_changes;
             // Another phone with these words may have gone to a relay that this one had not heard of.
-            if !self.account.unasked.is_empty() {
+            if self.account.generation > 0 {
                 let added = &newer.relays[known.relays.len()..];
                 added.iter().for_each(|relay| self.ask_later(relay.id));
             }

@@ -9,9 +9,11 @@ pub(crate) use self::book::Book;
 use crate::invariants::{Broken, holds};
 use crate::{Incoming, IncomingStage, Outgoing};
 
-const PAYMENT_VERSION: u8 = 2;
+const PAYMENT_VERSION: u8 = 3;
 /// The field that version 2 added at the end of both directions, empty.
 const ADDED_SINCE_VERSION_1: [u8; 1] = [0];
+/// The one that version 3 added at the end of an incoming payment.
+const ADDED_SINCE_VERSION_2: [u8; 1] = [0];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payment {
@@ -64,8 +66,14 @@ impl Payment {
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         match bytes {
-            [1, fields @ ..] => codec::decode(&[fields, &ADDED_SINCE_VERSION_1].concat()),
+            [1, fields @ ..] => Self::decode_version_2(&[fields, &ADDED_SINCE_VERSION_1].concat()),
+            [2, fields @ ..] => Self::decode_version_2(fields),
             _ => codec::decode_versioned(PAYMENT_VERSION, bytes),
         }
+    }
+
+    /// An outgoing payment is whole as it is.
+    fn decode_version_2(fields: &[u8]) -> Result<Self, DecodeError> {
+        codec::decode(fields).or_else(|_| codec::decode(&[fields, &ADDED_SINCE_VERSION_2].concat()))
     }
 }

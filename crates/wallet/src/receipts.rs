@@ -63,6 +63,9 @@ impl Wallet {
                 self.outgoing.prove_return(&hash, step.state);
             }
         }
+        if step.commitment.is_some() {
+            self.renew_claim_receipts(step.state);
+        }
         let signs_first = step.commitment.is_some() && step.revocation.is_none();
         if let Some((state, hash)) =
             self.channel().filter(|_| signs_first).map(|it| it.hash_ahead())
@@ -70,6 +73,20 @@ impl Wallet {
             self.say(&ToRelay::HashAhead(state, hash));
         }
         self.say(&ToRelay::Step(Box::new(step)));
+    }
+
+    /// Any later state could hand a pending payment back, so each that does not says so.
+    fn renew_claim_receipts(&mut self, state: StateNumber) {
+        let Some(home) = &self.account.home else { return };
+        let (line, tag) = (home.line, home.ticket.tag);
+        let kept = self.incoming.iter().filter(|got| {
+            (got.line, got.stage) == (line, IncomingStage::Pending)
+                && got.paying_state().is_some_and(|from| from < state)
+        });
+        for face in kept.map(|got| got.face).collect::<Vec<_>>() {
+            self.leave_receipt(Kind::Claim(face.amount), tag, face.hash, state);
+            self.incoming.note_kept(&face.hash, state);
+        }
     }
 
     /// They go ahead of the preimages, so a relay that has the ones has the others.
@@ -131,7 +148,16 @@ impl Wallet {
         receipts: &Receipts,
         hash: PaymentHash,
     ) -> Option<StateNumber> {
+        self.vouched_states((kind, tag), receipts, hash).min()
+    }
+
+    pub(crate) fn vouched_states(
+        &self,
+        (kind, tag): (Kind, Tag),
+        receipts: &Receipts,
+        hash: PaymentHash,
+    ) -> impl Iterator<Item = StateNumber> {
         let given = receipts.0.get(&hash).into_iter().flatten().take(MAX_RECEIPTS);
-        given.filter(|it| **it == self.receipt(kind, tag, hash, it.state)).map(|it| it.state).min()
+        given.filter(move |it| **it == self.receipt(kind, tag, hash, it.state)).map(|it| it.state)
     }
 }

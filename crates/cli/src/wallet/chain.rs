@@ -1,6 +1,6 @@
 //! `deposit`, `withdraw`, `leave` and `close`: the commands that move money on chain.
 
-use anyhow::{anyhow, bail};
+use anyhow::{anyhow, bail, ensure};
 use tallyfern_wallet::ReadOnly;
 use tallyfern_wallet::phone::{Address, Intent, Phone, Status, TransferStatus};
 use tallyfern_wire::Amount;
@@ -136,13 +136,21 @@ async fn end_channel(online: &mut Online<'_>) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub async fn close(mut online: Online<'_>, unchecked: bool) -> anyhow::Result<()> {
+pub async fn close(mut online: Online<'_>, unchecked: bool, next: bool) -> anyhow::Result<()> {
     let was_stuck = online.phone.wallet().balance().stuck > 0;
     if !unchecked && was_stuck && online.phone.wallet().channel().is_none() {
         bail!("only its relay can close a channel from before a restore, and each sync asks it to");
     }
+    if next {
+        online.phone.forget_past_close()?;
+    }
     let is_writer = online.phone.wallet().read_only().is_none();
     if let Some(id) = online.phone.unreported_close()?.filter(|_| is_writer && !unchecked) {
+        ensure!(
+            !online.phone.has_used_next_channel()?,
+            "the close that was ordered before is made, and a newer channel has been paid since. \
+             Nothing more was closed; to close that one too, give --next"
+        );
         online.printer.report.set(Some(online.phone.report(id)?));
         warn(
             "The close that was ordered before is made. To close a newer channel, run `close` again.",

@@ -82,7 +82,7 @@ pub fn run(Options { command, common }: &Options) -> anyhow::Result<ExitCode> {
 
 async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> anyhow::Result<()> {
     let path = &common.wallet_path();
-    let open_store = || common.keys.open(path, Store::open).map_err(explain);
+    let open_store = || common.keys.open(path, Store::open_to_read).map_err(explain);
     let store = || open_store().inspect(warn_if_read_only);
     let phone = |budget| open_phone(common).map(|it| online(it, budget, printer)).map_err(explain);
     match command {
@@ -118,7 +118,9 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
             chain::withdraw(phone(budget)?, *amount, *address, *id).await
         }
         Command::Leave { address, budget } => chain::leave(phone(budget)?, *address).await,
-        Command::Close { unchecked, budget } => chain::close(phone(budget)?, *unchecked).await,
+        Command::Close { unchecked, next, budget } => {
+            chain::close(phone(budget)?, *unchecked, *next).await
+        }
     }
 }
 
@@ -238,5 +240,7 @@ async fn sync(mut online: Online<'_>, stay: bool) -> anyhow::Result<()> {
     };
     online.refuse_read_only()?;
     online.finish().await;
+    let obstacle = online.phone.wallet().lasting_obstacle();
+    let synced = synced.and(obstacle.map_or(Ok(()), |it| Err(it.to_string())));
     synced.map_err(|cause| anyhow!("the sync did not finish: {cause}. The next one carries on."))
 }

@@ -208,6 +208,9 @@ pub enum Command {
         /// The last resort for a copy whose relay is gone. If the copy is old, all its money is lost.
         #[arg(long)]
         unchecked: bool,
+        /// This is no repeat of an earlier close that did not succeed: close the present channel.
+        #[arg(long)]
+        next: bool,
         #[command(flatten)]
         budget: Budget,
     },

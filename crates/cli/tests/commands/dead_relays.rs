@@ -122,7 +122,6 @@ fn a_wallet_that_reaches_nobody_keeps_its_relay() {
 }
 
 #[test]
-#[should_panic(expected = "what is held for it is never collected")]
 fn a_wallet_that_has_left_is_paid_after_its_relay_is_stopped() {
     let shell = Shell::new();
     let _up = shell.up(QUICK);
@@ -132,6 +131,33 @@ fn a_wallet_that_has_left_is_paid_after_its_relay_is_stopped() {
     stop_second_relay(&shell);
     let is_paid = comes_within(8, &shell, "bob", |_| shell.statuses("bob") == ["received"]);
     assert!(is_paid, "what is held for it is never collected");
+}
+
+#[test]
+fn a_wallet_that_has_left_keeps_its_coins_on_chain_and_its_invoice_when_its_relay_is_stopped() {
+    let shell = Shell::new();
+    let _up = shell.up(QUICK);
+    let bob = shell.alice_and_bob();
+    shell.ok("wallet leave -w bob --wait 90");
+    shell.ok("wallet sync -w bob --wait 90");
+    let before = shell.balance("bob");
+    stop_second_relay(&shell);
+    shell.ok("wallet sync -w bob --wait 90");
+    assert_eq!(shell.balance("bob"), before);
+    shell.ok(&format!("wallet pay -w alice {bob} 2500"));
+    assert!(comes_within(8, &shell, "bob", |_| shell.statuses("bob") == ["received"]));
+}
+
+#[test]
+fn a_sync_fails_until_a_restored_wallets_relay_has_answered() {
+    let shell = Rehearsal::start(QUICK);
+    shell.alice_and_bob();
+    shell.ok("deploy stop relay-1 --force");
+    shell.feed("wallet restore -w new", &shell.ok("wallet words -w bob")).ok();
+    assert!(comes_within(20, &shell, "new", |it| it["status"] == "open"));
+    shell.fails("wallet sync -w new", 1, "relay-1 has not answered");
+    shell.ok("deploy start relay-1");
+    eventually(|| shell.feed("wallet sync -w new", ""));
 }
 
 #[test]

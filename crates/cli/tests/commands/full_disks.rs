@@ -21,7 +21,6 @@ fn on_a_small_disk(script: &str) -> String {
 }
 
 #[test]
-#[should_panic(expected = "cannot be read")]
 fn the_words_and_the_balance_can_be_read_from_a_full_or_read_only_disk() {
     let said = on_a_small_disk(
         r#"look() { for it in words balance; do wallet $it >/dev/null || echo "$1 $it"; done; }
@@ -29,6 +28,19 @@ fn the_words_and_the_balance_can_be_read_from_a_full_or_read_only_disk() {
         wallet balance >/dev/null && mount -o remount,ro disk && look read-only"#,
     );
     assert!(said.is_empty(), "cannot be read:\n{said}");
+}
+
+#[test]
+fn a_read_only_disk_shows_the_steps_that_a_crash_has_left_in_the_log() {
+    let said = on_a_small_disk(
+        r#"before=$(wallet balance)
+        "$0" wallet withdraw 5000 "$(wallet deposit --offline --json | grep -o 'bcrt1[a-z0-9]*')" \
+            -w disk/w >/dev/null &
+        for _ in $(seq 5000); do [ "$(wallet balance)" = "$before" ] || break; done
+        kill -9 $!; wait; rm -f disk/w-shm
+        mount -o remount,ro disk && wallet history | grep -q withdraw || echo stale"#,
+    );
+    assert!(said.is_empty(), "{said}");
 }
 
 #[test]

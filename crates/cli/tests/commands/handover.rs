@@ -119,7 +119,6 @@ fn a_wrong_code_or_estate_is_refused_and_the_heir_learns_of_later_relays() {
 }
 
 #[test]
-#[should_panic(expected = "both phones are read-only")]
 fn a_wallet_is_not_handed_over_to_a_phone_of_another_network() {
     let shell = Shell::new();
     let _up = shell.up(SMALL_CLUSTER);

@@ -124,7 +124,6 @@ fn a_close_is_no_repeat_once_the_next_channel_has_been_paid_from() {
 }
 
 #[test]
-#[should_panic(expected = "it succeeds, and closes nothing")]
 fn a_close_is_no_repeat_once_the_next_channel_has_been_paid() {
     let shell = Shell::new();
     let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 20"));
@@ -136,10 +135,12 @@ fn a_close_is_no_repeat_once_the_next_channel_has_been_paid() {
     let is_done = shell.feed("wallet close -w bob --wait 90", "").is_ok();
     let closes = shell.transfers("bob").iter().filter(|it| it.0.starts_with("clos")).count();
     assert!(!is_done || closes == 2, "it succeeds, and closes nothing");
+    shell.fails("wallet close -w bob --wait 90", 1, "give --next");
+    shell.ok("wallet close -w bob --next --wait 90");
+    assert_eq!(shell.transfers("bob").iter().filter(|it| it.0.starts_with("clos")).count(), 2);
 }
 
 #[test]
-#[should_panic(expected = "it succeeds, and pays nothing")]
 fn a_renamed_wallet_does_not_take_a_new_order_for_a_repeat() {
     let shell = Shell::new();
     let _up = shell.up(SMALL_CLUSTER);

@@ -461,7 +461,6 @@ fn a_restored_payment_that_awaits_its_verdict_is_counted_once() {
 
 /// The relay withholds its verdict, and has the payment back for the token, which its payer gives it.
 #[test]
-#[should_panic(expected = "it is shown as received")]
 fn a_payment_that_was_handed_back_is_not_received_after_a_restore() {
     let (mut world, phone) = (world(), Party::Phone(PAYEE));
     let (letters, receipts) = (overhear_letters(&mut world), overhear_receipts(&mut world));

@@ -297,6 +297,39 @@ fn a_relay_that_refuses_or_ignores_a_first_opening_is_left_for_another() {
 }
 
 #[test]
+fn short_wakes_add_up_to_leaving_a_relay_that_answers_and_gives_no_channel() {
+    for answer in [Some(ToPhone::OpenRefused("no".into())), None] {
+        let mut world = World::without_channels(shape(2));
+        answer_requests(&mut world, answer);
+        world.open(PAYER);
+        for _ in 0..12 {
+            world.wake(PAYER);
+            world.run_for(5000);
+            world.sleep(PAYER);
+            world.run_for(1000);
+        }
+        assert!(world.wallet(PAYER).channel().is_some(), "it stays at its relay");
+    }
+}
+
+#[test]
+fn wakes_that_are_too_short_for_any_opening_move_no_wallet() {
+    let mut world = World::without_channels(shape(2));
+    world.delay(RELAY, PHONE, 1000);
+    world.open(PAYER);
+    for _ in 0..40 {
+        world.wake(PAYER);
+        world.run_for(1900);
+        world.sleep(PAYER);
+        world.run_for(1000);
+    }
+    assert_eq!(
+        (world.wallet(PAYER).relay(), world.wallet(PAYER).channel().is_some()),
+        (RelayId(0), false)
+    );
+}
+
+#[test]
 fn a_wallet_that_every_relay_refuses_says_so_and_can_withdraw_its_coins() {
     let mut world = World::without_channels(shape(1));
     answer_requests(&mut world, Some(ToPhone::OpenRefused("no".into())));

@@ -172,7 +172,6 @@ fn a_withdrawal_whose_coins_a_reorg_puts_back_into_a_channel_says_where_they_are
 
 /// The second reorg comes as the close pays out.
 #[test]
-#[should_panic(expected = "(Closed, 999855), (Corrected, -999855)")]
 fn a_close_among_reorgs_is_listed_as_no_gain() {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     world.env.history.chain_is_harsh = true;

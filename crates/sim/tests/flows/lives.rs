@@ -346,7 +346,6 @@ fn a_user_repeats_a_restore_that_a_crash_lost_behind_an_earlier_one() {
 }
 
 #[test]
-#[should_panic(expected = "the channel is never found")]
 fn a_restore_with_an_old_directory_asks_the_relays_that_a_later_one_adds() {
     let (mut world, added) = restored_with_an_old_directory(|_| ());
     // As from relays that have yet to be given the later directory.

@@ -455,9 +455,9 @@ fn the_words_alone_get_the_balance_back_from_a_relay_that_is_gone() {
 }
 
 #[test]
-#[should_panic(expected = "it says that all is well")]
 fn a_restore_that_its_relay_has_not_answered_does_not_look_finished() {
     let world = restored_without_its_relay();
     let wallet = world.wallet(1);
-    assert!(wallet.balance().stuck > 0 || !wallet.is_synced(), "it says that all is well");
+    let obstacle = wallet.lasting_obstacle().expect("it says that all is well");
+    assert!(obstacle.to_string().starts_with("relay-1 has not answered"), "{obstacle}");
 }

@@ -109,7 +109,9 @@ impl fmt::Display for Problem {
                 f,
                 "is now encrypted under the new key, and its next opening wipes out the old one. For now it {cause}"
             ),
-            Self::WriteFailedEarlier => write!(f, "must be opened again, as a write has failed"),
+            Self::WriteFailedEarlier => {
+                write!(f, "must be opened again, as a write has failed or a step was cut short")
+            }
         }
     }
 }

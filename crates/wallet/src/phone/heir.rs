@@ -18,7 +18,7 @@ use crate::custody::Role;
 use crate::{HandoverError, Heir};
 
 const CODE_PREFIX: Hrp = Hrp::parse_unchecked("tallyheir");
-const CODE_VERSION: u8 = 1;
+const CODE_VERSION: u8 = 2;
 const FILE_HEADER: &[u8] = b"TFestate";
 const FILE_VERSION: u8 = 1;
 /// The history of millions of payments.
@@ -52,7 +52,9 @@ impl FromStr for Heir {
         }
         let checked = CheckedHrpstring::new::<Bech32m>(&text).or(Err(CodeError::Mistyped))?;
         let bytes: Vec<_> = checked.byte_iter().collect();
-        codec::decode_versioned(CODE_VERSION, &bytes).map_err(|error| match error {
+        // Version 1 names no network, and only repeats a handover that it began.
+        let version = if bytes.starts_with(&[1]) { 1 } else { CODE_VERSION };
+        codec::decode_versioned(version, &bytes).map_err(|error| match error {
             DecodeError::Version { .. } => CodeError::Version,
             _ => CodeError::Mistyped,
         })
@@ -127,10 +129,10 @@ impl Phone {
     /// Becomes the wallet that the old phone was, in one write. A repeat changes nothing.
     pub fn inherit(&mut self, file: &[u8]) -> Result<(), Error> {
         let will = Will::open(&self.wallet.setup.seed, file)?;
-        if self.store.inherited()? == Some(will.heir) {
+        if self.store.inherited()?.is_some_and(|it| it.is_same_phone(&will.heir)) {
             return Ok(self.wallet.check_writer()?);
         }
-        if self.heir()? != will.heir {
+        if !self.heir()?.is_same_phone(&will.heir) {
             return Err(HandoverError::Foreign.into());
         }
         let theirs: Directory = Directory::decode(&will.directory).map_err(unreadable)?;

@@ -95,6 +95,7 @@ impl Phone {
                 Some(Errand::Look)
             }
             (Status::Closed, None) if must_collect => Some(Errand::Reopen),
+            (Status::Closed, None) if self.must_move() => Some(Errand::Move),
             // It has come back for a payment, and leaves again with that.
             (Status::Opening | Status::Open, _) if !wallet.is_up_to_date() => None,
             (_, None) | (Status::Closing | Status::Restoring, _) => None,
@@ -107,6 +108,15 @@ impl Phone {
             }
             _ => None,
         }
+    }
+
+    /// A relay that has ended shows no payment, and only a channel tells the others where they go.
+    fn must_move(&self) -> bool {
+        let wallet = &self.wallet;
+        wallet.directory().status(wallet.relay()).has_ended()
+            && wallet.serving_relays().next().is_some()
+            && wallet.account.next.is_none()
+            && !self.errands.has_reopened
     }
 
     /// Tells whether there was one.
@@ -131,6 +141,11 @@ impl Phone {
                 self.errands.has_reopened = true;
                 self.wallet.open(self.opening_with_coins())?;
             }
+            Some(Errand::Move) => {
+                self.errands.has_reopened = true;
+                self.set_exit(Some(self.wallet.address()))?;
+                self.wallet.open(self.opening_with_coins())?;
+            }
         }
         self.finish_turn().map(|()| true)
     }
@@ -143,4 +158,6 @@ enum Errand {
     Finish,
     /// Only a channel can collect a payment.
     Reopen,
+    /// Open a channel at a relay that serves, and leave it for the wallet's own address.
+    Move,
 }

@@ -257,8 +257,8 @@ impl Phone {
         timeout(budget, work).await.unwrap_or(Ok(false))
     }
 
-    /// Sends and collects all that it can, and goes offline. False if `budget` ran out first: the
-    /// next call carries on.
+    /// Sends and collects all that it can, and goes offline. False if `budget` ran out first, or
+    /// with a [`Wallet::lasting_obstacle`]: the next call carries on.
     pub async fn sync(
         &mut self,
         budget: Duration,
@@ -267,7 +267,7 @@ impl Phone {
         let goodbye = GOODBYE.min(budget / 10);
         let synced = self.run_until(budget - goodbye, on_event, Self::is_up_to_date).await;
         let _ = timeout(goodbye, self.go_offline()).await;
-        synced
+        Ok(synced? && self.wallet.lasting_obstacle().is_none())
     }
 
     pub async fn go_offline(&mut self) {
@@ -326,6 +326,12 @@ impl Phone {
 
     fn finish_turn(&mut self) -> Result<(), Error> {
         self.finish_turn_of(None, Extras::default())
+    }
+
+    /// For a caller that outlives a panic in one of the phone's calls. As after a failed write,
+    /// nothing more is stored or sent until the wallet is opened again.
+    pub fn halt(&mut self) {
+        self.write_failed = true;
     }
 
     /// After a failed write, what is in memory must not be acted on or shown.

@@ -5,6 +5,7 @@ use tallyfern_wire::crypto::{DhPublic, Secret, VerifyKey};
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::{Amount, codec};
 
+use super::books::line_of;
 use super::store::Extras;
 use super::{Address, Error, Phone, Problem, Report, Transfer, TransferStatus};
 use crate::OutgoingStage;
@@ -78,6 +79,13 @@ impl Phone {
         last.map_or(Ok(None), |it| self.store.unreported(&Intent(Kind::Close { line: it.line })))
     }
 
+    /// Whether the present channel has had a payment since the last one closed.
+    pub fn has_used_next_channel(&self) -> Result<bool, Error> {
+        let latest = self.store.payments(None, 1)?.pop();
+        let line = self.wallet.account.home.as_ref().map(|home| home.line);
+        Ok(latest.is_some_and(|it| Some(line_of(&it.payment)) == line))
+    }
+
     /// Whoever gives an order to the next channel has seen that the last one is closed.
     pub fn forget_past_close(&self) -> Result<(), Error> {
         let past = self.unreported_close()?.filter(|_| self.close_intent().is_some());
@@ -86,7 +94,7 @@ impl Phone {
 
     /// As [`super::Store::mark_reported`], for a process that reports by how it exits.
     pub fn report(&self, id: u64) -> Result<Report, Error> {
-        self.store.report(id)
+        self.store.report(id, self.mark.as_ref())
     }
 
     /// Whether the order has ended with its money back in the wallet.

@@ -1,9 +1,9 @@
 //! Where a wallet's channel is in its life, and what holds up a sync.
 
 use serde::Serialize;
-use tallyfern_wire::Amount;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::directory::Directory;
+use tallyfern_wire::{Amount, RelayId};
 
 use crate::account::{Home, OwnCoin, Wish};
 use crate::{ReadOnly, Wallet};
@@ -59,6 +59,8 @@ pub enum Obstacle {
     Uncollected(usize),
     #[error("payments are held for this wallet, and its channel is not ready to collect them")]
     Channel,
+    #[error("{0} has not answered since the restore, and may have this wallet's money")]
+    Unanswered(RelayId),
 }
 
 impl Wallet {
@@ -68,6 +70,15 @@ impl Wallet {
     }
 
     pub fn obstacle(&self) -> Option<Obstacle> {
+        self.session_obstacle().or(self.lasting_obstacle())
+    }
+
+    /// What leaves a sync unfinished, though it has done all that it can.
+    pub fn lasting_obstacle(&self) -> Option<Obstacle> {
+        self.silent_relay().filter(|_| self.read_only().is_none()).map(Obstacle::Unanswered)
+    }
+
+    fn session_obstacle(&self) -> Option<Obstacle> {
         let Some(session) = self.trading_session() else {
             let is_held = self.has_unshown_letters() || !self.session()?.inbox.is_empty();
             return is_held.then_some(Obstacle::Channel);

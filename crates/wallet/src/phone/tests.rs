@@ -101,6 +101,7 @@ pub fn turn(numbers: std::ops::Range<u8>, finished: &[u8]) -> Turn {
             delivered,
             known_to_relay: false,
             paid_from: None,
+            paid_until: None,
         };
         book.add(face.hash, number.into(), got);
     }

@@ -27,6 +27,8 @@ pub struct Incoming {
     pub(crate) known_to_relay: bool,
     /// The first state known to have the money in this phone's balance (R18), or `NO_STATE`.
     pub(crate) paid_from: Option<StateNumber>,
+    /// The last such state, if it is later. One after that may have handed the money back.
+    pub(crate) paid_until: Option<StateNumber>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +52,12 @@ impl Incoming {
 
     pub(crate) fn paying_state(&self) -> Option<StateNumber> {
         self.paid_from.filter(|&state| state != NO_STATE)
+    }
+
+    /// As [`Self::paying_state`], for a wallet that has not seen every update up to `published`.
+    pub(crate) fn paying_state_up_to(&self, published: StateNumber) -> Option<StateNumber> {
+        let is_kept = |from: StateNumber| published <= self.paid_until.unwrap_or(0).max(from);
+        self.paying_state().map(|from| if is_kept(from) { from } else { NO_STATE })
     }
 
     pub(crate) fn check(&self) -> Result<(), Broken> {

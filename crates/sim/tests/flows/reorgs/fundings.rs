@@ -3,7 +3,7 @@
 use bitcoin::OutPoint;
 use tallyfern_channel::tx::recoin;
 use tallyfern_sim::{Party, Shape, World};
-use tallyfern_wallet::Expiry;
+use tallyfern_wallet::{Expiry, Opening};
 use tallyfern_wire::chain::{OutputStatus, USUAL_FEE_RATE};
 use tallyfern_wire::channel::{Coin, SPLICE_FEE};
 use tallyfern_wire::directory::RelayStatus;
@@ -320,6 +320,35 @@ fn a_first_opening_goes_on_after_a_reorg_has_undone_the_cancellation_of_its_fund
     world.env.chain.is_mining = true;
     wait_for_balance(&mut world, 0, BALANCE - 2000);
     world.finish();
+}
+
+#[test]
+fn a_first_opening_goes_on_without_a_deposit_that_a_reorg_has_taken_until_it_returns() {
+    let mut world = World::without_channels(Shape::default());
+    world.env.history.chain_is_harsh = true;
+    pass_blocks(&mut world, 10);
+    world.env.chain.is_mining = false;
+    let key = world.env.shape.seed_of(Party::Phone(0)).coin_key();
+    let own = world.ledger().coins(&key.public())[0];
+    let coin = Coin { outpoint: own.outpoint, amount: own.amount, key: key.public() };
+    let deposit = recoin(&coin, &key, &[], USUAL_FEE_RATE, 0).unwrap();
+    assert!(world.confirm_instead(deposit.clone()));
+    world.mine(1);
+    let coins = world.ledger().coins(&key.public());
+    let opening = Opening { balance: coins[0].amount, coins, room: AMOUNT };
+    world.with_wallet(0, |wallet| wallet.open(opening)).unwrap();
+    world.wake(0);
+    world.run_for(2000);
+    world.sleep(0);
+    undo(&mut world, deposit.compute_txid());
+
+    world.env.chain.is_mining = true;
+    world.wake(0);
+    let is_open = world.run_until(200_000, |world| world.wallet(0).channel().is_some());
+    assert!(is_open, "it waits for ever");
+    assert_eq!(world.wallet(0).holdings().total(), 0);
+    assert!(world.confirm_instead(deposit));
+    wait_for_balance(&mut world, 0, BALANCE - 2000);
 }
 
 #[test]

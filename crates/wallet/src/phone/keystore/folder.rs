@@ -71,17 +71,20 @@ impl FolderKeystore {
     }
 
     fn read_file(&self, path: &Path) -> io::Result<Option<Mark>> {
-        let Some(file) = open(path)? else { return Ok(None) };
+        let Some(file) = open(path, false)? else { return Ok(None) };
         let record = Record::latest(&file)?;
         // A killed process can leave a write that reads back but was never synced.
-        file.sync_data()?;
-        File::open(&self.0)?.sync_all()?;
+        match file.sync_data().and_then(|()| File::open(&self.0)?.sync_all()) {
+            // No writer gets this far, as it cannot open the mark's lock.
+            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {}
+            synced => synced?,
+        }
         let is_copy = record.born_ns.zip(born_ns(&file)?).is_some_and(|(then, now)| then != now);
         Ok((!is_copy).then_some(record.mark))
     }
 
     fn write_file(&self, path: &Path, mark: Mark) -> io::Result<()> {
-        let Some(file) = open(path)? else { return self.make_file(path, mark) };
+        let Some(file) = open(path, true)? else { return self.make_file(path, mark) };
         let count = Record::latest(&file)?.count.wrapping_add(1);
         let page = Record { count, mark, born_ns: born_ns(&file)? }.page();
         file.write_all_at(&page, count % 2 * PAGE_BYTES as u64)?;
@@ -101,8 +104,8 @@ impl FolderKeystore {
     }
 }
 
-fn open(path: &Path) -> io::Result<Option<File>> {
-    match File::options().read(true).write(true).open(path) {
+fn open(path: &Path, to_write: bool) -> io::Result<Option<File>> {
+    match File::options().read(true).write(to_write).open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         file => file.map(Some),
     }

@@ -51,7 +51,7 @@ impl MarkName {
 pub(super) struct LockedMark {
     keystore: Arc<dyn Keystore>,
     name: MarkName,
-    _lock: File,
+    lock: File,
 }
 
 impl LockedMark {
@@ -66,7 +66,11 @@ impl LockedMark {
             let path = folder.join(name.text()).with_extension("lock");
             lock_file(&path).map_err(naming(&path))
         });
-        Ok(lock.map_err(Error::Keystore)?.map(|_lock| Self { keystore, name, _lock }))
+        Ok(lock.map_err(Error::Keystore)?.map(|lock| Self { keystore, name, lock }))
+    }
+
+    pub fn lock(&self) -> &File {
+        &self.lock
     }
 
     pub fn write(&self, mark: Mark) -> Result<(), Error> {

@@ -6,6 +6,8 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
@@ -47,6 +49,21 @@ pub fn connect(path: &Path) -> Result<Connection, Problem> {
     connection.execute_batch(
         "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA temp_store = MEMORY",
     )?;
+    Ok(connection)
+}
+
+/// For a disk that takes no write, and so no index of the log. It takes no lock either.
+pub fn connect_read_only(path: &Path) -> Result<Connection, Problem> {
+    let path = fs::canonicalize(path)?.into_os_string();
+    let mut log = path.clone();
+    log.push("-wal");
+    // SQLite cannot read without a log unless it is told that the file never changes.
+    let options = if fs::exists(log)? { "vfs=unix-none" } else { "immutable=1" };
+    let escaped = percent_encode(path.as_encoded_bytes(), NON_ALPHANUMERIC);
+    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
+    let connection = Connection::open_with_flags(format!("file:{escaped}?{options}"), flags)?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE; PRAGMA temp_store = MEMORY")?;
     Ok(connection)
 }
 

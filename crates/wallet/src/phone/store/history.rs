@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use rusqlite::{Connection, Params, params};
 
 use super::sealing::{Cipher, Place};
-use super::{Entry, Store, at, put_part};
+use super::{Entry, Store, at, find_surely, put_part};
 use crate::Turn;
 use crate::phone::{Books, Error, Keystore, Problem, Transfer};
 
@@ -128,8 +128,9 @@ impl Store {
 
     /// The withdrawal that this wallet made under `id`, finished or not.
     pub fn withdrawal(&self, id: u64) -> Result<Option<Transfer>, Error> {
-        let found = || self.transfers("WHERE order_id = ?", [id.cast_signed()]);
-        Ok(at(&self.path, found)?.pop().map(|(_, transfer)| transfer))
+        let find = |filter: &str| Ok(self.transfers(filter, [id.cast_signed()])?.pop());
+        let found = at(&self.path, || find_surely("WHERE order_id = ?", find))?;
+        Ok(found.map(|(_, transfer)| transfer))
     }
 
     pub(in crate::phone) fn books(&self) -> Result<Books, Error> {

@@ -303,7 +303,6 @@ fn an_id_stays_with_its_first_payment_which_a_restore_may_number_afresh() {
 }
 
 #[test]
-#[should_panic(expected = "a used id is taken for a new one")]
 fn a_damaged_index_does_not_hide_an_orders_id() {
     let old = OldFile::new();
     assert!(Store::open(&old.path, &KEY).unwrap().order(2).unwrap().is_some());

@@ -6,7 +6,8 @@ use std::os::unix::fs::FileExt;
 
 use rusqlite::{Connection, OptionalExtension};
 
-use super::{Store, at};
+use super::{Store, at, find_surely};
+use crate::phone::keystore::LockedMark;
 use crate::phone::{Error, Intent, Problem};
 
 /// `event` is the number of the event that tells of the order's end.
@@ -22,9 +23,10 @@ const MAX_UNREPORTED: u32 = 100_000;
 
 /// Says that an order's success has been reported, in one write that a process can make its last.
 /// A commit takes milliseconds, and one that was killed in them would have its order made again.
-/// The write goes to the lock's file, and the next writer takes it in. It holds the lock till then.
+/// The write goes to the locks' files, and the next writer takes it in. It holds the locks till then.
 pub struct Report {
-    lock: File,
+    /// The file's, which outlasts its mark, and the mark's, which outlasts the file's name.
+    locks: Vec<File>,
     id: u64,
 }
 
@@ -32,8 +34,8 @@ impl Report {
     /// Exit at once after it, without dropping even this.
     pub fn make(&self) -> io::Result<()> {
         // No order has this id. Growing the file can wait for the disk after the bytes are in it.
-        self.lock.write_all_at(&[0; 8], 0)?;
-        self.lock.write_all_at(&self.id.to_le_bytes(), 0)
+        self.locks.iter().try_for_each(|lock| lock.write_all_at(&[0; 8], 0))?;
+        self.locks.iter().try_for_each(|lock| lock.write_all_at(&self.id.to_le_bytes(), 0))
     }
 }
 
@@ -50,9 +52,12 @@ impl Store {
     }
 
     pub(in crate::phone) fn unreported(&self, intent: &Intent) -> Result<Option<u64>, Error> {
-        let query = "SELECT order_id FROM unreported WHERE intent = ?";
-        let find = || self.connection.query_row(query, [self.digest(intent)], |row| row.get(0));
-        at(&self.path, || Ok(find().optional()?))
+        let find = |filter: &str| {
+            let query = format!("SELECT order_id FROM unreported {filter}");
+            let row = self.connection.query_row(&query, [self.digest(intent)], |row| row.get(0));
+            Ok(row.optional()?)
+        };
+        at(&self.path, || find_surely("WHERE intent = ?", find))
     }
 
     pub(in crate::phone) fn keep_unreported(&self, intent: &Intent, id: u64) -> Result<(), Error> {
@@ -83,19 +88,27 @@ impl Store {
         at(&self.path, || Ok(self.connection.execute(delete, []).map(drop)?))
     }
 
-    pub(in crate::phone) fn report(&self, id: u64) -> Result<Report, Error> {
-        at(&self.path, || Ok(Report { lock: self.held_lock().try_clone()?, id }))
+    pub(in crate::phone) fn report(
+        &self,
+        id: u64,
+        mark: Option<&LockedMark>,
+    ) -> Result<Report, Error> {
+        let locks = self.held_locks(mark).map(File::try_clone);
+        at(&self.path, || Ok(Report { locks: locks.collect::<Result<_, _>>()?, id }))
     }
 
-    pub(in crate::phone) fn take_reports(&self) -> Result<(), Error> {
-        let (mut lock, mut id) = (self.held_lock(), [0; 8]);
-        if lock.rewind().and_then(|()| lock.read_exact(&mut id)).is_ok() {
-            self.mark_reported(u64::from_le_bytes(id))?;
-        }
-        at(&self.path, || Ok(lock.set_len(0)?))
+    pub(in crate::phone) fn take_reports(&self, mark: Option<&LockedMark>) -> Result<(), Error> {
+        self.held_locks(mark).try_for_each(|mut lock| {
+            let mut id = [0; 8];
+            if lock.rewind().and_then(|()| lock.read_exact(&mut id)).is_ok() {
+                self.mark_reported(u64::from_le_bytes(id))?;
+            }
+            at(&self.path, || Ok(lock.set_len(0)?))
+        })
     }
 
-    fn held_lock(&self) -> &File {
-        self.lock.as_ref().expect("a phone's store has the lock")
+    fn held_locks<'a>(&'a self, mark: Option<&'a LockedMark>) -> impl Iterator<Item = &'a File> {
+        let own = self.lock.as_ref().expect("a phone's store has the lock");
+        [own].into_iter().chain(mark.map(LockedMark::lock))
     }
 }
