@@ -19,6 +19,10 @@ pub(crate) const PATIENCE_MS: u64 = 20_000;
 const DOUBT_MS: u64 = 1000;
 /// The network may have been gone for most of a longer gap between two answers of the chain.
 const MAX_GAP_MS: u64 = 4000;
+/// Beside its round trips, what a sound opening may take.
+const OPENING_MS: u64 = 2000;
+/// Between two writes of how long a relay that answers has given no channel.
+const COUNT_MS: u64 = 1000;
 /// A relay that had no channel to give may have one soon.
 const SHORT_PAUSE_MS: u64 = 60_000;
 /// Each stuck funding costs the phone a transaction.
@@ -36,6 +40,8 @@ pub(crate) struct Search {
     /// While the relay is silent: up to when that has been counted.
     counted_ms: Option<u64>,
     has_met_silence: bool,
+    /// While the relay answers: up to when that has been counted, and when it is counted next.
+    fruitless_ms: Option<(u64, u64)>,
     /// Relays that are not asked, and until when.
     shunned: BTreeMap<RelayId, u64>,
     refusals: u32,
@@ -113,7 +119,7 @@ impl Wallet {
         }
         // An old copy, whose coins the newest has taken, must not draw its payments elsewhere.
         if reason == HAS_CHANNEL && self.account.coins.is_empty() {
-            self.covered().search.since_ms = None;
+            self.restart_patience();
         }
         true
     }
@@ -131,6 +137,7 @@ impl Wallet {
             (is_first || is_stuck || self.reopening_coins().is_some()) && account.wish.is_none();
         let can_ask = is_wanted && !self.is_visiting();
         self.watch_silence(can_ask);
+        self.count_fruitless_time(can_ask);
         // Only an answer shows that the phone has a network at all.
         let is_heard = self.session().is_some() || (!is_first && self.covered_tip().is_some());
         let starts = is_heard.then_some(now_ms);
@@ -150,13 +157,38 @@ impl Wallet {
 
     fn watch_silence(&mut self, can_ask: bool) {
         let is_answered = self.session().is_some() && !self.is_visiting();
-        if is_answered && self.account.unanswered_ms > 0 {
+        let account = &self.account;
+        let is_served = account.home.is_some()
+            || account.next.is_some()
+            || !(account.stays || account.opening.is_some());
+        if is_answered && is_served && account.unanswered_ms > 0 {
             self.account.edit().unanswered_ms = 0;
         }
         let is_silent = can_ask && !is_answered && !self.other_relays().is_empty();
         let (now_ms, search) = (self.now_ms, &mut self.covered().search);
         search.counted_ms = search.counted_ms.or(Some(now_ms)).filter(|_| is_silent);
         search.has_met_silence |= is_silent;
+    }
+
+    /// A wake that is too short for any opening says nothing against the relay. A longer one counts whole.
+    fn count_fruitless_time(&mut self, can_ask: bool) {
+        let is_asked = can_ask && self.has_reached_relay() && !self.other_relays().is_empty();
+        let now_ms = self.now_ms;
+        let first = (now_ms, now_ms + OPENING_MS + 3 * self.round_trip_ms());
+        let fruitless_ms = &mut self.covered().search.fruitless_ms;
+        *fruitless_ms = fruitless_ms.or(Some(first)).filter(|_| is_asked);
+        let Some((counted_ms, due_ms)) = *fruitless_ms else { return };
+        if self.is_due(due_ms) {
+            self.account.edit().unanswered_ms += due_ms - counted_ms;
+            self.covered().search.fruitless_ms = Some((now_ms, now_ms + COUNT_MS));
+            self.is_due(now_ms + COUNT_MS);
+        }
+    }
+
+    fn restart_patience(&mut self) {
+        self.account.edit().unanswered_ms = 0;
+        let search = &mut self.covered().search;
+        (search.since_ms, search.counted_ms, search.fruitless_ms) = (None, None, None);
     }
 
     /// Whether the chain's answers are needed to tell a dead relay from a dead network.
@@ -185,7 +217,6 @@ impl Wallet {
 
     fn move_to(&mut self, relay: RelayId) {
         let account = self.account.edit();
-        account.unanswered_ms = 0;
         let old = account.relay;
         // Relays that were only tried must not push out those that printed invoices name.
         if account.ended.last().is_some_and(|home| home.ticket.relay == old) {
@@ -201,8 +232,7 @@ impl Wallet {
         if account.generation > 0 {
             self.ask_later(relay);
         }
-        let search = &mut self.covered().search;
-        (search.since_ms, search.counted_ms) = (None, None);
+        self.restart_patience();
         self.emit(Event::Moved { from: old, to: relay });
         self.plan_visits();
         self.redial();

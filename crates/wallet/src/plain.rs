@@ -269,6 +269,7 @@ impl Wallet {
         {
             return;
         }
+        self.drop_opening_on_missing_coins(facts);
         let largest =
             self.plain_coins().into_iter().find(|own| inputs.contains(&own.coin.outpoint));
         let cancel = largest.and_then(|own| {

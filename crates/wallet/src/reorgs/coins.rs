@@ -3,7 +3,7 @@
 use bitcoin::OutPoint;
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::Height;
-use tallyfern_wire::chain::{OutputStatus, Spend};
+use tallyfern_wire::chain::{Coin, OutputStatus, Spend};
 use tallyfern_wire::deadlines::{BURIED_BLOCKS, is_final};
 
 use super::recent::LOOKOUT_BLOCKS;
@@ -90,6 +90,26 @@ impl Wallet {
             self.drop_opening();
             self.account.edit().stays = true;
         }
+    }
+
+    /// The funding is stuck. If a deposit in it is in no block, the wallet opens with what it has,
+    /// and the recheck counts that coin again should it return.
+    pub(crate) fn drop_opening_on_missing_coins(&mut self, facts: &Facts) {
+        let brought = self.account.opening.iter().flat_map(|opening| &opening.coins);
+        let is_missing = |it: &&Coin| facts.status(&it.outpoint) == Some(&OutputStatus::Unknown);
+        let missing: Vec<_> = brought.filter(is_missing).copied().collect();
+        if missing.is_empty() {
+            return;
+        }
+        for coin in missing {
+            let coins = &mut self.account.edit().unburied.coins;
+            coins.retain(|it| it.own.coin != coin);
+            let own = OwnCoin { coin, channel: None };
+            coins.push(YoungCoin { own, noted_at: facts.tip, is_missing: true });
+            self.account.edit().coins.retain(|it| it.coin != coin);
+        }
+        self.drop_opening();
+        self.account.edit().stays = true;
     }
 
     pub(super) fn recheck_coins(&mut self, facts: &Facts) {
