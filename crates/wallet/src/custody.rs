@@ -67,6 +67,9 @@ impl Wallet {
 
     /// From here on this file can revoke nothing, and sends nothing from its outbox.
     pub(crate) fn forswear_channels(&mut self) {
+        if let Some(home) = &self.account.home {
+            self.incoming.doubt_guards(home.line);
+        }
         let account = self.account.edit();
         let spliced = account.next.take().filter(|next| next.confirmed.is_some());
         let spliced = spliced.map(|next| next.home);

@@ -17,8 +17,6 @@ pub(crate) enum Kind {
     ReturnedHold,
     /// Once the preimages are out, the next state can only settle their locks (R4).
     Claim(Amount),
-    /// What 0.3.0 left in its place. None is made any more.
-    ClaimOfAnyAmount,
     /// A lock of this channel pays it in full. That names no state, and the chain must prove the rest.
     FairLock(Amount),
 }
@@ -40,7 +38,6 @@ impl Wallet {
         let (purpose, text) = match kind {
             Kind::ReturnedHold => ("returned hold", codec::encode(&subject)),
             Kind::Claim(amount) => ("revealed amount", codec::encode(&(subject, amount))),
-            Kind::ClaimOfAnyAmount => ("revealed claim", codec::encode(&subject)),
             Kind::FairLock(amount) => ("fair lock", codec::encode(&(subject, amount))),
         };
         let secret = self.setup.seed.derive(purpose, &[&text]);

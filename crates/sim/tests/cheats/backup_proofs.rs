@@ -459,9 +459,18 @@ fn a_restored_payment_that_awaits_its_verdict_is_counted_once() {
     assert!(transfers.all(|it| it.status != TransferStatus::Corrected));
 }
 
-/// The relay withholds its verdict, and has the payment back for the token, which its payer gives it.
 #[test]
 fn a_payment_that_was_handed_back_is_not_received_after_a_restore() {
+    hand_back_and_restore(false);
+}
+
+#[test]
+fn a_payment_that_was_handed_back_is_not_received_by_an_older_file() {
+    hand_back_and_restore(true);
+}
+
+/// The relay withholds its verdict, and has the payment back for the token, which its payer gives it.
+fn hand_back_and_restore(has_older_file: bool) {
     let (mut world, phone) = (world(), Party::Phone(PAYEE));
     let (letters, receipts) = (overhear_letters(&mut world), overhear_receipts(&mut world));
     hold(&mut world, FAR);
@@ -471,6 +480,7 @@ fn a_payment_that_was_handed_back_is_not_received_after_a_restore() {
     let (claimed, receipt) = (letters.take(), receipts.take()[0]);
     let (hash, payers_seed) = (claimed[0].face.hash, world.env.shape.seed_of(Party::Phone(PAYER)));
     let token = RefundToken(payers_seed.derive("refund token", &[&hash.0]).0);
+    let older_file = world.env.phone_stores[PAYEE].clone();
     hide_verdicts(&mut world);
     let forger = forger(&mut world, PAYEE);
     world.wake(PAYEE);
@@ -480,7 +490,13 @@ fn a_payment_that_was_handed_back_is_not_received_after_a_restore() {
     assert!(put_to_phone(&mut world, &forger, Changes { repaid, ..Changes::default() }));
     assert_eq!((world.wallet(PAYEE).balance().channel, received(&world, PAYEE)), (START, 0));
 
-    lose_phone(&mut world, PAYEE);
+    if has_older_file {
+        world.sleep(PAYEE);
+        world.run_copy(PAYEE, older_file);
+        world.take_over(PAYEE);
+    } else {
+        lose_phone(&mut world, PAYEE);
+    }
     world.remove_taps();
     let channel = forger.state().channel.clone();
     let (mirror, commitment) =

@@ -276,9 +276,10 @@ fn a_receipt_does_not_restore_a_larger_letter_with_the_same_hash() {
 }
 
 #[test]
-fn a_receipt_that_names_no_amount_still_restores_its_payment() {
+fn a_receipt_that_names_no_amount_restores_its_money_and_no_larger_letter() {
     let mut world = world();
     hold(&mut world, FAR);
+    let secret = payment_secret(&world, PAYER, 0);
     world.rewrite((RELAY, Party::Phone(PAYEE)), |all| {
         all.retain(|it| !matches!(it, ToPhone::Verdict(..)));
     });
@@ -290,8 +291,12 @@ fn a_receipt_that_names_no_amount_still_restores_its_payment() {
             let subject = codec::encode(&(backup.ticket.tag, *hash, receipt.state));
             receipt.mac = *seed.derive("revealed claim", &[&subject]).0.first_chunk().unwrap();
         }
+        backup.claimed.iter_mut().for_each(|it| *it = rewritten(it, &secret, 3 * AMOUNT));
     });
-    wait(&mut world, |world| shows(world, PAYEE, is_received));
+    wait(&mut world, |world| has_reopened(world, PAYEE));
+    world.run_for(3000);
+    assert!(!shows(&world, PAYEE, is_received), "the larger letter is shown as received");
+    assert!(world.wallet(PAYEE).balance().spendable > START + AMOUNT / 2);
 }
 
 #[test]
