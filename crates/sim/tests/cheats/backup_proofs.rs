@@ -511,6 +511,8 @@ fn hand_back_and_restore(has_older_file: bool) {
     say(&mut world.env, RELAY, phone, &ToPhone::Verdict(hash, Verdict::Delivered));
     pass_blocks(&mut world, 5);
     assert!(received(&world, PAYEE) == 0, "it is shown as received");
+    let is_over = world.env.phone_stores[PAYEE].payments.values().all(|it| !it.is_open());
+    assert!(is_over, "the relay's word could still show it as received");
 }
 
 #[test]
