@@ -75,6 +75,11 @@ impl Wallet {
     /// Any later state could hand a pending payment back, so each that does not says so.
     fn renew_claim_receipts(&mut self, state: StateNumber) {
         let Some(home) = &self.account.home else { return };
+        // These would make a backlog late. Without them a restore ends a payment as *elsewhere*.
+        let is_claiming = home.states().any(|it| it.number + 1 >= state && !it.claims.is_empty());
+        if is_claiming && self.slow_round_trip_ms().is_some() {
+            return;
+        }
         let (line, tag) = (home.line, home.ticket.tag);
         let kept = self.incoming.iter().filter(|got| {
             (got.line, got.stage) == (line, IncomingStage::Pending)
