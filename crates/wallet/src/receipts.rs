@@ -76,7 +76,8 @@ impl Wallet {
     fn renew_claim_receipts(&mut self, state: StateNumber) {
         let Some(home) = &self.account.home else { return };
         // These would make a backlog late. Without them a restore ends a payment as *elsewhere*.
-        let is_claiming = home.states().any(|it| it.number + 1 >= state && !it.claims.is_empty());
+        let is_claiming = (home.channel.pending_changes())
+            .is_none_or(|changes| !changes.claims.is_empty() || changes.claim_end.is_some());
         if is_claiming && self.slow_round_trip_ms().is_some() {
             return;
         }

@@ -169,7 +169,6 @@ fn dust_at_the_key_of_a_closed_channel_is_not_kept_without_limit() {
 
 /// Anybody can add outputs to a tower's penalty.
 #[test]
-#[should_panic(expected = "coins are kept")]
 fn dust_in_the_spend_of_a_watched_output_is_not_kept_without_limit() {
     let mut world = world();
     let revoked = world.hosted_channel(PAYEE);
