@@ -18,7 +18,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K16, wallet-2 3 | Open; partly | 421, 562 | `the_words_alone_get`, `a_restored_wallet_sweeps_the_vault` |
 | relay-2 2 | Partly | 470, 740 | `a_payer_that_shows_its_preimage_before` |
 | K32 | No fix | | `a_payee_keeps_its_gain_in_a_void_channel`, `anothers_large_transactions` |
-| K15, K26 | Open; partly | 506 | `an_id_that_was_paid_before_a_restore`, `a_damaged_index` |
+| K15 | Open | | `an_id_that_was_paid_before_a_restore` |
 | K36 | No fix | | `an_image_of_a_whole_phone` |
 | transactions 6 | Open | | `secures_both_balances_with_holds` |
 | K3 | Open | | `a_payee_does_not_keep_the_budgets`, `does_not_burn_its_relays_reserve`, `cannot_drain_its_relay_by_closing` |
@@ -36,13 +36,9 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | transport 1, 2 | Partly | 497, 519, 521, 593 | `goes_on_acknowledging_past_a_save`, `a_stranger_cannot_deny_a_new_relay` |
 | K27 | Open | | `configs_hold_no_seed` |
 | relay-1 12 | Partly | 444 | `one_frame_of_stale_offers_does_not_fetch` |
-| commands 4, and the rest of 2 and 3 | Open; partly | 670, 672 | `is_paid_after_its_relay_is_stopped` |
 | K12, K29 | Open; no fix | | `a_refund_in_a_closed_channel`, `a_refund_comes_by_its_expiry_though` |
-| K17 | Open | | `a_restore_with_an_old_directory` |
+| K17 | Partly | 837 | None |
 | K13, commands 7 | Open; partly | 443 | `a_relay_saves_no_payment_to_its_own`, `a_deposit_of_two_coins`, `a_payment_over_the_largest_room_whose` |
-| commands 14; P16 | Open | | `a_wallet_is_not_handed_over_to_a_phone_of`, `a_close_among_reorgs` |
-| K24, commands 12 | Partly; open | 532, 542 | `the_profile_that_apps`, `the_words_and_the_balance_can_be_read` |
-| wallet-1 11 | Partly | 413 | `dust_in_the_spend` |
 | relay-2 1 and relay-1 11, in data of 0.4.0 | Partly | 403, 460, 583 | None |
 | K6 | Open | | None |
 | outages 2 | Open | | `old_outcomes_do_not_keep`, `a_full_outbox_does_not_keep` |
@@ -51,14 +47,11 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | relay-1 4, outages 1 | Partly | 442 | `on_a_narrow_link_a_letter_that_was_refused` |
 | Direct copies on a narrow link | Open | 681 | `records_that_go_directly_do_not_jam` |
 | K25 | Open | | `on_a_path_with_a_small_mtu` |
-| K28 | Open | | `a_payment_that_was_handed_back` |
 | K18, K30 | Partly; no fix | 566 | `amends_that_come_after_130_blocks`, `restored_after_its_own_breach`, `a_victim_that_is_restored_long_after` |
 | K19, K5 | Partly | 428, 429, 565 | `a_cancelled_withdrawal_from_a_payout`, `a_height_that_is_held_up` |
 | relay-1 9 | Open: its fix was undone | 584, 646, 647 | `a_made_up_letter_does_not`, `made_up_letters_for_many`, `do_not_use_up_the_funds` |
-| commands 8 | Partly | 674, 675 | `a_close_is_no_repeat_once` |
 | wallet-2 6, wallet-1 8 | Partly | 422, 425, 563 | `old_payments_that_a_backup_lists` |
 | K22 | Partly: a phone that never wakes | 630 | None |
-| Two of the manual's false statements, as bugs | Open | 650 | `a_renamed_wallet`, `a_restore_that_its_relay_has_not_answered` |
 | outages 4 | Partly | 650, 781 | `a_restored_payers_close_ends`, `a_restore_while_the_relay_is_out`, `a_long_delay_excuses`, `a_close_with_thousands_of_tiny` |
 | dashboard 2, and its smaller faults | Partly; open | 538 | `an_amount_that_rounds_up` |
 
@@ -95,4 +88,5 @@ These suspicions of the reviews were neither proved nor dismissed:
 | K | K1: [440](440-no-locks-in-advance.md), [600](600-backlogs-on-slow-links.md), [601](601-a-restored-payee-past-the-cutoff.md); K2: [426](426-received-on-a-timer.md), [475](475-lost-locks-are-refunded-in-doubt.md), [610](610-token-for-a-retired-relay.md); K4: [427](427-a-hold-that-a-close-saves.md); K5: [428](428-expiries-in-a-stall.md); K18: [566](566-received-before-it-was-buried.md), [661](661-a-buried-claim-and-a-long-sleep.md); K19: [429](429-a-withdrawal-and-unchecked-coins.md), [565](565-cancelled-and-then-paid.md), [662](662-a-withdrawal-and-a-stuck-funding.md); K20: [476](476-no-service-without-a-witness.md), [508](508-two-emptied-replicas.md); K21: [459](459-a-late-splice-and-a-second-channel.md), [464](464-a-void-channels-deliveries.md), [581](581-amends-and-a-funding-kept-back.md); K22: [630](630-a-relay-that-cannot-be-removed.md); K24: [532](532-words-as-kept.md); K26: [506](506-unfinished-store.md) |
 | P | P3: [672](672-paid-while-a-close-runs-out.md); P22: [672](672-paid-while-a-close-runs-out.md); P24: [507](507-damaged-table-ends.md) |
 | others | a clock that stopped: [411](411-a-clock-that-stopped.md); flaky disk tests: [498](498-flaky-disk-tests.md); low tags hid the others: [499](499-low-tags-hid-the-others.md); needless elections in tests: [501](501-needless-elections-in-tests.md); sound from an ended run: [510](510-sound-from-an-ended-run.md); what the fixes cost: [544](544-what-the-fixes-cost.md); promise check: [550](550-promise-check.md); promise check runs: [551](551-promise-check-runs.md); a list written over: [570](570-a-list-written-over.md); a pin that is never paid for: [592](592-a-pin-that-is-never-paid-for.md); a first opening on a coin that is gone: [631](631-a-first-opening-on-a-coin-that-is-gone.md); a withdrawal over a reorg of one block: [632](632-a-withdrawal-over-a-reorg-of-one-block.md); checks that judged the wrong handset: [633](633-checks-that-judged-the-wrong-handset.md); sweeps after the fixes: [634](634-sweeps-after-the-fixes.md); a visit in mid claim: [635](635-a-visit-in-mid-claim.md); refused offers compete: [640](640-refused-offers-compete.md); feigned flood: [642](642-feigned-flood.md); a flood that no quote counts: [644](644-a-flood-that-no-quote-counts.md); tests for the open bugs: [650](650-tests-for-the-open-bugs.md); a backlog that stalled: [680](680-a-backlog-that-stalled.md); direct copies jam a narrow link: [681](681-direct-copies-jam-a-narrow-link.md) |
+| the wallet, in 0.6.0 | commands 14: [830](830-an-heir-of-another-network.md); K28: [831](831-received-after-a-hand-back.md); K26: [832](832-a-damaged-index.md); a renamed wallet: [833](833-a-renamed-wallet.md); commands 8: [834](834-a-close-that-may-be-a-repeat.md); commands 4: [835](835-left-at-a-relay-that-has-ended.md); commands 2 and 3: [836](836-a-relay-that-gives-no-channel.md); K17: [837](837-restores-that-looked-finished.md); P16: [838](838-a-close-listed-as-a-gain.md); commands 12 and K24: [839](839-reading-and-panics.md); wallet-1 11: [840](840-dust-in-a-penalty.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
