@@ -175,3 +175,23 @@ tests:
         eval_time: 7m
         exp_samples:
           - {labels: '{alertname="WakeToPaidSlow"}', value: 1}
+
+  - name: leaders that cannot serve, and groups that run but are not reached
+    interval: 10s
+    input_series:
+      - {series: 'tallyfern_relay_outage{relay="r", cause="no towers"}', values: 1x40}
+      - {series: 'tallyfern_relay_outage{relay="s", cause="no witness"}', values: 1x40}
+      - {series: 'tallyfern_relay_outage{relay="t", cause="no chain"}', values: 1x40}
+      - {series: 'tallyfern_healthy{node="a"}', values: 0x40}
+      - {series: 'tallyfern_group_unreached{relay="r", group="sound"}', values: 1x40}
+      - {series: 'tallyfern_group_unreached{relay="r", group="dead"}', values: 1x40}
+      - {series: 'tallyfern_tower_acknowledging{group="sound", members="3"}', values: 3x40}
+      - {series: 'tallyfern_tower_acknowledging{group="dead", members="3"}', values: 1x40}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="NodeUnhealthy"}', value: 1}
+          - {labels: '{alertname="RelayNotServing"}', value: 3}
+          - {labels: '{alertname="TowerGroupWithoutSlack"}', value: 1}
+          - {labels: '{alertname="TowersUnreachable"}', value: 1}

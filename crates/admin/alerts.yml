@@ -40,6 +40,23 @@ groups:
           summary: "{{ $labels.relay }} does not serve."
           action: Bring all of its replicas up. Replace one that is gone with an empty one.
 
+      - alert: RelayNotServing
+        expr: max by (relay, cause) (tallyfern_relay_outage{cause!="old disks"}) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.relay }} has a leader that cannot serve: {{ $labels.cause }}."
+          action: Check that the chain and the towers run, and its replicas' routes to them.
+
+      # Whatever fails /health, should no other rule know of it.
+      - alert: NodeUnhealthy
+        expr: tallyfern_healthy == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} cannot do its job."
+          action: Run `tallyfern status`, which names the cause.
+
       - alert: RelayWithOldDisks
         expr: max by (relay) (tallyfern_old_disks) == 1
         labels: {severity: page}
@@ -69,6 +86,16 @@ groups:
         annotations:
           summary: "Only {{ $value }} towers of {{ $labels.group }} acknowledge, and phones need two."
           action: Restart none of its other towers. Bring the missing one back, or replace it.
+
+      - alert: TowersUnreachable
+        expr: >
+          tallyfern_group_unreached == 1
+          unless on (group) group:tallyfern_tower_acknowledging:sum{members!="1"} < 2
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.relay }} reaches too few towers of {{ $labels.group }}."
+          action: Check the network between its replicas and those towers.
 
       - alert: LockNearDeadline
         expr: tallyfern_lock_blocks_left < 300

@@ -2,7 +2,58 @@
 
 use tallyfern_wire::envelope::MAX_ENVELOPE_BYTES;
 
-use crate::{Role, Status, TowerStatus};
+use crate::{RelayStatus, Role, Status, TowerStatus};
+
+/// Why a relay's leader does not serve its phones. `/health`, the alerts, `status` and the dashboard
+/// all go by this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outage {
+    OldDisks,
+    NoChain,
+    NoWitness,
+    NoTowers,
+}
+
+impl Outage {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::OldDisks => "old disks",
+            Self::NoChain => "no chain",
+            Self::NoWitness => "no witness",
+            Self::NoTowers => "no towers",
+        }
+    }
+
+    pub fn problem(self) -> &'static str {
+        match self {
+            Self::OldDisks => "has old disks, and serves nobody",
+            Self::NoChain => "does not have the chain's tip",
+            Self::NoWitness => {
+                "serves nobody until a tower or relay says whether its disks are old"
+            }
+            Self::NoTowers => "reaches a quorum of no group of towers",
+        }
+    }
+
+    /// If not, it is the whole relay's, and must not keep a replica from a restart.
+    fn is_the_replicas(self) -> bool {
+        matches!(self, Self::NoChain | Self::NoWitness)
+    }
+}
+
+impl RelayStatus {
+    /// The worst first. A follower has none.
+    pub fn outages(&self) -> impl Iterator<Item = Outage> + use<> {
+        let leader = self.leader.as_deref();
+        let checks = [
+            (leader.is_some_and(|it| it.old_disks.is_some()), Outage::OldDisks),
+            (self.awaits_chain || leader.is_some_and(|it| !it.is_fresh), Outage::NoChain),
+            (leader.is_some_and(|it| it.is_unconfirmed), Outage::NoWitness),
+            (leader.is_some_and(|it| it.reaches_no_group), Outage::NoTowers),
+        ];
+        checks.into_iter().filter_map(|(fails, outage)| fails.then_some(outage))
+    }
+}
 
 impl TowerStatus {
     /// Whether it counts towards its group's quorum.
@@ -19,13 +70,16 @@ impl TowerStatus {
 impl Status {
     /// Empty if it is healthy.
     pub fn problems(&self) -> Vec<&'static str> {
-        let leader = if let Role::Relay(relay) = &self.role { relay.leader.as_ref() } else { None };
-        let is_old = leader.is_some_and(|leader| leader.old_disks.is_some());
-        [self.own_problems(), Vec::from_iter(is_old.then_some("has old disks, and serves nobody"))]
-            .concat()
+        let shared = self.outages().filter(|it| !it.is_the_replicas()).map(Outage::problem);
+        self.own_problems().into_iter().chain(shared).collect()
     }
 
-    /// Without old disks, which are the whole relay's problem and must not keep it from a restart.
+    fn outages(&self) -> impl Iterator<Item = Outage> {
+        let relay = if let Role::Relay(relay) = &self.role { Some(relay) } else { None };
+        relay.into_iter().flat_map(RelayStatus::outages)
+    }
+
+    /// Without those of its whole relay.
     pub(crate) fn own_problems(&self) -> Vec<&'static str> {
         let checks = match &self.role {
             Role::Chain(chain) => vec![(chain.block_ms.is_none(), "is not mining")],
@@ -53,16 +107,11 @@ impl Status {
                     "is recovering, for which both other replicas must be up, and at most one store lost",
                 ),
                 (!relay.is_recovering && !relay.is_ready, "knows no leader, or its disk hangs"),
-                (
-                    relay.awaits_chain || relay.leader.as_ref().is_some_and(|it| !it.is_fresh),
-                    "does not have the chain's tip",
-                ),
-                (
-                    relay.leader.as_ref().is_some_and(|leader| leader.is_unconfirmed),
-                    "serves nobody until a tower or relay says whether its disks are old",
-                ),
             ],
         };
-        checks.into_iter().filter_map(|(fails, problem)| fails.then_some(problem)).collect()
+        let failed = checks.into_iter().filter_map(|(fails, problem)| fails.then_some(problem));
+        failed
+            .chain(self.outages().filter(|it| it.is_the_replicas()).map(Outage::problem))
+            .collect()
     }
 }

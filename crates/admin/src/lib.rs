@@ -20,6 +20,7 @@ mod status;
 
 pub use breaches::{Breach, BreachLog, BreachOutcome, Breaches};
 pub use client::{Access, Endpoint};
+pub use health::Outage;
 pub use latency::Latencies;
 pub use metrics::ALERT_RULES;
 pub use overview::{GroupView, Network, Overview, RelayView, Report};

@@ -97,6 +97,8 @@ impl Page<'_> {
             ),
             ("replica_term", "It rises with each election.", relay.term),
         ])?;
+        let outages = relay.outages().map(|it| (it.name(), 1));
+        self.gauges_by("cause", ("relay_outage", "1 for each reason not to serve."), outages)?;
         relay.leader.as_deref().map_or(Ok(()), |leader| {
             self.leader(leader)?;
             self.payments(leader)
@@ -126,6 +128,8 @@ impl Page<'_> {
             ),
             ("own_breaches", "Its own old states on chain.", own.count()),
         ])?;
+        let unreached = leader.groups_unreached.iter().map(|group| (group, 1));
+        self.gauges_by("group", ("group_unreached", "1 if it links to no quorum."), unreached)?;
         let by_peer =
             |value: fn(&crate::Peer) -> u64| peers.iter().map(move |it| (it.relay, value(it)));
         self.gauges_by(

@@ -7,7 +7,7 @@ use serde::Serialize;
 use tallyfern_wire::directory::RelayStatus as Listing;
 use tallyfern_wire::{GroupId, Height, RelayId, deadlines};
 
-use crate::{ChainStatus, Endpoint, LeaderStatus, RelayStatus, Role, Status, TowerStatus};
+use crate::{ChainStatus, Endpoint, LeaderStatus, Outage, RelayStatus, Role, Status, TowerStatus};
 
 /// A node this far behind the chain is not just reading the last block.
 const LAG_BLOCKS: Height = 5;
@@ -165,9 +165,13 @@ impl RelayView {
         !matches!(self.listed_as(), Some(Listing::Retired | Listing::Abandoned))
     }
 
+    /// Its leader's worst.
+    pub fn outage(&self) -> Option<Outage> {
+        self.replicas[self.leader?].replica()?.outages().next()
+    }
+
     pub fn serves(&self) -> bool {
-        let works = |it: &LeaderStatus| it.is_fresh && it.old_disks.is_none() && !it.is_unconfirmed;
-        self.should_serve() && self.slack >= 0 && self.leader_status().is_some_and(works)
+        self.should_serve() && self.slack >= 0 && self.leader.is_some() && self.outage().is_none()
     }
 
     fn problems(&self, network: &Overview) -> Vec<String> {
@@ -187,6 +191,7 @@ impl RelayView {
         let unreached = network.groups.iter().filter(|it| it.is_cut_off_from(leader));
         let unreached = unreached.map(|group| format!("reaches too few towers of {}", group.id));
         let checks = [
+            (leader.reaches_no_group, Outage::NoTowers.problem()),
             (self.slack < 1 && self.replicas.len() > 1, "has no slack: restart no other replica"),
             (leader.liquidity.is_short && leader.remains.is_none(), "is short of funds"),
             (
@@ -215,6 +220,12 @@ impl GroupView {
         let acknowledges = |tower: &&TowerStatus| tower.acknowledges();
         let sound = towers.iter().filter_map(Report::tower).filter(acknowledges).count();
         Self { id, slack: sound as i64 - towers.len().min(2) as i64, towers }
+    }
+
+    /// No phone uses it yet, by the newest directory that one of its towers has.
+    pub fn is_joining(&self) -> bool {
+        let towers = self.towers.iter().filter_map(Report::tower);
+        towers.max_by_key(|it| it.directory_serial).is_some_and(|it| it.is_joining)
     }
 
     /// Whether it would have a quorum, but for the links that `leader` lacks.

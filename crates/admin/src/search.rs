@@ -1,10 +1,12 @@
 //! Asking every replica about one payment.
 
+use std::collections::BTreeSet;
+
 use futures_util::future::join_all;
 use serde::Serialize;
 use tallyfern_wire::{Height, Reference, RelayId};
 
-use crate::{Ended, Ending, Incoming, Network, Outgoing, Sighting, Trace};
+use crate::{Ended, Ending, Incoming, Network, Outgoing, RelayView, Sighting, Trace};
 
 /// All that the relays know of one payment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -21,6 +23,8 @@ pub struct Findings {
     pub leaderless: Vec<RelayId>,
     /// Replicas whose receipts could not be.
     pub silent: Vec<String>,
+    /// If no relay knows it: those of the directory that have been stopped for good.
+    pub stopped: BTreeSet<RelayId>,
 }
 
 impl Network {
@@ -40,7 +44,17 @@ impl Network {
                 }
             }
         }
+        if findings.payer_relay.is_none() {
+            findings.stopped = self.stopped_relays().await;
+        }
         findings
+    }
+
+    async fn stopped_relays(&self) -> BTreeSet<RelayId> {
+        let overview = self.overview().await;
+        let leaders = overview.relays.iter().filter_map(RelayView::leader_status);
+        let listed = leaders.flat_map(|leader| &leader.peers).map(|peer| peer.relay);
+        listed.filter(|relay| self.relays.iter().all(|(id, _)| id != relay)).collect()
     }
 }
 

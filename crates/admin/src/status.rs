@@ -57,6 +57,9 @@ pub struct ChainStatus {
 pub struct TowerStatus {
     pub id: TowerId,
     pub group: GroupId,
+    /// No phone uses its group yet.
+    #[serde(default)]
+    pub is_joining: bool,
     /// The retiring towers whose records it has on its disk, as far as they are its group's to keep.
     #[serde(default)]
     pub inherited_from: Vec<TowerId>,
@@ -123,6 +126,9 @@ pub struct LeaderStatus {
     pub phones_online: u64,
     /// With phones and relays, closing ones included.
     pub channels: u64,
+    /// Of those, the ones that have ended.
+    #[serde(default)]
+    pub closing_channels: u64,
     /// Its own phones' undecided payments, one entry for each of [`EXPIRY_BANDS`].
     pub held: Vec<HeldBand>,
     /// Until the expiry of the most urgent payment that is forwarded and undecided.
@@ -142,6 +148,12 @@ pub struct LeaderStatus {
     pub peers: Vec<Peer>,
     /// The towers that it has no link to.
     pub towers_unreached: Vec<TowerId>,
+    /// The groups in which it has no links to a quorum.
+    #[serde(default)]
+    pub groups_unreached: Vec<GroupId>,
+    /// That is so of every group that serves.
+    #[serde(default)]
+    pub reaches_no_group: bool,
     /// Old states that its phones or other relays have published.
     pub breaches: Breaches,
     /// Old states of its own.

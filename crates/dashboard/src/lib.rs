@@ -3,6 +3,7 @@
 //! It asks the nodes' admin interfaces, with their tokens, and shows the answers only to whoever
 //! has its link. The tokens never reach the browser.
 
+mod cheats;
 mod trend;
 mod view;
 
@@ -20,6 +21,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 
+use self::cheats::Cheats;
 use self::trend::Trend;
 
 const ROUND: Duration = Duration::from_secs(2);
@@ -70,6 +72,7 @@ type Page = Option<(Instant, String)>;
 /// Readers get the last page that was made, so the nodes do the same work for any number of them.
 async fn keep_current(network: impl Fn() -> Result<Network>, publish: watch::Sender<Page>) {
     let (mut trend, mut rounds) = (Trend::default(), interval(ROUND));
+    let mut cheats = Cheats::default();
     rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         rounds.tick().await;
@@ -78,7 +81,8 @@ async fn keep_current(network: impl Fn() -> Result<Network>, publish: watch::Sen
             Ok(network) => {
                 let overview = network.overview().await;
                 trend.record(asked, &overview.relays);
-                view::page(&overview, &trend)
+                cheats.record(&overview);
+                view::page(&overview, &trend, &cheats)
             }
             Err(error) => view::notice("Cannot tell which nodes to ask", &format!("{error:#}")),
         };

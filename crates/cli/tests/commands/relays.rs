@@ -60,6 +60,11 @@ async fn a_relay_is_replaced_while_payments_flow_and_old_invoices_keep_working()
         std::thread::sleep(Duration::from_millis(100));
     }
     shell.ok("relays stop 1");
+    let asked = shell.command("payment 3f9a-07c2-55e1-b0d4").output().unwrap();
+    assert!(
+        String::from_utf8_lossy(&asked.stdout).contains("relay-1 has been stopped"),
+        "{asked:?}"
+    );
     assert!(up.stop(Signal::TERM).success());
 
     let up = shell.up("--relays 2");

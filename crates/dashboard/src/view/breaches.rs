@@ -9,6 +9,7 @@ use tallyfern_page::{Tone, grouped, table, tile};
 use tallyfern_wire::{RelayId, Tag};
 
 use super::{amount, brief};
+use crate::cheats::Cheats;
 
 const LISTED: usize = 6;
 
@@ -34,7 +35,7 @@ enum Cheat {
 }
 
 impl Cases {
-    pub fn of(overview: &Overview) -> Self {
+    pub fn of(overview: &Overview, cheats: &Cheats) -> Self {
         let mut cases = Self::default();
         for group in &overview.groups {
             // The towers of a group have the same records, so only the best informed one counts.
@@ -46,18 +47,18 @@ impl Cases {
         for (relay, leader) in leaders() {
             cases.add(&leader.breaches, Cheat::PhoneOrPeer, &relay.to_string());
         }
-        // A tower cannot tell whose channel it guards, but a relay knows its own.
         let are_all_listed = cases.all().count <= cases.latest.len() as u64;
         for (relay, leader) in leaders() {
             for &own in &leader.own_breaches.latest {
-                if let Some(case) = cases.latest.get_mut(&own.tag) {
-                    case.cheat = Cheat::Relay(relay);
-                } else if are_all_listed {
+                if are_all_listed && !cases.latest.contains_key(&own.tag) {
                     let mut unseen = BreachLog::default();
                     unseen.note(own);
                     cases.add(&unseen.summary(), Cheat::Relay(relay), "none that answers");
                 }
             }
+        }
+        for (tag, case) in &mut cases.latest {
+            case.cheat = cheats.of(tag).map_or(case.cheat, Cheat::Relay);
         }
         cases
     }

@@ -9,12 +9,13 @@ use maud::{Markup, PreEscaped, html};
 use tallyfern_admin::{LeaderStatus, Overview, RelayView};
 use tallyfern_page::{Tone, banner, count, document, grouped};
 
+use crate::cheats::Cheats;
 use crate::trend::Trend;
 
 const LISTED_PROBLEMS: usize = 12;
 
-pub fn page(overview: &Overview, trend: &Trend) -> String {
-    let cases = breaches::Cases::of(overview);
+pub fn page(overview: &Overview, trend: &Trend, cheats: &Cheats) -> String {
+    let cases = breaches::Cases::of(overview, cheats);
     let (tone, verdict) = verdict(overview, &cases);
     let chain = overview.chain.chain().map_or("The chain does not answer".into(), |chain| {
         let (height, waiting) =
@@ -93,11 +94,13 @@ fn amount(amount: u64) -> Markup {
 
 fn brief(number: u64) -> String {
     let units = [(1e12, "T"), (1e9, "B"), (1e6, "M")];
-    match units.into_iter().find(|(unit, _)| number as f64 >= *unit) {
+    // From 999.5 on, three digits would round up to 1000.
+    let unit = units.into_iter().find(|(unit, _)| number as f64 >= unit * 0.9995);
+    match unit.filter(|_| number >= 1_000_000) {
         None => grouped(number),
         Some((unit, letter)) => {
             let value = number as f64 / unit;
-            let decimals = usize::from(value < 100.0) + usize::from(value < 10.0);
+            let decimals = usize::from(value < 99.95) + usize::from(value < 9.995);
             format!("{value:.decimals$}\u{a0}{letter}")
         }
     }

@@ -28,7 +28,7 @@ pub fn tiles(overview: &Overview, trend: &Trend) -> Markup {
     let ((tone, p99), (_, p50)) =
         (quantile(&work.wake_to_paid, 0.99), quantile(&work.wake_to_paid, 0.5));
     let wakes = match work.wake_to_paid.count() {
-        0 => "nobody paid lately".into(),
+        0 => "nobody woke to a payment".into(),
         _ => format!("p50 {p50}"),
     };
     let per_s = rate(work.delivered as f64 / length_s.max(1.0));

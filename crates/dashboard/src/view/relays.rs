@@ -63,14 +63,8 @@ fn state(relay: &RelayView) -> (Tone, &'static str) {
     if relay.leader.is_none() {
         return (Tone::Bad, "no leader");
     }
-    if relay.leader_status().is_some_and(|leader| leader.old_disks.is_some()) {
-        return (Tone::Bad, "old disks");
-    }
-    if relay.leader_status().is_some_and(|leader| !leader.is_fresh) {
-        return (Tone::Bad, "no chain");
-    }
-    if relay.leader_status().is_some_and(|leader| leader.is_unconfirmed) {
-        return (Tone::Bad, "no witness");
+    if let Some(outage) = relay.outage() {
+        return (Tone::Bad, outage.name());
     }
     let serves = match relay.listed_as() {
         Some(Listing::Draining) => "draining",
@@ -100,7 +94,7 @@ fn figures(leader: &LeaderStatus, lately: &Work) -> Markup {
     let used = share(funds.owed, funds.trunk_spare);
     html! {
         td { (grouped(leader.phones_online)) }
-        td { (grouped(leader.channels)) }
+        td { (grouped(leader.channels.saturating_sub(leader.closing_channels))) }
         td { (grouped(held.count)) }
         td.(wait_tone) { (p99) }
         td.(Tone::bad_if(is_short)) { @if is_short { "short: " } (amount(funds.coins)) }

@@ -9,13 +9,14 @@ use super::{bar, brief, share, slack_state};
 const NEARLY_FULL: f64 = 0.9;
 
 pub fn tile(overview: &Overview) -> Markup {
-    let towers = || overview.groups.iter().flat_map(|group| &group.towers);
+    let groups = || overview.groups.iter().filter(|group| !group.is_joining());
+    let towers = || groups().flat_map(|group| &group.towers);
     let sound = towers().filter_map(Report::tower).filter(|it| it.acknowledges()).count();
     let all = towers().count();
-    let failing = overview.groups.iter().filter(|group| group.slack < 0).count() as u64;
+    let failing = groups().filter(|group| group.slack < 0).count() as u64;
     let (tone, detail) = match failing {
         0 if sound == all => {
-            (Tone::Plain, format!("in {}", count(overview.groups.len() as u64, "group")))
+            (Tone::Plain, format!("in {}", count(groups().count() as u64, "group")))
         }
         0 => (Tone::Warning, "every group works".into()),
         _ => (Tone::Bad, format!("no quorum in {}", count(failing, "group"))),
@@ -31,7 +32,8 @@ pub fn section(overview: &Overview) -> Markup {
 }
 
 fn card(group: &GroupView) -> Markup {
-    let (tone, state) = slack_state(group.slack, group.towers.len(), "guarding");
+    let work = if group.is_joining() { "joining" } else { "guarding" };
+    let (tone, state) = slack_state(group.slack, group.towers.len(), work);
     html! { .group id=(group.id.to_string()) {
         h3 { (group.id.to_string()) span.pill.(tone) { (state) } }
         table { @for report in &group.towers { (row(report)) } }

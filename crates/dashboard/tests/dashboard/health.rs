@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use tallyfern_admin::{Breach, BreachLog, BreachOutcome, Role};
+use tallyfern_admin::{Breach, BreachLog, BreachOutcome, LeaderStatus, Outage, Role};
 use tallyfern_wire::directory::RelayStatus as Listing;
 use tallyfern_wire::{Tag, TowerId};
 
@@ -61,9 +61,76 @@ fn an_old_page_is_not_given_as_live() {
 }
 
 #[test]
-#[should_panic(expected = "it is shown as 1000 B")]
 fn an_amount_that_rounds_up_to_the_next_unit_is_shown_in_that() {
     let nodes = Nodes::start(1, 1);
     nodes.edit_leader("relay-0.0", |it| it.liquidity.coins = 999_999_999_000);
     assert!(!page_of(&nodes).contains("1000\u{a0}B"), "it is shown as 1000 B");
+}
+
+#[test]
+fn every_view_shows_each_state_in_which_a_leader_does_not_serve() {
+    type Change = fn(&mut LeaderStatus);
+    let states: [(Outage, Change); 4] = [
+        (Outage::OldDisks, |it| it.old_disks = Some("a tower says so".into())),
+        (Outage::NoChain, |it| it.is_fresh = false),
+        (Outage::NoWitness, |it| it.is_unconfirmed = true),
+        (Outage::NoTowers, |it| it.reaches_no_group = true),
+    ];
+    for (outage, change) in states {
+        let nodes = Nodes::start(2, 1);
+        assert_eq!((nodes.page("relay-0.0", "/health").0, nodes.problems()), (200, vec![]));
+        nodes.edit_leader("relay-0.0", change);
+        let (status, said) = nodes.page("relay-0.0", "/health");
+        assert!(status == 503 && said.contains(outage.problem()), "{outage:?}: {said}");
+        let metrics = nodes.page("relay-0.0", "/metrics").1;
+        let gauge = format!("tallyfern_relay_outage{{cause={:?}}} 1", outage.name());
+        assert!(metrics.contains(&gauge) && metrics.contains("tallyfern_healthy 0"), "{metrics}");
+        assert!(nodes.problems().iter().any(|it| it.contains(outage.problem())), "{outage:?}");
+        let page = page_of(&nodes);
+        assert!(page.contains("1 of 2") && page.contains(outage.name()), "{page}");
+    }
+}
+
+#[test]
+fn a_group_that_is_only_joining_is_not_counted_as_guarding() {
+    let nodes = Nodes::start(1, 2);
+    for tower in 3..6 {
+        nodes.edit(&format!("tower-{tower}"), |role| {
+            let Role::Tower(tower) = role else { unreachable!() };
+            tower.is_joining = true;
+        });
+    }
+    let page = page_of(&nodes);
+    assert!(page.contains("3 of 3") && page.contains(">joining<"), "{page}");
+}
+
+#[test]
+fn closes_are_not_counted_as_channels() {
+    let nodes = Nodes::start(1, 1);
+    nodes.edit_leader("relay-0.0", |it| (it.channels, it.closing_channels) = (7777, 1000));
+    assert!(page_of(&nodes).contains("<td>6,777</td>"));
+}
+
+#[test]
+fn a_cheat_keeps_its_name_after_it_has_forgotten_the_channel() {
+    let (nodes, mut log) = (Nodes::start(2, 1), BreachLog::default());
+    let outcome = BreachOutcome::Penalized;
+    log.note(Breach { tag: Tag([1; 16]), height: 900, penalty: 5, outcome });
+    nodes.edit_leader("relay-1.0", |it| it.own_breaches = log.summary());
+    nodes.edit("tower-0", |role| {
+        let Role::Tower(tower) = role else { unreachable!() };
+        tower.breaches = log.summary();
+    });
+    let dashboard = nodes.dashboard();
+    wait_for("has published an old state", || get(&dashboard.link).1);
+    nodes.edit_leader("relay-1.0", |it| it.own_breaches = Default::default());
+    let page = wait_for("All is well", || get(&dashboard.link).1);
+    assert!(page.contains("<td>relay-1</td><td>group-0</td>"), "{page}");
+}
+
+#[test]
+fn payments_to_phones_that_are_online_are_not_called_none() {
+    let nodes = Nodes::start(1, 1);
+    let page = page_of(&nodes);
+    assert!(page.contains("nobody woke to a payment") && !page.contains("nobody paid"), "{page}");
 }

@@ -74,6 +74,7 @@ fn a_browser_follows_a_full_size_network_through_its_failures() {
     nodes.make_leader("relay-1.2");
     ["relay-4.0", "relay-4.1", "tower-4", "tower-9"].into_iter().for_each(|it| nodes.stop(it));
     nodes.fail("tower-10");
+    nodes.edit_leader("relay-5.0", |it| it.reaches_no_group = true);
     let mut log = BreachLog::default();
     for (at, outcome) in [(1, BreachOutcome::Penalized), (2, BreachOutcome::Open)] {
         log.note(Breach { tag: Tag([at; 16]), height: 900, penalty: 123_456, outcome });
@@ -87,6 +88,8 @@ fn a_browser_follows_a_full_size_network_through_its_failures() {
     sees("#relay-1 .leads", "2");
     sees("#relay-1", "no slack");
     sees("#relay-4", "no leader");
+    sees("#relay-5", "no towers");
+    sees(".tiles", "38 of 40");
     sees("#group-3", "no quorum");
     sees("#breaches", "01010101 penalized 123,456");
     sees(".tiles", "1 of 2");

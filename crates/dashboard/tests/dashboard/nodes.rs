@@ -91,6 +91,20 @@ impl Nodes {
         self.running.values().map(|(_, server)| hex::encode(server.access.token.0))
     }
 
+    /// The status and the body of one of a node's own pages.
+    pub fn page(&self, name: &str, path: &str) -> (u16, String) {
+        let access = &self.running[name].1.access;
+        let request = crate::client().get(format!("http://{}{path}", access.address));
+        let token = format!("Bearer {}", hex::encode(access.token.0));
+        let mut answer = request.header("Authorization", token).call().unwrap();
+        (answer.status().as_u16(), answer.body_mut().read_to_string().unwrap())
+    }
+
+    /// As `status` lists them.
+    pub fn problems(&self) -> Vec<String> {
+        self.runtime.block_on(self.network.overview()).problems
+    }
+
     pub fn stop(&mut self, name: &str) {
         let (_, server) = self.running.remove(name).unwrap();
         self.runtime.block_on(server.stop());

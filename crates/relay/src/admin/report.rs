@@ -7,7 +7,7 @@ use tallyfern_wire::{Reference, RelayId};
 use super::gauges::ended;
 use crate::mail::Mail;
 use crate::payments::Payment;
-use crate::{FEE_RESERVE, Relay};
+use crate::{FEE_RESERVE, Need, Relay};
 
 impl Relay {
     /// Without what only the driver knows.
@@ -15,10 +15,19 @@ impl Relay {
         let (gauges, tip) = (&self.gauges, self.height());
         let peers: Vec<_> = self.other_relays().map(|relay| self.peer_status(relay)).collect();
         let towers = self.settings.directory.running_towers().map(|tower| tower.id);
+        let group = |need| if let Need::Group(group) = need { Some(group) } else { None };
+        let groups_unreached: Vec<_> =
+            self.lacks(self.now_ms).into_iter().filter_map(group).collect();
+        let mut serving = self.settings.directory.serving_groups();
+        let reaches_no_group =
+            !groups_unreached.is_empty() && serving.all(|it| groups_unreached.contains(&it));
         LeaderStatus {
+            groups_unreached,
+            reaches_no_group,
             is_fresh: self.is_fresh(),
             phones_online: self.sessions.len() as u64,
             channels: self.channels.len() as u64,
+            closing_channels: self.channels.ended() as u64,
             held: self.payments.held_bands(tip),
             lock_blocks_left: self
                 .payments

@@ -31,6 +31,7 @@ struct Index {
     /// Funding outputs, and the inputs of fundings that are not final.
     watched: BTreeSet<(OutPoint, Tag)>,
     unsettled: BTreeSet<Tag>,
+    ended: BTreeSet<Tag>,
 }
 
 impl Index {
@@ -41,6 +42,9 @@ impl Index {
         }
         if let Phase::Funding(_) | Phase::Closing(_) = record.phase {
             set(&mut self.unsettled, tag, is_in);
+        }
+        if let Phase::Closing(_) | Phase::Replaced { .. } = record.phase {
+            set(&mut self.ended, tag, is_in);
         }
         let Some(phone) = record.phone() else { return };
         match record.phase {
@@ -92,6 +96,11 @@ impl Channels {
 
     pub fn len(&self) -> usize {
         self.table.len()
+    }
+
+    /// How many are closing, or have been replaced by a splice.
+    pub fn ended(&self) -> usize {
+        self.index.ended.len()
     }
 
     /// The phone's channel that is open, or being spliced.
