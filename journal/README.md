@@ -28,7 +28,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K21, relay-2 9 | Partly | 458, 459, 464, 581 | `amends_that_are_offered_again`, `back_after_over_100_blocks` |
 | K4 | Partly | 427 | `the_state_before_a_delivered_hold` |
 | relay-2 5, in data of 0.4.0 | Partly | 471, 611 | `a_secret_of_an_older_relays_void` |
-| outages 3 | Partly: a second loss within the pause | 780 | `a_second_loss_within_the_pause` |
+| outages 3 | Partly: what a liar could stage | 780 | `a_second_loss_within_the_pause`, `a_peer_that_shuns_the_followers` |
 | K11 | Open | | `two_sound_replicas_serve` |
 | K10, towers 8 | Partly | 492 | `many_tickets_cannot_fill` |
 | chain 6, 7 | Partly | 520, 528 | `many_large_spends`, `a_phone_learns_of_a_spend` |
@@ -53,7 +53,6 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | wallet-2 6, wallet-1 8 | Partly | 422, 425, 563 | `old_payments_that_a_backup_lists` |
 | K22 | Partly: a phone that never wakes | 630 | None |
 | outages 4 | Partly | 650, 781 | `a_restored_payers_close_ends`, `a_restore_while_the_relay_is_out`, `a_long_delay_excuses`, `a_close_with_thousands_of_tiny` |
-| dashboard 2, and its smaller faults | Partly; open | 538 | `an_amount_that_rounds_up` |
 
 Every other id below is fixed. K37 to K41 are no bugs.
 
@@ -84,7 +83,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | chain | 1: [515](515-replacement-cycling.md), [590](590-padded-twins.md); 2: [516](516-slow-request.md); 3: [533](533-a-group-moved-at-once.md); 4: [517](517-dust.md); 5: [518](518-misfits.md), [591](591-rivals-that-no-block-takes.md); 6: [528](528-padded-spend-of-many-outputs.md); 7: [520](520-padded-spend-on-a-slow-link.md); 8: [534](534-a-second-network-on-a-host.md); 9: [535](535-a-forgotten-host.md), [594](594-stopping-past-a-spare-host.md) |
 | commands | 1: [671](671-a-payout-after-the-restore.md); 2: [670](670-patience-that-adds-up.md); 3: [670](670-patience-that-adds-up.md); 5: [543](543-pay-succeeded-for-nothing.md); 6: [530](530-an-amount-across-lines.md); 7: [443](443-a-payment-that-can-never-fit.md); 8: [674](674-a-close-given-twice.md); 9: [542](542-a-wallet-freed-in-a-sync.md); 10: [536](536-a-failed-step-was-taken.md); 11: [541](541-a-failed-rekey.md); 13: [540](540-an-heirs-invoice.md), [595](595-amounts-words-and-invoices-again.md); 15: [539](539-a-stopped-relay-was-a-problem.md); 16: [673](673-a-withdrawal-to-oneself.md); 17: [532](532-words-as-kept.md), [595](595-amounts-words-and-invoices-again.md); 18: [531](531-invisible-marks.md), [595](595-amounts-words-and-invoices-again.md); 19: [537](537-stop-left-a-removed-relay.md), [594](594-stopping-past-a-spare-host.md) |
 | outages | 1: [442](442-letters-that-cannot-be-paid.md) |
-| dashboard | 1 to 5: [538](538-false-health.md) |
+| dashboard | 1 to 5: [538](538-false-health.md); 2, and the smaller faults: [782](782-one-judgement-of-health.md) |
 | K | K1: [440](440-no-locks-in-advance.md), [600](600-backlogs-on-slow-links.md), [601](601-a-restored-payee-past-the-cutoff.md); K2: [426](426-received-on-a-timer.md), [475](475-lost-locks-are-refunded-in-doubt.md), [610](610-token-for-a-retired-relay.md); K4: [427](427-a-hold-that-a-close-saves.md); K5: [428](428-expiries-in-a-stall.md); K18: [566](566-received-before-it-was-buried.md), [661](661-a-buried-claim-and-a-long-sleep.md); K19: [429](429-a-withdrawal-and-unchecked-coins.md), [565](565-cancelled-and-then-paid.md), [662](662-a-withdrawal-and-a-stuck-funding.md); K20: [476](476-no-service-without-a-witness.md), [508](508-two-emptied-replicas.md); K21: [459](459-a-late-splice-and-a-second-channel.md), [464](464-a-void-channels-deliveries.md), [581](581-amends-and-a-funding-kept-back.md); K22: [630](630-a-relay-that-cannot-be-removed.md); K24: [532](532-words-as-kept.md); K26: [506](506-unfinished-store.md) |
 | P | P3: [672](672-paid-while-a-close-runs-out.md); P22: [672](672-paid-while-a-close-runs-out.md); P24: [507](507-damaged-table-ends.md) |
 | others | a clock that stopped: [411](411-a-clock-that-stopped.md); flaky disk tests: [498](498-flaky-disk-tests.md); low tags hid the others: [499](499-low-tags-hid-the-others.md); needless elections in tests: [501](501-needless-elections-in-tests.md); sound from an ended run: [510](510-sound-from-an-ended-run.md); what the fixes cost: [544](544-what-the-fixes-cost.md); promise check: [550](550-promise-check.md); promise check runs: [551](551-promise-check-runs.md); a list written over: [570](570-a-list-written-over.md); a pin that is never paid for: [592](592-a-pin-that-is-never-paid-for.md); a first opening on a coin that is gone: [631](631-a-first-opening-on-a-coin-that-is-gone.md); a withdrawal over a reorg of one block: [632](632-a-withdrawal-over-a-reorg-of-one-block.md); checks that judged the wrong handset: [633](633-checks-that-judged-the-wrong-handset.md); sweeps after the fixes: [634](634-sweeps-after-the-fixes.md); a visit in mid claim: [635](635-a-visit-in-mid-claim.md); refused offers compete: [640](640-refused-offers-compete.md); feigned flood: [642](642-feigned-flood.md); a flood that no quote counts: [644](644-a-flood-that-no-quote-counts.md); tests for the open bugs: [650](650-tests-for-the-open-bugs.md); a backlog that stalled: [680](680-a-backlog-that-stalled.md); direct copies jam a narrow link: [681](681-direct-copies-jam-a-narrow-link.md) |
