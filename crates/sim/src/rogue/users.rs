@@ -11,6 +11,8 @@ use crate::{Party, World};
 
 /// Far above a close's fees, so that those hide no theft. Few, so that payments can be mixed up.
 const AMOUNTS: [Amount; 3] = [40_000, 40_000, 110_000];
+/// By how much a phone's calls to the chain can be late.
+const MAX_FADE_MS: u64 = 9000;
 const PROBE_AMOUNT: Amount = 1000;
 /// For a restore, a close, its sweeps, a burial and the next channel.
 const SETTLING_BLOCKS: u64 = 300;
@@ -23,6 +25,7 @@ pub(super) struct Users {
     wakes_s: u64,
     closes_s: Option<u64>,
     restores_s: Option<u64>,
+    fades_s: Option<u64>,
 }
 
 impl Users {
@@ -43,7 +46,8 @@ impl Users {
             (pick(&[3, 10, 40]), pick(&[60, 300]), pick(&[50, 150]));
         let closes_s = rng.random_bool(0.5).then_some(closes_s);
         let restores_s = rng.random_bool(0.5).then_some(restores_s);
-        Self { rng, payments_s, sleeps_s, wakes_s, closes_s, restores_s }
+        let fades_s = rng.random_ratio(1, 3).then_some(20);
+        Self { rng, payments_s, sleeps_s, wakes_s, closes_s, restores_s, fades_s }
     }
 
     fn is_time(&mut self, mean_s: impl Into<Option<u64>>) -> bool {
@@ -69,6 +73,10 @@ impl Users {
     }
 
     fn use_radio(&mut self, world: &mut World, phone: usize) {
+        if self.is_time(self.fades_s) {
+            let delay_ms = self.rng.random_range(0..=2 * MAX_FADE_MS).saturating_sub(MAX_FADE_MS);
+            world.delay(Party::Phone(phone), Party::Chain, delay_ms);
+        }
         if !world.phone(phone).is_online() {
             if self.is_time(self.wakes_s) {
                 world.wake(phone);
@@ -119,6 +127,7 @@ pub(super) fn cash_out(world: &mut World) -> Vec<(usize, Option<u64>)> {
             }
         }
     };
+    phones.iter().for_each(|&phone| world.delay(Party::Phone(phone), Party::Chain, 0));
     // A wallet looks at the keys of its closed channels when it wakes.
     phones.iter().for_each(|&phone| world.sleep(phone));
     settle(world);
