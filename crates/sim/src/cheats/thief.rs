@@ -64,14 +64,16 @@ impl Job {
         self.resolve(ledger).packages.remove(0).remove(0)
     }
 
-    /// Offers all that it can take now. Losing a race is the expected outcome.
-    pub(crate) fn take(&mut self, ledger: &mut Ledger, miner: Miner) {
-        for tx in self.resolve(ledger).packages.into_iter().flatten() {
+    /// Offers all that it can take now. Losing a race is the expected outcome. Tells whether that is all.
+    pub(crate) fn take(&mut self, ledger: &mut Ledger, miner: Miner) -> bool {
+        let Resolution { packages, done, .. } = self.resolve(ledger);
+        for tx in packages.into_iter().flatten() {
             match miner {
                 Miner::Neutral => drop(ledger.submit(tx)),
                 Miner::Bribed => drop(ledger.force(tx)),
             }
         }
+        done
     }
 
     fn resolve(&mut self, ledger: &Ledger) -> Resolution {
@@ -123,7 +125,9 @@ impl Actor for Thief {
             _ => return,
         }
         self.acted_at = Some(tip);
-        self.jobs.iter_mut().for_each(|job| job.take(&mut env.chain.ledger, self.miner));
+        for job in &mut self.jobs {
+            job.take(&mut env.chain.ledger, self.miner);
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
+use tallyfern_channel::Channel;
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::Amount;
 
@@ -26,6 +27,7 @@ pub(super) struct Users {
     closes_s: Option<u64>,
     restores_s: Option<u64>,
     fades_s: Option<u64>,
+    transfers_s: Option<u64>,
 }
 
 impl Users {
@@ -47,7 +49,8 @@ impl Users {
         let closes_s = rng.random_bool(0.5).then_some(closes_s);
         let restores_s = rng.random_bool(0.5).then_some(restores_s);
         let fades_s = rng.random_ratio(1, 3).then_some(20);
-        Self { rng, payments_s, sleeps_s, wakes_s, closes_s, restores_s, fades_s }
+        let transfers_s = rng.random_ratio(1, 3).then_some(60);
+        Self { rng, payments_s, sleeps_s, wakes_s, closes_s, restores_s, fades_s, transfers_s }
     }
 
     fn is_time(&mut self, mean_s: impl Into<Option<u64>>) -> bool {
@@ -60,10 +63,21 @@ impl Users {
             if is_busy && self.is_time(self.payments_s) {
                 self.pay(world, phone);
             }
+            if is_busy && self.is_time(self.transfers_s) {
+                match self.rng.random_bool(0.5) {
+                    true => world.deposit(phone, AMOUNTS[0]).ok(),
+                    false => world.withdraw(phone, AMOUNTS[0]).ok(),
+                };
+            }
             if is_busy && self.is_time(self.closes_s) {
                 world.close(phone).ok();
             }
-            if self.is_time(self.restores_s.map(|it| if is_busy { it } else { 8 * it })) {
+            let pace = |mean_s| match (has_much_at_stake(world, phone), is_busy) {
+                (true, _) => mean_s / 4,
+                (false, true) => mean_s,
+                (false, false) => 8 * mean_s,
+            };
+            if self.is_time(self.restores_s.map(pace)) {
                 match self.rng.random_ratio(1, 4) {
                     true => world.take_over(phone),
                     false => world.restore_from_seed(phone),
@@ -141,6 +155,16 @@ pub(super) fn cash_out(world: &mut World) -> Vec<(usize, Option<u64>)> {
     let probes = pairs.map(|(&from, &to)| (from, pay(from, to))).collect();
     settle(world);
     probes
+}
+
+/// The worst time to lose a phone: in mid-update or mid-claim, or as its channel ends with locks.
+fn has_much_at_stake(world: &World, phone: usize) -> bool {
+    let has_much = |channel: &Channel| {
+        let state = channel.newest_state();
+        let is_ending = !world.funding_is_unspent(phone) && !state.locks.is_empty();
+        channel.keys().has_seed() && (!channel.is_at_rest() || is_ending)
+    };
+    world.wallet(phone).channel().is_some_and(has_much)
 }
 
 fn is_with_a_cheat(world: &World, phone: usize) -> bool {

@@ -116,10 +116,11 @@ impl Judge {
             .saturating_sub(debits.map(|it| it.cost).sum());
 
         let seed = world.env.shape.seed_of(Party::Phone(phone));
+        let outside = [seed.coin_key().public(), world.bank_key(phone)];
         let named = self.keys.borrow();
         let named = named.iter().filter(|it| it.0 == phone).map(|it| it.1);
         let stored = world.channels_of(phone).map(|it| it.terms().keys.guest);
-        let keys: BTreeSet<_> = named.chain(stored).chain([seed.coin_key().public()]).collect();
+        let keys: BTreeSet<_> = named.chain(stored).chain(outside).collect();
         let coins = keys.iter().flat_map(|key| world.ledger().coins(key));
         let coins: Amount = coins.map(|coin| coin.amount).sum();
         // Only a channel with an honest relay is as good as coins.
@@ -138,7 +139,11 @@ impl Judge {
         };
         unless(findings, worth + fees >= due, "phone loses", describe);
         unless(findings, balance.channel + balance.on_chain <= worth, "false balance", describe);
-        let in_reach = balance.spendable + balance.on_chain;
+        // Its user finds what lies at these keys without the wallet.
+        let apart = outside.iter().flat_map(|key| world.ledger().coins(key));
+        let apart = apart.filter(|coin| wallet.coins().all(|known| known != *coin));
+        let in_reach =
+            balance.spendable + balance.on_chain + apart.map(|it| it.amount).sum::<Amount>();
         let is_free = in_reach + fees >= due.min(worth) && wallet.read_only().is_none();
         unless(findings, is_free, "frozen", describe);
     }

@@ -1,6 +1,7 @@
 //! Publishing any state, and taking every output that it can, with a miner's help.
 
 use tallyfern_channel::Channel;
+use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::{Height, PhoneId, Tag};
 
 use super::moves::Move;
@@ -10,7 +11,7 @@ use crate::cheats::{Job, Miner};
 
 impl Host {
     /// At once, or within a few blocks of a deadline of the channel's last state.
-    fn moment(&mut self, env: &Env, tag: Tag) -> Height {
+    pub(super) fn moment(&mut self, env: &Env, tag: Tag) -> Height {
         let state = &self.lines[&tag].channel.publishable().state;
         let claims = state.claims.iter().flat_map(|it| [it.payee_deadline(), it.timeout]);
         let deadlines = claims.chain(state.locks.iter().map(|hold| hold.expiry));
@@ -28,12 +29,21 @@ impl Host {
     pub(super) fn close_if_odd(&mut self, env: &Env, tag: Tag) {
         if self.dice.plays(env, Move::PublishOdd) {
             self.plan_close(env, tag);
+            self.line(tag).is_frozen |= !self.dice.one_in(4);
         }
     }
 
     pub(super) fn close_for_restore(&mut self, env: &Env, phone: PhoneId) {
         let own = self.lines.iter().filter(|(_, line)| line.phone == phone);
         Vec::from_iter(own.map(|it| *it.0)).into_iter().for_each(|tag| self.plan_close(env, tag));
+    }
+
+    /// A channel whose close or splice has been undone may end in another way.
+    pub(super) fn close_for_reorg(&mut self, env: &Env) {
+        let ledger = &env.chain.ledger;
+        let undone =
+            self.lines.values_mut().filter(|line| line.was_spent && line.is_unspent(ledger));
+        undone.for_each(|line| line.close_by(0));
     }
 
     pub(super) fn plan_last_closes(&mut self, env: &Env) {
@@ -49,11 +59,18 @@ impl Host {
         self.post.read_broadcasts(env);
         let has_learnt = self.post.preimages.len() > known;
         for tag in Vec::from_iter(self.lines.keys().copied()) {
+            if self.lines[&tag].is_swept {
+                continue;
+            }
             let is_new_tip =
                 std::mem::replace(&mut self.line(tag).swept_at, env.height()) < env.height();
             if self.lines[&tag].is_unspent(&env.chain.ledger) {
                 self.publish(env, tag, is_new_tip);
-            } else if (is_new_tip || has_learnt) && !self.dice.plays(env, Move::LateSweep) {
+                continue;
+            }
+            let line = self.line(tag);
+            line.was_spent = matches!(line.funding(&env.chain.ledger), OutputStatus::Spent(_));
+            if (is_new_tip || has_learnt) && !self.dice.plays(env, Move::LateSweep) {
                 self.sweep(env, tag);
             }
         }
@@ -79,12 +96,12 @@ impl Host {
         env.trace(ME, format_args!("publishes state {number} of {tag:?}: {result:?}"));
     }
 
-    fn sweep(&self, env: &mut Env, tag: Tag) {
+    fn sweep(&mut self, env: &mut Env, tag: Tag) {
         let line = &self.lines[&tag];
         let Some(stage) = line.published(&env.chain.ledger) else { return };
         let live = Channel::live_states(stage).cloned().collect();
         let preimages = Vec::from_iter(self.post.preimages.values().copied());
         let mut job = Job::following(&line.channel, live).knowing(&preimages);
-        job.take(&mut env.chain.ledger, Miner::Bribed);
+        self.line(tag).is_swept = job.take(&mut env.chain.ledger, Miner::Bribed);
     }
 }

@@ -26,6 +26,10 @@ pub(super) struct Line {
     pub splice: Option<Tag>,
     /// The tip at which it has last looked for outputs to take.
     pub swept_at: Height,
+    /// It proposes nothing more, so that it can publish the state that it has.
+    pub is_frozen: bool,
+    pub was_spent: bool,
+    pub is_swept: bool,
     /// The true mirror at the last restore.
     pub backed_up: Option<Vec<u8>>,
 }
@@ -44,6 +48,9 @@ impl Line {
             publish_at: None,
             splice: None,
             swept_at: 0,
+            is_frozen: false,
+            was_spent: false,
+            is_swept: false,
             backed_up: None,
         }
     }

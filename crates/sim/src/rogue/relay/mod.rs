@@ -21,7 +21,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyfern_net::Event as LinkEvent;
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::{ConnectionId, PhoneId, Tag};
+use tallyfern_wire::{ConnectionId, Height, PhoneId, Tag};
 
 use self::line::Line;
 use self::moves::{Dice, Move};
@@ -32,6 +32,8 @@ use super::{Cheat, Counts, TURN_MS};
 use crate::{Actor, Env, Input, Party, Shape, World};
 
 const ME: Party = Party::Replica(0, 0);
+/// Each chain fault costs a transaction a block, and the chain assumption allows for one.
+const CHAIN_FAULT_GAP_BLOCKS: Height = 10;
 const TURN_TIMER: u64 = 0;
 /// Any other timer is a connection's, whose greeting has waited for the towers.
 const GREETING_MS: u64 = 20;
@@ -57,6 +59,7 @@ struct Host {
     generations: BTreeMap<PhoneId, u64>,
     /// The coins that it has put into an offer of a channel.
     staked: BTreeSet<bitcoin::OutPoint>,
+    next_chain_fault: Height,
 }
 
 #[derive(Clone)]
@@ -76,6 +79,7 @@ pub(super) fn enter(shape: Shape, rng: &mut ChaCha8Rng) -> (World, Box<dyn Cheat
         misled: BTreeSet::new(),
         generations: BTreeMap::new(),
         staked: BTreeSet::new(),
+        next_chain_fault: 0,
     };
     world.env.trace(ME, format_args!("plays {:?}", host.dice));
     host.get_coins(&mut world.env);
@@ -87,10 +91,28 @@ pub(super) fn enter(shape: Shape, rng: &mut ChaCha8Rng) -> (World, Box<dyn Cheat
 
 impl Cheat for Rogue {
     fn turn(&mut self, world: &mut World) {
-        let dice = &mut self.0.borrow_mut().dice;
-        if world.ledger().mempool_len() > 0 && dice.plays_rarely(&world.env, Move::Flood) {
-            world.flood(dice.between(1..=4), 2.0);
+        let host = &mut *self.0.borrow_mut();
+        if world.height() < host.next_chain_fault {
+            return;
         }
+        let is_eventful = |world: &World| {
+            world.ledger().block(world.height()).is_some_and(|it| !it.txs.is_empty())
+        };
+        if world.ledger().mempool_len() > 0
+            && host.dice.one_in(4)
+            && host.dice.plays(&world.env, Move::Flood)
+        {
+            world.flood(host.dice.between(1..=6), 2.0);
+        } else if host.dice.one_in(8)
+            && is_eventful(world)
+            && host.dice.plays(&world.env, Move::Reorg)
+        {
+            world.reorg(1);
+            host.close_for_reorg(&world.env);
+        } else {
+            return;
+        }
+        host.next_chain_fault = world.height() + CHAIN_FAULT_GAP_BLOCKS;
     }
 
     fn cash_out(&mut self, world: &mut World) {
@@ -129,6 +151,7 @@ impl Actor for Rogue {
             }
             Input::Timer(TURN_TIMER) => {
                 host.watch_chain(env);
+                host.towers.send_due(env);
                 for connection in Vec::from_iter(host.sessions.keys().copied()) {
                     host.chatter(env, connection);
                     host.serve(env, connection, true);

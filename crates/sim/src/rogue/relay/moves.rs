@@ -50,7 +50,58 @@ moves! {
     LateSweep: "moves: its own outputs left for a while",
     ForgeBackup: "moves: a forged backup",
     Flood: "moves: a flood",
+    Reorg: "moves: a reorg of one block",
+    LateStep: "moves: what it withheld, sent near a deadline",
+    LateUpload: "moves: an upload passed on near a deadline",
+    Invite: "moves: a splice that nobody asked for",
+    BreakOpening: "moves: an opening broken off",
+    Respend: "moves: its coin in a funding spent elsewhere",
+    KeepLastSecret: "moves: a spliced channel left unrevoked",
+    Farewell: "moves: a friendly close",
 }
+
+/// Moves that help each other. Most seeds take most of one plot, and little else.
+const PLOTS: [&[Move]; 6] = {
+    use Move::*;
+    [
+        &[BendLock, ExtraLock, EndClaims, HideLetters, WithholdRevocation, PublishOdd, ForgeBackup],
+        &[ExtraLock, PadLock, BendLock, HideLetters, LateLetter, PublishOdd, Flood, Reorg],
+        &[
+            LateUpload,
+            DropUpload,
+            HideAnswers,
+            LateStep,
+            WithholdRevocation,
+            PublishOdd,
+            PublishOld,
+            Flood,
+            Reorg,
+        ],
+        &[AddHold, KeepHold, HideNews, Chatter, PublishOdd, Publish, ForgeBackup],
+        &[
+            ReturnHold,
+            Repay,
+            FalseNews,
+            OwnLetter,
+            WithholdRevocation,
+            WithholdSignature,
+            FalseStatus,
+            PublishOdd,
+            ForgeBackup,
+        ],
+        &[
+            Invite,
+            BreakOpening,
+            Respend,
+            KeepLastSecret,
+            Farewell,
+            PublishOdd,
+            PublishOld,
+            Reorg,
+            ForgeBackup,
+        ],
+    ]
+};
 
 /// Moves that can be made at any turn are this many times rarer.
 const RARE: u32 = 40;
@@ -63,9 +114,11 @@ pub(super) struct Dice {
 
 impl Dice {
     pub fn new(mut rng: ChaCha8Rng) -> Self {
-        let share = [0.15, 0.3, 0.5][rng.random_range(0..3)];
+        let plot = PLOTS.get(rng.random_range(0..PLOTS.len() + 2));
+        let others = if plot.is_some() { 0.1 } else { [0.2, 0.5][rng.random_range(0..2)] };
         let mut chance = |&(it, _): &(Move, _)| {
-            rng.random_bool(share).then(|| (it, [0.1, 0.4, 0.9][rng.random_range(0..3)]))
+            let share = if plot.is_some_and(|plot| plot.contains(&it)) { 0.8 } else { others };
+            rng.random_bool(share).then(|| (it, [0.15, 0.5, 0.9][rng.random_range(0..3)]))
         };
         let chances = MOVES.iter().filter_map(&mut chance).collect();
         Self { rng, chances, made: BTreeMap::new() }

@@ -115,6 +115,12 @@ impl Host {
             let expiry = self.dice.of([soon, soon, soon, MAX_HEIGHT]);
             self.post.write(env, phone, secret, (amount, expiry));
         }
+        if self.dice.plays_rarely(env, Move::Invite) {
+            self.session(connection).wants_splice = true;
+        }
+        if self.dice.one_in(3) && self.dice.plays_rarely(env, Move::Farewell) {
+            self.say_farewell(connection);
+        }
         if self.dice.plays_rarely(env, Move::FalseStatus) {
             let word = self.dice.of([
                 ToPhone::Closing,

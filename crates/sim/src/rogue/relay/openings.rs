@@ -1,9 +1,10 @@
 //! Opening and splicing channels.
 
-use tallyfern_channel::tx::{host_cost, splice_cost};
+use bitcoin::Transaction;
+use tallyfern_channel::tx::{Farewell, host_cost, recoin, splice_cost};
 use tallyfern_channel::{Basis, ChannelKeys, Draft, Stake};
-use tallyfern_wire::chain::{OutputStatus, is_commitment};
-use tallyfern_wire::channel::Open;
+use tallyfern_wire::chain::{self, OutputStatus, USUAL_FEE_RATE, is_commitment};
+use tallyfern_wire::channel::{Coin, Open};
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::deadlines::is_final;
 use tallyfern_wire::phone::ToPhone;
@@ -11,6 +12,7 @@ use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{ConnectionId, RelayId, Tag};
 
 use super::line::Line;
+use super::moves::Move;
 use super::{Host, ME, Stage};
 use crate::Env;
 
@@ -66,13 +68,18 @@ impl Host {
 
     pub(super) fn on_open(&mut self, env: &mut Env, connection: ConnectionId, message: Open) {
         if let Open::Signed(tx) = message {
-            return drop(env.broadcast(ME, vec![tx]));
+            return self.on_funding(env, tx);
         }
+        let is_broken_off = self.dice.one_in(3) && self.dice.plays(env, Move::BreakOpening);
         let session = self.session(connection);
         let Some(Offered { draft, ticket, index, replaces }) = session.offered.take() else {
             return;
         };
         let Ok((funded, answer)) = draft.fund(message) else { return };
+        if is_broken_off {
+            session.is_invited = false;
+            return session.tell(&ToPhone::OpenRefused(String::new()));
+        }
         session.tell(&ToPhone::Open(Box::new(answer)));
         session.tag = replaces.or(Some(ticket.tag));
         let mut line = Line::new(session.phone, index, ticket, funded.channel);
@@ -81,6 +88,37 @@ impl Host {
             self.line(old).splice = Some(ticket.tag);
         }
         self.lines.insert(ticket.tag, line);
+    }
+
+    /// It may beat the funding with another spend of its coin, or with the old channel's commitment.
+    fn on_funding(&mut self, env: &mut Env, tx: Transaction) {
+        let key = self.seed.coin_key();
+        let is_in_it =
+            |coin: &chain::Coin| tx.input.iter().any(|it| it.previous_output == coin.outpoint);
+        let own = env.chain.ledger.coins(&key.public()).into_iter().find(is_in_it);
+        let is_spliced = |line: &&Line| tx.input[0].previous_output == line.channel.terms().funding;
+        let old = self.lines.values().find(is_spliced).map(|line| line.ticket.tag);
+        if let Some(chain::Coin { outpoint, amount }) = own
+            && self.dice.one_in(3)
+            && self.dice.plays(env, Move::Respend)
+        {
+            let coin = Coin { outpoint, amount, key: key.public() };
+            let rival = recoin(&coin, &key, &[], USUAL_FEE_RATE, 0);
+            rival.into_iter().for_each(|rival| drop(env.chain.ledger.force(rival)));
+            old.into_iter().for_each(|tag| self.line(tag).splice = None);
+        }
+        old.into_iter().for_each(|tag| self.close_if_odd(env, tag));
+        env.broadcast(ME, vec![tx]).ok();
+    }
+
+    /// It signs for the phone's own key, and goes on as if it had not.
+    pub(super) fn say_farewell(&mut self, connection: ConnectionId) -> Option<()> {
+        let channel = &self.lines[&self.sessions[&connection].tag?].channel;
+        let (terms, key) = (channel.terms(), channel.terms().keys.guest);
+        let signature =
+            channel.keys().signer().sign(Farewell::new(terms, channel.state(), &key)?.digest());
+        self.session(connection).tell(&ToPhone::Farewell(key, signature));
+        Some(())
     }
 
     /// Invites a phone that wants a splice, and revokes the old channel once that is final.
@@ -92,10 +130,16 @@ impl Host {
             OutputStatus::Spent(spend) if is_commitment(&spend.tx) => {
                 session.tell_once(&ToPhone::Closing);
             }
-            OutputStatus::Spent(spend) if is_final(spend.height, env.height()) => {
+            OutputStatus::Spent(spend)
+                if is_final(spend.height, env.height()) && !session.keeps_last_secret =>
+            {
                 session.tell_once(&ToPhone::LastSecret(line.channel.last_secret()));
             }
-            OutputStatus::Unspent { .. } if line.channel.is_at_rest() && session.wants_splice => {
+            OutputStatus::Unspent { .. }
+                if line.channel.is_at_rest()
+                    && session.wants_splice
+                    && self.stage == Stage::Hosting =>
+            {
                 (session.wants_splice, session.is_invited) = (false, true);
                 session.tell(&ToPhone::Invitation);
             }

@@ -31,6 +31,7 @@ pub(super) struct Session {
     pub hides_letters: bool,
     pub hides_news: bool,
     pub lies: bool,
+    pub keeps_last_secret: bool,
     pub keeps_holds: bool,
     /// What it says only once, encoded.
     said: BTreeSet<Vec<u8>>,
@@ -92,6 +93,7 @@ impl Host {
             hides_news: self.dice.plays(env, Move::HideNews),
             lies: self.dice.plays(env, Move::FalseNews),
             keeps_holds: self.dice.plays(env, Move::KeepHold),
+            keeps_last_secret: self.dice.plays(env, Move::KeepLastSecret),
             said: BTreeSet::new(),
             late: Vec::new(),
             frames: Frames::default(),
@@ -140,6 +142,7 @@ impl Host {
         }
         match line.funding(&env.chain.ledger) {
             OutputStatus::Spent(spend) if is_commitment(&spend.tx) => ChannelStatus::Closing,
+            _ if line.is_frozen && self.dice.one_in(2) => ChannelStatus::Closing,
             _ if line.splice.is_some() => ChannelStatus::Splicing,
             OutputStatus::Unspent { height, .. } if is_final(height, env.height()) => open,
             _ => ChannelStatus::Funding,

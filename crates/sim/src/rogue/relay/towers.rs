@@ -9,7 +9,7 @@ use tallyfern_wire::envelope::{GatedReveal, Share};
 use tallyfern_wire::phone::{Question, ToPhone, Upload};
 use tallyfern_wire::places::{PlaceWish, Windows};
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
-use tallyfern_wire::{ConnectionId, GroupId, StateNumber, Tag, TowerId, codec, frame};
+use tallyfern_wire::{ConnectionId, GroupId, Height, StateNumber, Tag, TowerId, codec, frame};
 
 use super::moves::Move;
 use super::{Host, ME};
@@ -21,6 +21,8 @@ pub(super) struct Towers {
     dials: BTreeMap<LinkId, TowerId>,
     links: BTreeMap<TowerId, ConnectionId>,
     requests: BTreeMap<(ConnectionId, u32), Request>,
+    /// Each with the height from which it may go.
+    waiting: Vec<(Height, TowerId, ToTower)>,
 }
 
 struct Request {
@@ -42,6 +44,13 @@ impl Towers {
 
     pub fn on_linked(&mut self, link: LinkId, connection: ConnectionId) {
         self.links.insert(self.dials[&link], connection);
+    }
+
+    pub fn send_due(&mut self, env: &mut Env) {
+        let height = env.height();
+        for (_, tower, message) in self.waiting.extract_if(.., |it| it.0 <= height) {
+            self.links.get(&tower).inspect(|&&it| env.send(it, codec::encode(&message)));
+        }
     }
 
     pub fn at(&self, connection: ConnectionId) -> Option<TowerId> {
@@ -102,12 +111,20 @@ impl Host {
         let Some(line) = self.sessions[&connection].tag.map(|tag| &self.lines[&tag]) else {
             return;
         };
-        for (place, tower) in env.directory.clone().group(group).enumerate() {
-            let message = message(RequestId { session: connection.0, number }, line.ticket, place);
-            self.towers.links.get(&tower.id).inspect(|&&it| env.send(it, codec::encode(&message)));
+        let (ticket, state) = (line.ticket, line.channel.state().number);
+        let is_late = reveal.is_some() && self.dice.plays(env, Move::LateUpload);
+        let late = if is_late { self.moment(env, ticket.tag) } else { 0 };
+        for (place, tower) in env.directory.group(group).enumerate() {
+            let message = message(RequestId { session: connection.0, number }, ticket, place);
+            let at = if is_late { self.dice.of([0, late, late, late + 2, Height::MAX]) } else { 0 };
+            self.towers.waiting.push((at, tower.id, message));
+        }
+        self.towers.send_due(env);
+        if is_late {
+            self.close_if_odd(env, ticket.tag);
         }
         let request = Request {
-            of: (line.ticket.tag, line.channel.state().number),
+            of: (ticket.tag, state),
             reveal,
             shares: Default::default(),
             is_hidden: self.dice.one_in(2) && self.dice.plays(env, Move::HideAnswers),

@@ -30,11 +30,11 @@ impl Host {
         if let Some(before) = line.retreat.take().filter(|_| is_unsigned) {
             line.channel = before;
         }
-        let steps = line.channel.resume(state);
+        let steps = if line.is_frozen { Vec::new() } else { line.channel.resume(state) };
         if !steps.is_empty() {
             self.choose_withheld(env, connection);
         }
-        steps.into_iter().for_each(|step| self.send_step(connection, step));
+        steps.into_iter().for_each(|step| self.send_step(env, connection, step));
     }
 
     pub(super) fn update(&mut self, env: &Env, connection: ConnectionId, may_twist: bool) {
@@ -49,7 +49,7 @@ impl Host {
             OutputStatus::Spent(_) => may_twist,
             OutputStatus::Unknown => false,
         };
-        if !is_funded || line.channel.live_states().count() > 1 {
+        if !is_funded || line.is_frozen || line.channel.live_states().count() > 1 {
             return;
         }
         let fair = self.fair_changes(env, connection, tag);
@@ -74,7 +74,7 @@ impl Host {
         self.choose_withheld(env, connection);
         match is_draft {
             true => self.session(connection).tell(&ToPhone::Draft(Box::new(step))),
-            false => self.send_step(connection, step),
+            false => self.send_step(env, connection, step),
         }
     }
 
@@ -124,7 +124,14 @@ impl Host {
         }
     }
 
-    fn send_step(&mut self, connection: ConnectionId, mut step: Step) {
+    fn send_step(&mut self, env: &Env, connection: ConnectionId, mut step: Step) {
+        let session = self.session(connection);
+        if let Some(tag) = session.tag.filter(|_| session.withheld != Withheld::Nothing)
+            && self.dice.plays(env, Move::LateStep)
+        {
+            let late = (self.moment(env, tag), ToPhone::Step(Box::new(step.clone())));
+            self.session(connection).late.push(late);
+        }
         let session = self.session(connection);
         step.revocation.take_if(|_| session.withheld >= Withheld::Revocation);
         step.commitment.take_if(|_| session.withheld >= Withheld::Signature);
@@ -147,8 +154,10 @@ impl Host {
         }
         line.keep();
         let is_signed = line.channel.publishable().state.number > was_signed;
-        progress.reply.into_iter().for_each(|reply| self.send_step(connection, reply));
-        if is_signed && (was_twisted || self.session(connection).withheld != Withheld::Nothing) {
+        progress.reply.into_iter().for_each(|reply| self.send_step(env, connection, reply));
+        let session = self.session(connection);
+        if is_signed && (was_twisted || session.hides_news || session.withheld != Withheld::Nothing)
+        {
             self.close_if_odd(env, tag);
         }
         if let Some(Completed { changes, revoked, .. }) = progress.completed {
