@@ -8,7 +8,7 @@ use std::sync::mpsc;
 use std::time::Instant;
 
 use clap::Parser;
-use tallyfern_sim::random;
+use tallyfern_sim::{random, rogue};
 
 thread_local!(static SEED: Cell<u64> = const { Cell::new(0) });
 
@@ -23,6 +23,9 @@ struct Options {
     count: u64,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     threads: u16,
+    /// In place of faults, this party signs whatever it likes, and no check stands down.
+    #[arg(long)]
+    cheat: Option<rogue::Role>,
     /// Print every frame, event, fault and transaction.
     #[arg(long, conflicts_with = "threads")]
     trace: bool,
@@ -51,7 +54,11 @@ fn main() -> ExitCode {
                 for offset in offsets.take_while(|&offset| offset < options.count) {
                     let seed = options.seed.wrapping_add(offset);
                     SEED.set(seed);
-                    sender.send((seed, random::run(seed, options.trace))).expect("main listens");
+                    let report = match options.cheat {
+                        Some(role) => rogue::run(role, seed, options.trace),
+                        None => random::run(seed, options.trace),
+                    };
+                    sender.send((seed, report)).expect("main listens");
                 }
             });
         }
