@@ -76,6 +76,9 @@ impl Relay {
                 account.opening_fees += opening_fee(coins + 1);
             });
         };
+        if self.channels.get(&old).is_some() {
+            self.note_top_up(phone, old, tag);
+        }
         let Some(old) = self.channels.get(&old).filter(|it| !is_outdated(&it.channel)) else {
             return;
         };

@@ -28,7 +28,8 @@ pub(crate) struct TopUp {
 }
 
 impl Relay {
-    /// For a splice that the relay has signed. Its phone can confirm it at any later time.
+    /// When the relay signs a splice, as its phone can confirm it once the letters have gone, and
+    /// again when it is final, as only then can they be claimed.
     pub(crate) fn note_top_up(&mut self, phone: PhoneId, old: Tag, new: Tag) {
         let had = self.seen_channel(&old).channel.state().balances.host;
         let (room, waiting) = (self.seen_channel(&new).first_room, self.waiting_for(phone));
@@ -37,7 +38,7 @@ impl Relay {
             let fresh = TopUp { had, unclaimed, since: self.height() };
             let earlier = self.loans.top_ups.get(&phone).copied().unwrap_or(fresh);
             let (had, unclaimed) = (had.min(earlier.had), unclaimed.max(earlier.unclaimed));
-            self.loans.top_ups.insert(phone, TopUp { had, unclaimed, since: earlier.since });
+            self.loans.top_ups.insert(phone, TopUp { had, unclaimed, ..fresh });
         }
     }
 

@@ -238,3 +238,24 @@ fn a_relay_carries_little_more_for_a_channel_than_its_states_need() {
 fn many_funded_channels_cannot_fill_a_relays_quota() {
     assert_guarded_after_junk(6, true);
 }
+
+#[test]
+fn a_top_up_that_lapsed_long_ago_does_not_cost_a_payee_its_channel_in_the_next() {
+    let (relay_funds, phone_balance) = (Some(5_000_000), 100_000_000);
+    let mut world = World::new(Shape { relay_funds, phone_balance, phone_room: 0, ..shape(1) });
+    hold(&mut world, FAR);
+    let channel = own_channel(&world, PAYEE);
+    world.wake(PAYEE);
+    wait(&mut world, |world| is_spent(world, &channel));
+    world.sleep(PAYEE);
+    pass_blocks(&mut world, 3);
+    world.mine(4000);
+    pass_blocks(&mut world, 10);
+
+    world.env.shape.phone_rtt_ms = 1500;
+    world.pay(PAYER, PAYEE, 3_000_000, Expiry::After(43_200)).unwrap();
+    [PAYER, PAYEE].into_iter().for_each(|phone| world.wake(phone));
+    assert!(world.run_until(30_000, |world| shows(world, PAYEE, is_received)));
+    world.run_for(200_000);
+    assert!(!shows(&world, PAYEE, |it| *it == Event::Closed));
+}
