@@ -9,6 +9,8 @@ Tests: `a_made_up_letter_does_not`, `made_up_letters_for_many` and `do_not_use_u
 
 Shortage was not made the trigger: the funds come back only after a penalty window, which is too late for the payee that shows the shortage.
 
+A first version kept the time of a phone's earliest unclaimed top-up, and so closed an honest payee's channel in the middle of its next (`a_top_up_that_lapsed_long_ago`).
+
 It costs a table, and a write for each claim of a phone that is in it. An honest payee that sleeps for two hours in a large top-up can lose its channel.
 
 **Open.** A made-up letter that lasts keeps the funds for two hours and a penalty window, and the next stranger can do the same (`a_made_up_letter_that_lasts_does_not_keep`).

@@ -2,16 +2,19 @@
 
 use std::ops::Range;
 
-use tallyfern_sim::cheats::Job;
-use tallyfern_sim::{Shape, World};
+use tallyfern_sim::cheats::{Job, say};
+use tallyfern_sim::{Party, Shape, World};
 use tallyfern_tower::Quotas;
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
+use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::envelope::{Envelope, PairKey, Record, RecordKind};
+use tallyfern_wire::forwarding::{Bucket, Forwarding};
+use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{ToPhone, ToRelay, Upload};
 use tallyfern_wire::stamp::{Parcel, RecordHash};
-use tallyfern_wire::{Amount, GroupId};
+use tallyfern_wire::{Amount, GroupId, RelayId};
 
 use crate::handset::Handset;
 use crate::scene::*;
@@ -258,4 +261,48 @@ fn a_top_up_that_lapsed_long_ago_does_not_cost_a_payee_its_channel_in_the_next()
     assert!(world.run_until(30_000, |world| shows(world, PAYEE, is_received)));
     world.run_for(200_000);
     assert!(!shows(&world, PAYEE, |it| *it == Event::Closed));
+}
+
+#[test]
+#[should_panic(expected = "are saved, and")]
+fn payments_that_together_need_more_room_than_their_relay_can_make_are_not_all_saved() {
+    let (relay_funds, phone_balance) = (Some(5_000_000), 100_000_000);
+    let mut world = World::new(Shape { relay_funds, phone_balance, phone_room: 0, ..shape(1) });
+    (0..3).for_each(|_| _ = world.pay(PAYER, PAYEE, 3_000_000, Expiry::After(43_200)).unwrap());
+    visit(&mut world, PAYER);
+    world.wake(PAYEE);
+    world.run_for(60_000);
+    let saved = count(&world, PAYER, |it| matches!(it, Event::Saved { .. }));
+    let received = count(&world, PAYEE, is_received);
+    assert!(saved == received, "{saved} are saved, and {received} can be collected");
+}
+
+/// The payee's relay fills its bucket, and so many strangers of that bucket move to the third relay.
+fn is_paid_after_moving_behind(strangers: usize) -> bool {
+    let mut world = World::new(Shape { phones: 3, ..shape(3) });
+    let (old, new) = (RelayId(1), RelayId(2));
+    let own = Bucket::of(&world.wallet(PAYEE).invoice().payee.identity_key, old);
+    let keys = (0u32..).map(|it| Secret([7; 32]).derive("mover", &[&it.to_le_bytes()]).coin_key());
+    let mut keys = keys.filter(|key| Bucket::of(&key.public(), old) == own);
+    for next in [256, 512] {
+        let page = keys.by_ref().take(256).map(|it| Forwarding::new(&it, old, old, 1)).collect();
+        assert!(say(&mut world.env, Party::Replica(1, 0), RELAY, &ToPeer::Forwardings(page, next)));
+    }
+    for (number, key) in keys.take(strangers).enumerate() {
+        let mut stranger = Handset::new(&mut world, number, new.0);
+        stranger.open(&mut world, 0, 0).unwrap();
+        stranger.say(&mut world, ToRelay::Moved(Forwarding::new(&key, old, new, 1).into()));
+    }
+    hold(&mut world, 1000);
+    world.set_status(0, RelayStatus::Draining);
+    world.set_status(1, RelayStatus::Retired);
+    world.wake(PAYEE);
+    wait(&mut world, |world| world.wallet(PAYEE).relay() == new);
+    world.run_until(60_000, |world| shows(world, PAYEE, is_received))
+}
+
+#[test]
+#[should_panic(expected = "the payment does not follow")]
+fn a_payment_follows_its_payee_though_strangers_have_moved_there_first() {
+    assert!(is_paid_after_moving_behind(16), "the payment does not follow");
 }
