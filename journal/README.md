@@ -21,7 +21,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K15 | Open | | `an_id_that_was_paid_before_a_restore` |
 | K36 | No fix | | `an_image_of_a_whole_phone` |
 | transactions 6 | Open | | `secures_both_balances_with_holds` |
-| K3 | Open | | `a_payee_does_not_keep_the_budgets`, `does_not_burn_its_relays_reserve`, `cannot_drain_its_relay_by_closing` |
+| K3 | Partly | 815 | `a_payee_does_not_keep_the_budgets`, `does_not_burn_its_relays_reserve` |
 | relay-1 10 | Partly | 477 | `a_host_gets_its_reserves_back` |
 | K2, K31 | Partly; no fix | 426, 475, 610 | `does_not_keep_a_refunded_payment`, `it_lapses_though_an_older_release` |
 | K20, K35, relay-2 8 | Partly; no fix | 474, 476, 508, 612, 613 | `a_replica_that_lagged_does_not_lead_an_emptied`, `a_witness_with_an_empty_disk`, `a_payees_relay_cannot_deny` |
@@ -30,26 +30,25 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | relay-2 5, in data of 0.4.0 | Partly | 471, 611 | `a_secret_of_an_older_relays_void` |
 | outages 3 | Partly: what a liar could stage | 780 | `a_second_loss_within_the_pause`, `a_peer_that_shuns_the_followers` |
 | K11 | Open | | `two_sound_replicas_serve` |
-| K10, towers 8 | Partly | 492 | `many_tickets_cannot_fill` |
+| K10, towers 8 | Partly | 492, 817 | `many_funded_channels_cannot_fill` |
 | chain 6, 7 | Partly | 520, 528 | `many_large_spends`, `a_phone_learns_of_a_spend` |
 | storage 2, 6, 9, and its suspicions | Partly | 493, 495, 512, 570 | `a_tower_that_starts_while_every_fsync`, `a_tower_whose_disk_fills_just_after`, `a_read_of_one_key`, `a_rewrite_under_way`, `a_store_with_one_cut_table`, `the_chain_starts_after_a_kill` |
 | transport 1, 2 | Partly | 497, 519, 521, 593 | `goes_on_acknowledging_past_a_save`, `a_stranger_cannot_deny_a_new_relay` |
 | K27 | Open | | `configs_hold_no_seed` |
-| relay-1 12 | Partly | 444 | `one_frame_of_stale_offers_does_not_fetch` |
 | K12, K29 | Open; no fix | | `a_refund_in_a_closed_channel`, `a_refund_comes_by_its_expiry_though` |
 | K17 | Partly | 837 | None |
-| K13, commands 7 | Open; partly | 443 | `a_relay_saves_no_payment_to_its_own`, `a_deposit_of_two_coins`, `a_payment_over_the_largest_room_whose` |
+| K13 | Partly | 443, 819 | `payments_that_together_need_more_room` |
 | relay-2 1 and relay-1 11, in data of 0.4.0 | Partly | 403, 460, 583 | None |
 | K6 | Open | | None |
 | outages 2 | Open | | `old_outcomes_do_not_keep`, `a_full_outbox_does_not_keep` |
 | K7, and the cost of K1's fix | Open | 440, 551, 600 | `a_slow_link_that_loses_packets`, `a_slow_payee_is_topped_up_in_time`, `a_slow_payee_keeps_its_channel_when`, `the_slowest_and_narrowest_link`, `each_short_wake_on_the_narrowest`, `a_payee_that_wakes_just_past_the_cutoff` |
-| K14, relay-1 15, K33 | Open; no fix | | `though_its_bucket_is_full`, `an_old_relay_cannot_stop`, `a_payment_at_its_cutoff_waits` |
+| K14, relay-1 15, K33 | Partly; open; no fix | 818 | `though_strangers_have_moved_there_first`, `an_old_relay_cannot_stop`, `a_payment_at_its_cutoff_waits` |
 | relay-1 4, outages 1 | Partly | 442 | `on_a_narrow_link_a_letter_that_was_refused` |
 | Direct copies on a narrow link | Open | 681 | `records_that_go_directly_do_not_jam` |
 | K25 | Open | | `on_a_path_with_a_small_mtu` |
 | K18, K30 | Partly; no fix | 566 | `amends_that_come_after_130_blocks`, `restored_after_its_own_breach`, `a_victim_that_is_restored_long_after` |
 | K19, K5 | Partly | 428, 429, 565 | `a_cancelled_withdrawal_from_a_payout`, `a_height_that_is_held_up` |
-| relay-1 9 | Open: its fix was undone | 584, 646, 647 | `a_made_up_letter_does_not`, `made_up_letters_for_many`, `do_not_use_up_the_funds` |
+| relay-1 9 | Partly | 584, 646, 647, 816 | `a_made_up_letter_that_lasts_does_not` |
 | wallet-2 6, wallet-1 8 | Partly | 422, 425, 563 | `old_payments_that_a_backup_lists` |
 | K22 | Partly: a phone that never wakes | 630 | None |
 | outages 4 | Partly | 650, 781 | `a_restored_payers_close_ends`, `a_restore_while_the_relay_is_out`, `a_long_delay_excuses`, `a_close_with_thousands_of_tiny` |
@@ -74,17 +73,17 @@ These suspicions of the reviews were neither proved nor dismissed:
 | --- | --- |
 | wallet-1 | 1: [400](400-one-hash-in-two-locks.md); 2: [401](401-a-hold-signed-in-the-next-channel.md); 3: [402](402-a-repayment-that-outlived-its-channel.md); 4: [420](420-a-state-proves-no-changes.md); 5: [408](408-a-padded-claim-record.md); 6: [423](423-a-larger-letter-with-the-same-hash.md); 7: [430](430-stale-answers-to-a-restore.md); 8: [422](422-two-payments-with-one-id.md); 9: [410](410-a-lock-that-never-times-out.md); 10: [431](431-a-restore-with-a-slow-clock.md), [561](561-the-chain-orders-restores.md); 11: [413](413-dust-at-a-channels-key.md); 12: [414](414-an-earlier-relay-told-a-secret.md); 13: [415](415-a-second-visit.md) |
 | wallet-2 | 1: [404](404-a-claim-that-cannot-win.md), [620](620-margins-asked-for-twice.md), [621](621-a-fade-at-the-shortest-window.md), [623](623-pending-though-declined.md); 2: [405](405-a-lock-of-1-after-a-restore.md); 3: [421](421-a-commitment-that-looks-revoked.md), [562](562-a-forfeit-proves-no-payment.md); 4: [420](420-a-state-proves-no-changes.md); 5: [423](423-a-larger-letter-with-the-same-hash.md); 6: [425](425-old-receipts-froze-money.md), [563](563-counted-twice-after-a-restore.md); 7: [424](424-received-twice-after-a-restore.md), [564](564-a-finished-payment-reopened.md); 8: [416](416-a-letter-that-never-expires.md), [625](625-a-claimed-letter-that-never-expires.md); 9: [432](432-a-funding-that-was-given-up.md); 10: [409](409-a-late-poll.md), [622](622-a-payee-kept-too-busy-to-close.md); 11: [412](412-a-retired-relay-that-is-gone.md) |
-| relay-1 | 1: [471](471-a-seed-for-each-attempt.md), [611](611-older-channels-show-old-disks.md); 2: [472](472-debts-on-a-closed-trunk.md); 3: [455](455-holds-of-a-splice-that-beats-a-close.md); 4: [442](442-letters-that-cannot-be-paid.md); 5: [456](456-a-claims-deadline-after-a-reorg.md); 6: [461](461-coins-for-closes-with-a-deadline.md); 7: [462](462-buying-out-a-pin.md), [580](580-a-pin-beside-other-locks.md), [645](645-a-shared-pin.md); 8: [463](463-a-close-that-nobody-publishes.md), [582](582-strangers-that-come-back.md); 9: [584](584-made-up-letters-and-top-ups.md), [647](647-the-bound-on-top-ups-is-undone.md); 10: [477](477-thin-trunks.md); 11: [460](460-a-split-of-tiny-holds.md), [583](583-holds-whose-split-cannot-pay.md); 12: [444](444-stale-offers-and-buckets.md); 13: [441](441-a-sentry-and-a-draft.md); 14: [440](440-no-locks-in-advance.md) |
+| relay-1 | 1: [471](471-a-seed-for-each-attempt.md), [611](611-older-channels-show-old-disks.md); 2: [472](472-debts-on-a-closed-trunk.md); 3: [455](455-holds-of-a-splice-that-beats-a-close.md); 4: [442](442-letters-that-cannot-be-paid.md); 5: [456](456-a-claims-deadline-after-a-reorg.md); 6: [461](461-coins-for-closes-with-a-deadline.md); 7: [462](462-buying-out-a-pin.md), [580](580-a-pin-beside-other-locks.md), [645](645-a-shared-pin.md); 8: [463](463-a-close-that-nobody-publishes.md), [582](582-strangers-that-come-back.md); 9: [584](584-made-up-letters-and-top-ups.md), [647](647-the-bound-on-top-ups-is-undone.md), [816](816-unused-top-ups-are-taken-back.md); 10: [477](477-thin-trunks.md); 11: [460](460-a-split-of-tiny-holds.md), [583](583-holds-whose-split-cannot-pay.md); 12: [444](444-stale-offers-and-buckets.md), [818](818-full-buckets-and-stale-offers.md); 13: [441](441-a-sentry-and-a-draft.md); 14: [440](440-no-locks-in-advance.md) |
 | relay-2 | 1: [403](403-holds-that-cannot-pay-their-split.md); 2: [470](470-waiver-pays-the-offerer.md); 3: [457](457-a-preimage-beside-a-gift.md); 4: [461](461-coins-for-closes-with-a-deadline.md); 5: [471](471-a-seed-for-each-attempt.md), [611](611-older-channels-show-old-disks.md); 6: [478](478-locks-that-nobody-awaits.md), [740](740-a-new-kind-of-trunk.md); 7: [473](473-a-payee-that-moves-back.md); 8: [474](474-reports-to-an-abandoned-relay.md), [612](612-reports-and-older-wallets.md), [613](613-reports-for-a-payee-that-had-moved.md); 9: [458](458-amends-beside-the-funding.md); 10: [459](459-a-late-splice-and-a-second-channel.md) |
 | transactions | 1: [515](515-replacement-cycling.md), [590](590-padded-twins.md); 2: [515](515-replacement-cycling.md), [590](590-padded-twins.md); 3: [406](406-a-payees-first-bid.md), [624](624-a-claim-whose-answer-was-lost.md), [626](626-a-flood-after-a-second-stage.md); 4: [406](406-a-payees-first-bid.md), [626](626-a-flood-after-a-second-stage.md); 5: [407](407-three-blocks-that-were-two.md) |
 | towers | 1: [485](485-a-frame-that-stopped-a-tower.md); 2: [486](486-junk-ahead-of-breaches.md); 3: [487](487-questions-slowed-the-watch.md); 4: [488](488-small-pins.md); 5: [489](489-shams-kept-the-coins.md), [573](573-a-pinned-sham.md); 6: [490](490-four-pinned-locks.md); 7: [491](491-strangers-shut-the-direct-path.md); 8: [492](492-one-ticket-many-shelves.md); 9: [509](509-sentry-reads-the-log.md), [572](572-a-stale-sentry.md) |
 | storage | 1: [504](504-compactions-fall-behind.md); 2: [493](493-a-salvage-with-no-room.md); 3: [494](494-a-refill-from-full-mates.md); 4: [511](511-slow-refill.md); 5: [502](502-failed-fsync.md), [571](571-vouched-on-a-full-disk.md); 6: [495](495-a-tower-whose-fsyncs-fail.md); 7: [503](503-lost-journal.md); 8: [505](505-killed-save.md); 9: [512](512-torn-block.md); 10: [506](506-unfinished-store.md); 11: [496](496-a-lack-of-room-was-never-forgotten.md); 12: [500](500-failed-save.md) |
 | transport | 1: [497](497-a-tower-out-of-descriptors.md), [521](521-waiting-pipes.md); 2: [519](519-faucet-overflow.md), [593](593-the-faucet-runs-low.md); 3: [522](522-closed-pipes.md), [641](641-closed-pipes-test.md); 4: [526](526-server-seats.md); 5: [527](527-chain-port.md); 6: [523](523-unfinished-records.md); 7: [524](524-second-fade.md); 8: [525](525-moved-phone.md) |
 | chain | 1: [515](515-replacement-cycling.md), [590](590-padded-twins.md); 2: [516](516-slow-request.md); 3: [533](533-a-group-moved-at-once.md); 4: [517](517-dust.md); 5: [518](518-misfits.md), [591](591-rivals-that-no-block-takes.md); 6: [528](528-padded-spend-of-many-outputs.md); 7: [520](520-padded-spend-on-a-slow-link.md); 8: [534](534-a-second-network-on-a-host.md); 9: [535](535-a-forgotten-host.md), [594](594-stopping-past-a-spare-host.md) |
-| commands | 1: [671](671-a-payout-after-the-restore.md); 2: [670](670-patience-that-adds-up.md); 3: [670](670-patience-that-adds-up.md); 5: [543](543-pay-succeeded-for-nothing.md); 6: [530](530-an-amount-across-lines.md); 7: [443](443-a-payment-that-can-never-fit.md); 8: [674](674-a-close-given-twice.md); 9: [542](542-a-wallet-freed-in-a-sync.md); 10: [536](536-a-failed-step-was-taken.md); 11: [541](541-a-failed-rekey.md); 13: [540](540-an-heirs-invoice.md), [595](595-amounts-words-and-invoices-again.md); 15: [539](539-a-stopped-relay-was-a-problem.md); 16: [673](673-a-withdrawal-to-oneself.md); 17: [532](532-words-as-kept.md), [595](595-amounts-words-and-invoices-again.md); 18: [531](531-invisible-marks.md), [595](595-amounts-words-and-invoices-again.md); 19: [537](537-stop-left-a-removed-relay.md), [594](594-stopping-past-a-spare-host.md) |
+| commands | 1: [671](671-a-payout-after-the-restore.md); 2: [670](670-patience-that-adds-up.md); 3: [670](670-patience-that-adds-up.md); 5: [543](543-pay-succeeded-for-nothing.md); 6: [530](530-an-amount-across-lines.md); 7: [443](443-a-payment-that-can-never-fit.md), [819](819-room-that-a-relay-cannot-make.md); 8: [674](674-a-close-given-twice.md); 9: [542](542-a-wallet-freed-in-a-sync.md); 10: [536](536-a-failed-step-was-taken.md); 11: [541](541-a-failed-rekey.md); 13: [540](540-an-heirs-invoice.md), [595](595-amounts-words-and-invoices-again.md); 15: [539](539-a-stopped-relay-was-a-problem.md); 16: [673](673-a-withdrawal-to-oneself.md); 17: [532](532-words-as-kept.md), [595](595-amounts-words-and-invoices-again.md); 18: [531](531-invisible-marks.md), [595](595-amounts-words-and-invoices-again.md); 19: [537](537-stop-left-a-removed-relay.md), [594](594-stopping-past-a-spare-host.md) |
 | outages | 1: [442](442-letters-that-cannot-be-paid.md) |
 | dashboard | 1 to 5: [538](538-false-health.md); 2, and the smaller faults: [782](782-one-judgement-of-health.md) |
-| K | K1: [440](440-no-locks-in-advance.md), [600](600-backlogs-on-slow-links.md), [601](601-a-restored-payee-past-the-cutoff.md); K2: [426](426-received-on-a-timer.md), [475](475-lost-locks-are-refunded-in-doubt.md), [610](610-token-for-a-retired-relay.md); K4: [427](427-a-hold-that-a-close-saves.md); K5: [428](428-expiries-in-a-stall.md); K18: [566](566-received-before-it-was-buried.md), [661](661-a-buried-claim-and-a-long-sleep.md); K19: [429](429-a-withdrawal-and-unchecked-coins.md), [565](565-cancelled-and-then-paid.md), [662](662-a-withdrawal-and-a-stuck-funding.md); K20: [476](476-no-service-without-a-witness.md), [508](508-two-emptied-replicas.md); K21: [459](459-a-late-splice-and-a-second-channel.md), [464](464-a-void-channels-deliveries.md), [581](581-amends-and-a-funding-kept-back.md); K22: [630](630-a-relay-that-cannot-be-removed.md); K24: [532](532-words-as-kept.md); K26: [506](506-unfinished-store.md) |
+| K | K1: [440](440-no-locks-in-advance.md), [600](600-backlogs-on-slow-links.md), [601](601-a-restored-payee-past-the-cutoff.md); K2: [426](426-received-on-a-timer.md), [475](475-lost-locks-are-refunded-in-doubt.md), [610](610-token-for-a-retired-relay.md); K3: [815](815-the-loss-meter.md); K4: [427](427-a-hold-that-a-close-saves.md); K5: [428](428-expiries-in-a-stall.md); K10: [817](817-a-relays-quota-and-strangers.md); K13: [819](819-room-that-a-relay-cannot-make.md); K14: [818](818-full-buckets-and-stale-offers.md); K18: [566](566-received-before-it-was-buried.md), [661](661-a-buried-claim-and-a-long-sleep.md); K19: [429](429-a-withdrawal-and-unchecked-coins.md), [565](565-cancelled-and-then-paid.md), [662](662-a-withdrawal-and-a-stuck-funding.md); K20: [476](476-no-service-without-a-witness.md), [508](508-two-emptied-replicas.md); K21: [459](459-a-late-splice-and-a-second-channel.md), [464](464-a-void-channels-deliveries.md), [581](581-amends-and-a-funding-kept-back.md); K22: [630](630-a-relay-that-cannot-be-removed.md); K24: [532](532-words-as-kept.md); K26: [506](506-unfinished-store.md) |
 | P | P3: [672](672-paid-while-a-close-runs-out.md); P22: [672](672-paid-while-a-close-runs-out.md); P24: [507](507-damaged-table-ends.md) |
 | others | a clock that stopped: [411](411-a-clock-that-stopped.md); flaky disk tests: [498](498-flaky-disk-tests.md); low tags hid the others: [499](499-low-tags-hid-the-others.md); needless elections in tests: [501](501-needless-elections-in-tests.md); sound from an ended run: [510](510-sound-from-an-ended-run.md); what the fixes cost: [544](544-what-the-fixes-cost.md); promise check: [550](550-promise-check.md); promise check runs: [551](551-promise-check-runs.md); a list written over: [570](570-a-list-written-over.md); a pin that is never paid for: [592](592-a-pin-that-is-never-paid-for.md); a first opening on a coin that is gone: [631](631-a-first-opening-on-a-coin-that-is-gone.md); a withdrawal over a reorg of one block: [632](632-a-withdrawal-over-a-reorg-of-one-block.md); checks that judged the wrong handset: [633](633-checks-that-judged-the-wrong-handset.md); sweeps after the fixes: [634](634-sweeps-after-the-fixes.md); a visit in mid claim: [635](635-a-visit-in-mid-claim.md); refused offers compete: [640](640-refused-offers-compete.md); feigned flood: [642](642-feigned-flood.md); a flood that no quote counts: [644](644-a-flood-that-no-quote-counts.md); tests for the open bugs: [650](650-tests-for-the-open-bugs.md); a backlog that stalled: [680](680-a-backlog-that-stalled.md); direct copies jam a narrow link: [681](681-direct-copies-jam-a-narrow-link.md) |
 | the wallet, in 0.6.0 | commands 14: [830](830-an-heir-of-another-network.md); K28: [831](831-received-after-a-hand-back.md); K26: [832](832-a-damaged-index.md); a renamed wallet: [833](833-a-renamed-wallet.md); commands 8: [834](834-a-close-that-may-be-a-repeat.md); commands 4: [835](835-left-at-a-relay-that-has-ended.md); commands 2 and 3: [836](836-a-relay-that-gives-no-channel.md); K17: [837](837-restores-that-looked-finished.md); P16: [838](838-a-close-listed-as-a-gain.md); commands 12 and K24: [839](839-reading-and-panics.md); wallet-1 11: [840](840-dust-in-a-penalty.md) |
