@@ -11,17 +11,17 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | --- | --- | --- | --- |
 | K8, wallet-1 5 | Open; partly | 408 | `a_colluding_tower_cannot_rob_a_payee_that_loses`, `its_claim_record_on_a_narrow_link` |
 | wallet-2 1; transactions 3, 4 | Partly | 404, 406, 620 to 626 | `a_second_stage_outbids_a_flood`, `a_claim_just_before_its_timeout`, `is_raised_however_late`, `an_unopened_lock_of_200`, `an_unopened_lock_with_a_later` |
-| towers 5 | Partly | 489, 573 | `valid_shams_do_not_take` |
-| transactions 1, 2; chain 1, 5; relay-1 7; K23, K34 | Partly | 462, 515, 580, 590 to 592, 640, 642, 645 | `ledger_that_forgets`, `replacements_and_refusals_pins_nothing`, `a_flood_that_raises_the_quote`, `a_decoy_does_not_use_up`, `pins_on_a_commitment_and_then` |
-| New: a flood that no quote counts; a refused parent | Open | 643, 644 | `a_flood_of_refused_offers_keeps_no`, `a_flood_that_comes_after_the_bids`, `a_refused_parent_is_not_mined` |
+| towers 5 | Partly | 489, 573, 721 | `shams_that_cost_more_than` |
+| transactions 1, 2; chain 1, 5; relay-1 7; K23, K34 | Partly | 462, 515, 580, 590 to 592, 640, 642, 645, 722 | `ledger_that_forgets`, `replacements_and_refusals_pins_nothing`, `a_flood_that_raises_the_quote`, `a_decoy_does_not_use_up`, `pins_on_a_commitment_and_then` |
+| New: a refused parent | Open | 643 | `a_refused_parent_is_not_mined` |
 | K9 | Open | | `stalled_claims_that_overfill` |
 | K16, wallet-2 3 | Open; partly | 421, 562 | `the_words_alone_get`, `a_restored_wallet_sweeps_the_vault` |
 | relay-2 2 | Partly | 470, 740 | `a_payer_that_shows_its_preimage_before` |
 | K32 | No fix | | `a_payee_keeps_its_gain_in_a_void_channel`, `anothers_large_transactions` |
 | K15 | Open | | `an_id_that_was_paid_before_a_restore` |
 | K36 | No fix | | `an_image_of_a_whole_phone` |
-| transactions 6 | Open | | `secures_both_balances_with_holds` |
 | K3 | Partly | 815 | `a_payee_does_not_keep_the_budgets`, `does_not_burn_its_relays_reserve` |
+| transactions 6, in records from before 0.6.0 | No fix | 722 | None |
 | relay-1 10 | Partly | 477 | `a_host_gets_its_reserves_back` |
 | K2, K31 | Partly; no fix | 426, 475, 610 | `does_not_keep_a_refunded_payment`, `it_lapses_though_an_older_release` |
 | K20, K35, relay-2 8 | Partly; no fix | 474, 476, 508, 612, 613 | `a_replica_that_lagged_does_not_lead_an_emptied`, `a_witness_with_an_empty_disk`, `a_payees_relay_cannot_deny` |
@@ -63,7 +63,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | relay-2 | A silent peer keeps a trunk opening's coins reserved. A payer pushes its payee's receipts out. |
 | wallet-1 | With a slow clock, a new forwarding record loses to an older. A stranger's trickled backup keeps each `sync` unfinished. |
 | transactions | A deep reorg confirms a splice that had lost, and is never revoked. One large hold pays the split's fee for thousands of small ones. |
-| towers | Thousands of shams exhaust memory. Sham closes with an empty vault have towers pay their fees. With a window of 5, a pin is bought out only in the last block. |
+| towers | Thousands of shams exhaust memory. With a window of 5, a pin is bought out only in the last block. |
 | storage | A tower does not watch while a reopening waits for a rewrite. |
 | transport | `Gone` is taken from any address. An `Enlist` draws four times its size. Under `up`, stores are readable by all. A gift of 21 million coins stops a wallet's `deposit`. |
 

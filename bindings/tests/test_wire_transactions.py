@@ -122,6 +122,15 @@ class Commitment:
             self.stage_digest = self.stage.bip341(self.leaves[side])
 
 
+def ladder(spent: tuple[bytes, Output], script: bytes, first_fee: int) -> bytes:
+    (value, form), victim = spent[1], pay(KEYS["guest"])
+    first = Tx([spent], [(value - first_fee, victim)])
+    top = Tx([spent], [(value - 8_700, victim), ANCHOR])
+    if form == p2wsh(script):
+        return b"".join(sign_ecdsa(CHANNEL_KEY, it.bip143_all(script)) for it in [first, top])
+    return b"".join(sign(CHANNEL_KEY, it.bip341(script, flag=1)) for it in [first, top])
+
+
 def take(spent: tuple[bytes, Output], script: bytes, budget: int) -> bytes:
     value, form = spent[1]
     tx = Tx([spent], [(max(value - budget, 0), pay(KEYS["guest"]))])
@@ -163,13 +172,13 @@ def test_a_penalty_record_and_a_claim_record() -> None:
     host, guest = Commitment(STATE, "host"), Commitment(STATE, "guest")
     penalty, claim = (it["bytes"] for it in dec("list<Record>", TOWERS["records of state 1"]))
     timing = le(STATE["claims"][0]["timeout"], 4) + le(STATE["claims"][0]["window"], 2)
-    text = crypt(digest("penalty record 1", host.tx.txid), penalty)
+    text = crypt(digest("penalty record 2", host.tx.txid), penalty)
     assert sha(text[:32]) == STATE["revocation_hashes"]["host"]
     assert text[32:] == (
-        take(host.tx.output(0), host.penalty, BUDGET)
+        ladder(host.tx.output(0), host.penalty, 320)
         + (timing + le(380, 2))
-        + take(host.stage.output(0), host.revocable, 11_620)
-        + take(host.tx.output(3), host.penalty, BUDGET)
+        + ladder(host.stage.output(0), host.revocable, 320)
+        + ladder(host.tx.output(3), host.penalty, 160)
     )
     hosts_key, guests_key = (digest("claim record 2", it.tx.txid) for it in [host, guest])
     text = (

@@ -143,6 +143,13 @@ class Tx:
         ]
         return tagged("TapSighash", head, *hashes, path, le(index, 4), tail)
 
+    def bip143_all(self, script: bytes) -> bytes:
+        """For a transaction with one input."""
+        inputs = sha(sha(self.points[0])) + sha(sha(self.sequence))
+        own = self.points[0] + sized(script) + le(self.spent[0][0], 8) + self.sequence
+        outputs = sha(sha(written(*self.outputs)))
+        return sha(sha(le(2, 4), inputs, own, outputs, self.lock_time, le(1, 4)))
+
     def bip143_single_anyone(self, script: bytes) -> bytes:
         own = self.points[0] + sized(script) + le(self.spent[0][0], 8) + self.sequence
         output = sha(sha(written(self.outputs[0])))

@@ -14,7 +14,7 @@ use crate::{Height, Preimage, StateNumber, Tag, codec};
 /// The most records in one envelope.
 pub const MAX_ENVELOPE_RECORDS: usize = 64;
 /// The longest sealed body: the largest claim record, and every other record a large penalty.
-pub const MAX_ENVELOPE_BYTES: usize = 128 * 1024;
+pub const MAX_ENVELOPE_BYTES: usize = 192 * 1024;
 
 /// Every key here seals one message.
 const ONLY_MESSAGE: Nonce = [0; 12];

@@ -6,7 +6,7 @@ use tallyfern_wire::{Amount, Height, RevocationSecret};
 use super::Fate;
 use super::resolver::{Allowance, Resolver, worth_taking};
 use crate::tx::BUDGET;
-use crate::tx::bidding::{Urgency, together_or_apart};
+use crate::tx::bidding::{Urgency, Window};
 use crate::tx::commitment::VAULT;
 use crate::tx::published::{Outline, secrets_shown};
 use crate::tx::sweep::Take;
@@ -21,13 +21,13 @@ impl Resolver<'_> {
         secret: &RevocationSecret,
         vault: Take,
     ) {
-        let mut open = Vec::new();
+        let (mut open, mut locks) = (Vec::new(), Vec::new());
         let fate = self.punish_revocable(vault, height, &mut open);
         self.set_every_fate(fate);
         let mut fates = vec![fate];
         for claim in (0..outline.claim_count()).filter_map(|at| outline.claim_penalty(at, secret)) {
             let Some(spend) = self.spend(claim.outpoint) else {
-                open.push((claim, height));
+                locks.push(claim);
                 continue;
             };
             // Its second stage is the publisher's only way to spend a claim lock.
@@ -44,11 +44,22 @@ impl Resolver<'_> {
         }
         let stolen = fates.into_iter().find(|fate| matches!(fate, Fate::Stolen { .. }));
         let taken = Fate::Penalized { height: self.out.last_spend.unwrap_or(height) };
-        self.out.penalty = stolen.or(Some(if open.is_empty() { taken } else { Fate::Open }));
-        let wait = self.scripts.penalty_wait();
-        let open = open.iter().map(|(take, confirmed)| (take, wait.window(*confirmed))).collect();
-        for (takes, window) in together_or_apart(open, self.chain.tip) {
-            self.offer_sweep(&takes, Urgency::Patient(window), Allowance::Spent(0));
+        let is_over = open.is_empty() && locks.is_empty();
+        self.out.penalty = stolen.or(Some(if is_over { taken } else { Fate::Open }));
+        // Each goes alone. A cheater can replace a spend of a lock by its second stage, and would
+        // so keep out whatever shared that transaction.
+        for (take, confirmed) in &open {
+            let window = self.scripts.penalty_wait().window(*confirmed);
+            self.offer_sweep(&[take], Urgency::Patient(window), Allowance::Spent(0));
+        }
+        // That stage has a window of its own, so a lock can wait behind all the vaults. But a
+        // phone's stage spends much of the lock on its fee.
+        let urgency = match outline.publisher {
+            Side::Host => Urgency::None { from: height },
+            Side::Guest => Urgency::Race(Window::at_once(height)),
+        };
+        for lock in &locks {
+            self.offer_sweep(&[lock], urgency, Allowance::Spent(0));
         }
     }
 

@@ -40,6 +40,10 @@ impl Ladder {
         self.rungs.last().expect("checked when made")
     }
 
+    pub fn top_rate(&self) -> Amount {
+        self.fee(self.top()) / self.top().vsize() as u64
+    }
+
     /// The cheapest rung that meets the bid, or else the top, and what a child must add to it.
     pub fn offer(&self, urgency: Urgency, chain: &ChainView) -> (&Transaction, Amount) {
         let (rate, top) = (urgency.bid(1, Amount::MAX, chain).fee, self.top());

@@ -16,7 +16,7 @@ use tallyfern_wire::crypto::digest;
 
 pub use crate::tx::published::{funding_tag, state_number};
 pub use claim::{MAX_CLAIM_RECORD_BYTES, claim_record};
-pub use penalty::{penalty_record, penalty_record_bytes};
+pub use penalty::{penalty_record, penalty_record_1, penalty_record_bytes};
 pub use remedy::{Plan, Remedy, Task};
 pub use stamping::{stamp_key, stamp_signer};
 

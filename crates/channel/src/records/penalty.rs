@@ -1,27 +1,45 @@
 //! The record that punishes one revoked commitment.
 //!
-//! The secret and a signature for the vault. Then, for each claim lock: its second stage's lock
-//! time (4 bytes), delay (2) and fee (2), and signatures for that stage's output and for the lock.
+//! The secret and the signatures for the vault. Then, for each claim lock: its second stage's lock
+//! time (4 bytes), delay (2) and fee (2), and the signatures for that stage's output and for the lock.
+//!
+//! Each output has two signatures, for the rungs of a [`Ladder`]. In version 1 it has one, which
+//! fixes only the payout.
 
-use bitcoin::{Transaction, TxOut};
+use bitcoin::{ScriptBuf, Transaction, TxOut};
+use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::{SignKey, Signature};
 use tallyfern_wire::{Amount, RevocationSecret};
 
+use super::ladder::Ladder;
 use super::remedy::{Part, Work};
 use super::{apply_cipher, cipher_key, field};
 use crate::tx::commitment::{claim_index, second_stage};
 use crate::tx::path::output;
 use crate::tx::published::Outline;
-use crate::tx::scripts::Wait;
+use crate::tx::scripts::{Wait, anchor};
 use crate::tx::sweep::{Presigned, Take};
 use crate::tx::{BUDGET, Commitment};
 use crate::{State, Terms};
 
-const PURPOSE: &str = "penalty record 1";
+const PURPOSE: &str = "penalty record 2";
+const PURPOSE_1: &str = "penalty record 1";
+
+/// Twice the usual rate.
+const FIRST_FEE: Amount = 320 * USUAL_FEE_RATE;
+/// The usual rate. A cheater can only move a claim lock to a second stage, with a window of its
+/// own, so the lock can wait behind all the vaults.
+const FIRST_LOCK_FEE: Amount = 160 * USUAL_FEE_RATE;
+/// Over 51 times the usual rate, and under what a claim can bid. A mass of penalties then keeps no claim out.
+const TOP_FEE: Amount = 8_700 * USUAL_FEE_RATE;
 
 pub const fn penalty_record_bytes(claim_locks: usize) -> usize {
-    32 + 64 + claim_locks * (8 + 2 * 64)
+    record_bytes(claim_locks, 2)
+}
+
+const fn record_bytes(claim_locks: usize, signatures_each: usize) -> usize {
+    32 + claim_locks * 8 + (1 + 2 * claim_locks) * signatures_each * 64
 }
 
 /// Lets a tower punish the other side's commitment for `state`.
@@ -35,35 +53,81 @@ pub fn penalty_record(
     victim: Side,
     secret: &RevocationSecret,
 ) -> Vec<u8> {
+    write(terms, state, victim, secret, PURPOSE, |penalty| {
+        penalty.rungs().map(|outputs| penalty.take.sign_whole(outputs, victim_key))
+    })
+}
+
+/// As releases before 0.6.0 wrote it, for tests of the towers that still hold such records.
+#[doc(hidden)]
+pub fn penalty_record_1(
+    terms: &Terms,
+    state: &State,
+    victim_key: &SignKey,
+    victim: Side,
+    secret: &RevocationSecret,
+) -> Vec<u8> {
+    write(terms, state, victim, secret, PURPOSE_1, |penalty| {
+        [penalty.take.presign(&penalty.payout(penalty.budget), victim_key)]
+    })
+}
+
+fn write<const N: usize>(
+    terms: &Terms,
+    state: &State,
+    victim: Side,
+    secret: &RevocationSecret,
+    purpose: &str,
+    sign: impl Fn(Penalty) -> [Signature; N],
+) -> Vec<u8> {
     let commitment = Commitment::new(terms, state, victim.other());
     let outline = Outline::read(&commitment.tx, terms.scripts()).expect("just built");
-    let sign = |(take, payout): Penalty| take.presign(&payout, victim_key).0;
+    let sign = |penalty| sign(penalty).into_iter().flat_map(|signature| signature.0);
 
-    let vault = vault_penalty(&outline, secret).expect("the secret was checked");
-    let mut record = [&secret.0[..], &sign(vault)].concat();
+    let mut record = secret.0.to_vec();
+    record.extend(sign(vault_penalty(&outline, secret).expect("the secret was checked")));
     for (at, stage) in commitment.second_stages.iter().enumerate() {
         let fee = stage.value - stage.tx.output[0].value.to_sat();
         record.extend(stage.tx.lock_time.to_consensus_u32().to_le_bytes());
         record.extend((stage.tx.input[0].sequence.0 as u16).to_le_bytes());
         record.extend(u16::try_from(fee).expect("at most one budget").to_le_bytes());
         let penalties = claim_penalties(&outline, at, &stage.tx, secret).expect("just built");
-        record.extend(penalties.map(sign).as_flattened());
+        record.extend(penalties.into_iter().flat_map(sign));
     }
-    apply_cipher(cipher_key(outline.txid, PURPOSE), &record)
+    apply_cipher(cipher_key(outline.txid, purpose), &record)
 }
 
-/// The commitment decides the length, so a shortened copy of a record is junk too.
+/// The commitment and the version decide the length, so a shortened copy of a record is junk too.
 pub(super) fn open(outline: &Outline, record: &[u8]) -> Option<Work> {
-    if record.len() != penalty_record_bytes(outline.claim_count()) {
+    let (key, locks) = (&outline.scripts.keys[outline.publisher.other()], outline.claim_count());
+    let mut work = Work::default();
+    if record.len() == penalty_record_bytes(locks) {
+        work.wholes = read(outline, record, PURPOSE, |penalty, record| {
+            let rung = |outputs| penalty.take.whole(outputs, &Signature(field(record)?), key);
+            let rungs = penalty.rungs().into_iter().map(rung).collect::<Option<_>>()?;
+            Some(Ladder::new(penalty.take.value, rungs))
+        })?;
+    } else if record.len() == record_bytes(locks, 1) {
+        work.parts = read(outline, record, PURPOSE_1, |penalty, record| {
+            let payout = penalty.payout(penalty.budget);
+            Presigned::verify(penalty.take, payout, Signature(field(record)?), key)
+        })?;
+    } else {
         return None;
     }
-    let record = &mut &apply_cipher(cipher_key(outline.txid, PURPOSE), record)[..];
+    Some(work)
+}
+
+fn read<S>(
+    outline: &Outline,
+    record: &[u8],
+    purpose: &str,
+    verify: impl Fn(Penalty, &mut &[u8]) -> Option<S>,
+) -> Option<Vec<Part<S>>> {
+    let record = &mut &apply_cipher(cipher_key(outline.txid, purpose), record)[..];
     let (scripts, secret) = (&outline.scripts, RevocationSecret(field(record)?));
-    let part = |(take, payout): Penalty, record: &mut &[u8], second_stage| {
-        let (signature, key) =
-            (Signature(field(record)?), &scripts.keys[outline.publisher.other()]);
-        let spend = Presigned::verify(take, payout, signature, key)?;
-        Some(Part { spend, wait: scripts.penalty_wait(), second_stage })
+    let part = |penalty, record: &mut &[u8], second_stage| {
+        Some(Part { spend: verify(penalty, record)?, wait: scripts.penalty_wait(), second_stage })
     };
 
     let mut parts = vec![part(vault_penalty(outline, &secret)?, record, None)?];
@@ -78,19 +142,35 @@ pub(super) fn open(outline: &Outline, record: &[u8]) -> Option<Work> {
         let staged = Box::new(part(staged, record, None)?);
         parts.push(part(claim, record, Some(staged))?);
     }
-    Some(Work { parts, wholes: Vec::new() })
+    Some(parts)
 }
 
-/// A revocable output, and what its signature secures for the victim.
-type Penalty = (Take, TxOut);
+/// A revocable output, and what its signatures secure for the victim.
+struct Penalty {
+    take: Take,
+    victim: ScriptBuf,
+    first_fee: Amount,
+    /// What version 1 leaves for fees.
+    budget: Amount,
+}
 
-fn penalty(outline: &Outline, take: Take, budget: Amount) -> Penalty {
-    let payout = output(take.value.saturating_sub(budget), outline.pay_to_other());
-    (take, payout)
+impl Penalty {
+    fn new(outline: &Outline, take: Take) -> Self {
+        Self { take, victim: outline.pay_to_other(), first_fee: FIRST_FEE, budget: BUDGET }
+    }
+
+    fn payout(&self, fee: Amount) -> TxOut {
+        output(self.take.value.saturating_sub(fee), self.victim.clone())
+    }
+
+    /// The outputs of each.
+    fn rungs(&self) -> [Vec<TxOut>; 2] {
+        [vec![self.payout(self.first_fee)], vec![self.payout(TOP_FEE), anchor()]]
+    }
 }
 
 fn vault_penalty(outline: &Outline, secret: &RevocationSecret) -> Option<Penalty> {
-    Some(penalty(outline, outline.vault_penalty(secret)?, BUDGET))
+    Some(Penalty::new(outline, outline.vault_penalty(secret)?))
 }
 
 /// For the second stage's output, and for the lock itself.
@@ -103,6 +183,9 @@ fn claim_penalties(
     let claim = outline.claim_penalty(at, secret)?;
     let staged = outline.second_stage_penalty(second_stage, secret)?;
     // The second stage's own fee came out of the same budget.
-    let budget_left = BUDGET.saturating_sub(claim.value - staged.value);
-    Some([penalty(outline, staged, budget_left), penalty(outline, claim, BUDGET)])
+    let budget = BUDGET.saturating_sub(claim.value - staged.value);
+    Some([
+        Penalty { budget, ..Penalty::new(outline, staged) },
+        Penalty { first_fee: FIRST_LOCK_FEE, ..Penalty::new(outline, claim) },
+    ])
 }

@@ -135,6 +135,14 @@ impl Remedy {
         parts.chain(wholes).fold(0, Amount::saturating_add)
     }
 
+    /// Whether `task` punishes a claim lock while the vault is still there. It has no deadline.
+    pub fn can_follow_vault(&self, task: &Task, chain: &ChainView) -> bool {
+        let Some((vault, locks)) = self.work.wholes.split_first() else { return false };
+        self.kind == RecordKind::Penalty
+            && chain.spends.spend(&vault.spend.outpoint()).is_none()
+            && locks.iter().any(|lock| lock.spend.outpoint() == task.outpoint())
+    }
+
     /// The outputs whose spends `plan` needs. They never change, and some may never exist.
     pub fn watch(&self) -> Vec<OutPoint> {
         outpoints(&self.work.parts).chain(outpoints(&self.work.wholes)).collect()
@@ -222,6 +230,14 @@ impl Task<'_> {
         }
     }
 
+    /// The highest fee rate that it pays with no coin.
+    pub fn own_rate(&self) -> Amount {
+        match &self.0 {
+            Spending::Whole { ladder, .. } => ladder.top_rate(),
+            Spending::Parts { parts, .. } => budget(parts) / joint_vbytes(parts),
+        }
+    }
+
     /// Adds its offers to `plan`. If it uses the view's coin, that is in the last of them.
     pub fn offer(&self, chain: &mut ChainView, plan: &mut Plan) {
         match self.0 {
@@ -232,13 +248,20 @@ impl Task<'_> {
                 plan.offers.extend(top_up.map(|top_up| child(rung, top_up)));
             }
             Spending::Parts { ref parts, urgency, change } => {
-                let budget = parts.iter().map(|part| part.budget()).sum();
-                let vbytes = vbytes(parts.iter().map(|part| &part.take), parts.len() + 1);
-                let bid = urgency.bid(vbytes, budget, chain);
+                let budget = budget(parts);
+                let bid = urgency.bid(joint_vbytes(parts), budget, chain);
                 let top_up = TopUp::ask(bid.shortfall, chain, &mut plan.coin_wanted);
                 let change = (bid.fee < budget).then(|| output(budget - bid.fee, change.clone()));
                 plan.offers.push(join(parts, change, top_up));
             }
         }
     }
+}
+
+fn budget(parts: &[&Presigned]) -> Amount {
+    parts.iter().map(|part| part.budget()).sum()
+}
+
+fn joint_vbytes(parts: &[&Presigned]) -> u64 {
+    vbytes(parts.iter().map(|part| &part.take), parts.len() + 1)
 }

@@ -57,6 +57,23 @@ impl Take {
         self.sign(self.payout_digest(payout), key)
     }
 
+    /// Lets anybody spend this output to exactly `outputs`, with no other input.
+    pub fn sign_whole(&self, outputs: Vec<TxOut>, key: &SignKey) -> Signature {
+        self.sign(Draft::new(&[self], outputs, None).digest(0, self, Covers::Everything), key)
+    }
+
+    /// That spend, unless `signature` is wrong.
+    pub fn whole(
+        &self,
+        outputs: Vec<TxOut>,
+        signature: &Signature,
+        key: &VerifyKey,
+    ) -> Option<Transaction> {
+        let mut draft = Draft::new(&[self], outputs, None);
+        self.verifies(draft.digest(0, self, Covers::Everything), signature, key)
+            .then(|| draft.finish(vec![self.witness(signature, Covers::Everything)]))
+    }
+
     /// Lets a trunk lock's offerer spend it at once. An older trunk's script takes the same
     /// signature beside the preimage, from anybody, so it must fix the payout.
     pub fn sign_waiver(&self, offerer: &VerifyKey, receiver: &SignKey) -> Signature {

@@ -8,18 +8,22 @@ use tallyfern_wire::channel::Side::{Guest, Host};
 use crate::world::*;
 
 #[test]
-fn the_victim_takes_the_whole_channel_in_one_transaction() {
+fn the_victim_takes_the_whole_channel_in_one_block() {
     let claims = vec![claim(0..3, 5000), claim(3..4, 1)];
     for cheater in SIDES {
         for (holds, claims) in [(vec![], vec![]), (vec![hold(8, 90), hold(9, 1)], claims.clone())] {
             let (mut ledger, channel) = open(Phone);
             let seal_fee = if holds.is_empty() { 0 } else { 86 };
+            let txs = 1 + claims.len();
             let state = channel.state(70_000, holds, claims);
             let thief = channel.node(cheater, &state).publishing();
             let [victim, thief] = finish(&mut ledger, [&channel.victim(cheater.other()), &thief]);
             assert_eq!(victim.ending.unwrap().commitment.unwrap().standing, Standing::Revoked);
-            assert_eq!((victim.last_spend, ledger.block(4).unwrap().txs.len()), (Some(4), 1));
-            assert!(received(&victim) > channel.terms.capacity - 1500 - seal_fee);
+            assert_eq!((victim.last_spend, ledger.block(4).unwrap().txs.len()), (Some(4), txs));
+            assert!(
+                received(&victim)
+                    > channel.terms.capacity - 1500 - seal_fee - 500 * (txs as u64 - 1)
+            );
             assert_eq!(won(&victim) + won(&thief), channel.terms.capacity);
             assert_eq!((received(&thief), thief.penalty_suffered), (0, victim.penalty_taken));
             let mut fates = thief.locks.values().chain(thief.claims.values());
@@ -134,4 +138,24 @@ fn an_empty_vault_needs_no_penalty() {
     let thief = channel.node(Guest, &channel.state(0, vec![], vec![])).publishing();
     let [host, _] = finish(&mut ledger, [&channel.victim(Host), &thief]);
     assert_eq!((won(&host), host.last_spend), (channel.terms.capacity, Some(3)));
+}
+
+/// The cheater could replace one that also took a lock by its second stage, and so cycle it out.
+#[test]
+fn the_victims_own_penalty_of_a_vault_has_no_input_that_the_cheater_can_spend() {
+    for cheater in SIDES {
+        let (mut ledger, channel) = open(Phone);
+        let state = channel.state(5_000_000, vec![], vec![claim(0..1, 500_000)]);
+        let commitment = channel.commitment(&state, cheater);
+        let vault = bitcoin::OutPoint::new(commitment.compute_txid(), 0);
+        ledger.force(commitment).unwrap();
+        ledger.mine(1);
+        let victim = channel.victim(cheater.other());
+        for _ in 1..WINDOW {
+            let offers = victim.resolve(&ledger).packages.concat();
+            let takes_vault = |tx: &&bitcoin::Transaction| tx.input[0].previous_output == vault;
+            assert_eq!(offers.iter().find(takes_vault).unwrap().input.len(), 1);
+            ledger.mine(1);
+        }
+    }
 }

@@ -134,13 +134,17 @@ fn control_no_cheat_keeps_anything_of_a_revoked_corner() {
     }
 }
 
-/// The least that the penalty's signatures secure, as anybody may keep the budget.
+/// The least that the penalty's signatures secure, as anybody may send the dearest.
 fn secured_by_a_penalty(corner: Corner) -> Amount {
     let (mut ledger, channel, state) = corner.open();
     let tower = channel.tower(&mut ledger, &state, Penalty, &channel.penalty_record(&state, Guest));
     ledger.mine(1);
-    let penalty = tower.plan(&ledger).offers.remove(0);
-    let payouts = penalty.output.iter().take(penalty.input.len()).map(|it| it.value.to_sat());
+    let late = Tower { remedy: tower.remedy.clone(), published: 0, fee_coin: None };
+    let mut later = ledger.clone();
+    later.mine(corner.window.into());
+    let dearest = late.plan(&later).offers;
+    assert!(dearest.iter().all(|it| it.output.len() == 2), "{corner:?}");
+    let payouts = dearest.iter().map(|it| it.output[0].value.to_sat());
     let secured = state.balances.guest + payouts.sum::<Amount>();
     assert!(!tower.finish(&mut ledger).missed);
     secured
@@ -162,7 +166,6 @@ fn control_a_towers_penalty_secures_both_balances_in_other_corners() {
 }
 
 #[test]
-#[should_panic(expected = "9999914 of 10000000: Corner { kind: Phone, window: 5, holds: (57")]
 fn a_towers_penalty_secures_both_balances_with_holds_and_four_claim_locks() {
     assert_penalties_secure_both_balances(true);
 }

@@ -10,26 +10,32 @@ use tallyfern_wire::envelope::RecordKind::Penalty;
 use crate::world::*;
 
 #[test]
-fn one_transaction_gives_a_sleeping_victim_the_whole_channel_less_fees() {
+fn one_block_gives_a_sleeping_victim_the_whole_channel_less_fees() {
     let claims: Vec<_> = (0..4).map(|it| claim(it..it + 1, 5000)).collect();
-    for (guest, holds, claims, record_bytes) in [
-        (0, vec![], vec![], 96),
-        (BALANCES, vec![], vec![], 96),
-        (10, vec![hold(8, 90), hold(9, 1)], vec![], 96),
-        (10, vec![], vec![claim(0..500, 5000)], 232),
-        (10, vec![hold(9, 1)], claims, 640),
-    ] {
+    let cases = [
+        (0, vec![], vec![], [160, 96]),
+        (BALANCES, vec![], vec![], [160, 96]),
+        (10, vec![hold(8, 90), hold(9, 1)], vec![], [160, 96]),
+        (10, vec![], vec![claim(0..500, 5000)], [424, 232]),
+        (10, vec![hold(9, 1)], claims, [1216, 640]),
+    ];
+    for ((guest, holds, claims, record_bytes), is_old) in
+        cases.into_iter().flat_map(|case| [(case.clone(), false), (case, true)])
+    {
         let (mut ledger, channel) = open(Phone);
         let state = channel.state(guest, holds, claims);
-        let record = channel.penalty_record(&state, Guest);
-        assert_eq!(record.len(), record_bytes);
+        let (record, txs) = match is_old {
+            false => (channel.penalty_record(&state, Guest), 1 + state.claims.len()),
+            true => (channel.old_penalty_record(&state), 1),
+        };
+        assert_eq!(record.len(), record_bytes[usize::from(is_old)]);
         let tower = channel.tower(&mut ledger, &state, Penalty, &record);
         ledger.mine(1);
         assert_eq!(tower.plan(&ledger).deadline, Some(3 + u32::from(WINDOW) - 1));
         let plan = tower.finish(&mut ledger);
         assert_eq!(
             (plan.finished, plan.missed, ledger.block(4).unwrap().txs.len()),
-            (Some(4), false, 1)
+            (Some(4), false, txs)
         );
         assert!(channel.on_chain(&ledger, Guest) > channel.terms.capacity - 3000);
         let [guest] = finish(&mut ledger, [&channel.victim(Guest)]);
@@ -54,15 +60,33 @@ fn a_relay_can_leave_records_too() {
 
 #[test]
 fn a_tower_follows_a_claim_lock_into_its_second_stage() {
+    for is_old in [false, true] {
+        let (mut ledger, channel) = open(Phone);
+        let state = channel.state(10, vec![], vec![claim(0..2, 500_000)]);
+        let record = match is_old {
+            false => channel.penalty_record(&state, Guest),
+            true => channel.old_penalty_record(&state),
+        };
+        let tower = channel.tower(&mut ledger, &state, Penalty, &record);
+        ledger.mine(10);
+        let thief = channel.node(Host, &state);
+        ledger.force(thief.resolve(&ledger).packages[0][0].clone()).unwrap();
+        ledger.mine(1);
+        assert!(!tower.finish(&mut ledger).missed);
+        assert!(channel.on_chain(&ledger, Guest) > BALANCES);
+    }
+}
+
+#[test]
+fn a_sham_with_an_empty_vault_asks_for_no_fee() {
     let (mut ledger, channel) = open(Phone);
-    let state = channel.state(10, vec![], vec![claim(0..2, 500_000)]);
-    let tower = channel.tower(&mut ledger, &state, Penalty, &channel.penalty_record(&state, Guest));
-    ledger.mine(10);
-    let thief = channel.node(Host, &state);
-    ledger.force(thief.resolve(&ledger).packages[0][0].clone()).unwrap();
-    ledger.mine(1);
-    assert!(!tower.finish(&mut ledger).missed);
-    assert!(channel.on_chain(&ledger, Guest) > BALANCES);
+    let state = channel.state(0, vec![], vec![]);
+    let commitment = channel.commitment(&state, Guest);
+    let remedy = Remedy::new(&commitment, Penalty, &channel.penalty_record(&state, Host), WINDOW);
+    ledger.submit(commitment).unwrap();
+    let published = ledger.mine(WINDOW.into()).height - u32::from(WINDOW) + 1;
+    let plan = Tower { remedy: remedy.unwrap(), published, fee_coin: None }.plan(&ledger);
+    assert_eq!((plan.coin_wanted, plan.offers.len(), plan.finished), (None, 0, Some(published)));
 }
 
 #[test]
@@ -237,7 +261,7 @@ fn a_towers_own_coin_beats_a_flood_that_the_budget_cannot() {
 fn a_rewrapped_penalty_still_pays_the_victim_and_ends_the_watch() {
     let (mut ledger, channel) = open(Phone);
     let state = channel.state(10, vec![], vec![claim(0..1, 5000)]);
-    let tower = channel.tower(&mut ledger, &state, Penalty, &channel.penalty_record(&state, Guest));
+    let tower = channel.tower(&mut ledger, &state, Penalty, &channel.old_penalty_record(&state));
     ledger.mine(1);
     let mut rewrapped = tower.plan(&ledger).offers.remove(0);
     rewrapped.input.remove(0);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_chain::{Ledger, Rejection};
 use tallyfern_channel::closing::{Closing, HoldChoice, Resolution, Waiver};
-use tallyfern_channel::records::{Plan, Remedy, claim_record, penalty_record};
+use tallyfern_channel::records::{Plan, Remedy, claim_record, penalty_record, penalty_record_1};
 use tallyfern_channel::tx::{ChainView, Commitment, FeeCoin, Funding, host_cost, reserve};
 use tallyfern_channel::{LiveState, State, Terms};
 use tallyfern_wire::chain::{OutputStatus, Spend};
@@ -154,6 +154,12 @@ impl Channel {
     pub fn penalty_record(&self, state: &State, victim: Side) -> Vec<u8> {
         let secret = secret(victim.other(), state.number);
         penalty_record(&self.terms, state, &self.keys[victim], victim, &secret)
+    }
+
+    /// As releases before 0.6.0 wrote it.
+    pub fn old_penalty_record(&self, state: &State) -> Vec<u8> {
+        let secret = secret(Side::Host, state.number);
+        penalty_record_1(&self.terms, state, &self.keys.guest, Side::Guest, &secret)
     }
 
     pub fn claim_record(&self, state: &State, payments: std::ops::Range<u32>) -> Option<Vec<u8>> {

@@ -414,7 +414,7 @@ fn a_peer_cannot_cycle_a_trunk_timeout_out_until_the_payer_is_refunded() {
     sit_on_a_trunk_lock(Eviction::Outbid, Mempool::Keeps);
 }
 
-/// The channel itself has no defence yet.
+/// Only the channel itself defends here.
 mod on_a_ledger_that_forgets {
     use super::*;
 
@@ -431,13 +431,11 @@ mod on_a_ledger_that_forgets {
     }
 
     #[test]
-    #[should_panic(expected = "and the relay paid")]
     fn a_relay_cannot_cycle_a_penalty_out_of_the_mempool() {
         publish_a_revoked_state(WINDOW, Eviction::Outbid, Mempool::Forgets);
     }
 
     #[test]
-    #[should_panic(expected = "and the relay paid")]
     fn a_relay_and_a_miner_cannot_cycle_a_penalty_out_for_the_default_window() {
         publish_a_revoked_state(1800, Eviction::Mined, Mempool::Forgets);
     }

@@ -1,19 +1,25 @@
 //! A relay meddles with tower records and penalties, and publishes a revoked state.
 
-use bitcoin::{ScriptBuf, Transaction, TxIn, TxOut, Witness};
-use tallyfern_channel::Channel;
+use std::collections::BTreeMap;
+
+use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness};
+use tallyfern_channel::records::{Remedy, penalty_record, penalty_record_1};
+use tallyfern_channel::tx::ChainView;
+use tallyfern_channel::{Channel, State, Terms};
 use tallyfern_sim::cheats::{Job, Miner, Trick, edit, say};
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_tower::Quotas;
 use tallyfern_wallet::Event;
+use tallyfern_wire::chain::{Spend, shown_preimages};
 use tallyfern_wire::channel::Side;
-use tallyfern_wire::crypto::{DhKey, Secret};
+use tallyfern_wire::crypto::{DhKey, Secret, SignKey};
 use tallyfern_wire::envelope::{Envelope, PairKey, Record, RecordKind};
 use tallyfern_wire::stamp::{Parcel, RecordHash};
 use tallyfern_wire::tower::{RequestId, Ticket, ToTower};
-use tallyfern_wire::{Height, RelayId};
+use tallyfern_wire::{Height, RelayId, RevocationSecret};
 
 use crate::scene::*;
+use crate::tools::in_mempool;
 
 /// The payer wakes to a refund. Gives the relay's state from before it.
 fn refund(world: &mut World, meddle: impl FnOnce(&mut World)) -> Channel {
@@ -161,42 +167,76 @@ fn a_second_stage_that_beats_the_penalty_is_punished_in_turn() {
     let blocks = revoked.state().claims[0].timeout + 2 - world.height();
     pass_blocks(&mut world, blocks);
     let commitment = spender(&world, revoked.terms().funding).unwrap().compute_txid();
-    assert!(spender(&world, bitcoin::OutPoint::new(commitment, 3)).is_some());
+    assert!(spender(&world, OutPoint::new(commitment, 3)).is_some());
     world.set_paused(TOWERS[2], false);
     outwait(&mut world, 0);
     assert_avenged(&world, &revoked, Side::Guest, "second stage");
 }
 
-/// Gives the penalty that the towers then have in the mempool.
-fn breach(world: &mut World, revoked: &Channel) -> Transaction {
+/// The next block has the commitments, and the towers then have their penalties in the mempool.
+fn breach(world: &mut World, revoked: &[Channel]) {
     world.env.chain.is_mining = false;
-    abscond(world, std::slice::from_ref(revoked), &[]);
+    abscond(world, revoked, &[]);
     world.mine(1);
     world.run_for(100);
-    let mut preview = world.ledger().clone();
-    let height = preview.mine(1).height;
-    preview.block(height).unwrap().txs.remove(0)
 }
 
-/// A copy of `penalty` that is `outputs` longer, and pays `rate` from a coin of the cheater's.
-fn pin(world: &mut World, mut penalty: Transaction, outputs: usize, rate: u64) {
+type MakeRecord = fn(&Terms, &State, &SignKey, Side, &RevocationSecret) -> Vec<u8>;
+
+/// What a tower with such a record would offer for the vault, so many blocks after the breach.
+fn penalty(
+    world: &World,
+    phone: usize,
+    revoked: &Channel,
+    make: MakeRecord,
+    tip: Height,
+) -> Transaction {
+    let commitment = spender(world, revoked.terms().funding).unwrap();
+    let offered = in_mempool(world, OutPoint::new(commitment.compute_txid(), 0)).unwrap();
+    let secret = RevocationSecret(shown_preimages(&offered).next().unwrap().0);
+    let (own, state) = (own_channel(world, phone), &revoked.publishable().state);
+    let record = make(revoked.terms(), state, own.keys().signer(), Side::Guest, &secret);
+    let remedy = Remedy::new(&commitment, RecordKind::Penalty, &record, WINDOW).unwrap();
+    let spends = &BTreeMap::<OutPoint, Spend>::new();
+    remedy.plan(0, ChainView { spends, tip, fee_rate: 1, fee_coin: None }).offers.remove(0)
+}
+
+/// From a record of a release before 0.6.0, so that anybody can rewrap it.
+pub fn old_penalty(world: &World, phone: usize, revoked: &Channel) -> Transaction {
+    penalty(world, phone, revoked, penalty_record_1, 0)
+}
+
+/// As a colluding tower gives it.
+fn top_rung(world: &World, phone: usize, revoked: &Channel) -> Transaction {
+    penalty(world, phone, revoked, penalty_record, WINDOW.into())
+}
+
+/// One child of all `penalties`, which has so many `outputs`, and pays `rate` from a coin of the cheater's.
+fn pin(world: &mut World, penalties: &[Transaction], outputs: usize, rate: u64) {
     let (anyone, ledger) = (ScriptBuf::from_bytes(vec![0x51]), &mut world.env.chain.ledger);
     let previous_output = ledger.fund(anyone.to_p2wsh(), rate * 43 * outputs as u64).unwrap();
     let witness = Witness::from_slice(&[anyone.as_bytes()]);
-    penalty.input.push(TxIn { previous_output, witness, ..TxIn::default() });
+    let mut input = vec![TxIn { previous_output, witness, ..TxIn::default() }];
+    for penalty in penalties {
+        ledger.submit(penalty.clone()).unwrap();
+        let previous_output = OutPoint::new(penalty.compute_txid(), 1);
+        input.push(TxIn { previous_output, ..TxIn::default() });
+    }
     let ballast = TxOut { value: bitcoin::Amount::ZERO, script_pubkey: anyone.to_p2wsh() };
-    penalty.output.extend(vec![ballast; outputs]);
-    ledger.submit(penalty).unwrap();
+    ledger.submit(Transaction { input, output: vec![ballast; outputs], ..penalties[0] }).unwrap();
 }
 
 #[test]
 fn a_rewrapped_penalty_gains_the_cheater_only_the_budget() {
     let mut world = world();
     let revoked = receive(&mut world);
-    let mut penalty = breach(&mut world, &revoked);
-    let mut greedy = penalty.clone();
-    greedy.output[0].script_pubkey = ScriptBuf::new_p2a();
-    assert!(world.env.chain.ledger.force(greedy).is_err());
+    breach(&mut world, std::slice::from_ref(&revoked));
+    let (mut penalty, top) =
+        (old_penalty(&world, PAYEE, &revoked), top_rung(&world, PAYEE, &revoked));
+    for (mut greedy, at) in [(penalty.clone(), 0), (top.clone(), 0), (top, 1)] {
+        greedy.output[at].script_pubkey = ScriptBuf::from_bytes(vec![0x51]);
+        assert!(world.env.chain.ledger.force(greedy).is_err());
+    }
     // It keeps the lock's part and its budget, hoping that the towers then forget the vault.
     penalty.input.remove(0);
     penalty.output.remove(0);
@@ -211,8 +251,9 @@ fn a_rewrapped_penalty_gains_the_cheater_only_the_budget() {
 fn survives_pin(mut world: World, outputs: usize, flood_blocks: Height) -> bool {
     let revoked = world.hosted_channel(PAYEE);
     receive(&mut world);
-    let penalty = breach(&mut world, &revoked);
-    pin(&mut world, penalty, outputs, 10);
+    breach(&mut world, std::slice::from_ref(&revoked));
+    let penalty = top_rung(&world, PAYEE, &revoked);
+    pin(&mut world, &[penalty], outputs, 10);
     world.env.chain.ledger.set_block_txs(2);
     if flood_blocks > 0 {
         world.env.chain.ledger.flood(2, flood_blocks, 20.0).unwrap();
@@ -239,23 +280,15 @@ fn towers_buy_out_a_pin_and_one_too_dear_pays_the_victim_when_the_flood_ends() {
     }
 }
 
-/// The relay breaches both its channels, and one copy of both penalties costs more than either vault and
+/// The relay breaches both its channels, and one child of both penalties costs more than either vault and
 /// less than the two. Tells whether both victims are paid.
 fn survive_a_shared_pin(mut world: World) -> bool {
     let revoked = [PAYER, PAYEE].map(|phone| world.hosted_channel(phone));
     receive(&mut world);
     visit(&mut world, PAYER);
-    world.env.chain.is_mining = false;
-    abscond(&mut world, &revoked, &[]);
-    world.mine(1);
-    world.run_for(100);
-    let mut preview = world.ledger().clone();
-    let height = preview.mine(1).height;
-    let [mut both, second] = <[_; 2]>::try_from(preview.block(height).unwrap().txs).unwrap();
-    // Each signature fixes the output in its input's place.
-    both.input.extend(second.input);
-    both.output.insert(1, second.output[0].clone());
-    pin(&mut world, both, 2200, 13);
+    breach(&mut world, &revoked);
+    let both = [PAYER, PAYEE].map(|phone| top_rung(&world, phone, &revoked[phone]));
+    pin(&mut world, &both, 2200, 13);
     world.env.chain.ledger.set_block_txs(4);
     world.env.chain.ledger.flood(4, 2 * Height::from(WINDOW), 20.0).unwrap();
     outwait(&mut world, 0);
@@ -268,7 +301,6 @@ fn a_pin_that_two_penalties_share_keeps_neither_out() {
 }
 
 #[test]
-#[should_panic(expected = "a thief keeps a vault")]
 fn on_a_ledger_that_forgets_towers_buy_out_a_pin_that_two_penalties_share() {
     assert!(survive_a_shared_pin(world_that_forgets()), "a thief keeps a vault");
 }
@@ -279,6 +311,6 @@ fn a_huge_pin_and_a_flood_for_the_whole_window_keep_no_penalty_out() {
 }
 
 #[test]
-fn known_limit_a_huge_pin_and_a_flood_keep_a_penalty_out_of_a_ledger_that_forgets() {
-    assert!(!survives_pin(world_that_forgets(), 20_000, 2 * Height::from(WINDOW)));
+fn a_huge_pin_and_a_flood_keep_no_penalty_out_of_a_ledger_that_forgets() {
+    assert!(survives_pin(world_that_forgets(), 20_000, 2 * Height::from(WINDOW)));
 }

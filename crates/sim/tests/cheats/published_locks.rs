@@ -167,7 +167,7 @@ fn dust_at_the_key_of_a_closed_channel_is_not_kept_without_limit() {
     assert!(coins <= 1024, "{coins} coins, and {bytes} bytes in each write of the account");
 }
 
-/// Anybody can add outputs to a tower's penalty.
+/// Anybody can add outputs to a tower's penalty, if its record is from before 0.6.0.
 #[test]
 fn dust_in_the_spend_of_a_watched_output_is_not_kept_without_limit() {
     let mut world = world();
@@ -178,9 +178,7 @@ fn dust_in_the_spend_of_a_watched_output_is_not_kept_without_limit() {
     abscond(&mut world, std::slice::from_ref(&revoked), &[]);
     world.mine(1);
     world.run_for(100);
-    let mut preview = world.ledger().clone();
-    let height = preview.mine(1).height;
-    let mut penalty = preview.block(height).unwrap().txs.remove(0);
+    let mut penalty = crate::on_records::old_penalty(&world, PAYEE, &revoked);
     let dust = TxOut { value: bitcoin::Amount::ONE_SAT, ..penalty.output[0].clone() };
     penalty.output.truncate(1);
     penalty.output.extend(vec![dust; 3000]);

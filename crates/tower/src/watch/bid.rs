@@ -10,12 +10,15 @@ use tallyfern_wire::chain::Coin;
 use tallyfern_wire::deadlines::CONFIRM_BLOCKS;
 use tallyfern_wire::{Amount, Height};
 
-use super::purse::Purse;
+use super::purse::{Loan, Purse};
 
 /// What a mate's coin and its change add to an offer.
 const COIN_VBYTES: u64 = 101;
-/// With this few blocks left, or a quarter of the window, any rival that lingers is outbid.
+/// With this few blocks left, or a quarter of the window, any rival that lingers is outbid,
+/// and an offer that misses a block is raised.
 const LAST_BLOCKS: Height = 8;
+/// How much each missed block raises a bid, and so the most by which it overpays.
+const RAISE: Amount = 4;
 
 #[derive(Default)]
 pub(super) struct Bid {
@@ -28,6 +31,12 @@ pub(super) struct Bid {
     /// The tip at which a coin last came back. Until the next, others get their turn with it.
     refused_at: Option<Height>,
     rival: Option<Rival>,
+    /// The tip of the last offer.
+    offered_at: Option<Height>,
+    /// The highest rate that an offer had the means to pay.
+    tried_rate: Amount,
+    /// The same, among those that have missed a block.
+    missed_rate: Option<Amount>,
 }
 
 /// Another spend in the mempool, which the last offers were too cheap to replace.
@@ -56,18 +65,63 @@ pub(super) struct Offers {
     pub is_coinless: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Haste {
+    None,
+    /// It may have any coin.
+    Urgent,
+    /// A missed block also raises its bid, whatever the quote says.
+    Last,
+}
+
+/// The plan at one rate, as it is with no coin, and the coin that was lent for it.
+struct Funded {
+    plan: Plan,
+    coin: Option<Coin>,
+    fee_rate: Amount,
+}
+
+impl Funded {
+    fn lacks_coin(&self) -> bool {
+        self.plan.coin_wanted.is_some() && self.coin.is_none()
+    }
+}
+
+pub(super) fn is_late((published, deadline): (Height, Height), tip: Height) -> bool {
+    deadline.saturating_sub(tip) <= (deadline.saturating_sub(published) / 4).max(LAST_BLOCKS)
+}
+
 impl Bid {
     pub fn coins(&self) -> impl Iterator<Item = Coin> {
         self.coin.into_iter().chain(self.new_coin)
     }
 
-    pub fn offer(&mut self, task: &Task, chain: ChainView, purse: &mut Purse) -> Offers {
+    /// `chain` has the rate that seems enough.
+    pub fn offer(
+        &mut self,
+        task: &Task,
+        chain: ChainView,
+        haste: Haste,
+        purse: &mut Purse,
+    ) -> Offers {
         // With no answer, it may have been taken.
         self.coin = self.new_coin.take().or(self.coin);
-        let mut plan = Plan::default();
-        task.offer(&mut { chain }, &mut plan);
-        let wanted = plan.coin_wanted.filter(|_| self.refused_at != Some(chain.tip));
-        let coin = wanted.and_then(|amount| purse.lend(self.coin, amount));
+        if self.offered_at.replace(chain.tip).is_some_and(|earlier| earlier < chain.tip) {
+            self.missed_rate = Some(self.tried_rate);
+        }
+        let may_raise = haste == Haste::Last;
+        let raised = self.raised_rate(task).filter(|&rate| may_raise && rate > chain.fee_rate);
+        let raised =
+            raised.map(|fee_rate| self.fund(task, ChainView { fee_rate, ..chain }, haste, purse));
+        let lacks_coin = raised.as_ref().is_some_and(Funded::lacks_coin);
+        let funded =
+            raised.filter(|_| !lacks_coin).unwrap_or_else(|| self.fund(task, chain, haste, purse));
+        let is_coinless = (lacks_coin || funded.lacks_coin()) && self.refused_at != Some(chain.tip);
+        if !funded.lacks_coin() {
+            self.tried_rate = self.tried_rate.max(funded.fee_rate);
+        }
+        let Funded { mut plan, coin, fee_rate } = funded;
+        let chain = ChainView { fee_rate, ..chain };
         if let Some(coin) = coin {
             self.new_coin = Some(coin).filter(|&coin| self.coin != Some(coin));
             plan.offers.clear();
@@ -82,7 +136,24 @@ impl Bid {
             (Offered { outpoint, vbytes, coin, is_new }, tx)
         };
         let txs = plan.offers.into_iter().map(remember).collect();
-        Offers { txs, is_coinless: wanted.is_some() && coin.is_none() }
+        Offers { txs, is_coinless }
+    }
+
+    /// A cheat can fill blocks with offers that no quote counts. So after a miss the record pays all
+    /// that it can, and after another a coin pays more.
+    fn raised_rate(&self, task: &Task) -> Option<Amount> {
+        let (missed, own) = (self.missed_rate?, task.own_rate().max(1));
+        Some(if missed < own { own } else { missed.saturating_mul(RAISE) })
+    }
+
+    fn fund(&self, task: &Task, chain: ChainView, haste: Haste, purse: &mut Purse) -> Funded {
+        let mut plan = Plan::default();
+        task.offer(&mut { chain }, &mut plan);
+        let wanted = plan.coin_wanted.filter(|_| self.refused_at != Some(chain.tip));
+        let (fee_rate, is_urgent) = (chain.fee_rate, haste != Haste::None);
+        let coin =
+            wanted.and_then(|amount| purse.lend(self.coin, Loan { amount, fee_rate, is_urgent }));
+        Funded { plan, coin, fee_rate }
     }
 
     /// Gives back a coin that the chain did not take, and one whose offer a rival has replaced.
@@ -123,8 +194,7 @@ impl Bid {
         let patience = if left <= CONFIRM_BLOCKS { 1 } else { CONFIRM_BLOCKS };
         let lingers = tip >= since.saturating_add(patience);
         let is_dear = fee_to_replace / (offer.vbytes + COIN_VBYTES) / 2 > going_rate;
-        let is_late = left <= (deadline.saturating_sub(published) / 4).max(LAST_BLOCKS);
         let rate = fee_to_replace.div_ceil(offer.vbytes).max(going_rate);
-        (lingers && (is_dear || is_late)).then_some(rate)
+        (lingers && (is_dear || is_late((published, deadline), tip))).then_some(rate)
     }
 }

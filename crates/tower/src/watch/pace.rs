@@ -3,6 +3,8 @@
 //! When more penalties wait than a block holds, they are the going rate. A tower that followed it
 //! would outbid its own group at every block. So it follows only when its penalties are stuck.
 
+use std::mem::take;
+
 use tallyfern_wire::deadlines::{CONFIRM_BLOCKS, SETTLE_BLOCKS};
 use tallyfern_wire::{Amount, Height};
 
@@ -18,19 +20,37 @@ pub(super) struct Pace {
     finished: u64,
     /// Whether, at the last block's pace, all would confirm in half the time that is left.
     on_course: bool,
+    claims_finished: u64,
+    /// Whether, at the last block's pace, all claims would confirm with two blocks to spare.
+    claims_on_course: bool,
 }
 
 impl Pace {
-    pub fn note_finished(&mut self) {
-        self.finished += 1;
+    pub fn note_finished(&mut self, is_penalty: bool) {
+        *if is_penalty { &mut self.finished } else { &mut self.claims_finished } += 1;
     }
 
-    /// `deadlines` are those of the open penalties.
-    pub fn note_new_tip(&mut self, tip: Height, deadlines: impl Iterator<Item = Height>) {
-        let (open, nearest) =
-            deadlines.fold((0, Height::MAX), |(open, nearest), it| (open + 1, it.min(nearest)));
-        let blocks = u64::from(nearest.saturating_sub(tip) / 2);
-        self.on_course = std::mem::take(&mut self.finished) * blocks >= open && open > 0;
+    /// Takes the deadline of each transaction that the open cases need.
+    pub fn note_new_tip(
+        &mut self,
+        tip: Height,
+        penalties: impl Iterator<Item = Height>,
+        claims: impl Iterator<Item = Height>,
+    ) {
+        let (open, left) = backlog(tip, penalties);
+        self.on_course = take(&mut self.finished) * (left / 2) >= open && open > 0;
+        let (open, left) = backlog(tip, claims);
+        let blocks = left.saturating_sub(CONFIRM_BLOCKS.into());
+        self.claims_on_course = take(&mut self.claims_finished) * blocks >= open && open > 0;
+    }
+
+    /// Whether an offer that misses a block is only waiting for its turn.
+    pub fn can_wait(&self, is_penalty: bool, tip: Height, deadline: Height) -> bool {
+        let left = deadline.saturating_sub(tip);
+        match is_penalty {
+            true => self.on_course && left > LAST_BLOCKS,
+            false => self.claims_on_course && left > CONFIRM_BLOCKS,
+        }
     }
 
     pub fn rate(&mut self, reported: Amount, tip: Height, deadline: Height) -> Amount {
@@ -45,4 +65,11 @@ impl Pace {
         }
         if deadline.saturating_sub(tip) <= LAST_BLOCKS { reported } else { self.rate }
     }
+}
+
+/// How many there are, and the blocks left for the nearest.
+fn backlog(tip: Height, deadlines: impl Iterator<Item = Height>) -> (u64, u64) {
+    let (open, nearest) =
+        deadlines.fold((0, Height::MAX), |(open, nearest), it| (open + 1, it.min(nearest)));
+    (open, nearest.saturating_sub(tip).into())
 }

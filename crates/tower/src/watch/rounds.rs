@@ -52,8 +52,8 @@ pub struct Survey {
 pub(super) enum Stage {
     /// A case whose remedy has changed since then has other outpoints.
     Surveying(Vec<(Tag, Vec<OutPoint>)>),
-    /// Each with the output that names its bid.
-    Offering(Vec<(Tag, OutPoint, Offered)>),
+    /// Each with the output that names its bid. They follow so many of the purse's cuts.
+    Offering { cuts: usize, offers: Vec<(Tag, OutPoint, Offered)> },
     /// What a reorg has undone. Only blocks tell what comes of it.
     OfferingAgain,
 }
@@ -93,8 +93,8 @@ impl Watch {
             (Some(Stage::Surveying(watched)), ChainAnswer::Survey(survey)) => {
                 self.offer(watched, survey, tip);
             }
-            (Some(Stage::Offering(offers)), ChainAnswer::Broadcast(results)) => {
-                self.note_results(&offers, &results, tip);
+            (Some(Stage::Offering { cuts, offers }), ChainAnswer::Broadcast(results)) => {
+                self.note_results(&offers, results.get(cuts..).unwrap_or_default(), tip);
             }
             _ => {}
         }
@@ -104,6 +104,8 @@ impl Watch {
         if let Some(coins) = survey.coins {
             self.purse.list(coins, self.cases.values().flat_map(Case::coins));
         }
+        let is_busy = self.cases.len() + self.unexamined.len() > CASES_PER_ROUND;
+        self.purse.expect(self.cases.len());
         let (mut statuses, mut offers, mut txs) = (survey.statuses.into_iter(), vec![], vec![]);
         for (tag, outpoints) in watched {
             let spend = |(&outpoint, status)| match status {
@@ -116,12 +118,9 @@ impl Watch {
             let Some(case) = case else { continue };
             let rank = case.rank(&tag, &self.purse);
             let (plan, bids) =
-                case.plan(&spends, tip, survey.fee_rate, &mut self.pace, &mut self.purse);
+                case.plan(&spends, tip, survey.fee_rate, is_busy, &mut self.pace, &mut self.purse);
             // A spend in a block that the tower has not read could be undone without a word.
             if let Some(last_spend) = plan.finished.filter(|&height| height <= tip) {
-                if last_spend == tip && case.is_penalty() {
-                    self.pace.note_finished();
-                }
                 let outcome =
                     if plan.missed { BreachOutcome::Missed } else { BreachOutcome::Penalized };
                 case.breach(tag, outcome).inspect(|&breach| self.breaches.note(breach));
@@ -140,7 +139,9 @@ impl Watch {
             }
         }
         if !txs.is_empty() {
-            self.request(Stage::Offering(offers), ChainRequest::Broadcast(txs));
+            let cuts = self.purse.cuts().len();
+            txs.splice(..0, self.purse.cuts().iter().cloned());
+            self.request(Stage::Offering { cuts, offers }, ChainRequest::Broadcast(txs));
         }
     }
 

@@ -9,7 +9,8 @@ use tallyfern_chain::{ChainClient, Coin, MAX_COINS, Rejection};
 use tallyfern_channel::records::Remedy;
 use tallyfern_channel::tx::ChainView;
 use tallyfern_wire::chain::{OutputStatus, Spend, coin_script};
-use tallyfern_wire::{Amount, Height};
+use tallyfern_wire::envelope::Record;
+use tallyfern_wire::{Amount, Height, StateNumber};
 use tokio::process::Child;
 use tokio::time::sleep;
 
@@ -20,12 +21,18 @@ use crate::txs::*;
 
 const WINDOW: u16 = 40;
 
+type MakeRecord = fn(&Channel, StateNumber) -> Record;
+
 /// A channel, and a running tower that has acknowledged the penalty for its state 0.
 async fn watched_channel() -> (Site, Channel, Child) {
+    watched_with(Channel::penalty).await
+}
+
+async fn watched_with(record: MakeRecord) -> (Site, Channel, Child) {
     let site = Site::new(&std::env::temp_dir(), 1, WINDOW).await;
     let channel = site.open_channels(1).await.remove(0);
     let tower = site.start(0);
-    site.connect(0).await.upload(&[channel.uploader(0).upload(&[channel.penalty(0)])]).await;
+    site.connect(0).await.upload(&[channel.uploader(0).upload(&[record(&channel, 0)])]).await;
     (site, channel, tower)
 }
 
@@ -46,8 +53,8 @@ async fn is_punished(site: &Site, channel: &Channel) -> bool {
 }
 
 /// What towers offer at `tip` for a breach at `published`, while blocks have room.
-fn penalty(channel: &Channel, published: Height, tip: Height) -> Transaction {
-    let record = channel.penalty(0);
+fn penalty(channel: &Channel, record: MakeRecord, published: Height, tip: Height) -> Transaction {
+    let record = record(channel, 0);
     let remedy = Remedy::new(&channel.commitment(0), record.kind, &record.bytes, WINDOW).unwrap();
     let spends = &BTreeMap::<OutPoint, Spend>::new();
     remedy.plan(published, ChainView { spends, tip, fee_rate: 1, fee_coin: None }).offers.remove(0)
@@ -77,7 +84,7 @@ fn a_breach_is_punished_though_the_cheater_names_the_penalty_in_a_slow_request()
         let published = site.chain.tip().await.unwrap().height + 1;
         // A txid covers no signature, and all that it does cover follows from the commitment.
         let unsigned = |tip| {
-            let mut tx = penalty(&channel, published, tip);
+            let mut tx = penalty(&channel, Channel::penalty, published, tip);
             tx.input[0].witness = Witness::new();
             vec![tx]
         };
@@ -110,14 +117,14 @@ async fn replace(site: &Site, make: impl Fn(Amount) -> Transaction) -> Transacti
 }
 
 /// The cheater has the penalty's signature, from the one tower of a group that may collude.
-async fn cycle_the_penalty_out(forgets: bool) {
-    let (site, channel, _tower) = watched_channel().await;
+async fn cycle_the_penalty_out(record: MakeRecord, forgets: bool) {
+    let (site, channel, _tower) = watched_with(record).await;
     if forgets {
         site.control.forget_replaced().await.unwrap();
     }
     let mut coin = buy(&site, |_| vec![pay(anyone(), COIN)], None).await[0];
     site.publish(vec![channel.commitment(0)]).await;
-    let signed = penalty(&channel, 1, 1);
+    let signed = penalty(&channel, record, 1, 1);
     let vault = channel.commitment(0).output[channel.vault(0).vout as usize].value.to_sat();
     let budget = vault - signed.output[0].value.to_sat();
     for _ in 1..WINDOW {
@@ -143,13 +150,18 @@ async fn cycle_the_penalty_out(forgets: bool) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_breach_is_punished_though_the_cheater_replaces_the_penalty_and_then_its_own_copy() {
-    cycle_the_penalty_out(false).await;
+    cycle_the_penalty_out(Channel::old_penalty, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn on_a_ledger_that_forgets_a_breach_is_punished_though_the_penalty_is_cycled_out() {
+    cycle_the_penalty_out(Channel::penalty, true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the cheater can take the vault of")]
-async fn on_a_ledger_that_forgets_a_breach_is_punished_though_the_penalty_is_cycled_out() {
-    cycle_the_penalty_out(true).await;
+async fn on_a_ledger_that_forgets_a_penalty_of_an_older_release_is_not_cycled_out() {
+    cycle_the_penalty_out(Channel::old_penalty, true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -200,13 +212,14 @@ async fn pad_penalties(channels: usize, spends: usize) {
     let site = Site::new(&std::env::temp_dir(), 1, WINDOW).await;
     let channels = site.open_channels(channels).await;
     let tower = site.start(0);
-    let uploads = channels.iter().map(|it| it.uploader(0).upload(&[it.penalty(0)]));
+    let uploads = channels.iter().map(|it| it.uploader(0).upload(&[it.old_penalty(0)]));
     site.connect(0).await.upload(&Vec::from_iter(uploads)).await;
     // A witness of any size spends a program of a future version.
     let future = ScriptBuf::from_bytes([&[0x52, 32][..], &[7; 32]].concat());
     let coins = buy(&site, |_| vec![pay(future.clone(), 0); spends], None).await;
 
-    let penalties = Vec::from_iter(channels.iter().map(|it| penalty(it, 1, 1)));
+    let penalties =
+        Vec::from_iter(channels.iter().map(|it| penalty(it, Channel::old_penalty, 1, 1)));
     let pad = |(penalties, coin): (&[Transaction], Coin)| {
         let witness = Witness::from_slice(&[vec![0; 3_500_000]]);
         let padding = TxIn { previous_output: coin.outpoint, witness, ..TxIn::default() };

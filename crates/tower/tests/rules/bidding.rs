@@ -8,7 +8,7 @@ use crate::breaches::{breach, covered_channels};
 use crate::rig::{Rig, WINDOW};
 use crate::support::network::seed;
 
-const COIN: u64 = 1_000_000;
+pub const COIN: u64 = 1_000_000;
 
 /// Three towers with coins, and blocks of four slots.
 pub fn rig_with_coins(coins_each: usize) -> Rig {
@@ -21,7 +21,7 @@ pub fn rig_with_coins(coins_each: usize) -> Rig {
     rig
 }
 
-fn own_funds(rig: &Rig) -> u64 {
+pub fn own_funds(rig: &Rig) -> u64 {
     let coins =
         (0..3).flat_map(|tower| rig.ledger.coins(&seed("tower", tower).coin_key().public()));
     coins.map(|coin| coin.amount).sum()
@@ -63,7 +63,7 @@ fn a_penalty_that_is_pinned_under_a_large_cheap_copy_is_bought_free() {
     let anyone = ScriptBuf::from_bytes(vec![0x51]);
     let fee_source = rig.ledger.fund(anyone.to_p2wsh(), 50_000).unwrap();
     let channel = rig.open_channel();
-    rig.cover(&channel, &[channel.penalty(0)]);
+    rig.cover(&channel, &[channel.old_penalty(0)]);
     rig.ledger.flood(8, 200, 20.0).unwrap();
     rig.publish(channel.commitment(0));
 
@@ -84,6 +84,7 @@ fn a_long_queue_of_penalties_does_not_bid_up_its_own_fees() {
     let channels = covered_channels(&mut rig, 50);
     rig.ledger.set_block_txs(1);
     breach(&mut rig, &channels);
-    rig.mine(50);
+    // Half of them have a claim lock too.
+    rig.mine(75);
     assert!(channels.iter().all(|it| rig.phone_money(it) > it.terms.capacity - 4000));
 }

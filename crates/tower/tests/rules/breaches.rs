@@ -6,7 +6,7 @@ use tallyfern_tower::Input;
 use tallyfern_wire::envelope::Finding::{Good, Spent};
 
 use crate::rig::{Rig, WINDOW};
-use crate::support::phone::{CLAIMED, Channel, Uploader, preimage};
+use crate::support::phone::{BALANCES, CLAIMED, Channel, Uploader, preimage};
 
 /// In every other one, the covered state has a claim lock.
 pub fn covered_channels(rig: &mut Rig, count: usize) -> Vec<Channel> {
@@ -34,10 +34,13 @@ fn three_towers_fill_every_slot_with_a_mass_breach_and_waste_none() {
     rig.ledger.set_block_txs(30);
     breach(&mut rig, &channels);
     rig.mine(10);
+    assert!(channels.iter().all(|channel| rig.phone_money(channel) > BALANCES / 2));
+    // The claim locks, which have no deadline, follow the vaults.
+    rig.mine(5);
     assert!(channels.iter().all(|channel| rig.is_avenged(channel)));
     let txids: std::collections::BTreeSet<_> =
         rig.offers.iter().map(|(tx, _)| tx.compute_txid()).collect();
-    assert_eq!(txids.len(), channels.len());
+    assert_eq!(txids.len(), 15 * 30);
     let offered = rig.offers.len();
     rig.mine(3);
     assert_eq!(rig.offers.len(), offered);
@@ -200,7 +203,7 @@ fn a_channel_whose_close_a_reorg_undid_is_open_and_guarded_again() {
 fn a_rewrapped_penalty_ends_the_case() {
     let mut rig = Rig::new(1);
     let channel = rig.open_channel();
-    rig.cover(&channel, &[channel.penalty(0)]);
+    rig.cover(&channel, &[channel.old_penalty(0)]);
     rig.publish(channel.commitment(0));
     let mut rewrapped = rig.offers[0].0.clone();
     rewrapped.output[1] =

@@ -1,9 +1,11 @@
 //! A relay's sham channels against the towers' own coins.
 
+use bitcoin::Transaction;
 use tallyfern_chain::Rejection;
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 
 use crate::bidding::rig_with_coins;
+use crate::breaches::{breach, covered_channels};
 use crate::pins::{pin, rig_that_forgets};
 use crate::rig::{Rig, WINDOW};
 use crate::support::phone::{CLAIM_WINDOW, CLAIMED};
@@ -109,13 +111,13 @@ fn a_claim_that_the_chain_calls_invalid_is_offered_after_the_penalties() {
 }
 
 /// The relay closes so many channels with itself in the same block, each over a full, valid lock.
-fn takes_a_full_claim_behind_valid_shams(shams: usize, coins_each: usize) -> bool {
+fn takes_a_full_claim_behind_valid_shams(shams: usize, coins_each: usize, flood: f64) -> bool {
     let mut rig = rig_with_coins(coins_each);
     rig.ledger.set_block_txs(64);
     let channels = Vec::from_iter((0..=shams).map(|_| rig.open_channel()));
     let states = Vec::from_iter(channels.iter().map(|it| Locked::new(it, 1, MAX_CLAIM_HASHES)));
     channels.iter().zip(&states).for_each(|(channel, state)| rig.cover(channel, &[state.claim()]));
-    rig.ledger.flood(128, CLAIM_WINDOW.into(), 2.0).unwrap();
+    rig.ledger.flood(128, CLAIM_WINDOW.into(), flood).unwrap();
     states[1..].iter().for_each(|sham| rig.ledger.force(sham.commitment()).unwrap());
     rig.publish(states[0].commitment());
     rig.mine(u32::from(CLAIM_WINDOW) - 1);
@@ -124,13 +126,12 @@ fn takes_a_full_claim_behind_valid_shams(shams: usize, coins_each: usize) -> boo
 
 #[test]
 fn control_with_a_coin_for_each_sham_a_true_claim_is_taken() {
-    assert!(takes_a_full_claim_behind_valid_shams(48, 49));
+    assert!(takes_a_full_claim_behind_valid_shams(48, 49, 2.0));
 }
 
 #[test]
-#[should_panic(expected = "the relay can take the lock")]
 fn valid_shams_do_not_take_the_coins_from_a_true_claim() {
-    assert!(takes_a_full_claim_behind_valid_shams(48, 1), "the relay can take the lock");
+    assert!(takes_a_full_claim_behind_valid_shams(48, 1, 2.0), "the relay can take the lock");
 }
 
 /// The relay pins a sham's offer that has a coin in it, for more than the tower will pay.
@@ -156,4 +157,31 @@ fn claim_beside_a_pinned_sham(mut rig: Rig) {
     rig.publish(own.commitment());
     rig.mine(u32::from(CLAIM_WINDOW) - 1);
     assert_eq!(rig.phone_money(&channel), CLAIMED, "the relay can take the lock");
+}
+
+/// Each sham costs the towers what a true claim does, so enough of them use up any funds.
+#[test]
+#[should_panic(expected = "the relay can take the lock")]
+fn shams_that_cost_more_than_the_towers_have_do_not_keep_a_true_claim_out() {
+    assert!(takes_a_full_claim_behind_valid_shams(48, 1, 30.0), "the relay can take the lock");
+}
+
+/// Their offers hold the coins, and then a dearer flood keeps those offers waiting.
+#[test]
+fn sham_penalties_leave_coins_for_a_true_claim() {
+    let mut rig = rig_with_coins(4);
+    [1, 2].into_iter().for_each(|tower| rig.kill(tower));
+    let (shams, channel) = (covered_channels(&mut rig, 40), rig.open_channel());
+    let state = Locked::new(&channel, 1, 1);
+    rig.cover(&channel, &[state.claim()]);
+    rig.ledger.flood(8, 200, 100.0).unwrap();
+    breach(&mut rig, &shams);
+    let has_coin = |(tx, _): &(Transaction, _)| tx.input.last().unwrap().witness.len() == 1;
+    while !rig.offers.iter().any(has_coin) {
+        rig.mine(1);
+    }
+    rig.ledger.flood(8, 200, 400.0).unwrap();
+    rig.publish(state.commitment());
+    rig.mine(1);
+    assert_eq!(rig.phone_money(&channel), CLAIMED);
 }

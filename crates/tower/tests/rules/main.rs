@@ -10,6 +10,7 @@ mod burial;
 mod coins;
 mod copying;
 mod doors;
+mod ladders;
 mod lookups;
 mod pins;
 mod places;

@@ -40,7 +40,7 @@ fn is_punished_under_a_pin(flood: f64, fee: u64) -> bool {
 
 fn is_punished_at(mut rig: Rig, flood: f64, fee: u64) -> bool {
     let channel = rig.open_channel();
-    rig.cover(&channel, &[channel.penalty(0)]);
+    rig.cover(&channel, &[channel.old_penalty(0)]);
     rig.ledger.flood(8, 200, flood).unwrap();
     rig.publish(channel.commitment(0));
     pin(&mut rig, 0, fee, 3.0);
@@ -100,14 +100,16 @@ fn large_pins_on_four_claim_locks_are_all_bought_out() {
 }
 
 fn is_vault_taken_in_a_flood(flood: f64, claim_locks: usize) -> bool {
-    let mut rig = rig_that_forgets(8);
-    let channel = rig.open_channel();
-    let state = Locked::new(&channel, claim_locks, 1);
-    rig.cover(&channel, &[state.penalty()]);
-    rig.ledger.flood(8, 200, flood).unwrap();
-    rig.publish(state.commitment());
-    rig.mine(u32::from(WINDOW) - 1);
-    rig.phone_money(&channel) > BALANCES / 2
+    [false, true].into_iter().all(|is_old| {
+        let mut rig = rig_that_forgets(8);
+        let channel = rig.open_channel();
+        let state = Locked::new(&channel, claim_locks, 1);
+        rig.cover(&channel, &[if is_old { state.old_penalty() } else { state.penalty() }]);
+        rig.ledger.flood(8, 200, flood).unwrap();
+        rig.publish(state.commitment());
+        rig.mine(u32::from(WINDOW) - 1);
+        rig.phone_money(&channel) > BALANCES / 2
+    })
 }
 
 #[test]
@@ -205,25 +207,21 @@ fn control_a_flood_of_refused_offers_stops_nothing_on_a_ledger_that_forgets() {
 }
 
 #[test]
-#[should_panic(expected = "the relay can take the lock")]
 fn a_flood_of_refused_offers_keeps_no_claim_out() {
     assert_claimed_in_a_flood(rig_with_coins(4), Flood::Refused);
 }
 
 #[test]
-#[should_panic(expected = "the window has passed")]
 fn a_flood_of_refused_offers_keeps_no_penalty_out() {
     assert_punished_in_a_flood(rig_with_coins(4), Flood::Refused);
 }
 
 #[test]
-#[should_panic(expected = "the relay can take the lock")]
 fn a_flood_that_comes_after_the_bids_keeps_no_claim_out() {
     assert_claimed_in_a_flood(rig_that_forgets(4), Flood::Late);
 }
 
 #[test]
-#[should_panic(expected = "the window has passed")]
 fn a_flood_that_comes_after_the_bids_keeps_no_penalty_out() {
     assert_punished_in_a_flood(rig_that_forgets(4), Flood::Late);
 }

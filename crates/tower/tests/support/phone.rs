@@ -1,7 +1,7 @@
 //! A phone's channel, its records, and its side of the talk with a tower.
 
 use bitcoin::{OutPoint, Transaction};
-use tallyfern_channel::records::{claim_record, penalty_record, stamp_signer};
+use tallyfern_channel::records::{claim_record, penalty_record, penalty_record_1, stamp_signer};
 use tallyfern_channel::tx::{Commitment, Funding, host_cost};
 use tallyfern_channel::{LiveState, State, Terms};
 use tallyfern_wire::channel::{self, ChannelKind, ClaimLock, Contribution, Side, Sides};
@@ -186,6 +186,13 @@ impl Channel {
     pub fn penalty(&self, state: StateNumber) -> Record {
         let (contents, key) = (self.state(state), &self.keys.guest);
         let bytes = penalty_record(&self.terms, &contents, key, Side::Guest, &secret(state));
+        Record { state, kind: RecordKind::Penalty, bytes }
+    }
+
+    /// As releases before 0.6.0 wrote it. Anybody can rewrap its transaction.
+    pub fn old_penalty(&self, state: StateNumber) -> Record {
+        let (contents, key) = (self.state(state), &self.keys.guest);
+        let bytes = penalty_record_1(&self.terms, &contents, key, Side::Guest, &secret(state));
         Record { state, kind: RecordKind::Penalty, bytes }
     }
 

@@ -6,7 +6,7 @@ use bitcoin::taproot::LeafVersion;
 use bitcoin::{
     Amount, Script, ScriptBuf, TapLeafHash, TapSighashType, Transaction, TxOut, Witness,
 };
-use tallyfern_channel::records::{claim_record, penalty_record};
+use tallyfern_channel::records::{claim_record, penalty_record, penalty_record_1};
 use tallyfern_channel::tx::Commitment;
 use tallyfern_channel::{LiveState, State};
 use tallyfern_wire::channel::{ClaimLock, CommitmentSignatures, Side, Sides};
@@ -58,6 +58,12 @@ impl<'a> Locked<'a> {
     pub fn penalty(&self) -> Record {
         let (terms, key) = (&self.channel.terms, &keys(self.channel).guest);
         let bytes = penalty_record(terms, &self.state, key, Side::Guest, &secret(1));
+        Record { state: 1, kind: RecordKind::Penalty, bytes }
+    }
+
+    pub fn old_penalty(&self) -> Record {
+        let (terms, key) = (&self.channel.terms, &keys(self.channel).guest);
+        let bytes = penalty_record_1(terms, &self.state, key, Side::Guest, &secret(1));
         Record { state: 1, kind: RecordKind::Penalty, bytes }
     }
 
