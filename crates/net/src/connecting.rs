@@ -11,8 +11,8 @@ use tokio::time::sleep;
 
 /// A silent address has this long before the next is tried beside it (RFC 8305).
 const HEAD_START: Duration = Duration::from_millis(100);
-/// With its headers it fits in IPv6's smallest packet. It binds both ends.
-const RADIO_SEGMENT_BYTES: u32 = 1180;
+/// With their headers they fit in the smallest packet of IPv4, and of IPv6. They bind both ends.
+const RADIO_SEGMENT_BYTES: (u32, u32) = (536, 1180);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Route {
@@ -60,7 +60,8 @@ fn more_telling(earlier: Option<io::Error>, later: io::Error) -> io::Error {
 async fn connect(address: SocketAddr, route: Route) -> io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     if let Route::Radio { .. } = route {
-        SockRef::from(&socket).set_tcp_mss(RADIO_SEGMENT_BYTES)?;
+        let (v4, v6) = RADIO_SEGMENT_BYTES;
+        SockRef::from(&socket).set_tcp_mss(if address.is_ipv4() { v4 } else { v6 })?;
     }
     socket.connect(address).await
 }

@@ -167,7 +167,8 @@ impl Relay {
     /// An update of their own would cost as much as the payments did, and nobody is waiting for it.
     fn may_holds_wait(&mut self, connection: ConnectionId, room: Amount) -> bool {
         let Agenda { ended, is_under_way, .. } = &self.sessions[&connection].agenda;
-        let is_busy = self.sessions.len() >= BUSY_SESSIONS;
+        let is_busy =
+            self.sessions.len() >= BUSY_SESSIONS && self.sessions[&connection].untold.is_empty();
         if !(is_busy && *is_under_way && (1..=MAX_WAITING_HOLDS).contains(&ended.len())) {
             return false;
         }

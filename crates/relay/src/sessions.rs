@@ -2,6 +2,7 @@
 
 mod greeting;
 mod hellos;
+mod outcomes;
 mod presence;
 
 use tallyfern_channel::{Violation, require};
@@ -9,9 +10,10 @@ use tallyfern_wire::backup::Generation;
 use tallyfern_wire::frame::Frames;
 use tallyfern_wire::limits::SLOW_LINK_MS;
 use tallyfern_wire::phone::{Hello, Outcome, ToPhone, ToRelay};
-use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, Tag};
+use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, Tag, codec};
 
 pub(crate) use self::hellos::LastHello;
+use self::outcomes::Untold;
 use self::presence::Presence;
 use crate::Relay;
 use crate::claims::{Letters, Locked};
@@ -24,6 +26,9 @@ use crate::switching::Switch;
 
 /// How long the greeting waits for a quorum of towers, so that the height can ride on it.
 const TOWER_WAIT_MS: u64 = 150;
+
+/// A phone on a narrow link waits for a frame of this size unasked.
+const LONG_FRAME_BYTES: usize = 2500;
 
 /// An honest phone sends a few in a session. Each costs the relay far more than it costs the phone.
 const MAX_UNPAID_EFFORTS: u32 = 32;
@@ -43,6 +48,7 @@ pub(crate) struct Session {
     pub splices_first: bool,
     frames: Frames,
     pub agenda: Agenda,
+    pub untold: Untold,
     pub letters: Letters,
     pub splice: Splice,
     pub switch: Switch,
@@ -87,6 +93,7 @@ impl Session {
             unpaid_efforts: 0,
             frames: Frames::small(),
             agenda: Agenda::default(),
+            untold: Untold::default(),
             letters: Letters::inheriting(locked),
             splice: Splice::NotBefore(0),
             switch: Switch::None,
@@ -138,7 +145,15 @@ impl Session {
     }
 
     pub fn take_frames(&mut self) -> Option<impl Iterator<Item = Vec<u8>> + use<>> {
-        self.is_greeted().then(|| self.frames.take())
+        // Only a channel's updates are long, and backups, which have a patience of their own.
+        let has_channel = self.tag.is_some();
+        let announced = move |frame: Vec<u8>| {
+            let notice = ToPhone::LongFrame(frame.len() as u32);
+            let notice =
+                (has_channel && frame.len() > LONG_FRAME_BYTES).then(|| codec::encode(&notice));
+            notice.into_iter().chain([frame])
+        };
+        self.is_greeted().then(|| self.frames.take().flat_map(announced))
     }
 }
 
@@ -188,7 +203,9 @@ impl Relay {
             return;
         }
         self.consider_splice(connection);
+        self.tell_more_outcomes(connection);
         self.propose_to_phone(connection);
+        self.tell_more_outcomes(connection);
         self.invite_to_splice(connection);
     }
 

@@ -98,6 +98,11 @@ impl Showing {
         self.most = Some(usize::from(letters).max(LEAST_PLACES));
     }
 
+    /// How many letters the link carries at once, if the phone has said.
+    pub fn most(&self) -> Option<usize> {
+        self.most
+    }
+
     /// The narrowest links cannot carry a claim record of 4 kB before the phone gives its relay up.
     pub fn most_in_a_batch(&self) -> usize {
         if self.most == Some(LEAST_PLACES) { FIRST_PLACES } else { usize::MAX }

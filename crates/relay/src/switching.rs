@@ -77,7 +77,7 @@ impl Relay {
     fn switch(&mut self, connection: ConnectionId, new: Tag) {
         self.session(connection).switch_channel(new);
         self.withdraw_draft(connection, 0);
-        self.tell_endings(connection);
+        self.tell_endings(connection, 0);
         let steps = self.open_channel(&new).map(|channel| channel.resume(0)).unwrap_or_default();
         for step in steps {
             self.session(connection).tell(&ToPhone::Step(Box::new(step)));

@@ -24,10 +24,17 @@ use crate::{Event, LinkId, Output, Wallet};
 const SERVICE_MS: u64 = 600;
 /// The least that a link carries which is not slow to answer: 16 kbit/s.
 pub(crate) const BYTES_PER_MS: u64 = 2;
+/// The least that a dial takes at 8 kbit/s.
+pub(crate) const NARROW_DIAL_MS: u64 = 900;
 /// An earlier relay is passed over after this many failures.
 const GIVE_UP_AFTER: u32 = 1;
 /// And after this much talk, since it could talk for ever.
 const PASSING_MS: u64 = 10_000;
+
+/// A link that may be narrow is allowed 8 kbit/s, shared with as many bytes again.
+fn transfer_ms(bytes: u64, may_be_narrow: bool) -> u64 {
+    if may_be_narrow { 2 * bytes } else { bytes / BYTES_PER_MS }
+}
 
 impl Wallet {
     /// The round trip to the relay, as the last session found it. It outlasts a restart.
@@ -38,7 +45,8 @@ impl Wallet {
     /// What the transport should expect of a dial.
     pub fn outlook(&self) -> Outlook {
         let round_trip = Duration::from_millis(self.round_trip_ms());
-        Outlook { round_trip, long_answer: self.account.bustle.expects_many() }
+        let is_shared = self.link().is_some_and(RelayLink::is_narrow) && self.has_tower_links();
+        Outlook { round_trip, long_answer: self.account.bustle.expects_many(), is_shared }
     }
 
     fn link(&self) -> Option<&RelayLink> {
@@ -80,9 +88,21 @@ impl Wallet {
         self.connection().filter(|it| it.is_slow()).map(Connection::allowed_round_trip_ms)
     }
 
+    /// What the dial took, and the round trip, if the link is up.
+    pub(crate) fn dial_and_round_trip_ms(&self) -> Option<(u64, u64)> {
+        self.connection().map(|it| (it.dial_took_ms(), it.round_trip_ms()))
+    }
+
     /// How long the phone's link may take over sending `bytes`.
     pub(crate) fn transfer_ms(&self, bytes: u64) -> u64 {
-        self.connection().map_or(bytes / BYTES_PER_MS, |it| it.transfer_ms(bytes))
+        let was_narrow = self.link().is_some_and(RelayLink::is_narrow);
+        transfer_ms(bytes, was_narrow || self.connection().is_some_and(Connection::may_be_narrow))
+    }
+
+    /// So many bytes have gone to towers, and a ping would wait behind them.
+    pub(crate) fn share_link(&mut self, bytes: u64) {
+        let now_ms = self.now_ms;
+        self.connection_mut().into_iter().for_each(|it| it.share(bytes, now_ms));
     }
 
     /// Queues a message for the relay. With no session it is dropped: each session starts afresh.

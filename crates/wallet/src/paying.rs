@@ -5,6 +5,7 @@ mod offering;
 mod offers;
 mod open;
 mod outcomes;
+mod pace;
 mod record;
 mod restoring;
 
@@ -128,6 +129,7 @@ impl Wallet {
         };
         let owes_token = |sent: &Outgoing| matches!(sent.stage, OutgoingStage::Refunded { .. });
         self.outgoing.iter().any(owes_token)
+            || self.session().is_some_and(|session| session.offers.has_more_outcomes())
             || self.account.usable_home().is_some_and(|home| {
                 self.outgoing.iter().any(|sent| sent.line == home.line && moving(sent))
             })

@@ -68,6 +68,10 @@ impl Wallet {
         places.check()
     }
 
+    pub(crate) fn has_tower_links(&self) -> bool {
+        self.coverage.as_ref().is_some_and(|it| it.towers.direct.has_links())
+    }
+
     pub(crate) fn height(&self) -> Option<Heights> {
         self.coverage.as_ref()?.towers.height.fresh(self.now_ms, self.setup.directory.block_ms)
     }

@@ -174,7 +174,8 @@ pub enum ToRelay {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToPhone {
-    /// Ends the greeting: every outcome, verdict and step that was waiting comes before it.
+    /// Ends the greeting: every verdict and step that was waiting comes before it, and every outcome
+    /// but those of `MoreOutcomes`.
     Welcome(ChannelStatus),
     Pong,
     Directory(Box<SignedDirectory>),
@@ -244,6 +245,11 @@ pub enum ToPhone {
     /// From an abandoned relay with no record of the payment: this relay had its letter, with this
     /// expiry, unclaimed. Only the payer knows whether that is its payee's relay (R24).
     ReportedUnclaimed(RelayId, PaymentHash, Height),
+    /// Whether outcomes wait that have not been told. Their holds stand. It is false until the relay
+    /// says otherwise.
+    MoreOutcomes(bool),
+    /// Alone in its frame: the next has this many bytes, so a narrow link may be silent for long.
+    LongFrame(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

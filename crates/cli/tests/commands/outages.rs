@@ -100,13 +100,11 @@ fn assert_paid_on_a_narrow_link(count: u64, ordered_ms: i64) {
 }
 
 #[test]
-#[should_panic(expected = "not paid while the fault lasts")]
 fn old_outcomes_do_not_keep_a_phone_on_a_narrow_link_from_being_paid() {
     assert_paid_on_a_narrow_link(500, -1);
 }
 
 #[test]
-#[should_panic(expected = "not paid while the fault lasts")]
 fn a_full_outbox_does_not_keep_a_phone_on_a_narrow_link_from_being_paid() {
     assert_paid_on_a_narrow_link(100, 0);
 }
@@ -131,7 +129,6 @@ fn a_narrow_link_is_given_no_batch_whose_record_it_cannot_carry() {
 
 /// The towers are cut off once they have given the height, and before the first claim.
 #[test]
-#[should_panic(expected = "not paid while the fault lasts")]
 fn records_that_go_directly_do_not_jam_a_narrow_link() {
     let sides = json!([["relay-1"], ["tower-0", "tower-1", "tower-2"]]);
     let cut = json!({"t": 6000, "op": "partition", "sides": sides});
@@ -184,7 +181,6 @@ fn assert_paid_over_tcp(mtu: u32) {
 }
 
 #[test]
-#[should_panic(expected = "not paid while the fault lasts")]
 fn a_phone_with_only_tcp_is_paid_on_a_path_with_a_small_mtu() {
     assert_paid_over_tcp(1000);
 }

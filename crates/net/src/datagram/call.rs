@@ -34,7 +34,7 @@ const NO_NETWORK_PATIENCE: Duration = Duration::from_secs(2);
 /// How many datagrams carry the first hello, and their least size. The answer may be only three
 /// times as large.
 pub(super) fn padding(outlook: Outlook) -> (usize, usize) {
-    match (RoundTrip::guess(outlook.round_trip).is_slow(), outlook.long_answer) {
+    match (RoundTrip::expected(outlook).is_slow(), outlook.long_answer) {
         (true, _) => (1, 450),
         (false, false) => (1, 800),
         (false, true) => (4, MAX_DATAGRAM_BYTES),
@@ -82,7 +82,7 @@ async fn shake_hands(
     let (Answer { place, server, way }, route) = (answer, call.route());
     let socket = switchboard.post().socket_for(switchboard, server).await.ok().cloned();
     let seal = Seal::new(id, call.handshake.into_inner().expect("no holder panics"));
-    let courier = Courier::dialler(server, outlook.round_trip);
+    let courier = Courier::dialler(server, outlook);
     let mut carrier = Carrier::new(courier, seal, inbox, socket, call.began);
     match way {
         AnswerWay::Datagram(arrival) => {
@@ -128,7 +128,7 @@ impl<'a> Call<'a> {
         let mut handshake = noise::initiator(&dial.own_key, &dial.peer_key);
         let mut message = vec![0; MESSAGE_1_OVERHEAD_BYTES + dial.hello.len()];
         handshake.write_message(&dial.hello, &mut message).map_err(|_| CloseCause::WrongKey)?;
-        let (round_trip, began) = (RoundTrip::guess(outlook.round_trip), Instant::now());
+        let (round_trip, began) = (RoundTrip::expected(outlook), Instant::now());
         let (handshake, targets) = (Mutex::new(handshake), Mutex::default());
         Ok(Self { switchboard, dial, outlook, round_trip, began, handshake, message, targets })
     }
@@ -163,8 +163,7 @@ impl<'a> Call<'a> {
     /// Each try turns to the name's next address, and so to the other family.
     async fn keep_sending_to(&self, place: usize) -> Option<Infallible> {
         let (round_trip, mut turn) = (self.round_trip, 0);
-        let answer_bytes = self.upload_bytes() + MAX_DATAGRAM_BYTES;
-        let mut pauses = round_trip.hello_pauses(answer_bytes);
+        let mut pauses = round_trip.hello_pauses(self.upload_bytes());
         loop {
             let servers = names::resolve(&self.dial.addresses[place]).await.ok()?;
             for _ in 0..servers.len() {

@@ -44,6 +44,8 @@ pub struct Outlook {
     pub round_trip: Duration,
     /// Then the hello goes in several full datagrams, which let the server answer with a window.
     pub long_answer: bool,
+    /// The link is narrow, and other connections send as much over it at the same time.
+    pub is_shared: bool,
 }
 
 /// What each address is sent at once, with the padding.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 
 use super::WINDOW_BYTES;
-use super::round_trip::{RoundTrip, Tries};
+use super::round_trip::{COPY_AFTER, RoundTrip, SLOW_BYTE, Tries};
 use super::width::Width;
 use crate::CloseCause;
 
@@ -16,6 +16,8 @@ const MAX_COPIED_BYTES: usize = 4800;
 const PING_BYTES: usize = 5;
 /// A window holds one flight for this many of its bytes. Later frames wait, and leave together.
 const BYTES_A_FLIGHT: usize = 400;
+/// About what a datagram adds to its data, with IP's headers.
+const HEADER_BYTES: u32 = 80;
 /// Datagrams are in doubt once something has been sent again this often.
 const STALLED_ROUND: u32 = 2;
 
@@ -32,6 +34,9 @@ pub struct Outgoing {
     /// Acknowledgements that keep coming show a queue, not a loss.
     progress_at: Duration,
     largest_arrived_bytes: usize,
+    /// When the narrowest link would have carried the flights, and their copies too.
+    carried_at: Duration,
+    copied_at: Duration,
 }
 
 /// The piece of the stream in a datagram that has not been acknowledged.
@@ -46,6 +51,10 @@ pub struct Piece {
     pub offset: u64,
     pub data: Vec<u8>,
     pub is_copy: bool,
+}
+
+fn slow_time(range: &Range<u64>) -> Duration {
+    SLOW_BYTE * ((range.end - range.start) as u32 + HEADER_BYTES)
 }
 
 impl Outgoing {
@@ -165,14 +174,33 @@ impl Outgoing {
         let has_room =
             (width.is_wide() && !self.is_bulk(width)) || self.kept.len() <= MAX_COPIED_BYTES;
         let tries = Tries::first(now, has_room && self.kept.len() > PING_BYTES);
+        if self.flights.is_empty() {
+            self.copied_at = now;
+        }
         self.sent = range.end;
+        self.count_original(now, &range);
         self.flights.push(Flight { range: range.clone(), tries, is_overtaken: false });
         Some(self.piece(range, false))
     }
 
     pub fn next_due(&self, round_trip: &RoundTrip) -> Option<Duration> {
         let retries = (0..self.flights.len()).filter_map(|index| self.retry_due(index, round_trip));
-        retries.chain(self.flights.iter().filter_map(|it| it.tries.copy_due(round_trip))).min()
+        retries.chain(self.flights.iter().filter_map(|it| self.copy_due(it, round_trip))).min()
+    }
+
+    fn count_original(&mut self, now: Duration, range: &Range<u64>) {
+        self.carried_at = self.copied_at.max(now) + slow_time(range);
+        self.copied_at = self.carried_at;
+    }
+
+    /// A slow link may be narrow, so a copy must be gone before the answer can ask for more.
+    fn copy_due(&self, flight: &Flight, round_trip: &RoundTrip) -> Option<Duration> {
+        let Flight { range, tries, .. } = flight;
+        if !round_trip.is_slow() {
+            return tries.copy_due(round_trip);
+        }
+        let fits = self.copied_at + slow_time(range) <= self.carried_at + round_trip.idle();
+        (fits && tries.has_copy_left()).then_some(self.copied_at.max(tries.began() + COPY_AFTER))
     }
 
     fn retry_due(&self, index: usize, round_trip: &RoundTrip) -> Option<Duration> {
@@ -207,7 +235,9 @@ impl Outgoing {
         let Flight { range, tries, .. } = &self.flights[index];
         let room = room((range.end - range.start) as usize, tries.round() + 1 >= STALLED_ROUND);
         let range = self.cut(index, room);
+        let with_copy = with_copy && self.flights[index].tries.round() == 0;
         self.flights[index].tries.note_retry(now, with_copy);
+        self.count_original(now, &range);
         Some(self.piece(range, false))
     }
 
@@ -217,10 +247,11 @@ impl Outgoing {
         round_trip: &RoundTrip,
         room: usize,
     ) -> Option<Piece> {
-        let is_due = |it: &Flight| it.tries.copy_due(round_trip).is_some_and(|at| at <= now);
+        let is_due = |it: &Flight| self.copy_due(it, round_trip).is_some_and(|at| at <= now);
         let index = self.flights.iter().position(is_due)?;
         let range = self.cut(index, room);
         self.flights[index].tries.note_copy(now);
+        self.copied_at = self.copied_at.max(now) + slow_time(&range);
         Some(self.piece(range, true))
     }
 

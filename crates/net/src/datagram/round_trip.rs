@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use super::{MAX_DATAGRAM_BYTES, Outlook};
+
 /// An acknowledgement waits this long for an answer to ride with.
 pub const ACK_DELAY: Duration = Duration::from_millis(60);
 /// On a fast link a copy follows this long after a small flight, before anyone can know of a loss.
 pub const COPY_AFTER: Duration = Duration::from_millis(100);
-/// From here on a link is slow: it is likely narrow too, so nothing is sent twice unless it was lost.
+/// From here on a link is slow: it is likely narrow too, so a copy goes only while it would be idle.
 const SLOW: Duration = Duration::from_millis(900);
 /// The phone may have moved from a better network since it last measured.
 const LEAST_GUESS: Duration = Duration::from_millis(300);
@@ -14,7 +16,9 @@ const LONGEST: Duration = Duration::from_secs(8);
 /// A radio that comes up late is noticed this soon.
 const LONGEST_HELLO_PAUSE: Duration = Duration::from_secs(2);
 /// What a byte may take on a slow link: 8 kbit/s.
-const SLOW_BYTE: Duration = Duration::from_millis(1);
+pub const SLOW_BYTE: Duration = Duration::from_millis(1);
+/// A relay and three towers.
+const SHARERS: u32 = 4;
 /// Headers, and the answer that an acknowledgement rides with.
 const ANSWER_BYTES: usize = 600;
 /// The first try and the next come with a copy, and at the same pace. Then the pauses double.
@@ -27,12 +31,19 @@ pub struct RoundTrip {
     is_measured: bool,
     /// The first exchange is a large one. Pings would hide that a link is narrow.
     began_slow: bool,
+    is_shared: bool,
+    shortest: Duration,
 }
 
 impl RoundTrip {
     pub fn guess(remembered: Duration) -> Self {
         let smoothed = remembered.clamp(LEAST_GUESS, LONGEST);
-        Self { smoothed, variation: Duration::ZERO, is_measured: false, began_slow: false }
+        let (variation, is_measured, began_slow, is_shared) = Default::default();
+        Self { smoothed, variation, is_measured, began_slow, is_shared, shortest: smoothed }
+    }
+
+    pub fn expected(outlook: Outlook) -> Self {
+        Self { is_shared: outlook.is_shared, ..Self::guess(outlook.round_trip) }
     }
 
     pub fn measure(&mut self, sample: Duration) {
@@ -40,7 +51,9 @@ impl RoundTrip {
         if std::mem::replace(&mut self.is_measured, true) {
             self.variation = (3 * self.variation + self.smoothed.abs_diff(sample)) / 4;
             self.smoothed = (7 * self.smoothed + sample) / 8;
+            self.shortest = self.shortest.min(sample);
         } else {
+            self.shortest = sample;
             (self.smoothed, self.began_slow) = (sample, sample >= SLOW);
         }
     }
@@ -50,7 +63,13 @@ impl RoundTrip {
     }
 
     pub fn is_slow(&self) -> bool {
-        self.began_slow || self.smoothed >= SLOW
+        self.is_shared || self.began_slow || self.smoothed >= SLOW
+    }
+
+    /// For how long a slow link is sure to wait for the answer to a flight. Samples hold some bytes' time.
+    pub fn idle(&self) -> Duration {
+        let is_far = self.shortest >= SLOW && !self.is_shared;
+        if is_far { self.shortest * 3 / 4 } else { Duration::ZERO }
     }
 
     /// With a margin for jitter.
@@ -66,7 +85,8 @@ impl RoundTrip {
     pub fn patience(&self, round: u32, bytes: usize) -> Duration {
         let mut first = (self.at_most() + ACK_DELAY).max(2 * COPY_AFTER);
         if self.is_slow() {
-            first += SLOW_BYTE * (bytes + ANSWER_BYTES) as u32;
+            let sharers = if self.is_shared { SHARERS } else { 1 };
+            first += SLOW_BYTE * (bytes + ANSWER_BYTES) as u32 * sharers;
         }
         let doublings = (round + 1).saturating_sub(EAGER_ROUNDS).min(8);
         (first * (1 << doublings)).min(LONGEST.max(first))
@@ -74,8 +94,10 @@ impl RoundTrip {
 
     /// Between one hello and the next. They grow sooner: a hello goes to a whole group, and the link
     /// may have become slow.
-    pub fn hello_pauses(self, bytes: usize) -> impl Iterator<Item = Duration> {
-        let copy = self.sends_copy(0).then_some(COPY_AFTER);
+    pub fn hello_pauses(self, hello_bytes: usize) -> impl Iterator<Item = Duration> {
+        let bytes = hello_bytes + MAX_DATAGRAM_BYTES;
+        let slow_copy = (!self.idle().is_zero()).then_some(SLOW_BYTE * hello_bytes as u32);
+        let copy = self.sends_copy(0).then_some(COPY_AFTER).or(slow_copy);
         let first = self.patience(0, bytes) - copy.unwrap_or_default();
         let longest = LONGEST_HELLO_PAUSE.max(first);
         let later = (EAGER_ROUNDS..).map(move |round| self.patience(round, bytes).min(longest));
@@ -111,6 +133,10 @@ impl Tries {
 
     pub fn copy_due(&self, round_trip: &RoundTrip) -> Option<Duration> {
         (self.has_copy_left && round_trip.sends_copy(self.round)).then_some(self.began + COPY_AFTER)
+    }
+
+    pub fn has_copy_left(&self) -> bool {
+        self.has_copy_left
     }
 
     pub fn drop_copy(&mut self) {

@@ -108,16 +108,29 @@ fn a_ping_and_its_answer_cost_three_packets() {
 }
 
 #[test]
-fn a_slow_link_carries_nothing_twice() {
+fn a_slow_link_carries_only_small_flights_twice_and_only_while_it_is_idle() {
     for (round_trip_ms, per_byte_ms) in [(1000, 0), (3000, 0), (1000, 1), (2000, 1), (3000, 1)] {
         let weather = Weather { round_trip: ms(round_trip_ms), per_byte: ms(per_byte_ms), ..FAIR };
         let mut network = wake(weather, 0);
+        let bare = 3 * (weather.round_trip + SERVICE) + weather.per_byte * (2600 + 1500);
+        assert!(network.now <= bare, "{:?} at {round_trip_ms}, {per_byte_ms}", network.now);
         for (end, bytes) in [(SERVER, 6000), (PHONE, 9000), (SERVER, 40_000)] {
             network.say(end, bytes);
         }
         network.run_until(Network::is_quiet);
-        assert_eq!(network.data_bytes(|_| true), 57_600, "{round_trip_ms}, {per_byte_ms}");
+        let copies = network.data_bytes(|it| it.packet.kind == Kind::Copy);
+        assert_eq!(network.data_bytes(|_| true) - copies, 57_600, "{round_trip_ms}, {per_byte_ms}");
+        assert!(copies <= 2600, "{copies} at {round_trip_ms}, {per_byte_ms}");
     }
+}
+
+#[test]
+fn on_the_slowest_link_a_lost_packet_seldom_costs_a_round_trip() {
+    let weather = Weather { round_trip: ms(3000), per_byte: ms(1), ..FAIR };
+    let mut times: Vec<_> =
+        (0..200).map(|seed| wake(Weather { loss: 0.1, ..weather }, seed).now).collect();
+    times.sort();
+    assert!(times[160] < wake(weather, 0).now + weather.round_trip, "{:?}", times[160]);
 }
 
 #[test]

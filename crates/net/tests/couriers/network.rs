@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tallyfern_net::datagram::{Courier, Hello, MAX_DATAGRAM_BYTES, Packet, Sealed, Way};
+use tallyfern_net::datagram::{Courier, Hello, MAX_DATAGRAM_BYTES, Outlook, Packet, Sealed, Way};
 use tallyfern_wire::codec;
 
 pub const PHONE: usize = 0;
@@ -103,7 +103,10 @@ impl Network {
             End { courier, written, read, next_number, busy_until, has_pipe }
         };
         let round_trip = weather.round_trip;
-        let ends = [Courier::dialler(address(1), round_trip), Courier::listener(round_trip)];
+        let ends = [
+            Courier::dialler(address(1), Outlook { round_trip, ..Outlook::default() }),
+            Courier::listener(round_trip),
+        ];
         let (sent, steps, step_count, is_dialling, credit) = Default::default();
         let mut network = Self {
             now: round_trip / 2,

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use snow::Builder;
 use tallyfern_net::datagram::{
-    Courier, Datagram, Hello, Kind, MAX_DATAGRAM_BYTES, Notice, Packet, Sealed, Way,
+    Courier, Datagram, Hello, Kind, MAX_DATAGRAM_BYTES, Notice, Outlook, Packet, Sealed, Way,
 };
 use tallyfern_net::{Event, Limits, Switchboard, own_loopback};
 use tallyfern_wire::codec;
@@ -73,7 +73,7 @@ fn no_packet_makes_a_courier_panic_spin_or_amplify() {
         let is_listener = random.random_bool(0.75);
         let mut courier = match is_listener {
             true => Courier::listener(round_trip),
-            false => Courier::dialler(address(1), round_trip),
+            false => Courier::dialler(address(1), Outlook { round_trip, ..Outlook::default() }),
         };
         let (mut now, mut stream, mut last) = (Duration::ZERO, BytesMut::new(), Packet::default());
         let (mut has_pipe, mut is_closed, mut end, mut opened) = (false, false, 0, 0);

@@ -34,7 +34,7 @@ impl Relay {
             let (steps, standing): (Vec<_>, Vec<_>) =
                 news.into_iter().partition(|it| matches!(it, ToPhone::Step(_) | ToPhone::Saved(_)));
             standing.iter().for_each(|message| self.session(connection).tell(message));
-            self.tell_endings(connection);
+            self.tell_endings(connection, their_state.saturating_add(hello.has_signed_next.into()));
             self.ask_visitor_back(connection);
             steps.iter().for_each(|message| self.session(connection).tell(message));
             self.show_mailbox(connection);
@@ -98,13 +98,9 @@ impl Relay {
         news
     }
 
-    pub(crate) fn tell_endings(&mut self, connection: ConnectionId) {
+    pub(crate) fn tell_endings(&mut self, connection: ConnectionId, signed: StateNumber) {
+        self.tell_outcomes(connection, signed);
         let session = &mut self.sessions[&connection];
-
-        for payment in self.payments.of(session.phone) {
-            payment.untold_outcome().inspect(|&outcome| session.tell_outcome(outcome));
-            session.agenda.ended.extend(payment.outcome().map(|_| payment.face.hash));
-        }
         for mail in self.mail.of(session.phone) {
             let revealed = mail.preimage.filter(|_| mail.claim.is_some() || mail.verdict.is_none());
             revealed.inspect(|&preimage| session.tell(&ToPhone::Revealed(preimage)));

@@ -71,6 +71,23 @@ fn a_payee_does_not_close_over_a_long_stalled_claim() {
 }
 
 #[test]
+fn a_long_claim_that_is_past_its_deadline_is_closed_over_unless_the_relay_settles_it() {
+    for is_dead in [true, false] {
+        let (mut world, _) = stalled(Trick::Stall, FAR);
+        let deadline = world.hosted_channel(PAYEE).publishable().state.claims[0].payee_deadline();
+        world.sleep(PAYEE);
+        world.remove_taps();
+        world.run_to_height(deadline);
+        match is_dead {
+            true => world.kill(RELAY, Death::PowerCut),
+            false => world.env.shape.phone_rtt_ms = 3000,
+        }
+        world.wake(PAYEE);
+        assert_eq!(world.run_until(30_000, |world| has_published(world, PAYEE)), is_dead);
+    }
+}
+
+#[test]
 fn towers_send_the_second_stage_of_a_payee_that_closes_and_sleeps_even_in_a_flood() {
     for flood_rate in [1.0, 50.0, 200.0] {
         let (mut world, expiry) = stalled(Trick::Stall, NEAR);

@@ -198,6 +198,39 @@ fn each_wake_of_26_seconds_on_the_narrowest_link_collects_some_of_a_large_backlo
     assert_each_wake_collects(26_000);
 }
 
+/// The payee has made 400 payments, which `are_delivered` or in its outbox.
+fn assert_busy_payee_is_paid_first_and_each_wake_counts(are_delivered: bool) {
+    let mut world = World::new(Shape { phones: 3, penalty_window: 1800, ..Shape::default() });
+    (0..400).for_each(|_| _ = world.pay(PAYEE, 2, 100, Expiry::After(43_200)).unwrap());
+    if are_delivered {
+        [PAYEE, 2].into_iter().for_each(|phone| visit(&mut world, phone));
+    }
+    hold(&mut world, PAYER, PAYEE, Expiry::After(43_200));
+    (world.env.shape.phone_rtt_ms, world.env.shape.phone_kbit_s) = (1000, Some(8));
+    let wait_ms = wait_ms(&mut world, 1);
+    assert!(wait_ms <= 16_000, "{wait_ms} ms");
+    let done = |it: &World| shown!(it, PAYEE, Saved) + shown!(it, PAYEE, Delivered);
+    for _wake in 0..2 {
+        let before = done(&world);
+        world.vanish(PAYEE);
+        world.wake(PAYEE);
+        world.run_for(20_000);
+        assert!(done(&world) > before, "a wake gets nothing after {before}");
+    }
+    (world.env.shape.phone_rtt_ms, world.env.shape.phone_kbit_s) = (100, None);
+    world.finish();
+}
+
+#[test]
+fn on_a_narrow_link_a_payment_comes_before_old_outcomes_and_each_wake_hears_some() {
+    assert_busy_payee_is_paid_first_and_each_wake_counts(true);
+}
+
+#[test]
+fn on_a_narrow_link_a_payment_comes_before_the_outbox_and_each_wake_saves_some() {
+    assert_busy_payee_is_paid_first_and_each_wake_counts(false);
+}
+
 /// The relay's answer takes longer than a phone on a fast link would wait for it.
 #[test]
 fn a_payee_on_a_slow_link_asks_once_for_a_short_claims_place() {
@@ -343,7 +376,6 @@ fn a_slow_payee_is_topped_up_in_time_though_its_relay_changes_leader() {
 }
 
 #[test]
-#[should_panic(expected = "the channel is closed")]
 fn a_slow_payee_keeps_its_channel_when_its_relay_changes_leader() {
     for after_ms in (6000..18_000).step_by(1000) {
         let world = woken_into_a_failover(AMOUNT, after_ms);

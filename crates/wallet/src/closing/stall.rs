@@ -1,17 +1,26 @@
 //! Closing over revealed claims that the relay does not settle.
 
-use tallyfern_channel::rescue;
-use tallyfern_wire::StateNumber;
+use tallyfern_channel::rescue::{self, Rescue};
+use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::places::SHORT_WINDOW_BLOCKS;
+use tallyfern_wire::{Height, StateNumber};
 
 use crate::Wallet;
-use crate::account::Custody;
+use crate::account::{Claims, Custody, Home};
 
 const STALL_BLOCKS: u64 = rescue::STALL_BLOCKS as u64;
+/// Enough for a change of leader, once two towers hold the claim record.
+const GUARDED_ROUND_TRIPS: u64 = 6;
+/// Until then: for the record to go to the towers directly, and their answer to come.
+const UNGUARDED_ROUND_TRIPS: u64 = 5;
 
 /// The wait for the settlement of one state's short claims.
 #[derive(Default)]
-pub(crate) struct Stall(Option<Wait>);
+pub(crate) struct Stall {
+    wait: Option<Wait>,
+    /// The last state whose claims this coverage has seen unrevealed.
+    unrevealed: Option<StateNumber>,
+}
 
 #[derive(Clone, Copy)]
 struct Wait {
@@ -24,20 +33,21 @@ struct Wait {
 
 impl Stall {
     pub fn hear_relay(&mut self) {
-        self.0.iter_mut().for_each(|wait| wait.is_heard = true);
+        self.wait.iter_mut().for_each(|wait| wait.is_heard = true);
     }
 
     /// Gives since when `waiting` has been the state that waits. A wallet that is run looks in each
     /// block. A longer gap is left out, as the settlement may lie unread. But a relay can bring
     /// gaps about by its talk, so one that ends with that counts for two blocks.
     fn watch(&mut self, waiting: Option<StateNumber>, now_ms: u64, block_ms: u64) -> Option<u64> {
-        let same = self.0.filter(|wait| Some(wait.state) == waiting);
+        let same = self.wait.filter(|wait| Some(wait.state) == waiting);
         let since_ms = same.map_or(now_ms, |Wait { since_ms, polled_ms, is_heard, .. }| {
             let gap_ms = now_ms.saturating_sub(polled_ms);
             let counted_ms = if is_heard { 2 * block_ms } else { 0 };
             if gap_ms > 2 * block_ms { since_ms + gap_ms - counted_ms } else { since_ms }
         });
-        self.0 = waiting.map(|state| Wait { state, since_ms, polled_ms: now_ms, is_heard: false });
+        self.wait =
+            waiting.map(|state| Wait { state, since_ms, polled_ms: now_ms, is_heard: false });
         waiting.map(|_| since_ms)
     }
 }
@@ -46,6 +56,10 @@ impl Wallet {
     /// The one case in which a wallet closes by itself. It counts only time with coverage, in which
     /// the relay has had the chance to answer (R6).
     pub(super) fn close_over_stall(&mut self) {
+        let unrevealed = self.account.home.as_ref().filter(|home| !home.has_revealed());
+        if let Some(number) = unrevealed.map(|home| home.channel.state().number) {
+            self.covered().stall.unrevealed = Some(number);
+        }
         // Neither the relay's word that it closes, nor its signature on a settlement, keeps it from
         // publishing the locks later. Only its revocation does.
         let waiting = self.account.home.as_ref().filter(|home| {
@@ -57,22 +71,46 @@ impl Wallet {
         let state = waiting.map(|home| home.channel.state());
         // A long window helps only a claim that towers will make, and one tower can read the record.
         let is_alone = self.is_claim_unguardable();
-        let short = state.filter(|state| {
-            is_alone || state.claims.iter().any(|c| c.window < SHORT_WINDOW_BLOCKS)
-        });
+        // Past the deadline a relay may publish at any time, and so could hoard such claims.
+        let height = self.height().map(|it| it.low).max(self.covered_tip()).unwrap_or(0);
+        let is_short =
+            |it: &ClaimLock| it.window < SHORT_WINDOW_BLOCKS || it.payee_deadline() <= height;
+        let short = state.filter(|state| is_alone || state.claims.iter().any(is_short));
+        let wait_ms = waiting.map_or(0, |home| self.stall_ms(home, height));
         let (number, now_ms) = (short.map(|state| state.number), self.now_ms);
         let block_ms = self.setup.directory.block_ms;
         let since_ms = self.covered().stall.watch(number, now_ms, block_ms);
         if since_ms.is_some() {
             self.is_due(now_ms + block_ms);
         }
-        let nearly = since_ms.is_some_and(|ms| self.is_due(ms + (STALL_BLOCKS - 2) * block_ms));
+        let nearly = since_ms.is_some_and(|ms| self.is_due(ms + wait_ms - 2 * block_ms));
         if nearly && !self.covered().chain.up_to_date {
             // With the towers out of reach, nobody else would say that the relay has published.
             self.suspect_close();
         }
-        if since_ms.is_some_and(|ms| self.is_due(ms + STALL_BLOCKS * block_ms)) {
+        if since_ms.is_some_and(|ms| self.is_due(ms + wait_ms)) {
             self.begin_closing(true);
         }
+    }
+
+    /// A slow link gets longer where that costs the claim nothing. A relay can feign one, so it does
+    /// only in the wake of the reveal.
+    fn stall_ms(&self, home: &Home, height: Height) -> u64 {
+        let (block_ms, state) = (self.setup.directory.block_ms, home.channel.state());
+        let (usual_ms, is_guarded) = (STALL_BLOCKS * block_ms, home.claims == Claims::Guarded);
+        let round_trips = if is_guarded { GUARDED_ROUND_TRIPS } else { UNGUARDED_ROUND_TRIPS };
+        let slow_ms = round_trips * self.round_trip_ms();
+        let later = height.saturating_add(slow_ms.div_ceil(block_ms.max(1)) as Height);
+        let rescue = Rescue { height: later, penalty_window: self.setup.directory.penalty_window };
+        let batch = state.claimed_hashes().count();
+        // It could as well have revealed that much later.
+        let has_time = |lock: &ClaimLock| {
+            height > 0 && later < lock.payee_deadline() && rescue.is_possible(lock, batch)
+        };
+        let may_wait = self.coverage.as_ref().and_then(|it| it.stall.unrevealed)
+            == Some(state.number)
+            && !self.is_claim_unguardable()
+            && (is_guarded || state.claims.iter().all(has_time));
+        if may_wait { slow_ms.max(usual_ms) } else { usual_ms }
     }
 }

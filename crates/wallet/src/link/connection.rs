@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 
 use tallyfern_wire::codec;
-use tallyfern_wire::limits::SLOW_LINK_MS;
+use tallyfern_wire::limits::{MAX_PHONE_FRAME_BYTES, SLOW_LINK_MS};
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 
 use super::width::Width;
-use super::{BYTES_PER_MS, RoundTrip, SERVICE_MS};
+use super::{NARROW_DIAL_MS, RoundTrip, SERVICE_MS};
 use crate::LinkId;
 use crate::invariants::{Broken, holds};
 use crate::session::Session;
@@ -17,6 +17,10 @@ use crate::session::Session;
 const IDLE_PING_MS: (u64, u64) = (500, 20_000);
 /// What a link that may carry only 8 kbit/s is given for the next frame, and for what is ahead of it.
 const SLOW_FRAME_MS: u64 = 3000;
+/// There the dial's further hellos, by both ways and to all replicas, are still queued when it is answered.
+const DIAL_REST_MS: u64 = 5000;
+/// On a narrow link, a ping and its pong with their headers take a quarter of a second.
+const NARROW_PING_MS: u64 = 2500;
 /// More are out at once only if the relay talks and never answers them.
 const MAX_TIMED_PINGS: usize = 16;
 
@@ -31,6 +35,10 @@ pub(super) struct Connection {
     width: Width,
     /// When the slowest link would have carried all that was sent since the relay last spoke.
     uploaded_ms: u64,
+    /// When it would have carried the frame that the relay has announced.
+    downloaded_ms: u64,
+    /// And what the phone has sent beside this connection.
+    shared_ms: u64,
     /// When a message other than a ping or pong last moved.
     active_ms: u64,
     ping_at_ms: u64,
@@ -38,6 +46,14 @@ pub(super) struct Connection {
     pinged_ms: VecDeque<u64>,
     dead_at_ms: Option<u64>,
     letters: usize,
+}
+
+fn announced_bytes(frame: &[u8]) -> Option<u64> {
+    const LONGEST_NOTICE_BYTES: usize = 6;
+    match (frame.len() <= LONGEST_NOTICE_BYTES).then(|| codec::decode(frame))? {
+        Ok(ToPhone::LongFrame(bytes)) => Some(u64::from(bytes).min(MAX_PHONE_FRAME_BYTES as u64)),
+        _ => None,
+    }
 }
 
 impl Connection {
@@ -52,6 +68,8 @@ impl Connection {
             quickest_pong_ms: None,
             width: Width::default(),
             uploaded_ms: 0,
+            downloaded_ms: 0,
+            shared_ms: now_ms + if dial_took_ms >= NARROW_DIAL_MS { DIAL_REST_MS } else { 0 },
             active_ms: now_ms,
             ping_at_ms: 0,
             pinged_ms: VecDeque::new(),
@@ -76,6 +94,10 @@ impl Connection {
         self.dialled_ms
     }
 
+    pub fn dial_took_ms(&self) -> u64 {
+        self.dial_took_ms
+    }
+
     pub fn dead_at_ms(&self) -> Option<u64> {
         self.dead_at_ms
     }
@@ -94,14 +116,24 @@ impl Connection {
         self.width.is_narrow() || self.allowed_round_trip_ms() >= SLOW_LINK_MS
     }
 
-    fn may_be_narrow(&self) -> bool {
-        self.width.is_in_mid_flight() || self.is_slow()
+    pub fn found_narrow(&self) -> Option<bool> {
+        self.width.is_known().then(|| self.width.is_narrow())
     }
 
-    /// How long sending may take. A narrow link is slow to answer a dial too. It is allowed
-    /// 8 kbit/s, shared with as many bytes again.
-    pub fn transfer_ms(&self, bytes: u64) -> u64 {
-        if self.may_be_narrow() { 2 * bytes } else { bytes / BYTES_PER_MS }
+    /// A narrow link is slow to answer a dial too.
+    pub fn may_be_narrow(&self) -> bool {
+        self.width.is_in_mid_flight() || self.is_slow() || self.dial_took_ms >= NARROW_DIAL_MS
+    }
+
+    fn transfer_ms(&self, bytes: u64) -> u64 {
+        super::transfer_ms(bytes, self.may_be_narrow())
+    }
+
+    /// Other connections have sent `bytes`.
+    pub fn share(&mut self, bytes: u64, now_ms: u64) {
+        if self.may_be_narrow() {
+            self.shared_ms = self.shared_ms.max(now_ms) + self.transfer_ms(bytes);
+        }
     }
 
     pub fn on_frame(&mut self, bytes: &[u8], now_ms: u64) {
@@ -109,9 +141,17 @@ impl Connection {
             self.active_ms = now_ms;
         }
         let idle_ms = now_ms.saturating_sub(self.active_ms);
-        self.ping_at_ms = now_ms + idle_ms.clamp(IDLE_PING_MS.0, IDLE_PING_MS.1);
-        self.width.on_frame(bytes.len(), now_ms);
-        (self.uploaded_ms, self.dead_at_ms) = (0, None);
+        let announced = announced_bytes(bytes);
+        match announced {
+            Some(_) => self.width.on_notice(now_ms),
+            None => self.width.on_frame(bytes.len(), now_ms),
+        }
+        let least_ms = if self.width.is_narrow() { NARROW_PING_MS } else { IDLE_PING_MS.0 };
+        self.ping_at_ms = now_ms + idle_ms.clamp(least_ms, IDLE_PING_MS.1);
+        self.downloaded_ms = announced.map_or(0, |bytes| now_ms + self.transfer_ms(bytes));
+        // The relay may speak while the phone's own bytes are still queued.
+        let queued_ms = if self.may_be_narrow() { now_ms + SLOW_FRAME_MS } else { 0 };
+        (self.uploaded_ms, self.dead_at_ms) = (self.uploaded_ms.min(queued_ms), None);
     }
 
     /// Gives how many there have been.
@@ -127,8 +167,9 @@ impl Connection {
 
     /// What the session has said, and a ping if the relay has been silent too long.
     pub fn take_frames(&mut self, now_ms: u64, patience_ms: u64) -> Vec<Vec<u8>> {
+        let has_more = self.session.inbox.has_more() || self.session.offers.has_more_outcomes();
         if self.session.is_welcomed()
-            && let Some(letters) = self.width.take_news(self.session.inbox.has_more())
+            && let Some(letters) = self.width.take_news(has_more)
         {
             self.session.say(&ToRelay::ShowAtMost(letters));
         }
@@ -143,8 +184,9 @@ impl Connection {
             frames.push(codec::encode(&ToRelay::Ping));
             self.pinged_ms.extend((self.pinged_ms.len() < MAX_TIMED_PINGS).then_some(now_ms));
             // It waits only for what is ahead of it, so a phone that keeps talking notices too.
+            let clear_ms = self.uploaded_ms.max(self.downloaded_ms).max(self.shared_ms).max(now_ms);
             let download_ms = if self.may_be_narrow() { SLOW_FRAME_MS } else { 0 };
-            self.dead_at_ms = Some(self.uploaded_ms.max(now_ms) + patience_ms + download_ms);
+            self.dead_at_ms = Some(clear_ms + patience_ms + download_ms);
         }
         frames
     }

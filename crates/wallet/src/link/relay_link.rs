@@ -36,6 +36,8 @@ pub(crate) struct RelayLink {
     silences: u32,
     /// The first dial since it started afresh.
     began_ms: Option<u64>,
+    /// By the last connection that could tell.
+    is_narrow: bool,
 }
 
 enum State {
@@ -61,6 +63,10 @@ impl RelayLink {
 
     pub fn session_mut(&mut self) -> Option<&mut Session> {
         self.connection_mut().map(Connection::session_mut)
+    }
+
+    pub(super) fn is_narrow(&self) -> bool {
+        self.is_narrow
     }
 
     pub(super) fn began_ms(&self) -> Option<u64> {
@@ -134,7 +140,9 @@ impl RelayLink {
         }
         let connection = self.connection_mut().expect("frames come only on a dialled link");
         connection.on_frame(bytes, now_ms);
-        if now_ms >= connection.dialled_ms() + STEADY_MS {
+        let is_steady = now_ms >= connection.dialled_ms() + STEADY_MS;
+        self.is_narrow = connection.found_narrow().unwrap_or(self.is_narrow);
+        if is_steady {
             self.silences = 0;
         }
     }

@@ -6,9 +6,13 @@ use tallyfern_wire::limits::{MAX_ANNOUNCED_LETTERS, SMALL_FRAME_BYTES};
 const PACKET_BYTES: usize = 1500;
 /// A shorter flight tells nothing. A greeting that is full of the shortest letters must count.
 const LEAST_FLIGHT_BYTES: usize = 2300;
+/// One of this length tells before it ends, which may be with a pause that is not seen.
+const LONG_FLIGHT_BYTES: usize = 4000;
 const LETTER_BYTES: u64 = 128;
 /// A batch's letters may take this long. Claiming them takes about as long again.
 const BATCH_MS: u64 = 4000;
+/// A link that carries this many takes one batch's letters while it claims another.
+const TWO_BATCH_LETTERS: u64 = 200;
 /// A link that carries fewer says so at once, or its relay would go by how many it has claimed.
 const NARROW_LETTERS: u16 = 100;
 
@@ -26,17 +30,28 @@ impl Width {
         let (since_ms, before) = self.flight.take().unwrap_or((now_ms, 0));
         let total = before + bytes;
         // The relay ends a frame early only if it has more to send.
-        if bytes >= SMALL_FRAME_BYTES {
-            self.flight = Some((since_ms, total));
-        } else if before > 0 && total >= LEAST_FLIGHT_BYTES {
+        let goes_on = bytes >= SMALL_FRAME_BYTES;
+        self.flight = goes_on.then_some((since_ms, total));
+        if before > 0 && total >= if goes_on { LONG_FLIGHT_BYTES } else { LEAST_FLIGHT_BYTES } {
             let took_ms = now_ms.saturating_sub(since_ms).max(1);
             let letters = (total - PACKET_BYTES) as u64 * BATCH_MS / took_ms / LETTER_BYTES;
+            let letters = if letters < TWO_BATCH_LETTERS { letters } else { 2 * letters };
             self.letters = self.letters.max(Some(letters.min(MAX_ANNOUNCED_LETTERS as u64) as u16));
         }
     }
 
+    /// A long frame follows.
+    pub fn on_notice(&mut self, now_ms: u64) {
+        // Unlike a first frame, the notice has taken no time.
+        self.flight.get_or_insert((now_ms, PACKET_BYTES));
+    }
+
     pub fn is_in_mid_flight(&self) -> bool {
         self.flight.is_some()
+    }
+
+    pub fn is_known(&self) -> bool {
+        self.letters.is_some()
     }
 
     pub fn is_narrow(&self) -> bool {
@@ -44,9 +59,9 @@ impl Width {
     }
 
     /// What to tell the relay, if that would change what it shows.
-    pub fn take_news(&mut self, has_more_letters: bool) -> Option<u16> {
-        let matters = has_more_letters || self.is_narrow() || self.told.is_some();
-        let is_new = |&letters: &u16| self.told.is_none_or(|told| letters > told + told / 2);
+    pub fn take_news(&mut self, has_more: bool) -> Option<u16> {
+        let matters = has_more || self.is_narrow() || self.told.is_some();
+        let is_new = |&letters: &u16| self.told.is_none_or(|told| letters > told + told / 4);
         let news = self.letters.filter(is_new).filter(|_| matters)?;
         self.told = Some(news);
         Some(news)

@@ -20,14 +20,18 @@ use crate::{Expiry, Outgoing, OutgoingStage, Wallet};
 
 impl Wallet {
     pub(crate) fn offer_payments(&mut self) {
+        let Some(link_ms) = self.dial_and_round_trip_ms() else { return };
+        let now_ms = self.now_ms;
+        self.talk().offers.time_batch(link_ms, now_ms);
         let (Some(session), Some(home)) = (self.trading_session(), self.account.usable_home())
         else {
             return;
         };
         // New payments wait while towers are out, so that claims and refunds never have to.
         let Some(reckoning) = self.reckoned_height() else { return };
+        let mut last = None;
         for hash in self.offerable(home, session.offers.standing()) {
-            let Some(height) = self.start_of_life(&hash, reckoning) else { return };
+            let Some(height) = self.start_of_life(&hash, reckoning) else { break };
             let lookups = std::mem::take(&mut self.talk().lookups);
             let offer = self.make_offer(hash, height, &lookups);
             self.talk().lookups = lookups;
@@ -36,10 +40,22 @@ impl Wallet {
                     self.say(&ToRelay::Offer(Box::new(offer)));
                     self.talk().offers.make(hash);
                     self.cue(Cue::Change);
+                    last = Some(hash);
                 }
                 Err(reason) => self.reject(&hash, reason),
             }
         }
+        last.inspect(|&hash| self.talk().offers.on_batch(hash, now_ms));
+    }
+
+    /// What is held for the phone comes before its outbox.
+    fn most_offers(&self, home: &Home) -> usize {
+        let Some((session, (dial_took_ms, _))) = self.session().zip(self.dial_and_round_trip_ms())
+        else {
+            return MAX_BATCH;
+        };
+        let is_claiming = !home.channel.newest_state().claims.is_empty();
+        session.offers.most(dial_took_ms, is_claiming || !session.inbox.is_empty())
     }
 
     fn start_of_life(&self, hash: &PaymentHash, reckoning: Reckoning) -> Option<Height> {
@@ -79,7 +95,7 @@ impl Wallet {
         let mut funds = home.channel.newest_state().balances.guest.saturating_sub(promised);
         let affordable =
             |hash: &PaymentHash| funds.checked_sub(total(hash)).map(|left| funds = left).is_some();
-        let room = MAX_BATCH.saturating_sub(offered.len());
+        let room = self.most_offers(home).saturating_sub(offered.len());
         waiting.into_iter().take(room).take_while(affordable).collect()
     }
 

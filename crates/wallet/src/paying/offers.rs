@@ -6,6 +6,7 @@ use tallyfern_wire::PaymentHash;
 use tallyfern_wire::channel::Changes;
 
 use super::OutgoingPayments;
+use super::pace::Pace;
 use crate::invariants::{Broken, holds};
 
 #[derive(Default)]
@@ -16,9 +17,33 @@ pub(crate) struct Offers {
     told: BTreeSet<PaymentHash>,
     /// Delivered since the greeting. A busy relay leaves their holds for its next update.
     lingering: BTreeSet<PaymentHash>,
+    /// The relay has outcomes that it has yet to tell.
+    has_more_outcomes: bool,
+    pace: Pace,
 }
 
 impl Offers {
+    pub fn has_more_outcomes(&self) -> bool {
+        self.has_more_outcomes
+    }
+
+    pub fn expect_more_outcomes(&mut self, has_more: bool) {
+        self.has_more_outcomes = has_more;
+    }
+
+    /// How many may stand.
+    pub(super) fn most(&self, dial_took_ms: u64, has_letters: bool) -> usize {
+        self.pace.most(dial_took_ms, has_letters)
+    }
+
+    pub(super) fn time_batch(&mut self, link_ms: (u64, u64), now_ms: u64) {
+        self.pace.time(|hash| self.standing.contains(hash), link_ms, now_ms);
+    }
+
+    pub(super) fn on_batch(&mut self, last: PaymentHash, now_ms: u64) {
+        self.pace.on_sent(last, self.standing.len(), now_ms);
+    }
+
     pub fn standing(&self) -> &BTreeSet<PaymentHash> {
         &self.standing
     }

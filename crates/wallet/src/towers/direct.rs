@@ -26,6 +26,10 @@ impl Direct {
         self.links.get(&tower).copied()
     }
 
+    pub fn has_links(&self) -> bool {
+        !self.links.is_empty()
+    }
+
     pub fn has_called(&self, group: GroupId) -> bool {
         self.called.contains(&group)
     }

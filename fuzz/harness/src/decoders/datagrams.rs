@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use tallyfern_net::datagram::{
-    Courier, Datagram, Hello, Kind, MAX_DATAGRAM_BYTES, Notice, Packet, Sealed, Way,
+    Courier, Datagram, Hello, Kind, MAX_DATAGRAM_BYTES, Notice, Outlook, Packet, Sealed, Way,
 };
 use tallyfern_wire::codec;
 
@@ -35,7 +35,7 @@ pub fn packets(dice: &mut Dice) -> Option<()> {
     let address = |dice: &mut Dice| SocketAddr::from(([192, 0, 2, 1], dice.of([1, 1, 1, 2])));
     let round_trip = Duration::from_millis(dice.of([0, 300, 65_535]));
     let mut courier = match dice.one_in(4) {
-        true => Courier::dialler(address(dice), round_trip),
+        true => Courier::dialler(address(dice), Outlook { round_trip, ..Outlook::default() }),
         false => Courier::listener(round_trip),
     };
     let (mut now, mut stream, mut last) = (Duration::ZERO, BytesMut::new(), Packet::default());

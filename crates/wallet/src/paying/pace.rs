@@ -1,0 +1,59 @@
+//! How many offers may stand at once, so that a long outbox goes in updates that each finish soon.
+
+use tallyfern_wire::PaymentHash;
+use tallyfern_wire::limits::MAX_BATCH;
+
+use crate::link::NARROW_DIAL_MS;
+
+/// What the offers that stand may take on the link.
+const BATCH_MS: u64 = 4000;
+/// At 8 kbit/s they take about that long.
+const LEAST_OFFERS: usize = 12;
+/// A dial and its answer are about as long as this many offers.
+const DIAL_OFFERS: usize = 4;
+/// A shorter time is mostly the error in the round trip.
+const LEAST_TOOK_MS: u64 = 250;
+/// While a payment is coming in on a slow link, a batch is this many times smaller.
+const BESIDE_LETTERS: usize = 3;
+
+#[derive(Default)]
+pub(crate) struct Pace {
+    /// `None` until a batch has been timed.
+    offers: Option<usize>,
+    timed: Option<Batch>,
+}
+
+struct Batch {
+    last: PaymentHash,
+    offers: usize,
+    sent_ms: u64,
+}
+
+fn in_a_batch(offers: usize, took_ms: u64) -> usize {
+    (offers * BATCH_MS as usize / took_ms.max(1) as usize).clamp(LEAST_OFFERS, MAX_BATCH)
+}
+
+impl Pace {
+    pub fn most(&self, dial_took_ms: u64, has_letters: bool) -> usize {
+        let most = self.offers.unwrap_or_else(|| in_a_batch(DIAL_OFFERS, dial_took_ms));
+        if has_letters && dial_took_ms >= NARROW_DIAL_MS { most / BESIDE_LETTERS } else { most }
+    }
+
+    /// `offers` stand, and `last` is the latest.
+    pub fn on_sent(&mut self, last: PaymentHash, offers: usize, sent_ms: u64) {
+        self.timed.get_or_insert(Batch { last, offers, sent_ms });
+    }
+
+    /// An update takes two round trips besides its bytes. A small batch cannot show a link narrow.
+    pub fn time(
+        &mut self,
+        stands: impl Fn(&PaymentHash) -> bool,
+        (dial_took_ms, round_trip_ms): (u64, u64),
+        now_ms: u64,
+    ) {
+        let Some(batch) = self.timed.take_if(|it| !stands(&it.last)) else { return };
+        let took_ms = now_ms.saturating_sub(batch.sent_ms + 2 * round_trip_ms).max(LEAST_TOOK_MS);
+        let before = if took_ms > BATCH_MS { 0 } else { self.most(dial_took_ms, false) };
+        self.offers = Some(in_a_batch(batch.offers, took_ms).max(before));
+    }
+}
