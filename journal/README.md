@@ -14,7 +14,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | towers 5 | Partly | 489, 573, 721 | `shams_that_cost_more_than` |
 | transactions 1, 2; chain 1, 5; relay-1 7; K23, K34 | Partly | 462, 515, 580, 590 to 592, 640, 642, 645, 722 | `ledger_that_forgets`, `replacements_and_refusals_pins_nothing`, `a_flood_that_raises_the_quote`, `a_decoy_does_not_use_up`, `pins_on_a_commitment_and_then` |
 | New: a refused parent | Open | 643 | `a_refused_parent_is_not_mined` |
-| K9 | Open | | `stalled_claims_that_overfill` |
+| K9 | Partly | 798 | `stalled_claims_that_overfill` |
 | K16, wallet-2 3 | Open; partly | 421, 562 | `the_words_alone_get`, `a_restored_wallet_sweeps_the_vault` |
 | relay-2 2 | Partly | 470, 740 | `a_payer_that_shows_its_preimage_before` |
 | K32 | No fix | | `a_payee_keeps_its_gain_in_a_void_channel`, `anothers_large_transactions` |
@@ -40,12 +40,9 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K13 | Partly | 443, 819 | `payments_that_together_need_more_room` |
 | relay-2 1 and relay-1 11, in data of 0.4.0 | Partly | 403, 460, 583 | None |
 | K6 | Open | | None |
-| outages 2 | Open | | `old_outcomes_do_not_keep`, `a_full_outbox_does_not_keep` |
-| K7, and the cost of K1's fix | Open | 440, 551, 600 | `a_slow_link_that_loses_packets`, `a_slow_payee_is_topped_up_in_time`, `a_slow_payee_keeps_its_channel_when`, `the_slowest_and_narrowest_link`, `each_short_wake_on_the_narrowest`, `a_payee_that_wakes_just_past_the_cutoff` |
+| K7, and the cost of K1's fix | Partly | 440, 551, 600, 797, 798 | `a_slow_link_that_loses_packets`, `a_slow_payee_is_topped_up_in_time`, `a_slow_payee_keeps_its_channel_when`, `the_slowest_and_narrowest_link`, `each_short_wake_on_the_narrowest`, `a_payee_that_wakes_just_past_the_cutoff` |
 | K14, relay-1 15, K33 | Partly; open; no fix | 818 | `though_strangers_have_moved_there_first`, `an_old_relay_cannot_stop`, `a_payment_at_its_cutoff_waits` |
 | relay-1 4, outages 1 | Partly | 442 | `on_a_narrow_link_a_letter_that_was_refused` |
-| Direct copies on a narrow link | Open | 681 | `records_that_go_directly_do_not_jam` |
-| K25 | Open | | `on_a_path_with_a_small_mtu` |
 | K18, K30 | Partly; no fix | 566 | `amends_that_come_after_130_blocks`, `restored_after_its_own_breach`, `a_victim_that_is_restored_long_after` |
 | K19, K5 | Partly | 428, 429, 565 | `a_cancelled_withdrawal_from_a_payout`, `a_height_that_is_held_up` |
 | relay-1 9 | Partly | 584, 646, 647, 816 | `a_made_up_letter_that_lasts_does_not` |
@@ -81,10 +78,10 @@ These suspicions of the reviews were neither proved nor dismissed:
 | transport | 1: [497](497-a-tower-out-of-descriptors.md), [521](521-waiting-pipes.md); 2: [519](519-faucet-overflow.md), [593](593-the-faucet-runs-low.md); 3: [522](522-closed-pipes.md), [641](641-closed-pipes-test.md); 4: [526](526-server-seats.md); 5: [527](527-chain-port.md); 6: [523](523-unfinished-records.md); 7: [524](524-second-fade.md); 8: [525](525-moved-phone.md) |
 | chain | 1: [515](515-replacement-cycling.md), [590](590-padded-twins.md); 2: [516](516-slow-request.md); 3: [533](533-a-group-moved-at-once.md); 4: [517](517-dust.md); 5: [518](518-misfits.md), [591](591-rivals-that-no-block-takes.md); 6: [528](528-padded-spend-of-many-outputs.md); 7: [520](520-padded-spend-on-a-slow-link.md); 8: [534](534-a-second-network-on-a-host.md); 9: [535](535-a-forgotten-host.md), [594](594-stopping-past-a-spare-host.md) |
 | commands | 1: [671](671-a-payout-after-the-restore.md); 2: [670](670-patience-that-adds-up.md); 3: [670](670-patience-that-adds-up.md); 5: [543](543-pay-succeeded-for-nothing.md); 6: [530](530-an-amount-across-lines.md); 7: [443](443-a-payment-that-can-never-fit.md), [819](819-room-that-a-relay-cannot-make.md); 8: [674](674-a-close-given-twice.md); 9: [542](542-a-wallet-freed-in-a-sync.md); 10: [536](536-a-failed-step-was-taken.md); 11: [541](541-a-failed-rekey.md); 13: [540](540-an-heirs-invoice.md), [595](595-amounts-words-and-invoices-again.md); 15: [539](539-a-stopped-relay-was-a-problem.md); 16: [673](673-a-withdrawal-to-oneself.md); 17: [532](532-words-as-kept.md), [595](595-amounts-words-and-invoices-again.md); 18: [531](531-invisible-marks.md), [595](595-amounts-words-and-invoices-again.md); 19: [537](537-stop-left-a-removed-relay.md), [594](594-stopping-past-a-spare-host.md) |
-| outages | 1: [442](442-letters-that-cannot-be-paid.md) |
+| outages | 1: [442](442-letters-that-cannot-be-paid.md); 2: [795](795-old-outcomes-and-outboxes.md) |
 | dashboard | 1 to 5: [538](538-false-health.md); 2, and the smaller faults: [782](782-one-judgement-of-health.md) |
-| K | K1: [440](440-no-locks-in-advance.md), [600](600-backlogs-on-slow-links.md), [601](601-a-restored-payee-past-the-cutoff.md); K2: [426](426-received-on-a-timer.md), [475](475-lost-locks-are-refunded-in-doubt.md), [610](610-token-for-a-retired-relay.md); K3: [815](815-the-loss-meter.md); K4: [427](427-a-hold-that-a-close-saves.md); K5: [428](428-expiries-in-a-stall.md); K10: [817](817-a-relays-quota-and-strangers.md); K13: [819](819-room-that-a-relay-cannot-make.md); K14: [818](818-full-buckets-and-stale-offers.md); K18: [566](566-received-before-it-was-buried.md), [661](661-a-buried-claim-and-a-long-sleep.md); K19: [429](429-a-withdrawal-and-unchecked-coins.md), [565](565-cancelled-and-then-paid.md), [662](662-a-withdrawal-and-a-stuck-funding.md); K20: [476](476-no-service-without-a-witness.md), [508](508-two-emptied-replicas.md); K21: [459](459-a-late-splice-and-a-second-channel.md), [464](464-a-void-channels-deliveries.md), [581](581-amends-and-a-funding-kept-back.md); K22: [630](630-a-relay-that-cannot-be-removed.md); K24: [532](532-words-as-kept.md); K26: [506](506-unfinished-store.md) |
+| K | K7: [797](797-copies-on-slow-links.md), [798](798-the-close-over-a-stall.md); K9: [798](798-the-close-over-a-stall.md); K25: [799](799-small-segments.md); K1: [440](440-no-locks-in-advance.md), [600](600-backlogs-on-slow-links.md), [601](601-a-restored-payee-past-the-cutoff.md); K2: [426](426-received-on-a-timer.md), [475](475-lost-locks-are-refunded-in-doubt.md), [610](610-token-for-a-retired-relay.md); K3: [815](815-the-loss-meter.md); K4: [427](427-a-hold-that-a-close-saves.md); K5: [428](428-expiries-in-a-stall.md); K10: [817](817-a-relays-quota-and-strangers.md); K13: [819](819-room-that-a-relay-cannot-make.md); K14: [818](818-full-buckets-and-stale-offers.md); K18: [566](566-received-before-it-was-buried.md), [661](661-a-buried-claim-and-a-long-sleep.md); K19: [429](429-a-withdrawal-and-unchecked-coins.md), [565](565-cancelled-and-then-paid.md), [662](662-a-withdrawal-and-a-stuck-funding.md); K20: [476](476-no-service-without-a-witness.md), [508](508-two-emptied-replicas.md); K21: [459](459-a-late-splice-and-a-second-channel.md), [464](464-a-void-channels-deliveries.md), [581](581-amends-and-a-funding-kept-back.md); K22: [630](630-a-relay-that-cannot-be-removed.md); K24: [532](532-words-as-kept.md); K26: [506](506-unfinished-store.md) |
 | P | P3: [672](672-paid-while-a-close-runs-out.md); P22: [672](672-paid-while-a-close-runs-out.md); P24: [507](507-damaged-table-ends.md) |
-| others | a clock that stopped: [411](411-a-clock-that-stopped.md); flaky disk tests: [498](498-flaky-disk-tests.md); low tags hid the others: [499](499-low-tags-hid-the-others.md); needless elections in tests: [501](501-needless-elections-in-tests.md); sound from an ended run: [510](510-sound-from-an-ended-run.md); what the fixes cost: [544](544-what-the-fixes-cost.md); promise check: [550](550-promise-check.md); promise check runs: [551](551-promise-check-runs.md); a list written over: [570](570-a-list-written-over.md); a pin that is never paid for: [592](592-a-pin-that-is-never-paid-for.md); a first opening on a coin that is gone: [631](631-a-first-opening-on-a-coin-that-is-gone.md); a withdrawal over a reorg of one block: [632](632-a-withdrawal-over-a-reorg-of-one-block.md); checks that judged the wrong handset: [633](633-checks-that-judged-the-wrong-handset.md); sweeps after the fixes: [634](634-sweeps-after-the-fixes.md); a visit in mid claim: [635](635-a-visit-in-mid-claim.md); refused offers compete: [640](640-refused-offers-compete.md); feigned flood: [642](642-feigned-flood.md); a flood that no quote counts: [644](644-a-flood-that-no-quote-counts.md); tests for the open bugs: [650](650-tests-for-the-open-bugs.md); a backlog that stalled: [680](680-a-backlog-that-stalled.md); direct copies jam a narrow link: [681](681-direct-copies-jam-a-narrow-link.md) |
+| others | direct copies share the link: [796](796-direct-copies-share-the-link.md); a clock that stopped: [411](411-a-clock-that-stopped.md); flaky disk tests: [498](498-flaky-disk-tests.md); low tags hid the others: [499](499-low-tags-hid-the-others.md); needless elections in tests: [501](501-needless-elections-in-tests.md); sound from an ended run: [510](510-sound-from-an-ended-run.md); what the fixes cost: [544](544-what-the-fixes-cost.md); promise check: [550](550-promise-check.md); promise check runs: [551](551-promise-check-runs.md); a list written over: [570](570-a-list-written-over.md); a pin that is never paid for: [592](592-a-pin-that-is-never-paid-for.md); a first opening on a coin that is gone: [631](631-a-first-opening-on-a-coin-that-is-gone.md); a withdrawal over a reorg of one block: [632](632-a-withdrawal-over-a-reorg-of-one-block.md); checks that judged the wrong handset: [633](633-checks-that-judged-the-wrong-handset.md); sweeps after the fixes: [634](634-sweeps-after-the-fixes.md); a visit in mid claim: [635](635-a-visit-in-mid-claim.md); refused offers compete: [640](640-refused-offers-compete.md); feigned flood: [642](642-feigned-flood.md); a flood that no quote counts: [644](644-a-flood-that-no-quote-counts.md); tests for the open bugs: [650](650-tests-for-the-open-bugs.md); a backlog that stalled: [680](680-a-backlog-that-stalled.md); direct copies jam a narrow link: [681](681-direct-copies-jam-a-narrow-link.md) |
 | the wallet, in 0.6.0 | commands 14: [830](830-an-heir-of-another-network.md); K28: [831](831-received-after-a-hand-back.md); K26: [832](832-a-damaged-index.md); a renamed wallet: [833](833-a-renamed-wallet.md); commands 8: [834](834-a-close-that-may-be-a-repeat.md); commands 4: [835](835-left-at-a-relay-that-has-ended.md); commands 2 and 3: [836](836-a-relay-that-gives-no-channel.md); K17: [837](837-restores-that-looked-finished.md); P16: [838](838-a-close-listed-as-a-gain.md); commands 12 and K24: [839](839-reading-and-panics.md); wallet-1 11: [840](840-dust-in-a-penalty.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
