@@ -7,12 +7,14 @@ use tallyfern_wire::chain::Coin;
 use tallyfern_wire::crypto::{SignKey, VerifyKey};
 
 use crate::Wallet;
-use crate::account::OwnCoin;
+use crate::account::{Home, OwnCoin};
 use crate::opening::payout_secret;
 
 const PAGE_KEYS: u32 = 64;
 /// Past the last index that a relay has named, in case one that knew more is gone.
 const SPARE_KEYS: u32 = 32;
+/// Likewise, for a look that the user has asked for, if no relay has named a channel.
+const FAR_KEYS: u32 = 1024;
 /// The first this many are looked at, and as many up to each named index. Only a lie leaves a gap.
 const END_KEYS: u32 = 8192;
 /// A close can pay dust too, so a wallet with fewer coins than this still counts it.
@@ -43,6 +45,16 @@ impl Wallet {
     pub(crate) fn page_to_scan(&self) -> Range<u32> {
         let first = self.account.scanned;
         first..first + if self.account.scans { PAGE_KEYS } else { 0 }
+    }
+
+    /// Each splice takes a key, and only a relay that is silent or gone may know how many there were.
+    pub(crate) fn far_page(&self) -> Option<Range<u32>> {
+        let (account, relays) = (&self.account, &self.setup.directory.relays);
+        let is_any_unheard =
+            !account.unasked.is_empty() || relays.iter().any(|it| it.status.has_ended());
+        let is_lost = account.generation > 0 && !account.ended.iter().any(Home::is_restored);
+        let first = account.next_channel;
+        (account.scans && is_lost && is_any_unheard).then(|| first..first.saturating_add(FAR_KEYS))
     }
 
     pub(crate) fn payout_keys(&self, indexes: impl Iterator<Item = u32>) -> Vec<VerifyKey> {

@@ -4,6 +4,8 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use serde_json::Value;
+use tallyfern_wallet::phone::Words;
+use tallyfern_wire::crypto::SignKey;
 
 use crate::rig::{Rehearsal, Shell, eventually};
 
@@ -54,6 +56,29 @@ fn a_restored_wallet_finds_what_the_old_phones_close_pays_out() {
     };
     let is_found = comes_within(5, &shell, "new", has_it) || has_it(&shell.balance("bob"));
     assert!(is_found, "neither wallet can move the payout");
+}
+
+/// As after 900 top-ups, of which only the dead relay knows.
+#[test]
+fn a_deposit_finds_a_payout_that_is_many_channels_away() {
+    let shell = Rehearsal::start(QUICK);
+    shell.ok("wallet new -w bob --relay 1 --wait 90");
+    let words = shell.ok("wallet words -w bob");
+    shell.ok("deploy stop relay-1 --force");
+    shell.feed("wallet restore -w new", &words).ok();
+    assert!(comes_within(20, &shell, "new", |it| it["status"] == "open"));
+    let seed = words.parse::<Words>().unwrap().seed();
+    let key = SignKey::new(seed.derive("channel payout key", &[&900u32.to_le_bytes()])).public();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(shell.chain().faucet_once([9; 32], vec![(key, 50_000)])).unwrap();
+    let is_found = (0..10).any(|_| {
+        shell.ok("wallet deposit -w new --wait 90");
+        sleep(Duration::from_millis(500));
+        shell.balance("new")["spendable"] != 0
+    });
+    assert!(is_found, "the payout is never found");
+    let lines = shell.transfers("new");
+    assert!(lines.iter().all(|it| it.0 != "reversed" && it.0 != "corrected"), "{lines:?}");
 }
 
 #[test]

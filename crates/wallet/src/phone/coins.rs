@@ -83,6 +83,12 @@ impl Phone {
         self.wallet.keep_found_coins(coins);
         self.wallet.scan_again();
         self.finish_turn()?;
+        if let Some(page) = self.wallet.far_page() {
+            let keys = self.wallet.payout_keys(page.clone());
+            let found = self.chain.look(Vec::new(), &[], &keys).await?.coins;
+            self.wallet.keep_payouts(page, found);
+            self.finish_turn()?;
+        }
         while self.wallet.account.scans {
             let page = self.wallet.page_to_scan();
             let keys = self.wallet.payout_keys(page.clone());
