@@ -226,6 +226,7 @@ impl Wallet {
             let publish = home.custody == Custody::Own;
             home.phase.begin_afresh(publish);
         }
+        self.incoming.count_states_afresh(home.line);
         account.unburied.keep_spliced(old);
         (account.home, account.past_fees) = (Some(home), account.past_fees + fee);
         account.wish.take_if(|wish| withdrawn > 0 && matches!(wish, Wish::Withdraw { .. }));

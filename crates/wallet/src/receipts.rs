@@ -84,7 +84,7 @@ impl Wallet {
         let (line, tag) = (home.line, home.ticket.tag);
         let kept = self.incoming.iter().filter(|got| {
             (got.line, got.stage) == (line, IncomingStage::Pending)
-                && got.paying_state().is_some_and(|from| from < state)
+                && (got.settled || got.paying_state().is_some_and(|from| from < state))
         });
         for face in kept.map(|got| got.face).collect::<Vec<_>>() {
             self.leave_receipt(Kind::Claim(face.amount), tag, face.hash, state);

@@ -275,6 +275,26 @@ fn a_receipt_does_not_restore_a_larger_letter_with_the_same_hash() {
     }
 }
 
+/// A splice counts its states from 0 again.
+#[test]
+fn a_payment_that_is_pending_over_a_splice_and_an_update_is_received_after_a_restore() {
+    let mut world = world();
+    hold(&mut world, FAR);
+    world.rewrite((RELAY, Party::Phone(PAYEE)), |all| {
+        all.retain(|it| !matches!(it, ToPhone::Verdict(..)));
+    });
+    visit(&mut world, PAYEE);
+    world.withdraw(PAYEE, 5000).unwrap();
+    world.wake(PAYEE);
+    wait(&mut world, |world| shows(world, PAYEE, is_spliced));
+    world.pay(PAYEE, PAYER, 1000, tallyfern_wallet::Expiry::After(FAR)).unwrap();
+    wait(&mut world, |world| shows(world, PAYEE, |it| matches!(it, Event::Saved { .. })));
+    world.sleep(PAYEE);
+    world.remove_taps();
+    restore(&mut world, PAYEE, |_| ());
+    wait(&mut world, |world| shows(world, PAYEE, is_received));
+}
+
 #[test]
 fn a_receipt_that_names_no_amount_restores_its_money_and_no_larger_letter() {
     let mut world = world();
