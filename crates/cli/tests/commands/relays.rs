@@ -119,6 +119,11 @@ async fn a_clusters_only_group_of_towers_is_replaced_while_payments_flow() {
     let bob = shell.alice_and_bob();
     while_paying(&shell, &bob, || {
         assert!(shell.ok("groups add").contains("group-1 is now listed as joining"));
+        eventually(|| {
+            let said = shell.command("status --json").output().unwrap().stdout;
+            let said = String::from_utf8_lossy(&said).into_owned();
+            if said.matches(r#""is_joining":true"#).count() == 3 { Ok(()) } else { Err(said) }
+        });
         for step in ["open 1", "retire 0", "remove 0"] {
             eventually(|| shell.feed(&format!("groups {step}"), ""));
         }

@@ -76,3 +76,16 @@ fn a_new_leader_summons_just_the_phones_that_have_mail_or_get_some() {
     relay.handle(0, Input::Frame { connection, bytes });
     assert_eq!(gate.pass(relay.poll(0)).summons, [tokens.borrow()[3]]);
 }
+
+#[test]
+fn a_new_leader_counts_closes_apart_from_channels() {
+    let mut world = World::new(Shape::default());
+    let closing = |world: &World| {
+        let state = world.replica_state(world.leader(0).unwrap());
+        Relay::load(world.relay_settings(0), &state, 0).unwrap().status().closing_channels
+    };
+    assert_eq!(closing(&world), 0);
+    world.close(0).unwrap();
+    world.wake(0);
+    assert!(world.run_until(10_000, |it| closing(it) == 1));
+}
