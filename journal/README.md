@@ -36,7 +36,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | transport 1, 2 | Partly | 497, 519, 521, 593 | `goes_on_acknowledging_past_a_save`, `a_stranger_cannot_deny_a_new_relay` |
 | K27 | Open | | `configs_hold_no_seed` |
 | K12, K29 | Open; no fix | | `a_refund_in_a_closed_channel`, `a_refund_comes_by_its_expiry_though` |
-| K17 | Partly | 837 | None |
+| K17 | Partly | 837, 841 | None |
 | K13 | Partly | 443, 819 | `payments_that_together_need_more_room` |
 | relay-2 1 and relay-1 11, in data of 0.4.0 | Partly | 403, 460, 583 | None |
 | K6 | Open | | None |
