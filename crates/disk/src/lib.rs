@@ -18,7 +18,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 pub use batch::{Batch, Change, changes};
-pub use opening::{sparing_journals, sync_path};
+pub use opening::{prepare_store, sparing_journals, sync_path};
 pub use scrub::Scrub;
 pub use store::LoggedStore;
 pub use syncs::syncs;

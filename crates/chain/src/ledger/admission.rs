@@ -247,7 +247,16 @@ impl<S: Store> Ledger<S> {
         if !self.has_few_ancestors(parents, package.len()) {
             return Err(Rejection::TooManyAncestors { limit: MAX_ANCESTORS });
         }
-        self.check_replacement(package, whole, &conflicts)?;
+        let replaced = self.mempool.with_descendants(conflicts.clone());
+        self.check_spends_none_of(package, &replaced)?;
+        self.check_replacement(whole, &conflicts)?;
+        // Or a stranger's dear transaction would put a cheap spend in the place of a dearer one.
+        for family in families(package).into_iter().filter(|it| it.len() < package.len()) {
+            let mut bid = Bid::default();
+            family.iter().for_each(|member| bid += member.bid);
+            let conflicts = family.iter().flat_map(|member| self.conflicts(&member.offer));
+            self.check_replacement(bid, &conflicts.collect())?;
+        }
         Ok(conflicts)
     }
 
@@ -268,13 +277,11 @@ impl<S: Store> Ledger<S> {
     /// A replacement beats each conflict's rate, and pays for all that goes and for its own size.
     fn check_replacement(
         &self,
-        package: &[Candidate],
         whole: Bid,
         conflicts: &BTreeSet<Arrival>,
     ) -> Result<(), Rejection> {
         let Some(&first) = conflicts.first() else { return Ok(()) };
         let replaced = self.mempool.with_descendants(conflicts.clone());
-        self.check_spends_none_of(package, &replaced)?;
         let bid = |&arrival: &Arrival| self.mempool.entry(arrival).bid_to_beat();
         let vbytes = u128::from(whole.vbytes);
         let lost_fees: u128 = replaced.iter().filter_map(bid).map(|old| old.fee).sum();
@@ -325,6 +332,21 @@ impl<S: Store> Ledger<S> {
 
 fn inputs(package: &[Candidate]) -> impl Iterator<Item = OutPoint> {
     package.iter().flat_map(|it| &it.offer.tx.input).map(|input| input.previous_output)
+}
+
+/// The parts of a package that are linked by spending from each other.
+fn families(package: &[Candidate]) -> Vec<Vec<&Candidate>> {
+    let mut families: Vec<Vec<&Candidate>> = Vec::new();
+    for member in package {
+        let parents: HashSet<_> =
+            member.offer.tx.input.iter().map(|input| input.previous_output.txid).collect();
+        let is_kin = |family: &mut Vec<&Candidate>| {
+            family.iter().any(|earlier| parents.contains(&earlier.offer.txid))
+        };
+        let joined = families.extract_if(.., is_kin).flatten().chain([member]).collect();
+        families.push(joined);
+    }
+    families
 }
 
 fn clamp(fee: u128) -> Amount {

@@ -16,7 +16,7 @@ mod update;
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction, Txid};
-use tallyfern_wire::chain::{Coin, OutputStatus};
+use tallyfern_wire::chain::{Coin, OutputStatus, USUAL_FEE_RATE};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::{Amount, Height};
 
@@ -57,6 +57,8 @@ pub struct Ledger<S = MemoryStore> {
     /// Valid offers that lost only to others since the last block. They compete for the next.
     refused: replaced::Replaced,
     forgets_replaced: bool,
+    /// What it took to get into the last block.
+    last_price: Amount,
     promised: promised::Promised,
     /// All that the faucet has given.
     granted: Amount,
@@ -93,6 +95,7 @@ impl<S: Store> Ledger<S> {
             replaced,
             refused,
             forgets_replaced,
+            last_price: USUAL_FEE_RATE,
             promised,
             granted,
             floods,
@@ -179,9 +182,10 @@ impl<S: Store> Ledger<S> {
         self.history().height_of(txid)
     }
 
-    /// The rate, for each virtual byte, that would get into the next block if it were mined now.
+    /// The rate, for each virtual byte, that would get into the next block if it were mined now,
+    /// and into the last one too: a flood can be kept out of sight until its block is mined.
     pub fn fee_rate(&self) -> Amount {
-        self.mempool.fee_rate(self.params.block_txs.into())
+        self.mempool.fee_rate(self.params.block_txs.into()).max(self.last_price)
     }
 
     /// Counts those promised a place in the next block too.

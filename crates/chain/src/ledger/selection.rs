@@ -29,10 +29,11 @@ impl<S: Store> Ledger<S> {
                 line.push((whole.rate(), turn, txid));
             } else if space.fits(whole) && self.take_back(&family) {
                 self.promise_waiting(txid);
-                space.fill(whole);
+                space.fill(whole, rate);
             }
         }
         self.select_waiting(&mut space, 0);
+        self.last_price = space.price();
         self.mempool.end_block(space);
         refused.into_iter().for_each(|txid| self.replaced.remove(txid));
     }

@@ -4,9 +4,10 @@
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use fjall::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot};
+use tallyfern_disk::{Fault, prepare_store, sync_path};
 use tallyfern_wire::codec;
 
 use super::journal;
@@ -47,11 +48,9 @@ impl DiskStore {
                 .max_journaling_size(JOURNAL_BYTES)
                 .open()
         };
-        let database = match journal::open_dropping_torn_write(folder, open) {
-            Err(fjall::Error::Locked) => bail!("another process is using it"),
-            Err(fjall::Error::Io(error)) => bail!(error),
-            opened => opened?,
-        };
+        prepare_store(folder).map_err(explain)?;
+        let opened = journal::open_dropping_torn_write(folder, open);
+        let database = opened.map_err(|error| explain(error.into()))?;
         // Nearly every read is of a random outpoint, and needs filters and indexes at hand.
         let records = database.keyspace("records", || {
             KeyspaceCreateOptions::default()
@@ -62,6 +61,7 @@ impl DiskStore {
                 .index_block_partitioning_policy(PartitioningPolicy::all(false))
                 .data_block_compression_policy(CompressionPolicy::disabled())
         })?;
+        sync_path(&folder.join("keyspaces"))?;
         let view = DiskView { snapshot: database.snapshot(), records, failure: Arc::default() };
         let mut store = Self { view, database };
         match store.get(FORMAT_KEY) {
@@ -71,6 +71,15 @@ impl DiskStore {
         }
         store.view.check()?;
         Ok(store)
+    }
+}
+
+fn explain(fault: Fault) -> anyhow::Error {
+    match fault {
+        Fault::Locked => anyhow!("another process is using it"),
+        Fault::Io(cause) => cause.into(),
+        Fault::Damaged(cause) => anyhow!("it is damaged: {cause}"),
+        other => anyhow!("{other:?}"),
     }
 }
 

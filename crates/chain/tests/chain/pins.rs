@@ -205,6 +205,52 @@ fn a_flood_that_raises_the_quote_is_paid_for() {
     feign_a_flood(Ledger::default());
 }
 
+#[test]
+fn an_unrelated_transaction_does_not_pay_for_a_replacement() {
+    let mut ledger = Ledger::default();
+    ledger.forget_replaced();
+    let [target, own] = coins(&mut ledger);
+    let (dear, cheap) = (spend(&[target], 8000), spend(&[target], 300));
+    ledger.submit(dear.clone()).unwrap();
+    assert!(is_too_cheap(ledger.submit_package(vec![cheap.clone(), spend(&[own], 50_000)])));
+    assert!(ledger.in_mempool(dear.compute_txid()));
+    ledger.submit_package(vec![cheap.clone(), child(&cheap, 50_000)]).unwrap();
+}
+
+/// The quote after a block of four slots, for which `ahead` spends at 19,000 compete with a cheap
+/// parent and child.
+fn quote_after_a_block_with(ahead: usize) -> (Ledger, u64) {
+    let mut ledger = ledger_with_slots(4);
+    let [own, crowd @ ..] = coins::<5>(&mut ledger);
+    let parent = spend(&[own], 200);
+    ledger.submit_package(vec![parent.clone(), child(&parent, 1000)]).unwrap();
+    crowd[..ahead].iter().for_each(|&coin| ledger.submit(spend(&[coin], 19_000)).unwrap());
+    ledger.mine(1);
+    let quote = ledger.fee_rate();
+    (ledger, quote)
+}
+
+#[test]
+fn the_quote_counts_a_flood_that_is_seen_only_in_its_block() {
+    assert_eq!(quote_after_a_block_with(2).1, 1, "nothing was left out");
+    for ahead in [3, 4] {
+        let (mut ledger, quote) = quote_after_a_block_with(ahead);
+        assert!((190..=210).contains(&quote), "{quote} after {ahead}");
+        ledger.mine(1);
+        assert_eq!(ledger.fee_rate(), 1, "the flood is over");
+    }
+}
+
+#[test]
+fn one_dear_transaction_ahead_of_a_huge_one_does_not_raise_the_next_quote() {
+    let mut ledger = Ledger::default();
+    let [own] = coins(&mut ledger);
+    let huge = blockful(&mut ledger, &[], 400_000);
+    ledger.submit_package(vec![huge, spend(&[own], 50_000)]).unwrap();
+    assert_eq!(mined(&mut ledger).len(), 1);
+    assert!(ledger.fee_rate() < 10, "{}", ledger.fee_rate());
+}
+
 /// The child pays for both, and loses to a better spend of its other input.
 #[test]
 #[should_panic(expected = "it was mined for nothing")]

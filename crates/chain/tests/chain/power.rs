@@ -77,7 +77,6 @@ async fn the_chain_starts_whichever_page_its_last_write_lacks() {
 
 /// fjall makes this file first, and cannot make it twice.
 #[tokio::test]
-#[should_panic(expected = "its half-made store is in the way")]
 async fn the_chain_starts_after_a_kill_in_its_first_start() {
     let folder = tempfile::tempdir().unwrap();
     fs::create_dir_all(folder.path().join("ledger/keyspaces")).unwrap();
