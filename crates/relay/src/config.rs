@@ -14,6 +14,8 @@ use tallyfern_wire::{Amount, RelayId};
 
 const DEFAULT_TRUNK_BALANCE: Amount = 100_000_000_000;
 const MIN_TRUNK_BALANCE: Amount = 1000;
+/// With less, a host would refuse the trunk, or a lock's cost would not fit its cap.
+const LEAST_USEFUL_TRUNK_BALANCE: Amount = 20_000;
 const DEFAULT_MAX_ROOM: Amount = 10_000_000_000;
 /// Enough to outlast a session at thousands of payments a second.
 const RESIDENT_RECORDS: usize = 8192;
@@ -100,6 +102,7 @@ impl Config {
         let trunk_balance = self.trunk_balance.unwrap_or(DEFAULT_TRUNK_BALANCE);
         let balances = MIN_TRUNK_BALANCE..=MAX_AMOUNT / 4;
         ensure!(balances.contains(&trunk_balance), "trunk_balance must be within {balances:?}");
+        let trunk_balance = trunk_balance.max(LEAST_USEFUL_TRUNK_BALANCE);
         let max_room = self.max_room.unwrap_or(DEFAULT_MAX_ROOM);
         ensure!(max_room <= MAX_AMOUNT / 2, "max_room must be at most {}", MAX_AMOUNT / 2);
         let defaults = Settings::new(id, self.seed, directory);

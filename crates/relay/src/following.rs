@@ -14,7 +14,6 @@ use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Ending, Offer};
 use tallyfern_wire::{PaymentHash, RelayId};
 
-use crate::mail::Mail;
 use crate::outbox::Errand;
 use crate::paged::{Paged, PagedTable};
 use crate::{LoadError, Prefix, Relay};
@@ -158,8 +157,8 @@ impl Relay {
 
     /// If this is lost, the letter lapses at its cutoff, and no release of it is taken.
     pub(crate) fn on_withdrawn(&mut self, origin: RelayId, hash: PaymentHash) {
-        let is_idle = |it: &&Mail| it.is_waiting() && it.claim.is_none() && it.upstream.is_none();
-        if let Some(mail) = self.mail.get(&hash).filter(is_idle).filter(|it| it.origin == origin) {
+        self.rivals.remove((origin, hash));
+        if let Some(mail) = self.mail.get(&hash).filter(|it| it.is_idle() && it.origin == origin) {
             self.on_payee_done(mail.payee, hash);
         }
     }

@@ -86,7 +86,7 @@ impl Relay {
 
     fn add_payments(&self, to: &mut ChannelBackup, (phone, tag): (PhoneId, Tag), room: &mut Room) {
         let receipts_of = |hash: PaymentHash| -> Vec<_> {
-            self.receipts.get(&hash).into_iter().flatten().map(|&it| (hash, it)).collect()
+            self.receipts.of(phone, &hash).map(|it| (hash, it)).collect()
         };
         for payment in self.payments_in(tag).filter(|it| it.has_hold || it.is_unshown()) {
             let (face, fee, label) = (payment.face, payment.fee, payment.label.to_vec());

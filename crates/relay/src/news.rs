@@ -1,12 +1,49 @@
 //! Keeping each outcome and verdict until the phone has shown it, as the phone may be lost before.
 
+use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::backup::{MAX_RECEIPTS, Receipt};
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, StateNumber, Tag};
 
-use crate::Relay;
 use crate::mail::Mail;
 use crate::payments::Payment;
+use crate::table::Table;
+use crate::{LoadError, Prefix, Relay};
+
+/// A payer and its payee each have their own, so that neither can push the other's out.
+pub(crate) struct Receipts {
+    /// Newest first.
+    owned: Table<PaymentHash, Vec<(PhoneId, Receipt)>>,
+    /// From before 0.6.0, with no owner.
+    shared: Table<PaymentHash, Vec<Receipt>>,
+}
+
+impl Receipts {
+    pub fn load(state: &StateView) -> Result<Self, LoadError> {
+        let owned = Table::load(state, Prefix::OwnedReceipts)?;
+        Ok(Self { owned, shared: Table::load(state, Prefix::Receipts)? })
+    }
+
+    pub fn write_changes(&mut self, batch: &mut Batch) {
+        self.owned.write_changes(batch);
+        self.shared.write_changes(batch);
+    }
+
+    pub fn of(&self, phone: PhoneId, hash: &PaymentHash) -> impl Iterator<Item = Receipt> {
+        let owned = self.owned.get(hash).into_iter().flatten().filter(move |it| it.0 == phone);
+        let shared = self.shared.get(hash).into_iter().flatten().copied();
+        owned.map(|it| it.1).chain(shared).take(MAX_RECEIPTS)
+    }
+
+    /// `parties` are the payer and the payee, as far as they are this relay's.
+    fn keep(&mut self, phone: PhoneId, hash: PaymentHash, new: Receipt, parties: &[PhoneId]) {
+        let all = self.owned.get(&hash).into_iter().flatten().copied();
+        let older = all.clone().filter(|&(of, it)| of == phone && it != new);
+        let others = all.filter(|(of, _)| *of != phone && parties.contains(of));
+        let kept = [(phone, new)].into_iter().chain(older).take(MAX_RECEIPTS).chain(others);
+        self.owned.insert(hash, kept.collect());
+    }
+}
 
 impl Relay {
     /// An old copy of a wallet knows nothing of later payments, and takes their news for repeats.
@@ -56,16 +93,18 @@ impl Relay {
         if self.payments.get(&hash).is_some_and(is_returned)
             || self.mail.get(&hash).is_some_and(is_claimed)
         {
-            let older = self.receipts.get(&hash).into_iter().flatten().filter(|&&it| it != receipt);
-            let newest = [&receipt].into_iter().chain(older).take(MAX_RECEIPTS).copied().collect();
-            self.receipts.insert(hash, newest);
+            let payer = self.payments.get(&hash).map(|it| it.payer);
+            let parties =
+                Vec::from_iter(payer.into_iter().chain(self.mail.get(&hash).map(|it| it.payee)));
+            self.receipts.keep(phone, hash, receipt, &parties);
         }
     }
 
     /// For a payment or a letter whose record has just gone. One relay may have both.
     pub(crate) fn tidy_receipts(&mut self, hash: &PaymentHash) {
         if self.payments.get(hash).is_none() && self.mail.get(hash).is_none() {
-            self.receipts.remove(hash);
+            self.receipts.owned.remove(hash);
+            self.receipts.shared.remove(hash);
         }
     }
 

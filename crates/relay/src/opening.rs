@@ -239,6 +239,7 @@ impl Relay {
         self.session(connection).tell(&ToPhone::Open(Box::new(answer)));
         if !is_splice {
             self.session(connection).tag = Some(tag);
+            self.forget_last_channels_states(connection);
             self.show_mailbox(connection);
         }
         Ok(())

@@ -4,10 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_channel::Violation;
 use tallyfern_replica::StateView;
-use tallyfern_wire::backup::Receipt;
 use tallyfern_wire::crypto::{DhKey, DhPublic, Secret, SignKey};
 use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, RelayId, Tag, frame};
+use tallyfern_wire::{ConnectionId, PhoneId, RelayId, Tag, frame};
 
 use crate::admin::Gauges;
 use crate::awake::Sessions;
@@ -20,8 +19,9 @@ use crate::generations::Restore;
 use crate::lending::Loans;
 use crate::liquidity::Liquidity;
 use crate::load::LargeTables;
-use crate::mail::Mailboxes;
+use crate::mail::{Mailboxes, Rivals};
 use crate::members::Member;
+use crate::news::Receipts;
 use crate::pace::Pace;
 use crate::paging::Paging;
 use crate::payments::{Doubts, Payments, Releases};
@@ -54,7 +54,8 @@ pub struct Relay {
     pub(crate) hellos: Table<PhoneId, LastHello>,
     pub(crate) restores: Table<PhoneId, Restore>,
     /// For backups, newest first.
-    pub(crate) receipts: Table<PaymentHash, Vec<Receipt>>,
+    pub(crate) rivals: Rivals,
+    pub(crate) receipts: Receipts,
     pub(crate) forwardings: Forwardings,
     pub(crate) liquidity: Liquidity,
     pub(crate) loans: Loans,
@@ -110,7 +111,8 @@ impl Relay {
             hellos,
             restores: Table::load(state, Prefix::Restores)?,
             forwardings: Forwardings::load(state)?,
-            receipts: Table::load(state, Prefix::Receipts)?,
+            rivals: Rivals::load(state)?,
+            receipts: Receipts::load(state)?,
             liquidity: Liquidity::default(),
             loans: Loans::load(state)?,
             rollback: Rollback::load(state)?,
@@ -279,6 +281,7 @@ impl Relay {
         self.channels.storage().write_changes(&mut turn.batch);
         self.payments.storage().write_changes(&mut turn.batch);
         self.mail.storage().write_changes(&mut turn.batch);
+        self.rivals.write_changes(&mut turn.batch);
         if !turn.batch.is_empty() {
             self.begin_edition();
         }

@@ -22,8 +22,6 @@ const HANDOVER_BLOCKS: Height = 3;
 const MIN_AGE_BLOCKS: Height = 5;
 /// Trunks with one peer that are open or opening.
 const MAX_TRUNKS: usize = 32;
-/// Those of them to which the guest has brought less than the host's reserve, unless the host wants more.
-const MAX_THIN_TRUNKS: usize = 8;
 /// With more open trunks than this, a drained one is retired even if funds are plentiful.
 const USUAL_TRUNKS: usize = 3;
 const MIN_BALANCE: Amount = 100_000;
@@ -165,6 +163,7 @@ impl Relay {
         if self.link_to(relay).is_none() {
             return;
         }
+        self.drop_stalled_opening(relay);
         self.retire_trunks(relay);
         if let Some((_, cap)) = self.wanted_trunk(relay).filter(|_| !self.is_opening_trunk(relay)) {
             match self.own_side(relay) {
@@ -174,23 +173,26 @@ impl Relay {
         }
     }
 
+    fn drop_stalled_opening(&mut self, relay: RelayId) {
+        let (height, peer) = (self.height(), self.peer(relay));
+        let has_coins = peer.applying.is_some() || peer.offered.is_some();
+        if has_coins && peer.trunks.on_opening_unfinished(height) {
+            let offered = peer.offered.take();
+            self.drop_offered(offered);
+            self.drop_applying(relay);
+        }
+    }
+
     fn unclosed_trunks(&self, relay: RelayId) -> impl Iterator<Item = &ChannelRecord> {
         let records = self.peers[relay].trunks.tags().filter_map(|tag| self.channels.get(tag));
         records.filter(|it| it.is_alive())
     }
 
-    /// Each trunk ties up the host's reserve, whatever the guest brings.
+    /// Each trunk ties up the host's reserve, so the guest brings as much, unless the host wants the trunk.
     fn has_place_for(&mut self, relay: RelayId, guest_balance: Amount) -> bool {
-        let brought = |it: &ChannelRecord| {
-            let terms = it.channel.terms();
-            terms.capacity - reserve(terms.kind) - it.first_room
-        };
-        let thin = self.unclosed_trunks(relay).filter(|it| brought(it) < TRUNK_RESERVE).count();
         self.peers[relay].trunks.tags().len() < 8 * MAX_TRUNKS
             && self.unclosed_trunks(relay).count() < MAX_TRUNKS
-            && (guest_balance >= TRUNK_RESERVE
-                || thin < MAX_THIN_TRUNKS
-                || self.wanted_trunk(relay).is_some())
+            && (guest_balance >= TRUNK_RESERVE || self.wanted_trunk(relay).is_some())
     }
 
     fn is_opening_trunk(&self, relay: RelayId) -> bool {
@@ -210,7 +212,8 @@ impl Relay {
     ) -> Option<Stake> {
         let wanted =
             self.wanted_trunk(relay).map(|(balance, _)| balance).filter(|&balance| balance > cap);
-        if cap > self.settings.in_flight_cap() {
+        if cap > self.settings.in_flight_cap() || self.peers[relay].trunks.is_resting(self.height())
+        {
             return None;
         } else if wanted.is_none() && cost(cap, 1) >= self.funds() / 4 * 3 {
             self.note_shortage();

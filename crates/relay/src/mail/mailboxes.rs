@@ -1,5 +1,6 @@
 //! Every phone's mailbox. A letter's record changes only through the steps here.
 
+use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 
 use tallyfern_replica::StateView;
@@ -14,9 +15,13 @@ use crate::paged::{Paged, PagedTable};
 use crate::survey::{Survey, sorted};
 use crate::{LoadError, Prefix};
 
+/// A relay can have this many letters in a full mailbox, so that no other can shut it out.
+const ASSURED_LETTERS: usize = 1000;
+
 pub(crate) struct Mailboxes {
     table: PagedTable<PaymentHash, Mail>,
     by_payee: Groups<PhoneId, (Height, PaymentHash)>,
+    counts: BTreeMap<(PhoneId, RelayId), usize>,
 }
 
 fn place_of(mail: &Mail) -> (PhoneId, (Height, PaymentHash)) {
@@ -26,14 +31,15 @@ fn place_of(mail: &Mail) -> (PhoneId, (Height, PaymentHash)) {
 impl Mailboxes {
     pub fn load(state: &StateView) -> Result<(Self, Survey<PaymentHash>), LoadError> {
         let (mut survey, mut places) = (Survey::new(), Vec::new());
-        let mut due = Vec::new();
+        let (mut due, mut counts) = (Vec::new(), BTreeMap::new());
         let table = PagedTable::load(state, Prefix::Mail, |hash, mail: &Mail| {
             places.push(place_of(mail));
+            *counts.entry((mail.payee, mail.origin)).or_default() += 1;
             due.push(mail.past_cutoff());
             survey.note(hash, Some(mail.origin), mail.is_resting())
         })?;
         survey.due = sorted(due);
-        Ok((Self { table, by_payee: places.into() }, survey))
+        Ok((Self { table, by_payee: places.into(), counts }, survey))
     }
 
     pub fn storage(&mut self) -> &mut dyn Paged {
@@ -70,15 +76,17 @@ impl Mailboxes {
         self.get(hash).filter(|mail| mail.upstream == Some(Upstream::Trunk(trunk)))
     }
 
-    /// Tells whether its mailbox had room. Crowded letters leave half of it to others.
-    pub fn post(&mut self, mail: Mail) -> bool {
+    /// Crowded letters leave half of a mailbox to others.
+    pub fn has_room_for(&self, mail: &Mail) -> bool {
+        self.by_payee.count(&mail.payee) < MAX_MAILBOX / if mail.crowded { 2 } else { 1 }
+            || self.counts.get(&(mail.payee, mail.origin)).is_none_or(|&it| it < ASSURED_LETTERS)
+    }
+
+    pub fn post(&mut self, mail: Mail) {
         let (payee, place @ (_, hash)) = place_of(&mail);
-        let has_room = self.by_payee.count(&payee) < MAX_MAILBOX / if mail.crowded { 2 } else { 1 };
-        if has_room {
-            self.table.insert(hash, mail);
-            self.by_payee.set(payee, place, true);
-        }
-        has_room
+        *self.counts.entry((payee, mail.origin)).or_default() += 1;
+        self.table.insert(hash, mail);
+        self.by_payee.set(payee, place, true);
     }
 
     pub fn keep_upstream(&mut self, hash: &PaymentHash, upstream: Upstream) -> &Mail {
@@ -135,8 +143,14 @@ impl Mailboxes {
     pub fn remove_if_over(&mut self, hash: &PaymentHash, height: Height) -> Option<Mail> {
         let mail = self.get(hash).filter(|it| it.upstream.is_none() && it.claim.is_none())?;
         let has_lapsed = mail.preimage.is_none() && height >= mail.past_cutoff().0;
-        (mail.payee_done || has_lapsed).then_some(())?;
+        (mail.payee_done || has_lapsed).then(|| self.remove(hash))?
+    }
+
+    pub(super) fn remove(&mut self, hash: &PaymentHash) -> Option<Mail> {
         let mail = self.table.remove(hash)?;
+        let sender = (mail.payee, mail.origin);
+        let left = self.counts.remove(&sender).expect("each letter is counted") - 1;
+        self.counts.extend((left > 0).then_some((sender, left)));
         let (payee, place) = place_of(&mail);
         self.by_payee.set(payee, place, false);
         Some(mail)
@@ -162,9 +176,36 @@ impl Mailboxes {
             holds(
                 mail.preimage.is_none() || mail.upstream != Some(Upstream::Hold),
                 "a revealed letter has let its hold go",
-            )?;
-            holds(self.by_payee.count(&mail.payee) <= MAX_MAILBOX, "a mailbox is within its limit")
+            )
         })?;
+        holds(self.counts.values().all(|&it| it <= MAX_MAILBOX), "a mailbox is within its limit")?;
+        holds(self.counts.values().sum::<usize>() == places.len(), "each letter is counted")?;
         holds(self.by_payee == places.into(), "each mailbox lists just its payee's letters")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_replica::store::MemoryStore;
+    use tallyfern_wire::codec;
+    use tallyfern_wire::crypto::digest;
+    use tallyfern_wire::payment::Face;
+
+    use super::*;
+
+    #[test]
+    fn a_peer_that_fills_a_mailbox_leaves_room_for_other_relays() {
+        let (mut mailboxes, _) = Mailboxes::load(&StateView::of(&MemoryStore::default())).unwrap();
+        let mut fill_from = |origin: u16| {
+            let letters = (0u32..).map(|number| {
+                let hash = PaymentHash(digest("letter", &[&codec::encode(&(origin, number))]));
+                let letter =
+                    codec::encode(&(Face { hash, amount: 1, expiry: 100 }, [9u8; 32], 0u8));
+                let payee = codec::decode(&[7; 32]).unwrap();
+                Mail::new(payee, RelayId(origin), codec::decode(&letter).unwrap(), false)
+            });
+            letters.map_while(|it| mailboxes.has_room_for(&it).then(|| mailboxes.post(it))).count()
+        };
+        assert_eq!([1, 2].map(&mut fill_from), [MAX_MAILBOX, ASSURED_LETTERS]);
     }
 }

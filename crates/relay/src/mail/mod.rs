@@ -2,6 +2,7 @@
 
 mod mailboxes;
 mod record;
+mod rivals;
 
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::limits::MAX_AMOUNT;
@@ -12,6 +13,7 @@ use tallyfern_wire::{PaymentHash, PhoneId, Preimage, RelayId, Tag, deadlines};
 
 pub(crate) use self::mailboxes::Mailboxes;
 pub(crate) use self::record::{Mail, Turn, Upstream};
+pub(crate) use self::rivals::Rivals;
 use crate::Relay;
 use crate::blocks::Due;
 use crate::claims::last_chance;
@@ -41,8 +43,10 @@ impl Relay {
         notice: (&Notice, Option<Secret>),
         crowded: bool,
     ) {
-        let taken = match self.mail.get(&face.hash) {
-            Some(mail) => mail.origin == origin && mail.letter.face == face,
+        let posted = self.mail.get(&face.hash).filter(|mail| mail.origin == origin);
+        let taken = match posted.map(|it| it.letter.face).or(self.rivals.face((origin, face.hash)))
+        {
+            Some(known) => known == face,
             // Its payer's relay will refund it at its next block.
             None if self.height() > deadlines::cutoff(face.expiry) => true,
             None => self.post(origin, face, notice, crowded).is_some(),
@@ -60,8 +64,7 @@ impl Relay {
     ) -> Option<()> {
         let latest = self.height() + 2 * deadlines::MAX_EXPIRY_BLOCKS;
         ((1..=MAX_AMOUNT).contains(&face.amount) && face.expiry <= latest).then_some(())?;
-        // A trunk has one lock for each hash, so no hash may be paid in both directions.
-        (origin == self.settings.id || self.payments.get(&face.hash).is_none()).then_some(())?;
+        self.may_have_mail(origin, &face.hash).then_some(())?;
         let (payee, letter) = match key {
             Some(key) => notice.open_with(key, face)?,
             None => notice.open(&self.link_key, face)?,
@@ -69,14 +72,29 @@ impl Relay {
         self.members.get(&payee)?;
         self.could_fit(&payee, face).then_some(())?;
         let mail = Mail::new(payee, origin, letter, crowded);
-        let past_cutoff = mail.past_cutoff();
-        self.mail.post(mail).then_some(())?;
-        self.chain.due.insert(past_cutoff);
+        self.mail.has_room_for(&mail).then_some(())?;
+        if self.mail.get(&face.hash).is_none() {
+            self.put_in_mailbox(mail);
+        } else {
+            self.rivals.has_room_for(origin).then(|| self.rivals.add(mail))?;
+            self.tend_rival((origin, face.hash));
+        }
+        Some(())
+    }
+
+    /// A trunk has one lock for each hash, so no hash may be paid in both directions.
+    fn may_have_mail(&self, origin: RelayId, hash: &PaymentHash) -> bool {
+        origin == self.settings.id || self.payments.get(hash).is_none()
+    }
+
+    fn put_in_mailbox(&mut self, mail: Mail) {
+        let (payee, crowded, face) = (mail.payee, mail.crowded, mail.letter.face);
+        self.chain.due.insert(mail.past_cutoff());
+        self.mail.post(mail);
         match self.touch(&payee) {
             Some(session) => session.letters.shown.queue((crowded, face.expiry, face.hash)),
             None => self.summon(&payee),
         }
-        Some(())
     }
 
     /// No top-up gives more than `max_room`, though a payee's own payments can. Funds do not count,
@@ -250,6 +268,7 @@ impl Relay {
         self.tidy_receipts(&hash);
         self.chain.due.remove(&mail.past_cutoff());
         self.withdraw_letter(mail.payee, face);
+        self.other_relays().for_each(|origin| self.tend_rival((origin, hash)));
     }
 
     fn withdraw_letter(&mut self, payee: PhoneId, face: Face) {

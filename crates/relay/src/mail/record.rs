@@ -46,6 +46,11 @@ impl Mail {
         self.preimage.is_none() && !self.payee_done
     }
 
+    /// Whether it waits, and no lock rests on it.
+    pub fn is_idle(&self) -> bool {
+        self.is_waiting() && self.claim.is_none() && self.upstream.is_none()
+    }
+
     /// Whether a new claim lock could still be made for it. A lock on chain outlasts the cutoff.
     pub fn is_claimable(&self, height: Height) -> bool {
         self.is_waiting() && self.claim.is_none() && height < self.past_cutoff().0

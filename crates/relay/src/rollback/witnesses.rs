@@ -45,7 +45,9 @@ struct Editions {
 
 #[derive(Default)]
 struct Wait {
-    /// From when the first witness answered.
+    /// An answer has shown that its witness still has what it was handed.
+    is_vouched_for: bool,
+    /// From the first such answer.
     since_ms: Option<u64>,
     /// With their size.
     put_off: BTreeMap<(RelayId, ConnectionId), (Vec<ToPeer>, usize)>,
@@ -161,19 +163,20 @@ impl Relay {
 
     fn on_answer(&mut self, witness: Node, connection: ConnectionId, edition: Option<Edition>) {
         let handed = self.rollback.witnesses.handed(witness);
-        if edition
-            .is_some_and(|it| it.number > handed && it == self.edition_for(witness, it.number))
-        {
+        let edition = edition.filter(|it| *it == self.edition_for(witness, it.number));
+        if edition.is_some_and(|it| it.number > handed) {
             self.halt(format!("{witness} has its seal on a later edition of its records"));
         }
-        self.rollback.witnesses.answered.insert(witness, connection);
+        let Witnesses { answered, editions, wait, .. } = &mut self.rollback.witnesses;
+        answered.insert(witness, connection);
+        let is_new = editions.get(&()).is_none_or(|it| it.handed.is_empty());
+        wait.iter_mut().for_each(|wait| wait.is_vouched_for |= edition.is_some() || is_new);
     }
 
-    /// The relay serves nobody until a witness has answered, unless the directory lists none.
+    /// The relay serves nobody until a witness has shown an edition, or all have answered.
     pub(super) fn serve_if_due(&mut self) {
         let Some(wait) = &mut self.rollback.witnesses.wait else { return };
-        let since_ms = (!self.rollback.witnesses.answered.is_empty())
-            .then(|| *wait.since_ms.get_or_insert(self.now_ms));
+        let since_ms = wait.is_vouched_for.then(|| *wait.since_ms.get_or_insert(self.now_ms));
         let (directory, answered) = (&self.settings.directory, &self.rollback.witnesses.answered);
         let peers = self.other_relays().filter(|&relay| !directory.status(relay).has_ended());
         let towers = directory.running_towers().map(|tower| Node::Tower(tower.id));

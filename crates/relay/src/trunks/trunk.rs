@@ -20,6 +20,8 @@ const MAX_UNAWAITED_LOCKS: usize = 64;
 const MAX_CAP_HALVINGS: u32 = 12;
 /// The first refusals may only mean that the peer's coins are taken for a block.
 const FORGIVEN_REFUSALS: u32 = 2;
+/// An opening may keep its coins for this long. They are then free for as long.
+const OPENING_BLOCKS: Height = 10;
 
 #[derive(Default)]
 pub(crate) struct Trunks {
@@ -28,6 +30,10 @@ pub(crate) struct Trunks {
     called_open: BTreeSet<Tag>,
     unmet: Amount,
     refusals: u32,
+    /// The blocks that have found an opening unfinished since one last was, and the latest of them.
+    stalled: (Height, Height),
+    /// No coins go into an opening below this height.
+    resting_until: Height,
 }
 
 impl Trunks {
@@ -98,7 +104,21 @@ impl Trunks {
     }
 
     pub fn on_opened(&mut self) {
-        self.refusals /= 2;
+        (self.refusals, self.stalled) = (self.refusals / 2, (0, 0));
+    }
+
+    /// Tells whether the opening must give its coins up. Beginning it anew gains no time.
+    pub fn on_opening_unfinished(&mut self, height: Height) -> bool {
+        self.stalled = (self.stalled.0 + Height::from(self.stalled.1 != height), height);
+        let is_overdue = self.stalled.0 >= OPENING_BLOCKS;
+        if is_overdue {
+            (self.stalled.0, self.resting_until) = (0, height + OPENING_BLOCKS);
+        }
+        is_overdue
+    }
+
+    pub fn is_resting(&self, height: Height) -> bool {
+        (self.resting_until.saturating_sub(OPENING_BLOCKS)..self.resting_until).contains(&height)
     }
 }
 

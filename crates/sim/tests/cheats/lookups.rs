@@ -119,9 +119,52 @@ fn control_a_payment_follows_its_payee_to_a_third_relay() {
 }
 
 #[test]
-#[should_panic(expected = "assertion failed: follows(true)")]
 fn an_old_relay_cannot_stop_a_payment_from_following_by_squatting_on_its_hash() {
     assert!(follows(true));
+}
+
+/// The false letter is for the payee itself, and comes again every tenth of a second.
+#[test]
+fn an_old_relay_cannot_stop_a_payment_by_letters_to_its_own_payee() {
+    let mut world = World::new(Shape { phones: 3, ..shape(3) });
+    let offers = overhear_offers(&mut world, PAYER);
+    hold(&mut world, 1000);
+    let face = Face { amount: 1, ..offers.borrow().last().unwrap().face };
+    let (payee, key) =
+        (world.wallet(PAYEE).invoice().payee, world.env.shape.seed_of(OLD).link_key());
+    let secret = PaymentSecret::for_payer(&key, &payee).unwrap();
+    let note = Note { refund_hash: RefundToken([1; 32]).hash(), memo: String::new() };
+    let to = (&world.env.directory.relays[2].link_key, &payee.phone, &payee.identity_key);
+    let notice = Notice::seal(&key, &secret, to, &face, &note).unwrap().0.into();
+    let squatter = ToPeer::Notice { face, notice, crowded: false, key: None };
+    world.set_status(0, RelayStatus::Draining);
+    world.set_status(1, RelayStatus::Retired);
+    world.delay(RELAY, Party::Replica(2, 0), 300);
+    world.wake(PAYEE);
+    let is_paid = (0..300).any(|_| {
+        say(&mut world.env, OLD, Party::Replica(2, 0), &squatter);
+        world.run_until(100, |world| shows(world, PAYEE, is_received))
+    });
+    assert!(is_paid);
+}
+
+/// The old relay's phone at the third has a hold of 1 with the payment's hash.
+#[test]
+#[should_panic(expected = "the payee is not paid")]
+fn a_phone_cannot_stop_a_payment_from_following_by_a_hold_on_its_hash() {
+    let mut world = World::new(Shape { phones: 3, ..shape(3) });
+    hold(&mut world, 1000);
+    let mut phone = Handset::new(&mut world, 0, 2);
+    world.env.chain.ledger.faucet(&[(phone.seed.coin_key().public(), 10_000)]).unwrap();
+    pass_blocks(&mut world, 2);
+    phone.connect(&mut world, None);
+    let mut channel = phone.open(&mut world, 10_000, 0).unwrap();
+    phone.connect(&mut world, Some(&channel));
+    let mut offer = phone.offer(&world, PAYER, 1, world.height() + 1000);
+    offer.face.hash = payment_secret(&world, PAYER, 0).preimage().hash();
+    phone.pay(&mut world, &mut channel, vec![offer]);
+    phone.hang_up(&mut world);
+    assert!(is_paid_after_a_move(&mut world), "the payee is not paid");
 }
 
 /// The payee's relay makes up so many records for its bucket. Tells whether it is paid.

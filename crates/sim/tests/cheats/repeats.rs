@@ -2,11 +2,14 @@
 
 use tallyfern_sim::cheats::{Forger, Job, say};
 use tallyfern_sim::{Party, World};
-use tallyfern_wire::channel::{Changes, ClaimLock};
+use tallyfern_wire::backup::{Backup, Receipt};
+use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock};
+use tallyfern_wire::codec;
 use tallyfern_wire::deadlines::claim_timeout;
 use tallyfern_wire::payment::Letter;
-use tallyfern_wire::phone::{ToPhone, ToRelay};
+use tallyfern_wire::phone::{Release, ToPhone, ToRelay};
 
+use crate::handset::Handset;
 use crate::scene::*;
 
 const PHONE: Party = Party::Phone(PAYEE);
@@ -110,4 +113,91 @@ fn a_letter_is_taken_again_once_a_reorg_has_undone_the_claim_that_paid_it() {
     world.run_for(1000);
     assert!(!heard.borrow().contains(&ToRelay::Decline(letter.face.hash)));
     assert!(heard.borrow().iter().any(|it| matches!(it, ToRelay::Release(_))));
+}
+
+/// The payee is paid, and its payer then leaves receipts of its own for the same hash.
+#[test]
+fn a_payer_cannot_push_its_payees_receipts_out() {
+    let mut world = world();
+    hold(&mut world, FAR);
+    let hash = payment_secret(&world, PAYER, 0).preimage().hash();
+    let is_verdict = |it: &ToPhone| matches!(it, ToPhone::Verdict(..) | ToPhone::Outcome(_));
+    for phone in [PHONE, Party::Phone(PAYER)] {
+        world.rewrite((RELAY, phone), move |all| all.retain(|it| !is_verdict(it)));
+    }
+    world.rewrite((Party::Phone(PAYER), RELAY), |all: &mut Vec<ToRelay>| all.clear());
+    visit(&mut world, PAYEE);
+    world.wake(PAYER);
+    world.run_for(500);
+    world.remove_taps();
+    for state in 0..8 {
+        let junk = ToRelay::Receipt(hash, Receipt { state, mac: [7; 8] });
+        assert!(say(&mut world.env, Party::Phone(PAYER), RELAY, &junk));
+    }
+    world.run_for(200);
+    let heard = overhear::<ToPhone>(&mut world, (RELAY, PHONE));
+    world.restore_from_seed(PAYEE);
+    world.wake(PAYEE);
+    world.run_for(10_000);
+    let macs = heard.take().into_iter().find_map(|it| {
+        let ToPhone::BackupPart(part) = it else { return None };
+        let backup: Backup = codec::decode(&part).unwrap();
+        Some(Vec::from_iter(backup.channels.iter().flat_map(|it| &it.receipts).map(|it| it.1.mac)))
+    });
+    let macs = macs.expect("it asks for its backup");
+    assert!(!macs.is_empty() && !macs.contains(&[7; 8]), "{macs:?}");
+}
+
+/// The session has cancelled the claim locks of a state 1 before it opens its channel.
+#[test]
+fn a_cancellation_does_not_reach_into_the_sessions_next_channel() {
+    let mut world = World::without_channels(shape(1));
+    world.open(PAYER);
+    world.rewrite((PHONE, RELAY), |all| {
+        if all.iter().any(|it| matches!(it, ToRelay::Request { .. })) {
+            all.insert(0, ToRelay::CancelClaims(1));
+        }
+    });
+    world.open(PAYEE);
+    wait(&mut world, |world| [PAYER, PAYEE].iter().all(|&it| world.wallet(it).is_synced()));
+    let heard = overhear::<ToPhone>(&mut world, (RELAY, PHONE));
+    hold(&mut world, FAR);
+    world.run_for(3000);
+    let cancels = |it: &ToPhone| {
+        let (ToPhone::Step(step) | ToPhone::Draft(step)) = it else { return false };
+        step.changes.as_ref().is_some_and(|it| it.claim_end == Some(ClaimEnd::Cancelled))
+    };
+    assert!(!heard.borrow().iter().any(cancels), "the relay cancels a claim unasked");
+    assert!(shows(&world, PAYEE, is_received));
+}
+
+/// A draft claims a short payment and a long one, and the phone refuses it once it is void.
+#[test]
+fn a_released_letter_of_a_void_draft_is_claimed_again_in_the_same_session() {
+    let mut world = world();
+    let expiry = hold(&mut world, 40);
+    hold(&mut world, FAR);
+    let (channel, seed) = (own_channel(&world, PAYEE), world.env.shape.seed_of(PHONE));
+    let mut phone = Handset::new(&mut world, 0, 0);
+    phone.seed = seed;
+    phone.connect(&mut world, Some(&channel));
+    let secrets = [0, 1].map(|at| payment_secret(&world, PAYER, at));
+    let releases = secrets.each_ref().map(|it| {
+        ToRelay::Release(Release { hash: it.preimage().hash(), token: it.release_token() })
+    });
+    phone.say_all(&mut world, &releases);
+    let claims = |count: usize| {
+        move |it: &ToPhone| {
+            let (ToPhone::Step(step) | ToPhone::Draft(step)) = it else { return false };
+            let claims = step.changes.iter().flat_map(|it| &it.claims);
+            claims.flat_map(|it| &it.hashes).count() == count
+        }
+    };
+    assert!(matches!(phone.expect(&mut world, claims(2)), ToPhone::Draft(_)));
+    while world.height() < expiry - 20 {
+        phone.say(&mut world, ToRelay::Ping);
+        world.run_for(1000);
+    }
+    phone.say(&mut world, ToRelay::Refuse(channel.state().number + 1));
+    assert!(phone.hear(&mut world, 5000, claims(1)).is_some(), "the long payment is left lying");
 }

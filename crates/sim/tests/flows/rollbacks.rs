@@ -93,9 +93,11 @@ fn a_tower_shows_up_a_relay_that_has_no_peer() {
 fn a_peer_shows_it_up_though_their_trunk_was_idle_and_it_answers_late() {
     let mut world = World::new(Shape { replicas: 3, ..Shape::default() });
     back_up(&mut world);
+    towers(&world).for_each(|tower| world.snapshot(tower));
     hold(&mut world, 2, 0, SHORT);
     world.kill_relay(1);
-    wipe_towers(&mut world);
+    towers(&world).for_each(|tower| world.kill(tower, Death::Crash));
+    towers(&world).for_each(|tower| world.start(tower, Disk::Old));
     roll_back(&mut world, Disk::Old);
     // Editions that it hands the towers meanwhile must not make up for the lost ones.
     for _ in 0..5 {
@@ -194,7 +196,21 @@ fn a_relay_that_nobody_answers_serves_nobody_until_one_does() {
     }
 }
 
-/// It goes on from its old disks until the payee wakes, and bears the loss.
+#[test]
+fn a_witness_with_an_empty_disk_does_not_end_the_wait_for_the_others() {
+    let mut world = with_later_delivery(Shape { relays: 1, ..Shape::default() });
+    towers(&world).for_each(|tower| world.kill(tower, Death::Crash));
+    [0, 1].into_iter().for_each(|tower| world.start(Party::Tower(tower), Disk::Empty));
+    roll_back(&mut world, Disk::Old);
+    world.run_to_height(world.height() + 70);
+    visit(&mut world, 0);
+    assert_eq!(shown!(world, 0, Refunded), 0, "a delivered payment is refunded");
+    world.start(Party::Tower(2), Disk::Kept);
+    world.run_for(START_MS);
+    assert!(stored(&world).status().old_disks.is_some());
+}
+
+/// Every witness has lost its disk. It goes on from its old disks until the payee wakes, and bears the loss.
 #[test]
 #[should_panic(expected = "a delivered payment is refunded")]
 fn a_witness_with_an_empty_disk_does_not_vouch_for_old_ones() {

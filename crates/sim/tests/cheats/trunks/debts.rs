@@ -175,10 +175,35 @@ fn a_guest_that_brings_one_unit_to_each_trunk_cannot_take_all_its_hosts_funds() 
 }
 
 #[test]
-#[should_panic(expected = "unused trunks still tie up")]
 fn a_host_gets_its_reserves_back_from_trunks_that_are_never_used() {
     let (standing, before, left) = open_trunks_of_one_unit();
     assert_eq!(standing, 0, "unused trunks still tie up {}", before - left);
+}
+
+/// The guest asks for a trunk with a coin that it has made up, and asks again in each block.
+#[test]
+fn a_peer_that_never_finishes_a_trunk_does_not_keep_its_hosts_coins() {
+    let mut world = World::new(shape(2));
+    world.run_to_height(world.height() + 10);
+    let (seed, in_flight_cap) = (world.env.shape.seed_of(ACCOMPLICE), 20_000_000);
+    let (key, keys) = (seed.coin_key(), ChannelKeys::new(seed.derive("trunk", &[])));
+    let coins = vec![(
+        OutPoint::new(bitcoin::hashes::Hash::all_zeros(), 7),
+        2 * in_flight_cap,
+        key.clone(),
+    )];
+    let guest = Stake::new(keys, 2 * in_flight_cap, coins, key.public()).contribution;
+    let kind = ChannelKind::Trunk { in_flight_cap };
+    let request = Open::Request { kind, guest, host_balance: 1, splice_fee: None };
+    let heard = overhear::<ToPeer>(&mut world, (HOST, GUEST));
+    let is_answer = |it: &ToPeer| matches!(it, ToPeer::Open(_) | ToPeer::OpenRefused);
+    world.rewrite((HOST, GUEST), move |all| all.retain(|it| !is_answer(it)));
+    for _ in 0..40 {
+        assert!(say(&mut world.env, GUEST, HOST, &ToPeer::Open(request.clone().into())));
+        world.run_to_height(world.height() + 1);
+    }
+    let offers = heard.borrow().iter().filter(|it| matches!(it, ToPeer::Open(_))).count();
+    assert!((10..=22).contains(&offers), "coins were set aside in {offers} of 40 blocks");
 }
 
 /// The payee wakes, and sleeps again without having seen the draft of its claim.
