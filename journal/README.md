@@ -22,9 +22,8 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K36 | No fix | | `an_image_of_a_whole_phone` |
 | K3 | Partly | 815 | `a_payee_does_not_keep_the_budgets`, `does_not_burn_its_relays_reserve` |
 | transactions 6, in records from before 0.6.0 | No fix | 722 | None |
-| relay-1 10 | Partly | 477 | `a_host_gets_its_reserves_back` |
 | K2, K31 | Partly; no fix | 426, 475, 610 | `does_not_keep_a_refunded_payment`, `it_lapses_though_an_older_release` |
-| K20, K35, relay-2 8 | Partly; no fix | 474, 476, 508, 612, 613 | `a_replica_that_lagged_does_not_lead_an_emptied`, `a_witness_with_an_empty_disk`, `a_payees_relay_cannot_deny` |
+| K20, K35, relay-2 8 | Partly; no fix | 474, 476, 508, 612, 613, 744 | `a_replica_that_lagged_does_not_lead_an_emptied`, `empty_disk_does_not_vouch`, `a_payees_relay_cannot_deny` |
 | K21, relay-2 9 | Partly | 458, 459, 464, 581 | `amends_that_are_offered_again`, `back_after_over_100_blocks` |
 | K4 | Partly | 427 | `the_state_before_a_delivered_hold` |
 | relay-2 5, in data of 0.4.0 | Partly | 471, 611 | `a_secret_of_an_older_relays_void` |
@@ -41,7 +40,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | relay-2 1 and relay-1 11, in data of 0.4.0 | Partly | 403, 460, 583 | None |
 | K6 | Open | | None |
 | K7, and the cost of K1's fix | Partly | 440, 551, 600, 797, 798 | `a_slow_link_that_loses_packets`, `a_slow_payee_is_topped_up_in_time`, `a_slow_payee_keeps_its_channel_when`, `the_slowest_and_narrowest_link`, `each_short_wake_on_the_narrowest`, `a_payee_that_wakes_just_past_the_cutoff` |
-| K14, relay-1 15, K33 | Partly; open; no fix | 818 | `though_strangers_have_moved_there_first`, `an_old_relay_cannot_stop`, `a_payment_at_its_cutoff_waits` |
+| K14, relay-1 15, K33 | Partly; open; no fix | 818, 742 | `though_strangers_have_moved_there_first`, `a_phone_cannot_stop_a_payment`, `a_payment_at_its_cutoff_waits` |
 | relay-1 4, outages 1 | Partly | 442 | `on_a_narrow_link_a_letter_that_was_refused` |
 | K18, K30 | Partly; no fix | 566 | `amends_that_come_after_130_blocks`, `restored_after_its_own_breach`, `a_victim_that_is_restored_long_after` |
 | K19, K5 | Partly | 428, 429, 565 | `a_cancelled_withdrawal_from_a_payout`, `a_height_that_is_held_up` |
@@ -56,8 +55,6 @@ These suspicions of the reviews were neither proved nor dismissed:
 
 | source | suspicion |
 | --- | --- |
-| relay-1 | A void draft's released letter waits for the next session. An old `cancelled` cancels a claim in the next channel. A peer fills a mailbox, as it sets `crowded`. |
-| relay-2 | A silent peer keeps a trunk opening's coins reserved. A payer pushes its payee's receipts out. |
 | wallet-1 | With a slow clock, a new forwarding record loses to an older. A stranger's trickled backup keeps each `sync` unfinished. |
 | transactions | A deep reorg confirms a splice that had lost, and is never revoked. One large hold pays the split's fee for thousands of small ones. |
 | towers | Thousands of shams exhaust memory. With a window of 5, a pin is bought out only in the last block. |
@@ -70,8 +67,8 @@ These suspicions of the reviews were neither proved nor dismissed:
 | --- | --- |
 | wallet-1 | 1: [400](400-one-hash-in-two-locks.md); 2: [401](401-a-hold-signed-in-the-next-channel.md); 3: [402](402-a-repayment-that-outlived-its-channel.md); 4: [420](420-a-state-proves-no-changes.md); 5: [408](408-a-padded-claim-record.md); 6: [423](423-a-larger-letter-with-the-same-hash.md); 7: [430](430-stale-answers-to-a-restore.md); 8: [422](422-two-payments-with-one-id.md); 9: [410](410-a-lock-that-never-times-out.md); 10: [431](431-a-restore-with-a-slow-clock.md), [561](561-the-chain-orders-restores.md); 11: [413](413-dust-at-a-channels-key.md); 12: [414](414-an-earlier-relay-told-a-secret.md); 13: [415](415-a-second-visit.md) |
 | wallet-2 | 1: [404](404-a-claim-that-cannot-win.md), [620](620-margins-asked-for-twice.md), [621](621-a-fade-at-the-shortest-window.md), [623](623-pending-though-declined.md); 2: [405](405-a-lock-of-1-after-a-restore.md); 3: [421](421-a-commitment-that-looks-revoked.md), [562](562-a-forfeit-proves-no-payment.md); 4: [420](420-a-state-proves-no-changes.md); 5: [423](423-a-larger-letter-with-the-same-hash.md); 6: [425](425-old-receipts-froze-money.md), [563](563-counted-twice-after-a-restore.md); 7: [424](424-received-twice-after-a-restore.md), [564](564-a-finished-payment-reopened.md); 8: [416](416-a-letter-that-never-expires.md), [625](625-a-claimed-letter-that-never-expires.md); 9: [432](432-a-funding-that-was-given-up.md); 10: [409](409-a-late-poll.md), [622](622-a-payee-kept-too-busy-to-close.md); 11: [412](412-a-retired-relay-that-is-gone.md) |
-| relay-1 | 1: [471](471-a-seed-for-each-attempt.md), [611](611-older-channels-show-old-disks.md); 2: [472](472-debts-on-a-closed-trunk.md); 3: [455](455-holds-of-a-splice-that-beats-a-close.md); 4: [442](442-letters-that-cannot-be-paid.md); 5: [456](456-a-claims-deadline-after-a-reorg.md); 6: [461](461-coins-for-closes-with-a-deadline.md); 7: [462](462-buying-out-a-pin.md), [580](580-a-pin-beside-other-locks.md), [645](645-a-shared-pin.md); 8: [463](463-a-close-that-nobody-publishes.md), [582](582-strangers-that-come-back.md); 9: [584](584-made-up-letters-and-top-ups.md), [647](647-the-bound-on-top-ups-is-undone.md), [816](816-unused-top-ups-are-taken-back.md); 10: [477](477-thin-trunks.md); 11: [460](460-a-split-of-tiny-holds.md), [583](583-holds-whose-split-cannot-pay.md); 12: [444](444-stale-offers-and-buckets.md), [818](818-full-buckets-and-stale-offers.md); 13: [441](441-a-sentry-and-a-draft.md); 14: [440](440-no-locks-in-advance.md) |
-| relay-2 | 1: [403](403-holds-that-cannot-pay-their-split.md); 2: [470](470-waiver-pays-the-offerer.md); 3: [457](457-a-preimage-beside-a-gift.md); 4: [461](461-coins-for-closes-with-a-deadline.md); 5: [471](471-a-seed-for-each-attempt.md), [611](611-older-channels-show-old-disks.md); 6: [478](478-locks-that-nobody-awaits.md), [740](740-a-new-kind-of-trunk.md); 7: [473](473-a-payee-that-moves-back.md); 8: [474](474-reports-to-an-abandoned-relay.md), [612](612-reports-and-older-wallets.md), [613](613-reports-for-a-payee-that-had-moved.md); 9: [458](458-amends-beside-the-funding.md); 10: [459](459-a-late-splice-and-a-second-channel.md) |
+| relay-1 | 1: [471](471-a-seed-for-each-attempt.md), [611](611-older-channels-show-old-disks.md); 2: [472](472-debts-on-a-closed-trunk.md); 3: [455](455-holds-of-a-splice-that-beats-a-close.md); 4: [442](442-letters-that-cannot-be-paid.md); 5: [456](456-a-claims-deadline-after-a-reorg.md); 6: [461](461-coins-for-closes-with-a-deadline.md); 7: [462](462-buying-out-a-pin.md), [580](580-a-pin-beside-other-locks.md), [645](645-a-shared-pin.md); 8: [463](463-a-close-that-nobody-publishes.md), [582](582-strangers-that-come-back.md); 9: [584](584-made-up-letters-and-top-ups.md), [647](647-the-bound-on-top-ups-is-undone.md), [816](816-unused-top-ups-are-taken-back.md); 10: [477](477-thin-trunks.md), [743](743-thin-and-stalled-trunks.md); 11: [460](460-a-split-of-tiny-holds.md), [583](583-holds-whose-split-cannot-pay.md); 12: [444](444-stale-offers-and-buckets.md), [818](818-full-buckets-and-stale-offers.md); 13: [441](441-a-sentry-and-a-draft.md); 14: [440](440-no-locks-in-advance.md); 15: [742](742-letters-with-one-hash.md); suspicions: [745](745-three-suspicions-of-the-relay.md) |
+| relay-2 | 1: [403](403-holds-that-cannot-pay-their-split.md); 2: [470](470-waiver-pays-the-offerer.md); 3: [457](457-a-preimage-beside-a-gift.md); 4: [461](461-coins-for-closes-with-a-deadline.md); 5: [471](471-a-seed-for-each-attempt.md), [611](611-older-channels-show-old-disks.md); 6: [478](478-locks-that-nobody-awaits.md), [740](740-a-new-kind-of-trunk.md); 7: [473](473-a-payee-that-moves-back.md); 8: [474](474-reports-to-an-abandoned-relay.md), [612](612-reports-and-older-wallets.md), [613](613-reports-for-a-payee-that-had-moved.md), [744](744-empty-witnesses.md); 9: [458](458-amends-beside-the-funding.md); 10: [459](459-a-late-splice-and-a-second-channel.md) |
 | transactions | 1: [515](515-replacement-cycling.md), [590](590-padded-twins.md); 2: [515](515-replacement-cycling.md), [590](590-padded-twins.md); 3: [406](406-a-payees-first-bid.md), [624](624-a-claim-whose-answer-was-lost.md), [626](626-a-flood-after-a-second-stage.md); 4: [406](406-a-payees-first-bid.md), [626](626-a-flood-after-a-second-stage.md); 5: [407](407-three-blocks-that-were-two.md) |
 | towers | 1: [485](485-a-frame-that-stopped-a-tower.md); 2: [486](486-junk-ahead-of-breaches.md); 3: [487](487-questions-slowed-the-watch.md); 4: [488](488-small-pins.md); 5: [489](489-shams-kept-the-coins.md), [573](573-a-pinned-sham.md); 6: [490](490-four-pinned-locks.md); 7: [491](491-strangers-shut-the-direct-path.md); 8: [492](492-one-ticket-many-shelves.md); 9: [509](509-sentry-reads-the-log.md), [572](572-a-stale-sentry.md) |
 | storage | 1: [504](504-compactions-fall-behind.md); 2: [493](493-a-salvage-with-no-room.md); 3: [494](494-a-refill-from-full-mates.md); 4: [511](511-slow-refill.md); 5: [502](502-failed-fsync.md), [571](571-vouched-on-a-full-disk.md); 6: [495](495-a-tower-whose-fsyncs-fail.md); 7: [503](503-lost-journal.md); 8: [505](505-killed-save.md); 9: [512](512-torn-block.md); 10: [506](506-unfinished-store.md); 11: [496](496-a-lack-of-room-was-never-forgotten.md); 12: [500](500-failed-save.md) |
