@@ -12,7 +12,7 @@ const FIRST_BYTES: u64 = 2 * MAX_ENVELOPE_BYTES as u64;
 const COPIES: u64 = 4;
 /// These are at least what a state's penalty record and claim record take, with their envelopes.
 const STATE_BYTES: u64 = 1024;
-const CLAIM_BYTES: u64 = 2048;
+const CLAIM_BYTES: u64 = 4096;
 const CLAIMED_PAYMENT_BYTES: u64 = 128;
 
 #[derive(Default)]
