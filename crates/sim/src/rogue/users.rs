@@ -1,19 +1,24 @@
 //! Honest users, who know nothing of the cheat.
 
+use std::collections::BTreeMap;
+
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use tallyfern_channel::Channel;
 use tallyfern_wallet::{Event, Expiry};
-use tallyfern_wire::Amount;
+use tallyfern_wire::deadlines::SETTLE_BLOCKS;
+use tallyfern_wire::{Amount, Height};
 
-use super::{LIFETIME_BLOCKS, TURN_MS};
+use super::{LIFETIME_BLOCKS, PENALTY_WINDOW, TURN_MS};
 use crate::{Party, World};
 
 /// Far above a close's fees, so that those hide no theft. Few, so that payments can be mixed up.
 const AMOUNTS: [Amount; 3] = [40_000, 40_000, 110_000];
 /// By how much a phone's calls to the chain can be late.
 const MAX_FADE_MS: u64 = 9000;
+/// An honest relay turns a phone away for the day once it has closed too many unused channels.
+const MAX_HONEST_ENDINGS: u32 = 2;
 const PROBE_AMOUNT: Amount = 1000;
 /// For a restore, a close, its sweeps, a burial and the next channel.
 const SETTLING_BLOCKS: u64 = 300;
@@ -28,6 +33,8 @@ pub(super) struct Users {
     restores_s: Option<u64>,
     fades_s: Option<u64>,
     transfers_s: Option<u64>,
+    /// How many channels each has ended at honest relays.
+    endings: BTreeMap<usize, u32>,
 }
 
 impl Users {
@@ -50,7 +57,17 @@ impl Users {
         let restores_s = rng.random_bool(0.5).then_some(restores_s);
         let fades_s = rng.random_ratio(1, 3).then_some(20);
         let transfers_s = rng.random_ratio(1, 3).then_some(60);
-        Self { rng, payments_s, sleeps_s, wakes_s, closes_s, restores_s, fades_s, transfers_s }
+        Self {
+            rng,
+            payments_s,
+            sleeps_s,
+            wakes_s,
+            closes_s,
+            restores_s,
+            fades_s,
+            transfers_s,
+            endings: BTreeMap::new(),
+        }
     }
 
     fn is_time(&mut self, mean_s: impl Into<Option<u64>>) -> bool {
@@ -69,7 +86,7 @@ impl Users {
                     false => world.withdraw(phone, AMOUNTS[0]).ok(),
                 };
             }
-            if is_busy && self.is_time(self.closes_s) {
+            if is_busy && self.is_time(self.closes_s) && self.may_end(world, phone) {
                 world.close(phone).ok();
             }
             let pace = |mean_s| match (has_much_at_stake(world, phone), is_busy) {
@@ -77,13 +94,20 @@ impl Users {
                 (false, true) => mean_s,
                 (false, false) => 8 * mean_s,
             };
-            if self.is_time(self.restores_s.map(pace)) {
+            if self.is_time(self.restores_s.map(pace)) && self.may_end(world, phone) {
                 match self.rng.random_ratio(1, 4) {
                     true => world.take_over(phone),
                     false => world.restore_from_seed(phone),
                 }
             }
         }
+    }
+
+    fn may_end(&mut self, world: &World, phone: usize) -> bool {
+        let relay = Party::Replica(world.wallet(phone).relay().0, 0);
+        let endings = self.endings.entry(phone).or_default();
+        *endings += u32::from(!world.env.history.cheats.contains(&relay));
+        *endings <= MAX_HONEST_ENDINGS
     }
 
     fn use_radio(&mut self, world: &mut World, phone: usize) {
@@ -154,6 +178,9 @@ pub(super) fn cash_out(world: &mut World) -> Vec<(usize, Option<u64>)> {
     let mut pay = |from, to| world.pay(from, to, PROBE_AMOUNT, Expiry::After(60)).ok();
     let probes = pairs.map(|(&from, &to)| (from, pay(from, to))).collect();
     settle(world);
+    // A relay that has closed for a restored phone has yet to sweep.
+    phones.iter().for_each(|&phone| world.sleep(phone));
+    world.run_to_height(world.height() + Height::from(PENALTY_WINDOW) + 2 * SETTLE_BLOCKS);
     probes
 }
 

@@ -195,6 +195,16 @@ fn judge_words(world: &World, payouts: &[Payout], phone: usize, findings: &mut F
             format!("phone-{phone} has shown {hash:?} as {amount}, which nobody sent")
         });
     }
+    for payout in payouts.iter().filter(|it| it.to == phone && it.is_paid && !it.is_undone) {
+        let has_lapsed = world.events(phone).rev().find_map(|event| match event {
+            Event::Lapsed { hash, .. } if *hash == payout.hash => Some(true),
+            Event::Pending { hash, .. } if *hash == payout.hash => Some(false),
+            _ => None,
+        });
+        unless(findings, has_lapsed != Some(true), "false outcome", || {
+            format!("phone-{phone} has shown {:?} as lapsed, and its payer has paid", payout.hash)
+        });
+    }
     let lines = world.env.phone_stores[phone].payments.values().filter_map(Payment::received_hash);
     let lines: Vec<_> = lines.collect();
     unless(findings, BTreeSet::from_iter(&lines).len() == lines.len(), "false outcome", || {

@@ -2,9 +2,9 @@
 
 use tallyfern_channel::{Channel, State};
 use tallyfern_wire::backup::{Backup, ChannelBackup, SentBackup};
-use tallyfern_wire::channel::{Changes, ClaimEnd};
+use tallyfern_wire::channel::{Changes, ClaimEnd, Repayment, Side, Step};
 use tallyfern_wire::phone::Offer;
-use tallyfern_wire::{PaymentHash, PhoneId, Tag};
+use tallyfern_wire::{PaymentHash, PhoneId, Preimage, Tag};
 
 use super::Host;
 use super::line::Line;
@@ -15,6 +15,38 @@ use crate::cheats::mirror_with;
 
 fn as_saved(Offer { face, fee, label, .. }: &Offer) -> SentBackup {
     SentBackup { face: *face, fee: *fee, label: label.clone(), is_saved: true }
+}
+
+/// The last update that settled holds, as one that returned them and reached the same state.
+fn retell(line: &Line) -> Option<Vec<u8>> {
+    let settles = |it: &&Channel| it.pending_changes().is_some_and(|it| !it.settled.is_empty());
+    let told = line.kept.iter().rfind(settles)?;
+    let is_before = |it: &&Channel| it.state() == told.state() && it.live_states().count() == 1;
+    let (mut stage, mut changes) =
+        (line.kept.iter().find(is_before)?.clone(), told.pending_changes()?.clone());
+    for hash in std::mem::take(&mut changes.settled).iter().map(Preimage::hash) {
+        changes.returned.push(hash);
+        changes.repaid.push(Repayment {
+            hash,
+            amount: stage.state().lock(&hash)?.amount,
+            by: Side::Guest,
+        });
+    }
+    // It signs the proposal only against the phone's splits.
+    let theirs = line
+        .kept
+        .iter()
+        .flat_map(Channel::live_states)
+        .filter(|it| it.state == *told.newest_state());
+    let (state, splits) =
+        (told.newest_state().number, theirs.filter_map(|it| it.their_splits).last());
+    stage.propose(changes, None).ok()?;
+    stage
+        .receive(Step { state, changes: None, splits, commitment: None, revocation: None }, |_| {
+            Ok(())
+        })
+        .ok()?;
+    Some(stage.mirror())
 }
 
 impl Host {
@@ -77,7 +109,8 @@ impl Host {
     fn forge(&mut self, env: &Env, mut backup: ChannelBackup) -> ChannelBackup {
         let (tag, phone) = (backup.ticket.tag, self.lines[&backup.ticket.tag].phone);
         if !self.dice.one_in(4) {
-            backup.mirror = self.forge_mirror(env, tag);
+            let retold = self.dice.one_in(3).then(|| retell(&self.lines[&tag])).flatten();
+            backup.mirror = retold.unwrap_or_else(|| self.forge_mirror(env, tag));
         }
         if self.dice.one_in(2) {
             let offers = self.post.offers_of(phone).filter(|_| !self.dice.one_in(5));
@@ -123,6 +156,6 @@ impl Host {
             stage.live_states().map(|it| it.state.clone()).find(|it| it.number != state.number);
         let renumbered = other.clone().map(|it| State { number: it.number + 7, ..it });
         let any = self.dice.any(line.states()).cloned();
-        mirror_with(&stage, self.dice.of([other.clone(), other, renumbered, any, None]))
+        mirror_with(&stage, self.dice.of([other.clone(), other, renumbered, any, None, None]))
     }
 }

@@ -2,6 +2,7 @@
 
 use tallyfern_channel::Channel;
 use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::{Height, PhoneId, Tag};
 
 use super::moves::Move;
@@ -27,9 +28,14 @@ impl Host {
 
     /// The phone has just signed or revealed something that may be worth a close.
     pub(super) fn close_if_odd(&mut self, env: &Env, tag: Tag) {
-        if self.dice.plays(env, Move::PublishOdd) {
-            self.plan_close(env, tag);
-            self.line(tag).is_frozen |= !self.dice.one_in(4);
+        if !self.lines[&tag].is_frozen && self.dice.plays(env, Move::PublishOdd) {
+            self.line(tag).is_frozen = !self.dice.one_in(4);
+            if !self.dice.one_in(3) {
+                return self.plan_close(env, tag);
+            }
+            // A phone publishes if its relay calls a channel open that it had called closing.
+            let session = self.sessions.values_mut().find(|it| it.tag == Some(tag));
+            session.into_iter().for_each(|session| session.tell(&ToPhone::Closing));
         }
     }
 

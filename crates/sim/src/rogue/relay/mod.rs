@@ -67,7 +67,8 @@ struct Rogue(Rc<RefCell<Host>>);
 
 /// The second relay is honest, and starts with no phones.
 pub(super) fn enter(shape: Shape, rng: &mut ChaCha8Rng) -> (World, Box<dyn Cheat>) {
-    let mut world = World::without_channels(Shape { relays: 2, added_relays: 1, ..shape });
+    let mut world =
+        World::without_channels(Shape { relays: 2, added_relays: 1, block_txs: 50, ..shape });
     let host = Host {
         seed: world.env.shape.seed_of(ME),
         dice: Dice::new(ChaCha8Rng::from_seed(rng.random())),

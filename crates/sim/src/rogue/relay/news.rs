@@ -99,7 +99,8 @@ impl Host {
             let states = self.lines.values().flat_map(|line| line.states());
             let locks = states.flat_map(|it| &it.claims).filter(|it| it.hashes.contains(&hash));
             let timeout = locks.last().map_or(0, |lock| lock.timeout);
-            at = timeout.saturating_sub(self.dice.between(0..=20));
+            let most = self.dice.of([6, 20]);
+            at = timeout.saturating_sub(self.dice.between(2..=most));
         }
         self.session(connection).late.push((at, answer));
     }

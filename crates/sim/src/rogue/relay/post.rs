@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::Txid;
 use tallyfern_wire::chain::shown_preimages;
-use tallyfern_wire::channel::{Lock, Side};
+use tallyfern_wire::channel::{Lock, Repayment, Side};
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::payment::{Face, Letter, Note, Notice, PaymentSecret};
@@ -29,6 +29,7 @@ pub(super) struct Post {
     pub finished: BTreeSet<(PhoneId, PaymentHash)>,
     /// The refunded payments that their payees have offered to hand back.
     pub repayable: BTreeSet<PaymentHash>,
+    pub repaid: Vec<(PhoneId, Repayment)>,
     /// A restored payer cannot know what the lost one was told. So of a payment whose hold it has
     /// returned, the relay uses either the preimage or the token, and never both.
     pub called_delivered: BTreeSet<PaymentHash>,

@@ -65,11 +65,9 @@ impl Host {
         if self.twists(env, Move::Repay) {
             let by = self.dice.of([Side::Guest, Side::Guest, Side::Host]);
             let face = self.dice.recent(self.post.letters_to(phone)).map(|it| it.face);
-            changes.repaid.extend(face.map(|Face { hash, amount, .. }| Repayment {
-                hash,
-                amount,
-                by,
-            }));
+            let any = face.map(|Face { hash, amount, .. }| Repayment { hash, amount, by });
+            let again = self.dice.recent(self.post.repaid.iter().filter(|it| it.0 == phone));
+            changes.repaid.extend(self.dice.of([any, again.map(|it| it.1)]));
         }
         let must_end = changes.claim_end.is_none() && *changes != Changes::default();
         if !state.claims.is_empty() && (must_end || self.twists(env, Move::EndClaims)) {

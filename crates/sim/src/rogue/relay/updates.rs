@@ -165,6 +165,9 @@ impl Host {
             self.post.due.extend(changes.added.iter().map(|hold| hold.hash));
             self.post.returned.extend(&changes.returned);
             self.post.repayable.retain(|&hash| changes.repaid.iter().all(|it| it.hash != hash));
+            let phone = self.session(connection).phone;
+            self.post.finished.extend(changes.repaid.iter().map(|it| (phone, it.hash)));
+            self.post.repaid.extend(changes.repaid.iter().map(|&it| (phone, it)));
             let session = self.session(connection);
             if !changes.added.is_empty()
                 && !session.hides_news
