@@ -5,7 +5,6 @@ from typing import Any
 from test_wire import CHANNEL_KEY, DIRECTORY, OPENING, PREIMAGE, SEED, TOWERS, VECTORS
 from test_wire import revocation_secret as own_secret
 from wire_crypto import (
-    SINGLE_ANYONE,
     Output,
     Tx,
     branch,
@@ -26,7 +25,7 @@ from wire_crypto import (
 )
 from wire_schema import dec, enc
 
-D, RESERVE, BUDGET, ANCHOR = DIRECTORY["penalty_window"], 61_112, 12_000, (0, b"\x51\x02\x4e\x73")
+D, RESERVE, BUDGET, ANCHOR = DIRECTORY["penalty_window"], 61_198, 12_000, (0, b"\x51\x02\x4e\x73")
 SIDES = {
     "host": dec("Open", OPENING["accept"])[1]["host"],
     "guest": dec("Contribution", OPENING["guest's contribution"]),
@@ -98,10 +97,10 @@ class Commitment:
         outputs = [(value, vault if holds else p2wsh(self.revocable)), ANCHOR]
         outputs.append((balances[OTHER[side]], pay(KEYS[OTHER[side]])))
         for claim in claims:
-            ends = {it: BOTH if it == side else alone(it) for it in KEYS}
             self.leaves = {
-                "guest": reveal(claim["hashes"][0]) + ends["guest"],
-                "host": wait(claim["timeout"], claim["window"]) + ends["host"],
+                "guest": reveal(claim["hashes"][0]) + BOTH,
+                "host": wait(claim["timeout"], claim["window"])
+                + (BOTH if side == "host" else alone("host")),
             }
             hint = branch(*map(leaf, self.leaves.values()))
             outputs.append((claim["amount"] + BUDGET, taproot(branch(hint, leaf(self.penalty)))))
@@ -120,6 +119,16 @@ class Commitment:
             outputs = [(claim["amount"] + left, p2wsh(self.revocable)), ANCHOR]
             self.stage = Tx([self.tx.output(3)], outputs, *waits)
             self.stage_digest = self.stage.bip341(self.leaves[side])
+            self.successes = [it.bip341(self.leaves["guest"]) for it in self.spends(claim, side)]
+
+    def spends(self, claim: dict[str, Any], side: str) -> list[Tx]:
+        """The successes in the host's commitment, or the dear second stage in the guest's."""
+        lock, amount, revocable = [self.tx.output(3)], claim["amount"], p2wsh(self.revocable)
+        if side == "host":
+            rest = (BUDGET - 4 * (216 + 18), revocable)
+            return [Tx(lock, [(amount, pay(KEYS["guest"])), it]) for it in [rest, ANCHOR]]
+        staged = (amount - min(amount // 2, 36_000), revocable)
+        return [Tx(lock, [staged, ANCHOR], sequence=3)] if amount >= 6_000 else []
 
 
 def ladder(spent: tuple[bytes, Output], script: bytes, first_fee: int) -> bytes:
@@ -129,14 +138,6 @@ def ladder(spent: tuple[bytes, Output], script: bytes, first_fee: int) -> bytes:
     if form == p2wsh(script):
         return b"".join(sign_ecdsa(CHANNEL_KEY, it.bip143_all(script)) for it in [first, top])
     return b"".join(sign(CHANNEL_KEY, it.bip341(script, flag=1)) for it in [first, top])
-
-
-def take(spent: tuple[bytes, Output], script: bytes, budget: int) -> bytes:
-    value, form = spent[1]
-    tx = Tx([spent], [(max(value - budget, 0), pay(KEYS["guest"]))])
-    if form == p2wsh(script):
-        return sign_ecdsa(CHANNEL_KEY, tx.bip143_single_anyone(script))
-    return sign(CHANNEL_KEY, tx.bip341(script, flag=SINGLE_ANYONE))
 
 
 def test_an_opening_and_a_friendly_close() -> None:
@@ -151,7 +152,7 @@ def test_an_opening_and_a_friendly_close() -> None:
     assert verifies(KEYS["host"], Commitment(state, "guest").tx.bip341(BOTH), fund["commitment"])
     coin_key = derive(SEED, "coin key")
     assert signed["input"][1]["witness"] == [sign(coin_key, FUNDING.bip341(None, 1))]
-    outputs = [(balances["host"] + 60_688, pay(KEYS["host"]))]
+    outputs = [(balances["host"] + 60_774, pay(KEYS["host"]))]
     close = Tx([FUNDING.output(0)], [*outputs, (balances["guest"], pay(verify_key(coin_key)))])
     assert close.bip341(BOTH).hex() == OPENING["digest of a friendly close to the coin key"]
 
@@ -159,6 +160,8 @@ def test_an_opening_and_a_friendly_close() -> None:
 def test_an_update_with_a_hold_and_a_claim_lock() -> None:
     host, guest = Commitment(STATE, "host"), Commitment(STATE, "guest")
     splits = {"host": sign(CHANNEL_KEY, host.split), "guest": sign(CHANNEL_KEY, guest.split)}
+    successes = zip(host.successes + guest.successes, STEPS[0]["successes"], strict=True)
+    assert all(verifies(KEYS["host"], *it) for it in successes)
     assert STEPS[1]["splits"] == splits
     assert STEPS[1]["commitment"] == {
         "commitment": sign(CHANNEL_KEY, host.tx.bip341(BOTH)),
@@ -180,12 +183,13 @@ def test_a_penalty_record_and_a_claim_record() -> None:
         + ladder(host.stage.output(0), host.revocable, 320)
         + ladder(host.tx.output(3), host.penalty, 160)
     )
-    hosts_key, guests_key = (digest("claim record 2", it.tx.txid) for it in [host, guest])
+    hosts_key, guests_key = (digest("claim record 3", it.tx.txid) for it in [host, guest])
     text = (
         b"".join(STATE["revocation_hashes"].values())
-        + take(host.tx.output(3), host.leaves["guest"], BUDGET)
+        + (timing + le(1, 2) + PREIMAGE)
         + STEPS[2]["commitment"]["second_stages"][0]
         + sign(CHANNEL_KEY, guest.stage_digest)
-        + (timing + le(1, 2) + PREIMAGE)
+        + (STEPS[0]["successes"][0] + sign(CHANNEL_KEY, host.successes[0]))
+        + (STEPS[0]["successes"][1] + sign(CHANNEL_KEY, host.successes[1]))
     )
     assert claim == crypt(guests_key, hosts_key) + crypt(hosts_key, text)

@@ -10,7 +10,6 @@ from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
 UNSPENDABLE = bytes.fromhex("50929b74c1a04954b78b4b6035e97a5e078a5a0f28ec96d547bfee9ace803ac0")
 ORDER = 0xFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFEBAAEDCE6AF48A03BBFD25E8CD0364141
-SINGLE_ANYONE = 0x83
 Output = tuple[int, bytes]
 
 
@@ -131,9 +130,6 @@ class Tx:
         """By the key path if there is no script."""
         head = b"\0" + le(flag, 1) + le(2, 4) + self.lock_time
         path, tail = (b"\2", leaf(script) + b"\0" + b"\xff" * 4) if script else (b"\0", b"")
-        if flag == SINGLE_ANYONE:
-            own = self.points[0] + written(self.spent[0]) + self.sequence
-            return tagged("TapSighash", head, path, own, sha(written(self.outputs[0])), tail)
         hashes = [
             sha(*self.points),
             sha(*(le(value, 8) for value, _ in self.spent)),
@@ -149,8 +145,3 @@ class Tx:
         own = self.points[0] + sized(script) + le(self.spent[0][0], 8) + self.sequence
         outputs = sha(sha(written(*self.outputs)))
         return sha(sha(le(2, 4), inputs, own, outputs, self.lock_time, le(1, 4)))
-
-    def bip143_single_anyone(self, script: bytes) -> bytes:
-        own = self.points[0] + sized(script) + le(self.spent[0][0], 8) + self.sequence
-        output = sha(sha(written(self.outputs[0])))
-        return sha(sha(le(2, 4), bytes(64), own, output, self.lock_time, le(SINGLE_ANYONE, 4)))

@@ -8,9 +8,7 @@ mod drafts;
 use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::channel::{
-    Changes, ChannelKind, Presigned, Revocation, Side, Sides, SplitSignatures, Step,
-};
+use tallyfern_wire::channel::{Changes, Presigned, Revocation, Side, Sides, SplitSignatures, Step};
 use tallyfern_wire::crypto::{Secret, Verifier};
 use tallyfern_wire::peer::Revoked;
 use tallyfern_wire::{RevocationHash, RevocationSecret, StateNumber};
@@ -258,7 +256,7 @@ impl Channel {
     /// The guest's split signatures for the update that it expects next. They commit it to nothing,
     /// as long as the seal keeps them from fitting any other state's commitment.
     pub fn presign(&self, expected: Changes) -> Option<Presigned> {
-        let may_guess = self.updates.is_empty() && self.terms.kind == ChannelKind::Phone;
+        let may_guess = self.updates.is_empty() && self.terms.kind.seals_holds();
         let pending = may_guess.then(|| self.begin(expected).ok())??;
         let digests = pending.digests(&self.terms);
         Some(Presigned {
@@ -330,7 +328,11 @@ impl Channel {
                 (draft.clone(), Turn::Splits)
             }
             (Updates::None, Some(changes)) if self.side == Side::Guest => {
-                (self.begin(changes.clone())?, Turn::Unproposed)
+                let mut pending = self.begin(changes.clone())?;
+                // The host can publish what the guest signs, so the guest must be able to claim first.
+                pending.digests(&self.terms).check_successes(self.their_key(), &step.successes)?;
+                pending.next.their_successes = step.successes.clone();
+                (pending, Turn::Unproposed)
             }
             (Updates::None, _) => {
                 return Err(Violation("a step for an update that was not proposed"));
@@ -357,6 +359,7 @@ impl Channel {
             state,
             changes: None,
             splits: None,
+            successes: Vec::new(),
             commitment: None,
             revocation: Some(self.revocation_for(state)),
         });
@@ -380,7 +383,7 @@ impl Channel {
         let own_hash = self.keys.revocation_secret(before.number + 1).hash();
         let hashes = Sides::from_fn(|side| if side == self.side { own_hash } else { their_hash });
         let state = before.after(&self.terms, &changes, hashes)?;
-        let next = LiveState { state, their_splits: None, their_commitment: None };
+        let next = LiveState::unsigned(state);
         Ok(Box::new(Pending { changes, next, digests: OnceLock::new() }))
     }
 
@@ -394,11 +397,13 @@ impl Channel {
         let due = |turn| before < turn && turn <= now;
         // Whoever has signed a commitment holds the splits already, and the changes too.
         let introducing = due(Turn::Splits) && now < Turn::Revocation;
-        let state = pending.next.state.number;
+        let (state, proposing) =
+            (pending.next.state.number, introducing && self.side == Side::Host);
         (before < now).then(|| Step {
             state,
-            changes: (introducing && self.side == Side::Host).then(|| pending.changes.clone()),
+            changes: proposing.then(|| pending.changes.clone()),
             splits: introducing.then(|| digests.sign_splits(key)).flatten(),
+            successes: if proposing { digests.sign_successes(key) } else { Vec::new() },
             commitment: due(Turn::Commitment)
                 .then(|| digests.sign_commitment(key, self.side.other())),
             revocation: due(Turn::Revocation).then(|| self.revocation_for(state)),

@@ -200,7 +200,8 @@ impl Draft {
         let signatures =
             keys.zip(self.funding.input_digests(self.side)).map(|(key, d)| key.sign(d));
         let (state, their_splits) = (self.state.clone(), self.their_splits);
-        let current = LiveState { state, their_splits, their_commitment: Some(given) };
+        let current =
+            LiveState { their_splits, their_commitment: Some(given), ..LiveState::unsigned(state) };
         let (keys, next_hash) = (self.stake.keys.clone(), self.theirs.revocation_hashes[1]);
         let channel = Channel::new(self.funding.terms(), self.side, keys, current, next_hash);
         Ok((Funded { channel, inputs: self.funding.inputs() }, signatures.collect()))

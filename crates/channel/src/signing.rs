@@ -19,6 +19,8 @@ pub(crate) struct Digests {
     commitments: Sides<Digest>,
     second_stages: Sides<Vec<Digest>>,
     splits: Option<Sides<Digest>>,
+    /// Only the host signs these.
+    successes: Vec<Digest>,
 }
 
 impl Digests {
@@ -30,6 +32,7 @@ impl Digests {
             commitments: Sides::from_fn(|side| pair[side].digest()),
             second_stages: Sides::from_fn(|side| pair[side].second_stage_digests()),
             splits: splits.map(|(host, guest)| Sides { host, guest }),
+            successes: Commitment::success_digests(&pair, terms, state),
         }
     }
 
@@ -46,6 +49,15 @@ impl Digests {
             commitment: key.sign(self.commitments[publisher]),
             second_stages: self.second_stages[publisher].iter().map(|&d| key.sign(d)).collect(),
         }
+    }
+
+    pub fn sign_successes(&self, host: &SignKey) -> Vec<Signature> {
+        self.successes.iter().map(|&digest| host.sign(digest)).collect()
+    }
+
+    pub fn check_successes(&self, host: Verifier, given: &[Signature]) -> Result<(), Violation> {
+        let valid = all_verify(repeat(host), &self.successes, given);
+        require(valid, "a success signature is wrong or missing")
     }
 
     pub fn check_splits(&self, key: Verifier, given: &SplitSignatures) -> Result<(), Violation> {

@@ -1,14 +1,15 @@
 //! A channel's fixed terms, and the contents of one of its states.
 
 use bitcoin::OutPoint;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use tallyfern_wire::channel::{
     ChannelKind, ClaimLock, CommitmentSignatures, Lock, Sides, SplitSignatures,
 };
-use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::crypto::{Signature, VerifyKey};
 use tallyfern_wire::{Amount, RevocationHash, StateNumber};
 
 use crate::tx::path::Tweaks;
+use crate::tx::success::{has_dear_stage, success_count};
 
 /// What never changes in a channel.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,9 +42,62 @@ pub struct State {
 }
 
 /// A state that is not yet revoked by both sides, with the other side's signatures on it so far.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "Stored")]
 pub struct LiveState {
     pub state: State,
     pub their_splits: Option<SplitSignatures>,
+    /// On a phone: the host's `Step::successes`.
+    pub their_successes: Vec<Signature>,
     pub their_commitment: Option<CommitmentSignatures>,
+}
+
+impl LiveState {
+    pub fn unsigned(state: State) -> Self {
+        Self { state, their_splits: None, their_successes: Vec::new(), their_commitment: None }
+    }
+
+    /// The host's signatures for claim lock `at`: on its successes, and on its dear second stage.
+    pub(crate) fn successes(&self, at: usize) -> Option<(&[Signature], Option<Signature>)> {
+        let (mut rest, mut last) = (&self.their_successes[..], None);
+        for claim in self.state.claims.get(..=at)? {
+            let successes = rest.split_off(..success_count(claim.hashes.len()))?;
+            let dear = rest.split_off(..usize::from(has_dear_stage(claim)))?;
+            last = Some((successes, dear.first().copied()));
+        }
+        last
+    }
+}
+
+type Stored = (State, FirstSignatures<Vec<Signature>>, Option<CommitmentSignatures>);
+
+/// Those that come before a commitment's. The first two are stored as an `Option` would be.
+#[derive(Serialize, Deserialize)]
+enum FirstSignatures<V> {
+    None,
+    Splits(SplitSignatures),
+    WithSuccesses(Option<SplitSignatures>, V),
+}
+
+impl Serialize for LiveState {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let first = match (self.their_splits, &self.their_successes[..]) {
+            (None, []) => FirstSignatures::None,
+            (Some(splits), []) => FirstSignatures::Splits(splits),
+            (splits, successes) => FirstSignatures::WithSuccesses(splits, successes),
+        };
+        (&self.state, first, &self.their_commitment).serialize(serializer)
+    }
+}
+
+impl From<Stored> for LiveState {
+    fn from(stored: Stored) -> Self {
+        let (state, first, their_commitment) = stored;
+        let (their_splits, their_successes) = match first {
+            FirstSignatures::None => (None, Vec::new()),
+            FirstSignatures::Splits(splits) => (Some(splits), Vec::new()),
+            FirstSignatures::WithSuccesses(splits, successes) => (splits, successes),
+        };
+        Self { state, their_splits, their_successes, their_commitment }
+    }
 }

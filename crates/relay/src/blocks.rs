@@ -108,8 +108,12 @@ impl Relay {
     }
 
     pub(crate) fn on_chain_event(&mut self, event: ChainEvent) {
-        if self.chain.is_catching_up && matches!(event, ChainEvent::Connected(_)) {
-            self.chain.tip.on_backlog(self.now_ms);
+        match event {
+            ChainEvent::Connected(_) if self.chain.is_catching_up => {
+                self.chain.tip.on_backlog(self.now_ms)
+            }
+            ChainEvent::Connected(_) => self.chain.tip.on_new_block(self.now_ms),
+            _ => {}
         }
         self.chain.is_catching_up = !matches!(event, ChainEvent::AtTip { .. });
         match event {

@@ -181,7 +181,9 @@ impl Relay {
         {
             return Err("the relay pays for no more of this phone's splices today".into());
         }
-        let cost = |room| move |coins| splice_cost(balances.host + fee, room, coins + guest_coins);
+        let cost = |room| {
+            move |coins| splice_cost(terms.kind, balances.host + fee, room, coins + guest_coins)
+        };
         let room = self.wanted_room(connection).or_else(|| self.room_ahead(connection));
         let room = room.unwrap_or(balances.host);
         // With no coin to be had, a splice that the phone needs is paid for out of its room,

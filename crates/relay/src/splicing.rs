@@ -1,7 +1,7 @@
 //! Bringing a phone's channel to rest for a splice or a friendly close, and the old channel's end.
 
 use tallyfern_channel::tx::Farewell;
-use tallyfern_channel::{Channel, Violation, require};
+use tallyfern_channel::{Violation, require};
 use tallyfern_wire::crypto::{Signature, VerifyKey};
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::phone::ToPhone;
@@ -74,13 +74,17 @@ impl Relay {
     pub(crate) fn invite_in_greeting(&mut self, connection: ConnectionId) {
         let session = &self.sessions[&connection];
         let channel = session.tag.and_then(|tag| self.open_channel(&tag));
-        let is_blocked = |it: &&Channel| it.is_at_rest() && session.letters.blocked.is_some();
-        let Some(room) = channel.filter(is_blocked).map(|it| it.state().balances.host) else {
-            return;
+        let Some(channel) = channel.filter(|it| it.is_at_rest()) else { return };
+        let room = channel.state().balances.host;
+        let has_urgent = || {
+            (self.mail.of(session.phone).map(|mail| mail.letter.face))
+                .any(|face| face.amount <= room && self.cannot_await_top_up(face))
         };
-        let has_urgent = (self.mail.of(session.phone).map(|mail| mail.letter.face))
-            .any(|face| face.amount <= room && self.cannot_await_top_up(face));
-        if !has_urgent && self.wanted_room(connection).is_some() {
+        let is_wanted = match session.letters.blocked {
+            Some(_) => !has_urgent() && self.wanted_room(connection).is_some(),
+            None => self.may_renew(connection) && !self.is_unfunded(&channel.terms().tag()),
+        };
+        if is_wanted {
             self.session(connection).splice = Splice::Invited;
             self.session(connection).tell(&ToPhone::Invitation);
         }
@@ -105,7 +109,8 @@ impl Relay {
         (session.stage == Stage::Ready && session.splice == Splice::NotBefore(0))
             && session.letters.shown.is_empty()
             && session.place.is_none()
-            && self.room_ahead(connection).is_some()
+            && (self.room_ahead(connection).is_some()
+                || (session.letters.shown.has_claimed() && self.may_renew(connection)))
             && session.tag.is_some_and(is_open)
     }
 

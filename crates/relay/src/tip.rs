@@ -8,6 +8,7 @@ use crate::relay::Timer;
 
 /// The tip is read about each second. Past this, the relay's height may be old.
 const FRESH_MS: u64 = 4000;
+const STEADY_BLOCKS: Height = 30;
 /// A read with no answer by then has failed.
 pub(crate) const READ_MS: u64 = 2000;
 
@@ -23,6 +24,8 @@ pub(crate) struct TipReads {
     highest_read: Height,
     /// When it last read a block of a backlog.
     caught_up_ms: Option<u64>,
+    /// How many blocks it has seen come since it began to lead, and when the last came.
+    new_blocks: (Height, u64),
 }
 
 impl TipReads {
@@ -32,6 +35,10 @@ impl TipReads {
 
     pub fn on_backlog(&mut self, now_ms: u64) {
         self.caught_up_ms = Some(now_ms);
+    }
+
+    pub fn on_new_block(&mut self, now_ms: u64) {
+        self.new_blocks = (self.new_blocks.0.saturating_add(1), now_ms);
     }
 
     /// Its height is fresh, or on the way there. No other leader would be there sooner.
@@ -54,6 +61,12 @@ impl Relay {
     /// Locks are offered only on a fresh height, or they might leave no time (R2).
     pub(crate) fn is_fresh(&self) -> bool {
         self.chain.tip.whole_at_ms.is_some_and(|at_ms| self.now_ms <= at_ms + FRESH_MS)
+    }
+
+    /// Whether the rush after a start is over, and blocks keep coming.
+    pub(crate) fn is_steady(&self) -> bool {
+        let (blocks, last_ms) = self.chain.tip.new_blocks;
+        blocks >= STEADY_BLOCKS && self.now_ms <= last_ms + 3 * self.settings.directory.block_ms
     }
 
     /// The lowest that the chain can be. In mid-reorg the relay's own height is lower still.

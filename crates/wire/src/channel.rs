@@ -152,6 +152,9 @@ pub struct Step {
     /// From the host only. Unless it is a draft, it stands until the update completes.
     pub changes: Option<Changes>,
     pub splits: Option<SplitSignatures>,
+    /// With `changes`. For each claim lock, the host's signatures on its successes in the host's
+    /// commitment, and then on its dear second stage if it has one.
+    pub successes: Vec<Signature>,
     pub commitment: Option<CommitmentSignatures>,
     pub revocation: Option<Revocation>,
 }
@@ -186,7 +189,9 @@ pub enum ChannelKind {
     UnwaivableTrunk {
         in_flight_cap: Amount,
     },
-    Phone,
+    /// A phone's channel from before 0.6.0, where the phone alone signs a claim on the host's
+    /// commitment. It lasts until its next splice.
+    SoloClaimPhone,
     /// A trunk from before 0.6.0. Its host pays for all locks, and a waiver is a signature for the
     /// preimage's branch too. It lasts until it is retired.
     HostPaidTrunk {
@@ -197,6 +202,7 @@ pub enum ChannelKind {
     Trunk {
         in_flight_cap: Amount,
     },
+    Phone,
 }
 
 impl ChannelKind {
@@ -210,8 +216,18 @@ impl ChannelKind {
             Self::Trunk { in_flight_cap }
             | Self::HostPaidTrunk { in_flight_cap }
             | Self::UnwaivableTrunk { in_flight_cap } => Some(in_flight_cap),
-            Self::Phone | Self::UnsealedPhone => None,
+            Self::Phone | Self::SoloClaimPhone | Self::UnsealedPhone => None,
         }
+    }
+
+    /// Whether a split fits one state only.
+    pub fn seals_holds(self) -> bool {
+        matches!(self, Self::Phone | Self::SoloClaimPhone)
+    }
+
+    /// Whether the host signs every spend that a phone can make of a claim lock.
+    pub fn has_joint_successes(self) -> bool {
+        self == Self::Phone
     }
 
     /// Whether a lock's receiver can give it back once it is on chain.

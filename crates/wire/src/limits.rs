@@ -14,6 +14,9 @@ pub const MAX_SERVER_FRAME_BYTES: usize = 4 * 1024 * 1024;
 pub const SMALL_FRAME_BYTES: usize = 1024;
 /// From this round trip on, a link is slow.
 pub const SLOW_LINK_MS: u64 = 700;
+/// On a slower link a channel is not spliced for its kind alone. If that splice were cut short, the
+/// next wake's payments would take over 30 s.
+pub const MAX_RENEWAL_ROUND_TRIP_MS: u64 = 1600;
 
 /// Messages in one frame.
 pub const MAX_FRAME_MESSAGES: usize = 4096;

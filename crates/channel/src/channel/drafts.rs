@@ -1,10 +1,10 @@
 //! Updates that the host signs last, and may withdraw until the guest has signed.
 //!
-//! A draft bears only split signatures, which fit no other state. So withdrawing one abandons
-//! nothing that could be published (R10).
+//! A draft bears only signatures on splits and successes, which fit no other state. So withdrawing
+//! one abandons nothing that could be published (R10).
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::channel::{Changes, ChannelKind, Side, Step};
+use tallyfern_wire::channel::{Changes, Side, Step};
 use tallyfern_wire::{RevocationHash, StateNumber};
 
 use super::{Channel, Pending, Turn};
@@ -125,7 +125,7 @@ impl Channel {
 
     /// Without a seal on the holds, a withdrawn draft's split could fit another state.
     pub fn may_draft(&self) -> bool {
-        self.terms.kind == ChannelKind::Phone
+        self.terms.kind.seals_holds()
     }
 
     /// Only on the guest's word that it has not signed, as it never signs a number twice. Returns

@@ -4,7 +4,7 @@ use tallyfern_wire::channel::Side;
 use tallyfern_wire::{Amount, Height, RevocationSecret};
 
 use super::Fate;
-use super::resolver::{Allowance, Resolver, worth_taking};
+use super::resolver::{Resolver, worth_taking};
 use crate::tx::BUDGET;
 use crate::tx::bidding::{Urgency, Window};
 use crate::tx::commitment::VAULT;
@@ -50,7 +50,7 @@ impl Resolver<'_> {
         // so keep out whatever shared that transaction.
         for (take, confirmed) in &open {
             let window = self.scripts.penalty_wait().window(*confirmed);
-            self.offer_sweep(&[take], Urgency::Patient(window), Allowance::Spent(0));
+            self.offer_sweep(&[take], Urgency::Patient(window), 0);
         }
         // That stage has a window of its own, so a lock can wait behind all the vaults. But a
         // phone's stage spends much of the lock on its fee.
@@ -59,7 +59,7 @@ impl Resolver<'_> {
             Side::Guest => Urgency::Race(Window::at_once(height)),
         };
         for lock in &locks {
-            self.offer_sweep(&[lock], urgency, Allowance::Spent(0));
+            self.offer_sweep(&[lock], urgency, 0);
         }
     }
 

@@ -6,7 +6,7 @@ use tallyfern_wire::channel::{Lock, Side};
 use tallyfern_wire::{Amount, Height};
 
 use super::locks::LockOutputs;
-use super::resolver::{Allowance, Resolver, worth_taking};
+use super::resolver::{Resolver, worth_taking};
 use super::{Fate, HoldChoice};
 use crate::LiveState;
 use crate::tx::Commitment;
@@ -108,7 +108,7 @@ impl Resolver<'_> {
             None if worth_taking(&take) => {
                 let from = take.wait.first_tip(confirmed);
                 if self.reached(from) {
-                    self.offer_sweep(&[&take], Urgency::None { from }, Allowance::Spent(0));
+                    self.offer_sweep(&[&take], Urgency::None { from }, 0);
                 }
             }
             _ => self.wins(publisher, value),

@@ -5,7 +5,7 @@ use tallyfern_wire::chain::Spend;
 use tallyfern_wire::channel::Lock;
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage};
 
-use super::resolver::{Allowance, Resolver, worth_taking};
+use super::resolver::{Resolver, worth_taking};
 use super::{Fate, HoldChoice, Waiver};
 use crate::tx::bidding::{Urgency, Window};
 use crate::tx::path::Path;
@@ -156,6 +156,6 @@ impl Resolver<'_> {
             (false, true) => Urgency::None { from: window.from },
         };
         let takes: Vec<_> = group.iter().map(|(take, _)| take).collect();
-        self.offer_sweep(&takes, urgency, Allowance::Spent(allowance * takes.len() as u64));
+        self.offer_sweep(&takes, urgency, allowance * takes.len() as u64);
     }
 }

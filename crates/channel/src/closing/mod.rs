@@ -9,6 +9,7 @@ mod locks;
 mod offers;
 mod opening;
 mod resolver;
+mod successes;
 
 use std::collections::BTreeMap;
 

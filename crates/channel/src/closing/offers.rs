@@ -2,9 +2,8 @@
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_wire::Amount;
-use tallyfern_wire::channel::Side;
 
-use super::resolver::{Allowance, Resolver};
+use super::resolver::Resolver;
 use super::{Backing, Bid};
 use crate::tx::ChainView;
 use crate::tx::bidding::{Urgency, Window};
@@ -34,15 +33,13 @@ impl<'a> Resolver<'a> {
         self.offer([tx].into_iter().chain(child).collect(), lot, stake, coin_wanted);
     }
 
-    /// Offers one transaction that takes `takes` for this side.
-    pub(super) fn offer_sweep(&mut self, takes: &[&Take], urgency: Urgency, allowance: Allowance) {
+    /// Offers one transaction that takes `takes` for this side. What the reserve has `prepaid` all
+    /// goes to the fee, as it is too little to be worth change.
+    pub(super) fn offer_sweep(&mut self, takes: &[&Take], urgency: Urgency, prepaid: Amount) {
         let value = takes.iter().map(|take| take.value).sum();
         let lot: Vec<_> = takes.iter().map(|take| take.outpoint).collect();
-        let (Allowance::Spent(prepaid) | Allowance::Returned(prepaid)) = allowance;
-        let with_change = matches!(allowance, Allowance::Returned(_));
-        let vbytes = vbytes(takes.iter().copied(), 1 + usize::from(with_change));
-        // A phone touches its own money only when the going rate has outrun the relay's budget.
-        let mut bid = urgency.bid(vbytes, if with_change { prepaid } else { value }, &self.chain);
+        let mut bid = urgency.bid(vbytes(takes.iter().copied(), 1), value, &self.chain);
+        // What is short, all of the outputs pay first.
         let own_money = bid.shortfall.min(value - bid.fee);
         (bid.fee, bid.shortfall) = (bid.fee + own_money, bid.shortfall - own_money);
         if let Urgency::Race(_) = urgency {
@@ -51,10 +48,7 @@ impl<'a> Resolver<'a> {
             bid.shortfall = bid.shortfall.max(pin.saturating_sub(value));
         }
         let mine = self.scripts.pay_to(self.closing.side);
-        let mut outputs = vec![output(value - bid.fee.max(prepaid), mine)];
-        if with_change && bid.fee < prepaid {
-            outputs.push(output(prepaid - bid.fee, self.scripts.pay_to(Side::Host)));
-        }
+        let outputs = vec![output(value - bid.fee.max(prepaid), mine)];
         let (top_up, coin_wanted) = self.top_up(&lot, bid.shortfall);
         let stake = if let Urgency::None { .. } = urgency { 0 } else { value };
         self.offer(vec![sweep(takes, outputs, self.closing.key, top_up)], lot, stake, coin_wanted);
@@ -101,7 +95,7 @@ impl<'a> Resolver<'a> {
         (TopUp::ask(shortfall, view, &mut wanted), wanted)
     }
 
-    fn offer(
+    pub(super) fn offer(
         &mut self,
         package: Vec<Transaction>,
         lot: Vec<OutPoint>,

@@ -1,5 +1,6 @@
 //! What a payee is asked before its preimages go into a claim (R4).
 
+use bitcoin::Transaction;
 use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::{Amount, Height, Preimage, StateNumber};
 
@@ -18,8 +19,11 @@ pub struct StandingLock {
     pub going_fee: Amount,
     /// What its claim must pay now, to confirm within the chain assumption.
     pub deadline_fee: Amount,
-    /// The most that its claim can pay. A second stage has only the budget.
+    /// The most that its claim can pay. A second stage has only its prepaid fee.
     pub funds: Amount,
+    /// In a flood, a child for each success in the host's commitment. It shows no preimage, and the
+    /// chain takes it only if it has that success already.
+    pub raises: Vec<Transaction>,
 }
 
 /// All the preimages of one lock, in order.

@@ -20,15 +20,6 @@ use crate::tx::sweep::{Take, vbytes};
 use crate::tx::{ChainView, Commitment};
 use crate::{LiveState, Terms};
 
-/// What the reserve put into some outputs to pay for their spend.
-#[derive(Clone, Copy)]
-pub(super) enum Allowance {
-    /// Too little to be worth change: it all goes to the fee.
-    Spent(Amount),
-    /// What the fee leaves of it goes back to the host.
-    Returned(Amount),
-}
-
 pub(super) struct Resolver<'a> {
     pub closing: Closing<'a>,
     pub chain: ChainView<'a>,

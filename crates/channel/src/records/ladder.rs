@@ -2,6 +2,7 @@
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_wire::Amount;
+use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 
 use crate::tx::ChainView;
 use crate::tx::bidding::{PATIENT_FEE_RATE, Urgency};
@@ -36,6 +37,10 @@ impl Ladder {
         self.top().input[0].previous_output
     }
 
+    pub fn rungs(&self) -> &[Transaction] {
+        &self.rungs
+    }
+
     pub fn top(&self) -> &Transaction {
         self.rungs.last().expect("checked when made")
     }
@@ -57,7 +62,13 @@ impl Ladder {
         }
         let waits =
             is_patient && urgency.bid(top.vsize() as u64, self.fee(top), chain).shortfall == 0;
-        (top, if waits { 0 } else { child_shortfall(top, self.value, chain) })
+        // The quote is one above the last in a full block, which may be a claim like this one. A
+        // child would then only take another claim's slot.
+        let is_level = matches!(urgency, Urgency::Race(window)
+            if chain.fee_rate <= self.top_rate() + 1 && chain.tip + SETTLE_BLOCKS <= window.deadline);
+        let shortfall = if waits || is_level { 0 } else { child_shortfall(top, self.value, chain) };
+        // At one going rate, a claim's child outranks a penalty's.
+        (top, if is_patient { shortfall } else { shortfall + shortfall / 16 })
     }
 
     fn fee(&self, rung: &Transaction) -> Amount {

@@ -12,7 +12,7 @@ const MAX_FEE_RATE: Amount = 1024 * USUAL_FEE_RATE;
 /// Where patient bids start.
 pub(crate) const PATIENT_FEE_RATE: Amount = 2 * USUAL_FEE_RATE;
 /// Where the bids of a race start.
-const RACE_FEE_RATE: Amount = 4 * USUAL_FEE_RATE;
+pub(crate) const RACE_FEE_RATE: Amount = 4 * USUAL_FEE_RATE;
 /// As far as the passing of time alone raises a bid.
 const MAX_BLIND_FEE_RATE: Amount = 64 * USUAL_FEE_RATE;
 /// Long enough for a whole relay's breaches to clear. Until then the going rate is likely to be

@@ -17,6 +17,8 @@ use super::{ChainView, FeeCoin};
 
 /// What one more coin adds to a transaction's fee.
 pub const COIN_SPEND_FEE: Amount = COIN_INPUT_VBYTES * USUAL_FEE_RATE;
+/// Of a `recoin` with no pieces.
+pub(crate) const RECOIN_VBYTES: u64 = FRAME_VBYTES + COIN_INPUT_VBYTES + OUTPUT_VBYTES;
 /// As many as `SPLICE_FEE` pays for.
 pub const MAX_PAYOUT_COINS: usize =
     ((SPLICE_FEE / USUAL_FEE_RATE - FRAME_VBYTES - 2 * OUTPUT_VBYTES) / COIN_INPUT_VBYTES) as usize;
@@ -41,7 +43,7 @@ pub fn recoin(
     fee_rate: Amount,
     extra_fee: Amount,
 ) -> Option<Transaction> {
-    let vbytes = FRAME_VBYTES + COIN_INPUT_VBYTES + (pieces.len() as u64 + 1) * OUTPUT_VBYTES;
+    let vbytes = RECOIN_VBYTES + pieces.len() as u64 * OUTPUT_VBYTES;
     let fee = vbytes.checked_mul(fee_rate)?.checked_add(extra_fee)?;
     let rest = pieces
         .iter()

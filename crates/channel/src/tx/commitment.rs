@@ -13,6 +13,7 @@ use super::fees::{
 use super::funding::{channel_digest, funding_path};
 use super::path::{Path, input, joint_digest, output, transaction};
 use super::scripts::{Scripts, Wait, anchor, claim_wait, funding_leaf};
+use super::success::PlacedLock;
 use crate::{State, Terms};
 
 // A commitment's outputs. Even an empty one is there, so that each has a fixed place.
@@ -30,7 +31,7 @@ const LOCK_TIME_MARK: u32 = (COMMITMENT_LOCK_TIME_MARK as u32) << 24;
 const SEQUENCE_MARK: u32 = (COMMITMENT_SEQUENCE_MARK as u32) << 24;
 const LOW_24_BITS: u32 = (1 << 24) - 1;
 
-/// A split or a second stage: one input, which both sides sign.
+/// A split, a second stage or a success: one input, which both sides sign.
 #[derive(Clone, Debug)]
 pub(crate) struct Joint {
     pub tx: Transaction,
@@ -39,13 +40,28 @@ pub(crate) struct Joint {
 }
 
 impl Joint {
+    pub fn new(tx: Transaction, path: Path, value: Amount) -> Self {
+        Self { tx, path, value }
+    }
+
     pub fn digest(&self) -> [u8; 32] {
         joint_digest(&self.tx, self.path.output(self.value), &self.path.script)
     }
 
     pub fn signed(&self, signatures: &Sides<Signature>, preimages: &[[u8; 32]]) -> Transaction {
+        self.signed_by(&signatures.guest, Some(&signatures.host), preimages)
+    }
+
+    /// A success in an older kind of channel takes no signature of the host's.
+    pub fn signed_by(
+        &self,
+        guest: &Signature,
+        host: Option<&Signature>,
+        preimages: &[[u8; 32]],
+    ) -> Transaction {
+        let signatures = Vec::from_iter([guest].into_iter().chain(host).map(|it| &it.0[..]));
         let mut tx = self.tx.clone();
-        tx.input[0].witness = self.path.joint_witness(signatures, preimages);
+        tx.input[0].witness = self.path.witness(&signatures, preimages);
         tx
     }
 }
@@ -84,7 +100,7 @@ impl Shared {
         let split_fees = SplitFees::new(terms.kind, state.locks.len());
         let locks = state.locks.iter().map(|lock| {
             let value = match terms.kind {
-                ChannelKind::Phone | ChannelKind::UnsealedPhone => {
+                ChannelKind::Phone | ChannelKind::SoloClaimPhone | ChannelKind::UnsealedPhone => {
                     split_fees.hold_value(lock.amount, locked)
                 }
                 ChannelKind::Trunk { .. }
@@ -95,7 +111,7 @@ impl Shared {
         });
         let masked = state.number ^ number_mask(&terms.keys, terms.funding);
         let sequence = Sequence(SEQUENCE_MARK | ((masked >> 24) as u32 & LOW_24_BITS));
-        let seal = (terms.kind == ChannelKind::Phone && !state.locks.is_empty()).then(|| {
+        let seal = (terms.kind.seals_holds() && !state.locks.is_empty()).then(|| {
             output(0, ScriptBuf::new_op_return(digest("holds", &[&codec::encode(&state.locks)])))
         });
         Self {
@@ -141,6 +157,21 @@ impl Commitment {
         self.second_stages.iter().map(Joint::digest).collect()
     }
 
+    /// What the host signs in `Step::successes`.
+    pub fn success_digests(pair: &Sides<Self>, terms: &Terms, state: &State) -> Vec<[u8; 32]> {
+        let (scripts, kind) = (&terms.scripts(), terms.kind);
+        let spends = |(at, claim)| {
+            let placed = |side: Side| {
+                let outpoint = OutPoint::new(pair[side].txid, claim_index(at));
+                let revocation = &state.revocation_hashes[side];
+                PlacedLock { scripts, kind, revocation, claim, outpoint }
+            };
+            placed(Side::Host).successes().into_iter().chain(placed(Side::Guest).dear_stage())
+        };
+        let claims = state.claims.iter().enumerate().filter(|_| kind.has_joint_successes());
+        claims.flat_map(spends).map(|spend| spend.digest()).collect()
+    }
+
     pub fn signed(&self, signatures: Sides<Signature>) -> Transaction {
         let mut tx = self.tx.clone();
         tx.input[0].witness = funding_path(&self.keys).joint_witness(&signatures, &[]);
@@ -150,7 +181,9 @@ impl Commitment {
     fn build(terms: &Terms, state: &State, publisher: Side, shared: Shared) -> Self {
         let (scripts, revocation) = (terms.scripts(), &state.revocation_hashes[publisher]);
         let (holds, trunk_locks) = match terms.kind {
-            ChannelKind::Phone | ChannelKind::UnsealedPhone => (shared.locks, Vec::new()),
+            ChannelKind::Phone | ChannelKind::SoloClaimPhone | ChannelKind::UnsealedPhone => {
+                (shared.locks, Vec::new())
+            }
             ChannelKind::Trunk { .. }
             | ChannelKind::HostPaidTrunk { .. }
             | ChannelKind::UnwaivableTrunk { .. } => (Vec::new(), shared.locks),
@@ -184,7 +217,7 @@ impl Commitment {
         outputs.extend(trunk_locks);
         let mut claims = Vec::new();
         for claim in &state.claims {
-            let leaves = scripts.claim(publisher, revocation, claim);
+            let leaves = scripts.claim(terms.kind, publisher, revocation, claim);
             let hint = ScriptBuf::new_op_return(leaves.hint().to_byte_array());
             let path = leaves.path_of(publisher);
             outputs.extend([path.output(claim.amount + BUDGET), output(0, hint)]);

@@ -31,10 +31,12 @@ pub(crate) const WAIVER_FEE: Amount = 680 * USUAL_FEE_RATE;
 /// use returns to the host.
 pub const fn reserve(kind: ChannelKind) -> Amount {
     match kind {
-        ChannelKind::Phone | ChannelKind::UnsealedPhone => {
+        ChannelKind::Phone | ChannelKind::SoloClaimPhone | ChannelKind::UnsealedPhone => {
             // One budget for the vault, which a split uses instead, and one for each claim lock.
             let claims = MAX_CLAIM_LOCKS as u64;
-            commitment_fee(2 * claims) + (1 + claims) * BUDGET
+            // An older kind's seal comes out of the vault's budget.
+            let seals = matches!(kind, ChannelKind::Phone) as u64;
+            commitment_fee(2 * claims + seals) + (1 + claims) * BUDGET
         }
         ChannelKind::Trunk { .. } => commitment_fee(0) + BUDGET,
         ChannelKind::HostPaidTrunk { .. } | ChannelKind::UnwaivableTrunk { .. } => {
@@ -84,7 +86,7 @@ impl SplitFees {
     pub fn new(kind: ChannelKind, holds: usize) -> Self {
         let holds = holds as u64;
         // The holds' seal in the commitment is paid from the same budget.
-        let seal = if kind == ChannelKind::Phone { OUTPUT_VBYTES * PREPAID_FEE_RATE } else { 0 };
+        let seal = if kind.seals_holds() { OUTPUT_VBYTES * PREPAID_FEE_RATE } else { 0 };
         let budget = BUDGET - seal;
         let fee = (SPLIT_VBYTES + holds * OUTPUT_VBYTES) * USUAL_FEE_RATE;
         let affordable = fee + holds * LOCK_SPEND_FEE <= budget;

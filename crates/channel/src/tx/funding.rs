@@ -46,9 +46,14 @@ pub fn host_cost(kind: ChannelKind, host_balance: Amount, coins: usize) -> Amoun
 }
 
 /// The same for a splice, where the old channel brings the host's balance and its reserve.
-pub fn splice_cost(old_balance: Amount, host_balance: Amount, coins: usize) -> Amount {
+pub fn splice_cost(
+    old_kind: ChannelKind,
+    old_balance: Amount,
+    host_balance: Amount,
+    coins: usize,
+) -> Amount {
     let cost = host_cost(ChannelKind::Phone, host_balance, coins).saturating_add(OLD_FUNDING_FEE);
-    cost.saturating_sub(old_balance + reserve(ChannelKind::Phone))
+    cost.saturating_sub(old_balance + reserve(old_kind))
 }
 
 const OLD_FUNDING_FEE: Amount = 100 * PREPAID_FEE_RATE;
@@ -101,8 +106,8 @@ impl Funding {
             Sides::from_fn(|side| sides[side].coins.iter().map(|coin| coin.amount).sum());
         let host = host_cost(kind, sides.host.balance, coins().count());
         let mut needs = Sides { host, guest: sides.guest.balance };
-        if let Some(Spliced { state, guest_fee, .. }) = old {
-            has.host += state.balances.host + reserve(kind) + guest_fee;
+        if let Some(Spliced { terms, state, guest_fee }) = old {
+            has.host += state.balances.host + reserve(terms.kind) + guest_fee;
             has.guest += state.balances.guest;
             needs.host = needs.host.saturating_add(OLD_FUNDING_FEE);
             needs.guest = needs.guest.saturating_add(guest_fee);

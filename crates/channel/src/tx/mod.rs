@@ -9,6 +9,7 @@ mod funding;
 pub(crate) mod path;
 pub(crate) mod published;
 pub(crate) mod scripts;
+pub(crate) mod success;
 pub(crate) mod sweep;
 mod view;
 

@@ -3,14 +3,15 @@
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, ScriptBuf, TapNodeHash, Transaction, TxIn, Txid};
 use tallyfern_wire::chain::funding_leaf;
-use tallyfern_wire::channel::{Side, Sides};
+use tallyfern_wire::channel::{ChannelKind, ClaimLock, Side, Sides};
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::{Amount, RevocationSecret, StateNumber, Tag};
+use tallyfern_wire::{Amount, RevocationHash, RevocationSecret, StateNumber, Tag};
 
 use super::commitment::{OTHER_BALANCE, VAULT, claim_index, read_number};
 use super::funding::tag;
 use super::path::Path;
 use super::scripts::{Scripts, Wait, pay_to};
+use super::success::PlacedLock;
 use super::sweep::Take;
 
 /// The tag of the channel that `tx` ends, if it spends a funding-shaped output. Only the first
@@ -63,6 +64,17 @@ impl<'a> Outline<'a> {
 
     pub fn value(&self, index: u32) -> Amount {
         self.tx.output.get(index as usize).map_or(0, |output| output.value.to_sat())
+    }
+
+    pub fn placed<'b>(
+        &'b self,
+        kind: ChannelKind,
+        at: usize,
+        revocation: &'b RevocationHash,
+        claim: &'b ClaimLock,
+    ) -> PlacedLock<'b> {
+        let (scripts, outpoint) = (&self.scripts, self.outpoint(claim_index(at)));
+        PlacedLock { scripts, kind, revocation, claim, outpoint }
     }
 
     pub fn pay_to_other(&self) -> ScriptBuf {

@@ -78,7 +78,7 @@ impl<'a> Scripts<'a> {
 
     pub fn lock_wait(&self, kind: ChannelKind, lock: &Lock) -> Wait {
         match kind {
-            ChannelKind::Phone | ChannelKind::UnsealedPhone => Wait {
+            ChannelKind::Phone | ChannelKind::SoloClaimPhone | ChannelKind::UnsealedPhone => Wait {
                 until: hold_timeout(lock.expiry, self.penalty_window),
                 blocks: self.penalty_window,
             },
@@ -104,14 +104,17 @@ impl<'a> Scripts<'a> {
     }
 
     /// The leaves of a claim lock. The publisher's own leaf needs both signatures, which forces it
-    /// through the second stage.
+    /// through the second stage. So does the phone's, in all but older kinds.
     pub fn claim(
         &self,
+        kind: ChannelKind,
         publisher: Side,
         revocation: &RevocationHash,
         claim: &ClaimLock,
     ) -> ClaimLeaves<'a> {
-        let end = |builder, taker: Side| match taker == publisher {
+        let is_joint =
+            |taker| taker == publisher || (taker == Side::Guest && kind.has_joint_successes());
+        let end = |builder, taker: Side| match is_joint(taker) {
             true => both_sign(builder, &self.keys),
             false => one_signs(builder, &self.keys[taker]),
         };

@@ -3,8 +3,9 @@
 use tallyfern_chain::Ledger;
 use tallyfern_channel::tx::host_cost;
 use tallyfern_channel::{Basis, ChannelKeys, Draft, Stake};
-use tallyfern_wire::channel::ChannelKind::{self, Phone, UnsealedPhone};
+use tallyfern_wire::channel::ChannelKind::{self, Phone, SoloClaimPhone, UnsealedPhone};
 use tallyfern_wire::channel::{Changes, ClaimEnd, Side, Step};
+use tallyfern_wire::codec;
 use tallyfern_wire::crypto::Secret;
 
 use crate::world::*;
@@ -84,7 +85,14 @@ fn a_draft_bears_no_commitment_signature_nor_does_a_backup_or_a_greeting() {
 }
 
 fn step_for(state: u64) -> Step {
-    Step { state, changes: None, splits: None, commitment: None, revocation: None }
+    Step {
+        state,
+        changes: None,
+        splits: None,
+        successes: Vec::new(),
+        commitment: None,
+        revocation: None,
+    }
 }
 
 #[test]
@@ -118,4 +126,34 @@ fn a_guest_cannot_change_the_hash_that_a_draft_rests_on() {
     host.draft(claiming(1..2, Some(ClaimEnd::Settled)), Some(other)).unwrap();
     let revocation = reply(&mut guest, countersigned).unwrap();
     assert!(host.receive(revocation, |_| Ok(())).is_err());
+}
+
+#[test]
+fn a_guest_signs_no_claim_lock_without_the_hosts_successes_and_keeps_them() {
+    let [mut host, mut guest] = make(Phone, None, 1);
+    let claims = vec![claim(0..1, 100), claim(1..2, 50_000), claim(2..400, 100)];
+    let step = host.draft(Changes { claims, ..Changes::default() }, None).unwrap();
+    assert_eq!(step.successes.len(), 2 + 3 + 1);
+    for at in 0..step.successes.len() {
+        let (mut lacking, mut wrong) = (step.clone(), step.clone());
+        lacking.successes.remove(at);
+        wrong.successes[at].0[40] ^= 1;
+        assert!([lacking, wrong].into_iter().all(|it| guest.receive(it, |_| Ok(())).is_err()));
+    }
+    let signature = reply(&mut guest, step.clone()).unwrap();
+    reply(&mut host, signature);
+    let stored: tallyfern_channel::Channel = codec::decode(&codec::encode(&guest)).unwrap();
+    let secret = guest.keys().signing_secret();
+    let restored = tallyfern_channel::Channel::from_mirror(&host.mirror(), secret).unwrap();
+    for channel in [stored, restored] {
+        assert_eq!(channel.live_states().last().unwrap().their_successes, step.successes);
+    }
+}
+
+#[test]
+fn a_splice_is_of_the_newest_kind_whatever_either_side_names() {
+    for kind in [UnsealedPhone, SoloClaimPhone, Phone] {
+        let spliced = make(kind, Some(&make(kind, None, 0)), 1);
+        assert!(spliced.iter().all(|it| it.terms().kind == Phone));
+    }
 }

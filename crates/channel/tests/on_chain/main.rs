@@ -7,6 +7,7 @@ mod funding;
 mod guesses;
 mod scripts;
 mod splices;
+mod successes;
 mod towers;
 mod waivers;
 mod world;

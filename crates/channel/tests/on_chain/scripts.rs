@@ -14,7 +14,7 @@ use bitcoin::{
 use tallyfern_chain::{Ledger, Rejection};
 use tallyfern_channel::State;
 use tallyfern_wire::PaymentHash;
-use tallyfern_wire::channel::ChannelKind::Phone;
+use tallyfern_wire::channel::ChannelKind::{Phone, SoloClaimPhone};
 use tallyfern_wire::channel::Side::{Guest, Host};
 use tallyfern_wire::channel::{ChannelKind, Side};
 use tallyfern_wire::crypto::{SECP, SignKey, sha256};
@@ -152,11 +152,15 @@ fn set<const N: usize>(guards: [&str; N]) -> BTreeSet<String> {
 
 #[test]
 fn every_path_of_a_phone_channel_has_its_guards() {
-    for (publisher, success, timeout) in [
-        (Host, "taproot: 1 to sign, secret, secret", "taproot: 2 to sign, height, delay"),
-        (Guest, "taproot: 2 to sign, secret, secret", "taproot: 1 to sign, height, delay"),
+    let (alone, both) =
+        ("taproot: 1 to sign, secret, secret", "taproot: 2 to sign, secret, secret");
+    for (kind, publisher, success, timeout) in [
+        (Phone, Host, both, "taproot: 2 to sign, height, delay"),
+        (Phone, Guest, both, "taproot: 1 to sign, height, delay"),
+        (SoloClaimPhone, Host, alone, "taproot: 2 to sign, height, delay"),
+        (SoloClaimPhone, Guest, both, "taproot: 1 to sign, height, delay"),
     ] {
-        let met = guards_met(Phone, |channel| {
+        let met = guards_met(kind, |channel| {
             let mut host = channel.node(Host, &busy_state(channel)).knowing([1]);
             let mut guest = channel.node(Guest, &busy_state(channel)).knowing(3..5);
             (host.publish, guest.publish) = (publisher == Host, publisher == Guest);

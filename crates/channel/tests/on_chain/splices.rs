@@ -28,7 +28,7 @@ impl Splice {
         let (mut ledger, old) = open(Phone);
         let state = old.state(5000, vec![hold(1, 300)], vec![]);
         let room = state.balances.host + 2000;
-        let cost = splice_cost(state.balances.host + FEE, room, 2);
+        let cost = splice_cost(Phone, state.balances.host + FEE, room, 2);
         let [host, guest] = [cost + 40, 1000].map(|it| vec![coin(&mut ledger, &key("coins"), it)]);
         ledger.mine(1);
         let sides = Sides {

@@ -103,9 +103,9 @@ fn a_tower_that_comes_too_late_says_so() {
 #[test]
 fn a_claim_record_takes_every_lock_whole_and_returns_the_budget() {
     for (claims, payments, record_bytes) in [
-        (vec![claim(0..1, 1)], 1, 328),
-        (vec![claim(0..2, 700), claim(2..7, 300)], 7, 1136),
-        (vec![claim(0..500, 5000)], 500, 16_896),
+        (vec![claim(0..1, 1)], 1, 520),
+        (vec![claim(0..2, 700), claim(2..7, 300)], 7, 1520),
+        (vec![claim(0..500, 5000)], 500, 17_664),
         (
             (0..4).map(|at| claim(at * 500..(at + 1) * 500, 5000)).collect(),
             2000,

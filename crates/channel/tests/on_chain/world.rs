@@ -131,7 +131,11 @@ impl Channel {
             commitment: theirs.sign(pair[side].digest()),
             second_stages: stages.map(|digest| theirs.sign(digest)).collect(),
         });
-        let live = vec![LiveState { state: state.clone(), their_splits, their_commitment }];
+        let successes = Commitment::success_digests(&pair, &self.terms, state).into_iter();
+        let their_successes =
+            successes.filter(|_| side == Side::Guest).map(|it| theirs.sign(it)).collect();
+        let state = state.clone();
+        let live = vec![LiveState { state, their_splits, their_successes, their_commitment }];
         Node { live, revoked_below: 0, ..self.victim(side) }
     }
 

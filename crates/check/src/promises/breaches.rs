@@ -89,11 +89,13 @@ fn check_breach(
     verdict.require(penalty.pays(&victim) + BUDGET >= vault, Kind::ThiefPaid, name);
     // A second stage takes two steps.
     let spends = |from| Confirmed::outpoints(from).filter_map(|at| blocks.spender(at));
-    let onward = spends(commitment).flat_map(|first| spends(first).chain([first]));
-    for spend in onward.filter(|it| it.pays(&thief) > 0) {
-        // A tower with only the claim record pays the victim, and the relay what is left of the budget.
+    let onward = spends(commitment)
+        .flat_map(|first| spends(first).chain([first]).map(move |it| (first, it)));
+    for (first, spend) in onward.filter(|(_, it)| it.pays(&thief) > 0) {
+        // A tower with only the claim record pays the victim, and the relay sweeps what is left of the budget.
         verdict.count("breaches: spends that pay the thief");
-        let is_claim = spend.pays(&victim) > 0 && spend.pays(&thief) <= BUDGET;
+        let shows_claim = first.tx.output[0].script_pubkey == victim;
+        let is_claim = shows_claim && spend.pays(&thief) <= BUDGET;
         verdict.require(is_claim, Kind::ThiefPaid, name);
     }
 }

@@ -23,7 +23,14 @@ fn send(stage: &mut Stage, from: Who, lure: Lure) -> PaymentHash {
 }
 
 fn empty_step() -> Box<Step> {
-    Box::new(Step { state: 0, changes: None, splits: None, commitment: None, revocation: None })
+    Box::new(Step {
+        state: 0,
+        changes: None,
+        splits: None,
+        successes: Vec::new(),
+        commitment: None,
+        revocation: None,
+    })
 }
 
 fn with_puppet_phones() -> Stage {

@@ -17,7 +17,7 @@ use tallyfern_lab::thief::{Loot, Theft};
 use tallyfern_net::Reservations;
 use tallyfern_wallet::phone::{FolderKeystore, Keystore, Store};
 use tallyfern_wire::chain::{coin_script, is_commitment};
-use tallyfern_wire::channel::Side;
+use tallyfern_wire::channel::{ChannelKind, Side};
 use tallyfern_wire::crypto::{Secret, SignKey, sha256};
 use tallyfern_wire::deadlines::claim_cutoff;
 use tallyfern_wire::{RelayId, codec};
@@ -286,6 +286,19 @@ async fn states_that_were_revoked_under_a_release_are_still_punished() {
 
         let cheat = shell.loot("cheat", Side::Guest).cheat().unwrap();
         shell.assert_punished(cheat.commitment()).await;
+    }
+}
+
+#[test]
+fn a_phones_channel_of_any_release_is_spliced_into_the_newest_kind_for_no_fee() {
+    for network in releases() {
+        let shell = &network.shell;
+        let (before, balance) = (shell.channel("cheat"), shell.balance("cheat"));
+        assert_ne!(before.terms().kind, ChannelKind::Phone);
+        let _up = shell.up("");
+        let after = shell
+            .sync_until("cheat", |_| shell.channel("cheat").terms().kind == ChannelKind::Phone);
+        assert_eq!(after["spendable"], balance["spendable"]);
     }
 }
 

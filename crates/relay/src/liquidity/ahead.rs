@@ -1,7 +1,9 @@
 //! Room that is lent before it is needed, so that a payee's next payments wait for no splice.
 
 use tallyfern_wire::chain::USUAL_FEE_RATE;
+use tallyfern_wire::channel::ChannelKind;
 use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::limits::MAX_RENEWAL_ROUND_TRIP_MS;
 use tallyfern_wire::{Amount, ConnectionId, Height};
 
 use super::MIN_TOP_UP;
@@ -63,16 +65,34 @@ impl Relay {
     pub(crate) fn room_ahead(&self, connection: ConnectionId) -> Option<Amount> {
         let (session, record) = (&self.sessions[&connection], self.record_of(connection)?);
         let (room, enough) = (record.channel.state().balances.host, self.enough_room(connection));
-        // A splice that blocks leave out would hold the channel up for nothing.
         let is_worth = session.letters.shown.has_claimed()
             && room < enough.min(record.first_room)
-            && self.chain.fee_rate <= USUAL_FEE_RATE
-            && self.own_status() == RelayStatus::Serving
-            && self.purse.free_coins_over(MIN_TOP_UP, KEPT_COINS + 1) > KEPT_COINS;
+            && self.may_splice_unasked();
         is_worth.then_some(())?;
         let wanted = self.spare_room(connection, 0).max(room + MIN_TOP_UP);
         let wanted = wanted.min(self.most_ahead(0)).min(self.settings.max_room);
         (wanted >= enough.max(room + MIN_TOP_UP)).then_some(wanted)
+    }
+
+    /// Whether the phone's channel is of an earlier kind, and can be spliced with no payment waiting.
+    pub(crate) fn may_renew(&self, connection: ConnectionId) -> bool {
+        let is_earlier = |it: &ChannelRecord| it.channel.terms().kind != ChannelKind::Phone;
+        let session = &self.sessions[&connection];
+        // In a greeting it is not known, and the phone judges.
+        let round_trip_ms = session.letters.shown.round_trip_ms;
+        self.record_of(connection).is_some_and(is_earlier)
+            && round_trip_ms.is_none_or(|it| it <= MAX_RENEWAL_ROUND_TRIP_MS)
+            && self.mail.of(session.phone).all(|mail| mail.preimage.is_some())
+            && self.is_steady()
+            && !self.is_short()
+            && self.may_splice_unasked()
+    }
+
+    /// A splice that blocks leave out would hold the channel up for nothing.
+    fn may_splice_unasked(&self) -> bool {
+        self.chain.fee_rate <= USUAL_FEE_RATE
+            && self.own_status() == RelayStatus::Serving
+            && self.purse.free_coins_over(MIN_TOP_UP, KEPT_COINS + 1) > KEPT_COINS
     }
 
     fn enough_room(&self, connection: ConnectionId) -> Amount {

@@ -147,6 +147,17 @@ impl World {
         store.write(&batch, true).expect("it is in memory");
     }
 
+    /// Changes every value on a stopped replica's disk, as if another release had written it.
+    pub fn edit_disk(&mut self, replica: Party, edit: impl Fn(&mut [u8])) {
+        let (store, mut batch) = (&self.replica_disks[&replica].current, Batch::default());
+        for (key, value) in store.view().range(Vec::new(), vec![u8::MAX]).flatten() {
+            let mut value = value.to_vec();
+            edit(&mut value);
+            batch.put(key.to_vec(), value);
+        }
+        store.write(&batch, true).expect("it is in memory");
+    }
+
     /// A paused party's inputs wait for it.
     pub fn set_paused(&mut self, party: Party, paused: bool) {
         self.env.trace(party, format_args!("paused: {paused}"));

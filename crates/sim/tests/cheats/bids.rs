@@ -155,9 +155,8 @@ fn a_claim_just_before_its_timeout_outlasts_a_fade_or_is_not_made() {
     claim_into_a_fade(4);
 }
 
-/// The fee of a second stage is fixed, and the phone has no coin to add.
+/// The phone has no coin to add, so its dear stage pays from the lock.
 #[test]
-#[should_panic(expected = "the payee has shown its preimage, and the relay has the lock")]
 fn a_second_stage_outbids_a_flood_that_begins_once_it_is_shown() {
     let (mut world, channel, _) = claim_without_towers(70);
     let (own, timeout) =

@@ -95,7 +95,12 @@ fn loss_and_gain(world: &World, channel: &Channel) -> (Amount, Amount) {
     let is_own =
         commitment.output[2].script_pubkey == coin_script(&channel.terms().keys.guest).unwrap();
     let vault = if is_own { commitment.output[0].value.to_sat() } else { 0 };
-    let relays = vault + on_chain(world, channel, Side::Host);
+    // So is what the claims have left of their budgets.
+    let locks = (0..state.claims.len() as u32)
+        .map(|at| OutPoint::new(commitment.compute_txid(), 3 + 2 * at));
+    let seconds = locks.filter_map(|lock| spender(world, lock)?.output.get(1).cloned());
+    let rests = seconds.filter(|it| it.script_pubkey.is_p2wsh()).map(|it| it.value.to_sat());
+    let relays = vault + rests.sum::<Amount>() + on_chain(world, channel, Side::Host);
     let phones = on_chain(world, channel, Side::Guest);
     (channel.terms().capacity - phones_due - relays, phones.saturating_sub(phones_due))
 }
@@ -105,15 +110,16 @@ fn close_with(change: fn(Transaction, &Transaction, &Channel) -> Transaction) ->
     let (commitment, claims) = claims_on_the_relays_commitment(&mut world, &channel, &preimages);
     assert_eq!(claims.len(), channel.state().claims.len());
     for claim in claims {
-        // No miner helps.
-        let _ = world.env.chain.ledger.submit(change(claim, &commitment, &channel));
+        // No miner helps. If the chain refuses the change, the phone takes what it can get.
+        let (changed, ledger) =
+            (change(claim.clone(), &commitment, &channel), &mut world.env.chain.ledger);
+        let _ = ledger.submit(changed).or_else(|_| ledger.submit(claim));
     }
     world.env.chain.ledger.mine(1);
     loss_and_gain(&world, &channel)
 }
 
 #[test]
-#[should_panic(expected = "for four payments of")]
 fn a_payee_does_not_keep_the_budgets_of_its_claim_locks() {
     let (loss, gain) = close_with(keep_budget);
     assert!(
@@ -136,6 +142,21 @@ fn a_payee_that_closes_in_mid_claim_does_not_burn_its_relays_reserve() {
     world.turn_thief(PHONE, vec![Job::new(&channel).knowing(&preimages)], Miner::Neutral);
     pass_blocks(&mut world, 5);
     let (loss, _) = loss_and_gain(&world, &channel);
+    assert!(loss < FAIR_COST, "for four payments of 1 the relay lost {loss}");
+}
+
+/// What a phone can spend in a flood without its relay, it can spend in empty blocks.
+#[test]
+#[should_panic(expected = "for four payments of")]
+fn a_payee_that_bids_as_in_a_flood_does_not_burn_its_relays_reserve() {
+    let (mut world, channel, preimages) = four_locks();
+    claims_on_the_relays_commitment(&mut world, &channel, &preimages);
+    for claim in crate::tools::claims_at(&world, &channel, &preimages, 50) {
+        world.env.chain.ledger.submit(claim).unwrap();
+    }
+    world.env.chain.ledger.mine(1);
+    let (loss, gain) = loss_and_gain(&world, &channel);
+    assert_eq!(gain, 0);
     assert!(loss < FAIR_COST, "for four payments of 1 the relay lost {loss}");
 }
 

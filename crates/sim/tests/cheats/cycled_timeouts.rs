@@ -102,7 +102,6 @@ fn a_payee_that_replaces_the_timeout_and_then_its_own_claim_is_not_paid_after_th
 }
 
 #[test]
-#[should_panic(expected = "refunded: true, paid: true, for")]
 fn on_a_ledger_that_forgets_a_payee_that_cycles_is_not_paid_after_the_refund() {
     claim_after_the_expiry(true, true);
 }

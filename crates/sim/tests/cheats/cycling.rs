@@ -23,7 +23,7 @@ use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{Amount, Height, Preimage};
 
 use crate::scene::*;
-use crate::tools::in_mempool;
+use crate::tools::{claims_at, in_mempool};
 
 const PURSE: Amount = 100_000_000;
 
@@ -86,9 +86,10 @@ impl Cycler {
     fn spend(&self, world: &World, take: Option<&Take>, fee: Amount) -> Option<Transaction> {
         let witness = Witness::from_slice(&[Self::script().as_bytes()]);
         let own = TxIn { previous_output: self.coin, witness, ..TxIn::default() };
-        let spare = take.map_or(0, |(input, payout)| {
-            (spent(world, input.previous_output).value - payout.value).to_sat()
-        });
+        let spare =
+            take.filter(|(_, payout)| payout.value.to_sat() > 0).map_or(0, |(input, payout)| {
+                (spent(world, input.previous_output).value - payout.value).to_sat()
+            });
         let value = bitcoin::Amount::from_sat((self.worth + spare).checked_sub(fee)?);
         let change = TxOut { value, script_pubkey: Self::script().to_p2wsh() };
         let (input, output) = take.cloned().into_iter().chain([(own.clone(), change)]).unzip();
@@ -257,6 +258,20 @@ fn own_take(world: &World, channel: &Channel, lock: OutPoint, preimage: Preimage
     (tx.input.remove(0), tx.output.remove(0))
 }
 
+/// No input can be added to a payee's success. So it offers the one that has an anchor, and puts
+/// its coin into a child. Gives that success, and the child's first input.
+fn success_and_anchor(
+    world: &mut World,
+    channel: &Channel,
+    preimage: Preimage,
+) -> (Transaction, Take) {
+    let success = claims_at(world, channel, &[preimage], 50).remove(0);
+    world.env.chain.ledger.submit(success.clone()).unwrap();
+    let previous_output = OutPoint::new(success.compute_txid(), 1);
+    let take = (TxIn { previous_output, ..TxIn::default() }, success.output[1].clone());
+    (success, take)
+}
+
 /// The lock's receiver keeps each timeout out until `expiry` has passed, or that has cost more than the
 /// lock, and then takes the lock. The payer must not be refunded as well.
 fn cycle_timeouts_out(world: &mut World, (channel, preimage, expiry): Lock, eviction: Eviction) {
@@ -270,6 +285,10 @@ fn cycle_timeouts_out(world: &mut World, (channel, preimage, expiry): Lock, evic
                 cycler.eviction = Eviction::Never;
             }
             cycler.cycle(world, &take);
+            if !channel.terms().kind.is_trunk() && in_mempool(world, lock).is_some() {
+                let (_, anchor) = success_and_anchor(world, &channel, preimage);
+                cycler.cycle(world, &anchor);
+            }
         }
         world.run_for(1000);
         world.mine(1);
@@ -322,7 +341,12 @@ fn pin_and_undo(world: &mut World, (channel, preimage, expiry): Lock, undoing: U
         world.run_for(2000);
         world.mine(1);
     }
-    let take = own_take(world, &channel, output_of(world, &channel, 3).unwrap(), preimage);
+    let (parent, take) = if channel.terms().kind.is_trunk() {
+        (None, own_take(world, &channel, output_of(world, &channel, 3).unwrap(), preimage))
+    } else {
+        let (success, anchor) = success_and_anchor(world, &channel, preimage);
+        (Some(success), anchor)
+    };
     world.flood(expiry + 2 - world.height(), 150.0);
     let claim = claims.spend(world, Some(&take), claim_fee).unwrap();
     let mut ballast = ballasts.spend(world, None, ballast_fee).unwrap();
@@ -340,7 +364,9 @@ fn pin_and_undo(world: &mut World, (channel, preimage, expiry): Lock, undoing: U
         world.run_for(2000);
         if undoing == Undoing::DoubleSpend && world.height() == expiry + 1 {
             world.env.chain.ledger.force(elsewhere.clone()).unwrap();
-            world.env.chain.ledger.force(claim.clone()).ok();
+            for tx in parent.iter().chain([&claim]) {
+                world.env.chain.ledger.force(tx.clone()).ok();
+            }
         }
         world.mine(1);
     }
@@ -419,13 +445,11 @@ mod on_a_ledger_that_forgets {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "in fees, for a window of")]
     fn a_relay_cannot_cycle_its_towers_claim_out_of_the_mempool() {
         rob_a_payee(false, Eviction::Outbid, Mempool::Forgets);
     }
 
     #[test]
-    #[should_panic(expected = "in fees, for a window of")]
     fn a_relay_cannot_cycle_out_the_claim_of_a_payee_that_is_awake() {
         rob_a_payee(true, Eviction::Outbid, Mempool::Forgets);
     }
@@ -441,7 +465,6 @@ mod on_a_ledger_that_forgets {
     }
 
     #[test]
-    #[should_panic(expected = "refunded: true, paid: true, for")]
     fn a_payee_cannot_cycle_its_relays_timeout_out_until_the_payer_is_refunded() {
         sit_on_a_claim_lock(Eviction::Outbid, Mempool::Forgets);
     }

@@ -238,9 +238,8 @@ fn a_claim_whose_answer_was_lost_is_raised_while_it_has_time_for_a_fade() {
     assert_raised(ENOUGH + 10, false);
 }
 
-/// The payee cannot tell it from a claim that never left.
+/// The payee cannot tell it from a claim that never left, so it sends only a child.
 #[test]
-#[should_panic(expected = "it was never raised")]
 fn a_claim_whose_answer_was_lost_is_raised_however_late() {
     assert_raised(ENOUGH, false);
 }

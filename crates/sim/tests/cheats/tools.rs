@@ -1,8 +1,12 @@
 //! What cheats need, beside the cast's own tools.
 
+use std::collections::BTreeMap;
+
 use bitcoin::transaction::Version;
 use bitcoin::{OutPoint, Sequence, Transaction, TxIn, TxOut, Witness, absolute};
 
+use tallyfern_channel::closing::{Closing, HoldChoice};
+use tallyfern_channel::tx::ChainView;
 use tallyfern_channel::{Channel, State};
 use tallyfern_sim::World;
 use tallyfern_sim::cheats::Forger;
@@ -75,6 +79,31 @@ pub fn in_mempool(world: &World, outpoint: OutPoint) -> Option<Transaction> {
     let waiting = world.env.history.broadcasts.iter().filter(|it| world.ledger().in_mempool(*it.0));
     let spends = |tx: &&Transaction| tx.input.iter().any(|it| it.previous_output == outpoint);
     waiting.map(|it| it.1).find(spends).cloned()
+}
+
+/// What a payee with `preimages` would offer for its published claim locks, if the chain asked `fee_rate`.
+pub fn claims_at(
+    world: &World,
+    channel: &Channel,
+    preimages: &[Preimage],
+    fee_rate: Amount,
+) -> Vec<Transaction> {
+    let funding = channel.terms().funding;
+    let OutputStatus::Spent(spend) = world.ledger().output(funding) else { panic!("it is open") };
+    let closing = Closing {
+        terms: channel.terms(),
+        side: channel.side(),
+        key: channel.keys().signer(),
+        live: &Vec::from_iter(channel.live_states().cloned()),
+        publish: false,
+        may_be_behind: false,
+        their_secret: &|_| None,
+        preimage: &|hash| preimages.iter().find(|it| it.hash() == *hash).copied(),
+        hold: &|_| HoldChoice::Leave,
+    };
+    let spends = &BTreeMap::from([(funding, spend)]);
+    let chain = ChainView { spends, tip: world.height(), fee_rate, fee_coin: None };
+    closing.resolve(chain).packages.into_iter().map(|mut package| package.remove(0)).collect()
 }
 
 /// What the first relay has outside channels.

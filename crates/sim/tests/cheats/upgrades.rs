@@ -136,3 +136,92 @@ fn a_file_that_was_restored_or_stale_publishes_nothing_and_is_paid_by_its_relays
         assert!(world.env.history.commitments.iter().all(|it| it.party == RELAY));
     }
 }
+
+/// A channel from before 0.6.0 is spliced into the newest kind.
+mod solo_claims {
+    use tallyfern_sim::{Death, Disk, Shape};
+    use tallyfern_wire::channel::ChannelKind::{self, Phone, SoloClaimPhone};
+
+    use super::*;
+
+    /// The payee's channel is of the older kind on both disks. Its first state keeps the signatures
+    /// of the newest, so it must not be published.
+    fn older_world() -> World {
+        let mut world = World::new(Shape { penalty_window: 1800, ..shape(1) });
+        pass_blocks(&mut world, 10);
+        let funding = own_channel(&world, PAYEE).terms().funding;
+        let [new, old] = [Phone, SoloClaimPhone].map(|kind| codec::encode(&(kind, funding)));
+        let edit = |bytes: &mut [u8]| {
+            while let Some(at) = bytes.windows(new.len()).position(|it| it == new) {
+                bytes[at] = old[0];
+            }
+        };
+        world.kill(RELAY, Death::Crash);
+        world.edit_disk(RELAY, edit);
+        world.start(RELAY, Disk::Kept);
+        let (mut store, mark) = world.image(PAYEE);
+        edit(&mut store.account);
+        world.run_image(PAYEE, (store, mark));
+        world.run_for(70_000);
+        assert_eq!(kind(&world), SoloClaimPhone);
+        world
+    }
+
+    fn kind(world: &World) -> ChannelKind {
+        world.wallet(PAYEE).channel().unwrap().terms().kind
+    }
+
+    #[test]
+    fn a_wake_with_nothing_to_do_splices_it_for_no_fee() {
+        let mut world = older_world();
+        world.wake(PAYEE);
+        wait(&mut world, |world| world.wallet(PAYEE).is_synced());
+        assert_eq!((kind(&world), spendable(&world)), (Phone, START));
+        assert_eq!(world.wallet(PAYEE).chain_fees(), 0);
+    }
+
+    #[test]
+    fn a_payee_is_paid_first_and_spliced_after() {
+        let mut world = older_world();
+        hold(&mut world, FAR);
+        world.env.shape.phone_rtt_ms = 1500;
+        world.wake(PAYEE);
+        assert!(world.run_until(8000, |world| shows(world, PAYEE, is_received)));
+        assert_eq!(kind(&world), SoloClaimPhone);
+        wait(&mut world, |world| kind(world) == Phone);
+        assert_eq!(spendable(&world), START + AMOUNT);
+    }
+
+    /// Wherever the splice's wake ends.
+    #[test]
+    fn a_payee_whose_splice_was_cut_short_is_paid_within_30_seconds() {
+        let cuts = [1500, 3000].into_iter().flat_map(|rtt| (2..10).map(move |it| (rtt, it * rtt)));
+        for (rtt_ms, awake_ms) in cuts {
+            let mut world = older_world();
+            world.env.shape.phone_rtt_ms = rtt_ms;
+            world.wake(PAYEE);
+            world.run_for(awake_ms);
+            world.vanish(PAYEE);
+            world.env.shape.phone_rtt_ms = 100;
+            hold(&mut world, FAR);
+            world.run_for(60_000);
+            world.env.shape.phone_rtt_ms = rtt_ms;
+            world.wake(PAYEE);
+            let is_paid = world.run_until(30_000, |world| shows(world, PAYEE, is_received));
+            assert!(is_paid, "after a wake of {awake_ms} ms at {rtt_ms}");
+        }
+    }
+
+    #[test]
+    fn a_payer_is_not_held_up_and_nothing_is_spliced_in_a_flood() {
+        let mut world = older_world();
+        world.pay(PAYEE, PAYER, 1000, Expiry::After(FAR)).unwrap();
+        visit(&mut world, PAYEE);
+        assert!(shows(&world, PAYEE, |it| matches!(it, Event::Saved { .. })));
+        world.flood(20, 10.0);
+        world.run_for(6000);
+        world.wake(PAYEE);
+        assert!(world.run_until(3000, |world| world.wallet(PAYEE).is_synced()));
+        assert_eq!(kind(&world), SoloClaimPhone);
+    }
+}

@@ -2,6 +2,7 @@
 
 use bitcoin::Transaction;
 use tallyfern_chain::Rejection;
+use tallyfern_wire::channel::ChannelKind::SoloClaimPhone;
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 
 use crate::bidding::rig_with_coins;
@@ -107,11 +108,18 @@ fn a_claim_that_the_chain_calls_invalid_is_offered_after_the_penalties() {
     rig.cover(&channel, &[channel.penalty(0)]);
     rig.offers.clear();
     rig.publish(channel.commitment(0));
-    assert_eq!(Vec::from_iter(rig.offers.iter().map(|(_, result)| result.is_ok())), [true, false]);
+    // The penalty, and then the sham and its child.
+    let are_taken = Vec::from_iter(rig.offers.iter().map(|(_, result)| result.is_ok()));
+    assert_eq!(are_taken, [true, false, false]);
 }
 
 /// The relay closes so many channels with itself in the same block, each over a full, valid lock.
 fn takes_a_full_claim_behind_valid_shams(shams: usize, coins_each: usize, flood: f64) -> bool {
+    claims_taken_among_valid_shams(shams, coins_each, flood)[0]
+}
+
+/// To a tower, any of them may be the true one.
+fn claims_taken_among_valid_shams(shams: usize, coins_each: usize, flood: f64) -> Vec<bool> {
     let mut rig = rig_with_coins(coins_each);
     rig.ledger.set_block_txs(64);
     let channels = Vec::from_iter((0..=shams).map(|_| rig.open_channel()));
@@ -121,7 +129,7 @@ fn takes_a_full_claim_behind_valid_shams(shams: usize, coins_each: usize, flood:
     states[1..].iter().for_each(|sham| rig.ledger.force(sham.commitment()).unwrap());
     rig.publish(states[0].commitment());
     rig.mine(u32::from(CLAIM_WINDOW) - 1);
-    rig.phone_money(&channels[0]) == CLAIMED
+    channels.iter().map(|channel| rig.phone_money(channel) == CLAIMED).collect()
 }
 
 #[test]
@@ -142,9 +150,11 @@ fn a_pinned_sham_does_not_keep_the_coin_from_a_true_claim() {
 
 fn claim_beside_a_pinned_sham(mut rig: Rig) {
     [1, 2].into_iter().for_each(|tower| rig.kill(tower));
+    let kind = std::mem::replace(&mut rig.kind, SoloClaimPhone);
     let sham = rig.open_channel();
     let state = Locked::new(&sham, 1, 1);
-    rig.cover(&sham, &[state.claim()]);
+    rig.cover(&sham, &[state.old_claim()]);
+    rig.kind = kind;
     let channel = rig.open_channel();
     let own = Locked::new(&channel, 1, 1);
     rig.cover(&channel, &[own.claim()]);
@@ -163,7 +173,10 @@ fn claim_beside_a_pinned_sham(mut rig: Rig) {
 #[test]
 #[should_panic(expected = "the relay can take the lock")]
 fn shams_that_cost_more_than_the_towers_have_do_not_keep_a_true_claim_out() {
-    assert!(takes_a_full_claim_behind_valid_shams(48, 1, 30.0), "the relay can take the lock");
+    assert!(
+        !claims_taken_among_valid_shams(48, 1, 30.0).contains(&false),
+        "the relay can take the lock"
+    );
 }
 
 /// Their offers hold the coins, and then a dearer flood keeps those offers waiting.

@@ -30,7 +30,7 @@ fn rungs(channel: &Channel) -> [Transaction; 2] {
 }
 
 /// Spends a new coin of the cheat's for `fee`, to so many empty outputs.
-fn burn(rig: &mut Rig, fee: Amount, outputs: usize) -> Transaction {
+pub fn burn(rig: &mut Rig, fee: Amount, outputs: usize) -> Transaction {
     let previous_output = rig.ledger.fund(anyone().to_p2wsh(), fee).unwrap();
     let witness = Witness::from_slice(&[anyone().as_bytes()]);
     let empty = TxOut { value: bitcoin::Amount::ZERO, script_pubkey: anyone().to_p2wsh() };
@@ -42,7 +42,7 @@ fn burn(rig: &mut Rig, fee: Amount, outputs: usize) -> Transaction {
     }
 }
 
-fn on_anchor(mut child: Transaction, top: &Transaction) -> Transaction {
+pub fn on_anchor(mut child: Transaction, top: &Transaction) -> Transaction {
     let previous_output = OutPoint::new(top.compute_txid(), 1);
     child.input.push(TxIn { previous_output, ..TxIn::default() });
     child
@@ -58,7 +58,7 @@ fn breach_in_a_flood(coins_each: usize, flood: f64) -> (Rig, Channel) {
     (rig, channel)
 }
 
-fn rig_without_coins() -> Rig {
+pub fn rig_without_coins() -> Rig {
     let mut rig = Rig::new(3);
     rig.ledger.forget_replaced();
     rig.ledger.set_block_txs(4);

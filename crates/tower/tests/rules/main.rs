@@ -7,6 +7,7 @@ mod acknowledgements;
 mod bidding;
 mod breaches;
 mod burial;
+mod claim_ladders;
 mod coins;
 mod copying;
 mod doors;

@@ -4,6 +4,7 @@ use bitcoin::{
     Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction,
 };
 use tallyfern_channel::tx::BUDGET;
+use tallyfern_wire::channel::ChannelKind::SoloClaimPhone;
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 
 use crate::bidding::rig_with_coins;
@@ -54,9 +55,10 @@ fn claimed_under_pins(shape: (usize, usize), flood: f64, fee: u64) -> u64 {
 
 /// How many of the locks the payee gets. The flood lasts for their window alone.
 fn claimed_at(mut rig: Rig, (locks, payments): (usize, usize), flood: f64, fee: u64) -> u64 {
+    rig.kind = SoloClaimPhone;
     let channel = rig.open_channel();
     let state = Locked::new(&channel, locks, payments);
-    rig.cover(&channel, &[state.claim()]);
+    rig.cover(&channel, &[state.old_claim()]);
     rig.publish(state.commitment());
     (0..locks).for_each(|offer| pin(&mut rig, offer, fee, 0.75 * flood));
     rig.ledger.flood(8, CLAIM_WINDOW.into(), flood).unwrap();

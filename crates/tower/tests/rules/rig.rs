@@ -10,6 +10,7 @@ use tallyfern_tower::{
     ChainAnswer, ChainRequest, FromMate, Input, MemoryStore, Output, Quotas, Settings, Store,
     Survey, Tower, Writes,
 };
+use tallyfern_wire::channel::ChannelKind;
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, Record};
@@ -44,6 +45,8 @@ pub struct Rig {
     /// Likewise. It may put them into groups of their own.
     pub regroup: fn(&mut Directory),
     pub now_ms: u64,
+    /// Of the channels that it opens.
+    pub kind: ChannelKind,
     /// Every transaction that a tower has offered.
     pub offers: Vec<(Transaction, Result<(), Rejection>)>,
     /// Stands for a rule of the chain that the ledger lacks.
@@ -79,6 +82,7 @@ impl Rig {
             block_txs: 2000,
             regroup: |_| {},
             now_ms: 0,
+            kind: ChannelKind::Phone,
             offers: Vec::new(),
             veto: Box::new(|_| Ok(())),
             closed: Vec::new(),
@@ -286,8 +290,8 @@ impl Rig {
 
     pub fn open_channel(&mut self) -> Channel {
         self.channels += 1;
-        let coin = self.ledger.faucet(&[grant()]).unwrap()[0];
-        let (channel, funding) = Channel::open(self.channels, coin, WINDOW);
+        let coin = self.ledger.faucet(&[grant(self.kind)]).unwrap()[0];
+        let (channel, funding) = Channel::open(self.kind, self.channels, coin, WINDOW);
         self.ledger.force(funding).unwrap();
         channel
     }

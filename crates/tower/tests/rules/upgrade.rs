@@ -1,6 +1,7 @@
 //! An archive that release 0.2.0 wrote, in mid-claim. Release 0.1.0 wrote the same format.
 
 use tallyfern_tower::{MemoryStore, Store};
+use tallyfern_wire::channel::ChannelKind::SoloClaimPhone;
 use tallyfern_wire::envelope::Finding::Good;
 
 use crate::rig::{BURY_BLOCKS, Rig};
@@ -20,6 +21,7 @@ fn old_archive() -> MemoryStore {
 fn an_old_archive_punishes_and_claims_and_so_does_a_new_mate_that_has_copied_it() {
     for survivor in [0, 1] {
         let mut rig = Rig::new(2);
+        rig.kind = SoloClaimPhone;
         let [robbed, payee, settled] = [(); 3].map(|()| rig.open_channel());
         rig.kill(0);
         rig.nodes[0].store = old_archive();

@@ -130,8 +130,8 @@ pub fn junk_claim(state: StateNumber, deadline: Height) -> Record {
 }
 
 /// What the faucet must grant for each channel.
-pub fn grant() -> (VerifyKey, Amount) {
-    (seed("coins", 0).coin_key().public(), host_cost(ChannelKind::Phone, BALANCES, 1))
+pub fn grant(kind: ChannelKind) -> (VerifyKey, Amount) {
+    (seed("coins", 0).coin_key().public(), host_cost(kind, BALANCES, 1))
 }
 
 /// Every odd state has a claim lock.
@@ -143,7 +143,12 @@ pub struct Channel {
 
 impl Channel {
     /// Also returns the funding transaction.
-    pub fn open(number: usize, coin: Coin, penalty_window: u16) -> (Self, Transaction) {
+    pub fn open(
+        kind: ChannelKind,
+        number: usize,
+        coin: Coin,
+        penalty_window: u16,
+    ) -> (Self, Transaction) {
         let keys = Sides::from_fn(|side| SignKey::new(seed(&format!("{side:?}"), number)));
         let payer = seed("coins", 0).coin_key();
         let coin =
@@ -155,7 +160,7 @@ impl Channel {
             coins: if side == Side::Host { vec![coin] } else { Vec::new() },
             change_key: payer.public(),
         });
-        let funding = Funding::new(ChannelKind::Phone, penalty_window, &sides).unwrap();
+        let funding = Funding::new(kind, penalty_window, &sides).unwrap();
         let host = vec![payer.sign(funding.input_digests(Side::Host)[0])];
         let tx = funding.signed(Sides { host, guest: Vec::new() });
         (Self { number, terms: funding.terms(), keys }, tx)
@@ -197,12 +202,16 @@ impl Channel {
     }
 
     pub fn claim(&self, state: StateNumber, deadline: Height) -> Record {
-        let own = Commitment::new(&self.terms, &self.state(state), Side::Guest);
+        let contents = self.state(state);
+        let pair = Commitment::pair(&self.terms, &contents);
+        let (own, successes) =
+            (&pair.guest, Commitment::success_digests(&pair, &self.terms, &contents));
+        let their_successes = successes.into_iter().map(|it| self.keys.host.sign(it)).collect();
         let their_commitment = Some(channel::CommitmentSignatures {
             commitment: self.keys.host.sign(own.digest()),
             second_stages: vec![self.keys.host.sign(own.second_stage_digests()[0])],
         });
-        let live = LiveState { state: self.state(state), their_splits: None, their_commitment };
+        let live = LiveState { their_successes, their_commitment, ..LiveState::unsigned(contents) };
         let bytes = claim_record(&self.terms, &live, &self.keys.guest, &[preimage()]);
         Record { state, kind: RecordKind::Claim { deadline }, bytes: bytes.unwrap() }
     }

@@ -6,9 +6,9 @@ use bitcoin::taproot::LeafVersion;
 use bitcoin::{
     Amount, Script, ScriptBuf, TapLeafHash, TapSighashType, Transaction, TxOut, Witness,
 };
-use tallyfern_channel::records::{claim_record, penalty_record, penalty_record_1};
+use tallyfern_channel::records::{claim_record, claim_record_2, penalty_record, penalty_record_1};
 use tallyfern_channel::tx::Commitment;
-use tallyfern_channel::{LiveState, State};
+use tallyfern_channel::{LiveState, State, Terms};
 use tallyfern_wire::channel::{ClaimLock, CommitmentSignatures, Side, Sides};
 use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::envelope::{Record, RecordKind};
@@ -68,15 +68,34 @@ impl<'a> Locked<'a> {
     }
 
     pub fn claim(&self) -> Record {
+        self.claim_by(claim_record)
+    }
+
+    /// As releases before 0.6.0 wrote it, for a channel of theirs. Anybody can rewrap its transaction.
+    pub fn old_claim(&self) -> Record {
+        self.claim_by(claim_record_2)
+    }
+
+    fn claim_by(
+        &self,
+        write: impl Fn(&Terms, &LiveState, &SignKey, &[Preimage]) -> Option<Vec<u8>>,
+    ) -> Record {
         let (terms, keys) = (&self.channel.terms, keys(self.channel));
-        let own = Commitment::new(terms, &self.state, Side::Guest);
+        let pair = Commitment::pair(terms, &self.state);
+        let (own, successes) =
+            (&pair.guest, Commitment::success_digests(&pair, terms, &self.state));
+        let their_successes = successes.into_iter().map(|it| keys.host.sign(it)).collect();
         let second_stages = own.second_stage_digests().into_iter().map(|it| keys.host.sign(it));
         let their_commitment = Some(CommitmentSignatures {
             commitment: keys.host.sign(own.digest()),
             second_stages: second_stages.collect(),
         });
-        let live = LiveState { state: self.state.clone(), their_splits: None, their_commitment };
-        let bytes = claim_record(terms, &live, &keys.guest, &self.preimages).unwrap();
+        let live = LiveState {
+            their_successes,
+            their_commitment,
+            ..LiveState::unsigned(self.state.clone())
+        };
+        let bytes = write(terms, &live, &keys.guest, &self.preimages).unwrap();
         Record { state: 1, kind: RecordKind::Claim { deadline: Height::MAX }, bytes }
     }
 }

@@ -11,6 +11,7 @@ use tallyfern_chain::{ChainClient, ChainControl};
 use tallyfern_net::{ConnectionId, Dial, Event, Limits, Reservations, Switchboard, own_loopback};
 use tallyfern_tower::{Config, Stats};
 use tallyfern_wire::TowerId;
+use tallyfern_wire::channel::ChannelKind::Phone;
 use tallyfern_wire::envelope::Finding;
 use tallyfern_wire::frame::{self, Frames};
 use tallyfern_wire::tower::FromTower;
@@ -119,10 +120,10 @@ impl Site {
 
     pub async fn open_channels(&self, count: usize) -> Vec<Channel> {
         let mut coins = Vec::new();
-        for grants in vec![grant(); count].chunks(100) {
+        for grants in vec![grant(Phone); count].chunks(100) {
             coins.extend(self.chain.faucet(grants.to_vec()).await.unwrap());
         }
-        let open = |(number, coin)| Channel::open(number, coin, self.penalty_window);
+        let open = |(number, coin)| Channel::open(Phone, number, coin, self.penalty_window);
         let (channels, fundings) = coins.into_iter().enumerate().map(open).unzip();
         self.publish(fundings).await;
         channels

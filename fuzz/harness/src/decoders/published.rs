@@ -50,10 +50,12 @@ fn any_commitment(publisher: Side, dice: &mut Dice) -> Option<(LiveState, Transa
             .map(|it| key.sign(it))
             .collect(),
     });
+    let successes = Commitment::success_digests(&pair, host.terms(), &state);
+    let their_successes = successes.into_iter().map(|it| key.sign(it)).collect();
     let digest = pair[publisher].digest();
     let signatures = Sides::from_fn(|side| CHANNEL[side].keys().signer().sign(digest));
     Some((
-        LiveState { state, their_splits: None, their_commitment },
+        LiveState { state, their_splits: None, their_successes, their_commitment },
         pair[publisher].signed(signatures),
     ))
 }

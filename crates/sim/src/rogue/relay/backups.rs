@@ -42,9 +42,17 @@ fn retell(line: &Line) -> Option<Vec<u8>> {
         (told.newest_state().number, theirs.filter_map(|it| it.their_splits).last());
     stage.propose(changes, None).ok()?;
     stage
-        .receive(Step { state, changes: None, splits, commitment: None, revocation: None }, |_| {
-            Ok(())
-        })
+        .receive(
+            Step {
+                state,
+                changes: None,
+                splits,
+                successes: Vec::new(),
+                commitment: None,
+                revocation: None,
+            },
+            |_| Ok(()),
+        )
         .ok()?;
     Some(stage.mirror())
 }

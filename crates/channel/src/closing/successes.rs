@@ -1,0 +1,128 @@
+//! How a phone takes a claim lock with its successes, or its dear second stage.
+
+use bitcoin::{OutPoint, Transaction};
+use tallyfern_wire::Amount;
+use tallyfern_wire::chain::Spend;
+use tallyfern_wire::channel::{Coin, Side};
+
+use super::current::Current;
+use super::resolver::Resolver;
+use crate::records::ladder::Ladder;
+use crate::tx::BUDGET;
+use crate::tx::bidding::{RACE_FEE_RATE, Urgency, going_rate};
+use crate::tx::coins::{RECOIN_VBYTES, recoin};
+use crate::tx::commitment::Joint;
+use crate::tx::scripts::Wait;
+use crate::tx::success::{DEAR_DELAY, PAYOUT, PlacedLock, REST};
+
+impl Resolver<'_> {
+    /// In the host's commitment. `None` without the host's signatures.
+    pub(super) fn successes(
+        &self,
+        current: Current,
+        at: usize,
+        secrets: &[[u8; 32]],
+    ) -> Option<Ladder> {
+        let is_joint = self.closing.terms.kind.has_joint_successes();
+        let theirs = if is_joint { current.live.successes(at)?.0 } else { &[] };
+        let rungs = self.placed(current, at).successes();
+        let sign = |(at, rung): (_, &Joint)| {
+            rung.signed_by(&self.closing.key.sign(rung.digest()), theirs.get(at), secrets)
+        };
+        Some(Ladder::new(rungs[0].value, rungs.iter().enumerate().map(sign).collect()))
+    }
+
+    /// In the phone's commitment, once it can be offered. With its fee.
+    pub(super) fn dear_stage(
+        &mut self,
+        current: Current,
+        at: usize,
+        secrets: &[[u8; 32]],
+    ) -> Option<(Transaction, Amount)> {
+        let theirs = current.live.successes(at)?.1?;
+        let first_tip = Wait { until: 0, blocks: DEAR_DELAY }.first_tip(current.height);
+        self.reached(first_tip).then_some(())?;
+        let stage = self.placed(current, at).dear_stage()?;
+        let fee = stage.value - stage.tx.output[0].value.to_sat();
+        Some((stage.signed(&self.countersign(stage.digest(), theirs), secrets), fee))
+    }
+
+    /// The most that a success and its child can pay for the success.
+    pub(super) fn success_funds(&self, amount: Amount) -> Amount {
+        BUDGET
+            + amount
+                .saturating_sub(RECOIN_VBYTES * self.chain.fee_rate.min(going_rate(&self.chain)))
+    }
+
+    /// A phone touches its own money only when the going rate has outrun the relay's budget.
+    pub(super) fn offer_success(&mut self, ladder: &Ladder, urgency: Urgency) {
+        let shortfall = urgency.bid(ladder.top().vsize() as u64, BUDGET, &self.chain).shortfall;
+        let tx = if shortfall > 0 { ladder.top() } else { ladder.offer(urgency, &self.chain).0 };
+        let child = (shortfall > 0).then(|| self.child_from_payout(tx, shortfall)).flatten();
+        let package = [tx.clone()].into_iter().chain(child).collect();
+        self.offer(package, vec![ladder.outpoint()], ladder.value(), None);
+    }
+
+    /// For a phone that cannot tell whether its claim has left.
+    pub(super) fn raises(&self, current: Current, at: usize) -> Vec<Transaction> {
+        if current.outline.publisher != Side::Host || self.chain.fee_rate <= RACE_FEE_RATE {
+            return Vec::new();
+        }
+        let blanks = vec![[0; 32]; current.live.state.claims[at].hashes.len()];
+        let Some(ladder) = self.successes(current, at, &blanks) else { return Vec::new() };
+        let raise = |rung: &Transaction| {
+            let paid: Amount = rung.output.iter().map(|output| output.value.to_sat()).sum();
+            let (fee, vbytes) = (ladder.value() - paid, rung.vsize() as u64);
+            (fee < self.chain.fee_rate.saturating_mul(vbytes)).then_some(())?;
+            self.child_from_payout(rung, (going_rate(&self.chain) * vbytes).checked_sub(fee)?)
+        };
+        ladder.rungs().iter().filter_map(raise).collect()
+    }
+
+    /// Nobody else can spend the payout, so nobody can evict this.
+    fn child_from_payout(&self, success: &Transaction, shortfall: Amount) -> Option<Transaction> {
+        let outpoint = OutPoint::new(success.compute_txid(), PAYOUT);
+        let amount = success.output[PAYOUT as usize].value.to_sat();
+        let coin = Coin { outpoint, amount, key: self.scripts.keys.guest };
+        let fee = (shortfall + RECOIN_VBYTES * going_rate(&self.chain)).min(amount);
+        // A child that the usual rate does not cover would only have its parent refused.
+        (fee >= RECOIN_VBYTES * going_rate(&self.chain))
+            .then(|| recoin(&coin, self.closing.key, &[], 0, fee))?
+    }
+
+    /// Follows what a success in the host's commitment has made. Gives what it left of the budget.
+    pub(super) fn follow_success(&mut self, current: Current, success: &Spend) -> Amount {
+        let txid = success.tx.compute_txid();
+        let revocable =
+            self.scripts.revocable(Side::Host, &current.live.state.revocation_hashes.host);
+        let rest = success.tx.output.get(REST as usize);
+        let rest = rest.filter(|it| it.script_pubkey == revocable.script_pubkey);
+        let rest = rest.map_or(0, |it| it.value.to_sat());
+        if rest > 0 {
+            self.follow_revocable(current, OutPoint::new(txid, REST), rest, success.height);
+        }
+        if self.closing.side == Side::Guest {
+            self.follow_child(OutPoint::new(txid, PAYOUT));
+        }
+        rest
+    }
+
+    /// Any other spend of the payout is no part of the close.
+    fn follow_child(&mut self, payout: OutPoint) {
+        let own = self.scripts.pay_to(Side::Guest);
+        let is_child = |Spend { tx, .. }: &Spend| {
+            tx.input.len() == 1 && matches!(&tx.output[..], [only] if only.script_pubkey == own)
+        };
+        if self.chain.spends.spend(&payout).is_some_and(is_child) {
+            self.out.coins.retain(|coin| coin.outpoint != payout);
+            self.spend(payout);
+        } else {
+            self.out.watch.push(payout);
+        }
+    }
+
+    fn placed<'b>(&self, Current { outline, live, .. }: Current<'b>, at: usize) -> PlacedLock<'b> {
+        let revocation = &live.state.revocation_hashes[outline.publisher];
+        outline.placed(self.closing.terms.kind, at, revocation, &live.state.claims[at])
+    }
+}
