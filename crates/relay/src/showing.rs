@@ -10,12 +10,18 @@ use tallyfern_wire::{Height, PaymentHash, ReleaseToken};
 use crate::mail::Turn;
 
 /// A phone's first claim waits until all that it was shown has arrived, so a link must prove itself
-/// before it gets more. A greeting has these. With more, the claim record is padded to 4 kB.
+/// before it gets more. A greeting has these.
 const FIRST_PLACES: usize = 20;
 /// A greeting also has those that are in a claim lock, up to these, or the phone must cancel it.
 const RESUMED_PLACES: usize = 128;
 /// Once the phone has answered. At 8 kbit/s they take about 5 s, and fill two claim records.
 const LEAST_PLACES: usize = 2 * FIRST_PLACES;
+/// The narrowest link carries the record of this many in time.
+const ONE_BATCH: usize = 32;
+/// More do not fit 30 s at 8 kbit/s.
+const LONG_BACKLOG: usize = 4 * FIRST_PLACES;
+/// Their claim record has the second smallest size.
+const FIRST_BATCH: usize = 5;
 /// For a phone that has found its link wide enough.
 const USUAL_PLACES: usize = MAX_CLAIMED_PAYMENTS;
 /// A phone gets twice as many places as it has claimed payments in this long.
@@ -84,6 +90,7 @@ pub(crate) struct Showing {
     claimed: [usize; 2],
     /// How many letters waited at the start.
     backlog: usize,
+    has_batched: bool,
 }
 
 impl Showing {
@@ -104,8 +111,27 @@ impl Showing {
     }
 
     /// The narrowest links cannot carry a claim record of 4 kB before the phone gives its relay up.
-    pub fn most_in_a_batch(&self) -> usize {
-        if self.most == Some(LEAST_PLACES) { FIRST_PLACES } else { usize::MAX }
+    pub fn most_in_a_batch(&mut self) -> usize {
+        let most = match self.most {
+            _ if self.is_starting_small() => FIRST_BATCH,
+            Some(LEAST_PLACES) => self.first_places(),
+            _ => usize::MAX,
+        };
+        self.has_batched = true;
+        most
+    }
+
+    /// A second batch would cost a few more letters a round trip and a record of their own.
+    fn first_places(&self) -> usize {
+        if (FIRST_PLACES..=ONE_BATCH).contains(&self.backlog) { self.backlog } else { FIRST_PLACES }
+    }
+
+    /// No wake on the narrowest link gets through such a backlog, so even a short one is to get some.
+    fn is_starting_small(&self) -> bool {
+        self.most == Some(LEAST_PLACES)
+            && self.backlog > LONG_BACKLOG
+            && self.in_claims == 0
+            && !self.has_batched
     }
 
     pub fn backlog(&self) -> usize {
@@ -134,9 +160,10 @@ impl Showing {
     fn places(&self) -> usize {
         let earned = self.appetite.places;
         match (self.most, self.round_trip_ms) {
+            _ if self.is_starting_small() => FIRST_PLACES,
             (Some(most), _) => most.min(earned.max(USUAL_PLACES)),
             (None, Some(_)) => earned.max(LEAST_PLACES + self.in_claims.min(RESUMED_PLACES)),
-            (None, None) => earned.max(FIRST_PLACES + self.in_claims.min(RESUMED_PLACES)),
+            (None, None) => earned.max(self.first_places() + self.in_claims.min(RESUMED_PLACES)),
         }
     }
 

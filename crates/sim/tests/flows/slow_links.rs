@@ -170,7 +170,6 @@ fn each_link_carries_its_backlog_within_30_seconds_on_one_connection() {
 }
 
 #[test]
-#[should_panic(expected = "takes over 30 s: 31")]
 fn the_slowest_and_narrowest_link_carries_30_payments_within_30_seconds() {
     assert_carries((3000, Some(8)), 30);
 }
@@ -191,6 +190,11 @@ fn assert_each_wake_collects(wake_ms: u64) {
 #[should_panic(expected = "a wake gets nothing after 0")]
 fn each_short_wake_on_the_narrowest_link_collects_some_of_a_large_backlog() {
     assert_each_wake_collects(18_000);
+}
+
+#[test]
+fn each_wake_of_21_seconds_on_the_narrowest_link_collects_some_of_a_large_backlog() {
+    assert_each_wake_collects(21_000);
 }
 
 #[test]
