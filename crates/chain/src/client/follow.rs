@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use tallyfern_wire::codec;
 use tokio::sync::mpsc;
 
-use super::{ask, check_height, connect};
+use super::{ChainClient, ask, check_height, connect};
 use crate::protocol::{CHAIN, Link, Page, Part, Position, Request, invalid};
 use crate::{Block, ChainEvent, Cursor};
 
@@ -27,11 +27,33 @@ struct Follower {
     partial: Option<(BlockHash, Vec<Transaction>)>,
     /// `Lost` is said once for each outage.
     lost: bool,
+    trim: fn(Transaction) -> Transaction,
+}
+
+impl ChainClient {
+    /// As [`Self::follow`], for a node that needs only a part of some transactions. A block has no
+    /// bound on its bytes, so each passes through `trim` as it arrives.
+    pub fn follow_trimmed(
+        &self,
+        from: Option<Cursor>,
+        trim: fn(Transaction) -> Transaction,
+    ) -> mpsc::Receiver<ChainEvent> {
+        spawn_trimmed(self.0.address.clone(), from, trim)
+    }
 }
 
 pub(super) fn spawn(address: String, from: Option<Cursor>) -> mpsc::Receiver<ChainEvent> {
+    spawn_trimmed(address, from, |whole| whole)
+}
+
+fn spawn_trimmed(
+    address: String,
+    from: Option<Cursor>,
+    trim: fn(Transaction) -> Transaction,
+) -> mpsc::Receiver<ChainEvent> {
     let (events, receiver) = mpsc::channel(QUEUED_EVENTS);
-    let follower = Follower { events: events.clone(), cursor: from, partial: None, lost: false };
+    let follower =
+        Follower { events: events.clone(), cursor: from, partial: None, lost: false, trim };
     tokio::spawn(async move {
         tokio::select! {
             () = events.closed() => {}
@@ -92,7 +114,7 @@ impl Follower {
         // The server starts over if a reorg has replaced the block that was half read.
         txs.truncate(part.first_tx as usize);
         for bytes in &part.txs {
-            txs.push(consensus::deserialize(bytes).map_err(invalid)?);
+            txs.push((self.trim)(consensus::deserialize(bytes).map_err(invalid)?));
         }
         if part.ends_block {
             return Ok(Some(Block::after(parent, part.hash, txs)));

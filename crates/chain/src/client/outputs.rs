@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 
 use bitcoin::OutPoint;
-use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::chain::{OutputStatus, Spend};
 
 use super::{ChainClient, ChainError, check_height};
 use crate::Refusal;
@@ -17,11 +17,29 @@ impl ChainClient {
         self.complete_outputs(outpoints, Vec::new()).await
     }
 
+    /// As [`Self::outputs`], but keeps of each spend only what `trim` leaves.
+    pub async fn outputs_trimmed(
+        &self,
+        outpoints: &[OutPoint],
+        trim: impl Fn(Spend) -> Spend,
+    ) -> Result<Vec<OutputStatus>, ChainError> {
+        self.gather(outpoints, Vec::new(), trim).await
+    }
+
     /// `first` answers for as many of the outpoints as it has.
     pub(super) async fn complete_outputs(
         &self,
         outpoints: &[OutPoint],
         first: Vec<OutputStatus>,
+    ) -> Result<Vec<OutputStatus>, ChainError> {
+        self.gather(outpoints, first, |whole| whole).await
+    }
+
+    async fn gather(
+        &self,
+        outpoints: &[OutPoint],
+        first: Vec<OutputStatus>,
+        trim: impl Fn(Spend) -> Spend,
     ) -> Result<Vec<OutputStatus>, ChainError> {
         let mut found = Found(outpoints.iter().map(|&outpoint| (outpoint, None)).collect());
         found.add(outpoints, first)?;
@@ -37,7 +55,11 @@ impl ChainClient {
             if answered.is_empty() {
                 return Err(Refusal("it answers for no output".into()).into());
             }
-            found.add(&asked, answered)?;
+            let trim = |status| match status {
+                OutputStatus::Spent(spend) => OutputStatus::Spent(trim(spend)),
+                unspent => unspent,
+            };
+            found.add(&asked, answered.into_iter().map(trim).collect())?;
         }
         Ok(statuses)
     }

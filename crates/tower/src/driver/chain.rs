@@ -1,7 +1,10 @@
 //! Carrying out a tower's requests to the chain.
 
+use std::collections::BTreeSet;
+
 use tallyfern_chain::{ChainClient, ChainError};
 
+use super::trim;
 use crate::{ChainAnswer, ChainRequest, Survey};
 
 pub(super) async fn ask(chain: &ChainClient, request: ChainRequest) -> ChainAnswer {
@@ -14,8 +17,9 @@ pub(super) async fn ask(chain: &ChainClient, request: ChainRequest) -> ChainAnsw
 async fn try_to_ask(chain: &ChainClient, request: ChainRequest) -> Result<ChainAnswer, ChainError> {
     Ok(match request {
         ChainRequest::Survey { outpoints, coins_of } => {
-            let (statuses, fee_rate) =
-                tokio::try_join!(chain.outputs(&outpoints), chain.fee_rate())?;
+            let watched = BTreeSet::from_iter(outpoints.iter().copied());
+            let statuses = chain.outputs_trimmed(&outpoints, |spend| trim::spend(spend, &watched));
+            let (statuses, fee_rate) = tokio::try_join!(statuses, chain.fee_rate())?;
             let coins = match coins_of {
                 Some(key) => Some(chain.coins(&key).await?),
                 None => None,

@@ -5,6 +5,7 @@ mod chain;
 mod lobby;
 mod salvage;
 mod shift;
+mod trim;
 mod upkeep;
 
 use std::net::SocketAddr;

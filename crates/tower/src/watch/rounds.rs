@@ -10,12 +10,18 @@ use tallyfern_wire::chain::{Coin, OutputStatus};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::{Amount, Height, Tag};
 
-use super::Watch;
 use super::bid::Offered;
 use super::case::{Case, Refusals};
+use super::{Watch, search};
+use crate::archive::Archive;
+use crate::store::{Result as StoreResult, Store};
 
 const CASES_PER_ROUND: usize = 256;
 const MAX_ROUNDS: usize = 4;
+/// A case with a large remedy counts as so many in a round.
+const LARGE_CASE: usize = 32;
+/// With more cases, large remedies are read again for each round. Anybody can make any number.
+pub(super) const MAX_CASES_AT_HAND: usize = 32;
 
 /// Pairs a request with its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,26 +65,44 @@ pub(super) enum Stage {
 }
 
 impl Watch {
-    pub(super) fn start_round(&mut self, tip: Height) -> bool {
+    pub(super) fn start_round<S: Store>(&mut self, archive: &mut Archive<S>) -> StoreResult<bool> {
         // While cases are still being opened, a fuller round is worth a few milliseconds' wait.
         let filling = self.unexamined.has_first_looks() && !self.rounds.is_empty();
         let enough = if filling { CASES_PER_ROUND } else { 1 };
         if self.rounds.len() >= MAX_ROUNDS || self.due.len() < enough {
-            return false;
+            return Ok(false);
         }
-        let (mut watched, mut claims_open) = (Vec::new(), false);
-        while watched.len() < CASES_PER_ROUND
+        let (mut watched, mut claims_open, mut load) = (Vec::new(), false, 0);
+        while load < CASES_PER_ROUND
             && let Some((_, tag)) = self.due.pop_first()
         {
+            self.fetch_remedy(archive, tag)?;
             if let Some(case) = self.cases.get(&tag) {
                 claims_open |= !case.is_penalty();
-                watched.push((tag, case.remedy.watch()));
+                load += if case.is_large { LARGE_CASE } else { 1 };
+                watched.push((tag, case.watch()));
             }
         }
         let outpoints = watched.iter().flat_map(|(_, outpoints)| outpoints).copied().collect();
-        let coins_of = self.purse.key_to_list(tip, claims_open);
+        let coins_of = self.purse.key_to_list(archive.totals.cursor.height, claims_open);
         self.request(Stage::Surveying(watched), ChainRequest::Survey { outpoints, coins_of });
-        true
+        Ok(true)
+    }
+
+    fn fetch_remedy<S: Store>(&mut self, archive: &mut Archive<S>, tag: Tag) -> StoreResult<()> {
+        let Some(case) = self.cases.get_mut(&tag).filter(|case| case.remedy.is_none()) else {
+            return Ok(());
+        };
+        let closings = Vec::from_iter(archive.closing(tag)?);
+        match search::find_cases(archive, &closings, self.penalty_window)?.pop().flatten() {
+            Some(found) if !found.is_penalty() => case.remedy = found.remedy,
+            // A penalty record has taken its place.
+            _ => {
+                self.cases.remove(&tag);
+                self.reexamine(tag);
+            }
+        }
+        Ok(())
     }
 
     /// One batch at a time, so that a slow chain leaves the cases their rounds.
@@ -104,6 +128,7 @@ impl Watch {
         if let Some(coins) = survey.coins {
             self.purse.list(coins, self.cases.values().flat_map(Case::coins));
         }
+        let is_crowded = self.cases.len() > MAX_CASES_AT_HAND;
         let is_busy = self.cases.len() + self.unexamined.len() > CASES_PER_ROUND;
         self.purse.expect(self.cases.len());
         let (mut statuses, mut offers, mut txs) = (survey.statuses.into_iter(), vec![], vec![]);
@@ -114,11 +139,14 @@ impl Watch {
             };
             let spends: BTreeMap<_, _> =
                 outpoints.iter().zip(&mut statuses).filter_map(spend).collect();
-            let case = self.cases.get_mut(&tag).filter(|case| case.remedy.watch() == outpoints);
+            let case = self.cases.get_mut(&tag).filter(|case| case.watch() == outpoints);
             let Some(case) = case else { continue };
             let rank = case.rank(&tag, &self.purse);
             let (plan, bids) =
                 case.plan(&spends, tip, survey.fee_rate, is_busy, &mut self.pace, &mut self.purse);
+            if is_crowded {
+                case.put_away();
+            }
             // A spend in a block that the tower has not read could be undone without a word.
             if let Some(last_spend) = plan.finished.filter(|&height| height <= tip) {
                 let outcome =

@@ -8,6 +8,7 @@ use tallyfern_wire::Tag;
 use tallyfern_wire::envelope::{Record, RecordKind};
 
 use super::case::Case;
+use super::rounds::MAX_CASES_AT_HAND;
 use crate::archive::keys::CLAIMS;
 use crate::archive::{Archive, Closing, ShelfName, Writer};
 use crate::store::{Result, Store};
@@ -15,6 +16,8 @@ use crate::store::{Result, Store};
 /// A few milliseconds of work in all, so that uploads hardly wait.
 pub(super) const CLOSINGS_AT_ONCE: usize = 12 * CLOSINGS_PER_THREAD;
 const CLOSINGS_PER_THREAD: usize = 16;
+/// Only a claim of over 20 payments has more. Its remedy takes several times as much memory.
+const LARGE_RECORD_BYTES: usize = 2048;
 
 /// A case for each closing that has one, in order. Reads of a cold disk and signature checks are
 /// most of a mass breach's work, so threads share them.
@@ -31,7 +34,11 @@ pub(super) fn find_cases<S: Store>(
         }
         // Penalties first: one takes the claim locks too, and shows no preimages.
         records.sort_by_key(|record| record.kind);
-        Ok(records.iter().find_map(|record| open(closing, record, penalty_window)))
+        let mut case = records.iter().find_map(|record| open(closing, record, penalty_window));
+        if closings.len() > MAX_CASES_AT_HAND {
+            case.iter_mut().for_each(Case::put_away);
+        }
+        Ok(case)
     };
     let find_all = |lot: &[Closing]| Vec::from_iter(lot.iter().map(find));
     let mut lots = closings.chunks(CLOSINGS_PER_THREAD);
@@ -46,7 +53,7 @@ pub(super) fn find_cases<S: Store>(
 pub(super) fn open(closing: &Closing, record: &Record, penalty_window: u16) -> Option<Case> {
     let commitment = closing.commitment.as_ref()?;
     let remedy = Remedy::new(commitment, record.kind, &record.bytes, penalty_window)?;
-    Some(Case::new(closing.height, remedy, penalty_window))
+    Some(Case::new(closing.height, remedy, record.bytes.len() > LARGE_RECORD_BYTES, penalty_window))
 }
 
 /// The phone's own (R14), and all that have no stamp.

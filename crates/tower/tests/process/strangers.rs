@@ -10,12 +10,14 @@ use tallyfern_channel::records::Remedy;
 use tallyfern_channel::tx::ChainView;
 use tallyfern_wire::chain::{OutputStatus, Spend, coin_script};
 use tallyfern_wire::envelope::Record;
+use tallyfern_wire::limits::{MAX_CLAIM_HASHES, MAX_CLAIM_LOCKS};
 use tallyfern_wire::{Amount, Height, StateNumber};
 use tokio::process::Child;
 use tokio::time::sleep;
 
 use crate::support::network::seed;
 use crate::support::phone::Channel;
+use crate::support::shapes::Locked;
 use crate::support::sockets::{Site, until};
 use crate::txs::*;
 
@@ -232,20 +234,14 @@ async fn pad_penalties(channels: usize, spends: usize) {
     site.publish(channels.iter().map(|it| it.commitment(0)).collect()).await;
     site.publish(penalties.chunks(channels.len() / spends).zip(coins).map(pad).collect()).await;
 
-    let peak_mib = || {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", tower.id().unwrap()));
-        let status = status.unwrap();
-        let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-        kib.trim().trim_end_matches(" kB").parse::<u64>().unwrap() >> 10
-    };
     let height = site.chain.tip().await.unwrap().height;
     until("it has closed the cases, or has grown too large", async || {
         let stats = site.stats(0);
         let is_done = stats.height == height && stats.open_cases + stats.unexamined_closings == 0;
-        is_done || peak_mib() >= MOST_MIB
+        is_done || peak_mib(&tower) >= MOST_MIB
     })
     .await;
-    let peak = peak_mib();
+    let peak = peak_mib(&tower);
     assert!(peak < MOST_MIB, "{spends} times 3.5 MB has taken the tower to {peak} MiB so far");
 }
 
@@ -255,7 +251,36 @@ async fn one_large_spend_of_many_breaches_does_not_take_a_towers_memory() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "MB has taken the tower to")]
 async fn many_large_spends_do_not_take_a_towers_memory() {
     pad_penalties(56, 56).await;
+}
+
+/// The relay closes channels with itself, each over four full claim locks, and no block follows.
+#[tokio::test(flavor = "multi_thread")]
+async fn many_large_shams_do_not_take_a_towers_memory() {
+    const SHAMS: usize = 400;
+    let site = Site::new(&std::env::temp_dir(), 1, WINDOW).await;
+    let channels = site.open_channels(SHAMS).await;
+    let tower = site.start(0);
+    let (mut link, mut commitments) = (site.connect(0).await, Vec::new());
+    for channel in &channels {
+        let state = Locked::new(channel, MAX_CLAIM_LOCKS, MAX_CLAIM_HASHES);
+        link.upload(&[channel.uploader(0).upload(&[state.claim()])]).await;
+        commitments.push(state.commitment());
+    }
+    let before = peak_mib(&tower);
+    site.publish(commitments).await;
+    let claims = SHAMS * MAX_CLAIM_LOCKS;
+    until("it has offered them all", async || {
+        site.control.mempool_len().await.unwrap() as usize == claims
+    })
+    .await;
+    let grown = peak_mib(&tower) - before;
+    assert!(grown < 60, "{SHAMS} shams have taken {grown} MiB");
+}
+
+fn peak_mib(tower: &Child) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", tower.id().unwrap())).unwrap();
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    kib.trim().trim_end_matches(" kB").parse::<u64>().unwrap() >> 10
 }
