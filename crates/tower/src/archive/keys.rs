@@ -36,6 +36,8 @@ const EDITION: u8 = b'E';
 const SPENT: u8 = b'X';
 /// Height, tag → the commitment, if it is one, until the channel is buried.
 const CLOSING: u8 = b'H';
+/// Number → a transaction of the last 100 blocks, until the next start.
+const OVERFLOW: u8 = b'W';
 
 /// A commitment has room for 48 bits of its state number.
 pub(super) const STATE_LIMIT: StateNumber = 1 << 48;
@@ -158,6 +160,14 @@ pub(super) fn closings_from(height: Height) -> Range<Vec<u8>> {
 
 pub(super) fn closing_place(key: &[u8]) -> Result<(Height, Tag)> {
     Ok((Height::from_be_bytes(field(key, 1)?), Tag(field(key, 5)?)))
+}
+
+pub(super) fn overflow(number: u64) -> Vec<u8> {
+    [&[OVERFLOW][..], &number.to_be_bytes()].concat()
+}
+
+pub(super) fn all_overflow() -> Range<Vec<u8>> {
+    vec![OVERFLOW]..end_of(&[OVERFLOW])
 }
 
 /// Above every key that begins with `prefix`.

@@ -4,6 +4,7 @@ mod closings;
 mod copies;
 mod editions;
 pub(crate) mod keys;
+mod overflow;
 mod places;
 mod records;
 mod runs;
@@ -131,6 +132,7 @@ impl<S: Store> Archive<S> {
             damaged: Vec::new(),
         };
         archive.load_places()?;
+        archive.clear_overflow()?;
         Ok(archive)
     }
 

@@ -106,10 +106,14 @@ impl Watch {
     }
 
     /// One batch at a time, so that a slow chain leaves the cases their rounds.
-    pub(super) fn offer_undone(&mut self) -> bool {
+    pub(super) fn offer_undone<S: Store>(&mut self, archive: &Archive<S>) -> StoreResult<bool> {
         let is_busy = self.rounds.values().any(|stage| matches!(stage, Stage::OfferingAgain));
-        let offers = if is_busy { None } else { self.undone.take_offers() };
-        offers.map(|txs| self.request(Stage::OfferingAgain, ChainRequest::Broadcast(txs))).is_some()
+        let txs = if is_busy { Vec::new() } else { self.undone.take_offers(archive)? };
+        if txs.is_empty() {
+            return Ok(false);
+        }
+        self.request(Stage::OfferingAgain, ChainRequest::Broadcast(txs));
+        Ok(true)
     }
 
     pub fn hear(&mut self, round: Round, answer: ChainAnswer, tip: Height) {

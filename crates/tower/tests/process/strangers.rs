@@ -263,10 +263,14 @@ async fn many_large_shams_do_not_take_a_towers_memory() {
     let channels = site.open_channels(SHAMS).await;
     let tower = site.start(0);
     let (mut link, mut commitments) = (site.connect(0).await, Vec::new());
-    for channel in &channels {
-        let state = Locked::new(channel, MAX_CLAIM_LOCKS, MAX_CLAIM_HASHES);
-        link.upload(&[channel.uploader(0).upload(&[state.claim()])]).await;
-        commitments.push(state.commitment());
+    for lot in channels.chunks(25) {
+        let mut uploads = Vec::new();
+        for channel in lot {
+            let state = Locked::new(channel, MAX_CLAIM_LOCKS, MAX_CLAIM_HASHES);
+            uploads.push(channel.uploader(0).upload(&[state.claim()]));
+            commitments.push(state.commitment());
+        }
+        link.upload(&uploads).await;
     }
     let before = peak_mib(&tower);
     site.publish(commitments).await;
