@@ -17,7 +17,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K9 | Partly | 798 | `stalled_claims_that_overfill` |
 | K16, wallet-2 3 | Open; partly | 421, 562 | `the_words_alone_get`, `a_restored_wallet_sweeps_the_vault` |
 | relay-2 2 | Partly | 470, 740 | `a_payer_that_shows_its_preimage_before` |
-| K32 | No fix | | `a_payee_keeps_its_gain_in_a_void_channel`, `anothers_large_transactions` |
+| K32 | No fix | 724 | `a_payee_keeps_its_gain_in_a_void_channel` |
 | K15 | Open | | `an_id_that_was_paid_before_a_restore` |
 | K36 | No fix | | `an_image_of_a_whole_phone` |
 | K3 | Partly | 815 | `a_payee_does_not_keep_the_budgets`, `does_not_burn_its_relays_reserve` |
@@ -30,7 +30,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | outages 3 | Partly: what a liar could stage | 780 | `a_second_loss_within_the_pause`, `a_peer_that_shuns_the_followers` |
 | K11 | Open | | `two_sound_replicas_serve` |
 | K10, towers 8 | Partly | 492, 817 | `many_funded_channels_cannot_fill` |
-| chain 6, 7 | Partly | 520, 528 | `many_large_spends`, `a_phone_learns_of_a_spend` |
+| chain 6, 7 | Partly | 520, 528, 723 | `a_phone_learns_of_a_spend` |
 | storage 2, 6, 9, and its suspicions | Partly | 493, 495, 512, 570 | `a_tower_that_starts_while_every_fsync`, `a_tower_whose_disk_fills_just_after`, `a_read_of_one_key`, `a_rewrite_under_way`, `a_store_with_one_cut_table`, `the_chain_starts_after_a_kill` |
 | transport 1, 2 | Partly | 497, 519, 521, 593 | `goes_on_acknowledging_past_a_save`, `a_stranger_cannot_deny_a_new_relay` |
 | K27 | Open | | `configs_hold_no_seed` |
@@ -57,7 +57,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | --- | --- |
 | wallet-1 | With a slow clock, a new forwarding record loses to an older. A stranger's trickled backup keeps each `sync` unfinished. |
 | transactions | A deep reorg confirms a splice that had lost, and is never revoked. One large hold pays the split's fee for thousands of small ones. |
-| towers | Thousands of shams exhaust memory. With a window of 5, a pin is bought out only in the last block. |
+| towers | With a window of 5, a pin is bought out only in the last block. |
 | storage | A tower does not watch while a reopening waits for a rewrite. |
 | transport | `Gone` is taken from any address. An `Enlist` draws four times its size. Under `up`, stores are readable by all. A gift of 21 million coins stops a wallet's `deposit`. |
 
