@@ -46,6 +46,7 @@ pub enum Request {
     Faucet(FaucetId, Vec<(VerifyKey, Amount)>),
     /// At the tip, the answer waits up to a second for a block.
     Blocks(Position),
+    Shown(Vec<OutPoint>),
 }
 
 #[derive(Serialize, Deserialize)]

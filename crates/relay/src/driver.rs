@@ -143,12 +143,18 @@ async fn serve_chain(
     let mut batches = Vec::new();
     while queued.recv_many(&mut batches, MAX_QUEUED_BROADCASTS).await > 0 {
         let packages: Vec<_> = batches.drain(..).flatten().collect();
+        let timed_out = crate::timed_out(&packages);
         let outbid = broadcast(&chain, packages).await;
         if !outbid.is_empty() {
             refusals.try_send(Input::Outbid(outbid)).ok();
         }
         if let Ok(rate) = chain.fee_rate().await {
             fee_rate.send_replace(rate);
+        }
+        if let Ok(shown) = chain.shown(&timed_out).await
+            && !shown.is_empty()
+        {
+            refusals.try_send(Input::Shown(shown)).ok();
         }
     }
 }

@@ -2,13 +2,13 @@
 
 use std::fmt;
 
-use bitcoin::{Transaction, Txid};
+use bitcoin::{OutPoint, Transaction, Txid};
 use serde::{Deserialize, Serialize};
 use tallyfern_chain::{ChainEvent, Rejection};
 use tallyfern_net::TakeoverToken;
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::crypto::DhPublic;
-use tallyfern_wire::{Amount, ConnectionId, Height, RelayId, TowerId};
+use tallyfern_wire::{Amount, ConnectionId, Height, Preimage, RelayId, TowerId};
 
 /// A server that this relay has a link to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,6 +46,15 @@ impl Outbid {
     }
 }
 
+/// The outputs that `packages` take after a wait. Whoever broadcasts them asks the chain what their
+/// rivals have shown, for `Input::Shown`.
+pub fn timed_out(packages: &[Vec<Transaction>]) -> Vec<OutPoint> {
+    let waits =
+        |tx: &&Transaction| tx.lock_time.is_block_height() && tx.lock_time.to_consensus_u32() > 0;
+    let inputs = packages.iter().flatten().filter(waits).flat_map(|tx| &tx.input);
+    inputs.map(|input| input.previous_output).collect()
+}
+
 /// Connection ids must grow in the order in which connections are made.
 #[derive(Debug)]
 pub enum Input {
@@ -76,6 +85,8 @@ pub enum Input {
     /// What gets into the next block.
     FeeRate(Amount),
     Outbid(Vec<Outbid>),
+    /// Preimages that have been in the mempool, with the outputs that they were to take.
+    Shown(Vec<(OutPoint, Preimage)>),
     /// What its replica has applied by now. A few times a second, so that it can free memory.
     Applied(StateView),
     /// Inputs have been queueing. New payments then wait, so that claims and refunds need not.

@@ -59,7 +59,7 @@ pub use config::{Config, Settings};
 pub use driver::run;
 pub use gate::{Cleared, Gate, Proposal};
 pub use invariants::Broken;
-pub use io::{Input, Node, Outbid, Output, Turn};
+pub use io::{Input, Node, Outbid, Output, Turn, timed_out};
 pub use liquidity::FEE_RESERVE;
 pub use load::LoadError;
 pub use lookout::{Errand, LOOK_MS, Lookout, Need, Needs, Target};

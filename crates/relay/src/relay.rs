@@ -177,6 +177,7 @@ impl Relay {
             Input::Tip { asked_ms, height } => self.on_tip(asked_ms, height),
             Input::FeeRate(rate) => self.chain.fee_rate = rate,
             Input::Outbid(all) => self.on_outbid(all),
+            Input::Shown(all) => all.into_iter().for_each(|(lock, it)| self.on_shown(lock, it)),
             Input::Applied(state) => self.page_out(&state),
             Input::Overloaded => self.pace.on_overload(now_ms),
         }

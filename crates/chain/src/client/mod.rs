@@ -9,9 +9,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::Transaction;
+use bitcoin::{OutPoint, Transaction};
 use serde::de::DeserializeOwned;
 use tallyfern_net::names::{self, Route};
+use tallyfern_wire::Preimage;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::crypto::{Secret, VerifyKey};
 use tallyfern_wire::deadlines::MAX_HEIGHT;
@@ -124,6 +125,18 @@ impl ChainClient {
     /// The rate, for each virtual byte, that would get into the next block if it were mined now.
     pub async fn fee_rate(&self) -> Result<Amount, ChainError> {
         self.call(&Request::FeeRate).await
+    }
+
+    /// As [`crate::Ledger::shown`].
+    pub async fn shown(
+        &self,
+        outpoints: &[OutPoint],
+    ) -> Result<Vec<(OutPoint, Preimage)>, ChainError> {
+        let mut shown = Vec::new();
+        for some in outpoints.chunks(MAX_REQUEST_ITEMS) {
+            shown.append(&mut self.call(&Request::Shown(some.to_vec())).await?);
+        }
+        Ok(shown)
     }
 
     /// New coins, in the order asked. They are spendable at once and confirm in the next block,

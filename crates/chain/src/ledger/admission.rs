@@ -305,7 +305,10 @@ impl<S: Store> Ledger<S> {
         // To make room by forgetting would let a cheat flush out the spend that it has replaced.
         let room = self.replaced.room(max_bytes);
         let replaced = self.mempool.replace(conflicts, offers, max_bytes, room)?;
-        package.iter().for_each(|candidate| self.replaced.remove(candidate.offer.txid));
+        for Candidate { offer, spent, .. } in package {
+            self.replaced.remove(offer.txid);
+            self.shown.note(&offer.tx, spent, self.height());
+        }
         for (offer, bid) in replaced.into_iter().filter(|_| !self.forgets_replaced) {
             self.replaced.keep(offer, bid, max_bytes);
         }

@@ -11,6 +11,7 @@ pub(crate) mod records;
 mod replaced;
 pub(crate) mod rules;
 mod selection;
+mod shown;
 mod update;
 
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use std::sync::Arc;
 use bitcoin::{OutPoint, Transaction, Txid};
 use tallyfern_wire::chain::{Coin, OutputStatus, USUAL_FEE_RATE};
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::{Amount, Height};
+use tallyfern_wire::{Amount, Height, Preimage};
 
 pub use admission::MAX_ANCESTORS;
 use admission::Route;
@@ -60,6 +61,7 @@ pub struct Ledger<S = MemoryStore> {
     /// What it took to get into the last block.
     last_price: Amount,
     promised: promised::Promised,
+    shown: shown::Shown,
     /// All that the faucet has given.
     granted: Amount,
     floods: Vec<flood::Flood>,
@@ -97,6 +99,7 @@ impl<S: Store> Ledger<S> {
             forgets_replaced,
             last_price: USUAL_FEE_RATE,
             promised,
+            shown: shown::Shown::default(),
             granted,
             floods,
         }
@@ -186,6 +189,11 @@ impl<S: Store> Ledger<S> {
     /// and into the last one too: a flood can be kept out of sight until its block is mined.
     pub fn fee_rate(&self) -> Amount {
         self.mempool.fee_rate(self.params.block_txs.into()).max(self.last_price)
+    }
+
+    /// The secrets with which the mempool's transactions have tried to take these outputs of commitments.
+    pub fn shown(&self, outpoints: &[OutPoint]) -> Vec<(OutPoint, Preimage)> {
+        outpoints.iter().filter_map(|&it| Some((it, self.shown.get(it)?))).collect()
     }
 
     /// Counts those promised a place in the next block too.

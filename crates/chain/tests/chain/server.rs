@@ -364,3 +364,27 @@ async fn an_offer_that_a_pin_refuses_is_in_the_next_block() {
     let status = chain.client.outputs(&[coin.outpoint]).await.unwrap().remove(0);
     assert!(matches!(status, OutputStatus::Spent(Spend { tx, .. }) if *tx == honest));
 }
+
+#[tokio::test]
+async fn a_secret_that_was_in_the_mempool_is_told_though_its_spend_is_gone() {
+    let folder = TempDir::new().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    chain.control.forget_replaced().await.unwrap();
+    let (owner, funding) = (key(9), Funding::new(1));
+    let mut fund = spend(&chain.client.faucet(vec![(owner.public(), COIN)]).await.unwrap(), 1000);
+    fund.output[0].script_pubkey = funding.script.clone();
+    let fund = sign(fund, &owner, COIN);
+    // `OP_DROP OP_TRUE`
+    let script = ScriptBuf::from_bytes(vec![0x75, 0x51]);
+    let commitment = funding.commitment(output(&fund, 0), script.to_p2wsh(), 1000);
+    let locks = outputs(&commitment);
+    assert_eq!(chain.broadcast(&[fund, commitment]).await, [Ok(()), Ok(())]);
+    chain.control.mine(1).await.unwrap();
+    for (item, fee) in [(&[7; 32][..], 1000), (&[], 5000)] {
+        let mut tx = spend(&locks[..1], fee);
+        tx.input[0].witness = bitcoin::Witness::from_slice(&[item, script.as_bytes()]);
+        assert_eq!(chain.broadcast(&[tx]).await, [Ok(())]);
+    }
+    let shown = chain.client.shown(&[locks[0].outpoint, locks[1].outpoint]).await.unwrap();
+    assert_eq!(shown, [(locks[0].outpoint, tallyfern_wire::Preimage([7; 32]))]);
+}

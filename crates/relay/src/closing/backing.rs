@@ -1,13 +1,15 @@
 //! Putting the relay's coins behind a close, and buying out what pins it.
 
 use std::cmp::Reverse;
+use std::mem::take;
 
 use bitcoin::OutPoint;
 use tallyfern_channel::closing::{Backing, Bid, Resolution};
 use tallyfern_channel::tx::{COIN_SPEND_FEE, FeeCoin};
 use tallyfern_wire::channel::Coin;
+use tallyfern_wire::deadlines::{CONFIRM_BLOCKS, trunk_timeout};
 use tallyfern_wire::limits::MAX_CLAIM_LOCKS;
-use tallyfern_wire::{Amount, Tag};
+use tallyfern_wire::{Amount, Preimage, Tag};
 
 use super::bids::{Loans, Lot};
 use crate::channels::Channels;
@@ -26,6 +28,20 @@ impl Relay {
 
     pub(crate) fn on_outbid(&mut self, all: Vec<Outbid>) {
         for tag in self.chain.bids.on_refusals(all, self.height()) {
+            self.resolve_again(tag);
+        }
+    }
+
+    /// R3: a success that was in the mempool delivers once the lock's timeout is overdue. Its maker can
+    /// take it out again in each block, and with it the timeout, until the payer has been refunded.
+    pub(crate) fn on_shown(&mut self, lock: OutPoint, preimage: Preimage) {
+        let tag = self.chain.followers(lock.txid).next();
+        let Some(tag) = tag.filter(|_| !self.rollback.is_old()) else { return };
+        let timeout = self.payments.get(&preimage.hash()).map(|it| trunk_timeout(it.face.expiry));
+        if timeout.is_some_and(|timeout| self.height() >= timeout + CONFIRM_BLOCKS) {
+            self.deliver_over(tag, preimage);
+        }
+        if self.chain.bids.on_shown(tag, lock) {
             self.resolve_again(tag);
         }
     }
@@ -85,7 +101,12 @@ impl Relay {
             let pin = pin.filter(|_| too_dear.iter().all(|it| it != lot)).unwrap_or(0);
             Backing { coins: coins.collect(), pin, granted: self.chain.bids.granted(tag, lot) }
         };
-        self.plan(tag, &backer)
+        let mut plan = self.plan(tag, &backer)?;
+        // Overdue locks are each offered alone too.
+        let offers = std::iter::zip(take(&mut plan.bids), take(&mut plan.packages));
+        (plan.bids, plan.packages) =
+            offers.filter(|(bid, _)| !self.chain.bids.is_spoilt(tag, &bid.lot)).unzip();
+        Some(plan)
     }
 }
 

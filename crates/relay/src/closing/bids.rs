@@ -1,6 +1,6 @@
 //! What a leader remembers of its closes' packages: their coins, and the rivals in their way.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Txid};
 use tallyfern_channel::closing::Bid;
@@ -33,6 +33,8 @@ struct Bidding {
     prices: BTreeMap<Lot, Amount>,
     /// When each output was first found to have a rival.
     contested: BTreeMap<OutPoint, Height>,
+    /// Locks whose receiver has had a success in the mempool.
+    shown: BTreeSet<OutPoint>,
 }
 
 impl Bids {
@@ -50,6 +52,17 @@ impl Bids {
     /// What a lot may pay for a pin that holds back others too.
     pub(super) fn granted(&self, tag: Tag, lot: &[OutPoint]) -> Amount {
         self.shared.granted(tag, lot)
+    }
+
+    /// Tells whether it is news.
+    pub(super) fn on_shown(&mut self, tag: Tag, lock: OutPoint) -> bool {
+        self.closes.entry(tag).or_default().shown.insert(lock)
+    }
+
+    /// Whether a rival spend of one lock can take the others' out of the mempool, and show nothing of theirs.
+    pub(super) fn is_spoilt(&self, tag: Tag, lot: &[OutPoint]) -> bool {
+        let Some(Bidding { shown, .. }) = self.closes.get(&tag) else { return false };
+        (1..lot.len()).contains(&lot.iter().filter(|it| shown.contains(it)).count())
     }
 
     pub(super) fn on_offered(&mut self, tag: Tag, (bids, coins): (&[Bid], Loans), tip: Height) {

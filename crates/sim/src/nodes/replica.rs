@@ -58,6 +58,7 @@ struct Answer {
     tip: Height,
     fee_rate: Amount,
     outbid: Vec<relay::Outbid>,
+    shown: Vec<(bitcoin::OutPoint, tallyfern_wire::Preimage)>,
 }
 
 /// One spell as the leader.
@@ -251,8 +252,13 @@ impl ReplicaNode {
 
     fn on_reply(&mut self, env: &mut Env, (call, answer): (Call, Option<Answer>)) {
         let (height, fee_rate) = answer.as_ref().map(|it| (it.tip, it.fee_rate)).unzip();
-        if let Some(answer) = answer.filter(|it| !it.outbid.is_empty() && self.term.is_some()) {
-            self.tell_relay(env, relay::Input::Outbid(answer.outbid));
+        if let Some(Answer { outbid, shown, .. }) = answer.filter(|_| self.term.is_some()) {
+            if !outbid.is_empty() {
+                self.tell_relay(env, relay::Input::Outbid(outbid));
+            }
+            if !shown.is_empty() {
+                self.tell_relay(env, relay::Input::Shown(shown));
+            }
         }
         match call {
             Call::Broadcast => self.fee_rate = fee_rate.unwrap_or(self.fee_rate),
@@ -348,17 +354,23 @@ fn perform(env: &mut Env, me: Party, output: Output) {
         Output::Send { connection, bytes } => env.send(connection, bytes),
         Output::Close { connection } => env.close(connection),
         Output::Broadcast(packages) => env.call_chain(me, Call::Broadcast, move |env| {
+            let timed_out = relay::timed_out(&packages);
             let broadcast = |package: Vec<bitcoin::Transaction>| {
                 relay::Outbid::of(package.last()?.compute_txid(), env.broadcast(me, package))
             };
             let outbid = packages.into_iter().filter_map(broadcast).collect();
-            Answer { outbid, ..tip_and_fee_rate(env) }
+            Answer { outbid, shown: env.chain.ledger.shown(&timed_out), ..tip_and_fee_rate(env) }
         }),
     }
 }
 
 fn tip_and_fee_rate(env: &mut Env) -> Answer {
-    Answer { tip: env.height(), fee_rate: env.chain.ledger.fee_rate(), outbid: Vec::new() }
+    Answer {
+        tip: env.height(),
+        fee_rate: env.chain.ledger.fee_rate(),
+        outbid: Vec::new(),
+        shown: Vec::new(),
+    }
 }
 
 impl Actor for ReplicaNode {

@@ -470,9 +470,57 @@ mod on_a_ledger_that_forgets {
     }
 
     #[test]
-    #[should_panic(expected = "refunded: true, paid: true, for")]
     fn a_peer_cannot_cycle_a_trunk_timeout_out_until_the_payer_is_refunded() {
         sit_on_a_trunk_lock(Eviction::Outbid, Mempool::Forgets);
+    }
+
+    #[test]
+    fn a_peer_and_a_miner_cannot_cycle_a_trunk_timeout_out_for_nothing() {
+        sit_on_a_trunk_lock(Eviction::Mined, Mempool::Forgets);
+    }
+
+    #[test]
+    fn a_peer_gains_nothing_by_a_pin_on_a_trunk_lock_that_a_miner_undoes() {
+        let mut world = Mempool::Forgets.of(World::new(shape(2)));
+        let lock = silent_trunk_lock(&mut world);
+        pin_and_undo(&mut world, lock, Undoing::DoubleSpend);
+    }
+
+    /// Timeouts share a transaction, and the peer shows only the preimage of a lock of 1.
+    #[test]
+    fn a_peer_cannot_cycle_a_trunk_timeout_out_by_its_neighbour() {
+        let mut world = Mempool::Forgets.of(World::new(shape(2)));
+        let expiry = world.height() + NEAR;
+        for amount in [AMOUNT, 1] {
+            world.pay(PAYER, PAYEE, amount, tallyfern_wallet::Expiry::At(expiry)).unwrap();
+        }
+        visit(&mut world, PAYER);
+        world.wake(PAYEE);
+        wait(&mut world, |world| crate::trunks::trunk(world, 1).state().locks.len() == 2);
+        world.sleep(PAYEE);
+        let channel = crate::trunks::trunk(&world, 1);
+        world.kill_relay(1);
+        let [large, small] = [0, 1].map(|at| payment_secret(&world, PAYER, at).preimage());
+        let vout = |own: Preimage, other: Preimage| 3 + u32::from(own.hash() > other.hash());
+        let mut cycler = Cycler::new(&mut world, Eviction::Outbid);
+        while world.height() <= expiry + 1 {
+            world.run_for(1000);
+            let is_late = world.height() > expiry;
+            let (own, other) = if is_late { (large, small) } else { (small, large) };
+            let lock = output_of(&world, &channel, vout(own, other));
+            if let Some(lock) = lock.filter(|&it| in_mempool(&world, it).is_some()) {
+                cycler.eviction = if is_late { Eviction::Never } else { Eviction::Outbid };
+                let take = own_take(&world, &channel, lock, own);
+                cycler.cycle(&mut world, &take);
+            }
+            world.run_for(1000);
+            world.mine(1);
+        }
+        assert!(cycler.cost() > 0);
+        world.env.chain.is_mining = true;
+        outwait(&mut world, 0);
+        let gain = on_chain(&world, &channel, Side::Guest) - channel.state().balances.guest;
+        assert!(gain < AMOUNT / 2, "the peer has taken the large lock after its refund");
     }
 
     #[test]
