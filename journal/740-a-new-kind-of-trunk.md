@@ -20,3 +20,4 @@ and publish: its vault would be 503,808 short. So a lock's cost counts against t
 whoever closes. A breach's victim cannot see whose the locks were, and counts their costs as the host's fees.
 
 **Left.** A payer can still show its preimage in any other transaction. A guest that refuses every new trunk keeps its older one, and can make one dear close of it.
+A peer can still have a relay pay for the tiny locks that it offers: `by_publishing_its_tiny_locks` is an expected failure.

@@ -69,7 +69,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | wallet-2 | 1: [404](404-a-claim-that-cannot-win.md), [620](620-margins-asked-for-twice.md), [621](621-a-fade-at-the-shortest-window.md), [623](623-pending-though-declined.md); 2: [405](405-a-lock-of-1-after-a-restore.md); 3: [421](421-a-commitment-that-looks-revoked.md), [562](562-a-forfeit-proves-no-payment.md); 4: [420](420-a-state-proves-no-changes.md); 5: [423](423-a-larger-letter-with-the-same-hash.md); 6: [425](425-old-receipts-froze-money.md), [563](563-counted-twice-after-a-restore.md); 7: [424](424-received-twice-after-a-restore.md), [564](564-a-finished-payment-reopened.md); 8: [416](416-a-letter-that-never-expires.md), [625](625-a-claimed-letter-that-never-expires.md); 9: [432](432-a-funding-that-was-given-up.md); 10: [409](409-a-late-poll.md), [622](622-a-payee-kept-too-busy-to-close.md); 11: [412](412-a-retired-relay-that-is-gone.md) |
 | relay-1 | 1: [471](471-a-seed-for-each-attempt.md), [611](611-older-channels-show-old-disks.md); 2: [472](472-debts-on-a-closed-trunk.md); 3: [455](455-holds-of-a-splice-that-beats-a-close.md); 4: [442](442-letters-that-cannot-be-paid.md); 5: [456](456-a-claims-deadline-after-a-reorg.md); 6: [461](461-coins-for-closes-with-a-deadline.md); 7: [462](462-buying-out-a-pin.md), [580](580-a-pin-beside-other-locks.md), [645](645-a-shared-pin.md); 8: [463](463-a-close-that-nobody-publishes.md), [582](582-strangers-that-come-back.md); 9: [584](584-made-up-letters-and-top-ups.md), [647](647-the-bound-on-top-ups-is-undone.md), [816](816-unused-top-ups-are-taken-back.md); 10: [477](477-thin-trunks.md), [743](743-thin-and-stalled-trunks.md); 11: [460](460-a-split-of-tiny-holds.md), [583](583-holds-whose-split-cannot-pay.md); 12: [444](444-stale-offers-and-buckets.md), [818](818-full-buckets-and-stale-offers.md); 13: [441](441-a-sentry-and-a-draft.md); 14: [440](440-no-locks-in-advance.md); 15: [742](742-letters-with-one-hash.md); suspicions: [745](745-three-suspicions-of-the-relay.md) |
 | relay-2 | 1: [403](403-holds-that-cannot-pay-their-split.md); 2: [470](470-waiver-pays-the-offerer.md); 3: [457](457-a-preimage-beside-a-gift.md); 4: [461](461-coins-for-closes-with-a-deadline.md); 5: [471](471-a-seed-for-each-attempt.md), [611](611-older-channels-show-old-disks.md); 6: [478](478-locks-that-nobody-awaits.md), [740](740-a-new-kind-of-trunk.md); 7: [473](473-a-payee-that-moves-back.md); 8: [474](474-reports-to-an-abandoned-relay.md), [612](612-reports-and-older-wallets.md), [613](613-reports-for-a-payee-that-had-moved.md), [744](744-empty-witnesses.md); 9: [458](458-amends-beside-the-funding.md); 10: [459](459-a-late-splice-and-a-second-channel.md) |
-| transactions | 1: [515](515-replacement-cycling.md), [590](590-padded-twins.md); 2: [515](515-replacement-cycling.md), [590](590-padded-twins.md); 3: [406](406-a-payees-first-bid.md), [624](624-a-claim-whose-answer-was-lost.md), [626](626-a-flood-after-a-second-stage.md); 4: [406](406-a-payees-first-bid.md), [626](626-a-flood-after-a-second-stage.md); 5: [407](407-three-blocks-that-were-two.md) |
+| transactions | 1: [515](515-replacement-cycling.md), [590](590-padded-twins.md); 2: [515](515-replacement-cycling.md), [590](590-padded-twins.md), [741](741-a-success-in-the-mempool.md); 3: [406](406-a-payees-first-bid.md), [624](624-a-claim-whose-answer-was-lost.md), [626](626-a-flood-after-a-second-stage.md); 4: [406](406-a-payees-first-bid.md), [626](626-a-flood-after-a-second-stage.md); 5: [407](407-three-blocks-that-were-two.md) |
 | towers | 1: [485](485-a-frame-that-stopped-a-tower.md); 2: [486](486-junk-ahead-of-breaches.md); 3: [487](487-questions-slowed-the-watch.md); 4: [488](488-small-pins.md); 5: [489](489-shams-kept-the-coins.md), [573](573-a-pinned-sham.md); 6: [490](490-four-pinned-locks.md); 7: [491](491-strangers-shut-the-direct-path.md); 8: [492](492-one-ticket-many-shelves.md); 9: [509](509-sentry-reads-the-log.md), [572](572-a-stale-sentry.md) |
 | storage | 1: [504](504-compactions-fall-behind.md); 2: [493](493-a-salvage-with-no-room.md); 3: [494](494-a-refill-from-full-mates.md); 4: [511](511-slow-refill.md); 5: [502](502-failed-fsync.md), [571](571-vouched-on-a-full-disk.md); 6: [495](495-a-tower-whose-fsyncs-fail.md); 7: [503](503-lost-journal.md); 8: [505](505-killed-save.md); 9: [512](512-torn-block.md); 10: [506](506-unfinished-store.md); 11: [496](496-a-lack-of-room-was-never-forgotten.md); 12: [500](500-failed-save.md) |
 | transport | 1: [497](497-a-tower-out-of-descriptors.md), [521](521-waiting-pipes.md); 2: [519](519-faucet-overflow.md), [593](593-the-faucet-runs-low.md); 3: [522](522-closed-pipes.md), [641](641-closed-pipes-test.md); 4: [526](526-server-seats.md); 5: [527](527-chain-port.md); 6: [523](523-unfinished-records.md); 7: [524](524-second-fade.md); 8: [525](525-moved-phone.md) |

@@ -202,3 +202,26 @@ fn a_guest_cannot_spend_its_hosts_reserve_on_locks_for_made_up_letters() {
     let lost = close_over_made_up_locks(400, true);
     assert!(lost < 50_000, "locks with letters have cost the host {lost}");
 }
+
+/// The host's phone makes payments of 1, and the guest publishes their locks.
+#[test]
+#[should_panic(expected = "of 1 have cost their offerer")]
+fn a_peer_cannot_burn_a_relays_money_by_publishing_its_tiny_locks() {
+    let mut world = World::new(shape(2));
+    let expiry = world.height() + NEAR;
+    for _ in 0..100 {
+        world.pay(PAYER, PAYEE, 1, tallyfern_wallet::Expiry::At(expiry)).unwrap();
+    }
+    visit(&mut world, PAYER);
+    let first = trunk(&world, 0);
+    let stake = first.state().balances.host + reserve(first.terms().kind);
+    world.wake(PAYEE);
+    wait(&mut world, |world| trunk(world, 1).state().locks.len() >= 20);
+    world.sleep(PAYEE);
+    let channel = trunk(&world, 1);
+    world.kill_relay(1);
+    outwait(&mut world, expiry);
+    let (locks, lost) =
+        (channel.state().locks.len(), stake - on_chain(&world, &channel, Side::Host));
+    assert!(lost < 3000, "{locks} locks of 1 have cost their offerer {lost}");
+}
