@@ -57,7 +57,7 @@ pub fn gaps<'a>(run: &Run<'a>) -> HashMap<Phone, Vec<Gap<'a>>> {
             _ => {}
         }
     }
-    let mut confirmed = HashSet::new();
+    let (mut confirmed, mut closed_late) = (HashSet::new(), HashSet::new());
     for line in &run.record.history {
         let Event::Published(published @ Published { phone: Some(phone), .. }) = &line.event else {
             continue;
@@ -69,6 +69,14 @@ pub fn gaps<'a>(run: &Run<'a>) -> HashMap<Phone, Vec<Gap<'a>>> {
         // The line can be written long after its block.
         let t = line.t.min(run.time_of(line.height));
         let index = openings(*phone).filter(|it| it.height <= line.height).count();
+        if published.by == "relay"
+            && !published.revoked
+            && let Some((left, lost_t)) = left_in_outage(run, *phone, index)
+            && closed_late.insert((*phone, left))
+        {
+            note(*phone, left, lost_t, Some(published));
+            continue;
+        }
         let is_theft = published.revoked && published.by == "relay";
         let is_its = |it: &&(Millis, u16)| is_theft && it.0 <= t && it.1 == run.relay_at(*phone, t);
         note(*phone, index, thefts.iter().rfind(is_its).map_or(t, |it| it.0), Some(published));
@@ -76,4 +84,22 @@ pub fn gaps<'a>(run: &Run<'a>) -> HashMap<Phone, Vec<Gap<'a>>> {
     let mut by_phone = HashMap::<_, Vec<_>>::new();
     gaps.into_iter().for_each(|((phone, _), gap)| by_phone.entry(phone).or_default().push(gap));
     by_phone
+}
+
+/// The channel before the one at `index`, and when the phone was lost, if it then opened the next elsewhere
+/// as its relay was out, and no close came in between. That relay closes the old channel once it is back.
+fn left_in_outage(run: &Run, phone: Phone, index: usize) -> Option<(usize, Millis)> {
+    let (life, left) = (run.phones.get(&phone)?, index.checked_sub(1)?);
+    let (before, next) = (life.openings[..left].last(), &life.openings[left]);
+    let relay = before.map_or(run.first_relay(phone), |it| it.relay);
+    let since_t = before.map_or(Millis::MIN, |it| it.t);
+    let lost_t = *life.wiped.iter().find(|t| (since_t..next.t).contains(t))?;
+    let outages = run.outages.spans_without(|weather| weather.relay_serves(relay));
+    let was_out = outages.iter().any(|span| span.start <= next.t && lost_t < span.end);
+    let was_closed = run.record.history.iter().any(|line| {
+        matches!(&line.event, Event::Published(it) if it.phone == Some(phone))
+            && line.height < next.height
+            && before.is_none_or(|it| it.height <= line.height)
+    });
+    (next.relay != relay && was_out && !was_closed).then_some((left, lost_t))
 }

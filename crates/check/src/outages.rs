@@ -7,6 +7,8 @@ use crate::record::{Event, Fault, Millis, Record};
 
 /// After a fault is lifted, servers have this long to find each other.
 pub const RECOVERY_MS: Millis = 10_000;
+/// A link that is this slow counts as cut.
+const LONG_DELAY_MS: u32 = 1000;
 
 /// Holds from `since` until the next one.
 #[derive(Clone, Default)]
@@ -18,6 +20,8 @@ pub struct Weather {
     /// Replicas that have not heard from both others since they started (R17).
     recovering: BTreeSet<String>,
     sides: Vec<Vec<String>>,
+    /// The ends of each long delay.
+    slowed: BTreeSet<Vec<String>>,
 }
 
 pub struct Outages(Vec<Weather>);
@@ -59,6 +63,11 @@ pub fn first_clear(
     (start.saturating_add(length_ms) <= within.end).then_some(start)
 }
 
+/// `relay-1` for `relay-1.2`.
+fn server_of(node: &str) -> &str {
+    node.split_once('.').map_or(node, |(server, _)| server)
+}
+
 impl Weather {
     fn apply(&mut self, t: Millis, fault: &Fault) {
         self.since = t;
@@ -74,10 +83,12 @@ impl Weather {
             "resume" => self.paused.retain(|node| !fault.nodes.contains(node)),
             "partition" => self.sides.clone_from(&fault.sides),
             "heal" => self.sides.clear(),
+            "delay" if fault.ms >= Some(LONG_DELAY_MS) => _ = self.slowed.insert(nodes.collect()),
+            "delay" => _ = self.slowed.remove(&fault.nodes),
             _ => {}
         }
         let is_alone = |node: &&String| {
-            let relay = node.split('.').next().unwrap_or(node);
+            let relay = server_of(node);
             (0..self.replicas).any(|index| !self.reaches(node, &format!("{relay}.{index}")))
         };
         self.recovering = self.recovering.iter().filter(is_alone).cloned().collect();
@@ -86,7 +97,17 @@ impl Weather {
     fn reaches(&self, a: &str, b: &str) -> bool {
         let runs = |node| !self.dead.contains(node) && !self.paused.contains(node);
         let side = |node| self.sides.iter().position(|side| side.iter().any(|it| it == node));
-        runs(a) && runs(b) && side(a).zip(side(b)).is_none_or(|(a, b)| a == b)
+        let is_cut = side(a).zip(side(b)).is_some_and(|(a, b)| a != b);
+        runs(a) && runs(b) && !is_cut && (a == b || !self.is_slow(a, b))
+    }
+
+    /// A delay between a relay and something else leaves the relay's own links alone.
+    fn is_slow(&self, a: &str, b: &str) -> bool {
+        self.slowed.iter().any(|ends| {
+            let is_within = ends.iter().all(|end| server_of(end) == server_of(a));
+            [a, b].iter().all(|node| ends.iter().any(|end| end == node))
+                && (is_within || server_of(a) != server_of(b))
+        })
     }
 
     /// The replicas that reach the chain and a majority.

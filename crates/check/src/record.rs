@@ -181,6 +181,8 @@ pub struct Fault {
     pub nodes: Vec<String>,
     #[serde(default)]
     pub sides: Vec<Vec<String>>,
+    /// Of a `delay`.
+    pub ms: Option<u32>,
 }
 
 #[derive(Deserialize)]

@@ -11,6 +11,8 @@ use crate::verdict::{Kind, Verdict};
 
 /// An output worth less than its sweep is left on chain, and counted as a fee.
 const DUST_ALLOWANCE: u64 = 1000;
+/// Such an output counts beyond that allowance, if the chain has it on the money's way.
+const SWEEP_FEE: u64 = 58;
 
 pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
     let mut gains = HashMap::<Phone, i128>::new();
@@ -71,7 +73,9 @@ fn check_on_chain(
     {
         let confirmed = blocks.get(at.txid).filter(|it| it.height > run.base_height);
         if let Some(confirmed) = confirmed.filter(|it| seen.insert(it.id)) {
-            allowed += confirmed.fee;
+            let left = confirmed.outpoints().filter(|at| !claimed.contains(at));
+            let left = left.filter_map(|at| blocks.unspent(at)).map(|it| it.value.to_sat());
+            allowed += confirmed.fee + left.filter(|&value| value <= SWEEP_FEE).sum::<u64>();
             to_visit.extend(confirmed.tx.input.iter().map(|input| input.previous_output));
         }
     }

@@ -266,36 +266,41 @@ fn a_seed_gives_one_script_with_every_kind_of_fault() {
 
 /// The audit takes it for a cut link.
 #[test]
-#[should_panic(expected = "left: [NotPaidIn30s]")]
 fn a_long_delay_excuses_a_wait_as_it_does_in_the_audit() {
-    let kinds = found(|it| {
+    assert_eq!(found_with_a_delay(20_000), []);
+    assert_eq!(found_with_a_delay(999), [NotPaidIn30s]);
+}
+
+fn found_with_a_delay(ms: u32) -> Vec<Kind> {
+    found(|it| {
         it.line("received")["t"] = 47_000.into();
         let pairs = (0..3).flat_map(|from| (0..3).map(move |to| (from, to)));
-        for ((from, to), (t, ms)) in pairs.flat_map(|it| [(it, (4000, 20_000)), (it, (20_000, 0))])
-        {
+        for ((from, to), (t, ms)) in pairs.flat_map(|it| [(it, (4000, ms)), (it, (20_000, 0))]) {
             let nodes = [format!("relay-0.{from}"), format!("relay-1.{to}")];
             it.history
                 .push(json!({"t": t, "ev": "fault", "op": "delay", "nodes": nodes, "ms": ms}));
         }
-    });
-    assert_eq!(kinds, []);
+    })
 }
 
 /// Outputs that are worth less than their sweep stay on chain, and the wallet counts them as fees.
 #[test]
-#[should_panic(expected = "left: [WrongBalance]")]
 fn a_close_with_thousands_of_tiny_holds_is_no_wrong_balance() {
-    let kinds = found(|it| {
-        let fundings = it.chain[0].1.compute_txid();
-        let mut outputs = vec![(3, 1); 2000];
+    assert_eq!(found_with_2000_left_in_outputs_of(1), []);
+    assert_eq!(found_with_2000_left_in_outputs_of(100), [WrongBalance]);
+}
+
+fn found_with_2000_left_in_outputs_of(amount: u64) -> Vec<Kind> {
+    found(|it| {
+        let (fundings, count) = (it.chain[0].1.compute_txid(), 2000 / amount as u32);
+        let mut outputs = vec![(3, amount); count as usize];
         outputs.extend([(3, 997_498), (4, 1_100_502)]);
         let close = tx(OutPoint::new(fundings, 0), &[], &outputs);
-        let coin = OutPoint::new(close.compute_txid(), 2000);
+        let coin = OutPoint::new(close.compute_txid(), count);
         it.script.push(json!({"t": 100_000, "op": "close", "phone": 0}));
         it.history.push(json!({"t": 105_000, "ev": "opened", "phone": 0, "relay": 0}));
         it.chain.push((101, close));
         *it.balance(0) = json!({"t": 200_000, "ev": "balance", "phone": 0, "channel": 0,
             "onchain": 997_498, "chain_fees": 2000, "penalty": 0, "coins": [coin]});
-    });
-    assert_eq!(kinds, []);
+    })
 }
