@@ -56,7 +56,7 @@ pub(crate) fn was_cheated(home: &Home) -> bool {
 /// though that is revoked (R22).
 fn was_freed(home: &Home) -> bool {
     let published = home.report().and_then(|report| report.ending?.commitment);
-    home.was_undone && published.is_some_and(|it| it.state == home.channel.state().number)
+    home.was_undone() && published.is_some_and(|it| it.state == home.channel.state().number)
 }
 
 impl Wallet {

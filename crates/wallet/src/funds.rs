@@ -11,7 +11,7 @@ use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{Amount, StateNumber};
 
-use crate::account::{Custody, OwnCoin, Wish};
+use crate::account::{Custody, OwnCoin, Undone, Wish};
 use crate::{Event, ReadOnly, Wallet};
 
 const MAX_COINS: usize = 16_384;
@@ -220,9 +220,10 @@ impl Wallet {
         let tag = home.ticket.tag;
         home.phase = old.phase.clone();
         // A reorg has let the splice outrun a commitment, so the relay knows of no close.
-        if old.was_undone || old.report().is_some_and(|it| it.ending.is_some()) {
+        if old.was_undone() || old.report().is_some_and(|it| it.ending.is_some()) {
             // The relay may have forgotten the holds that it saw end with that commitment.
-            home.was_undone = true;
+            home.undone = old.undone;
+            home.note_undone(Undone::Unfinal);
             let publish = home.custody == Custody::Own;
             home.phase.begin_afresh(publish);
         }

@@ -140,7 +140,7 @@ impl Wallet {
         let has_channel = |sent: &Outgoing| self.account.line(sent.line).is_some();
         holds(self.outgoing.iter().all(has_channel), "a sent payment's channel is kept")?;
         // An heir's channel is no longer this file's, and a reorg can bring back holds that had ended.
-        let is_own = |home: &&Home| home.custody != Custody::Heir && !home.was_undone;
+        let is_own = |home: &&Home| home.custody != Custody::Heir && !home.was_undone();
         if let Some(home) = self.account.usable_home().filter(is_own) {
             let is_payment = |hold: &Lock| {
                 self.outgoing.get(&hold.hash).is_some_and(|sent| sent.hold() == *hold && !sent.safe)

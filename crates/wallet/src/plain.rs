@@ -235,7 +235,7 @@ impl Wallet {
     fn drop_payout(&mut self, wish: Payout) {
         if self.account.next.is_none() && !self.account.unburied.has_undone() {
             self.account.edit().wish = None;
-            let cause = match self.account.homes().any(|it| it.was_undone && !it.is_closed()) {
+            let cause = match self.account.homes().any(|it| it.was_undone() && !it.is_closed()) {
                 true => {
                     "the withdrawal is cancelled, as a reorg has left money in a channel that is \
                      closing. Order it anew once that has closed"

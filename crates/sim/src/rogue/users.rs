@@ -19,6 +19,8 @@ const AMOUNTS: [Amount; 3] = [40_000, 40_000, 110_000];
 const MAX_FADE_MS: u64 = 9000;
 /// An honest relay turns a phone away for the day once it has closed too many unused channels.
 const MAX_HONEST_ENDINGS: u32 = 2;
+/// For so long after the last payment, phones are lost as often as before.
+const CLOSING_BLOCKS: Height = 40;
 const PROBE_AMOUNT: Amount = 1000;
 /// For a restore, a close, its sweeps, a burial and the next channel.
 const SETTLING_BLOCKS: u64 = 300;
@@ -35,6 +37,8 @@ pub(super) struct Users {
     transfers_s: Option<u64>,
     /// How many channels each has ended at honest relays.
     endings: BTreeMap<usize, u32>,
+    /// The last height at which they were paying.
+    busy_at: Height,
 }
 
 impl Users {
@@ -67,6 +71,7 @@ impl Users {
             fades_s,
             transfers_s,
             endings: BTreeMap::new(),
+            busy_at: 0,
         }
     }
 
@@ -75,6 +80,9 @@ impl Users {
     }
 
     pub fn turn(&mut self, world: &mut World, is_busy: bool) {
+        if is_busy {
+            self.busy_at = world.height();
+        }
         for phone in world.honest_phones() {
             self.use_radio(world, phone);
             if is_busy && self.is_time(self.payments_s) {
@@ -89,7 +97,8 @@ impl Users {
             if is_busy && self.is_time(self.closes_s) && self.may_end(world, phone) {
                 world.close(phone).ok();
             }
-            let pace = |mean_s| match (has_much_at_stake(world, phone), is_busy) {
+            let is_eventful = world.height() < self.busy_at + CLOSING_BLOCKS;
+            let pace = |mean_s| match (has_much_at_stake(world, phone), is_eventful) {
                 (true, _) => mean_s / 4,
                 (false, true) => mean_s,
                 (false, false) => 8 * mean_s,

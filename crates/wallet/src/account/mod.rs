@@ -181,8 +181,7 @@ pub(crate) struct Home {
     pub is_old: bool,
     /// Its splice is final, and its last state revoked.
     pub replaced: bool,
-    /// A reorg has undone its funding or its close, after which its payments may have ended.
-    pub was_undone: bool,
+    pub undone: Undone,
     /// The latest restore has taken a backup's payments in.
     pub has_had_backup: bool,
     /// The payments whose end has been shown since it stopped. A backup may still list them.
@@ -192,6 +191,16 @@ pub(crate) struct Home {
     pub farewell: Option<Transaction>,
     /// The groups that may hold places for its claims, and the last state that each was asked for.
     pub places: BTreeMap<GroupId, StateNumber>,
+}
+
+/// The most that reorgs have undone of a channel. The first two are stored as a `bool` once was.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Undone {
+    Nothing,
+    /// Its funding or its close, which had been final. That may have taken a payment back.
+    Final,
+    /// A close that this wallet had not seen final, and so had shown nothing by.
+    Unfinal,
 }
 
 /// Who can revoke a channel's states (R8).
@@ -222,6 +231,17 @@ pub(crate) enum Claims {
 }
 
 impl Home {
+    /// A reorg has undone its funding or its close, after which its payments may have ended.
+    pub fn was_undone(&self) -> bool {
+        self.undone != Undone::Nothing
+    }
+
+    pub fn note_undone(&mut self, undone: Undone) {
+        if self.undone != Undone::Final {
+            self.undone = undone;
+        }
+    }
+
     pub fn new(channel: Channel, ticket: Ticket, index: u32, line: Line, custody: Custody) -> Self {
         Self {
             channel,
@@ -236,7 +256,7 @@ impl Home {
             custody,
             is_old: false,
             replaced: false,
-            was_undone: false,
+            undone: Undone::Nothing,
             has_had_backup: false,
             shown: BTreeSet::new(),
             unheard: None,

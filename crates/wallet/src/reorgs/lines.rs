@@ -9,7 +9,7 @@ use tallyfern_wire::{Amount, Height};
 
 use super::recent::Recent;
 use super::{PATIENCE_BLOCKS, funding_txid};
-use crate::account::{Home, Line};
+use crate::account::{Home, Line, Undone};
 use crate::{Event, Wallet};
 
 const VOID: &str = "a reorg has undone a channel or a splice for good, with what it deposited and \
@@ -156,7 +156,7 @@ impl Wallet {
 
 /// Only its relay may publish a spliced channel whose last state is revoked.
 fn close(home: &mut Home) {
-    home.was_undone = true;
+    home.note_undone(Undone::Final);
     let publish = !home.is_old && !home.is_restored();
     home.phase.begin_afresh(publish);
 }

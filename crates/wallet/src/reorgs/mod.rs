@@ -12,7 +12,7 @@ use tallyfern_wire::{Height, PaymentHash, Preimage};
 
 use self::coins::YoungCoin;
 use self::recent::{Recent, Role, Standing};
-use crate::account::{Home, Line};
+use crate::account::{Home, Line, Undone};
 use crate::opening::Next;
 use crate::reading::Facts;
 use crate::{Event, Wallet};
@@ -165,7 +165,7 @@ impl Wallet {
     fn follow_close_again(&mut self, line: Line) {
         if self.account.line(line).is_some() {
             let home = self.account.edit_line(line);
-            home.was_undone = true;
+            home.note_undone(Undone::Final);
             home.phase.follow_again();
         }
     }

@@ -1,5 +1,7 @@
 //! Backups: true ones, and any that the phone's signatures can be made to fit.
 
+use std::collections::BTreeSet;
+
 use tallyfern_channel::{Channel, State};
 use tallyfern_wire::backup::{Backup, ChannelBackup, SentBackup};
 use tallyfern_wire::channel::{Changes, ClaimEnd, Repayment, Side, Step};
@@ -73,13 +75,27 @@ impl Host {
         }
         if self.dice.plays(env, Move::ForgeBackup) {
             self.misled.insert(phone);
+            // So that it has a word to say of whatever it lists.
+            self.post.finished.retain(|it| it.0 != phone);
             let copies = |backup: ChannelBackup| {
                 let count = self.dice.of([0, 1, 1, 1, 1, 1, 2, 2]);
                 (0..count).map(|_| self.forge(env, backup.clone())).collect::<Vec<_>>()
             };
             channels = channels.into_iter().flat_map(copies).collect();
         }
+        for channel in &mut channels {
+            channel.claimed.retain(|letter| !self.could_lapse_falsely(letter.face.hash));
+        }
         Backup { last_index, channels, forwardings: Vec::new() }
+    }
+
+    /// A restored payee cannot tell that a payment whose lock times out was paid under another.
+    fn could_lapse_falsely(&self, hash: PaymentHash) -> bool {
+        let locks = |line: &Line| {
+            let states = line.states().filter(|it| it.claimed_hashes().any(|&it| it == hash));
+            BTreeSet::from_iter(states.map(|it| it.number)).len()
+        };
+        self.post.is_paid_order(hash) && self.lines.values().map(locks).sum::<usize>() > 1
     }
 
     /// A true backup turns false if another state is published after it.
@@ -120,11 +136,11 @@ impl Host {
             let retold = self.dice.one_in(3).then(|| retell(&self.lines[&tag])).flatten();
             backup.mirror = retold.unwrap_or_else(|| self.forge_mirror(env, tag));
         }
-        if self.dice.one_in(2) {
+        if !self.dice.one_in(4) {
             let offers = self.post.offers_of(phone).filter(|_| !self.dice.one_in(5));
             backup.sent = offers.map(as_saved).collect();
         }
-        if self.dice.one_in(2) {
+        if !self.dice.one_in(4) {
             let letters = self.post.letters_to(phone).filter(|_| !self.dice.one_in(5));
             backup.claimed = letters.cloned().collect();
         }

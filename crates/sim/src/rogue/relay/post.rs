@@ -61,6 +61,11 @@ impl Post {
         self.letters_to(phone).rfind(|it| it.face.hash == hash)
     }
 
+    /// Whether a phone has sent it, and its payee has revealed it.
+    pub fn is_paid_order(&self, hash: PaymentHash) -> bool {
+        self.preimages.contains_key(&hash) && self.offers.iter().any(|it| it.1.face.hash == hash)
+    }
+
     pub fn learn(&mut self, preimages: impl IntoIterator<Item = Preimage>) {
         self.preimages.extend(preimages.into_iter().map(|it| (it.hash(), it)));
     }

@@ -91,7 +91,8 @@ impl Host {
             is_stalled: self.dice.one_in(2) && self.dice.plays(env, Move::Stall),
             hides_letters: self.dice.plays(env, Move::HideLetters),
             hides_news: self.dice.plays(env, Move::HideNews),
-            lies: self.dice.plays(env, Move::FalseNews),
+            lies: self.dice.plays(env, Move::FalseNews)
+                || (self.misled.contains(&phone) && self.dice.plays(env, Move::ForgeBackup)),
             keeps_holds: self.dice.plays(env, Move::KeepHold),
             keeps_last_secret: self.dice.plays(env, Move::KeepLastSecret),
             said: BTreeSet::new(),

@@ -1,0 +1,90 @@
+//! A restored wallet cannot know what the lost one has shown, and its relay tells it otherwise.
+
+use tallyfern_sim::cheats::{Job, Miner, say};
+use tallyfern_sim::{Party, World};
+use tallyfern_wallet::Event;
+use tallyfern_wire::backup::ChannelBackup;
+use tallyfern_wire::channel::{Changes, ClaimLock};
+use tallyfern_wire::phone::{Ending, Outcome, ToPhone, ToRelay};
+
+use crate::scene::*;
+use crate::tools::put_to_phone;
+
+const PHONE: Party = Party::Phone(PAYER);
+
+/// With the token the relay has the payment back from its payee, which has had no verdict. Nobody
+/// loses money, but the lost phone had shown *delivered*.
+#[test]
+#[should_panic(expected = "a delivered payment is undone")]
+fn a_restored_payer_gives_no_token_for_what_the_lost_one_showed_as_delivered() {
+    let mut world = world();
+    let expiry = hold(&mut world, FAR);
+    let hash = payment_secret(&world, PAYER, 0).preimage().hash();
+    let with_hold = world.hosted_channel(PAYER);
+    let to_payee = (RELAY, Party::Phone(PAYEE));
+    world.rewrite(to_payee, |all| all.retain(|it| !matches!(it, ToPhone::Verdict(..))));
+    world.rewrite((RELAY, PHONE), |all| all.retain(|it| !matches!(it, ToPhone::Step(_))));
+    [PAYEE, PAYER].into_iter().for_each(|phone| visit(&mut world, phone));
+    assert!(shows(&world, PAYER, |it| matches!(it, Event::Delivered { .. })));
+
+    lose_phone(&mut world, PAYER);
+    world.rewrite((RELAY, PHONE), |all| all.retain(|it| !matches!(it, ToPhone::Outcome(_))));
+    world.partition(&[&[Party::Chain], &[RELAY]]);
+    assert!(world.confirm_instead(Job::new(&with_hold).commitment(world.ledger())));
+    world.wake(PAYER);
+    let is_back = |world: &World| coins(world, PAYER) > START - SWEEPS;
+    wait(&mut world, |world| shows(world, PAYER, |it| matches!(it, Event::Restored { .. })));
+    outwait(&mut world, expiry);
+    assert!(is_back(&world));
+
+    let heard = overhear::<ToRelay>(&mut world, (PHONE, RELAY));
+    let outcome = Outcome { ending: Ending::RefundedInDoubt(hash), decided: expiry };
+    wait(&mut world, |world| world.env.connection(RELAY, PHONE).is_some());
+    assert!(say(&mut world.env, RELAY, PHONE, &ToPhone::Outcome(outcome)));
+    world.run_for(1000);
+    let has_token = heard.take().iter().any(|it| matches!(it, ToRelay::RefundToken(..)));
+    assert!(!has_token, "a delivered payment is undone");
+}
+
+/// The relay locks a paid payment again, and lets that lock time out. The payee keeps its money.
+#[test]
+#[should_panic(expected = "a received payment is shown as lapsed")]
+fn a_restored_payee_does_not_show_as_lapsed_what_the_lost_one_had_received() {
+    let mut world = world();
+    hold(&mut world, FAR);
+    let told = overhear(&mut world, (RELAY, Party::Phone(PAYEE)));
+    visit(&mut world, PAYEE);
+    assert!(shows(&world, PAYEE, is_received));
+    let letter = told.take().into_iter().find_map(|it| match it {
+        ToPhone::Letter(letter) => Some(*letter),
+        _ => None,
+    });
+    let letter = letter.unwrap();
+
+    let forger = forger(&mut world, PAYEE);
+    world.wake(PAYEE);
+    world.run_for(1000);
+    forger.state().spoil = |step| step.revocation = None;
+    let lock = ClaimLock { hashes: vec![letter.face.hash], amount: AMOUNT, timeout: 1, window: 5 };
+    assert!(put_to_phone(
+        &mut world,
+        &forger,
+        Changes { claims: vec![lock], ..Changes::default() }
+    ));
+    lose_phone(&mut world, PAYEE);
+    world.remove_taps();
+
+    let channel = forger.state().channel.clone();
+    let mirror = channel.mirror();
+    edit_backups(&mut world, PAYEE, move |backup| {
+        let (mirror, claimed) = (mirror.clone(), vec![letter.clone()]);
+        backup.channels[0] = ChannelBackup { mirror, claimed, ..backup.channels[0].clone() };
+    });
+    world.env.chain.is_mining = false;
+    world.wake(PAYEE);
+    wait(&mut world, |world| shows(world, PAYEE, |it| matches!(it, Event::Restored { .. })));
+    world.turn_thief(RELAY, vec![Job::new(&channel)], Miner::Bribed);
+    pass_blocks(&mut world, 15);
+    let has_lapsed = shows(&world, PAYEE, |it| matches!(it, Event::Lapsed { .. }));
+    assert!(!has_lapsed, "a received payment is shown as lapsed");
+}
