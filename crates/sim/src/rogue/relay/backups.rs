@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use tallyfern_channel::{Channel, State};
 use tallyfern_wire::backup::{Backup, ChannelBackup, SentBackup};
-use tallyfern_wire::channel::{Changes, ClaimEnd, Repayment, Side, Step};
+use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Repayment, Side, Sides, Step};
 use tallyfern_wire::phone::Offer;
-use tallyfern_wire::{PaymentHash, PhoneId, Preimage, Tag};
+use tallyfern_wire::{Amount, PaymentHash, PhoneId, Preimage, Tag};
 
 use super::Host;
 use super::line::Line;
@@ -57,6 +57,13 @@ fn retell(line: &Line) -> Option<Vec<u8>> {
         )
         .ok()?;
     Some(stage.mirror())
+}
+
+/// A next state with this claim lock alone. Nobody has signed it.
+fn with_lock(state: &State, lock: ClaimLock) -> Option<State> {
+    let free = state.balances.host + state.claims.iter().map(|it| it.amount).sum::<Amount>();
+    let balances = Sides { host: free.checked_sub(lock.amount)?, ..state.balances };
+    Some(State { number: state.number + 1, balances, claims: vec![lock], ..state.clone() })
 }
 
 impl Host {
@@ -180,6 +187,9 @@ impl Host {
             stage.live_states().map(|it| it.state.clone()).find(|it| it.number != state.number);
         let renumbered = other.clone().map(|it| State { number: it.number + 7, ..it });
         let any = self.dice.any(line.states()).cloned();
-        mirror_with(&stage, self.dice.of([other.clone(), other, renumbered, any, None, None]))
+        let letter = self.dice.recent(self.post.letters_to(line.phone));
+        let made_up = letter.and_then(|it| with_lock(&state, fair_lock(env, it.face)));
+        let others = [other.clone(), other, renumbered, any, made_up.clone(), made_up, None, None];
+        mirror_with(&stage, self.dice.of(others))
     }
 }
