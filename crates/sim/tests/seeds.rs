@@ -57,6 +57,20 @@ fn seeds_with_slow_links_keep_every_promise() {
 }
 
 #[test]
+fn phones_that_sign_whatever_they_like_rob_no_relay() {
+    for seed in 0..4 {
+        assert_eq!(rogue::run(Role::Phone, seed, false).findings, [], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_peer_that_signs_whatever_it_likes_robs_no_relay() {
+    for seed in 0..4 {
+        assert_eq!(rogue::run(Role::Peer, seed, false).findings, [], "seed {seed}");
+    }
+}
+
+#[test]
 fn a_relay_that_signs_whatever_it_likes_robs_no_phone() {
     for seed in 0..6 {
         assert_eq!(rogue::run(Role::Relay, seed, false).findings, [], "seed {seed}");

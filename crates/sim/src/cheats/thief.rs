@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_chain::{ChainEvent, Ledger};
-use tallyfern_channel::closing::{Closing, HoldChoice, Resolution};
+use tallyfern_channel::closing::{Closing, HoldChoice, Resolution, Waiver};
 use tallyfern_channel::tx::ChainView;
 use tallyfern_channel::{Channel, LiveState};
 use tallyfern_wire::chain::{OutputStatus, Spend, USUAL_FEE_RATE};
 use tallyfern_wire::channel::Side;
-use tallyfern_wire::{Height, PaymentHash, Preimage};
+use tallyfern_wire::{Amount, Height, PaymentHash, Preimage};
 
 use crate::{Actor, Env, Input, Party, World};
 
@@ -29,6 +29,8 @@ pub struct Job {
     publish_at: Option<Height>,
     punishes: bool,
     preimages: BTreeMap<PaymentHash, Preimage>,
+    waivers: BTreeMap<PaymentHash, Waiver>,
+    fee_rate: Amount,
     spends: BTreeMap<OutPoint, Spend>,
 }
 
@@ -36,8 +38,17 @@ impl Job {
     /// Publishes the newest state that the other side has signed, at once.
     pub fn new(channel: &Channel) -> Self {
         let (channel, live) = (channel.clone(), channel.live_states().cloned().collect());
-        let (preimages, spends) = Default::default();
-        Self { channel, live, publish_at: Some(0), punishes: false, preimages, spends }
+        let ((preimages, waivers, spends), fee_rate) = (Default::default(), USUAL_FEE_RATE);
+        Self {
+            channel,
+            live,
+            publish_at: Some(0),
+            punishes: false,
+            preimages,
+            waivers,
+            fee_rate,
+            spends,
+        }
     }
 
     /// Follows a close by either side with one of `live`, and punishes a revoked one.
@@ -59,6 +70,15 @@ impl Job {
         Self { preimages: preimages.iter().map(|&it| (it.hash(), it)).collect(), ..self }
     }
 
+    pub(crate) fn waiving(self, waivers: BTreeMap<PaymentHash, Waiver>) -> Self {
+        Self { waivers, ..self }
+    }
+
+    /// As if the chain asked this much.
+    pub(crate) fn bidding(self, fee_rate: Amount) -> Self {
+        Self { fee_rate, ..self }
+    }
+
     /// Signed, while the funding is unspent.
     pub fn commitment(mut self, ledger: &Ledger) -> Transaction {
         self.resolve(ledger).packages.remove(0).remove(0)
@@ -76,8 +96,9 @@ impl Job {
         done
     }
 
-    fn resolve(&mut self, ledger: &Ledger) -> Resolution {
-        let Self { channel, live, publish_at, punishes, preimages, spends } = self;
+    pub(crate) fn resolve(&mut self, ledger: &Ledger) -> Resolution {
+        let Self { channel, live, publish_at, punishes, preimages, waivers, fee_rate, spends } =
+            self;
         // An honest host leaves a claim lock to the payee once it has the preimages.
         let is_own_claim = |hash: &PaymentHash| {
             let mut claimed = live.iter().flat_map(|live| live.state.claimed_hashes());
@@ -95,8 +116,9 @@ impl Job {
             hold: &|_| HoldChoice::Take,
         };
         loop {
-            let (tip, fee_rate) = (ledger.height(), USUAL_FEE_RATE);
-            let resolution = closing.resolve(ChainView { spends, tip, fee_rate, fee_coin: None });
+            let (tip, fee_rate) = (ledger.height(), *fee_rate);
+            let chain = ChainView { spends, tip, fee_rate, fee_coin: None };
+            let resolution = closing.resolve_with(chain, &|hash| waivers.get(hash).copied());
             let spent = resolution.watch.iter().filter_map(|&it| match ledger.output(it) {
                 OutputStatus::Spent(spend) => Some((it, spend)),
                 _ => None,

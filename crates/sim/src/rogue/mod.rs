@@ -1,5 +1,7 @@
 //! Random runs with a cheat that signs, and a judge that excuses nothing.
 
+mod dice;
+mod intruder;
 mod judge;
 mod relay;
 mod users;
@@ -8,7 +10,7 @@ use std::collections::BTreeMap;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tallyfern_wire::Height;
+use tallyfern_wire::{Height, PaymentHash};
 
 use self::judge::Judge;
 use self::users::Users;
@@ -26,6 +28,8 @@ const LIFETIME_BLOCKS: Height = 150;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Role {
     Relay,
+    Phone,
+    Peer,
 }
 
 type Counts = BTreeMap<&'static str, u64>;
@@ -43,6 +47,11 @@ trait Cheat {
 
     /// How often it has made each move.
     fn counts(&self) -> Counts;
+
+    /// Honest phones' payments for which an honest relay has paid it, once for each time.
+    fn takings(&self, _world: &World) -> Vec<PaymentHash> {
+        Vec::new()
+    }
 }
 
 /// A panic, in the product or here, is a finding.
@@ -62,12 +71,14 @@ fn play(role: Role, seed: u64, trace: bool) -> Report {
     };
     let (mut world, mut cheat): (World, Box<dyn Cheat>) = match role {
         Role::Relay => relay::enter(shape, &mut rng),
+        Role::Phone => intruder::enter_as_phones(shape, &mut rng),
+        Role::Peer => intruder::enter_as_peer(shape, &mut rng),
     };
     let forgets = rng.random_ratio(1, 4);
     if forgets {
         world.env.chain.ledger.forget_replaced();
     }
-    let judge = Judge::seat(&mut world);
+    let mut judge = Judge::seat(&mut world);
     let busy_blocks = rng.random_range(20..100);
     let mut users = Users::new(&mut world, rng);
     let mut live = |world: &mut World, cheat: &mut dyn Cheat, blocks: Height, is_busy: bool| {
@@ -75,6 +86,7 @@ fn play(role: Role, seed: u64, trace: bool) -> Report {
         while world.height() < end {
             users.turn(world, is_busy);
             cheat.turn(world);
+            judge.watch(world);
             world.run_for(TURN_MS);
         }
     };
@@ -89,5 +101,6 @@ fn play(role: Role, seed: u64, trace: bool) -> Report {
     let mut counts = cheat.counts();
     counts.extend(judge.counts(&world));
     counts.insert("runs on a ledger that forgets", forgets.into());
-    Report { findings: judge.decide(&world, &probes), digest: world.env.digest(), counts }
+    let findings = judge.decide(&world, &probes, &cheat.takings(&world));
+    Report { findings, digest: world.env.digest(), counts }
 }

@@ -1,16 +1,16 @@
 //! Decides a run from the chain and from what wallets have shown. No check stands down for a cheat.
 
 mod blocks;
+mod relays;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use tallyfern_channel::Channel;
-use tallyfern_channel::tx::reserve;
 use tallyfern_wallet::{Direction, Event, Payment};
 use tallyfern_wire::chain::OutputStatus;
-use tallyfern_wire::channel::{Open, Side};
+use tallyfern_wire::channel::Open;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{Amount, PaymentHash};
@@ -20,14 +20,12 @@ use super::Counts;
 use super::users::is_delivered;
 use crate::{Action, Finding, Party, World};
 
-/// What the chain may cost a relay for one channel, from its funding to its last sweep.
-const RELAYS_COST_OF_A_CHANNEL: Amount = 3000;
-
 pub(super) struct Judge {
     /// Those that each phone has named for its channels. A lost phone may have stored none of them.
     keys: Rc<RefCell<BTreeSet<(usize, VerifyKey)>>>,
     /// What each honest relay was worth at the start.
     relays: BTreeMap<u16, Amount>,
+    highest_fee_rate: Amount,
 }
 
 /// One order, over all copies of its payer's wallet.
@@ -70,10 +68,21 @@ impl Judge {
         });
         let is_honest = |&it: &u16| !world.env.history.cheats.contains(&Party::Replica(it, 0));
         let relays = (0..world.env.shape.relays).filter(is_honest);
-        Self { keys, relays: relays.map(|relay| (relay, relays_worth(world, relay))).collect() }
+        let relays = relays.map(|relay| (relay, relays::worth(world, relay))).collect();
+        Self { keys, relays, highest_fee_rate: 0 }
     }
 
-    pub fn decide(&self, world: &World, probes: &[(usize, Option<u64>)]) -> Findings {
+    /// At every turn.
+    pub fn watch(&mut self, world: &World) {
+        self.highest_fee_rate = self.highest_fee_rate.max(world.ledger().fee_rate());
+    }
+
+    pub fn decide(
+        &self,
+        world: &World,
+        probes: &[(usize, Option<u64>)],
+        takings: &[PaymentHash],
+    ) -> Findings {
         let (mut findings, blocks) = (world.env.history.findings.clone(), Blocks::read(world));
         let payouts = payouts(world, &blocks);
         for phone in world.honest_phones() {
@@ -81,13 +90,9 @@ impl Judge {
             judge_words(world, &payouts, phone, &mut findings);
         }
         for (&relay, &before) in &self.relays {
-            let channels = world.env.relay_stores[usize::from(relay)].channels().count() as Amount;
-            let worth = relays_worth(world, relay);
-            let holds = worth + channels * RELAYS_COST_OF_A_CHANNEL >= before;
-            unless(&mut findings, holds, "relay loses", || {
-                format!("relay-{relay} had {before}, and has {worth} after {channels} channels")
-            });
+            relays::judge(world, relay, (before, self.highest_fee_rate), &mut findings);
         }
+        judge_takings(&payouts, takings, &mut findings);
         for &(phone, probe) in probes {
             let is_served = probe.is_some_and(|id| is_delivered(world, phone, id));
             unless(&mut findings, is_served, "not served", || {
@@ -168,6 +173,16 @@ impl Judge {
     }
 }
 
+fn judge_takings(payouts: &[Payout], takings: &[PaymentHash], findings: &mut Findings) {
+    for &Payout { from, hash, is_undone, .. } in payouts {
+        let times = takings.iter().filter(|it| **it == hash).count();
+        unless(findings, times <= 1, "paid twice", || format!("{hash:?} of phone-{from}"));
+        unless(findings, times == 0 || !is_undone, "paid and refunded", || {
+            format!("{hash:?} of phone-{from}")
+        });
+    }
+}
+
 /// No two things that a phone has shown contradict each other, or the chain.
 fn judge_words(world: &World, payouts: &[Payout], phone: usize, findings: &mut Findings) {
     let mut outcomes = BTreeMap::new();
@@ -245,23 +260,4 @@ fn payouts(world: &World, blocks: &Blocks) -> Vec<Payout> {
 
 fn is_open(world: &World, channel: &Channel) -> bool {
     matches!(world.ledger().output(channel.terms().funding), OutputStatus::Unspent { .. })
-}
-
-/// Its coins, and what it would get by publishing each open channel. Locks count for nothing.
-fn relays_worth(world: &World, relay: u16) -> Amount {
-    let store = &world.env.relay_stores[usize::from(relay)];
-    let key = world.env.shape.seed_of(Party::Replica(relay, 0)).coin_key().public();
-    let at_key = world.ledger().coins(&key).into_iter().map(|coin| coin.outpoint);
-    let coins: BTreeSet<_> = store.coins().chain(at_key).collect();
-    let coins = coins.into_iter().map(|coin| match world.ledger().output(coin) {
-        OutputStatus::Unspent { amount, .. } => amount,
-        _ => 0,
-    });
-    let open = store.kept_channels().map(|it| it.channel).filter(|it| is_open(world, it));
-    let shares = open.map(|channel| {
-        let own_reserve =
-            if channel.side() == Side::Host { reserve(channel.terms().kind) } else { 0 };
-        channel.state().balances[channel.side()] + own_reserve
-    });
-    coins.chain(shares).sum()
 }

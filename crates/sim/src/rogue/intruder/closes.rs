@@ -1,0 +1,135 @@
+//! Publishing any state, and taking every output that it can, early or late.
+
+use bitcoin::{OutPoint, Transaction};
+use tallyfern_channel::{Channel, records};
+use tallyfern_wire::Tag;
+use tallyfern_wire::chain::{OutputStatus, USUAL_FEE_RATE, shown_preimages};
+
+use super::ME;
+use super::loot::Loot;
+use super::moves::Move;
+use crate::cheats::Job;
+use crate::{Env, Party, World};
+
+impl Loot {
+    /// Once a block, after the relays have made their offers.
+    pub fn work_on_chain(&mut self, world: &mut World) {
+        for tag in Vec::from_iter(self.lines.keys().copied()) {
+            let (height, ledger) = (world.height(), &mut world.env.chain.ledger);
+            for (_, tx) in self.line(tag).kept_back.extract_if(.., |it| it.0 <= height) {
+                ledger.force(tx).ok();
+            }
+            match self.lines[&tag].funding(world.ledger()) {
+                OutputStatus::Spent(_) => self.sweep(world, tag),
+                _ => self.publish(world, tag),
+            }
+        }
+        if let Some(preimage) = self.any_face().and_then(|it| self.preimage(&it.hash))
+            && self.dice.one_in(4)
+            && self.dice.plays(&world.env, Move::Gift)
+        {
+            let relay = self.dice.between(0..=u32::from(world.env.shape.relays) - 1) as u16;
+            let key = world.env.shape.seed_of(Party::Replica(relay, 0)).coin_key().public();
+            self.coins.give(&mut world.env.chain.ledger, &key, preimage);
+        }
+    }
+
+    fn publish(&mut self, world: &mut World, tag: Tag) {
+        let env = &world.env;
+        self.line(tag).is_swept = false;
+        if self.dice.one_in(20) && self.dice.plays(env, Move::Publish) {
+            self.plan_close(env, tag);
+        }
+        let line = &self.lines[&tag];
+        let is_due = line.publish_at.is_some_and(|at| at <= env.height());
+        if !is_due && !is_contested(world, line.channel.terms().funding) {
+            return;
+        }
+        let mut stage = &line.channel;
+        if is_due && self.dice.plays(env, Move::PublishOld) {
+            stage = self.dice.recent(&line.kept[..line.kept.len() - 1]).unwrap_or(stage);
+        }
+        let number = stage.publishable().state.number;
+        let commitment = Job::new(stage).commitment(world.ledger());
+        if !self.obstruct(world, tag, &commitment) && is_due {
+            world.env.trace(ME, format_args!("publishes state {number} of {tag:?}"));
+            self.offer(world, commitment);
+            // After a reorg it may leave the close to the relay.
+            self.line(tag).publish_at = None;
+        }
+    }
+
+    /// What it could offer for a published state, with every preimage that it has.
+    pub fn job(&self, env: &Env, tag: Tag) -> Option<Job> {
+        let line = &self.lines[&tag];
+        let live = Channel::live_states(line.published(&env.chain.ledger)?).cloned().collect();
+        let preimages = Vec::from_iter(self.secrets.values().map(|it| it.preimage()));
+        Some(Job::following(&line.channel, live).knowing(&preimages).waiving(line.waivers.clone()))
+    }
+
+    fn sweep(&mut self, world: &mut World, tag: Tag) {
+        if self.lines[&tag].is_swept {
+            return;
+        }
+        let Some(job) = self.job(&world.env, tag) else { return };
+        if self.lines[&tag].sweep_at.is_none() {
+            let is_late = self.dice.plays(&world.env, Move::LateSweep);
+            self.line(tag).sweep_at = Some(if is_late { self.moment(&world.env, tag) } else { 0 });
+        }
+        let rate = if self.dice.plays(&world.env, Move::Overpay) { 50 } else { USUAL_FEE_RATE };
+        let resolution = job.bidding(rate).resolve(world.ledger());
+        let line = self.line(tag);
+        line.is_swept = resolution.done && resolution.last_spend < Some(world.height() - 2);
+        let is_due = line.sweep_at <= Some(world.height());
+        let published = match line.funding(world.ledger()) {
+            OutputStatus::Spent(spend) => records::state_number(&spend.tx),
+            _ => None,
+        };
+        let is_live = published >= Some(line.channel.state().number);
+        for tx in resolution.packages.into_iter().flatten() {
+            let hashes = shown_preimages(&tx).map(|it| it.hash()).filter(|_| is_live);
+            self.claims.insert(tx.compute_txid(), hashes.collect());
+            if !self.obstruct(world, tag, &tx) && is_due {
+                self.offer(world, tx);
+            }
+        }
+    }
+
+    fn offer(&mut self, world: &mut World, tx: Transaction) {
+        let txid = tx.compute_txid();
+        let result = match self.dice.plays(&world.env, Move::Bribe) {
+            true => world.env.chain.ledger.force(tx),
+            false => world.env.chain.ledger.submit(tx),
+        };
+        world.env.trace(ME, format_args!("offers {txid}: {result:?}"));
+    }
+
+    /// Tells whether it has used `tx` only to keep a relay's rival out.
+    fn obstruct(&mut self, world: &mut World, tag: Tag, tx: &Transaction) -> bool {
+        let outpoint = tx.input[0].previous_output;
+        let parent = world.transaction(outpoint.txid);
+        let Some(spent) = parent.and_then(|it| it.output.get(outpoint.vout as usize).cloned())
+        else {
+            return false;
+        };
+        let signer = (&spent, self.lines[&tag].channel.keys().signer());
+        if is_contested(world, outpoint) && self.dice.keeps_playing(&world.env, Move::Cycle) {
+            self.coins.cycle(&mut world.env.chain.ledger, tx, signer)
+        } else if world.ledger().fee_rate() > USUAL_FEE_RATE
+            && self.dice.plays(&world.env, Move::Pin)
+        {
+            self.coins.pin(&mut world.env.chain.ledger, tx, signer)
+        } else {
+            false
+        }
+    }
+}
+
+/// Whether an honest party's spend of it waits in the mempool.
+fn is_contested(world: &World, outpoint: OutPoint) -> bool {
+    world.ledger().mempool_len() > 0
+        && world.env.history.broadcasts.iter().any(|(&txid, tx)| {
+            tx.input.iter().any(|it| it.previous_output == outpoint)
+                && world.ledger().in_mempool(txid)
+        })
+}

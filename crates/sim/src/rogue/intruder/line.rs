@@ -1,0 +1,123 @@
+//! One channel with an honest relay, with every stage that it has been through.
+
+use std::collections::BTreeMap;
+
+use bitcoin::Transaction;
+use tallyfern_chain::Ledger;
+use tallyfern_channel::closing::Waiver;
+use tallyfern_channel::tx::Commitment;
+use tallyfern_channel::{Channel, Completed, State, records};
+use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::channel::{ClaimEnd, Side, Step};
+use tallyfern_wire::deadlines::{is_final, trunk_close, trunk_timeout};
+use tallyfern_wire::{Height, PaymentHash};
+
+/// What it keeps back for the rest of a connection.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+pub(super) enum Withheld {
+    #[default]
+    Nothing,
+    Revocation,
+    Signature,
+}
+
+impl Withheld {
+    pub fn strip(self, mut step: Step) -> Step {
+        step.revocation.take_if(|_| self >= Self::Revocation);
+        step.commitment.take_if(|_| self >= Self::Signature);
+        step
+    }
+}
+
+pub(super) struct Line {
+    pub channel: Channel,
+    /// After each step, oldest first.
+    pub kept: Vec<Channel>,
+    /// Signed, and not sent: its funding, or a friendly close.
+    pub kept_back: Vec<(Height, Transaction)>,
+    pub publish_at: Option<Height>,
+    /// It takes nothing on chain before this.
+    pub sweep_at: Option<Height>,
+    /// It signs nothing more, so that it can publish the state that it has.
+    pub is_frozen: bool,
+    pub is_swept: bool,
+    /// Those that it has been given.
+    pub waivers: BTreeMap<PaymentHash, Waiver>,
+    /// The payments that updates have paid it.
+    pub paid: Vec<PaymentHash>,
+}
+
+impl Line {
+    pub fn new(channel: Channel) -> Self {
+        Self {
+            kept: vec![channel.clone()],
+            channel,
+            kept_back: Vec::new(),
+            publish_at: None,
+            sweep_at: None,
+            is_frozen: false,
+            is_swept: false,
+            waivers: BTreeMap::new(),
+            paid: Vec::new(),
+        }
+    }
+
+    pub fn funding(&self, ledger: &Ledger) -> OutputStatus {
+        ledger.output(self.channel.terms().funding)
+    }
+
+    pub fn is_open(&self, ledger: &Ledger) -> bool {
+        matches!(self.funding(ledger), OutputStatus::Unspent { height, .. } if is_final(height, ledger.height()))
+    }
+
+    pub fn close_by(&mut self, height: Height) {
+        self.publish_at = Some(self.publish_at.map_or(height, |planned| planned.min(height)));
+    }
+
+    /// Goes back to the last complete state.
+    pub fn retreat(&mut self) {
+        let is_complete = |it: &&Channel| it.live_states().count() == 1;
+        self.channel = self.kept.iter().rfind(is_complete).expect("the first is").clone();
+    }
+
+    /// Signs anything. Gives the reply, and the update if that is complete.
+    pub fn receive(&mut self, step: Step) -> (Option<Step>, Option<Completed>) {
+        let is_next = step.state == self.channel.state().number + 1;
+        if is_next && step.changes.is_some() {
+            self.retreat();
+        }
+        let Ok(progress) = self.channel.receive(step, |_| Ok(())) else { return (None, None) };
+        self.kept.push(self.channel.clone());
+        if let Some(Completed { changes, revoked, .. }) = &progress.completed {
+            let theirs = self.channel.side().other();
+            let is_theirs = |it: &_| revoked.lock(it).is_some_and(|it| it.offered_by == theirs);
+            let is_settled = changes.claim_end == Some(ClaimEnd::Settled);
+            self.paid.extend(revoked.claimed_hashes().filter(|_| is_settled));
+            self.paid.extend(changes.settled.iter().map(|it| it.hash()).filter(is_theirs));
+            self.paid.extend(changes.repaid.iter().filter(|it| it.by == theirs).map(|it| it.hash));
+        }
+        (progress.reply, progress.completed)
+    }
+
+    pub fn deadlines(&self) -> Vec<Height> {
+        let state = self.channel.newest_state();
+        let claims = state.claims.iter().flat_map(|it| [it.payee_deadline(), it.timeout]);
+        // A claim's payments expire so long after it.
+        let expiries = state.claims.iter().map(|it| it.timeout + 15);
+        let expiries = expiries.chain(state.locks.iter().map(|it| it.expiry));
+        claims.chain(expiries.flat_map(|it| [trunk_close(it), trunk_timeout(it), it])).collect()
+    }
+
+    /// The stage that knows most of the commitment that has confirmed, if one has.
+    pub fn published(&self, ledger: &Ledger) -> Option<&Channel> {
+        let OutputStatus::Spent(spend) = self.funding(ledger) else { return None };
+        let number = records::state_number(&spend.tx)?;
+        let (terms, txid) = (self.channel.terms(), spend.tx.compute_txid());
+        let is_it = |state: &State| {
+            let rebuilds = |by| Commitment::new(terms, state, by).txid() == txid;
+            state.number == number && [Side::Host, Side::Guest].into_iter().any(rebuilds)
+        };
+        let signed = self.kept.iter().rfind(|it| is_it(&it.publishable().state));
+        signed.or_else(|| self.kept.iter().rfind(|it| is_it(it.newest_state())))
+    }
+}

@@ -1,0 +1,61 @@
+//! What a phone or a peer can do that an honest one would not.
+
+use super::ME;
+use crate::Party;
+use crate::rogue::dice::{self, Repertoire, moves};
+
+moves! {
+    WithholdSignature: "moves: a signature withheld",
+    WithholdRevocation: "moves: a revocation withheld",
+    Vanish: "moves: silence until about a deadline",
+    Sit: "moves: a preimage kept back until about a deadline",
+    KeepFunding: "moves: a signed funding or splice kept back",
+    Chatter: "moves: any message about any payment",
+    ReuseHash: "moves: a payment with a hash that is in use",
+    Publish: "moves: a close at any time",
+    PublishOdd: "moves: a close in mid-update or mid-claim",
+    PublishOld: "moves: a revoked or earlier state published",
+    LateSweep: "moves: a lock taken at about its deadline, or after it",
+    Gift: "moves: a preimage shown beside a gift",
+    Reorg: "moves: a reorg of one block",
+    DropMempool: "moves: a reorg whose transactions are dropped",
+    Flood: "moves: a flood",
+    Pin: "moves: a pin",
+    Cycle: "moves: a rival that is replaced in its turn",
+    Bribe: "moves: a transaction put straight into a block",
+    Overpay: "moves: a claim at its dearest",
+    DenySignature: "phone: a state signed with two contents",
+    Cancel: "phone: a claim cancelled, and its preimages kept",
+    Restore: "phone: says that it is restored",
+    Splice: "phone: a splice",
+    KeepLastSecret: "phone: a spliced channel not revoked",
+    Leave: "phone: a friendly close that it may not finish",
+    MoveAway: "phone: a forwarding record",
+    AnyWish: "peer: any change to a trunk",
+    BendLock: "peer: a lock that does not fit its letter",
+    ReturnAndClaim: "peer: a lock given back, and claimed",
+    ClaimUnlocked: "peer: a claim with no lock",
+    FalseSync: "peer: a trunk called open or closed falsely",
+    FalseVerdict: "peer: a paid payment called refunded",
+    Mute: "peer: no answer to a restored phone",
+    Recall: "peer: a recall of a lock in use",
+    Waive: "peer: a waiver for a lock that it may still take",
+}
+
+pub(super) type Dice = dice::Dice<Move>;
+
+impl Repertoire for Move {
+    const PLAYER: Party = ME;
+    const MOVES: &[(Self, &str)] = MOVES;
+    const PLOTS: &[&[Self]] = {
+        use Move::*;
+        &[
+            &[Sit, Cancel, LateSweep, PublishOdd, Reorg, DropMempool, Gift, Bribe],
+            &[Sit, LateSweep, PublishOdd, Flood, Pin, Cycle, Overpay],
+            &[Splice, KeepFunding, KeepLastSecret, Restore, PublishOdd, Reorg, Bribe, Vanish],
+            &[WithholdSignature, WithholdRevocation, DenySignature, PublishOdd, Vanish, Cancel],
+            &[ReturnAndClaim, ClaimUnlocked, AnyWish, ReuseHash, PublishOdd, WithholdRevocation],
+            &[Sit, MoveAway, Recall, Waive, PublishOdd, LateSweep, FalseSync, Bribe],
+        ]
+    };
+}

@@ -1,0 +1,347 @@
+//! A dishonest phone. It pays and is paid, signs whatever its relay proposes, and has no towers.
+
+use tallyfern_channel::tx::Farewell;
+use tallyfern_channel::{Basis, ChannelKeys, Draft, Stake};
+use tallyfern_wire::backup::Generation;
+use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::channel::{ChannelKind, Open, SPLICE_FEE, Sides, Step};
+use tallyfern_wire::crypto::{Secret, Signature, VerifyKey};
+use tallyfern_wire::forwarding::Forwarding;
+use tallyfern_wire::phone::{ChannelStatus, Ending, Hello, ToPhone, ToRelay};
+use tallyfern_wire::{ConnectionId, Height, RefundToken, RelayId, Tag, codec};
+
+use super::line::{Line, Withheld};
+use super::loot::Loot;
+use super::moves::Move;
+use crate::{Dial, Env, Party};
+
+/// How long it waits for a funding before it asks for another.
+const FUNDING_BLOCKS: Height = 8;
+
+pub(super) struct Handset {
+    number: usize,
+    seed: Secret,
+    relay: u16,
+    /// Numbers its hellos, channels and forwarding records.
+    count: u32,
+    generation: Option<Generation>,
+    /// Oldest first.
+    tags: Vec<Tag>,
+    funded_at: Option<Height>,
+    silent_until: Height,
+    /// When it will show the preimages of the claim locks that stand.
+    reveal_at: Option<Height>,
+    session: Option<Session>,
+}
+
+struct Session {
+    connection: ConnectionId,
+    tag: Option<Tag>,
+    is_welcomed: bool,
+    withheld: Withheld,
+    opening: Option<Opening>,
+    unsent: Vec<ToRelay>,
+}
+
+enum Opening {
+    /// With the fee of a splice.
+    Requested(Box<Stake>, Option<u64>),
+    Committed(Box<Draft>),
+}
+
+impl Handset {
+    pub fn new(env: &Env, number: usize, relay: u16) -> Self {
+        let seed = env.shape.seed_of(Party::Phone(number));
+        let (count, generation, tags, funded_at, silent_until, reveal_at, session) =
+            Default::default();
+        Self {
+            number,
+            seed,
+            relay,
+            count,
+            generation,
+            tags,
+            funded_at,
+            silent_until,
+            reveal_at,
+            session,
+        }
+    }
+
+    pub fn is_on(&self, connection: ConnectionId) -> bool {
+        self.session.as_ref().is_some_and(|it| it.connection == connection)
+    }
+
+    pub fn hang_up(&mut self, env: &mut Env) {
+        self.session.take().into_iter().for_each(|it| env.close(it.connection));
+    }
+
+    fn say(&mut self, message: ToRelay) {
+        self.session.iter_mut().for_each(|it| it.unsent.push(message.clone()));
+    }
+
+    fn flush(&mut self, env: &mut Env) {
+        let Some(session) = self.session.as_mut().filter(|it| it.is_welcomed) else { return };
+        let bytes = Vec::from_iter(session.unsent.drain(..).flat_map(|it| codec::encode(&it)));
+        if !bytes.is_empty() {
+            env.send(session.connection, bytes);
+        }
+    }
+
+    fn tag(&self) -> Option<Tag> {
+        self.session.as_ref()?.tag
+    }
+
+    pub fn turn(&mut self, env: &mut Env, loot: &mut Loot) {
+        let is_open = |tag: &&Tag| loot.lines[tag].is_open(&env.chain.ledger);
+        let current = self.tags.iter().rfind(is_open).copied();
+        let Some(session) = &self.session else {
+            if env.height() >= self.silent_until && loot.dice.one_in(6) {
+                self.dial(env, loot, current);
+            }
+            return;
+        };
+        if !session.is_welcomed {
+            return;
+        }
+        if loot.dice.one_in(if session.tag == current { 40 } else { 12 }) {
+            return self.hang_up(env);
+        }
+        match session.tag {
+            Some(tag) => self.use_channel(env, loot, tag),
+            None if session.opening.is_some() || loot.is_cashing_out => {}
+            None if self.funded_at.is_some_and(|at| env.height() < at + FUNDING_BLOCKS) => {}
+            None => {
+                self.funded_at = Some(env.height());
+                let stake = loot.stake(env, env.shape.phone_balance);
+                stake.into_iter().for_each(|stake| self.request(env, stake, None));
+            }
+        }
+        if loot.dice.one_in(8) && loot.dice.plays(env, Move::Chatter) {
+            self.chatter(loot);
+        }
+        self.flush(env);
+    }
+
+    fn dial(&mut self, env: &mut Env, loot: &mut Loot, tag: Option<Tag>) {
+        self.count += 1;
+        let mut hello = Hello { attempt: self.count.into(), ..Hello::default() };
+        let is_splicing = self.tags.last() != tag.as_ref();
+        if (is_splicing || loot.dice.one_in(6)) && loot.dice.plays(env, Move::Restore) {
+            self.generation = Some(Generation::new(&self.seed, self.count.into()));
+            hello.restore = loot.dice.one_in(2);
+        }
+        hello.generation = self.generation;
+        if let Some(tag) = tag {
+            if loot.dice.plays(env, Move::DenySignature) {
+                loot.line(tag).retreat();
+            }
+            let channel = &loot.lines[&tag].channel;
+            hello.channel = Some((tag, channel.state().number));
+            hello.has_signed_next = channel.pending_changes().is_some();
+        }
+        let to = env.shape.replicas_of(self.relay).collect();
+        let dial =
+            Dial { to, own_key: self.seed.link_key().public(), hello: codec::encode(&hello) };
+        let (connection, (is_welcomed, withheld, opening, unsent)) =
+            (env.dial(Party::Phone(self.number), dial), Default::default());
+        self.session = Some(Session { connection, tag, is_welcomed, withheld, opening, unsent });
+    }
+
+    fn use_channel(&mut self, env: &Env, loot: &mut Loot, tag: Tag) {
+        if self.reveal_at.take_if(|at| *at <= env.height()).is_some() {
+            let claimed = loot.lines[&tag].channel.state().claimed_hashes();
+            self.say(ToRelay::Reveal(claimed.filter_map(|it| loot.preimage(it)).collect()));
+        }
+        if loot.is_cashing_out {
+            return;
+        }
+        if loot.dice.one_in(30) {
+            let offer = loot.write(env, self.relay);
+            self.say(ToRelay::Offer(offer.into()));
+        }
+        if loot.dice.plays_rarely(env, Move::Splice) {
+            self.say(ToRelay::WantSplice);
+        }
+        if loot.dice.plays_rarely(env, Move::Leave) {
+            self.say(ToRelay::Leave(self.seed.coin_key().public()));
+        }
+        let from = env.shape.relay_of(self.number);
+        if from != self.relay && loot.dice.plays_rarely(env, Move::MoveAway) {
+            let (key, to) = (self.seed.identity_key(), RelayId(self.relay));
+            self.say(ToRelay::Moved(Forwarding::new(&key, RelayId(from), to, self.count).into()));
+        }
+    }
+
+    fn chatter(&mut self, loot: &mut Loot) {
+        let Some(hash) = loot.any_face().map(|it| it.hash) else { return };
+        let state = self.tag().map_or(0, |tag| loot.lines[&tag].channel.state().number);
+        let messages = [
+            ToRelay::Decline(hash),
+            ToRelay::VerdictStored(hash),
+            ToRelay::OutcomeStored(hash),
+            ToRelay::RefundToken(hash, RefundToken(hash.0)),
+            ToRelay::Repay(hash),
+            ToRelay::AskVerdict(hash),
+            ToRelay::AskOutcome(hash),
+            ToRelay::AskLetter(hash),
+            ToRelay::Reveal(Vec::from_iter(loot.preimage(&hash))),
+            ToRelay::CancelClaims(state + u64::from(loot.dice.between(0..=1))),
+            ToRelay::Refuse(state + u64::from(loot.dice.between(1..=2))),
+        ];
+        let messages = (messages.into_iter())
+            .chain(loot.release(hash).map(ToRelay::Release))
+            .chain(self.tags.last().map(|&tag| ToRelay::Switch(tag)))
+            .chain(loot.dice.one_in(4).then_some(ToRelay::Closing));
+        loot.dice.any(messages).into_iter().for_each(|it| self.say(it));
+    }
+
+    pub fn hear(&mut self, env: &mut Env, loot: &mut Loot, messages: Vec<ToPhone>) {
+        messages.into_iter().for_each(|it| self.on_message(env, loot, it));
+        self.flush(env);
+        let has_much = |tag: &Tag| !loot.lines[tag].deadlines().is_empty();
+        if let Some(tag) = self.tag().filter(has_much)
+            && loot.dice.one_in(6)
+            && loot.dice.plays(env, Move::Vanish)
+        {
+            self.silent_until = loot.moment(env, tag);
+            self.hang_up(env);
+        }
+    }
+
+    fn on_message(&mut self, env: &mut Env, loot: &mut Loot, message: ToPhone) {
+        match (message, self.tag()) {
+            (ToPhone::Welcome(status), tag) => {
+                self.session.iter_mut().for_each(|it| it.is_welcomed = true);
+                if let (ChannelStatus::Open(state), Some(tag)) = (status, tag) {
+                    let steps = loot.lines[&tag].channel.resume(state);
+                    steps.into_iter().for_each(|step| self.send_step(env, loot, tag, step));
+                    self.answer_claims(env, loot, tag);
+                }
+                self.say(ToRelay::Ready);
+            }
+            (ToPhone::Step(step) | ToPhone::Draft(step), Some(tag))
+                if !loot.lines[&tag].is_frozen =>
+            {
+                let (reply, completed) = loot.line(tag).receive(*step);
+                reply.into_iter().for_each(|step| self.send_step(env, loot, tag, step));
+                completed.iter().for_each(|_| self.answer_claims(env, loot, tag));
+            }
+            (ToPhone::Letter(letter), _) => {
+                loot.read(&letter, &self.seed);
+                loot.release(letter.face.hash)
+                    .into_iter()
+                    .for_each(|it| self.say(ToRelay::Release(it)));
+            }
+            (ToPhone::Outcome(outcome), tag) => {
+                let hash = outcome.ending.hash();
+                self.say(ToRelay::OutcomeStored(hash));
+                match outcome.ending {
+                    Ending::Delivered(_) if loot.dice.one_in(2) => {
+                        tag.into_iter().for_each(|tag| loot.close_if_odd(env, tag))
+                    }
+                    Ending::RefundedInDoubt(_) => {
+                        self.say(ToRelay::RefundToken(hash, RefundToken(hash.0)))
+                    }
+                    _ => {}
+                }
+            }
+            (ToPhone::Verdict(hash, _), _) => self.say(ToRelay::VerdictStored(hash)),
+            (ToPhone::Invitation, Some(tag)) => {
+                let balance = loot.lines[&tag].channel.state().balances.guest;
+                let taken = if loot.dice.one_in(2) { balance / 10 } else { 0 };
+                let (keys, change) = (ChannelKeys::new(loot.dice.secret()), self.seed.coin_key());
+                let stake = Stake::new(keys, balance - taken, Vec::new(), change.public());
+                self.request(env, stake, Some(if taken > 0 { SPLICE_FEE } else { 0 }));
+            }
+            (ToPhone::Open(message), _) => _ = self.go_on_opening(env, loot, *message),
+            (ToPhone::OpenRefused(_), _) => {
+                self.session.iter_mut().for_each(|it| it.opening = None)
+            }
+            (ToPhone::LastSecret(_), Some(tag)) if !loot.dice.plays(env, Move::KeepLastSecret) => {
+                self.say(ToRelay::LastSecret(loot.lines[&tag].channel.last_secret()))
+            }
+            (ToPhone::Farewell(payout, host), Some(tag)) => {
+                keep_farewell(env, loot, tag, payout, host)
+            }
+            _ => {}
+        }
+    }
+
+    fn send_step(&mut self, env: &Env, loot: &mut Loot, tag: Tag, step: Step) {
+        let Some(session) = &mut self.session else { return };
+        if session.withheld == Withheld::Nothing {
+            session.withheld = loot.choose_withheld(env);
+        }
+        if session.withheld != Withheld::Nothing {
+            loot.close_if_odd(env, tag);
+        }
+        session.unsent.push(ToRelay::Step(session.withheld.strip(step).into()));
+    }
+
+    fn answer_claims(&mut self, env: &Env, loot: &mut Loot, tag: Tag) {
+        let state = loot.lines[&tag].channel.state();
+        let (number, has_claims) = (state.number, !state.claims.is_empty());
+        if !has_claims {
+            self.reveal_at = None;
+        } else if loot.dice.plays(env, Move::Cancel) {
+            self.say(ToRelay::CancelClaims(number));
+            loot.close_if_odd(env, tag);
+        } else if self.reveal_at.is_none() && loot.dice.plays(env, Move::Sit) {
+            self.reveal_at = Some(loot.moment(env, tag));
+            loot.close_if_odd(env, tag);
+        } else {
+            self.reveal_at.get_or_insert(0);
+        }
+    }
+
+    fn request(&mut self, env: &Env, stake: Stake, splice_fee: Option<u64>) {
+        let (kind, guest) = (ChannelKind::Phone, stake.contribution.clone());
+        let request = Open::Request { kind, guest, host_balance: env.shape.phone_room, splice_fee };
+        let (uploader, index) = (self.seed.link_key().public(), self.tags.len() as u32);
+        self.say(ToRelay::Request { request: request.into(), uploader, index });
+        let opening = Some(Opening::Requested(stake.into(), splice_fee));
+        self.session.as_mut().expect("it is connected").opening = opening;
+    }
+
+    fn go_on_opening(&mut self, env: &mut Env, loot: &mut Loot, message: Open) -> Option<()> {
+        let session = self.session.as_mut()?;
+        let (funded, tx) = match session.opening.take()? {
+            Opening::Requested(stake, fee) => {
+                let splice = session.tag.map(|tag| &loot.lines[&tag].channel).zip(fee);
+                let (kind, penalty_window) = (ChannelKind::Phone, env.shape.penalty_window);
+                let basis = Basis { kind, penalty_window, splice };
+                let (draft, commit) = Draft::commit(basis, *stake, message).ok()?;
+                session.opening = Some(Opening::Committed(draft.into()));
+                self.say(ToRelay::Open(commit.into()));
+                return Some(());
+            }
+            Opening::Committed(draft) => draft.sign(message).ok()?,
+        };
+        let (old, tag) = (session.tag, funded.channel.terms().tag());
+        self.tags.push(tag);
+        self.funded_at = Some(env.height());
+        loot.lines.insert(tag, Line::new(funded.channel));
+        if loot.dice.plays(env, Move::KeepFunding) {
+            let at = loot.moment(env, tag) + loot.dice.between(0..=6);
+            loot.line(tag).kept_back.push((at, tx));
+            old.into_iter().chain([tag]).for_each(|tag| loot.close_if_odd(env, tag));
+        } else {
+            env.chain.ledger.submit(tx.clone()).ok();
+            self.say(ToRelay::Open(Open::Signed(tx).into()));
+        }
+        Some(())
+    }
+}
+
+fn keep_farewell(env: &Env, loot: &mut Loot, tag: Tag, payout: VerifyKey, host: Signature) {
+    let (at, line) = (env.height() + loot.dice.between(0..=10), loot.line(tag));
+    let channel = &line.channel;
+    if let Some(farewell) = Farewell::new(channel.terms(), channel.state(), &payout)
+        && !matches!(line.funding(&env.chain.ledger), OutputStatus::Spent(_))
+    {
+        let guest = channel.keys().signer().sign(farewell.digest());
+        line.kept_back.push((at, farewell.signed(Sides { host, guest })));
+    }
+    loot.close_if_odd(env, tag);
+}
