@@ -101,6 +101,8 @@ fn play(role: Role, seed: u64, trace: bool) -> Report {
     let mut counts = cheat.counts();
     counts.extend(judge.counts(&world));
     counts.insert("runs on a ledger that forgets", forgets.into());
-    let findings = judge.decide(&world, &probes, &cheat.takings(&world));
+    let takings = cheat.takings(&world);
+    counts.insert("honest phones' payments to the cheat", takings.len() as u64);
+    let findings = judge.decide(&world, &probes, &takings);
     Report { findings, digest: world.env.digest(), counts }
 }

@@ -1,7 +1,7 @@
 //! Publishing any state, and taking every output that it can, early or late.
 
 use bitcoin::{OutPoint, Transaction};
-use tallyfern_channel::{Channel, records};
+use tallyfern_channel::Channel;
 use tallyfern_wire::Tag;
 use tallyfern_wire::chain::{OutputStatus, USUAL_FEE_RATE, shown_preimages};
 
@@ -81,14 +81,9 @@ impl Loot {
         let line = self.line(tag);
         line.is_swept = resolution.done && resolution.last_spend < Some(world.height() - 2);
         let is_due = line.sweep_at <= Some(world.height());
-        let published = match line.funding(world.ledger()) {
-            OutputStatus::Spent(spend) => records::state_number(&spend.tx),
-            _ => None,
-        };
-        let is_live = published >= Some(line.channel.state().number);
         for tx in resolution.packages.into_iter().flatten() {
-            let hashes = shown_preimages(&tx).map(|it| it.hash()).filter(|_| is_live);
-            self.claims.insert(tx.compute_txid(), hashes.collect());
+            let hashes = shown_preimages(&tx).map(|it| it.hash());
+            self.line(tag).claims.insert(tx.compute_txid(), hashes.collect());
             if !self.obstruct(world, tag, &tx) && is_due {
                 self.offer(world, tx);
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::Transaction;
+use bitcoin::{Transaction, Txid};
 use tallyfern_chain::Ledger;
 use tallyfern_channel::closing::Waiver;
 use tallyfern_channel::tx::Commitment;
@@ -10,7 +10,7 @@ use tallyfern_channel::{Channel, Completed, State, records};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{ClaimEnd, Side, Step};
 use tallyfern_wire::deadlines::{is_final, trunk_close, trunk_timeout};
-use tallyfern_wire::{Height, PaymentHash};
+use tallyfern_wire::{Height, PaymentHash, StateNumber};
 
 /// What it keeps back for the rest of a connection.
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
@@ -43,8 +43,10 @@ pub(super) struct Line {
     pub is_swept: bool,
     /// Those that it has been given.
     pub waivers: BTreeMap<PaymentHash, Waiver>,
-    /// The payments that updates have paid it.
-    pub paid: Vec<PaymentHash>,
+    /// What it has offered to the chain, with the hashes of the preimages in each.
+    pub claims: BTreeMap<Txid, Vec<PaymentHash>>,
+    /// The payments that each state's update has paid it.
+    paid: BTreeMap<StateNumber, Vec<PaymentHash>>,
 }
 
 impl Line {
@@ -58,7 +60,8 @@ impl Line {
             is_frozen: false,
             is_swept: false,
             waivers: BTreeMap::new(),
-            paid: Vec::new(),
+            claims: BTreeMap::new(),
+            paid: BTreeMap::new(),
         }
     }
 
@@ -92,11 +95,25 @@ impl Line {
             let theirs = self.channel.side().other();
             let is_theirs = |it: &_| revoked.lock(it).is_some_and(|it| it.offered_by == theirs);
             let is_settled = changes.claim_end == Some(ClaimEnd::Settled);
-            self.paid.extend(revoked.claimed_hashes().filter(|_| is_settled));
-            self.paid.extend(changes.settled.iter().map(|it| it.hash()).filter(is_theirs));
-            self.paid.extend(changes.repaid.iter().filter(|it| it.by == theirs).map(|it| it.hash));
+            let paid = (revoked.claimed_hashes().copied().filter(|_| is_settled))
+                .chain(changes.settled.iter().map(|it| it.hash()).filter(is_theirs))
+                .chain(changes.repaid.iter().filter(|it| it.by == theirs).map(|it| it.hash));
+            self.paid.insert(revoked.number + 1, paid.collect());
         }
         (progress.reply, progress.completed)
+    }
+
+    /// An update counts only if no earlier state was published, and a claim on chain only if its
+    /// state is not before the relay's, which is `their_state`.
+    pub fn takings(&self, ledger: &Ledger, their_state: StateNumber) -> Vec<PaymentHash> {
+        let published = match self.funding(ledger) {
+            OutputStatus::Spent(spend) => records::state_number(&spend.tx),
+            _ => None,
+        };
+        let paid = self.paid.range(..=published.unwrap_or(their_state)).map(|it| it.1);
+        let stands = |txid| published >= Some(their_state) && ledger.height_of(txid).is_some();
+        let claimed = self.claims.iter().filter(|it| stands(*it.0)).map(|it| it.1);
+        paid.chain(claimed).flatten().copied().collect()
     }
 
     pub fn deadlines(&self) -> Vec<Height> {

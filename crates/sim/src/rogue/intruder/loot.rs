@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::Txid;
 use tallyfern_channel::{ChannelKeys, Stake};
 use tallyfern_wire::crypto::{DhKey, Secret, SignKey};
 use tallyfern_wire::forwarding::Bucket;
@@ -29,8 +28,6 @@ pub(super) struct Loot {
     pub secrets: BTreeMap<PaymentHash, PaymentSecret>,
     /// The hashes of its own payments.
     pub own: BTreeSet<PaymentHash>,
-    /// What it has offered to the chain from states that it had not revoked, with their preimages.
-    pub claims: BTreeMap<Txid, Vec<PaymentHash>>,
     pub coins: Coins,
     /// It opens no more channels, and pays nobody.
     pub is_cashing_out: bool,
@@ -45,20 +42,9 @@ impl Loot {
         let stake_keys = Vec::from_iter((0..STAKES).map(|_| dice.secret().coin_key()));
         let grants = Vec::from_iter(stake_keys.iter().map(|key| (key.public(), 2 * balance)));
         env.chain.ledger.faucet(&grants).expect("the faucet can afford a cheat");
-        let (lines, faces, secrets, own, claims, written) = Default::default();
+        let (lines, faces, secrets, own, written) = Default::default();
         let (coins, is_cashing_out) = (Coins::new(&mut env.chain.ledger), false);
-        Self {
-            dice,
-            lines,
-            faces,
-            secrets,
-            own,
-            claims,
-            coins,
-            is_cashing_out,
-            written,
-            stake_keys,
-        }
+        Self { dice, lines, faces, secrets, own, coins, is_cashing_out, written, stake_keys }
     }
 
     pub fn line(&mut self, tag: Tag) -> &mut Line {

@@ -160,16 +160,17 @@ impl Cheat for Intruder {
         let loot = &self.0.borrow().loot;
         let mut counts = loot.dice.counts();
         counts.insert("the cheat's channels", loot.lines.len() as u64);
-        let paid = loot.lines.values().map(|it| it.paid.len() as u64);
-        counts.insert("payments to the cheat, off chain", paid.sum());
         counts
     }
 
     fn takings(&self, world: &World) -> Vec<PaymentHash> {
         let loot = &self.0.borrow().loot;
-        let confirmed = loot.claims.iter().filter(|it| world.ledger().height_of(*it.0).is_some());
-        let paid = loot.lines.values().flat_map(|it| &it.paid).chain(confirmed.flat_map(|it| it.1));
-        paid.copied().filter(|hash| !loot.own.contains(hash)).collect()
+        let stored = world.env.relay_stores.iter().flat_map(|store| store.channels());
+        let takings = stored.filter_map(|it| {
+            let line = loot.lines.get(&it.channel.terms().tag())?;
+            Some(line.takings(world.ledger(), it.channel.state().number))
+        });
+        takings.flatten().filter(|hash| !loot.own.contains(hash)).collect()
     }
 }
 

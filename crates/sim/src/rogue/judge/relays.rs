@@ -16,6 +16,8 @@ use crate::{Party, World};
 const COST_OF_A_CHANNEL: Amount = 3000;
 /// And for each lock that is published, beside a claim lock's budget.
 const COST_OF_A_LOCK: Amount = 1000;
+/// What a hold or a trunk lock carries for its spend, whoever takes it.
+const PREPAID_SPEND: Amount = 160;
 /// An output this small does not pay for its own spend.
 const DUST: Amount = 400;
 
@@ -98,32 +100,36 @@ fn fees(world: &World, relay: u16, channels: &[Channel]) -> Amount {
     let own: BTreeSet<ScriptBuf> = keys_of(Channel::side).chain([script(coin_key)]).collect();
     let theirs: BTreeSet<_> = keys_of(|it| it.side().other()).collect();
     let mut scripted: BTreeSet<_> = channels.iter().map(|it| it.terms().funding).collect();
+    // Holds, trunk locks and plain vaults: whoever takes one pays for that, past what was prepaid.
+    let mut leaves = BTreeSet::new();
     let (mut values, mut shared, mut fees) = (BTreeMap::new(), scripted.clone(), 0);
     let blocks = (1..=world.height()).filter_map(|height| world.ledger().block(height));
     for tx in blocks.flat_map(|block| block.txs) {
         let spent = || tx.input.iter().map(|input| input.previous_output);
-        let put_in: Amount = spent().filter(|it| shared.contains(it)).map(|it| values[&it]).sum();
+        let pays_relay = tx.output.iter().any(|it| own.contains(&it.script_pubkey));
+        let is_own = |it: &OutPoint| shared.contains(it) || (pays_relay && leaves.contains(it));
+        let put_in: Amount = spent().filter(is_own).map(|it| values[&it]).sum();
         let is_close = spent().any(|it| scripted.contains(&it));
         let mut fee: Amount = spent().filter_map(|it| values.get(&it)).sum();
+        leaves.retain(|leaf| !pays_relay || spent().all(|it| it != *leaf));
         let txid = tx.compute_txid();
         for (output, vout) in tx.output.iter().zip(0..) {
             let (outpoint, value) = (OutPoint::new(txid, vout), output.value.to_sat());
+            let script = &output.script_pubkey;
             values.insert(outpoint, value);
             fee = fee.saturating_sub(value);
-            let is_dust = value <= DUST && put_in > 0;
-            if own.contains(&output.script_pubkey) && !is_dust {
-                shared.insert(outpoint);
-            } else if is_dust {
+            if value <= DUST && put_in > 0 {
                 fees += value;
-            } else if is_close
-                && output.script_pubkey.is_p2tr()
-                && !theirs.contains(&output.script_pubkey)
-            {
+            } else if own.contains(script) {
+                shared.insert(outpoint);
+            } else if is_close && script.is_p2wsh() {
+                leaves.insert(outpoint);
+            } else if is_close && script.is_p2tr() && !theirs.contains(script) {
                 shared.insert(outpoint);
                 scripted.insert(outpoint);
             }
         }
         fees += fee.min(put_in);
     }
-    fees
+    fees + leaves.len() as Amount * PREPAID_SPEND
 }
