@@ -30,7 +30,7 @@ moves! {
     Splice: "phone: a splice",
     KeepLastSecret: "phone: a spliced channel not revoked",
     Leave: "phone: a friendly close that it may not finish",
-    MoveAway: "phone: a forwarding record",
+    Forward: "phone: a forwarding record",
     AnyWish: "peer: any change to a trunk",
     BendLock: "peer: a lock that does not fit its letter",
     ReturnAndClaim: "peer: a lock given back, and claimed",
@@ -55,7 +55,7 @@ impl Repertoire for Move {
             &[Splice, KeepFunding, KeepLastSecret, Restore, PublishOdd, Reorg, Bribe, Vanish],
             &[WithholdSignature, WithholdRevocation, DenySignature, PublishOdd, Vanish, Cancel],
             &[ReturnAndClaim, ClaimUnlocked, AnyWish, ReuseHash, PublishOdd, WithholdRevocation],
-            &[Sit, MoveAway, Recall, Waive, PublishOdd, LateSweep, FalseSync, Bribe],
+            &[Sit, Forward, Recall, Waive, PublishOdd, LateSweep, FalseSync, Bribe],
         ]
     };
 }

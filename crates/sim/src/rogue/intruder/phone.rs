@@ -167,7 +167,7 @@ impl Handset {
             self.say(ToRelay::Leave(self.seed.coin_key().public()));
         }
         let from = env.shape.relay_of(self.number);
-        if from != self.relay && loot.dice.plays_rarely(env, Move::MoveAway) {
+        if from != self.relay && loot.dice.plays_rarely(env, Move::Forward) {
             let (key, to) = (self.seed.identity_key(), RelayId(self.relay));
             self.say(ToRelay::Moved(Forwarding::new(&key, RelayId(from), to, self.count).into()));
         }
