@@ -58,6 +58,7 @@ impl World {
             if self.has_spent_channels() {
                 self.mine(BURIAL_BLOCKS);
                 self.run_for(200);
+                self.run_in_slices(RECOVERY_MS, Self::is_tip_read);
                 self.mine_until_settled();
             }
         } // The last revocations may still be on their way.
@@ -131,12 +132,14 @@ impl World {
         while self.height() < last_height && (is_busy(self) || self.leftovers().next().is_some()) {
             self.run_for(QUICK_BLOCK_MS);
             self.finish_handovers();
-            let stores = self.env.relay_stores.iter();
-            let is_read = stores.map(|store| store.height()).all(|it| it == self.height());
-            if is_read && self.now_ms() >= self.env.links.last_sent_ms + quiet_ms {
+            if self.is_tip_read() && self.now_ms() >= self.env.links.last_sent_ms + quiet_ms {
                 self.mine(1);
             }
         }
+    }
+
+    fn is_tip_read(&self) -> bool {
+        self.env.relay_stores.iter().all(|store| store.height() == self.height())
     }
 
     fn has_spent_channels(&self) -> bool {
