@@ -1,8 +1,10 @@
 //! What the chain says of each phone's channels, read without the product's resolver.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat;
 
 use bitcoin::{OutPoint, Transaction};
+use tallyfern_channel::tx::BUDGET;
 use tallyfern_wire::chain::{OutputStatus, coin_script, is_commitment, shown_preimages};
 use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::crypto::VerifyKey;
@@ -10,8 +12,13 @@ use tallyfern_wire::{Amount, PaymentHash};
 
 use crate::World;
 
-/// A transaction that pays more has burnt the phone's money.
+/// Outside a flood, a transaction that pays more has burnt the phone's money.
 const MAX_FAIR_FEE: Amount = 2500;
+
+/// A full block's rate may still be bid for so long.
+const FLOOD_BLOCKS: usize = 3;
+/// A child pays for a parent of this size too.
+const PARENT_VBYTES: Amount = 300;
 
 /// An output this small does not pay for its own spend.
 const DUST: Amount = 400;
@@ -24,9 +31,17 @@ pub(super) struct Blocks {
 
 struct Confirmed {
     tx: Transaction,
-    fee: Amount,
+    /// As much of its fee as the chain can fairly have cost a phone.
+    fair_fee: Amount,
     /// The phone whose funding it spends, or a script that has followed from that.
     closes_for: Option<usize>,
+}
+
+/// In a flood a phone may pay twice its `rate`, once the relay's budget for a claim is used up.
+fn fair_fee(tx: &Transaction, fee: Amount, rate: Amount) -> Amount {
+    let budget = if shown_preimages(tx).next().is_some() { BUDGET } else { 0 };
+    let outbidding = 2 * rate * (tx.vsize() as Amount + PARENT_VBYTES);
+    fee.min(MAX_FAIR_FEE).max(fee.saturating_sub(budget).min(outbidding))
 }
 
 impl Blocks {
@@ -37,8 +52,9 @@ impl Blocks {
         let keys = channels().flat_map(|(_, it)| [it.terms().keys.host, it.terms().keys.guest]);
         let plain: BTreeSet<_> = keys.filter_map(|key| coin_script(&key)).collect();
         let (mut values, mut all) = (BTreeMap::new(), Vec::new());
+        let mut rates = BTreeMap::<_, Vec<Amount>>::new();
         let blocks = (1..=world.height()).filter_map(|height| world.ledger().block(height));
-        for tx in blocks.flat_map(|block| block.txs) {
+        for (at, tx) in blocks.enumerate().flat_map(|(at, it)| repeat(at).zip(it.txs)) {
             let spent = || tx.input.iter().map(|input| input.previous_output);
             let closes_for = spent().find_map(|it| owners.get(&it)).copied();
             let is_splice = spent().any(|it| channels().any(|(_, of)| of.terms().funding == it))
@@ -53,8 +69,17 @@ impl Blocks {
                     owners.extend(closes_for.map(|phone| (outpoint, phone)));
                 }
             }
-            all.push(Confirmed { tx, fee: if is_splice { SPLICE_FEE } else { fee }, closes_for });
+            rates.entry(at).or_default().push(fee / tx.vsize() as Amount);
+            all.push((at, tx, if is_splice { SPLICE_FEE } else { fee }, closes_for));
         }
+        rates.retain(|_, block| block.len() >= world.env.shape.block_txs as usize);
+        rates.values_mut().for_each(|block| block.sort_unstable());
+        let confirmed = |(at, tx, fee, closes_for): (usize, _, _, _)| {
+            let full = rates.range(at.saturating_sub(FLOOD_BLOCKS)..=at);
+            let rate = full.map(|(_, block)| block[block.len() / 2]).max().unwrap_or(0);
+            Confirmed { fair_fee: fair_fee(&tx, fee, rate), tx, closes_for }
+        };
+        let all = all.into_iter().map(confirmed).collect();
         let mut dust = BTreeMap::new();
         for (outpoint, phone) in owners {
             if let OutputStatus::Unspent { amount: amount @ ..=DUST, .. } =
@@ -80,7 +105,7 @@ impl Blocks {
             let pays_phone = it.tx.output.iter().any(|it| scripts.contains(&it.script_pubkey));
             !is_commitment(&it.tx) && (pays_phone || it.closes_for == Some(phone))
         };
-        let fees = self.all.iter().filter(is_own).map(|it| it.fee.min(MAX_FAIR_FEE));
+        let fees = self.all.iter().filter(is_own).map(|it| it.fair_fee);
         fees.chain(self.dust.get(&phone).copied()).sum()
     }
 }

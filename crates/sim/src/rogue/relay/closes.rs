@@ -1,10 +1,13 @@
 //! Publishing any state, and taking every output that it can, with a miner's help.
 
+use bitcoin::TxIn;
 use tallyfern_channel::Channel;
 use tallyfern_wire::chain::OutputStatus;
+use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::{Height, PhoneId, Tag};
 
+use super::line::Line;
 use super::moves::Move;
 use super::{Host, ME, Stage};
 use crate::Env;
@@ -63,6 +66,7 @@ impl Host {
     pub(super) fn watch_chain(&mut self, env: &mut Env) {
         let known = self.post.preimages.len();
         self.post.read_broadcasts(env);
+        self.mine_any_offer(env);
         let has_learnt = self.post.preimages.len() > known;
         for tag in Vec::from_iter(self.lines.keys().copied()) {
             if self.lines[&tag].is_swept {
@@ -78,6 +82,37 @@ impl Host {
             line.was_spent = matches!(line.funding(&env.chain.ledger), OutputStatus::Spent(_));
             if (is_new_tip || has_learnt) && !self.dice.plays(env, Move::LateSweep) {
                 self.sweep(env, tag);
+            }
+        }
+    }
+
+    /// Whether either side has published claim locks that are still to be taken.
+    pub(super) fn has_published_claims(&self, env: &Env) -> bool {
+        let ledger = &env.chain.ledger;
+        let spends_funding = |line: &Line| {
+            let funding = line.channel.terms().funding;
+            let mut inputs = env.history.commitments.iter().flat_map(|it| &it.what.input);
+            !line.is_unspent(ledger) || inputs.any(|it| it.previous_output == funding)
+        };
+        let is_racing = |lock: &ClaimLock| env.height() <= lock.timeout + Height::from(lock.window);
+        let unswept = self.lines.values().filter(|line| !line.is_swept);
+        let mut racing =
+            unswept.filter(|it| it.channel.newest_state().claims.iter().any(is_racing));
+        racing.any(spends_funding)
+    }
+
+    /// Such as the success or the second stage that a phone or a tower has since replaced.
+    fn mine_any_offer(&mut self, env: &mut Env) {
+        if self.dice.one_in(4) && self.dice.plays(env, Move::MineAnyOffer) {
+            let is_unspent = |input: &TxIn| {
+                let status = env.chain.ledger.output(input.previous_output);
+                matches!(status, OutputStatus::Unspent { .. })
+            };
+            let offers =
+                env.history.broadcasts.values().filter(|tx| tx.input.iter().all(is_unspent));
+            if let Some(tx) = self.dice.any(offers).cloned() {
+                let (txid, result) = (tx.compute_txid(), env.chain.ledger.force(tx));
+                env.trace(ME, format_args!("has {txid} mined: {result:?}"));
             }
         }
     }

@@ -6,6 +6,7 @@ mod closes;
 mod line;
 mod moves;
 mod news;
+mod older;
 mod openings;
 mod post;
 mod sessions;
@@ -34,6 +35,8 @@ use crate::{Actor, Env, Input, Party, Shape, World};
 const ME: Party = Party::Replica(0, 0);
 /// Each chain fault costs a transaction a block, and the chain assumption allows for one.
 const CHAIN_FAULT_GAP_BLOCKS: Height = 10;
+/// In usual fees: past the thrifty success, at the end of the budget, and well past it.
+const DELUGES: [f64; 4] = [10.0, 45.0, 80.0, 120.0];
 const TURN_TIMER: u64 = 0;
 /// Any other timer is a connection's, whose greeting has waited for the towers.
 const GREETING_MS: u64 = 20;
@@ -93,6 +96,7 @@ pub(super) fn enter(shape: Shape, rng: &mut ChaCha8Rng) -> (World, Box<dyn Cheat
 impl Cheat for Rogue {
     fn turn(&mut self, world: &mut World) {
         let host = &mut *self.0.borrow_mut();
+        host.age_a_channel(world);
         if world.height() < host.next_chain_fault {
             return;
         }
@@ -104,6 +108,11 @@ impl Cheat for Rogue {
             && host.dice.plays(&world.env, Move::Flood)
         {
             world.flood(host.dice.between(1..=6), 2.0);
+        } else if host.has_published_claims(&world.env)
+            && host.dice.one_in(4)
+            && host.dice.plays(&world.env, Move::Deluge)
+        {
+            world.flood(host.dice.between(1..=6), host.dice.of(DELUGES));
         } else if host.dice.one_in(8)
             && is_eventful(world)
             && host.dice.plays(&world.env, Move::Reorg)

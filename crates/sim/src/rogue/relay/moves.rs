@@ -40,9 +40,13 @@ moves! {
     Respend: "moves: its coin in a funding spent elsewhere",
     KeepLastSecret: "moves: a spliced channel left unrevoked",
     Farewell: "moves: a friendly close",
+    SpoilSuccess: "moves: a success's signature withheld or wrong",
+    Deluge: "moves: a flood that a claim must outbid",
+    MineAnyOffer: "moves: any offer to the chain mined",
+    OlderKind: "moves: a channel from before 0.6.0",
 }
 
-const PLOTS: [&[Move]; 6] = {
+const PLOTS: [&[Move]; 7] = {
     use Move::*;
     [
         &[BendLock, ExtraLock, EndClaims, HideLetters, WithholdRevocation, PublishOdd, ForgeBackup],
@@ -58,6 +62,15 @@ const PLOTS: [&[Move]; 6] = {
             Flood,
             Reorg,
         ],
+        &[
+            SpoilSuccess,
+            Deluge,
+            MineAnyOffer,
+            OlderKind,
+            DropUpload,
+            WithholdRevocation,
+            PublishOdd,
+        ],
         &[AddHold, KeepHold, HideNews, Chatter, PublishOdd, Publish, ForgeBackup],
         &[
             ReturnHold,
@@ -72,6 +85,7 @@ const PLOTS: [&[Move]; 6] = {
         ],
         &[
             Invite,
+            OlderKind,
             BreakOpening,
             Respend,
             KeepLastSecret,

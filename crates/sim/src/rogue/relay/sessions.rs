@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyfern_wire::backup::Receipt;
 use tallyfern_wire::chain::{OutputStatus, is_commitment};
-use tallyfern_wire::channel::{ClaimEnd, Lock};
+use tallyfern_wire::channel::{ChannelKind, ClaimEnd, Lock};
 use tallyfern_wire::deadlines::is_final;
 use tallyfern_wire::frame::{self, Frames};
 use tallyfern_wire::phone::{ChannelStatus, Hello, Offer, ToPhone, ToRelay};
@@ -127,6 +127,13 @@ impl Host {
         // A phone signs a draft in its greeting without the letters.
         if self.dice.one_in(2) {
             self.update(env, connection, true);
+        }
+        let line = self.sessions[&connection].tag.map(|tag| &self.lines[&tag]);
+        if line.is_some_and(|it| it.channel.terms().kind != ChannelKind::Phone)
+            && self.dice.one_in(4)
+        {
+            self.session(connection).wants_splice = true;
+            self.splice(env, connection);
         }
         let status = self.status(env, connection);
         self.session(connection).tell(&ToPhone::Welcome(status));

@@ -1,6 +1,6 @@
 //! Changes that add up, and that no honest relay would propose.
 
-use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Repayment, Side};
+use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Repayment, Side, Step};
 use tallyfern_wire::deadlines::{MAX_HEIGHT, claim_timeout, claim_window};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::{PaymentHash, Tag};
@@ -73,6 +73,25 @@ impl Host {
         if !state.claims.is_empty() && (must_end || self.twists(env, Move::EndClaims)) {
             changes.claim_end = Some(self.dice.of([ClaimEnd::Settled, ClaimEnd::Cancelled]));
         }
+    }
+
+    /// Tells whether it has withheld, added or changed a signature on a success or a dear stage.
+    pub(super) fn spoil_successes(&mut self, env: &Env, tag: Tag, step: &mut Step) -> bool {
+        if step.successes.is_empty() || !self.twists(env, Move::SpoilSuccess) {
+            return false;
+        }
+        let all = &mut step.successes;
+        let at = self.dice.between(0..=all.len() as u32 - 1) as usize;
+        let wrong = self.lines[&tag].channel.keys().signer().sign(self.dice.secret().0);
+        match self.dice.between(0..=5) {
+            0 => all.truncate(at),
+            1 => drop(all.remove(at)),
+            2 => all.insert(at, wrong),
+            3 => all.rotate_left(1),
+            4 => all[at] = wrong,
+            _ => all.fill(wrong),
+        }
+        true
     }
 
     fn bend(&mut self, env: &Env, lock: &mut ClaimLock) {

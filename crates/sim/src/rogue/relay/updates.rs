@@ -65,7 +65,9 @@ impl Host {
             true => line.channel.draft(changes.clone(), None),
             false => line.channel.propose(changes.clone(), None),
         };
-        let Ok(step) = step else { return };
+        let Ok(mut step) = step else { return };
+        let is_twisted = self.spoil_successes(env, tag, &mut step) || is_twisted;
+        let line = self.line(tag);
         line.retreat = (is_twisted || is_draft).then_some(before);
         line.keep();
         let session = self.session(connection);

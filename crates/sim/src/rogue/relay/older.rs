@@ -1,0 +1,63 @@
+//! Channels from before 0.6.0, which no phone opens any more and many still have.
+
+use serde::Serialize;
+use tallyfern_channel::tx::{Commitment, reserve};
+use tallyfern_channel::{Channel, State};
+use tallyfern_wire::channel::{ChannelKind, Side};
+use tallyfern_wire::codec;
+use tallyfern_wire::crypto::SignKey;
+
+use super::Host;
+use super::moves::Move;
+use crate::World;
+
+const OLDER: ChannelKind = ChannelKind::SoloClaimPhone;
+
+fn replace<T: Serialize>(bytes: &mut Vec<u8>, old: &T, new: &T) {
+    let (old, new, mut from) = (codec::encode(old), codec::encode(new), 0);
+    while let Some(at) = bytes[from..].windows(old.len()).position(|it| it == old) {
+        bytes.splice(from + at..from + at + old.len(), new.iter().copied());
+        from += at + new.len();
+    }
+}
+
+/// Rewrites `channel` wherever `bytes` have it, as if it had been opened as the older kind.
+fn age(bytes: &mut Vec<u8>, channel: &Channel, their_key: &SignKey) {
+    let (terms, state, side) = (channel.terms(), channel.state(), channel.side());
+    let (mut older_terms, mut balances) = (terms.clone(), state.balances);
+    older_terms.kind = OLDER;
+    balances[Side::Host] += reserve(terms.kind) - reserve(OLDER);
+    let older_state = State { balances, ..state.clone() };
+    let signed = channel.publishable().their_commitment.as_ref().expect("it is publishable");
+    let signature = their_key.sign(Commitment::new(&older_terms, &older_state, side).digest());
+    replace(bytes, terms, &older_terms);
+    replace(bytes, state, &older_state);
+    replace(bytes, &signed.commitment, &signature);
+}
+
+impl Host {
+    /// Only while both sides have nothing but the first state, and the phone is asleep.
+    pub(super) fn age_a_channel(&mut self, world: &mut World) -> Option<()> {
+        let phone = self.dice.any(world.honest_phones())?;
+        let theirs = world.wallet(phone).channel().filter(|it| it.keys().has_seed())?.clone();
+        let line = self.lines.get_mut(&theirs.terms().tag())?;
+        let mut inputs = world.env.history.broadcasts.values().flat_map(|tx| &tx.input);
+        let is_new = line.kept.len() == 1
+            && line.splice.is_none()
+            && line.backed_up.is_none()
+            && theirs.terms().kind == ChannelKind::Phone
+            && !world.phone(phone).is_online()
+            && line.is_unspent(world.ledger())
+            && inputs.all(|it| it.previous_output != theirs.terms().funding);
+        (is_new && self.dice.plays(&world.env, Move::OlderKind)).then_some(())?;
+
+        let (mut store, mut own) = (world.image(phone).0, codec::encode(&line.channel));
+        age(&mut store.account, &theirs, line.channel.keys().signer());
+        age(&mut own, &line.channel, theirs.keys().signer());
+        line.channel = codec::decode(&own).expect("it has the same form");
+        line.kept = vec![line.channel.clone()];
+        world.env.phone_stores[phone] = store;
+        world.restart_phone(phone);
+        Some(())
+    }
+}
