@@ -239,7 +239,9 @@ impl OutgoingPayments {
     ) {
         let sent = self.selected(hash);
         // The chain is read again for what the file alone could not prove.
-        if std::mem::replace(&mut sent.line, line) != line || sent.back_from.is_none() {
+        let has_moved = std::mem::replace(&mut sent.line, line) != line;
+        let is_refunded = matches!(sent.stage, OutgoingStage::Refunded { .. });
+        if !is_refunded && (has_moved || sent.back_from.is_none()) {
             (sent.safe, sent.back_from) = (false, None);
         }
         sent.back_from = sent.back_from.or(back_from);

@@ -88,15 +88,22 @@ impl Wallet {
         facts: &Facts,
         funds: Amount,
     ) -> Option<Leeway> {
+        let leeway = self.time_left(standing, facts.tip, facts.age_ms);
+        leeway.filter(|_| self.fee_for(standing, facts) <= funds)
+    }
+
+    fn time_left(&self, standing: &StandingLock, tip: Height, age_ms: u64) -> Option<Leeway> {
         let lock = &standing.lock;
-        let is_due = facts.tip <= deadlines::claim_cutoff(lock.timeout) || self.woke_in_time(lock);
-        let blocks = self.spare_blocks(standing, facts).filter(|_| is_due)?;
-        let (tip, penalty_window) = (facts.tip, self.setup.directory.penalty_window);
-        (blocks >= FADE_BLOCKS && self.fee_for(standing, facts) <= funds).then_some(Leeway {
-            tip,
-            blocks,
-            penalty_window,
-        })
+        let is_due = tip <= deadlines::claim_cutoff(lock.timeout) || self.woke_in_time(lock);
+        let blocks = self.spare_blocks(standing, tip, age_ms).filter(|_| is_due)?;
+        let penalty_window = self.setup.directory.penalty_window;
+        (blocks >= FADE_BLOCKS).then_some(Leeway { tip, blocks, penalty_window })
+    }
+
+    /// Whether no fee, and no fresher answer, would let the phone begin this claim any more.
+    pub(crate) fn is_too_late_to_begin(&self, standing: &StandingLock, tip: Height) -> bool {
+        let mut payments = standing.lock.hashes.iter().filter_map(|hash| self.incoming.get(hash));
+        self.time_left(standing, tip, 0).is_none_or(|it| payments.any(|got| !it.serves(got.face)))
     }
 
     /// For preimages that have left behind the towers' gate. One tower may have read them, so silence
@@ -112,7 +119,8 @@ impl Wallet {
         } else {
             (self.fee_for(standing, facts), rescue::fade_blocks(lock))
         };
-        fee <= standing.funds && self.spare_blocks(standing, facts).is_some_and(|it| it >= fade)
+        let spare = self.spare_blocks(standing, facts.tip, facts.age_ms);
+        fee <= standing.funds && spare.is_some_and(|it| it >= fade)
     }
 
     /// The tip when this coverage began, by the phone's clock.
@@ -123,11 +131,11 @@ impl Wallet {
     }
 
     /// How long a claim that leaves now may be held up. `None` if it is late as it is.
-    fn spare_blocks(&self, standing: &StandingLock, facts: &Facts) -> Option<Height> {
+    fn spare_blocks(&self, standing: &StandingLock, tip: Height, age_ms: u64) -> Option<Height> {
         let needed = self
-            .blocks_in(facts.age_ms)
+            .blocks_in(age_ms)
             .saturating_add(rescue::sending_blocks(standing.batch) + SETTLE_BLOCKS);
-        standing.deadline.checked_sub(facts.tip)?.checked_sub(needed)
+        standing.deadline.checked_sub(tip)?.checked_sub(needed)
     }
 
     fn blocks_in(&self, ms: u64) -> Height {
