@@ -33,6 +33,8 @@ impl Resolver<'_> {
             // Its second stage is the publisher's only way to spend a claim lock.
             match outline.second_stage_penalty(&spend.tx, secret) {
                 Some(staged) => {
+                    // Whatever that stage has burned was the host's.
+                    self.wins(Side::Host, claim.value.saturating_sub(staged.value));
                     fates.push(self.punish_revocable(staged, spend.height, &mut open));
                 }
                 None if secrets_shown(&spend.tx, claim.outpoint) == [secret.0] => {

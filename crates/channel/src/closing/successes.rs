@@ -2,14 +2,14 @@
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_wire::Amount;
-use tallyfern_wire::chain::Spend;
+use tallyfern_wire::chain::{Spend, USUAL_FEE_RATE};
 use tallyfern_wire::channel::{Coin, Side};
 
 use super::current::Current;
 use super::resolver::Resolver;
 use crate::records::ladder::Ladder;
 use crate::tx::BUDGET;
-use crate::tx::bidding::{RACE_FEE_RATE, Urgency, going_rate};
+use crate::tx::bidding::{Urgency, going_rate};
 use crate::tx::coins::{RECOIN_VBYTES, recoin};
 use crate::tx::commitment::Joint;
 use crate::tx::scripts::Wait;
@@ -49,15 +49,22 @@ impl Resolver<'_> {
 
     /// The most that a success and its child can pay for the success.
     pub(super) fn success_funds(&self, amount: Amount) -> Amount {
-        BUDGET
-            + amount
-                .saturating_sub(RECOIN_VBYTES * self.chain.fee_rate.min(going_rate(&self.chain)))
+        BUDGET + amount.saturating_sub(self.least_child_fee())
     }
 
-    /// A phone touches its own money only when the going rate has outrun the relay's budget.
+    /// A child that pays less for itself raises no parent.
+    fn least_child_fee(&self) -> Amount {
+        RECOIN_VBYTES * self.chain.fee_rate.min(going_rate(&self.chain))
+    }
+
+    /// A phone touches its own money only when the going rate has outrun the relay's budget. With
+    /// towers behind it, it adds no child where they would add none.
     pub(super) fn offer_success(&mut self, ladder: &Ladder, urgency: Urgency) {
         let shortfall = urgency.bid(ladder.top().vsize() as u64, BUDGET, &self.chain).shortfall;
-        let tx = if shortfall > 0 { ladder.top() } else { ladder.offer(urgency, &self.chain).0 };
+        let (rung, for_towers_child) = ladder.offer(urgency, &self.chain);
+        let is_spared = matches!(urgency, Urgency::Race(_)) && for_towers_child == 0;
+        let shortfall = if is_spared { 0 } else { shortfall };
+        let tx = if shortfall > 0 { ladder.top() } else { rung };
         let child = (shortfall > 0).then(|| self.child_from_payout(tx, shortfall)).flatten();
         let package = [tx.clone()].into_iter().chain(child).collect();
         self.offer(package, vec![ladder.outpoint()], ladder.value(), None);
@@ -65,7 +72,7 @@ impl Resolver<'_> {
 
     /// For a phone that cannot tell whether its claim has left.
     pub(super) fn raises(&self, current: Current, at: usize) -> Vec<Transaction> {
-        if current.outline.publisher != Side::Host || self.chain.fee_rate <= RACE_FEE_RATE {
+        if current.outline.publisher != Side::Host || self.chain.fee_rate <= USUAL_FEE_RATE {
             return Vec::new();
         }
         let blanks = vec![[0; 32]; current.live.state.claims[at].hashes.len()];
@@ -85,19 +92,21 @@ impl Resolver<'_> {
         let amount = success.output[PAYOUT as usize].value.to_sat();
         let coin = Coin { outpoint, amount, key: self.scripts.keys.guest };
         let fee = (shortfall + RECOIN_VBYTES * going_rate(&self.chain)).min(amount);
-        // A child that the usual rate does not cover would only have its parent refused.
-        (fee >= RECOIN_VBYTES * going_rate(&self.chain))
-            .then(|| recoin(&coin, self.closing.key, &[], 0, fee))?
+        (fee >= self.least_child_fee()).then(|| recoin(&coin, self.closing.key, &[], 0, fee))?
     }
 
     /// Follows what a success in the host's commitment has made. Gives what it left of the budget.
-    pub(super) fn follow_success(&mut self, current: Current, success: &Spend) -> Amount {
+    pub(super) fn follow_success(
+        &mut self,
+        current: Current,
+        at: usize,
+        success: &Spend,
+    ) -> Amount {
         let txid = success.tx.compute_txid();
-        let revocable =
-            self.scripts.revocable(Side::Host, &current.live.state.revocation_hashes.host);
-        let rest = success.tx.output.get(REST as usize);
-        let rest = rest.filter(|it| it.script_pubkey == revocable.script_pubkey);
-        let rest = rest.map_or(0, |it| it.value.to_sat());
+        // In an older kind of channel the spend can have any outputs.
+        let rungs = self.placed(current, at).successes();
+        let rung = rungs.iter().find(|rung| rung.tx.compute_txid() == txid);
+        let rest = rung.map_or(0, |rung| rung.tx.output[REST as usize].value.to_sat());
         if rest > 0 {
             self.follow_revocable(current, OutPoint::new(txid, REST), rest, success.height);
         }

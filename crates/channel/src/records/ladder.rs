@@ -2,7 +2,6 @@
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_wire::Amount;
-use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 
 use crate::tx::ChainView;
 use crate::tx::bidding::{PATIENT_FEE_RATE, Urgency};
@@ -65,7 +64,7 @@ impl Ladder {
         // The quote is one above the last in a full block, which may be a claim like this one. A
         // child would then only take another claim's slot.
         let is_level = matches!(urgency, Urgency::Race(window)
-            if chain.fee_rate <= self.top_rate() + 1 && chain.tip + SETTLE_BLOCKS <= window.deadline);
+            if chain.fee_rate <= self.top_rate() + 1 && window.can_wait(chain.tip));
         let shortfall = if waits || is_level { 0 } else { child_shortfall(top, self.value, chain) };
         // At one going rate, a claim's child outranks a penalty's.
         (top, if is_patient { shortfall } else { shortfall + shortfall / 16 })

@@ -1,7 +1,7 @@
 //! What to pay for a transaction now. A function of the chain alone, so that towers agree.
 
 use tallyfern_wire::chain::USUAL_FEE_RATE;
-use tallyfern_wire::deadlines::CONFIRM_BLOCKS;
+use tallyfern_wire::deadlines::{CONFIRM_BLOCKS, SETTLE_BLOCKS};
 use tallyfern_wire::{Amount, Height};
 
 use super::ChainView;
@@ -93,6 +93,13 @@ pub(crate) fn going_rate(chain: &ChainView) -> Amount {
 }
 
 impl Window {
+    /// Whether a dearer bid can be put off for another block. It must still be final in time, and
+    /// nobody can count on being awake at the end of a long window.
+    pub fn can_wait(self, tip: Height) -> bool {
+        let patience = self.from.saturating_add(PATIENCE_BLOCKS);
+        tip < patience.max(self.from.midpoint(self.deadline)) && tip + SETTLE_BLOCKS < self.deadline
+    }
+
     /// For a timeout, which races a late preimage from its first block.
     pub fn at_once(from: Height) -> Self {
         Self { from, deadline: from.saturating_add(CONFIRM_BLOCKS) }

@@ -1,15 +1,20 @@
 //! A phone's spends of a claim lock: nobody can change one, and each can still meet a flood.
 
-use bitcoin::{OutPoint, Transaction, TxIn};
+use bitcoin::hashes::Hash;
+use bitcoin::sighash::{Prevouts, SighashCache};
+use bitcoin::taproot::LeafVersion;
+use bitcoin::{OutPoint, TapLeafHash, TapSighashType, Transaction, TxIn, TxOut, Witness};
 use tallyfern_chain::{Ledger, Rejection};
 use tallyfern_channel::State;
-use tallyfern_channel::closing::Fate;
+use tallyfern_channel::closing::{Fate, Resolution};
 use tallyfern_channel::records::{Remedy, claim_record_2};
 use tallyfern_channel::tx::BUDGET;
-use tallyfern_wire::Amount;
 use tallyfern_wire::channel::ChannelKind::{self, Phone, SoloClaimPhone, UnsealedPhone};
+use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::channel::Side::{self, Guest, Host};
+use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
+use tallyfern_wire::{Amount, Height};
 
 use crate::world::*;
 
@@ -19,8 +24,12 @@ const FULL: u32 = MAX_CLAIM_HASHES as u32;
 
 /// The commitment is in block 3, and its one lock is the phone's until block 12.
 fn published(kind: ChannelKind, by: Side, payments: u32) -> (Ledger, Channel, State) {
+    published_with(kind, by, claim(0..payments, AMOUNT))
+}
+
+fn published_with(kind: ChannelKind, by: Side, lock: ClaimLock) -> (Ledger, Channel, State) {
     let (mut ledger, channel) = open(kind);
-    let state = channel.state(0, vec![], vec![claim(0..payments, AMOUNT)]);
+    let state = channel.state(0, vec![], vec![lock]);
     ledger.submit(channel.commitment(&state, by)).unwrap();
     ledger.mine(1);
     (ledger, channel, state)
@@ -120,20 +129,18 @@ fn a_phone_pays_for_its_second_stage_only_where_the_budget_would_lose() {
     assert!(claim_alone(Phone, Guest, 1, 200.0) > 3 * BUDGET);
 }
 
-/// What the phone would offer in a flood, if it can offer that at this tip.
-fn dear_stage(ledger: &Ledger, channel: &Channel, state: &State) -> Option<Transaction> {
+/// What the phone would offer in a flood, in its last blocks.
+fn dear_stage(ledger: &Ledger, channel: &Channel, state: &State) -> Transaction {
     let mut flooded = ledger.clone();
+    flooded.mine(10 - ledger.height());
     flood(&mut flooded, 200.0);
-    let packages = channel.node(Guest, state).knowing([0]).resolve(&flooded).packages;
-    packages.into_iter().flatten().next()
+    channel.node(Guest, state).knowing([0]).resolve(&flooded).packages.remove(0).remove(0)
 }
 
 #[test]
 fn a_revoked_lock_is_taken_before_its_dear_stage_can_confirm() {
     let (mut ledger, channel, state) = published(Phone, Guest, 1);
-    let mut later = ledger.clone();
-    later.mine(2);
-    let dear = dear_stage(&later, &channel, &state).unwrap();
+    let dear = dear_stage(&ledger, &channel, &state);
     flood(&mut ledger, 50.0);
     let relay = channel.victim(Host);
     for _ in 0..2 {
@@ -148,10 +155,25 @@ fn a_revoked_lock_is_taken_before_its_dear_stage_can_confirm() {
 fn a_relay_that_is_late_punishes_a_dear_stage_and_loses_only_its_fee() {
     let (mut ledger, channel, state) = published(Phone, Guest, 1);
     ledger.mine(2);
-    ledger.force(dear_stage(&ledger, &channel, &state).unwrap()).unwrap();
+    ledger.force(dear_stage(&ledger, &channel, &state)).unwrap();
     ledger.mine(1);
     let [relay] = finish(&mut ledger, [&channel.victim(Host)]);
     assert!(received(&relay) > channel.terms.capacity - 4 * BUDGET - 2000);
+}
+
+/// The loss meter counts a relay's `chain_fees`.
+#[test]
+fn a_relay_counts_what_the_second_stage_of_a_revoked_state_burns() {
+    for is_dear in [false, true] {
+        let (mut ledger, channel, state) = published(Phone, Guest, 1);
+        let plain = channel.node(Guest, &state).knowing([0]).resolve(&ledger).packages.remove(0);
+        ledger.mine(2);
+        let stage = if is_dear { dear_stage(&ledger, &channel, &state) } else { plain[0].clone() };
+        ledger.force(stage).unwrap();
+        ledger.mine(1);
+        let [relay] = finish(&mut ledger, [&channel.victim(Host)]);
+        assert_eq!(won(&relay), channel.terms.capacity);
+    }
 }
 
 #[test]
@@ -171,4 +193,126 @@ fn a_claim_record_of_0_5_0_still_takes_its_lock_in_either_commitment() {
             finish(&mut ledger, [&channel.node(Guest, &state), &channel.node(Host, &state)]);
         assert_eq!((won(&phone), won(&relay)), (5000, channel.terms.capacity - 5000));
     }
+}
+
+/// The first tips at which the phone, and a tower, pay more than the budget of a lock that times
+/// out at `timeout`. The flood only just beats that budget, as other claims would in a mass stall.
+fn raised_at(by: Side, timeout: Height) -> [Height; 2] {
+    let lock = ClaimLock { timeout, ..claim(0..1, AMOUNT) };
+    let (mut ledger, channel, state) = published_with(Phone, by, lock);
+    let tower = tower(&channel, &state, by, &channel.claim_record(&state, 0..1).unwrap());
+    let (phone, mut flooded) = (channel.node(Guest, &state).knowing([0]), ledger.clone());
+    flood(&mut flooded, 50.0);
+    let own_rate = BUDGET / tower.plan(&flooded).offers[0].vsize() as u64;
+    ledger.set_block_txs(4);
+    ledger.flood(8, timeout, own_rate as f64 + 0.5).unwrap();
+    assert_eq!(ledger.fee_rate(), own_rate + 1);
+    let mut raised = [Height::MAX; 2];
+    while ledger.height() < timeout {
+        let last = phone.resolve(&ledger).packages.concat().pop();
+        let phone_pays = last.is_some_and(|tx| tx.output[0].value.to_sat() < AMOUNT);
+        let pays = [phone_pays, tower.plan(&ledger).coin_wanted.is_some()];
+        for (first, _) in raised.iter_mut().zip(pays).filter(|(_, pays)| *pays) {
+            *first = ledger.height().min(*first);
+        }
+        ledger.mine(1);
+    }
+    raised
+}
+
+#[test]
+fn a_claim_that_is_level_with_the_quote_is_raised_only_when_it_must_be_to_be_final_in_time() {
+    assert_eq!(SIDES.map(|by| raised_at(by, 12)), [[12 - SETTLE_BLOCKS; 2]; 2]);
+}
+
+/// Its last blocks may find the phone asleep and the towers out.
+#[test]
+fn a_claim_that_is_level_with_the_quote_waits_for_only_half_of_a_long_window() {
+    assert_eq!(SIDES.map(|by| raised_at(by, 203)), [[103; 2]; 2]);
+}
+
+/// Its payout pays the quote, though not the quote rounded up.
+#[test]
+fn a_small_lock_is_claimed_in_a_flood_or_its_preimage_is_not_shown() {
+    let mut shown = 0;
+    for amount in (6000..=16_000).step_by(500) {
+        let (mut ledger, channel, state) = published_with(Phone, Host, claim(0..1, amount));
+        let (phone, mut is_shown) = (channel.node(Guest, &state).knowing([0]), false);
+        flood(&mut ledger, 66.0);
+        while ledger.height() < 12 {
+            is_shown |= !phone.act(&mut ledger).packages.is_empty();
+            ledger.mine(1);
+        }
+        let fate = phone.resolve(&ledger).claims[&preimage(0).hash()];
+        assert_eq!(matches!(fate, Fate::Succeeded { .. }), is_shown, "{amount}");
+        shown += usize::from(is_shown);
+    }
+    assert!(shown > 10);
+}
+
+/// The budget of a full lock pays less than twice the usual rate.
+#[test]
+fn a_full_claim_that_may_be_out_is_raised_in_a_small_flood() {
+    let (mut ledger, channel, state) = published(Phone, Host, FULL);
+    channel.node(Guest, &state).knowing(0..FULL).act(&mut ledger);
+    flood(&mut ledger, 2.5);
+    let silent = channel.node(Guest, &state);
+    for raise in silent.resolve(&ledger).unopened.remove(0).raises {
+        ledger.submit(raise).unwrap();
+    }
+    ledger.mine(1);
+    let fate = silent.resolve(&ledger).claims[&preimage(0).hash()];
+    assert!(matches!(fate, Fate::Succeeded { .. }));
+}
+
+/// In a channel from before 0.6.0 the phone signs whatever it likes. It changes the outputs of its
+/// thrifty success, and both sides follow the close.
+fn after_own_success(kind: ChannelKind, change: fn(&mut Vec<TxOut>)) -> [Resolution; 2] {
+    let (_, [mut claim, _]) = rungs(kind);
+    let (mut ledger, channel, state) = published(kind, Host, 1);
+    change(&mut claim.output);
+    let spent = [channel.commitment(&state, Host).output.remove(3)];
+    let leaf = claim.input[0].witness.taproot_leaf_script().unwrap().script;
+    let leaf = TapLeafHash::from_script(leaf, LeafVersion::TapScript);
+    let (spent, all) = (Prevouts::All(&spent), TapSighashType::Default);
+    let digest =
+        SighashCache::new(&claim).taproot_script_spend_signature_hash(0, &spent, leaf, all);
+    let mut items = claim.input[0].witness.to_vec();
+    items[0] = channel.keys.guest.sign(digest.unwrap().to_byte_array()).0.to_vec();
+    claim.input[0].witness = Witness::from_slice(&items);
+    assert_eq!(ledger.force(claim).is_ok(), kind != Phone);
+    ledger.mine(1);
+    let nodes = SIDES.map(|side| channel.node(side, &state).knowing([0]));
+    let [relay, phone] = finish(&mut ledger, nodes.each_ref());
+    assert!(matches!(relay.claims[&preimage(0).hash()], Fate::Succeeded { .. }));
+    assert_eq!(won(&relay), channel.terms.capacity - AMOUNT);
+    [relay, phone]
+}
+
+#[test]
+fn a_false_rest_of_a_budget_stops_neither_side() {
+    for kind in KINDS {
+        after_own_success(kind, |outputs| {
+            let gift = bitcoin::Amount::from_sat(2 * BUDGET);
+            (outputs[0].value, outputs[1].value) = (outputs[0].value - gift, gift);
+        });
+    }
+}
+
+fn assert_keeps_no_budget(kind: ChannelKind) {
+    let [_, phone] = after_own_success(kind, |outputs| {
+        outputs[1].script_pubkey = outputs[0].script_pubkey.clone();
+    });
+    assert_eq!(received(&phone), AMOUNT, "the phone has kept the budget");
+}
+
+#[test]
+fn control_a_phone_keeps_no_budget() {
+    assert_keeps_no_budget(Phone);
+}
+
+#[test]
+#[should_panic(expected = "the phone has kept the budget")]
+fn a_phone_that_refuses_the_newest_kind_keeps_no_budget() {
+    assert_keeps_no_budget(SoloClaimPhone);
 }

@@ -94,8 +94,12 @@ fn check_breach(
     for (first, spend) in onward.filter(|(_, it)| it.pays(&thief) > 0) {
         // A tower with only the claim record pays the victim, and the relay sweeps what is left of the budget.
         verdict.count("breaches: spends that pay the thief");
-        let shows_claim = first.tx.output[0].script_pubkey == victim;
-        let is_claim = shows_claim && spend.pays(&thief) <= BUDGET;
+        let rest = Confirmed::outpoints(first).zip(&first.tx.output).nth(1);
+        let sweeps_rest = rest.is_some_and(|(at, rest)| {
+            rest.script_pubkey.is_p2wsh() && blocks.spender(at).is_some_and(|it| it.id == spend.id)
+        });
+        let claim = if sweeps_rest { first } else { spend };
+        let is_claim = claim.pays(&victim) > 0 && spend.pays(&thief) <= BUDGET;
         verdict.require(is_claim, Kind::ThiefPaid, name);
     }
 }

@@ -171,6 +171,22 @@ fn a_thief_gets_back_no_more_than_the_budget_of_a_claim_that_pays_the_victim() {
 }
 
 #[test]
+fn a_thief_sweeps_only_the_rest_of_a_claims_budget() {
+    let swept = |vout, amount| {
+        found(|it| {
+            let lock = OutPoint::new(it.chain[1].1.compute_txid(), 3);
+            let mut claim = tx(lock, &[], &[(VICTIM, 1000), (8, 13_000)]);
+            claim.output[1].script_pubkey = bitcoin::ScriptBuf::new().to_p2wsh();
+            let sweep = tx(OutPoint::new(claim.compute_txid(), vout), &[], &[(RELAY, amount)]);
+            it.chain.extend([(11, claim), (12, sweep)]);
+        })
+    };
+    assert_eq!(swept(1, 10_000), []);
+    assert_eq!(swept(1, 12_001), [ThiefPaid]);
+    assert_eq!(swept(0, 800), [ThiefPaid]);
+}
+
+#[test]
 fn only_the_loss_of_every_acknowledging_tower_excuses_a_theft() {
     let without = |tower| {
         let mut sample = Sample::new(&VaultSpend { height: 60, with_secret: false, to: RELAY });

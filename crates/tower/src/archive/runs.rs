@@ -4,6 +4,7 @@
 //! they are in the same order by their first states as by their last.
 
 use serde::{Deserialize, Serialize};
+use tallyfern_channel::records::is_earlier_claim_record;
 use tallyfern_wire::crypto::Signature;
 use tallyfern_wire::envelope::{MAX_ENVELOPE_BYTES, MAX_ENVELOPE_RECORDS, Record, RecordKind};
 use tallyfern_wire::stamp::{Claim, RecordHash, Run};
@@ -185,7 +186,14 @@ impl<S: Store> Archive<S> {
             return Ok(Filed::Needless);
         }
         if let Some(held) = self.record(&new, CLAIMS, claim.state)? {
-            return Ok(if held == *claim { Filed::Needless } else { Filed::Refused });
+            // A phone that was upgraded in mid-claim writes its record anew. Either takes its locks.
+            let is_rewritten = held.kind == claim.kind
+                && is_earlier_claim_record(&held.bytes) != is_earlier_claim_record(&claim.bytes);
+            return Ok(if held == *claim || is_rewritten {
+                Filed::Needless
+            } else {
+                Filed::Refused
+            });
         }
         new.count_record(claim.kind, claim.state, claim.bytes.len());
         new.bytes += STAMP_BYTES;

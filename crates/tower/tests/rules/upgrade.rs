@@ -2,10 +2,11 @@
 
 use tallyfern_tower::{MemoryStore, Store};
 use tallyfern_wire::channel::ChannelKind::SoloClaimPhone;
-use tallyfern_wire::envelope::Finding::Good;
+use tallyfern_wire::envelope::Finding::{Denied, Good};
 
 use crate::rig::{BURY_BLOCKS, Rig};
 use crate::support::phone::CLAIMED;
+use crate::support::shapes::Locked;
 
 /// A key and its value a line. Each of the rig's first three channels has the penalty records of
 /// states 0 to 2, and the claim record of state 3.
@@ -43,4 +44,21 @@ fn an_old_archive_punishes_and_claims_and_so_does_a_new_mate_that_has_copied_it(
         // The totals, and three spent tags.
         assert_eq!(rig.nodes[survivor].store.contents().len(), 4);
     }
+}
+
+/// The payee had not heard its towers' answers when it was upgraded.
+#[test]
+fn a_claim_record_that_comes_again_in_a_newer_format_is_acknowledged() {
+    let mut rig = Rig::new(2);
+    rig.kind = SoloClaimPhone;
+    let channel = rig.open_channel();
+    let state = Locked::new(&channel, 1, 1);
+    assert_eq!(rig.upload(0, &channel, &[state.old_claim()]), Good);
+    rig.cover(&channel, &[state.claim()]);
+    assert_eq!(rig.upload(1, &channel, &[Locked::new(&channel, 1, 2).claim()]), Denied);
+    rig.mine(3);
+    rig.kill(1);
+    rig.publish(state.commitment());
+    rig.mine(1);
+    assert_eq!(rig.phone_money(&channel), CLAIMED);
 }

@@ -31,7 +31,7 @@ use crate::reorgs::Unburied;
 use crate::towers::Silences;
 use crate::{CloseReport, Opening};
 
-const ACCOUNT_VERSION: u8 = 5;
+const ACCOUNT_VERSION: u8 = 6;
 const MAX_UNCOVERED_STATES: usize = 2 * MAX_ENVELOPE_RECORDS;
 
 #[derive(Serialize, Deserialize)]
@@ -363,6 +363,8 @@ impl StoredAccount {
             [2, fields @ ..] => earlier::decode_version_2(fields)?,
             [3, fields @ ..] => earlier::decode_version_3(fields)?,
             [4, fields @ ..] => earlier::decode_version_4(fields)?,
+            // It lacks only the newest kind of channel.
+            [5, fields @ ..] => codec::decode(fields)?,
             _ => codec::decode_versioned(ACCOUNT_VERSION, bytes)?,
         };
         Ok(Self { account, changed: false, is_disowned: false })
@@ -433,5 +435,20 @@ impl Deref for StoredAccount {
 
     fn deref(&self) -> &Account {
         &self.account
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It would take a channel of the newest kind for damage.
+    #[test]
+    fn release_0_5_0_is_told_that_the_account_is_newer_and_its_own_still_opens() {
+        let mut bytes = StoredAccount::new(RelayId(3)).encode();
+        let refusal = codec::decode_versioned::<Account>(5, &bytes).err();
+        assert!(matches!(refusal, Some(DecodeError::Version { .. })));
+        bytes[0] = 5;
+        assert_eq!(StoredAccount::decode(&bytes).unwrap().relay, RelayId(3));
     }
 }
