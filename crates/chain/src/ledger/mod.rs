@@ -14,6 +14,7 @@ mod selection;
 mod shown;
 mod update;
 
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction, Txid};
@@ -193,7 +194,14 @@ impl<S: Store> Ledger<S> {
 
     /// The secrets with which the mempool's transactions have tried to take these outputs of commitments.
     pub fn shown(&self, outpoints: &[OutPoint]) -> Vec<(OutPoint, Preimage)> {
-        outpoints.iter().filter_map(|&it| Some((it, self.shown.get(it)?))).collect()
+        // One that still waits may be older than its commitment's block, or be back from an undone one.
+        let spenders: BTreeSet<_> =
+            outpoints.iter().filter_map(|&it| self.mempool.spender(it)).collect();
+        let inputs = spenders.into_iter().flat_map(|it| &self.mempool.entry(it).offer.tx.input);
+        let waiting: HashMap<_, _> =
+            inputs.filter_map(|it| Some((it.previous_output, shown::secret_of(it)?))).collect();
+        let secret = |it| self.shown.get(it).or_else(|| waiting.get(&it).copied());
+        outpoints.iter().filter_map(|&it| Some((it, secret(it)?))).collect()
     }
 
     /// Counts those promised a place in the next block too.

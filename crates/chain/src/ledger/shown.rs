@@ -3,13 +3,18 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::{OutPoint, Transaction, TxIn};
 use tallyfern_wire::{Height, Preimage};
 
 use super::records::Output;
 
 /// To push one out takes as many confirmed outputs, and a paying spend of them all.
 const MAX_SHOWN: usize = 1 << 18;
+
+/// The item below a P2WSH script.
+pub(super) fn secret_of(input: &TxIn) -> Option<Preimage> {
+    input.witness.second_to_last()?.try_into().ok().map(Preimage)
+}
 
 #[derive(Clone, Default)]
 pub(super) struct Shown {
@@ -28,8 +33,8 @@ impl Shown {
             if output.of_commitment
                 && output.height <= tip
                 && output.out.script_pubkey.is_p2wsh()
-                && let Some(Ok(secret)) = input.witness.second_to_last().map(<[u8; 32]>::try_from)
-                && self.secrets.insert(input.previous_output, Preimage(secret)).is_none()
+                && let Some(secret) = secret_of(input)
+                && self.secrets.insert(input.previous_output, secret).is_none()
             {
                 self.oldest_first.push_back(input.previous_output);
             }

@@ -36,6 +36,9 @@ struct Groups {
     timeouts: Vec<(Take, Window)>,
     /// A waiver fixes the lock time and the payout, so these cannot go with timeouts.
     returns: Vec<Take>,
+    /// The receiver has taken a trunk lock that was due. It could take one more in each block, and so
+    /// replace each joint timeout without showing the preimage of the lock that it wants.
+    is_raided: bool,
 }
 
 impl Resolver<'_> {
@@ -46,13 +49,21 @@ impl Resolver<'_> {
             let mut groups = Groups::default();
             for (lock, outpoint) in neighbours.iter().zip(&mut places) {
                 match self.spend(outpoint) {
-                    Some(spend) => self.lock_spent(lock, outpoint, spend),
+                    Some(spend) => {
+                        self.lock_spent(lock, outpoint, spend);
+                        groups.is_raided |= self.was_taken_late(lock, outputs.height);
+                    }
                     None => self.take_lock(lock, outpoint, outputs, &mut groups),
                 }
             }
             self.offer_group(&groups.successes, outputs.allowance);
             if !groups.returns.is_empty() {
                 self.offer_returns(&Vec::from_iter(&groups.returns));
+            }
+            if groups.is_raided {
+                for alone in std::mem::take(&mut groups.timeouts) {
+                    self.offer_group(&[alone], outputs.allowance);
+                }
             }
             for contested in [groups.late_successes, groups.timeouts] {
                 self.offer_group(&contested, outputs.allowance);
@@ -84,6 +95,13 @@ impl Resolver<'_> {
         };
         self.out.locks.insert(lock.hash, fate);
         self.wins(taker, lock.amount);
+    }
+
+    fn was_taken_late(&self, lock: &Lock, confirmed: Height) -> bool {
+        let timeout = self.scripts.lock_wait(self.closing.terms.kind, lock).first_tip(confirmed);
+        self.is_trunk()
+            && lock.offered_by == self.closing.side
+            && matches!(self.out.locks[&lock.hash], Fate::Succeeded { height, .. } if height > timeout)
     }
 
     fn take_lock(

@@ -332,10 +332,29 @@ enum Undoing {
     DoubleSpend,
 }
 
+const CLAIM_FEE: Amount = 20_000;
+const BALLAST_FEE: Amount = 5000;
+
+/// A plain claim, the pin's cheap parent, another spend of that parent's coin, and the pin.
+fn pin_of(
+    world: &World,
+    take: &Take,
+    (claims, ballasts): (Cycler, Cycler),
+) -> (Transaction, Transaction, Transaction, Transaction) {
+    let claim = claims.spend(world, Some(take), CLAIM_FEE).unwrap();
+    let mut ballast = ballasts.spend(world, None, BALLAST_FEE).unwrap();
+    let elsewhere = ballasts.spend(world, None, 0).unwrap();
+    let script_pubkey = ScriptBuf::from_bytes(vec![0x6a; 4000]);
+    ballast.output.push(TxOut { value: bitcoin::Amount::ZERO, script_pubkey });
+    let coin = OutPoint::new(ballast.compute_txid(), 0);
+    let pins = Cycler { coin, worth: PURSE - BALLAST_FEE, ..ballasts };
+    let pin = pins.spend(world, Some(take), AMOUNT + AMOUNT / 4).unwrap();
+    (claim, ballast, elsewhere, pin)
+}
+
 /// In a flood, the lock's receiver sets a pin that offers more than the lock is worth, and has a cheap
 /// parent. It undoes the pin after the expiry.
 fn pin_and_undo(world: &mut World, (channel, preimage, expiry): Lock, undoing: Undoing) {
-    let (claim_fee, ballast_fee, ballast_bytes) = (20_000, 5000, 4000);
     let [claims, ballasts] = [(); 2].map(|()| Cycler::new(world, Eviction::Never));
     while output_of(world, &channel, 3).is_none() {
         world.run_for(2000);
@@ -348,14 +367,7 @@ fn pin_and_undo(world: &mut World, (channel, preimage, expiry): Lock, undoing: U
         (Some(success), anchor)
     };
     world.flood(expiry + 2 - world.height(), 150.0);
-    let claim = claims.spend(world, Some(&take), claim_fee).unwrap();
-    let mut ballast = ballasts.spend(world, None, ballast_fee).unwrap();
-    let elsewhere = ballasts.spend(world, None, 0).unwrap();
-    let script_pubkey = ScriptBuf::from_bytes(vec![0x6a; ballast_bytes]);
-    ballast.output.push(TxOut { value: bitcoin::Amount::ZERO, script_pubkey });
-    let coin = OutPoint::new(ballast.compute_txid(), 0);
-    let pins = Cycler { coin, worth: PURSE - ballast_fee, ..ballasts };
-    let pin = pins.spend(world, Some(&take), AMOUNT + AMOUNT / 4).unwrap();
+    let (claim, ballast, elsewhere, pin) = pin_of(world, &take, (claims, ballasts));
     let early_claim = (undoing == Undoing::ReplacedClaim).then(|| claim.clone());
     for tx in early_claim.into_iter().chain([ballast, pin.clone()]) {
         world.env.chain.ledger.submit(tx).unwrap();
@@ -371,7 +383,7 @@ fn pin_and_undo(world: &mut World, (channel, preimage, expiry): Lock, undoing: U
         world.mine(1);
     }
     assert_eq!(world.ledger().height_of(pin.compute_txid()), None);
-    assert_not_refunded_and_paid(world, &channel, claim_fee + ballast_fee);
+    assert_not_refunded_and_paid(world, &channel, CLAIM_FEE + BALLAST_FEE);
 }
 
 fn pin_a_claim_lock(undoing: Undoing, mempool: Mempool) {
@@ -438,6 +450,39 @@ fn control_a_trunk_success_that_replaces_its_timeout_is_delivered() {
 #[test]
 fn a_peer_cannot_cycle_a_trunk_timeout_out_until_the_payer_is_refunded() {
     sit_on_a_trunk_lock(Eviction::Outbid, Mempool::Keeps);
+}
+
+/// Fees are eightfold until past the expiry, so the commitment needs a child on its keyless anchor.
+/// The peer replaces each, and shows its preimage only once the payer has been refunded.
+fn flood_a_trunks_close(mempool: Mempool, eviction: Eviction) {
+    let mut world = mempool.of(World::new(shape(2)));
+    let (channel, preimage, expiry) = silent_trunk_lock(&mut world);
+    let mut cycler = Cycler::new(&mut world, eviction);
+    world.flood(expiry + 1 - world.height(), 8.0);
+    while world.height() <= expiry + 4 {
+        world.run_for(1900);
+        if let Some(commitment) = in_mempool(&world, channel.terms().funding) {
+            let previous_output = OutPoint::new(commitment.compute_txid(), 1);
+            if in_mempool(&world, previous_output).is_some() && world.height() <= expiry {
+                let anchor = TxIn { previous_output, ..TxIn::default() };
+                cycler.cycle(&mut world, &(anchor, commitment.output[1].clone()));
+            }
+        }
+        let lock = output_of(&world, &channel, 3).filter(|&it| spender(&world, it).is_none());
+        if let Some(lock) = lock.filter(|_| world.height() > expiry) {
+            cycler.eviction = Eviction::Never;
+            let take = own_take(&world, &channel, lock, preimage);
+            cycler.cycle(&mut world, &take);
+        }
+        world.run_for(100);
+        world.mine(1);
+    }
+    assert_not_refunded_and_paid(&mut world, &channel, cycler.cost());
+}
+
+#[test]
+fn a_peer_cannot_cycle_the_child_of_a_trunks_commitment_out_in_a_flood() {
+    flood_a_trunks_close(Mempool::Keeps, Eviction::Outbid);
 }
 
 /// Only the channel itself defends here.
@@ -521,6 +566,107 @@ mod on_a_ledger_that_forgets {
         outwait(&mut world, 0);
         let gain = on_chain(&world, &channel, Side::Guest) - channel.state().balances.guest;
         assert!(gain < AMOUNT / 2, "the peer has taken the large lock after its refund");
+    }
+
+    #[test]
+    fn a_peer_cannot_keep_a_trunk_timeout_out_by_taking_a_neighbour_in_each_block() {
+        take_neighbours(Eviction::Never);
+    }
+
+    #[test]
+    fn a_peer_cannot_keep_a_trunk_timeout_out_by_cycling_one_neighbour_and_taking_the_rest() {
+        take_neighbours(Eviction::Outbid);
+    }
+
+    /// The peer has a large lock and eight of 1. In each block it replaces their joint timeout with the
+    /// success of one more small one, and it cycles out whatever timeout of the large one is left.
+    fn take_neighbours(first: Eviction) {
+        let mut world = Mempool::Forgets.of(World::new(shape(2)));
+        let expiry = world.height() + NEAR;
+        for amount in [AMOUNT].into_iter().chain([1; 8]) {
+            world.pay(PAYER, PAYEE, amount, tallyfern_wallet::Expiry::At(expiry)).unwrap();
+        }
+        visit(&mut world, PAYER);
+        world.wake(PAYEE);
+        wait(&mut world, |world| crate::trunks::trunk(world, 1).state().locks.len() == 9);
+        world.sleep(PAYEE);
+        let channel = crate::trunks::trunk(&world, 1);
+        world.kill_relay(1);
+        let preimages =
+            Vec::from_iter((0..9).map(|at| payment_secret(&world, PAYER, at).preimage()));
+        let (mut taken, mut cost) = (0, 0);
+        let mut cyclers = Vec::from_iter((0..9).map(|_| Cycler::new(&mut world, Eviction::Never)));
+        cyclers[1].eviction = first;
+        while world.height() <= expiry + 1 {
+            world.run_for(1900);
+            let timeout = |world: &World, at: usize| {
+                let place =
+                    channel.state().locks.iter().position(|it| it.hash == preimages[at].hash());
+                let lock = output_of(world, &channel, 3 + place? as u32)?;
+                in_mempool(world, lock).map(|tx| (lock, tx.input.len()))
+            };
+            if let Some((_, locks)) = timeout(&world, 0) {
+                let is_late = world.height() > expiry;
+                taken += usize::from(locks > 1 && !is_late);
+                let at = if locks > 1 && !is_late { taken } else { 0 };
+                cyclers[0].eviction = if is_late { Eviction::Never } else { Eviction::Outbid };
+                let take =
+                    own_take(&world, &channel, timeout(&world, at).unwrap().0, preimages[at]);
+                cyclers[at].cycle(&mut world, &take);
+                cost = cyclers.iter().map(Cycler::cost).sum();
+            }
+            world.run_for(100);
+            world.mine(1);
+        }
+        assert!(taken > 0);
+        world.env.chain.is_mining = true;
+        outwait(&mut world, 0);
+        visit(&mut world, PAYER);
+        let is_refunded = world.wallet(PAYER).balance().spendable > START - AMOUNT / 2;
+        let gain = on_chain(&world, &channel, Side::Guest) - channel.state().balances.guest;
+        assert_eq!(is_refunded, gain < AMOUNT / 2, "the peer has gained {gain}, for {cost}");
+    }
+
+    /// The pin is in the mempool before the commitment that it spends from has confirmed.
+    #[test]
+    fn a_peer_gains_nothing_by_a_pin_that_is_as_old_as_its_commitment() {
+        let mut world = Mempool::Forgets.of(World::new(shape(2)));
+        let (channel, preimage, expiry) = silent_trunk_lock(&mut world);
+        let [claims, ballasts] = [(); 2].map(|()| Cycler::new(&mut world, Eviction::Never));
+        let commitment = Job::new(&crate::trunks::trunk(&world, 0)).commitment(world.ledger());
+        let unpublished = world.ledger().clone();
+        world.env.chain.ledger.force(commitment.clone()).unwrap();
+        world.env.chain.ledger.mine(1);
+        let take = own_take(&world, &channel, output_of(&world, &channel, 3).unwrap(), preimage);
+        let (claim, ballast, elsewhere, pin) = pin_of(&world, &take, (claims, ballasts));
+        world.env.chain.ledger = unpublished;
+
+        world.flood(expiry + 2 - world.height(), 150.0);
+        world.env.chain.ledger.force(commitment).unwrap();
+        for tx in [ballast, pin.clone()] {
+            world.env.chain.ledger.submit(tx).unwrap();
+        }
+        while world.height() <= expiry + 3 {
+            world.run_for(2000);
+            if world.height() == expiry + 1 {
+                world.env.chain.ledger.force(elsewhere.clone()).unwrap();
+                world.env.chain.ledger.force(claim.clone()).ok();
+            }
+            world.mine(1);
+        }
+        assert_eq!(world.ledger().height_of(pin.compute_txid()), None);
+        assert_not_refunded_and_paid(&mut world, &channel, CLAIM_FEE + BALLAST_FEE);
+    }
+
+    #[test]
+    fn control_a_child_brings_a_trunks_commitment_through_a_flood() {
+        flood_a_trunks_close(Mempool::Forgets, Eviction::Never);
+    }
+
+    #[test]
+    #[should_panic(expected = "refunded: true, paid: true, for")]
+    fn a_peer_cannot_cycle_the_child_of_a_trunks_commitment_out_in_a_flood() {
+        flood_a_trunks_close(Mempool::Forgets, Eviction::Outbid);
     }
 
     #[test]
