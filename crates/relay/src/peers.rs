@@ -27,6 +27,8 @@ pub(crate) struct Peer {
     pub trunks: Trunks,
     pub applying: Option<Box<Applying>>,
     pub offered: Option<Box<Offered>>,
+    /// Openings on this link that were given up while the peer's next step was awaited.
+    pub given_up: u32,
 }
 
 impl Peer {
@@ -123,6 +125,7 @@ impl Relay {
             tracing::info!(%relay, "the link is down");
             peer.outbox.on_link_lost();
             peer.trunks.on_link_lost();
+            peer.given_up = 0;
             let offered = peer.offered.take();
             self.drop_offered(offered);
             self.drop_applying(relay);

@@ -177,10 +177,18 @@ impl Relay {
         let (height, peer) = (self.height(), self.peer(relay));
         let has_coins = peer.applying.is_some() || peer.offered.is_some();
         if has_coins && peer.trunks.on_opening_unfinished(height) {
+            peer.given_up += 1;
             let offered = peer.offered.take();
             self.drop_offered(offered);
             self.drop_applying(relay);
         }
+    }
+
+    /// A host answers each step, and in order. So a guest can count off the answers that it has given up on.
+    fn is_late_answer(&mut self, relay: RelayId) -> bool {
+        let is_late = self.own_side(relay) == Side::Guest && self.peers[relay].given_up > 0;
+        self.peer(relay).given_up -= u32::from(is_late);
+        is_late
     }
 
     fn unclosed_trunks(&self, relay: RelayId) -> impl Iterator<Item = &ChannelRecord> {
@@ -262,11 +270,16 @@ impl Relay {
     }
 
     pub(crate) fn on_trunk_refused(&mut self, relay: RelayId) {
-        self.drop_applying(relay);
+        if !self.is_late_answer(relay) {
+            self.drop_applying(relay);
+        }
         self.peer(relay).trunks.on_refused();
     }
 
     pub(crate) fn on_trunk_open(&mut self, relay: RelayId, message: Open) -> Result<(), Violation> {
+        if self.is_late_answer(relay) {
+            return Ok(());
+        }
         let (party, penalty_window) = (Party::Relay(relay), self.settings.directory.penalty_window);
         let offered = self.peer(relay).offered.take();
         let answer = match (self.own_side(relay), self.drop_applying(relay), message) {
@@ -279,6 +292,10 @@ impl Relay {
                 let trunks: Vec<_> = self.peer(relay).trunks.tags().copied().collect();
                 self.on_funding_signed(trunks, tx);
                 return Ok(());
+            }
+            (Side::Host, ..) if offered.is_none() && self.peers[relay].given_up > 0 => {
+                self.peer(relay).given_up = 0;
+                ToPeer::OpenRefused
             }
             (Side::Host, _, commit) => ToPeer::Open(Box::new(self.fund(offered, commit)?.1)),
             (_, Some(Applying::Requested(kind, stake)), accept) => {

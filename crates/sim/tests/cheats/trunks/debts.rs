@@ -206,6 +206,26 @@ fn a_peer_that_never_finishes_a_trunk_does_not_keep_its_hosts_coins() {
     assert!((10..=22).contains(&offers), "coins were set aside in {offers} of 40 blocks");
 }
 
+/// Blocks overtake each step of an honest opening in turn, so that its answer comes after one side has given up.
+#[test]
+fn a_late_answer_to_a_trunk_that_was_given_up_is_no_violation() {
+    for (slow, after_ms) in [(HOST, 0), (HOST, 3000), (GUEST, 0), (GUEST, 3000)] {
+        let mut world = World::new(shape(2));
+        world.run_to_height(world.height() + 10);
+        world.env.chain.is_mining = false;
+        world.delay(slow, if slow == HOST { GUEST } else { HOST }, 2500);
+        assert!(say(&mut world.env, HOST, GUEST, &ToPeer::WantTrunk(20_000_000)));
+        world.run_for(after_ms + 100);
+        for _ in 0..12 {
+            world.mine(1);
+            world.run_for(50);
+        }
+        world.run_for(10_000);
+        let findings = world.check();
+        assert!(findings.iter().all(|it| it.check != "violation"), "{slow:?}: {findings:?}");
+    }
+}
+
 /// The payee wakes, and sleeps again without having seen the draft of its claim.
 fn miss_draft(world: &mut World, relay: Party) {
     world.rewrite((relay, Party::Phone(PAYEE)), |all| {
