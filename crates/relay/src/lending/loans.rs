@@ -15,6 +15,8 @@ pub(crate) struct Loans {
     /// What lending has cost.
     pub losses: Losses,
     pub top_ups: Table<PhoneId, TopUp>,
+    /// At the last block, those may have been over their share.
+    pub has_much_unused: bool,
 }
 
 impl Loans {
@@ -26,6 +28,7 @@ impl Loans {
             by_phone,
             losses,
             top_ups,
+            has_much_unused: false,
         })
     }
 

@@ -41,6 +41,8 @@ pub(super) enum Tenure {
     Earned,
     /// It came before these records were kept.
     Older,
+    /// The relay closed its last channel to take room back, which a stranger's letter can bring about.
+    TakenBack,
 }
 
 impl Tenure {
@@ -48,7 +50,7 @@ impl Tenure {
         match self {
             Self::None => false,
             Self::Since(opened) => height >= opened + DAY_BLOCKS,
-            Self::Earned | Self::Older => true,
+            Self::Earned | Self::Older | Self::TakenBack => true,
         }
     }
 }

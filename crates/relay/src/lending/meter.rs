@@ -8,13 +8,14 @@ use tallyfern_wire::{Amount, PhoneId, Tag};
 
 use super::losses::{Account, Tenure};
 use crate::Relay;
+use crate::liquidity::MIN_TOP_UP;
 
 /// The default bound is this part of the funds and the loans. Closing every channel costs far less.
 const LOSS_PART: Amount = 32;
 const LEAST_BOUND: Amount = 100_000;
 /// In a day. One phone in a loop must not use up the bound of all.
 const MOST_IDLE_CLOSES: u32 = 4;
-/// In a day. Top-ups at least double, so these keep a payee paid.
+/// In a day. Each further one needs twice as much waiting as the last, from the least top-up on.
 const MOST_LATE_SPLICES: u32 = 3;
 
 impl Relay {
@@ -47,6 +48,11 @@ impl Relay {
         self.edit_account(phone, |_| {});
     }
 
+    /// Its phone gets another channel even past the bound. That leaves as many open as before.
+    pub(super) fn note_take_back(&mut self, phone: PhoneId) {
+        self.edit_account(phone, |account| account.tenure = Tenure::TakenBack);
+    }
+
     pub(crate) fn check_opening(&self, phone: PhoneId) -> Result<(), &'static str> {
         let (account, height) = (self.account(phone), self.height());
         if account.idle_closes.at(height) >= MOST_IDLE_CLOSES {
@@ -60,7 +66,12 @@ impl Relay {
 
     /// Whether the relay would pay for another splice of `old`. One that is under way must be ended.
     pub(crate) fn pays_for_splice(&self, phone: PhoneId, old: &Tag) -> bool {
-        self.account(phone).late_splices.at(self.height()) < MOST_LATE_SPLICES
+        let count = self.account(phone).late_splices.at(self.height());
+        let is_needed = |doublings| {
+            let waiting = self.waiting_for(phone).min(self.funds());
+            waiting.checked_shr(doublings).is_some_and(|it| it >= MIN_TOP_UP)
+        };
+        count.checked_sub(MOST_LATE_SPLICES).is_none_or(is_needed)
             || self.open_channel(old).is_none_or(is_outdated)
             || !self.is_past_loss_bound()
     }
@@ -71,11 +82,16 @@ impl Relay {
         let height = self.height();
         let coins = funding.inputs().len().saturating_sub(1);
         let Some(old) = funding.replaces else {
+            self.loans.top_ups.remove(&phone);
             return self.edit_account(phone, |account| {
                 account.tenure = Tenure::Since(height);
                 account.opening_fees += opening_fee(coins + 1);
             });
         };
+        if self.loans.top_ups.get(&phone).is_some_and(|it| it.is_gone_from(self.seen_channel(&tag)))
+        {
+            self.loans.top_ups.remove(&phone);
+        }
         if self.channels.get(&old).is_some() {
             self.note_top_up(phone, old, tag);
         }
@@ -117,7 +133,7 @@ impl Relay {
         let has_another = self.channels.current(&phone).is_some();
         self.edit_account(phone, |account| {
             account.opening_fees = 0;
-            if !has_another {
+            if !has_another && !matches!(account.tenure, Tenure::TakenBack) {
                 account.tenure = if has_lasted { Tenure::Earned } else { Tenure::None };
             }
             match is_unused {

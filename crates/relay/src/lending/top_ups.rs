@@ -8,9 +8,10 @@ use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::{Amount, Height, PhoneId, Tag};
 
 use crate::Relay;
+use crate::channels::ChannelRecord;
 use crate::liquidity::MIN_TAKE_BACK;
 
-/// Room that is given up on may be this part of the funds.
+/// Room that is given up on may be this part of all the relay's money.
 const STALE_PART: Amount = 4;
 /// A splice confirms and is used well within this.
 const FRESH_BLOCKS: Height = 30;
@@ -50,48 +51,58 @@ impl Relay {
         }
     }
 
-    fn waiting_for(&self, phone: PhoneId) -> Amount {
+    /// The room to go back to by a splice, so that a phone that wakes each hour is never closed on.
+    pub(crate) fn room_before_unused_top_up(&self, phone: PhoneId) -> Option<Amount> {
+        let blocks = if self.loans.has_much_unused { FRESH_BLOCKS } else { PATIENCE_BLOCKS / 2 };
+        let is_due = |it: &&TopUp| self.height() >= it.since + blocks;
+        self.loans.top_ups.get(&phone).filter(is_due).map(|it| it.had)
+    }
+
+    pub(super) fn waiting_for(&self, phone: PhoneId) -> Amount {
         let waiting = self.mail.of(phone).filter(|mail| mail.is_waiting());
         waiting.map(|mail| mail.letter.face.amount).fold(0, Amount::saturating_add)
     }
 
     /// Once a block. The largest go first, and only as many as bring the rest within their share.
     pub(crate) fn take_unused_room_back(&mut self) {
-        let (share, height) = (self.funds() / STALE_PART, self.height());
-        let old = || self.loans.top_ups.iter().filter(|(_, it)| height >= it.since + FRESH_BLOCKS);
-        if old().map(|(_, it)| it.most_room()).fold(0, Amount::saturating_add) <= share {
+        let owned = self.outside_phones() + self.loans.total();
+        let (share, height) = (owned / STALE_PART, self.height());
+        let is_old = |(_, it): &(&PhoneId, &TopUp)| height >= it.since + FRESH_BLOCKS;
+        let most = self.loans.top_ups.iter().filter(is_old).map(|(_, it)| it.most_room());
+        self.loans.has_much_unused = most.fold(0, Amount::saturating_add) > share;
+        if !self.loans.has_much_unused {
             return;
         }
-        let stale = old().filter_map(|(&phone, top_up)| {
+        let stale = self.loans.top_ups.iter().filter(is_old).filter_map(|(&phone, top_up)| {
+            let tag = self.channels.current(&phone)?;
+            let (room, is_used) = self.channels.peek(&tag, |it| {
+                (it.first_room.min(it.channel.state().balances.host), it.channel.state().number > 0)
+            })?;
+            let is_in_touch = is_used || self.sessions.connection_of(&phone).is_some();
             let is_stale = height >= top_up.since + PATIENCE_BLOCKS
-                || self.waiting_for(phone) < top_up.unclaimed / 2;
-            let tag = self.channels.current(&phone).filter(|_| is_stale)?;
-            let room = self
-                .channels
-                .peek(&tag, |it| it.first_room.min(it.channel.state().balances.host))?;
-            Some((Reverse(room.saturating_sub(top_up.had).min(top_up.most_room())), tag))
+                || (!is_in_touch && self.waiting_for(phone) < top_up.unclaimed / 2);
+            let room = room.saturating_sub(top_up.had).min(top_up.most_room());
+            is_stale.then_some((Reverse(room), tag, phone))
         });
-        let mut stale = Vec::from_iter(stale.filter(|(room, _)| room.0 >= MIN_TAKE_BACK));
+        let mut stale = Vec::from_iter(stale.filter(|(room, ..)| room.0 >= MIN_TAKE_BACK));
         stale.sort_unstable();
-        let mut total: Amount = stale.iter().map(|(room, _)| room.0).sum();
-        // What earlier closes are about to bring back counts as funds.
-        let mut funds = self.funds() + self.room_on_its_way_back();
-        for (Reverse(room), tag) in stale.into_iter().take(CLOSES_PER_BLOCK) {
-            if total <= funds / STALE_PART {
+        let mut total: Amount = stale.iter().map(|(room, ..)| room.0).sum();
+        for (Reverse(room), tag, phone) in stale.into_iter().take(CLOSES_PER_BLOCK) {
+            if total <= share {
                 break;
             }
             self.force_close(tag, "its top-up was never used, and the funds are needed");
-            (total, funds) = (total - room, funds + room);
+            self.note_take_back(phone);
+            total -= room;
         }
-    }
-
-    fn room_on_its_way_back(&self) -> Amount {
-        let closing = self.loans.top_ups.iter().flat_map(|(&phone, _)| self.paying_out(phone));
-        closing.map(|tag| self.seen_channel(&tag).channel.state().balances.host).sum()
     }
 }
 
 impl TopUp {
+    pub(super) fn is_gone_from(&self, record: &ChannelRecord) -> bool {
+        record.first_room <= self.had
+    }
+
     /// A top-up gives about as much again as what waits.
     fn most_room(&self) -> Amount {
         2 * self.unclaimed

@@ -81,7 +81,7 @@ impl Relay {
     }
 
     /// The funds, and what the trunks would give back.
-    fn outside_phones(&self) -> Amount {
+    pub(crate) fn outside_phones(&self) -> Amount {
         self.funds() + self.other_relays().map(|relay| self.own_on_trunks(relay)).sum::<Amount>()
     }
 
@@ -138,11 +138,13 @@ impl Relay {
                 .then_some(wanted);
         }
         let is_idle = self.height() >= record.signed_at + IDLE_BLOCKS && room >= record.first_room;
-        let kept = record.first_room.min(room / 4);
+        let before = self.room_before_unused_top_up(session.phone);
+        let kept = before.unwrap_or(record.first_room.min(room / 4)).min(room);
         let is_worth = !self.mail.has_any_for(&session.phone) && room - kept >= MIN_TAKE_BACK;
         // Room that the relay has only just given is not idle, however short the relay is.
         let is_earned = room >= record.first_room + MIN_TAKE_BACK;
-        (is_worth && (is_idle || (self.is_short() && is_earned))).then_some(kept)
+        (is_worth && (is_idle || before.is_some() || (self.is_short() && is_earned)))
+            .then_some(kept)
     }
 
     /// R12: a funding is bumped only by a child, as a replacement would change its txid.

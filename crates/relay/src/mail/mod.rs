@@ -70,7 +70,7 @@ impl Relay {
             None => notice.open(&self.link_key, face)?,
         };
         self.members.get(&payee)?;
-        self.could_fit(&payee, face).then_some(())?;
+        self.could_fit(&payee, origin, face).then_some(())?;
         let mail = Mail::new(payee, origin, letter, crowded);
         self.mail.has_room_for(&mail).then_some(())?;
         if self.mail.get(&face.hash).is_none() {
@@ -98,11 +98,12 @@ impl Relay {
     }
 
     /// No top-up gives more than `max_room`, though a payee's own payments can. Funds do not count,
-    /// or strangers could have others' payments refunded.
-    fn could_fit(&self, payee: &PhoneId, Face { amount, .. }: Face) -> bool {
+    /// nor do other relays' letters, or strangers could have others' payments refunded.
+    fn could_fit(&self, payee: &PhoneId, origin: RelayId, Face { amount, .. }: Face) -> bool {
         let record = || self.channels.current(payee).and_then(|tag| self.channels.get(&tag));
         let with_rivals = || {
-            let waiting = self.mail.of(*payee).filter(|it| it.is_claimable(self.height()));
+            let waiting = self.mail.of(*payee).filter(|it| it.origin == origin);
+            let waiting = waiting.filter(|it| it.is_claimable(self.height()));
             let amounts = waiting.map(|it| it.letter.face.amount);
             amounts.filter(|&it| it > self.settings.max_room).fold(amount, u64::saturating_add)
         };

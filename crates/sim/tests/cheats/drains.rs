@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bitcoin::OutPoint;
 use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_tower::Quotas;
@@ -17,8 +18,9 @@ use tallyfern_wire::stamp::{Parcel, RecordHash};
 use tallyfern_wire::{Amount, GroupId, RelayId};
 
 use crate::handset::Handset;
+use crate::letters::made_up;
 use crate::scene::*;
-use crate::tools::purse;
+use crate::tools::{in_mempool, purse};
 
 /// The default, for a relay with few funds.
 const BOUND: Amount = 100_000;
@@ -134,6 +136,126 @@ fn past_the_bound_a_new_payee_is_still_topped_up_in_time() {
     visit(&mut world, PAYER);
     world.wake(PAYEE);
     assert!(world.run_until(30_000, |world| shows(world, PAYEE, is_received)));
+}
+
+/// Gives whether the payee has it within 30 s.
+fn is_paid(world: &mut World, payer: usize, amount: Amount) -> bool {
+    let before = count(world, PAYEE, is_received);
+    world.pay(payer, PAYEE, amount, Expiry::After(43_200)).unwrap();
+    visit(world, payer);
+    world.wake(PAYEE);
+    let is_paid = world.run_until(30_000, |world| count(world, PAYEE, is_received) > before);
+    world.run_for(2000);
+    world.sleep(PAYEE);
+    is_paid
+}
+
+#[test]
+fn past_the_bound_a_merchant_is_topped_up_for_each_of_six_sales() {
+    let mut world = metered(shape(1));
+    pass_the_bound(&mut world);
+    for sale in 0..6 {
+        assert!(is_paid(&mut world, PAYER, 100_000), "sale {sale} waits");
+    }
+}
+
+/// The payee takes a top-up for each of these letters, which a peer has made up and then withdraws.
+fn lure(world: &mut World, amounts: &[Amount]) {
+    let (peer, home) = (RELAY, Party::Replica(1, 0));
+    for &amount in amounts {
+        let (invoice, expiry) = (world.wallet(PAYEE).invoice(), world.height() + 1000);
+        let letter = made_up(world, &invoice, amount as u32, amount, expiry);
+        let ToPeer::Notice { face, .. } = letter else { unreachable!() };
+        assert!(say(&mut world.env, peer, home, &letter));
+        world.wake(PAYEE);
+        wait(world, |world| {
+            world.wallet(PAYEE).channel().is_some_and(|it| it.state().balances.host >= amount)
+        });
+        world.run_for(2000);
+        world.sleep(PAYEE);
+        assert!(say(&mut world.env, peer, home, &ToPeer::Withdrawn(face.hash)));
+        world.run_for(100);
+    }
+}
+
+/// The second relay, which is the payee's, has this much and is past its bound.
+fn past_the_payees_bound(relay_funds: Amount) -> World {
+    let (relay_funds, trunk_balance) = (Some(relay_funds), 1_000_000);
+    let shape = Shape { relay_funds, trunk_balance, phone_room: 0, ..shape(2) };
+    let mut world = World::new(Shape { phones: 4, assures_room: false, ..shape });
+    assert!(churn_at(&mut world, 1, 0..600) < 600);
+    world
+}
+
+#[test]
+fn past_the_bound_made_up_letters_do_not_use_up_a_payees_top_ups() {
+    let mut world = past_the_payees_bound(3_000_000);
+    lure(&mut world, &[1, 20_002, 40_005]);
+    assert!(is_paid(&mut world, 3, 95_000), "the payee gets no more room today");
+}
+
+#[test]
+fn past_the_bound_a_payee_whose_channel_its_relay_took_back_gets_another() {
+    let mut world = past_the_payees_bound(3_000_000);
+    lure(&mut world, &[1_000_000]);
+    let channel = own_channel(&world, PAYEE);
+    pass_blocks(&mut world, 100);
+    assert!(is_spent(&world, &channel));
+    churn_at(&mut world, 1, 1000..1600);
+    fail_over(&mut world);
+    world.wake(PAYEE);
+    world.run_for(30_000);
+    let wallet = world.wallet(PAYEE);
+    assert!(wallet.channel().is_some() && wallet.relay() == RelayId(1), "it is turned away");
+}
+
+#[test]
+fn a_top_up_that_was_taken_back_does_not_cost_a_payee_its_next_channel() {
+    let (relay_funds, trunk_balance) = (Some(10_000_000), 1_000_000);
+    let shape = Shape { relay_funds, trunk_balance, phone_room: 0, ..shape(2) };
+    let mut world = World::new(Shape { phones: 4, phone_balance: 100_000_000, ..shape });
+    lure(&mut world, &[7_000_000]);
+    let first = own_channel(&world, PAYEE);
+    assert!(world.run_until(120_000, |world| is_spent(world, &first)));
+    world.wake(PAYEE);
+    world.run_for(100_000);
+    world.sleep(PAYEE);
+
+    // It sleeps for five minutes in the top-up for a true payment.
+    let next = world.wallet(PAYEE).channel().unwrap().clone();
+    world.pay(3, PAYEE, 3_000_000, Expiry::After(43_200)).unwrap();
+    visit(&mut world, 3);
+    world.wake(PAYEE);
+    wait(&mut world, |world| in_mempool(world, next.terms().funding).is_some());
+    world.sleep(PAYEE);
+    pass_blocks(&mut world, 150);
+    let topped_up = OutPoint::new(spender(&world, next.terms().funding).unwrap().compute_txid(), 0);
+    assert!(spender(&world, topped_up).is_none(), "it is closed within minutes");
+}
+
+#[test]
+fn a_payee_that_is_in_touch_gives_a_lapsed_top_up_back_and_keeps_its_channel() {
+    let (relay_funds, trunk_balance) = (Some(10_000_000), 1_000_000);
+    let mut world = World::new(Shape { relay_funds, trunk_balance, phone_room: 0, ..shape(2) });
+    lure(&mut world, &[7_000_000]);
+    world.wake(PAYEE);
+    world.run_for(100_000);
+    for _ in 0..3 {
+        world.sleep(PAYEE);
+        world.mine(1800);
+        pass_blocks(&mut world, 10);
+        world.wake(PAYEE);
+        world.run_for(30_000);
+        assert!(world.wallet(PAYEE).closes().next().is_none(), "its channel is closed");
+    }
+    assert!(world.hosted_channel(PAYEE).state().balances.host < 100_000);
+}
+
+#[test]
+fn honest_runs_with_lapsed_top_ups_close_no_channel() {
+    for seed in [92_000_238, 92_001_222, 92_002_800] {
+        assert_eq!(tallyfern_sim::random::run(seed, false).findings, [], "seed {seed}");
+    }
 }
 
 #[test]

@@ -139,6 +139,26 @@ fn a_payment_over_the_largest_room_whose_room_another_has_taken_is_refunded_at_o
 }
 
 #[test]
+fn a_made_up_letter_does_not_get_a_payment_over_the_largest_room_refunded() {
+    let (phone_balance, relay_funds) = (4 * MAX_ROOM, Some(100 * MAX_ROOM));
+    let mut world = World::new(Shape { phones: 4, phone_balance, relay_funds, ..shape(2) });
+    for amount in [MAX_ROOM, 1000] {
+        world.pay(PAYEE, 3, amount, Expiry::After(43_200)).unwrap();
+    }
+    [3, PAYEE].into_iter().for_each(|phone| world.wake(phone));
+    world.run_for(20_000);
+    world.sleep(PAYEE);
+    let (invoice, expiry) = (world.wallet(PAYEE).invoice(), world.height() + 50_000);
+    let letter = made_up(&world, &invoice, 0, MAX_ROOM + 1, expiry);
+    assert!(say(&mut world.env, RELAY, PAYEES_RELAY, &letter));
+    world.run_for(100);
+    world.pay(3, PAYEE, MAX_ROOM + 1, Expiry::After(43_200)).unwrap();
+    world.run_for(2000);
+    world.wake(PAYEE);
+    assert!(world.run_until(30_000, |world| count_received(world) == 1), "it is not paid");
+}
+
+#[test]
 fn a_relay_saves_no_payment_to_its_own_phone_for_which_it_cannot_make_room() {
     let (relay_funds, phone_balance) = (Some(5_000_000), 100_000_000);
     let mut world = World::new(Shape { relay_funds, phone_balance, phone_room: 0, ..shape(1) });
@@ -169,7 +189,7 @@ fn a_payment_that_can_never_fit_is_refunded_at_once() {
 }
 
 /// A sound letter for the invoice, behind which there is no hold.
-fn made_up(
+pub fn made_up(
     world: &World,
     invoice: &Invoice,
     number: u32,
