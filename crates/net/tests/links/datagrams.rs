@@ -256,6 +256,17 @@ async fn a_server_that_has_lost_a_connection_says_so_to_its_next_packet() {
     assert_eq!(pair.client.closed(pair.outbound).await, CloseCause::PeerClosed);
 }
 
+/// Two servers can answer one hello, and the connection then has the same id at both.
+#[tokio::test]
+async fn a_deposed_leader_does_not_end_the_connection_to_its_successor() {
+    let (mut pair, middlebox) = pair_behind(PHONES, Tcp::Hangs, |_, _| true).await;
+    let seen = middlebox.seen();
+    let Some(Datagram::Hello(hello)) = Datagram::read(&seen.from_phone[0]) else { panic!() };
+    let deposed = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    deposed.send_to(&Notice::Gone.datagram(hello.id()), seen.phone.unwrap()).await.unwrap();
+    exchange(&mut pair, &[10]).await;
+}
+
 #[tokio::test]
 async fn a_hello_whose_sender_never_speaks_gives_up_its_seat() {
     let hasty = Limits { handshake_timeout: A_WHILE, ..PHONES };

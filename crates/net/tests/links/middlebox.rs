@@ -24,6 +24,7 @@ pub struct Seen {
     pub from_phone: Vec<Vec<u8>>,
     pub from_server: Vec<Vec<u8>>,
     pub tcp_connections: usize,
+    pub phone: Option<SocketAddr>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,6 +51,7 @@ impl Middlebox {
             while let Ok((length, from)) = socket.recv_from(&mut buffer).await {
                 let (is_phones, seen) = (from != server, &mut *log.lock().unwrap());
                 phone = if is_phones { from } else { phone };
+                seen.phone = Some(phone);
                 let list = if is_phones { &mut seen.from_phone } else { &mut seen.from_server };
                 list.push(buffer[..length].to_vec());
                 if passes(seen, is_phones) {
