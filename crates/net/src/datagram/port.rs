@@ -128,7 +128,11 @@ impl Port {
             }
             // A leader takes none. One that was hung finds those of its successor's phones.
             Datagram::Notice(notice @ (Notice::Enlist | Notice::Renew | Notice::Busy), token) => {
-                let sign = if notice == Notice::Busy { Sign::Busy } else { Sign::Idle };
+                let sign = match notice {
+                    Notice::Busy => Sign::Busy,
+                    Notice::Enlist => Sign::Enlist,
+                    _ => Sign::Idle,
+                };
                 let is_kept =
                     !self.switchboard().is_accepting() && tokens.keep(token, from, sign, stray.at);
                 if is_kept && notice == Notice::Enlist {

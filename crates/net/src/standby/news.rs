@@ -19,6 +19,8 @@ const IDLE_A_STEP: usize = 5;
 const BUSY_A_STEP: usize = 20;
 /// Datagrams get lost, so each goes again this many steps after its first.
 const COPIES_AFTER_STEPS: [usize; 3] = [0, 30, 90];
+/// A receipt takes the place of this copy, so that no address gets over three times its bytes.
+const SPARED_COPY: usize = COPIES_AFTER_STEPS[2];
 
 /// What has not been sent yet of the latest takeover's news.
 #[derive(Clone, Default)]
@@ -52,7 +54,7 @@ impl News {
     pub fn announce<F: Fn(&Id) -> bool>(
         &self,
         socket: DatagramSocket,
-        Line { tokens, busy }: Line,
+        Line { tokens, busy, receipted }: Line,
         is_news: F,
     ) -> impl Future<Output = ()> + use<F> {
         self.untold().phones.extend(tokens.iter().map(|&it| (token_in(it.0), it)));
@@ -68,9 +70,12 @@ impl News {
                 let lot = std::mem::take(&mut news.untold().summoned);
                 last_step = if lot.is_empty() { last_step } else { lots.len() };
                 lots.push(lot);
-                let copies = COPIES_AFTER_STEPS.iter().filter_map(|&age| lots.iter().nth_back(age));
-                for &(token, phone) in copies.flatten().filter(|(token, _)| is_news(token)) {
-                    socket.send(&Notice::TakenOver.datagram(token), phone);
+                for age in COPIES_AFTER_STEPS {
+                    for &(token, phone) in lots.iter().nth_back(age).into_iter().flatten() {
+                        if is_news(&token) && !(age == SPARED_COPY && receipted.contains(&token)) {
+                            socket.send(&Notice::TakenOver.datagram(token), phone);
+                        }
+                    }
                 }
             }
             news.untold().phones.shrink_to_fit();

@@ -30,6 +30,8 @@ pub struct Line {
     pub tokens: Vec<(Id, SocketAddr)>,
     /// How many were busy.
     pub busy: usize,
+    /// Each has come only once, and has had a receipt for that.
+    pub receipted: BTreeSet<Id>,
 }
 
 /// How a token came.
@@ -39,6 +41,8 @@ pub enum Sign {
     Hello,
     Busy,
     Idle,
+    /// Idle, and it gets a receipt.
+    Enlist,
 }
 
 /// A carrier puts thousands of phones behind one address, so no sender has a limit of its own. Once
@@ -54,6 +58,7 @@ struct Token {
     phone: SocketAddr,
     until: Instant,
     busy_at: Option<Instant>,
+    is_receipted: bool,
 }
 
 fn sender_of(phone: SocketAddr) -> IpAddr {
@@ -72,8 +77,10 @@ impl Tokens {
             return false;
         }
         let until = now + if sign == Sign::Hello { KEEP_HELLOS_FOR } else { KEEP_FOR };
-        let busy_at = if sign == Sign::Idle { known.flatten() } else { Some(now) };
-        self.all.insert((sender, id), Token { phone, until, busy_at });
+        let is_idle = matches!(sign, Sign::Idle | Sign::Enlist);
+        let busy_at = if is_idle { known.flatten() } else { Some(now) };
+        let is_receipted = sign == Sign::Enlist && known.is_none();
+        self.all.insert((sender, id), Token { phone, until, busy_at, is_receipted });
         true
     }
 
@@ -120,6 +127,8 @@ impl Tokens {
         let mut line = Vec::from_iter(self.all.into_iter().filter(|(_, it)| it.until > now));
         line.sort_by_key(|(_, token)| Reverse(token.busy_at));
         let busy = line.partition_point(|(_, it)| it.busy_at.is_some_and(|at| now < at + BUSY_FOR));
+        let receipted =
+            line.iter().filter(|(_, it)| it.is_receipted).map(|&((_, id), _)| id).collect();
         let mut turns = BTreeMap::<IpAddr, usize>::new();
         let mut next_turn = |sender| *turns.entry(sender).and_modify(|it| *it += 1).or_default();
         let mut line: Vec<_> = line
@@ -127,7 +136,11 @@ impl Tokens {
             .map(|((sender, id), token)| (next_turn(sender) / TURN_TOKENS, id, token.phone))
             .collect();
         line.sort_by_key(|&(turn, ..)| turn);
-        Line { tokens: line.into_iter().map(|(_, id, phone)| (id, phone)).collect(), busy }
+        Line {
+            tokens: line.into_iter().map(|(_, id, phone)| (id, phone)).collect(),
+            busy,
+            receipted,
+        }
     }
 }
 

@@ -11,6 +11,7 @@ use crate::middlebox::free_address;
 use crate::rig::{CLIENT, Node, dial_to, eventually, key, stay_quiet};
 
 const ENLIST: u8 = 7;
+const RENEW: u8 = 8;
 const RECEIPT: u8 = 9;
 const TAKEN_OVER: u8 = 10;
 const BUSY: u8 = 16;
@@ -183,4 +184,23 @@ async fn an_idle_phone_that_is_summoned_passes_the_line() {
         () = count => unreachable!("the socket stays open"),
     }
     assert!(told.len() < 1500, "{} heard first", told.len());
+}
+
+#[tokio::test]
+async fn an_enlisting_draws_at_most_three_times_its_bytes() {
+    let server = Node::relay(&free_address(), Limits::phones()).await;
+    server.board.set_accepting(false);
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let mut answer = [0; 64];
+    // The second is renewed, so the last of its copies comes after all of the first's.
+    for (kind, token) in [(RENEW, 2), (ENLIST, 1)] {
+        socket.send_to(&datagram(kind, &[token; 8]), &server.address).await.unwrap();
+    }
+    let mut counts = [0; 3];
+    while counts[2] < 3 {
+        eventually(socket.recv(&mut answer)).await.unwrap();
+        counts[usize::from(answer[4])] += 1;
+        server.board.set_accepting(true);
+    }
+    assert_eq!(counts[1], 3);
 }
