@@ -103,3 +103,21 @@ async fn a_cluster_starts_again_after_someone_has_taken_most_of_the_faucet() {
     let _up = shell.up("");
     shell.ok("wallet new -w late --relay 0 --wait 90");
 }
+
+#[tokio::test]
+async fn a_wallet_that_is_given_most_of_all_money_goes_on() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let bob = shell.alice_and_bob();
+    let alice = shell.ok("wallet deposit -w alice --offline").parse::<Address>().unwrap().key();
+    let gift = async |amount| shell.chain().faucet(vec![(alice, amount)]).await;
+    assert!(gift(MAX_AMOUNT).await.is_err());
+    let coin = gift(MAX_AMOUNT / 8 * 7).await.unwrap()[0];
+    assert!(gift(MAX_AMOUNT / 8).await.is_err());
+    while !shell.chain().coins(&alice).await.unwrap().contains(&coin) {
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    shell.ok("wallet deposit -w alice --wait 90");
+    shell.ok(&format!("wallet pay -w alice {bob} 2500"));
+    shell.sync_until("bob", |it| it["spendable"] == 1_002_500);
+}
