@@ -124,7 +124,7 @@ impl Machine {
 
     pub(super) fn report_progress(&mut self) {
         let (term, applied) = (self.node.raft.term, self.node.store().applied());
-        if self.node.raft.leader_id != raft::INVALID_ID {
+        if self.is_taking_over() {
             self.first_term.get_or_insert(term);
         }
         if let Some(Leadership { waiting, confirmed_sequence, .. }) = self.leadership() {
@@ -134,6 +134,7 @@ impl Machine {
             let done = waiting.range(..reached).rposition(is_done).map_or(0, |last| last + 1);
             let newest = waiting.drain(..done).next_back();
             if let Some(Waiting { sequence, .. }) = newest {
+                self.first_term.get_or_insert(term);
                 self.events.pop_back_if(|last| matches!(last, Event::Committed { .. }));
                 self.events.push_back(Event::Committed { term, sequence });
             }

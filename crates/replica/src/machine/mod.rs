@@ -267,6 +267,10 @@ impl Machine {
         self.advance()?;
         self.link_closed(peer);
         self.peers[peer].run = run;
+        // So may the third have, and the two may have committed without this one.
+        if !self.is_taking_over() {
+            self.first_term = None;
+        }
         let next_index = self.node.raft.raft_log.last_index() + 1;
         if let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(peer)) {
             let recent_active = progress.recent_active;
@@ -287,6 +291,7 @@ impl Machine {
             self.step(message);
             if self.node.raft.leader_id == raft_id(peer) {
                 self.settled_index = settled_index;
+                self.first_term.get_or_insert(self.node.raft.term);
             }
         }
         let raft = &self.node.raft;

@@ -9,7 +9,8 @@ use super::{Machine, raft_id};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Standing {
     pub term: u64,
-    /// The first term in which this process has known a leader. All earlier ones it knows only from disks.
+    /// The first term in which this process has seen a leader at work, since any replica last
+    /// started. What was committed before, it may know only from disks.
     pub first_term: Option<u64>,
     /// See [`Machine::is_recovering`].
     pub is_recovering: bool,

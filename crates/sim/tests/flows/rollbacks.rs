@@ -196,6 +196,39 @@ fn a_relay_that_nobody_answers_serves_nobody_until_one_does() {
     }
 }
 
+/// The two that had the delivery lose it. The third has run all along, and so sees only a failover.
+#[test]
+fn a_replica_that_lagged_serves_nobody_beside_an_empty_and_an_old_disk() {
+    let mut world = World::new(Shape { relays: 1, replicas: 3, ..Shape::default() });
+    back_up(&mut world);
+    hold(&mut world, 0, 1, SHORT);
+    world.run_until_quiet();
+    let (leader, replicas) =
+        (world.leader(0).unwrap(), Vec::from_iter(world.env.shape.replicas_of(0)));
+    let mut followers = replicas.iter().copied().filter(|&it| it != leader);
+    let (lagging, second) = (followers.next().unwrap(), followers.next().unwrap());
+    world.partition(&[&[lagging], &[leader, second]]);
+    visit(&mut world, 1);
+    assert_eq!(shown!(world, 1, Received), 1);
+    world.run_for(START_MS);
+
+    world.env.history.has_old_disks = true;
+    [leader, second].into_iter().for_each(|replica| world.kill(replica, Death::Crash));
+    world.env.relay_stores[0] = RelayStore::default();
+    world.partition(&[&replicas, &Vec::from_iter(towers(&world))]);
+    world.start(leader, Disk::Empty);
+    world.start(second, Disk::Old);
+    world.run_to_height(world.height() + 70);
+    assert_eq!(world.leader(0), Some(lagging));
+    world.wake(0);
+    world.run_for(START_MS);
+    assert_eq!(shown!(world, 0, Refunded), 0, "a delivered payment is refunded");
+    assert!(stored(&world).status().is_unconfirmed);
+    world.heal();
+    world.run_for(30_000);
+    assert!(stored(&world).status().old_disks.is_some());
+}
+
 #[test]
 fn a_witness_with_an_empty_disk_does_not_end_the_wait_for_the_others() {
     let mut world = with_later_delivery(Shape { relays: 1, ..Shape::default() });
