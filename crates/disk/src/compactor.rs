@@ -1,21 +1,21 @@
 //! Compacting until nothing is left to do.
 //!
-//! fjall's worker makes one step for each flush. A large store needs several, and would fall behind
-//! until saves had to wait for a step that only a save asks for.
+//! fjall's worker is not started. It makes one step for each flush, though a large store needs several,
+//! and it would not keep to the gate.
 
 use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
-use fjall::{AbstractTree, Database, Keyspace};
+use fjall::{AbstractTree, Keyspace};
 
+use crate::Fault;
+use crate::gate::{Gate, NO_READER};
 use crate::versions::Versions;
-use crate::{Fault, lists};
 
 /// Each run in the first level slows reads, so writers must not outrun the compactions.
 const MAX_RUNS: usize = 36;
-const WORKER_PAUSE: Duration = Duration::from_millis(5);
+const REWRITTEN_TABLE_BYTES: u64 = 64_000_000;
 
 pub(crate) struct Compactor {
     shared: Arc<Shared>,
@@ -23,7 +23,7 @@ pub(crate) struct Compactor {
 }
 
 struct Shared {
-    database: Database,
+    gate: Gate,
     keyspaces: Vec<Keyspace>,
     versions: Arc<Versions>,
     state: Mutex<State>,
@@ -40,12 +40,12 @@ struct State {
 
 impl Compactor {
     pub fn start(
-        database: Database,
+        gate: Gate,
         keyspaces: Vec<Keyspace>,
         versions: Arc<Versions>,
     ) -> io::Result<Self> {
         let (state, changed) = Default::default();
-        let shared = Arc::new(Shared { database, keyspaces, versions, state, changed });
+        let shared = Arc::new(Shared { gate, keyspaces, versions, state, changed });
         let own = shared.clone();
         let thread = thread::Builder::new().name("compact".into()).spawn(move || own.run())?;
         Ok(Self { shared, thread: Some(thread) })
@@ -64,6 +64,11 @@ impl Compactor {
         if self.shared.state().has_failed { Err(Fault::Poisoned) } else { Ok(()) }
     }
 
+    pub fn rewrite(&self, keyspace: &Keyspace) -> Result<(), Fault> {
+        let Shared { gate, versions, .. } = &*self.shared;
+        gate.compact_until_in_the_way(keyspace, || rewrite(keyspace), || versions.renew())
+    }
+
     /// No keyspace may take another flush meanwhile.
     pub fn is_far_behind(&self) -> bool {
         self.shared.keyspaces.iter().any(has_too_many_runs)
@@ -72,6 +77,7 @@ impl Compactor {
 
 impl Drop for Compactor {
     fn drop(&mut self) {
+        self.shared.gate.halt_compactions();
         self.shared.change(|it| it.is_closed = true);
         let _ = self.thread.take().map(JoinHandle::join);
     }
@@ -79,6 +85,10 @@ impl Drop for Compactor {
 
 fn has_too_many_runs(keyspace: &Keyspace) -> bool {
     keyspace.tree.l0_run_count() > MAX_RUNS
+}
+
+fn rewrite(keyspace: &Keyspace) -> fjall::Result<()> {
+    Ok(keyspace.tree.major_compact(REWRITTEN_TABLE_BYTES, NO_READER)?)
 }
 
 impl Shared {
@@ -93,9 +103,8 @@ impl Shared {
 
     fn run(&self) {
         while self.wait_until_wanted() {
-            // A panic inside fjall must stop the store too, as it does in fjall's own worker.
-            let round = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| self.round()));
-            let has_stepped = round.ok().and_then(Result::ok);
+            let is_halted = || self.gate.check_compactions().is_err();
+            let has_stepped = self.round().ok().or_else(|| is_halted().then_some(false));
             self.change(|it| {
                 it.is_stepping = false;
                 it.is_wanted |= has_stepped == Some(true);
@@ -113,30 +122,17 @@ impl Shared {
 
     /// One step in each keyspace. Tells whether there may be more.
     fn round(&self) -> Result<bool, Fault> {
-        let any =
-            self.keyspaces.iter().try_fold(false, |any, keyspace| Ok(self.step(keyspace)? || any));
-        self.versions.renew();
-        any
+        self.keyspaces.iter().try_fold(false, |any, keyspace| Ok(self.step(keyspace)? || any))
     }
 
     fn step(&self, keyspace: &Keyspace) -> Result<bool, Fault> {
         let version = || keyspace.tree.current_version().id();
-        let is_alone = || self.database.active_compactions() == 0;
-        let (before, was_alone) = (version(), is_alone());
-        if was_alone {
-            lists::check_in_step(keyspace)?;
-            let oldest_seen = self.database.supervisor.snapshot_tracker.get_seqno_safe_to_gc();
-            let strategy = keyspace.config.compaction_strategy.clone();
-            keyspace.tree.compact(strategy, oldest_seen).map_err(fjall::Error::from)?;
-        }
-        // The tables that fjall's worker has taken are hidden from the strategy.
-        if !was_alone || !is_alone() {
-            thread::sleep(WORKER_PAUSE);
-            return Ok(true);
-        }
+        let (before, strategy) = (version(), keyspace.config.compaction_strategy.clone());
+        let step = || Ok(keyspace.tree.compact(strategy.clone(), NO_READER)?);
+        self.gate.compact(keyspace, step, || self.versions.renew())?;
         // The fullest level may have no step that is small enough for the strategy.
         if has_too_many_runs(keyspace) && version() == before {
-            keyspace.major_compact()?;
+            self.gate.compact(keyspace, || rewrite(keyspace), || self.versions.renew())?;
         }
         Ok(version() != before)
     }

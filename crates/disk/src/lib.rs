@@ -4,9 +4,12 @@
 pub mod aside;
 mod batch;
 mod compactor;
+mod descriptors;
+mod gate;
 mod lists;
 mod log;
 mod opening;
+mod remains;
 mod scrub;
 mod store;
 mod syncs;
@@ -19,6 +22,7 @@ use std::path::{Path, PathBuf};
 
 pub use batch::{Batch, Change, changes};
 pub use opening::{prepare_store, sparing_journals, sync_path};
+pub use remains::Remains;
 pub use scrub::Scrub;
 pub use store::LoggedStore;
 pub use syncs::syncs;

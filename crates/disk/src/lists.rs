@@ -7,8 +7,10 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use fjall::{AbstractTree, Keyspace};
+use lsm_tree::{Cache, Checksum, DescriptorTable, Table};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Fault, changed, entries, scrub, unreadable};
@@ -18,10 +20,13 @@ use crate::{Fault, changed, entries, scrub, unreadable};
 const TRAILER_BYTES: usize = 6 + 16 + 8 + 8;
 /// They name a handful of sections.
 const MAX_CONTENTS_BYTES: u64 = 4096;
+/// The kind of a checksum.
+const XXH3: u8 = 0;
 
 pub(crate) struct Listed {
     path: PathBuf,
     checksum: u128,
+    first_sequence: u64,
 }
 
 impl Listed {
@@ -33,6 +38,28 @@ impl Listed {
     pub fn check_whole(self) -> Result<(), Fault> {
         scrub::check_file(self.path, self.checksum)
     }
+
+    /// Without fjall.
+    pub fn open(
+        self,
+        keyspace_id: u64,
+        cache: &Arc<Cache>,
+        files: &Arc<DescriptorTable>,
+    ) -> Result<Table, Fault> {
+        self.check_end()?;
+        let Self { path, checksum, first_sequence } = self;
+        let (checksum, cache, files) =
+            (Checksum::from_raw(checksum), cache.clone(), Some(files.clone()));
+        let table =
+            Table::recover(path, checksum, first_sequence, keyspace_id, cache, files, false, false);
+        Ok(table.map_err(fjall::Error::from)?)
+    }
+}
+
+/// For want of a list. Some may have been replaced, or never finished.
+pub(crate) fn all_tables(keyspace: &Path) -> io::Result<Vec<Listed>> {
+    let paths = entries(&keyspace.join("tables"))?.into_iter();
+    Ok(paths.map(|path| Listed { path, checksum: 0, first_sequence: 0 }).collect())
 }
 
 pub(crate) fn has_tables(keyspace: &Path) -> io::Result<bool> {
@@ -50,13 +77,27 @@ pub(crate) fn listed_tables(keyspace: &Path) -> Result<Vec<Listed>, Fault> {
     read_list(&list, &checksum, &keyspace.join("tables")).map_err(|cause| unreadable(&list, cause))
 }
 
-/// Call it before any change of the tables. After an error fjall may not know that its last list
-/// came into force, and would write the next one over it.
+/// Whether fjall knows the list that is in force. Call it inside the gate.
 pub(crate) fn check_in_step(keyspace: &Keyspace) -> Result<(), Fault> {
-    let between_changes = keyspace.tree.get_version_history_lock();
     let (in_force, _) = list_in_force(keyspace.path())?;
-    drop(between_changes);
     if in_force <= keyspace.tree.current_version().id() { Ok(()) } else { Err(Fault::Poisoned) }
+}
+
+/// Puts the list that fjall knows back in force, whose tables are all still there. Call it inside the gate.
+pub(crate) fn take_back(keyspace: &Keyspace) -> Result<(), Fault> {
+    let (folder, known) = (keyspace.path(), keyspace.tree.current_version().id());
+    let checksum = xxh3_128(&fs::read(folder.join(format!("v{known}")))?);
+    let current = [&known.to_le_bytes()[..], &checksum.to_le_bytes(), &[XXH3]].concat();
+    Ok(lsm_tree::file::rewrite_atomic(&folder.join("current"), &current)?)
+}
+
+/// Of a compaction that has ended early. Call it inside the gate, while no other can run.
+pub(crate) fn remove_unlisted(keyspace: &Keyspace, first_id: u64) -> io::Result<()> {
+    let version = keyspace.tree.current_version();
+    let ids = first_id..keyspace.tree.next_table_id();
+    let unlisted = ids.filter(|&id| version.iter_tables().all(|table| table.id() != id));
+    let paths = unlisted.map(|id| keyspace.path().join(format!("tables/{id}")));
+    paths.filter(|path| path.exists()).try_for_each(fs::remove_file)
 }
 
 /// Its number and its checksum.
@@ -80,8 +121,8 @@ fn read_list(list: &Path, checksum: &[u8], tables: &Path) -> io::Result<Vec<List
             for _table in 0..fields.number::<4>()? {
                 let path = tables.join(fields.number::<8>()?.to_string());
                 let (_checksum_kind, checksum) = (fields.take(1)?, fields.number::<16>()?);
-                let _first_sequence = fields.take(8)?;
-                listed.push(Listed { path, checksum });
+                let first_sequence = fields.number::<8>()? as u64;
+                listed.push(Listed { path, checksum, first_sequence });
             }
         }
     }

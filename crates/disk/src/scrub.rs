@@ -14,6 +14,7 @@ use crate::{Fault, changed, unreadable};
 
 const CHUNK_BYTES: usize = 64 << 10;
 
+#[derive(Default)]
 pub struct Scrub {
     keyspaces: Vec<Keyspace>,
     /// What is left of this pass: each table's keyspace and id.

@@ -6,7 +6,7 @@ use std::ops::Bound::{self, Excluded, Included};
 use std::ops::Range;
 use std::sync::Arc;
 
-use fjall::{Readable, Slice};
+use fjall::{SeqNo, Slice};
 
 use crate::tables::Tables;
 use crate::versions::Version;
@@ -41,7 +41,11 @@ impl Changes {
         self.map.iter()
     }
 
-    fn into_range(self, keys: Range<Vec<u8>>) -> impl Iterator<Item = (Slice, Option<Slice>)> {
+    pub fn get(&self, key: &[u8]) -> Option<Option<Slice>> {
+        self.map.get(key).cloned()
+    }
+
+    pub fn into_range(self, keys: Range<Vec<u8>>) -> impl Iterator<Item = (Slice, Option<Slice>)> {
         let mut after: Option<Slice> = None;
         std::iter::from_fn(move || {
             let start: Bound<&[u8]> = after.as_deref().map_or(Included(&keys.start), Excluded);
@@ -62,30 +66,31 @@ pub(crate) struct Unsaved {
 
 impl Unsaved {
     pub fn get(&self, key: &[u8]) -> Option<Option<Slice>> {
-        self.recent.map.get(key).or_else(|| self.saving.as_ref()?.map.get(key)).cloned()
+        self.recent.get(key).or_else(|| self.saving.as_ref()?.get(key))
     }
 }
 
 pub type Pairs = Box<dyn Iterator<Item = Result<(Slice, Slice), Fault>>>;
 
-/// A store at one moment.
+/// A store at one moment. No read waits for an fsync.
 pub struct View {
     pub(crate) unsaved: Unsaved,
     pub(crate) tables: Arc<Tables>,
     pub(crate) version: Version,
-    pub(crate) snapshot: fjall::Snapshot,
+    /// A later save shows in the version, with this number or a higher one.
+    pub(crate) before: SeqNo,
 }
 
 impl View {
     pub fn get(&self, key: &[u8]) -> Result<Option<Slice>, Fault> {
-        let stored = || Ok(self.snapshot.get(self.tables.keyspace_of(key), key)?);
+        let stored = || self.version.get(self.tables.index_of(key), key, self.before);
         self.unsaved.get(key).map_or_else(stored, Ok)
     }
 
-    /// In order. Both ends must be in one keyspace. Unlike `get`, it never waits for an fsync.
+    /// In order. Both ends must be in one keyspace.
     pub fn range(&self, keys: Range<Vec<u8>>) -> Pairs {
         let keyspace = self.tables.index_of(&keys.start);
-        let stored = self.version.range(keyspace, keys.clone(), self.snapshot.seqno());
+        let stored = self.version.range(keyspace, keys.clone(), self.before);
         let layers = self.unsaved.saving.iter().chain([&self.unsaved.recent]);
         layers.fold(stored, |under, layer| {
             Box::new(overlay(layer.clone().into_range(keys.clone()), under))

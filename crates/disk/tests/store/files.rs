@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use fjall::KeyspaceCreateOptions;
 use fjall::config::{FilterPolicy, PartitioningPolicy, PinningPolicy};
-use tallyfern_disk::{Batch, Fault, LoggedStore, Tables};
+use tallyfern_disk::{Batch, Fault, LoggedStore, Remains, Tables};
 
 use crate::{Model, NEVER, Rig, folder_in_memory};
 
@@ -54,6 +55,71 @@ fn a_store_whose_making_was_cut_short_is_new_and_not_damaged() {
         version.inspect(|it| fs::write(folder.path().join("version"), it).unwrap());
         put(&open(folder.path()).unwrap(), "new");
     }
+}
+
+#[test]
+fn only_its_owner_can_read_a_store() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::set_permissions(folder.path(), fs::Permissions::from_mode(0o755)).unwrap();
+    open(folder.path()).unwrap();
+    assert_eq!(folder.path().metadata().unwrap().permissions().mode() & 0o777, 0o700);
+}
+
+fn remains(folder: &Path) -> Result<Remains, Fault> {
+    Remains::open(folder, 1 << 20, &["a", "b"], |key| usize::from(key[0] == b'b'))
+}
+
+fn found_in(remains: &Remains) -> Model {
+    let pairs = [b'a', b'b'].into_iter().flat_map(|it| remains.range(vec![it]..vec![it + 1]));
+    let pairs = pairs.map(Result::unwrap).map(|(key, value)| (key.to_vec(), value.to_vec()));
+    pairs.inspect(|(key, value)| assert!(*remains.get(key).unwrap().unwrap() == **value)).collect()
+}
+
+#[test]
+fn a_store_reads_the_same_without_fjall_and_not_beside_its_owner() {
+    let mut rig = Rig::new();
+    let store = rig.used();
+    assert!(matches!(remains(&rig.path("store")), Err(Fault::Locked)));
+    drop(store);
+    assert!(found_in(&remains(&rig.path("store")).unwrap()) == rig.model);
+    assert!(found_in(&remains(&rig.path("nothing")).unwrap()).is_empty());
+}
+
+/// Each save has keys of its own, and the last two are still in the log.
+#[test]
+fn a_cut_or_lost_file_costs_only_what_no_other_file_holds() {
+    let rig = Rig::new();
+    let (store, mut all) = (rig.open(NEVER).unwrap(), Model::new());
+    for save in 0..4 {
+        let mut batch = Batch::default();
+        for key in [[b'a', save], [b'b', save]] {
+            batch.put(key.into(), vec![save; 100]);
+            all.insert(key.into(), vec![save; 100]);
+        }
+        store.write(&batch, true).unwrap();
+        (save < 3).then(|| store.save().unwrap());
+    }
+    drop(store);
+    let (whole, spoiled, mut losses) = (rig.path("store"), rig.path("spoiled"), 0);
+    for folder in ["0", "0/tables", "1", "1/tables", "2", "2/tables"] {
+        let entries = fs::read_dir(whole.join("keyspaces").join(folder)).unwrap();
+        for file in entries.map(|it| it.unwrap().path()).filter(|it| it.is_file()) {
+            for is_lost in [false, true] {
+                crate::copy(&whole, &spoiled);
+                let target = spoiled.join(file.strip_prefix(&whole).unwrap());
+                if is_lost { fs::remove_file(target) } else { fs::write(target, []) }.unwrap();
+                let (found, held) =
+                    (found_in(&remains(&spoiled).unwrap()), fs::read(&file).unwrap());
+                assert!(found.iter().all(|(key, value)| all[key] == *value));
+                for (key, value) in all.iter().filter(|(key, _)| !found.contains_key(*key)) {
+                    assert!(held.windows(8).any(|it| it == &value[..8]), "{key:?} with {file:?}");
+                    assert!(folder.ends_with("tables") && key[1] < 3, "{key:?} with {file:?}");
+                    losses += 1;
+                }
+            }
+        }
+    }
+    assert!(losses > 0);
 }
 
 /// Its tables have the layouts of a replica's and of a tower's: a pinned filter, and an index in parts.

@@ -2,7 +2,10 @@
 //!
 //! `SCALE=64 cargo test --release -p tallyfern-disk --test store growth` is nearer to the true size.
 
+use std::fs::{self, File};
+use std::io::Write;
 use std::path::Path;
+use std::process::Command;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -14,7 +17,7 @@ use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyfern_disk::{Batch, LoggedStore, Tables};
 
-use crate::folder_in_memory;
+use crate::{NEVER, contents, folder_in_memory, tables};
 
 /// Only ends a test that would otherwise hang.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -59,6 +62,65 @@ fn a_towers_store_goes_on_taking_records_as_it_grows() {
 #[test]
 fn writes_that_outrun_the_compactions_wait_and_go_on() {
     grow(|store| assert!(levels(store)[0].0 <= 37, "{:?}", levels(store)));
+}
+
+fn put_and_save(store: &LoggedStore, key: &[u8]) {
+    let mut batch = Batch::default();
+    batch.push((key, Some(b"new")));
+    store.write(&batch, true).and_then(|()| store.save()).unwrap();
+}
+
+/// A named pipe in a table's place holds the rewrite up.
+#[test]
+fn a_long_rewrite_gives_way_to_writes_and_leaves_no_file_behind() {
+    let folder = folder_in_memory();
+    let store = LoggedStore::open(tables(folder.path()).unwrap(), NEVER).unwrap();
+    for lot in 0..2 {
+        let pairs = (0..10).map(|key| (vec![b'a', lot, key], vec![key; 100]));
+        store.tables().load(b"a", pairs).unwrap();
+    }
+    let keyspace = store.tables().keyspace_of(b"a");
+    let files =
+        || fs::read_dir(keyspace.path().join("tables")).unwrap().map(|it| it.unwrap().path());
+    let (slow, aside) = (files().max().unwrap(), folder.path().join("aside"));
+    fs::rename(&slow, &aside).unwrap();
+    assert!(Command::new("mkfifo").arg(&slow).status().unwrap().success());
+    thread::scope(|scope| {
+        let rewrite = scope.spawn(|| store.tables().rewrite(b"a"));
+        let mut pipe = File::create(&slow).unwrap();
+        fs::rename(&aside, &slow).unwrap();
+        while keyspace.tree.l0_run_count() <= 36 {
+            put_and_save(&store, b"a");
+        }
+        pipe.write_all(&fs::read(&slow).unwrap()).unwrap();
+        assert!(rewrite.join().unwrap().is_err(), "writes wait for all of the rewrite");
+    });
+    put_and_save(&store, b"a");
+    while store.tables().is_compacting() {
+        thread::yield_now();
+    }
+    assert_eq!((contents(&store.view()).len(), files().count()), (21, keyspace.table_count()));
+    store.tables().rewrite(b"a").unwrap();
+}
+
+/// It would wait for the disk.
+#[test]
+fn no_reader_deletes_the_tables_that_it_was_the_last_to_hold() {
+    let folder = folder_in_memory();
+    let store = LoggedStore::open(tables(folder.path()).unwrap(), NEVER).unwrap();
+    put_and_save(&store, b"a");
+    while store.tables().is_compacting() {
+        thread::yield_now();
+    }
+    let version = store.tables().keyspace_of(b"a").tree.current_version();
+    let held = Vec::from_iter(version.iter_tables().map(|it| it.path.to_path_buf()));
+    drop(version);
+    let scan = store.view().range(b"a".into()..b"b".into());
+    store.tables().rewrite(b"a").unwrap();
+    drop(scan);
+    assert!(!held.is_empty() && held.iter().all(|it| it.exists()));
+    store.save().unwrap();
+    assert!(held.iter().all(|it| !it.exists()));
 }
 
 /// Penalty records of 96 bytes, for channels in no order, each with its shelf's row.

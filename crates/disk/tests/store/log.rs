@@ -230,9 +230,8 @@ fn a_scan_does_not_wait_for_a_new_list_of_tables() {
     read_during_a_new_list(60, |store, model| contents(&store.view()) == *model);
 }
 
-/// If the disk hangs then, a tower stops watching.
+/// If the disk hung then, a tower would stop watching.
 #[test]
-#[should_panic(expected = "it waits for the lock")]
 fn a_read_of_one_key_does_not_wait_for_a_new_list_of_tables() {
     read_during_a_new_list(3, |store, model| {
         let (key, value) = model.first_key_value().unwrap();

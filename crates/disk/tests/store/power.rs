@@ -87,9 +87,13 @@ fn opens_after(faults: &str, meet_them: impl FnOnce(&LoggedStore, &Path)) {
 }
 
 fn write_and_save(store: &LoggedStore) -> bool {
+    write_and_save_at(store, b"a")
+}
+
+fn write_and_save_at(store: &LoggedStore, key: &[u8]) -> bool {
     let mut batch = Batch::default();
     // So large that a rewrite writes some of it before it locks the list.
-    batch.push((b"a", Some(&Vec::from_iter(rand::random_iter().take(500_000)))));
+    batch.push((key, Some(&Vec::from_iter(rand::random_iter().take(500_000)))));
     store.write(&batch, true).and_then(|()| store.save()).is_ok()
 }
 
@@ -100,9 +104,8 @@ fn a_save_after_a_failed_rewrite_leaves_the_list_of_tables_whole() {
     });
 }
 
-/// fjall takes the list's number when a compaction ends, and has no hook there.
+/// fjall takes the list's number when a compaction ends.
 #[test]
-#[should_panic(expected = "the store does not open")]
 fn a_rewrite_under_way_when_a_save_fails_leaves_the_list_of_tables_whole() {
     opens_after(&format!("-5000 once write tables\n{FAILED_LIST}"), |store, fault| {
         thread::scope(|scope| {
@@ -113,4 +116,42 @@ fn a_rewrite_under_way_when_a_save_fails_leaves_the_list_of_tables_whole() {
             assert!(!write_and_save(store));
         });
     });
+}
+
+/// A tower does not watch while it waits for its store to close.
+#[test]
+fn a_rewrite_that_is_halted_ends_at_once_and_changes_nothing() {
+    opens_after("", |store, fault| {
+        let more = (0..3u8).all(|it| write_and_save_at(store, &[b'a', it]));
+        let before = contents(&store.view());
+        while more && store.tables().is_compacting() {
+            thread::yield_now();
+        }
+        let next = "-1 always write nowhere";
+        fs::write(fault, format!("-3000 once write tables\n{next}")).unwrap();
+        thread::scope(|scope| {
+            let rewrite = scope.spawn(|| store.tables().rewrite(b"a"));
+            while !fs::read_to_string(fault).is_ok_and(|it| it == next) {
+                thread::yield_now();
+            }
+            store.tables().halt_compactions();
+            assert!(more && rewrite.join().unwrap().is_err());
+        });
+        assert!(contents(&store.view()) == before);
+    });
+}
+
+/// fjall opens the folder after it has put a list in force.
+#[test]
+fn a_save_that_runs_out_of_descriptors_in_a_new_list_of_tables_goes_on() {
+    opens_after("24 once sync current", |store, fault| {
+        assert!(write_and_save(store) && write_and_save(store));
+        assert!(fs::read_to_string(fault).unwrap_or_default().is_empty());
+        fs::write(fault, "").unwrap();
+    });
+}
+
+#[test]
+fn a_list_of_tables_that_was_taken_back_leaves_a_store_that_opens() {
+    opens_after(&FAILED_LIST.replacen('5', "24", 1), |store, _| assert!(!write_and_save(store)));
 }

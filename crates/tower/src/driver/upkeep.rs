@@ -18,11 +18,11 @@ use crate::{Input, Stats, StoreError};
 const RESERVED_BYTES: u64 = 512 << 20;
 /// At two chores a second, a year's records are read in about three days.
 const SCRUB_BYTES: u64 = 512 << 10;
-/// More than a save and its compaction have open at once.
-const SAVE_DESCRIPTORS: usize = 8;
 /// A compaction frees nothing if the deletions have yet to reach the store. So it is tried again,
 /// ever more rarely while the live bytes stay the same.
 const FIRST_RETRY: Duration = Duration::from_secs(2);
+/// Times as long as it ran. One that has given way to uploads would only do so again.
+const REST_AFTER_FAILURE: u32 = 4;
 
 /// What the shift tells the chores, twice a second.
 #[derive(Clone, Copy)]
@@ -52,24 +52,26 @@ pub(super) async fn run(
     let mut chores = Chores {
         released_at_table_bytes: store.table_bytes(),
         scrub: store.scrub(),
-        store,
+        store: store.clone(),
         data_dir,
         written_stats: None,
     };
     let (mut compaction, mut compacted_at_bytes, mut was_low) = (JoinSet::new(), None, false);
     let (mut busy_at, mut retry_after) = (Instant::now(), FIRST_RETRY);
-    let mut damage = None;
+    let (mut began_at, mut rest_until, mut damage) = (busy_at, busy_at, None);
     while pulses.changed().await.is_ok() {
         match compaction.try_join_next() {
-            Some(Ok(Err(error))) => tracing::warn!(%error, "could not reclaim dead space"),
+            Some(Ok(Err(error))) => {
+                tracing::warn!(%error, "could not reclaim dead space");
+                rest_until = Instant::now() + began_at.elapsed() * REST_AFTER_FAILURE;
+            }
             // It may have ended in the middle of a release, which then took its tables for done.
             Some(_) => chores.released_at_table_bytes = u64::MAX,
             None => {}
         }
         let Pulse { stats: latest, wants_reopening } = *pulses.borrow_and_update();
-        // Nothing watches while a store is replaced, which would wait for a compaction to end.
         let wants_reopening = wants_reopening && !was_low;
-        let may_reopen = (wants_reopening || damage.is_some()) && compaction.is_empty();
+        let may_reopen = wants_reopening || damage.is_some();
         let turn = spawn_blocking(move || {
             (chores.turn(latest), may_reopen && probe(&chores.data_dir).is_ok(), chores)
         });
@@ -103,7 +105,7 @@ pub(super) async fn run(
         // It writes the live records anew before it frees the old tables.
         let fits = latest.bytes < spare_bytes + RESERVED_BYTES / 2;
         let is_new = compacted_at_bytes != Some(latest.bytes);
-        let is_due = is_new || busy_at.elapsed() >= retry_after;
+        let is_due = (is_new || busy_at.elapsed() >= retry_after) && Instant::now() >= rest_until;
         if !compaction.is_empty() {
             busy_at = Instant::now();
         } else if fits
@@ -112,12 +114,14 @@ pub(super) async fn run(
             && chores.store.is_wasteful(latest.bytes, place_in_group)
         {
             retry_after = if is_new { FIRST_RETRY } else { retry_after.saturating_mul(4) };
-            busy_at = Instant::now();
+            (busy_at, began_at) = (Instant::now(), Instant::now());
             let store = chores.store.clone();
             compacted_at_bytes = Some(latest.bytes);
             compaction.spawn_blocking(move || store.compact());
         }
     }
+    // Nothing watches until the store has been replaced.
+    store.halt_compactions();
     compaction.join_all().await;
 }
 
@@ -133,12 +137,6 @@ pub(super) fn probe(data_dir: &Path) -> io::Result<()> {
 impl Chores {
     /// Returns the disk's free bytes.
     fn turn(&mut self, stats: Stats) -> Result<u64> {
-        // A save that finds no descriptors fails the store, so none begins unless some are free.
-        drop(
-            (0..SAVE_DESCRIPTORS)
-                .map(|_| File::open(&self.data_dir))
-                .collect::<io::Result<Vec<_>>>()?,
-        );
         let is_quiet = self.written_stats.is_some_and(|last| last.bytes == stats.bytes);
         if is_quiet
             && !self.store.is_compacting()

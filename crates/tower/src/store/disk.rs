@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
+use fjall::KeyspaceCreateOptions;
 use fjall::compaction::Leveled;
 use fjall::config::{CompressionPolicy, FilterPolicy, PartitioningPolicy, PinningPolicy};
-use fjall::{Keyspace, KeyspaceCreateOptions};
-use tallyfern_disk::{Batch, Fault, LoggedStore, Scrub, Tables};
+use tallyfern_disk::{Batch, Fault, LoggedStore, Remains, Scrub, Tables};
 use tallyfern_wire::codec::DecodeError;
 
 use super::{Entries, Result, Store, StoreError, Writes};
@@ -21,6 +21,8 @@ pub(crate) const BULK_PREFIX: u8 = b'P';
 /// first, it is a value, and the two must agree.
 const STAMP_PREFIX: u8 = b'#';
 
+const KEYSPACES: [&str; 2] = ["penalties", "index"];
+
 const UNSAVED_BYTES: usize = 24 << 20;
 const CACHE_BYTES: u64 = 32 << 20;
 /// Their product is the size of the first level, all of which each compaction rewrites.
@@ -30,40 +32,49 @@ const SAVES_TO_COMPACT: u8 = 10;
 const NEGLIGIBLE_BYTES: u64 = 1 << 20;
 
 #[derive(Clone)]
-pub(crate) struct DiskStore(Arc<LoggedStore>);
+pub(crate) enum DiskStore {
+    Opened(Arc<LoggedStore>),
+    /// It takes no writes, and needs no chores.
+    Remains(Arc<Remains>),
+}
 
 impl DiskStore {
     pub fn open(folder: &Path) -> Result<Self> {
-        let store = Self(LoggedStore::open(open_tables(folder)?, UNSAVED_BYTES)?.into());
-        if !store.0.takes_writes() {
+        let store = LoggedStore::open(open_tables(folder)?, UNSAVED_BYTES)?;
+        if !store.takes_writes() {
             return Err(io::Error::from(io::ErrorKind::StorageFull).into());
         }
-        let stamp = store.bulk().get([STAMP_PREFIX])?.and_then(|it| it.first_chunk().copied());
+        let [bulk, index] = [BULK_PREFIX, STAMP_PREFIX].map(|it| store.tables().keyspace_of(&[it]));
+        let stamp = bulk.get([STAMP_PREFIX])?.and_then(|it| it.first_chunk().copied());
         let stamp = stamp.map(u64::from_be_bytes);
-        let keys = store.index().prefix([STAMP_PREFIX]).take(2).map(|entry| entry.key());
+        let keys = index.prefix([STAMP_PREFIX]).take(2).map(|entry| entry.key());
         if keys.collect::<fjall::Result<Vec<_>>>()? != stamp.map(stamp_key).as_slice() {
             return Err(StoreError::Damaged("some of its writes are missing".into()));
         }
-        Ok(store)
+        Ok(Self::Opened(store.into()))
     }
 
     /// For reading a store that cannot be written, or what is left of a damaged one.
     pub fn open_unchecked(folder: &Path) -> Result<Self> {
-        Ok(Self(LoggedStore::open_damaged(open_tables(folder)?).into()))
+        // Only fjall reads the journals of releases before 0.4.0.
+        match open_tables(folder) {
+            Ok(tables) => Ok(Self::Opened(LoggedStore::open_damaged(tables).into())),
+            Err(error) if error.is_shortage() => Err(error),
+            Err(_) => {
+                let remains = Remains::open(folder, CACHE_BYTES, &KEYSPACES, index_of)?;
+                Ok(Self::Remains(remains.into()))
+            }
+        }
     }
 
     /// Adds `entries`, which are sorted, new and all bulk, far faster than `write` would.
     pub fn load_bulk(&self, entries: impl Iterator<Item = (Vec<u8>, Vec<u8>)>) -> Result<()> {
-        let mut ingestion = self.bulk().start_ingestion()?;
-        for (key, value) in entries {
-            ingestion.write(key, value)?;
-        }
-        Ok(ingestion.finish()?)
+        Ok(self.opened()?.tables().load(&[BULK_PREFIX], entries)?)
     }
 
     /// Not of the log: all that it holds is in memory too, and would be lost with the store.
     pub fn scrub(&self) -> Scrub {
-        self.0.tables().scrub()
+        self.opened().map(|it| it.tables().scrub()).unwrap_or_default()
     }
 
     /// New writes push deleted records out of the tables by themselves, but a quiet tower, or one
@@ -72,32 +83,38 @@ impl DiskStore {
         self.table_bytes() > live_bytes + live_bytes / 20 * (8 + place as u64) + NEGLIGIBLE_BYTES
     }
 
-    /// It is also when fjall deletes the tables that a compaction has replaced.
     pub fn flush(&self) -> Result<()> {
-        Ok(self.0.save()?)
+        Ok(self.opened()?.save()?)
     }
 
     pub fn compact(&self) -> Result<()> {
         self.flush()?;
-        Ok(self.0.tables().rewrite(&[BULK_PREFIX])?)
+        Ok(self.opened()?.tables().rewrite(&[BULK_PREFIX])?)
+    }
+
+    pub fn halt_compactions(&self) {
+        self.opened().iter().for_each(|it| it.tables().halt_compactions());
     }
 
     /// Of the large keyspace. It changes with every flush and compaction.
     pub fn table_bytes(&self) -> u64 {
-        self.bulk().disk_space()
+        self.opened().map_or(0, |it| it.tables().bytes(&[BULK_PREFIX]))
     }
 
     pub fn is_compacting(&self) -> bool {
-        self.0.tables().is_compacting()
+        self.opened().is_ok_and(|it| it.tables().is_compacting())
     }
 
-    fn bulk(&self) -> &Keyspace {
-        self.0.tables().keyspace_of(&[BULK_PREFIX])
+    fn opened(&self) -> Result<&LoggedStore> {
+        match self {
+            Self::Opened(store) => Ok(store),
+            Self::Remains(_) => Err(io::Error::other("the store can only be read").into()),
+        }
     }
+}
 
-    fn index(&self) -> &Keyspace {
-        self.0.tables().keyspace_of(&[STAMP_PREFIX])
-    }
+fn index_of(key: &[u8]) -> usize {
+    usize::from(key.first() != Some(&BULK_PREFIX))
 }
 
 fn open_tables(folder: &Path) -> Result<Tables> {
@@ -115,8 +132,7 @@ fn open_tables(folder: &Path) -> Result<Tables> {
     let index = shared()
         .filter_block_pinning_policy(PinningPolicy::all(true))
         .index_block_pinning_policy(PinningPolicy::all(true));
-    let keyspaces = vec![("penalties", bulk), ("index", index)];
-    let index_of = |key: &[u8]| usize::from(key.first() != Some(&BULK_PREFIX));
+    let keyspaces = KEYSPACES.into_iter().zip([bulk, index]).collect();
     Ok(Tables::open(folder, CACHE_BYTES, keyspaces, index_of)?)
 }
 
@@ -126,11 +142,19 @@ fn stamp_key(stamp: u64) -> Vec<u8> {
 
 impl Store for DiskStore {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        Ok(self.0.get(key)?.map(|value| value.to_vec()))
+        let value = match self {
+            Self::Opened(store) => store.get(key),
+            Self::Remains(remains) => remains.get(key),
+        };
+        Ok(value?.map(|value| value.to_vec()))
     }
 
     fn range(&self, keys: Range<Vec<u8>>) -> Entries<'_> {
-        Box::new(self.0.view().range(keys).map(|entry| {
+        let pairs = match self {
+            Self::Opened(store) => store.view().range(keys),
+            Self::Remains(remains) => remains.range(keys),
+        };
+        Box::new(pairs.map(|entry| {
             let (key, value) = entry?;
             Ok((key.to_vec(), value.to_vec()))
         }))
@@ -139,7 +163,7 @@ impl Store for DiskStore {
     fn write(&self, writes: &Writes) -> Result<()> {
         let mut batch = Batch::default();
         writes.iter().for_each(|(key, change)| batch.push((key, change.as_deref())));
-        Ok(self.0.write(&batch, true)?)
+        Ok(self.opened()?.write(&batch, true)?)
     }
 }
 
@@ -169,9 +193,20 @@ mod tests {
     use std::thread;
     use std::time::Duration;
 
+    use fjall::Keyspace;
+
     use super::*;
 
-    /// fjall's one worker flushes nothing during a major compaction.
+    impl DiskStore {
+        fn bulk(&self) -> &Keyspace {
+            self.opened().unwrap().tables().keyspace_of(&[BULK_PREFIX])
+        }
+
+        fn index(&self) -> &Keyspace {
+            self.opened().unwrap().tables().keyspace_of(&[STAMP_PREFIX])
+        }
+    }
+
     #[test]
     fn writes_go_on_during_a_long_compaction_and_none_hangs_if_the_disk_then_fails() {
         let folder = tempfile::tempdir().unwrap();

@@ -138,7 +138,6 @@ async fn a_tower_that_is_out_of_descriptors_goes_on_acknowledging() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the save has failed the store")]
 async fn a_tower_that_is_out_of_descriptors_goes_on_acknowledging_past_a_save() {
     let site = site(1).await;
     let channel = &site.open_channels(1).await[0];
@@ -147,6 +146,10 @@ async fn a_tower_that_is_out_of_descriptors_goes_on_acknowledging_past_a_save() 
     link.upload(&[channel.uploader(0).upload(&[channel.penalty(0)])]).await;
     limit_descriptors(&tower, 3);
     assert!(!is_refused_in_a_save(&mut link, channel).await, "the save has failed the store");
+    limit_descriptors(&tower, 1024);
+    until_the_chores_have_saved(&site, 2001).await;
+    link.upload(&[upload_of(channel, 1, 96)]).await;
+    expect_punishment(&site, channel).await;
 }
 
 struct Power {
@@ -291,9 +294,8 @@ async fn a_tower_that_starts_while_its_log_cannot_be_synced_watches_and_acknowle
     watches_after_a_start_under("5 always sync .wal").await;
 }
 
-/// fjall syncs as it opens, and has no way only to read.
+/// fjall syncs as it opens.
 #[tokio::test]
-#[should_panic(expected = "the tower cannot open its tables")]
 async fn a_tower_that_starts_while_every_fsync_fails_watches() {
     watches_after_a_start_under("5 always sync").await;
 }
@@ -317,7 +319,6 @@ async fn a_damaged_store_is_watched_from_until_the_disk_takes_writes() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "no new store can be made")]
 async fn a_tower_whose_disk_fills_just_after_it_has_set_its_store_aside_watches() {
     let site = site(1).await;
     let (channels, folder) = (site.open_channels(1).await, site.data_dir(0));
@@ -352,6 +353,27 @@ async fn watches_under(fault: &str, is_restarted: bool) {
 #[tokio::test]
 async fn a_tower_whose_disk_hangs_goes_on_watching() {
     watches_under("0 always sync", false).await;
+}
+
+/// Its own reads of the tables take a lock that the save then holds.
+#[tokio::test]
+async fn a_tower_whose_disk_hangs_in_a_new_list_of_tables_goes_on_watching() {
+    let site = site(1).await;
+    let (channel, power) = (&site.open_channels(1).await[0], Power::new(&site));
+    let _tower = power.start(&site, "");
+    let mut link = site.connect(0).await;
+    link.upload(&[channel.uploader(0).upload(&[channel.penalty(0)])]).await;
+    until_the_chores_have_saved(&site, 1).await;
+    let next = "0 always sync";
+    power.plant(&format!("-600000 once sync current\n{next}"));
+    let fault = power.disk.with_extension("power").join("fault");
+    tokio::select! {
+        _ = is_refused_in_a_save(&mut link, channel) => panic!("no save has hung"),
+        () = until("it hangs", async || fs::read_to_string(&fault).is_ok_and(|it| it == next)) => {}
+    }
+    // Some chores' time.
+    sleep(Duration::from_secs(2)).await;
+    expect_punishment(&site, channel).await;
 }
 
 #[tokio::test]
