@@ -23,7 +23,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K3 | Partly | 815 | `a_payee_does_not_keep_the_budgets`, `does_not_burn_its_relays_reserve` |
 | transactions 6, in records from before 0.6.0 | No fix | 722 | None |
 | K2, K31 | Partly; no fix | 426, 475, 610 | `does_not_keep_a_refunded_payment`, `it_lapses_though_an_older_release` |
-| K20, K35, relay-2 8 | Partly; no fix | 474, 476, 508, 612, 613, 744 | `a_replica_that_lagged_does_not_lead_an_emptied`, `empty_disk_does_not_vouch`, `a_payees_relay_cannot_deny` |
+| K20, K35, relay-2 8 | Partly; no fix | 474, 476, 508, 612, 613, 744, 885 | `a_replica_that_lagged_does_not_lead_an_emptied`, `empty_disk_does_not_vouch`, `a_payees_relay_cannot_deny` |
 | K21, relay-2 9 | Partly | 458, 459, 464, 581 | `amends_that_are_offered_again`, `back_after_over_100_blocks` |
 | K4 | Partly | 427 | `the_state_before_a_delivered_hold` |
 | relay-2 5, in data of 0.4.0 | Partly | 471, 611 | `a_secret_of_an_older_relays_void` |
@@ -31,8 +31,8 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K11 | Open | | `two_sound_replicas_serve` |
 | K10, towers 8 | Partly | 492, 817 | `many_funded_channels_cannot_fill` |
 | chain 6, 7 | Partly | 520, 528, 723 | `a_phone_learns_of_a_spend` |
-| storage 2, 6, 9, and its suspicions | Partly | 493, 495, 512, 570 | `a_tower_that_starts_while_every_fsync`, `a_tower_whose_disk_fills_just_after`, `a_read_of_one_key`, `a_rewrite_under_way`, `a_store_with_one_cut_table`, `the_chain_starts_after_a_kill` |
-| transport 1, 2 | Partly | 497, 519, 521, 593 | `goes_on_acknowledging_past_a_save`, `a_stranger_cannot_deny_a_new_relay` |
+| storage 9 | Partly | 512 | `the_chain_starts_after_a_kill` |
+| transport 2 | Partly | 519, 593 | `a_stranger_cannot_deny_a_new_relay` |
 | K27 | Open | | `configs_hold_no_seed` |
 | K12, K29 | Open; no fix | | `a_refund_in_a_closed_channel`, `a_refund_comes_by_its_expiry_though` |
 | K17 | Partly | 837, 841 | None |
@@ -59,8 +59,6 @@ These suspicions of the reviews were neither proved nor dismissed:
 | wallet-1 | With a slow clock, a new forwarding record loses to an older. A stranger's trickled backup keeps each `sync` unfinished. |
 | transactions | A deep reorg confirms a splice that had lost, and is never revoked. One large hold pays the split's fee for thousands of small ones. |
 | towers | With a window of 5, a pin is bought out only in the last block. |
-| storage | A tower does not watch while a reopening waits for a rewrite. |
-| transport | `Gone` is taken from any address. An `Enlist` draws four times its size. Under `up`, stores are readable by all. A gift of 21 million coins stops a wallet's `deposit`. |
 
 ## By id
 
@@ -83,4 +81,5 @@ These suspicions of the reviews were neither proved nor dismissed:
 | others | direct copies share the link: [796](796-direct-copies-share-the-link.md); a clock that stopped: [411](411-a-clock-that-stopped.md); flaky disk tests: [498](498-flaky-disk-tests.md); low tags hid the others: [499](499-low-tags-hid-the-others.md); needless elections in tests: [501](501-needless-elections-in-tests.md); sound from an ended run: [510](510-sound-from-an-ended-run.md); what the fixes cost: [544](544-what-the-fixes-cost.md); promise check: [550](550-promise-check.md); promise check runs: [551](551-promise-check-runs.md); a list written over: [570](570-a-list-written-over.md); a pin that is never paid for: [592](592-a-pin-that-is-never-paid-for.md); a first opening on a coin that is gone: [631](631-a-first-opening-on-a-coin-that-is-gone.md); a withdrawal over a reorg of one block: [632](632-a-withdrawal-over-a-reorg-of-one-block.md); checks that judged the wrong handset: [633](633-checks-that-judged-the-wrong-handset.md); sweeps after the fixes: [634](634-sweeps-after-the-fixes.md); a visit in mid claim: [635](635-a-visit-in-mid-claim.md); refused offers compete: [640](640-refused-offers-compete.md); feigned flood: [642](642-feigned-flood.md); a flood that no quote counts: [644](644-a-flood-that-no-quote-counts.md); tests for the open bugs: [650](650-tests-for-the-open-bugs.md); a backlog that stalled: [680](680-a-backlog-that-stalled.md); direct copies jam a narrow link: [681](681-direct-copies-jam-a-narrow-link.md) |
 | the wallet, in 0.6.0 | commands 14: [830](830-an-heir-of-another-network.md); K28: [831](831-received-after-a-hand-back.md); K26: [832](832-a-damaged-index.md); a renamed wallet: [833](833-a-renamed-wallet.md); commands 8: [834](834-a-close-that-may-be-a-repeat.md); commands 4: [835](835-left-at-a-relay-that-has-ended.md); commands 2 and 3: [836](836-a-relay-that-gives-no-channel.md); K17: [837](837-restores-that-looked-finished.md); P16: [838](838-a-close-listed-as-a-gain.md); commands 12 and K24: [839](839-reading-and-panics.md); wallet-1 11: [840](840-dust-in-a-penalty.md) |
 | the relay that signs | received twice: [761](761-received-twice-after-a-short-reorg.md); what a lost phone had shown: [762](762-what-the-lost-phone-had-shown.md) |
+| disks, in 0.6.0 | storage's suspicions: [880](880-a-gate-for-lists-of-tables.md), [881](881-reads-on-a-hung-disk.md); storage 2 and 6: [882](882-reading-without-fjall.md); transport 1: [883](883-saves-without-descriptors.md); K25: [884](884-a-rewrite-gives-way.md); K20: [885](885-a-failover-after-two-lost-disks.md); transport's suspicions: [886](886-the-transports-suspicions.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
