@@ -147,6 +147,8 @@ enum Flood {
     Refused,
     /// It is offered after the towers' bids.
     Late,
+    /// The same, and twice as dear in each of the last blocks, so that the last block's price is no guide.
+    Rising,
 }
 
 /// Exactly fills each block, at about 200 times the usual fee.
@@ -164,15 +166,19 @@ fn flood_by_hand(rig: &mut Rig, blocks: u16, flood: Flood) {
             output: vec![TxOut { value, script_pubkey: anyone().to_p2wsh() }],
         }
     };
-    for _ in 0..blocks {
+    for left in (0..blocks).rev() {
+        let fee = match flood {
+            Flood::Rising => 76_000 >> left.min(5),
+            _ => 19_000,
+        };
         let coins = [(); 4].map(|()| rig.ledger.fund(anyone().to_p2wsh(), AMOUNT).unwrap());
         match flood {
             Flood::Quoted => {}
             Flood::Refused => rig.ledger.submit(spend(&coins, 20_000)).unwrap(),
-            Flood::Late => rig.follow(),
+            Flood::Late | Flood::Rising => rig.follow(),
         }
         for coin in coins {
-            assert_eq!(rig.ledger.submit(spend(&[coin], 19_000)).is_err(), flood == Flood::Refused);
+            assert_eq!(rig.ledger.submit(spend(&[coin], fee)).is_err(), flood == Flood::Refused);
         }
         rig.follow();
         rig.ledger.mine(1);
@@ -226,4 +232,28 @@ fn a_flood_that_comes_after_the_bids_keeps_no_claim_out() {
 #[test]
 fn a_flood_that_comes_after_the_bids_keeps_no_penalty_out() {
     assert_punished_in_a_flood(rig_that_forgets(4), Flood::Late);
+}
+
+#[test]
+fn a_flood_that_rises_after_the_bids_keeps_no_claim_out() {
+    assert_claimed_in_a_flood(rig_that_forgets(4), Flood::Rising);
+}
+
+/// The towers see the commitment a block late, so they have the offers of the shortest window.
+#[test]
+fn in_the_shortest_window_a_pin_is_bought_out_with_a_block_to_spare() {
+    for fee in [13_000, 50_000] {
+        let mut rig = rig_that_forgets(4);
+        rig.kind = SoloClaimPhone;
+        let channel = rig.open_channel();
+        let state = Locked::new(&channel, 1, 1);
+        rig.cover(&channel, &[state.old_claim()]);
+        rig.ledger.force(state.commitment()).unwrap();
+        rig.ledger.mine(1);
+        rig.mine(1);
+        pin(&mut rig, 0, fee, 15.0);
+        rig.ledger.flood(8, CLAIM_WINDOW.into(), 20.0).unwrap();
+        rig.mine(u32::from(CLAIM_WINDOW) - 3);
+        assert_eq!(rig.phone_money(&channel), CLAIMED, "{fee}");
+    }
 }
