@@ -143,6 +143,10 @@ impl<S: Store> Ledger<S> {
         }
     }
 
+    pub(super) fn is_still_valid(&self, family: &[Offer]) -> bool {
+        self.candidates(family, &mut Earlier::new()).is_ok()
+    }
+
     /// Returns a replaced family to the mempool in place of its rivals, if it is still valid.
     pub(super) fn take_back(&mut self, family: &[Offer]) -> bool {
         let Ok(family) = self.candidates(family, &mut Earlier::new()) else { return false };
@@ -236,11 +240,7 @@ impl<S: Store> Ledger<S> {
             let mut later_inputs =
                 package[place + 1..].iter().flat_map(|later| &later.offer.tx.input);
             let has_child = later_inputs.any(|input| input.previous_output.txid == offer.txid);
-            let paying = if has_child { whole } else { *bid };
-            let required = paying.vbytes * USUAL_FEE_RATE;
-            if paying.fee < required.into() {
-                return Err(Rejection::FeeTooLow { fee: clamp(paying.fee), required });
-            }
+            check_usual_fee(if has_child { whole } else { *bid })?;
             parents.extend(self.mempool.parents_of(offer));
             conflicts.extend(self.conflicts(offer));
         }
@@ -254,6 +254,7 @@ impl<S: Store> Ledger<S> {
         for family in families(package).into_iter().filter(|it| it.len() < package.len()) {
             let mut bid = Bid::default();
             family.iter().for_each(|member| bid += member.bid);
+            check_usual_fee(bid)?;
             let conflicts = family.iter().flat_map(|member| self.conflicts(&member.offer));
             self.check_replacement(bid, &conflicts.collect())?;
         }
@@ -331,6 +332,11 @@ impl<S: Store> Ledger<S> {
             self.promised.push(offer);
         }
     }
+}
+
+fn check_usual_fee(paying: Bid) -> Result<(), Rejection> {
+    let (fee, required) = (clamp(paying.fee), paying.usual_fee());
+    if fee < required { Err(Rejection::FeeTooLow { fee, required }) } else { Ok(()) }
 }
 
 fn inputs(package: &[Candidate]) -> impl Iterator<Item = OutPoint> {

@@ -16,18 +16,25 @@ impl<S: Store> Ledger<S> {
     pub(super) fn select(&mut self) {
         let mut space = Space::new(self.params.block_txs.into());
         let refused = self.line_up_refused();
-        let replaced = self.replaced.iter().enumerate();
+        // One that would have been refused for its fee alone comes only with its child.
+        let replaced = self.replaced.iter().enumerate().filter(|(_, (offer, bid))| {
+            bid.fee >= bid.usual_fee().into() || !refused.contains(&offer.txid)
+        });
         let mut line: BinaryHeap<_> =
             replaced.map(|(turn, (offer, bid))| (bid.rate(), Reverse(turn), offer.txid)).collect();
         while let Some((rate, turn, txid)) = line.pop() {
             self.select_waiting(&mut space, rate);
-            if space.is_full() {
+            if space.is_full() && space.has_left_out() {
                 break;
             }
             let Some((family, whole)) = self.replaced_family(txid) else { continue };
             if whole.rate() < rate {
                 line.push((whole.rate(), turn, txid));
-            } else if space.fits(whole) && self.take_back(&family) {
+            } else if !space.fits(whole) {
+                if !space.has_left_out() && self.is_still_valid(&family) {
+                    space.note_left_out(whole);
+                }
+            } else if self.take_back(&family) {
                 self.promise_waiting(txid);
                 space.fill(whole, rate);
             }
@@ -39,8 +46,8 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Puts what was refused among what was replaced. Gives those that were not there already.
-    fn line_up_refused(&mut self) -> Vec<Txid> {
-        let mut added = Vec::new();
+    fn line_up_refused(&mut self) -> BTreeSet<Txid> {
+        let mut added = BTreeSet::new();
         for (offer, bid) in std::mem::take(&mut self.refused).iter() {
             // It may have got in since, or a padded twin may.
             self.mempool.lighten(offer);

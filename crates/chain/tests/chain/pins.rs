@@ -253,7 +253,6 @@ fn one_dear_transaction_ahead_of_a_huge_one_does_not_raise_the_next_quote() {
 
 /// The child pays for both, and loses to a better spend of its other input.
 #[test]
-#[should_panic(expected = "it was mined for nothing")]
 fn a_refused_parent_is_not_mined_without_the_child_that_pays_for_it() {
     let mut ledger = Ledger::default();
     let [own, contested] = coins(&mut ledger);
@@ -262,4 +261,28 @@ fn a_refused_parent_is_not_mined_without_the_child_that_pays_for_it() {
     let package = vec![parent.clone(), spend(&[output(&parent, 0), contested], 1000)];
     assert!(is_too_cheap(ledger.submit_package(package)));
     assert!(!mined(&mut ledger).contains(&parent.compute_txid()), "it was mined for nothing");
+}
+
+/// The cheat has replaced the spend and withdrawn its own, so nothing in the mempool is left out.
+#[test]
+fn the_quote_counts_a_flood_that_keeps_out_only_a_replaced_spend() {
+    for (ahead, quotes) in [(2, 1..=1), (3, 190..=210)] {
+        let mut ledger = ledger_with_slots(4);
+        let [target, own, crowd @ ..] = coins::<5>(&mut ledger);
+        let honest = spend(&[target], 400);
+        let cycle = [spend(&[target, own], 2000), spend(&[own], 19_000)];
+        let flood = crowd[..ahead].iter().map(|&coin| spend(&[coin], 19_000));
+        [honest].into_iter().chain(cycle).chain(flood).for_each(|tx| ledger.submit(tx).unwrap());
+        assert_eq!(mined(&mut ledger).len(), 4);
+        assert!(quotes.contains(&ledger.fee_rate()), "{} after {ahead}", ledger.fee_rate());
+    }
+}
+
+#[test]
+fn an_unrelated_transaction_does_not_pay_for_a_parent() {
+    let mut ledger = Ledger::default();
+    let [first, own] = coins(&mut ledger);
+    let parent = spend(&[first], 0);
+    let package = vec![parent.clone(), child(&parent, 100), spend(&[own], 50_000)];
+    assert!(matches!(ledger.submit_package(package), Err(Rejection::FeeTooLow { .. })));
 }

@@ -16,7 +16,7 @@ use super::purse::{Loan, Purse};
 const COIN_VBYTES: u64 = 101;
 /// With this few blocks left, or a quarter of the window, any rival that lingers is outbid,
 /// and an offer that misses a block is raised.
-const LAST_BLOCKS: Height = 8;
+pub(super) const LAST_BLOCKS: Height = 8;
 /// How much each missed block raises a bid, and so the most by which it overpays.
 const RAISE: Amount = 4;
 

@@ -1,7 +1,8 @@
 //! The tower's own coins.
 //!
 //! A coin serves one transaction a block. With more cases than coins, a few shams would hold them
-//! all, so the purse then cuts pieces off its coins, and lends those at once.
+//! all, so the purse then cuts pieces off its coins, and lends those at once. If fees rise before a
+//! cut confirms, the next cut pays for it too.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,6 +24,15 @@ pub(super) struct Loan {
     pub is_urgent: bool,
 }
 
+/// How a cut stands in the mempool.
+struct Standing {
+    parent: Txid,
+    vbytes: u64,
+    /// What it pays, or a later cut does for it.
+    fee_rate: Amount,
+    has_missed_a_block: bool,
+}
+
 pub(super) struct Purse {
     key: SignKey,
     owner: VerifyKey,
@@ -35,17 +45,16 @@ pub(super) struct Purse {
     free: BTreeSet<(Amount, OutPoint)>,
     /// Yet to confirm, parents first.
     cuts: Vec<Transaction>,
-    /// What each pays. An older cut has missed a block, and counts as paying nothing.
-    cut_rates: BTreeMap<Txid, Amount>,
+    standings: BTreeMap<Txid, Standing>,
     /// Since the last listing.
     loans: usize,
 }
 
 impl Purse {
     pub fn new(key: SignKey) -> Self {
-        let (known, free, cuts, cut_rates) = Default::default();
+        let (known, free, cuts, standings) = Default::default();
         let (owner, listed, wanted, is_scarce) = (key.public(), None, false, false);
-        Self { owner, key, listed, wanted, is_scarce, known, free, cuts, cut_rates, loans: 0 }
+        Self { owner, key, listed, wanted, is_scarce, known, free, cuts, standings, loans: 0 }
     }
 
     pub fn owner(&self) -> VerifyKey {
@@ -83,7 +92,9 @@ impl Purse {
             unspent.extend(outputs(cut).filter(|_| waits).map(|it| (it.outpoint, it.amount)));
             waits
         });
-        self.cut_rates = self.cuts.iter().map(|cut| (cut.compute_txid(), 0)).collect();
+        let waiting = BTreeSet::from_iter(self.cuts.iter().map(Transaction::compute_txid));
+        self.standings.retain(|txid, _| waiting.contains(txid));
+        self.standings.values_mut().for_each(|it| it.has_missed_a_block = true);
         self.known =
             unspent.into_iter().map(|(outpoint, amount)| Coin { outpoint, amount }).collect();
         self.free = self.known.iter().map(|coin| (coin.amount, coin.outpoint)).collect();
@@ -101,42 +112,82 @@ impl Purse {
     /// The coin that a bid holds if that will do, or else the smallest free one that will.
     pub fn lend(&mut self, held: Option<Coin>, loan: Loan) -> Option<Coin> {
         self.wanted = true;
-        let held = held.filter(|coin| coin.amount >= loan.amount && self.known.contains(coin));
-        let keeps_the_rest = self.is_scarce && self.free.len() <= self.known.len() / 2;
-        if held.is_some() || keeps_the_rest && !loan.is_urgent {
-            return held;
-        }
         // As the offer rounds it.
         let fee_rate = loan.fee_rate.clamp(1, MAX_FEE_RATE).next_power_of_two();
-        let smallest = (loan.amount, OutPoint { vout: 0, ..OutPoint::null() });
-        // A cheaper cut would hold the offer back.
-        let keeps_up = |(_, outpoint): &(_, OutPoint)| {
-            self.cut_rates.get(&outpoint.txid).is_none_or(|&paid| paid >= fee_rate)
-        };
-        let (amount, outpoint) = self.free.extract_if(smallest.., keeps_up).next()?;
-        let coin = Coin { outpoint, amount };
+        let loan = Loan { fee_rate, ..loan };
+        let held = held.filter(|coin| coin.amount >= loan.amount && self.known.contains(coin));
+        let keeps_the_rest = self.is_scarce && self.free.len() <= self.known.len() / 2;
+        if held.is_some_and(|coin| self.arrears(coin, fee_rate) == 0)
+            || keeps_the_rest && !loan.is_urgent
+        {
+            return held;
+        }
+        let Some(coin) = self.choose(loan) else { return held };
         self.loans += 1;
-        let cuts = self.is_scarce && loan.is_urgent;
-        cuts.then(|| self.cut(coin, loan.amount, fee_rate)).flatten().or(Some(coin))
+        let lent = match self.cut(coin, loan) {
+            Some(cut) => self.note_cut(cut, coin, fee_rate),
+            None if self.arrears(coin, fee_rate) == 0 => coin,
+            None => return held,
+        };
+        self.free.remove(&(coin.amount, coin.outpoint));
+        Some(lent)
     }
 
-    /// Gives the first piece. Few sizes, and no more pieces than loans so far, leave few unused.
-    fn cut(&mut self, coin: Coin, amount: Amount, fee_rate: Amount) -> Option<Coin> {
-        let piece = amount.checked_next_power_of_two()?;
-        if self.cuts.len() >= MAX_CUTS || coin.amount / 2 < piece {
-            return None;
-        }
+    /// If each waits for a cut that is stuck, it is the largest, as it may have arrears to pay.
+    fn choose(&self, loan: Loan) -> Option<Coin> {
+        let smallest = (loan.amount, OutPoint { vout: 0, ..OutPoint::null() });
+        let mut coins =
+            self.free.range(smallest..).map(|&(amount, outpoint)| Coin { outpoint, amount });
+        let keeps_up = |coin: &Coin| {
+            let standing = self.standings.get(&coin.outpoint.txid);
+            standing.is_none_or(|it| !it.has_missed_a_block && it.fee_rate >= loan.fee_rate)
+        };
+        coins.clone().find(keeps_up).or_else(|| coins.next_back())
+    }
+
+    /// The cuts that `coin` waits for, the last first.
+    fn lineage(&self, coin: Coin) -> impl Iterator<Item = (&Txid, &Standing)> {
+        let last = self.standings.get_key_value(&coin.outpoint.txid);
+        std::iter::successors(last, |(_, it)| self.standings.get_key_value(&it.parent))
+    }
+
+    /// The fee for those that pay under `fee_rate`. They would hold back an offer that spends the coin.
+    fn arrears(&self, coin: Coin, fee_rate: Amount) -> Amount {
+        let lagging = self.lineage(coin).filter(|(_, it)| it.fee_rate < fee_rate);
+        lagging.map(|(_, it)| it.vbytes * fee_rate).sum()
+    }
+
+    /// Its first output is for the loan. Few sizes, and no more pieces than loans so far, leave few
+    /// unused. One with no pieces only pays the arrears.
+    fn cut(&self, coin: Coin, loan: Loan) -> Option<Transaction> {
+        let (piece, arrears) =
+            (loan.amount.checked_next_power_of_two()?, self.arrears(coin, loan.fee_rate));
         // One piece's worth is left for the fee and the rest.
-        let most = usize::try_from(coin.amount / piece - 1).unwrap_or(MAX_PIECES);
+        let fit = usize::try_from((coin.amount / piece).saturating_sub(1)).unwrap_or(MAX_PIECES);
+        let wants_pieces = self.is_scarce && loan.is_urgent && self.cuts.len() < MAX_CUTS;
+        let most = if wants_pieces { fit.min(self.loans).min(MAX_PIECES) } else { 0 };
+        let least = usize::from(arrears == 0 || self.cuts.len() >= 2 * MAX_CUTS);
         let whole = self.fee_coin(coin).coin;
-        let cut = (1..=most.min(self.loans).min(MAX_PIECES))
+        (least..=most)
             .rev()
-            .find_map(|pieces| recoin(&whole, &self.key, &vec![piece; pieces], fee_rate, 0))?;
+            .find_map(|pieces| {
+                recoin(&whole, &self.key, &vec![piece; pieces], loan.fee_rate, arrears)
+            })
+            .filter(|cut| cut.output[0].value.to_sat() >= loan.amount)
+    }
+
+    /// Gives its first output.
+    fn note_cut(&mut self, cut: Transaction, coin: Coin, fee_rate: Amount) -> Coin {
+        for txid in Vec::from_iter(self.lineage(coin).map(|(txid, _)| *txid)) {
+            self.standings.entry(txid).and_modify(|it| it.fee_rate = it.fee_rate.max(fee_rate));
+        }
+        let (parent, vbytes) = (coin.outpoint.txid, cut.vsize() as u64);
+        let standing = Standing { parent, vbytes, fee_rate, has_missed_a_block: false };
+        self.standings.insert(cut.compute_txid(), standing);
         self.known.remove(&coin);
         self.known.extend(outputs(&cut));
         self.free.extend(outputs(&cut).skip(1).map(|it| (it.amount, it.outpoint)));
-        self.cut_rates.insert(cut.compute_txid(), fee_rate);
-        let first = outputs(&cut).next();
+        let first = outputs(&cut).next().expect("a cut has a rest");
         self.cuts.push(cut);
         first
     }

@@ -11,7 +11,7 @@ use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::{Amount, Height, Tag};
 
 use super::bid::Offered;
-use super::case::{Case, Refusals};
+use super::case::{Case, Rank, Refusals};
 use super::{Watch, search};
 use crate::archive::Archive;
 use crate::store::{Result as StoreResult, Store};
@@ -20,6 +20,8 @@ const CASES_PER_ROUND: usize = 256;
 const MAX_ROUNDS: usize = 4;
 /// A case with a large remedy counts as so many in a round.
 const LARGE_CASE: usize = 32;
+/// Beside a round's claims, of which anybody can keep more open than a block has rounds for.
+const PENALTIES_BESIDE_CLAIMS: usize = 32;
 /// With more cases, large remedies are read again for each round. Anybody can make any number.
 pub(super) const MAX_CASES_AT_HAND: usize = 32;
 
@@ -83,6 +85,11 @@ impl Watch {
                 watched.push((tag, case.watch()));
             }
         }
+        if claims_open {
+            let penalties = self.due.extract_if(Rank::PENALTIES, |_| true);
+            let watch = |(_, tag)| Some((tag, self.cases.get(&tag)?.watch()));
+            watched.extend(penalties.take(PENALTIES_BESIDE_CLAIMS).filter_map(watch));
+        }
         let outpoints = watched.iter().flat_map(|(_, outpoints)| outpoints).copied().collect();
         let coins_of = self.purse.key_to_list(archive.totals.cursor.height, claims_open);
         self.request(Stage::Surveying(watched), ChainRequest::Survey { outpoints, coins_of });
@@ -124,6 +131,11 @@ impl Watch {
             (Some(Stage::Offering { cuts, offers }), ChainAnswer::Broadcast(results)) => {
                 self.note_results(&offers, results.get(cuts..).unwrap_or_default(), tip);
             }
+            (Some(Stage::Surveying(watched)), _) if self.cases.len() > MAX_CASES_AT_HAND => {
+                for (tag, _) in watched {
+                    self.cases.entry(tag).and_modify(Case::put_away);
+                }
+            }
             _ => {}
         }
     }
@@ -145,7 +157,7 @@ impl Watch {
                 outpoints.iter().zip(&mut statuses).filter_map(spend).collect();
             let case = self.cases.get_mut(&tag).filter(|case| case.watch() == outpoints);
             let Some(case) = case else { continue };
-            let rank = case.rank(&tag, &self.purse);
+            let rank = case.rank(&tag, &self.purse, tip);
             let (plan, bids) =
                 case.plan(&spends, tip, survey.fee_rate, is_busy, &mut self.pace, &mut self.purse);
             if is_crowded {

@@ -9,7 +9,7 @@ use crate::bidding::rig_with_coins;
 use crate::breaches::{breach, covered_channels};
 use crate::pins::{pin, rig_that_forgets};
 use crate::rig::{Rig, WINDOW};
-use crate::support::phone::{CLAIM_WINDOW, CLAIMED};
+use crate::support::phone::{CLAIM_WINDOW, CLAIMED, Channel};
 use crate::support::shapes::Locked;
 
 const COINS_EACH: usize = 3;
@@ -139,7 +139,10 @@ fn control_with_a_coin_for_each_sham_a_true_claim_is_taken() {
 
 #[test]
 fn valid_shams_do_not_take_the_coins_from_a_true_claim() {
-    assert!(takes_a_full_claim_behind_valid_shams(48, 1, 2.0), "the relay can take the lock");
+    assert!(
+        !claims_taken_among_valid_shams(48, 1, 2.0).contains(&false),
+        "the relay can take a lock"
+    );
 }
 
 /// The relay pins a sham's offer that has a coin in it, for more than the tower will pay.
@@ -197,4 +200,80 @@ fn sham_penalties_leave_coins_for_a_true_claim() {
     rig.publish(state.commitment());
     rig.mine(1);
     assert_eq!(rig.phone_money(&channel), CLAIMED);
+}
+
+/// How many of so many claims are lost. The flood becomes dearer once the towers have cut their coins.
+fn lost_in_a_rising_flood(claims: usize, coins_each: usize, floods: &[f64]) -> usize {
+    let mut rig = rig_with_coins(coins_each);
+    rig.ledger.set_block_txs(64);
+    let channels = Vec::from_iter((0..claims).map(|_| rig.open_channel()));
+    let states = Vec::from_iter(channels.iter().map(|it| Locked::new(it, 1, MAX_CLAIM_HASHES)));
+    channels.iter().zip(&states).for_each(|(channel, state)| rig.cover(channel, &[state.claim()]));
+    states.iter().for_each(|state| rig.ledger.force(state.commitment()).unwrap());
+    rig.ledger.flood(128, 1, floods[0]).unwrap();
+    rig.mine(1);
+    for block in 1..usize::from(CLAIM_WINDOW) {
+        rig.ledger.flood(128, 1, floods[block.min(floods.len() - 1)]).unwrap();
+        rig.mine(1);
+    }
+    channels.iter().filter(|channel| rig.phone_money(channel) != CLAIMED).count()
+}
+
+#[test]
+fn cuts_that_a_rising_flood_leaves_behind_do_not_freeze_the_towers_funds() {
+    for (claims, coins_each, floods) in [
+        (2, 1, &[2.0, 5.0][..]),
+        (2, 1, &[2.0, 5.0, 17.0]),
+        (8, 1, &[2.0, 9.0]),
+        (6, 2, &[2.0, 5.0, 17.0]),
+    ] {
+        assert_eq!(lost_in_a_rising_flood(claims, coins_each, floods), 0, "{claims}: {floods:?}");
+    }
+}
+
+/// A flood keeps the shams open past their windows, and offering them all takes six blocks.
+fn rig_behind_open_shams() -> (Rig, Channel) {
+    let mut rig = Rig::new(1);
+    rig.ledger.set_block_txs(4);
+    let (shams, channel) =
+        (Vec::from_iter((0..96).map(|_| rig.open_channel())), rig.open_channel());
+    for sham in &shams {
+        let state = Locked::new(sham, 1, 100);
+        rig.cover(sham, &[state.claim()]);
+        rig.ledger.force(state.commitment()).unwrap();
+    }
+    rig.ledger.flood(8, 200, 10.0).unwrap();
+    rig.requests_a_block = 4;
+    rig.mine(20);
+    (rig, channel)
+}
+
+#[test]
+fn claims_that_take_every_round_do_not_starve_a_penalty() {
+    let (mut rig, channel) = rig_behind_open_shams();
+    rig.cover(&channel, &[channel.penalty(0)]);
+    rig.publish(channel.commitment(0));
+    rig.mine(u32::from(WINDOW) / 2);
+    assert!(rig.is_avenged(&channel), "{} offers, and no penalty", rig.offers.len());
+}
+
+#[test]
+fn claims_with_no_deadline_near_do_not_keep_a_true_claim_from_its_second_offer() {
+    let (mut rig, channel) = rig_behind_open_shams();
+    let state = Locked::new(&channel, 1, 1);
+    rig.cover(&channel, &[state.claim()]);
+    let commitment = state.commitment();
+    let txid = commitment.compute_txid();
+    rig.veto = Box::new(move |tx| match tx.input[0].previous_output.txid == txid {
+        true => Err(Rejection::MempoolFull),
+        false => Ok(()),
+    });
+    rig.publish(commitment);
+    while rig.offers.iter().all(|(tx, _)| tx.input[0].previous_output.txid != txid) {
+        rig.mine(1);
+    }
+    rig.veto = Box::new(|_| Ok(()));
+    let published = rig.ledger.height_of(txid).unwrap();
+    rig.mine(published + u32::from(CLAIM_WINDOW) - 1 - rig.ledger.height());
+    assert_eq!(rig.phone_money(&channel), CLAIMED, "the relay can take the lock");
 }

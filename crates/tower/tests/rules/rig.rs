@@ -1,14 +1,14 @@
 //! Drives a group of towers in one thread, with no clock, socket or disk.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bitcoin::Transaction;
 use tallyfern_chain::{ChainEvent, Ledger, Rejection};
 use tallyfern_net::{CloseCause, ConnectionId, Event, LinkId};
 use tallyfern_tower::{
-    ChainAnswer, ChainRequest, FromMate, Input, MemoryStore, Output, Quotas, Settings, Store,
-    Survey, Tower, Writes,
+    ChainAnswer, ChainRequest, FromMate, Input, MemoryStore, Output, Quotas, Round, Settings,
+    Store, Survey, Tower, Writes,
 };
 use tallyfern_wire::channel::ChannelKind;
 use tallyfern_wire::crypto::DhPublic;
@@ -51,6 +51,10 @@ pub struct Rig {
     pub offers: Vec<(Transaction, Result<(), Rejection>)>,
     /// Stands for a rule of the chain that the ledger lacks.
     pub veto: Veto,
+    /// The chain answers no more of the towers' requests until the next block.
+    pub requests_a_block: usize,
+    requests_answered: usize,
+    unanswered: VecDeque<(usize, Round, ChainRequest)>,
     pub closed: Vec<ConnectionId>,
     pub bytes_between_towers: usize,
     /// Changes what tower 0 answers its mates.
@@ -85,6 +89,9 @@ impl Rig {
             kind: ChannelKind::Phone,
             offers: Vec::new(),
             veto: Box::new(|_| Ok(())),
+            requests_a_block: usize::MAX,
+            requests_answered: 0,
+            unanswered: VecDeque::new(),
             closed: Vec::new(),
             bytes_between_towers: 0,
             liar: None,
@@ -190,6 +197,7 @@ impl Rig {
         for _ in 0..blocks {
             self.ledger.mine(1);
             self.now_ms += 1000;
+            self.requests_answered = 0;
             self.follow();
         }
     }
@@ -198,6 +206,7 @@ impl Rig {
     pub fn settle(&mut self) {
         let mut busy = true;
         while std::mem::take(&mut busy) {
+            busy |= self.answer_requests();
             for index in self.running() {
                 let tower = self.nodes[index].tower.as_mut().unwrap();
                 busy |= tower.step(self.now_ms).unwrap();
@@ -240,10 +249,22 @@ impl Rig {
             Output::Close(connection) => self.closed.push(connection),
             Output::Write(writes) => self.nodes[tower].unwritten = Some(writes),
             Output::AskChain(round, request) => {
-                let answer = self.ask_ledger(request);
-                self.tell(tower, Input::ChainAnswer(round, answer));
+                self.unanswered.push_back((tower, round, request));
+                self.answer_requests();
             }
         }
+    }
+
+    fn answer_requests(&mut self) -> bool {
+        let before = self.requests_answered;
+        while self.requests_answered < self.requests_a_block
+            && let Some((tower, round, request)) = self.unanswered.pop_front()
+        {
+            self.requests_answered += 1;
+            let answer = self.ask_ledger(request);
+            self.tell(tower, Input::ChainAnswer(round, answer));
+        }
+        self.requests_answered > before
     }
 
     fn ask_ledger(&mut self, request: ChainRequest) -> ChainAnswer {
