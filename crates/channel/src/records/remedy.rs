@@ -23,6 +23,7 @@ use crate::tx::sweep::{Presigned, TopUp, child, join, vbytes};
 #[derive(Clone)]
 pub struct Remedy {
     kind: RecordKind,
+    publisher: Side,
     work: Work,
     /// Gets the budget that fees do not use.
     change: ScriptBuf,
@@ -121,7 +122,7 @@ impl Remedy {
                 (claim::open(&outline, record)?, outline.scripts.pay_to(Side::Host))
             }
         };
-        Some(Self { kind, work, change })
+        Some(Self { kind, publisher: outline.publisher, work, change })
     }
 
     pub fn kind(&self) -> RecordKind {
@@ -158,8 +159,9 @@ impl Remedy {
     /// The plan without its offers, for a caller that gives each a fee rate and a coin of its own.
     pub fn tasks(&self, published: Height, chain: &ChainView) -> (Plan, Vec<Task<'_>>) {
         let mut plan = Plan { finished: Some(published), ..Plan::default() };
-        let mut open = follow(&self.work.parts, published, chain, &mut plan);
-        let mut wholes = follow(&self.work.wholes, published, chain, &mut plan);
+        let commitment = (self.publisher, published);
+        let mut open = follow(&self.work.parts, commitment, chain, &mut plan);
+        let mut wholes = follow(&self.work.wholes, commitment, chain, &mut plan);
         let windows = open.iter().map(|it| it.1).chain(wholes.iter().map(|it| it.1));
         plan.deadline = windows.map(|window| window.deadline).min();
         plan.finished = plan.finished.filter(|_| plan.deadline.is_none());
@@ -193,7 +195,7 @@ fn outpoints<S: Means>(parts: &[Part<S>]) -> impl Iterator<Item = OutPoint> {
 /// Gives what is left to take, and notes in `plan` what has become of the rest.
 fn follow<'a, S: Means>(
     parts: &'a [Part<S>],
-    published: Height,
+    (publisher, published): (Side, Height),
     chain: &ChainView,
     plan: &mut Plan,
 ) -> Vec<(&'a S, Window)> {
@@ -215,6 +217,8 @@ fn follow<'a, S: Means>(
         let (stage, txid) = (part.second_stage.as_deref(), spend.tx.compute_txid());
         match stage.filter(|stage| stage.spend.outpoint().txid == txid) {
             Some(stage) => outputs.push((stage, spend.height)),
+            // A relay's one way to a claim lock is its second stage, so this was the phone's success.
+            None if stage.is_some() && publisher == Side::Host => {}
             None => plan.missed = true,
         }
     }

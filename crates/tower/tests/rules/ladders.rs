@@ -8,6 +8,8 @@ use tallyfern_channel::records::Remedy;
 use tallyfern_channel::tx::ChainView;
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::Spend;
+use tallyfern_wire::channel::ChannelKind::{Phone, SoloClaimPhone};
+use tallyfern_wire::envelope::Record;
 
 use crate::bidding::{COIN, own_funds};
 use crate::breaches::covered_channels;
@@ -153,5 +155,32 @@ fn records_of_both_versions_on_one_shelf_are_all_used() {
         rig.publish(channel.commitment(state));
         rig.mine(1);
         assert!(rig.is_avenged(&channel) && own_funds(&rig) == 3 * COIN, "state {state}");
+    }
+}
+
+/// The cheat has both records of a revoked state with four locks, and a miner. It takes so many locks
+/// by a success, and sends the dearest penalty for the rest.
+#[test]
+fn successes_in_a_revoked_state_leave_the_victim_both_balances_and_no_penalty_missed() {
+    let shapes = [(1, 1), (4, 1), (4, 50)].into_iter();
+    for (kind, (successes, fee_rate)) in shapes.flat_map(|it| [(Phone, it), (SoloClaimPhone, it)]) {
+        let mut rig = rig_without_coins();
+        rig.kind = kind;
+        let channel = rig.open_channel();
+        let state = Locked::new(&channel, 4, 1);
+        rig.cover(&channel, &[state.penalty()]);
+        let (commitment, spends) = (state.commitment(), &BTreeMap::<OutPoint, Spend>::new());
+        let offers = |record: Record, tip, fee_rate| {
+            let remedy = Remedy::new(&commitment, record.kind, &record.bytes, WINDOW).unwrap();
+            remedy.plan(0, ChainView { spends, tip, fee_rate, fee_coin: None }).offers
+        };
+        let mut dearest = offers(state.penalty(), WINDOW.into(), 1);
+        dearest.splice(1..=successes, offers(state.claim(), 0, fee_rate).drain(..successes));
+        rig.publish(commitment);
+        dearest.into_iter().for_each(|tx| rig.ledger.force(tx).unwrap());
+        rig.mine(2);
+        assert!(rig.is_avenged(&channel), "{kind:?}: {successes} at {fee_rate}");
+        let breaches = rig.nodes[0].tower.as_ref().unwrap().status(rig.now_ms).breaches;
+        assert_eq!((breaches.penalized.count, breaches.missed.count), (1, 0), "{kind:?}");
     }
 }
