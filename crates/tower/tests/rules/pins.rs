@@ -237,6 +237,10 @@ fn a_flood_that_comes_after_the_bids_keeps_no_penalty_out() {
 #[test]
 fn a_flood_that_rises_after_the_bids_keeps_no_claim_out() {
     assert_claimed_in_a_flood(rig_that_forgets(4), Flood::Rising);
+    // Mates raise a bid by outbidding each other too.
+    let mut alone = rig_that_forgets(4);
+    [1, 2].into_iter().for_each(|tower| alone.kill(tower));
+    assert_claimed_in_a_flood(alone, Flood::Rising);
 }
 
 /// The towers see the commitment a block late, so they have the offers of the shortest window.
