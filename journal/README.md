@@ -11,9 +11,8 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | --- | --- | --- | --- |
 | K8, wallet-1 5 | Open; partly | 408 | `a_colluding_tower_cannot_rob_a_payee_that_loses`, `its_claim_record_on_a_narrow_link` |
 | wallet-2 1; transactions 3, 4 | Partly | 404, 406, 620 to 626 | `a_second_stage_outbids_a_flood`, `a_claim_just_before_its_timeout`, `is_raised_however_late`, `an_unopened_lock_of_200`, `an_unopened_lock_with_a_later` |
-| towers 5 | Partly | 489, 573, 721 | `shams_that_cost_more_than` |
+| towers 5 | Partly | 489, 573, 721, 726, 727 | `shams_that_cost_more_than` |
 | transactions 1, 2; chain 1, 5; relay-1 7; K23, K34 | Partly | 462, 515, 580, 590 to 592, 640, 642, 645, 722 | `ledger_that_forgets`, `replacements_and_refusals_pins_nothing`, `a_flood_that_raises_the_quote`, `a_decoy_does_not_use_up`, `pins_on_a_commitment_and_then` |
-| New: a refused parent | Open | 643 | `a_refused_parent_is_not_mined` |
 | K9 | Partly | 798 | `stalled_claims_that_overfill` |
 | K16, wallet-2 3 | Open; partly | 421, 562 | `the_words_alone_get`, `a_restored_wallet_sweeps_the_vault` |
 | relay-2 2 | Partly | 470, 740 | `a_payer_that_shows_its_preimage_before` |
@@ -58,7 +57,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | --- | --- |
 | wallet-1 | With a slow clock, a new forwarding record loses to an older. A stranger's trickled backup keeps each `sync` unfinished. |
 | transactions | A deep reorg confirms a splice that had lost, and is never revoked. One large hold pays the split's fee for thousands of small ones. |
-| towers | With a window of 5, a pin is bought out only in the last block. |
+| towers, [725](725-review-of-penalties-and-the-quote.md) | A restart forgets a tower's cuts, and one that is stuck keeps its coin. A start reads all the claims that it had kept on disk. |
 
 ## By id
 
@@ -82,4 +81,5 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the wallet, in 0.6.0 | commands 14: [830](830-an-heir-of-another-network.md); K28: [831](831-received-after-a-hand-back.md); K26: [832](832-a-damaged-index.md); a renamed wallet: [833](833-a-renamed-wallet.md); commands 8: [834](834-a-close-that-may-be-a-repeat.md); commands 4: [835](835-left-at-a-relay-that-has-ended.md); commands 2 and 3: [836](836-a-relay-that-gives-no-channel.md); K17: [837](837-restores-that-looked-finished.md); P16: [838](838-a-close-listed-as-a-gain.md); commands 12 and K24: [839](839-reading-and-panics.md); wallet-1 11: [840](840-dust-in-a-penalty.md) |
 | the relay that signs | received twice: [761](761-received-twice-after-a-short-reorg.md); what a lost phone had shown: [762](762-what-the-lost-phone-had-shown.md) |
 | disks, in 0.6.0 | storage's suspicions: [880](880-a-gate-for-lists-of-tables.md), [881](881-reads-on-a-hung-disk.md); storage 2 and 6: [882](882-reading-without-fjall.md); transport 1: [883](883-saves-without-descriptors.md); K25: [884](884-a-rewrite-gives-way.md); K20: [885](885-a-failover-after-two-lost-disks.md); transport's suspicions: [886](886-the-transports-suspicions.md) |
+| penalties and the chain, in 0.6.0 | a missed block: [720](720-a-missed-block-raises-the-bid.md); coins for shams: [721](721-shams-held-every-coin.md); signed whole: [722](722-penalties-signed-whole.md); padding: [723](723-padding-took-a-towers-memory.md); undone claims: [724](724-others-pushed-an-undone-claim-out.md); their review: [725](725-review-of-penalties-and-the-quote.md); frozen cuts: [726](726-cuts-froze-the-purse.md); starved rounds: [727](727-shams-took-every-round.md); a false miss: [728](728-a-success-counted-as-a-miss.md); the quote and packages again: [729](729-what-the-quote-and-packages-missed.md); the last block's price: [850](850-a-quote-that-sees-the-last-block.md); a package's families: [851](851-a-stranger-paid-for-a-replacement.md); the chain's first start: [852](852-the-chains-first-start.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
