@@ -34,6 +34,16 @@ impl Remains {
         index_of: fn(&[u8]) -> usize,
     ) -> Result<Self, Fault> {
         let _lock = opening::lock_to_read(folder)?;
+        Ok(Self { _lock, ..Self::open_unlocked(folder, cache_bytes, names, index_of)? })
+    }
+
+    /// For the holder of the lock, who must not write meanwhile.
+    pub fn open_unlocked(
+        folder: &Path,
+        cache_bytes: u64,
+        names: &[&str],
+        index_of: fn(&[u8]) -> usize,
+    ) -> Result<Self, Fault> {
         let cache = Arc::new(Cache::with_capacity_bytes(cache_bytes));
         let files = Arc::new(DescriptorTable::new(OPEN_TABLES));
         let open =
@@ -53,7 +63,7 @@ impl Remains {
         let first = unless_damaged(tables::first_unsaved(saved))?.flatten();
         let mut logged = Changes::default();
         unless_damaged(store::replay_what_is_left(folder, first, &mut logged))?;
-        Ok(Self { keyspaces, logged, index_of, _lock })
+        Ok(Self { keyspaces, logged, index_of, _lock: None })
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Slice>, Fault> {

@@ -19,8 +19,8 @@ use anyhow::{Context, Result};
 use shift::{Ending, Shift};
 use tallyfern_net::{Dial, Event, Limits, Switchboard, event_loop};
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{sleep, timeout};
 
 use crate::store::DiskStore;
 use crate::tower::Role;
@@ -28,6 +28,10 @@ use crate::{Config, Input, Settings, StoreError, Tower};
 
 /// Between tries to open a store that was open before.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// An opening syncs, so it lasts as long as the disk hangs.
+const OPENING_PATIENCE: Duration = Duration::from_secs(15);
+
+type Opened = Result<(Tower<DiskStore>, DiskStore), StoreError>;
 
 /// Serves until an error that it cannot get over. It is safe to kill at any moment.
 pub async fn run(config: Config) -> Result<()> {
@@ -47,6 +51,8 @@ pub struct Server {
 struct Post {
     settings: Settings,
     data_dir: PathBuf,
+    /// It has taken too long, so the tower watches from what it can read meanwhile.
+    opening: Option<JoinHandle<Opened>>,
     switchboard: Switchboard,
     links: mpsc::Receiver<Event>,
     questions: mpsc::Receiver<admin::Question>,
@@ -58,8 +64,9 @@ struct Post {
 impl Server {
     pub async fn start(config: Config) -> Result<Self> {
         let settings = config.settings()?;
-        let opened =
-            open(&settings, &config.data_dir, false).await?.context(unusable(&config.data_dir))?;
+        let mut opening = None;
+        let opened = open(&settings, &config.data_dir, false, &mut opening).await?;
+        let opened = opened.context(unusable(&config.data_dir))?;
         let (id, records) = (settings.id, opened.0.stats().records);
         let (clerk, questions) = admin::Clerk::new(&settings);
         let ((stop, stopped), (ending, ended)) = (oneshot::channel(), oneshot::channel());
@@ -70,7 +77,16 @@ impl Server {
             let address = listen(&switchboard, &wanted, &settings).await?;
             listening.send(address).ok();
             let (writers, mut waiting) = mpsc::unbounded_channel();
-            let post = Post { settings, data_dir, switchboard, links, questions, stopped, writers };
+            let post = Post {
+                settings,
+                data_dir,
+                opening,
+                switchboard,
+                links,
+                questions,
+                stopped,
+                writers,
+            };
             let post = tokio::spawn(post.serve(opened));
             while let Some(writer) = waiting.recv().await {
                 writer.await;
@@ -135,13 +151,17 @@ impl Post {
                     Some(error) => return Err(error).context(unusable(&self.data_dir)),
                     None => {}
                 }
-                match open(&self.settings, &self.data_dir, std::mem::take(&mut is_damaged)).await? {
+                let is_damaged = std::mem::take(&mut is_damaged);
+                match open(&self.settings, &self.data_dir, is_damaged, &mut self.opening).await? {
                     Ok(opened) => break opened,
                     Err(error) => failure = Some(error),
                 }
             };
         }
         self.switchboard.shut_down().await;
+        if let Some(opening) = self.opening {
+            drop(opening.await?);
+        }
         Ok(())
     }
 
@@ -164,15 +184,37 @@ pub(crate) fn store_folder(data_dir: &Path) -> PathBuf {
     data_dir.join("store")
 }
 
-/// A damaged store is set aside, never deleted, once the disk can take a new one. Until the disk
-/// takes writes, the tower watches from what can be read.
+/// It goes on with the opening that is `under_way`, and leaves one there that takes too long.
 async fn open(
     settings: &Settings,
     data_dir: &Path,
     known_damaged: bool,
-) -> Result<Result<(Tower<DiskStore>, DiskStore), StoreError>> {
+    under_way: &mut Option<JoinHandle<Opened>>,
+) -> Result<Opened> {
+    let mut opening =
+        under_way.take().unwrap_or_else(|| begin_opening(settings, data_dir, known_damaged));
+    let (settings, folder) = (settings.clone(), store_folder(data_dir));
+    let reading = async {
+        sleep(OPENING_PATIENCE).await;
+        spawn_blocking(move || only_watch(&settings, DiskStore::read_while_it_opens(&folder)?))
+            .await
+    };
+    tokio::select! {
+        biased;
+        opened = &mut opening => Ok(opened?),
+        Ok(read @ Ok(_)) = reading => {
+            tracing::error!("the store is slow to open: refusing uploads, still watching");
+            *under_way = Some(opening);
+            Ok(read)
+        }
+    }
+}
+
+/// A damaged store is set aside, never deleted, once the disk can take a new one. Until the disk
+/// takes writes, the tower watches from what can be read.
+fn begin_opening(settings: &Settings, data_dir: &Path, known_damaged: bool) -> JoinHandle<Opened> {
     let (settings, folder) = (settings.clone(), data_dir.to_owned());
-    let opening = spawn_blocking(move || {
+    spawn_blocking(move || {
         let attempt = || {
             let store = match DiskStore::open(&store_folder(&folder)) {
                 Err(error @ StoreError::Io(_)) => return open_to_read(&settings, &folder, error),
@@ -195,20 +237,19 @@ async fn open(
         }
         salvage::set_aside(&folder)?;
         attempt()
-    });
-    Ok(opening.await?)
+    })
 }
 
 /// If it fails, the error is the disk's `refusal` to write.
-fn open_to_read(
-    settings: &Settings,
-    data_dir: &Path,
-    refusal: StoreError,
-) -> Result<(Tower<DiskStore>, DiskStore), StoreError> {
-    let opened = DiskStore::open_unchecked(&store_folder(data_dir))
-        .and_then(|store| Ok((Tower::open(settings.clone(), store.clone())?, store)));
-    let Ok((mut tower, store)) = opened else { return Err(refusal) };
+fn open_to_read(settings: &Settings, data_dir: &Path, refusal: StoreError) -> Opened {
+    let store = DiskStore::open_unchecked(&store_folder(data_dir));
+    let Ok(opened) = store.and_then(|it| only_watch(settings, it)) else { return Err(refusal) };
     tracing::error!(%refusal, "the disk refuses writes: refusing uploads, still watching");
+    Ok(opened)
+}
+
+fn only_watch(settings: &Settings, store: DiskStore) -> Opened {
+    let mut tower = Tower::open(settings.clone(), store.clone())?;
     tower.handle(0, Input::WriteFailed)?;
     Ok((tower, store))
 }

@@ -67,6 +67,11 @@ impl DiskStore {
         }
     }
 
+    /// While this process's `open` has yet to return. That changes no table.
+    pub fn read_while_it_opens(folder: &Path) -> Result<Self> {
+        Ok(Self::Remains(Remains::open_unlocked(folder, CACHE_BYTES, &KEYSPACES, index_of)?.into()))
+    }
+
     /// Adds `entries`, which are sorted, new and all bulk, far faster than `write` would.
     pub fn load_bulk(&self, entries: impl Iterator<Item = (Vec<u8>, Vec<u8>)>) -> Result<()> {
         Ok(self.opened()?.tables().load(&[BULK_PREFIX], entries)?)

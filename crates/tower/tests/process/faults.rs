@@ -274,11 +274,12 @@ async fn a_tower_whose_fsyncs_fail_goes_on_watching() {
     site.connect(0).await.upload(&[other.upload(&[junk(0)])]).await;
 }
 
-async fn watches_after_a_start_under(fault: &str) {
+async fn watches_after_a_start_under(fault: &str, at_the_start: &str) {
     let site = site(1).await;
     let channels = site.open_channels(1).await;
     let (power, mut tower, _link) = failed_tower(&site, &channels, fault).await;
     tower.kill().await.unwrap();
+    power.plant(at_the_start);
     let mut tower = power.start(&site, "");
     let mut link = tokio::select! {
         link = site.connect(0) => link,
@@ -291,13 +292,38 @@ async fn watches_after_a_start_under(fault: &str) {
 
 #[tokio::test]
 async fn a_tower_that_starts_while_its_log_cannot_be_synced_watches_and_acknowledges_nothing() {
-    watches_after_a_start_under("5 always sync .wal").await;
+    watches_after_a_start_under("5 always sync .wal", "5 always sync .wal").await;
 }
 
 /// fjall syncs as it opens.
 #[tokio::test]
 async fn a_tower_that_starts_while_every_fsync_fails_watches() {
-    watches_after_a_start_under("5 always sync").await;
+    watches_after_a_start_under("5 always sync", "5 always sync").await;
+}
+
+#[tokio::test]
+async fn a_tower_that_starts_while_every_fsync_hangs_watches() {
+    watches_after_a_start_under("5 always sync", "0 always sync").await;
+}
+
+#[tokio::test]
+async fn a_tower_whose_store_is_slow_to_open_takes_uploads_once_it_has() {
+    let site = site(1).await;
+    let channels = site.open_channels(1).await;
+    let (power, mut tower, _link) = failed_tower(&site, &channels, "5 always sync").await;
+    tower.kill().await.unwrap();
+    power.plant("-20000 once sync .wal");
+    let _tower = power.start(&site, "");
+    let (other, mut findings) = (Uploader::new(Tag([1; 16]), 1, 0, 0), Vec::new());
+    until("it takes an upload", async || {
+        let (mut link, upload) = (site.connect(0).await, [other.upload(&[junk(0)])]);
+        link.send(&upload, 0);
+        let answers = link.receive().await.unwrap_or_default();
+        findings.extend(answers.iter().map(|it| upload[0].finding(it)));
+        findings.contains(&Good)
+    })
+    .await;
+    expect_punishment(&site, &channels[0]).await;
 }
 
 /// No new store could take its place.
