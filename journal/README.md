@@ -80,6 +80,6 @@ These suspicions of the reviews were neither proved nor dismissed:
 | others | direct copies share the link: [796](796-direct-copies-share-the-link.md); a clock that stopped: [411](411-a-clock-that-stopped.md); flaky disk tests: [498](498-flaky-disk-tests.md); low tags hid the others: [499](499-low-tags-hid-the-others.md); needless elections in tests: [501](501-needless-elections-in-tests.md); sound from an ended run: [510](510-sound-from-an-ended-run.md); what the fixes cost: [544](544-what-the-fixes-cost.md); promise check: [550](550-promise-check.md); promise check runs: [551](551-promise-check-runs.md); a list written over: [570](570-a-list-written-over.md); a pin that is never paid for: [592](592-a-pin-that-is-never-paid-for.md); a first opening on a coin that is gone: [631](631-a-first-opening-on-a-coin-that-is-gone.md); a withdrawal over a reorg of one block: [632](632-a-withdrawal-over-a-reorg-of-one-block.md); checks that judged the wrong handset: [633](633-checks-that-judged-the-wrong-handset.md); sweeps after the fixes: [634](634-sweeps-after-the-fixes.md); a visit in mid claim: [635](635-a-visit-in-mid-claim.md); refused offers compete: [640](640-refused-offers-compete.md); feigned flood: [642](642-feigned-flood.md); a flood that no quote counts: [644](644-a-flood-that-no-quote-counts.md); tests for the open bugs: [650](650-tests-for-the-open-bugs.md); a backlog that stalled: [680](680-a-backlog-that-stalled.md); direct copies jam a narrow link: [681](681-direct-copies-jam-a-narrow-link.md) |
 | the wallet, in 0.6.0 | commands 14: [830](830-an-heir-of-another-network.md); K28: [831](831-received-after-a-hand-back.md); K26: [832](832-a-damaged-index.md); a renamed wallet: [833](833-a-renamed-wallet.md); commands 8: [834](834-a-close-that-may-be-a-repeat.md); commands 4: [835](835-left-at-a-relay-that-has-ended.md); commands 2 and 3: [836](836-a-relay-that-gives-no-channel.md); K17: [837](837-restores-that-looked-finished.md); P16: [838](838-a-close-listed-as-a-gain.md); commands 12 and K24: [839](839-reading-and-panics.md); wallet-1 11: [840](840-dust-in-a-penalty.md) |
 | the relay that signs | received twice: [761](761-received-twice-after-a-short-reorg.md); what a lost phone had shown: [762](762-what-the-lost-phone-had-shown.md) |
-| disks, in 0.6.0 | storage's suspicions: [880](880-a-gate-for-lists-of-tables.md), [881](881-reads-on-a-hung-disk.md); storage 2 and 6: [882](882-reading-without-fjall.md); transport 1: [883](883-saves-without-descriptors.md); K25: [884](884-a-rewrite-gives-way.md); K20: [885](885-a-failover-after-two-lost-disks.md); transport's suspicions: [886](886-the-transports-suspicions.md) |
+| disks, in 0.6.0 | storage's suspicions: [880](880-a-gate-for-lists-of-tables.md), [881](881-reads-on-a-hung-disk.md); storage 2 and 6: [882](882-reading-without-fjall.md); transport 1: [883](883-saves-without-descriptors.md); K25: [884](884-a-rewrite-gives-way.md); K20: [885](885-a-failover-after-two-lost-disks.md); a start on a hung disk: [887](887-a-start-on-a-hung-disk.md); transport's suspicions: [886](886-the-transports-suspicions.md) |
 | penalties and the chain, in 0.6.0 | a missed block: [720](720-a-missed-block-raises-the-bid.md); coins for shams: [721](721-shams-held-every-coin.md); signed whole: [722](722-penalties-signed-whole.md); padding: [723](723-padding-took-a-towers-memory.md); undone claims: [724](724-others-pushed-an-undone-claim-out.md); their review: [725](725-review-of-penalties-and-the-quote.md); frozen cuts: [726](726-cuts-froze-the-purse.md); starved rounds: [727](727-shams-took-every-round.md); a false miss: [728](728-a-success-counted-as-a-miss.md); the quote and packages again: [729](729-what-the-quote-and-packages-missed.md); the last block's price: [850](850-a-quote-that-sees-the-last-block.md); a package's families: [851](851-a-stranger-paid-for-a-replacement.md); the chain's first start: [852](852-the-chains-first-start.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
