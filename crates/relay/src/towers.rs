@@ -152,9 +152,10 @@ impl Relay {
     /// A channel has no records before it is funded.
     fn may_carry(&mut self, connection: ConnectionId, bytes: usize) -> bool {
         let Some(tag) = self.sessions[&connection].tag else { return true };
+        let bytes = bytes as u64 + SHELVING_BYTES;
         self.channels.get(&tag).is_none_or(|record| {
             record.funding().is_none_or(|funding| funding.is_in_a_block())
-                && self.towers.allowances.take(tag, &record.channel, bytes as u64 + SHELVING_BYTES)
+                && self.towers.allowances.take(tag, &record.channel, bytes, self.now_ms)
         })
     }
 

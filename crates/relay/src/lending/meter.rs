@@ -82,7 +82,9 @@ impl Relay {
         let height = self.height();
         let coins = funding.inputs().len().saturating_sub(1);
         let Some(old) = funding.replaces else {
-            self.loans.top_ups.remove(&phone);
+            if self.channels.current(&phone).is_none_or(|current| current == tag) {
+                self.loans.top_ups.remove(&phone);
+            }
             return self.edit_account(phone, |account| {
                 account.tenure = Tenure::Since(height);
                 account.opening_fees += opening_fee(coins + 1);

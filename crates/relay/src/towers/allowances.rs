@@ -8,6 +8,8 @@ use tallyfern_wire::{StateNumber, Tag};
 
 /// For what was owed before this leader's term.
 const FIRST_BYTES: u64 = 2 * MAX_ENVELOPE_BYTES as u64;
+/// It gets back so much a second, up to that. Else tries that the towers ignore would use it up for good.
+const REGAINED_BYTES: u64 = 64;
 /// A record may be sent again, and to a second group.
 const COPIES: u64 = 4;
 /// These are at least what a state's penalty record and claim record take, with their envelopes.
@@ -22,13 +24,16 @@ struct Allowance {
     bytes: u64,
     /// The last state that has added to it.
     state: StateNumber,
+    second: u64,
 }
 
 impl Allowances {
     /// Tells whether the channel had so much left.
-    pub fn take(&mut self, tag: Tag, channel: &Channel, bytes: u64) -> bool {
-        let state = channel.state().number.saturating_sub(1);
-        let left = self.0.entry(tag).or_insert(Allowance { bytes: FIRST_BYTES, state });
+    pub fn take(&mut self, tag: Tag, channel: &Channel, bytes: u64, now_ms: u64) -> bool {
+        let (state, second) = (channel.state().number.saturating_sub(1), now_ms / 1000);
+        let left = self.0.entry(tag).or_insert(Allowance { bytes: FIRST_BYTES, state, second });
+        let seconds = second.saturating_sub(std::mem::replace(&mut left.second, second));
+        left.bytes += (seconds * REGAINED_BYTES).min(FIRST_BYTES.saturating_sub(left.bytes));
         for state in channel.live_states().map(|live| &live.state) {
             if state.number > left.state {
                 let payments = state.claimed_hashes().count() as u64;

@@ -15,6 +15,7 @@ use tallyfern_wire::forwarding::{Bucket, Forwarding};
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{ToPhone, ToRelay, Upload};
 use tallyfern_wire::stamp::{Parcel, RecordHash};
+use tallyfern_wire::tower::ToTower;
 use tallyfern_wire::{Amount, GroupId, RelayId};
 
 use crate::handset::Handset;
@@ -362,6 +363,42 @@ fn a_relay_carries_little_more_for_a_channel_than_its_states_need() {
 #[should_panic(expected = "the quota is full")]
 fn many_funded_channels_cannot_fill_a_relays_quota() {
     assert_guarded_after_junk(6, true);
+}
+
+/// The phone reaches only its relay, and sends its record at each of many wakes while the towers store nothing.
+#[test]
+fn a_relay_still_carries_a_record_after_the_towers_have_long_ignored_it() {
+    let mut world = World::new(shape(1));
+    world.partition(&[&[Party::Phone(PAYER)], &TOWERS]);
+    for tower in TOWERS {
+        world.rewrite((RELAY, tower), |all| all.retain(|it| !matches!(it, ToTower::Upload { .. })));
+    }
+    hold(&mut world, 43_200);
+    for _ in 0..600 {
+        visit(&mut world, PAYER);
+        world.run_for(500);
+    }
+    let is_ack = |it: &Event| matches!(it, Event::TowerAck { .. });
+    assert_eq!(count(&world, PAYER, is_ack), 0);
+    world.remove_taps();
+    world.run_for(60_000);
+    visit(&mut world, PAYER);
+    assert!(shows(&world, PAYER, is_ack), "it is not carried");
+}
+
+/// More than a payee is ever shown at once.
+#[test]
+fn thousands_of_letters_that_get_no_room_hide_no_payment() {
+    for phone_room in [AMOUNT, 0] {
+        let (relay_funds, trunk_balance) = (Some(20_000_000), 5_000_000);
+        let mut world = World::new(Shape { relay_funds, trunk_balance, phone_room, ..shape(2) });
+        let (invoice, expiry) = (world.wallet(PAYEE).invoice(), world.height() + 40_000);
+        for number in 0..2500 {
+            let letter = made_up(&world, &invoice, number, 90_000_000, expiry);
+            assert!(say(&mut world.env, RELAY, Party::Replica(1, 0), &letter));
+        }
+        assert!(is_paid(&mut world, PAYER, AMOUNT), "with room for {phone_room}");
+    }
 }
 
 #[test]

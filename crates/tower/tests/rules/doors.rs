@@ -68,8 +68,7 @@ fn one_ticket_cannot_fill_a_relays_quota() {
 
 /// A relay gives a ticket with each new channel, funded or not. It carries nothing for these, so they
 /// come directly, with twice its quota.
-#[test]
-fn many_tickets_cannot_fill_a_relays_quota() {
+fn after_many_tickets() -> Rig {
     let mut rig =
         Rig::with_quotas(1, Quotas { ticket_bytes: 30_000, relay_bytes: 2 << 20, ..QUOTAS });
     let mut links = 0..;
@@ -82,6 +81,23 @@ fn many_tickets_cannot_fill_a_relays_quota() {
         let phone = Uploader::new(Tag([number; 16]), 100 + usize::from(number), 0, 0);
         (0..).step_by(20).find(|&state| !is_taken(&mut rig, &phone, state));
     }
+    rig
+}
+
+#[test]
+#[should_panic(expected = "left: Some(Full)")]
+fn many_tickets_cannot_shut_the_direct_route_to_a_funded_channel() {
+    let mut rig = after_many_tickets();
+    let channel = rig.open_channel();
+    assert_eq!(rig.upload(0, &channel, &[channel.penalty(0)]), Good);
+    let upload = channel.uploader(0).upload(&[channel.penalty(1)]);
+    send_directly(&mut rig, 100_000, std::slice::from_ref(&upload));
+    assert_eq!(rig.answer(0, &upload), Some(Good));
+}
+
+#[test]
+fn many_tickets_cannot_fill_a_relays_quota() {
+    let mut rig = after_many_tickets();
     let channel = rig.open_channel();
     assert_eq!(rig.upload(0, &channel, &[channel.penalty(0)]), Good);
 }
