@@ -143,3 +143,24 @@ fn main() -> ExitCode {
         error_code
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+
+    use rustix::process::Signal;
+
+    const IS_CHILD: &str = "TALLYFERN_TEST_PANICS";
+
+    /// It runs itself again, as the hook is the whole process's.
+    #[test]
+    fn a_panic_in_one_thread_ends_the_process() {
+        if std::env::var_os(IS_CHILD).is_some() {
+            super::abort_at_panics();
+            return drop(std::thread::spawn(|| panic!("one thread fails")).join());
+        }
+        let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+        let output = child.arg("a_panic_in_one_thread").env(IS_CHILD, "1").output().unwrap();
+        assert_eq!(output.status.signal(), Some(Signal::ABORT.as_raw()), "{output:?}");
+    }
+}

@@ -5,7 +5,7 @@ use tallyfern_wire::channel::{Changes, ClaimEnd, Step};
 use tallyfern_wire::phone::ToRelay;
 
 use crate::Wallet;
-use crate::account::{Claims, Custody};
+use crate::account::Claims;
 
 /// The one that a session has not answered, if any.
 #[derive(Default)]
@@ -70,7 +70,7 @@ impl Wallet {
     fn judge_draft(&self, draft: &Draft) -> Answer {
         let changes = draft.step.changes.as_ref().expect("it was checked as it came");
         let home = self.trading_session().and(self.account.usable_home());
-        let Some(home) = home.filter(|home| home.custody == Custody::Own) else {
+        let Some(home) = home.filter(|home| self.may_trade(home)) else {
             return Answer::Refuse;
         };
         let settles = changes.claim_end == Some(ClaimEnd::Settled);

@@ -127,7 +127,11 @@ impl Wallet {
             (sent.outcome.is_some() && !lingers(sent.face.hash))
                 || sent.stage == OutgoingStage::Queued
         };
-        let owes_token = |sent: &Outgoing| matches!(sent.stage, OutgoingStage::Refunded { .. });
+        // An earlier relay may be gone for good, so it is tried once.
+        let can_tell = |sent: &Outgoing| self.is_here(sent.line) || !self.has_revisited();
+        let owes_token = |sent: &Outgoing| {
+            matches!(sent.stage, OutgoingStage::Refunded { .. }) && can_tell(sent)
+        };
         self.outgoing.iter().any(owes_token)
             || self.session().is_some_and(|session| session.offers.has_more_outcomes())
             || self.account.usable_home().is_some_and(|home| {

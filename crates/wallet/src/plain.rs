@@ -187,6 +187,20 @@ impl Wallet {
 
     /// Plans a payout, and offers it to the chain.
     pub(crate) fn advance_payout(&mut self, facts: &Facts) {
+        self.plan_payout(facts);
+        self.covered().awaits_depth =
+            self.awaits_deep_coins(facts) && self.has_shallow_coins(facts);
+    }
+
+    fn has_shallow_coins(&self, facts: &Facts) -> bool {
+        self.account.coins.iter().any(|own| self.may_vanish(own, facts))
+    }
+
+    pub(crate) fn withdrawal_awaits_depth(&self) -> bool {
+        self.coverage.as_ref().is_some_and(|coverage| coverage.awaits_depth)
+    }
+
+    fn plan_payout(&mut self, facts: &Facts) {
         let Some(Wish::PayOut(mut wish)) = self.account.wish else { return };
         if wish.coins == 0 && self.account.home.is_some() {
             // A funding took the coins first.

@@ -26,6 +26,10 @@ const BORROWED_LINES: Line = 1 << 31;
 const STRAGGLERS_MS: u64 = 3000;
 /// Puts generations above those of 0.4.0, which were the clock's milliseconds.
 const CLOCK_ERA_BLOCKS: Height = 1024;
+/// Puts counts of moves above those of 0.5.0, which were the clock's minutes.
+const CLOCK_ERA_MOVES: u32 = 1 << 27;
+/// More than a phone keeps up, and few enough for the count to last until `MAX_HEIGHT`.
+const MOVES_IN_A_BLOCK: u32 = 10;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Recovery {
@@ -194,15 +198,16 @@ impl Wallet {
 
     /// The lost phone may not have said where it went, or may say otherwise.
     fn renew_forwardings(&mut self) {
-        // The relay that knows the count may be dead, and no phone moves once a minute.
-        let minutes = u32::try_from(self.now_ms / 60_000).unwrap_or(0);
+        // The relay that knows the count may be dead, so the restore's block gives it.
+        let blocks = (self.account.generation >> 32) as u32;
+        let least = CLOCK_ERA_MOVES.saturating_add(blocks.saturating_mul(MOVES_IN_A_BLOCK));
         let account = self.account.edit();
         if account.past_relays.iter().all(|&past| past == account.relay) {
             // An unfinished move has been called off, and no relay would ever confirm it.
             account.move_is_stored = true;
             return account.past_relays.clear();
         }
-        account.moves = account.moves.saturating_add(1).max(minutes);
+        account.moves = account.moves.saturating_add(1).max(least);
         account.move_is_stored = false;
         self.session_mut().into_iter().for_each(|session| session.announcement.start_again());
     }

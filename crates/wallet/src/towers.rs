@@ -18,7 +18,7 @@ use tallyfern_wire::{GroupId, Height};
 
 use self::direct::Direct;
 use self::heights::KnownHeight;
-pub(crate) use self::heights::{Heights, Reckoning};
+pub(crate) use self::heights::{Heights, NEWS_MS, Reckoning};
 use self::keys::Keys;
 use self::owing::Refusals;
 use self::places::Places;

@@ -91,7 +91,11 @@ impl Wallet {
     /// Whether an earlier relay waits for the phone's word, and has not been tried since.
     pub(crate) fn owes_first_visit(&self) -> bool {
         self.account.owed_visits.keys().any(|&relay| relay != self.account.relay)
-            && self.coverage.as_ref().is_none_or(|coverage| coverage.revisit.pause_ms == 0)
+            && !self.has_revisited()
+    }
+
+    pub(crate) fn has_revisited(&self) -> bool {
+        self.coverage.as_ref().is_some_and(|coverage| coverage.revisit.pause_ms > 0)
     }
 
     pub(crate) fn is_visiting(&self) -> bool {

@@ -88,8 +88,8 @@ pub async fn withdraw(
     match online.phone.store().withdrawal(id)?.map(|withdrawal| withdrawal.status) {
         Some(TransferStatus::Withdrawn) => Ok(()),
         Some(TransferStatus::Elsewhere) => bail!(
-            "another copy of this wallet may have made the withdrawal: look at the address, and \
-             if it is not paid, withdraw with a new --id"
+            "another copy of this wallet may have made the withdrawal, or a reorg has undone its \
+             coins: look at the address, and if it is not paid, withdraw with a new --id"
         ),
         _ => bail!("the channel closed first, and nothing was withdrawn; sync, and order it anew"),
     }

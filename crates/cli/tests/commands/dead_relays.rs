@@ -173,6 +173,26 @@ fn a_wallet_that_has_left_keeps_its_coins_on_chain_and_its_invoice_when_its_rela
     assert!(comes_within(8, &shell, "bob", |_| shell.statuses("bob") == ["received"]));
 }
 
+/// It has turned to the first relay, which is down, and the `leave` calls that opening off.
+#[test]
+fn a_wallet_that_has_left_keeps_its_invoice_though_its_first_move_is_cut_short() {
+    let shell = Rehearsal::start(QUICK);
+    let bob = shell.alice_and_bob();
+    shell.ok("wallet leave -w bob --wait 90");
+    for step in ["drain relay-1", "retire relay-1 --force"] {
+        eventually(|| shell.feed(&format!("deploy {step} --key signing.key"), ""));
+        shell.ok("deploy apply");
+    }
+    shell.ok("deploy stop relay-0 --force");
+    assert!(comes_within(8, &shell, "bob", |it| it["status"] == "opening"));
+    shell.ok("wallet leave -w bob --wait 90");
+    shell.ok("deploy start relay-0");
+    eventually(|| shell.feed("wallet sync -w bob --wait 90", ""));
+    shell.feed(&format!("wallet pay -w alice {bob} 2500"), "").ok();
+    let is_paid = comes_within(8, &shell, "bob", |_| shell.statuses("bob") == ["received"]);
+    assert!(is_paid, "its invoice leads nowhere");
+}
+
 #[test]
 fn a_sync_fails_until_a_restored_wallets_relay_has_answered() {
     let shell = Rehearsal::start(QUICK);

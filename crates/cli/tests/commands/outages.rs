@@ -136,7 +136,6 @@ fn records_that_go_directly_do_not_jam_a_narrow_link() {
 }
 
 #[test]
-#[should_panic(expected = "the wallet stays closing")]
 fn a_restored_payers_close_ends_once_its_tiny_holds_are_delivered() {
     let orders = (0..60).map(|id| with(pay(-1, id, 0, 1), "amount", 5));
     let restore = json!({"t": 1000, "op": "restart", "phone": 0, "disk": "empty"});

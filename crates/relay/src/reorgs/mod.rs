@@ -113,11 +113,21 @@ impl Relay {
         // The phone may then take all of it, so the loss falls on the relay.
         let spliced = funding.input.iter().filter_map(|it| self.channel_at(it.previous_output));
         for old in spliced.collect::<Vec<_>>() {
-            self.return_holds(tag, old);
-            if !self.is_published(&old) {
+            let winner = self.splice_in_a_block(old);
+            self.return_holds(tag, winner.unwrap_or(old));
+            if winner.is_none() && !self.is_published(&old) {
                 self.force_close(old, "a reorg has undone its splice for good");
             }
         }
+    }
+
+    /// The rival of a void splice may be another, which had lost before.
+    fn splice_in_a_block(&self, old: Tag) -> Option<Tag> {
+        let funding = self.channels.get(&old)?.channel.terms().funding;
+        let spends = self.recent.spenders_of(funding).map(Transaction::compute_txid);
+        spends
+            .filter(|it| !self.recent.is_absent(it))
+            .find_map(|it| self.channel_at(funding_of(it)))
     }
 
     /// The holds that a void splice carried over stand in the old channel again.
@@ -134,7 +144,11 @@ impl Relay {
     pub(crate) fn has_recent_splice(&self, tag: &Tag) -> bool {
         let replaced =
             self.channels.get(tag).filter(|it| matches!(it.phase, Phase::Replaced { .. }));
-        replaced.is_some_and(|it| self.recent.spends(&it.channel.terms().funding))
+        // Only a sentry leaves the channel of a void splice unclosed, unless another splice has won.
+        let counts = |tx: &Transaction| {
+            self.is_sentry || self.recent.void_since(&tx.compute_txid()).is_none()
+        };
+        replaced.is_some_and(|it| self.recent.spenders_of(it.channel.terms().funding).any(counts))
     }
 }
 

@@ -516,8 +516,7 @@ fn hand_back_and_restore(has_older_file: bool) {
 }
 
 #[test]
-#[should_panic(expected = "old payments keep it from being synced")]
-fn old_payments_that_a_backup_lists_do_not_stay_pending() {
+fn old_payments_that_a_backup_lists_hold_up_no_sync() {
     let mut world = world();
     let (claimed, receipts) = receive_three(&mut world);
     lose_phone(&mut world, PAYEE);
@@ -527,4 +526,23 @@ fn old_payments_that_a_backup_lists_do_not_stay_pending() {
     let is_synced = world.run_until(200_000, |world| world.wallet(PAYEE).is_synced());
     assert!(world.wallet(PAYEE).balance().spendable > START);
     assert!(is_synced, "old payments keep it from being synced");
+}
+
+#[test]
+fn a_verdict_that_is_withheld_holds_up_one_sync_and_not_the_next() {
+    let mut world = world();
+    hold(&mut world, FAR);
+    hide_verdicts(&mut world);
+    let is_synced = |world: &World| world.wallet(PAYEE).is_synced();
+    world.wake(PAYEE);
+    assert!(!world.run_until(25_000, is_synced), "a new payment's verdict is waited for");
+    world.sleep(PAYEE);
+    world.wake(PAYEE);
+    assert!(world.run_until(5000, is_synced), "no sync finishes");
+    assert_eq!((received(&world, PAYEE), world.wallet(PAYEE).balance().pending), (0, AMOUNT));
+    world.sleep(PAYEE);
+    world.remove_taps();
+    world.wake(PAYEE);
+    assert!(world.run_until(5000, is_synced));
+    assert_eq!(received(&world, PAYEE), AMOUNT);
 }

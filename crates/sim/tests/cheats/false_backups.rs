@@ -1,8 +1,8 @@
 //! A relay lies to a wallet that has only its words.
 
 use tallyfern_sim::cheats::{Job, Miner, say};
-use tallyfern_sim::{Party, PhoneStore, World};
-use tallyfern_wallet::{Direction, Event, OutgoingStage, ReadOnly};
+use tallyfern_sim::{Party, PhoneStore, Shape, World};
+use tallyfern_wallet::{Direction, Event, Expiry, OutgoingStage, ReadOnly};
 use tallyfern_wire::backup::{ChannelBackup, SentBackup};
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Repayment, Side};
 use tallyfern_wire::crypto::{DhKey, DhPublic, Secret};
@@ -281,4 +281,50 @@ fn a_restored_wallet_finds_a_payout_that_is_too_small_to_spend() {
     world.mine(2);
     restore(&mut world, PAYEE, |_| {});
     assert_eq!(worth(&world, PAYEE), START + 7);
+}
+
+/// The first restore has left relay 0 for relay 1, which is dead at the second.
+#[test]
+fn a_restore_with_a_slow_clock_draws_payments_from_the_relay_before() {
+    let mut world = World::new(Shape { phones: 3, ..shape(3) });
+    for dead in 0..2 {
+        lose_phone(&mut world, 0);
+        world.shift_clock(0, -YEAR_MS * i64::from(dead));
+        world.kill_relay(dead);
+        world.wake(0);
+        assert!(world.run_until(120_000, |world| world.wallet(0).channel().is_some()));
+        world.run_for(5000);
+        assert_eq!(world.wallet(0).relay().0, dead + 1);
+    }
+    world.pay(2, 0, 1000, Expiry::After(FAR)).unwrap();
+    world.wake(2);
+    assert!(world.run_until(30_000, |world| shows(world, 0, is_received)), "it is never paid");
+}
+
+/// Tells whether a sync finishes while the second relay sends an endless backup.
+fn syncs_beside_a_trickle(world: &mut World) -> bool {
+    world.wake(PAYER);
+    let is_synced = (0..20).any(|_| {
+        let part = ToPhone::BackupPart(vec![0; 2500]);
+        say(&mut world.env, Party::Replica(1, 0), Party::Phone(PAYER), &part);
+        world.run_until(1000, |world| world.wallet(PAYER).is_synced())
+    });
+    world.sleep(PAYER);
+    is_synced
+}
+
+#[test]
+fn a_strangers_endless_backup_does_not_keep_every_sync_from_finishing() {
+    let mut world = World::new(shape(2));
+    lose_phone(&mut world, PAYER);
+    world.rewrite((Party::Replica(1, 0), Party::Phone(PAYER)), Vec::<ToPhone>::clear);
+    assert!(!syncs_beside_a_trickle(&mut world), "a long backup is given its time");
+    assert!(syncs_beside_a_trickle(&mut world), "no sync finishes");
+    assert!(!syncs_beside_a_trickle(&mut world), "a long backup never comes through");
+    assert!(syncs_beside_a_trickle(&mut world));
+    assert_eq!(world.wallet(PAYER).balance().spendable, START);
+    world.remove_taps();
+    assert!(!world.wallet(PAYER).is_settled(), "the relay is given up");
+    world.wake(PAYER);
+    wait(&mut world, |world| world.wallet(PAYER).is_settled());
 }

@@ -9,7 +9,7 @@ use tallyfern_wallet::{Direction, Event};
 use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock, Coin, Open};
 use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, MAX_HEIGHT};
 use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::phone::{ToPhone, ToRelay};
+use tallyfern_wire::phone::{Ending, ToPhone, ToRelay};
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Height, RelayId};
 
@@ -144,7 +144,34 @@ fn move_after_unjudged_payment(expiry: Height) -> World {
 fn syncs_after_unjudged_payment(expiry: Height) -> bool {
     let mut world = move_after_unjudged_payment(expiry);
     pass_days(&mut world, PAYER, 31);
-    world.run_until(60_000, |world| world.wallet(PAYER).is_synced())
+    let has_ended = |world: &World| world.wallet(PAYER).balance().pending == 0;
+    world.run_until(60_000, |world| world.wallet(PAYER).is_synced() && has_ended(world))
+}
+
+#[test]
+fn an_earlier_relay_that_never_confirms_a_refund_token_holds_up_no_sync() {
+    let mut world = World::new(shape(2));
+    let expiry = hold(&mut world, NEAR + 10);
+    world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::RefundToken(..))));
+    world.rewrite((RELAY, PHONE), |all: &mut Vec<ToPhone>| {
+        for message in all {
+            if let ToPhone::Outcome(outcome) = message {
+                outcome.ending = Ending::RefundedInDoubt(outcome.ending.hash());
+            }
+        }
+    });
+    outwait(&mut world, expiry);
+    world.wake(PAYER);
+    wait(&mut world, |world| shows(world, PAYER, |it| matches!(it, Event::Refunded { .. })));
+    world.kill_relay(0);
+    world.close(PAYER).unwrap();
+    assert!(world.run_until(200_000, |world| {
+        world.wallet(PAYER).relay() == RelayId(1) && world.wallet(PAYER).balance().spendable > 0
+    }));
+    world.sleep(PAYER);
+    world.wake(PAYER);
+    assert!(world.run_until(30_000, |world| world.wallet(PAYER).is_synced()), "no sync finishes");
+    assert!(!world.wallet(PAYER).is_settled(), "the token is still owed");
 }
 
 #[test]

@@ -133,6 +133,7 @@ fn assert_next_channel_is_free(world: &mut World) {
     let (wallet, balance) = (world.wallet(PAYEE), world.wallet(PAYEE).balance());
     assert!(balance.channel > START - 2 * SWEEPS, "{balance:?}");
     assert_eq!((balance.spendable, wallet.is_synced()), (balance.channel, true));
+    assert_eq!(balance.pending, 0);
 }
 
 #[test]

@@ -166,7 +166,6 @@ fn a_refund_comes_by_its_expiry_though_the_payers_relay_is_down() {
 }
 
 #[test]
-#[should_panic(expected = "blocks for 40")]
 fn a_height_that_is_held_up_shortens_no_expiry() {
     let mut world = world();
     world.tap(|frame, _| match frame.from {

@@ -4,7 +4,7 @@ use bitcoin::Transaction;
 use tallyfern_channel::tx::payout;
 use tallyfern_sim::{Noted, Party, Shape, World};
 use tallyfern_wallet::phone::TransferStatus::{
-    self, Cancelled, ChainFee, Deposited, Reversed, Withdrawing, Withdrawn,
+    self, Cancelled, ChainFee, Deposited, Elsewhere, Reversed, Withdrawing, Withdrawn,
 };
 use tallyfern_wallet::{Event, Opening};
 use tallyfern_wire::channel::SPLICE_FEE;
@@ -190,7 +190,6 @@ fn a_close_among_reorgs_is_listed_as_no_gain() {
 
 /// The deposit has been through a channel, whose payout the wallet takes for its own.
 #[test]
-#[should_panic(expected = "a cancelled withdrawal has been paid")]
 fn a_cancelled_withdrawal_from_a_payout_is_not_paid_when_its_deposit_returns() {
     let (mut world, deposit) =
         opening_with_a_young_deposit(Shape { relays: 1, ..Shape::default() });
@@ -213,4 +212,18 @@ fn a_cancelled_withdrawal_from_a_payout_is_not_paid_when_its_deposit_returns() {
     world.mine(1);
     let is_paid = !world.ledger().coins(&world.bank_key(PHONE)).is_empty();
     assert!(!(is_cancelled && is_paid), "a cancelled withdrawal has been paid");
+    assert!(is_paid && lines(&world).iter().any(|line| line.0 == Elsewhere));
+}
+
+#[test]
+fn a_withdrawal_that_waits_for_a_new_deposit_says_so() {
+    let (mut world, _) = opening_with_a_young_deposit(Shape::default());
+    world.withdraw(PHONE, AMOUNT).unwrap();
+    world.wake(PHONE);
+    world.run_for(3000);
+    let cause = world.wallet(PHONE).obstacle().expect("it gives no reason").to_string();
+    assert!(cause.contains("100 blocks deep"), "{cause}");
+    world.mine(BURIED_BLOCKS);
+    world.run_for(3000);
+    assert_eq!(world.wallet(PHONE).obstacle(), None);
 }

@@ -11,11 +11,11 @@ use tallyfern_wire::{Amount, Height, PaymentHash, StateNumber, codec};
 use super::Sealing;
 use super::record::PayeeMark;
 use super::restoring::MARKED;
-use crate::account::{Custody, Home};
+use crate::account::Home;
 use crate::foresight::Cue;
 use crate::moving::Lookups;
 use crate::signing::MAX_OWED_RECORDS;
-use crate::towers::Reckoning;
+use crate::towers::{NEWS_MS, Reckoning};
 use crate::{Expiry, Outgoing, OutgoingStage, Wallet};
 
 impl Wallet {
@@ -60,9 +60,29 @@ impl Wallet {
 
     fn start_of_life(&self, hash: &PaymentHash, reckoning: Reckoning) -> Option<Height> {
         match self.outgoing.get(hash).and_then(|sent| Some(sent.sealing()?.expiry)) {
-            Some(Expiry::After(life)) => reckoning.start_of(life),
+            Some(Expiry::After(life)) => reckoning.start_of(life, self.covered_tip()),
             _ => Some(reckoning.heights.low),
         }
+    }
+
+    /// Whether a short-lived payment waits for an answer that is overdue, and would shorten its life.
+    /// The chain is then asked how far it has come meanwhile.
+    pub(crate) fn doubts_height(&mut self) -> bool {
+        let is_short = |sent: &Outgoing| match sent.sealing().map(|it| it.expiry) {
+            Some(Expiry::After(life)) if sent.face.expiry == 0 => {
+                u64::from(life / 100) * self.setup.directory.block_ms < NEWS_MS
+            }
+            _ => false,
+        };
+        let lacks_height = || self.reckoned_height().is_none() || self.offer_awaits_height();
+        let waits = self.trading_session().is_some()
+            && self.outgoing.iter().any(is_short)
+            && lacks_height();
+        let (now_ms, usual_ms) = (self.now_ms, self.patience_ms(2));
+        let awaited_ms = &mut self.covered().height_awaited_ms;
+        *awaited_ms = awaited_ms.or(Some(now_ms)).filter(|_| waits);
+        let since_ms = *awaited_ms;
+        since_ms.is_some_and(|ms| now_ms < ms + NEWS_MS && self.is_due(ms + usual_ms))
     }
 
     /// Whether the clock has counted too many blocks for a payment that is ready to be offered.
@@ -85,7 +105,7 @@ impl Wallet {
         };
         let (offered, waiting): (Vec<_>, Vec<_>) =
             self.outgoing.select(unproposed).into_iter().partition(|hash| offered.contains(hash));
-        let is_fit = home.owed.len() < MAX_OWED_RECORDS / 2 && home.custody == Custody::Own;
+        let is_fit = home.owed.len() < MAX_OWED_RECORDS / 2 && self.may_trade(home);
         if !is_fit || waiting.is_empty() {
             return Vec::new();
         }

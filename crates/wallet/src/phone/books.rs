@@ -246,6 +246,7 @@ impl Page<'_> {
         };
         self.books.exit = to.filter(|_| amount.is_none()).or(self.books.exit);
         let awaited = self.wallet.awaited_withdrawal().checked_sub(SPLICE_FEE);
+        let is_in_doubt = std::mem::take(&mut self.wallet.doubts_withdrawal);
         match (awaited, self.books.open.contains_key(&Topic::Withdrawal)) {
             (Some(amount), false) => self.write(Some(Topic::Withdrawal), |it| {
                 (it.id, it.status, it.to) = (id, TransferStatus::Withdrawing, to);
@@ -253,7 +254,8 @@ impl Page<'_> {
             }),
             // Another copy may have made it, or the splice that a restore has forgotten.
             (None, true)
-                if self.wallet.read_only().is_some_and(|it| it != ReadOnly::HandedOver)
+                if is_in_doubt
+                    || self.wallet.read_only().is_some_and(|it| it != ReadOnly::HandedOver)
                     || self.wallet.status() == Status::Restoring =>
             {
                 self.end_withdrawal(|it| it.status = TransferStatus::Elsewhere)

@@ -6,7 +6,7 @@ use tallyfern_channel::Violation;
 use tallyfern_wire::payment::Letter;
 
 use crate::Wallet;
-use crate::account::{Claims, Custody};
+use crate::account::Claims;
 
 impl Wallet {
     pub(crate) fn on_letter(&mut self, letter: &Letter) -> Result<(), Violation> {
@@ -33,7 +33,7 @@ impl Wallet {
     pub(crate) fn release_letters(&mut self) {
         self.sort_letters();
         let is_due = self.trading_session().is_some_and(|it| it.inbox.has_unreleased());
-        let home = self.account.usable_home().filter(|home| home.custody == Custody::Own);
+        let home = self.account.usable_home().filter(|home| self.may_trade(home));
         let Some(home) = home.filter(|_| is_due && self.reckoned_height().is_some()) else {
             return;
         };

@@ -8,9 +8,12 @@ use tallyfern_wire::deadlines::{BURIED_BLOCKS, is_final};
 
 use super::recent::LOOKOUT_BLOCKS;
 use super::{PATIENCE_BLOCKS, Unburied};
-use crate::Wallet;
 use crate::account::{OwnCoin, Payout, Wish};
 use crate::reading::Facts;
+use crate::{Event, Wallet};
+
+const IN_DOUBT: &str = "a reorg has undone the coins of a withdrawal, which is still paid if they \
+                        return. Look at its address before you order it anew";
 
 /// A coin that was made or spent in the last 100 blocks, or has gone missing.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -175,6 +178,19 @@ impl Wallet {
             && spend.inputs().all(|input| self.is_young(input))
     }
 
+    /// With no rival in a block, anybody may bring `lost` back, and the signed withdrawal with it.
+    /// So that is neither cancelled nor made again from other coins.
+    fn unsign_payout(&mut self, wish: Payout, lost: OwnCoin) {
+        let recent = &self.account.unburied.recent;
+        let may_return =
+            recent.is_given_up(lost.coin.outpoint.txid) || self.is_deposit_paid_out(lost);
+        if may_return && wish.amount.is_some() {
+            (self.account.edit().wish, self.doubts_withdrawal) = (None, true);
+            return self.emit(Event::Delayed(IN_DOUBT.into()));
+        }
+        self.account.edit().wish = Some(Wish::PayOut(Payout { coins: 0, ..wish }));
+    }
+
     fn count_coin(&mut self, own: OwnCoin, counts: bool) {
         let is_brought = self.account.opening.iter().any(|it| it.coins.contains(&own.coin));
         match (self.account.coins.iter().position(|it| it.coin == own.coin), counts) {
@@ -190,7 +206,7 @@ impl Wallet {
                     if self.account.unburied.recent.has_undone() {
                         return;
                     }
-                    self.account.edit().wish = Some(Wish::PayOut(Payout { coins: 0, ..wish }));
+                    self.unsign_payout(wish, own);
                 }
                 self.account.edit().coins.remove(at);
             }

@@ -89,7 +89,8 @@ impl Wallet {
         let recent = self.account.unburied.recent.clone();
         let is_kept = |home: &Home| match before.void_since(funding_txid(home)) {
             Some(_) => recent.knows(funding_txid(home)),
-            None => recent.spends(home.channel.terms().funding),
+            // A splice that had lost may be in a block, and not yet have beaten its rival for good.
+            None => recent.spends(home.channel.terms().funding) || recent.knows(funding_txid(home)),
         };
         if !self.account.unburied.spare_homes.iter().all(is_kept) {
             self.account.edit().unburied.spare_homes.retain(is_kept);

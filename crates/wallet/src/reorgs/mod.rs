@@ -12,7 +12,7 @@ use tallyfern_wire::{Height, PaymentHash, Preimage};
 
 use self::coins::YoungCoin;
 use self::recent::{Recent, Role, Standing};
-use crate::account::{Home, Line, Undone};
+use crate::account::{Custody, Home, Line, Undone};
 use crate::opening::Next;
 use crate::reading::Facts;
 use crate::{Event, Wallet};
@@ -139,6 +139,18 @@ impl Wallet {
 
     pub(crate) fn is_unfunded(&self) -> bool {
         self.account.home.as_ref().is_some_and(|home| self.account.unburied.is_unfunded(home))
+    }
+
+    /// A reorg could still confirm a splice that has lost, and nothing revokes that. So the channel is
+    /// spliced again before it trades, and the relay then owes amends for what a reorg takes.
+    pub(crate) fn has_lost_splice(&self, home: &Home) -> bool {
+        let mut spares = self.account.unburied.spare_homes.iter();
+        spares.any(|spare| spare.line == home.line && spare.index > home.index)
+    }
+
+    /// Whether new payments may go through it.
+    pub(crate) fn may_trade(&self, home: &Home) -> bool {
+        home.custody == Custody::Own && !self.has_lost_splice(home)
     }
 
     pub(crate) fn note_close(&mut self, line: Line, watched: &[OutPoint], facts: &Facts) {

@@ -6,7 +6,7 @@ use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 /// Between answers the phone counts blocks by its clock. Towers enforce the deadline themselves.
 const LIFETIME_MS: u64 = 60_000;
 /// An answer that took longer was held up, and would shorten a payment's life by as much.
-const NEWS_MS: u64 = 15_000;
+pub(crate) const NEWS_MS: u64 = 15_000;
 /// A phone with no use for the height asks only to hear of a close.
 const IDLE_QUESTION_MS: u64 = 600_000;
 /// A phone that has had no word from its towers for this long after it was due reads the chain.
@@ -31,11 +31,12 @@ pub(crate) struct Reckoning {
 
 impl Reckoning {
     /// The height to count a payment's life from, or `None` if towers must be asked first. Had the
-    /// chain stood still, the life would be 1% longer at most.
-    pub fn start_of(self, life: Height) -> Option<Height> {
+    /// chain stood still, the life would be 1% longer at most. `tip` is the last that the chain gave.
+    pub fn start_of(self, life: Height, tip: Option<Height>) -> Option<Height> {
         let trusted = (life / 100).min(MAX_EXPIRY_BLOCKS.saturating_sub(life));
         let untrusted = self.counted.saturating_sub(trusted);
-        (untrusted == 0 || self.is_news).then(|| self.heights.low - untrusted)
+        let low = self.heights.low;
+        (untrusted == 0 || self.is_news).then(|| tip.unwrap_or(0).clamp(low - untrusted, low))
     }
 }
 

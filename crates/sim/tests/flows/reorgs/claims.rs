@@ -161,3 +161,22 @@ fn a_claim_with_no_verdict_is_received_though_its_payee_sleeps_for_30_days() {
     world.run_for(20_000);
     assert_eq!(shown!(world, PAYEE, Received), 1);
 }
+
+#[test]
+fn a_sync_finishes_while_a_claim_with_no_verdict_waits_to_be_buried() {
+    let (mut world, _) = claimed_unseen(2, &[]);
+    world.kill_relay(1);
+    world.heal();
+    world.close(PAYEE).unwrap();
+    world.wake(PAYEE);
+    let has_moved = |wallet: &Wallet| wallet.relay() == RelayId(0) && wallet.channel().is_some();
+    assert!(world.run_until(150_000, |world| has_moved(world.wallet(PAYEE))));
+    world.sleep(PAYEE);
+    world.wake(PAYEE);
+    assert!(world.run_until(20_000, |world| world.wallet(PAYEE).is_synced()), "it never does");
+    assert_eq!(
+        (shown!(world, PAYEE, Received), world.wallet(PAYEE).balance().pending),
+        (0, AMOUNT)
+    );
+    assert!(world.run_until(300_000, |world| shown!(world, PAYEE, Received) == 1));
+}

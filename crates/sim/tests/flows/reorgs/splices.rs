@@ -5,7 +5,7 @@ use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::chain::{OutputStatus, is_commitment};
 use tallyfern_wire::channel::{SPLICE_FEE, Side};
-use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
+use tallyfern_wire::deadlines::{MAX_EXPIRY_BLOCKS, cutoff};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToRelay;
 
@@ -255,4 +255,69 @@ fn blocks_that_a_phone_has_not_seen_do_not_make_its_splice_stuck() {
     assert!(world.run_until(20_000, |world| shown!(world, 1, Spliced) == 1));
     assert_eq!(closers(&world), []);
     world.finish();
+}
+
+/// The payee's top-up loses to another spend of its relay's coin, and it trades on.
+#[test]
+fn a_splice_that_had_lost_and_is_confirmed_by_a_reorg_costs_no_phone_what_it_was_paid_since() {
+    for (from, to, carries_hold) in [(0, 1, false), (1, 0, false), (0, 1, true), (1, 0, true)] {
+        let mut world =
+            harsh_world(Shape { phones: 3, relays: 1, phone_room: 2 * AMOUNT, ..Shape::default() });
+        if carries_hold {
+            hold(&mut world, 1, 2, LONG);
+        }
+        hold(&mut world, 0, 1, LONG);
+        world.pay(0, 1, 20 * AMOUNT, Expiry::After(34)).unwrap();
+        visit(&mut world, 0);
+        let (splice, fork) = (sign_splice(&mut world, 1), world.height());
+        world.reorg_and_drop(0);
+        assert!(world.confirm_instead(world.respend(&splice).unwrap()));
+        world.env.chain.is_mining = true;
+        pass_blocks(&mut world, 10);
+        world.wake(1);
+        assert!(world.run_until(20_000, |world| world.wallet(1).is_synced()));
+        hold(&mut world, from, to, LONG);
+        [to, from].into_iter().for_each(|phone| visit(&mut world, phone));
+        assert_eq!((shown!(world, 1, Received), closers(&world)), (2 - from, vec![]));
+        world.reorg_and_drop(world.height() - fork);
+        assert!(world.confirm_instead(splice));
+        if from == 1 {
+            pass_blocks(&mut world, 10);
+        }
+        world.finish();
+    }
+}
+
+/// The relay closes the old channel for the restore, and either that or the splice may confirm.
+#[test]
+fn a_restore_in_mid_splice_refunds_no_hold_that_its_payee_wakes_in_time_for() {
+    for relays in [1, 2] {
+        for (is_broadcast, blocks, is_undone) in (0..16).map(|it| (it & 1 > 0, it >> 2, it & 2 > 0))
+        {
+            let mut world = harsh_world(Shape { phones: 2, relays, ..Shape::default() });
+            let expiry = hold(&mut world, 0, 1, Expiry::After(90));
+            world.withdraw(0, AMOUNT).unwrap();
+            let (splice, fork) = (sign_splice(&mut world, 0), world.height());
+            if !is_broadcast {
+                world.reorg_and_drop(0);
+            }
+            world.mine(if is_undone { 0 } else { blocks });
+            world.restore_from_seed(0);
+            world.wake(0);
+            world.run_for(1500);
+            if is_undone {
+                world.mine(blocks);
+                world.run_for(1500);
+                world.reorg_and_drop(world.height() - fork);
+                assert!(world.confirm_instead(splice));
+            }
+            world.env.chain.is_mining = true;
+            world.run_to_height(cutoff(expiry) - 5);
+            let case = (relays, is_broadcast, blocks, is_undone);
+            assert_eq!(shown!(world, 0, Refunded), 0, "{case:?}");
+            visit(&mut world, 1);
+            assert_eq!(shown!(world, 1, Received), 1, "{case:?}");
+            world.finish();
+        }
+    }
 }
