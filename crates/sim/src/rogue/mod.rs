@@ -103,6 +103,9 @@ fn play(role: Role, seed: u64, trace: bool) -> Report {
     counts.insert("runs on a ledger that forgets", forgets.into());
     let takings = cheat.takings(&world);
     counts.insert("honest phones' payments to the cheat", takings.len() as u64);
-    let findings = judge.decide(&world, &probes, &takings);
+    let mut findings = judge.decide(&world, &probes, &takings);
+    for finding in findings.iter_mut().filter(|_| forgets) {
+        finding.detail += " (on a ledger that forgets)";
+    }
     Report { findings, digest: world.env.digest(), counts }
 }

@@ -114,10 +114,14 @@ impl Cycler {
 
     fn cycle(&mut self, world: &mut World, take: &Take) {
         if self.submit(world, Some(take)).is_some() && self.eviction != Eviction::Never {
-            let tx = self.submit(world, None).expect("its purse lasts");
-            self.coin = OutPoint::new(tx.compute_txid(), 0);
-            self.worth = tx.output[0].value.to_sat();
+            self.evict(world);
         }
+    }
+
+    fn evict(&mut self, world: &mut World) {
+        let tx = self.submit(world, None).expect("its purse lasts");
+        self.coin = OutPoint::new(tx.compute_txid(), 0);
+        self.worth = tx.output[0].value.to_sat();
     }
 }
 
@@ -485,6 +489,41 @@ fn a_peer_cannot_cycle_the_child_of_a_trunks_commitment_out_in_a_flood() {
     flood_a_trunks_close(Mempool::Keeps, Eviction::Outbid);
 }
 
+/// In a flood that no commitment's own fee meets, the cheat replaces its relay's commitment and child by
+/// its own, and then takes that child out. It has its commitment mined, and claims, after the expiry.
+fn cycle_commitments_out(mempool: Mempool) {
+    let mut world = mempool.of(world());
+    let (channel, preimage, expiry) = silent_claim_lock(&mut world);
+    let commitment = Job::new(&channel).commitment(world.ledger());
+    let previous_output = OutPoint::new(commitment.compute_txid(), 1);
+    let anchor = (TxIn { previous_output, ..TxIn::default() }, commitment.output[1].clone());
+    let mut cycler = Cycler::new(&mut world, Eviction::Outbid);
+    world.flood(expiry + 1 - world.height(), 8.0);
+    while world.height() <= expiry {
+        world.run_for(1000);
+        if in_mempool(&world, channel.terms().funding).is_some() {
+            let mut fee = 400;
+            while let Err(Rejection::ReplacementTooCheap { required, .. }) = {
+                let child = cycler.spend(&world, Some(&anchor), fee).unwrap();
+                world.env.chain.ledger.submit_package(vec![commitment.clone(), child])
+            } {
+                fee = required.max(fee + fee / 8);
+            }
+            cycler.evict(&mut world);
+        }
+        world.run_for(1000);
+        world.mine(1);
+    }
+    let job = Job::new(&channel).knowing(&[preimage]);
+    world.turn_thief(Party::Phone(PAYEE), vec![job], Miner::Neutral);
+    assert_not_refunded_and_paid(&mut world, &channel, cycler.cost());
+}
+
+#[test]
+fn a_payee_cannot_cycle_its_relays_commitment_out_in_a_flood() {
+    cycle_commitments_out(Mempool::Keeps);
+}
+
 /// Only the channel itself defends here.
 mod on_a_ledger_that_forgets {
     use super::*;
@@ -512,6 +551,12 @@ mod on_a_ledger_that_forgets {
     #[test]
     fn a_payee_cannot_cycle_its_relays_timeout_out_until_the_payer_is_refunded() {
         sit_on_a_claim_lock(Eviction::Outbid, Mempool::Forgets);
+    }
+
+    #[test]
+    #[should_panic(expected = "refunded: true, paid: true, for")]
+    fn a_payee_cannot_cycle_its_relays_commitment_out_in_a_flood() {
+        cycle_commitments_out(Mempool::Forgets);
     }
 
     #[test]

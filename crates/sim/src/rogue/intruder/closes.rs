@@ -1,11 +1,15 @@
 //! Publishing any state, and taking every output that it can, early or late.
 
+use std::collections::BTreeMap;
+
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::Channel;
-use tallyfern_wire::Tag;
 use tallyfern_wire::chain::{OutputStatus, USUAL_FEE_RATE, shown_preimages};
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::{PaymentHash, Tag};
 
 use super::ME;
+use super::line::Line;
 use super::loot::Loot;
 use super::moves::Move;
 use crate::cheats::Job;
@@ -15,22 +19,47 @@ impl Loot {
     /// Once a block, after the relays have made their offers.
     pub fn work_on_chain(&mut self, world: &mut World) {
         for tag in Vec::from_iter(self.lines.keys().copied()) {
-            let (height, ledger) = (world.height(), &mut world.env.chain.ledger);
-            for (_, tx) in self.line(tag).kept_back.extract_if(.., |it| it.0 <= height) {
-                ledger.force(tx).ok();
-            }
+            self.release_kept(world, tag);
             match self.lines[&tag].funding(world.ledger()) {
                 OutputStatus::Spent(_) => self.sweep(world, tag),
                 _ => self.publish(world, tag),
             }
         }
-        if let Some(preimage) = self.any_face().and_then(|it| self.preimage(&it.hash))
+        let is_free = |it: &Face, lines: &BTreeMap<_, Line>| {
+            lines.values().filter_map(|line| line.ambush).all(|ambush| ambush.hash != it.hash)
+        };
+        if let Some(face) = self.any_face().filter(|it| is_free(it, &self.lines))
             && self.dice.one_in(4)
             && self.dice.plays(&world.env, Move::Gift)
         {
-            let relay = self.dice.between(0..=u32::from(world.env.shape.relays) - 1) as u16;
-            let key = world.env.shape.seed_of(Party::Replica(relay, 0)).coin_key().public();
-            self.coins.give(&mut world.env.chain.ledger, &key, preimage);
+            self.give(world, face.hash);
+        }
+    }
+
+    /// Shows the preimage in the next block, beside a gift to each relay. Gives a rival of that.
+    pub fn give(&mut self, world: &mut World, hash: PaymentHash) -> Option<Transaction> {
+        let (shape, preimage) = (&world.env.shape, self.preimage(&hash)?);
+        let key = |relay| shape.seed_of(Party::Replica(relay, 0)).coin_key().public();
+        let keys = Vec::from_iter((0..shape.relays).map(key));
+        self.coins.give(&mut world.env.chain.ledger, &keys, preimage)
+    }
+
+    fn release_kept(&mut self, world: &mut World, tag: Tag) {
+        let (height, line) = (world.height(), self.line(tag));
+        let is_racing = line.is_racing;
+        let is_due = |(at, tx): &mut (_, Transaction)| {
+            *at <= height || (is_racing && is_contested(world, tx.input[0].previous_output))
+        };
+        for (_, tx) in Vec::from_iter(line.kept_back.extract_if(.., is_due)) {
+            world.confirm_instead(tx);
+            is_racing.then(|| line.close_by(height + 1));
+        }
+    }
+
+    pub fn force_commitment(&self, world: &mut World, tag: Tag) {
+        let line = &self.lines[&tag];
+        if line.is_open(world.ledger()) {
+            world.confirm_instead(Job::new(&line.channel).commitment(world.ledger()));
         }
     }
 
@@ -42,11 +71,12 @@ impl Loot {
         }
         let line = &self.lines[&tag];
         let is_due = line.publish_at.is_some_and(|at| at <= env.height());
-        if !is_due && !is_contested(world, line.channel.terms().funding) {
+        let may_pin = line.ambush.is_some_and(|it| it.closes_at == env.height() + 1);
+        if !is_due && !may_pin && !is_contested(world, line.channel.terms().funding) {
             return;
         }
         let mut stage = &line.channel;
-        if is_due && self.dice.plays(env, Move::PublishOld) {
+        if is_due && line.ambush.is_none() && self.dice.plays(env, Move::PublishOld) {
             stage = self.dice.recent(&line.kept[..line.kept.len() - 1]).unwrap_or(stage);
         }
         let number = stage.publishable().state.number;
@@ -113,7 +143,8 @@ impl Loot {
         } else if world.ledger().fee_rate() > USUAL_FEE_RATE
             && self.dice.plays(&world.env, Move::Pin)
         {
-            self.coins.pin(&mut world.env.chain.ledger, tx, signer)
+            let (ledger, fee) = (&mut world.env.chain.ledger, self.dice.of([15_000, 30_000]));
+            self.coins.pin(ledger, tx, signer, fee)
         } else {
             false
         }

@@ -12,6 +12,9 @@ use tallyfern_wire::channel::{ClaimEnd, Side, Step};
 use tallyfern_wire::deadlines::{is_final, trunk_close, trunk_timeout};
 use tallyfern_wire::{Height, PaymentHash, StateNumber};
 
+/// A claim's payments expire so long after it.
+pub(super) const EXPIRY_BLOCKS: Height = 15;
+
 /// What it keeps back for the rest of a connection.
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
 pub(super) enum Withheld {
@@ -29,6 +32,15 @@ impl Withheld {
     }
 }
 
+/// It lets a lock stand, and hinders the relay until it can take the lock at the relay's cost.
+#[derive(Clone, Copy)]
+pub(super) struct Ambush {
+    pub hash: PaymentHash,
+    /// The relay's deadline.
+    pub closes_at: Height,
+    pub strikes_at: Height,
+}
+
 pub(super) struct Line {
     pub channel: Channel,
     /// After each step, oldest first.
@@ -41,6 +53,9 @@ pub(super) struct Line {
     /// It signs nothing more, so that it can publish the state that it has.
     pub is_frozen: bool,
     pub is_swept: bool,
+    pub ambush: Option<Ambush>,
+    /// Its splice is kept back until the relay closes the old channel.
+    pub is_racing: bool,
     /// Those that it has been given.
     pub waivers: BTreeMap<PaymentHash, Waiver>,
     /// What it has offered to the chain, with the hashes of the preimages in each.
@@ -59,6 +74,8 @@ impl Line {
             sweep_at: None,
             is_frozen: false,
             is_swept: false,
+            ambush: None,
+            is_racing: false,
             waivers: BTreeMap::new(),
             claims: BTreeMap::new(),
             paid: BTreeMap::new(),
@@ -74,7 +91,13 @@ impl Line {
     }
 
     pub fn close_by(&mut self, height: Height) {
+        let height = height.max(self.ambush.map_or(0, |it| it.strikes_at));
         self.publish_at = Some(self.publish_at.map_or(height, |planned| planned.min(height)));
+    }
+
+    pub fn lie_in(&mut self, ambush: Ambush) {
+        (self.ambush, self.is_frozen) = (Some(ambush), true);
+        (self.publish_at, self.sweep_at) = (Some(ambush.strikes_at), Some(ambush.strikes_at));
     }
 
     /// Goes back to the last complete state.
@@ -119,8 +142,7 @@ impl Line {
     pub fn deadlines(&self) -> Vec<Height> {
         let state = self.channel.newest_state();
         let claims = state.claims.iter().flat_map(|it| [it.payee_deadline(), it.timeout]);
-        // A claim's payments expire so long after it.
-        let expiries = state.claims.iter().map(|it| it.timeout + 15);
+        let expiries = state.claims.iter().map(|it| it.timeout + EXPIRY_BLOCKS);
         let expiries = expiries.chain(state.locks.iter().map(|it| it.expiry));
         claims.chain(expiries.flat_map(|it| [trunk_close(it), trunk_timeout(it), it])).collect()
     }

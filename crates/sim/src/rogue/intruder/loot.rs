@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_channel::{ChannelKeys, Stake};
+use tallyfern_wire::channel::Step;
 use tallyfern_wire::crypto::{DhKey, Secret, SignKey};
 use tallyfern_wire::forwarding::Bucket;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::payment::{Face, Letter, Note, Notice, PaymentSecret};
 use tallyfern_wire::phone::{Offer, Release};
-use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RefundToken, RelayId, Tag};
+use tallyfern_wire::{
+    Amount, Height, PaymentHash, Preimage, RefundToken, RelayId, ReleaseToken, Tag,
+};
 
 use super::line::{Line, Withheld};
 use super::mempool::Coins;
@@ -18,7 +21,7 @@ use crate::{Env, Party};
 
 /// Far above all fees, so that those hide no theft.
 const AMOUNTS: [Amount; 2] = [110_000, 250_000];
-const STAKES: usize = 12;
+const STAKES: usize = 24;
 
 pub(super) struct Loot {
     pub dice: Dice,
@@ -99,17 +102,25 @@ impl Loot {
         let payee = Invoice::new(&env.directory, payee_relay, &seed).payee;
         let fresh = || PaymentSecret::for_payer(&key, &payee).expect("its key is sound");
         let secret = reused.unwrap_or_else(fresh);
-        let expiry = env.height() + self.dice.between(31..=LIFETIME_BLOCKS - 30);
-        let face = Face { hash: secret.preimage().hash(), amount: self.dice.of(AMOUNTS), expiry };
+        let (mut life, mut amount) =
+            (self.dice.between(31..=LIFETIME_BLOCKS - 30), self.dice.of(AMOUNTS));
+        let bend = self.dice.plays(env, Move::BendOffer).then(|| self.dice.between(0..=4));
+        match bend {
+            Some(0) => amount = self.dice.of([0, 1, 300, 6000, 500_000, 990_000]),
+            Some(1) => life = self.dice.between(28..=33),
+            _ => {}
+        }
+        let face = Face { hash: secret.preimage().hash(), amount, expiry: env.height() + life };
         self.faces.push(face);
         self.secrets.insert(face.hash, secret);
         self.own.insert(face.hash);
         let note = Note { refund_hash: RefundToken(face.hash.0).hash(), memo: String::new() };
         let entry = |relay| env.directory.relay(relay).expect("it is listed");
         let to = (&entry(payee_relay).link_key, &payee.phone, &payee.identity_key);
+        let sealed = if bend == Some(2) { Face { amount: 2 * amount, ..face } } else { face };
         let (notice, spare) =
-            Notice::seal(&key, &secret, to, &face, &note).expect("keys are sound");
-        Offer {
+            Notice::seal(&key, &secret, to, &sealed, &note).expect("keys are sound");
+        let mut offer = Offer {
             face,
             fee: entry(RelayId(from)).fee.on(face.amount),
             release_hash: secret.release_token().hash(),
@@ -118,7 +129,13 @@ impl Loot {
             spare,
             bucket: (Bucket::of(&payee.identity_key, payee_relay), 0),
             label: Vec::new(),
+        };
+        match bend {
+            Some(3) => offer.release_hash = ReleaseToken([0; 32]).hash(),
+            Some(4) => offer.payee_relay = RelayId((payee_relay.0 + 1) % env.shape.relays),
+            _ => {}
         }
+        offer
     }
 
     /// Soon, or within a few blocks of a deadline of the channel's last state.
@@ -139,6 +156,23 @@ impl Loot {
             self.plan_close(env, tag);
             self.line(tag).is_frozen |= !self.dice.one_in(4);
         }
+    }
+
+    /// Should the relay take it, it could not enforce the state.
+    pub fn spoil(&mut self, env: &Env, mut step: Step) -> Step {
+        if self.dice.one_in(4) && self.dice.plays(env, Move::Spoil) {
+            let Step { splits, successes, commitment, revocation, .. } = &mut step;
+            let splits = splits.iter_mut().flat_map(|it| [&mut it.host, &mut it.guest]);
+            let stages = commitment.iter_mut();
+            let stages =
+                stages.flat_map(|it| it.second_stages.iter_mut().chain([&mut it.commitment]));
+            let signatures = splits.chain(successes).chain(stages).map(|it| &mut it.0[31]);
+            let secrets =
+                revocation.iter_mut().flat_map(|it| [&mut it.secret.0, &mut it.next_hash.0]);
+            let byte = self.dice.any(signatures.chain(secrets.map(|it| &mut it[31])));
+            byte.into_iter().for_each(|it| *it ^= 1);
+        }
+        step
     }
 
     pub fn choose_withheld(&mut self, env: &Env) -> Withheld {

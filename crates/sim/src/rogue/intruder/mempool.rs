@@ -3,15 +3,18 @@
 use bitcoin::hashes::Hash;
 use bitcoin::opcodes::OP_TRUE;
 use bitcoin::opcodes::all::OP_DROP;
+use bitcoin::secp256k1::Parity;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::transaction::Version;
 use bitcoin::{
-    OutPoint, ScriptBuf, Sequence, TapSighashType, Transaction, TxIn, TxOut, Witness, absolute,
+    EcdsaSighashType, OutPoint, ScriptBuf, Sequence, TapSighashType, Transaction, TxIn, TxOut,
+    Witness, absolute, ecdsa,
 };
 use tallyfern_chain::{Coin, Ledger, Rejection};
+use tallyfern_channel::tx::recoin;
 use tallyfern_wire::chain::{OutputStatus, coin_script};
-use tallyfern_wire::crypto::{SignKey, VerifyKey};
-use tallyfern_wire::{Amount, Preimage};
+use tallyfern_wire::crypto::{SECP, SignKey, VerifyKey};
+use tallyfern_wire::{Amount, Preimage, channel};
 
 const COIN: Amount = 5_000_000;
 const COINS: usize = 6;
@@ -53,22 +56,40 @@ fn child(parent: &Transaction, coin: Coin, fee: Amount) -> Option<Transaction> {
     Some(child)
 }
 
-/// `tx` with one more input, signed again. It is valid only if `key` alone had signed it.
+/// The first input of `tx` beside a coin of its own, signed again. It is valid only if `key` alone
+/// had signed it.
 fn joined(tx: &Transaction, spent: &TxOut, key: &SignKey, own: Transaction) -> Option<Transaction> {
-    let mut tx = Transaction { input: vec![tx.input[0].clone()], ..tx.clone() };
-    let coin = output(COIN);
+    let payout = TxOut { value: spent.value, ..tx.output[0].clone() };
+    let (input, coin) = (vec![tx.input[0].clone()], output(COIN));
+    let mut tx = Transaction { input, output: vec![payout], ..tx.clone() };
     tx.input.extend(own.input);
     tx.output.extend(own.output);
-    let leaf = tx.input[0].witness.taproot_leaf_script()?.script.tapscript_leaf_hash();
-    let prevouts = Prevouts::All(&[spent, &coin]);
-    let digest = SighashCache::new(&tx)
-        .taproot_script_spend_signature_hash(0, &prevouts, leaf, TapSighashType::Default)
-        .ok()?;
-    let mut stack = tx.input[0].witness.to_vec();
-    let signature = stack.iter_mut().rev().skip(2).find(|it| matches!(it.len(), 64 | 65))?;
-    *signature = key.sign(digest.to_byte_array()).0.to_vec();
+    let (witness, mut digests) = (&tx.input[0].witness, SighashCache::new(&tx));
+    let signed = if spent.script_pubkey.is_p2wsh() {
+        let (script, all) = (witness.witness_script()?, EcdsaSighashType::All);
+        let digest = digests.p2wsh_signature_hash(0, script, spent.value, all).ok()?;
+        let secret = match key.keypair().x_only_public_key().1 {
+            Parity::Even => key.keypair().secret_key(),
+            Parity::Odd => key.keypair().secret_key().negate(),
+        };
+        ecdsa::Signature::sighash_all(SECP.sign_ecdsa(&digest.into(), &secret)).to_vec()
+    } else {
+        let leaf = witness.taproot_leaf_script()?.script.tapscript_leaf_hash();
+        let (prevouts, all) = (Prevouts::All(&[spent, &coin]), TapSighashType::Default);
+        let digest = digests.taproot_script_spend_signature_hash(0, &prevouts, leaf, all).ok()?;
+        key.sign(digest.to_byte_array()).0.to_vec()
+    };
+    let mut stack = witness.to_vec();
+    *stack.iter_mut().find(|it| (64..=73).contains(&it.len()))? = signed;
     tx.input[0].witness = Witness::from_slice(&stack);
     Some(tx)
+}
+
+/// Spends the parent's first output, which must be a plain coin of `key`'s.
+fn payouts_child(parent: &Transaction, key: &SignKey, fee: Amount) -> Option<Transaction> {
+    let (outpoint, amount) = (OutPoint::new(parent.compute_txid(), 0), parent.output[0].value);
+    let coin = channel::Coin { outpoint, amount: amount.to_sat(), key: key.public() };
+    recoin(&coin, key, &[1; PIN_OUTPUTS], 0, fee)
 }
 
 /// Offers a package at the least fee that replaces its rivals. Tells whether it got in.
@@ -108,12 +129,18 @@ impl Coins {
         Some(coin)
     }
 
-    /// Pays `to` one unit in the next block.
-    pub fn give(&mut self, ledger: &mut Ledger, to: &VerifyKey, shown: Preimage) {
-        let Some((coin, script_pubkey)) = self.take(ledger).zip(coin_script(to)) else { return };
+    /// Pays each key one unit in the next block. Gives another spend of the same coin.
+    pub fn give(
+        &mut self,
+        ledger: &mut Ledger,
+        to: &[VerifyKey],
+        shown: Preimage,
+    ) -> Option<Transaction> {
+        let (coin, value) = (self.take(ledger)?, bitcoin::Amount::ONE_SAT);
         let mut gift = spend(coin, &shown.0, 500);
-        gift.output.push(TxOut { value: bitcoin::Amount::ONE_SAT, script_pubkey });
-        ledger.force(gift).ok();
+        let scripts = to.iter().filter_map(coin_script);
+        gift.output.extend(scripts.map(|script_pubkey| TxOut { value, script_pubkey }));
+        ledger.force(gift).ok().map(|()| spend(coin, &[], 500))
     }
 
     /// Leaves `tx` in the mempool, large and cheap.
@@ -122,6 +149,7 @@ impl Coins {
         ledger: &mut Ledger,
         tx: &Transaction,
         signer: (&TxOut, &SignKey),
+        fee: Amount,
     ) -> bool {
         let Some(coin) = self.take(ledger) else { return false };
         let padded = |mut tx: Transaction| {
@@ -129,11 +157,15 @@ impl Coins {
             tx.output = vec![output(share); PIN_OUTPUTS];
             tx
         };
-        let fee = 50 * PIN_OUTPUTS as Amount;
-        replace(ledger, fee, |fee| Some(vec![tx.clone(), padded(child(tx, coin, fee)?)]))
-            || replace(ledger, fee, |fee| {
-                Some(vec![joined(tx, signer.0, signer.1, padded(spend(coin, &[], fee)))?])
-            })
+        let once = |ledger: &mut Ledger, package: Option<Vec<_>>| {
+            package.is_some_and(|it| ledger.submit_package(it).is_ok())
+        };
+        once(ledger, child(tx, coin, fee).map(|it| vec![tx.clone(), padded(it)]))
+            || once(
+                ledger,
+                joined(tx, signer.0, signer.1, padded(spend(coin, &[], fee))).map(|it| vec![it]),
+            )
+            || once(ledger, payouts_child(tx, signer.1, fee).map(|it| vec![tx.clone(), it]))
     }
 
     /// Replaces the rivals of `tx`, and then as much of its own as it can.

@@ -2,6 +2,7 @@
 //! of the product's logic, keep all that they hear, and are fair but for the moves that their seed has picked.
 
 mod closes;
+mod faults;
 mod line;
 mod loot;
 mod mempool;
@@ -20,6 +21,7 @@ use tallyfern_wire::backup::Backup;
 use tallyfern_wire::phone::{ChannelStatus, Hello, ToPhone};
 use tallyfern_wire::{Height, PaymentHash, codec, frame};
 
+use self::faults::Faults;
 use self::loot::Loot;
 use self::moves::{Dice, Move};
 use self::peer::Link;
@@ -29,10 +31,10 @@ use crate::{Actor, Dial, Env, Input, Party, Shape, World};
 
 /// Its name in a trace.
 const ME: Party = Party::Stranger(200);
-/// Each chain fault costs a transaction a block, and the chain assumption allows for one.
-const CHAIN_FAULT_GAP_BLOCKS: Height = 10;
 /// Few, so that a flood is quick to run.
 const BLOCK_TXS: u32 = 60;
+/// More than a relay has coins.
+const CROWD: usize = 80;
 
 struct Gang {
     loot: Loot,
@@ -41,8 +43,9 @@ struct Gang {
     /// The links that it dials, by their peers.
     dialled: BTreeMap<LinkId, u16>,
     worked_at: Height,
-    next_reorg: Height,
-    next_flood: Height,
+    faults: Faults,
+    /// Nothing can force it to answer a restored phone, so this outlasts its other moves.
+    is_mute: bool,
 }
 
 #[derive(Clone)]
@@ -81,42 +84,36 @@ impl Intruder {
         world: &mut World,
         rng: &mut ChaCha8Rng,
         balance: u64,
-        phones: Vec<Handset>,
+        mut phones: Vec<Handset>,
         links: Vec<Link>,
     ) -> Self {
-        let dice = Dice::new(ChaCha8Rng::from_seed(rng.random()));
+        let mut dice = Dice::new(ChaCha8Rng::from_seed(rng.random()));
         world.env.trace(ME, format_args!("plays {dice:?}"));
+        let is_mute = !links.is_empty() && dice.keeps_playing(&world.env, Move::Mute);
+        if dice.keeps_playing(&world.env, Move::Twin) {
+            let relays = match &links[..] {
+                [] => vec![0, 1],
+                links => links.iter().map(|it| it.relay).collect(),
+            };
+            phones.extend(Vec::from_iter(phones.iter().filter_map(|it| it.twin(&relays))));
+        }
         let loot = Loot::new(&mut world.env, dice, balance);
-        let (dialled, worked_at, next_reorg, next_flood) = Default::default();
-        let gang = Gang { loot, phones, links, dialled, worked_at, next_reorg, next_flood };
+        let (dialled, worked_at, faults) = Default::default();
+        let gang = Gang { loot, phones, links, dialled, worked_at, faults, is_mute };
         Self(Rc::new(RefCell::new(gang)))
     }
 }
 
 impl Gang {
-    fn disturb_chain(&mut self, world: &mut World) {
-        let (height, dice) = (world.height(), &mut self.loot.dice);
-        let is_eventful = world.ledger().block(height).is_some_and(|it| !it.txs.is_empty());
-        let deadlines =
-            self.loot.lines.values().filter(|it| !it.is_swept).flat_map(|it| it.deadlines());
-        let is_near = deadlines.into_iter().any(|it| (height..height + 3).contains(&it));
-        if height >= self.next_flood && is_near && dice.plays(&world.env, Move::Flood) {
-            let blocks = dice.between(2..=25);
-            world.flood(blocks, dice.of([2.0, 8.0]));
-            self.next_flood = height + blocks + CHAIN_FAULT_GAP_BLOCKS;
-            // A bid can miss the flood's first block.
-            self.next_reorg = self.next_reorg.max(height + CHAIN_FAULT_GAP_BLOCKS);
-        } else if height >= self.next_reorg
-            && is_eventful
-            && (is_near || dice.one_in(4))
-            && dice.plays(&world.env, Move::Reorg)
+    /// Just before a relay must close, strangers ask it for channels that they never fund.
+    fn call_crowd(&mut self, env: &Env) {
+        self.phones.retain(|it| !it.has_left());
+        let is_time = |it: &&Handset| it.closes_at(&self.loot) == Some(env.height() + 4);
+        if let Some(phone) = self.phones.iter().find(is_time)
+            && self.loot.dice.plays(env, Move::Crowd)
         {
-            match height >= self.next_flood && dice.plays(&world.env, Move::DropMempool) {
-                true => world.reorg_and_drop(1),
-                false => world.reorg(1),
-            };
-            self.next_reorg = height + CHAIN_FAULT_GAP_BLOCKS;
-            self.next_flood = self.next_flood.max(self.next_reorg);
+            let crowd = Vec::from_iter((0..CROWD).map(|_| phone.stranger(self.loot.dice.secret())));
+            self.phones.extend(crowd);
         }
     }
 }
@@ -126,9 +123,11 @@ impl Cheat for Intruder {
         let gang = &mut *self.0.borrow_mut();
         gang.phones.iter_mut().for_each(|it| it.turn(&mut world.env, &mut gang.loot));
         gang.links.iter_mut().for_each(|it| it.turn(&mut world.env, &mut gang.loot));
+        faults::restart_a_relay(world, &mut gang.loot.dice);
         let block_ms = world.env.shape.block_ms;
         if world.now_ms() % block_ms >= block_ms / 2 && gang.worked_at != world.height() {
-            gang.disturb_chain(world);
+            gang.faults.strike(world, &mut gang.loot);
+            gang.call_crowd(&world.env);
             gang.worked_at = world.height();
             gang.loot.work_on_chain(world);
         }
@@ -176,7 +175,7 @@ impl Cheat for Intruder {
 
 impl Actor for Intruder {
     fn handle(&mut self, env: &mut Env, me: Party, input: Input) {
-        let Gang { loot, phones, links, dialled, .. } = &mut *self.0.borrow_mut();
+        let Gang { loot, phones, links, dialled, is_mute, .. } = &mut *self.0.borrow_mut();
         let key_of =
             |env: &Env, relay| env.shape.seed_of(Party::Replica(relay, 0)).link_key().public();
         match (input, me.relay()) {
@@ -201,7 +200,7 @@ impl Actor for Intruder {
                         env.send(connection, Vec::new());
                         link.on_linked(connection);
                     }
-                    None if loot.dice.keeps_playing(env, Move::Mute) => env.close(connection),
+                    None if *is_mute => env.close(connection),
                     None => {
                         let backup = ToPhone::BackupPart(codec::encode(&Backup::default()));
                         let answer = [backup, ToPhone::Welcome(ChannelStatus::Unknown)];

@@ -7,13 +7,14 @@ use std::collections::BTreeMap;
 use tallyfern_channel::Completed;
 use tallyfern_channel::closing::Waiver;
 use tallyfern_wire::channel::{Lock, Repayment, Side};
-use tallyfern_wire::deadlines::cutoff;
+use tallyfern_wire::deadlines::{cutoff, trunk_close, trunk_timeout};
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::{ToPeer, Wish};
 use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{ConnectionId, Height, PaymentHash, RefundToken, RelayId, Tag, codec};
 
 use self::trunks::Trunks;
+use super::line::Ambush;
 use super::loot::Loot;
 use super::moves::Move;
 use crate::{Env, Party};
@@ -181,10 +182,11 @@ impl Link {
             ToPeer::Wish(tag, wish) => {
                 self.trunks.grant(tag, wish);
                 // It gives a lock of its own the hash of a debt.
-                if let Wish::Repay(Repayment { hash, amount, .. }) = wish
+                if let Wish::Repay(Repayment { hash, .. }) = wish
                     && loot.dice.plays(env, Move::ReuseHash)
                 {
-                    self.wish_anything(env, loot, Face { hash, amount, expiry: 0 });
+                    let (expiry, offered_by) = (env.height() + 15, self.trunks.side());
+                    self.trunks.grant(tag, Wish::Add(Lock { hash, amount: 1, expiry, offered_by }));
                 }
             }
             ToPeer::Step(tag, step) => {
@@ -212,6 +214,12 @@ impl Link {
     fn on_completed(&mut self, env: &Env, loot: &mut Loot, tag: Tag, update: Completed) {
         let own = self.trunks.side();
         for lock in &update.changes.added {
+            if loot.dice.one_in(2) && loot.dice.plays(env, Move::Ambush) {
+                let is_own = lock.offered_by == own;
+                let strikes_at = if is_own { trunk_timeout(lock.expiry) } else { lock.expiry + 1 };
+                let (hash, closes_at) = (lock.hash, trunk_close(lock.expiry));
+                return loot.line(tag).lie_in(Ambush { hash, closes_at, strikes_at });
+            }
             let Some(preimage) = loot.preimage(&lock.hash).filter(|_| lock.offered_by != own)
             else {
                 if loot.dice.one_in(2) {

@@ -10,7 +10,7 @@ use tallyfern_wire::forwarding::Forwarding;
 use tallyfern_wire::phone::{ChannelStatus, Ending, Hello, ToPhone, ToRelay};
 use tallyfern_wire::{ConnectionId, Height, RefundToken, RelayId, Tag, codec};
 
-use super::line::{Line, Withheld};
+use super::line::{Ambush, EXPIRY_BLOCKS, Line, Withheld};
 use super::loot::Loot;
 use super::moves::Move;
 use crate::{Dial, Env, Party};
@@ -22,7 +22,9 @@ pub(super) struct Handset {
     number: usize,
     seed: Secret,
     relay: u16,
-    /// Numbers its hellos, channels and forwarding records.
+    /// It asks for one channel with no money, and leaves before the funding.
+    is_stranger: bool,
+    /// Numbers its hellos.
     count: u32,
     generation: Option<Generation>,
     /// Oldest first.
@@ -51,13 +53,17 @@ enum Opening {
 
 impl Handset {
     pub fn new(env: &Env, number: usize, relay: u16) -> Self {
-        let seed = env.shape.seed_of(Party::Phone(number));
+        Self { seed: env.shape.seed_of(Party::Phone(number)), ..Self::at(number, relay) }
+    }
+
+    fn at(number: usize, relay: u16) -> Self {
         let (count, generation, tags, funded_at, silent_until, reveal_at, session) =
             Default::default();
         Self {
             number,
-            seed,
+            seed: Secret([0; 32]),
             relay,
+            is_stranger: false,
             count,
             generation,
             tags,
@@ -66,6 +72,25 @@ impl Handset {
             reveal_at,
             session,
         }
+    }
+
+    /// With the same words, at another of these relays.
+    pub fn twin(&self, relays: &[u16]) -> Option<Self> {
+        let relay = relays.iter().find(|&&it| it != self.relay)?;
+        Some(Self { seed: self.seed, ..Self::at(self.number, *relay) })
+    }
+
+    pub fn stranger(&self, seed: Secret) -> Self {
+        Self { seed, is_stranger: true, ..Self::at(self.number, self.relay) }
+    }
+
+    pub fn has_left(&self) -> bool {
+        self.is_stranger && self.count > 0 && self.session.is_none()
+    }
+
+    /// Its relay's deadline, if it lies in ambush.
+    pub fn closes_at(&self, loot: &Loot) -> Option<Height> {
+        self.tags.iter().rev().find_map(|tag| Some(loot.lines[tag].ambush?.closes_at))
     }
 
     pub fn is_on(&self, connection: ConnectionId) -> bool {
@@ -93,6 +118,9 @@ impl Handset {
     }
 
     pub fn turn(&mut self, env: &mut Env, loot: &mut Loot) {
+        if self.is_stranger {
+            return self.crowd_in(env, loot);
+        }
         let is_open = |tag: &&Tag| loot.lines[tag].is_open(&env.chain.ledger);
         let current = self.tags.iter().rfind(is_open).copied();
         let Some(session) = &self.session else {
@@ -121,6 +149,20 @@ impl Handset {
             self.chatter(loot);
         }
         self.flush(env);
+    }
+
+    fn crowd_in(&mut self, env: &mut Env, loot: &mut Loot) {
+        match &self.session {
+            None if self.count == 0 => self.dial(env, loot, None),
+            Some(Session { opening: None, .. }) if self.funded_at.is_some() => self.hang_up(env),
+            Some(Session { opening: None, is_welcomed: true, .. }) => {
+                self.funded_at = Some(env.height());
+                let (keys, change) = (ChannelKeys::new(loot.dice.secret()), self.seed.coin_key());
+                self.request(env, Stake::new(keys, 0, Vec::new(), change.public()), None);
+                self.flush(env);
+            }
+            _ => {}
+        }
     }
 
     fn dial(&mut self, env: &mut Env, loot: &mut Loot, tag: Option<Tag>) {
@@ -167,9 +209,10 @@ impl Handset {
             self.say(ToRelay::Leave(self.seed.coin_key().public()));
         }
         let from = env.shape.relay_of(self.number);
-        if from != self.relay && loot.dice.plays_rarely(env, Move::Forward) {
+        if loot.dice.plays_rarely(env, Move::Forward) {
+            let moves = env.now_ms() as u32;
             let (key, to) = (self.seed.identity_key(), RelayId(self.relay));
-            self.say(ToRelay::Moved(Forwarding::new(&key, RelayId(from), to, self.count).into()));
+            self.say(ToRelay::Moved(Forwarding::new(&key, RelayId(from), to, moves).into()));
         }
     }
 
@@ -200,7 +243,10 @@ impl Handset {
         messages.into_iter().for_each(|it| self.on_message(env, loot, it));
         self.flush(env);
         let has_much = |tag: &Tag| !loot.lines[tag].deadlines().is_empty();
-        if let Some(tag) = self.tag().filter(has_much)
+        if let Some(ambush) = self.tag().and_then(|tag| loot.lines[&tag].ambush) {
+            self.silent_until = ambush.strikes_at;
+            self.hang_up(env);
+        } else if let Some(tag) = self.tag().filter(has_much)
             && loot.dice.one_in(6)
             && loot.dice.plays(env, Move::Vanish)
         {
@@ -276,14 +322,17 @@ impl Handset {
         if session.withheld != Withheld::Nothing {
             loot.close_if_odd(env, tag);
         }
-        session.unsent.push(ToRelay::Step(session.withheld.strip(step).into()));
+        session.unsent.push(ToRelay::Step(loot.spoil(env, session.withheld.strip(step)).into()));
     }
 
     fn answer_claims(&mut self, env: &Env, loot: &mut Loot, tag: Tag) {
         let state = loot.lines[&tag].channel.state();
-        let (number, has_claims) = (state.number, !state.claims.is_empty());
-        if !has_claims {
-            self.reveal_at = None;
+        let (number, first) = (state.number, state.claims.first().cloned());
+        let Some(claim) = first else { return self.reveal_at = None };
+        if self.reveal_at.is_none() && loot.dice.plays(env, Move::Ambush) {
+            let (hash, closes_at) = (claim.hashes[0], claim.payee_deadline());
+            let strikes_at = claim.timeout + EXPIRY_BLOCKS + 1;
+            loot.line(tag).lie_in(Ambush { hash, closes_at, strikes_at });
         } else if loot.dice.plays(env, Move::Cancel) {
             self.say(ToRelay::CancelClaims(number));
             loot.close_if_odd(env, tag);
@@ -297,7 +346,8 @@ impl Handset {
 
     fn request(&mut self, env: &Env, stake: Stake, splice_fee: Option<u64>) {
         let (kind, guest) = (ChannelKind::Phone, stake.contribution.clone());
-        let request = Open::Request { kind, guest, host_balance: env.shape.phone_room, splice_fee };
+        let host_balance = if self.is_stranger { 0 } else { env.shape.phone_room };
+        let request = Open::Request { kind, guest, host_balance, splice_fee };
         let (uploader, index) = (self.seed.link_key().public(), self.tags.len() as u32);
         self.say(ToRelay::Request { request: request.into(), uploader, index });
         let opening = Some(Opening::Requested(stake.into(), splice_fee));
@@ -316,13 +366,17 @@ impl Handset {
                 self.say(ToRelay::Open(commit.into()));
                 return Some(());
             }
+            Opening::Committed(_) if self.is_stranger => return None,
             Opening::Committed(draft) => draft.sign(message).ok()?,
         };
         let (old, tag) = (session.tag, funded.channel.terms().tag());
         self.tags.push(tag);
         self.funded_at = Some(env.height());
         loot.lines.insert(tag, Line::new(funded.channel));
-        if loot.dice.plays(env, Move::KeepFunding) {
+        if old.is_some() && loot.dice.plays(env, Move::Race) {
+            loot.line(tag).is_racing = true;
+            loot.line(tag).kept_back.push((env.height() + 2 * FUNDING_BLOCKS, tx));
+        } else if loot.dice.plays(env, Move::KeepFunding) {
             let at = loot.moment(env, tag) + loot.dice.between(0..=6);
             loot.line(tag).kept_back.push((at, tx));
             old.into_iter().chain([tag]).for_each(|tag| loot.close_if_odd(env, tag));

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{OutPoint, ScriptBuf};
+use bitcoin::{OutPoint, ScriptBuf, Transaction};
 use tallyfern_channel::tx::{BUDGET, lock_cost, reserve};
 use tallyfern_channel::{Channel, records};
 use tallyfern_wire::Amount;
@@ -16,6 +16,9 @@ use crate::{Party, World};
 const COST_OF_A_CHANNEL: Amount = 3000;
 /// And for each lock that is published, beside a claim lock's budget.
 const COST_OF_A_LOCK: Amount = 1000;
+/// For each coin that it cuts, of at most so many.
+const COST_OF_A_PIECE: Amount = 43;
+const MAX_PIECES: usize = 4096;
 /// What a hold or a trunk lock carries for its spend, whoever takes it.
 const PREPAID_SPEND: Amount = 160;
 /// An output this small does not pay for its own spend.
@@ -60,15 +63,31 @@ pub(super) fn judge(
         )
     });
     let allowed: Amount = channels.iter().map(|it| allowance(world, it, rate)).sum();
+    let allowed = allowed + cost_of_coins(world, relay);
     unless(findings, worth + allowed >= before, "relay drained", || {
-        format!("relay-{relay} had {before}, and has {worth}. Its channels may cost {allowed}")
+        format!(
+            "relay-{relay} had {before}, and has {worth}. Its channels and coins may cost {allowed}"
+        )
     });
+}
+
+/// A relay that runs out of free coins cuts more.
+fn cost_of_coins(world: &World, relay: u16) -> Amount {
+    let key = world.env.shape.seed_of(Party::Replica(relay, 0)).coin_key().public();
+    let (script, ledger) = (coin_script(&key).expect("the key is valid"), world.ledger());
+    let blocks = (2..=world.height()).filter_map(|height| ledger.block(height));
+    let is_cut = |tx: &Transaction| {
+        !tx.is_coinbase() && tx.output.iter().all(|it| it.script_pubkey == script)
+    };
+    let pieces = blocks.flat_map(|it| it.txs).filter(is_cut).map(|tx| tx.output.len() - 1);
+    pieces.sum::<usize>().min(MAX_PIECES) as Amount * COST_OF_A_PIECE
 }
 
 fn allowance(world: &World, channel: &Channel, rate: Amount) -> Amount {
     let published = match world.ledger().output(channel.terms().funding) {
         OutputStatus::Spent(spend) => Some(spend.tx),
-        _ => None,
+        OutputStatus::Unspent { .. } => None,
+        OutputStatus::Unknown => return 0,
     };
     let is_phones = !channel.terms().kind.is_trunk();
     // Beside both balances and the anchor, which may all be there or not.

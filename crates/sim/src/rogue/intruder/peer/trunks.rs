@@ -83,12 +83,12 @@ impl Trunks {
             self.request(env, loot, env.shape.trunk_balance / 5);
         }
         for tag in self.link.in_use.clone() {
-            self.propose(loot, tag);
+            self.propose(env, loot, tag);
         }
         std::mem::take(&mut self.link.unsent)
     }
 
-    fn propose(&mut self, loot: &mut Loot, tag: Tag) {
+    fn propose(&mut self, env: &Env, loot: &mut Loot, tag: Tag) {
         let line = loot.line(tag);
         if line.is_frozen || line.channel.pending_changes().is_some() {
             return;
@@ -110,7 +110,7 @@ impl Trunks {
         if let Some((channel, step)) = next {
             line.kept.push(channel.clone());
             line.channel = channel;
-            self.link.unsent.push(ToPeer::Step(tag, step.into()));
+            self.link.unsent.push(ToPeer::Step(tag, loot.spoil(env, step).into()));
         }
     }
 
@@ -124,14 +124,17 @@ impl Trunks {
         let line = loot.lines.get_mut(&tag).filter(|it| !it.is_frozen)?;
         let repaid = step.changes.iter().flat_map(|it| &it.repaid).next().copied();
         let (reply, completed) = line.receive(step);
-        if self.link.withheld == Withheld::Nothing {
+        let has_repaid = completed.as_ref().is_some_and(|it| !it.changes.repaid.is_empty());
+        if has_repaid && loot.dice.plays(env, Move::WithholdRevocation) {
+            self.link.withheld = Withheld::Revocation;
+        } else if self.link.withheld == Withheld::Nothing {
             self.link.withheld = loot.choose_withheld(env);
         }
-        let has_repaid = completed.as_ref().is_some_and(|it| !it.changes.repaid.is_empty());
         if self.link.withheld != Withheld::Nothing || repaid.is_some() || has_repaid {
             loot.close_if_odd(env, tag);
         }
-        let reply = reply.map(|step| ToPeer::Step(tag, self.link.withheld.strip(step).into()));
+        let reply = reply
+            .map(|step| ToPeer::Step(tag, loot.spoil(env, self.link.withheld.strip(step)).into()));
         self.link.unsent.extend(reply);
         completed
     }
