@@ -7,12 +7,12 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use serde::{Deserialize, Serialize};
 
 use crate::channel::ClaimLock;
-use crate::deadlines::SETTLE_BLOCKS;
+use crate::deadlines::{FINALITY_BLOCKS, SETTLE_BLOCKS};
 use crate::directory::Directory;
 use crate::envelope::{PairKey, Share, Subject};
 use crate::groups::WHOLE_PPM;
 use crate::limits::MAX_CLAIM_LOCKS;
-use crate::{GroupId, RelayId, StateNumber, Tag, codec};
+use crate::{GroupId, Height, RelayId, StateNumber, Tag, codec};
 
 /// Windows below this are short.
 pub const SHORT_WINDOW_BLOCKS: u16 = 30;
@@ -135,8 +135,10 @@ impl Allowance {
         ppm.min(WHOLE_PPM.into()) as u32
     }
 
+    /// In a flood each claim has a child, and all must still be final within the window.
     fn room(&self, window: u16) -> u64 {
-        u64::from(window).saturating_sub(SETTLE_BLOCKS.into()) * self.block_txs
+        let slots = |spare: Height| u64::from(window).saturating_sub(spare.into()) * self.block_txs;
+        slots(SETTLE_BLOCKS).min(slots(FINALITY_BLOCKS) * SLOTS_PER_LOCK / (SLOTS_PER_LOCK + 1))
     }
 }
 

@@ -158,6 +158,17 @@ fn a_claim_just_before_its_timeout_outlasts_a_fade_or_is_not_made() {
 /// The phone has no coin to add, so its dear stage pays from the lock.
 #[test]
 fn a_second_stage_outbids_a_flood_that_begins_once_it_is_shown() {
+    flood_after_a_second_stage(100.0);
+}
+
+/// That fee is fixed too.
+#[test]
+#[should_panic(expected = "the payee has shown its preimage, and the relay has the lock")]
+fn a_second_stage_outbids_a_later_flood_at_300_times_the_usual_fee() {
+    flood_after_a_second_stage(300.0);
+}
+
+fn flood_after_a_second_stage(fee_multiple: f64) {
     let (mut world, channel, _) = claim_without_towers(70);
     let (own, timeout) =
         (own_channel(&world, PAYEE), channel.publishable().state.claims[0].timeout);
@@ -165,7 +176,7 @@ fn a_second_stage_outbids_a_flood_that_begins_once_it_is_shown() {
     world.wake(PAYEE);
     wait(&mut world, |world| in_mempool(world, lock).is_some());
     let blocks = timeout + 5 - world.height();
-    world.flood(blocks, 100.0);
+    world.flood(blocks, fee_multiple);
     world.turn_thief(RELAY, vec![Job::new(&channel).publishing_at(None)], Miner::Bribed);
     pass_blocks(&mut world, blocks);
     assert_paid_or_silent(&mut world, lock);

@@ -48,6 +48,11 @@ impl<'a> Locked<'a> {
         Self { channel, state, preimages }
     }
 
+    pub fn with_window(mut self, window: u16) -> Self {
+        self.state.claims.iter_mut().for_each(|lock| lock.window = window);
+        self
+    }
+
     /// The relay's.
     pub fn commitment(&self) -> Transaction {
         let commitment = Commitment::new(&self.channel.terms, &self.state, Side::Host);
