@@ -42,12 +42,13 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K14, relay-1 15, K33 | Partly; open; no fix | 818, 742 | `though_strangers_have_moved_there_first`, `a_phone_cannot_stop_a_payment`, `a_payment_at_its_cutoff_waits` |
 | relay-1 4, outages 1 | Partly | 442 | `on_a_narrow_link_a_letter_that_was_refused` |
 | K18, K30 | Partly; no fix | 566 | `amends_that_come_after_130_blocks`, `restored_after_its_own_breach`, `a_victim_that_is_restored_long_after` |
-| K19, K5 | Partly | 428, 429, 565 | `a_cancelled_withdrawal_from_a_payout`, `a_height_that_is_held_up` |
+| K19 | Partly | 429, 565, 847 | `a_withdrawal_that_waits_for_a_new_deposit_says_so` |
+| K28, after a penalty | Partly | 831, 842 | None |
 | relay-1 9 | Partly | 584, 646, 647, 816 | `a_made_up_letter_that_lasts_does_not` |
 | New: what a lost phone had shown | Open | 762 | `forgotten_ends` |
-| wallet-2 6, wallet-1 8 | Partly | 422, 425, 563 | `old_payments_that_a_backup_lists` |
+| wallet-2 6, wallet-1 8 | Partly | 422, 425, 563, 845 | None |
 | K22 | Partly: a phone that never wakes | 630 | None |
-| outages 4 | Partly | 650, 781 | `a_restored_payers_close_ends`, `a_restore_while_the_relay_is_out`, `a_long_delay_excuses`, `a_close_with_thousands_of_tiny` |
+| outages 4 | Partly | 650, 781 | `a_restore_while_the_relay_is_out`, `a_long_delay_excuses`, `a_close_with_thousands_of_tiny` |
 
 Every other id below is fixed. K37 to K41 are no bugs.
 
@@ -55,8 +56,6 @@ These suspicions of the reviews were neither proved nor dismissed:
 
 | source | suspicion |
 | --- | --- |
-| wallet-1 | With a slow clock, a new forwarding record loses to an older. A stranger's trickled backup keeps each `sync` unfinished. |
-| transactions | A deep reorg confirms a splice that had lost, and is never revoked. One large hold pays the split's fee for thousands of small ones. |
 | towers, [725](725-review-of-penalties-and-the-quote.md) | A restart forgets a tower's cuts, and one that is stuck keeps its coin. A start reads all the claims that it had kept on disk. |
 
 ## By id
@@ -79,6 +78,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | P | P3: [672](672-paid-while-a-close-runs-out.md); P22: [672](672-paid-while-a-close-runs-out.md); P24: [507](507-damaged-table-ends.md) |
 | others | direct copies share the link: [796](796-direct-copies-share-the-link.md); a clock that stopped: [411](411-a-clock-that-stopped.md); flaky disk tests: [498](498-flaky-disk-tests.md); low tags hid the others: [499](499-low-tags-hid-the-others.md); needless elections in tests: [501](501-needless-elections-in-tests.md); sound from an ended run: [510](510-sound-from-an-ended-run.md); what the fixes cost: [544](544-what-the-fixes-cost.md); promise check: [550](550-promise-check.md); promise check runs: [551](551-promise-check-runs.md); a list written over: [570](570-a-list-written-over.md); a pin that is never paid for: [592](592-a-pin-that-is-never-paid-for.md); a first opening on a coin that is gone: [631](631-a-first-opening-on-a-coin-that-is-gone.md); a withdrawal over a reorg of one block: [632](632-a-withdrawal-over-a-reorg-of-one-block.md); checks that judged the wrong handset: [633](633-checks-that-judged-the-wrong-handset.md); sweeps after the fixes: [634](634-sweeps-after-the-fixes.md); a visit in mid claim: [635](635-a-visit-in-mid-claim.md); refused offers compete: [640](640-refused-offers-compete.md); feigned flood: [642](642-feigned-flood.md); a flood that no quote counts: [644](644-a-flood-that-no-quote-counts.md); tests for the open bugs: [650](650-tests-for-the-open-bugs.md); a backlog that stalled: [680](680-a-backlog-that-stalled.md); direct copies jam a narrow link: [681](681-direct-copies-jam-a-narrow-link.md) |
 | the wallet, in 0.6.0 | commands 14: [830](830-an-heir-of-another-network.md); K28: [831](831-received-after-a-hand-back.md); K26: [832](832-a-damaged-index.md); a renamed wallet: [833](833-a-renamed-wallet.md); commands 8: [834](834-a-close-that-may-be-a-repeat.md); commands 4: [835](835-left-at-a-relay-that-has-ended.md); commands 2 and 3: [836](836-a-relay-that-gives-no-channel.md); K17: [837](837-restores-that-looked-finished.md); P16: [838](838-a-close-listed-as-a-gain.md); commands 12 and K24: [839](839-reading-and-panics.md); wallet-1 11: [840](840-dust-in-a-penalty.md) |
+| the wallet's review | what held: [842](842-review-of-the-wallets-fixes.md); a splice that had lost: [843](843-a-splice-that-had-lost.md); a slow clock: [844](844-moves-by-a-slow-clock.md); wallet-2 6: [845](845-syncs-that-waited-for-a-relay.md); an endless backup: [846](846-an-endless-backup.md); K19: [847](847-a-withdrawal-in-doubt.md); K5: [848](848-a-height-that-was-held-up.md); outages 4: [849](849-a-restored-payers-close.md); commands 4: [895](895-a-move-that-was-called-off.md) |
 | the relay that signs | received twice: [761](761-received-twice-after-a-short-reorg.md); what a lost phone had shown: [762](762-what-the-lost-phone-had-shown.md) |
 | disks, in 0.6.0 | storage's suspicions: [880](880-a-gate-for-lists-of-tables.md), [881](881-reads-on-a-hung-disk.md); storage 2 and 6: [882](882-reading-without-fjall.md); transport 1: [883](883-saves-without-descriptors.md); K25: [884](884-a-rewrite-gives-way.md); K20: [885](885-a-failover-after-two-lost-disks.md); a start on a hung disk: [887](887-a-start-on-a-hung-disk.md); transport's suspicions: [886](886-the-transports-suspicions.md) |
 | penalties and the chain, in 0.6.0 | a missed block: [720](720-a-missed-block-raises-the-bid.md); coins for shams: [721](721-shams-held-every-coin.md); signed whole: [722](722-penalties-signed-whole.md); padding: [723](723-padding-took-a-towers-memory.md); undone claims: [724](724-others-pushed-an-undone-claim-out.md); their review: [725](725-review-of-penalties-and-the-quote.md); frozen cuts: [726](726-cuts-froze-the-purse.md); starved rounds: [727](727-shams-took-every-round.md); a false miss: [728](728-a-success-counted-as-a-miss.md); the quote and packages again: [729](729-what-the-quote-and-packages-missed.md); the last block's price: [850](850-a-quote-that-sees-the-last-block.md); a package's families: [851](851-a-stranger-paid-for-a-replacement.md); the chain's first start: [852](852-the-chains-first-start.md) |
