@@ -18,7 +18,4 @@ the claims' review found that too, and bound envelopes to the version.
 Without the raise of 720, its own four tests still pass, since the quote now sees their flood. So does a rising flood, where mates outbid each other.
 `a_flood_that_rises_after_the_bids…` therefore has a lone tower too, and fails without the raise. Without cuts, both tests of 721 fail.
 
-**Not proved, and left.**
-
-- A tower that restarts forgets its cuts. On a ledger that forgets, one that is stuck in a flood then keeps its coin.
-- A start reads every row of 724 to delete it.
+**Not measured.** A start reads every row of 724 to delete it, and does not watch meanwhile.

@@ -9,7 +9,9 @@ Bug: new, from [721](721-shams-held-every-coin.md). Fixed.
 **Fix.** If no other coin will do, the largest of those is cut again, and that cut pays for all that it waits for. Replacing the first cut was dropped on paper:
 the new one would have had to pay the fees of every offer that spent the old.
 
-**Test.** `cuts_that_a_rising_flood_leaves_behind…`. `valid_shams_do_not_take…` now asks that every claim is taken, not only the first.
+A restart forgets the cuts. On a ledger that forgets, the next cut of that coin was then refused at every block. It now pays the price of the old one, up to a quarter of the coin.
+
+**Tests.** `cuts_that_a_rising_flood_leaves_behind…`, `a_stuck_cut_from_before_a_restart…`. `valid_shams_do_not_take…` now asks that every claim is taken, not only the first.
 
 **Costs.** A slot and a small fee at each rise.
 

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Transaction, Txid};
+use tallyfern_chain::Rejection;
 use tallyfern_channel::tx::{FeeCoin, recoin};
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::crypto::{SignKey, VerifyKey};
@@ -31,6 +32,8 @@ struct Standing {
     /// What it pays, or a later cut does for it.
     fee_rate: Amount,
     has_missed_a_block: bool,
+    /// What it would have to pay to replace another spend of its coin, if one is in its way.
+    toll: Option<Amount>,
 }
 
 pub(super) struct Purse {
@@ -46,15 +49,29 @@ pub(super) struct Purse {
     /// Yet to confirm, parents first.
     cuts: Vec<Transaction>,
     standings: BTreeMap<Txid, Standing>,
+    /// Of the cuts that were given up at the last listing, by their coins.
+    tolls: BTreeMap<OutPoint, Amount>,
     /// Since the last listing.
     loans: usize,
 }
 
 impl Purse {
     pub fn new(key: SignKey) -> Self {
-        let (known, free, cuts, standings) = Default::default();
+        let (known, free, cuts, standings, tolls) = Default::default();
         let (owner, listed, wanted, is_scarce) = (key.public(), None, false, false);
-        Self { owner, key, listed, wanted, is_scarce, known, free, cuts, standings, loans: 0 }
+        Self {
+            owner,
+            key,
+            listed,
+            wanted,
+            is_scarce,
+            known,
+            free,
+            cuts,
+            standings,
+            tolls,
+            loans: 0,
+        }
     }
 
     pub fn owner(&self) -> VerifyKey {
@@ -68,6 +85,15 @@ impl Purse {
     /// To offer ahead of whatever spends a coin that was lent.
     pub fn cuts(&self) -> &[Transaction] {
         &self.cuts
+    }
+
+    /// A spend that a restart has made it forget may be in a cut's way.
+    pub fn hear(&mut self, cut: Txid, result: &Result<(), Rejection>) {
+        let toll = match result {
+            Err(Rejection::ReplacementTooCheap { required, .. }) => Some(*required),
+            _ => None,
+        };
+        self.standings.entry(cut).and_modify(|it| it.toll = toll);
     }
 
     /// For a coin that has not reached the mempool.
@@ -87,8 +113,15 @@ impl Purse {
 
     pub fn list(&mut self, coins: Vec<Coin>, lent: impl Iterator<Item = Coin>) {
         let mut unspent = BTreeMap::from_iter(coins.iter().map(|it| (it.outpoint, it.amount)));
+        self.tolls.clear();
         self.cuts.retain(|cut| {
-            let waits = unspent.remove(&cut.input[0].previous_output).is_some();
+            let coin = cut.input[0].previous_output;
+            if let Some(toll) = self.standings.get(&cut.compute_txid()).and_then(|it| it.toll) {
+                let is_worth_it = unspent.get(&coin).is_some_and(|amount| toll <= amount / 4);
+                self.tolls.extend(is_worth_it.then_some((coin, toll)));
+                return false;
+            }
+            let waits = unspent.remove(&coin).is_some();
             unspent.extend(outputs(cut).filter(|_| waits).map(|it| (it.outpoint, it.amount)));
             waits
         });
@@ -151,10 +184,11 @@ impl Purse {
         std::iter::successors(last, |(_, it)| self.standings.get_key_value(&it.parent))
     }
 
-    /// The fee for those that pay under `fee_rate`. They would hold back an offer that spends the coin.
+    /// The fee for those that pay under `fee_rate`, and the coin's toll. Either would hold an offer back.
     fn arrears(&self, coin: Coin, fee_rate: Amount) -> Amount {
         let lagging = self.lineage(coin).filter(|(_, it)| it.fee_rate < fee_rate);
-        lagging.map(|(_, it)| it.vbytes * fee_rate).sum()
+        let toll = self.tolls.get(&coin.outpoint).copied();
+        lagging.map(|(_, it)| it.vbytes * fee_rate).chain(toll).sum()
     }
 
     /// Its first output is for the loan. Few sizes, and no more pieces than loans so far, leave few
@@ -182,7 +216,7 @@ impl Purse {
             self.standings.entry(txid).and_modify(|it| it.fee_rate = it.fee_rate.max(fee_rate));
         }
         let (parent, vbytes) = (coin.outpoint.txid, cut.vsize() as u64);
-        let standing = Standing { parent, vbytes, fee_rate, has_missed_a_block: false };
+        let standing = Standing { parent, vbytes, fee_rate, has_missed_a_block: false, toll: None };
         self.standings.insert(cut.compute_txid(), standing);
         self.known.remove(&coin);
         self.known.extend(outputs(&cut));

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::{OutPoint, Transaction, Txid};
 use tallyfern_admin::BreachOutcome;
 use tallyfern_chain::Rejection;
 use tallyfern_wire::chain::{Coin, OutputStatus};
@@ -60,8 +60,8 @@ pub struct Survey {
 pub(super) enum Stage {
     /// A case whose remedy has changed since then has other outpoints.
     Surveying(Vec<(Tag, Vec<OutPoint>)>),
-    /// Each with the output that names its bid. They follow so many of the purse's cuts.
-    Offering { cuts: usize, offers: Vec<(Tag, OutPoint, Offered)> },
+    /// Each with the output that names its bid. They follow the purse's cuts.
+    Offering { cuts: Vec<Txid>, offers: Vec<(Tag, OutPoint, Offered)> },
     /// What a reorg has undone. Only blocks tell what comes of it.
     OfferingAgain,
 }
@@ -129,7 +129,8 @@ impl Watch {
                 self.offer(watched, survey, tip);
             }
             (Some(Stage::Offering { cuts, offers }), ChainAnswer::Broadcast(results)) => {
-                self.note_results(&offers, results.get(cuts..).unwrap_or_default(), tip);
+                cuts.iter().zip(&results).for_each(|(&cut, result)| self.purse.hear(cut, result));
+                self.note_results(&offers, results.get(cuts.len()..).unwrap_or_default(), tip);
             }
             (Some(Stage::Surveying(watched)), _) if self.cases.len() > MAX_CASES_AT_HAND => {
                 for (tag, _) in watched {
@@ -183,7 +184,7 @@ impl Watch {
             }
         }
         if !txs.is_empty() {
-            let cuts = self.purse.cuts().len();
+            let cuts = self.purse.cuts().iter().map(Transaction::compute_txid).collect();
             txs.splice(..0, self.purse.cuts().iter().cloned());
             self.request(Stage::Offering { cuts, offers }, ChainRequest::Broadcast(txs));
         }

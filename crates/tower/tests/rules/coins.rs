@@ -203,8 +203,7 @@ fn sham_penalties_leave_coins_for_a_true_claim() {
 }
 
 /// How many of so many claims are lost. The flood becomes dearer once the towers have cut their coins.
-fn lost_in_a_rising_flood(claims: usize, coins_each: usize, floods: &[f64]) -> usize {
-    let mut rig = rig_with_coins(coins_each);
+fn lost_in_a_rising_flood(mut rig: Rig, claims: usize, floods: &[f64], restarts: bool) -> usize {
     rig.ledger.set_block_txs(64);
     let channels = Vec::from_iter((0..claims).map(|_| rig.open_channel()));
     let states = Vec::from_iter(channels.iter().map(|it| Locked::new(it, 1, MAX_CLAIM_HASHES)));
@@ -212,6 +211,10 @@ fn lost_in_a_rising_flood(claims: usize, coins_each: usize, floods: &[f64]) -> u
     states.iter().for_each(|state| rig.ledger.force(state.commitment()).unwrap());
     rig.ledger.flood(128, 1, floods[0]).unwrap();
     rig.mine(1);
+    for tower in (0..3).filter(|_| restarts) {
+        rig.kill(tower);
+        rig.boot(tower);
+    }
     for block in 1..usize::from(CLAIM_WINDOW) {
         rig.ledger.flood(128, 1, floods[block.min(floods.len() - 1)]).unwrap();
         rig.mine(1);
@@ -227,7 +230,20 @@ fn cuts_that_a_rising_flood_leaves_behind_do_not_freeze_the_towers_funds() {
         (8, 1, &[2.0, 9.0]),
         (6, 2, &[2.0, 5.0, 17.0]),
     ] {
-        assert_eq!(lost_in_a_rising_flood(claims, coins_each, floods), 0, "{claims}: {floods:?}");
+        for rig in [rig_with_coins(coins_each), rig_that_forgets(coins_each)] {
+            assert_eq!(
+                lost_in_a_rising_flood(rig, claims, floods, false),
+                0,
+                "{claims}: {floods:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_stuck_cut_from_before_a_restart_does_not_freeze_its_coin() {
+    for rig in [rig_with_coins(1), rig_that_forgets(1)] {
+        assert_eq!(lost_in_a_rising_flood(rig, 2, &[2.0, 5.0], true), 0);
     }
 }
 
