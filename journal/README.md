@@ -56,7 +56,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 
 | source | suspicion |
 | --- | --- |
-| towers, [725](725-review-of-penalties-and-the-quote.md) | A restart forgets a tower's cuts, and one that is stuck keeps its coin. A start reads all the claims that it had kept on disk. |
+| towers, [725](725-review-of-penalties-and-the-quote.md) | A tower's start may be slow, as it reads all the claims that it had kept on disk. |
 
 ## By id
 
