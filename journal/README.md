@@ -30,7 +30,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K11 | Open | | `two_sound_replicas_serve` |
 | K10, towers 8 | Partly | 492, 817 | `many_funded_channels_cannot_fill` |
 | chain 6, 7 | Partly | 520, 528, 723 | `a_phone_learns_of_a_spend` |
-| storage 9 | Partly | 512 | `the_chain_starts_after_a_kill` |
+| storage 9 | Partly: a zeroed sector in the last block | 512, 852 | None |
 | transport 2 | Partly | 519, 593 | `a_stranger_cannot_deny_a_new_relay` |
 | K27 | Open | | `configs_hold_no_seed` |
 | K12, K29 | Open; no fix | | `a_refund_in_a_closed_channel`, `a_refund_comes_by_its_expiry_though` |
