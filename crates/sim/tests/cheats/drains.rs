@@ -151,13 +151,23 @@ fn is_paid(world: &mut World, payer: usize, amount: Amount) -> bool {
     is_paid
 }
 
-#[test]
-fn past_the_bound_a_merchant_is_topped_up_for_each_of_six_sales() {
-    let mut world = metered(shape(1));
+fn sell_past_the_bound(sales: usize) {
+    let mut world = metered(Shape { phone_balance: 2 * START, ..shape(1) });
     pass_the_bound(&mut world);
-    for sale in 0..6 {
+    for sale in 0..sales {
         assert!(is_paid(&mut world, PAYER, 100_000), "sale {sale} waits");
     }
+}
+
+#[test]
+fn past_the_bound_a_merchant_is_topped_up_for_each_of_six_sales() {
+    sell_past_the_bound(6);
+}
+
+#[test]
+#[should_panic(expected = "sale 6 waits")]
+fn past_the_bound_a_merchant_is_topped_up_for_each_of_ten_sales() {
+    sell_past_the_bound(10);
 }
 
 /// The payee takes a top-up for each of these letters, which a peer has made up and then withdraws.
@@ -250,6 +260,17 @@ fn a_payee_that_is_in_touch_gives_a_lapsed_top_up_back_and_keeps_its_channel() {
         assert!(world.wallet(PAYEE).closes().next().is_none(), "its channel is closed");
     }
     assert!(world.hosted_channel(PAYEE).state().balances.host < 100_000);
+}
+
+#[test]
+#[should_panic(expected = "its channel is closed")]
+fn a_made_up_letter_does_not_cost_an_honest_payee_its_channel() {
+    let (relay_funds, trunk_balance) = (Some(10_000_000), 1_000_000);
+    let mut world = World::new(Shape { relay_funds, trunk_balance, phone_room: 0, ..shape(2) });
+    lure(&mut world, &[7_000_000]);
+    let channel = own_channel(&world, PAYEE);
+    pass_blocks(&mut world, 100);
+    assert!(!is_spent(&world, &channel), "its channel is closed");
 }
 
 #[test]

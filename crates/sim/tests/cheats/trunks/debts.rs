@@ -226,6 +226,31 @@ fn a_late_answer_to_a_trunk_that_was_given_up_is_no_violation() {
     }
 }
 
+#[test]
+fn a_late_answer_is_not_taken_for_that_to_the_next_request() {
+    let mut world = World::new(shape(2));
+    world.run_to_height(world.height() + 10);
+    world.env.chain.is_mining = false;
+    let trunks = |world: &World| {
+        world.env.relay_stores[1].channels().filter(|it| it.peer().is_some()).count()
+    };
+    let (before, heard) = (trunks(&world), overhear::<ToPeer>(&mut world, (GUEST, HOST)));
+    world.set_paused(HOST, true);
+    for blocks in [25, 0] {
+        assert!(say(&mut world.env, HOST, GUEST, &ToPeer::WantTrunk(20_000_000)));
+        world.run_for(20);
+        for _ in 0..blocks {
+            world.mine(1);
+            world.run_for(20);
+        }
+    }
+    assert_eq!(heard.borrow().iter().filter(|it| matches!(it, ToPeer::Open(_))).count(), 2);
+    world.set_paused(HOST, false);
+    world.run_for(1000);
+    assert_eq!(trunks(&world), before + 1);
+    assert!(world.check().iter().all(|it| it.check != "violation"));
+}
+
 /// The payee wakes, and sleeps again without having seen the draft of its claim.
 fn miss_draft(world: &mut World, relay: Party) {
     world.rewrite((relay, Party::Phone(PAYEE)), |all| {
