@@ -66,6 +66,25 @@ def set_block_ms(control: str, ms: int) -> None:
     ask(control, b"\4\1" + varint(ms), b"TFMINER")
 
 
+def broadcast(address: str, raw: bytes) -> None:
+    """Offers a transaction with witnesses. The chain takes it field by field, as postcard."""
+    tx = Reader(raw)
+    version, _marker = tx.integer(4), tx.read(2)
+
+    def script() -> bytes:
+        return varint(size := tx.compact()) + tx.read(size)
+
+    inputs = [
+        b"\x20" + tx.read(32) + varint(tx.integer(4)) + script() + varint(tx.integer(4))
+        for _ in range(tx.compact())
+    ]
+    outputs = [varint(tx.integer(8)) + script() for _ in range(tx.compact())]
+    for n in range(len(inputs)):
+        inputs[n] += varint(count := tx.compact()) + b"".join(script() for _ in range(count))
+    lists = b"".join(varint(len(items)) + b"".join(items) for items in (inputs, outputs))
+    ask(address, b"\2\1\1" + varint(2 * version) + varint(tx.integer(4)) + lists)
+
+
 def strangers_address(rng: random.Random) -> str:
     """A valid address whose key nobody has."""
     while pow(((x := rng.randrange(FIELD)) ** 3 + 7) % FIELD, (FIELD - 1) // 2, FIELD) != 1:
@@ -112,7 +131,11 @@ def parse(raw: bytes, height: int) -> dict[str, Any]:
 
 
 def transactions(address: str) -> list[dict[str, Any]]:
-    """Every transaction of a chain that stands still."""
+    return [parse(raw, height) for raw, height in raw_transactions(address)]
+
+
+def raw_transactions(address: str) -> list[tuple[bytes, int]]:
+    """Every transaction of a chain that has no reorg meanwhile, with its height."""
     found, height, last, partial = [], 0, bytes(32), b"\0"
     while True:
         page = ask(address, b"\6" + varint(height) + b"\x20" + last + partial)
@@ -120,7 +143,7 @@ def transactions(address: str) -> list[dict[str, Any]]:
             raise OSError("the chain was rewound while it was read")
         for _ in range(page.varint()):
             block, first, count = page.blob(), page.varint(), page.varint()
-            found += [parse(page.blob(), height + 1) for _ in range(count)]
+            found += [(page.blob(), height + 1) for _ in range(count)]
             if page.varint():
                 height, last, partial = height + 1, block, b"\0"
             else:

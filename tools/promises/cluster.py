@@ -95,6 +95,13 @@ class Rig:
         if code:
             raise RuntimeError(f"{args}: {output[-400:]}")
 
+    def build_shim(self) -> Path:
+        shim = self.dir / "shim.so"
+        subprocess.run(
+            ["cc", "-O1", "-shared", "-fPIC", "-o", shim, POWERCUT / "shim.c"], check=True
+        )
+        return shim
+
     def thread(self, target: Callable[..., object], *args: object) -> threading.Thread:
         def guarded() -> None:
             try:
@@ -226,13 +233,9 @@ class Cluster:
         self.rig.is_deployed = False
         config = self.nodes["chain"].config
         config.write_text(f'control = "{self.control}"\n{config.read_text()}')
-        shim = self.rig.dir / "shim.so"
-        if with_shim:
-            subprocess.run(
-                ["cc", "-O1", "-shared", "-fPIC", "-o", shim, POWERCUT / "shim.c"], check=True
-            )
+        shim = self.rig.build_shim() if with_shim else None
         for node in self.nodes.values():
-            if with_shim:
+            if shim:
                 node.env = {
                     "LD_PRELOAD": str(shim),
                     "POWER_DIR": str(node.data),

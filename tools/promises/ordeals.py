@@ -10,10 +10,15 @@ from cluster import Cluster, Node, send
 
 LENGTH_S = 90
 DISK_FULL = "28 always write"
+SYNCS_HANG, SYNCS_FAIL = "0 always sync", "5 always sync"
+SPLICE_WAIT = 30  # Blocks for which a relay leads before it splices an older channel.
 
 
 def upgrade(cluster: Cluster) -> None:
-    """The changelog's steps, except that each node and each wallet's command is killed."""
+    """The changelog's steps, except that each node and each wallet's command is killed.
+
+    The leaders and a tower are killed again, twice, just as older channels begin to be spliced.
+    """
     rig, nodes = cluster.rig, list(cluster.nodes.values())
     time.sleep(LENGTH_S / 2)
     with cluster.fault("upgrade", nodes, is_outage=True):
@@ -24,7 +29,16 @@ def upgrade(cluster: Cluster) -> None:
             strike("kill")
         for node in nodes:
             node.start()
-    time.sleep(LENGTH_S / 2)
+    rng = rig.rng("splices")
+    for _ in range(2):
+        time.sleep(SPLICE_WAIT * cluster.block_ms / 1000 + rng.uniform(0, 3))
+        victims = [node for node in cluster.service("relay") if node.leads()]
+        victims.append(rng.choice(cluster.service("tower")))
+        with cluster.fault("kill", victims, is_outage=False):
+            send(victims, signal.SIGKILL)
+            for node in victims:
+                node.start()
+    time.sleep(LENGTH_S / 6)
 
 
 def reorg_deeply(cluster: Cluster) -> None:
@@ -70,6 +84,20 @@ def fill_disk(cluster: Cluster, service: str, rng: random.Random) -> None:
                 node.start()
 
 
+def spoil_syncs(cluster: Cluster, service: str, rng: random.Random) -> None:
+    """A tower's fsyncs hang or fail. It must run on, and in half of the cases start, like that."""
+    node, how = rng.choice(cluster.service(service)), rng.choice([SYNCS_HANG, SYNCS_FAIL])
+    with cluster.fault("bad fsyncs", [node], is_outage=False) as fault:
+        node.disk_fault.write_text(how)
+        time.sleep(rng.uniform(2, 6))
+        if restarts := rng.random() < 0.5:
+            send([node], signal.SIGKILL)
+            node.start()
+        time.sleep(rng.uniform(2, 18))
+        node.disk_fault.unlink()
+        fault["detail"] = how + ", with a restart" * restarts
+
+
 def cut_power(cluster: Cluster, service: str, rng: random.Random) -> None:
     """Of one node, or of all of a service at once."""
     nodes = cluster.service(service)
@@ -92,10 +120,11 @@ def cut_powers(cluster: Cluster) -> None:
     in_each(cluster, ["chain", "tower", "relay-0", "relay-1"], cut_power)
 
 
-ORDEALS = {
+ORDEALS: dict[str, Callable[[Cluster], None]] = {
     "upgrade": upgrade,
     "deep-reorgs": reorg_deeply,
     "full-disks": fill_disks,
     "power-cuts": cut_powers,
+    "bad-fsyncs": lambda cluster: in_each(cluster, ["tower"], spoil_syncs),
 }
-NEED_SHIM = ("full-disks", "power-cuts")
+NEED_SHIM = ("full-disks", "bad-fsyncs", "power-cuts")

@@ -52,9 +52,9 @@ def preimages_in(data: bytes, hashes: set[bytes]) -> int:
 
 
 class Probes:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, with_shim: bool = False) -> None:
         self.rig, self.cluster, self.record = cluster.rig, cluster, new_record()
-        self.cluster.adopt()
+        self.cluster.adopt(with_shim)
         self.seen: list[tuple[str, bool, str, str, str]] = []
         self.payer, self.payee = self.user("payer", 0), self.user("payee", 1)
 

@@ -20,6 +20,8 @@ import traceback
 from pathlib import Path
 from typing import Any
 
+import breaches
+import first_start
 import fleet
 import probes
 import selftest
@@ -35,12 +37,16 @@ WAVES = [
     ["wallets", "operator", "slow", "breach"],
     list(ORDEALS),
     ["leader-chain", "leader-peer", "leader-towers", "letters", "reveals", "thief", "requests"],
+    ["stalls", "busy", "poor-relay", "old-channels", "tower-disks", "first-start"],
 ]
+NEED_OLD = ("upgrade", "old-channels")
 DEFAULT_PARTS = [part for wave in WAVES for part in wave]
 EXTRA_PARTS = ["outage", *fleet.REPROS]
 PARTS = DEFAULT_PARTS + EXTRA_PARTS
 PLAYERS = dict.fromkeys(["probes", "leaving", "requests"], probes.play)
 PLAYERS |= dict.fromkeys(["wallets", "operator", *ORDEALS], wallets.play)
+PLAYERS |= dict.fromkeys(["old-channels", "tower-disks"], breaches.play)
+PLAYERS |= {"first-start": first_start.play}
 
 
 def judge(part: str, record: dict[str, Any]) -> Verdict:
@@ -76,7 +82,7 @@ def play_all(args: argparse.Namespace, out: Path, failures: list[str]) -> None:
     for wave in WAVES + [EXTRA_PARTS]:
         rigs = {
             part: Rig(
-                args.binary, args.seed, out / part, args.old_binary if part == "upgrade" else None
+                args.binary, args.seed, out / part, args.old_binary if part in NEED_OLD else None
             )
             for part in wave
             if part in args.parts
@@ -117,7 +123,7 @@ def main() -> int:
     parser.add_argument(
         "--old-binary",
         type=lambda path: Path(path).resolve(strict=True),
-        help="an earlier release, for the part `upgrade`",
+        help="an earlier release, for the parts `upgrade` and `old-channels`",
     )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument(
@@ -135,10 +141,10 @@ def main() -> int:
         "--examples", type=int, default=2, help="of each finding; findings.json has all"
     )
     args = parser.parse_args()
-    if args.binary and not args.old_binary and "upgrade" in args.parts:
+    if args.binary and not args.old_binary and set(NEED_OLD) & set(args.parts):
         if args.parts is not DEFAULT_PARTS:
-            parser.error("the part `upgrade` needs --old-binary")
-        args.parts = [part for part in args.parts if part != "upgrade"]
+            parser.error("the parts `upgrade` and `old-channels` need --old-binary")
+        args.parts = [part for part in args.parts if part not in NEED_OLD]
     out = (args.judge or args.out or Path(tempfile.mkdtemp(prefix="tallyfern-promises-"))).resolve()
     failures: list[str] = []
     if args.binary:

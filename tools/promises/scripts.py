@@ -360,6 +360,82 @@ def thief(seed: int) -> list[Line]:
     return s.end(75)
 
 
+def stalls(seed: int) -> list[Line]:
+    """Claims stop at every step and stand past their deadlines (about 28 s), in a flood.
+
+    Relay 1 falls silent on payees that stay. Relay 2 loses the payers' relay, so that it has no
+    verdicts. Relay 3 loses its payees, and publishes its claim locks while they sleep.
+    """
+    s = Script("stalls", seed, phones=2400, towers=3, block_ms=1000, block_txs=60, links="frames")
+    rng, payers = s.rng, itertools.cycle(s.phones_at(0)[:40])
+
+    def payee(phone: int) -> int:
+        for _ in range(rng.choice([1, 1, 3])):
+            s.pay(-0.001, next(payers), phone, rng.randint(1000, 40_000), expires_at=50)
+        return phone
+
+    for relay in (1, 2):
+        for n, phone in enumerate(s.phones_at(relay)[:28]):
+            stay = rng.choice([85, 85, 3 + n * 0.1])
+            s.stay(10 - n * 0.1, stay, payee(phone), silent=True, rtt_ms=600)
+    for n, phone in enumerate(s.phones_at(3)[:28]):
+        s.stay(8, 0.9 + n * 0.06, payee(phone), silent=n % 2 == 0, rtt_ms=600)
+        s.stay(rng.uniform(55, 60), 35, phone)
+    s.pause(10.1, 22, "relay-1")
+    s.cut(10.1, 22, ["relay-2"], ["relay-0"])
+    s.at(12, "flood", txs=60, blocks=30, fee=rng.choice([3, 8, 20]))
+    return s.end(97)
+
+
+def busy(seed: int) -> list[Line]:
+    """Phones on narrow links wake to a few payments, with many old outcomes or a long outbox."""
+    s = Script("busy", seed, phones=80, relays=2, towers=3, links="packets")
+    rng, phones, shops = s.rng, iter(s.phones_at(0)), s.phones_at(1)[:10]
+    for shop in shops:
+        s.stay(0, 95, shop)
+    for (rtt, kbit), (outcomes, queued) in itertools.product(
+        ((300, 8), (1000, 8), (2000, 64)), ((350, 0), (0, 60), (150, 30))
+    ):
+        phone, wake = next(phones), rng.uniform(12, 18)
+        for t in [-0.001] * outcomes + [5] * queued:
+            s.pay(t, phone, rng.choice(shops), rng.randint(100, 1000))
+        for _ in range(3):
+            s.pay(3, rng.choice(shops), phone, rng.randint(1, 3000))
+        s.stay(wake, 78, phone, rtt_ms=rtt, kbit_s=kbit)
+    return s.end(97)
+
+
+def poor_relay(seed: int) -> list[Line]:
+    """Payees leave over half of a relay's funds in top-ups, and sleep until the payments lapse.
+
+    Others then need room there. Half of the sleepers come back, and are paid.
+    """
+    s = Script(
+        "poor-relay",
+        seed,
+        phones=80,
+        relays=2,
+        towers=3,
+        block_ms=1000,
+        penalty_window=30,
+        phone_inbound=1000,
+        relay_funds=6_000_000,
+    )
+    rng, phones = s.rng, s.phones_at(1)
+    for n, (payer, phone) in enumerate(zip(phones[:10], phones[10:20], strict=True)):
+        s.pay(-0.001, payer, phone, 350_000, expires_at=50)
+        s.stay(1 + n, rng.uniform(1.2, 1.6), phone, silent=n % 2 == 0)
+        if n < 5:
+            s.stay(t := rng.uniform(35, 55), 35, phone)
+            s.stay(t, 35, payer)
+            s.pay(t + 1, payer, phone, 5000)
+    for payer, phone in zip(s.phones_at(0), phones[20:], strict=False):
+        s.stay(t := rng.uniform(10, 55), 35, payer)
+        s.stay(t + 1, 35, phone)
+        s.pay(t + 0.5, payer, phone, rng.randint(20_000, 90_000))
+    return s.end(95)
+
+
 def outage(seed: int) -> list[Line]:
     """A whole relay is dead from mid-traffic until past the expiries.
 
@@ -389,6 +465,9 @@ SCRIPTS: dict[str, Callable[[int], list[Line]]] = {
     "reveals": reveals,
     "letters": letters,
     "thief": thief,
+    "stalls": stalls,
+    "busy": busy,
+    "poor-relay": poor_relay,
     "leader-chain": lambda seed: leader_loses("leader-chain", seed, ["chain"]),
     "leader-peer": lambda seed: leader_loses("leader-peer", seed, ["relay-1.leader"]),
     "leader-towers": lambda seed: leader_loses(
