@@ -21,6 +21,8 @@ const MAX_FADE_MS: u64 = 9000;
 const MAX_HONEST_ENDINGS: u32 = 2;
 /// For so long after the last payment, phones are lost as often as before.
 const CLOSING_BLOCKS: Height = 40;
+/// Payments of 1 at once: more than could pay for their split.
+const SHOWER_PAYMENTS: usize = 400;
 const PROBE_AMOUNT: Amount = 1000;
 /// For a restore, a close, its sweeps, a burial and the next channel.
 const SETTLING_BLOCKS: u64 = 300;
@@ -35,6 +37,7 @@ pub(super) struct Users {
     restores_s: Option<u64>,
     fades_s: Option<u64>,
     transfers_s: Option<u64>,
+    showers_s: Option<u64>,
     /// How many channels each has ended at honest relays.
     endings: BTreeMap<usize, u32>,
     /// The last height at which they were paying.
@@ -61,7 +64,9 @@ impl Users {
         let restores_s = rng.random_bool(0.5).then_some(restores_s);
         let fades_s = rng.random_ratio(1, 3).then_some(20);
         let transfers_s = rng.random_ratio(1, 3).then_some(60);
+        let showers_s = rng.random_ratio(1, 100).then_some(40);
         Self {
+            showers_s,
             rng,
             payments_s,
             sleeps_s,
@@ -87,6 +92,13 @@ impl Users {
             self.use_radio(world, phone);
             if is_busy && self.is_time(self.payments_s) {
                 self.pay(world, phone);
+            }
+            if is_busy && self.is_time(self.showers_s) {
+                self.showers_s = None;
+                let to = (phone + 1) % world.env.shape.phones;
+                for _ in 0..SHOWER_PAYMENTS {
+                    world.pay(phone, to, 1, Expiry::After(LIFETIME_BLOCKS)).ok();
+                }
             }
             if is_busy && self.is_time(self.transfers_s) {
                 match self.rng.random_bool(0.5) {

@@ -163,7 +163,12 @@ impl Host {
     /// Any signed state, with any proposal, and any other state beside it.
     fn forge_mirror(&mut self, env: &Env, tag: Tag) -> Vec<u8> {
         let line = &self.lines[&tag];
-        let last_few = line.kept.iter().rev().take(self.dice.of([1, 4, 6, usize::MAX]));
+        let signed = |stage: &Channel| stage.publishable().state.number;
+        // The newest stage makes such a commitment look revoked.
+        let is_behind =
+            line.published(&env.chain.ledger).is_some_and(|it| signed(it) < signed(&line.channel));
+        let few = if is_behind { [1, 1, 1, 6] } else { [1, 4, 6, usize::MAX] };
+        let last_few = line.kept.iter().rev().take(self.dice.of(few));
         let mut stage = self.dice.any(last_few).expect("the first is kept").clone();
         let state = stage.publishable().state.clone();
         let mut changes = Changes::default();

@@ -9,6 +9,8 @@ use tallyfern_wire::{Height, PhoneId, Tag};
 
 use super::line::Line;
 use super::moves::Move;
+use super::sessions::Session;
+use super::updates::Withheld;
 use super::{Host, ME, Stage};
 use crate::Env;
 use crate::cheats::{Job, Miner};
@@ -33,7 +35,8 @@ impl Host {
     pub(super) fn close_if_odd(&mut self, env: &Env, tag: Tag) {
         if !self.lines[&tag].is_frozen && self.dice.plays(env, Move::PublishOdd) {
             self.line(tag).is_frozen = !self.dice.one_in(4);
-            if !self.dice.one_in(3) {
+            let is_ahead = |it: &Session| it.tag == Some(tag) && it.withheld == Withheld::Signature;
+            if self.sessions.values().any(is_ahead) == self.dice.one_in(3) {
                 return self.plan_close(env, tag);
             }
             // A phone publishes if its relay calls a channel open that it had called closing.

@@ -7,6 +7,7 @@ use crate::rogue::dice::{self, Repertoire, moves};
 moves! {
     BendLock: "moves: a claim lock with another amount or time",
     ExtraLock: "moves: a claim lock for any letter",
+    TwinLock: "moves: a claim lock's payments locked again, for 1",
     PadLock: "moves: a claim lock padded with its own letters",
     EndClaims: "moves: claim locks ended either way",
     AddHold: "moves: any hold that was ever offered",
@@ -46,9 +47,12 @@ moves! {
     OlderKind: "moves: a channel from before 0.6.0",
 }
 
-const PLOTS: [&[Move]; 7] = {
+const PLOTS: [&[Move]; 10] = {
     use Move::*;
     [
+        &[WithholdSignature, PublishOdd, ForgeBackup, FalseNews, OwnLetter],
+        &[WithholdRevocation, PublishOdd, LateLetter, Deluge, Reorg],
+        &[TwinLock, HideNews, HideLetters, WithholdRevocation, PublishOdd],
         &[BendLock, ExtraLock, EndClaims, HideLetters, WithholdRevocation, PublishOdd, ForgeBackup],
         &[ExtraLock, PadLock, BendLock, HideLetters, LateLetter, PublishOdd, Flood, Reorg],
         &[

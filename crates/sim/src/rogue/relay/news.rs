@@ -17,7 +17,9 @@ impl Host {
         let mut news = Vec::new();
         for letter in post.letters_to(phone).filter(|it| is_open(&it.face.hash)) {
             let hash = letter.face.hash;
-            let is_due = post.due.contains(&hash) && env.height() <= cutoff(letter.face.expiry);
+            let is_late = post.late_letters.get(&hash).is_some_and(|&at| env.height() < at);
+            let is_due =
+                !is_late && post.due.contains(&hash) && env.height() <= cutoff(letter.face.expiry);
             match self.verdict(hash, session.lies) {
                 Some(verdict) => news.extend((!session.hides_news).then_some(verdict)),
                 None if is_due && !session.hides_letters && session.tag.is_some() => {
@@ -85,7 +87,11 @@ impl Host {
     pub(super) fn answer_verdict(&mut self, connection: ConnectionId, hash: PaymentHash) {
         let session = &self.sessions[&connection];
         if !session.hides_news {
-            let verdict = self.verdict(hash, session.lies).unwrap_or(ToPhone::Unclaimed(hash));
+            let unclaimed = match session.lies && self.dice.one_in(2) {
+                true => ToPhone::Verdict(hash, Verdict::Delivered),
+                false => ToPhone::Unclaimed(hash),
+            };
+            let verdict = self.verdict(hash, session.lies).unwrap_or(unclaimed);
             self.session(connection).tell(&verdict);
         }
     }
@@ -94,13 +100,14 @@ impl Host {
         let phone = self.session(connection).phone;
         let answer =
             ToPhone::LockedLetter(hash, self.post.letter(phone, hash).cloned().map(Box::new));
-        let mut at = 0;
-        if self.dice.plays(env, Move::LateLetter) {
+        let mut at = self.post.late_letters.get(&hash).copied().unwrap_or(0);
+        if at == 0 && self.dice.plays(env, Move::LateLetter) {
             let states = self.lines.values().flat_map(|line| line.states());
             let locks = states.flat_map(|it| &it.claims).filter(|it| it.hashes.contains(&hash));
             let timeout = locks.last().map_or(0, |lock| lock.timeout);
             let most = self.dice.of([6, 20]);
             at = timeout.saturating_sub(self.dice.between(2..=most));
+            self.post.late_letters.insert(hash, at);
         }
         self.session(connection).late.push((at, answer));
     }

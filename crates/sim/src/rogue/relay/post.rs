@@ -22,6 +22,8 @@ pub(super) struct Post {
     pub tokens: BTreeMap<PaymentHash, RefundToken>,
     /// The letters that a fair relay would show.
     pub due: BTreeSet<PaymentHash>,
+    /// The locked letters that it keeps back, each until a height.
+    pub late_letters: BTreeMap<PaymentHash, Height>,
     /// The holds that have been irrevocable, and those of them that it has signed back.
     pub held: BTreeSet<PaymentHash>,
     pub returned: BTreeSet<PaymentHash>,

@@ -49,6 +49,10 @@ impl Host {
                 }
             }
         }
+        let has_locks = !(changes.claims.is_empty() && state.claims.is_empty());
+        if has_locks && self.twists(env, Move::TwinLock) {
+            self.add_twins(&state.claims, &mut changes.claims);
+        }
         if self.twists(env, Move::AddHold) {
             let hold = self.dice.recent(self.post.offers_of(phone)).map(post::hold);
             changes
@@ -92,6 +96,16 @@ impl Host {
             _ => all.fill(wrong),
         }
         true
+    }
+
+    /// For payments of the locks that are `ending` or are `added`, before those or after them.
+    fn add_twins(&mut self, ending: &[ClaimLock], added: &mut Vec<ClaimLock>) {
+        let Some(lock) = self.dice.any(ending.iter().chain(&*added)).cloned() else { return };
+        for &hash in lock.hashes.iter().take(2) {
+            let (timeout, window) = self.dice.of([(1, 5), (lock.timeout, lock.window)]);
+            let twin = ClaimLock { hashes: vec![hash], amount: 1, timeout, window };
+            added.insert(self.dice.of([0, added.len()]), twin);
+        }
     }
 
     fn bend(&mut self, env: &Env, lock: &mut ClaimLock) {
