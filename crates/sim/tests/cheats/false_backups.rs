@@ -127,6 +127,46 @@ fn a_letter_is_not_restored_as_worth_the_whole_lock_that_it_shared() {
     restore_with_rewritten_letter(2, 2 * AMOUNT);
 }
 
+/// A lock names only the sum of its payments. Their payer is the relay's accomplice.
+#[test]
+#[should_panic(expected = "a payment is shown with another's money")]
+fn letters_that_shared_a_lock_are_not_restored_with_each_others_money() {
+    let mut world = world();
+    (0..2).for_each(|_| _ = hold(&mut world, FAR));
+    let told = overhear::<ToPhone>(&mut world, (RELAY, Party::Phone(PAYEE)));
+    let forger = forger(&mut world, PAYEE);
+    world.wake(PAYEE);
+    let changes = intended(&mut world, &forger);
+    assert!(put_to_phone(&mut world, &forger, changes));
+    bind_real_relay(&mut world);
+    world.sleep(PAYEE);
+    world.remove_taps();
+    let channel = forger.state().channel.clone();
+    world.turn_thief(ACCOMPLICE, vec![Job::new(&channel)], Miner::Neutral);
+    world.mine(1);
+
+    let told = told.take();
+    let claimed = [(0, 2 * AMOUNT - 1), (1, 1)].map(|(place, amount)| {
+        let secret = payment_secret(&world, PAYER, place);
+        let letter = told.iter().find_map(|it| match it {
+            ToPhone::Letter(letter) if letter.face.hash == secret.preimage().hash() => Some(letter),
+            _ => None,
+        });
+        rewritten(letter.unwrap(), &secret, amount)
+    });
+    let (mirror, hash) = (channel.mirror(), claimed[0].face.hash);
+    restore(&mut world, PAYEE, move |it| {
+        (it.mirror, it.claimed, it.receipts) = (mirror.clone(), claimed.to_vec(), Vec::new())
+    });
+    pass_blocks(&mut world, 6);
+    let verdict = ToPhone::Verdict(hash, Verdict::Delivered);
+    assert!(say(&mut world.env, RELAY, Party::Phone(PAYEE), &verdict));
+    world.run_for(1000);
+    assert_eq!(on_chain(&world, &channel, Side::Guest), START + 2 * AMOUNT);
+    let is_false = |it: &Event| matches!(it, Event::Received { amount, .. } if *amount != AMOUNT);
+    assert!(!shows(&world, PAYEE, is_false), "a payment is shown with another's money");
+}
+
 /// The payer is the relay's accomplice. Towers claim the true lock, of `count` payments.
 fn restore_with_rewritten_letter(count: u64, large: u64) {
     let mut world = world();

@@ -92,6 +92,7 @@ impl Host {
         }
         for channel in &mut channels {
             channel.claimed.retain(|letter| !self.could_lapse_falsely(letter.face.hash));
+            channel.claimed.retain(|letter| !self.could_swap_amounts(phone, letter.face.hash));
         }
         Backup { last_index, channels, forwardings: Vec::new() }
     }
@@ -103,6 +104,17 @@ impl Host {
             BTreeSet::from_iter(states.map(|it| it.number)).len()
         };
         self.post.is_paid_order(hash) && self.lines.values().map(locks).sum::<usize>() > 1
+    }
+
+    /// Nor can it tell how a lock's sum was shared, if two of its payments have been written twice.
+    fn could_swap_amounts(&self, phone: PhoneId, hash: PaymentHash) -> bool {
+        let is_rewritten = |hash: &&PaymentHash| {
+            let letters = self.post.letters_to(phone).filter(|it| it.face.hash == **hash);
+            BTreeSet::from_iter(letters.map(|it| it.face.amount)).len() > 1
+        };
+        let locks = self.lines.values().flat_map(Line::states).flat_map(|state| &state.claims);
+        let mut shared = locks.filter(|lock| lock.hashes.contains(&hash));
+        is_rewritten(&&hash) && shared.any(|it| it.hashes.iter().filter(is_rewritten).count() > 1)
     }
 
     /// A true backup turns false if another state is published after it.
