@@ -424,9 +424,9 @@ def poor_relay(seed: int) -> list[Line]:
     rng, phones = s.rng, s.phones_at(1)
     for n, (payer, phone) in enumerate(zip(phones[:10], phones[10:20], strict=True)):
         s.pay(-0.001, payer, phone, 350_000, expires_at=50)
-        s.stay(1 + n, rng.uniform(1.2, 1.6), phone, silent=n % 2 == 0)
+        s.stay(1 + n, rng.uniform(1.2, 1.6), phone)
         if n < 5:
-            s.stay(t := rng.uniform(35, 55), 35, phone)
+            s.stay(t := rng.uniform(48, 58), 35, phone)
             s.stay(t, 35, payer)
             s.pay(t + 1, payer, phone, 5000)
     for payer, phone in zip(s.phones_at(0), phones[20:], strict=False):
