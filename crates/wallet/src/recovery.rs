@@ -101,7 +101,13 @@ impl Wallet {
             return self.ask_every_relay();
         }
         let patience_ms = if known_at.is_some() { STRAGGLERS_MS } else { PATIENCE_MS };
-        // Only an answer shows that the phone has a network at all.
+        // Only an answer shows that the phone has a network at all. Relays that answered in an
+        // earlier wake are not asked again, so the chain's answer stands for theirs.
+        let has_answers = self.account.unasked.len() < self.setup.directory.relays.len();
+        if has_answers && self.covered_tip().is_some() {
+            let now_ms = self.now_ms;
+            self.covered().canvass.begin_waiting(now_ms);
+        }
         let until_ms = self.covered().canvass.answered_ms().map(|at_ms| at_ms + patience_ms);
         let is_all_in = !self.is_canvassing() && !self.awaits_backups();
         if is_all_in || until_ms.is_some_and(|at_ms| self.is_due(at_ms)) {
