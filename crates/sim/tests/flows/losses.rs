@@ -454,23 +454,36 @@ fn the_words_alone_get_the_balance_back_from_a_relay_that_is_gone() {
     assert!(balance.spendable + balance.on_chain > 0, "its balance stays with the relay");
 }
 
-/// Only the dead relay is left to ask in the second wake, so no backup comes in that.
-#[test]
-fn a_restore_that_was_cut_short_ends_though_another_relay_is_dead() {
+/// Only the dead relay is left to ask after the first wake, so no later one brings a backup.
+fn restore_in_short_wakes(wakes: u32) {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     world.kill_relay(0);
     world.restore_from_seed(1);
     let is_restored =
         |world: &World| world.events(1).any(|it| matches!(it, Event::Restored { .. }));
-    world.wake(1);
-    world.run_for(2000);
-    world.sleep(1);
+    for _ in 0..wakes {
+        world.wake(1);
+        world.run_for(2000);
+        world.sleep(1);
+        world.run_to_height(world.height() + 4);
+    }
     assert!(!is_restored(&world));
     world.wake(1);
     world.run_to_height(world.height() + 3 * u32::from(world.env.shape.penalty_window));
     assert!(is_restored(&world), "it still waits for a relay that never had its money");
     assert!(world.wallet(1).balance().spendable > BALANCE - 5000);
     world.finish();
+}
+
+#[test]
+fn a_restore_that_was_cut_short_ends_though_another_relay_is_dead() {
+    restore_in_short_wakes(1);
+}
+
+/// The wallet then has nothing else to ask the chain.
+#[test]
+fn a_restore_that_was_cut_short_until_its_close_was_over_ends_too() {
+    restore_in_short_wakes(40);
 }
 
 #[test]
