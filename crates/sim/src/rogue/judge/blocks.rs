@@ -65,7 +65,9 @@ impl Blocks {
                 let (outpoint, value) = (OutPoint::new(txid, vout), output.value.to_sat());
                 values.insert(outpoint, value);
                 fee = fee.saturating_sub(value);
-                if !is_splice && !plain.contains(&output.script_pubkey) {
+                // A relay may fund one phone's channel with change from another's close.
+                let is_funding = owners.contains_key(&outpoint);
+                if !is_splice && !is_funding && !plain.contains(&output.script_pubkey) {
                     owners.extend(closes_for.map(|phone| (outpoint, phone)));
                 }
             }
