@@ -7,10 +7,11 @@ use tallyfern_wire::channel::{Changes, ClaimEnd, ClaimLock};
 use tallyfern_wire::codec;
 use tallyfern_wire::deadlines::claim_timeout;
 use tallyfern_wire::payment::Letter;
-use tallyfern_wire::phone::{Release, ToPhone, ToRelay};
+use tallyfern_wire::phone::{Release, ToPhone, ToRelay, Verdict};
 
 use crate::handset::Handset;
 use crate::scene::*;
+use crate::tools::{put_to_phone, write_letter};
 
 const PHONE: Party = Party::Phone(PAYEE);
 
@@ -74,6 +75,57 @@ fn a_replayed_letter_opens_no_lock_on_chain() {
     pass_blocks(&mut world, 8);
     assert!(forger.state().heard.iter().any(|it| matches!(it, ToRelay::AskLetter(_))));
     assert_eq!(claims(&world), 1);
+}
+
+/// A phone opens a channel's published locks once it has an answer for each, and one comes late.
+#[test]
+fn a_locked_letter_that_is_received_in_the_next_channel_meanwhile_opens_no_lock() {
+    let mut world = world();
+    let expiry = hold(&mut world, FAR);
+    let [early, late] = [0, 1].map(|number| write_letter(&world, PAYEE, number, AMOUNT, expiry));
+    let lock = |letter: &Letter| {
+        let (hashes, timeout) = (vec![letter.face.hash], claim_timeout(expiry));
+        ClaimLock { hashes, amount: AMOUNT, timeout, window: WINDOW }
+    };
+    let hide = |world: &mut World| {
+        world.rewrite((RELAY, PHONE), |all| {
+            all.retain(|it| !matches!(it, ToPhone::Letter(_) | ToPhone::LockedLetter(..)));
+        });
+    };
+    let tell = |world: &mut World, message| {
+        assert!(say(&mut world.env, RELAY, PHONE, &message));
+        world.run_for(500);
+    };
+    let first = forger(&mut world, PAYEE);
+    world.wake(PAYEE);
+    intended(&mut world, &first);
+    first.state().spoil = |step| step.revocation = None;
+    let both = Changes { claims: vec![lock(&early), lock(&late)], ..Changes::default() };
+    assert!(put_to_phone(&mut world, &first, both));
+    bind_real_relay(&mut world);
+    world.sleep(PAYEE);
+    world.remove_taps();
+    hide(&mut world);
+    assert!(world.confirm_instead(Job::new(&first.state().channel).commitment(world.ledger())));
+    world.wake(PAYEE);
+    let old = first.state().channel.terms().funding;
+    wait(&mut world, |world| {
+        world.wallet(PAYEE).channel().is_some_and(|it| it.terms().funding != old)
+    });
+    world.run_for(6000);
+    tell(&mut world, ToPhone::LockedLetter(early.face.hash, Some(early.clone().into())));
+
+    let next = forger(&mut world, PAYEE);
+    tell(&mut world, ToPhone::Letter(early.clone().into()));
+    let again = Changes { claims: vec![lock(&early)], ..Changes::default() };
+    assert!(put_to_phone(&mut world, &next, again));
+    let settling = Changes { claim_end: Some(ClaimEnd::Settled), ..Changes::default() };
+    assert!(put_to_phone(&mut world, &next, settling));
+    tell(&mut world, ToPhone::Verdict(early.face.hash, Verdict::Delivered));
+    assert!(shows(&world, PAYEE, is_received));
+
+    tell(&mut world, ToPhone::LockedLetter(late.face.hash, Some(late.clone().into())));
+    assert_eq!(claims(&world), 2, "each payment is claimed once");
 }
 
 #[test]

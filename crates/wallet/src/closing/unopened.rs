@@ -49,9 +49,10 @@ impl Unopened {
         self.arrived.keys().copied()
     }
 
-    /// It still counts as an answer.
+    /// It still counts as an answer, though it may have come long before.
     pub(super) fn decline(&mut self, hash: &PaymentHash) {
         self.arrived.get_mut(hash).into_iter().for_each(|(_, letter)| *letter = None);
+        self.letters.remove(hash);
     }
 
     /// Takes in one answer, and gives its line.
