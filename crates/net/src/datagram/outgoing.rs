@@ -18,6 +18,11 @@ const PING_BYTES: usize = 5;
 const BYTES_A_FLIGHT: usize = 400;
 /// About what a datagram adds to its data, with IP's headers.
 const HEADER_BYTES: u32 = 80;
+/// A slow link gets copies while both streams are at most this far ahead of `QUIET_BYTE` a byte. A
+/// backlog's queues make a near link seem far, and idle.
+const QUIET_BYTES: u32 = 3000;
+const QUIET_BYTE: Duration = Duration::from_millis(5);
+const LONGEST_BUSY: Duration = Duration::from_secs(30);
 /// Datagrams are in doubt once something has been sent again this often.
 const STALLED_ROUND: u32 = 2;
 
@@ -37,6 +42,8 @@ pub struct Outgoing {
     /// When the narrowest link would have carried the flights, and their copies too.
     carried_at: Duration,
     copied_at: Duration,
+    /// When a quiet link would have carried both streams so far.
+    quiet_at: Duration,
 }
 
 /// The piece of the stream in a datagram that has not been acknowledged.
@@ -179,6 +186,7 @@ impl Outgoing {
         }
         self.sent = range.end;
         self.count_original(now, &range);
+        self.count_load(now, (range.end - range.start) as usize);
         self.flights.push(Flight { range: range.clone(), tries, is_overtaken: false });
         Some(self.piece(range, false))
     }
@@ -186,6 +194,12 @@ impl Outgoing {
     pub fn next_due(&self, round_trip: &RoundTrip) -> Option<Duration> {
         let retries = (0..self.flights.len()).filter_map(|index| self.retry_due(index, round_trip));
         retries.chain(self.flights.iter().filter_map(|it| self.copy_due(it, round_trip))).min()
+    }
+
+    /// For new bytes of either stream.
+    pub fn count_load(&mut self, now: Duration, bytes: usize) {
+        self.quiet_at =
+            (self.quiet_at.max(now) + QUIET_BYTE * bytes as u32).min(now + LONGEST_BUSY);
     }
 
     fn count_original(&mut self, now: Duration, range: &Range<u64>) {
@@ -200,7 +214,9 @@ impl Outgoing {
             return tries.copy_due(round_trip);
         }
         let fits = self.copied_at + slow_time(range) <= self.carried_at + round_trip.idle();
-        (fits && tries.has_copy_left()).then_some(self.copied_at.max(tries.began() + COPY_AFTER))
+        let is_quiet = self.quiet_at <= tries.began() + QUIET_BYTE * QUIET_BYTES;
+        (fits && is_quiet && tries.has_copy_left())
+            .then_some(self.copied_at.max(tries.began() + COPY_AFTER))
     }
 
     fn retry_due(&self, index: usize, round_trip: &RoundTrip) -> Option<Duration> {

@@ -125,6 +125,17 @@ fn a_slow_link_carries_only_small_flights_twice_and_only_while_it_is_idle() {
 }
 
 #[test]
+fn a_slow_link_with_a_backlog_gets_no_copies() {
+    let mut network = greeted(Weather { round_trip: ms(3000), per_byte: ms(1), ..FAIR });
+    network.say(SERVER, 5000);
+    network.sent.clear();
+    for (end, bytes) in [(PHONE, 1300), (SERVER, 800), (PHONE, 200)] {
+        network.say(end, bytes);
+    }
+    assert_eq!(network.data_bytes(|_| true), 2300);
+}
+
+#[test]
 fn on_the_slowest_link_a_lost_packet_seldom_costs_a_round_trip() {
     let weather = Weather { round_trip: ms(3000), per_byte: ms(1), ..FAIR };
     let mut times: Vec<_> =
