@@ -99,6 +99,11 @@ impl Wallet {
         transfer_ms(bytes, was_narrow || self.connection().is_some_and(Connection::may_be_narrow))
     }
 
+    /// Behind what the turn has said, unless a ping is out.
+    pub(crate) fn ping_now(&mut self) {
+        self.connection_mut().into_iter().for_each(Connection::ping_now);
+    }
+
     /// So many bytes have gone to towers, and a ping would wait behind them.
     pub(crate) fn share_link(&mut self, bytes: u64) {
         let now_ms = self.now_ms;

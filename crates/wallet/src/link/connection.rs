@@ -160,8 +160,14 @@ impl Connection {
         self.letters
     }
 
+    pub fn ping_now(&mut self) {
+        self.ping_at_ms = 0;
+    }
+
     pub fn on_pong(&mut self, now_ms: u64) {
-        let took_ms = self.pinged_ms.pop_front().map(|at_ms| now_ms.saturating_sub(at_ms));
+        let pinged_ms = self.pinged_ms.pop_front();
+        pinged_ms.inspect(|&at_ms| self.session.offers.on_pong(at_ms, now_ms));
+        let took_ms = pinged_ms.map(|at_ms| now_ms.saturating_sub(at_ms));
         self.quickest_pong_ms = took_ms.into_iter().chain(self.quickest_pong_ms).min();
     }
 

@@ -20,16 +20,13 @@ use crate::{Expiry, Outgoing, OutgoingStage, Wallet};
 
 impl Wallet {
     pub(crate) fn offer_payments(&mut self) {
-        let Some(link_ms) = self.dial_and_round_trip_ms() else { return };
-        let now_ms = self.now_ms;
-        self.talk().offers.time_batch(link_ms, now_ms);
         let (Some(session), Some(home)) = (self.trading_session(), self.account.usable_home())
         else {
             return;
         };
         // New payments wait while towers are out, so that claims and refunds never have to.
         let Some(reckoning) = self.reckoned_height() else { return };
-        let mut last = None;
+        let (most, before) = (self.most_offers(home), session.offers.standing().len());
         for hash in self.offerable(home, session.offers.standing()) {
             let Some(height) = self.start_of_life(&hash, reckoning) else { break };
             let lookups = std::mem::take(&mut self.talk().lookups);
@@ -40,12 +37,17 @@ impl Wallet {
                     self.say(&ToRelay::Offer(Box::new(offer)));
                     self.talk().offers.make(hash);
                     self.cue(Cue::Change);
-                    last = Some(hash);
                 }
                 Err(reason) => self.reject(&hash, reason),
             }
         }
-        last.inspect(|&hash| self.talk().offers.on_batch(hash, now_ms));
+        let is_full = before < most && self.talk().offers.standing().len() == most;
+        let (now_ms, link_ms) = (self.now_ms, self.dial_and_round_trip_ms());
+        if let Some((_, round_trip_ms)) = link_ms.filter(|_| is_full && most < MAX_BATCH)
+            && self.talk().offers.on_full_batch(now_ms, round_trip_ms)
+        {
+            self.ping_now();
+        }
     }
 
     /// What is held for the phone comes before its outbox.

@@ -36,12 +36,13 @@ impl Offers {
         self.pace.most(dial_took_ms, has_letters)
     }
 
-    pub(super) fn time_batch(&mut self, link_ms: (u64, u64), now_ms: u64) {
-        self.pace.time(|hash| self.standing.contains(hash), link_ms, now_ms);
+    /// Tells whether a ping is to time it.
+    pub(super) fn on_full_batch(&mut self, now_ms: u64, round_trip_ms: u64) -> bool {
+        self.pace.on_sent(self.standing.len(), now_ms, round_trip_ms)
     }
 
-    pub(super) fn on_batch(&mut self, last: PaymentHash, now_ms: u64) {
-        self.pace.on_sent(last, self.standing.len(), now_ms);
+    pub fn on_pong(&mut self, pinged_ms: u64, now_ms: u64) {
+        self.pace.on_pong(pinged_ms, now_ms);
     }
 
     pub fn standing(&self) -> &BTreeSet<PaymentHash> {

@@ -1,6 +1,5 @@
 //! How many offers may stand at once, so that a long outbox goes in updates that each finish soon.
 
-use tallyfern_wire::PaymentHash;
 use tallyfern_wire::limits::MAX_BATCH;
 
 use crate::link::NARROW_DIAL_MS;
@@ -9,12 +8,16 @@ use crate::link::NARROW_DIAL_MS;
 const BATCH_MS: u64 = 4000;
 /// At 8 kbit/s they take about that long.
 const LEAST_OFFERS: usize = 12;
+/// A slow dial does not show that the link is narrow too.
+const FIRST_OFFERS: usize = 2 * LEAST_OFFERS;
 /// A dial and its answer are about as long as this many offers.
 const DIAL_OFFERS: usize = 4;
 /// A shorter time is mostly the error in the round trip.
 const LEAST_TOOK_MS: u64 = 250;
 /// While a payment is coming in on a slow link, a batch is this many times smaller.
 const BESIDE_LETTERS: usize = 3;
+/// Unless the link has been timed at this many.
+const WIDE_OFFERS: usize = 60;
 
 #[derive(Default)]
 pub(crate) struct Pace {
@@ -24,9 +27,9 @@ pub(crate) struct Pace {
 }
 
 struct Batch {
-    last: PaymentHash,
     offers: usize,
     sent_ms: u64,
+    round_trip_ms: u64,
 }
 
 fn in_a_batch(offers: usize, took_ms: u64) -> usize {
@@ -35,25 +38,26 @@ fn in_a_batch(offers: usize, took_ms: u64) -> usize {
 
 impl Pace {
     pub fn most(&self, dial_took_ms: u64, has_letters: bool) -> usize {
-        let most = self.offers.unwrap_or_else(|| in_a_batch(DIAL_OFFERS, dial_took_ms));
-        if has_letters && dial_took_ms >= NARROW_DIAL_MS { most / BESIDE_LETTERS } else { most }
+        let most =
+            self.offers.unwrap_or_else(|| in_a_batch(DIAL_OFFERS, dial_took_ms).max(FIRST_OFFERS));
+        if has_letters && dial_took_ms >= NARROW_DIAL_MS && most < WIDE_OFFERS {
+            most / BESIDE_LETTERS
+        } else {
+            most
+        }
     }
 
-    /// `offers` stand, and `last` is the latest.
-    pub fn on_sent(&mut self, last: PaymentHash, offers: usize, sent_ms: u64) {
-        self.timed.get_or_insert(Batch { last, offers, sent_ms });
+    /// `offers` stand. Tells whether the batch is to be timed, by a ping behind it.
+    pub fn on_sent(&mut self, offers: usize, sent_ms: u64, round_trip_ms: u64) -> bool {
+        let is_timed = self.timed.is_none();
+        self.timed.get_or_insert(Batch { offers, sent_ms, round_trip_ms });
+        is_timed
     }
 
-    /// An update takes two round trips besides its bytes. A small batch cannot show a link narrow.
-    pub fn time(
-        &mut self,
-        stands: impl Fn(&PaymentHash) -> bool,
-        (dial_took_ms, round_trip_ms): (u64, u64),
-        now_ms: u64,
-    ) {
-        let Some(batch) = self.timed.take_if(|it| !stands(&it.last)) else { return };
-        let took_ms = now_ms.saturating_sub(batch.sent_ms + 2 * round_trip_ms).max(LEAST_TOOK_MS);
-        let before = if took_ms > BATCH_MS { 0 } else { self.most(dial_took_ms, false) };
-        self.offers = Some(in_a_batch(batch.offers, took_ms).max(before));
+    /// The relay has answered a ping of `pinged_ms`.
+    pub fn on_pong(&mut self, pinged_ms: u64, now_ms: u64) {
+        let Some(batch) = self.timed.take_if(|it| it.sent_ms <= pinged_ms) else { return };
+        let took_ms = now_ms.saturating_sub(batch.sent_ms + batch.round_trip_ms);
+        self.offers = Some(in_a_batch(batch.offers, took_ms.max(LEAST_TOOK_MS)));
     }
 }
