@@ -14,6 +14,10 @@ The hello too. K7's design began only after a first loss, which at 10% is the on
 
 These are debug builds on a busy machine. In a harsher run, 3 of 30 wakes at 3 s, 8 kbit/s and 10% were still late: a packet and its copy are both lost once in a hundred times.
 
+Seed 2 gave 0 of 180, and 11 of 90.
+
+A backlog gets no copies. Its queues made a link of 0.1 s and 8 kbit/s seem far and idle, and copies cost 60 payments 3 s: `a_slow_link_with_a_backlog_gets_no_copies`.
+
 **Test.** `on_the_slowest_link_a_lost_packet_seldom_costs_a_round_trip`. `a_slow_link_carries_nothing_twice` now allows these copies, and checks that they delay nothing.
 
 **Cost.** An ordinary wake on a slow link has up to twice the bytes, as on a fast one.
