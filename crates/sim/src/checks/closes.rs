@@ -16,8 +16,6 @@ const SHORT_WINDOW_BLOCKS: u16 = 30;
 const STALL_BLOCKS: u64 = 5;
 /// A payee that has had this long, undisturbed, has not vanished.
 const CLAIM_MS: u64 = 10_000;
-/// On a slow link: two to dial, one to finish the update that was cut, one for a place, one to reveal.
-const CLAIM_ROUND_TRIPS: u64 = 5;
 
 impl World {
     pub(super) fn check_closes(&self, trails: &Trails, findings: &mut Findings) {
@@ -145,9 +143,8 @@ impl World {
         let (history, party) = (&self.env.history, Party::Phone(phone));
         let slept = history.sleeps.iter().filter(|it| it.0 == phone && it.1 <= close.at_ms);
         let away_ms = slept.map(|&(.., until_ms)| until_ms).max().unwrap_or(0);
-        let claim_ms = CLAIM_MS.max(CLAIM_ROUND_TRIPS * self.env.shape.phone_rtt_ms);
         let had_no_chance =
-            away_ms.max(history.calm_since_ms(close.at_ms)).saturating_add(claim_ms) > close.at_ms
+            away_ms.max(history.calm_since_ms(close.at_ms)).saturating_add(CLAIM_MS) > close.at_ms
                 || history.user_closes.contains(&channel.terms().tag())
                 || history.thefts.contains_key(&channel.terms().tag())
                 || self.has_lost_a_store(party)

@@ -12,8 +12,6 @@ use crate::history::Order;
 use crate::{Party, World};
 
 const DELIVERY_MS: u64 = 30_000;
-/// Promise 3 starts at *saved*. Below this round trip, the time to save counts against it too.
-const SLOW_RTT_MS: u64 = 1000;
 
 /// One order, and what the two phones have stored of it.
 pub(crate) struct Trail<'a> {
@@ -306,20 +304,8 @@ impl World {
                 // A relay that is short may have no room to give, or no trunk.
                 && self.env.shape.relay_funds.is_none();
             let is_queued = sent.stage == OutgoingStage::Queued;
-            let is_slow = self.env.shape.phone_rtt_ms >= SLOW_RTT_MS;
-            let since_ms = match is_queued {
-                true => payer.woke_ms,
-                false if is_slow => self.saved_ms(id),
-                false => 0,
-            };
-            is_due.then(|| (id, payee.woke_ms.max(since_ms)))
+            is_due.then(|| (id, payee.woke_ms.max(if is_queued { payer.woke_ms } else { 0 })))
         })
-    }
-
-    fn saved_ms(&self, order: u64) -> u64 {
-        let mut events = self.env.history.events.iter();
-        let saved = events.find(|it| matches!(it.what, Event::Saved { id, .. } if id == order));
-        saved.map_or(0, |it| it.at_ms)
     }
 
     /// A hold in a closed channel can still be claimed, but a breach or a lost outbox ends a payment.

@@ -110,13 +110,11 @@ impl Mix {
         mix
     }
 
-    /// Only a long stay tests promise 3. On such a link the promise covers no second splice, which
-    /// a deposit or a small room soon brings.
+    /// Only a long stay tests promise 3.
     fn slow_down(&mut self, phone_rtt_ms: u64) {
         self.duration_ms = self.duration_ms / self.shape.block_ms * 2000;
         (self.shape.phone_rtt_ms, self.shape.block_ms) = (phone_rtt_ms, 2000);
         self.awake_ms = self.awake_ms.max(2000) * 10;
-        (self.life_events, self.shape.phone_room) = (Vec::new(), 100_000_000);
     }
 
     pub fn is_harsh(&self) -> bool {
