@@ -91,6 +91,8 @@ pub(crate) struct Showing {
     /// How many letters waited at the start.
     backlog: usize,
     has_batched: bool,
+    /// How many batches the phone has claimed.
+    claims: usize,
 }
 
 impl Showing {
@@ -113,7 +115,7 @@ impl Showing {
     /// The narrowest links cannot carry a claim record of 4 kB before the phone gives its relay up.
     pub fn most_in_a_batch(&mut self) -> usize {
         let most = match self.most {
-            _ if self.is_starting_small() => FIRST_BATCH,
+            _ if self.is_starting_small() && !self.has_batched => FIRST_BATCH,
             Some(LEAST_PLACES) => self.first_places(),
             _ => usize::MAX,
         };
@@ -127,11 +129,12 @@ impl Showing {
     }
 
     /// No wake on the narrowest link gets through such a backlog, so even a short one is to get some.
+    /// Further letters would delay the first claim, or its verdicts.
     fn is_starting_small(&self) -> bool {
         self.most == Some(LEAST_PLACES)
             && self.backlog > LONG_BACKLOG
             && self.in_claims == 0
-            && !self.has_batched
+            && self.claims < 2
     }
 
     pub fn backlog(&self) -> usize {
@@ -160,6 +163,7 @@ impl Showing {
     fn places(&self) -> usize {
         let earned = self.appetite.places;
         match (self.most, self.round_trip_ms) {
+            _ if self.is_starting_small() && self.has_batched => FIRST_PLACES - FIRST_BATCH,
             _ if self.is_starting_small() => FIRST_PLACES,
             (Some(most), _) => most.min(earned.max(USUAL_PLACES)),
             (None, Some(_)) => earned.max(LEAST_PLACES + self.in_claims.min(RESUMED_PLACES)),
@@ -242,11 +246,16 @@ impl Showing {
         self.line.remove(&turn);
         self.passed_over.remove(&turn);
         self.shown.insert(hash, None);
-        self.last_retried = (expiry == SET_ASIDE).then_some(hash).or(self.last_retried);
+        let is_in_turn = expiry == SET_ASIDE && favoured != Some(turn);
+        self.last_retried = is_in_turn.then_some(hash).or(self.last_retried);
         let kind = if expiry == SET_ASIDE { &mut self.retried } else { &mut self.crowded };
         kind.extend(is_crowded.then_some(hash));
         self.shared_letters = self.shared_letters.saturating_sub(is_crowded.into());
         Some(hash)
+    }
+
+    pub fn in_places(&self) -> impl Iterator<Item = &PaymentHash> {
+        self.shown.keys()
     }
 
     pub fn in_line(&self) -> impl Iterator<Item = &PaymentHash> {
@@ -313,6 +322,7 @@ impl Showing {
             self.counted_since_ms = now_ms;
         }
         self.claimed[1] += payments;
+        self.claims += 1;
         let places = 2 * self.claimed[0].max(self.claimed[1]);
         let places = places.min(self.most.unwrap_or(usize::MAX)).min(MAX_ANNOUNCED_LETTERS);
         (self.appetite, self.in_claims) = (Appetite { places, earned_ms: now_ms }, 0);

@@ -326,13 +326,20 @@ impl World {
         });
         self.waiting_since_ms = waiting.collect();
         let is_overdue = |_: &u64, since_ms: &mut u64| now_ms > *since_ms + DELIVERY_MS;
-        for (id, _) in self.waiting_since_ms.extract_if(.., is_overdue) {
-            let order = self.env.history.orders[&id];
-            self.env.find(
-                Party::Phone(order.to),
-                "promise 3",
-                format_args!("{id} has waited for 30 s"),
-            );
+        for (id, since_ms) in Vec::from_iter(self.waiting_since_ms.extract_if(.., is_overdue)) {
+            // The payee's own 30 s go on, so that a slow payer hides no miss of them.
+            let saved_ms = self.saved_ms(id).unwrap_or(now_ms);
+            let is_held = saved_ms <= since_ms;
+            self.waiting_since_ms.extend((!is_held).then_some((id, saved_ms)));
+            let check = if is_held { "promise 3" } else { "promise 3 end to end" };
+            let payee = Party::Phone(self.env.history.orders[&id].to);
+            self.env.find(payee, check, format_args!("{id} has waited for 30 s"));
         }
+    }
+
+    fn saved_ms(&self, order: u64) -> Option<u64> {
+        let mut events = self.env.history.events.iter();
+        let saved = events.find(|it| matches!(it.what, Event::Saved { id, .. } if id == order));
+        saved.map(|it| it.at_ms)
     }
 }

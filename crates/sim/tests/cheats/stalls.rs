@@ -1,10 +1,13 @@
 //! The relay takes the preimages, and does not settle.
 
+use tallyfern_channel::rescue::STALL_BLOCKS;
 use tallyfern_sim::cheats::{Job, Miner, Trick};
 use tallyfern_sim::{Action, Death, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::Height;
+use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::limits::MAX_HOLDS;
+use tallyfern_wire::phone::ToPhone;
 
 use crate::scene::*;
 
@@ -57,6 +60,40 @@ fn a_relay_that_feigns_a_slow_link_does_not_put_that_close_off() {
     world.tap(|frame, _| if frame.from == RELAY { Action::Delay(3000) } else { Action::Pass });
     world.wake(PAYEE);
     assert!(world.run_until(11_000, |world| has_published(world, PAYEE)));
+}
+
+/// No tower hears of the claim. The close comes no later than after the last reveal that R4 allows.
+#[test]
+fn a_slow_payees_longer_wait_takes_nothing_from_a_claim_near_its_deadline() {
+    for delay_ms in (0..=6000).step_by(500) {
+        let mut world = world();
+        let expiry = hold(&mut world, 50);
+        world.run_to_height(cutoff(expiry) - 4);
+        world.play(0, Trick::Stall);
+        world.env.shape.phone_rtt_ms = 3000;
+        world.wake(PAYEE);
+        world.run_for(7000);
+        // The draft and the relay's signature are late, and so is the reveal.
+        let is_step = |it: &ToPhone| matches!(it, ToPhone::Draft(_) | ToPhone::Step(_));
+        world.tap(move |it, _| {
+            let is_theirs = (it.from, it.to) == (RELAY, Party::Phone(PAYEE));
+            if is_theirs && it.messages().iter().any(is_step) {
+                Action::Delay(delay_ms)
+            } else {
+                Action::Pass
+            }
+        });
+        assert!(world.run_until(30_000, |world| shows(world, PAYEE, is_pending)), "{delay_ms}");
+        TOWERS.iter().for_each(|&tower| world.kill(tower, Death::PowerCut));
+        let deadline = world.wallet(PAYEE).channel().unwrap().state().claims[0].payee_deadline();
+        let is_closing = |world: &World| shows(world, PAYEE, |it| *it == Event::Closing);
+        assert!(world.run_until(15_100, is_closing), "it waits too long: {delay_ms}");
+        assert!(world.height() < deadline + STALL_BLOCKS, "{delay_ms}");
+        world.run_to_height(expiry);
+        world.env.shape.phone_rtt_ms = 100;
+        outwait(&mut world, expiry);
+        assert_swept(cash_out(&mut world, PAYEE), START + AMOUNT, delay_ms);
+    }
 }
 
 #[test]

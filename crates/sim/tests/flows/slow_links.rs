@@ -6,7 +6,7 @@ use std::rc::Rc;
 use tallyfern_sim::{Action, Death, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::codec;
-use tallyfern_wire::deadlines::{claim_timeout, payee_deadline};
+use tallyfern_wire::deadlines::{claim_timeout, cutoff, payee_deadline};
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
 
 use crate::{AMOUNT, LONG, hold, shown, visit};
@@ -187,7 +187,6 @@ fn assert_each_wake_collects(wake_ms: u64) {
 }
 
 #[test]
-#[should_panic(expected = "a wake gets nothing after 0")]
 fn each_short_wake_on_the_narrowest_link_collects_some_of_a_large_backlog() {
     assert_each_wake_collects(18_000);
 }
@@ -385,4 +384,34 @@ fn a_slow_payee_keeps_its_channel_when_its_relay_changes_leader() {
         let world = woken_into_a_failover(AMOUNT, after_ms);
         assert_eq!(crate::closers(&world), [], "the channel is closed: {after_ms} ms");
     }
+}
+
+/// The reveal is lost with the leader, eight blocks before the payee's deadline.
+#[test]
+fn a_slow_payee_keeps_its_channel_when_its_reveal_near_the_cutoff_is_lost_with_a_leader() {
+    let mut world = World::new(Shape { phones: 2, replicas: 3, ..Shape::default() });
+    let expiry = world.height() + 50;
+    hold(&mut world, PAYER, PAYEE, Expiry::At(expiry));
+    world.run_to_height(cutoff(expiry) - 6);
+    world.env.shape.phone_rtt_ms = 3000;
+    world.wake(PAYEE);
+    assert!(world.run_until(20_000, |world| shown!(world, PAYEE, Pending) == 1));
+    world.run_for(200);
+    world.kill(world.leader(1).unwrap(), Death::Crash);
+    world.run_for(30_000);
+    assert_eq!(crate::closers(&world), [], "the channel is closed");
+    assert_eq!(shown!(world, PAYEE, Received), 1);
+}
+
+/// A second batch would cost a round trip or two more.
+#[test]
+fn a_slow_payees_first_batch_waits_for_the_locks_of_a_distant_relay() {
+    let mut world = World::new(Shape { phones: 4, ..Shape::default() });
+    for payer in [PAYER, 3] {
+        hold(&mut world, payer, PAYEE, LONG);
+    }
+    world.env.shape.phone_rtt_ms = 3000;
+    world.delay(Party::Replica(0, 0), Party::Replica(1, 0), 150);
+    let wait_ms = wait_ms(&mut world, 2);
+    assert!(wait_ms < 6 * 3000, "{wait_ms} ms");
 }

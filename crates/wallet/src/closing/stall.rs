@@ -7,6 +7,7 @@ use tallyfern_wire::{Height, StateNumber};
 
 use crate::Wallet;
 use crate::account::{Claims, Custody, Home};
+use crate::towers::Heights;
 
 const STALL_BLOCKS: u64 = rescue::STALL_BLOCKS as u64;
 /// Enough for a change of leader, once two towers hold the claim record.
@@ -55,7 +56,7 @@ impl Stall {
 impl Wallet {
     /// The one case in which a wallet closes by itself. It counts only time with coverage, in which
     /// the relay has had the chance to answer (R6).
-    pub(super) fn close_over_stall(&mut self) {
+    pub(crate) fn close_over_stall(&mut self) {
         let unrevealed = self.account.home.as_ref().filter(|home| !home.has_revealed());
         if let Some(number) = unrevealed.map(|home| home.channel.state().number) {
             self.covered().stall.unrevealed = Some(number);
@@ -76,10 +77,11 @@ impl Wallet {
         let is_short =
             |it: &ClaimLock| it.window < SHORT_WINDOW_BLOCKS || it.payee_deadline() <= height;
         let short = state.filter(|state| is_alone || state.claims.iter().any(is_short));
-        let wait_ms = waiting.map_or(0, |home| self.stall_ms(home, height));
         let (number, now_ms) = (short.map(|state| state.number), self.now_ms);
         let block_ms = self.setup.directory.block_ms;
         let since_ms = self.covered().stall.watch(number, now_ms, block_ms);
+        let home = self.account.home.as_ref();
+        let wait_ms = home.zip(since_ms).map_or(0, |(home, ms)| self.stall_ms(home, ms));
         if since_ms.is_some() {
             self.is_due(now_ms + block_ms);
         }
@@ -94,23 +96,34 @@ impl Wallet {
     }
 
     /// A slow link gets longer where that costs the claim nothing. A relay can feign one, so it does
-    /// only in the wake of the reveal.
-    fn stall_ms(&self, home: &Home, height: Height) -> u64 {
-        let (block_ms, state) = (self.setup.directory.block_ms, home.channel.state());
+    /// only in the wake of the reveal. The wait began at `since_ms`.
+    fn stall_ms(&self, home: &Home, since_ms: u64) -> u64 {
+        let (block_ms, state) = (self.setup.directory.block_ms.max(1), home.channel.state());
         let (usual_ms, is_guarded) = (STALL_BLOCKS * block_ms, home.claims == Claims::Guarded);
+        let unrevealed = self.coverage.as_ref().and_then(|it| it.stall.unrevealed);
+        if unrevealed != Some(state.number) || self.is_claim_unguardable() {
+            return usual_ms;
+        }
         let round_trips = if is_guarded { GUARDED_ROUND_TRIPS } else { UNGUARDED_ROUND_TRIPS };
-        let slow_ms = round_trips * self.round_trip_ms();
-        let later = height.saturating_add(slow_ms.div_ceil(block_ms.max(1)) as Height);
-        let rescue = Rescue { height: later, penalty_window: self.setup.directory.penalty_window };
-        let batch = state.claimed_hashes().count();
-        // It could as well have revealed that much later.
-        let has_time = |lock: &ClaimLock| {
-            height > 0 && later < lock.payee_deadline() && rescue.is_possible(lock, batch)
+        let slow_ms = (round_trips * self.round_trip_ms()).max(usual_ms);
+        if is_guarded {
+            return slow_ms;
+        }
+        let Some(Heights { high, .. }) = self.height() else { return usual_ms };
+        let waited = self.now_ms.saturating_sub(since_ms) / block_ms;
+        let revealed = u64::from(high).saturating_sub(waited);
+        let (batch, penalty_window) =
+            (state.claimed_hashes().count(), self.setup.directory.penalty_window);
+        // It could as well have revealed that much later (R4).
+        let is_spare = |blocks: &u64| {
+            let height = Height::try_from(revealed + blocks).unwrap_or(Height::MAX);
+            let rescue = Rescue { height, penalty_window };
+            state
+                .claims
+                .iter()
+                .all(|it| height < it.payee_deadline() && rescue.is_possible(it, batch))
         };
-        let may_wait = self.coverage.as_ref().and_then(|it| it.stall.unrevealed)
-            == Some(state.number)
-            && !self.is_claim_unguardable()
-            && (is_guarded || state.claims.iter().all(has_time));
-        if may_wait { slow_ms.max(usual_ms) } else { usual_ms }
+        let spare = (1..=(slow_ms - usual_ms).div_ceil(block_ms)).rfind(is_spare);
+        slow_ms.min(usual_ms + spare.unwrap_or(0) * block_ms)
     }
 }

@@ -8,7 +8,7 @@ use crate::link::NARROW_DIAL_MS;
 const BATCH_MS: u64 = 4000;
 /// At 8 kbit/s they take about that long.
 const LEAST_OFFERS: usize = 12;
-/// A slow dial does not show that the link is narrow too.
+/// A slow dial does not show that the link is narrow too. Beside letters, nothing is risked on that.
 const FIRST_OFFERS: usize = 2 * LEAST_OFFERS;
 /// A dial and its answer are about as long as this many offers.
 const DIAL_OFFERS: usize = 4;
@@ -38,8 +38,8 @@ fn in_a_batch(offers: usize, took_ms: u64) -> usize {
 
 impl Pace {
     pub fn most(&self, dial_took_ms: u64, has_letters: bool) -> usize {
-        let most =
-            self.offers.unwrap_or_else(|| in_a_batch(DIAL_OFFERS, dial_took_ms).max(FIRST_OFFERS));
+        let first = if has_letters { LEAST_OFFERS } else { FIRST_OFFERS };
+        let most = self.offers.unwrap_or_else(|| in_a_batch(DIAL_OFFERS, dial_took_ms).max(first));
         if has_letters && dial_took_ms >= NARROW_DIAL_MS && most < WIDE_OFFERS {
             most / BESIDE_LETTERS
         } else {
