@@ -10,7 +10,7 @@ use tallyfern_wire::channel::{Changes, ClaimEnd, Presigned};
 use tallyfern_wire::phone::{Ending, ToRelay};
 
 use crate::Wallet;
-use crate::account::Home;
+use crate::account::{Claims, Home};
 
 /// Why the phone's last guess no longer holds, weakest first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,7 +60,10 @@ impl Wallet {
     fn expected_changes(&self, offered: &BTreeSet<PaymentHash>, home: &Home) -> Option<Changes> {
         let (state, mut expected) = (home.channel.state(), Changes::default());
         if !state.claims.is_empty() {
-            expected.claim_end = Some(home.has_revealed().then_some(ClaimEnd::Settled)?);
+            expected.claim_end = Some(match home.claims {
+                Claims::Refused => ClaimEnd::Cancelled,
+                _ => home.has_revealed().then_some(ClaimEnd::Settled)?,
+            });
         }
         for sent in self.outgoing.iter() {
             match (state.lock(&sent.face.hash), sent.outcome.map(|told| told.ending)) {

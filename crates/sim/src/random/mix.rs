@@ -12,6 +12,8 @@ use crate::{Shape, Weather};
 
 /// From this one on, phones have round trips of seconds.
 const FIRST_SLOW_SEED: u64 = 1_000_000_000_000;
+/// And from this one on they need no splice, which leaves a wake round trips to spare.
+const FIRST_ROOMY_SEED: u64 = 2 * FIRST_SLOW_SEED;
 
 #[derive(Debug)]
 pub(super) struct Mix {
@@ -106,6 +108,9 @@ impl Mix {
         mix.faults.extend(dice.0.random_bool(0.25).then_some(Fault::CorruptTower));
         if seed >= FIRST_SLOW_SEED {
             mix.slow_down(dice.pick(&[1000, 2000, 3000, 3000]));
+        }
+        if seed >= FIRST_ROOMY_SEED {
+            (mix.life_events, mix.shape.phone_room) = (Vec::new(), 100_000_000);
         }
         mix
     }

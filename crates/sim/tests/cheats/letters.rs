@@ -270,7 +270,6 @@ fn a_letter_that_was_refused_once_does_not_stay_behind_those_that_always_are() {
 }
 
 #[test]
-#[should_panic(expected = "it is not paid in 30 s")]
 fn on_a_narrow_link_a_letter_that_was_refused_once_soon_has_its_turn_again() {
     assert_paid_on_a_narrow_link(refused_at_first(Some(8), 30_000));
 }

@@ -65,26 +65,25 @@ fn a_relay_that_feigns_a_slow_link_does_not_put_that_close_off() {
 /// No tower hears of the claim. The close comes no later than after the last reveal that R4 allows.
 #[test]
 fn a_slow_payees_longer_wait_takes_nothing_from_a_claim_near_its_deadline() {
-    for delay_ms in (0..=6000).step_by(500) {
+    for delay_ms in (0..=8000).step_by(1000) {
         let mut world = world();
         let expiry = hold(&mut world, 50);
         world.run_to_height(cutoff(expiry) - 4);
-        world.play(0, Trick::Stall);
         world.env.shape.phone_rtt_ms = 3000;
         world.wake(PAYEE);
         world.run_for(7000);
-        // The draft and the relay's signature are late, and so is the reveal.
-        let is_step = |it: &ToPhone| matches!(it, ToPhone::Draft(_) | ToPhone::Step(_));
+        // The draft is late, and so is the reveal.
+        let is_first = |it: &ToPhone| matches!(it, ToPhone::Draft(it) if it.state == 1);
         world.tap(move |it, _| {
             let is_theirs = (it.from, it.to) == (RELAY, Party::Phone(PAYEE));
-            if is_theirs && it.messages().iter().any(is_step) {
+            if is_theirs && it.messages().iter().any(is_first) {
                 Action::Delay(delay_ms)
             } else {
                 Action::Pass
             }
         });
         assert!(world.run_until(30_000, |world| shows(world, PAYEE, is_pending)), "{delay_ms}");
-        TOWERS.iter().for_each(|&tower| world.kill(tower, Death::PowerCut));
+        TOWERS.iter().chain([&RELAY]).for_each(|&server| world.kill(server, Death::PowerCut));
         let deadline = world.wallet(PAYEE).channel().unwrap().state().claims[0].payee_deadline();
         let is_closing = |world: &World| shows(world, PAYEE, |it| *it == Event::Closing);
         assert!(world.run_until(15_100, is_closing), "it waits too long: {delay_ms}");

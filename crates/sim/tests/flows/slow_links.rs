@@ -415,3 +415,37 @@ fn a_slow_payees_first_batch_waits_for_the_locks_of_a_distant_relay() {
     let wait_ms = wait_ms(&mut world, 2);
     assert!(wait_ms < 6 * 3000, "{wait_ms} ms");
 }
+
+/// With a hold in the channel, an update that the phone has not guessed takes a round trip more.
+#[test]
+fn a_slow_payee_with_a_hold_cancels_a_claim_past_its_cutoff_with_no_close() {
+    let mut world = world();
+    hold(&mut world, PAYEE, PAYER, LONG);
+    let expiry = world.height() + 40;
+    world.pay(PAYER, PAYEE, AMOUNT, Expiry::At(expiry)).unwrap();
+    // The payer is not to collect.
+    world.tap(|frame, _| {
+        if frame.from == Party::Phone(PAYER) && !frame.is_hello {
+            let mut messages: Vec<ToRelay> = frame.messages();
+            messages.retain(|it| !matches!(it, ToRelay::Release(_)));
+            frame.set_messages(&messages);
+        }
+        Action::Pass
+    });
+    world.wake(PAYER);
+    world.run_for(1000);
+    world.sleep(PAYER);
+    world.remove_taps();
+    world.wake(PAYEE);
+    let revokes = |it: &ToPhone| matches!(it, ToPhone::Step(it) if it.revocation.is_some());
+    crate::run_until_dropped(&mut world, move |frame| {
+        frame.to == Party::Phone(PAYEE) && frame.messages().iter().any(revokes)
+    });
+    world.vanish(PAYEE);
+    world.run_to_height(cutoff(expiry) + 1);
+    world.env.shape.phone_rtt_ms = 3000;
+    world.wake(PAYEE);
+    world.run_to_height(expiry);
+    assert_eq!(crate::closers(&world), [], "the channel is closed");
+    assert_eq!(shown!(world, PAYEE, Pending), 0);
+}

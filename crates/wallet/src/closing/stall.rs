@@ -54,9 +54,16 @@ impl Stall {
 }
 
 impl Wallet {
-    /// The one case in which a wallet closes by itself. It counts only time with coverage, in which
-    /// the relay has had the chance to answer (R6).
-    pub(crate) fn close_over_stall(&mut self) {
+    /// The one case in which a wallet closes by itself.
+    pub(super) fn close_over_stall(&mut self) {
+        if self.watch_stall() {
+            self.begin_closing(true);
+        }
+    }
+
+    /// Tells whether the wait is over. It counts only time with coverage, in which the relay has had
+    /// the chance to answer (R6).
+    pub(crate) fn watch_stall(&mut self) -> bool {
         let unrevealed = self.account.home.as_ref().filter(|home| !home.has_revealed());
         if let Some(number) = unrevealed.map(|home| home.channel.state().number) {
             self.covered().stall.unrevealed = Some(number);
@@ -90,9 +97,7 @@ impl Wallet {
             // With the towers out of reach, nobody else would say that the relay has published.
             self.suspect_close();
         }
-        if since_ms.is_some_and(|ms| self.is_due(ms + wait_ms)) {
-            self.begin_closing(true);
-        }
+        since_ms.is_some_and(|ms| self.is_due(ms + wait_ms))
     }
 
     /// A slow link gets longer where that costs the claim nothing. A relay can feign one, so it does
