@@ -7,7 +7,7 @@ use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_tower::Quotas;
 use tallyfern_wire::channel::{Changes, ClaimLock, Side};
-use tallyfern_wire::deadlines::SETTLE_BLOCKS;
+use tallyfern_wire::deadlines::{SETTLE_BLOCKS, cutoff};
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 use tallyfern_wire::payment::Letter;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
@@ -331,4 +331,40 @@ fn a_payee_that_stays_awake_claims_the_largest_batch_that_it_would_reveal() {
 #[test]
 fn a_payee_that_stays_awake_claims_the_dearest_lock_that_it_would_reveal() {
     assert_eq!(robberies(128, &[MAX_CLAIM_HASHES], 132..144), [0; 0]);
+}
+
+/// As in `robberies`, for one payment on a slow link. Gives the wakes near the cutoff that rob it.
+fn slow_robberies(phone_rtt_ms: u64) -> Vec<u64> {
+    let mut reveals = 0;
+    let is_robbed = |&delay_ms: &u64| {
+        let tower_quotas = Quotas { relay_bytes: 0, ..Quotas::UNLIMITED };
+        let mut world = World::new(Shape { tower_quotas, towers: 6, ..shape(1) });
+        let expiry = hold(&mut world, 60);
+        world.run_to_height(cutoff(expiry) - 6);
+        world.run_for(delay_ms);
+        world.env.shape.phone_rtt_ms = phone_rtt_ms;
+        world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
+        world.wake(PAYEE);
+        world.run_to_height(expiry);
+        let has_revealed = shows(&world, PAYEE, is_pending);
+        reveals += usize::from(has_revealed);
+        has_revealed
+            && !shows(&world, PAYEE, is_received)
+            && public_claim(&world, payment_secret(&world, PAYER, 0).preimage()).is_none()
+    };
+    let robberies = (0..14_000).step_by(500).filter(is_robbed).collect();
+    assert!(reveals > 0);
+    robberies
+}
+
+#[test]
+fn control_a_payee_at_2_seconds_that_stays_awake_claims_what_it_revealed_at_the_cutoff() {
+    assert_eq!(slow_robberies(2000), [0; 0]);
+}
+
+/// It sees its commitment too late for a window of 5 blocks.
+#[test]
+#[should_panic(expected = "it is robbed")]
+fn a_payee_at_3_seconds_that_stays_awake_claims_what_it_revealed_at_the_cutoff() {
+    assert_eq!(slow_robberies(3000), [0; 0], "it is robbed");
 }

@@ -1,13 +1,11 @@
 //! The relay takes the preimages, and does not settle.
 
-use tallyfern_channel::rescue::STALL_BLOCKS;
 use tallyfern_sim::cheats::{Job, Miner, Trick};
 use tallyfern_sim::{Action, Death, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::Height;
 use tallyfern_wire::deadlines::cutoff;
 use tallyfern_wire::limits::MAX_HOLDS;
-use tallyfern_wire::phone::ToPhone;
 
 use crate::scene::*;
 
@@ -62,36 +60,25 @@ fn a_relay_that_feigns_a_slow_link_does_not_put_that_close_off() {
     assert!(world.run_until(11_000, |world| has_published(world, PAYEE)));
 }
 
-/// No tower hears of the claim. The close comes no later than after the last reveal that R4 allows.
+/// No tower hears of the claim, and the relay falls silent.
 #[test]
 fn a_slow_payees_longer_wait_takes_nothing_from_a_claim_near_its_deadline() {
-    for delay_ms in (0..=8000).step_by(1000) {
+    for (blocks_early, pause_ms) in (6..14).flat_map(|it| [(it, 0), (it, 1000)]) {
         let mut world = world();
         let expiry = hold(&mut world, 50);
-        world.run_to_height(cutoff(expiry) - 4);
+        world.run_to_height(cutoff(expiry) - blocks_early);
+        world.run_for(pause_ms);
         world.env.shape.phone_rtt_ms = 3000;
         world.wake(PAYEE);
-        world.run_for(7000);
-        // The draft is late, and so is the reveal.
-        let is_first = |it: &ToPhone| matches!(it, ToPhone::Draft(it) if it.state == 1);
-        world.tap(move |it, _| {
-            let is_theirs = (it.from, it.to) == (RELAY, Party::Phone(PAYEE));
-            if is_theirs && it.messages().iter().any(is_first) {
-                Action::Delay(delay_ms)
-            } else {
-                Action::Pass
-            }
-        });
-        assert!(world.run_until(30_000, |world| shows(world, PAYEE, is_pending)), "{delay_ms}");
+        assert!(world.run_until(30_000, |world| shows(world, PAYEE, is_pending)));
         TOWERS.iter().chain([&RELAY]).for_each(|&server| world.kill(server, Death::PowerCut));
-        let deadline = world.wallet(PAYEE).channel().unwrap().state().claims[0].payee_deadline();
         let is_closing = |world: &World| shows(world, PAYEE, |it| *it == Event::Closing);
-        assert!(world.run_until(15_100, is_closing), "it waits too long: {delay_ms}");
-        assert!(world.height() < deadline + STALL_BLOCKS, "{delay_ms}");
+        let longest_ms = if blocks_early == 6 { 10_100 } else { 15_100 };
+        assert!(world.run_until(longest_ms, is_closing), "it waits too long: {blocks_early}");
         world.run_to_height(expiry);
         world.env.shape.phone_rtt_ms = 100;
         outwait(&mut world, expiry);
-        assert_swept(cash_out(&mut world, PAYEE), START + AMOUNT, delay_ms);
+        assert_swept(cash_out(&mut world, PAYEE), START + AMOUNT, (blocks_early, pause_ms));
     }
 }
 

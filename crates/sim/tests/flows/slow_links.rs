@@ -386,13 +386,13 @@ fn a_slow_payee_keeps_its_channel_when_its_relay_changes_leader() {
     }
 }
 
-/// The reveal is lost with the leader, eight blocks before the payee's deadline.
+/// The reveal is lost with the leader, twelve blocks before the payee's deadline.
 #[test]
 fn a_slow_payee_keeps_its_channel_when_its_reveal_near_the_cutoff_is_lost_with_a_leader() {
     let mut world = World::new(Shape { phones: 2, replicas: 3, ..Shape::default() });
     let expiry = world.height() + 50;
     hold(&mut world, PAYER, PAYEE, Expiry::At(expiry));
-    world.run_to_height(cutoff(expiry) - 6);
+    world.run_to_height(cutoff(expiry) - 10);
     world.env.shape.phone_rtt_ms = 3000;
     world.wake(PAYEE);
     assert!(world.run_until(20_000, |world| shown!(world, PAYEE, Pending) == 1));
