@@ -10,6 +10,8 @@ use crate::account::{Claims, Custody, Home};
 use crate::towers::Heights;
 
 const STALL_BLOCKS: u64 = rescue::STALL_BLOCKS as u64;
+/// When a fast link pings a silent relay anyway.
+const FIRST_LOOK_MS: u64 = 500;
 /// Enough for a change of leader, once two towers hold the claim record.
 const GUARDED_ROUND_TRIPS: u64 = 6;
 /// Until then: for the record to go to the towers directly, and their answer to come.
@@ -56,16 +58,14 @@ impl Stall {
 }
 
 impl Wallet {
-    /// The one case in which a wallet closes by itself.
-    pub(super) fn close_over_stall(&mut self) {
-        if self.watch_stall() {
-            self.begin_closing(true);
-        }
+    /// The wait starts in the turn after a reveal, which the relay could otherwise put off.
+    pub(crate) fn look_for_stall_soon(&mut self) {
+        self.is_due(self.now_ms + FIRST_LOOK_MS);
     }
 
-    /// Tells whether the wait is over. It counts only time with coverage, in which the relay has had
-    /// the chance to answer (R6).
-    pub(crate) fn watch_stall(&mut self) -> bool {
+    /// The one case in which a wallet closes by itself. It counts only time with coverage, in which
+    /// the relay has had the chance to answer (R6).
+    pub(super) fn close_over_stall(&mut self) {
         let unrevealed = self.account.home.as_ref().filter(|home| !home.has_revealed());
         if let Some(number) = unrevealed.map(|home| home.channel.state().number) {
             self.covered().stall.unrevealed = Some(number);
@@ -99,7 +99,9 @@ impl Wallet {
             // With the towers out of reach, nobody else would say that the relay has published.
             self.suspect_close();
         }
-        since_ms.is_some_and(|ms| self.is_due(ms + wait_ms))
+        if since_ms.is_some_and(|ms| self.is_due(ms + wait_ms)) {
+            self.begin_closing(true);
+        }
     }
 
     /// A slow link gets longer where that costs the claim nothing. A relay can feign one, so it does
