@@ -88,6 +88,7 @@ impl Status {
                 (!tower.is_writable, "refuses records: its disk is full or failing"),
                 (tower.is_over_quota(), "refuses records: its quota is used up"),
                 (!tower.is_refilled, "has yet to catch up with the other towers of its group"),
+                (tower.is_salvaging, "has yet to take back the records of a damaged store"),
             ],
             Role::Relay(relay) => vec![
                 (

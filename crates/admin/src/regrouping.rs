@@ -52,6 +52,12 @@ impl<'a> Regrouping<'a> {
         let directory = self.directory;
         directory.check_group_step(group, GroupStatus::Retired { kept_ppm: 0 })?;
         let leaving = self.answers_of(group, is_forced)?;
+        if let Some(tower) = leaving.iter().find(|tower| tower.is_salvaging) {
+            return Err(format!(
+                "{} has yet to take back the records of a damaged store",
+                tower.id
+            ));
+        }
         for heirs in directory.serving_groups().filter(|_| !leaving.is_empty()) {
             let answering = self.answers_of(heirs, is_forced)?;
             if answering.len() < directory.quorum(heirs) {

@@ -67,10 +67,13 @@ pub struct TowerStatus {
     pub height: Height,
     /// It had the chain's tip a moment ago. If not, it acknowledges nothing.
     pub is_fresh: bool,
-    /// Its disk has room, and takes writes.
+    /// Its disk has room, takes writes, and does not hang.
     pub is_writable: bool,
     /// It has caught up with every mate since it started.
     pub is_refilled: bool,
+    /// A damaged store that it has set aside may have records that it lacks.
+    #[serde(default)]
+    pub is_salvaging: bool,
     pub records: u64,
     pub record_bytes: u64,
     pub quota_bytes: u64,

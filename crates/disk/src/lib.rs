@@ -88,6 +88,15 @@ fn unreadable(file: &Path, cause: io::Error) -> Fault {
     }
 }
 
+/// Any other error says nothing against the data, which must not be passed over for it.
+fn unless_damaged<T>(outcome: Result<T, Fault>) -> Result<Option<T>, Fault> {
+    match outcome {
+        Err(Fault::Damaged(_)) => Ok(None),
+        Err(Fault::Io(cause)) if cause.raw_os_error() == Some(EIO) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
 /// A folder that is not there has none.
 fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
     match std::fs::read_dir(folder) {
@@ -99,4 +108,10 @@ fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
 fn journals(store: &Path) -> io::Result<Vec<PathBuf>> {
     let is_journal = |path: &PathBuf| path.extension().is_some_and(|it| it == "jnl");
     Ok(entries(store)?.into_iter().filter(is_journal).collect())
+}
+
+/// Releases before 0.4.0 wrote to them. A new store's is long too, though it holds nothing.
+pub fn has_journals(store: &Path) -> Result<bool, Fault> {
+    let is_long = |path: &PathBuf| path.metadata().is_ok_and(|it| it.len() > 0);
+    Ok(journals(store)?.iter().any(is_long))
 }

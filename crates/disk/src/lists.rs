@@ -74,6 +74,10 @@ pub(crate) fn listed_tables(keyspace: &Path) -> Result<Vec<Listed>, Fault> {
     }
     let (number, checksum) = list_in_force(keyspace)?;
     let list = keyspace.join(format!("v{number}"));
+    if !list.exists() && !has_tables(keyspace)? {
+        // So may its deletion. If it is in use, fjall misses the list.
+        return Ok(Vec::new());
+    }
     read_list(&list, &checksum, &keyspace.join("tables")).map_err(|cause| unreadable(&list, cause))
 }
 
@@ -85,9 +89,18 @@ pub(crate) fn check_in_step(keyspace: &Keyspace) -> Result<(), Fault> {
 
 /// Puts the list that fjall knows back in force, whose tables are all still there. Call it inside the gate.
 pub(crate) fn take_back(keyspace: &Keyspace) -> Result<(), Fault> {
-    let (folder, known) = (keyspace.path(), keyspace.tree.current_version().id());
-    let checksum = xxh3_128(&fs::read(folder.join(format!("v{known}")))?);
-    let current = [&known.to_le_bytes()[..], &checksum.to_le_bytes(), &[XXH3]].concat();
+    let (folder, known) = (keyspace.path(), keyspace.tree.current_version());
+    let (list, tables) = (folder.join(format!("v{}", known.id())), folder.join("tables"));
+    let checksum = xxh3_128(&fs::read(&list)?).to_le_bytes();
+    // Its first checksum may be gone, and a new one would make any change pass.
+    let listed = read_list(&list, &checksum, &tables)?.into_iter();
+    let expected = known.iter_tables().map(|table| {
+        (tables.join(table.id().to_string()), table.checksum().into_u128(), table.global_seqno())
+    });
+    if !listed.map(|it| (it.path, it.checksum, it.first_sequence)).eq(expected) {
+        return Err(changed(&list));
+    }
+    let current = [&known.id().to_le_bytes()[..], &checksum, &[XXH3]].concat();
     Ok(lsm_tree::file::rewrite_atomic(&folder.join("current"), &current)?)
 }
 

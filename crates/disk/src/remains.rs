@@ -14,7 +14,7 @@ use lsm_tree::mvcc_stream::MvccStream;
 use lsm_tree::{Cache, DescriptorTable, Table};
 
 use crate::view::Changes;
-use crate::{EIO, Fault, Pairs, lists, opening, overlay, store, tables};
+use crate::{Fault, Pairs, lists, opening, overlay, store, tables, unless_damaged};
 
 const OPEN_TABLES: usize = 64;
 
@@ -60,9 +60,7 @@ impl Remains {
         }
         let keyspaces = ids.into_iter().map(open).collect::<Result<Vec<_>, _>>()?;
         let saved = keyspaces.iter().map(|it| get(it, tables::SAVED_KEY));
-        let first = unless_damaged(tables::first_unsaved(saved))?.flatten();
-        let mut logged = Changes::default();
-        unless_damaged(store::replay_what_is_left(folder, first, &mut logged))?;
+        let logged = store::replay_what_is_left(folder, tables::first_unsaved(saved))?;
         Ok(Self { keyspaces, logged, index_of, _lock: None })
     }
 
@@ -74,15 +72,6 @@ impl Remains {
     pub fn range(&self, keys: Range<Vec<u8>>) -> Pairs {
         let stored = merged(&self.keyspaces[(self.index_of)(&keys.start)], keys.clone());
         Box::new(overlay(self.logged.clone().into_range(keys), stored))
-    }
-}
-
-/// Any other error says nothing against the data, which must not be passed over for it.
-fn unless_damaged<T>(outcome: Result<T, Fault>) -> Result<Option<T>, Fault> {
-    match outcome {
-        Err(Fault::Damaged(_)) => Ok(None),
-        Err(Fault::Io(cause)) if cause.raw_os_error() == Some(EIO) => Ok(None),
-        outcome => outcome.map(Some),
     }
 }
 

@@ -62,7 +62,7 @@ fn row(report: &Report) -> Markup {
 fn trouble(tower: &TowerStatus) -> &'static str {
     if tower.is_fresh && !tower.acknowledges() {
         "refusing"
-    } else if tower.is_fresh && !tower.is_refilled {
+    } else if tower.is_fresh && (!tower.is_refilled || tower.is_salvaging) {
         "refilling"
     } else {
         "behind"

@@ -57,6 +57,19 @@ fn a_store_whose_making_was_cut_short_is_new_and_not_damaged() {
     }
 }
 
+/// fjall deletes a keyspace that it had not named yet, and a power cut can bring some of its files back.
+#[test]
+fn a_keyspace_whose_deletion_was_cut_short_is_no_damage() {
+    let folder = tempfile::tempdir().unwrap();
+    drop(open(folder.path()).unwrap());
+    let [named, unnamed] = ["1", "7"].map(|it| folder.path().join("keyspaces").join(it));
+    fs::create_dir(&unnamed).unwrap();
+    fs::copy(named.join("current"), unnamed.join("current")).unwrap();
+    drop(open(folder.path()).unwrap());
+    fs::remove_file(named.join("v0")).unwrap();
+    assert!(matches!(open(folder.path()), Err(Fault::Damaged(_))));
+}
+
 #[test]
 fn only_its_owner_can_read_a_store() {
     let folder = tempfile::tempdir().unwrap();
@@ -120,6 +133,43 @@ fn a_cut_or_lost_file_costs_only_what_no_other_file_holds() {
         }
     }
     assert!(losses > 0);
+}
+
+#[test]
+fn a_spoiled_file_of_the_log_costs_no_record_of_the_other() {
+    let spoils: [fn(&Path); 2] = [
+        |file| fs::remove_file(file).unwrap(),
+        |file| fs::write(file, [b"?", &fs::read(file).unwrap()[1..]].concat()).unwrap(),
+    ];
+    for (saves, spoil) in [1, 2].into_iter().flat_map(|it| spoils.map(|spoil| (it, spoil))) {
+        let mut rig = Rig::new();
+        let (store, folder) = (rig.open(NEVER).unwrap(), rig.path("store"));
+        for _ in 0..saves {
+            (0..2).for_each(|_| rig.write(&store, 10, true));
+            store.save().unwrap();
+        }
+        let logs = ["0.wal", "1.wal"].map(|it| folder.join(it));
+        let before = logs.clone().map(|it| (fs::read(&it).unwrap(), it));
+        rig.write(&store, 10, true);
+        drop(store);
+        let idle = before.iter().find(|(bytes, file)| fs::read(file).unwrap() == *bytes);
+        spoil(&idle.unwrap().1);
+        assert!(found_in(&remains(&folder).unwrap()) == rig.model);
+        let salvaged = LoggedStore::open_damaged(crate::tables(&folder).unwrap()).unwrap();
+        assert!(crate::contents(&salvaged.view()) == rig.model);
+    }
+}
+
+/// A want of descriptors is such a refusal.
+#[test]
+fn a_log_that_the_system_refuses_to_open_does_not_pass_for_an_empty_one() {
+    let mut rig = Rig::new();
+    drop(rig.used());
+    let log = rig.path("store/1.wal");
+    fs::remove_file(&log).unwrap();
+    std::os::unix::fs::symlink(&log, &log).unwrap();
+    let salvaged = LoggedStore::open_damaged(crate::tables(&rig.path("store")).unwrap());
+    assert!(matches!(salvaged, Err(Fault::Io(_))));
 }
 
 /// Its tables have the layouts of a replica's and of a tower's: a pinned filter, and an index in parts.

@@ -90,7 +90,7 @@ fn a_changed_byte_in_any_record_is_damage_and_what_comes_before_it_can_be_read()
         assert!(matches!(rig.open(NEVER), Err(Fault::Damaged(_))), "byte {at}");
     }
     change(3 * BLOCK);
-    let salvaged = LoggedStore::open_damaged(tables(&rig.path("store")).unwrap());
+    let salvaged = LoggedStore::open_damaged(tables(&rig.path("store")).unwrap()).unwrap();
     assert!(contents(&salvaged.view()) == before);
 }
 

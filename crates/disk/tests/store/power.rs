@@ -6,6 +6,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 use std::{env, fs, thread};
 
+use fjall::AbstractTree;
 use tallyfern_disk::{Batch, LoggedStore};
 
 use crate::steps::{Steps, setting};
@@ -154,4 +155,32 @@ fn a_save_that_runs_out_of_descriptors_in_a_new_list_of_tables_goes_on() {
 #[test]
 fn a_list_of_tables_that_was_taken_back_leaves_a_store_that_opens() {
     opens_after(&FAILED_LIST.replacen('5', "24", 1), |store, _| assert!(!write_and_save(store)));
+}
+
+/// A new checksum would make the change pass, and fjall deletes the tables that a list leaves out.
+#[test]
+fn a_list_of_tables_that_has_changed_is_not_taken_back() {
+    under_the_shim(|disk| {
+        let (folder, fault) = (disk.join("store"), disk.with_extension("power").join("fault"));
+        let store = LoggedStore::open(tables(&folder).unwrap(), 1 << 20).unwrap();
+        let list = || {
+            while store.tables().is_compacting() {
+                thread::yield_now();
+            }
+            let keyspace = store.tables().keyspace_of(b"a");
+            keyspace.path().join(format!("v{}", keyspace.tree.current_version().id()))
+        };
+        assert!(write_and_save(&store));
+        let earlier = fs::read(list()).unwrap();
+        // More than the log holds.
+        assert!((0..3).all(|it| write_and_save_at(&store, &[b'a', it])));
+        fs::write(list(), earlier).unwrap();
+        let before = contents(&store.view());
+        fs::write(&fault, FAILED_LIST.replacen('5', "24", 1)).unwrap();
+        assert!(store.tables().rewrite(b"a").is_err());
+        drop(store);
+        fs::remove_file(fault).unwrap();
+        let store = LoggedStore::open(tables(&folder).unwrap(), 1 << 20).unwrap();
+        assert!(contents(&store.view()) == before);
+    });
 }

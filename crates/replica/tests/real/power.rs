@@ -10,7 +10,7 @@ use rand::Rng;
 use steps::{Steps, setting};
 use tallyfern_replica::{Batch, Config, Event, Replica};
 
-use crate::group::{Group, contents};
+use crate::group::{Group, contents, put};
 
 /// What `0.3.0.tar.xz` holds.
 const OLD_VALUES: [(&str, usize); 4] =
@@ -133,4 +133,44 @@ async fn an_empty_replica_catches_up_on_slow_disks_with_no_election() {
     let (is_recovering, took) = (is_recovering(&group), started.elapsed());
     println!("after {took:.0?}: still recovering: {is_recovering}; elections at {elections:?} s");
     assert!(!is_recovering && elections.is_empty());
+}
+
+/// The cause of those elections, with no clock: whichever replica leads must read its snapshot while
+/// a save holds fjall's lock.
+#[tokio::test]
+#[ignore = "`slow-refill.sh --hung` runs it"]
+async fn an_empty_replica_catches_up_while_both_others_hang_in_a_save() {
+    let (mut group, disk) = (Group::stopped(3), PathBuf::from(setting("POWER_DIR")));
+    let start = async |group: &mut Group, index, name: &str| {
+        let config = Config { data_dir: disk.join(name), ..group.config(index) };
+        group.running.insert(index, Replica::start(config).await.unwrap());
+    };
+    for (index, name) in ["hung-0", "hung-1", "lost"].into_iter().enumerate() {
+        start(&mut group, index, name).await;
+    }
+    group.elect().await;
+    group.commit_under_any_leader(vec![put("first", 1)]).await;
+    let list = |name| std::fs::read(disk.join(name).join("keyspaces/1/current")).unwrap();
+    let fault = disk.with_extension("power").join("fault");
+    std::fs::write(&fault, "0 always sync /hung- current").unwrap();
+    let lists = ["hung-0", "hung-1"].map(|name| (name, list(name)));
+    // A second save is due after 12 MiB at the soonest, and would stop the writes.
+    for first in (0..9000).step_by(500) {
+        group.commit_under_any_leader(vec![puts(first..first + 500)]).await;
+    }
+    let both_hang = async {
+        while lists.iter().any(|(name, before)| list(name) == *before) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), both_hang).await.expect("no save has hung");
+    group.stop(2);
+    start(&mut group, 2, "new").await;
+    // On a failure the others could not be stopped.
+    std::panic::set_hook(Box::new(|failure| {
+        println!("{failure}");
+        std::process::exit(1);
+    }));
+    group.catch_up(2).await;
+    std::fs::remove_file(fault).unwrap();
 }

@@ -48,7 +48,7 @@ impl Salvage {
         let (mut numbers, mut archives) = (Vec::new(), Vec::new());
         for number in aside::numbers(data_dir, DAMAGED) {
             let from = folder(data_dir, DAMAGED, number);
-            let open = || Archive::open(DiskStore::open_unchecked(&from)?, Quotas::UNLIMITED);
+            let open = || Archive::open(DiskStore::open_to_salvage(&from)?, Quotas::UNLIMITED);
             match self.read(open)? {
                 Ok(archive) => {
                     numbers.push(number);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use fjall::KeyspaceCreateOptions;
 use fjall::compaction::Leveled;
 use fjall::config::{CompressionPolicy, FilterPolicy, PartitioningPolicy, PinningPolicy};
-use tallyfern_disk::{Batch, Fault, LoggedStore, Remains, Scrub, Tables};
+use tallyfern_disk::{Batch, Fault, LoggedStore, Remains, Scrub, Tables, has_journals};
 use tallyfern_wire::codec::DecodeError;
 
 use super::{Entries, Result, Store, StoreError, Writes};
@@ -56,10 +56,20 @@ impl DiskStore {
 
     /// For reading a store that cannot be written, or what is left of a damaged one.
     pub fn open_unchecked(folder: &Path) -> Result<Self> {
+        Self::open_or_read(folder, false)
+    }
+
+    /// As `open_unchecked`, but it has all that can ever be read.
+    pub fn open_to_salvage(folder: &Path) -> Result<Self> {
         // Only fjall reads the journals of releases before 0.4.0.
+        Self::open_or_read(folder, has_journals(folder)?)
+    }
+
+    fn open_or_read(folder: &Path, needs_fjall: bool) -> Result<Self> {
         match open_tables(folder) {
-            Ok(tables) => Ok(Self::Opened(LoggedStore::open_damaged(tables).into())),
+            Ok(tables) => Ok(Self::Opened(LoggedStore::open_damaged(tables)?.into())),
             Err(error) if error.is_shortage() => Err(error),
+            Err(error @ StoreError::Io(_)) if needs_fjall => Err(error),
             Err(_) => {
                 let remains = Remains::open(folder, CACHE_BYTES, &KEYSPACES, index_of)?;
                 Ok(Self::Remains(remains.into()))
@@ -248,6 +258,18 @@ mod tests {
         for _ in 0..2 {
             assert!(endings.recv_timeout(Duration::from_secs(30)).expect("it hangs").is_err());
         }
+    }
+
+    #[test]
+    fn an_older_releases_journal_is_not_left_out_of_a_salvage_while_the_system_refuses_fjall() {
+        let folder = tempfile::tempdir().unwrap();
+        DiskStore::open(folder.path()).unwrap().bulk().insert(b"Pa", []).unwrap();
+        let lock = folder.path().join("lock");
+        fs::remove_file(&lock).and_then(|()| fs::create_dir(&lock)).unwrap();
+        assert!(DiskStore::open_unchecked(folder.path()).is_ok());
+        assert!(DiskStore::open_to_salvage(folder.path()).is_err());
+        fs::remove_dir(lock).unwrap();
+        assert!(DiskStore::open_to_salvage(folder.path()).unwrap().get(b"Pa").unwrap().is_some());
     }
 
     #[test]

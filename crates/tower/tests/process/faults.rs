@@ -7,15 +7,18 @@ use std::process::Command;
 use std::time::Duration;
 
 use rand::Rng;
+use tallyfern_admin::{Endpoint, Regrouping, Role, Status};
 use tallyfern_disk::aside;
 use tallyfern_tower::prefill;
-use tallyfern_wire::Tag;
 use tallyfern_wire::envelope::Finding::{Denied, Full, Good};
 use tallyfern_wire::envelope::Record;
+use tallyfern_wire::groups::{GroupChange, GroupStatus};
+use tallyfern_wire::{GroupId, Tag, TowerId};
 use tokio::process::Child;
 use tokio::time::{sleep, timeout};
 
 use crate::disks::{flip_bit, tables};
+use crate::support::network::directory;
 use crate::support::phone::{Channel, Question, Uploader, junk};
 use crate::support::sockets::{Link, Site, until};
 use crate::{expect_penalty, site};
@@ -356,6 +359,62 @@ async fn a_tower_whose_disk_fills_just_after_it_has_set_its_store_aside_watches(
         _ = site.connect(0) => expect_punishment(&site, &channels[0]).await,
         _ = tower.wait() => panic!("no new store can be made"),
     }
+}
+
+async fn status_once(site: &Site, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
+    let mut found = None;
+    until(what, async || {
+        found = Endpoint::Local(site.data_dir(0)).status().await.ok().filter(&holds);
+        found.is_some()
+    })
+    .await;
+    found.unwrap()
+}
+
+#[tokio::test]
+async fn a_tower_whose_disk_hangs_is_not_healthy() {
+    let site = site(1).await;
+    let (channel, power) = (&site.open_channels(1).await[0], Power::new(&site));
+    let _tower = power.start(&site, "");
+    let link = site.connect(0).await;
+    status_once(&site, "it is healthy", |it| it.problems().is_empty()).await;
+    power.plant("0 always sync .wal");
+    link.send(&[upload_of(channel, 1, 96)], 0);
+    let blames_disk = |it: &Status| it.problems().iter().any(|it| it.contains("its disk"));
+    status_once(&site, "it blames its disk", blames_disk).await;
+    power.mend();
+    status_once(&site, "it is healthy again", |it| it.problems().is_empty()).await;
+}
+
+/// Its heirs copy the new store, which has nothing yet.
+#[tokio::test]
+async fn a_tower_that_has_yet_to_salvage_its_records_is_not_healthy_and_is_not_removed() {
+    let site = site(1).await;
+    let (power, folder) = (Power::new(&site), site.data_dir(0));
+    prefill(&folder, 100, 0).unwrap();
+    fs::rename(folder.join("store"), folder.join("damaged-1")).unwrap();
+    let removal = |status: Status| {
+        let Role::Tower(leaving) = status.role else { panic!("it is a tower") };
+        let (mut heir, old) = (leaving.clone(), leaving.group);
+        (heir.id, heir.group) = (TowerId(1), GroupId(1));
+        (heir.inherited_from, heir.is_fresh) = (vec![leaving.id], true);
+        let mut directory = directory("127.0.0.1:1", &[site.configs[0].listen.clone()], 10);
+        let mut entry = directory.towers[0].clone();
+        (entry.id, entry.group) = (heir.id, heir.group);
+        directory.towers.push(entry);
+        directory.group_changes.push(GroupChange { group: old, to: GroupStatus::Retiring });
+        Regrouping::new(&directory, [&leaving, &heir]).unwrap().check_removal(old, true)
+    };
+    power.plant("0 always sync damaged-1");
+    let _tower = power.start(&site, "");
+    let acknowledges = |it: &Status| matches!(&it.role, Role::Tower(it) if it.acknowledges());
+    let status = status_once(&site, "it acknowledges", acknowledges).await;
+    assert_eq!(status.problems(), ["has yet to take back the records of a damaged store"]);
+    assert!(removal(status).unwrap_err().contains("damaged store"));
+    power.mend();
+    let status = status_once(&site, "it is healthy", |it| it.problems().is_empty()).await;
+    assert!(matches!(&status.role, Role::Tower(it) if it.records == 100));
+    removal(status).unwrap();
 }
 
 async fn watches_under(fault: &str, is_restarted: bool) {
