@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
+use crate::outages::{RECOVERY_MS, first_clear};
 use crate::record::{Event, Height, Millis, Op, Phone, Published};
 use crate::run::Run;
 
@@ -71,7 +72,7 @@ pub fn gaps<'a>(run: &Run<'a>) -> HashMap<Phone, Vec<Gap<'a>>> {
         let index = openings(*phone).filter(|it| it.height <= line.height).count();
         if published.by == "relay"
             && !published.revoked
-            && let Some((left, lost_t)) = left_in_outage(run, *phone, index)
+            && let Some((left, lost_t)) = left_in_outage(run, *phone, index, t)
             && closed_late.insert((*phone, left))
         {
             note(*phone, left, lost_t, Some(published));
@@ -87,8 +88,14 @@ pub fn gaps<'a>(run: &Run<'a>) -> HashMap<Phone, Vec<Gap<'a>>> {
 }
 
 /// The channel before the one at `index`, and when the phone was lost, if it then opened the next elsewhere
-/// as its relay was out, and no close came in between. That relay closes the old channel once it is back.
-fn left_in_outage(run: &Run, phone: Phone, index: usize) -> Option<(usize, Millis)> {
+/// as its relay was out, and no close came in between. That relay closes the old channel once it is back,
+/// so it must have been by `closed_t`.
+fn left_in_outage(
+    run: &Run,
+    phone: Phone,
+    index: usize,
+    closed_t: Millis,
+) -> Option<(usize, Millis)> {
     let (life, left) = (run.phones.get(&phone)?, index.checked_sub(1)?);
     let (before, next) = (life.openings[..left].last(), &life.openings[left]);
     let relay = before.map_or(run.first_relay(phone), |it| it.relay);
@@ -96,10 +103,12 @@ fn left_in_outage(run: &Run, phone: Phone, index: usize) -> Option<(usize, Milli
     let lost_t = *life.wiped.iter().find(|t| (since_t..next.t).contains(t))?;
     let outages = run.outages.spans_without(|weather| weather.relay_serves(relay));
     let was_out = outages.iter().any(|span| span.start <= next.t && lost_t < span.end);
+    let idle = outages.iter().map(|span| span.start..span.end - RECOVERY_MS);
+    let was_back = first_clear(lost_t..closed_t, 0, &Vec::from_iter(idle)).is_some();
     let was_closed = run.record.history.iter().any(|line| {
         matches!(&line.event, Event::Published(it) if it.phone == Some(phone))
             && line.height < next.height
             && before.is_none_or(|it| it.height <= line.height)
     });
-    (next.relay != relay && was_out && !was_closed).then_some((left, lost_t))
+    (next.relay != relay && was_out && was_back && !was_closed).then_some((left, lost_t))
 }

@@ -2,16 +2,17 @@
 
 use std::collections::{HashMap, HashSet};
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Txid};
 
 use crate::blocks::Blocks;
-use crate::record::{Balance, Phone};
+use crate::record::{Balance, Event, Phone};
 use crate::run::Run;
 use crate::verdict::{Kind, Verdict};
 
 /// An output worth less than its sweep is left on chain, and counted as a fee.
 const DUST_ALLOWANCE: u64 = 1000;
-/// Such an output counts beyond that allowance, if the chain has it on the money's way.
+/// Such an output counts beyond that allowance, if the chain has it on the money's way, and not in another
+/// phone's close.
 const SWEEP_FEE: u64 = 58;
 
 pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
@@ -25,7 +26,11 @@ pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
             *gains.entry(payment.from).or_default() -= i128::from(payment.amount) + i128::from(fee);
         }
     }
-    let mut claimed = HashSet::new();
+    let published = run.record.history.iter().filter_map(|line| match &line.event {
+        Event::Published(it) => Some((it.txid, it.phone)),
+        _ => None,
+    });
+    let (published_for, mut claimed) = (HashMap::from_iter(published), HashSet::new());
     for (phone, life) in &run.phones {
         let [balance] = life.balances[..] else {
             let is_idle = life.balances.is_empty() && !gains.contains_key(phone);
@@ -42,7 +47,7 @@ pub fn check(run: &Run, blocks: &Blocks, verdict: &mut Verdict) {
         let example = format_args!("phone {phone} is due {due}, has {has}, with penalty {penalty}");
         let adds_up = has - i128::from(penalty) == due;
         verdict.require(adds_up && is_explained, Kind::WrongBalance, example);
-        check_on_chain(run, blocks, balance, &mut claimed, verdict);
+        check_on_chain(run, blocks, balance, &published_for, &mut claimed, verdict);
     }
 }
 
@@ -50,6 +55,7 @@ fn check_on_chain(
     run: &Run,
     blocks: &Blocks,
     balance: &Balance,
+    published_for: &HashMap<Txid, Option<Phone>>,
     claimed: &mut HashSet<OutPoint>,
     verdict: &mut Verdict,
 ) {
@@ -73,7 +79,8 @@ fn check_on_chain(
     {
         let confirmed = blocks.get(at.txid).filter(|it| it.height > run.base_height);
         if let Some(confirmed) = confirmed.filter(|it| seen.insert(it.id)) {
-            let left = confirmed.outpoints().filter(|at| !claimed.contains(at));
+            let is_anothers = published_for.get(&at.txid).is_some_and(|it| *it != Some(phone));
+            let left = confirmed.outpoints().filter(|at| !is_anothers && !claimed.contains(at));
             let left = left.filter_map(|at| blocks.unspent(at)).map(|it| it.value.to_sat());
             allowed += confirmed.fee + left.filter(|&value| value <= SWEEP_FEE).sum::<u64>();
             to_visit.extend(confirmed.tx.input.iter().map(|input| input.previous_output));

@@ -197,6 +197,19 @@ fn only_the_loss_of_every_acknowledging_tower_excuses_a_theft() {
 }
 
 #[test]
+fn a_delay_that_a_tower_can_watch_through_excuses_no_theft() {
+    let delayed_by = |ms: u32| {
+        let mut sample = Sample::new(&VaultSpend { height: 60, with_secret: false, to: RELAY });
+        let nodes = ["chain", "tower-0"];
+        sample
+            .history
+            .push(json!({"t": 8000, "ev": "fault", "op": "delay", "nodes": nodes, "ms": ms}));
+        sample.verdict().kinds()
+    };
+    assert_eq!((delayed_by(1999), delayed_by(2000)), (vec![Unpunished], vec![]));
+}
+
+#[test]
 fn a_revoked_state_that_nobody_was_told_to_publish_is_found() {
     assert_eq!(found(|it| it.script.retain(|line| line["op"] != "breach")), [UnprovokedBreach]);
 }
@@ -302,11 +315,18 @@ fn found_with_a_delay(ms: u32) -> Vec<Kind> {
 /// Outputs that are worth less than their sweep stay on chain, and the wallet counts them as fees.
 #[test]
 fn a_close_with_thousands_of_tiny_holds_is_no_wrong_balance() {
-    assert_eq!(found_with_2000_left_in_outputs_of(1), []);
-    assert_eq!(found_with_2000_left_in_outputs_of(100), [WrongBalance]);
+    assert_eq!(found_with_2000_left_in_outputs_of(1, None), []);
+    assert_eq!(found_with_2000_left_in_outputs_of(100, None), [WrongBalance]);
 }
 
-fn found_with_2000_left_in_outputs_of(amount: u64) -> Vec<Kind> {
+/// The relay's coins take the money's way through its closes with other phones.
+#[test]
+fn the_tiny_holds_of_another_phones_close_hide_no_loss() {
+    let is_wrong = |it| found_with_2000_left_in_outputs_of(1, Some(it)).contains(&WrongBalance);
+    assert_eq!((is_wrong(0), is_wrong(3)), (false, true));
+}
+
+fn found_with_2000_left_in_outputs_of(amount: u64, published_for: Option<u32>) -> Vec<Kind> {
     found(|it| {
         let (fundings, count) = (it.chain[0].1.compute_txid(), 2000 / amount as u32);
         let mut outputs = vec![(3, amount); count as usize];
@@ -315,6 +335,10 @@ fn found_with_2000_left_in_outputs_of(amount: u64) -> Vec<Kind> {
         let coin = OutPoint::new(close.compute_txid(), count);
         it.script.push(json!({"t": 100_000, "op": "close", "phone": 0}));
         it.history.push(json!({"t": 105_000, "ev": "opened", "phone": 0, "relay": 0}));
+        it.history.extend(published_for.map(|phone| {
+            json!({"t": 101_000, "ev": "published", "phone": phone, "by": "phone", "state": 0,
+                "revoked": false, "txid": coin.txid})
+        }));
         it.chain.push((101, close));
         *it.balance(0) = json!({"t": 200_000, "ev": "balance", "phone": 0, "channel": 0,
             "onchain": 997_498, "chain_fees": 2000, "penalty": 0, "coins": [coin]});

@@ -178,17 +178,23 @@ fn a_relay_closes_over_a_claim_only_at_its_deadline() {
 /// The old channel closes once its relay is back, after the phone has opened another elsewhere.
 #[test]
 fn a_restore_while_the_relay_is_out_is_the_cause_of_its_later_close() {
-    let kinds = closed_after_a_move(&["relay-1.0", "relay-1.1", "relay-1.2"]);
+    let kinds = closed_after_a_move(&["relay-1.0", "relay-1.1", "relay-1.2"], 9000);
     assert!(!kinds.contains(&NeedlessClose) && !kinds.contains(&NeverReopened), "{kinds:?}");
-    assert!(closed_after_a_move(&["relay-1.0"]).contains(&NeedlessClose));
+    assert!(closed_after_a_move(&["relay-1.0"], 9000).contains(&NeedlessClose));
 }
 
-fn closed_after_a_move(killed: &[&str]) -> Vec<Kind> {
+#[test]
+fn a_close_while_the_old_relay_is_still_out_is_the_new_ones() {
+    let kinds = closed_after_a_move(&["relay-1.0", "relay-1.1", "relay-1.2"], 30_000);
+    assert!(kinds.contains(&NeedlessClose), "{kinds:?}");
+}
+
+fn closed_after_a_move(killed: &[&str], back_t: i64) -> Vec<Kind> {
     found(|it| {
         it.fault(6500, "kill", killed);
         it.script.push(json!({"t": 7000, "op": "restart", "phone": 3, "disk": "empty"}));
         it.history.push(json!({"t": 8000, "ev": "opened", "phone": 3, "relay": 0}));
-        it.fault(9000, "start", killed);
+        it.fault(back_t, "start", killed);
         it.line("published")["revoked"] = false.into();
     })
 }

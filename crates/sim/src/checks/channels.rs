@@ -8,7 +8,15 @@ use tallyfern_wire::chain::{OutputStatus, Spend, is_commitment};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::crypto::VerifyKey;
 
-use crate::World;
+use crate::{Env, World};
+
+impl Env {
+    /// A channel whose funding a reorg has undone is paid for at its key too.
+    pub(super) fn payout_keys(&self, phone: usize) -> impl Iterator<Item = VerifyKey> {
+        let own = self.history.channels.values().filter(move |(owner, _)| *owner == phone);
+        own.map(|(_, channel)| channel.terms().keys.guest)
+    }
+}
 
 impl World {
     pub(super) fn spend(&self, outpoint: OutPoint) -> Option<Spend> {
@@ -37,10 +45,8 @@ impl World {
         own.map(|(_, channel)| channel).filter(|channel| self.funded_at(channel).is_some())
     }
 
-    /// A channel whose funding a reorg has undone is paid for at its key too.
     pub(super) fn payout_keys(&self, phone: usize) -> impl Iterator<Item = VerifyKey> {
-        let own = self.env.history.channels.values().filter(move |(owner, _)| *owner == phone);
-        own.map(|(_, channel)| channel.terms().keys.guest)
+        self.env.payout_keys(phone)
     }
 
     /// The phone whose channel `tx` ends, with its side of that channel.

@@ -1,5 +1,7 @@
 //! That a wallet which says that a reorg has cancelled its withdrawal says what the chain says.
 
+use std::collections::BTreeMap;
+
 use tallyfern_channel::Channel;
 use tallyfern_wallet::Wallet;
 use tallyfern_wallet::phone::TransferStatus;
@@ -7,6 +9,7 @@ use tallyfern_wire::Amount;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::SPLICE_FEE;
 
+use super::money::DUST;
 use crate::{Env, Noted, Party, World};
 
 const WARNING: &str = "the withdrawal is cancelled, as a reorg has left money in a channel";
@@ -18,10 +21,7 @@ impl Env {
         let mut transfers = self.phone_stores[phone].transfers.values();
         let cancelled = transfers.rfind(|it| it.status == TransferStatus::Cancelled);
         let Some(amount) = cancelled.map(|it| it.amount.unsigned_abs()) else { return };
-        let is_unspent =
-            |outpoint| matches!(self.chain.ledger.output(outpoint), OutputStatus::Unspent { .. });
-        let free: Amount =
-            wallet.coins().filter(|it| is_unspent(it.outpoint)).map(|it| it.amount).sum();
+        let free = self.free_coins(phone, wallet);
         let mut closes = wallet.closes().filter(|_| !wallet.is_closed());
         let is_undone = text.starts_with(WARNING)
             && free < amount + SPLICE_FEE
@@ -33,6 +33,17 @@ impl Env {
         if is_undone || is_short {
             self.history.cancellations.push(self.noted(Party::Phone(phone), amount));
         }
+    }
+
+    /// What the chain has at the phone's keys, whether or not the wallet knows of it.
+    fn free_coins(&self, phone: usize, wallet: &Wallet) -> Amount {
+        let (owner, ledger) = (phone % self.shape.phones, &self.chain.ledger);
+        let coin_key = self.shape.seed_of(Party::Phone(owner)).coin_key().public();
+        let keys = self.payout_keys(owner).chain([coin_key]);
+        let at_keys = keys.flat_map(|key| ledger.coins(&key)).filter(|it| it.amount > DUST);
+        let is_unspent = |outpoint| matches!(ledger.output(outpoint), OutputStatus::Unspent { .. });
+        let known = wallet.coins().filter(|it| is_unspent(it.outpoint));
+        BTreeMap::from_iter(at_keys.chain(known).map(|it| (it.outpoint, it.amount))).values().sum()
     }
 
     /// Whether the chain has the channel, and a deep reorg has undone its funding or its close.
@@ -63,5 +74,22 @@ impl World {
             && noted.any(|it| {
                 (it.party, it.at_ms) == (warning.party, warning.at_ms) && is_unpaid(it.what)
             })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Shape;
+
+    #[test]
+    fn coins_that_a_wallet_has_forgotten_are_no_shortage() {
+        let mut world = World::new(Shape::default());
+        let coin_key = world.env.shape.seed_of(Party::Phone(0)).coin_key().public();
+        let payout_key = world.payout_keys(0).next().unwrap();
+        world.env.chain.ledger.faucet(&[(coin_key, 5000), (payout_key, 700)]).unwrap();
+        world.env.mine(1);
+        let free = [0, 1].map(|phone| world.env.free_coins(phone, world.wallet(phone)));
+        assert_eq!((free, world.wallet(0).coins().count()), ([5700, 0], 0));
     }
 }

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use tallyfern_admin::Regrouping;
+use tallyfern_admin::{Regrouping, TowerStatus};
 use tallyfern_wire::GroupId;
 use tallyfern_wire::groups::{GroupChange, GroupStatus};
 
@@ -71,8 +71,13 @@ impl World {
         }
     }
 
+    /// Of those that run.
+    pub fn tower_statuses(&self) -> impl Iterator<Item = &TowerStatus> {
+        self.env.tower_statuses.values()
+    }
+
     fn regrouping(&self) -> Result<Regrouping<'_>, String> {
-        Regrouping::new(&self.env.directory, self.env.tower_statuses.values())
+        Regrouping::new(&self.env.directory, self.tower_statuses())
     }
 
     fn change_group(&mut self, group: GroupId, to: GroupStatus) {

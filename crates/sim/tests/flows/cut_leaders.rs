@@ -191,3 +191,19 @@ fn a_peer_that_shuns_the_followers_does_not_stop_a_hand_over() {
     });
     assert_eq!(new_leaders(&mut world, 0, 25_000).len(), 1, "the leader stays");
 }
+
+/// Its link stays up, as keep-alives do not pass through its logic. It would answer a follower.
+#[test]
+#[should_panic(expected = "the leader stays")]
+fn a_peer_that_is_linked_but_silent_to_the_leader_is_handed_over() {
+    let mut world = world();
+    let leader = world.leader(0).unwrap();
+    world.tap(move |frame, _| match (frame.from, frame.to) {
+        (Party::Replica(1, _), to) if to == leader && !frame.is_hello => Action::Drop,
+        _ => Action::Pass,
+    });
+    (0..2).for_each(|phone| world.wake(phone));
+    world.pay(0, 1, AMOUNT, Expiry::After(100)).unwrap();
+    let leaders = new_leaders(&mut world, 0, 60_000);
+    assert!(shown!(world, 1, Received) == 1 || !leaders.is_empty(), "the leader stays");
+}

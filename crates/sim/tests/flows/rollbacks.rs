@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::OutPoint;
+use tallyfern_admin::{Role, Status, TowerStatus};
 use tallyfern_chain::ChainEvent;
 use tallyfern_relay::{Input, Relay};
 use tallyfern_sim::cheats::Job;
@@ -367,6 +368,48 @@ fn only_a_start_of_the_whole_group_waits_for_a_silent_witness() {
     world.kill_relay(0);
     world.start_relay(0);
     assert!(wait_for_phone(&mut world, None) >= 1000);
+}
+
+/// Each comes back before its group has elected another, and one witness is away throughout.
+#[test]
+fn a_lone_relay_serves_after_each_quick_restart_of_a_replica() {
+    for down_ms in [0, 30, 300] {
+        let mut world = World::new(Shape { relays: 1, replicas: 3, ..Shape::default() });
+        world.kill(Party::Tower(0), Death::Crash);
+        for round in 0..6 {
+            let leader = world.leader(0).unwrap();
+            let replica = if round < 3 { Party::Replica(0, round) } else { leader };
+            world.kill(replica, Death::Crash);
+            world.run_for(down_ms);
+            world.start(replica, Disk::Kept);
+            world.run_for(START_MS);
+            assert!(!stored(&world).status().is_unconfirmed, "{down_ms} ms, round {round}");
+            hold(&mut world, 0, 1, SHORT);
+            visit(&mut world, 1);
+            assert_eq!(shown!(world, 1, Received), usize::from(round) + 1);
+        }
+        world.start(Party::Tower(0), Disk::Kept);
+        world.finish();
+    }
+}
+
+/// Its towers have refilled from each other, and the relay's links to them are up.
+#[test]
+#[should_panic(expected = "all is well")]
+fn a_group_that_has_lost_all_its_records_is_noticed() {
+    let mut world = with_later_delivery(Shape { relays: 1, ..Shape::default() });
+    world.run_for(START_MS);
+    assert!(world.tower_statuses().all(|it| it.records > 0));
+    wipe_towers(&mut world);
+    world.run_for(60_000);
+    assert!(world.tower_statuses().all(|it| it.records == 0));
+    let has_problem = |tower: &TowerStatus| {
+        let (version, disk, role) = (String::new(), Default::default(), Role::Tower(tower.clone()));
+        let status =
+            Status { version, run: 0, uptime_ms: 0, disk, damaged_stores: 0, fsyncs: 0, role };
+        !status.problems().is_empty()
+    };
+    assert!(world.tower_statuses().any(has_problem), "all is well");
 }
 
 fn stage(world: &World, phone: usize, id: u64) -> OutgoingStage {
