@@ -152,8 +152,13 @@ async fn an_empty_replica_catches_up_while_both_others_hang_in_a_save() {
     group.commit_under_any_leader(vec![put("first", 1)]).await;
     let list = |name| std::fs::read(disk.join(name).join("keyspaces/1/current")).unwrap();
     let fault = disk.with_extension("power").join("fault");
-    std::fs::write(&fault, "0 always sync /hung- current").unwrap();
     let lists = ["hung-0", "hung-1"].map(|name| (name, list(name)));
+    // On a failure the two could not be stopped.
+    std::panic::set_hook(Box::new(|failure| {
+        println!("{failure}");
+        std::process::exit(1);
+    }));
+    std::fs::write(&fault, "0 always sync /hung- current").unwrap();
     // A second save is due after 12 MiB at the soonest, and would stop the writes.
     for first in (0..9000).step_by(500) {
         group.commit_under_any_leader(vec![puts(first..first + 500)]).await;
@@ -166,11 +171,6 @@ async fn an_empty_replica_catches_up_while_both_others_hang_in_a_save() {
     tokio::time::timeout(Duration::from_secs(60), both_hang).await.expect("no save has hung");
     group.stop(2);
     start(&mut group, 2, "new").await;
-    // On a failure the others could not be stopped.
-    std::panic::set_hook(Box::new(|failure| {
-        println!("{failure}");
-        std::process::exit(1);
-    }));
     group.catch_up(2).await;
     std::fs::remove_file(fault).unwrap();
 }
