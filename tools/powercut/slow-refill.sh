@@ -12,4 +12,4 @@ here=$(cd "$(dirname "$0")" && pwd) work=$(mktemp -d)
 trap 'rm -r "$work"' EXIT
 cc -O1 -shared -fPIC -o "$work/shim.so" "$here/shim.c"
 python3 "$here/cut.py" "$work/disk"
-LD_PRELOAD="$work/shim.so" POWER_DIR="$work/disk" "$1" --exact "power::$name" --ignored --nocapture || exit 1
+LD_PRELOAD="$work/shim.so" POWER_DIR="$work/disk" timeout 600 "$1" --exact "power::$name" --ignored --nocapture || exit 1
