@@ -10,7 +10,7 @@ Also, whoever drops the last hold on a replaced table deletes its file, which co
 replaced tables until a later save or compaction finds them unread.
 
 Tests: `a_read_of_one_key_does_not_wait_for_a_new_list_of_tables`, `a_tower_whose_disk_hangs_in_a_new_list_of_tables_goes_on_watching`,
-`no_reader_deletes_the_tables_that_it_was_the_last_to_hold`. CI now runs `slow-refill.sh` too, which takes 70 s.
+`no_reader_deletes_the_tables_that_it_was_the_last_to_hold`. CI now runs [a refill](893-a-refill-with-no-clock.md) too.
 
 A read still needs its own blocks. If those hang, a leader falls silent and is replaced, and a tower cannot look the breach up in any case.
 Cost: tables that a reader held keep their room until the next save.

@@ -27,7 +27,8 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K21, relay-2 9 | Partly | 458, 459, 464, 581 | `amends_that_are_offered_again`, `back_after_over_100_blocks` |
 | K4 | Partly | 427 | `the_state_before_a_delivered_hold` |
 | relay-2 5, in data of 0.4.0 | Partly | 471, 611 | `a_secret_of_an_older_relays_void` |
-| outages 3 | Partly: what a liar could stage | 780 | `a_second_loss_within_the_pause`, `a_peer_that_shuns_the_followers` |
+| outages 3 | Partly: what a liar could stage | 780, 783 | `a_second_loss_within_the_pause`, `a_peer_that_shuns_the_followers`, `a_peer_that_is_linked_but_silent` |
+| A group's lost records, in every view | Open | 783 | `a_group_that_has_lost_all_its_records` |
 | K11 | Open | | `two_sound_replicas_serve` |
 | K10, towers 8 | Partly | 492, 817, 749 | `many_funded_channels_cannot_fill`, `cannot_shut_the_direct_route` |
 | chain 6, 7 | Partly | 520, 528, 723 | `a_phone_learns_of_a_spend` |
@@ -48,7 +49,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | New: what a lost phone had shown | Open | 762 | `forgotten_ends` |
 | wallet-2 6, wallet-1 8 | Partly | 422, 425, 563, 845 | None |
 | K22 | Partly: a phone that never wakes | 630 | None |
-| outages 4 | Partly | 650, 781 | `a_restore_while_the_relay_is_out`, `a_long_delay_excuses`, `a_close_with_thousands_of_tiny` |
+| outages 4 | Partly | 650, 781, 853 | None |
 
 Every other id below is fixed. K37 to K41 are no bugs.
 
@@ -81,6 +82,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the wallet's review | what held: [842](842-review-of-the-wallets-fixes.md); a splice that had lost: [843](843-a-splice-that-had-lost.md); a slow clock: [844](844-moves-by-a-slow-clock.md); wallet-2 6: [845](845-syncs-that-waited-for-a-relay.md); an endless backup: [846](846-an-endless-backup.md); K19: [847](847-a-withdrawal-in-doubt.md); K5: [848](848-a-height-that-was-held-up.md); outages 4: [849](849-a-restored-payers-close.md); commands 4: [895](895-a-move-that-was-called-off.md) |
 | the relay that signs | received twice: [761](761-received-twice-after-a-short-reorg.md); what a lost phone had shown: [762](762-what-the-lost-phone-had-shown.md) |
 | disks, in 0.6.0 | storage's suspicions: [880](880-a-gate-for-lists-of-tables.md), [881](881-reads-on-a-hung-disk.md); storage 2 and 6: [882](882-reading-without-fjall.md); transport 1: [883](883-saves-without-descriptors.md); K25: [884](884-a-rewrite-gives-way.md); K20: [885](885-a-failover-after-two-lost-disks.md); a start on a hung disk: [887](887-a-start-on-a-hung-disk.md); transport's suspicions: [886](886-the-transports-suspicions.md) |
+| the servers' review | storage: [888](888-review-of-the-storage-fixes.md); salvage: [889](889-a-salvage-that-ended-too-soon.md); a changed list: [890](890-a-changed-list-taken-back.md); a first start: [891](891-a-keyspace-that-came-back.md); towers' health: [892](892-a-tower-that-hangs-or-salvages.md); the refill in CI: [893](893-a-refill-with-no-clock.md); hand-overs and health: [783](783-what-hand-overs-and-health-still-miss.md); the checkers: [853](853-the-checker-failed-sound-runs.md), [854](854-two-faults-of-the-simulator.md), [784](784-review-of-the-checkers-excuses.md) |
 | penalties and the chain, in 0.6.0 | a missed block: [720](720-a-missed-block-raises-the-bid.md); coins for shams: [721](721-shams-held-every-coin.md); signed whole: [722](722-penalties-signed-whole.md); padding: [723](723-padding-took-a-towers-memory.md); undone claims: [724](724-others-pushed-an-undone-claim-out.md); their review: [725](725-review-of-penalties-and-the-quote.md); frozen cuts: [726](726-cuts-froze-the-purse.md); starved rounds: [727](727-shams-took-every-round.md); a false miss: [728](728-a-success-counted-as-a-miss.md); the quote and packages again: [729](729-what-the-quote-and-packages-missed.md); the last block's price: [850](850-a-quote-that-sees-the-last-block.md); a package's families: [851](851-a-stranger-paid-for-a-replacement.md); the chain's first start: [852](852-the-chains-first-start.md) |
 | trunks and drains, reviewed | the review: [750](750-review-of-trunks-and-drains.md); timeouts behind their neighbours: [746](746-timeouts-behind-their-neighbours.md); a late answer: [747](747-a-late-answer-to-an-opening.md); take-backs: [748](748-take-backs-and-honest-phones.md); stalled payees: [749](749-bounds-that-stalled-payees.md) |
 | claims signed whole | transactions 1, 2, 6 and K3: [700](700-claims-signed-whole.md); transactions 3: [701](701-a-dear-second-stage.md); a lost answer: [702](702-a-child-for-a-claim-that-may-be-out.md); older channels: [703](703-older-channels-are-spliced.md); a false rest: [704](704-a-false-rest-of-a-budget.md); an older tower: [705](705-an-older-tower-vouched.md); level claims: [706](706-a-level-claim-was-raised-late.md); a small lock's child: [707](707-a-small-locks-child.md); a record written anew: [708](708-a-claim-record-written-anew.md); an unmetered burn: [709](709-a-burn-that-no-meter-counted.md); places: [710](710-places-for-children.md); their review: [711](711-review-of-claims-signed-whole.md) |
