@@ -1,6 +1,6 @@
 # What hand-overs and health still miss
 
-Review of [780](780-a-leader-that-lacks-a-link.md) to [782](782-one-judgement-of-health.md). Reading the lookout, the distances and the hand-over found nothing new.
+Review of [780](780-a-leader-that-kept-leading.md) to [782](782-one-judgement-of-health.md). Reading the lookout, the distances and the hand-over found nothing new.
 Towers' own health was false in two states: [892](892-a-tower-that-hangs-or-salvages.md). Two gaps stay open. Their designs were weighed, and not built.
 
 **A peer or a tower that is linked but silent counts as reached.** Keep-alives do not pass through its logic. An honest one is then silent to every

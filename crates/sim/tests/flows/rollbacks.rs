@@ -386,7 +386,7 @@ fn a_lone_relay_serves_after_each_quick_restart_of_a_replica() {
             assert!(!stored(&world).status().is_unconfirmed, "{down_ms} ms, round {round}");
             hold(&mut world, 0, 1, SHORT);
             visit(&mut world, 1);
-            assert_eq!(shown!(world, 1, Received), usize::from(round) + 1);
+            assert_eq!(shown!(world, 1, Received), round + 1);
         }
         world.start(Party::Tower(0), Disk::Kept);
         world.finish();
