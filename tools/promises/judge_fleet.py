@@ -644,10 +644,9 @@ class FleetJudge:
             is_fair = has - e["penalty"] == due[phone] and (
                 e["penalty"] >= 0 or self.of_phone[phone, "cheat"]
             )
-            is_cheap = e["chain_fees"] <= 15_000 * len(closes) and (closes or not e["penalty"])
+            story = f"phone {phone} is due {due[phone]}: {e}"
             self.verdict.check(
-                "P9",
-                is_fair and is_cheap,
-                "wrong balance",
-                f"phone {phone} is due {due[phone]}: {e}",
+                "P9", is_fair and (closes or not e["penalty"]), "wrong balance", story
             )
+            if e["chain_fees"] > 15_000 * len(closes):
+                self.verdict.broke("P9", "fees of over 15,000 for each close", story)

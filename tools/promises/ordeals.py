@@ -84,18 +84,25 @@ def fill_disk(cluster: Cluster, service: str, rng: random.Random) -> None:
                 node.start()
 
 
-def spoil_syncs(cluster: Cluster, service: str, rng: random.Random) -> None:
-    """A tower's fsyncs hang or fail. It must run on, and in half of the cases start, like that."""
-    node, how = rng.choice(cluster.service(service)), rng.choice([SYNCS_HANG, SYNCS_FAIL])
-    with cluster.fault("bad fsyncs", [node], is_outage=False) as fault:
-        node.disk_fault.write_text(how)
-        time.sleep(rng.uniform(2, 6))
-        if restarts := rng.random() < 0.5:
-            send([node], signal.SIGKILL)
-            node.start()
-        time.sleep(rng.uniform(2, 18))
-        node.disk_fault.unlink()
-        fault["detail"] = how + ", with a restart" * restarts
+def spoil_syncs(cluster: Cluster) -> None:
+    """A tower's fsyncs hang or fail. It must run on, or start, like that."""
+    rng = cluster.rig.rng("fsyncs")
+    for how, restarts in (
+        (SYNCS_HANG, False),
+        (SYNCS_HANG, True),
+        (SYNCS_FAIL, rng.random() < 0.5),
+    ):
+        node = rng.choice(cluster.service("tower"))
+        time.sleep(rng.uniform(3, 8))
+        with cluster.fault("bad fsyncs", [node], is_outage=False) as fault:
+            node.disk_fault.write_text(how)
+            time.sleep(rng.uniform(2, 6))
+            if restarts:
+                send([node], signal.SIGKILL)
+                node.start()
+            time.sleep(rng.uniform(12, 22))
+            node.disk_fault.unlink()
+            fault["detail"] = how + ", with a restart" * restarts
 
 
 def cut_power(cluster: Cluster, service: str, rng: random.Random) -> None:
@@ -120,11 +127,11 @@ def cut_powers(cluster: Cluster) -> None:
     in_each(cluster, ["chain", "tower", "relay-0", "relay-1"], cut_power)
 
 
-ORDEALS: dict[str, Callable[[Cluster], None]] = {
+ORDEALS = {
     "upgrade": upgrade,
     "deep-reorgs": reorg_deeply,
     "full-disks": fill_disks,
     "power-cuts": cut_powers,
-    "bad-fsyncs": lambda cluster: in_each(cluster, ["tower"], spoil_syncs),
+    "bad-fsyncs": spoil_syncs,
 }
 NEED_SHIM = ("full-disks", "bad-fsyncs", "power-cuts")

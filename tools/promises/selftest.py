@@ -256,6 +256,12 @@ LIES: list[Lie] = [
     (
         "breach",
         "P9",
+        "fees of over 15,000 for each close",
+        lambda r: bump(event(r, "balance", chain_fees=0), "chain_fees", 1),
+    ),
+    (
+        "breach",
+        "P9",
         "the chain does not back a balance",
         lambda r: bump(event(r, "balance"), "onchain", 1),
     ),
