@@ -363,8 +363,8 @@ def thief(seed: int) -> list[Line]:
 def stalls(seed: int) -> list[Line]:
     """Claims stop at every step and stand past their deadlines (about 28 s), in a flood.
 
-    Relay 1 falls silent on payees that stay. Relay 2 loses the payers' relay, so that it has no
-    verdicts. Relay 3 loses its payees, and publishes its claim locks while they sleep.
+    Relay 1 falls silent, and then forgets what it had not read, so towers must claim for sleepers.
+    Relay 2 loses the payers' relay, and has no verdicts. Relay 3 loses its payees in mid-claim.
     """
     s = Script("stalls", seed, phones=2400, towers=3, block_ms=1000, block_txs=60, links="frames")
     rng, payers = s.rng, itertools.cycle(s.phones_at(0)[:40])
@@ -376,12 +376,13 @@ def stalls(seed: int) -> list[Line]:
 
     for relay in (1, 2):
         for n, phone in enumerate(s.phones_at(relay)[:28]):
-            stay = rng.choice([85, 85, 3 + n * 0.1])
-            s.stay(10 - n * 0.1, stay, payee(phone), silent=True, rtt_ms=600)
+            wake, end = 9.3 - n * 0.06, (95, 13, 19)[(n + seed) % 3]
+            s.stay(wake, end - wake, payee(phone), silent=True, rtt_ms=600)
     for n, phone in enumerate(s.phones_at(3)[:28]):
         s.stay(8, 0.9 + n * 0.06, payee(phone), silent=n % 2 == 0, rtt_ms=600)
         s.stay(rng.uniform(55, 60), 35, phone)
-    s.pause(10.1, 22, "relay-1")
+    s.at(10.1, "pause", node="relay-1")
+    s.down(29, 1, "relay-1")
     s.cut(10.1, 22, ["relay-2"], ["relay-0"])
     s.at(12, "flood", txs=60, blocks=30, fee=rng.choice([3, 8, 20]))
     return s.end(97)
