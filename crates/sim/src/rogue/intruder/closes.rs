@@ -81,7 +81,9 @@ impl Loot {
         }
         let number = stage.publishable().state.number;
         let commitment = Job::new(stage).commitment(world.ledger());
-        if !self.obstruct(world, tag, &commitment) && is_due {
+        // In empty blocks its own would confirm instead, and the relay's gives it more ways to claim.
+        let is_hindering = world.ledger().fee_rate() > USUAL_FEE_RATE || self.dice.one_in(4);
+        if !(is_hindering && self.obstruct(world, tag, &commitment)) && is_due {
             world.env.trace(ME, format_args!("publishes state {number} of {tag:?}"));
             self.offer(world, commitment);
             // After a reorg it may leave the close to the relay.
