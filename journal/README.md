@@ -13,7 +13,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | A slow payee that is alone | Open | 803 | `a_payee_at_3_seconds_that_stays_awake` |
 | wallet-2 1; transactions 3, 4 | Partly | 404, 406, 620 to 626, 701, 702, 711 | `a_second_stage_outbids_a_later_flood`, `a_claim_just_before_its_timeout`, `an_unopened_lock_of_200`, `an_unopened_lock_with_a_later` |
 | towers 5 | Partly | 489, 573, 721, 726, 727 | `shams_that_cost_more_than` |
-| transactions 1, 2; chain 1, 5; relay-1 7; K23, K34 | Partly | 462, 515, 580, 590 to 592, 640, 642, 645, 700, 722, 746, 750 | `ledger_that_forgets`, `replacements_and_refusals_pins_nothing`, `a_flood_that_raises_the_quote`, `a_decoy_does_not_use_up`, `pins_on_a_commitment_and_then` |
+| transactions 1, 2; chain 1, 5; relay-1 7; K23, K34 | Partly | 462, 515, 580, 590 to 592, 640, 642, 645, 700, 722, 746, 750, 860 | `ledger_that_forgets`, `replacements_and_refusals_pins_nothing`, `a_flood_that_raises_the_quote`, `a_decoy_does_not_use_up`, `pins_on_a_commitment_and_then` |
 | K9 | Partly | 710, 798 | `stalled_claims_that_overfill` |
 | K16, wallet-2 3 | Open; partly | 421, 562 | `the_words_alone_get`, `a_restored_wallet_sweeps_the_vault` |
 | relay-2 2 | Partly | 470, 740 | `a_payer_that_shows_its_preimage_before` |
@@ -80,6 +80,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | others | direct copies share the link: [796](796-direct-copies-share-the-link.md); a clock that stopped: [411](411-a-clock-that-stopped.md); flaky disk tests: [498](498-flaky-disk-tests.md); low tags hid the others: [499](499-low-tags-hid-the-others.md); needless elections in tests: [501](501-needless-elections-in-tests.md); sound from an ended run: [510](510-sound-from-an-ended-run.md); what the fixes cost: [544](544-what-the-fixes-cost.md); promise check: [550](550-promise-check.md); promise check runs: [551](551-promise-check-runs.md); a list written over: [570](570-a-list-written-over.md); a pin that is never paid for: [592](592-a-pin-that-is-never-paid-for.md); a first opening on a coin that is gone: [631](631-a-first-opening-on-a-coin-that-is-gone.md); a withdrawal over a reorg of one block: [632](632-a-withdrawal-over-a-reorg-of-one-block.md); checks that judged the wrong handset: [633](633-checks-that-judged-the-wrong-handset.md); sweeps after the fixes: [634](634-sweeps-after-the-fixes.md); a visit in mid claim: [635](635-a-visit-in-mid-claim.md); refused offers compete: [640](640-refused-offers-compete.md); feigned flood: [642](642-feigned-flood.md); a flood that no quote counts: [644](644-a-flood-that-no-quote-counts.md); tests for the open bugs: [650](650-tests-for-the-open-bugs.md); a backlog that stalled: [680](680-a-backlog-that-stalled.md); direct copies jam a narrow link: [681](681-direct-copies-jam-a-narrow-link.md) |
 | the wallet, in 0.6.0 | commands 14: [830](830-an-heir-of-another-network.md); K28: [831](831-received-after-a-hand-back.md); K26: [832](832-a-damaged-index.md); a renamed wallet: [833](833-a-renamed-wallet.md); commands 8: [834](834-a-close-that-may-be-a-repeat.md); commands 4: [835](835-left-at-a-relay-that-has-ended.md); commands 2 and 3: [836](836-a-relay-that-gives-no-channel.md); K17: [837](837-restores-that-looked-finished.md); P16: [838](838-a-close-listed-as-a-gain.md); commands 12 and K24: [839](839-reading-and-panics.md); wallet-1 11: [840](840-dust-in-a-penalty.md) |
 | the wallet's review | what held: [842](842-review-of-the-wallets-fixes.md); a splice that had lost: [843](843-a-splice-that-had-lost.md); a slow clock: [844](844-moves-by-a-slow-clock.md); wallet-2 6: [845](845-syncs-that-waited-for-a-relay.md); an endless backup: [846](846-an-endless-backup.md); K19: [847](847-a-withdrawal-in-doubt.md); K5: [848](848-a-height-that-was-held-up.md); outages 4: [849](849-a-restored-payers-close.md); commands 4: [895](895-a-move-that-was-called-off.md) |
+| phones and peers that sign | the runs and their proof: [860](860-phones-and-peers-that-sign.md); a restore and a dead relay: [861](861-a-restore-and-a-dead-relay.md) |
 | the relay that signs | received twice: [761](761-received-twice-after-a-short-reorg.md); what a lost phone had shown: [762](762-what-the-lost-phone-had-shown.md) |
 | disks, in 0.6.0 | storage's suspicions: [880](880-a-gate-for-lists-of-tables.md), [881](881-reads-on-a-hung-disk.md); storage 2 and 6: [882](882-reading-without-fjall.md); transport 1: [883](883-saves-without-descriptors.md); K25: [884](884-a-rewrite-gives-way.md); K20: [885](885-a-failover-after-two-lost-disks.md); a start on a hung disk: [887](887-a-start-on-a-hung-disk.md); transport's suspicions: [886](886-the-transports-suspicions.md) |
 | the servers' review | storage: [888](888-review-of-the-storage-fixes.md); salvage: [889](889-a-salvage-that-ended-too-soon.md); a changed list: [890](890-a-changed-list-taken-back.md); a first start: [891](891-a-keyspace-that-came-back.md); towers' health: [892](892-a-tower-that-hangs-or-salvages.md); the refill in CI: [893](893-a-refill-with-no-clock.md); hand-overs and health: [783](783-what-hand-overs-and-health-still-miss.md); the checkers: [853](853-the-checker-failed-sound-runs.md), [854](854-two-faults-of-the-simulator.md), [784](784-review-of-the-checkers-excuses.md) |
