@@ -212,8 +212,9 @@ fn raised_at(by: Side, timeout: Height) -> [Height; 2] {
         let last = phone.resolve(&ledger).packages.concat().pop();
         let phone_pays = last.is_some_and(|tx| tx.output[0].value.to_sat() < AMOUNT);
         let pays = [phone_pays, tower.plan(&ledger).coin_wanted.is_some()];
-        for (first, _) in raised.iter_mut().zip(pays).filter(|(_, pays)| *pays) {
-            *first = ledger.height().min(*first);
+        for (first, pays) in raised.iter_mut().zip(pays) {
+            assert!(pays || *first > ledger.height(), "it stops paying at {}", ledger.height());
+            *first = if pays { ledger.height().min(*first) } else { *first };
         }
         ledger.mine(1);
     }

@@ -29,6 +29,8 @@ pub(super) struct Account {
     pub idle_closes: DailyCount,
     /// Splices at the relay's cost, while that was past its bound.
     pub late_splices: DailyCount,
+    /// The relay is closing this to take room back, which a stranger's letter can bring about.
+    pub taken_back: Option<Tag>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -37,12 +39,10 @@ pub(super) enum Tenure {
     None,
     /// Its channel opened then. A splice does not count.
     Since(Height),
-    /// Its last channel lasted a day.
+    /// Its last channel lasted a day, or was taken back.
     Earned,
     /// It came before these records were kept.
     Older,
-    /// The relay closed its last channel to take room back, which a stranger's letter can bring about.
-    TakenBack,
 }
 
 impl Tenure {
@@ -50,7 +50,7 @@ impl Tenure {
         match self {
             Self::None => false,
             Self::Since(opened) => height >= opened + DAY_BLOCKS,
-            Self::Earned | Self::Older | Self::TakenBack => true,
+            Self::Earned | Self::Older => true,
         }
     }
 }

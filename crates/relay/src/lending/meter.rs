@@ -1,7 +1,7 @@
 //! Which losses count, and what the relay stops giving once they are past its bound.
 
 use tallyfern_channel::Channel;
-use tallyfern_channel::closing::Resolution;
+use tallyfern_channel::closing::{Resolution, Standing};
 use tallyfern_channel::tx::{host_cost, reserve, splice_cost};
 use tallyfern_wire::channel::{ChannelKind, SPLICE_FEE};
 use tallyfern_wire::{Amount, PhoneId, Tag};
@@ -48,9 +48,9 @@ impl Relay {
         self.edit_account(phone, |_| {});
     }
 
-    /// Its phone gets another channel even past the bound. That leaves as many open as before.
-    pub(super) fn note_take_back(&mut self, phone: PhoneId) {
-        self.edit_account(phone, |account| account.tenure = Tenure::TakenBack);
+    /// Its phone gets another channel even past the bound, once that close has proved cheap.
+    pub(super) fn note_take_back(&mut self, phone: PhoneId, tag: Tag) {
+        self.edit_account(phone, |account| account.taken_back = Some(tag));
     }
 
     pub(crate) fn check_opening(&self, phone: PhoneId) -> Result<(), &'static str> {
@@ -135,8 +135,10 @@ impl Relay {
         let has_another = self.channels.current(&phone).is_some();
         self.edit_account(phone, |account| {
             account.opening_fees = 0;
-            if !has_another && !matches!(account.tenure, Tenure::TakenBack) {
-                account.tenure = if has_lasted { Tenure::Earned } else { Tenure::None };
+            let is_taken_back = account.taken_back.take_if(|it| *it == tag).is_some();
+            let keeps_place = has_lasted || (is_taken_back && is_plain(resolution));
+            if !has_another {
+                account.tenure = if keeps_place { Tenure::Earned } else { Tenure::None };
             }
             match is_unused {
                 true if !is_own && !has_lasted => account.idle_closes.add(height),
@@ -145,6 +147,14 @@ impl Relay {
             }
         });
     }
+}
+
+/// Locks and revoked states let a phone burn the channel's reserve.
+fn is_plain(close: &Resolution) -> bool {
+    let published = close.ending.and_then(|ending| ending.commitment);
+    published.is_some_and(|it| it.standing == Standing::Live)
+        && close.claims.is_empty()
+        && close.locks.is_empty()
 }
 
 fn opening_fee(coins: usize) -> Amount {

@@ -92,7 +92,7 @@ impl Relay {
                 break;
             }
             self.force_close(tag, "its top-up was never used, and the funds are needed");
-            self.note_take_back(phone);
+            self.note_take_back(phone, tag);
             total -= room;
         }
     }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bitcoin::OutPoint;
+use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_tower::Quotas;
@@ -218,6 +219,79 @@ fn past_the_bound_a_payee_whose_channel_its_relay_took_back_gets_another() {
     world.run_for(30_000);
     let wallet = world.wallet(PAYEE);
     assert!(wallet.channel().is_some() && wallet.relay() == RelayId(1), "it is turned away");
+}
+
+/// It has the payee's keys, and its hellos are numbered past the payee's.
+fn payees_double(world: &mut World) -> Handset {
+    let mut stranger = Handset::new(world, 2000, 1);
+    stranger.seed = world.env.shape.seed_of(Party::Phone(PAYEE));
+    (0..10).for_each(|_| stranger.dial(world, None));
+    stranger
+}
+
+fn gets_a_channel(stranger: &mut Handset, world: &mut World) -> bool {
+    stranger.connect(world, None);
+    stranger.ask_for_channel(world, 0, 0).is_some()
+}
+
+/// Past the bound, the payee's relay has just offered its commitment to take a top-up back. Gives a
+/// revoked state of that channel with a claim lock.
+fn in_a_take_back() -> (World, Channel) {
+    let mut world = past_the_payees_bound(3_000_000);
+    lure(&mut world, &[1_000_000]);
+    world.pay(3, PAYEE, 20_000, Expiry::After(43_200)).unwrap();
+    visit(&mut world, 3);
+    world.wake(PAYEE);
+    wait(&mut world, |world| shows(world, PAYEE, is_pending));
+    let revoked = own_channel(&world, PAYEE);
+    assert_eq!(revoked.publishable().state.claims.len(), 1);
+    wait(&mut world, |world| shows(world, PAYEE, is_received));
+    world.run_for(2000);
+    world.sleep(PAYEE);
+    world.mine(DEFAULT_EXPIRY_BLOCKS / 12 - 50);
+    assert!(world.run_until(200_000, |world| in_mempool(world, revoked.terms().funding).is_some()));
+    world.env.chain.is_mining = false;
+    (world, revoked)
+}
+
+#[test]
+fn past_the_bound_a_take_back_earns_another_channel_only_once_it_is_final() {
+    let (mut world, _) = in_a_take_back();
+    let stranger = &mut payees_double(&mut world);
+    assert!(!gets_a_channel(stranger, &mut world), "it can still publish a revoked state");
+    world.env.chain.is_mining = true;
+    pass_blocks(&mut world, 3);
+    assert!(gets_a_channel(stranger, &mut world));
+}
+
+#[test]
+fn past_the_bound_a_stranger_that_beats_a_take_back_with_a_revoked_state_gets_no_other_channel() {
+    let (mut world, revoked) = in_a_take_back();
+    let preimage = payment_secret(&world, 3, 0).preimage();
+    // Its commitment, and then its second stage.
+    for _ in 0..2 {
+        let tx = Job::new(&revoked).knowing(&[preimage]).commitment(world.ledger());
+        world.env.chain.ledger.force(tx).unwrap();
+        world.mine(1);
+    }
+    world.env.chain.is_mining = true;
+    pass_blocks(&mut world, 10);
+    let stranger = &mut payees_double(&mut world);
+    assert!(!gets_a_channel(stranger, &mut world), "it can burn another reserve");
+}
+
+#[test]
+fn a_deep_reorg_neither_empties_the_loss_meter_nor_counts_a_close_twice() {
+    for is_dropped in [false, true] {
+        let (mut world, closes) = (metered(shape(1)), nearly_all());
+        churn_at(&mut world, 0, 0..closes);
+        let undone = if is_dropped { world.reorg_and_drop(90) } else { world.reorg(90) };
+        assert!(undone.len() > 20);
+        fail_over(&mut world);
+        undone.into_iter().for_each(|tx| _ = world.env.chain.ledger.submit(tx));
+        pass_blocks(&mut world, 100);
+        assert_eq!(churn_at(&mut world, 0, 500..600), 3, "dropped: {is_dropped}");
+    }
 }
 
 #[test]
