@@ -244,6 +244,24 @@ fn a_witness_with_an_empty_disk_does_not_end_the_wait_for_the_others() {
     assert!(stored(&world).status().old_disks.is_some());
 }
 
+/// The one witness that answers has been down since before the backup.
+#[test]
+#[should_panic(expected = "it serves from old disks")]
+fn a_witness_that_was_down_does_not_vouch_for_old_disks() {
+    let mut world = World::new(Shape { relays: 1, ..Shape::default() });
+    world.run_for(START_MS);
+    world.kill(Party::Tower(0), Death::Crash);
+    hold(&mut world, 0, 1, SHORT);
+    back_up(&mut world);
+    visit(&mut world, 1);
+    assert_eq!(shown!(world, 1, Received), 1);
+    [1, 2].into_iter().for_each(|tower| world.kill(Party::Tower(tower), Death::Crash));
+    world.start(Party::Tower(0), Disk::Kept);
+    roll_back(&mut world, Disk::Old);
+    let status = stored(&world).status();
+    assert!(status.is_unconfirmed || status.old_disks.is_some(), "it serves from old disks");
+}
+
 /// Every witness has lost its disk. It goes on from its old disks until the payee wakes, and bears the loss.
 #[test]
 #[should_panic(expected = "a delivered payment is refunded")]
