@@ -1,15 +1,18 @@
 //! Bringing a phone's channel to rest for a splice or a friendly close, and the old channel's end.
 
+use std::collections::BTreeSet;
+
 use tallyfern_channel::tx::Farewell;
 use tallyfern_channel::{Violation, require};
 use tallyfern_wire::crypto::{Signature, VerifyKey};
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::phone::ToPhone;
-use tallyfern_wire::{ConnectionId, Height, PhoneId, RevocationSecret, Tag};
+use tallyfern_wire::{ConnectionId, Height, PaymentHash, PhoneId, RevocationSecret, Tag};
 
 use crate::Relay;
 use crate::blocks::Due;
 use crate::channels::{Party, Phase};
+use crate::closing::Settled;
 use crate::funding::Unconfirmed;
 use crate::relay::Timer;
 use crate::sessions::Stage;
@@ -137,7 +140,25 @@ impl Relay {
             .for_each(|connection| self.hang_up(connection));
     }
 
+    fn holds_only_in(&self, one: Tag, other: Tag) -> Vec<PaymentHash> {
+        let holds = |tag| {
+            let states =
+                self.channels.get(&tag).into_iter().flat_map(|it| it.channel.live_states());
+            BTreeSet::from_iter(states.flat_map(|live| &live.state.locks).map(|lock| lock.hash))
+        };
+        holds(one).difference(&holds(other)).copied().collect()
+    }
+
+    /// Whether the old channel has ended a hold since the splice was signed. Its record may be gone.
+    pub(crate) fn is_outdated_splice(&self, old: Tag, new: Tag) -> bool {
+        self.channels.get(&old).is_some() && !self.holds_only_in(new, old).is_empty()
+    }
+
     pub(crate) fn on_spliced(&mut self, old: Tag, new: Tag) {
+        // R2: a splice that had lost lacks the holds that came after it.
+        for hash in self.holds_only_in(old, new) {
+            self.on_hold_fate(old, hash, Settled::Absent);
+        }
         // Those whose refund the phone has yet to show go along with those that are held.
         for hash in self.payments_in(old).map(|it| it.face.hash).collect::<Vec<_>>() {
             self.payments.move_to_channel(&hash, new);

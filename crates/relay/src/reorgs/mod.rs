@@ -95,7 +95,8 @@ impl Relay {
     /// The transaction cannot come back, and nor can any that spends it.
     fn give_up(&mut self, txid: Txid, height: Height) {
         let void = self.recent.give_up(txid, height, &mut self.purse);
-        for tx in &void {
+        // The latest first, so that holds go back through each void splice in turn.
+        for tx in void.iter().rev() {
             let txid = tx.compute_txid();
             self.on_amends_void(txid);
             let spenders = outputs_of(tx).flat_map(|outpoint| self.channels.watchers(outpoint));

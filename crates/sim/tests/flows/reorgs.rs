@@ -2,6 +2,7 @@
 
 mod claims;
 mod fundings;
+mod rival_splices;
 mod splices;
 mod trunks;
 

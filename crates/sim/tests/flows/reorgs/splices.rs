@@ -126,7 +126,7 @@ fn a_phone_that_sleeps_while_its_splice_outruns_a_close_is_not_left_waiting() {
 }
 
 /// The phone's splice waits in the mempool, and the phone sleeps.
-fn sign_splice(world: &mut World, phone: usize) -> Transaction {
+pub(super) fn sign_splice(world: &mut World, phone: usize) -> Transaction {
     let old = funding(world, phone);
     let splice = |world: &World| {
         let mut all = world.env.history.broadcasts.values();

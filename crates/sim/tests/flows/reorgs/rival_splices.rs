@@ -1,0 +1,158 @@
+//! What becomes of a payer's holds when a reorg confirms a splice that had lost.
+
+use bitcoin::{OutPoint, Transaction};
+use tallyfern_sim::cheats::Job;
+use tallyfern_sim::{Shape, World};
+use tallyfern_wallet::Expiry;
+use tallyfern_wallet::phone::TransferStatus;
+use tallyfern_wire::Height;
+use tallyfern_wire::chain::OutputStatus;
+
+use super::splices::sign_splice;
+use super::{harsh_world, pass_blocks, withdraw};
+use crate::{AMOUNT, BALANCE, hold, shown, visit};
+
+const PAYER: usize = 1;
+const PAYEE: usize = 2;
+const LIFE: Height = 120;
+
+/// A payment of phone 0 has the payer topped up at its next wake, and is soon refunded.
+fn world_with_a_hold(relays: u16) -> World {
+    let shape = Shape { phones: 3, relays, phone_room: 2 * AMOUNT, ..Shape::default() };
+    let mut world = harsh_world(shape);
+    hold(&mut world, PAYER, PAYEE, Expiry::After(LIFE));
+    world.pay(0, PAYER, 20 * AMOUNT, Expiry::After(34)).unwrap();
+    visit(&mut world, 0);
+    world
+}
+
+fn lose_splice(world: &mut World) -> (Transaction, Height) {
+    let (splice, fork) = (sign_splice(world, PAYER), world.height());
+    world.reorg_and_drop(0);
+    assert!(world.confirm_instead(world.respend(&splice).unwrap()));
+    world.env.chain.is_mining = true;
+    pass_blocks(world, 10);
+    (splice, fork)
+}
+
+fn confirm_after_all(world: &mut World, (splice, fork): (Transaction, Height)) {
+    world.reorg_and_drop(world.height() - fork);
+    assert!(world.confirm_instead(splice));
+    pass_blocks(world, 10);
+}
+
+fn splice_again(world: &mut World, times: usize) {
+    if times > 0 {
+        world.wake(PAYER);
+        assert!(world.run_until(20_000, |world| world.wallet(PAYER).is_synced()));
+        world.sleep(PAYER);
+    }
+    (1..times).for_each(|_| withdraw(world, PAYER, 1000));
+    assert_eq!(shown!(world, PAYER, Spliced), times);
+}
+
+/// The checks excuse a relay's loss after a deep reorg, so this also asks what the payer has paid.
+fn assert_paid_once(mut world: World) {
+    world.wake(PAYER);
+    pass_blocks(&mut world, LIFE + 80);
+    visit(&mut world, PAYEE);
+    let ends = (shown!(world, PAYER, Delivered), shown!(world, PAYER, Refunded));
+    assert_eq!((shown!(world, PAYEE, Received), ends), (1, (1, 0)));
+    let spent = BALANCE - world.wallet(PAYER).holdings().total();
+    assert_eq!(spent / AMOUNT, 1, "the payer has spent {spent}");
+    world.finish();
+}
+
+fn pay_through_rival_splices(splices: usize) {
+    for (relays, is_early) in [(1, true), (1, false), (2, true), (2, false)] {
+        let mut world = world_with_a_hold(relays);
+        let lost = lose_splice(&mut world);
+        splice_again(&mut world, splices);
+        if is_early {
+            visit(&mut world, PAYEE);
+        }
+        confirm_after_all(&mut world, lost);
+        visit(&mut world, PAYEE);
+        assert_paid_once(world);
+    }
+}
+
+#[test]
+fn a_splice_that_wins_after_all_ends_the_channel_that_had_gone_on() {
+    pay_through_rival_splices(0);
+}
+
+#[test]
+fn a_hold_moves_from_a_void_splice_to_the_one_that_wins() {
+    pay_through_rival_splices(1);
+}
+
+#[test]
+fn a_hold_moves_back_through_two_void_splices_to_the_one_that_wins() {
+    pay_through_rival_splices(2);
+}
+
+/// Nothing is promised to an image of a phone.
+fn assert_relays_are_sound(world: &World) {
+    let faults = world.check().into_iter().filter(|it| it.check == "invariant");
+    assert_eq!(faults.map(|it| it.to_string()).next(), None);
+}
+
+/// An image from before the splice stands for a payer that does not splice again before it pays.
+#[test]
+fn a_hold_that_the_winning_splice_lacks_is_not_delivered() {
+    for is_splicing in [false, true] {
+        let mut world = world_with_a_hold(1);
+        let image = world.image(PAYER);
+        let lost = lose_splice(&mut world);
+        world.run_image(PAYER, image);
+        hold(&mut world, PAYER, PAYEE, Expiry::After(LIFE));
+        assert_eq!(shown!(world, PAYER, Saved), 2);
+        if is_splicing {
+            world.withdraw(PAYER, 1000).unwrap();
+            world.env.chain.is_mining = false;
+            visit(&mut world, PAYER);
+            world.env.chain.is_mining = true;
+        }
+        confirm_after_all(&mut world, lost);
+        visit(&mut world, PAYEE);
+        assert_eq!(shown!(world, PAYEE, Received), 1, "the relay has paid for nothing");
+        assert_relays_are_sound(&world);
+    }
+}
+
+/// Its splice loses to the phone's own commitment, which is final until a deep reorg.
+#[test]
+#[should_panic(expected = "a cancelled withdrawal has been paid")]
+fn a_withdrawal_whose_splice_wins_after_all_was_not_shown_as_cancelled() {
+    let mut world = harsh_world(Shape::default());
+    world.withdraw(PAYER, AMOUNT).unwrap();
+    let (splice, fork) = (sign_splice(&mut world, PAYER), world.height());
+    world.reorg_and_drop(0);
+    let commitment = Job::new(world.wallet(PAYER).channel().unwrap()).commitment(world.ledger());
+    world.close(PAYER).unwrap();
+    assert!(world.confirm_instead(commitment));
+    world.env.chain.is_mining = true;
+    world.wake(PAYER);
+    pass_blocks(&mut world, 10);
+    let mut transfers = world.env.phone_stores[PAYER].transfers.values();
+    let is_cancelled = transfers.any(|it| it.status == TransferStatus::Cancelled);
+    confirm_after_all(&mut world, (splice, fork));
+    let is_paid = !world.ledger().coins(&world.bank_key(PAYER)).is_empty();
+    assert!(!(is_cancelled && is_paid), "a cancelled withdrawal has been paid");
+}
+
+/// The relay has settled the hold in the old channel, and forgotten it. The payer then sleeps.
+#[test]
+fn a_relay_closes_a_winning_splice_that_has_a_hold_which_had_ended() {
+    let mut world = world_with_a_hold(1);
+    let image = world.image(PAYER);
+    let lost = lose_splice(&mut world);
+    world.run_image(PAYER, image);
+    [PAYEE, PAYER].into_iter().for_each(|phone| visit(&mut world, phone));
+    assert_eq!(shown!(world, PAYER, Delivered), 1);
+    let winner = OutPoint::new(lost.0.compute_txid(), 0);
+    confirm_after_all(&mut world, lost);
+    assert_relays_are_sound(&world);
+    assert!(matches!(world.ledger().output(winner), OutputStatus::Spent(_)), "it stays open");
+}
