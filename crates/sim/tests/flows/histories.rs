@@ -227,3 +227,30 @@ fn a_withdrawal_that_waits_for_a_new_deposit_says_so() {
     world.run_for(3000);
     assert_eq!(world.wallet(PHONE).obstacle(), None);
 }
+
+/// One deep reorg replaces the funding under its coin, and another brings that back.
+#[test]
+fn a_withdrawal_whose_coins_are_replaced_and_return_is_neither_cancelled_nor_made_twice() {
+    let mut world = World::new(Shape { relays: 1, ..Shape::default() });
+    world.env.history.chain_is_harsh = true;
+    let txid = world.wallet(PHONE).channel().unwrap().terms().funding.txid;
+    let fork = world.ledger().height_of(txid).unwrap() - 1;
+    world.wake(PHONE);
+    world.set_status(0, RelayStatus::Retired);
+    assert!(world.run_until(60_000, |world| world.wallet(PHONE).balance().on_chain > AMOUNT));
+    world.env.chain.is_mining = false;
+    world.withdraw(PHONE, AMOUNT).unwrap();
+    world.run_for(3000);
+    world.mine(1);
+    let undone = world.reorg_and_drop(world.height() - fork);
+    let funding = undone.iter().find(|tx| tx.compute_txid() == txid).unwrap();
+    assert!(world.confirm_instead(world.respend(funding).unwrap()));
+    world.env.chain.is_mining = true;
+    world.run_to_height(world.height() + 20);
+    world.reorg_and_drop(world.height() - fork);
+    undone.into_iter().for_each(|tx| _ = world.confirm_instead(tx));
+    world.run_to_height(world.height() + BURIED_BLOCKS + 20);
+    let paid = world.ledger().coins(&world.bank_key(PHONE)).len();
+    let is_cancelled = lines(&world).iter().any(|line| line.0 == Cancelled);
+    assert_eq!((paid, is_cancelled), (1, false), "{:?}", lines(&world));
+}

@@ -178,13 +178,10 @@ impl Wallet {
             && spend.inputs().all(|input| self.is_young(input))
     }
 
-    /// With no rival in a block, anybody may bring `lost` back, and the signed withdrawal with it.
+    /// A lost coin may come back, even from under a rival, and the signed withdrawal with it.
     /// So that is neither cancelled nor made again from other coins.
-    fn unsign_payout(&mut self, wish: Payout, lost: OwnCoin) {
-        let recent = &self.account.unburied.recent;
-        let may_return =
-            recent.is_given_up(lost.coin.outpoint.txid) || self.is_deposit_paid_out(lost);
-        if may_return && wish.amount.is_some() {
+    fn unsign_payout(&mut self, wish: Payout) {
+        if wish.amount.is_some() {
             (self.account.edit().wish, self.doubts_withdrawal) = (None, true);
             return self.emit(Event::Delayed(IN_DOUBT.into()));
         }
@@ -206,7 +203,7 @@ impl Wallet {
                     if self.account.unburied.recent.has_undone() {
                         return;
                     }
-                    self.unsign_payout(wish, own);
+                    self.unsign_payout(wish);
                 }
                 self.account.edit().coins.remove(at);
             }

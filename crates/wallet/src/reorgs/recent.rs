@@ -109,11 +109,6 @@ impl Recent {
         self.entry(txid)?.void_since()
     }
 
-    /// Whether it is void for want of a block, and for no rival.
-    pub fn is_given_up(&self, txid: Txid) -> bool {
-        self.entry(txid).is_some_and(|it| matches!(it.standing, Standing::GivenUp(_)))
-    }
-
     pub fn knows(&self, txid: Txid) -> bool {
         self.entry(txid).is_some()
     }
