@@ -127,7 +127,8 @@ async fn end_channel(online: &mut Online<'_>) -> anyhow::Result<()> {
     online.refuse_read_only()?;
     if !has_ended(&online.phone) {
         online.finish().await;
-        let held = "payments from this wallet are still held for their payees";
+        let held =
+            "payments from this wallet are still held for their payees, or one to it is pending";
         return Err(unfinished("leaving")(over.err().unwrap_or_else(|| held.into())));
     }
     if let Some((to, amount)) = online.phone.paid_at_farewell() {

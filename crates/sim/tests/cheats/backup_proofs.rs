@@ -461,17 +461,27 @@ fn a_restored_payment_that_awaits_its_verdict_is_counted_once() {
 
 #[test]
 fn a_payment_that_was_handed_back_is_not_received_after_a_restore() {
-    hand_back_and_restore(false);
+    hand_back_and_restore(false, None);
 }
 
 #[test]
 fn a_payment_that_was_handed_back_is_not_received_by_an_older_file() {
-    hand_back_and_restore(true);
+    hand_back_and_restore(true, None);
+}
+
+/// The commitment is from before the payment, or from before it was handed back.
+#[test]
+#[should_panic(expected = "it is shown as received")]
+fn a_payment_that_was_handed_back_is_not_received_after_a_restore_and_a_penalty() {
+    for (has_older_file, revoked) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        hand_back_and_restore(has_older_file, Some(revoked));
+    }
 }
 
 /// The relay withholds its verdict, and has the payment back for the token, which its payer gives it.
-fn hand_back_and_restore(has_older_file: bool) {
+fn hand_back_and_restore(has_older_file: bool, revoked: Option<usize>) {
     let (mut world, phone) = (world(), Party::Phone(PAYEE));
+    let first = world.hosted_channel(PAYEE);
     let (letters, receipts) = (overhear_letters(&mut world), overhear_receipts(&mut world));
     hold(&mut world, FAR);
     hide_verdicts(&mut world);
@@ -481,6 +491,7 @@ fn hand_back_and_restore(has_older_file: bool) {
     let (hash, payers_seed) = (claimed[0].face.hash, world.env.shape.seed_of(Party::Phone(PAYER)));
     let token = RefundToken(payers_seed.derive("refund token", &[&hash.0]).0);
     let older_file = world.env.phone_stores[PAYEE].clone();
+    let earlier = [first, world.hosted_channel(PAYEE)];
     hide_verdicts(&mut world);
     let forger = forger(&mut world, PAYEE);
     world.wake(PAYEE);
@@ -499,8 +510,9 @@ fn hand_back_and_restore(has_older_file: bool) {
     }
     world.remove_taps();
     let channel = forger.state().channel.clone();
+    let published = revoked.map_or(&channel, |place| &earlier[place]);
     let (mirror, commitment) =
-        (mirror_with(&channel, None), Job::new(&channel).commitment(world.ledger()));
+        (mirror_with(&channel, None), Job::new(published).commitment(world.ledger()));
     world.env.chain.is_mining = false;
     answer_restore(&mut world, PAYEE, move |it| {
         let (mirror, claimed, receipts) = (mirror.clone(), claimed.clone(), vec![(hash, receipt)]);
@@ -515,8 +527,8 @@ fn hand_back_and_restore(has_older_file: bool) {
     assert!(is_over, "the relay's word could still show it as received");
 }
 
-#[test]
-fn old_payments_that_a_backup_lists_hold_up_no_sync() {
+/// Tells whether a sync finishes.
+fn restore_beside_old_payments() -> (World, bool) {
     let mut world = world();
     let (claimed, receipts) = receive_three(&mut world);
     lose_phone(&mut world, PAYEE);
@@ -525,7 +537,20 @@ fn old_payments_that_a_backup_lists_hold_up_no_sync() {
     });
     let is_synced = world.run_until(200_000, |world| world.wallet(PAYEE).is_synced());
     assert!(world.wallet(PAYEE).balance().spendable > START);
-    assert!(is_synced, "old payments keep it from being synced");
+    (world, is_synced)
+}
+
+#[test]
+fn old_payments_that_a_backup_lists_hold_up_no_sync() {
+    assert!(restore_beside_old_payments().1, "old payments keep it from being synced");
+}
+
+#[test]
+#[should_panic(expected = "old payments are listed as pending")]
+fn old_payments_that_a_backup_lists_do_not_stay_pending() {
+    let (world, _) = restore_beside_old_payments();
+    let is_over = world.env.phone_stores[PAYEE].payments.values().all(|it| !it.is_open());
+    assert!(is_over, "old payments are listed as pending");
 }
 
 #[test]

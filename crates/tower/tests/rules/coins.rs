@@ -241,6 +241,19 @@ fn cuts_that_a_rising_flood_leaves_behind_do_not_freeze_the_towers_funds() {
 }
 
 #[test]
+fn control_the_towers_funds_pay_for_six_full_claims_in_a_steady_flood() {
+    assert_eq!(lost_in_a_rising_flood(rig_with_coins(1), 6, &[17.0], false), 0);
+}
+
+/// The pieces that were cut at the lower rates are too small, and no offer joins them.
+#[test]
+#[should_panic(expected = "claims are lost with the funds unspent")]
+fn a_flood_that_rises_does_not_lower_what_the_towers_funds_pay_for() {
+    let lost = lost_in_a_rising_flood(rig_with_coins(1), 6, &[2.0, 5.0, 17.0], false);
+    assert!(lost == 0, "{lost} claims are lost with the funds unspent");
+}
+
+#[test]
 fn a_stuck_cut_from_before_a_restart_does_not_freeze_its_coin() {
     for rig in [rig_with_coins(1), rig_that_forgets(1)] {
         assert_eq!(lost_in_a_rising_flood(rig, 2, &[2.0, 5.0], true), 0);

@@ -20,4 +20,5 @@ mod repair;
 mod rig;
 mod schedules;
 mod stamps;
+mod surveys;
 mod upgrade;

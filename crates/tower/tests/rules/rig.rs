@@ -119,7 +119,7 @@ impl Rig {
         }
     }
 
-    fn settings(&self, tower: usize) -> Settings {
+    pub fn settings(&self, tower: usize) -> Settings {
         let mut directory = directory("", &vec![String::new(); self.nodes.len()], WINDOW);
         (self.regroup)(&mut directory);
         let (id, own_seed, quotas) = (TowerId(tower as u16), seed("tower", tower), self.quotas);
