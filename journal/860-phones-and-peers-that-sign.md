@@ -28,6 +28,9 @@ It now lies in ambush: it sits on a lock until the payer's refund, and aims its 
   the trunk's case. The phone's is open too: `forgets::a_payee_cannot_cycle_its_relays_commitment`. Raising the child's bid in each block would only let the cheat burn the lock, and a miner evicts for nothing.
   The judge does not excuse it, so these seeds fail.
 
+**The last runs,** with 861 fixed: 8,000 `phone` seeds from 91,030,000, and `peer` 3,000 from 91,020,000 and 4,500 from 91,040,000. None fails on this chain's own ledger.
+43 and 16 fail on one that forgets. Each has a flood, cycling, and a relay's commitment that was accepted with a child in five blocks or more; a few were read in full.
+
 **Where the judge was wrong.**
 
 - It left out the fees of holds, trunk locks and plain vaults, so up to 11,000 seemed lost. Such a spend now counts if it pays the relay, and otherwise only its prepaid 160.
