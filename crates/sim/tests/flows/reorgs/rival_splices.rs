@@ -92,6 +92,27 @@ fn a_hold_moves_back_through_two_void_splices_to_the_one_that_wins() {
     pay_through_rival_splices(2);
 }
 
+/// No funding becomes final anew, so only the end of the void splice can move the hold.
+#[test]
+fn a_hold_moves_again_when_a_second_reorg_brings_the_void_splice_back() {
+    for (relays, is_early) in [(1, true), (1, false), (2, true), (2, false)] {
+        let mut world = world_with_a_hold(relays);
+        let (splice, fork) = lose_splice(&mut world);
+        splice_again(&mut world, 1);
+        let first_branch = world.reorg_and_drop(world.height() - fork);
+        assert!(world.confirm_instead(splice));
+        pass_blocks(&mut world, 10);
+        if is_early {
+            visit(&mut world, PAYEE);
+        }
+        world.reorg_and_drop(world.height() - fork);
+        first_branch.into_iter().for_each(|tx| assert!(world.confirm_instead(tx)));
+        pass_blocks(&mut world, 10);
+        visit(&mut world, PAYEE);
+        assert_paid_once(world);
+    }
+}
+
 /// Nothing is promised to an image of a phone.
 fn assert_relays_are_sound(world: &World) {
     let faults = world.check().into_iter().filter(|it| it.check == "invariant");
