@@ -12,7 +12,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K8, wallet-1 5 | Open; partly | 408 | `a_colluding_tower_cannot_rob_a_payee_that_loses`, `its_claim_record_on_a_narrow_link` |
 | A slow payee that is alone | Open | 803 | `a_payee_at_3_seconds_that_stays_awake` |
 | wallet-2 1; transactions 3, 4 | Partly | 404, 406, 620 to 626, 701, 702, 711 | `a_second_stage_outbids_a_later_flood`, `a_claim_just_before_its_timeout`, `an_unopened_lock_of_200`, `an_unopened_lock_with_a_later` |
-| towers 5 | Partly | 489, 573, 721, 726, 727 | `shams_that_cost_more_than` |
+| towers 5 | Partly | 489, 573, 721, 726, 727, 730 | `shams_that_cost_more_than`, `a_flood_that_rises_does_not_lower` |
 | transactions 1, 2; chain 1, 5; relay-1 7; K23, K34 | Partly | 462, 515, 580, 590 to 592, 640, 642, 645, 700, 722, 746, 750, 860 | `ledger_that_forgets`, `replacements_and_refusals_pins_nothing`, `a_flood_that_raises_the_quote`, `a_decoy_does_not_use_up`, `pins_on_a_commitment_and_then` |
 | K9 | Partly | 710, 798 | `stalled_claims_that_overfill` |
 | K16, wallet-2 3 | Open; partly | 421, 562 | `the_words_alone_get`, `a_restored_wallet_sweeps_the_vault` |
@@ -43,12 +43,12 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K7, and the cost of K1's fix | Partly | 440, 551, 600, 797, 798, 802, 804, 808 | `a_slow_link_that_loses_packets`, `a_slow_payee_is_topped_up_in_time`, `seeds_with_slow_links`, `when_blocks_overtake_its_claim`, `a_payee_that_wakes_just_past_the_cutoff` |
 | K14, relay-1 15, K33 | Partly; open; no fix | 818, 742 | `though_strangers_have_moved_there_first`, `a_phone_cannot_stop_a_payment`, `a_payment_at_its_cutoff_waits` |
 | K18, K30 | Partly; no fix | 566 | `amends_that_come_after_130_blocks`, `restored_after_its_own_breach`, `a_victim_that_is_restored_long_after` |
-| K19 | Partly | 429, 565, 847 | `a_withdrawal_that_waits_for_a_new_deposit_says_so` |
-| K28, after a penalty | Partly | 831, 842 | None |
+| K19 | Partly | 429, 565, 847, 898 | `a_withdrawal_that_waits_for_a_new_deposit_says_so`, `a_withdrawal_whose_splice_wins_after_all` |
+| K28, after a penalty | Partly | 831, 842, 896 | `not_received_after_a_restore_and_a_penalty` |
 | relay-1 9 | Partly | 584, 646, 647, 816, 748 | `a_made_up_letter_that_lasts_does_not`, `does_not_cost_an_honest_payee_its_channel` |
 | wallet-1 6, in a shared lock | Partly | 423, 765 | `letters_that_shared_a_lock` |
 | New: what a lost phone had shown | Open | 762 | `forgotten_ends` |
-| wallet-2 6, wallet-1 8 | Partly | 422, 425, 563, 845 | None |
+| wallet-2 6, wallet-1 8 | Partly | 422, 425, 563, 845, 896 | `old_payments_that_a_backup_lists_do_not` |
 | K22 | Partly: a phone that never wakes | 630 | None |
 | outages 4 | Partly | 650, 781, 853 | None |
 
@@ -80,12 +80,12 @@ These suspicions of the reviews were neither proved nor dismissed:
 | P | P3: [672](672-paid-while-a-close-runs-out.md); P22: [672](672-paid-while-a-close-runs-out.md); P24: [507](507-damaged-table-ends.md) |
 | others | direct copies share the link: [796](796-direct-copies-share-the-link.md); a clock that stopped: [411](411-a-clock-that-stopped.md); flaky disk tests: [498](498-flaky-disk-tests.md); low tags hid the others: [499](499-low-tags-hid-the-others.md); needless elections in tests: [501](501-needless-elections-in-tests.md); sound from an ended run: [510](510-sound-from-an-ended-run.md); what the fixes cost: [544](544-what-the-fixes-cost.md); promise check: [550](550-promise-check.md); promise check runs: [551](551-promise-check-runs.md); a list written over: [570](570-a-list-written-over.md); a pin that is never paid for: [592](592-a-pin-that-is-never-paid-for.md); a first opening on a coin that is gone: [631](631-a-first-opening-on-a-coin-that-is-gone.md); a withdrawal over a reorg of one block: [632](632-a-withdrawal-over-a-reorg-of-one-block.md); checks that judged the wrong handset: [633](633-checks-that-judged-the-wrong-handset.md); sweeps after the fixes: [634](634-sweeps-after-the-fixes.md); a visit in mid claim: [635](635-a-visit-in-mid-claim.md); refused offers compete: [640](640-refused-offers-compete.md); feigned flood: [642](642-feigned-flood.md); a flood that no quote counts: [644](644-a-flood-that-no-quote-counts.md); tests for the open bugs: [650](650-tests-for-the-open-bugs.md); a backlog that stalled: [680](680-a-backlog-that-stalled.md); direct copies jam a narrow link: [681](681-direct-copies-jam-a-narrow-link.md) |
 | the wallet, in 0.6.0 | commands 14: [830](830-an-heir-of-another-network.md); K28: [831](831-received-after-a-hand-back.md); K26: [832](832-a-damaged-index.md); a renamed wallet: [833](833-a-renamed-wallet.md); commands 8: [834](834-a-close-that-may-be-a-repeat.md); commands 4: [835](835-left-at-a-relay-that-has-ended.md); commands 2 and 3: [836](836-a-relay-that-gives-no-channel.md); K17: [837](837-restores-that-looked-finished.md); P16: [838](838-a-close-listed-as-a-gain.md); commands 12 and K24: [839](839-reading-and-panics.md); wallet-1 11: [840](840-dust-in-a-penalty.md) |
-| the wallet's review | what held: [842](842-review-of-the-wallets-fixes.md); a splice that had lost: [843](843-a-splice-that-had-lost.md); a slow clock: [844](844-moves-by-a-slow-clock.md); wallet-2 6: [845](845-syncs-that-waited-for-a-relay.md); an endless backup: [846](846-an-endless-backup.md); K19: [847](847-a-withdrawal-in-doubt.md); K5: [848](848-a-height-that-was-held-up.md); outages 4: [849](849-a-restored-payers-close.md); commands 4: [895](895-a-move-that-was-called-off.md) |
+| the wallet's review | what held: [842](842-review-of-the-wallets-fixes.md); a splice that had lost: [843](843-a-splice-that-had-lost.md); a slow clock: [844](844-moves-by-a-slow-clock.md); wallet-2 6: [845](845-syncs-that-waited-for-a-relay.md); an endless backup: [846](846-an-endless-backup.md); K19: [847](847-a-withdrawal-in-doubt.md); K5: [848](848-a-height-that-was-held-up.md); outages 4: [849](849-a-restored-payers-close.md); commands 4: [895](895-a-move-that-was-called-off.md); their review: [896](896-second-review-of-the-wallet.md); a lost splice that won: [897](897-a-lost-splice-that-won.md); a withdrawal paid twice: [898](898-a-withdrawal-paid-twice.md) |
 | phones and peers that sign | the runs and their proof: [860](860-phones-and-peers-that-sign.md); a restore and a dead relay: [861](861-a-restore-and-a-dead-relay.md) |
 | the relay that signs | its runs and its proof: [760](760-a-relay-that-signs.md); received twice: [761](761-received-twice-after-a-short-reorg.md); what a lost phone had shown: [762](762-what-the-lost-phone-had-shown.md); a kept child: [763](763-a-child-that-a-miner-kept.md); a refund listed again: [764](764-a-refund-listed-with-another-channel.md); swapped amounts: [765](765-letters-that-swap-their-amounts.md); a waiting letter: [766](766-a-letter-that-waited-for-another.md) |
 | disks, in 0.6.0 | storage's suspicions: [880](880-a-gate-for-lists-of-tables.md), [881](881-reads-on-a-hung-disk.md); storage 2 and 6: [882](882-reading-without-fjall.md); transport 1: [883](883-saves-without-descriptors.md); K25: [884](884-a-rewrite-gives-way.md); K20: [885](885-a-failover-after-two-lost-disks.md); a start on a hung disk: [887](887-a-start-on-a-hung-disk.md); transport's suspicions: [886](886-the-transports-suspicions.md) |
 | the servers' review | storage: [888](888-review-of-the-storage-fixes.md); salvage: [889](889-a-salvage-that-ended-too-soon.md); a changed list: [890](890-a-changed-list-taken-back.md); a first start: [891](891-a-keyspace-that-came-back.md); towers' health: [892](892-a-tower-that-hangs-or-salvages.md); the refill in CI: [893](893-a-refill-with-no-clock.md); hand-overs and health: [783](783-what-hand-overs-and-health-still-miss.md); the checkers: [853](853-the-checker-failed-sound-runs.md), [854](854-two-faults-of-the-simulator.md), [784](784-review-of-the-checkers-excuses.md) |
-| penalties and the chain, in 0.6.0 | a missed block: [720](720-a-missed-block-raises-the-bid.md); coins for shams: [721](721-shams-held-every-coin.md); signed whole: [722](722-penalties-signed-whole.md); padding: [723](723-padding-took-a-towers-memory.md); undone claims: [724](724-others-pushed-an-undone-claim-out.md); their review: [725](725-review-of-penalties-and-the-quote.md); frozen cuts: [726](726-cuts-froze-the-purse.md); starved rounds: [727](727-shams-took-every-round.md); a false miss: [728](728-a-success-counted-as-a-miss.md); the quote and packages again: [729](729-what-the-quote-and-packages-missed.md); the last block's price: [850](850-a-quote-that-sees-the-last-block.md); a package's families: [851](851-a-stranger-paid-for-a-replacement.md); the chain's first start: [852](852-the-chains-first-start.md) |
+| penalties and the chain, in 0.6.0 | a missed block: [720](720-a-missed-block-raises-the-bid.md); coins for shams: [721](721-shams-held-every-coin.md); signed whole: [722](722-penalties-signed-whole.md); padding: [723](723-padding-took-a-towers-memory.md); undone claims: [724](724-others-pushed-an-undone-claim-out.md); their review: [725](725-review-of-penalties-and-the-quote.md); frozen cuts: [726](726-cuts-froze-the-purse.md); starved rounds: [727](727-shams-took-every-round.md); a false miss: [728](728-a-success-counted-as-a-miss.md); the quote and packages again: [729](729-what-the-quote-and-packages-missed.md); a second review: [730](730-second-review-of-the-towers.md); the last block's price: [850](850-a-quote-that-sees-the-last-block.md); a package's families: [851](851-a-stranger-paid-for-a-replacement.md); the chain's first start: [852](852-the-chains-first-start.md) |
 | trunks and drains, reviewed | the review: [750](750-review-of-trunks-and-drains.md); timeouts behind their neighbours: [746](746-timeouts-behind-their-neighbours.md); a late answer: [747](747-a-late-answer-to-an-opening.md); take-backs: [748](748-take-backs-and-honest-phones.md); stalled payees: [749](749-bounds-that-stalled-payees.md) |
 | claims signed whole | transactions 1, 2, 6 and K3: [700](700-claims-signed-whole.md); transactions 3: [701](701-a-dear-second-stage.md); a lost answer: [702](702-a-child-for-a-claim-that-may-be-out.md); older channels: [703](703-older-channels-are-spliced.md); a false rest: [704](704-a-false-rest-of-a-budget.md); an older tower: [705](705-an-older-tower-vouched.md); level claims: [706](706-a-level-claim-was-raised-late.md); a small lock's child: [707](707-a-small-locks-child.md); a record written anew: [708](708-a-claim-record-written-anew.md); an unmetered burn: [709](709-a-burn-that-no-meter-counted.md); places: [710](710-places-for-children.md); their review: [711](711-review-of-claims-signed-whole.md) |
 | claims, trunks and drains, reviewed again | a take-back that renewed a stranger: [712](712-a-take-back-renewed-a-stranger.md); the review: [713](713-second-review-of-claims-and-trunks.md) |
