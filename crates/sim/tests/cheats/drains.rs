@@ -294,6 +294,26 @@ fn a_deep_reorg_neither_empties_the_loss_meter_nor_counts_a_close_twice() {
     }
 }
 
+/// Both the void channel and the one that it had replaced then close.
+#[test]
+fn past_the_bound_an_old_phone_whose_splice_a_deep_reorg_makes_void_gets_another_channel() {
+    let mut world = metered(shape(1));
+    pass_a_day(&mut world);
+    pass_the_bound(&mut world);
+    let (old, before) = (own_channel(&world, PAYEE), world.height());
+    assert!(is_paid(&mut world, PAYER, AMOUNT));
+    let splice = spender(&world, old.terms().funding).unwrap();
+    pass_blocks(&mut world, 3);
+    world.reorg_and_drop(world.height() - before);
+    assert!(world.confirm_instead(world.respend(&splice).unwrap()));
+    pass_blocks(&mut world, 20);
+    assert!(is_spent(&world, &old));
+    let opened = count(&world, PAYEE, is_opened);
+    world.wake(PAYEE);
+    let has_another = |world: &World| count(world, PAYEE, is_opened) > opened;
+    assert!(world.run_until(400_000, has_another), "it is turned away");
+}
+
 #[test]
 fn a_top_up_that_was_taken_back_does_not_cost_a_payee_its_next_channel() {
     let (relay_funds, trunk_balance) = (Some(10_000_000), 1_000_000);
