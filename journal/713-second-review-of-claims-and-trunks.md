@@ -1,12 +1,12 @@
 # A review of the reviews' fixes (704 to 711, 746 to 750)
 
-It also covers [742](742-letters-with-one-hash.md), 744, 745 and 818. **Broke, and is fixed:** [712](712-a-take-back-renewed-a-stranger.md).
+It also covers [742](742-letters-with-one-hash.md), 744, 745 and 818. **Broke, and is fixed:** [712](712-a-take-back-renewed-a-stranger.md) and [714](714-a-void-splice-cost-a-phone-its-place.md).
 
 **Open.** A witness that was down vouches for old disks, as its edition is sealed and not later (`a_witness_that_was_down_does_not_vouch`). The promises said so, and the known issues did not.
 The old records could tell only one that went down before they were copied. Waiting for the others then would keep a sound relay out for as long as a dead tower is listed.
 
 **Held, by test.** A reorg of 90 blocks and a new leader leave the loss meter as it was, whether or not the mempool is lost (`a_deep_reorg_neither_empties`).
-With seven of the fixes undone, the tests of each failed.
+With seven of the fixes undone, a test of each failed.
 
 **Held, by reading.**
 
@@ -17,8 +17,6 @@ With seven of the fixes undone, the tests of each failed.
 
 **A wrong guess.** A tower denies a penalty record in the other format, as it did a claim record in [708](708-a-claim-record-written-anew.md).
 But no wallet writes one twice: the outbox keeps the bytes, and a restored wallet signs nothing in an old channel. So the tower stays strict.
-
-**Left, by reading.** An opening that a deep reorg makes void is counted as a loss, and its phone is then a new one.
 
 **Changed tests.**
 
