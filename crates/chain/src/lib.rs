@@ -5,6 +5,7 @@
 
 mod block;
 mod client;
+mod lean;
 mod ledger;
 mod protocol;
 mod rejection;
@@ -13,6 +14,7 @@ mod store;
 
 pub use block::{Block, ChainEvent, Cursor};
 pub use client::{ChainClient, ChainControl, ChainError, Look};
+pub use lean::without_padding;
 pub use ledger::*;
 pub use rejection::{Refusal, Rejection};
 pub use server::{Config, Server, read_blocks, run};

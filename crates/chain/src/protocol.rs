@@ -7,7 +7,7 @@ use bitcoin::{BlockHash, OutPoint, Transaction};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tallyfern_wire::Amount;
-use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::crypto::{Signature, VerifyKey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufStream};
 use tokio::net::TcpStream;
 
@@ -47,6 +47,9 @@ pub enum Request {
     /// At the tip, the answer waits up to a second for a block.
     Blocks(Position),
     Shown(Vec<OutPoint>),
+    /// As `Outputs`, but each spend comes once, and without its padding.
+    LeanOutputs(Vec<OutPoint>),
+    SignedFaucet(FaucetId, Vec<(VerifyKey, Amount)>, Signature),
 }
 
 #[derive(Serialize, Deserialize)]

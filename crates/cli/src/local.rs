@@ -40,7 +40,7 @@ pub async fn fund(cluster: &Cluster) -> anyhow::Result<()> {
     for relay in cluster.shape().relay_ids().filter(|&it| cluster.stage(it) == Stage::Serving) {
         let missing = missing_coins(cluster, relay).await?;
         match cluster.fund_hosting(&format!("at {height}"), relay, missing, HOSTING_ROOM).await {
-            // Anyone can run the faucet low, and the relay has its own funds.
+            // The faucet is finite, and the relay has its own funds.
             Err(error) if matches!(error.downcast_ref(), Some(ChainError::Refused(_))) => {
                 warn(format_args!("warning: {relay} was not topped up: {error:#}"));
             }

@@ -124,7 +124,7 @@ impl Wallet {
             && let Some(spend) =
                 tx.input.iter().find_map(|it| facts.final_spend(&it.previous_output))
         {
-            let is_paid = spend.tx.compute_txid() == tx.compute_txid();
+            let is_paid = spend.txid() == tx.compute_txid();
             let is_over = is_paid && wish.amount.is_some();
             self.account.edit().wish =
                 (!is_over).then_some(Wish::PayOut(Payout { coins: 0, ..wish }));

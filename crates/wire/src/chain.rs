@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::key::TweakedPublicKey;
 use bitcoin::opcodes::all::{OP_CHECKSIG, OP_CHECKSIGVERIFY, OP_PUSHBYTES_32};
-use bitcoin::{OutPoint, Script, ScriptBuf, Transaction, TxIn};
+use bitcoin::{OutPoint, Script, ScriptBuf, Transaction, TxIn, Txid};
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::VerifyKey;
@@ -19,9 +19,30 @@ pub struct Spend {
     pub height: Height,
     /// Shared, as one padded transaction may spend many outputs that a node watches.
     pub tx: Arc<Transaction>,
+    /// The txid, if `tx` is only a part of the transaction.
+    #[serde(skip)]
+    part_of: Option<Txid>,
 }
 
 impl Spend {
+    pub fn new(height: Height, tx: impl Into<Arc<Transaction>>) -> Self {
+        Self { height, tx: tx.into(), part_of: None }
+    }
+
+    /// A padded transaction, of which `part` has only what bears on the outputs that were asked about.
+    pub fn in_part(height: Height, txid: Txid, part: Transaction) -> Self {
+        Self { height, tx: part.into(), part_of: Some(txid) }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.part_of.is_none()
+    }
+
+    /// That of the transaction in the block, which `tx` has only if it is whole.
+    pub fn txid(&self) -> Txid {
+        self.part_of.unwrap_or_else(|| self.tx.compute_txid())
+    }
+
     pub fn inputs(&self) -> impl Iterator<Item = OutPoint> {
         self.tx.input.iter().map(|input| input.previous_output)
     }

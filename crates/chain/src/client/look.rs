@@ -25,7 +25,8 @@ pub struct Look {
 
 impl ChainClient {
     /// As [`Self::broadcast`], [`Self::tip`], [`Self::fee_rate`], [`Self::outputs`] and
-    /// [`Self::coins`], in that order. Only what is too large for one flight takes another.
+    /// [`Self::coins`], in that order. Only what is too large for one flight takes another. A padded
+    /// spend comes [in part](crate::without_padding).
     pub async fn look(
         &self,
         mut packages: Vec<Vec<Transaction>>,
@@ -45,7 +46,7 @@ impl ChainClient {
         let (first_keys, other_keys) = keys.split_at(keys.len().min(MAX_KEYS_AT_ONCE));
         let requests: Vec<_> = (has_packages.then_some(Request::Broadcast(packages)).into_iter())
             .chain([Request::Tip, Request::FeeRate])
-            .chain(first_outpoints.map(|first| Request::Outputs(first.to_vec())))
+            .chain(first_outpoints.map(|first| Request::LeanOutputs(first.to_vec())))
             .chain(first_keys.iter().copied().map(Request::Coins))
             .collect();
         let mut answers = self.exchange(&requests, Greeting::Rides).await?.into_iter();

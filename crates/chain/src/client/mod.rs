@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use tallyfern_net::names::{self, Route};
 use tallyfern_wire::Preimage;
 use tallyfern_wire::chain::Coin;
-use tallyfern_wire::crypto::{Secret, VerifyKey};
+use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
 use tallyfern_wire::deadlines::MAX_HEIGHT;
 use tallyfern_wire::{Amount, Height, codec};
 use tokio::sync::{Mutex, Notify, Semaphore, mpsc};
@@ -23,14 +23,15 @@ use tokio::time::timeout;
 pub use control::ChainControl;
 pub use look::Look;
 
+use crate::ledger::faucet::{check_grant_count, request_digest};
 use crate::ledger::rules::{check_cost, check_package_cost, check_package_size};
 use crate::protocol::{
     BATCH_BYTES, CHAIN, Link, MAX_REQUEST_COST, MAX_REQUEST_ITEMS, Request, Service, invalid,
 };
-use crate::{ChainEvent, Cursor, FaucetId, MAX_FAUCET_OUTPUTS, Refusal, Rejection};
+use crate::{ChainEvent, Cursor, FaucetId, Refusal, Rejection};
 
 /// Long enough for a broadcast behind every tower's during a mass breach. It starts again with
-/// each `PROGRESS_BYTES` of the answers, as anyone can pad a spend that a phone must read.
+/// each `PROGRESS_BYTES` of the answers, as a large close takes longer on a narrow link.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 const PROGRESS_BYTES: usize = 4096;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -152,8 +153,20 @@ impl ChainClient {
         id: FaucetId,
         grants: Vec<(VerifyKey, Amount)>,
     ) -> Result<Vec<Coin>, ChainError> {
-        Refusal::unless_within("faucet outputs", grants.len() as u64, MAX_FAUCET_OUTPUTS as u64)?;
+        check_grant_count(&grants)?;
         self.call(&Request::Faucet(id, grants)).await
+    }
+
+    /// As [`Self::faucet_once`], but it also gets what the chain keeps for its `faucet_key`.
+    pub async fn faucet_signed(
+        &self,
+        key: &SignKey,
+        id: FaucetId,
+        grants: Vec<(VerifyKey, Amount)>,
+    ) -> Result<Vec<Coin>, ChainError> {
+        check_grant_count(&grants)?;
+        let signature = key.sign(request_digest(&id, &grants));
+        self.call(&Request::SignedFaucet(id, grants, signature)).await
     }
 
     /// Every block after `from` (`None`: after the tip at first contact), in order, until the

@@ -1,20 +1,22 @@
 //! Asking what has become of outputs. Anyone can spend many with one padded transaction, so each
 //! spend is fetched and kept once.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use bitcoin::OutPoint;
+use serde::de::DeserializeOwned;
 use tallyfern_wire::chain::{OutputStatus, Spend};
 
 use super::{ChainClient, ChainError, check_height};
 use crate::Refusal;
+use crate::lean::Finding;
 use crate::protocol::{MAX_REQUEST_ITEMS, Request};
 
 impl ChainClient {
     /// One status for each outpoint. A long list takes several requests, and a block may come
     /// between two of them.
     pub async fn outputs(&self, outpoints: &[OutPoint]) -> Result<Vec<OutputStatus>, ChainError> {
-        self.complete_outputs(outpoints, Vec::new()).await
+        self.outputs_trimmed(outpoints, |whole| whole).await
     }
 
     /// As [`Self::outputs`], but keeps of each spend only what `trim` leaves.
@@ -23,26 +25,32 @@ impl ChainClient {
         outpoints: &[OutPoint],
         trim: impl Fn(Spend) -> Spend,
     ) -> Result<Vec<OutputStatus>, ChainError> {
-        self.gather(outpoints, Vec::new(), trim).await
+        let trim = |status| match status {
+            OutputStatus::Spent(spend) => Some(OutputStatus::Spent(trim(spend))),
+            unspent => Some(unspent),
+        };
+        self.gather(outpoints, Vec::new(), Request::Outputs, trim).await
     }
 
     /// `first` answers for as many of the outpoints as it has.
     pub(super) async fn complete_outputs(
         &self,
         outpoints: &[OutPoint],
-        first: Vec<OutputStatus>,
+        first: Vec<Finding>,
     ) -> Result<Vec<OutputStatus>, ChainError> {
-        self.gather(outpoints, first, |whole| whole).await
+        self.gather(outpoints, first, Request::LeanOutputs, Finding::into_status).await
     }
 
-    async fn gather(
+    async fn gather<T: DeserializeOwned>(
         &self,
         outpoints: &[OutPoint],
-        first: Vec<OutputStatus>,
-        trim: impl Fn(Spend) -> Spend,
+        first: Vec<T>,
+        request: fn(Vec<OutPoint>) -> Request,
+        read: impl Fn(T) -> Option<OutputStatus>,
     ) -> Result<Vec<OutputStatus>, ChainError> {
         let mut found = Found(outpoints.iter().map(|&outpoint| (outpoint, None)).collect());
-        found.add(outpoints, first)?;
+        let asked = &outpoints[..outpoints.len().min(MAX_REQUEST_ITEMS)];
+        found.add(asked, first.into_iter().map(&read))?;
         let mut statuses = Vec::with_capacity(outpoints.len());
         while let rest @ [next, ..] = &outpoints[statuses.len()..] {
             if let Some(status) = found.get(next) {
@@ -51,15 +59,11 @@ impl ChainClient {
             }
             let unknown = rest.iter().filter(|outpoint| found.get(outpoint).is_none());
             let asked = Vec::from_iter(unknown.take(MAX_REQUEST_ITEMS).copied());
-            let answered: Vec<OutputStatus> = self.call(&Request::Outputs(asked.clone())).await?;
-            if answered.is_empty() {
+            let answered: Vec<T> = self.call(&request(asked.clone())).await?;
+            found.add(&asked, answered.into_iter().map(&read))?;
+            if found.get(next).is_none() {
                 return Err(Refusal("it answers for no output".into()).into());
             }
-            let trim = |status| match status {
-                OutputStatus::Spent(spend) => OutputStatus::Spent(trim(spend)),
-                unspent => unspent,
-            };
-            found.add(&asked, answered.into_iter().map(trim).collect())?;
         }
         Ok(statuses)
     }
@@ -73,14 +77,24 @@ impl Found {
         self.0.get(outpoint)?.as_ref()
     }
 
-    fn add(&mut self, asked: &[OutPoint], answered: Vec<OutputStatus>) -> Result<(), Refusal> {
+    /// `None` stands for a spend that has come already.
+    fn add(
+        &mut self,
+        asked: &[OutPoint],
+        answered: impl Iterator<Item = Option<OutputStatus>>,
+    ) -> Result<(), Refusal> {
+        let all_asked = BTreeSet::from_iter(asked);
         for (&outpoint, status) in asked.iter().zip(answered) {
+            let Some(status) = status else { continue };
             match &status {
                 OutputStatus::Unknown => {}
                 OutputStatus::Unspent { height, .. } => check_height(*height)?,
                 OutputStatus::Spent(spend) => {
                     check_height(spend.height)?;
-                    spend.inputs().for_each(|input| self.fill(input, &status));
+                    // A part has no secrets for any other input.
+                    let told =
+                        spend.inputs().filter(|it| spend.is_whole() || all_asked.contains(it));
+                    told.for_each(|input| self.fill(input, &status));
                 }
             }
             self.fill(outpoint, &status);

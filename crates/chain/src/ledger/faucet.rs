@@ -2,7 +2,7 @@
 
 use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, absolute, transaction};
 use tallyfern_wire::chain::{Coin, coin_script};
-use tallyfern_wire::crypto::{VerifyKey, digest};
+use tallyfern_wire::crypto::{Signature, VerifyKey, digest};
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::{Amount, codec};
 
@@ -15,6 +15,34 @@ pub const MAX_FAUCET_OUTPUTS: usize = 10_000;
 /// the faucet.
 pub const MAX_SMALL_GRANT: Amount = 100_000_000;
 const KEPT_FOR_SMALL_GRANTS: Amount = MAX_AMOUNT / 16;
+/// On a chain that has a faucet key, only requests with its signature get this.
+const KEPT_FOR_THE_KEY: Amount = MAX_AMOUNT / 32;
+
+/// What a request must leave in the faucet.
+#[derive(Clone, Copy)]
+pub(crate) enum Asker {
+    Anybody { kept: Amount },
+    KeyHolder,
+}
+
+impl Asker {
+    /// A chain with no key keeps nothing for one, and passes a signature over.
+    pub fn of(
+        key: Option<VerifyKey>,
+        signature: Option<Signature>,
+        id: &FaucetId,
+        grants: &[(VerifyKey, Amount)],
+    ) -> Result<Self, Refusal> {
+        match (key, signature) {
+            (None, _) => Ok(Self::Anybody { kept: 0 }),
+            (Some(_), None) => Ok(Self::Anybody { kept: KEPT_FOR_THE_KEY }),
+            (Some(key), Some(it)) if key.verifies(request_digest(id, grants), &it) => {
+                Ok(Self::KeyHolder)
+            }
+            (Some(_), Some(_)) => Err(Refusal("the signature is not by its `faucet_key`".into())),
+        }
+    }
+}
 
 /// The same id with the same grants names the same coins, so a request can be sent again.
 pub type FaucetId = [u8; 32];
@@ -31,19 +59,20 @@ impl<S: Store> Ledger<S> {
         id: FaucetId,
         grants: &[(VerifyKey, Amount)],
     ) -> Result<Vec<Coin>, Refusal> {
-        self.grant(id, outputs(grants)?)
+        self.grant(id, outputs(grants)?, Asker::Anybody { kept: 0 })
     }
 
     pub(crate) fn grant(
         &mut self,
         id: FaucetId,
         outputs: Vec<TxOut>,
+        asker: Asker,
     ) -> Result<Vec<Coin>, Refusal> {
         let amounts: Vec<_> = outputs.iter().map(|out| out.value.to_sat()).collect();
         let (asked, offer) = (rules::total(&outputs)?, minting(id, outputs));
         let txid = offer.txid;
         if !self.knows(txid) {
-            self.check_faucet_has(asked)?;
+            self.check_faucet_has(asked, asker)?;
             self.check_room_to_promise()?;
             self.granted += asked;
             self.promised.push(offer);
@@ -54,9 +83,15 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Nodes add coins up, and count on there being no more than [`MAX_AMOUNT`].
-    fn check_faucet_has(&self, asked: Amount) -> Result<(), Refusal> {
+    fn check_faucet_has(&self, asked: Amount, asker: Asker) -> Result<(), Refusal> {
         let left = MAX_AMOUNT.saturating_sub(self.granted);
-        let most = left.saturating_sub(KEPT_FOR_SMALL_GRANTS).max(left.min(MAX_SMALL_GRANT));
+        let most = match asker {
+            Asker::KeyHolder => left,
+            Asker::Anybody { kept } => {
+                let left = left.saturating_sub(kept);
+                left.saturating_sub(KEPT_FOR_SMALL_GRANTS).max(left.min(MAX_SMALL_GRANT))
+            }
+        };
         if asked > most {
             return Err(Refusal(format!("the faucet can give only {most} now, not {asked}")));
         }
@@ -86,14 +121,23 @@ impl<S: Store> Ledger<S> {
     }
 }
 
+/// What the faucet's key signs. Whoever repeats the request gets no new coins.
+pub(crate) fn request_digest(id: &FaucetId, grants: &[(VerifyKey, Amount)]) -> [u8; 32] {
+    digest("faucet request", &[id, &codec::encode(&grants)])
+}
+
 fn minting(id: FaucetId, output: Vec<TxOut>) -> Offer {
     let script_sig = ScriptBuf::builder().push_slice(id).into_script();
     Offer::new(transaction(TxIn { script_sig, ..TxIn::default() }, output))
 }
 
+pub(crate) fn check_grant_count(grants: &[(VerifyKey, Amount)]) -> Result<(), Refusal> {
+    Refusal::unless_within("faucet outputs", grants.len() as u64, MAX_FAUCET_OUTPUTS as u64)
+}
+
 /// Checking the keys is most of a grant's work, and needs no ledger.
 pub(crate) fn outputs(grants: &[(VerifyKey, Amount)]) -> Result<Vec<TxOut>, Refusal> {
-    Refusal::unless_within("faucet outputs", grants.len() as u64, MAX_FAUCET_OUTPUTS as u64)?;
+    check_grant_count(grants)?;
     let mut outputs = Vec::with_capacity(grants.len());
     for same_key in grants.chunk_by(|a, b| a.0 == b.0) {
         let key = same_key[0].0;

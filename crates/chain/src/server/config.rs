@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tallyfern_admin as admin;
 use tallyfern_wire::config::{FileError, anchor_paths, read_toml};
+use tallyfern_wire::crypto::VerifyKey;
 
 use crate::{Params, Refusal};
 
@@ -18,6 +19,9 @@ pub struct Config {
     /// Where [`crate::ChainControl`] connects. Whoever reaches it can rewrite the chain.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub control: Option<String>,
+    /// The faucet keeps some of its money for requests that this key signs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub faucet_key: Option<VerifyKey>,
     pub data_dir: PathBuf,
     #[serde(default = "default_block_ms")]
     pub block_ms: u64,
@@ -47,6 +51,7 @@ impl Config {
         Self {
             listen: listen.into(),
             control: None,
+            faucet_key: None,
             data_dir: data_dir.into(),
             block_ms: default_block_ms(),
             block_txs: default_block_txs(),

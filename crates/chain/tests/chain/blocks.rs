@@ -72,7 +72,7 @@ fn outputs_and_coins_follow_blocks_and_reorgs_but_not_the_mempool() {
     let unknown = (OutputStatus::Unknown, vec![]);
     let unspent = (OutputStatus::Unspent { height: 1, amount: COIN }, vec![coin]);
     let tx = sign(spend(&[coin], 200), &owner, COIN);
-    let spent_at = |height| (OutputStatus::Spent(Spend { height, tx: tx.clone().into() }), vec![]);
+    let spent_at = |height| (OutputStatus::Spent(Spend::new(height, tx.clone())), vec![]);
     assert_eq!(seen(&ledger), unknown);
     ledger.mine(1);
     ledger.submit(tx.clone()).unwrap();

@@ -4,6 +4,7 @@ mod answers;
 mod blocks;
 mod cycling;
 mod mempool;
+mod padding;
 mod pins;
 mod power;
 mod rules;

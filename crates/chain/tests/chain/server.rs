@@ -107,7 +107,7 @@ async fn a_restart_keeps_blocks_promises_clients_and_followers() {
     assert_eq!((second.parent, second.txs.len(), &second.txs[0]), (tip.hash, 2, &forced));
     assert_eq!(chain.client.coins(&key(2).public()).await.unwrap(), granted);
     let statuses = chain.client.outputs(&[early.input[0].previous_output]).await.unwrap();
-    assert_eq!(statuses, [OutputStatus::Spent(Spend { height: 1, tx: early.into() })]);
+    assert_eq!(statuses, [OutputStatus::Spent(Spend::new(1, early))]);
 
     chain.server.stop().await;
     let stored: Vec<_> =
@@ -168,7 +168,7 @@ async fn blocks_and_lists_larger_than_a_frame_arrive_whole() {
     let mut outpoints: Vec<_> = txs.iter().map(|tx| tx.input[0].previous_output).collect();
     outpoints.resize(2500, bitcoin::OutPoint::null());
     let mut expected: Vec<_> =
-        txs.into_iter().map(|tx| OutputStatus::Spent(Spend { height: 2, tx: tx.into() })).collect();
+        txs.into_iter().map(|tx| OutputStatus::Spent(Spend::new(2, tx))).collect();
     expected.resize(2500, OutputStatus::Unknown);
     assert!(chain.client.outputs(&outpoints).await.unwrap() == expected);
 }

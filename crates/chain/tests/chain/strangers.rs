@@ -124,13 +124,35 @@ async fn the_faucet_never_makes_more_than_all_the_money_and_no_one_request_ends_
     chain.client.faucet(grant(MAX_SMALL_GRANT)).await.unwrap();
 }
 
-#[test]
-#[should_panic(expected = "a stranger has denied a relay its funds")]
-fn a_stranger_cannot_deny_a_new_relay_the_faucet() {
-    let mut ledger = Ledger::default();
-    ledger.faucet(&[(key(1).public(), MAX_AMOUNT / 16 * 15)]).ok();
-    let given = ledger.faucet(&[(key(2).public(), 1000 * COIN)]);
-    assert!(given.is_ok(), "a stranger has denied a relay its funds");
+#[tokio::test]
+async fn a_stranger_cannot_deny_a_new_relay_the_faucet() {
+    let (folder, operator) = (tempfile::tempdir().unwrap(), key(9));
+    let chain =
+        Chain::start(Config { faucet_key: Some(operator.public()), ..config(&folder) }).await;
+    let grant = |to, amount| vec![(key(to).public(), amount)];
+    let mut amount = MAX_AMOUNT;
+    while amount > MAX_SMALL_GRANT {
+        if chain.client.faucet(grant(1, amount)).await.is_err() {
+            amount /= 2;
+        }
+    }
+    let forged = chain.client.faucet_signed(&key(1), [1; 32], grant(1, 1000 * COIN)).await;
+    assert!(forged.unwrap_err().to_string().contains("not by its `faucet_key`"));
+    let given = chain.client.faucet_signed(&operator, [2; 32], grant(2, 1000 * COIN)).await;
+    let given = given.expect("a stranger has denied a relay its funds");
+    let again = chain.client.faucet_signed(&operator, [2; 32], grant(2, 1000 * COIN)).await;
+    assert_eq!(again.unwrap(), given);
+
+    // This stands for the 1.3 million small requests that take all but the last thirty-second.
+    let rest = grant(1, MAX_AMOUNT / 16 - 1000 * COIN - MAX_SMALL_GRANT);
+    chain.client.faucet_signed(&operator, [3; 32], rest).await.unwrap();
+    for _ in 0..3 {
+        _ = chain.client.faucet(grant(1, MAX_SMALL_GRANT)).await;
+    }
+    assert!(chain.client.faucet(grant(1, MAX_SMALL_GRANT)).await.is_err());
+    chain.client.faucet_signed(&operator, [4; 32], grant(2, MAX_AMOUNT / 32)).await.unwrap();
+    let past_all = chain.client.faucet_signed(&operator, [5; 32], grant(2, MAX_SMALL_GRANT)).await;
+    assert!(past_all.is_err());
 }
 
 fn in_format_1(ledger: &Ledger) -> MemoryStore {
@@ -279,7 +301,6 @@ async fn plain_and_padded_spends(Chain { client, control, .. }: &Chain) -> Vec<C
 
 /// Its tip comes only with the whole answer, and 4 MB take 8 minutes at 64 kbit/s.
 #[tokio::test]
-#[should_panic(expected = "a phone must read all the padding")]
 async fn a_phone_learns_of_a_spend_without_reading_its_padding() {
     let folder = tempfile::tempdir().unwrap();
     let chain = Chain::start(config(&folder)).await;
@@ -296,7 +317,9 @@ async fn a_padded_spend_does_not_blind_a_phone_on_a_slow_link() {
     let coins = plain_and_padded_spends(&chain).await;
     let phone = ChainClient::on_phone(slow_link_to(chain.server.address().to_string()).await.0);
     phone.look(Vec::new(), &[coins[0].outpoint], &[]).await.expect("the link works");
-    // This takes 25 s to send, which is longer than the chain may be silent.
+    // Whole, it takes 25 s to send, which is longer than the chain may be silent.
+    let whole = phone.outputs(&[coins[1].outpoint]).await.unwrap();
+    assert!(matches!(&whole[..], [OutputStatus::Spent(spend)] if spend.tx.total_size() > 200_000));
     let look = phone.look(Vec::new(), &[coins[1].outpoint], &[]).await.unwrap();
     assert!(matches!(look.outputs[..], [OutputStatus::Spent(_)]));
 }

@@ -31,7 +31,7 @@ impl Resolver<'_> {
                 continue;
             };
             // Its second stage is the publisher's only way to spend a claim lock.
-            match outline.second_stage_penalty(&spend.tx, secret) {
+            match outline.second_stage_penalty(&spend.tx, spend.txid(), secret) {
                 Some(staged) => {
                     // Whatever that stage has burned was the host's.
                     self.wins(Side::Host, claim.value.saturating_sub(staged.value));

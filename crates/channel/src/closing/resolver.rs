@@ -32,6 +32,8 @@ pub(super) struct Resolver<'a> {
     won: Amount,
     /// The first input of each transaction whose payouts are counted.
     counted: BTreeSet<OutPoint>,
+    /// Two parts of one padded transaction may show different payouts, or the same.
+    paid: BTreeSet<OutPoint>,
     waiting: bool,
 }
 
@@ -81,6 +83,7 @@ impl<'a> Resolver<'a> {
             out,
             won: 0,
             counted,
+            paid: BTreeSet::new(),
             waiting: false,
         }
     }
@@ -89,7 +92,7 @@ impl<'a> Resolver<'a> {
         match self.spend(self.closing.terms.funding) {
             Some(spend) => {
                 let commitment = self.follow(spend);
-                let (txid, height) = (spend.tx.compute_txid(), spend.height);
+                let (txid, height) = (spend.txid(), spend.height);
                 self.out.ending = Some(Ending { txid, height, commitment });
             }
             None => self.publish(),
@@ -184,12 +187,12 @@ impl<'a> Resolver<'a> {
         self.out.watch.push(outpoint);
         let spend = self.chain.spends.spend(&outpoint)?;
         self.out.last_spend = self.out.last_spend.max(Some(spend.height));
-        if self.counted.insert(spend.tx.input.first()?.previous_output) {
-            let (side, txid) = (self.closing.side, spend.tx.compute_txid());
+        if self.counted.insert(spend.tx.input.first()?.previous_output) || !spend.is_whole() {
+            let (side, txid) = (self.closing.side, spend.txid());
             let (key, script) = (self.scripts.keys[side], self.scripts.pay_to(side));
             for (vout, output) in (0..).zip(&spend.tx.output) {
                 let (outpoint, amount) = (OutPoint::new(txid, vout), output.value.to_sat());
-                if output.script_pubkey == script && amount > 0 {
+                if output.script_pubkey == script && amount > 0 && self.paid.insert(outpoint) {
                     self.out.coins.push(Coin { outpoint, amount, key });
                 }
             }

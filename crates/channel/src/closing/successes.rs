@@ -102,7 +102,7 @@ impl Resolver<'_> {
         at: usize,
         success: &Spend,
     ) -> Amount {
-        let txid = success.tx.compute_txid();
+        let txid = success.txid();
         // In an older kind of channel the spend can have any outputs.
         let rungs = self.placed(current, at).successes();
         let rung = rungs.iter().find(|rung| rung.tx.compute_txid() == txid);
@@ -119,8 +119,10 @@ impl Resolver<'_> {
     /// Any other spend of the payout is no part of the close.
     fn follow_child(&mut self, payout: OutPoint) {
         let own = self.scripts.pay_to(Side::Guest);
-        let is_child = |Spend { tx, .. }: &Spend| {
-            tx.input.len() == 1 && matches!(&tx.output[..], [only] if only.script_pubkey == own)
+        let is_child = |spend @ Spend { tx, .. }: &Spend| {
+            spend.is_whole()
+                && tx.input.len() == 1
+                && matches!(&tx.output[..], [only] if only.script_pubkey == own)
         };
         if self.chain.spends.spend(&payout).is_some_and(is_child) {
             self.out.coins.retain(|coin| coin.outpoint != payout);

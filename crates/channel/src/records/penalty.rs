@@ -181,7 +181,7 @@ fn claim_penalties(
     secret: &RevocationSecret,
 ) -> Option<[Penalty; 2]> {
     let claim = outline.claim_penalty(at, secret)?;
-    let staged = outline.second_stage_penalty(second_stage, secret)?;
+    let staged = outline.second_stage_penalty(second_stage, second_stage.compute_txid(), secret)?;
     // The second stage's own fee came out of the same budget.
     let budget = BUDGET.saturating_sub(claim.value - staged.value);
     Some([

@@ -107,10 +107,11 @@ impl<'a> Outline<'a> {
     pub fn second_stage_penalty(
         &self,
         spend: &Transaction,
+        txid: Txid,
         secret: &RevocationSecret,
     ) -> Option<Take> {
         let path = self.scripts.revocable(self.publisher, &secret.hash());
-        take(spend, OutPoint::new(spend.compute_txid(), VAULT), path, vec![secret.0])
+        take(spend, OutPoint::new(txid, VAULT), path, vec![secret.0])
     }
 }
 

@@ -102,6 +102,7 @@ async fn a_cluster_starts_again_after_someone_has_taken_most_of_the_faucet() {
     up.stop(Signal::TERM);
     let _up = shell.up("");
     shell.ok("wallet new -w late --relay 0 --wait 90");
+    shell.ok("relays add");
 }
 
 #[tokio::test]

@@ -152,6 +152,7 @@ pub(super) fn config(
             // Whoever reaches it can rewrite the chain, so a deployment has none.
             control: admin.is_default().then(|| plan.private(node).to_string()),
             admin,
+            faucet_key: Some(shape.faucet_key().public()),
             block_ms: shape.block_ms,
             block_txs: shape.block_txs,
             ..tallyfern_chain::Config::new(listen, data_dir)

@@ -82,7 +82,8 @@ impl Cluster {
         let mut coins = Vec::with_capacity(grants.len());
         for (part, grants) in (0u64..).zip(grants.chunks(MAX_FAUCET_OUTPUTS)) {
             let id = digest("lab faucet", &[&part.to_le_bytes(), purpose.as_bytes()]);
-            let granted = self.chain().faucet_once(id, grants.to_vec()).await;
+            let granted =
+                self.chain().faucet_signed(&self.shape().faucet_key(), id, grants.to_vec()).await;
             coins.extend(granted.context("the faucet gave nothing")?);
         }
         Ok(coins)

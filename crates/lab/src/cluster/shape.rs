@@ -113,6 +113,11 @@ impl Shape {
         self.secret.derive("authority", &[]).identity_key()
     }
 
+    /// The chain's faucet keeps money for it.
+    pub fn faucet_key(&self) -> SignKey {
+        self.secret.derive("faucet", &[]).identity_key()
+    }
+
     pub fn relay_seed(&self, relay: RelayId) -> Secret {
         self.secret.derive("relay", &[&relay.0.to_le_bytes()])
     }

@@ -261,7 +261,9 @@ impl Phone {
             Output::AskChain(query) => env.call_chain(me, (), move |env| {
                 query.broadcast.into_iter().for_each(|package| drop(env.broadcast(me, package)));
                 let ledger = &env.chain.ledger;
-                let outputs = query.outputs.iter().map(|&it| ledger.output(it)).collect();
+                let asked = query.outputs.iter().copied().collect();
+                let status = |&it| tallyfern_chain::without_padding(ledger.output(it), &asked);
+                let outputs = query.outputs.iter().map(status).collect();
                 let coins = query.keys.iter().map(|key| ledger.coins(key)).collect();
                 ChainAnswer { tip: ledger.height(), fee_rate: ledger.fee_rate(), outputs, coins }
             }),

@@ -247,6 +247,32 @@ fn a_rewrapped_penalty_gains_the_cheater_only_the_budget() {
     assert_avenged(&world, &revoked, Side::Guest, "rewrapped");
 }
 
+/// The victim is sent only a part of it, in which its payouts are far down.
+#[test]
+fn a_victim_finds_its_payouts_in_a_padded_penalty() {
+    let mut world = world();
+    let revoked = receive(&mut world);
+    breach(&mut world, std::slice::from_ref(&revoked));
+    let mut penalty = old_penalty(&world, PAYEE, &revoked);
+    let anyone = ScriptBuf::from_bytes(vec![0x51]);
+    for _ in 0..10 {
+        let previous_output = world.env.chain.ledger.fund(anyone.to_p2wsh(), 1).unwrap();
+        let witness = Witness::from_slice(&[anyone.as_bytes()]);
+        penalty.input.insert(0, TxIn { previous_output, witness, ..TxIn::default() });
+        let script_pubkey = ScriptBuf::from_bytes(vec![0x6a; 50_000]);
+        penalty.output.insert(0, TxOut { value: bitcoin::Amount::ZERO, script_pubkey });
+    }
+    let txid = penalty.compute_txid();
+    world.env.chain.ledger.force(penalty).unwrap();
+    pass_blocks(&mut world, 3);
+    world.wake(PAYEE);
+    pass_blocks(&mut world, 3);
+    let report = world.wallet(PAYEE).close_report().unwrap();
+    let payouts = report.coins.iter().filter(|coin| coin.outpoint.txid == txid);
+    assert_eq!(Vec::from_iter(payouts.map(|coin| coin.outpoint.vout)), [10, 11, 12]);
+    assert!(cash_out(&mut world, PAYEE) > revoked.terms().capacity - 30_000);
+}
+
 /// Tells whether the victim is paid, under a pin of `outputs` and a flood of `flood_blocks`.
 fn survives_pin(mut world: World, outputs: usize, flood_blocks: Height) -> bool {
     let revoked = world.hosted_channel(PAYEE);

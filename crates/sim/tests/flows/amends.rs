@@ -1,7 +1,9 @@
 //! R22: waiting for what a relay owes for a void channel.
 
 use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wallet::{Direction, IncomingStage};
 use tallyfern_wire::Height;
+use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::phone::ToPhone;
 
@@ -71,7 +73,8 @@ fn with_claim_in_void_splice() -> (World, Height) {
     (world, reorged_at)
 }
 
-fn pay_amends_late(blocks: Height) {
+/// The relay is cut off from the chain, which has no amends. The payee ends awake.
+fn without_amends() -> World {
     let (mut world, reorged_at) = with_claim_in_void_splice();
     world.partition(&[&[Party::Replica(0, 0)], &[Party::Chain]]);
     let undone = world.reorg_and_drop(world.height() - reorged_at);
@@ -80,6 +83,11 @@ fn pay_amends_late(blocks: Height) {
     }
     world.run_to_height(world.height() + 3);
     world.wake(0);
+    world
+}
+
+fn pay_amends_late(blocks: Height) {
+    let mut world = without_amends();
     world.run_to_height(world.height() + blocks);
     assert_eq!(shown!(world, 0, Received), 0);
     world.heal();
@@ -98,6 +106,20 @@ fn a_payee_waits_for_amends_that_come_after_the_old_channel_has_paid_out() {
 #[should_panic(expected = "it is not shown as received")]
 fn amends_that_come_after_130_blocks_are_received() {
     pay_amends_late(140);
+}
+
+#[test]
+fn a_payee_that_sleeps_for_a_day_is_not_shown_amends_that_never_came() {
+    let mut world = without_amends();
+    world.run_to_height(world.height() + 10);
+    world.sleep(0);
+    world.mine(DEFAULT_EXPIRY_BLOCKS);
+    world.wake(0);
+    world.run_to_height(world.height() + 10);
+    assert_eq!(shown!(world, 0, Received), 0, "it is received, and nothing has paid it");
+    let kept = &world.env.phone_stores[0].payments.values().next().unwrap().direction;
+    assert!(matches!(kept, Direction::Incoming(got) if got.stage == IncomingStage::Elsewhere));
+    assert!(world.wallet(0).is_settled());
 }
 
 #[test]

@@ -35,7 +35,7 @@ pub(super) fn spend(spend: Spend, watched: &BTreeSet<OutPoint>) -> Spend {
         bare(input, &[items.filter(|item| item.len() == 32).last().unwrap_or_default(), &[]])
     };
     let inputs = spend.tx.input.iter().filter(|input| watched.contains(&input.previous_output));
-    Spend { tx: with_inputs(&spend.tx, inputs.map(taking)).into(), ..spend }
+    Spend::new(spend.height, with_inputs(&spend.tx, inputs.map(taking)))
 }
 
 fn bare(input: &TxIn, items: &[&[u8]]) -> TxIn {
@@ -81,7 +81,7 @@ mod tests {
         let script = [0; MAX_SPEND_BYTES];
         let tx = padded(&[&[&[1; 32], &[2; 32], &script], &[&script, &[3; 32]], &[&[4; 32], &[]]]);
         let watched = tx.input[..2].iter().map(|input| input.previous_output).collect();
-        let trimmed = spend(Spend { height: 1, tx: tx.into() }, &watched).tx;
+        let trimmed = spend(Spend::new(1, tx), &watched).tx;
         assert_eq!(Vec::from_iter(shown_preimages(&trimmed).map(|it| it.0)), [[2; 32]]);
         assert_eq!(trimmed.input.len(), 2);
     }

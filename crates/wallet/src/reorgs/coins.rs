@@ -135,9 +135,8 @@ impl Wallet {
                 }
                 Some(OutputStatus::Spent(spend)) => {
                     // Like any coin, one that comes back spent counts until that spend is followed.
-                    let is_back = is_missing
-                        && !recent.is_pledged(outpoint)
-                        && !recent.knows(spend.tx.compute_txid());
+                    let is_back =
+                        is_missing && !recent.is_pledged(outpoint) && !recent.knows(spend.txid());
                     // A rival's change is then found as that of any other spend of the wallet's.
                     if is_back || self.is_own_rival(spend, facts.tip) {
                         self.count_coin(own, true);
@@ -174,7 +173,7 @@ impl Wallet {
         let recent = &self.account.unburied.recent;
         recent.has_absent()
             && is_final(spend.height, tip)
-            && !recent.knows(spend.tx.compute_txid())
+            && !recent.knows(spend.txid())
             && spend.inputs().all(|input| self.is_young(input))
     }
 

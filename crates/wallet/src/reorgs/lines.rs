@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use bitcoin::Txid;
 use tallyfern_channel::LiveState;
 use tallyfern_channel::closing::Resolution;
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
@@ -138,6 +139,13 @@ impl Wallet {
 
     pub(crate) fn lacks_amends(&self, line: Line) -> bool {
         self.void_homes().any(|home| home.line == line && self.unpaid_amends(home) > 0)
+    }
+
+    /// Those of closes that are still followed. Without them, their payments would pass for paid.
+    pub(super) fn unamended_fundings(&self) -> Vec<Txid> {
+        let is_closing = |line| self.account.line(line).is_some_and(|it| it.phase.is_closing());
+        let unpaid = self.void_homes().filter(|it| self.unpaid_amends(it) > 0);
+        unpaid.filter(|it| is_closing(it.line)).map(funding_txid).collect()
     }
 
     /// No close of the line is over meanwhile, whichever of its channels the chain has.

@@ -126,7 +126,7 @@ impl Wallet {
         let mut recent = self.account.unburied.recent.clone();
         // What was noted while the query was under way has not been looked at again.
         if recent.to_ask().all(|outpoint| facts.status(&outpoint).is_some()) {
-            recent.bury(facts.tip);
+            recent.bury(facts.tip, &self.unamended_fundings());
             let before = self.set_recent(recent);
             self.forget_spare_homes(&before);
         }
@@ -161,7 +161,7 @@ impl Wallet {
         let mut recent = self.account.unburied.recent.clone();
         let spends = outputs.iter().filter_map(|outpoint| facts.final_spend(outpoint));
         for spend in spends.filter(|spend| facts.tip < spend.height + BURIED_BLOCKS) {
-            recent.add(&spend.tx, role, Standing::InBlock(spend.height));
+            recent.add_spend(spend, role);
         }
         self.set_recent(recent);
     }

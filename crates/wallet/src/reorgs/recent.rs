@@ -73,7 +73,7 @@ impl Entry {
     fn height(&self, facts: &Facts) -> Option<Option<Height>> {
         Some(match (facts.status(&self.to_ask().next()?)?, &self.tx) {
             (OutputStatus::Spent(spend), Some(_)) => {
-                (spend.tx.compute_txid() == self.txid).then_some(spend.height)
+                (spend.txid() == self.txid).then_some(spend.height)
             }
             (OutputStatus::Spent(Spend { height, .. }), None)
             | (OutputStatus::Unspent { height, .. }, None) => Some(*height),
@@ -83,7 +83,7 @@ impl Entry {
 
     fn has_rival(&self, facts: &Facts) -> bool {
         let mut spends = self.inputs().filter_map(|input| facts.final_spend(&input));
-        spends.any(|spend| spend.tx.compute_txid() != self.txid)
+        spends.any(|spend| spend.txid() != self.txid)
     }
 }
 
@@ -140,8 +140,20 @@ impl Recent {
         absent.flat_map(|it| &it.tx).flat_map(shown_preimages).find(|it| it.hash() == *hash)
     }
 
+    /// The wallet's own copy is whole, and so takes the place of one from the chain.
     pub(super) fn add(&mut self, tx: &Transaction, role: Role, standing: Standing) {
         let txid = tx.compute_txid();
+        self.note(txid, tx, role, standing);
+        let known = self.0.iter_mut().filter(|it| it.txid == txid).flat_map(|it| &mut it.tx);
+        known.for_each(|known| known.clone_from(tx));
+    }
+
+    /// The chain refuses a part of a padded one if it is offered again, which does no harm.
+    pub(super) fn add_spend(&mut self, spend: &Spend, role: Role) {
+        self.note(spend.txid(), &spend.tx, role, Standing::InBlock(spend.height));
+    }
+
+    fn note(&mut self, txid: Txid, tx: &Transaction, role: Role, standing: Standing) {
         let has_room =
             self.0.len() < MAX_SPENDS || matches!(role, Role::Funding(_) | Role::Attempt);
         match self.0.iter_mut().find(|it| it.txid == txid) {
@@ -200,8 +212,9 @@ impl Recent {
     }
 
     /// A void channel may yet be paid for, or come back in another reorg.
-    pub(super) fn bury(&mut self, tip: Height) {
+    pub(super) fn bury(&mut self, tip: Height, kept: &[Txid]) {
         self.0.retain(|entry| match entry.standing {
+            _ if kept.contains(&entry.txid) => true,
             Standing::InBlock(height) => tip < height + BURIED_BLOCKS,
             Standing::Undone(_) => true,
             Standing::Replaced(height) if !matches!(entry.role, Role::Funding(_)) => {

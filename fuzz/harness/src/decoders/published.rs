@@ -88,7 +88,7 @@ pub fn commitment(dice: &mut Dice) -> Option<()> {
     for _ in 0..3 {
         let view = ChainView { spends: &spends, tip, fee_rate: dice.amount(), fee_coin: None };
         let offer = remedy.plan(10, view).offers.pop()?;
-        let spend = Spend { height: tip, tx: spoiled_transaction(&offer, dice)?.into() };
+        let spend = Spend::new(tip, spoiled_transaction(&offer, dice)?);
         spends.extend(spend.inputs().map(|outpoint| (outpoint, spend.clone())));
         tip += dice.of([0, 1, 5, 50, 1_000_000]);
     }
@@ -102,10 +102,8 @@ pub fn close(dice: &mut Dice) -> Option<()> {
     let (own, other) = (&CHANNEL[side], CHANNEL[side.other()].keys());
     let (mut spends, mut tip) = (BTreeMap::new(), 10);
     for _ in 0..4 {
-        let spend = Spend {
-            height: tip,
-            tx: if dice.one_in(2) { spoiled_transaction(&tx, dice)? } else { tx }.into(),
-        };
+        let spend =
+            Spend::new(tip, if dice.one_in(2) { spoiled_transaction(&tx, dice)? } else { tx });
         spends.extend(spend.inputs().map(|outpoint| (outpoint, spend.clone())));
         tip += dice.of([0, 1, 5, 50, 1_000_000]);
         let closing = Closing {

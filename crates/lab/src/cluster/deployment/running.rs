@@ -158,7 +158,12 @@ impl Operation<'_> {
         // The relay may have been retired since.
         self.deployment.check_against_nodes().await?;
         let coins = self.deployment.state.plan.coins(node, amount);
-        self.chain().faucet(coins).await.map(drop).context("the faucet gave nothing")
+        let key = self.deployment.shape().faucet_key();
+        self.chain()
+            .faucet_signed(&key, rand::random(), coins)
+            .await
+            .map(drop)
+            .context("the faucet gave nothing")
     }
 
     async fn check_not_outdated(
@@ -191,8 +196,8 @@ impl Operation<'_> {
             return self.wait_until_sound(&[node]).await;
         }
         let coins = self.deployment.state.plan.first_coins(node);
-        let (chain, key) = (self.chain(), coins[0].0);
-        match chain.faucet_once(digest("first coins", &[&key.0]), coins).await {
+        let id = digest("first coins", &[&coins[0].0.0]);
+        match self.chain().faucet_signed(&self.deployment.shape().faucet_key(), id, coins).await {
             Err(ChainError::Refused(cause)) => anyhow::bail!("{node} got no coins: {cause}"),
             given => given.map(drop).context("the chain does not answer; start it first"),
         }
