@@ -18,4 +18,5 @@ large claims and sweeps, which it may have to offer again, or lets a cheat fill 
 **Costs.** A byte for each output that is asked about. A wallet needs a chain of 0.6.0. After a reorg a phone cannot offer somebody's padded spend again, and makes its own.
 A gift among the padding is not in the close's report.
 
-**Left.** Each spend may still take about 8 KiB, so a relay that takes 100 holds one by one makes a look take 100 s at 64 kbit/s. A coin that a relay names in a funding may show 500 false secrets, and take 48 kB.
+**Left.** Each spend may still take about 8 KiB, so a relay that takes 100 holds one by one makes a look take 100 s at 64 kbit/s. `many_spends_with_a_little_padding…` is an expected failure.
+A coin that a relay names in a funding may show 500 false secrets, and take 48 kB.

@@ -6,7 +6,7 @@ Bug: K18, what 566 left; and a new one
 But if the relay had published a revoked state, the next channel waited for that close too. So a relay that never paid kept the phone's whole balance out of any channel for a day.
 Refunds of that channel's holds wait for the close as well. That is worse than *elsewhere* for a payment that is paid. A fix must let the payment outlive its close. It needs no message. The test stays an expected failure.
 
-**What the attempt found.** A payee that slept for a day during the wait was shown the payment as *received*, with no amends. Its first look forgot the void funding before the close was followed, and so nothing seemed to be owed.
+**What the attempt found.** With the wait of 130 blocks too, a payee that fell asleep in it for a day was shown the payment as *received*, with no amends. Its first look forgot the void funding before the close was followed, and so nothing seemed to be owed.
 
 **Fix.** A void funding whose amends are unpaid is kept until its close is over.
 

@@ -7,6 +7,7 @@ use bitcoin::opcodes::all::OP_DROP;
 use bitcoin::{OutPoint, ScriptBuf, Transaction, Witness};
 use tallyfern_chain::*;
 use tallyfern_wire::chain::{OutputStatus, Spend, shown_preimages};
+use tallyfern_wire::codec;
 
 use crate::server::{Chain, config};
 use crate::txs::*;
@@ -112,4 +113,19 @@ fn a_witness_is_left_out_though_the_rest_is_small() {
     let OutputStatus::Spent(part) = status else { panic!("it is spent") };
     assert!(part.tx.total_size() < 300 && !part.is_whole());
     assert_eq!(part.tx.compute_txid(), whole.compute_txid());
+}
+
+/// As a relay can take a phone's holds, one by one.
+#[test]
+#[should_panic(expected = "a phone must read the padding of each")]
+fn many_spends_with_a_little_padding_do_not_blind_a_phone() {
+    let holds = coins::<100>(&mut Ledger::default());
+    let asked = BTreeSet::from_iter(holds.iter().map(|it| it.outpoint));
+    let bytes_for = |hold: &Coin| {
+        let mut tx = spend(&[*hold], 0);
+        tx.output.push(pay(ScriptBuf::from_bytes(vec![0x6a; 8000]), 0));
+        codec::encode(&without_padding(OutputStatus::Spent(Spend::new(1, tx)), &asked)).len()
+    };
+    let bytes: usize = holds.iter().map(bytes_for).sum();
+    assert!(bytes < 100_000, "a phone must read the padding of each");
 }

@@ -111,7 +111,9 @@ fn amends_that_come_after_130_blocks_are_received() {
 #[test]
 fn a_payee_that_sleeps_for_a_day_is_not_shown_amends_that_never_came() {
     let mut world = without_amends();
-    world.run_to_height(world.height() + 10);
+    // The old channel's close is buried by then, so the next wake's first look does not ask about it.
+    world.run_to_height(world.height() + 120);
+    assert!(!world.wallet(0).is_settled());
     world.sleep(0);
     world.mine(DEFAULT_EXPIRY_BLOCKS);
     world.wake(0);
