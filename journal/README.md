@@ -9,9 +9,9 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 
 | id | state | journal | tests |
 | --- | --- | --- | --- |
-| K8, wallet-1 5 | Open; partly | 408 | `a_colluding_tower_cannot_rob_a_payee_that_loses`, `its_claim_record_on_a_narrow_link` |
+| K8, wallet-1 5 | Open; partly | 408, 920 | `a_colluding_tower_cannot_rob_a_payee_that_loses`, `its_claim_record_on_a_narrow_link` |
 | A slow payee that is alone | Open | 803 | `a_payee_at_3_seconds_that_stays_awake` |
-| wallet-2 1; transactions 3, 4 | Partly | 404, 406, 620 to 626, 701, 702, 711 | `a_second_stage_outbids_a_later_flood`, `a_claim_just_before_its_timeout`, `an_unopened_lock_of_200`, `an_unopened_lock_with_a_later` |
+| wallet-2 1; transactions 3, 4 | Partly | 404, 406, 620 to 626, 701, 702, 711, 924 | `a_second_stage_outbids_a_later_flood`, `a_claim_just_before_its_timeout`, `an_unopened_lock_of_200`, `an_unopened_lock_with_a_later` |
 | towers 5 | Partly | 489, 573, 721, 726, 727, 730 | `shams_that_cost_more_than`, `a_flood_that_rises_does_not_lower` |
 | transactions 1, 2; chain 1, 5; relay-1 7; K23, K34 | Partly | 462, 515, 580, 590 to 592, 640, 642, 645, 700, 722, 746, 750, 860 | `ledger_that_forgets`, `replacements_and_refusals_pins_nothing`, `a_flood_that_raises_the_quote`, `a_decoy_does_not_use_up`, `pins_on_a_commitment_and_then` |
 | K9 | Partly | 710, 798 | `stalled_claims_that_overfill` |
@@ -20,9 +20,9 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K32 | No fix | 724 | `a_payee_keeps_its_gain_in_a_void_channel` |
 | K15 | Open | | `an_id_that_was_paid_before_a_restore` |
 | K36 | No fix | | `an_image_of_a_whole_phone` |
-| K3 | Partly | 700, 703, 709, 815, 749 | `each_of_ten_sales`, `a_phone_that_refuses_the_newest_kind`, `does_not_burn_its_relays_reserve` |
+| K3 | Partly | 700, 703, 709, 815, 749, 924 | `each_of_ten_sales`, `a_phone_that_refuses_the_newest_kind`, `does_not_burn_its_relays_reserve` |
 | transactions 6, in records from before 0.6.0 | No fix | 722 | None |
-| K2, K31 | Partly; no fix | 426, 475, 610 | `does_not_keep_a_refunded_payment`, `it_lapses_though_an_older_release` |
+| K2, K31 | Partly; no fix | 426, 475, 610, 924 | `does_not_keep_a_refunded_payment`, `it_lapses_though_an_older_release` |
 | K20, K35, relay-2 8 | Partly; no fix | 474, 476, 508, 612, 613, 713, 744, 885 | `a_replica_that_lagged_does_not_lead_an_emptied`, `does_not_vouch_for_old`, `a_payees_relay_cannot_deny` |
 | K21, relay-2 9 | Partly | 458, 459, 464, 581 | `amends_that_are_offered_again`, `back_after_over_100_blocks` |
 | K4 | Partly | 427 | `the_state_before_a_delivered_hold` |
@@ -31,9 +31,9 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | A group's lost records, in every view | Open | 783 | `a_group_that_has_lost_all_its_records` |
 | K11 | Open | | `two_sound_replicas_serve` |
 | K10, towers 8 | Partly | 492, 817, 749 | `many_funded_channels_cannot_fill`, `cannot_shut_the_direct_route` |
-| chain 6, 7 | Partly | 520, 528, 723 | `a_phone_learns_of_a_spend` |
+| chain 6, 7 | Partly | 520, 528, 723, 921 | `many_spends_with_a_little_padding` |
 | storage 9 | Partly: a zeroed sector in the last block | 512, 852 | None |
-| transport 2 | Partly | 519, 593 | `a_stranger_cannot_deny_a_new_relay` |
+| transport 2 | Partly | 519, 593, 922 | `no_one_request_ends_it` |
 | K27 | Open | | `configs_hold_no_seed` |
 | K12, K29 | Open; no fix | | `a_refund_in_a_closed_channel`, `a_refund_comes_by_its_expiry_though` |
 | K17 | Partly | 837, 841 | None |
@@ -42,7 +42,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K6 | Open | | None |
 | K7, and the cost of K1's fix | Partly | 440, 551, 600, 797, 798, 802, 804, 808 | `a_slow_link_that_loses_packets`, `a_slow_payee_is_topped_up_in_time`, `seeds_with_slow_links`, `when_blocks_overtake_its_claim`, `a_payee_that_wakes_just_past_the_cutoff` |
 | K14, relay-1 15, K33 | Partly; open; no fix | 818, 742 | `though_strangers_have_moved_there_first`, `a_phone_cannot_stop_a_payment`, `a_payment_at_its_cutoff_waits` |
-| K18, K30 | Partly; no fix | 566 | `amends_that_come_after_130_blocks`, `restored_after_its_own_breach`, `a_victim_that_is_restored_long_after` |
+| K18, K30 | Partly; no fix | 566, 923 | `amends_that_come_after_130_blocks`, `restored_after_its_own_breach`, `a_victim_that_is_restored_long_after` |
 | K19 | Partly | 429, 565, 847, 898 | `a_withdrawal_that_waits_for_a_new_deposit_says_so`, `a_withdrawal_whose_splice_wins_after_all` |
 | K28, after a penalty | Partly | 831, 842, 896 | `not_received_after_a_restore_and_a_penalty` |
 | relay-1 9 | Partly | 584, 646, 647, 816, 748 | `a_made_up_letter_that_lasts_does_not`, `does_not_cost_an_honest_payee_its_channel` |
@@ -90,4 +90,5 @@ These suspicions of the reviews were neither proved nor dismissed:
 | claims signed whole | transactions 1, 2, 6 and K3: [700](700-claims-signed-whole.md); transactions 3: [701](701-a-dear-second-stage.md); a lost answer: [702](702-a-child-for-a-claim-that-may-be-out.md); older channels: [703](703-older-channels-are-spliced.md); a false rest: [704](704-a-false-rest-of-a-budget.md); an older tower: [705](705-an-older-tower-vouched.md); level claims: [706](706-a-level-claim-was-raised-late.md); a small lock's child: [707](707-a-small-locks-child.md); a record written anew: [708](708-a-claim-record-written-anew.md); an unmetered burn: [709](709-a-burn-that-no-meter-counted.md); places: [710](710-places-for-children.md); their review: [711](711-review-of-claims-signed-whole.md) |
 | claims, trunks and drains, reviewed again | a take-back that renewed a stranger: [712](712-a-take-back-renewed-a-stranger.md); a void splice: [714](714-a-void-splice-cost-a-phone-its-place.md); the review: [713](713-second-review-of-claims-and-trunks.md) |
 | poor links, reviewed | the review: [800](800-review-of-the-work-on-poor-links.md); a late wait: [801](801-a-wait-that-began-late.md); time to spare: [802](802-time-to-spare-counted-twice.md); claiming alone: [803](803-a-slow-payee-cannot-claim-alone.md); cancelling: [804](804-cancelling-on-a-slow-link.md); a hasty batch: [805](805-a-batch-that-left-too-soon.md); short wakes: [806](806-short-wakes-on-the-narrowest-link.md); relay-1 4: [807](807-a-turn-for-each-relay.md); slow seeds: [808](808-slow-seeds-at-full-strictness.md) |
+| the last change of formats | K8: [920](920-a-colluding-tower-again.md); chain 7: [921](921-a-phone-reads-no-padding.md); transport 2: [922](922-a-key-for-the-faucet.md); K18: [923](923-late-amends.md); what no format ends: [924](924-limits-that-no-format-ends.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
