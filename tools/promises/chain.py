@@ -51,10 +51,14 @@ def tip(address: str) -> int:
     return ask(address, b"\0").varint()
 
 
+def key_of(taproot: str) -> bytes:
+    bits = "".join(f"{BECH32.index(char):05b}" for char in taproot[len("bcrt1p") : -6])
+    return int(bits[:256], 2).to_bytes(32, "big")
+
+
 def coins(address: str, taproot: str) -> list[int]:
     """The amounts of the unspent coins at a Taproot address."""
-    bits = "".join(f"{BECH32.index(char):05b}" for char in taproot[len("bcrt1p") : -6])
-    answer = ask(address, b"\3" + int(bits[:256], 2).to_bytes(32, "big"))
+    answer = ask(address, b"\3" + key_of(taproot))
     return [(answer.blob(), answer.varint(), answer.varint())[2] for _ in range(answer.varint())]
 
 
@@ -132,6 +136,15 @@ def parse(raw: bytes, height: int) -> dict[str, Any]:
 
 def transactions(address: str) -> list[dict[str, Any]]:
     return [parse(raw, height) for raw, height in raw_transactions(address)]
+
+
+def grants(address: str) -> list[tuple[int, str]]:
+    """The amount and the key of each coin that the faucet has given by itself."""
+    return [
+        (tx["outputs"][0], raw[-36:-4].hex())
+        for raw, height in raw_transactions(address)
+        if (tx := parse(raw, height))["inputs"][0].startswith("0" * 64) and len(tx["outputs"]) == 1
+    ]
 
 
 def raw_transactions(address: str) -> list[tuple[bytes, int]]:

@@ -422,6 +422,15 @@ class WalletsJudge:
             for history in user["history"].values()
         )
 
+    def returned(self, user: Line, amount: int) -> int:
+        """How often `leave` was seen to put just this amount back at the wallet's own address."""
+        printed = sum(
+            (line["kind"], line.get("amount")) == ("left", amount)
+            for call in self.calls[user["name"]]
+            for line in call["lines"]
+        )
+        return max(printed, self.listed(user, "left", amount))
+
     def check_money(self, user: Line) -> None:
         v, name = self.verdict, user["name"]
         coins: collections.Counter[int] = collections.Counter(user["bank_coins"])
@@ -454,7 +463,14 @@ class WalletsJudge:
                 f"{name} never ordered {list(coins)}",
             )
         for order in (order for order in self.record["deposits"] if order["user"] == name):
-            count = self.listed(user, "deposited", order["amount"])
+            count = order["grants"]
+            listed = self.listed(user, "deposited", order["amount"])
+            v.check(
+                "P16",
+                listed <= count + self.returned(user, order["amount"]),
+                "a deposit is listed more often than it was made",
+                f"{order}: {listed} in the history",
+            )
             v.check(
                 "P15",
                 count <= 1,

@@ -443,6 +443,27 @@ class Probes:
                 "the payee's channel was closing" if closing else "",
             )
 
+    def undone_leave(self) -> None:
+        """A wallet leaves to its own address and comes back. A reorg undoes both, for a while."""
+        user = self.user("returner", 0)
+        before = self.cluster.height
+        user.call("leave")
+        user.call("deposit")
+        self.mine_to(self.cluster.height + 5)
+        user.call("sync")
+        for _ in range(2):
+            chain.reorg(self.cluster.control, self.cluster.height - before)
+            user.call("sync", "--stay", "--wait", 4)
+            self.mine_to(self.cluster.height + 3)
+            user.call("sync", "--stay", "--wait", 3)
+        listed = [(line["status"], line["amount"]) for line in user.read("history")]
+        self.see(
+            "P16",
+            sum(amount for status, amount in listed if status == "left") == user.initial,
+            "a leave is listed with a wrong amount",
+            f"after a reorg: {listed}",
+        )
+
     def damaged_tables(self) -> None:
         """The end of a table says where its parts are.
 
@@ -516,6 +537,9 @@ def play(rig: Rig, name: str) -> dict[str, Any]:
             for before in ("nothing", "restore", "close")
         ]:
             thread.join()
+    elif name == "undone-leave":
+        probes = Probes(Cluster(rig, relays=2, block_ms=BLOCK_MS))
+        rig.thread(probes.undone_leave).join()
     elif name == "requests":
         probes = Probes(Cluster(rig, relays=2, block_ms=BLOCK_MS))
         for probe in (probes.stray_digits, probes.ids_after_restores):

@@ -33,7 +33,7 @@ from ordeals import ORDEALS
 from verdict import Verdict
 
 WAVES = [
-    ["day", "cutoff", "probes", "leaving"],
+    ["day", "cutoff", "probes", "leaving", "undone-leave"],
     ["wallets", "operator", "slow", "breach"],
     list(ORDEALS),
     ["leader-chain", "leader-peer", "leader-towers", "letters", "reveals", "thief", "requests"],
@@ -43,7 +43,7 @@ NEED_OLD = ("upgrade", "old-channels")
 DEFAULT_PARTS = [part for wave in WAVES for part in wave]
 EXTRA_PARTS = ["outage", *fleet.REPROS]
 PARTS = DEFAULT_PARTS + EXTRA_PARTS
-PLAYERS = dict.fromkeys(["probes", "leaving", "requests"], probes.play)
+PLAYERS = dict.fromkeys(["probes", "leaving", "requests", "undone-leave"], probes.play)
 PLAYERS |= dict.fromkeys(["wallets", "operator", *ORDEALS], wallets.play)
 PLAYERS |= dict.fromkeys(["old-channels", "tower-disks"], breaches.play)
 PLAYERS |= {"first-start": first_start.play}

@@ -195,6 +195,15 @@ def banker(r: Record) -> Line:
     )
 
 
+def listed_deposit(r: Record) -> Line:
+    """One whose command was never killed, so that no gap excuses it."""
+    bankers = {u["name"] for u in r["users"] if u["habit"] == "banker"}
+    killed = {call["tag"] for call in r["calls"] if call["code"] < 0}
+    return pick(
+        (d for d in r["deposits"] if d["user"] in bankers and d["tag"] not in killed), grants=1
+    )
+
+
 LIES: list[Lie] = [
     ("breach", "P1", "two outcomes", lambda r: add(r, event(r, "delivered"), ev="refunded")),
     ("breach", "P1", "no outcome", lambda r: r["history"].remove(event(r, "delivered"))),
@@ -343,6 +352,13 @@ LIES: list[Lie] = [
         "P15",
         "a withdrawal was paid twice",
         lambda r: banker(r)["bank_coins"].extend(list(banker(r)["bank_coins"])),
+    ),
+    ("wallets", "P15", "a deposit was made twice", lambda r: listed_deposit(r).update(grants=2)),
+    (
+        "wallets",
+        "P16",
+        "a deposit is listed more often than it was made",
+        lambda r: listed_deposit(r).update(grants=0),
     ),
     (
         "wallets",

@@ -468,6 +468,18 @@ def operate(cluster: Cluster, record: dict[str, Any]) -> None:
         )
 
 
+def count_grants(cluster: Cluster, record: dict[str, Any]) -> None:
+    """A history cannot say how often the faucet paid: a coin that leaves can be deposited again."""
+    grants = chain.grants(cluster.chain)
+    for order in record["deposits"]:
+        keys = {
+            chain.key_of(line["address"]).hex()
+            for call in record["calls"]
+            if call["tag"] == order["tag"] and (line := first(call, "address"))
+        }
+        order["grants"] = sum(grants.count((order["amount"], key)) for key in keys)
+
+
 def play(rig: Rig, name: str) -> dict[str, Any]:
     has_faults, record, over = name != "operator", new_record(), threading.Event()
     cluster = Cluster(rig, relays=3 if name == "wallets" else 2, block_ms=1000)
@@ -531,6 +543,7 @@ def play(rig: Rig, name: str) -> dict[str, Any]:
             chain.set_block_ms(cluster.control, 300)
             settle(45)
         list(pool.map(User.cash_out, users))
+    count_grants(cluster, record)
     for order in record["orders"]:
         del order["invoice"]
     deaths = [
