@@ -4,7 +4,7 @@ use bitcoin::Transaction;
 use tallyfern_channel::tx::payout;
 use tallyfern_sim::{Noted, Party, Shape, World};
 use tallyfern_wallet::phone::TransferStatus::{
-    self, Cancelled, ChainFee, Deposited, Elsewhere, Reversed, Withdrawing, Withdrawn,
+    self, Cancelled, ChainFee, Deposited, Elsewhere, Left, Reversed, Withdrawing, Withdrawn,
 };
 use tallyfern_wallet::{Event, Opening};
 use tallyfern_wire::channel::SPLICE_FEE;
@@ -186,6 +186,28 @@ fn a_close_among_reorgs_is_listed_as_no_gain() {
     world.run_to_height(world.height() + 60);
     let is_true = |it: &(_, i64)| it.0 == Deposited || it.1.abs() < AMOUNT.cast_signed();
     assert!(lines(&world).iter().all(is_true), "{:?}", lines(&world));
+}
+
+#[test]
+fn a_leave_that_reorgs_undo_for_a_while_is_listed_once() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.env.history.chain_is_harsh = true;
+    world.run_to_height(world.height() + 10);
+    let fork = world.height();
+    world.wake(PHONE);
+    world.leave(PHONE).unwrap();
+    for _ in 0..2 {
+        world.run_to_height(world.height() + 8);
+        world.vanish(PHONE);
+        world.env.chain.is_mining = false;
+        world.reorg(world.height() - fork);
+        world.wake(PHONE);
+        world.run_for(5000);
+        world.env.chain.is_mining = true;
+    }
+    world.run_to_height(world.height() + 30);
+    let balance = BALANCE.cast_signed();
+    assert_eq!(lines(&world), [(Deposited, balance), (Left, -balance)]);
 }
 
 /// The deposit has been through a channel, whose payout the wallet takes for its own.

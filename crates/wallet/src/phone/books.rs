@@ -338,6 +338,11 @@ impl Page<'_> {
             return self.add(Some(topic), status, self.unexplained(), 0);
         }
         if now.is_in_reorg || self.books.seen.is_in_reorg {
+            // A leave pays away whenever it becomes final, so its own line takes that back.
+            let (mut leaves, account) = (now.clone(), &self.wallet.account);
+            let is_leave = |line| account.line(line).is_some_and(|it| it.farewell.is_some());
+            leaves.closes.retain(|&line, _| is_leave(line));
+            self.explain_closes(&leaves, payments);
             // One line, so that what only goes and comes back leaves no trace.
             let new = now.unseen_deposits.saturating_sub(self.books.seen.unseen_deposits);
             self.add(
