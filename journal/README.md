@@ -40,6 +40,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K13 | Partly | 443, 819 | `payments_that_together_need_more_room` |
 | relay-2 1 and relay-1 11, in data of 0.4.0 | Partly | 403, 460, 583 | None |
 | K6 | Open | | None |
+| A claim lock's dear penalty; many outcomes on a narrow link | Untried | 905 | Parts `breach` and `busy` of `tools/promises` |
 | K7, and the cost of K1's fix | Partly | 440, 551, 600, 797, 798, 802, 804, 808 | `a_slow_link_that_loses_packets`, `a_slow_payee_is_topped_up_in_time`, `seeds_with_slow_links`, `when_blocks_overtake_its_claim`, `a_payee_that_wakes_just_past_the_cutoff` |
 | K14, relay-1 15, K33 | Partly; open; no fix | 818, 742 | `though_strangers_have_moved_there_first`, `a_phone_cannot_stop_a_payment`, `a_payment_at_its_cutoff_waits` |
 | K18, K30 | Partly; no fix | 566, 923 | `amends_that_come_after_130_blocks`, `restored_after_its_own_breach`, `a_victim_that_is_restored_long_after` |
@@ -91,4 +92,5 @@ These suspicions of the reviews were neither proved nor dismissed:
 | claims, trunks and drains, reviewed again | a take-back that renewed a stranger: [712](712-a-take-back-renewed-a-stranger.md); a void splice: [714](714-a-void-splice-cost-a-phone-its-place.md); the review: [713](713-second-review-of-claims-and-trunks.md) |
 | poor links, reviewed | the review: [800](800-review-of-the-work-on-poor-links.md); a late wait: [801](801-a-wait-that-began-late.md); time to spare: [802](802-time-to-spare-counted-twice.md); claiming alone: [803](803-a-slow-payee-cannot-claim-alone.md); cancelling: [804](804-cancelling-on-a-slow-link.md); a hasty batch: [805](805-a-batch-that-left-too-soon.md); short wakes: [806](806-short-wakes-on-the-narrowest-link.md); relay-1 4: [807](807-a-turn-for-each-relay.md); slow seeds: [808](808-slow-seeds-at-full-strictness.md) |
 | the last change of formats | K8: [920](920-a-colluding-tower-again.md); chain 7: [921](921-a-phone-reads-no-padding.md); transport 2: [922](922-a-key-for-the-faucet.md); K18: [923](923-late-amends.md); what no format ends: [924](924-limits-that-no-format-ends.md) |
+| the promise check, in 0.6.0 | its runs: [905](905-promise-check-runs.md); its new parts: [906](906-new-parts-of-the-promise-check.md); a leave listed thrice: [907](907-a-leave-listed-thrice.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
