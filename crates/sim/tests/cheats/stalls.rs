@@ -140,6 +140,11 @@ enum Rush {
 
 /// The claims fill `blocks`, and time out after fifteen. Gives the number of payees that are paid.
 fn mass_stall(payees: usize, blocks: u32, rush: Rush) -> usize {
+    spread_mass_stall(payees, blocks, rush, 0)
+}
+
+/// The payees wake evenly over `spread_ms`.
+fn spread_mass_stall(payees: usize, blocks: u32, rush: Rush, spread_ms: u64) -> usize {
     let (payers, amount) = (payees.div_ceil(MAX_HOLDS / 2), 200);
     let mut world = World::new(Shape { phones: payees + payers, block_txs: u32::MAX, ..shape(1) });
     world.env.chain.is_mining = false;
@@ -151,7 +156,12 @@ fn mass_stall(payees: usize, blocks: u32, rush: Rush) -> usize {
     world.run_until_quiet();
     (payees..payees + payers).for_each(|payer| world.sleep(payer));
     world.play(0, Trick::Stall);
-    (0..payees).for_each(|payee| world.wake(payee));
+    for payee in 0..payees {
+        world.wake(payee);
+        if spread_ms > 0 {
+            world.run_for(spread_ms / payees as u64);
+        }
+    }
     world.run_for(1500);
     // A relay greets at most 5,000 phones a second. Nobody closes within 10 s of its reveal.
     world.run_for(payees as u64 * 3 / 10);
@@ -176,7 +186,11 @@ fn mass_stall(payees: usize, blocks: u32, rush: Rush) -> usize {
     world.env.chain.ledger.set_block_txs(u32::MAX);
     if let Rush::Waiting = rush {
         world.mine(WINDOW.into());
-        (0..payees).for_each(|payee| world.close(payee).unwrap());
+        // A payee that saw its close become final before it slept has no channel left to close.
+        for payee in 0..payees {
+            let ending = world.wallet(payee).close_report().and_then(|it| it.ending);
+            assert!(world.close(payee).is_ok() || ending.is_some(), "payee {payee}");
+        }
         (0..payees).for_each(|payee| world.wake(payee));
         pass_blocks(&mut world, 3);
     }
@@ -198,6 +212,12 @@ fn sixty_stalled_claims_that_fill_ten_blocks_are_all_paid() {
     for rush in [Rush::Bribed, Rush::Queued, Rush::Waiting] {
         assert_eq!(mass_stall(60, 10, rush), 60, "{rush:?}");
     }
+}
+
+/// A relay takes that long to greet 20,000, so the first closes are final before the last are made.
+#[test]
+fn sixty_stalled_payees_that_close_over_several_blocks_are_all_paid() {
+    assert_eq!(spread_mass_stall(60, 10, Rush::Waiting, 6000), 60);
 }
 
 #[test]
