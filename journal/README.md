@@ -89,7 +89,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | penalties and the chain, in 0.6.0 | a missed block: [720](720-a-missed-block-raises-the-bid.md); coins for shams: [721](721-shams-held-every-coin.md); signed whole: [722](722-penalties-signed-whole.md); padding: [723](723-padding-took-a-towers-memory.md); undone claims: [724](724-others-pushed-an-undone-claim-out.md); their review: [725](725-review-of-penalties-and-the-quote.md); frozen cuts: [726](726-cuts-froze-the-purse.md); starved rounds: [727](727-shams-took-every-round.md); a false miss: [728](728-a-success-counted-as-a-miss.md); the quote and packages again: [729](729-what-the-quote-and-packages-missed.md); a second review: [730](730-second-review-of-the-towers.md); the last block's price: [850](850-a-quote-that-sees-the-last-block.md); a package's families: [851](851-a-stranger-paid-for-a-replacement.md); the chain's first start: [852](852-the-chains-first-start.md) |
 | trunks and drains, reviewed | the review: [750](750-review-of-trunks-and-drains.md); timeouts behind their neighbours: [746](746-timeouts-behind-their-neighbours.md); a late answer: [747](747-a-late-answer-to-an-opening.md); take-backs: [748](748-take-backs-and-honest-phones.md); stalled payees: [749](749-bounds-that-stalled-payees.md) |
 | claims signed whole | transactions 1, 2, 6 and K3: [700](700-claims-signed-whole.md); transactions 3: [701](701-a-dear-second-stage.md); a lost answer: [702](702-a-child-for-a-claim-that-may-be-out.md); older channels: [703](703-older-channels-are-spliced.md); a false rest: [704](704-a-false-rest-of-a-budget.md); an older tower: [705](705-an-older-tower-vouched.md); level claims: [706](706-a-level-claim-was-raised-late.md); a small lock's child: [707](707-a-small-locks-child.md); a record written anew: [708](708-a-claim-record-written-anew.md); an unmetered burn: [709](709-a-burn-that-no-meter-counted.md); places: [710](710-places-for-children.md); their review: [711](711-review-of-claims-signed-whole.md) |
-| claims, trunks and drains, reviewed again | a take-back that renewed a stranger: [712](712-a-take-back-renewed-a-stranger.md); a void splice: [714](714-a-void-splice-cost-a-phone-its-place.md); the review: [713](713-second-review-of-claims-and-trunks.md) |
+| claims, trunks and drains, reviewed again | a take-back that renewed a stranger: [712](712-a-take-back-renewed-a-stranger.md); a void splice: [714](714-a-void-splice-cost-a-phone-its-place.md); the largest stall: [715](715-a-mass-stall-that-closed-twice.md); the review: [713](713-second-review-of-claims-and-trunks.md) |
 | poor links, reviewed | the review: [800](800-review-of-the-work-on-poor-links.md); a late wait: [801](801-a-wait-that-began-late.md); time to spare: [802](802-time-to-spare-counted-twice.md); claiming alone: [803](803-a-slow-payee-cannot-claim-alone.md); cancelling: [804](804-cancelling-on-a-slow-link.md); a hasty batch: [805](805-a-batch-that-left-too-soon.md); short wakes: [806](806-short-wakes-on-the-narrowest-link.md); relay-1 4: [807](807-a-turn-for-each-relay.md); slow seeds: [808](808-slow-seeds-at-full-strictness.md) |
 | the last change of formats | K8: [920](920-a-colluding-tower-again.md); chain 7: [921](921-a-phone-reads-no-padding.md); transport 2: [922](922-a-key-for-the-faucet.md); K18: [923](923-late-amends.md); what no format ends: [924](924-limits-that-no-format-ends.md) |
 | the promise check, in 0.6.0 | its runs: [905](905-promise-check-runs.md); its new parts: [906](906-new-parts-of-the-promise-check.md); a leave listed thrice: [907](907-a-leave-listed-thrice.md) |
