@@ -1,6 +1,6 @@
 # Three bounds that stalled honest phones
 
-Bugs: faults of [815](815-the-loss-meter.md), [817](817-a-quota-for-strangers-records.md) and [819](819-room-that-a-relay-cannot-make.md)
+Bugs: faults of [815](815-the-loss-meter.md), [817](817-a-relays-quota-and-strangers.md) and [819](819-room-that-a-relay-cannot-make.md)
 
 | How it showed | Cause | Fix | Tests |
 | --- | --- | --- | --- |
