@@ -1,8 +1,9 @@
 //! The walk from the funding output, and the bookkeeping that all its branches share.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Transaction};
 use tallyfern_wire::chain::{Spend, USUAL_FEE_RATE};
 use tallyfern_wire::channel::{Coin, Side, Sides};
 use tallyfern_wire::crypto::Signature;
@@ -30,9 +31,9 @@ pub(super) struct Resolver<'a> {
     pub out: Resolution,
     /// What this side's coins would add up to if the chain were free.
     won: Amount,
-    /// The first input of each transaction whose payouts are counted.
-    counted: BTreeSet<OutPoint>,
-    /// Two parts of one padded transaction may show different payouts, or the same.
+    /// Each copy of a transaction whose payouts are counted. Many spends may share one.
+    counted: BTreeSet<*const Transaction>,
+    /// A padded transaction may come in several parts, and whole too, with the same payouts or others.
     paid: BTreeSet<OutPoint>,
     waiting: bool,
 }
@@ -187,7 +188,7 @@ impl<'a> Resolver<'a> {
         self.out.watch.push(outpoint);
         let spend = self.chain.spends.spend(&outpoint)?;
         self.out.last_spend = self.out.last_spend.max(Some(spend.height));
-        if self.counted.insert(spend.tx.input.first()?.previous_output) || !spend.is_whole() {
+        if self.counted.insert(Arc::as_ptr(&spend.tx)) {
             let (side, txid) = (self.closing.side, spend.txid());
             let (key, script) = (self.scripts.keys[side], self.scripts.pay_to(side));
             for (vout, output) in (0..).zip(&spend.tx.output) {

@@ -1,8 +1,12 @@
 //! Records, and what towers do with them while the victim sleeps.
 
-use tallyfern_chain::Ledger;
+use std::collections::BTreeSet;
+
+use bitcoin::{OutPoint, ScriptBuf, TxIn, TxOut, Witness};
+use tallyfern_chain::{Ledger, without_padding};
 use tallyfern_channel::records::{MAX_CLAIM_RECORD_BYTES, Remedy};
 use tallyfern_channel::tx::BUDGET;
+use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::ChannelKind::Phone;
 use tallyfern_wire::channel::Side::{Guest, Host};
 use tallyfern_wire::envelope::RecordKind::Penalty;
@@ -270,6 +274,46 @@ fn a_rewrapped_penalty_still_pays_the_victim_and_ends_the_watch() {
     ledger.mine(1);
     assert!(!tower.finish(&mut ledger).missed);
     assert!(channel.on_chain(&ledger, Guest) > BALANCES);
+}
+
+/// A long look takes several requests, and what counts as padded depends on what each asks about.
+#[test]
+fn a_penalty_that_comes_in_part_and_then_whole_pays_all_that_it_has() {
+    let (mut ledger, channel) = open(Phone);
+    let state = channel.state(10, vec![], vec![claim(0..1, 5000), claim(1..2, 6000)]);
+    let tower = channel.tower(&mut ledger, &state, Penalty, &channel.old_penalty_record(&state));
+    ledger.mine(1);
+    let mut penalty = tower.plan(&ledger).offers.remove(0);
+    let vault = penalty.input[0].previous_output;
+    let anyone = ScriptBuf::from_bytes(vec![0x51]);
+    let zeros = |count| TxOut {
+        value: bitcoin::Amount::ZERO,
+        script_pubkey: ScriptBuf::from_bytes(vec![0; count]),
+    };
+    for _ in 0..4 {
+        let previous_output = ledger.fund(anyone.to_p2wsh(), 1).unwrap();
+        let witness = Witness::from_slice(&[anyone.as_bytes()]);
+        penalty.input.insert(0, TxIn { previous_output, witness, ..TxIn::default() });
+        penalty.output.insert(0, zeros(1));
+    }
+    penalty.output.push(zeros(8700 - penalty.total_size()));
+    ledger.force(penalty).unwrap();
+    ledger.mine(3);
+
+    let in_two_requests = |watched: &[OutPoint]| {
+        let (first, second) = watched.iter().partition::<BTreeSet<_>, _>(|it| **it == vault);
+        let mut found = spends(&ledger, watched);
+        for (outpoint, spend) in &mut found {
+            let asked = if *outpoint == vault { &first } else { &second };
+            let lean = without_padding(OutputStatus::Spent(spend.clone()), asked);
+            let OutputStatus::Spent(lean) = lean else { panic!("it is spent") };
+            assert_eq!(lean.is_whole(), *outpoint != vault);
+            *spend = lean;
+        }
+        found
+    };
+    let victim = channel.victim(Guest).resolve_seeing(&ledger, in_two_requests);
+    assert_eq!(received(&victim), channel.on_chain(&ledger, Guest), "a payout is not counted");
 }
 
 #[test]

@@ -272,6 +272,14 @@ impl Node {
     }
 
     pub fn resolve(&self, ledger: &Ledger) -> Resolution {
+        self.resolve_seeing(ledger, |watched| spends(ledger, watched))
+    }
+
+    pub fn resolve_seeing(
+        &self,
+        ledger: &Ledger,
+        look: impl Fn(&[OutPoint]) -> BTreeMap<OutPoint, Spend>,
+    ) -> Resolution {
         let closing = Closing {
             terms: &self.terms,
             side: self.side,
@@ -287,7 +295,7 @@ impl Node {
         };
         let mut watched = Vec::new();
         loop {
-            let spends = spends(ledger, &watched);
+            let spends = look(&watched);
             let waivers = |hash: &_| self.waivers.get(hash).copied();
             let resolution = closing.resolve_with(view(ledger, &spends, &self.fee_coin), &waivers);
             if resolution.watch == watched {

@@ -302,6 +302,18 @@ fn a_phones_channel_of_any_release_is_spliced_into_the_newest_kind_for_no_fee() 
     }
 }
 
+/// Its chain's config has no `faucet_key`, and the request for the relay's coins is signed.
+#[test]
+fn a_releases_network_gets_a_new_relay_that_funds_a_channel() {
+    for network in ["27862d2", "0.5.0"].map(release) {
+        let shell = &network.shell;
+        let _up = shell.up("");
+        let relay = shell.directory().relays.len();
+        shell.ok("relays add");
+        shell.ok(&format!("wallet new -w late --relay {relay} --wait 90"));
+    }
+}
+
 /// The early releases' records have no stamp.
 #[tokio::test]
 async fn a_releases_records_outlast_the_group_that_had_them() {

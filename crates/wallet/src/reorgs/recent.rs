@@ -20,7 +20,7 @@ pub(crate) struct Recent(Vec<Entry>);
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Entry {
     txid: Txid,
-    /// `None` for a funding that another phone signed.
+    /// `None` for a funding that another phone signed. A part of a padded one has no outputs.
     tx: Option<Transaction>,
     role: Role,
     standing: Standing,
@@ -131,7 +131,8 @@ impl Recent {
     }
 
     pub fn undone(&self) -> impl Iterator<Item = &Transaction> {
-        self.0.iter().filter(|it| it.is_undone()).filter_map(|it| it.tx.as_ref())
+        let undone = self.0.iter().filter(|it| it.is_undone()).filter_map(|it| it.tx.as_ref());
+        undone.filter(|tx| !tx.output.is_empty())
     }
 
     /// A claim that has been on chain must be made again, though its payment is finished.
@@ -148,9 +149,17 @@ impl Recent {
         known.for_each(|known| known.clone_from(tx));
     }
 
-    /// The chain refuses a part of a padded one if it is offered again, which does no harm.
+    /// A part cannot be offered again, so only its inputs are kept. One that was asked about goes
+    /// first, as asking about the padder's own would fetch its false secrets.
     pub(super) fn add_spend(&mut self, spend: &Spend, role: Role) {
-        self.note(spend.txid(), &spend.tx, role, Standing::InBlock(spend.height));
+        let (txid, standing) = (spend.txid(), Standing::InBlock(spend.height));
+        if spend.is_whole() {
+            return self.note(txid, &spend.tx, role, standing);
+        }
+        let mut part =
+            Transaction { input: spend.tx.input.clone(), output: Vec::new(), ..*spend.tx };
+        part.input.sort_by_key(|input| input.witness.is_empty());
+        self.note(txid, &part, role, standing);
     }
 
     fn note(&mut self, txid: Txid, tx: &Transaction, role: Role, standing: Standing) {
@@ -231,4 +240,53 @@ impl Recent {
 
 fn funding_of(txid: Txid) -> OutPoint {
     OutPoint::new(txid, 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::hashes::Hash;
+    use bitcoin::{TxIn, TxOut, Witness, absolute, transaction};
+    use tallyfern_chain::without_padding;
+    use tallyfern_wire::codec;
+
+    use super::*;
+
+    fn outpoint(vout: u32) -> OutPoint {
+        OutPoint::new(Txid::all_zeros(), vout)
+    }
+
+    /// A relay takes hold 1 behind a coin of its own, which shows 500 false secrets.
+    fn with_padded_spend(outputs: usize) -> Recent {
+        let input = |vout, items| TxIn {
+            previous_output: outpoint(vout),
+            witness: Witness::from_slice(&vec![[vout as u8; 32]; items]),
+            ..TxIn::default()
+        };
+        let tx = Transaction {
+            version: transaction::Version::TWO,
+            lock_time: absolute::LockTime::ZERO,
+            input: vec![input(0, 501), input(1, 2)],
+            output: vec![TxOut::NULL; outputs],
+        };
+        let lean = without_padding(OutputStatus::Spent(Spend::new(1, tx)), &[outpoint(1)].into());
+        let OutputStatus::Spent(part) = lean else { panic!("it is spent") };
+        let mut recent = Recent::default();
+        recent.add_spend(&part, Role::Plain);
+        recent
+    }
+
+    #[test]
+    fn a_padded_spend_is_not_stored_with_its_padding_or_offered_again() {
+        let mut recent = with_padded_spend(65_000);
+        assert!(codec::encode(&recent).len() < 300, "the padding is stored");
+        recent.0[0].standing = Standing::Undone(2);
+        assert_eq!(recent.undone().count(), 0);
+        assert!(recent.has_undone() && recent.is_pledged(outpoint(0)));
+        assert_eq!(recent.shown_preimage(&Preimage([1; 32]).hash()), Some(Preimage([1; 32])));
+    }
+
+    #[test]
+    fn a_padded_spend_is_looked_at_again_by_an_output_that_the_wallet_chose() {
+        assert_eq!(Vec::from_iter(with_padded_spend(1).to_ask()), [outpoint(1)]);
+    }
 }
