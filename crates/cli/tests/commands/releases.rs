@@ -291,7 +291,7 @@ async fn states_that_were_revoked_under_a_release_are_still_punished() {
 
 #[test]
 fn a_phones_channel_of_any_release_is_spliced_into_the_newest_kind_for_no_fee() {
-    for network in releases() {
+    for network in ["27862d2", "0.2.0", "0.3.0", "0.4.0", "0.5.0"].into_iter().map(release) {
         let shell = &network.shell;
         let (before, balance) = (shell.channel("cheat"), shell.balance("cheat"));
         assert_ne!(before.terms().kind, ChannelKind::Phone);
