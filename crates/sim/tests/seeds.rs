@@ -55,14 +55,6 @@ fn junk_between_any_two_honest_parties_is_noticed() {
 
 const SLOW_SEEDS: Range<u64> = 1_000_000_000_000..1_000_000_000_010;
 
-fn pass_but_for(seeds: Range<u64>, known: &[&str]) {
-    for seed in seeds {
-        let mut findings = random::run(seed, false).findings;
-        findings.retain(|it| !known.contains(&it.check));
-        assert_eq!(findings, [], "seed {seed}");
-    }
-}
-
 /// The next two hold what is true meanwhile.
 #[test]
 #[should_panic(expected = "has waited for 30 s")]
@@ -72,12 +64,21 @@ fn seeds_with_slow_links_keep_every_promise() {
 
 #[test]
 fn seeds_with_slow_links_keep_every_promise_but_the_30_seconds() {
-    pass_but_for(SLOW_SEEDS, &["promise 3", "promise 3 end to end"]);
+    for seed in SLOW_SEEDS {
+        let mut findings = random::run(seed, false).findings;
+        findings.retain(|it| !["promise 3", "promise 3 end to end"].contains(&it.check));
+        assert_eq!(findings, [], "seed {seed}");
+    }
 }
 
 #[test]
 fn seeds_with_slow_links_and_no_splice_pay_within_30_seconds_of_saving() {
-    pass_but_for(2_000_000_000_000..2_000_000_000_010, &["promise 3 end to end"]);
+    for seed in SLOW_SEEDS.chain(2_000_000_000_000..2_000_000_000_010) {
+        let mut findings = random::run_roomy(seed, false).findings;
+        // A payer has 30 s to be saved, and its payee 30 s from then.
+        findings.retain(|it| it.check != "promise 3 end to end" || it.detail.contains("not saved"));
+        assert_eq!(findings, [], "seed {seed}");
+    }
 }
 
 #[test]

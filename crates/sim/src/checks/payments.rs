@@ -328,12 +328,14 @@ impl World {
         let is_overdue = |_: &u64, since_ms: &mut u64| now_ms > *since_ms + DELIVERY_MS;
         for (id, since_ms) in Vec::from_iter(self.waiting_since_ms.extract_if(.., is_overdue)) {
             // The payee's own 30 s go on, so that a slow payer hides no miss of them.
-            let saved_ms = self.saved_ms(id).unwrap_or(now_ms);
+            let saved_ms = self.saved_ms(id);
+            let how = if saved_ms.is_none() { ", and is not saved" } else { "" };
+            let saved_ms = saved_ms.unwrap_or(now_ms);
             let is_held = saved_ms <= since_ms;
             self.waiting_since_ms.extend((!is_held).then_some((id, saved_ms)));
             let check = if is_held { "promise 3" } else { "promise 3 end to end" };
             let payee = Party::Phone(self.env.history.orders[&id].to);
-            self.env.find(payee, check, format_args!("{id} has waited for 30 s"));
+            self.env.find(payee, check, format_args!("{id} has waited for 30 s{how}"));
         }
     }
 

@@ -110,9 +110,14 @@ impl Mix {
             mix.slow_down(dice.pick(&[1000, 2000, 3000, 3000]));
         }
         if seed >= FIRST_ROOMY_SEED {
-            (mix.life_events, mix.shape.phone_room) = (Vec::new(), 100_000_000);
+            mix = mix.roomy();
         }
         mix
+    }
+
+    pub fn roomy(mut self) -> Self {
+        (self.life_events, self.shape.phone_room) = (Vec::new(), 100_000_000);
+        self
     }
 
     /// Only a long stay tests promise 3.

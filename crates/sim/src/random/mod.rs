@@ -32,7 +32,12 @@ pub struct Report {
 
 /// A panic, in the product or here, is a finding.
 pub fn run(seed: u64, trace: bool) -> Report {
-    or_panic(|| Run::new(seed, trace).play())
+    or_panic(|| Run::new(Mix::new(seed), trace).play())
+}
+
+/// The seed's world, with no life event and no need of a splice.
+pub fn run_roomy(seed: u64, trace: bool) -> Report {
+    or_panic(|| Run::new(Mix::new(seed).roomy(), trace).play())
 }
 
 pub(crate) fn or_panic(play: impl FnOnce() -> Report) -> Report {
@@ -57,8 +62,7 @@ struct Run {
 }
 
 impl Run {
-    fn new(seed: u64, trace: bool) -> Self {
-        let mut mix = Mix::new(seed);
+    fn new(mut mix: Mix, trace: bool) -> Self {
         mix.shape.trace = trace;
         if trace {
             println!("{mix:#?}");
