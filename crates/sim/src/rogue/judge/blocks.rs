@@ -35,6 +35,7 @@ struct Confirmed {
     fair_fee: Amount,
     /// The phone whose funding it spends, or a script that has followed from that.
     closes_for: Option<usize>,
+    is_splice: bool,
 }
 
 /// In a flood a phone may pay twice its `rate`, once the relay's budget for a claim is used up.
@@ -72,14 +73,14 @@ impl Blocks {
                 }
             }
             rates.entry(at).or_default().push(fee / tx.vsize() as Amount);
-            all.push((at, tx, if is_splice { SPLICE_FEE } else { fee }, closes_for));
+            all.push((at, tx, if is_splice { SPLICE_FEE } else { fee }, closes_for, is_splice));
         }
         rates.retain(|_, block| block.len() >= world.env.shape.block_txs as usize);
         rates.values_mut().for_each(|block| block.sort_unstable());
-        let confirmed = |(at, tx, fee, closes_for): (usize, _, _, _)| {
+        let confirmed = |(at, tx, fee, closes_for, is_splice): (usize, _, _, _, _)| {
             let full = rates.range(at.saturating_sub(FLOOD_BLOCKS)..=at);
             let rate = full.map(|(_, block)| block[block.len() / 2]).max().unwrap_or(0);
-            Confirmed { fair_fee: fair_fee(&tx, fee, rate), tx, closes_for }
+            Confirmed { fair_fee: fair_fee(&tx, fee, rate), tx, closes_for, is_splice }
         };
         let all = all.into_iter().map(confirmed).collect();
         let mut dust = BTreeMap::new();
@@ -103,11 +104,16 @@ impl Blocks {
     /// commitments.
     pub fn fees_of(&self, phone: usize, keys: &BTreeSet<VerifyKey>) -> Amount {
         let scripts: Vec<_> = keys.iter().filter_map(coin_script).collect();
+        // A spend that leads to none of its coins, such as the relay's sweep, is not the phone's cost.
+        let mut parents = BTreeSet::new();
         let is_own = |it: &&Confirmed| {
             let pays_phone = it.tx.output.iter().any(|it| scripts.contains(&it.script_pubkey));
-            !is_commitment(&it.tx) && (pays_phone || it.closes_for == Some(phone))
+            let leads_there = it.is_splice || parents.contains(&it.tx.compute_txid());
+            let is_own = pays_phone || (it.closes_for == Some(phone) && leads_there);
+            parents.extend(it.tx.input.iter().filter(|_| is_own).map(|it| it.previous_output.txid));
+            is_own && !is_commitment(&it.tx)
         };
-        let fees = self.all.iter().filter(is_own).map(|it| it.fair_fee);
+        let fees = self.all.iter().rev().filter(is_own).map(|it| it.fair_fee);
         fees.chain(self.dust.get(&phone).copied()).sum()
     }
 }
