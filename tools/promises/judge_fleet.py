@@ -512,6 +512,20 @@ class FleetJudge:
             f"{story}; the payee was online {spans}",
         )
 
+    def earliest_deadline(self, pay: Line, expiry: int, closed_t: float) -> float:
+        """Of the payee. A claim lock needs a wake of the payer, and then one of the payee."""
+        t = pay["t"]
+        for phone in (pay["from"], pay["to"]) if t >= 0 else (pay["to"],):
+            t = min(
+                (max(t, w["start"]) for w in self.wakes[phone] if w["end"] >= t), default=math.inf
+            )
+        if t >= closed_t:
+            return math.inf
+        # The relay's tip may be one behind.
+        made: int = max((e["height"] for e in self.history if e["t"] <= t), default=0) - 1
+        window: int = min((expiry - 15 - made) // 4, self.world["penalty_window"])
+        return expiry - 17 - max(5, window)
+
     def check_closes(self) -> None:
         v, window = self.verdict, self.world["penalty_window"]
         base = self.of_kind["start"][0]["base_height"]
@@ -570,17 +584,17 @@ class FleetJudge:
                 v.check("P8", any(self.outages.values()), "a close with no cause", str(e))
             elif not any(op["t"] <= e["t"] for op in self.asked_closes(phone)):
                 terms = [
-                    s
+                    (pay, s)
                     for pay in self.of_phone[phone, "pay"]
                     for s in self.told[pay["id"]]["saved"]
                     if pay["t"] < e["t"]
                 ]
-                reach = (
-                    17 if e["by"] == "relay" else 135
-                )  # The payee's deadline has come; or its claim window is short.
                 is_due = any(
-                    e["height"] >= s["expiry"] - reach - max(5, (s["expiry"] - s["height"]) // 4)
-                    for s in terms
+                    e["height"] >= self.earliest_deadline(pay, s["expiry"], e["t"])
+                    if e["by"] == "relay"
+                    # Its claim window is short.
+                    else e["height"] >= s["expiry"] - 135 - max(5, (s["expiry"] - s["height"]) // 4)
+                    for pay, s in terms
                 )
                 was_awake = any(w["start"] < e["t"] for w in self.wakes[phone])
                 unasked[phone] = v.check(

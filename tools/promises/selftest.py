@@ -95,6 +95,13 @@ def close_channels(r: Record, count: int) -> None:
         )
 
 
+def close_early(r: Record) -> None:
+    """A relay's closes over stalled claims all come four blocks sooner."""
+    for e in r["history"]:
+        if e["ev"] == "published" and e["by"] == "relay":
+            e["height"] -= 4
+
+
 def deliver_unrevealed(r: Record, payment: int = 1) -> None:
     """To a payee that had signed its draft, and lost coverage before it could reveal."""
     pay = pick(r["script"], id=payment)
@@ -248,6 +255,7 @@ LIES: list[Lie] = [
     ("cutoff", "P6", "paid twice or stranded after a replay", repeat_after_replay),
     ("breach", "P7", "unpunished in a mass breach", drop_penalties),
     ("cutoff", "P8", "a close with no cause", lambda r: close_channels(r, 1)),
+    ("stalls", "P8", "a close with no cause", close_early),
     ("cutoff", "P8", "mass closes", lambda r: close_channels(r, 15)),
     (
         "breach",
