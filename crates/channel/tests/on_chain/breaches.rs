@@ -85,6 +85,16 @@ fn a_trunk_cheater_keeps_at_most_the_old_locks() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the books are off")]
+fn the_books_of_a_trunk_breach_add_up_whoever_offered_its_locks() {
+    let (mut ledger, channel) = open(TRUNK);
+    let locks = vec![lock(1, 400_000, 30, Host), lock(2, 500_000, 30, Guest)];
+    let thief = channel.node(Host, &channel.state(4_000_000, locks, vec![])).knowing([1, 2]);
+    let [victim, thief] = finish(&mut ledger, [&channel.victim(Guest), &thief.publishing()]);
+    assert_eq!(won(&victim) + won(&thief), channel.terms.capacity, "the books are off");
+}
+
 /// R11. Both directions are full of locks of 1, and the cheater's balance is the least that it may be.
 #[test]
 fn a_trunk_cheater_costs_its_victim_no_more_than_the_balance_that_it_must_keep() {

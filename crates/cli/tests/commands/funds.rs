@@ -3,6 +3,7 @@
 use rustix::process::Signal;
 use tallyfern_chain::MAX_SMALL_GRANT;
 use tallyfern_channel::tx::recoin;
+use tallyfern_lab::cluster::Cluster;
 use tallyfern_wallet::phone::Address;
 use tallyfern_wire::chain;
 use tallyfern_wire::channel::{Coin, SPLICE_FEE};
@@ -103,6 +104,28 @@ async fn a_cluster_starts_again_after_someone_has_taken_most_of_the_faucet() {
     let _up = shell.up("");
     shell.ok("wallet new -w late --relay 0 --wait 90");
     shell.ok("relays add");
+}
+
+#[tokio::test]
+async fn a_cluster_starts_again_with_a_warning_if_the_faucet_refuses_its_top_up() {
+    let shell = Shell::new();
+    shell.up(SMALL_CLUSTER).stop(Signal::TERM);
+    let (dir, program) = (shell.path("tallyfern-data"), env!("CARGO_BIN_EXE_tallyfern"));
+    let key = Cluster::open(&dir, program.as_ref()).unwrap().shape().faucet_key();
+    let (up, to) = (shell.up(""), Secret([7; 32]).coin_key().public());
+    shell.ok("wallet new -w early --relay 0 --wait 90");
+    let (mut amount, mut id) = (MAX_AMOUNT, 0);
+    while amount > 1000 {
+        id += 1;
+        if shell.chain().faucet_signed(&key, [id; 32], vec![(to, amount)]).await.is_err() {
+            amount /= 2;
+        }
+    }
+    up.stop(Signal::TERM);
+    let log = std::fs::File::create(shell.path("up.log")).unwrap();
+    let _up = shell.up_with(shell.command("up").stderr(log));
+    assert!(shell.read("up.log").contains("relay-0 was not topped up"));
+    shell.ok("wallet new -w late --relay 0 --balance 0 --wait 90");
 }
 
 #[tokio::test]

@@ -27,7 +27,7 @@ fn while_paying(shell: &Shell, invoice: &str, work: impl FnOnce() + Send) {
 #[tokio::test]
 async fn a_relay_is_replaced_while_payments_flow_and_old_invoices_keep_working() {
     let shell = Shell::new();
-    let up = shell.up("--block-ms 200 --penalty-window 30");
+    let up = shell.up("--block-ms 200 --penalty-window 20");
     let bob = shell.alice_and_bob();
     while_paying(&shell, &bob, || {
         shell.ok("wallet new -w sleeper --relay 1 --wait 90");

@@ -107,7 +107,12 @@ impl Shell {
     }
 
     pub fn up(&self, options: &str) -> Running {
-        let mut up = self.start(&format!("up {options}"));
+        self.up_with(&mut self.command(&format!("up {options}")))
+    }
+
+    pub fn up_with(&self, command: &mut Command) -> Running {
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+        let mut up = Running::new(child.stdout.take().unwrap(), child);
         let (id, (is_ready, readiness)) = (Pid::from_child(&up.child), mpsc::channel::<()>());
         std::thread::spawn(move || {
             if readiness.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout) {

@@ -391,6 +391,36 @@ fn a_strangers_free_splices_end_soon_after_the_bound() {
     assert!(splices > 100, "{splices}");
 }
 
+/// Each holds the relay's coins in an opening that it never funds. Gives what that costs the relay.
+fn leave_unfunded(world: &mut World, strangers: Range<usize>) -> Amount {
+    let before = purse(world);
+    world.env.chain.is_mining = false;
+    for number in strangers {
+        let mut stranger = Handset::new(world, number, 0);
+        stranger.connect(world, None);
+        let is_refused = stranger.ask_for_channel(world, 0, 0).is_none();
+        stranger.hang_up(world);
+        pass_blocks(world, is_refused.into());
+    }
+    pass_blocks(world, 40);
+    before - purse(world)
+}
+
+/// The meter does not count cuts. But only a funding that confirms joins coins again.
+#[test]
+fn strangers_that_never_fund_cannot_have_a_relay_cut_its_coins_again_and_again() {
+    // With ample funds it cuts 2,048 coins. With few, the cuts stay far within the bound.
+    for (funds, first_cost) in [(2_000_000_000, 80_000..90_000), (20_000_000, 1..BOUND / 20)] {
+        let shape = Shape { relay_funds: Some(funds), phone_room: 0, ..shape(1) };
+        let mut world = World::new(Shape { assures_room: false, ..shape });
+        let cost = leave_unfunded(&mut world, 0..80);
+        assert!(first_cost.contains(&cost), "{cost} of {funds}");
+        fail_over(&mut world);
+        let again = leave_unfunded(&mut world, 80..160) + leave_unfunded(&mut world, 160..240);
+        assert!(again < 500, "{again} more of {funds}");
+    }
+}
+
 #[test]
 fn the_victims_of_a_mass_breach_all_move_in_though_strangers_have_used_up_most_of_the_bound() {
     let crowded = || metered(Shape { phones: 20, ..shape(2) });

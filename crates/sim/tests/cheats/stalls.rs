@@ -82,6 +82,33 @@ fn a_slow_payees_longer_wait_takes_nothing_from_a_claim_near_its_deadline() {
     }
 }
 
+/// An honest relay restarts in mid-claim, which takes seven blocks. The payee is paid either way.
+fn keeps_its_channel_over_a_restart(penalty_window: u16) -> bool {
+    let mut world = World::new(Shape { penalty_window, ..shape(1) });
+    hold(&mut world, FAR);
+    let channel = own_channel(&world, PAYEE);
+    world.wake(PAYEE);
+    wait(&mut world, |world| shows(world, PAYEE, is_pending));
+    world.kill_relay(0);
+    world.run_to_height(world.height() + 7);
+    world.start_relay(0);
+    wait(&mut world, |world| shows(world, PAYEE, is_received));
+    let is_kept = !is_spent(&world, &channel);
+    world.finish();
+    is_kept
+}
+
+#[test]
+fn control_with_a_window_of_30_a_relays_restart_costs_a_payee_no_channel() {
+    assert!(keeps_its_channel_over_a_restart(30));
+}
+
+#[test]
+#[should_panic(expected = "its channel is closed")]
+fn with_a_window_of_20_a_relays_restart_costs_a_payee_no_channel() {
+    assert!(keeps_its_channel_over_a_restart(20), "its channel is closed");
+}
+
 #[test]
 fn a_payee_does_not_close_over_a_long_stalled_claim() {
     let (mut world, _) = stalled(Trick::Stall, FAR);

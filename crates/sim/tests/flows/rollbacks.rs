@@ -110,6 +110,25 @@ fn a_peer_shows_it_up_though_their_trunk_was_idle_and_it_answers_late() {
 }
 
 #[test]
+fn a_late_peer_with_an_idle_trunk_shows_it_up_though_every_tower_has_lost_its_disk() {
+    let mut world = World::new(Shape { replicas: 3, ..Shape::default() });
+    back_up(&mut world);
+    hold(&mut world, 2, 0, SHORT);
+    world.kill_relay(1);
+    wipe_towers(&mut world);
+    roll_back(&mut world, Disk::Old);
+    let saved = shown!(world, 0, Saved);
+    for _ in 0..5 {
+        world.pay(0, 1, AMOUNT, Expiry::After(500)).unwrap();
+        visit(&mut world, 0);
+    }
+    assert_eq!(shown!(world, 0, Saved), saved, "it serves before a witness has vouched for it");
+    world.start_relay(1);
+    world.run_for(START_MS);
+    assert_halted(&mut world, "relay-1 has its seal");
+}
+
+#[test]
 fn a_peer_shows_it_up_with_its_secret_on_a_trunk() {
     let mut world = with_later_delivery(Shape::default());
     wipe_towers(&mut world);
