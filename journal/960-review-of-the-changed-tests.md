@@ -9,7 +9,7 @@ The removed lines of the integration tests, the checkers and `tools/` were read.
 | `their_trunk_was_idle` gave its towers old disks for empty ones | `a_late_peer_with_an_idle_trunk` has the empty ones |
 | A trunk breach's books were allowed to be 246 off | `the_books_of_a_trunk_breach`, expected to fail |
 | The signing cheats' judge counted a relay's own sweeps and takings among a phone's fees | Only spends that lead to the phone's coins, and splices |
-| P8 took a claim's deadline from the block at which the payer heard *saved*, which can be after the close. Otherwise it was four blocks too kind | From the first wakes that could have made the lock, by the true formula. The records of three whole runs differ only in [905](905*)'s case. `close_early` is planted |
+| P8 took a claim's deadline from the block at which the payer heard *saved*, which can be after the close. Otherwise it was about four blocks too kind | From the first wakes that could have made the lock, by the true formula. The records of three whole runs differ only in [905](905-promise-check-runs.md)'s case. `close_early` is planted |
 
 **Windows of 20** ([195](195-a-fee-in-the-deployment-test.md)). The test for `up` has 20 again, and passed eight runs of eight, four of them on two crowded cores. The deployed one passed four of four on a
 busy machine, but on those cores it closed channels in two runs of three, and at 30 in none. A failure that depends on load cannot be an expected one, so it keeps 30, and the simulator has the failure
