@@ -58,6 +58,8 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | A child's fee that is shown twice | Open | 711 | None |
 | K22 | Partly: a phone that never wakes | 630 | None |
 | outages 4 | Partly | 650, 781, 853, 905 | None |
+| A window under 30 | Open | 195, 960 | `a_relays_restart_costs_a_payee_no_channel` |
+| A trunk breach's books | Open | 960 | `the_books_of_a_trunk_breach` |
 
 Every other id below is fixed. K37 to K41 are no bugs.
 
@@ -102,6 +104,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | claims, trunks and drains, reviewed again | a take-back that renewed a stranger: [712](712-a-take-back-renewed-a-stranger.md); a void splice: [714](714-a-void-splice-cost-a-phone-its-place.md); the largest stall: [715](715-a-mass-stall-that-closed-twice.md); the review: [713](713-second-review-of-claims-and-trunks.md) |
 | poor links, reviewed | the review: [800](800-review-of-the-work-on-poor-links.md); a late wait: [801](801-a-wait-that-began-late.md); time to spare: [802](802-time-to-spare-counted-twice.md); claiming alone: [803](803-a-slow-payee-cannot-claim-alone.md); cancelling: [804](804-cancelling-on-a-slow-link.md); a hasty batch: [805](805-a-batch-that-left-too-soon.md); short wakes: [806](806-short-wakes-on-the-narrowest-link.md); relay-1 4: [807](807-a-turn-for-each-relay.md); slow seeds: [808](808-slow-seeds-at-full-strictness.md) |
 | the last change of formats | K8: [920](920-a-colluding-tower-again.md); chain 7: [921](921-a-phone-reads-no-padding.md); transport 2: [922](922-a-key-for-the-faucet.md); K18: [923](923-late-amends.md); what no format ends: [924](924-limits-that-no-format-ends.md) |
+| changed tests, reviewed | [960](960-review-of-the-changed-tests.md) |
 | the review of the last fixes | a part hid the whole: [950](950-a-part-hid-the-whole.md); a part's padding was kept: [951](951-a-part-was-kept-with-its-padding.md); what held: [952](952-review-of-the-last-fixes.md) |
 | the promise check, in 0.6.0 | its runs: [905](905-promise-check-runs.md); its new parts: [906](906-new-parts-of-the-promise-check.md); a leave listed thrice: [907](907-a-leave-listed-thrice.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
