@@ -3,10 +3,13 @@
 use std::collections::BTreeSet;
 
 use bitcoin::{Amount, ScriptBuf, Transaction, TxIn, TxOut, Witness};
+use tallyfern_wire::GroupId;
+use tallyfern_wire::envelope::Finding::Good;
 
 use crate::breaches::{breach, covered_channels};
 use crate::rig::{Rig, WINDOW};
 use crate::support::network::seed;
+use crate::support::phone::Channel;
 
 pub const COIN: u64 = 1_000_000;
 
@@ -87,4 +90,48 @@ fn a_long_queue_of_penalties_does_not_bid_up_its_own_fees() {
     // Half of them have a claim lock too.
     rig.mine(75);
     assert!(channels.iter().all(|it| rig.phone_money(it) > it.terms.capacity - 4000));
+}
+
+/// The vaults take 80 blocks, which is over half the window, and the claim locks 40 more.
+/// There are two groups, so that neither knows all the penalties that fill the blocks.
+fn breach_of_most_of_a_window() -> (Rig, Vec<Channel>) {
+    let mut rig = Rig::new(2);
+    rig.regroup = |directory| directory.towers[1].group = GroupId(1);
+    (0..2).for_each(|tower| rig.kill(tower));
+    (0..2).for_each(|tower| rig.start(tower));
+    let channels = Vec::from_iter((0..160).map(|_| rig.open_channel()));
+    for (at, channel) in channels.iter().enumerate() {
+        let record = channel.penalty(channel.number as u64 % 2);
+        assert_eq!(rig.upload(at / 80, channel, &[record]), Good);
+    }
+    rig.mine(1);
+    rig.ledger.set_block_txs(2);
+    breach(&mut rig, &channels);
+    (rig, channels)
+}
+
+#[test]
+#[should_panic(expected = "victims pay over 15,000")]
+fn with_no_flood_a_mass_breach_costs_no_victim_two_dear_rungs() {
+    let (mut rig, channels) = breach_of_most_of_a_window();
+    rig.mine(120);
+    assert!(channels.iter().all(|channel| rig.is_avenged(channel)));
+    let overpaid = channels.iter().filter(|it| rig.phone_money(it) < it.terms.capacity - 15_000);
+    let overpaid = overpaid.count();
+    assert!(overpaid == 0, "{overpaid} victims pay over 15,000");
+}
+
+/// The penalties' own dear rungs hide this flood from the quote.
+#[test]
+fn a_flood_that_starts_under_a_mass_of_dear_rungs_takes_no_slot_from_a_penalty() {
+    let (mut rig, channels) = breach_of_most_of_a_window();
+    rig.mine(76);
+    rig.ledger.flood(8, 200, 20.0).unwrap();
+    rig.mine(44);
+    let mut late = 0;
+    while !channels.iter().all(|channel| rig.is_avenged(channel)) && late < WINDOW {
+        rig.mine(1);
+        late += 1;
+    }
+    assert!(late == 0, "the last penalty is {late} blocks late");
 }
