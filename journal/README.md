@@ -22,6 +22,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K36 | No fix | | `an_image_of_a_whole_phone` |
 | A child that a miner keeps | Partly: in the last blocks | 763 | None |
 | transactions 6, in records from before 0.6.0 | No fix | 722 | None |
+| P9, a lock's dear rung | Open | 905, 975 | `costs_no_victim_two_dear_rungs` |
 | K3 | Partly | 700, 703, 709, 815, 749, 924 | `each_of_ten_sales`, `a_phone_that_refuses_the_newest_kind`, `does_not_burn_its_relays_reserve`, `strangers_get_no_more_room` |
 | relay-2 6 | Partly: a relay's own tiny locks, and older trunks | 740, 750 | `by_publishing_its_tiny_locks` |
 | K2, K31 | Partly; no fix | 426, 475, 610, 924 | `does_not_keep_a_refunded_payment`, `it_lapses_though_an_older_release` |
@@ -106,5 +107,5 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the last change of formats | K8: [920](920-a-colluding-tower-again.md); chain 7: [921](921-a-phone-reads-no-padding.md); transport 2: [922](922-a-key-for-the-faucet.md); K18: [923](923-late-amends.md); what no format ends: [924](924-limits-that-no-format-ends.md) |
 | changed tests, reviewed | [960](960-review-of-the-changed-tests.md) |
 | the review of the last fixes | a part hid the whole: [950](950-a-part-hid-the-whole.md); a part's padding was kept: [951](951-a-part-was-kept-with-its-padding.md); what held: [952](952-review-of-the-last-fixes.md) |
-| the promise check, in 0.6.0 | its runs: [905](905-promise-check-runs.md); its new parts: [906](906-new-parts-of-the-promise-check.md); a leave listed thrice: [907](907-a-leave-listed-thrice.md) |
+| the promise check, in 0.6.0 | its runs: [905](905-promise-check-runs.md); its new parts: [906](906-new-parts-of-the-promise-check.md); a leave listed thrice: [907](907-a-leave-listed-thrice.md); a lock's dear rung: [975](975-a-locks-penalty-on-the-dear-rung.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |

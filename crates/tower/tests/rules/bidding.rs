@@ -9,7 +9,7 @@ use tallyfern_wire::envelope::Finding::Good;
 use crate::breaches::{breach, covered_channels};
 use crate::rig::{Rig, WINDOW};
 use crate::support::network::seed;
-use crate::support::phone::Channel;
+use crate::support::phone::{BALANCES, Channel};
 
 pub const COIN: u64 = 1_000_000;
 
@@ -87,8 +87,10 @@ fn a_long_queue_of_penalties_does_not_bid_up_its_own_fees() {
     let channels = covered_channels(&mut rig, 50);
     rig.ledger.set_block_txs(1);
     breach(&mut rig, &channels);
+    rig.mine(50);
+    assert!(channels.iter().all(|it| rig.phone_money(it) > BALANCES / 2));
     // Half of them have a claim lock too.
-    rig.mine(75);
+    rig.mine(25);
     assert!(channels.iter().all(|it| rig.phone_money(it) > it.terms.capacity - 4000));
 }
 
