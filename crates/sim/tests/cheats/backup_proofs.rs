@@ -325,6 +325,38 @@ fn a_receipt_for_1_does_not_prove_a_larger_letter_that_came_before_it() {
     assert!(received(&world, PAYEE) <= 1, "{} is shown as received", received(&world, PAYEE));
 }
 
+/// The phone's receipt names the state after the one that it can publish. The backup has neither.
+#[test]
+fn a_receipt_does_not_make_the_commitment_with_its_own_lock_look_revoked() {
+    let (mut world, phone) = (world(), Party::Phone(PAYEE));
+    let (first, expiry) = (world.hosted_channel(PAYEE), world.height() + FAR);
+    let letter = write_letter(&world, PAYEE, 0, AMOUNT, expiry);
+    let (hash, receipts) = (letter.face.hash, overhear_receipts(&mut world));
+    let forger = forger(&mut world, PAYEE);
+    world.wake(PAYEE);
+    world.run_for(1000);
+    assert!(say(&mut world.env, RELAY, phone, &ToPhone::Letter(letter.clone().into())));
+    let claims = vec![ClaimLock { timeout: expiry - 15, window: WINDOW, ..lock_of(letter.face) }];
+    assert!(put_to_phone(&mut world, &forger, Changes { claims, ..Changes::default() }));
+    let commitment = Job::new(&own_channel(&world, PAYEE)).commitment(world.ledger());
+    lose_phone(&mut world, PAYEE);
+    world.remove_taps();
+
+    world.env.chain.is_mining = false;
+    let receipts = vec![(hash, receipts.take().remove(0))];
+    answer_restore(&mut world, PAYEE, move |it| {
+        let (claimed, receipts) = (vec![letter.clone()], receipts.clone());
+        vec![ChannelBackup { mirror: first.mirror(), claimed, receipts, ..it }]
+    });
+    world.run_for(1000);
+    assert!(say(&mut world.env, RELAY, phone, &ToPhone::Verdict(hash, Verdict::Delivered)));
+    world.run_for(1000);
+    world.env.chain.ledger.force(commitment).unwrap();
+    pass_blocks(&mut world, 3 * u32::from(WINDOW));
+    assert!(world.wallet(PAYEE).is_closed());
+    assert_eq!(received(&world, PAYEE), 0, "shown as received, for nothing");
+}
+
 /// Of two holds of one size, the last update settled the first and returned the second. The backup's
 /// proposal has them the other way round, which leads to the same state.
 #[test]

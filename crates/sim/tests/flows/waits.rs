@@ -78,7 +78,21 @@ fn a_claim_that_the_phones_own_revoked_state_leaves_out_is_paid_in_the_next_chan
 }
 
 #[test]
-#[should_panic(expected = "[promise 1]")]
+fn a_claim_that_its_own_breach_leaves_out_is_paid_to_a_restored_payee_in_the_next_channel() {
+    let mut world = wake_payee_with_an_empty_vault();
+    world.rewrite((Party::Phone(PAYEE), Party::Replica(1, 0)), |all| {
+        all.retain(|it| !matches!(it, ToRelay::Upload(it) if it.reveal.is_some()))
+    });
+    assert!(world.run_until(PROMISED_MS, |world| shown!(world, PAYEE, Pending) == 1));
+    world.sleep(PAYEE);
+    world.run_for(200);
+    world.remove_taps();
+    assert!(world.steal(PAYEE, Side::Guest));
+    world.restore_from_seed(PAYEE);
+    assert_paid_in_time(world);
+}
+
+#[test]
 fn a_payee_that_is_restored_after_its_own_breach_shows_a_delivered_claim_as_received() {
     let mut world = wake_payee_with_an_empty_vault();
     assert!(world.run_until(PROMISED_MS, |world| shown!(world, PAYEE, Pending) == 1));
@@ -86,7 +100,7 @@ fn a_payee_that_is_restored_after_its_own_breach_shows_a_delivered_claim_as_rece
     world.run_for(200);
     assert!(world.steal(PAYEE, Side::Guest));
     world.restore_from_seed(PAYEE);
-    world.finish();
+    assert_paid_in_time(world);
 }
 
 #[test]

@@ -60,6 +60,13 @@ impl Incoming {
         self.paying_state().map(|from| if is_kept(from) { from } else { NO_STATE })
     }
 
+    /// Whether a phone with these words had gone past `state` for good while it had this claim. It
+    /// signs one state ahead of the one that it can publish, and no further.
+    pub(crate) fn has_outlived(&self, state: StateNumber) -> bool {
+        let signed = self.paying_state().map(|from| from.max(self.paid_until.unwrap_or(0)));
+        signed.is_some_and(|signed| state < signed.saturating_sub(1))
+    }
+
     pub(crate) fn check(&self) -> Result<(), Broken> {
         holds(self.preimage.hash() == self.face.hash, "a claimed payment has its preimage")?;
         holds(
