@@ -122,6 +122,22 @@ fn a_wallet_that_has_left_is_paid_after_a_close() {
     assert_collects(&shell, "bob", &bob);
 }
 
+#[test]
+fn a_leave_that_waits_for_a_close_comes_back_for_each_payment_of_one_sync() {
+    let shell = Shell::new();
+    let _up = shell.up(LONG_WINDOW);
+    let bob = shell.alice_and_bob();
+    shell.ok("wallet close -w bob --wait 90");
+    shell.ok("wallet deposit -w bob --faucet 50000 --wait 90");
+    shell.fails("wallet leave -w bob --wait 90", 1, "has yet to pay out");
+    shell.ok(&format!("wallet pay -w alice {bob} 2500 --wait 90"));
+    let mut shop = shell.start("wallet sync -w bob --stay --wait 90 --json");
+    shop.read_until(r#""received""#);
+    shop.read_until(r#""closed""#);
+    shell.ok(&format!("wallet pay -w alice {bob} 3500 --wait 90"));
+    assert!(shop.read_until(r#""received""#).contains(r#""amount":3500"#));
+}
+
 #[tokio::test]
 async fn a_payment_does_not_call_off_a_leave_that_waits_for_a_close() {
     let shell = Shell::new();

@@ -4,9 +4,9 @@ use bitcoin::OutPoint;
 use tallyfern_wire::Amount;
 
 use super::{Address, Error, Holdings, Phone, Status};
-use crate::FundsError;
 use crate::account::{Home, Wish};
 use crate::choosing::was_cheated;
+use crate::{Event, FundsError};
 
 /// What has been done for a wallet with no channel in this coverage.
 #[derive(Default)]
@@ -15,7 +15,14 @@ pub(super) struct Errands {
     has_looked: bool,
     /// The coins that it last tried to send. Those that the chain lacks would be tried for ever.
     tried: Option<Vec<OutPoint>>,
+    /// With no payment since. A relay's word alone has the wallet come back only once.
     has_reopened: bool,
+}
+
+impl Errands {
+    pub(super) fn follow(&mut self, events: &[Event]) {
+        self.has_reopened &= !events.iter().any(|it| matches!(it, Event::Received { .. }));
+    }
 }
 
 impl Phone {

@@ -371,6 +371,7 @@ impl Phone {
         if let Some(radio) = &mut self.radio {
             turn.outputs.into_iter().for_each(|output| radio.carry_out(output, &self.wallet));
         }
+        self.errands.follow(&turn.events);
         self.events.extend(turn.events);
         self.wake_at = turn.wake_at_ms.and_then(|unix_ms| self.clock.instant(unix_ms));
         Ok(())
