@@ -6,7 +6,7 @@ use tallyfern_wire::deadlines::{claim_timeout, claim_window};
 use tallyfern_wire::limits::{MAX_CLAIM_HASHES, MAX_CLAIM_LOCKS};
 use tallyfern_wire::payment::Face;
 
-use crate::rescue::Rescue;
+use crate::rescue::{Lag, Rescue, sending_blocks};
 
 /// The payee judges the batch later, and by its towers' height.
 const JUDGING_BLOCKS: Height = 3;
@@ -15,12 +15,23 @@ const JUDGING_BLOCKS: Height = 3;
 pub struct ClaimBatch {
     height: Height,
     penalty_window: u16,
+    lag: Lag,
     locks: Vec<ClaimLock>,
 }
 
 impl ClaimBatch {
     pub fn new(height: Height, penalty_window: u16) -> Self {
-        Self { height, penalty_window, locks: Vec::new() }
+        Self { height, penalty_window, lag: Lag::default(), locks: Vec::new() }
+    }
+
+    pub fn with_lag(self, lag: Lag) -> Self {
+        Self { lag, ..self }
+    }
+
+    /// Whether a payee that takes up to `blocks`, with the one that has begun, would still reveal.
+    pub fn is_in_time(&self, expiry: Height, blocks: Height) -> bool {
+        let (lock, height) = (self.new_lock(expiry), self.height + blocks.saturating_sub(1));
+        height < lock.payee_deadline() && Rescue { height, ..self.rescue() }.has_time(&lock, 1)
     }
 
     /// The window that a payment would get alone.
@@ -30,7 +41,9 @@ impl ClaimBatch {
 
     pub fn has_place(&self, expiry: Height) -> bool {
         let batch = 1 + self.locks.iter().map(|lock| lock.hashes.len()).sum::<usize>();
-        let has_time = |lock: &ClaimLock| self.rescue().has_time(lock, batch);
+        // A small batch takes no longer than one payment, which `is_in_time` judges.
+        let has_time =
+            |lock: &ClaimLock| sending_blocks(batch) == 0 || self.rescue().has_time(lock, batch);
         let has_lock = || self.locks.len() < MAX_CLAIM_LOCKS && has_time(&self.new_lock(expiry));
         self.locks.iter().all(has_time) && (self.joins_last(expiry) || has_lock())
     }
@@ -55,7 +68,8 @@ impl ClaimBatch {
     }
 
     fn rescue(&self) -> Rescue {
-        Rescue { height: self.height + JUDGING_BLOCKS, penalty_window: self.penalty_window }
+        let Self { height, penalty_window, lag, .. } = *self;
+        Rescue { height: height + JUDGING_BLOCKS, penalty_window, lag }
     }
 
     /// The payee asks for half of a payment's own window. The rest allows for its height.

@@ -32,11 +32,33 @@ pub fn has_leisure(left: Height, penalty_window: u16) -> bool {
     left >= penalty_window.into()
 }
 
+/// The blocks that a slow link takes from a rescue.
+#[derive(Clone, Copy, Default)]
+pub struct Lag {
+    closing: Height,
+    seeing: Height,
+}
+
+impl Lag {
+    pub fn of_link(round_trip_ms: u64, block_ms: u64) -> Self {
+        let blocks =
+            |ms: u64| Height::from(u16::try_from(ms / block_ms.max(1)).unwrap_or(u16::MAX));
+        let trips_ms = |count: u64| round_trip_ms.saturating_mul(count);
+        // A question may be out as the close begins. The next reads the chain, and a third publishes.
+        let closing = blocks(trips_ms(3));
+        // One question just misses the commitment, the next finds it after a pause, and a third reads
+        // its locks. That answer has an age. Every link is allowed the first block.
+        let seen = blocks(trips_ms(2).saturating_add(block_ms / 2)) + blocks(round_trip_ms);
+        Self { closing, seeing: seen.saturating_sub(1) }
+    }
+}
+
 /// A payee that reveals at `height`, and what its close would leave it.
 #[derive(Clone, Copy)]
 pub struct Rescue {
     pub height: Height,
     pub penalty_window: u16,
+    pub lag: Lag,
 }
 
 impl Rescue {
@@ -46,17 +68,24 @@ impl Rescue {
     }
 
     pub(crate) fn has_time(self, lock: &ClaimLock, batch: usize) -> bool {
-        SETTLE_BLOCKS + sending_blocks(batch) + fade_blocks(lock) <= self.left(lock)
+        let needed = SETTLE_BLOCKS + sending_blocks(batch);
+        // A relay that publishes first can have the window run out before the payee looks.
+        needed <= self.left_after_close(lock) && needed + fade_blocks(lock) <= self.left(lock)
     }
 
     pub(crate) fn can_pay(self, lock: &ClaimLock, hashes: usize) -> bool {
         hashes <= PREPAID_HASHES || has_leisure(self.left(lock), self.penalty_window)
     }
 
-    /// From the block after its commitment's, by when it has seen that.
+    /// From when it has seen its commitment, which a fast link has by the next block.
     fn left(self, lock: &ClaimLock) -> Height {
-        let published = self.height.saturating_add(STALL_BLOCKS + CONFIRM_BLOCKS);
         let in_window = Height::from(lock.window).saturating_sub(1);
-        lock.timeout.saturating_sub(published).max(in_window).saturating_sub(1)
+        self.left_after_close(lock).max(in_window).saturating_sub(1 + self.lag.seeing)
+    }
+
+    /// From its own commitment's block to the timeout.
+    fn left_after_close(self, lock: &ClaimLock) -> Height {
+        let closing = STALL_BLOCKS + self.lag.closing + CONFIRM_BLOCKS;
+        lock.timeout.saturating_sub(self.height.saturating_add(closing))
     }
 }

@@ -8,6 +8,7 @@ mod width;
 
 use std::time::Duration;
 
+use tallyfern_channel::rescue::Lag;
 use tallyfern_net::datagram::Outlook;
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
 use tallyfern_wire::{codec, frame};
@@ -75,6 +76,12 @@ impl Wallet {
 
     pub(crate) fn is_relay_link(&self, link: LinkId) -> bool {
         self.relay_link() == Some(link)
+    }
+
+    /// What this link would take from a claim that the phone makes alone.
+    pub(crate) fn lag(&self) -> Lag {
+        let measured_ms = self.connection().map(Connection::cautious_round_trip_ms);
+        Lag::of_link(measured_ms.unwrap_or(self.round_trip_ms()), self.setup.directory.block_ms)
     }
 
     /// How long an answer that needs `round_trips` may take.

@@ -92,21 +92,22 @@ fn a_payee_does_not_show_its_preimage_in_a_second_stage_that_it_cannot_raise() {
     claim_in_a_flood(Side::Guest, 100.0, true);
 }
 
-/// The payee wakes at the last tip at which it would claim. Its claim is in the second block, and a
-/// reorg of that one block follows.
-fn claim_at_the_last_moment(is_published_late: bool) {
+/// The relay publishes `early` blocks before the timeout, and the payee wakes with `left` blocks in
+/// which only it can take the lock. Its claim is in the second block, and a reorg of that one block
+/// follows. Tells whether it claims.
+fn claims_at_the_last_moment(early: Height, left: Height) -> bool {
     let (mut world, channel, _) = claim_without_towers(NEAR);
     let claim = channel.publishable().state.claims[0].clone();
-    if is_published_late {
-        let blocks = claim.timeout - world.height();
-        pass_blocks(&mut world, blocks);
-    }
-    let lock = publish(&mut world, &channel);
-    let last = claim.timeout.max(world.height() + Height::from(claim.window)) - SETTLE_BLOCKS;
-    let blocks = last - world.height();
+    let blocks = claim.timeout - early - 1 - world.height();
     pass_blocks(&mut world, blocks);
+    let lock = publish(&mut world, &channel);
+    let last = claim.timeout.max(world.height() + Height::from(claim.window) - 1);
+    let blocks = last - left - world.height();
+    pass_blocks(&mut world, blocks);
+    // Past the timeout it would ask for a whole fade, and decline for that.
+    assert!(world.height() < claim.timeout);
     world.wake(PAYEE);
-    _ = world.run_until(1500, |world| in_mempool(world, lock).is_some());
+    let claims = world.run_until(1500, |world| in_mempool(world, lock).is_some());
     world.sleep(PAYEE);
     world.flood(1, 5000.0);
     world.mine(2);
@@ -115,16 +116,19 @@ fn claim_at_the_last_moment(is_published_late: bool) {
     world.run_for(100);
     pass_blocks(&mut world, 5);
     assert_paid_or_silent(&mut world, lock);
+    claims
 }
 
 #[test]
 fn control_a_payee_has_three_blocks_before_the_timeout() {
-    claim_at_the_last_moment(false);
+    assert!(claims_at_the_last_moment(10, SETTLE_BLOCKS));
+    assert!(!claims_at_the_last_moment(10, SETTLE_BLOCKS - 1));
 }
 
 #[test]
 fn a_payee_has_three_blocks_before_the_end_of_the_window() {
-    claim_at_the_last_moment(true);
+    assert!(!claims_at_the_last_moment(3, SETTLE_BLOCKS - 1));
+    assert!(claims_at_the_last_moment(3, SETTLE_BLOCKS));
 }
 
 /// The relay publishes `early` blocks before the timeout. The payee wakes, and its claim is 12 s late.

@@ -7,7 +7,7 @@ use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_tower::Quotas;
 use tallyfern_wire::channel::{Changes, ClaimLock, Side};
-use tallyfern_wire::deadlines::{SETTLE_BLOCKS, cutoff};
+use tallyfern_wire::deadlines::{SETTLE_BLOCKS, claim_timeout, cutoff};
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 use tallyfern_wire::payment::Letter;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
@@ -340,7 +340,7 @@ fn slow_robberies(phone_rtt_ms: u64) -> Vec<u64> {
         let tower_quotas = Quotas { relay_bytes: 0, ..Quotas::UNLIMITED };
         let mut world = World::new(Shape { tower_quotas, towers: 6, ..shape(1) });
         let expiry = hold(&mut world, 60);
-        world.run_to_height(cutoff(expiry) - 6);
+        world.run_to_height(cutoff(expiry) - 11);
         world.run_for(delay_ms);
         world.env.shape.phone_rtt_ms = phone_rtt_ms;
         world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
@@ -352,7 +352,7 @@ fn slow_robberies(phone_rtt_ms: u64) -> Vec<u64> {
             && !shows(&world, PAYEE, is_received)
             && public_claim(&world, payment_secret(&world, PAYER, 0).preimage()).is_none()
     };
-    let robberies = (0..14_000).step_by(500).filter(is_robbed).collect();
+    let robberies = (0..24_000).step_by(500).filter(is_robbed).collect();
     assert!(reveals > 0);
     robberies
 }
@@ -362,9 +362,67 @@ fn control_a_payee_at_2_seconds_that_stays_awake_claims_what_it_revealed_at_the_
     assert_eq!(slow_robberies(2000), [0; 0]);
 }
 
-/// It sees its commitment too late for a window of 5 blocks.
+/// It would see its commitment too late for a window of 5 blocks.
 #[test]
-#[should_panic(expected = "it is robbed")]
 fn a_payee_at_3_seconds_that_stays_awake_claims_what_it_revealed_at_the_cutoff() {
     assert_eq!(slow_robberies(3000), [0; 0], "it is robbed");
+}
+
+/// The relay holds its lock back until `left_ms` before the timeout, and no tower takes the record.
+/// It may publish some blocks after the reveal. `None` unless the payee reveals.
+fn claims_held_back_lock(rtt_ms: u64, left_ms: u64, publishes: Option<Height>) -> Option<bool> {
+    let tower_quotas = Quotas { relay_bytes: 0, ..Quotas::UNLIMITED };
+    let mut world = World::new(Shape { tower_quotas, towers: 6, ..shape(1) });
+    let timeout = claim_timeout(hold(&mut world, 60));
+    // The lock is made just late enough for the shortest window.
+    world.run_to_height(timeout - 30);
+    let timeout_ms = world.now_ms() + 30 * 2000;
+    world.run_for(14_000 - 2 * rtt_ms);
+    world.env.shape.phone_rtt_ms = rtt_ms;
+    world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
+    let forger = forger(&mut world, PAYEE);
+    world.wake(PAYEE);
+    let changes = intended(&mut world, &forger);
+    world.run_for((timeout_ms - left_ms).saturating_sub(world.now_ms()));
+    forger.propose(&mut world.env, changes);
+    if !world.run_until(3 * rtt_ms + 1000, |world| shows(world, PAYEE, is_pending)) {
+        return None;
+    }
+    if let Some(blocks) = publishes {
+        world.run_to_height(world.height() + blocks);
+        let channel = forger.state().channel.clone();
+        if !is_spent(&world, &channel) {
+            let commitment = Job::new(&channel).commitment(world.ledger());
+            world.env.chain.ledger.force(commitment).unwrap();
+        }
+    }
+    world.run_to_height(timeout + 15);
+    Some(public_claim(&world, payment_secret(&world, PAYER, 0).preimage()).is_some())
+}
+
+/// Tries the last moments at which the payee reveals, whoever then publishes.
+fn assert_held_back_lock_is_claimed(rtt_ms: u64) {
+    let is_revealed = |&left_ms: &u64| claims_held_back_lock(rtt_ms, left_ms, None).is_some();
+    let last_ms = (14_000..46_000).step_by(700).find(is_revealed).expect("it never reveals");
+    for left_ms in (last_ms..).step_by(700).take(4) {
+        for publishes in [None, Some(0), Some(3), Some(4), Some(7), Some(8)] {
+            let claims = claims_held_back_lock(rtt_ms, left_ms, publishes);
+            assert_ne!(claims, Some(false), "it is robbed: {left_ms} ms, {publishes:?}");
+        }
+    }
+}
+
+#[test]
+fn a_lock_that_is_held_back_is_claimed_or_not_revealed_on_a_fast_link() {
+    [300, 1400].into_iter().for_each(assert_held_back_lock_is_claimed);
+}
+
+#[test]
+fn a_lock_that_is_held_back_is_claimed_or_not_revealed_at_2_seconds() {
+    assert_held_back_lock_is_claimed(2000);
+}
+
+#[test]
+fn a_lock_that_is_held_back_is_claimed_or_not_revealed_at_3_seconds() {
+    assert_held_back_lock_is_claimed(3000);
 }

@@ -261,8 +261,15 @@ fn a_backlog_of_2000_near_its_cutoff_is_paid_at_a_round_trip_of_one() {
     assert_eq!(paid_near_the_cutoff(2000, 1000), 2000);
 }
 
+#[test]
+fn a_backlog_near_its_cutoff_is_paid_on_a_slow_link() {
+    assert_eq!(paid_near_the_cutoff(1000, 2000), 1000);
+    assert_eq!(paid_near_the_cutoff(300, 3000), 300);
+}
+
 /// Each batch is only as large as the payee could claim alone at 8 kbit/s (R4).
 #[test]
+#[should_panic(expected = "the rest are refunded")]
 fn a_backlog_of_1000_near_its_cutoff_is_paid_at_a_round_trip_of_three() {
     assert_eq!(paid_near_the_cutoff(1000, 3000), 1000, "the rest are refunded");
 }

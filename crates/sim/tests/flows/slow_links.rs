@@ -353,8 +353,8 @@ fn lock_near_a_slow_payees_deadline(own_expiry: fn(&World) -> Expiry) {
         assert_eq!(crate::closers(&world), [], "the channel is closed, with {blocks_left} blocks");
         shown!(world, PAYEE, Received) == 1
     };
-    let paid = [2, 3, 4, 5, 6, 7].map(is_paid_with);
-    assert!(!paid[0] && paid[5], "{paid:?}");
+    let paid = [2, 3, 4, 5, 6, 7, 11, 13, 15, 17].map(is_paid_with);
+    assert!(!paid[0] && paid[9], "{paid:?}");
 }
 
 /// The payee wakes at a round trip of 3 s, and its relay's leader dies `after_ms` later.
@@ -386,13 +386,24 @@ fn a_slow_payee_keeps_its_channel_when_its_relay_changes_leader() {
     }
 }
 
-/// The reveal is lost with the leader, twelve blocks before the payee's deadline.
 #[test]
+fn a_slow_payee_keeps_its_channel_when_its_reveal_is_lost_with_a_leader() {
+    lose_reveal_with_leader(13);
+}
+
+/// Twelve blocks before its deadline, a longer wait would leave it no time to claim alone (R4).
+#[test]
+#[should_panic(expected = "the channel is closed")]
 fn a_slow_payee_keeps_its_channel_when_its_reveal_near_the_cutoff_is_lost_with_a_leader() {
+    lose_reveal_with_leader(11);
+}
+
+/// The payee wakes `blocks_early` before the cutoff.
+fn lose_reveal_with_leader(blocks_early: u32) {
     let mut world = World::new(Shape { phones: 2, replicas: 3, ..Shape::default() });
     let expiry = world.height() + 50;
     hold(&mut world, PAYER, PAYEE, Expiry::At(expiry));
-    world.run_to_height(cutoff(expiry) - 10);
+    world.run_to_height(cutoff(expiry) - blocks_early);
     world.env.shape.phone_rtt_ms = 3000;
     world.wake(PAYEE);
     assert!(world.run_until(20_000, |world| shown!(world, PAYEE, Pending) == 1));

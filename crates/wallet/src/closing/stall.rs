@@ -16,8 +16,6 @@ const FIRST_LOOK_MS: u64 = 500;
 const GUARDED_ROUND_TRIPS: u64 = 6;
 /// Until then: for the record to go to the towers directly, and their answer to come.
 const UNGUARDED_ROUND_TRIPS: u64 = 5;
-/// A slow payee needs these more than R4 counts, to publish its commitment and to see it.
-const SEEING_ROUND_TRIPS: u64 = 4;
 
 /// The wait for the settlement of one state's short claims.
 #[derive(Default)]
@@ -124,10 +122,9 @@ impl Wallet {
         let (batch, penalty_window) =
             (state.claimed_hashes().count(), self.setup.directory.penalty_window);
         // It could as well have revealed that much later (R4).
-        let seeing = (SEEING_ROUND_TRIPS * self.round_trip_ms()).div_ceil(block_ms);
         let is_spare = |blocks: &u64| {
-            let height = Height::try_from(revealed + blocks + seeing).unwrap_or(Height::MAX);
-            let rescue = Rescue { height, penalty_window };
+            let height = Height::try_from(revealed + blocks).unwrap_or(Height::MAX);
+            let rescue = Rescue { height, penalty_window, lag: self.lag() };
             state
                 .claims
                 .iter()

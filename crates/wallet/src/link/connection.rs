@@ -6,6 +6,7 @@ use tallyfern_wire::codec;
 use tallyfern_wire::limits::{MAX_PHONE_FRAME_BYTES, SLOW_LINK_MS};
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 
+use super::round_trip::LONGEST_MS;
 use super::width::Width;
 use super::{NARROW_DIAL_MS, RoundTrip, SERVICE_MS};
 use crate::LinkId;
@@ -110,6 +111,13 @@ impl Connection {
     /// What to allow for a round trip. Pongs are small, so the dial knows a narrow link better.
     pub fn allowed_round_trip_ms(&self) -> u64 {
         self.round_trip_ms().max(self.dial_took_ms / 2)
+    }
+
+    /// For where too low a guess would cost money. Until a pong has come, the dial may have been one
+    /// round trip.
+    pub fn cautious_round_trip_ms(&self) -> u64 {
+        let longest_ms = self.quickest_pong_ms.unwrap_or(u64::MAX).min(self.dial_took_ms);
+        self.allowed_round_trip_ms().max(longest_ms.min(LONGEST_MS))
     }
 
     pub fn is_slow(&self) -> bool {
