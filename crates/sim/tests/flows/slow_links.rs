@@ -460,3 +460,18 @@ fn a_slow_payee_with_a_hold_cancels_a_claim_past_its_cutoff_with_no_close() {
     assert_eq!(crate::closers(&world), [], "the channel is closed");
     assert_eq!(shown!(world, PAYEE, Pending), 0);
 }
+
+/// The splice uses up the blocks in which it would still reveal (R4).
+#[test]
+#[should_panic(expected = "it is refunded")]
+fn a_slow_payee_that_needs_a_top_up_is_paid_if_it_wakes_30_seconds_before_the_cutoff() {
+    let mut world = World::new(Shape { phones: 2, phone_room: 0, ..Shape::default() });
+    let expiry = world.height() + 60;
+    hold(&mut world, PAYER, PAYEE, Expiry::At(expiry));
+    world.run_to_height(cutoff(expiry) - 15);
+    world.env.shape.phone_rtt_ms = 3000;
+    world.wake(PAYEE);
+    world.run_to_height(expiry);
+    assert_eq!(crate::closers(&world), []);
+    assert_eq!(shown!(world, PAYEE, Received), 1, "it is refunded");
+}
