@@ -1,6 +1,6 @@
 # A slow payee cannot always claim alone
 
-Open.
+Fixed in 940.
 
 **How it showed.** At 3 s a round trip, a payee reveals in the last blocks that R4 allows, and the towers refuse its record. It closes, and then declines to claim. If one tower has read the record
 for the relay, the payment is stolen. Of 13 wakes near the cutoff that revealed, 2 end so. At 2 s none of 18 does, and without the longer wait of 798 there are still 2.
