@@ -63,7 +63,7 @@ fn a_relay_that_feigns_a_slow_link_does_not_put_that_close_off() {
 /// No tower hears of the claim, and the relay falls silent.
 #[test]
 fn a_slow_payees_longer_wait_takes_nothing_from_a_claim_near_its_deadline() {
-    for (blocks_early, pause_ms) in (6..14).flat_map(|it| [(it, 0), (it, 1000)]) {
+    for (blocks_early, pause_ms) in (11..19).flat_map(|it| [(it, 0), (it, 1000)]) {
         let mut world = world();
         let expiry = hold(&mut world, 50);
         world.run_to_height(cutoff(expiry) - blocks_early);
@@ -73,7 +73,7 @@ fn a_slow_payees_longer_wait_takes_nothing_from_a_claim_near_its_deadline() {
         assert!(world.run_until(30_000, |world| shows(world, PAYEE, is_pending)));
         TOWERS.iter().chain([&RELAY]).for_each(|&server| world.kill(server, Death::PowerCut));
         let is_closing = |world: &World| shows(world, PAYEE, |it| *it == Event::Closing);
-        let longest_ms = if blocks_early == 6 { 10_600 } else { 15_600 };
+        let longest_ms = if blocks_early == 11 { 10_600 } else { 15_600 };
         assert!(world.run_until(longest_ms, is_closing), "it waits too long: {blocks_early}");
         world.run_to_height(expiry);
         world.env.shape.phone_rtt_ms = 100;
