@@ -25,7 +25,8 @@ A payee at 3 s must wake 22 s before the cutoff, where 12 s were enough. Three t
 - In its last blocks it has no longer wait, so a change of leader costs its channel.
 
 **Tests that moved.** These demanded a reveal in blocks that are now refused. `slow_robberies` and `a_lock_that_comes_too_late_for_a_slow_payee` keep their cases, and add earlier ones.
-`a_slow_payees_longer_wait_takes_nothing` begins five blocks earlier, again at the last wake that reveals.
+`a_slow_payees_longer_wait_takes_nothing` begins five blocks earlier, again at the last wake that reveals, and the lost reveal one and three earlier.
+The old demands stay as expected failures: `is_paid_too_late_to_claim_alone`.
 
 **What failed.** Taking a whole dial for a round trip until a pong comes. By TCP that is 6 s, so the payee refused what its relay offered, and got 53 of the 1,000. The guess now stops at 3 s.
 

@@ -60,20 +60,33 @@ fn a_relay_that_feigns_a_slow_link_does_not_put_that_close_off() {
     assert!(world.run_until(11_000, |world| has_published(world, PAYEE)));
 }
 
-/// No tower hears of the claim, and the relay falls silent.
 #[test]
 fn a_slow_payees_longer_wait_takes_nothing_from_a_claim_near_its_deadline() {
-    for (blocks_early, pause_ms) in (11..19).flat_map(|it| [(it, 0), (it, 1000)]) {
+    stall_a_slow_payee(11);
+}
+
+#[test]
+#[should_panic(expected = "it does not reveal")]
+fn a_slow_payee_is_paid_too_late_to_claim_alone_if_it_wakes_6_blocks_before_the_cutoff() {
+    stall_a_slow_payee(6);
+}
+
+/// No tower hears of the claim, and the relay falls silent. The `last` wake has no time to spare.
+fn stall_a_slow_payee(last: u32) {
+    for (blocks_early, pause_ms) in (last..last + 8).flat_map(|it| [(it, 0), (it, 1000)]) {
         let mut world = world();
         let expiry = hold(&mut world, 50);
         world.run_to_height(cutoff(expiry) - blocks_early);
         world.run_for(pause_ms);
         world.env.shape.phone_rtt_ms = 3000;
         world.wake(PAYEE);
-        assert!(world.run_until(30_000, |world| shows(world, PAYEE, is_pending)));
+        assert!(
+            world.run_until(30_000, |world| shows(world, PAYEE, is_pending)),
+            "it does not reveal"
+        );
         TOWERS.iter().chain([&RELAY]).for_each(|&server| world.kill(server, Death::PowerCut));
         let is_closing = |world: &World| shows(world, PAYEE, |it| *it == Event::Closing);
-        let longest_ms = if blocks_early == 11 { 10_600 } else { 15_600 };
+        let longest_ms = if blocks_early == last { 10_600 } else { 15_600 };
         assert!(world.run_until(longest_ms, is_closing), "it waits too long: {blocks_early}");
         world.run_to_height(expiry);
         world.env.shape.phone_rtt_ms = 100;

@@ -321,17 +321,25 @@ fn a_letter_that_cannot_be_claimed_holds_a_deposit_up_only_for_a_while() {
 #[test]
 fn a_lock_that_comes_too_late_for_a_slow_payee_costs_it_no_channel() {
     // With a fixed expiry it is offered at once, and asks no tower first.
-    lock_near_a_slow_payees_deadline(|world| Expiry::At(world.height() + 200));
+    lock_near_a_slow_payees_deadline(|world| Expiry::At(world.height() + 200), &[11, 13, 15, 17]);
+}
+
+/// It could not claim that lock alone (R4).
+#[test]
+#[should_panic(expected = "it is not paid")]
+fn a_slow_payee_is_paid_too_late_to_claim_alone_with_7_blocks_left() {
+    lock_near_a_slow_payees_deadline(|world| Expiry::At(world.height() + 200), &[]);
 }
 
 /// Its own offer comes a round trip later, so the lock is under way when the blocks come.
 #[test]
 #[should_panic(expected = "the channel is closed")]
 fn a_slow_payee_keeps_its_channel_when_blocks_overtake_its_claim() {
-    lock_near_a_slow_payees_deadline(|_| LONG);
+    lock_near_a_slow_payees_deadline(|_| LONG, &[]);
 }
 
-fn lock_near_a_slow_payees_deadline(own_expiry: fn(&World) -> Expiry) {
+/// With 2 to 7 blocks left, and then with `more`. The last must be paid.
+fn lock_near_a_slow_payees_deadline(own_expiry: fn(&World) -> Expiry, more: &[u32]) {
     let is_paid_with = |blocks_left| {
         let mut world = world();
         world.env.shape.phone_rtt_ms = 3000;
@@ -353,8 +361,9 @@ fn lock_near_a_slow_payees_deadline(own_expiry: fn(&World) -> Expiry) {
         assert_eq!(crate::closers(&world), [], "the channel is closed, with {blocks_left} blocks");
         shown!(world, PAYEE, Received) == 1
     };
-    let paid = [2, 3, 4, 5, 6, 7, 11, 13, 15, 17].map(is_paid_with);
-    assert!(!paid[0] && paid[9], "{paid:?}");
+    let paid: Vec<_> = (2..=7).chain(more.iter().copied()).map(is_paid_with).collect();
+    assert!(!paid[0], "{paid:?}");
+    assert!(paid[paid.len() - 1], "it is not paid: {paid:?}");
 }
 
 /// The payee wakes at a round trip of 3 s, and its relay's leader dies `after_ms` later.
@@ -391,11 +400,17 @@ fn a_slow_payee_keeps_its_channel_when_its_reveal_is_lost_with_a_leader() {
     lose_reveal_with_leader(13);
 }
 
-/// Twelve blocks before its deadline, a longer wait would leave it no time to claim alone (R4).
+/// In its last blocks a longer wait would leave it no time to claim alone (R4).
 #[test]
 #[should_panic(expected = "the channel is closed")]
 fn a_slow_payee_keeps_its_channel_when_its_reveal_near_the_cutoff_is_lost_with_a_leader() {
     lose_reveal_with_leader(11);
+}
+
+#[test]
+#[should_panic(expected = "it does not reveal")]
+fn a_slow_payee_is_paid_too_late_to_claim_alone_over_a_change_of_leader() {
+    lose_reveal_with_leader(10);
 }
 
 /// The payee wakes `blocks_early` before the cutoff.
@@ -406,7 +421,10 @@ fn lose_reveal_with_leader(blocks_early: u32) {
     world.run_to_height(cutoff(expiry) - blocks_early);
     world.env.shape.phone_rtt_ms = 3000;
     world.wake(PAYEE);
-    assert!(world.run_until(20_000, |world| shown!(world, PAYEE, Pending) == 1));
+    assert!(
+        world.run_until(20_000, |world| shown!(world, PAYEE, Pending) == 1),
+        "it does not reveal"
+    );
     world.run_for(200);
     world.kill(world.leader(1).unwrap(), Death::Crash);
     world.run_for(30_000);
