@@ -10,7 +10,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | id | state | journal | tests |
 | --- | --- | --- | --- |
 | K8, wallet-1 5 | Open; partly | 408, 920 | `a_colluding_tower_cannot_rob_a_payee_that_loses`, `its_claim_record_on_a_narrow_link` |
-| A slow payee that is alone, and the cost of its fix | Partly | 803, 940 | `that_needs_a_top_up_is_paid_if_it_wakes`, `a_backlog_of_1000_near_its_cutoff`, `its_reveal_near_the_cutoff_is_lost` |
+| A slow payee that is alone, and the cost of its fix | Partly | 803, 940 | `is_paid_too_late_to_claim_alone`, `that_needs_a_top_up_is_paid_if_it_wakes`, `a_backlog_of_1000_near_its_cutoff`, `its_reveal_near_the_cutoff_is_lost` |
 | wallet-2 1; transactions 3, 4 | Partly | 404, 406, 620 to 626, 701, 702, 711, 924 | `a_second_stage_outbids_a_later_flood`, `a_claim_just_before_its_timeout`, `an_unopened_lock_of_200`, `an_unopened_lock_with_a_later` |
 | towers 5 | Partly | 489, 573, 721, 726, 727, 730 | `shams_that_cost_more_than`, `a_flood_that_rises_does_not_lower` |
 | transactions 1, 2; chain 1, 5; relay-1 7; K23, K34 | Partly | 462, 515, 580, 590 to 592, 640, 642, 645, 700, 722, 741, 746, 750, 860 | `keeps_no_penalty_out_of_a_dearer`, `keeps_no_claim_out_of_a_dearer`, `an_older_release_is_not_cycled_out`, `next_block_of_a_ledger_that_forgets`, `forgets::a_peer_cannot_cycle_the_child`, `forgets::a_payee_cannot_cycle_its_relays_commitment`, `forgets::a_payee_gains_nothing_by_a_pin_that_a_miner`, `replacements_and_refusals_pins_nothing`, `a_flood_that_raises_the_quote`, `a_decoy_does_not_use_up`, `pins_on_a_commitment_and_then` |
