@@ -41,10 +41,9 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K12, K29 | Open; no fix | | `a_refund_in_a_closed_channel`, `a_refund_comes_by_its_expiry_though` |
 | K17 | Partly | 837, 841 | None |
 | K13 | Partly | 443, 819 | `payments_that_together_need_more_room` |
-| P3, for a wallet that leaves | Open | 672, 905 | None |
 | relay-2 1 and relay-1 11, in data of 0.4.0 | Partly | 403, 460, 583 | None |
 | K6 | Open | | None |
-| A claim lock's dear penalty; outages 2 | Open; partly | 795, 905 | None: parts `breach` and `busy` of `tools/promises` |
+| outages 2 | Partly | 795, 905 | None: part `busy` of `tools/promises` |
 | K7, and the cost of K1's fix | Partly | 440, 551, 600, 703, 797, 798, 802, 804, 808, 905 | `a_slow_link_that_loses_packets`, `a_slow_payee_is_topped_up_in_time`, `seeds_with_slow_links`, `when_blocks_overtake_its_claim`, `a_payee_that_wakes_just_past_the_cutoff` |
 | A short relay's close over an expired top-up; a twin that is lost after a verdict | Open | 808 | None |
 | K14, relay-1 15, K33 | Partly; open; no fix | 818, 742 | `though_strangers_have_moved_there_first`, `a_phone_cannot_stop_a_payment`, `a_payment_at_its_cutoff_waits` |
@@ -58,7 +57,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | wallet-1 10 | Partly: two restores in one block | 561, 844 | None |
 | A child's fee that is shown twice | Open | 711 | None |
 | K22 | Partly: a phone that never wakes | 630 | None |
-| outages 4 | Partly | 650, 781, 853, 905 | None |
+| outages 4 | Partly | 650, 781, 853, 960, 980 | None |
 | A window under 30 | Open | 195, 960 | `a_relays_restart_costs_a_payee_no_channel` |
 | A trunk breach's books | Open | 960 | `the_books_of_a_trunk_breach` |
 
@@ -70,9 +69,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | --- | --- |
 | towers, [725](725-review-of-penalties-and-the-quote.md) | A tower's start may be slow, as it reads all the claims that it had kept on disk. |
 | K17, [842](842-review-of-the-wallets-fixes.md) | A restore in mid-splice may refund a hold early. It did not in 32 orders of events. |
-| [860](860-phones-and-peers-that-sign.md) | Strangers may be able to make a relay cut coins again and again, which the loss meter does not count. |
 | [741](741-a-success-in-the-mempool.md) | On a ledger that forgets, a rise in fees may let a trunk's joint timeout hold back its own locks' single ones. |
-| [760](760-a-relay-that-signs.md) | `a_payee_has_three_blocks_before_the_end_of_the_window` may not test its deadline: it passes with that a block later. |
 
 ## By id
 
@@ -106,6 +103,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | poor links, reviewed | the review: [800](800-review-of-the-work-on-poor-links.md); a late wait: [801](801-a-wait-that-began-late.md); time to spare: [802](802-time-to-spare-counted-twice.md); claiming alone: [803](803-a-slow-payee-cannot-claim-alone.md); cancelling: [804](804-cancelling-on-a-slow-link.md); a hasty batch: [805](805-a-batch-that-left-too-soon.md); short wakes: [806](806-short-wakes-on-the-narrowest-link.md); relay-1 4: [807](807-a-turn-for-each-relay.md); slow seeds: [808](808-slow-seeds-at-full-strictness.md) |
 | the last change of formats | K8: [920](920-a-colluding-tower-again.md); chain 7: [921](921-a-phone-reads-no-padding.md); transport 2: [922](922-a-key-for-the-faucet.md); K18: [923](923-late-amends.md); what no format ends: [924](924-limits-that-no-format-ends.md) |
 | a payee that stays awake | its link: [940](940-a-reveal-counts-the-link.md); the test of 407: [941](941-a-test-that-always-declined.md) |
+| what the fixes of 0.6.0 cost | [855](855-what-the-new-formats-cost.md) |
 | changed tests, reviewed | [960](960-review-of-the-changed-tests.md) |
 | the review of the last fixes | a part hid the whole: [950](950-a-part-hid-the-whole.md); a part's padding was kept: [951](951-a-part-was-kept-with-its-padding.md); what held: [952](952-review-of-the-last-fixes.md) |
 | the promise check, in 0.6.0 | its runs: [905](905-promise-check-runs.md); its new parts: [906](906-new-parts-of-the-promise-check.md); a leave listed thrice: [907](907-a-leave-listed-thrice.md); a leaver that came back only once: [981](981-a-leaver-came-back-only-once.md); a lock's dear rung: [975](975-a-locks-penalty-on-the-dear-rung.md) |
