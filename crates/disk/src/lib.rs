@@ -52,10 +52,9 @@ pub enum Fault {
 impl From<io::Error> for Fault {
     fn from(cause: io::Error) -> Self {
         let is_lost_file = matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists);
-        if cause.raw_os_error().is_some() && !is_lost_file {
-            Self::Io(cause)
-        } else {
-            Self::Damaged(cause.to_string())
+        match system_code(&cause) {
+            Some(code) if !is_lost_file => Self::Io(io::Error::from_raw_os_error(code)),
+            _ => Self::Damaged(cause.to_string()),
         }
     }
 }
@@ -71,6 +70,12 @@ impl From<fjall::Error> for Fault {
             other => Self::Damaged(other.to_string()),
         }
     }
+}
+
+/// fjall writes its lists by way of `tempfile`, whose errors have the code only in their text.
+fn system_code(cause: &io::Error) -> Option<i32> {
+    let quoted = || cause.to_string().split_once("(os error ")?.1.split_once(')')?.0.parse().ok();
+    cause.raw_os_error().or_else(quoted)
 }
 
 fn changed(file: &Path) -> Fault {
@@ -114,4 +119,20 @@ fn journals(store: &Path) -> io::Result<Vec<PathBuf>> {
 pub fn has_journals(store: &Path) -> Result<bool, Fault> {
     let is_long = |path: &PathBuf| path.metadata().is_ok_and(|it| it.len() > 0);
     Ok(journals(store)?.iter().any(is_long))
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::io::Errno;
+
+    use super::*;
+
+    #[test]
+    fn a_refused_temporary_file_is_no_damage_and_keeps_its_code() {
+        let no_folder = tempfile::NamedTempFile::new().unwrap();
+        let refusal = lsm_tree::file::rewrite_atomic(&no_folder.path().join("current"), b"");
+        let fault = Fault::from(refusal.unwrap_err());
+        let Fault::Io(cause) = &fault else { panic!("{fault:?}") };
+        assert_eq!(Errno::from_io_error(cause), Some(Errno::NOTDIR));
+    }
 }
