@@ -169,7 +169,9 @@ impl Wallet {
             Some(known) => proven >= Some(known),
             None => proven.is_some() || index >= self.account.next_channel,
         };
-        if let Some(recovery) = self.account.edit().recovery.as_mut().filter(|_| is_latest) {
+        // A file may have passed every index that a relay can name.
+        let is_best = |recovery: &&mut Recovery| is_latest || recovery.known_at.is_none();
+        if let Some(recovery) = self.account.edit().recovery.as_mut().filter(is_best) {
             recovery.known_at = Some(relay);
         }
         self.take_history(relay, index, &backup);
