@@ -13,11 +13,19 @@ use tallyfern_wire::phone::ToRelay;
 
 use crate::scene::*;
 use crate::tools::in_mempool;
+use crate::upgrades::solo_claims::aged;
 
 /// The relay drops the payee's upload, so no tower has the claim record and nobody else has the
 /// preimage. Gives the relay's side of the channel.
 fn claim_without_towers(lifetime: Height) -> (World, Channel, Height) {
-    let mut world = World::new(Shape { block_txs: 8, ..shape(1) });
+    claim_without_towers_in(small_blocks(), lifetime)
+}
+
+fn small_blocks() -> World {
+    World::new(Shape { block_txs: 8, ..shape(1) })
+}
+
+fn claim_without_towers_in(mut world: World, lifetime: Height) -> (World, Channel, Height) {
     let expiry = hold(&mut world, lifetime);
     let ends = (Party::Phone(PAYEE), RELAY);
     world.rewrite(ends, |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
@@ -162,18 +170,35 @@ fn a_claim_just_before_its_timeout_outlasts_a_fade_or_is_not_made() {
 /// The phone has no coin to add, so its dear stage pays from the lock.
 #[test]
 fn a_second_stage_outbids_a_flood_that_begins_once_it_is_shown() {
-    flood_after_a_second_stage(100.0);
+    flood_after_a_second_stage(small_blocks(), 100.0);
 }
 
 /// That fee is fixed too.
 #[test]
 #[should_panic(expected = "the payee has shown its preimage, and the relay has the lock")]
 fn a_second_stage_outbids_a_later_flood_at_300_times_the_usual_fee() {
-    flood_after_a_second_stage(300.0);
+    flood_after_a_second_stage(small_blocks(), 300.0);
 }
 
-fn flood_after_a_second_stage(fee_multiple: f64) {
-    let (mut world, channel, _) = claim_without_towers(70);
+#[test]
+fn control_an_older_channels_second_stage_outbids_a_later_flood_that_its_budget_covers() {
+    flood_after_a_second_stage(aged(small_blocks()), 45.0);
+}
+
+/// A channel from before 0.6.0 has no dear stage.
+#[test]
+#[should_panic(expected = "the payee has shown its preimage, and the relay has the lock")]
+fn a_second_stage_outbids_a_later_flood_at_120_times_the_usual_fee_in_an_older_channel() {
+    flood_after_a_second_stage(aged(small_blocks()), 120.0);
+}
+
+#[test]
+fn control_a_newer_channels_second_stage_outbids_that_flood() {
+    flood_after_a_second_stage(small_blocks(), 120.0);
+}
+
+fn flood_after_a_second_stage(world: World, fee_multiple: f64) {
+    let (mut world, channel, _) = claim_without_towers_in(world, 70);
     let (own, timeout) =
         (own_channel(&world, PAYEE), channel.publishable().state.claims[0].timeout);
     let lock = publish(&mut world, &own);

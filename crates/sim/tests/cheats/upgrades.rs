@@ -138,7 +138,7 @@ fn a_file_that_was_restored_or_stale_publishes_nothing_and_is_paid_by_its_relays
 }
 
 /// A channel from before 0.6.0 is spliced into the newest kind.
-mod solo_claims {
+pub mod solo_claims {
     use tallyfern_sim::{Death, Disk, Shape};
     use tallyfern_wire::channel::ChannelKind::{self, Phone, SoloClaimPhone};
 
@@ -147,7 +147,10 @@ mod solo_claims {
     /// The payee's channel is of the older kind on both disks. Its first state keeps the signatures
     /// of the newest, so it must not be published.
     fn older_world() -> World {
-        let mut world = World::new(Shape { penalty_window: 1800, ..shape(1) });
+        aged(World::new(Shape { penalty_window: 1800, ..shape(1) }))
+    }
+
+    pub fn aged(mut world: World) -> World {
         pass_blocks(&mut world, 10);
         let funding = own_channel(&world, PAYEE).terms().funding;
         let [new, old] = [Phone, SoloClaimPhone].map(|kind| codec::encode(&(kind, funding)));
