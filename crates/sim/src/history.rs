@@ -98,6 +98,8 @@ pub struct History {
     pub doubts: BTreeSet<PaymentHash>,
     /// The first that was sent for each payment.
     pub releases: BTreeMap<PaymentHash, Noted<Release>>,
+    /// The handset from which each payment's preimage first left for a relay, and when.
+    pub reveals: BTreeMap<PaymentHash, (Party, u64)>,
     /// Those that have left for each handset.
     pub letters: BTreeMap<(usize, PaymentHash), Letter>,
     /// Heights that passed while a relay could not commit, or could not reach another.

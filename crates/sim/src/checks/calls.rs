@@ -19,8 +19,11 @@ impl History {
     /// Whether it was first revealed in a wake that began past its cutoff.
     pub(super) fn was_revealed_late(&self, face: Face) -> bool {
         let is_it = |it: &Event| matches!(it, Event::Pending { hash, .. } if *hash == face.hash);
-        let first = self.events.iter().find(|it| is_it(&it.what));
-        first.and_then(|it| self.woke_at(it.handset, it.at_ms)) > Some(cutoff(face.expiry))
+        let Some(shown) = self.events.iter().find(|it| is_it(&it.what)) else { return false };
+        // A crash at the write loses the event, and a restore can show another much later.
+        let sent = self.reveals.get(&face.hash).filter(|(_, sent_ms)| *sent_ms < shown.at_ms);
+        let (handset, at_ms) = sent.copied().unwrap_or((shown.handset, shown.at_ms));
+        self.woke_at(handset, at_ms) > Some(cutoff(face.expiry))
     }
 
     /// The tip at the start of the handset's last wake before that moment.
@@ -43,5 +46,36 @@ impl Env {
             let broken = "it drafts a claim that was not released";
             self.require(Party::Replica(relay, 0), is_released, "R21", broken);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_wire::PaymentHash;
+
+    use super::*;
+    use crate::history::Noted;
+
+    /// The phone wakes at the cutoff at 100 ms, and past it at 200 ms and 300 ms.
+    fn is_late(sent_ms: Option<u64>, shown_ms: u64) -> bool {
+        let face = Face { hash: PaymentHash([1; 32]), amount: 1, expiry: 100 };
+        let (party, height) = (Party::Phone(0), cutoff(face.expiry));
+        let what = Event::Pending { hash: face.hash, amount: 1, memo: String::new() };
+        let history = History {
+            events: vec![Noted { at_ms: shown_ms, height, party, handset: party, what }],
+            reveals: sent_ms.map(|at_ms| (face.hash, (party, at_ms))).into_iter().collect(),
+            sleeps: vec![(0, 0, 100), (0, 190, 200), (0, 290, 300)],
+            tips: [(0, height), (195, height + 1)].into(),
+            ..History::default()
+        };
+        history.was_revealed_late(face)
+    }
+
+    #[test]
+    fn a_reveal_whose_event_was_lost_is_judged_by_its_own_wake() {
+        assert!(!is_late(Some(150), 350));
+        assert!(is_late(Some(250), 350));
+        assert!(is_late(Some(250), 250) && is_late(None, 250));
+        assert!(!is_late(Some(250), 150));
     }
 }

@@ -205,7 +205,11 @@ impl Env {
             Direction::Outgoing(_) => None,
         });
         let revealed: BTreeMap<_, IncomingStage> = revealed.collect();
-        let is_safe = self.stored_channel(phone).is_some_and(|channel| {
+        let (channel, now_ms) = (self.stored_channel(phone), self.now_ms());
+        for &hash in channel.iter().flat_map(|it| it.state().claimed_hashes()) {
+            self.history.reveals.entry(hash).or_insert((Party::Phone(phone), now_ms));
+        }
+        let is_safe = channel.is_some_and(|channel| {
             let mut hashes = channel.state().claimed_hashes().peekable();
             hashes.peek().is_some() && hashes.all(|hash| revealed.contains_key(hash))
         });
