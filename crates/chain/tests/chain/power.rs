@@ -6,6 +6,7 @@ use std::process::Command;
 
 use bitcoin::ScriptBuf;
 use tallyfern_chain::{ChainClient, ChainControl, Config, Server, read_blocks};
+use tallyfern_wire::crypto::digest;
 
 use crate::txs::*;
 
@@ -83,4 +84,37 @@ async fn the_chain_starts_after_a_kill_in_its_first_start() {
     fs::write(folder.path().join("ledger/0.jnl"), []).unwrap();
     let started = Server::start(Config::new("127.0.0.1:0", folder.path())).await;
     started.expect("its half-made store is in the way").stop().await;
+}
+
+/// The block was acknowledged long before its sector went blank.
+#[tokio::test]
+#[should_panic(expected = "the block is dropped in silence")]
+async fn a_zeroed_sector_does_not_silently_drop_the_last_block() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = || Config {
+        control: Some("127.0.0.1:0".into()),
+        block_ms: 3_600_000,
+        ..Config::new("127.0.0.1:0", folder.path())
+    };
+    let server = Server::start(config()).await.unwrap();
+    let client = ChainClient::new(server.address().to_string());
+    let control = ChainControl::new(server.control_address().unwrap().to_string());
+    let (owner, amount) = (key(1), 10 * COIN);
+    let coins = client.faucet(vec![(owner.public(), amount)]).await.unwrap();
+    control.mine(1).await.unwrap();
+    let mut tx = spend(&coins, COIN);
+    let noise = (0..300u32).flat_map(|it| digest("noise", &[&it.to_le_bytes()]));
+    tx.output.push(pay(ScriptBuf::from_bytes([0x6a].into_iter().chain(noise).collect()), 0));
+    client.broadcast(vec![vec![sign(tx, &owner, amount)]]).await.unwrap();
+    control.mine(1).await.unwrap();
+    server.stop().await;
+
+    let journal = folder.path().join("ledger/0.jnl");
+    let end = fs::read(&journal).unwrap().iter().rposition(|&byte| byte != 0).unwrap();
+    let file = fs::File::options().write(true).open(journal).unwrap();
+    file.write_all_at(&[0; 512], ((end - PAGE) / 512 * 512) as u64).unwrap();
+    let Ok(server) = Server::start(config()).await else { return };
+    server.stop().await;
+    let blocks = read_blocks(folder.path()).unwrap().count();
+    assert_eq!(blocks, 2, "the block is dropped in silence");
 }

@@ -367,6 +367,39 @@ fn a_made_up_letter_does_not_cost_an_honest_payee_its_channel() {
     assert!(!is_spent(&world, &channel), "its channel is closed");
 }
 
+/// Nobody cheats. The payee's coverage ends in its top-up, and the payment expires meanwhile.
+#[test]
+#[should_panic(expected = "its channel is closed")]
+fn a_short_relay_keeps_the_channel_of_a_payee_whose_payment_has_expired() {
+    let relay_funds = Some(10_000_000);
+    let shape = Shape { relay_funds, phone_room: 0, phone_balance: 100_000_000, ..shape(1) };
+    let mut world = World::new(shape);
+    let first = own_channel(&world, PAYEE);
+    world.pay(PAYER, PAYEE, 3_000_000, Expiry::After(60)).unwrap();
+    visit(&mut world, PAYER);
+    world.wake(PAYEE);
+    wait(&mut world, |world| in_mempool(world, first.terms().funding).is_some());
+    world.sleep(PAYEE);
+    pass_blocks(&mut world, 100);
+    let topped_up =
+        OutPoint::new(spender(&world, first.terms().funding).unwrap().compute_txid(), 0);
+    assert!(spender(&world, topped_up).is_none(), "its channel is closed");
+}
+
+/// No other relay serves, so it is paid nothing until the day ends.
+#[test]
+#[should_panic(expected = "it has no channel")]
+fn a_user_that_closes_unused_channels_still_gets_another() {
+    let mut world = world();
+    world.wake(PAYEE);
+    for _ in 0..6 {
+        let opened = count(&world, PAYEE, is_opened);
+        world.close(PAYEE).unwrap();
+        let has_another = |world: &World| count(world, PAYEE, is_opened) > opened;
+        assert!(world.run_until(200_000, has_another), "it has no channel after {opened}");
+    }
+}
+
 #[test]
 fn honest_runs_with_lapsed_top_ups_close_no_channel() {
     for seed in [92_000_238, 92_001_222, 92_002_800] {

@@ -253,6 +253,30 @@ fn a_phone_with_a_slow_clock_does_not_take_over_from_a_later_restore() {
     assert_eq!(world.wallet(later).balance().spendable, START);
 }
 
+/// As above, with no block between the two, and a first clock that is fast.
+#[test]
+#[should_panic(expected = "the earlier restore has won")]
+fn the_later_of_two_restores_in_one_block_wins() {
+    let mut world = World::new(shape(2));
+    world.env.chain.is_mining = false;
+    lose_phone(&mut world, PAYER);
+    world.shift_clock(PAYER, YEAR_MS);
+    world.kill_relay(0);
+    visit(&mut world, PAYER);
+    world.start_relay(0);
+
+    let later = world.start_twin(PAYER, PhoneStore::new(world.env.directory.clone()));
+    visit(&mut world, later);
+    world.env.chain.is_mining = true;
+    world.wake(later);
+    wait(&mut world, |world| world.wallet(later).balance().spendable == START);
+    for phone in [PAYER, later] {
+        world.wake(phone);
+        world.run_for(30_000);
+    }
+    assert_eq!(world.wallet(later).read_only(), None, "the earlier restore has won");
+}
+
 /// The relay's backup has the payment, and a state from before it was delivered.
 #[test]
 fn a_restored_file_does_not_reopen_a_payment_that_it_has_finished() {
@@ -351,6 +375,18 @@ fn syncs_beside_a_trickle(world: &mut World) -> bool {
     });
     world.sleep(PAYER);
     is_synced
+}
+
+/// The first sync is given up, so that the phone's own relay has shown its channel before the next two.
+#[test]
+#[should_panic(expected = "a sync is held up")]
+fn a_trickled_backup_holds_up_no_later_sync() {
+    let mut world = World::new(shape(2));
+    lose_phone(&mut world, PAYER);
+    world.rewrite((Party::Replica(1, 0), Party::Phone(PAYER)), Vec::<ToPhone>::clear);
+    syncs_beside_a_trickle(&mut world);
+    assert!(syncs_beside_a_trickle(&mut world));
+    assert!(syncs_beside_a_trickle(&mut world), "a sync is held up");
 }
 
 #[test]

@@ -86,6 +86,30 @@ fn a_payer_comes_back_if_its_old_relay_took_it_for_an_old_copy() {
     assert_eq!(shown!(world, 1, Delivered), 1);
 }
 
+/// Its phone has paid, and sleeps through the relay's retirement.
+fn retire_over_a_sleeping_payer(has_heard: bool) {
+    let mut world = World::new(Shape::default());
+    hold(&mut world, 1, 0, LONG);
+    visit(&mut world, 0);
+    if has_heard {
+        visit(&mut world, 1);
+    }
+    world.set_status(1, RelayStatus::Retired);
+    bury_all(&mut world);
+    assert_no_channel_is_kept(&mut world);
+}
+
+#[test]
+fn a_retired_relay_keeps_nothing_of_a_sleeper_that_has_heard_all() {
+    retire_over_a_sleeping_payer(true);
+}
+
+#[test]
+#[should_panic(expected = "the old relay keeps a channel")]
+fn a_retired_relay_keeps_nothing_of_a_sleeper_with_an_outcome() {
+    retire_over_a_sleeping_payer(false);
+}
+
 #[test]
 fn a_retired_relay_voids_a_funding_that_only_it_has_signed() {
     let mut world = World::without_channels(Shape::default());
