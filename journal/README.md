@@ -20,7 +20,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K32 | No fix | 724 | `a_payee_keeps_its_gain_in_a_void_channel` |
 | K15 | Open | 905 | `with_no_id_is_new_only_after`, `an_id_that_was_paid_before_a_restore` |
 | K36 | No fix | | `an_image_of_a_whole_phone` |
-| A child that a miner keeps | Partly: in the last blocks | 763 | None |
+| A child that a miner keeps | Partly: in the last blocks | 763, 984 | `by_keeping_a_late_payees_child` |
 | transactions 6, in records from before 0.6.0 | No fix | 722 | None |
 | P9, a lock's dear rung | Open | 905, 975 | `costs_no_victim_two_dear_rungs` |
 | K3 | Partly | 700, 703, 709, 815, 749, 924 | `each_of_ten_sales`, `a_phone_that_refuses_the_newest_kind`, `does_not_burn_its_relays_reserve`, `strangers_get_no_more_room` |
@@ -35,7 +35,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K11 | Open | | `two_sound_replicas_serve` |
 | K10, towers 8 | Partly | 492, 817, 749 | `many_funded_channels_cannot_fill`, `cannot_shut_the_direct_route` |
 | chain 6, 7 | Partly | 520, 528, 723, 921, 950, 951 | `many_spends_with_a_little_padding` |
-| storage 9 | Partly: a zeroed sector in the last block | 512, 852 | None |
+| storage 9 | Partly: a zeroed sector in the last block | 512, 852, 984 | `a_zeroed_sector_does_not_silently` |
 | transport 2 | Partly | 519, 593, 922 | `no_one_request_ends_it` |
 | K27 | Open | | `configs_hold_no_seed` |
 | K12, K29 | Open; no fix | | `a_refund_in_a_closed_channel`, `a_refund_comes_by_its_expiry_though` |
@@ -45,7 +45,8 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K6 | Open | | None |
 | outages 2 | Partly | 795, 905 | None: part `busy` of `tools/promises` |
 | K7, and the cost of K1's fix | Partly | 440, 551, 600, 703, 797, 798, 802, 804, 808, 905 | `a_slow_link_that_loses_packets`, `a_slow_payee_is_topped_up_in_time`, `seeds_with_slow_links`, `when_blocks_overtake_its_claim`, `a_payee_that_wakes_just_past_the_cutoff` |
-| A short relay's close over an expired top-up; a twin that is lost after a verdict | Open | 808 | None |
+| Four unused channels in a day | Open | 980, 984 | `closes_unused_channels_still_gets_another` |
+| A short relay's close over an expired top-up; a twin that is lost after a verdict | Open | 808, 984 | `a_payee_whose_payment_has_expired` |
 | K14, relay-1 15, K33 | Partly; open; no fix | 818, 742 | `though_strangers_have_moved_there_first`, `a_phone_cannot_stop_a_payment`, `a_payment_at_its_cutoff_waits` |
 | K18, K30 | Partly | 566, 923, 980 | `amends_that_come_after_130_blocks`, `a_victim_that_is_restored_long_after` |
 | K19 | Partly | 429, 565, 847, 898 | `a_withdrawal_that_waits_for_a_new_deposit_says_so`, `a_withdrawal_whose_splice_wins_after_all` |
@@ -53,10 +54,10 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | relay-1 9 | Partly | 584, 646, 647, 816, 748 | `a_made_up_letter_that_lasts_does_not`, `does_not_cost_an_honest_payee_its_channel` |
 | wallet-1 6, in a shared lock | Partly | 423, 765 | `letters_that_shared_a_lock` |
 | New: what a lost phone had shown | Open | 762 | `forgotten_ends` |
-| wallet-2 6, wallet-1 8 | Partly | 422, 425, 563, 845, 846, 896 | `old_payments_that_a_backup_lists_do_not` |
-| wallet-1 10 | Partly: two restores in one block | 561, 844 | None |
-| A child's fee that is shown twice | Open | 711 | None |
-| K22 | Partly: a phone that never wakes | 630 | None |
+| wallet-2 6, wallet-1 8 | Partly | 422, 425, 563, 845, 846, 896, 984 | `old_payments_that_a_backup_lists_do_not`, `a_trickled_backup_holds_up_no_later_sync` |
+| wallet-1 10 | Partly: two restores in one block | 561, 844, 984 | `two_restores_in_one_block` |
+| A child's fee that is shown twice | Open | 711, 984 | `confirms_late_has_its_fee_shown_once` |
+| K22 | Partly: a phone that never wakes | 630, 984 | `a_sleeper_with_an_outcome` |
 | outages 4 | Partly | 650, 781, 853, 960, 980 | None |
 | A window under 30 | Open | 195, 960 | `a_relays_restart_costs_a_payee_no_channel` |
 | A trunk breach's books | Open | 960 | `the_books_of_a_trunk_breach` |
@@ -108,4 +109,5 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the review of the last fixes | a part hid the whole: [950](950-a-part-hid-the-whole.md); a part's padding was kept: [951](951-a-part-was-kept-with-its-padding.md); what held: [952](952-review-of-the-last-fixes.md) |
 | the promise check, in 0.6.0 | its runs: [905](905-promise-check-runs.md); its new parts: [906](906-new-parts-of-the-promise-check.md); a leave listed thrice: [907](907-a-leave-listed-thrice.md); a leaver that came back only once: [981](981-a-leaver-came-back-only-once.md); a lock's dear rung: [975](975-a-locks-penalty-on-the-dear-rung.md) |
 | K30, in 0.6.0 | a restored payee after its own breach: [980](980-a-restored-payee-after-its-own-breach.md) |
+| the last unreviewed fixes | what held: [982](982-review-of-the-last-unreviewed-fixes.md); a lost event: [983](983-a-reveal-whose-event-was-lost.md); tests for open bugs: [984](984-tests-for-eight-open-bugs.md) |
 | reviews | review of the promise check: [552](552-review-of-the-promise-check.md); review of restores: [560](560-review-of-restores.md); review of towers and storage: [574](574-review-of-towers-and-storage.md); review of closes: [585](585-review-of-closes.md); review of the chain and commands: [596](596-review-of-the-chain-and-commands.md); review of releases and letters: [602](602-review-of-releases-and-letters.md); review of the trunk fixes: [614](614-review-of-the-trunk-fixes.md); an independent review of claims: [627](627-an-independent-review-of-claims.md); review of refused offers: [643](643-review-of-refused-offers.md); review of top ups and amends: [646](646-review-of-top-ups-and-amends.md); a second independent review: [660](660-a-second-independent-review.md); review of leaving and dead relays: [675](675-review-of-leaving-and-dead-relays.md) |
