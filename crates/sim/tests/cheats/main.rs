@@ -9,6 +9,7 @@ mod copies;
 mod cycled_timeouts;
 mod cycling;
 mod defences;
+mod denied_claims;
 mod drains;
 mod ended;
 mod false_backups;

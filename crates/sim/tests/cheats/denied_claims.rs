@@ -1,0 +1,57 @@
+//! A relay denies a claim that it has paid, and offers the payment again in the next channel.
+
+use tallyfern_sim::cheats::{Job, say};
+use tallyfern_sim::{Party, World};
+use tallyfern_wallet::Event;
+use tallyfern_wire::channel::{Changes, ClaimLock};
+use tallyfern_wire::deadlines::claim_timeout;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
+
+use crate::scene::*;
+
+const PHONE: Party = Party::Phone(PAYEE);
+
+/// The payee keeps what its first claim paid, and the payer has paid.
+#[test]
+#[should_panic(expected = "a paid payment is shown as lapsed")]
+fn a_paid_claim_that_its_relay_denies_does_not_lapse_by_a_second_lock() {
+    let mut world = world();
+    let expiry = hold(&mut world, FAR);
+    let told = overhear(&mut world, (RELAY, PHONE));
+    world.rewrite((RELAY, PHONE), |all| all.retain(|it| !matches!(it, ToPhone::Verdict(..))));
+    visit(&mut world, PAYEE);
+    let letter = told.take().into_iter().find(|it| matches!(it, ToPhone::Letter(_))).unwrap();
+    let hash = payment_secret(&world, PAYER, 0).preimage().hash();
+    let first = world.hosted_channel(PAYEE);
+    assert!(world.confirm_instead(Job::new(&first).commitment(world.ledger())));
+    world.wake(PAYEE);
+    wait(&mut world, |world| {
+        world.wallet(PAYEE).is_synced()
+            && world.wallet(PAYEE).channel().is_some_and(|it| it.terms() != first.terms())
+    });
+    assert_eq!(coins(&world, PAYEE), START + AMOUNT);
+
+    world.sleep(PAYEE);
+    world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
+    let forger = forger(&mut world, PAYEE);
+    world.wake(PAYEE);
+    world.run_for(1000);
+    for message in [ToPhone::Unclaimed(hash), letter] {
+        assert!(say(&mut world.env, RELAY, PHONE, &message));
+        world.run_for(200);
+    }
+    let (hashes, timeout) = (vec![hash], claim_timeout(expiry));
+    let claims = vec![ClaimLock { hashes, amount: AMOUNT, timeout, window: WINDOW }];
+    forger.propose(&mut world.env, Changes { claims, ..Changes::default() });
+    let claimed_twice = |world: &World| world.events(PAYEE).filter(|it| is_pending(it)).count() > 1;
+    _ = world.run_until(2000, claimed_twice);
+    world.sleep(PAYEE);
+
+    let second = forger.state().channel.clone();
+    abscond(&mut world, &[second], &[]);
+    outwait(&mut world, expiry);
+    world.wake(PAYEE);
+    pass_blocks(&mut world, 5);
+    let has_lapsed = shows(&world, PAYEE, |it| matches!(it, Event::Lapsed { .. }));
+    assert!(!has_lapsed, "a paid payment is shown as lapsed");
+}
