@@ -53,6 +53,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | K28, after a penalty | Partly | 831, 842, 896 | `not_received_after_a_restore_and_a_penalty` |
 | relay-1 9 | Partly | 584, 646, 647, 816, 748 | `a_made_up_letter_that_lasts_does_not`, `does_not_cost_an_honest_payee_its_channel` |
 | wallet-1 6, in a shared lock | Partly | 423, 765 | `letters_that_shared_a_lock` |
+| New: a denied claim that lapses | Open | 993 | `denied_claims` |
 | New: what a lost phone had shown | Open | 762 | `forgotten_ends` |
 | wallet-2 6, wallet-1 8 | Partly | 422, 425, 563, 845, 846, 896, 984 | `old_payments_that_a_backup_lists_do_not`, `a_trickled_backup_holds_up_no_later_sync` |
 | wallet-1 10 | Partly: two restores in one block | 561, 844, 984 | `two_restores_in_one_block` |
@@ -94,7 +95,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | the wallet, in 0.6.0 | commands 14: [830](830-an-heir-of-another-network.md); K28: [831](831-received-after-a-hand-back.md); K26: [832](832-a-damaged-index.md); a renamed wallet: [833](833-a-renamed-wallet.md); commands 8: [834](834-a-close-that-may-be-a-repeat.md); commands 4: [835](835-left-at-a-relay-that-has-ended.md); commands 2 and 3: [836](836-a-relay-that-gives-no-channel.md); K17: [837](837-restores-that-looked-finished.md), [841](841-a-payout-many-keys-away.md); P16: [838](838-a-close-listed-as-a-gain.md); commands 12 and K24: [839](839-reading-and-panics.md); wallet-1 11: [840](840-dust-in-a-penalty.md) |
 | the wallet's review | what held: [842](842-review-of-the-wallets-fixes.md); a splice that had lost: [843](843-a-splice-that-had-lost.md); a slow clock: [844](844-moves-by-a-slow-clock.md); wallet-2 6: [845](845-syncs-that-waited-for-a-relay.md); an endless backup: [846](846-an-endless-backup.md); K19: [847](847-a-withdrawal-in-doubt.md); K5: [848](848-a-height-that-was-held-up.md); outages 4: [849](849-a-restored-payers-close.md); commands 4: [895](895-a-move-that-was-called-off.md); their review: [896](896-second-review-of-the-wallet.md); a lost splice that won: [897](897-a-lost-splice-that-won.md); a withdrawal paid twice: [898](898-a-withdrawal-paid-twice.md) |
 | phones and peers that sign | the runs and their proof: [860](860-phones-and-peers-that-sign.md); a restore and a dead relay: [861](861-a-restore-and-a-dead-relay.md) |
-| the relay that signs | its runs and its proof: [760](760-a-relay-that-signs.md); received twice: [761](761-received-twice-after-a-short-reorg.md); what a lost phone had shown: [762](762-what-the-lost-phone-had-shown.md); a kept child: [763](763-a-child-that-a-miner-kept.md); a refund listed again: [764](764-a-refund-listed-with-another-channel.md); swapped amounts: [765](765-letters-that-swap-their-amounts.md); a waiting letter: [766](766-a-letter-that-waited-for-another.md); a swept state: [990](990-a-swept-state-that-looked-stolen.md); a second restore: [991](991-a-second-restore-found-nothing.md); an older channel in a flood: [992](992-an-older-channel-in-a-later-flood.md) |
+| the relay that signs | its runs and its proof: [760](760-a-relay-that-signs.md); received twice: [761](761-received-twice-after-a-short-reorg.md); what a lost phone had shown: [762](762-what-the-lost-phone-had-shown.md); a kept child: [763](763-a-child-that-a-miner-kept.md); a refund listed again: [764](764-a-refund-listed-with-another-channel.md); swapped amounts: [765](765-letters-that-swap-their-amounts.md); a waiting letter: [766](766-a-letter-that-waited-for-another.md); a swept state: [990](990-a-swept-state-that-looked-stolen.md); a second restore: [991](991-a-second-restore-found-nothing.md); an older channel in a flood: [992](992-an-older-channel-in-a-later-flood.md); a denied claim: [993](993-a-denied-claim-that-lapsed.md) |
 | disks, in 0.6.0 | storage's suspicions: [880](880-a-gate-for-lists-of-tables.md), [881](881-reads-on-a-hung-disk.md); storage 2 and 6: [882](882-reading-without-fjall.md); transport 1: [883](883-saves-without-descriptors.md); K25: [884](884-a-rewrite-gives-way.md); K20: [885](885-a-failover-after-two-lost-disks.md); a start on a hung disk: [887](887-a-start-on-a-hung-disk.md); transport's suspicions: [886](886-the-transports-suspicions.md) |
 | the servers' review | storage: [888](888-review-of-the-storage-fixes.md); salvage: [889](889-a-salvage-that-ended-too-soon.md); a changed list: [890](890-a-changed-list-taken-back.md); a first start: [891](891-a-keyspace-that-came-back.md); towers' health: [892](892-a-tower-that-hangs-or-salvages.md); the refill in CI: [893](893-a-refill-with-no-clock.md); hand-overs and health: [783](783-what-hand-overs-and-health-still-miss.md); the checkers: [853](853-the-checker-failed-sound-runs.md), [854](854-two-faults-of-the-simulator.md), [784](784-review-of-the-checkers-excuses.md) |
 | penalties and the chain, in 0.6.0 | a missed block: [720](720-a-missed-block-raises-the-bid.md); coins for shams: [721](721-shams-held-every-coin.md); signed whole: [722](722-penalties-signed-whole.md); padding: [723](723-padding-took-a-towers-memory.md); undone claims: [724](724-others-pushed-an-undone-claim-out.md); their review: [725](725-review-of-penalties-and-the-quote.md); frozen cuts: [726](726-cuts-froze-the-purse.md); starved rounds: [727](727-shams-took-every-round.md); a false miss: [728](728-a-success-counted-as-a-miss.md); the quote and packages again: [729](729-what-the-quote-and-packages-missed.md); a second review: [730](730-second-review-of-the-towers.md); the last block's price: [850](850-a-quote-that-sees-the-last-block.md); a package's families: [851](851-a-stranger-paid-for-a-replacement.md); the chain's first start: [852](852-the-chains-first-start.md) |
