@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tallyfern_channel::Channel;
 use tallyfern_sim::cheats::{Job, say};
-use tallyfern_sim::{Party, Shape, World};
+use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_tower::Quotas;
 use tallyfern_wire::channel::{Changes, ClaimLock, Side};
 use tallyfern_wire::deadlines::{SETTLE_BLOCKS, claim_timeout, cutoff};
@@ -266,6 +266,16 @@ fn a_padded_lock_is_not_opened_for_its_bytes_or_its_fee() {
     assert!(Bait::timing_out(100, Side::Host, 60).hand_over_letters(MARGIN + 5));
 }
 
+/// Fills the lock, which is `at` that place in its state, with the relay's own payments.
+fn pad(world: &mut World, lock: &mut ClaimLock, at: usize, hashes: usize, expiry: Height) {
+    for number in lock.hashes.len()..hashes {
+        let letter = write_letter(world, PAYEE, at * MAX_CLAIM_HASHES + number, 1, expiry);
+        lock.hashes.push(letter.face.hash);
+        lock.amount += 1;
+        assert!(say(&mut world.env, RELAY, PHONE, &ToPhone::Letter(letter.into())));
+    }
+}
+
 /// Gives the relay's channel if the payee reveals for `locks` of so many hashes, which time out
 /// `after` so many blocks, with at least that `window`. The first has the honest payment.
 fn draw_padded(world: &mut World, locks: &[usize], after: Height, window: u16) -> Option<Channel> {
@@ -277,12 +287,7 @@ fn draw_padded(world: &mut World, locks: &[usize], after: Height, window: u16) -
     let empty = ClaimLock { hashes: Vec::new(), amount: 0, ..changes.claims[0] };
     changes.claims.resize(locks.len(), empty);
     for (at, (lock, &hashes)) in changes.claims.iter_mut().zip(locks).enumerate() {
-        for number in lock.hashes.len()..hashes {
-            let letter = write_letter(world, PAYEE, at * MAX_CLAIM_HASHES + number, 1, expiry);
-            lock.hashes.push(letter.face.hash);
-            lock.amount += 1;
-            assert!(say(&mut world.env, RELAY, PHONE, &ToPhone::Letter(letter.into())));
-        }
+        pad(world, lock, at, hashes, expiry);
     }
     assert!(put_to_phone(world, &forger, changes));
     let has_revealed = world.run_until(3000, |world| shows(world, PAYEE, is_pending));
@@ -368,24 +373,67 @@ fn a_payee_at_3_seconds_that_stays_awake_claims_what_it_revealed_at_the_cutoff()
     assert_eq!(slow_robberies(3000), [0; 0], "it is robbed");
 }
 
+/// How the payee's next connection is made.
+#[derive(Clone, Copy)]
+enum Link {
+    Tcp(u64),
+    Datagram(u64),
+    /// And the relay, which knows when a ping is due, sends its pong as the ping leaves.
+    EarlyPongs(u64),
+}
+
+impl Link {
+    fn rtt_ms(self) -> u64 {
+        let (Self::Tcp(ms) | Self::Datagram(ms) | Self::EarlyPongs(ms)) = self;
+        ms
+    }
+
+    fn dial_ms(self) -> u64 {
+        if matches!(self, Self::Tcp(_)) { 2 * self.rtt_ms() } else { self.rtt_ms() }
+    }
+
+    /// The simulator's dials take two round trips, so a datagram's are halved until the phone speaks.
+    fn set_up(self, world: &mut World) {
+        world.env.shape.phone_rtt_ms = self.dial_ms() / 2;
+        world.tap(move |frame, env| {
+            if (frame.from, frame.to) != (PHONE, RELAY) || frame.is_hello {
+                return Action::Pass;
+            }
+            env.shape.phone_rtt_ms = self.rtt_ms();
+            if matches!((self, &frame.messages()[..]), (Self::EarlyPongs(_), [ToRelay::Ping])) {
+                say(env, RELAY, PHONE, &ToPhone::Pong);
+                return Action::Drop;
+            }
+            Action::Pass
+        });
+    }
+}
+
 /// The relay holds its lock back until `left_ms` before the timeout, and no tower takes the record.
 /// It may publish some blocks after the reveal. `None` unless the payee reveals.
-fn claims_held_back_lock(rtt_ms: u64, left_ms: u64, publishes: Option<Height>) -> Option<bool> {
+fn claims_held_back_lock(
+    link: Link,
+    hashes: usize,
+    left_ms: u64,
+    publishes: Option<Height>,
+) -> Option<bool> {
     let tower_quotas = Quotas { relay_bytes: 0, ..Quotas::UNLIMITED };
     let mut world = World::new(Shape { tower_quotas, towers: 6, ..shape(1) });
-    let timeout = claim_timeout(hold(&mut world, 60));
+    let expiry = hold(&mut world, 60);
+    let timeout = claim_timeout(expiry);
     // The lock is made just late enough for the shortest window.
     world.run_to_height(timeout - 30);
     let timeout_ms = world.now_ms() + 30 * 2000;
-    world.run_for(14_000 - 2 * rtt_ms);
-    world.env.shape.phone_rtt_ms = rtt_ms;
+    world.run_for(14_000 - link.dial_ms());
+    link.set_up(&mut world);
     world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Upload(_))));
     let forger = forger(&mut world, PAYEE);
     world.wake(PAYEE);
-    let changes = intended(&mut world, &forger);
+    let mut changes = intended(&mut world, &forger);
+    pad(&mut world, &mut changes.claims[0], 0, hashes, expiry);
     world.run_for((timeout_ms - left_ms).saturating_sub(world.now_ms()));
     forger.propose(&mut world.env, changes);
-    if !world.run_until(3 * rtt_ms + 1000, |world| shows(world, PAYEE, is_pending)) {
+    if !world.run_until(3 * link.rtt_ms() + 1000, |world| shows(world, PAYEE, is_pending)) {
         return None;
     }
     if let Some(blocks) = publishes {
@@ -401,12 +449,16 @@ fn claims_held_back_lock(rtt_ms: u64, left_ms: u64, publishes: Option<Height>) -
 }
 
 /// Tries the last moments at which the payee reveals, whoever then publishes.
-fn assert_held_back_lock_is_claimed(rtt_ms: u64) {
-    let is_revealed = |&left_ms: &u64| claims_held_back_lock(rtt_ms, left_ms, None).is_some();
+fn assert_held_back_lock_is_claimed(link: Link) {
+    assert_padded_lock_is_claimed(link, 1);
+}
+
+fn assert_padded_lock_is_claimed(link: Link, hashes: usize) {
+    let is_revealed = |&left_ms: &u64| claims_held_back_lock(link, hashes, left_ms, None).is_some();
     let last_ms = (14_000..46_000).step_by(700).find(is_revealed).expect("it never reveals");
     for left_ms in (last_ms..).step_by(700).take(4) {
         for publishes in [None, Some(0), Some(3), Some(4), Some(7), Some(8)] {
-            let claims = claims_held_back_lock(rtt_ms, left_ms, publishes);
+            let claims = claims_held_back_lock(link, hashes, left_ms, publishes);
             assert_ne!(claims, Some(false), "it is robbed: {left_ms} ms, {publishes:?}");
         }
     }
@@ -414,15 +466,39 @@ fn assert_held_back_lock_is_claimed(rtt_ms: u64) {
 
 #[test]
 fn a_lock_that_is_held_back_is_claimed_or_not_revealed_on_a_fast_link() {
-    [300, 1400].into_iter().for_each(assert_held_back_lock_is_claimed);
+    [300, 1400].map(Link::Tcp).into_iter().for_each(assert_held_back_lock_is_claimed);
 }
 
 #[test]
 fn a_lock_that_is_held_back_is_claimed_or_not_revealed_at_2_seconds() {
-    assert_held_back_lock_is_claimed(2000);
+    assert_held_back_lock_is_claimed(Link::Tcp(2000));
 }
 
 #[test]
 fn a_lock_that_is_held_back_is_claimed_or_not_revealed_at_3_seconds() {
-    assert_held_back_lock_is_claimed(3000);
+    assert_held_back_lock_is_claimed(Link::Tcp(3000));
+}
+
+#[test]
+fn control_a_lock_that_is_held_back_is_claimed_or_not_revealed_after_a_dial_by_datagram() {
+    [2000, 3000].map(Link::Datagram).into_iter().for_each(assert_held_back_lock_is_claimed);
+}
+
+#[test]
+#[should_panic(expected = "it is robbed")]
+fn early_pongs_do_not_rob_a_payee_at_3_seconds() {
+    assert_held_back_lock_is_claimed(Link::EarlyPongs(3000));
+}
+
+#[test]
+#[should_panic(expected = "it is robbed")]
+fn early_pongs_do_not_rob_a_payee_at_2_seconds() {
+    assert_held_back_lock_is_claimed(Link::EarlyPongs(2000));
+}
+
+/// It is not enough to judge one payment by the whole dial: the blocks for a batch hide the difference.
+#[test]
+#[should_panic(expected = "it is robbed")]
+fn early_pongs_do_not_rob_a_payee_of_a_padded_lock() {
+    assert_padded_lock_is_claimed(Link::EarlyPongs(3000), 108);
 }

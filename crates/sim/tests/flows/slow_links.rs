@@ -493,3 +493,34 @@ fn a_slow_payee_that_needs_a_top_up_is_paid_if_it_wakes_30_seconds_before_the_cu
     assert_eq!(crate::closers(&world), []);
     assert_eq!(shown!(world, PAYEE, Received), 1, "it is refunded");
 }
+
+/// The link is fast, but the hello is `delay_ms` late. It arrives 30 s before the cutoff.
+fn collect_after_a_long_dial(delay_ms: u64) {
+    let mut world = world();
+    let expiry = world.height() + 80;
+    hold(&mut world, PAYER, PAYEE, Expiry::At(expiry));
+    world.run_to_height(cutoff(expiry) - 15 - (delay_ms / 2000) as u32);
+    let until_ms = world.now_ms() + delay_ms;
+    world.tap(move |frame, env| match frame.from {
+        Party::Phone(PAYEE) if frame.is_hello && env.now_ms() < until_ms => {
+            Action::Delay(until_ms - env.now_ms())
+        }
+        _ => Action::Pass,
+    });
+    world.wake(PAYEE);
+    world.run_to_height(expiry);
+    assert_eq!(crate::closers(&world), [], "the channel is closed");
+    assert_eq!(shown!(world, PAYEE, Received), 1, "it is refunded");
+}
+
+#[test]
+fn control_a_payee_is_paid_after_one_long_dial_of_10_seconds() {
+    collect_after_a_long_dial(10_000);
+}
+
+/// Half the dial counts as the round trip for as long as the connection lasts (R4).
+#[test]
+#[should_panic(expected = "it is refunded")]
+fn a_payee_is_paid_after_one_long_dial_of_14_seconds() {
+    collect_after_a_long_dial(14_000);
+}
