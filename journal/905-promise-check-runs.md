@@ -8,6 +8,7 @@ money, but for aimed kills (P15), and no payment had two outcomes. Each found al
 | 33308ab | 1 | As for 0.5.0 | 10 ms | 123 | 83 | P1, P3, P9, P12, P15 |
 | c03576b | 7832 | With the [new parts](906-new-parts-of-the-promise-check.md) | 15 ms | 857 | 56 | P1, P3, P9, P11, P12, P15, P20 |
 | 8e36a92 | 1 | The same | 18 ms | 764 | 64 | P1, P3, P8, P9, P11, P12, P15 |
+| 63d6b2f | 2 | With the rules of 960 | 44 ms | 763 | 55 | P1, P3, P9, P11, P12, P15, P16 |
 
 `leader-*` and `leaving`, which broke P1, P3 and P22 in 0.5.0, now hold.
 
@@ -22,6 +23,9 @@ money, but for aimed kills (P15), and no payment had two outcomes. Each found al
 | P3 | A `leave` within an earlier close's window also closes the next channel, and later payments wait for that window. | `upgrade`, `power-cuts` and `deep-reorgs` in seed 7832 | Docs |
 | P1, P12 | A payer whose channel has closed waits past the expiry, and an unsaved hold shows as `queued`. | Several | Docs |
 | P15 | 11, 5 and 3 of 150 aimed kills of a `pay` with no id paid twice, where 0.5.0 had 1. Its report now goes to two files, which probably moves the gap under the probe's aim. | `probes` | Docs |
+
+P16 in seed 2: two wallets that had left and deposited again list a *reversed* line and a *corrected* one, each of about 20 million. The one that was read sums up rightly.
+Only the docs excuse that. It was not traced, and may come from 907 or 981.
 
 Two were faults of the check:
 

@@ -59,6 +59,7 @@ The README's [known issues](../README.md#known-issues) describe each, worst firs
 | wallet-1 10 | Partly: two restores in one block | 561, 844, 984 | `two_restores_in_one_block` |
 | A child's fee that is shown twice | Open | 711, 984 | `confirms_late_has_its_fee_shown_once` |
 | K22 | Partly: a phone that never wakes | 630, 984 | `a_sleeper_with_an_outcome` |
+| P16, a correction in a reorg | Open | 905 | None |
 | outages 4 | Partly | 650, 781, 853, 960, 980 | None |
 | A window under 30 | Open | 195, 960 | `a_relays_restart_costs_a_payee_no_channel` |
 | A trunk breach's books | Open | 960 | `the_books_of_a_trunk_breach` |
@@ -107,6 +108,7 @@ These suspicions of the reviews were neither proved nor dismissed:
 | a payee that stays awake | its link: [940](940-a-reveal-counts-the-link.md); the test of 407: [941](941-a-test-that-always-declined.md); the review: [942](942-review-of-a-reveal-counts-the-link.md); early pongs: [943](943-early-pongs.md); a long dial: [944](944-one-long-dial.md) |
 | what the fixes of 0.6.0 cost | [855](855-what-the-new-formats-cost.md) |
 | a refusal taken for damage | [856](856-a-refusal-taken-for-damage.md) |
+| a test that met a change-over | [858](858-a-test-that-met-a-change-over.md) |
 | sweeps before 0.6.0 | [857](857-sweeps-before-the-release.md) |
 | changed tests, reviewed | [960](960-review-of-the-changed-tests.md) |
 | the review of the last fixes | a part hid the whole: [950](950-a-part-hid-the-whole.md); a part's padding was kept: [951](951-a-part-was-kept-with-its-padding.md); what held: [952](952-review-of-the-last-fixes.md) |

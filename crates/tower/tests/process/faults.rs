@@ -319,7 +319,7 @@ async fn a_tower_whose_store_is_slow_to_open_takes_uploads_once_it_has() {
     let _tower = power.start(&site, "");
     let (other, mut findings) = (Uploader::new(Tag([1; 16]), 1, 0, 0), Vec::new());
     until("it takes an upload", async || {
-        let (mut link, upload) = (site.connect(0).await, [other.upload(&[junk(0)])]);
+        let (mut link, upload) = (site.dial_as(0, 0).await, [other.upload(&[junk(0)])]);
         link.send(&upload, 0);
         let answers = link.receive().await.unwrap_or_default();
         findings.extend(answers.iter().map(|it| upload[0].finding(it)));

@@ -141,6 +141,15 @@ impl Site {
     }
 
     pub async fn connect_as(&self, relay: usize, tower: usize) -> Link {
+        let mut link = self.dial_as(relay, tower).await;
+        let ask = [Uploader::new(tallyfern_wire::Tag([0; 16]), 0, 0, tower).ask()];
+        until("the tower is at the tip", async || link.exchange(&ask).await == [Finding::Good])
+            .await;
+        link
+    }
+
+    /// Asks nothing, so the tower may yet close the link.
+    pub async fn dial_as(&self, relay: usize, tower: usize) -> Link {
         let (switchboard, mut events) = Switchboard::new();
         let dial = Dial {
             addresses: vec![self.configs[tower].listen.clone()],
@@ -156,11 +165,7 @@ impl Site {
             matches!(events.recv().await, Some(Event::Frame { .. }))
         })
         .await;
-        let mut link = Link { switchboard, events, connection };
-        let ask = [Uploader::new(tallyfern_wire::Tag([0; 16]), 0, 0, tower).ask()];
-        until("the tower is at the tip", async || link.exchange(&ask).await == [Finding::Good])
-            .await;
-        link
+        Link { switchboard, events, connection }
     }
 }
 
