@@ -4,6 +4,8 @@
 # replicas hang in a save instead, and nothing is timed.
 set -eu
 name=an_empty_replica_catches_up_on_slow_disks_with_no_election
+# Off, as only the timed case shows elections on slow disks. It gives the same result on a busy
+# machine: use it there, as CI does. The gain was not measured (journal 893).
 if [[ $1 == --hung ]]; then
     name=an_empty_replica_catches_up_while_both_others_hang_in_a_save
     shift

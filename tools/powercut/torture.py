@@ -44,6 +44,9 @@ def parse_options() -> argparse.Namespace:
     add("--error", action="append", help="in place of the usual ones")
     add("--renew", type=int, default=40, help="lives of one folder")
     add("--old", help="start from this archive of an older release's folders")
+    # Off, as the default loses less than POSIX allows. It finds a parent folder that was never
+    # synced: use it after changing how folders are made, as CI does. The gain was not measured;
+    # journal 506 has such a bug.
     add("--strict", action="store_true", help="lose all that POSIX allows")
     return parser.parse_args()
 

@@ -136,6 +136,8 @@ def main() -> int:
     parser.add_argument(
         "--out", type=Path, help="a new folder for the records; default: a temporary one"
     )
+    # Off, as they fill the disk. They show why a promise broke: use it when tracing a finding. The
+    # gain was not measured; journal 550 covers the check.
     parser.add_argument("--keep", action="store_true", help="keep the nodes' logs and disks too")
     parser.add_argument(
         "--examples", type=int, default=2, help="of each finding; findings.json has all"

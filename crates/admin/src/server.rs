@@ -27,6 +27,9 @@ pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(4);
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
     pub listen: SocketAddr,
+    // Off, as a drawn token needs no config and no secret to be kept. A fixed one lets another
+    // machine scrape the node across restarts: set it for that, as `deploy` does. The gain was not
+    // measured (journal 160).
     /// By default a new one is drawn at each start.
     pub token: Option<Secret>,
 }

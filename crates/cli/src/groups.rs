@@ -44,6 +44,9 @@ enum Command {
     Remove {
         #[command(flatten)]
         group: Group,
+        // Off, as records that heirs have not copied may be lost. It ends a removal that a dead
+        // tower or a lost phone's place blocks: give it only then. The gain was not measured
+        // (journal 334, 892).
         /// Go ahead even if a tower does not answer, or the group still holds places.
         #[arg(long)]
         force: bool,

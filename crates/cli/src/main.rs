@@ -33,6 +33,9 @@ struct Cli {
 enum Command {
     /// Watch a payment, a refund and a punished cheat, on a throwaway cluster.
     Demo {
+        // Off, so that the demo ends by itself and leaves nothing running. It gives time to look
+        // around: use it to try the dashboard. The gain was not measured; journal 043 covers the
+        // demo.
         /// Keep the cluster and its dashboard running after the story, until Ctrl-C.
         #[arg(long)]
         stay: bool,

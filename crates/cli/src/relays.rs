@@ -48,6 +48,9 @@ enum Command {
         /// Such as relay-1 or 1.
         #[arg(value_parser = arguments::relay)]
         relay: u16,
+        // Off, as it closes sleeping phones' channels on chain. It lets a relay retire without
+        // waiting for them: give it once they have had time to move. The gain was not measured
+        // (journal 068).
         /// Go ahead even if it has channels left. It closes those on chain.
         #[arg(long)]
         force: bool,
@@ -57,6 +60,9 @@ enum Command {
         /// Such as relay-1 or 1.
         #[arg(value_parser = arguments::relay)]
         relay: u16,
+        // Off, as abandoning is for good and closes every channel. It frees phones from a relay
+        // that cannot report its own state: give it if its disks are gone. The gain was not
+        // measured (journal 236).
         /// Go ahead even if it does not say that its disks are old.
         #[arg(long)]
         force: bool,

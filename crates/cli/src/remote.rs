@@ -77,6 +77,8 @@ pub enum Command {
         /// When it took effect, in seconds since 1970 on this machine's clock [default: now]
         #[arg(long, value_name = "SECONDS")]
         at: Option<f64>,
+        // Off, as nodes usually keep their disks. It makes the run's record say that they did not:
+        // give it for a replaced machine. The gain was not measured; journal 057 covers such runs.
         /// The nodes started with empty disks.
         #[arg(long)]
         empty: bool,

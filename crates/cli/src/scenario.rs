@@ -22,9 +22,13 @@ pub struct Options {
     /// The folder for the script, the history, the figures and the nodes' files.
     #[arg(long, value_name = "DIR", required_unless_present = "script_only")]
     out: Option<PathBuf>,
+    // Off, as a scenario is meant to be played. It lets `run` or `remote` play the script: use it
+    // to edit one, or for several machines. The gain was not measured (journal 059).
     /// Write the script to standard output, and play nothing.
     #[arg(long, conflicts_with_all = ["out", "judge_only"])]
     script_only: bool,
+    // Off, as it needs a finished run. It gives the figures without a second one: use it after
+    // `run` or `remote`. The gain was not measured (journal 059).
     /// Play nothing, and judge the finished run of this script in DIR.
     #[arg(long)]
     judge_only: bool,

@@ -37,6 +37,9 @@ pub struct Config {
     pub seed: Secret,
     pub trunk_balance: Option<Amount>,
     pub max_room: Option<Amount>,
+    // Off, as strangers could then borrow all of the relay's funds, and the default loss meter goes
+    // too. It turns no new phone away, where the default gave 137 of 300 funded strangers no
+    // channel. Set it only where every phone is known, as in the lab (journal 114).
     pub assured_room: Option<Amount>,
     pub max_daily_loss: Option<Amount>,
     #[serde(default, skip_serializing_if = "admin::Config::is_default")]

@@ -23,9 +23,14 @@ struct Options {
     count: u64,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     threads: u16,
+    // Off, as it replaces the faults that ordinary seeds test. It finds thefts that those miss,
+    // some only once in thousands of seeds: run it after any change to what is signed or revealed
+    // (journal 760, 860).
     /// In place of faults, this party signs whatever it likes, and no check stands down.
     #[arg(long)]
     cheat: Option<rogue::Role>,
+    // Off, as it buries the findings. It shows how one came about: use it on a seed that fails. The
+    // gain was not measured; journal 045 covers the simulator.
     /// Print every frame, event, fault and transaction.
     #[arg(long, conflicts_with = "threads")]
     trace: bool,

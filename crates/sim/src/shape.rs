@@ -110,6 +110,8 @@ impl Default for Shape {
             phone_kbit_s: None,
             server_rtt_ms: 2,
             tuning: tallyfern_replica::Tuning::default(),
+            // Off, as it buries a test's output. It prints every frame and event: set it for one
+            // test that fails. The gain was not measured; journal 045 covers the simulator.
             trace: std::env::var_os("SIM_TRACE").is_some(),
         }
     }

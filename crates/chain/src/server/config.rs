@@ -16,9 +16,14 @@ const MAX_BLOCK_MS: u64 = 24 * 60 * 60 * 1000;
 pub struct Config {
     /// Where nodes connect, as `host:port`.
     pub listen: String,
+    // Off, as it asks for no key. It lets a test mine, flood and reorganize: set it only for that,
+    // on a private address. The gain was not measured. Journal 040 has one use.
     /// Where [`crate::ChainControl`] connects. Whoever reaches it can rewrite the chain.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub control: Option<String>,
+    // Off, as only an operator can choose the key; `up` and `deploy` set one. It keeps a
+    // thirty-second of all money from strangers, for new relays and towers. Set it on any chain
+    // that strangers reach (journal 922).
     /// The faucet keeps some of its money for requests that this key signs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub faucet_key: Option<VerifyKey>,

@@ -37,6 +37,8 @@ pub struct Workload {
     /// The share of phones that a storm wakes, in the minute around the breach.
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=100))]
     pub storm_percent: u32,
+    // Off, as a run with no faults checks little. It keeps scripted faults from overlapping real
+    // ones: use it when cutting machines' power. The gain was not measured (journal 072).
     /// Leave the servers alone, for a run whose faults are staged from outside.
     #[arg(long)]
     pub no_server_faults: bool,

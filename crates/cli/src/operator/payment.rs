@@ -18,6 +18,8 @@ pub struct Options {
     reference: Vec<String>,
     #[command(flatten)]
     target: Target,
+    // Off, as people read the output. It gives programs fixed fields: use it in scripts. The gain
+    // was not measured; journal 160 covers the command.
     /// Print what the relays said, as one JSON object.
     #[arg(long)]
     json: bool,

@@ -20,6 +20,8 @@ const LISTED_BREACHES: usize = 10;
 pub struct Options {
     #[command(flatten)]
     target: Target,
+    // Off, as people read the output. It gives programs fixed fields: use it in scripts. The gain
+    // was not measured; journal 160 covers the command.
     /// Print every node's whole answer, as one JSON object.
     #[arg(long)]
     json: bool,

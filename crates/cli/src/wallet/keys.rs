@@ -25,6 +25,9 @@ pub struct Keys {
     /// The key that encrypts the wallet, made if need be [default: ~/.config/tallyfern/wallet.key]
     #[arg(long, global = true, value_name = "FILE", env = "TALLYFERN_KEY_FILE")]
     key_file: Option<PathBuf>,
+    // Off, as a prompt would stop every script, and it costs 0.2 s and 78 MB a command. It also
+    // protects a copied home folder, which a key file does not: use it where others may get one
+    // (journal 150).
     /// Encrypt under a passphrase instead, which is asked for or read from $TALLYFERN_PASSPHRASE.
     #[arg(long, global = true)]
     passphrase: bool,

@@ -41,6 +41,8 @@ pub struct Common {
     #[arg(long, global = true, value_name = "DIR")]
     #[arg(env = "TALLYFERN_DATA", default_value = DEFAULT_DATA_DIR)]
     pub data: PathBuf,
+    // Off, as people read the output. It gives programs fixed fields: use it in scripts. The gain
+    // was not measured, and no journal entry covers it.
     /// Print one JSON object a line.
     #[arg(long, global = true)]
     pub json: bool,
@@ -131,6 +133,9 @@ pub enum Command {
     Sync {
         #[command(flatten)]
         budget: Budget,
+        // Off, as a phone should leave the network once nothing is due. It collects payments as
+        // they come: use it while waiting for one. The gain was not measured; journal 240 says when
+        // a sync ends without it.
         /// Stay online for the whole time.
         #[arg(long)]
         stay: bool,
@@ -171,6 +176,9 @@ pub enum Command {
         /// First have the simulated chain's faucet send this much.
         #[arg(long, value_name = "AMOUNT", value_parser = amount, allow_negative_numbers = true)]
         faucet: Option<Amount>,
+        // Off, as a deposit needs the network to reach the channel. It answers with no coverage:
+        // use it to hand out the address. The gain was not measured, and no journal entry covers
+        // it.
         /// Only show the address.
         #[arg(long, conflicts_with = "faucet")]
         offline: bool,
@@ -205,9 +213,14 @@ pub enum Command {
     #[command(after_help = "Example:
   tallyfern wallet close --wait 60")]
     Close {
+        // Off, as an outdated copy forfeits the channel. It gets the money out with no relay: use
+        // it only if no other copy has been used since. The gain was not measured (journal 200,
+        // 202).
         /// The last resort for a copy whose relay is gone. If the copy is old, all its money is lost.
         #[arg(long)]
         unchecked: bool,
+        // Off, so that a script's repeat cannot close a second channel. It settles that doubt: give
+        // it when `close` asks for it. The gain was not measured (journal 834).
         /// This is no repeat of an earlier close that did not succeed: close the present channel.
         #[arg(long)]
         next: bool,
@@ -262,6 +275,8 @@ pub struct Request {
     /// Suggest a memo to the payer. It makes the invoice a URI.
     #[arg(long, short, default_value = "", hide_default_value = true)]
     pub memo: String,
+    // Off, as the plain form is shorter. A URI can be a link: use it on a page. The gain was not
+    // measured, and no journal entry covers it.
     /// Print it as a URI.
     #[arg(long)]
     pub uri: bool,
@@ -271,6 +286,8 @@ pub struct Request {
 
 #[derive(Args)]
 pub struct Picture {
+    // Off, as it fills the terminal. It saves typing: use it when the other phone is at hand. The
+    // gain was not measured, and no journal entry covers it.
     /// Draw its QR code in the terminal.
     #[arg(long, conflicts_with = "json")]
     pub qr: bool,
@@ -297,9 +314,13 @@ pub struct Pay {
     /// If the payee has not collected it 30 blocks before this, it is refunded.
     #[arg(long, value_name = "BLOCKS", default_value_t = DEFAULT_EXPIRY_BLOCKS)]
     pub expiry: u32,
+    // Off, as the payment then waits for a sync. It answers without waiting for coverage: use it
+    // where there is none. The gain was not measured; journal 287 kills it at random times.
     /// Only put it in the outbox.
     #[arg(long)]
     pub offline: bool,
+    // Off, as `pay` is meant to pay. It shows the cost first: use it before asking the user to
+    // confirm. The gain was not measured, and no journal entry covers it.
     /// Only show the fee and the total, and pay nothing.
     #[arg(long)]
     pub quote: bool,

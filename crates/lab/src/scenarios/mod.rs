@@ -130,6 +130,9 @@ pub struct Options {
     #[arg(long, value_name = "RECORDS", help_heading = "Headline")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tower_history: Option<u64>,
+    // Off, as the headline's target includes the failure. It leaves the fault to whoever has the
+    // machines: use it for `remote`, or to measure load alone. The gain was not measured (journal
+    // 132).
     /// Leaves the machine's failure out of the script, as `remote` needs.
     #[arg(long, help_heading = "Headline")]
     #[serde(skip_serializing_if = "std::ops::Not::not")]

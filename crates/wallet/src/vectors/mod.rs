@@ -11,6 +11,8 @@ fn doc(name: &str) -> PathBuf {
 }
 
 fn assert_published(name: &str, made: &str) {
+    // Off, as the test could then never fail. It rewrites the published vectors: set it once after
+    // a deliberate change of format. The gain was not measured (journal 152).
     if std::env::var_os("UPDATE_VECTORS").is_some() {
         fs::write(doc(name), made).unwrap();
     }

@@ -50,6 +50,9 @@ pub enum Command {
     Stop {
         #[command(flatten)]
         nodes: Nodes,
+        // Off, as payments stop while deadlines run on. It can stop the chain or a whole network:
+        // give it for an upgrade that changes the protocol, or a shutdown. The gain was not
+        // measured (journal 161, 231).
         /// Also those without which payments stop.
         #[arg(long)]
         force: bool,
@@ -123,6 +126,9 @@ pub enum Command {
     RemoveGroup {
         #[command(flatten)]
         group: Group,
+        // Off, as records that heirs have not copied may be lost. It ends a removal that a dead
+        // tower or a lost phone's place blocks: give it only then. The gain was not measured
+        // (journal 334, 892).
         /// Go ahead even if a tower does not answer, or the group still holds places.
         #[arg(long)]
         force: bool,
@@ -152,6 +158,9 @@ pub enum Command {
         /// Such as relay-1.
         #[arg(value_parser = relay)]
         relay: u16,
+        // Off, as it closes sleeping phones' channels on chain. It lets a relay retire without
+        // waiting for them: give it once they have had time to move. The gain was not measured
+        // (journal 068).
         /// Go ahead even if it has channels left. It closes those on chain.
         #[arg(long)]
         force: bool,
@@ -163,6 +172,9 @@ pub enum Command {
         /// Such as relay-1.
         #[arg(value_parser = relay)]
         relay: u16,
+        // Off, as abandoning is for good and closes every channel. It frees phones from a relay
+        // that cannot report its own state: give it if its disks are gone. The gain was not
+        // measured (journal 236).
         /// Go ahead even if it does not say that its disks are old.
         #[arg(long)]
         force: bool,
@@ -196,6 +208,8 @@ pub struct Init {
     pub hosts: PathBuf,
     #[command(flatten)]
     pub key: Key,
+    // Off, as one machine is no real network. It needs no hosts: use it to practise or test the
+    // operator's steps. The gain was not measured (journal 161).
     /// Run the nodes on this machine, with no ssh or systemd. The hosts are 127.0.0.2 and so on.
     #[arg(long)]
     pub rehearsal: bool,
