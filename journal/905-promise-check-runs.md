@@ -9,6 +9,8 @@ money, but for aimed kills (P15), and no payment had two outcomes. Each found al
 | c03576b | 7832 | With the [new parts](906-new-parts-of-the-promise-check.md) | 15 ms | 857 | 56 | P1, P3, P9, P11, P12, P15, P20 |
 | 8e36a92 | 1 | The same | 18 ms | 764 | 64 | P1, P3, P8, P9, P11, P12, P15 |
 | 63d6b2f | 2 | With the rules of 960 | 44 ms | 763 | 55 | P1, P3, P9, P11, P12, P15, P16 |
+| 3bc66b6 | 1 | The same | Not noted | 763 | 84 | P1, P3, P9, P11, P12, P15, P20 |
+| 3bc66b6 | 48163 | The same | Not noted | 802 | 59 | P1, P3, P9, P11, P12, P15, P16 |
 
 `leader-*` and `leaving`, which broke P1, P3 and P22 in 0.5.0, now hold.
 
