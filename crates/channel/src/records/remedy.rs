@@ -1,7 +1,9 @@
 //! An opened record, and what to do with it at each block.
 
 use bitcoin::{OutPoint, ScriptBuf, Transaction};
+use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::Side;
+use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::envelope::RecordKind;
 use tallyfern_wire::limits::MAX_CLAIM_LOCKS;
 use tallyfern_wire::{Amount, Height};
@@ -244,19 +246,37 @@ impl Task<'_> {
 
     /// Adds its offers to `plan`. If it uses the view's coin, that is in the last of them.
     pub fn offer(&self, chain: &mut ChainView, plan: &mut Plan) {
+        let Plan { offers, coin_wanted, .. } = plan;
+        offers.extend(self.offers(*chain, |shortfall| TopUp::ask(shortfall, chain, coin_wanted)));
+    }
+
+    /// Its offers when no one coin is large enough. `coins` add `fee` to the last of them.
+    pub fn offers_with(
+        &self,
+        chain: ChainView,
+        coins: &[Coin],
+        key: &SignKey,
+        fee: Amount,
+    ) -> Vec<Transaction> {
+        self.offers(chain, |_| TopUp::pooled(coins, key, fee))
+    }
+
+    fn offers<'c>(
+        &self,
+        chain: ChainView,
+        top_up: impl FnOnce(Amount) -> Option<TopUp<'c>>,
+    ) -> Vec<Transaction> {
         match self.0 {
             Spending::Whole { ladder, urgency } => {
-                let (rung, shortfall) = ladder.offer(urgency, chain);
-                let top_up = TopUp::ask(shortfall, chain, &mut plan.coin_wanted);
-                plan.offers.push(rung.clone());
-                plan.offers.extend(top_up.map(|top_up| child(rung, top_up)));
+                let (rung, shortfall) = ladder.offer(urgency, &chain);
+                let child = top_up(shortfall).map(|top_up| child(rung, top_up));
+                [rung.clone()].into_iter().chain(child).collect()
             }
             Spending::Parts { ref parts, urgency, change } => {
                 let budget = budget(parts);
-                let bid = urgency.bid(joint_vbytes(parts), budget, chain);
-                let top_up = TopUp::ask(bid.shortfall, chain, &mut plan.coin_wanted);
+                let bid = urgency.bid(joint_vbytes(parts), budget, &chain);
                 let change = (bid.fee < budget).then(|| output(budget - bid.fee, change.clone()));
-                plan.offers.push(join(parts, change, top_up));
+                vec![join(parts, change, top_up(bid.shortfall))]
             }
         }
     }

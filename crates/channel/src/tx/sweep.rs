@@ -4,8 +4,9 @@ use bitcoin::hashes::Hash;
 use bitcoin::secp256k1::{Message, Parity, PublicKey, ecdsa};
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::{EcdsaSighashType, OutPoint, TapSighashType, Transaction, TxOut, Witness};
-use tallyfern_wire::Amount;
+use tallyfern_wire::chain::Coin;
 use tallyfern_wire::crypto::{SECP, SignKey, Signature, VerifyKey};
+use tallyfern_wire::{Amount, channel};
 
 use super::bidding::going_rate;
 use super::commitment::ANCHOR;
@@ -178,6 +179,8 @@ impl Presigned {
 #[derive(Clone, Copy)]
 pub(crate) struct TopUp<'a> {
     from: FeeCoin<'a>,
+    /// Further coins of the same key.
+    more: &'a [Coin],
     amount: Amount,
 }
 
@@ -195,7 +198,15 @@ impl<'a> TopUp<'a> {
         let amount = shortfall + (COIN_INPUT_VBYTES + OUTPUT_VBYTES) * going_rate(chain);
         wanted.get_or_insert(amount);
         let from = chain.fee_coin.take_if(|from| from.coin.amount >= amount)?;
-        Some(Self { from, amount })
+        Some(Self { from, more: &[], amount })
+    }
+
+    /// `None` unless the coins, which are all `key`'s, have `amount` between them.
+    pub fn pooled(coins: &'a [Coin], key: &'a SignKey, amount: Amount) -> Option<Self> {
+        let (&Coin { outpoint, amount: worth }, more) = coins.split_first()?;
+        let coin = channel::Coin { outpoint, amount: worth, key: key.public() };
+        let covers = coins.iter().map(|it| it.amount).sum::<Amount>() >= amount;
+        covers.then_some(Self { from: FeeCoin { coin, key }, more, amount })
     }
 }
 
@@ -265,10 +276,16 @@ impl<'a> Draft<'a> {
     }
 
     fn with_coin(mut tx: Transaction, mut spent: Vec<TxOut>, top_up: Option<TopUp<'a>>) -> Self {
-        if let Some(TopUp { from: FeeCoin { coin, .. }, amount }) = top_up {
-            tx.input.push(input(coin.outpoint, 0));
-            tx.output.push(output(coin.amount - amount, pay_to(&coin.key)));
-            spent.push(output(coin.amount, pay_to(&coin.key)));
+        if let Some(TopUp { from: FeeCoin { coin: first, .. }, more, amount }) = top_up {
+            let (script, mut worth) = (pay_to(&first.key), 0);
+            for coin in
+                [&Coin { outpoint: first.outpoint, amount: first.amount }].into_iter().chain(more)
+            {
+                tx.input.push(input(coin.outpoint, 0));
+                spent.push(output(coin.amount, script.clone()));
+                worth += coin.amount;
+            }
+            tx.output.push(output(worth - amount, script));
         }
         Self { cache: SighashCache::new(tx), spent, coin_key: top_up.map(|up| up.from.key) }
     }
@@ -288,11 +305,12 @@ impl<'a> Draft<'a> {
     }
 
     fn finish(mut self, mut witnesses: Vec<Witness>) -> Transaction {
-        if let Some(key) = self.coin_key {
+        while let Some(key) = self.coin_key.filter(|_| witnesses.len() < self.spent.len()) {
             let (at, spent) = (witnesses.len(), Prevouts::All(&self.spent));
             let digest =
                 self.cache.taproot_key_spend_signature_hash(at, &spent, TapSighashType::Default);
-            let signature = key.sign(digest.expect("the coin is the last input").to_byte_array());
+            let signature =
+                key.sign(digest.expect("the coins are the last inputs").to_byte_array());
             witnesses.push(Witness::from_slice(&[signature.0]));
         }
         let mut tx = self.cache.into_transaction();

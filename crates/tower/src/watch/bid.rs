@@ -1,6 +1,7 @@
-//! The contest for one output: the rival that is in the way, and the coin that the tower has put in.
+//! The contest for one output: the rival that is in the way, and the coins that the tower has put in.
 
 use std::collections::BTreeSet;
+use std::mem::take;
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use tallyfern_chain::Rejection;
@@ -22,12 +23,12 @@ const RAISE: Amount = 4;
 
 #[derive(Default)]
 pub(super) struct Bid {
-    /// Kept for as long as a transaction with it may be in the mempool.
-    coin: Option<Coin>,
+    /// Kept for as long as a transaction with them may be in the mempool.
+    coins: Vec<Coin>,
     /// The offers that had a coin and may have been taken.
     with_coins: BTreeSet<Txid>,
     /// In an offer that the chain has yet to answer.
-    new_coin: Option<Coin>,
+    new_coins: Vec<Coin>,
     /// The tip at which a coin last came back. Until the next, others get their turn with it.
     refused_at: Option<Height>,
     rival: Option<Rival>,
@@ -53,7 +54,8 @@ pub(super) struct Offered {
     /// Its first input.
     outpoint: OutPoint,
     vbytes: u64,
-    coin: Option<(Coin, Txid)>,
+    /// Its txid, if it has a coin.
+    with_coin: Option<Txid>,
     /// It has a coin, and no earlier offer that may have been taken is the same.
     is_new: bool,
 }
@@ -93,7 +95,7 @@ pub(super) fn is_late((published, deadline): (Height, Height), tip: Height) -> b
 
 impl Bid {
     pub fn coins(&self) -> impl Iterator<Item = Coin> {
-        self.coin.into_iter().chain(self.new_coin)
+        self.coins.iter().chain(&self.new_coins).copied()
     }
 
     /// `chain` has the rate that seems enough.
@@ -105,7 +107,9 @@ impl Bid {
         purse: &mut Purse,
     ) -> Offers {
         // With no answer, it may have been taken.
-        self.coin = self.new_coin.take().or(self.coin);
+        if !self.new_coins.is_empty() {
+            self.coins = take(&mut self.new_coins);
+        }
         if self.offered_at.replace(chain.tip).is_some_and(|earlier| earlier < chain.tip) {
             self.missed_rate = Some(self.tried_rate);
         }
@@ -116,24 +120,31 @@ impl Bid {
         let lacks_coin = raised.as_ref().is_some_and(Funded::lacks_coin);
         let funded =
             raised.filter(|_| !lacks_coin).unwrap_or_else(|| self.fund(task, chain, haste, purse));
-        let is_coinless = (lacks_coin || funded.lacks_coin()) && self.refused_at != Some(chain.tip);
-        if !funded.lacks_coin() {
+        let pool = self.pool(task, &funded, haste, purse);
+        let is_short = funded.lacks_coin() && pool.is_none();
+        let is_coinless = (lacks_coin || is_short) && self.refused_at != Some(chain.tip);
+        if !is_short {
             self.tried_rate = self.tried_rate.max(funded.fee_rate);
         }
         let Funded { mut plan, coin, fee_rate } = funded;
-        let chain = ChainView { fee_rate, ..chain };
+        let (chain, mut coins) = (ChainView { fee_rate, ..chain }, Vec::from_iter(coin));
         if let Some(coin) = coin {
-            self.new_coin = Some(coin).filter(|&coin| self.coin != Some(coin));
             plan.offers.clear();
             task.offer(&mut ChainView { fee_coin: Some(purse.fee_coin(coin)), ..chain }, &mut plan);
+        } else if let Some((pool, fee)) = pool {
+            (plan.offers, coins) = (task.offers_with(chain, &pool, purse.key(), fee), pool);
+        }
+        let coin = coins.first().copied();
+        if coins != self.coins {
+            self.new_coins = coins;
         }
         let remember = |tx: Transaction| {
             let spends =
                 |coin: &Coin| tx.input.iter().any(|it| it.previous_output == coin.outpoint);
             let (outpoint, vbytes) = (tx.input[0].previous_output, tx.vsize() as u64);
-            let coin = coin.filter(spends).map(|coin| (coin, tx.compute_txid()));
-            let is_new = coin.is_some_and(|(_, txid)| self.with_coins.insert(txid));
-            (Offered { outpoint, vbytes, coin, is_new }, tx)
+            let with_coin = coin.filter(spends).map(|_| tx.compute_txid());
+            let is_new = with_coin.is_some_and(|txid| self.with_coins.insert(txid));
+            (Offered { outpoint, vbytes, with_coin, is_new }, tx)
         };
         let txs = plan.offers.into_iter().map(remember).collect();
         Offers { txs, is_coinless }
@@ -151,31 +162,53 @@ impl Bid {
         task.offer(&mut { chain }, &mut plan);
         let wanted = plan.coin_wanted.filter(|_| self.refused_at != Some(chain.tip));
         let (fee_rate, is_urgent) = (chain.fee_rate, haste != Haste::None);
-        let coin =
-            wanted.and_then(|amount| purse.lend(self.coin, Loan { amount, fee_rate, is_urgent }));
+        let loan = |amount| Loan { to: task.outpoint(), amount, fee_rate, is_urgent };
+        let coin = wanted.and_then(|amount| purse.lend(&self.coins, loan(amount)));
         Funded { plan, coin, fee_rate }
     }
 
-    /// Gives back a coin that the chain did not take, and one whose offer a rival has replaced.
+    /// Several coins, where no one will do. Offers that are confirming in turn keep theirs: they are
+    /// likely to be the going rate themselves.
+    fn pool(
+        &self,
+        task: &Task,
+        funded: &Funded,
+        haste: Haste,
+        purse: &mut Purse,
+    ) -> Option<(Vec<Coin>, Amount)> {
+        let may_pool = haste != Haste::None && self.refused_at != self.offered_at;
+        let amount = funded.plan.coin_wanted.filter(|_| may_pool && funded.lacks_coin())?;
+        let loan = Loan { to: task.outpoint(), amount, fee_rate: funded.fee_rate, is_urgent: true };
+        purse.pool(&self.coins, loan, haste == Haste::Last)
+    }
+
+    /// Gives back the coins that the chain did not take, and those whose offer a rival has replaced.
     pub fn hear(&mut self, refused: &[(Offered, &Rejection)], tip: Height) -> Vec<Coin> {
-        for (_, txid) in refused.iter().filter(|(it, _)| it.is_new).filter_map(|(it, _)| it.coin) {
+        for txid in refused.iter().filter(|(it, _)| it.is_new).filter_map(|(it, _)| it.with_coin) {
             self.with_coins.remove(&txid);
         }
-        let mut replaced = None;
+        let mut freed = Vec::new();
         self.rival = match refused.first() {
             Some(&(offer, &Rejection::ReplacementTooCheap { conflict, required, .. })) => {
-                replaced = self.coin.take_if(|_| !self.with_coins.contains(&conflict));
+                if !self.with_coins.contains(&conflict) {
+                    freed = take(&mut self.coins);
+                }
                 let earlier = self.rival.filter(|rival| rival.offer.outpoint == offer.outpoint);
                 let since = earlier.map_or(tip, |rival| rival.since);
                 Some(Rival { offer, since, fee_to_replace: required })
             }
             _ => None,
         };
-        let is_refused = |coin: &mut Coin| {
-            refused.iter().filter_map(|(it, _)| it.coin).any(|(it, _)| it == *coin)
-        };
-        let freed = self.new_coin.take_if(is_refused).into_iter().chain(replaced);
-        freed.inspect(|_| self.refused_at = Some(tip)).collect()
+        if refused.iter().any(|(it, _)| it.with_coin.is_some()) {
+            freed.retain(|coin| !self.new_coins.contains(coin));
+            freed.extend(
+                take(&mut self.new_coins).into_iter().filter(|it| !self.coins.contains(it)),
+            );
+        }
+        if !freed.is_empty() {
+            self.refused_at = Some(tip);
+        }
+        freed
     }
 
     /// A tower bids under twice the going rate, and a higher bid would confirm at once. So a rival

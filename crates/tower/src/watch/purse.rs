@@ -4,6 +4,8 @@
 //! all, so the purse then cuts pieces off its coins, and lends those at once. If fees rise before a
 //! cut confirms, the next cut pays for it too.
 
+mod pools;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Transaction, Txid};
@@ -13,16 +15,27 @@ use tallyfern_wire::chain::Coin;
 use tallyfern_wire::crypto::{SignKey, VerifyKey};
 use tallyfern_wire::{Amount, Height, channel};
 
+use self::pools::Lent;
+
 const MAX_PIECES: usize = 64;
 const MAX_CUTS: usize = 256;
 const MAX_FEE_RATE: Amount = 1024;
 
 #[derive(Clone, Copy)]
 pub(super) struct Loan {
+    /// The output that names the bid.
+    pub to: OutPoint,
     pub amount: Amount,
     pub fee_rate: Amount,
     /// For a claim, or late in a window. While coins are scarce, others get only half of them.
     pub is_urgent: bool,
+}
+
+impl Loan {
+    /// With its rate as the offer rounds it.
+    fn rounded(self) -> Self {
+        Self { fee_rate: self.fee_rate.clamp(1, MAX_FEE_RATE).next_power_of_two(), ..self }
+    }
 }
 
 /// How a cut stands in the mempool.
@@ -46,6 +59,10 @@ pub(super) struct Purse {
     /// Those that are confirmed, and those of `cuts`.
     known: BTreeSet<Coin>,
     free: BTreeSet<(Amount, OutPoint)>,
+    /// The last loan of each coin that is not free.
+    lent: BTreeMap<Coin, Lent>,
+    /// Those whose offers were below the going rate at the last listing.
+    outbid: BTreeSet<(Amount, OutPoint)>,
     /// Yet to confirm, parents first.
     cuts: Vec<Transaction>,
     standings: BTreeMap<Txid, Standing>,
@@ -57,7 +74,7 @@ pub(super) struct Purse {
 
 impl Purse {
     pub fn new(key: SignKey) -> Self {
-        let (known, free, cuts, standings, tolls) = Default::default();
+        let (known, free, lent, outbid, cuts, standings, tolls) = Default::default();
         let (owner, listed, wanted, is_scarce) = (key.public(), None, false, false);
         Self {
             owner,
@@ -67,6 +84,8 @@ impl Purse {
             is_scarce,
             known,
             free,
+            lent,
+            outbid,
             cuts,
             standings,
             tolls,
@@ -76,6 +95,10 @@ impl Purse {
 
     pub fn owner(&self) -> VerifyKey {
         self.owner
+    }
+
+    pub fn key(&self) -> &SignKey {
+        &self.key
     }
 
     pub fn fee_coin(&self, Coin { outpoint, amount }: Coin) -> FeeCoin<'_> {
@@ -97,8 +120,12 @@ impl Purse {
     }
 
     /// For a coin that has not reached the mempool.
-    pub fn take_back(&mut self, coin: Coin) {
-        self.free.extend(self.known.get(&coin).map(|coin| (coin.amount, coin.outpoint)));
+    pub fn take_back(&mut self, coin: Coin, bid: OutPoint) {
+        if self.is_still_with(&coin, bid) {
+            self.lent.remove(&coin);
+            self.outbid.remove(&(coin.amount, coin.outpoint));
+            self.free.insert((coin.amount, coin.outpoint));
+        }
     }
 
     /// The key whose coins to list now, if it is time to.
@@ -111,7 +138,7 @@ impl Purse {
         })
     }
 
-    pub fn list(&mut self, coins: Vec<Coin>, lent: impl Iterator<Item = Coin>) {
+    pub fn list(&mut self, coins: Vec<Coin>, held: impl Iterator<Item = Coin>, going_rate: Amount) {
         let mut unspent = BTreeMap::from_iter(coins.iter().map(|it| (it.outpoint, it.amount)));
         self.tolls.clear();
         self.cuts.retain(|cut| {
@@ -132,8 +159,14 @@ impl Purse {
             unspent.into_iter().map(|(outpoint, amount)| Coin { outpoint, amount }).collect();
         self.free = self.known.iter().map(|coin| (coin.amount, coin.outpoint)).collect();
         self.loans = 0;
-        for coin in lent {
+        let held = BTreeSet::from_iter(held.filter(|coin| self.known.contains(coin)));
+        self.lent.retain(|coin, _| held.contains(coin));
+        self.outbid.clear();
+        for coin in held {
             self.free.remove(&(coin.amount, coin.outpoint));
+            if self.lent.get(&coin).is_none_or(|it| it.fee_rate < going_rate) {
+                self.outbid.insert((coin.amount, coin.outpoint));
+            }
         }
     }
 
@@ -143,12 +176,27 @@ impl Purse {
     }
 
     /// The coin that a bid holds if that will do, or else the smallest free one that will.
-    pub fn lend(&mut self, held: Option<Coin>, loan: Loan) -> Option<Coin> {
+    pub fn lend(&mut self, held: &[Coin], loan: Loan) -> Option<Coin> {
         self.wanted = true;
-        // As the offer rounds it.
-        let fee_rate = loan.fee_rate.clamp(1, MAX_FEE_RATE).next_power_of_two();
-        let loan = Loan { fee_rate, ..loan };
-        let held = held.filter(|coin| coin.amount >= loan.amount && self.known.contains(coin));
+        let coin = self.find(held, loan.rounded())?;
+        self.note_loan(coin, loan.rounded());
+        Some(coin)
+    }
+
+    /// Whether a coin that a bid has had is unspent, and no other has taken it over.
+    fn is_still_with(&self, coin: &Coin, bid: OutPoint) -> bool {
+        self.known.contains(coin) && self.lent.get(coin).is_none_or(|it| it.to == bid)
+    }
+
+    fn note_loan(&mut self, coin: Coin, Loan { to, amount, fee_rate, .. }: Loan) {
+        self.free.remove(&(coin.amount, coin.outpoint));
+        self.outbid.remove(&(coin.amount, coin.outpoint));
+        self.lent.insert(coin, Lent { to, fee: amount, fee_rate });
+    }
+
+    fn find(&mut self, held: &[Coin], loan: Loan) -> Option<Coin> {
+        let will_do = |coin: &Coin| coin.amount >= loan.amount && self.is_still_with(coin, loan.to);
+        let (held, fee_rate) = (held.iter().copied().find(will_do), loan.fee_rate);
         let keeps_the_rest = self.is_scarce && self.free.len() <= self.known.len() / 2;
         if held.is_some_and(|coin| self.arrears(coin, fee_rate) == 0)
             || keeps_the_rest && !loan.is_urgent

@@ -143,7 +143,7 @@ impl Watch {
 
     fn offer(&mut self, watched: Vec<(Tag, Vec<OutPoint>)>, survey: Survey, tip: Height) {
         if let Some(coins) = survey.coins {
-            self.purse.list(coins, self.cases.values().flat_map(Case::coins));
+            self.purse.list(coins, self.cases.values().flat_map(Case::coins), survey.fee_rate);
         }
         let is_crowded = self.cases.len() > MAX_CASES_AT_HAND;
         let is_busy = self.cases.len() + self.unexamined.len() > CASES_PER_ROUND;
@@ -206,8 +206,8 @@ impl Watch {
         }
         for (tag, refused) in refusals {
             let Some(case) = self.cases.get_mut(&tag) else { continue };
-            for coin in case.hear(&refused, tip) {
-                self.purse.take_back(coin);
+            for (bid, coin) in case.hear(&refused, tip) {
+                self.purse.take_back(coin, bid);
                 self.due.extend(self.coinless.pop_first());
             }
         }

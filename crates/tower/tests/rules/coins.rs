@@ -207,7 +207,10 @@ fn lost_in_a_rising_flood(mut rig: Rig, claims: usize, floods: &[f64], restarts:
     rig.ledger.set_block_txs(64);
     let channels = Vec::from_iter((0..claims).map(|_| rig.open_channel()));
     let states = Vec::from_iter(channels.iter().map(|it| Locked::new(it, 1, MAX_CLAIM_HASHES)));
-    channels.iter().zip(&states).for_each(|(channel, state)| rig.cover(channel, &[state.claim()]));
+    for (channel, state) in channels.iter().zip(&states) {
+        let record = if rig.kind == SoloClaimPhone { state.old_claim() } else { state.claim() };
+        rig.cover(channel, &[record]);
+    }
     states.iter().for_each(|state| rig.ledger.force(state.commitment()).unwrap());
     rig.ledger.flood(128, 1, floods[0]).unwrap();
     rig.mine(1);
@@ -245,12 +248,31 @@ fn control_the_towers_funds_pay_for_six_full_claims_in_a_steady_flood() {
     assert_eq!(lost_in_a_rising_flood(rig_with_coins(1), 6, &[17.0], false), 0);
 }
 
-/// The pieces that were cut at the lower rates are too small, and no offer joins them.
+/// The pieces that were cut at the lower rates are too small alone.
 #[test]
-#[should_panic(expected = "claims are lost with the funds unspent")]
 fn a_flood_that_rises_does_not_lower_what_the_towers_funds_pay_for() {
     let lost = lost_in_a_rising_flood(rig_with_coins(1), 6, &[2.0, 5.0, 17.0], false);
     assert!(lost == 0, "{lost} claims are lost with the funds unspent");
+}
+
+/// Each piece is in an offer that the flood has outbid.
+#[test]
+fn a_claim_takes_over_the_pieces_of_offers_that_cannot_confirm() {
+    for rig in [rig_with_coins, rig_that_forgets] {
+        let [steady, rising] = [&[17.0][..], &[5.0, 17.0]].map(|floods| {
+            let mut rig = rig(1);
+            [1, 2].into_iter().for_each(|tower| rig.kill(tower));
+            lost_in_a_rising_flood(rig, 9, floods, false)
+        });
+        assert_eq!([steady, rising], [6, 6]);
+    }
+}
+
+#[test]
+fn pieces_are_joined_for_the_claim_records_of_an_older_release_too() {
+    let mut rig = rig_with_coins(1);
+    rig.kind = SoloClaimPhone;
+    assert_eq!(lost_in_a_rising_flood(rig, 4, &[5.0, 17.0], false), 0);
 }
 
 #[test]
