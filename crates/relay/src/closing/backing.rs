@@ -1,7 +1,10 @@
 //! Putting the relay's coins behind a close, and buying out what pins it.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::iter::zip;
 use std::mem::take;
+use std::slice;
 
 use bitcoin::OutPoint;
 use tallyfern_channel::closing::{Backing, Bid, Resolution};
@@ -15,7 +18,7 @@ use super::bids::{Loans, Lot};
 use crate::channels::Channels;
 use crate::coins::{Borrower, Pledge};
 use crate::reorgs::Recent;
-use crate::{Outbid, Relay};
+use crate::{Outbid, Relay, timed_out};
 
 /// A trunk's thousands of tiny locks must not each burn a coin in one block.
 const COINS_PER_CLOSE: usize = MAX_CLAIM_LOCKS;
@@ -68,6 +71,8 @@ impl Relay {
             resolution = self.plan_with(tag, &coins, &too_dear)?;
         }
         self.chain.bids.on_offered(tag, (&resolution.bids, coins), self.height());
+        let alone = self.lone_timeouts(tag, &resolution).collect();
+        self.chain.bids.on_offered_alone(tag, alone, self.height());
         Some(resolution)
     }
 
@@ -103,10 +108,23 @@ impl Relay {
         };
         let mut plan = self.plan(tag, &backer)?;
         // Overdue locks are each offered alone too.
-        let offers = std::iter::zip(take(&mut plan.bids), take(&mut plan.packages));
+        let bids = &self.chain.bids;
+        let alone = self.lone_timeouts(tag, &plan);
+        let alone = BTreeSet::from_iter(alone.filter(|it| bids.goes_alone(tag, it, self.height())));
+        let waits = |lot: &Lot| lot.len() > 1 && lot.iter().any(|it| alone.contains(it));
+        let offers = zip(take(&mut plan.bids), take(&mut plan.packages));
         (plan.bids, plan.packages) =
-            offers.filter(|(bid, _)| !self.chain.bids.is_spoilt(tag, &bid.lot)).unzip();
+            offers.filter(|(bid, _)| !bids.is_spoilt(tag, &bid.lot) && !waits(&bid.lot)).unzip();
         Some(plan)
+    }
+
+    /// The trunk locks that have a timeout to themselves.
+    fn lone_timeouts(&self, tag: Tag, plan: &Resolution) -> impl Iterator<Item = OutPoint> {
+        let is_trunk = self.phone_of(&tag).is_none();
+        let offers = zip(&plan.bids, &plan.packages).filter(move |_| is_trunk);
+        let is_timeout = |package| !timed_out(slice::from_ref(package)).is_empty();
+        let lone = offers.filter(move |&(bid, package)| bid.lot.len() == 1 && is_timeout(package));
+        lone.map(|(bid, _)| bid.lot[0])
     }
 }
 

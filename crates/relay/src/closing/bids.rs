@@ -35,6 +35,8 @@ struct Bidding {
     contested: BTreeMap<OutPoint, Height>,
     /// Locks whose receiver has had a success in the mempool.
     shown: BTreeSet<OutPoint>,
+    /// The tip at which each trunk lock was first offered alone, unless a rival was in its way.
+    alone: BTreeMap<OutPoint, Option<Height>>,
 }
 
 impl Bids {
@@ -65,6 +67,20 @@ impl Bids {
         (1..lot.len()).contains(&lot.iter().filter(|it| shown.contains(it)).count())
     }
 
+    /// Whether an overdue lock has yet to have its first block alone. A joint timeout would take its
+    /// place, and a rival for any neighbour would then remove that, and show nothing of this lock's.
+    pub(super) fn goes_alone(&self, tag: Tag, lock: &OutPoint, tip: Height) -> bool {
+        let Some(Bidding { alone, contested, .. }) = self.closes.get(&tag) else { return true };
+        // A rival that was in the way has shown its locks, and its group may have a pin to buy out.
+        !contested.contains_key(lock) && alone.get(lock).is_none_or(|&first| first == Some(tip))
+    }
+
+    pub(super) fn on_offered_alone(&mut self, tag: Tag, locks: Vec<OutPoint>, tip: Height) {
+        for lock in locks {
+            self.closes.entry(tag).or_default().alone.entry(lock).or_insert(Some(tip));
+        }
+    }
+
     pub(super) fn on_offered(&mut self, tag: Tag, (bids, coins): (&[Bid], Loans), tip: Height) {
         self.shared.on_offered(tag, bids);
         let bidding = self.closes.entry(tag).or_default();
@@ -83,9 +99,18 @@ impl Bids {
 
     /// Gives the closes that should bid again at once.
     pub(super) fn on_refusals(&mut self, all: Vec<Outbid>, tip: Height) -> Vec<Tag> {
-        let mut tags: Vec<_> = all.into_iter().filter_map(|it| self.on_outbid(it, tip)).collect();
+        let mut tags: Vec<_> = all.iter().filter_map(|it| self.on_kept_out(it.txid, tip)).collect();
+        tags.extend(all.into_iter().filter_map(|it| self.on_outbid(it, tip)));
         tags.extend(self.shared.grant(tip));
         tags
+    }
+
+    /// A lock that cannot get in alone has nothing to lose by its group's offer, which may be stuck.
+    fn on_kept_out(&mut self, txid: Txid, tip: Height) -> Option<Tag> {
+        let tag = *self.senders.get(&txid)?;
+        let Bidding { sent, alone, .. } = self.closes.get_mut(&tag)?;
+        let [lock] = &sent.get(&txid)?.0[..] else { return None };
+        alone.get_mut(lock)?.take_if(|first| *first == tip).map(|_| tag)
     }
 
     fn on_outbid(&mut self, outbid: Outbid, tip: Height) -> Option<Tag> {

@@ -559,6 +559,15 @@ mod on_a_ledger_that_forgets {
         cycle_commitments_out(Mempool::Forgets);
     }
 
+    /// Its payee signs a success alone, and so can add a coin to it. No flood is needed.
+    #[test]
+    #[should_panic(expected = "refunded: true, paid: true, for")]
+    fn a_payee_in_a_channel_of_an_older_kind_cannot_cycle_its_relays_timeout_out() {
+        let mut world = Mempool::Forgets.of(crate::upgrades::solo_claims::aged(world()));
+        let lock = silent_claim_lock(&mut world);
+        cycle_timeouts_out(&mut world, lock, Eviction::Outbid);
+    }
+
     #[test]
     fn a_peer_cannot_cycle_a_trunk_timeout_out_until_the_payer_is_refunded() {
         sit_on_a_trunk_lock(Eviction::Outbid, Mempool::Forgets);
@@ -615,17 +624,29 @@ mod on_a_ledger_that_forgets {
 
     #[test]
     fn a_peer_cannot_keep_a_trunk_timeout_out_by_taking_a_neighbour_in_each_block() {
-        take_neighbours(Eviction::Never);
+        take_neighbours(0, None);
     }
 
     #[test]
     fn a_peer_cannot_keep_a_trunk_timeout_out_by_cycling_one_neighbour_and_taking_the_rest() {
-        take_neighbours(Eviction::Outbid);
+        take_neighbours(1, None);
+    }
+
+    #[test]
+    fn a_peer_cannot_keep_a_trunk_timeout_out_by_its_neighbours_when_the_leader_changes() {
+        (1..=3).for_each(|blocks_left| take_neighbours(8, Some((blocks_left, 0))));
+    }
+
+    #[test]
+    fn a_peer_cannot_keep_a_trunk_timeout_out_by_its_neighbours_when_a_block_has_no_leader() {
+        (1..=3).for_each(|blocks_left| take_neighbours(1, Some((blocks_left, 1))));
     }
 
     /// The peer has a large lock and eight of 1. In each block it replaces their joint timeout with the
     /// success of one more small one, and it cycles out whatever timeout of the large one is left.
-    fn take_neighbours(first: Eviction) {
+    /// It takes the first `cycled` of those successes out again. The relay may have an outage: so
+    /// many blocks before the expiry, and for so many whole blocks.
+    fn take_neighbours(cycled: usize, outage: Option<(Height, Height)>) {
         let mut world = Mempool::Forgets.of(World::new(shape(2)));
         let expiry = world.height() + NEAR;
         for amount in [AMOUNT].into_iter().chain([1; 8]) {
@@ -641,8 +662,14 @@ mod on_a_ledger_that_forgets {
             Vec::from_iter((0..9).map(|at| payment_secret(&world, PAYER, at).preimage()));
         let (mut taken, mut cost) = (0, 0);
         let mut cyclers = Vec::from_iter((0..9).map(|_| Cycler::new(&mut world, Eviction::Never)));
-        cyclers[1].eviction = first;
+        cyclers[1..=cycled].iter_mut().for_each(|it| it.eviction = Eviction::Outbid);
         while world.height() <= expiry + 1 {
+            if let Some((_, blocks)) = outage.filter(|(left, _)| world.height() + left == expiry) {
+                world.kill_relay(0);
+                world.mine(blocks);
+                world.start_relay(0);
+                wait(&mut world, |world| world.leader(0).is_some());
+            }
             world.run_for(1900);
             let timeout = |world: &World, at: usize| {
                 let place =
@@ -669,7 +696,11 @@ mod on_a_ledger_that_forgets {
         visit(&mut world, PAYER);
         let is_refunded = world.wallet(PAYER).balance().spendable > START - AMOUNT / 2;
         let gain = on_chain(&world, &channel, Side::Guest) - channel.state().balances.guest;
-        assert_eq!(is_refunded, gain < AMOUNT / 2, "the peer has gained {gain}, for {cost}");
+        assert_eq!(
+            is_refunded,
+            gain < AMOUNT / 2,
+            "{outage:?}: the peer has gained {gain}, for {cost}"
+        );
     }
 
     /// The pin is in the mempool before the commitment that it spends from has confirmed.
