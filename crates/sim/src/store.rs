@@ -65,6 +65,9 @@ enum Standing {
     Void { _height: Height },
 }
 
+/// The place of `Replaced` among a channel's phases. Only `Closing` comes after it.
+const REPLACED: u8 = 3;
+
 impl StoredChannel {
     pub fn decode(value: &[u8]) -> Self {
         postcard::take_from_bytes(&value[1..]).expect("a record starts with its channel").0
@@ -112,6 +115,15 @@ impl RelayStore {
         let key = codec::encode_versioned(Prefix::Channels as u8, &tag);
         let value = self.records.get(&key).or_else(|| self.deleted_channels.get(&key))?;
         Some(StoredChannel::decode(value))
+    }
+
+    /// Whether a splice or a close has ended the channel's updates.
+    pub(crate) fn is_over(&self, tag: Tag) -> bool {
+        let key = codec::encode_versioned(Prefix::Channels as u8, &tag);
+        self.records.get(&key).is_none_or(|value| {
+            let start = postcard::take_from_bytes::<(StoredChannel, u8)>(&value[1..]);
+            start.expect("a channel's phase follows it").0.1 >= REPLACED
+        })
     }
 
     /// The channel as it was opened.

@@ -29,6 +29,8 @@ pub(crate) struct Wiretap {
     endings: BTreeMap<PaymentHash, bool>,
     /// The channel that each of the relays' connections with phones is about.
     named: BTreeMap<ConnectionId, Tag>,
+    /// The channel that the phone has since asked to switch to.
+    switches: BTreeMap<ConnectionId, Tag>,
     pub(super) envelopes: Envelopes,
     /// The generation in the hello of each of those connections.
     greeted_as: BTreeMap<ConnectionId, u64>,
@@ -58,7 +60,7 @@ impl Env {
                 for message in frame.messages() {
                     if let ToRelay::Switch(tag) | ToRelay::SwitchAhead(tag) = message {
                         let relays_end = self.far_end(frame.connection);
-                        self.wiretap.named.extend(relays_end.map(|connection| (connection, tag)));
+                        self.wiretap.switches.extend(relays_end.map(|it| (it, tag)));
                     }
                 }
                 frame
@@ -247,7 +249,7 @@ impl Env {
                 self.wiretap.named.insert(connection, ticket.tag);
             }
         }
-        let Some(&tag) = self.wiretap.named.get(&connection) else { return };
+        let Some(tag) = self.channel_of(relay, connection) else { return };
         match message {
             ToPhone::Step(step) => {
                 self.note_claims_at(relay, &step);
@@ -267,6 +269,20 @@ impl Env {
             }
             _ => {}
         }
+    }
+
+    /// A phone can name anything in a switch. Its relay stays in a channel until that is over.
+    fn channel_of(&mut self, relay: u16, connection: ConnectionId) -> Option<Tag> {
+        let Wiretap { named, switches, .. } = &mut self.wiretap;
+        let store = &self.relay_stores[usize::from(relay)];
+        if let Some(&new) = switches.get(&connection)
+            && named.get(&connection).is_none_or(|&old| store.is_over(old))
+            && store.channel(new).is_some()
+        {
+            switches.remove(&connection);
+            named.insert(connection, new);
+        }
+        named.get(&connection).copied()
     }
 
     fn note_claims_at(&mut self, relay: u16, step: &Step) {

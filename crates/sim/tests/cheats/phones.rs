@@ -6,7 +6,7 @@ use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::channel::{ClaimEnd, Side};
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Offer, Release, ToPhone, ToRelay};
-use tallyfern_wire::{Amount, Preimage, ReleaseToken};
+use tallyfern_wire::{Amount, Preimage, ReleaseToken, Tag, codec};
 
 use crate::scene::*;
 
@@ -178,4 +178,23 @@ fn a_payee_that_publishes_a_settled_claim_lock_again_loses_it_and_its_second_sta
     turn_thief(&mut world, PAYEE, Job::new(&revoked).knowing(&[preimage]));
     outwait(&mut world, 0);
     assert_avenged(&world, &revoked, Side::Host, "second stage");
+}
+
+/// Seed 95007135. The relay's next step leaves while the false name is still on its way.
+#[test]
+fn a_switch_to_a_channel_that_is_not_its_own_blames_no_relay() {
+    for is_made_up in [true, false] {
+        let mut world = World::new(shape(1));
+        let name = if is_made_up { Tag([7; 16]) } else { own_channel(&world, PAYEE).terms().tag() };
+        world.wake(PAYER);
+        world.run_for(1500);
+        let heard = overhear::<ToPhone>(&mut world, (RELAY, Party::Phone(PAYER)));
+        world.pay(PAYER, PAYEE, AMOUNT, Expiry::After(FAR)).unwrap();
+        world.run_for(world.env.shape.phone_rtt_ms / 4);
+        let link = world.env.connection(Party::Phone(PAYER), RELAY).unwrap();
+        world.env.send(link, codec::encode(&ToRelay::Switch(name)));
+        world.run_for(world.env.shape.phone_rtt_ms / 2);
+        assert!(heard.borrow().iter().any(|it| matches!(it, ToPhone::Step(_) | ToPhone::Draft(_))));
+        assert_eq!(world.env.history.findings, []);
+    }
 }

@@ -23,6 +23,9 @@ const PARENT_VBYTES: Amount = 300;
 /// An output this small does not pay for its own spend.
 const DUST: Amount = 400;
 
+/// The most that the reserve pays for a split: a budget, less the holds' seal.
+const SPLIT_BUDGET: Amount = BUDGET - 86;
+
 pub(super) struct Blocks {
     all: Vec<Confirmed>,
     /// What lies unspent under the scripts of each phone's closes, in outputs of dust.
@@ -36,6 +39,8 @@ struct Confirmed {
     /// The phone whose funding it spends, or a script that has followed from that.
     closes_for: Option<usize>,
     is_splice: bool,
+    /// What its holds have paid, if it is a split.
+    from_holds: Amount,
 }
 
 /// In a flood a phone may pay twice its `rate`, once the relay's budget for a claim is used up.
@@ -43,6 +48,14 @@ fn fair_fee(tx: &Transaction, fee: Amount, rate: Amount) -> Amount {
     let budget = if shown_preimages(tx).next().is_some() { BUDGET } else { 0 };
     let outbidding = 2 * rate * (tx.vsize() as Amount + PARENT_VBYTES);
     fee.min(MAX_FAIR_FEE).max(fee.saturating_sub(budget).min(outbidding))
+}
+
+/// Hundreds of holds pay the rest of their split's fee, which both sides have signed.
+fn from_holds(tx: &Transaction, fee: Amount) -> Amount {
+    let is_signed_by_both = matches!(&tx.input[..], [vault] if vault.witness.iter().filter(|it| it.len() == 64).count() == 2);
+    let has_holds = tx.output.iter().skip(2).any(|it| it.script_pubkey.is_p2wsh());
+    let is_split = is_signed_by_both && has_holds && !is_commitment(tx);
+    if is_split { fee.saturating_sub(SPLIT_BUDGET) } else { 0 }
 }
 
 impl Blocks {
@@ -80,7 +93,8 @@ impl Blocks {
         let confirmed = |(at, tx, fee, closes_for, is_splice): (usize, _, _, _, _)| {
             let full = rates.range(at.saturating_sub(FLOOD_BLOCKS)..=at);
             let rate = full.map(|(_, block)| block[block.len() / 2]).max().unwrap_or(0);
-            Confirmed { fair_fee: fair_fee(&tx, fee, rate), tx, closes_for, is_splice }
+            let (fair_fee, from_holds) = (fair_fee(&tx, fee, rate), from_holds(&tx, fee));
+            Confirmed { tx, fair_fee, closes_for, is_splice, from_holds }
         };
         let all = all.into_iter().map(confirmed).collect();
         let mut dust = BTreeMap::new();
@@ -106,14 +120,46 @@ impl Blocks {
         let scripts: Vec<_> = keys.iter().filter_map(coin_script).collect();
         // A spend that leads to none of its coins, such as the relay's sweep, is not the phone's cost.
         let mut parents = BTreeSet::new();
-        let is_own = |it: &&Confirmed| {
+        let cost = |it: &Confirmed| {
             let pays_phone = it.tx.output.iter().any(|it| scripts.contains(&it.script_pubkey));
             let leads_there = it.is_splice || parents.contains(&it.tx.compute_txid());
             let is_own = pays_phone || (it.closes_for == Some(phone) && leads_there);
             parents.extend(it.tx.input.iter().filter(|_| is_own).map(|it| it.previous_output.txid));
-            is_own && !is_commitment(&it.tx)
+            match is_own && !is_commitment(&it.tx) {
+                true => it.fair_fee,
+                false if it.closes_for == Some(phone) => it.from_holds,
+                false => 0,
+            }
         };
-        let fees = self.all.iter().rev().filter(is_own).map(|it| it.fair_fee);
+        let fees = self.all.iter().rev().map(cost);
         fees.chain(self.dust.get(&phone).copied()).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_wallet::Expiry;
+
+    use super::*;
+    use crate::cheats::{Job, Miner};
+    use crate::{Party, Shape};
+
+    /// Seed 94100002. The relay publishes, so nothing in the split leads to a coin of the phone's.
+    #[test]
+    fn a_phone_may_have_paid_just_what_its_holds_put_into_their_split() {
+        let mut world = World::new(Shape { penalty_window: 8, ..Shape::default() });
+        for _ in 0..286 {
+            world.pay(0, 1, 1, Expiry::After(1000)).unwrap();
+        }
+        world.wake(0);
+        world.run_for(5000);
+        world.sleep(0);
+        let channel = world.hosted_channel(0);
+        let held: Amount = channel.state().locks.iter().map(|hold| hold.amount).sum();
+        assert!(held > 500, "{held}");
+        world.turn_thief(Party::Replica(0, 0), vec![Job::new(&channel)], Miner::Neutral);
+        world.run_to_height(world.height() + 12);
+        let keys = BTreeSet::from([channel.terms().keys.guest]);
+        assert_eq!(Blocks::read(&world).fees_of(0, &keys), held);
     }
 }
