@@ -17,6 +17,7 @@ fn unfinished(what: &str) -> impl Fn(String) -> anyhow::Error {
 pub async fn deposit(mut online: Online<'_>, faucet: Option<Amount>) -> anyhow::Result<()> {
     online.refuse_read_only()?;
     online.printer.line(&Line::Address { address: online.phone.wallet().address().to_string() });
+    end_leave(&mut online).await?;
     if let Some(amount) = faucet {
         let id = online.order_id(None, &Intent::faucet(amount))?;
         online.ask_chain(async |phone| phone.ask_faucet_as(id, amount).await).await?;
@@ -28,10 +29,8 @@ pub async fn deposit(mut online: Online<'_>, faucet: Option<Amount>) -> anyhow::
         warn("No coins are waiting. Send some to this address, and run `deposit` again.");
         return Ok(());
     }
-    match online.phone.wallet().status() {
-        Status::NoChannel | Status::Closed => online.phone.open_with_coins()?,
-        Status::Opening | Status::Open => online.phone.call_off_leave()?,
-        _ => {}
+    if matches!(online.phone.wallet().status(), Status::NoChannel | Status::Closed) {
+        online.phone.open_with_coins()?;
     }
     let synced = online.until(Needs::RelayAndChain, Phone::is_up_to_date).await?;
     online.refuse_read_only()?;
@@ -42,6 +41,26 @@ pub async fn deposit(mut online: Online<'_>, faucet: Option<Amount>) -> anyhow::
         warn(format_args!(
             "A deposit costs {fee}, so coins wait until they are worth over {least}."
         ));
+    }
+    Ok(())
+}
+
+/// What a `leave` has begun to send goes first, as it would take any coins that are found meanwhile.
+async fn end_leave(online: &mut Online<'_>) -> anyhow::Result<()> {
+    online.phone.call_off_leave()?;
+    let is_ending = |it: &Phone| matches!(it.wallet().status(), Status::Leaving | Status::Closing);
+    if !is_ending(&online.phone) {
+        return Ok(());
+    }
+    let over = online.until(Needs::RelayAndChain, |it| !is_ending(it) || is_synced(it)).await?;
+    online.refuse_read_only()?;
+    let held = || "the wallet is leaving, and waits for its payments to end".into();
+    if over.is_err() || online.phone.wallet().status() == Status::Leaving {
+        online.finish().await;
+        bail!(
+            "nothing was deposited: {}. Coins that come to this address stay; run `deposit` again",
+            over.err().unwrap_or_else(held)
+        );
     }
     Ok(())
 }

@@ -186,3 +186,46 @@ async fn a_deposit_calls_off_a_leave_that_has_come_back_for_a_payment() {
     assert!(worth(&shell, to).await == 0, "the deposit has gone to the old address");
     assert_eq!(shell.balance("bob")["status"], "open");
 }
+
+#[tokio::test]
+async fn a_deposit_after_a_leave_that_was_cut_short_stays() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    shell.alice_and_bob();
+    shell.ok("wallet new -w carol --wait 90");
+    let to = address(&shell, "carol");
+    // Bob has only coins, and Alice a channel.
+    shell.ok("wallet leave -w bob --wait 90");
+    shell.control().set_block_ms(None).await.unwrap();
+    for name in ["alice", "bob"] {
+        eventually(|| {
+            shell.feed(&format!("wallet leave -w {name} {to} --wait 3"), "").unwrap_err();
+            let balance = shell.balance(name);
+            let is_cut = balance["status"] == "leaving" || balance["status"] == "closing";
+            if is_cut { Ok(()) } else { Err(balance.to_string()) }
+        });
+    }
+    shell.control().set_block_ms(Some(200)).await.unwrap();
+    for name in ["alice", "bob"] {
+        shell.ok(&format!("wallet deposit -w {name} --faucet 50000 --wait 90"));
+        let balance = shell.balance(name);
+        assert!(balance["spendable"] == 50_000, "{name}'s deposit has left too: {balance}");
+    }
+    assert_eq!(worth(&shell, to).await, 2_000_000 - SPLICE_FEE);
+}
+
+#[test]
+fn an_unchecked_close_of_a_copy_revives_no_old_leave() {
+    let shell = Shell::new();
+    let _up = shell.up(&format!("{SMALL_CLUSTER} --penalty-window 5"));
+    let (bob, to) = (shell.alice_and_bob(), address(&shell, "bob"));
+    shell.ok(&format!("wallet pay -w alice {bob} 5000 --expiry 60 --wait 90"));
+    shell.fails(&format!("wallet leave -w alice {to} --wait 90"), 1, "still held");
+    shell.copy_wallet("alice", "copy");
+    std::fs::remove_dir_all(shell.path(crate::rig::MARKS)).unwrap();
+
+    shell.ok("wallet close -w copy --unchecked --wait 90");
+    let balance = shell.sync_until("copy", |it| it["closing"] == 0 && it["sending"] == 0);
+    let kept = ["spendable", "on_chain"].map(|it| balance[it].as_u64().unwrap());
+    assert!(kept.iter().sum::<u64>() > 990_000, "it has gone to the old address: {balance}");
+}

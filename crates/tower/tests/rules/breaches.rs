@@ -249,3 +249,20 @@ fn a_record_that_came_after_one_close_is_durable_and_used_if_a_reorg_brings_anot
     rig.mine(1);
     assert!(rig.is_avenged(&channel));
 }
+
+#[test]
+fn a_tower_whose_link_to_the_chain_is_slow_punishes_a_breach() {
+    for round_trip_ms in [3200, 4900] {
+        let mut rig = Rig::new(1);
+        let channels = covered_channels(&mut rig, 1);
+        let pass = |rig: &mut Rig| {
+            rig.ledger.mine(1);
+            rig.now_ms += round_trip_ms;
+            rig.follow();
+        };
+        pass(&mut rig);
+        rig.ledger.force(channels[0].commitment(channels[0].number as u64 % 2)).unwrap();
+        (0..8).for_each(|_| pass(&mut rig));
+        assert!(rig.phone_money(&channels[0]) > BALANCES / 2, "unpunished at {round_trip_ms} ms");
+    }
+}

@@ -80,8 +80,13 @@ impl Phone {
     /// closes the channel, its payout opens the next, and every other copy turns read-only.
     pub fn take_over(&mut self) -> Result<(), Error> {
         self.wallet.take_over();
-        self.finish_turn()?;
-        self.set_exit(None)
+        self.finish_taking_over()
+    }
+
+    /// Another copy may have ended this file's `leave` long ago. So it goes before the file can write.
+    pub(super) fn finish_taking_over(&mut self) -> Result<(), Error> {
+        self.set_exit(None)?;
+        self.finish_turn()
     }
 
     /// The file, and then the mark. A file that does not match is left as it is.

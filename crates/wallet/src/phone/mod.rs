@@ -229,8 +229,9 @@ impl Phone {
 
     /// The last resort for a copy whose relay is gone. If the copy is old, it forfeits the channel.
     pub fn close_channel_unchecked(&mut self) -> Result<(), Error> {
+        let was_read_only = self.wallet.read_only().is_some();
         self.wallet.close_unchecked()?;
-        self.finish_turn()
+        if was_read_only { self.finish_taking_over() } else { self.finish_turn() }
     }
 
     /// Goes online if need be, and works until `is_done` or until `budget` is spent, which gives

@@ -1,4 +1,5 @@
 use std::net::TcpListener;
+use std::path::PathBuf;
 
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::directory::{FeeRate, RelayEntry, RelayStatus, TowerEntry};
@@ -226,4 +227,39 @@ async fn a_turn_whose_mark_is_not_stored_sends_nothing_and_is_finished_at_the_ne
     drop(rig.phone);
     let phone = Phone::open(&rig.dir.path().join("w"), &KEY, keystore(rig.dir.path())).unwrap();
     assert_eq!(phone.wallet().status(), Status::Opening);
+}
+
+/// It has no mark, and can save none.
+struct FullKeystore(PathBuf);
+
+impl Keystore for FullKeystore {
+    fn read(&self, _: &str) -> std::io::Result<Option<crate::Mark>> {
+        Ok(None)
+    }
+
+    fn write(&self, _: &str, _: crate::Mark) -> std::io::Result<()> {
+        Err(std::io::ErrorKind::StorageFull.into())
+    }
+
+    fn lock_folder(&self) -> std::io::Result<PathBuf> {
+        Ok(self.0.clone())
+    }
+}
+
+#[test]
+fn a_takeover_that_is_cut_short_revives_no_old_leave() {
+    let Rig { mut phone, dir, .. } = Rig::new();
+    phone.leave(phone.wallet().address()).unwrap();
+    drop(phone);
+    let (path, other_device) = (dir.path().join("w"), TempDir::new().unwrap());
+
+    let full = Arc::new(FullKeystore(other_device.path().into()));
+    let mut copy = Phone::open(&path, &KEY, full).unwrap();
+    assert!(copy.wallet().read_only().is_some() && copy.exit.is_some());
+    copy.take_over().unwrap_err();
+    drop(copy);
+
+    let again = Phone::open(&path, &KEY, keystore(other_device.path())).unwrap();
+    assert_eq!(again.wallet().read_only(), None, "a repeat would take it over again");
+    assert!(!again.is_leaving(), "the old leave stands");
 }
