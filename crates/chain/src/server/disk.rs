@@ -49,6 +49,7 @@ impl DiskStore {
                 .open()
         };
         prepare_store(folder).map_err(explain)?;
+        journal::check_whole(folder)?;
         let opened = journal::open_dropping_torn_write(folder, open);
         let database = opened.map_err(|error| explain(error.into()))?;
         // Nearly every read is of a random outpoint, and needs filters and indexes at hand.
@@ -69,12 +70,33 @@ impl DiskStore {
             // The ledger converts the coins of version 1 when it opens.
             _ => store.commit([(FORMAT_KEY.into(), Some(vec![FORMAT_VERSION]))].into()),
         }
+        // A kill may have left the last write readable, though it is not yet on the disk.
+        store.database.persist(PersistMode::SyncAll)?;
+        store.write_receipt();
         store.view.check()?;
         Ok(store)
     }
+
+    fn write_receipt(&self) {
+        self.write([(journal::receipt_key(), None)].into());
+    }
+
+    fn write(&self, writes: Writes) {
+        if self.view.check().is_err() {
+            return;
+        }
+        let mut batch = self.database.batch().durability(Some(PersistMode::SyncAll));
+        for (key, value) in writes {
+            match value {
+                Some(value) => batch.insert(&self.view.records, key, value),
+                None => batch.remove(&self.view.records, key),
+            }
+        }
+        self.view.succeeded(batch.commit());
+    }
 }
 
-fn explain(fault: Fault) -> anyhow::Error {
+pub(super) fn explain(fault: Fault) -> anyhow::Error {
     match fault {
         Fault::Locked => anyhow!("another process is using it"),
         Fault::Io(cause) => cause.into(),
@@ -129,17 +151,9 @@ impl Read for DiskStore {
 
 impl Store for DiskStore {
     fn commit(&mut self, writes: Writes) {
-        if self.view.check().is_err() {
-            return;
-        }
-        let mut batch = self.database.batch().durability(Some(PersistMode::SyncAll));
-        for (key, value) in writes {
-            match value {
-                Some(value) => batch.insert(&self.view.records, key, value),
-                None => batch.remove(&self.view.records, key),
-            }
-        }
-        if self.view.succeeded(batch.commit()).is_some() {
+        self.write(writes);
+        self.write_receipt();
+        if self.view.check().is_ok() {
             self.view.snapshot = self.database.snapshot();
         }
     }
@@ -175,5 +189,22 @@ mod tests {
     async fn another_format_or_a_damaged_record_stops_the_server() {
         assert!(complaint_about(FORMAT_KEY, &[3]).await.contains("format version 3"));
         assert!(complaint_about(b"t", &[0xff]).await.contains("storage failed: malformed"));
+    }
+
+    /// Such a journal was synced before the next one was made, so it needs no receipt.
+    #[test]
+    fn an_earlier_journal_is_read_whole_or_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = DiskStore::open(folder.path()).unwrap();
+        (0..100).for_each(|it| store.write([(vec![b'z', it], Some(vec![1; 20]))].into()));
+        drop(store);
+        let path = |number| folder.path().join(format!("{FOLDER}/{number}.jnl"));
+        std::fs::write(path(1), []).unwrap();
+        let mut bytes = std::fs::read(path(0)).unwrap();
+        journal::check_whole(&folder.path().join(FOLDER)).unwrap();
+        bytes[10_240..10_752].fill(0);
+        std::fs::write(path(0), bytes).unwrap();
+        let refusal = DiskStore::open(folder.path()).err().expect("writes are dropped in silence");
+        assert!(format!("{refusal:#}").contains("it is damaged"));
     }
 }

@@ -12,6 +12,16 @@ use crate::txs::*;
 
 const PAGE: usize = 4096;
 
+fn written_bytes(journal: &[u8]) -> usize {
+    journal.iter().rposition(|&byte| byte != 0).unwrap() + 1
+}
+
+/// Every write ends in the same four bytes.
+fn last_write_start(journal: &[u8]) -> usize {
+    let (rest, trailer) = journal[..written_bytes(journal)].split_last_chunk::<4>().unwrap();
+    rest.windows(4).rposition(|it| it == trailer).unwrap() + 4
+}
+
 /// Until an fsync returns, a disk may have any of its pages and lack any other. The block has
 /// transactions of 9 kB, as a large sweep is, so that a page can lie within one.
 #[tokio::test]
@@ -43,7 +53,11 @@ async fn the_chain_starts_whichever_page_its_last_write_lacks() {
     let before = fs::read(journal("whole")).unwrap();
     control.mine(1).await.unwrap();
     server.stop().await;
-    let after = fs::read(journal("whole")).unwrap();
+    // The power fails in the block's write, so the write that follows its fsync is never made.
+    let mut after = fs::read(journal("whole")).unwrap();
+    let receipt = last_write_start(&after);
+    after[receipt..].fill(0);
+    fs::write(journal("whole"), &after).unwrap();
 
     let pages = before.chunks(PAGE).zip(after.chunks(PAGE)).enumerate();
     let written = Vec::from_iter(pages.filter(|(_, (old, new))| old != new));
@@ -86,9 +100,9 @@ async fn the_chain_starts_after_a_kill_in_its_first_start() {
     started.expect("its half-made store is in the way").stop().await;
 }
 
-/// The block was acknowledged long before its sector went blank.
+/// The block was acknowledged long before its sector went blank. Each sector is tried in turn, those
+/// of earlier writes too: the chain has both blocks, or is refused and left as it was.
 #[tokio::test]
-#[should_panic(expected = "the block is dropped in silence")]
 async fn a_zeroed_sector_does_not_silently_drop_the_last_block() {
     let folder = tempfile::tempdir().unwrap();
     let config = || Config {
@@ -110,11 +124,26 @@ async fn a_zeroed_sector_does_not_silently_drop_the_last_block() {
     server.stop().await;
 
     let journal = folder.path().join("ledger/0.jnl");
-    let end = fs::read(&journal).unwrap().iter().rposition(|&byte| byte != 0).unwrap();
-    let file = fs::File::options().write(true).open(journal).unwrap();
-    file.write_all_at(&[0; 512], ((end - PAGE) / 512 * 512) as u64).unwrap();
-    let Ok(server) = Server::start(config()).await else { return };
-    server.stop().await;
-    let blocks = read_blocks(folder.path()).unwrap().count();
-    assert_eq!(blocks, 2, "the block is dropped in silence");
+    let mut whole = fs::read(&journal).unwrap();
+    whole.truncate(written_bytes(&whole).next_multiple_of(PAGE));
+    let receipt = last_write_start(&whole);
+    let small = (0..whole.len()).step_by(512).map(|at| (at, 512));
+    let large = (0..whole.len()).step_by(PAGE).map(|at| (at, PAGE));
+    for (at, bytes) in small.chain(large) {
+        let mut damaged = whole.clone();
+        damaged[at..at + bytes].fill(0);
+        fs::write(&journal, &damaged).unwrap();
+        match Server::start(config()).await {
+            Ok(server) => {
+                server.stop().await;
+                let blocks = read_blocks(folder.path()).unwrap().count();
+                assert_eq!(blocks, 2, "the block is dropped in silence, for byte {at}");
+            }
+            Err(error) => {
+                assert!(format!("{error:#}").contains("it is damaged"), "{error:#}");
+                assert!(at < receipt, "a torn receipt keeps the chain from starting");
+                assert!(fs::read(&journal).unwrap() == damaged);
+            }
+        }
+    }
 }
