@@ -1,13 +1,13 @@
 //! The memory that a listener's connections of one kind share.
 //!
-//! When it runs out, those that have held their part longest are cut off. A sound peer's buffers
-//! empty all the time, so it is never among them for long.
+//! When it runs out, those that have held their part longest are cut off, the hog's first. A sound
+//! peer's buffers empty all the time, so it is never among them for long.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
-use crate::CloseCause;
 use crate::outbox::{Ending, Outbox};
+use crate::{CloseCause, Holdings};
 
 /// A buffer this small is not counted, so that ordinary traffic takes no shared lock.
 const UNCOUNTED_BYTES: usize = 4096;
@@ -19,10 +19,16 @@ pub struct Budget {
 
 #[derive(Default)]
 struct Book {
-    used_bytes: usize,
     last_turn: u64,
-    /// By turn, and so oldest first.
-    holders: BTreeMap<u64, (usize, Weak<Outbox>)>,
+    bytes: Holdings,
+    holders: HashMap<u64, Weak<Outbox>>,
+}
+
+impl Book {
+    fn remove(&mut self, turn: u64) -> Option<Weak<Outbox>> {
+        self.bytes.remove(turn);
+        self.holders.remove(&turn)
+    }
 }
 
 impl Budget {
@@ -54,20 +60,19 @@ impl Share {
     pub fn set(&mut self, bytes: usize) -> Evicted {
         let (is_counted, mut evicted) = (bytes > UNCOUNTED_BYTES, Vec::new());
         if let Some(budget) = self.budget.as_ref().filter(|_| is_counted || self.turn.is_some()) {
+            let source = self.owner.upgrade().map(|it| it.source()).unwrap_or_default();
             let mut book = budget.book();
-            let held = self.turn.and_then(|turn| book.holders.remove(&turn));
-            book.used_bytes -= held.map_or(0, |(bytes, _)| bytes);
+            self.turn.and_then(|turn| book.remove(turn));
             book.last_turn += 1;
             self.turn = is_counted.then(|| self.turn.unwrap_or(book.last_turn));
             if let Some(turn) = self.turn {
-                book.holders.insert(turn, (bytes, self.owner.clone()));
-                book.used_bytes += bytes;
+                book.holders.insert(turn, self.owner.clone());
+                book.bytes.set(turn, source, bytes);
             }
-            while book.used_bytes > budget.limit_bytes
-                && let Some((_, (bytes, owner))) = book.holders.pop_first()
+            while book.bytes.total() > budget.limit_bytes
+                && let Some(turn) = book.bytes.first_to_go()
             {
-                book.used_bytes -= bytes;
-                evicted.push(owner);
+                evicted.extend(book.remove(turn));
             }
         }
         Evicted(evicted)

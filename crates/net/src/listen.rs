@@ -23,7 +23,7 @@ use crate::outbox::Ending;
 use crate::seats::{Seat, Seats};
 use crate::socket::Socket;
 use crate::timers::patiently;
-use crate::{CloseCause, Event, Limits, MAX_PENDING_HANDSHAKES, Switchboard};
+use crate::{CloseCause, Event, Limits, MAX_PENDING_HANDSHAKES, Source, Switchboard};
 
 /// The kernel lowers this to its own limit.
 const BACKLOG: u32 = 65_535;
@@ -188,8 +188,8 @@ impl Listener {
                 return None;
             }
             Ok((_, message)) if self.switchboard.is_accepting() => {
-                let listener = self.clone();
-                self.compute(move || listener.admit(&message)).await
+                let (listener, source) = (self.clone(), socket.source());
+                self.compute(move || listener.admit(&message, source)).await
             }
             Err(CloseCause::VersionMismatch { .. }) => Err(Opening::OtherVersion),
             Ok(_) | Err(_) => return None,
@@ -224,7 +224,7 @@ impl Listener {
         }
     }
 
-    pub fn admit(&self, message: &[u8]) -> Result<Admitted, Opening> {
+    pub fn admit(&self, message: &[u8], source: Source) -> Result<Admitted, Opening> {
         let mut handshake = noise::responder(&self.key);
         let mut hello = BytesMut::new();
         put_payload(&mut hello, message, |sealed, out| handshake.read_message(sealed, out))
@@ -237,7 +237,7 @@ impl Listener {
             seats: Seats::new(&limits),
             budget: Budget::new(limits.max_shared_bytes()),
         });
-        let seat = seats.take(peer).ok_or(Opening::Busy)?;
+        let seat = seats.take(peer, source).ok_or(Opening::Busy)?;
         Ok(Admitted { handshake, peer, hello: hello.into(), limits, seat, budget: budget.clone() })
     }
 }

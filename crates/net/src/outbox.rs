@@ -1,14 +1,14 @@
 //! What the owner has asked of one connection: frames to send, and how to end.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use bytes::BytesMut;
 use tokio::sync::Notify;
 
 use crate::budget::{Budget, Share};
 use crate::framing::{put_frame, take_front};
-use crate::{CloseCause, Limits};
+use crate::{CloseCause, Limits, Source};
 
 /// A frame of no more than this is taken for a ping.
 const PING_BYTES: usize = 8;
@@ -38,6 +38,7 @@ pub struct Outbox {
     pub limits: Limits,
     pub budget: Option<Arc<Budget>>,
     is_proven: AtomicBool,
+    source: OnceLock<Source>,
     queue: Mutex<Queue>,
     writable: Notify,
     ended: Notify,
@@ -49,8 +50,17 @@ impl Outbox {
         Arc::new_cyclic(|own| {
             let share = Share::new(budget.clone(), own.clone());
             let queue = Queue { stream: BytesMut::new(), peak_bytes: 0, share, ending: None };
-            let (is_proven, writable, ended, business) = Default::default();
-            Self { limits, budget, is_proven, queue: Mutex::new(queue), writable, ended, business }
+            let (is_proven, source, writable, ended, business) = Default::default();
+            Self {
+                limits,
+                budget,
+                is_proven,
+                source,
+                queue: Mutex::new(queue),
+                writable,
+                ended,
+                business,
+            }
         })
     }
 
@@ -61,6 +71,17 @@ impl Outbox {
 
     pub fn note_proof(&self) {
         self.is_proven.store(true, Relaxed);
+    }
+
+    pub fn source(&self) -> Source {
+        self.source.get().copied().unwrap_or_default()
+    }
+
+    /// The first that is proved stands.
+    pub fn note_source(&self, source: Source) {
+        if source != Source::default() {
+            self.source.get_or_init(|| source);
+        }
     }
 
     fn queue(&self) -> MutexGuard<'_, Queue> {

@@ -1,73 +1,127 @@
 //! A listener's places for the connections that have one set of limits.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use tallyfern_wire::crypto::DhPublic;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::outbox::{Ending, Outbox};
-use crate::{CloseCause, Limits};
+use crate::{CloseCause, Holdings, Limits, Source};
 
-/// Empty until the connection is made.
-type Occupant = Arc<OnceLock<Arc<Outbox>>>;
+/// Counts up, so the lowest is the oldest.
+type Turn = u64;
 
 pub struct Seats {
-    free: Arc<Semaphore>,
+    most: usize,
     most_for_a_key: Option<usize>,
-    /// Oldest first.
-    by_key: Mutex<HashMap<DhPublic, Vec<Occupant>>>,
+    book: Mutex<Book>,
+}
+
+#[derive(Default)]
+struct Book {
+    last_turn: Turn,
+    taken: Holdings,
+    guests: HashMap<Turn, Guest>,
+    /// Oldest first, and only if keys have a limit.
+    by_key: HashMap<DhPublic, Vec<Turn>>,
+}
+
+struct Guest {
+    key: DhPublic,
+    source: Source,
+    /// Empty until the connection is made.
+    outbox: Option<Arc<Outbox>>,
 }
 
 pub struct Seat {
     seats: Arc<Seats>,
-    key: DhPublic,
-    occupant: Occupant,
-    _permit: OwnedSemaphorePermit,
+    turn: Turn,
 }
 
 impl Seats {
     pub fn new(limits: &Limits) -> Arc<Self> {
-        let free = Arc::new(Semaphore::new(limits.max_connections.min(Semaphore::MAX_PERMITS)));
-        let most_for_a_key = limits.max_connections_of_a_key;
-        Arc::new(Self { free, most_for_a_key, by_key: Mutex::default() })
+        let (most, most_for_a_key) = (limits.max_connections, limits.max_connections_of_a_key);
+        Arc::new(Self { most, most_for_a_key, book: Mutex::default() })
     }
 
-    fn by_key(&self) -> MutexGuard<'_, HashMap<DhPublic, Vec<Occupant>>> {
-        self.by_key.lock().expect("no holder panics")
+    fn book(&self) -> MutexGuard<'_, Book> {
+        self.book.lock().expect("no holder panics")
     }
 
-    /// Anyone can replay a hello, so a key's oldest connection that has shown no more makes room.
-    pub fn take(self: &Arc<Self>, key: DhPublic) -> Option<Seat> {
-        let (permit, occupant) = (self.free.clone().try_acquire_owned().ok()?, Occupant::default());
-        if let Some(most) = self.most_for_a_key {
-            let mut by_key = self.by_key();
-            let seated = by_key.entry(key).or_default();
-            if seated.len() >= most {
-                let is_unproven = |it: &Occupant| it.get().is_some_and(|it| !it.is_proven());
-                let oldest = seated.remove(seated.iter().position(is_unproven)?);
-                oldest.get()?.end(Ending::Fail(CloseCause::HandshakeTimeout));
-            }
-            seated.push(occupant.clone());
+    pub fn take(self: &Arc<Self>, key: DhPublic, source: Source) -> Option<Seat> {
+        let mut book = self.book();
+        let of_key = book.by_key.get(&key).map_or(0, Vec::len);
+        if self.most_for_a_key.is_some_and(|most| of_key >= most) {
+            book.unseat_replay(key)?;
+        } else if book.taken.total() >= self.most {
+            book.unseat_hog(source)?;
         }
-        Some(Seat { seats: self.clone(), key, occupant, _permit: permit })
+        book.last_turn += 1;
+        let turn = book.last_turn;
+        book.taken.set(turn, source, 1);
+        book.guests.insert(turn, Guest { key, source, outbox: None });
+        if self.most_for_a_key.is_some() {
+            book.by_key.entry(key).or_default().push(turn);
+        }
+        Some(Seat { seats: self.clone(), turn })
+    }
+}
+
+impl Book {
+    /// Anyone can replay a hello, so a key's oldest connection that has shown no more makes room.
+    fn unseat_replay(&mut self, key: DhPublic) -> Option<()> {
+        let is_unproven =
+            |it: &&Turn| self.guests[it].outbox.as_ref().is_some_and(|it| !it.is_proven());
+        let oldest = *self.by_key.get(&key)?.iter().find(is_unproven)?;
+        self.vacate(oldest)?.end(Ending::Fail(CloseCause::HandshakeTimeout));
+        Some(())
+    }
+
+    /// The hog's newest goes, as phones that share its address may be at work on the older ones.
+    /// A datagram's address may be false, so it turns nobody out: its dialler soon asks by TCP.
+    fn unseat_hog(&mut self, newcomer: Source) -> Option<()> {
+        let (held, turns) = self.taken.hog().filter(|_| newcomer != Source::default())?;
+        let newest = turns.iter().rev().find(|it| self.guests[it].outbox.is_some());
+        let newest = *newest.filter(|_| held > self.taken.of(newcomer) + 1)?;
+        self.vacate(newest)?.end(Ending::Fail(CloseCause::Busy));
+        Some(())
+    }
+
+    fn vacate(&mut self, turn: Turn) -> Option<Arc<Outbox>> {
+        let Guest { key, outbox, .. } = self.guests.remove(&turn)?;
+        self.taken.remove(turn);
+        if let Some(seated) = self.by_key.get_mut(&key) {
+            seated.retain(|&it| it != turn);
+            if seated.is_empty() {
+                self.by_key.remove(&key);
+            }
+        }
+        outbox
     }
 }
 
 impl Seat {
     pub fn give_to(&self, outbox: &Arc<Outbox>) {
-        self.occupant.get_or_init(|| outbox.clone());
+        if let Some(guest) = self.seats.book().guests.get_mut(&self.turn) {
+            outbox.note_source(guest.source);
+            guest.outbox = Some(outbox.clone());
+        }
+    }
+
+    /// For a connection that began with a datagram, and has now proved an address.
+    pub fn charge_to(&self, source: Source) {
+        let Book { guests, taken, .. } = &mut *self.seats.book();
+        if let Some(guest) = guests.get_mut(&self.turn).filter(|it| it.source == Source::default())
+        {
+            guest.source = source;
+            guest.outbox.iter().for_each(|outbox| outbox.note_source(source));
+            taken.set(self.turn, source, 1);
+        }
     }
 }
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        let mut by_key = self.seats.by_key();
-        if let Some(seated) = by_key.get_mut(&self.key) {
-            seated.retain(|it| !Arc::ptr_eq(it, &self.occupant));
-            if seated.is_empty() {
-                by_key.remove(&self.key);
-            }
-        }
+        self.seats.book().vacate(self.turn);
     }
 }

@@ -121,7 +121,7 @@ async fn accept<R, F>(
         while connections.try_join_next().is_some() {}
         match accepted {
             Ok((stream, peer)) => {
-                let (node, seat) = (node.clone(), seats.take());
+                let (node, seat) = (node.clone(), seats.take(peer.ip().into()));
                 connections.spawn(async move {
                     let error = tokio::select! {
                         biased;

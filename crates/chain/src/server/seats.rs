@@ -1,9 +1,10 @@
 //! The connections of one port, and the memory that they share. Room is made at the cost of those
-//! who dawdle, never of the newcomer.
+//! who dawdle, the hog's first, and never of the newcomer.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use tallyfern_net::{Holdings, Source};
 use tokio::sync::Notify;
 
 /// Counts up, so the lowest has lasted longest.
@@ -21,13 +22,15 @@ struct Book {
     /// By the turn in which each was seated.
     guests: HashMap<Turn, Guest>,
     /// By the turn of each one's last request, or else its first.
-    by_silence: BTreeMap<Turn, Turn>,
-    /// By the turn since which each has held bytes.
-    holders: BTreeMap<Turn, Turn>,
-    held_bytes: usize,
+    seats: Holdings,
+    /// By the turn since which each has held them.
+    bytes: Holdings,
+    /// Whose each of those turns is.
+    owners: HashMap<Turn, Turn>,
 }
 
 struct Guest {
+    source: Source,
     heard: Turn,
     /// Since when, and how many bytes.
     holds: Option<(Turn, usize)>,
@@ -45,16 +48,17 @@ impl Seats {
         Arc::new(Self { max_seats, max_bytes, book: Mutex::default() })
     }
 
-    pub fn take(self: &Arc<Self>) -> Seat {
+    pub fn take(self: &Arc<Self>, source: Source) -> Seat {
         let (mut book, evicted) = (self.book(), Arc::<Notify>::default());
         if book.guests.len() >= self.max_seats
-            && let Some((_, &most_silent)) = book.by_silence.first_key_value()
+            && let Some(most_silent) = book.seats.first_to_go()
         {
-            book.evict(most_silent);
+            book.evict_owner(most_silent);
         }
         let id = book.next_turn();
-        book.by_silence.insert(id, id);
-        book.guests.insert(id, Guest { heard: id, holds: None, evicted: evicted.clone() });
+        book.seats.set(id, source, 1);
+        book.owners.insert(id, id);
+        book.guests.insert(id, Guest { source, heard: id, holds: None, evicted: evicted.clone() });
         Seat { seats: self.clone(), id, evicted }
     }
 
@@ -70,16 +74,21 @@ impl Book {
     }
 
     fn release(&mut self, id: Turn) {
-        if let Some((since, bytes)) = self.guests.get_mut(&id).and_then(|it| it.holds.take()) {
-            self.holders.remove(&since);
-            self.held_bytes -= bytes;
+        if let Some((since, _)) = self.guests.get_mut(&id).and_then(|it| it.holds.take()) {
+            self.bytes.remove(since);
+            self.owners.remove(&since);
         }
+    }
+
+    fn evict_owner(&mut self, turn: Turn) {
+        self.evict(self.owners[&turn]);
     }
 
     fn evict(&mut self, id: Turn) {
         self.release(id);
         if let Some(guest) = self.guests.remove(&id) {
-            self.by_silence.remove(&guest.heard);
+            self.seats.remove(guest.heard);
+            self.owners.remove(&guest.heard);
             guest.evicted.notify_one();
         }
     }
@@ -94,8 +103,11 @@ impl Seat {
         let book = &mut *self.seats.book();
         let turn = book.next_turn();
         if let Some(guest) = book.guests.get_mut(&self.id) {
-            book.by_silence.remove(&std::mem::replace(&mut guest.heard, turn));
-            book.by_silence.insert(turn, self.id);
+            let last = std::mem::replace(&mut guest.heard, turn);
+            book.seats.remove(last);
+            book.owners.remove(&last);
+            book.seats.set(turn, guest.source, 1);
+            book.owners.insert(turn, self.id);
         }
     }
 
@@ -105,12 +117,12 @@ impl Seat {
         let Some(guest) = book.guests.get_mut(&self.id) else { return };
         let (since, held) = guest.holds.get_or_insert((turn, 0));
         *held += bytes;
-        book.held_bytes += bytes;
-        book.holders.insert(*since, self.id);
-        while book.held_bytes > self.seats.max_bytes
-            && let Some((_, &longest)) = book.holders.first_key_value()
+        book.bytes.set(*since, guest.source, *held);
+        book.owners.insert(*since, self.id);
+        while book.bytes.total() > self.seats.max_bytes
+            && let Some(longest) = book.bytes.first_to_go()
         {
-            book.evict(longest);
+            book.evict_owner(longest);
         }
     }
 
@@ -129,6 +141,10 @@ impl Drop for Seat {
 mod tests {
     use super::*;
 
+    fn source(host: u8) -> Source {
+        std::net::IpAddr::from([192, 0, 2, host]).into()
+    }
+
     fn is_seated(seat: &Seat) -> bool {
         seat.seats.book().guests.contains_key(&seat.id)
     }
@@ -136,9 +152,9 @@ mod tests {
     #[tokio::test]
     async fn a_newcomer_takes_the_seat_of_the_one_that_has_been_silent_longest() {
         let seats = Seats::new(2, 100);
-        let [busy, silent] = [seats.take(), seats.take()];
+        let [busy, silent] = [seats.take(source(1)), seats.take(source(1))];
         busy.note_request();
-        let newcomer = seats.take();
+        let newcomer = seats.take(source(1));
         assert_eq!([&busy, &silent, &newcomer].map(is_seated), [true, false, true]);
         silent.evicted().await;
     }
@@ -146,7 +162,7 @@ mod tests {
     #[test]
     fn the_one_that_has_held_bytes_longest_makes_room() {
         let seats = Seats::new(3, 100);
-        let [brisk, slow, late] = [(); 3].map(|()| seats.take());
+        let [brisk, slow, late] = [(); 3].map(|()| seats.take(source(1)));
         brisk.hold_more(40);
         slow.hold_more(10);
         brisk.release();
@@ -154,5 +170,17 @@ mod tests {
         slow.hold_more(10);
         late.hold_more(50);
         assert_eq!([&brisk, &slow, &late].map(is_seated), [true, false, true]);
+    }
+
+    #[test]
+    fn one_source_turns_out_only_its_own() {
+        let seats = Seats::new(4, 100);
+        let follower = seats.take(source(1));
+        follower.hold_more(10);
+        let crowd = [(); 10].map(|()| seats.take(source(2)));
+        assert!(is_seated(&follower), "the follower has lost its seat");
+        crowd.iter().for_each(|it| it.hold_more(40));
+        assert!(is_seated(&follower), "the follower has lost its bytes");
+        assert_eq!(crowd.iter().filter(|it| is_seated(it)).count(), 2);
     }
 }

@@ -41,6 +41,7 @@ pub struct Port {
 /// A hello that waits to be opened.
 struct Caller {
     id: Id,
+    source: crate::Source,
     message: Vec<u8>,
     round_trip: Duration,
     began: Instant,
@@ -162,11 +163,15 @@ impl Port {
             return;
         };
         let (id, message, began) = (hello.id(), message.to_vec(), arrival.at);
+        let source = match &arrival.source {
+            Source::Pipe(socket) => socket.source(),
+            Source::Address(_) => crate::Source::default(),
+        };
         let inbox = self.routes.inbox(id);
         self.routes.deliver(arrival);
         let Some(inbox) = inbox else { return };
         let round_trip = Duration::from_millis(round_trip_ms.into());
-        let caller = Caller { id, message, round_trip, began, inbox, place, unproven };
+        let caller = Caller { id, source, message, round_trip, began, inbox, place, unproven };
         let greeted = Box::pin(self.clone().greet(caller));
         tokio::spawn(async move {
             match greeted.await {
@@ -181,14 +186,14 @@ impl Port {
     async fn greet(
         self: Arc<Self>,
         caller: Caller,
-    ) -> Option<(Connection, Result<Box<Carrier>, CloseCause>, Seat)> {
-        let Caller { id, message, round_trip, began, inbox, place, unproven } = caller;
+    ) -> Option<(Connection, Result<Box<Carrier>, CloseCause>, Arc<Seat>)> {
+        let Caller { id, source, message, round_trip, began, inbox, place, unproven } = caller;
         if !self.switchboard().accepts_soon().await {
             return None;
         }
         let listener = self.listener.clone();
         let (admitted, message_2) =
-            match self.listener.compute(move || shake_hands(&listener, &message)).await {
+            match self.listener.compute(move || shake_hands(&listener, &message, source)).await {
                 Ok(shaken) => shaken,
                 Err(refusal) => {
                     refuse(inbox, refusal).await;
@@ -197,6 +202,7 @@ impl Port {
             };
         let Admitted { handshake, peer, hello, limits, seat, budget } = admitted;
         let connection = self.switchboard().register(limits, Some(budget));
+        let seat = Arc::new(seat);
         seat.give_to(&connection.outbox);
         self.switchboard().report(Event::Accepted { connection: connection.id, peer, hello }).await;
         drop(place);
@@ -207,6 +213,7 @@ impl Port {
                 let socket = self.socket.get().cloned();
                 let mut carrier = Carrier::new(courier, seal, inbox, socket, began);
                 carrier.welcome_with(Welcome { message_2, mark: 0, _unproven: unproven }, frames);
+                carrier.charge_when_proved(seat.clone());
                 Ok(carrier)
             }
             Some(Err(Ending::Fail(cause))) => Err(cause),
@@ -217,8 +224,13 @@ impl Port {
     }
 }
 
-fn shake_hands(listener: &Listener, message_1: &[u8]) -> Result<(Admitted, Message2), Opening> {
-    let (mut admitted, mut message_2) = (listener.admit(message_1)?, [0; size_of::<Message2>()]);
+fn shake_hands(
+    listener: &Listener,
+    message_1: &[u8],
+    source: crate::Source,
+) -> Result<(Admitted, Message2), Opening> {
+    let (mut admitted, mut message_2) =
+        (listener.admit(message_1, source)?, [0; size_of::<Message2>()]);
     admitted.handshake.write_message(&[], &mut message_2).map_err(|_| Opening::WrongKey)?;
     Ok((admitted, message_2))
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tallyfern_net::{CloseCause, Event, Limits};
 use tokio::io::AsyncWriteExt;
 
-use crate::raw::RawPeer;
+use crate::raw::{RawPeer, connect_from_afar};
 use crate::rig::*;
 
 const SMALL: Limits = Limits { max_queued_bytes: 8192, ..Limits::phones() };
@@ -13,7 +13,10 @@ const OVER_BUDGET: CloseCause = CloseCause::OverBudget { limit_bytes: 1 << 20 };
 
 /// Sends 240,000 bytes of a longer frame, and waits until the server has read them.
 async fn hoard(server: &mut Node) -> RawPeer {
-    let mut peer = RawPeer::connect(server).await;
+    hoard_on(RawPeer::connect(server).await, server).await
+}
+
+async fn hoard_on(mut peer: RawPeer, server: &mut Node) -> RawPeer {
     let mut records = peer.seal(&250_000_u32.to_be_bytes());
     (0..4).for_each(|_| records.extend(peer.seal(&[0; 60_000])));
     let all_bytes = server.board.traffic().received_bytes + records.len() as u64;
@@ -78,4 +81,16 @@ async fn a_flood_of_frames_is_read_no_faster_than_the_limit_and_in_full() {
     }
     // A lower bound, which no load can break: 1,024 a second, after a burst of 128.
     assert!(started.elapsed() >= Duration::from_millis(490));
+}
+
+#[tokio::test]
+async fn a_slow_frame_outlasts_another_sources_later_hoards() {
+    let mut server = Node::server(SMALL).await;
+    let slow = RawPeer::connect_on(connect_from_afar(&server.address).await, &mut server).await;
+    let _slow = hoard_on(slow, &mut server).await;
+    let mut hoarders = Vec::new();
+    for _ in 0..4 {
+        hoarders.push(hoard(&mut server).await);
+    }
+    assert_eq!(server.closed(hoarders[0].id).await, OVER_BUDGET);
 }

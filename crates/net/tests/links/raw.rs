@@ -4,7 +4,7 @@ use snow::{Builder, TransportState};
 use tallyfern_net::ConnectionId;
 use tallyfern_wire::limits::PROTOCOL_VERSION;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::rig::*;
 
@@ -45,13 +45,23 @@ pub async fn answer_raw(listener: &TcpListener, answer: &[u8]) -> (TcpStream, Ve
 
 /// Sends message 1 under `prologue`.
 pub async fn start_raw(address: &str, prologue: &[u8]) -> (TcpStream, snow::HandshakeState) {
+    start_on(TcpStream::connect(address).await.unwrap(), prologue).await
+}
+
+/// From an address that no other client has.
+pub async fn connect_from_afar(address: &str) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+    socket.connect(address.parse().unwrap()).await.unwrap()
+}
+
+pub async fn start_on(mut stream: TcpStream, prologue: &[u8]) -> (TcpStream, snow::HandshakeState) {
     let (own, peer) = (key(CLIENT), key(SERVER).public());
     let builder = Builder::new("Noise_IK_25519_ChaChaPoly_SHA256".parse().unwrap());
     let builder = builder.prologue(prologue).unwrap().local_private_key(&own.secret().0).unwrap();
     let mut handshake = builder.remote_public_key(&peer.0).unwrap().build_initiator().unwrap();
     let mut message = [0; 96];
     handshake.write_message(&[], &mut message).unwrap();
-    let mut stream = TcpStream::connect(address).await.unwrap();
     stream.write_all(&[&PREAMBLE[..], &[1], &record(&message)].concat()).await.unwrap();
     (stream, handshake)
 }
@@ -65,7 +75,11 @@ pub struct RawPeer {
 
 impl RawPeer {
     pub async fn connect(server: &mut Node) -> Self {
-        let (mut stream, mut handshake) = start_raw(&server.address, &PREAMBLE).await;
+        Self::connect_on(TcpStream::connect(&server.address).await.unwrap(), server).await
+    }
+
+    pub async fn connect_on(stream: TcpStream, server: &mut Node) -> Self {
+        let (mut stream, mut handshake) = start_on(stream, &PREAMBLE).await;
         let id = server.answer(b"hi").await;
         assert_eq!(stream.read_u32().await.unwrap().to_be_bytes()[3], 2);
         let mut payload = [0; 6];

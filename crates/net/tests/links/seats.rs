@@ -1,10 +1,12 @@
-//! One server's key, or one overheard hello, must not keep other servers out.
+//! One server's key, one overheard hello, or one address must not keep others out.
 
 use std::time::Duration;
 
-use tallyfern_net::{CloseCause, Dial, Event, Limits};
-use tokio::io::AsyncWriteExt;
+use tallyfern_net::datagram::Outlook;
+use tallyfern_net::{CloseCause, ConnectionId, Dial, Event, Limits};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use crate::middlebox::free_address;
 use crate::raw::*;
 use crate::rig::*;
 
@@ -65,4 +67,64 @@ async fn bytes_that_prove_nothing_do_not_keep_a_seat() {
         }
     });
     assert_eq!(server.closed(id).await, CloseCause::HandshakeTimeout);
+}
+
+const FOUR_PHONES: Limits = Limits { max_connections: 4, max_connections_of_a_key: None, ..FEW };
+
+/// Answers the newcomer, and gives the connection that has made room for it.
+async fn turned_out(server: &mut Node) -> ConnectionId {
+    let mut closed = Vec::new();
+    for _event in ["accepted", "closed"] {
+        match server.next().await {
+            Event::Accepted { connection, .. } => server.board.send(connection, b"hi".to_vec()),
+            Event::Closed { connection, cause: CloseCause::Busy } => closed.push(connection),
+            event => panic!("got {event:?}"),
+        }
+    }
+    closed[0]
+}
+
+#[tokio::test]
+async fn an_address_that_has_filled_a_listener_makes_room_for_a_phone() {
+    for by_datagram in [false, true] {
+        let mut server = Node::relay(&free_address(), FOUR_PHONES).await;
+        let (mut phone, mut held) = (Node::client(), Vec::new());
+        for _ in 0..4 {
+            let stream = connect_from_afar(&server.address).await;
+            held.push(RawPeer::connect_on(stream, &mut server).await);
+        }
+        let dial = dial_to(&[&server.address], Limits::phones());
+        let call = |phone: &Node| match by_datagram {
+            true => phone.board.dial_by_datagram(dial.clone(), Outlook::default()),
+            false => phone.board.dial(dial.clone()),
+        };
+        for newest in [3, 2] {
+            let outbound = call(&phone);
+            let (closed, answer) = tokio::join!(turned_out(&mut server), phone.frame(outbound));
+            assert_eq!((closed, answer), (held[newest].id, b"hi".to_vec()));
+        }
+        // Each has half now, and neither can turn the other out.
+        let third = call(&phone);
+        assert_eq!(phone.closed(third).await, CloseCause::Busy);
+        let (mut again, _) = start_on(connect_from_afar(&server.address).await, &PREAMBLE).await;
+        assert_eq!(again.read_u32().await.unwrap().to_be_bytes()[3], 5, "it is not told `Busy`");
+    }
+}
+
+#[tokio::test]
+async fn seats_that_were_taken_by_datagram_count_for_their_address() {
+    let (mut server, mut hog) = (Node::relay(&free_address(), FOUR_PHONES).await, Node::client());
+    let (dial, mut held) = (dial_to(&[&server.address], Limits::phones()), Vec::new());
+    for _ in 0..4 {
+        let outbound = hog.board.dial_by_datagram(dial.clone(), Outlook::default());
+        let inbound = server.answer(b"welcome").await;
+        hog.frame(outbound).await;
+        hog.board.send(outbound, b"here".to_vec());
+        server.frame(inbound).await;
+        held.push(inbound);
+    }
+    let one_more = hog.board.dial(dial);
+    assert_eq!(hog.closed(one_more).await, CloseCause::Busy);
+    let _phone = start_on(connect_from_afar(&server.address).await, &PREAMBLE).await;
+    assert_eq!(turned_out(&mut server).await, held[3]);
 }
