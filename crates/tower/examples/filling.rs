@@ -15,7 +15,7 @@ use tallyfern_wire::envelope::Record;
 use tokio::time::timeout;
 
 fn uploader(number: usize) -> Uploader {
-    Uploader::new(Tag(*seed("tag", number).0.first_chunk().unwrap()), number, number as u16 % 2, 0)
+    Uploader::new(Tag(*seed("tag", number).0.first_chunk().unwrap()), number, 0, 0)
 }
 
 /// Large records only make it quick: the tests of `tallyfern-disk` try the same with usual ones.

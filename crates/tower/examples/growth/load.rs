@@ -21,9 +21,10 @@ const UPLOADS_PER_SEND: usize = 250;
 const UPLOADS_IN_FLIGHT: u64 = 16_000;
 const SINGLE_UPLOADS: u64 = 1000;
 
+/// Of the relay whose link is used, as a tower takes few records that come any other way.
 fn uploader(number: u64) -> Uploader {
     let tag = Tag(*seed("tag", number as usize).0.first_chunk().unwrap());
-    Uploader::new(tag, number as usize, (number % 2) as u16, 0)
+    Uploader::new(tag, number as usize, 0, 0)
 }
 
 /// The penalty record for `state`, and the claim record for the next if that has a claim lock.
